@@ -100,6 +100,18 @@ The audit still exempts some periods in which 80% of the true roster was up: up 
 did not observe, and while evicted nodes stay down. It exempted the second before item 3 too. Closing these needs the
 roster from the blocks. The runs below were not repeated after this review.
 
+## Independent review of item 5
+
+The end of the outage is right, and no more lenient than for a launcher's start. Both count a node as up once it serves, and after
+30 s at the latest. The node's own `first_served_at_unix_ms` is never later than the first read that the audit could see. Under both
+rules a restart that hangs is hidden for at most 33 s: the 30 s, and the 3 s for recovery.
+
+The beginning was too lenient, as it was before item 5. A killed node counts as down from the kill, but a node that its agent restarted
+counted as down from the last recorded start, even if `--follow` had polled it for an hour since. One power loss so exempted every
+earlier transfer, and P3 could pass on the later ones alone. The outage now begins at the last status of the previous process, for
+each process that the audit saw. Without `--follow` the audit sees only the last process, cannot tell how many came before it, and
+still exempts that time. So "P3 passes" after a power loss, without `--follow`, says nothing about the time before the loss.
+
 ## Runs
 
 | Run | Result |

@@ -80,6 +80,38 @@ func TestFollowChecksFirstReadAfterStart(t *testing.T) {
 	}
 }
 
+// TestFollowChecksLatencyBeforeUnrecordedRestart restarts every node without an event, an hour after the recorded start.
+func TestFollowChecksLatencyBeforeUnrecordedRestart(t *testing.T) {
+	nowMs := time.Hour.Milliseconds()
+	for name, test := range map[string]struct {
+		sentAtMs int64
+		expected Verdict
+	}{
+		"before the last status":   {100_000, Fail},
+		"before the first read":    {nowMs + 610_000, Unchecked},
+		"4 s after the first read": {nowMs + 624_000, Fail},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetworkWithLateTransfer(t, test.sentAtMs)
+			report := n.followWhile(0, func() {
+				for _, node := range n.nodes {
+					n.waitForRead(node)
+				}
+				n.runLocked(func() {
+					for _, node := range n.nodes {
+						node.startedAtUnixMs, node.firstServedAtUnixMs = n.baseUnixMs+nowMs+600_000, n.baseUnixMs+nowMs+620_000
+					}
+				})
+				for _, node := range n.nodes {
+					n.waitForRead(node)
+				}
+			})
+			checkVerdict(t, report, latency, test.expected, "")
+		})
+	}
+}
+
 func TestFollowSeesTransientViolations(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(*fakeNetwork)

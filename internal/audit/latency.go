@@ -110,12 +110,13 @@ func (a *auditor) listOutages(events []cluster.Event) ([]outage, error) {
 	downNodes := listDownNodes(events)
 	for _, node := range a.listNodes() {
 		view := node.getView()
-		switch since, isRunning := aliveUnixMs[node.Name]; {
-		case !isRunning:
-		case !view.isAnswering() && !downNodes[node.Name]:
+		since, isRunning := aliveUnixMs[node.Name]
+		if !isRunning {
+			continue
+		}
+		outages = append(outages, listUnrecordedRestarts(node.Name, view.processes, since)...)
+		if !view.isAnswering() && !downNodes[node.Name] {
 			outages = append(outages, outage{node.Name, max(since, view.statusUnixMs), math.MaxInt64})
-		case view.status.StartedAtUnixMs > since+recoveryTimeMs:
-			outages = append(outages, outage{node.Name, since, getReadyUnixMs(view.status)})
 		}
 	}
 	err := a.outages.scanValues(func(observed outage) { outages = append(outages, observed) })

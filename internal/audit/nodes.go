@@ -40,6 +40,8 @@ type nodeView struct {
 	status       client.Status
 	statusError  error
 	statusUnixMs int64
+	// processes are those that gave a status, oldest first.
+	processes []observedProcess
 	// account is the last successful read, answered at readUnixMs.
 	account    client.Account
 	readUnixMs int64
@@ -157,6 +159,7 @@ func (a *auditor) pollStatus(ctx context.Context, node *auditedNode) {
 	}
 	node.updateView(func(view *nodeView) {
 		view.status, view.statusError, view.statusUnixMs, view.height = status, nil, now, status.AcceptedHeight
+		view.processes = recordProcess(view.processes, status, sent)
 	})
 	a.observations.appendValue(observation{node.Name, sent, now, status.AcceptedHeight, false, status.Voting && status.Health == client.HealthServing})
 }

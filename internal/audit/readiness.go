@@ -12,10 +12,35 @@ import (
 // startTimeMs is how long a started node counts as down if nobody saw it serving.
 const startTimeMs = 30_000
 
-// getReadyUnixMs returns the time from which the process that gave status counts as up, if no
-// command started it: when it first served, and at most startTimeMs after it began.
-func getReadyUnixMs(status client.Status) int64 {
-	return min(cmp.Or(status.FirstServedAtUnixMs, math.MaxInt64), status.StartedAtUnixMs+startTimeMs)
+// observedProcess is one process of a node that answered a request sent at aliveUnixMs. If no
+// command started it, it counts as up from readyUnixMs.
+type observedProcess struct{ startedUnixMs, readyUnixMs, aliveUnixMs int64 }
+
+// recordProcess returns a copy of processes that ends with the one that gave status. A process is
+// ready when it first serves, and at most startTimeMs after it began.
+func recordProcess(processes []observedProcess, status client.Status, sentUnixMs int64) []observedProcess {
+	if last := len(processes) - 1; last >= 0 && processes[last].startedUnixMs == status.StartedAtUnixMs {
+		processes = processes[:last]
+	}
+	readyUnixMs := min(cmp.Or(status.FirstServedAtUnixMs, math.MaxInt64), status.StartedAtUnixMs+startTimeMs)
+	return append(slices.Clip(processes), observedProcess{status.StartedAtUnixMs, readyUnixMs, sentUnixMs})
+}
+
+// listUnrecordedRestarts returns an outage for each process that began after the last recorded
+// start of the node. It begins when the previous process was last known to be alive.
+func listUnrecordedRestarts(name string, processes []observedProcess, recordedStartUnixMs int64) (outages []outage) {
+	aliveUnixMs := recordedStartUnixMs
+	for index, process := range processes {
+		if process.startedUnixMs > recordedStartUnixMs+recoveryTimeMs {
+			endUnixMs := process.readyUnixMs
+			if index+1 < len(processes) {
+				endUnixMs = min(endUnixMs, process.aliveUnixMs) // The next outage continues this one.
+			}
+			outages = append(outages, outage{name, aliveUnixMs, max(aliveUnixMs, endUnixMs)})
+		}
+		aliveUnixMs = max(aliveUnixMs, process.aliveUnixMs)
+	}
+	return outages
 }
 
 // processStart is one start of one node, which was serving by readyUnixMs.
