@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// connectTimeout limits the TCP and the TLS handshake, so that a dead host fails long calls early too.
-	connectTimeout = 5 * time.Second
-	maxErrorSize   = 4 << 10
+	// idleConnectionCount lets overlapping operations, as in a churn, reuse their connections to a host.
+	idleConnectionCount = 4
+	maxErrorSize        = 4 << 10
 )
 
 // ParseAddress checks HOST or HOST:PORT, and returns it with a port.
@@ -38,13 +38,15 @@ func ParseAddress(text string) (string, error) {
 	return net.JoinHostPort(hostName, strconv.FormatUint(portNumber, 10)), nil
 }
 
-// NewHTTPClient returns a client that authenticates to agents with credential.
-func NewHTTPClient(credential *p2p.Credential) *http.Client {
+// NewHTTPClient returns a client that authenticates to agents with credential. connectTimeout limits
+// the TCP and the TLS handshake, so that a dead host fails long calls early too.
+func NewHTTPClient(credential *p2p.Credential, connectTimeout time.Duration) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     credential.ClientTLSConfig(),
 		TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout:     30 * time.Second,
+		MaxIdleConnsPerHost: idleConnectionCount,
+		IdleConnTimeout:     serverIdleTimeout / 2,
 	}}
 }
 

@@ -43,7 +43,10 @@ const (
 	maxCallSize = 16 << 20
 	maxTaskSize = 1 << 30
 
-	shutdownTimeout = 15 * time.Second
+	// handshakeTimeout limits the set-up of a connection from a caller, or to the source of a file.
+	handshakeTimeout  = 30 * time.Second
+	serverIdleTimeout = 2 * time.Minute
+	shutdownTimeout   = 15 * time.Second
 )
 
 // The names of the calls.
@@ -100,7 +103,7 @@ func NewServer(options host.Options, logger *slog.Logger) (*Server, error) {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	server := &http.Server{
-		Handler: s.buildHandler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		Handler: s.buildHandler(), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: serverIdleTimeout,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	var workers sync.WaitGroup
@@ -170,7 +173,7 @@ func (s *Server) copyFile(ctx context.Context, request copyRequest) (struct{}, e
 	if err != nil {
 		return struct{}{}, err
 	}
-	httpClient := NewHTTPClient(s.credential)
+	httpClient := NewHTTPClient(s.credential, handshakeTimeout)
 	defer httpClient.CloseIdleConnections()
 	contents, err := NewClient(httpClient, address, chain.Hash{}).ReadFile(ctx, request.File)
 	if err != nil {

@@ -18,7 +18,7 @@ func addSelectorFlags(command *cobra.Command) func(names []string) (cluster.Sele
 	flags := command.Flags()
 	flags.BoolVar(&selector.All, "all", false, "select all nodes")
 	flags.StringVar(&selector.Site, "site", "", "select the nodes of this site")
-	flags.StringVar(&selector.Host, "host", "", "select the nodes of this host")
+	flags.StringVar(&selector.Host, "host", "", "select the nodes of this host, or of a comma-separated list of hosts")
 	flags.StringVar(&selector.Health, "health", "", "select the nodes with this health: "+strings.Join(cluster.HealthValues, ", "))
 	flags.StringVar(&selector.Release, "release", "", "select the nodes that run this release")
 	flags.Float64Var(&selector.Fraction, "fraction", 0, "draw this share of the selected nodes, rounded down")

@@ -52,16 +52,16 @@ func (n *Network) applyAction(ctx context.Context, request host.ActionRequest) (
 		event.Heights = n.collectHeights(ctx)
 	}
 
-	errs := []error{joinHostFailures(hostFailures)}
+	errorsByNode := map[string]error{}
 	for _, node := range nodes {
 		failures := nodeFailures[node.Host]
 		if index := slices.IndexFunc(failures, func(failure host.Failure) bool { return failure.Name == node.Name }); index >= 0 {
-			errs = append(errs, fmt.Errorf("%s: %s", node.Name, failures[index].Reason))
+			errorsByNode[node.Name] = errors.New(failures[index].Reason)
 		} else if hostFailures[node.Host] == nil {
 			event.Nodes = append(event.Nodes, node.Name)
 		}
 	}
-	if err = errors.Join(errs...); err != nil {
+	if err = errors.Join(joinHostFailures(hostFailures), errors.Join(groupFailures("", errorsByNode)...)); err != nil {
 		err = fmt.Errorf("%s failed on %d of %d nodes: %w", request.Action, len(nodes)-len(event.Nodes), len(nodes), err)
 	}
 	if event.Action != "" {

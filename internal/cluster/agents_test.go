@@ -2,11 +2,13 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -83,11 +85,13 @@ func TestUpPlacesNodesOnUsableHostsOnly(t *testing.T) {
 	// This host answers, but cannot store the genesis.
 	require.NoError(t, os.Mkdir(filepath.Join(failing.options.RootDirectory, "host.lock"), 0o700))
 	t.Cleanup(func() { require.NoError(t, os.Remove(filepath.Join(failing.options.RootDirectory, "host.lock"))) })
-	var named []any
-	network.ReportProgress = func(_ string, arguments ...any) { named = append(named, arguments[0]) }
+	var named []string
+	network.ReportProgress = func(format string, arguments ...any) {
+		named = append(named, strings.Fields(fmt.Sprintf(format, arguments...))...)
+	}
 	startOnAgents(t, network, 5, agents...)
 
-	if !slices.Contains(named, any(dead.address)) || !slices.Contains(named, any(failing.address)) {
+	if !slices.Contains(named, dead.address+":") || !slices.Contains(named, failing.address+":") {
 		t.Errorf("the progress named %v, expected %s and %s", named, dead.address, failing.address)
 	}
 	for _, status := range getStatuses(t, network) {
@@ -154,10 +158,10 @@ func TestAgentRefusesOtherCredentialsNetworksAndTasks(t *testing.T) {
 	network := newNetwork(t)
 	started := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, started)
-	if _, err := agent.NewClient(agent.NewHTTPClient(p2p.NewCredential()), started.address, chain.Hash{}).Describe(t.Context()); err == nil {
+	if _, err := agent.NewClient(agent.NewHTTPClient(p2p.NewCredential(), connectTimeout), started.address, chain.Hash{}).Describe(t.Context()); err == nil {
 		t.Error("a client with another credential was served")
 	}
-	otherNetwork, err := network.connectHost(started.address, chain.Hash{1})
+	otherNetwork, err := hostGroup{network: network, genesisHash: chain.Hash{1}}.connectHost(started.address)
 	require.NoError(t, err)
 	requireErrorText(t, otherNetwork.Uninstall(t.Context()), "holds another network")
 
@@ -171,4 +175,30 @@ func TestAgentRefusesOtherCredentialsNetworksAndTasks(t *testing.T) {
 	unknownTask.Name = "unknown"
 	_, err = unknownTask.Call(t.Context(), target, struct{}{})
 	requireErrorText(t, err, "does not support")
+}
+
+func TestUpStartsTheNodesOfAHostThatAnswersLate(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	first, late := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10, HostAddresses: []string{first.address, late.address}}))
+	late.stop()
+	// The first progress message follows the query that the host has missed.
+	var restartAgent sync.Once
+	network.ReportProgress = func(string, ...any) { restartAgent.Do(func() { late.serve(t) }) }
+	report, err := network.Up(t.Context(), UpOptions{})
+	require.NoError(t, err)
+	require.Empty(t, report.Outliers)
+}
+
+func TestSelectorContactsOnlyItsHosts(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	first, second, dead := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 3, first, second, dead)
+	dead.stop()
+	network.ReportProgress = func(format string, arguments ...any) { t.Errorf(format, arguments...) }
+	names, err := network.Fault(t.Context(), FaultOptions{Action: host.Pause, Selector: Selector{Host: first.address + "," + second.address}})
+	requireNames(t, names, err, "n0", "n1")
+	network.ReportProgress = func(string, ...any) {}
 }

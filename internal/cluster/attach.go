@@ -128,7 +128,7 @@ func (n *Network) importOperatorFile(path string) ([]string, error) {
 // collectState downloads the genesis, and returns the state that the hosts describe. The nodes of a
 // silent host are taken from existing.
 func (n *Network) collectState(ctx context.Context, addresses []string, existing *state) (*state, error) {
-	group := hostGroup{n, existing.GenesisHash, addresses}
+	group := n.newHostGroup(existing, addresses)
 	descriptions, failures := describeHosts(ctx, group)
 	group.addresses = filterSlice(addresses, func(address string) bool { return descriptions[address].HasAccounts })
 	if len(group.addresses) == 0 {
@@ -185,7 +185,7 @@ func buildEntry(address string, report host.NodeStatus) nodeEntry {
 
 // downloadGenesis copies both genesis files from the first host of group.
 func (n *Network) downloadGenesis(ctx context.Context, group hostGroup) error {
-	source, err := n.connectHost(group.addresses[0], group.genesisHash)
+	source, err := group.connectHost(group.addresses[0])
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"rowena.example/snownet/internal/clock"
 	"rowena.example/snownet/internal/host"
 )
 
@@ -23,6 +24,8 @@ const (
 	churnActionTimeout = 3 * time.Minute
 	// churnCrashDuration is how long a killed node stays down.
 	churnCrashDuration = 2 * time.Second
+	// maxChurnBacklog bounds the burst of actions after a slow observation. Further turns are skipped.
+	maxChurnBacklog = 5 * time.Second
 	// maxChurnFailures ends the churn early.
 	maxChurnFailures = 10
 )
@@ -66,7 +69,7 @@ func (o ChurnOptions) Validate() error {
 // ChurnReport counts what Churn did.
 type ChurnReport struct {
 	Completed map[ChurnAction]int `json:"completed"`
-	// Skipped counts the times when no action was possible within ChurnOptions.MaxDown.
+	// Skipped counts the turns when no action was possible within ChurnOptions.MaxDown, or that came too late.
 	Skipped          int      `json:"skipped"`
 	ActionsPerSecond float64  `json:"actions_per_second"`
 	Failures         []string `json:"failures"`
@@ -90,7 +93,10 @@ type churner struct {
 	mutex     sync.Mutex
 	busy      map[string]ChurnAction
 	joinCount int
-	report    ChurnReport
+	// The finished actions are still in busy and joinCount.
+	finishedNames     []string
+	finishedJoinCount int
+	report            ChurnReport
 }
 
 // Churn joins, drains, restarts and crashes nodes at random, keeping the network near its present
@@ -110,21 +116,22 @@ func (n *Network) Churn(ctx context.Context, options ChurnOptions) (*ChurnReport
 		ctx, cancel = context.WithTimeout(ctx, options.Duration)
 		defer cancel()
 	}
-	ticker := time.NewTicker(time.Duration(float64(time.Second) / options.Rate))
-	defer ticker.Stop()
+	interval := time.Duration(float64(time.Second) / options.Rate)
 	var workers sync.WaitGroup
 	startedAt, startedCount := time.Now(), 0
-	for ctx.Err() == nil && err == nil {
-		var action ChurnAction
-		var name string
-		if action, name, err = churn.chooseAction(ctx); action != "" {
-			startedCount++
-			workers.Go(func() { churn.runAction(ctx, action, name, n.ReportProgress) })
+	for nextTurnAt := startedAt; ctx.Err() == nil && err == nil; {
+		var statuses []NodeStatus
+		statuses, err = churn.observeNodes(ctx)
+		// A large network takes longer to observe than one interval, so several turns may be due.
+		for turnCount := 0; err == nil && !nextTurnAt.After(time.Now()); turnCount++ {
+			nextTurnAt = nextTurnAt.Add(interval)
+			if action, name := churn.chooseAction(statuses, time.Duration(turnCount)*interval); action != "" {
+				startedCount++
+				workers.Go(func() { churn.runAction(ctx, action, name, n.ReportProgress) })
+			}
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, time.Until(nextTurnAt)); ctx.Err() != nil {
 			err = nil
-		case <-ticker.C:
 		}
 	}
 	actionsPerSecond := float64(startedCount) / time.Since(startedAt).Seconds()
@@ -156,17 +163,28 @@ func (n *Network) newChurner(options ChurnOptions) (*churner, error) {
 	}, err
 }
 
-// chooseAction reserves an action and its node. It returns no action if none is within the limits.
-func (c *churner) chooseAction(ctx context.Context) (action ChurnAction, name string, err error) {
-	statuses, err := c.network.collectStatuses(ctx, nil, reportLimits)
-	if err != nil {
-		return "", "", err
+// observeNodes returns the statuses for the next turns. An action that ends meanwhile keeps its
+// reservation until the next call, because the statuses may not show its effect.
+func (c *churner) observeNodes(ctx context.Context) ([]NodeStatus, error) {
+	c.mutex.Lock()
+	for _, name := range c.finishedNames {
+		delete(c.busy, name)
 	}
+	c.joinCount -= c.finishedJoinCount
+	c.finishedNames, c.finishedJoinCount = nil, 0
+	failureCount := len(c.report.Failures)
+	c.mutex.Unlock()
+	if failureCount >= maxChurnFailures {
+		return nil, fmt.Errorf("stopped early after %d failures", failureCount)
+	}
+	return c.network.collectStatuses(ctx, nil, reportLimits)
+}
+
+// chooseAction reserves an action and its node. It returns no action if none is within the limits.
+// backlog is the scheduled time of the turns that were taken on the same statuses.
+func (c *churner) chooseAction(statuses []NodeStatus, backlog time.Duration) (action ChurnAction, name string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.report.Failures) >= maxChurnFailures {
-		return "", "", fmt.Errorf("stopped early after %d failures", len(c.report.Failures))
-	}
 	// A node that is still joining is not in the roster yet, so it does not count as down.
 	members := filterSlice(statuses, func(status NodeStatus) bool {
 		return status.State == Draining || status.State == Active && (!status.isOwned || status.isVoter())
@@ -187,9 +205,9 @@ func (c *churner) chooseAction(ctx context.Context) (action ChurnAction, name st
 			actions = append(actions, ChurnDrain)
 		}
 	}
-	if len(actions) == 0 {
+	if len(actions) == 0 || backlog > maxChurnBacklog {
 		c.report.Skipped++
-		return "", "", nil
+		return "", ""
 	}
 	if action = actions[c.random.IntN(len(actions))]; action == ChurnJoin {
 		c.joinCount++
@@ -197,7 +215,7 @@ func (c *churner) chooseAction(ctx context.Context) (action ChurnAction, name st
 		name = candidates[c.random.IntN(len(candidates))].Name
 		c.busy[name] = action
 	}
-	return action, name, nil
+	return action, name
 }
 
 // runAction runs to the end even if ctx ends, so that no node is left down.
@@ -209,9 +227,10 @@ func (c *churner) runAction(ctx context.Context, action ChurnAction, name string
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.busy, name)
 	if action == ChurnJoin {
-		c.joinCount--
+		c.finishedJoinCount++
+	} else {
+		c.finishedNames = append(c.finishedNames, name)
 	}
 	if err != nil {
 		c.report.Failures = append(c.report.Failures, fmt.Sprintf("%s %s: %v", action, FormatNames(names), err))

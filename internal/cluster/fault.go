@@ -95,7 +95,7 @@ func (n *Network) Fault(ctx context.Context, options FaultOptions) ([]string, er
 	}
 	n.ReportProgress("%s for %s: %s", options.Action, options.Duration, FormatNames(affected))
 	clock.Sleep(ctx, options.Duration)
-	undoCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*actionTimeout)
+	undoCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*(actionTimeout+maxExtraTimeout))
 	defer cancel()
 	_, undoErr := n.applyFaultAction(undoCtx, host.ActionRequest{Action: rule.undo, Names: affected, Cut: request.Cut})
 	if undoErr == nil {

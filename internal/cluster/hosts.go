@@ -2,10 +2,9 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -18,22 +17,28 @@ import (
 
 // Every call to an agent has its own timeout, so that a dead or slow host delays no other.
 const (
-	queryTimeout  = 5 * time.Second
-	actionTimeout = 25 * time.Second
+	connectTimeout = 5 * time.Second
+	queryTimeout   = 5 * time.Second
+	actionTimeout  = 25 * time.Second
+
+	// Each timeout grows with the network, because this machine and the path to the hosts set up all
+	// connections at once: by 0.15 s for 10 hosts, and by 15 s for 1,000.
+	extraTimeoutPerHost = 15 * time.Millisecond
+	maxExtraTimeout     = 20 * time.Second
 )
 
-// getAgentHTTPClient returns the client that authenticates to the network's agents.
-func (n *Network) getAgentHTTPClient() (*http.Client, error) {
-	n.agentClientMutex.Lock()
-	defer n.agentClientMutex.Unlock()
-	if n.agentClient == nil {
-		credential, err := p2p.ReadCredential(n.getPath(CredentialFileName))
-		if err != nil {
-			return nil, err
-		}
-		n.agentClient = agent.NewHTTPClient(credential)
-	}
-	return n.agentClient, nil
+// hostGroup is a set of hosts that are called together.
+type hostGroup struct {
+	network     *Network
+	genesisHash chain.Hash
+	addresses   []string
+	// extraTimeout is added to every timeout. It depends on the size of the network, not of the group.
+	extraTimeout time.Duration
+}
+
+func (n *Network) newHostGroup(current *state, addresses []string) hostGroup {
+	hostCount := max(len(current.Hosts), len(addresses))
+	return hostGroup{n, current.GenesisHash, addresses, min(maxExtraTimeout, time.Duration(hostCount)*extraTimeoutPerHost)}
 }
 
 // ConnectHost returns the host that Node.Host or HostRecord.Address names. It sends nothing yet.
@@ -42,33 +47,61 @@ func (n *Network) ConnectHost(address string) (host.Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.connectHost(address, current.GenesisHash)
+	return n.newHostGroup(current, nil).connectHost(address)
 }
 
-func (n *Network) connectHost(address string, genesisHash chain.Hash) (host.Host, error) {
+func (g hostGroup) connectHost(address string) (host.Host, error) {
 	if address == LocalHost {
-		return n.local, nil
+		return g.network.local, nil
 	}
-	return n.connectAgent(address, genesisHash)
+	return g.connectAgent(address)
 }
 
-func (n *Network) connectAgent(address string, genesisHash chain.Hash) (*agent.Client, error) {
-	httpClient, err := n.getAgentHTTPClient()
+func (g hostGroup) connectAgent(address string) (*agent.Client, error) {
+	n := g.network
+	n.agentClientMutex.Lock()
+	defer n.agentClientMutex.Unlock()
+	if n.agentClient == nil {
+		credential, err := p2p.ReadCredential(n.getPath(CredentialFileName))
+		if err != nil {
+			return nil, err
+		}
+		n.agentClient = agent.NewHTTPClient(credential, connectTimeout+g.extraTimeout)
+	}
+	return agent.NewClient(n.agentClient, address, g.genesisHash), nil
+}
+
+// extendTimeout returns the timeout of one call to address. A host whose previous call timed out
+// gets no extension, so that a command which polls waits long for a dead host only once.
+func (g hostGroup) extendTimeout(address string, timeout time.Duration) time.Duration {
+	if _, hasTimedOut := g.network.timedOutHosts.Load(address); hasTimedOut {
+		return timeout
+	}
+	return timeout + g.extraTimeout
+}
+
+// callHost runs call on one host. timeout applies to agents only: the calls of this machine have
+// their own limits.
+func (g hostGroup) callHost(ctx context.Context, address string, timeout time.Duration, call func(context.Context, host.Host) error) error {
+	target, err := g.connectHost(address)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return agent.NewClient(httpClient, address, genesisHash), nil
+	if address == LocalHost {
+		return call(ctx, target)
+	}
+	timeout = g.extendTimeout(address, timeout)
+	callCtx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %s", timeout))
+	defer cancel()
+	if err = call(callCtx, target); err == nil {
+		g.network.timedOutHosts.Delete(address)
+	} else if ctx.Err() == nil && (callCtx.Err() != nil || os.IsTimeout(err)) {
+		g.network.timedOutHosts.Store(address, struct{}{})
+	}
+	return err
 }
 
-// hostGroup is a set of hosts that are called together.
-type hostGroup struct {
-	network     *Network
-	genesisHash chain.Hash
-	addresses   []string
-}
-
-// callHosts calls all hosts of group in parallel, and returns each one's result or error. timeout
-// applies to agents only: the calls of this machine have their own limits.
+// callHosts calls all hosts of group in parallel, and returns each one's result or error.
 func callHosts[T any](ctx context.Context, group hostGroup, timeout time.Duration,
 	call func(ctx context.Context, address string, target host.Host) (T, error),
 ) (map[string]T, map[string]error) {
@@ -77,17 +110,11 @@ func callHosts[T any](ctx context.Context, group hostGroup, timeout time.Duratio
 	var workers sync.WaitGroup
 	for _, address := range group.addresses {
 		workers.Go(func() {
-			callCtx := ctx
-			if address != LocalHost {
-				var cancel context.CancelFunc
-				callCtx, cancel = context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %s", timeout))
-				defer cancel()
-			}
 			var result T
-			target, err := group.network.connectHost(address, group.genesisHash)
-			if err == nil {
-				result, err = call(callCtx, address, target)
-			}
+			err := group.callHost(ctx, address, timeout, func(ctx context.Context, target host.Host) (err error) {
+				result, err = call(ctx, address, target)
+				return err
+			})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -107,33 +134,19 @@ func (n *Network) groupByHost(current *state, nodes []Node) (hostGroup, map[stri
 	for _, node := range nodes {
 		namesByHost[node.Host] = append(namesByHost[node.Host], node.Name)
 	}
-	return hostGroup{n, current.GenesisHash, slices.Sorted(maps.Keys(namesByHost))}, namesByHost
+	return n.newHostGroup(current, slices.Sorted(maps.Keys(namesByHost))), namesByHost
 }
 
 // groupAllHosts returns every host of the network, those without nodes included.
 func (n *Network) groupAllHosts(current *state) hostGroup {
 	if len(current.Hosts) == 0 {
-		return hostGroup{n, current.GenesisHash, []string{LocalHost}}
+		return n.newHostGroup(current, []string{LocalHost})
 	}
-	return hostGroup{n, current.GenesisHash, mapSlice(current.Hosts, func(record HostRecord) string { return record.Address })}
+	return n.newHostGroup(current, mapSlice(current.Hosts, func(record HostRecord) string { return record.Address }))
 }
 
 func describeHosts(ctx context.Context, group hostGroup) (map[string]host.Description, map[string]error) {
 	return callHosts(ctx, group, queryTimeout, func(ctx context.Context, _ string, target host.Host) (host.Description, error) {
 		return target.Describe(ctx)
 	})
-}
-
-// reportHostFailures names each failed host as progress.
-func (n *Network) reportHostFailures(failures map[string]error) {
-	for _, address := range slices.Sorted(maps.Keys(failures)) {
-		n.ReportProgress("host %s: %v", address, failures[address])
-	}
-}
-
-// joinHostFailures returns one error that names each failed host, or nil.
-func joinHostFailures(failures map[string]error) error {
-	return errors.Join(mapSlice(slices.Sorted(maps.Keys(failures)), func(address string) error {
-		return fmt.Errorf("host %s: %w", address, failures[address])
-	})...)
 }

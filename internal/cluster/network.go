@@ -21,6 +21,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -60,6 +61,11 @@ type Network struct {
 
 	agentClientMutex sync.Mutex
 	agentClient      *http.Client // created on first use
+	// timedOutHosts holds the address of each host whose last call timed out.
+	timedOutHosts sync.Map
+
+	// lastRead saves decoding the state file again while its contents are the same.
+	lastRead atomic.Pointer[decodedState]
 }
 
 // New returns a handle on directory, which need not hold a network yet.

@@ -35,11 +35,13 @@ func (g OutlierGroup) String() string {
 }
 
 // FormatNames joins names with spaces, and abbreviates a long list.
-func FormatNames(names []string) string {
-	if len(names) <= maxListedNames {
+func FormatNames(names []string) string { return abbreviateNames(names, maxListedNames) }
+
+func abbreviateNames(names []string, maxCount int) string {
+	if len(names) <= maxCount {
 		return strings.Join(names, " ")
 	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], " "), len(names)-maxListedNames)
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxCount], " "), len(names)-maxCount)
 }
 
 func formatNodeCount(count int) string { return english.Plural(count, "node", "") }

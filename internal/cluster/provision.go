@@ -95,10 +95,10 @@ func (n *Network) createOnHosts(ctx context.Context, current *state, entries []n
 	holders := filterSlice(group.addresses, func(address string) bool { return hasAccounts[address] })
 	receivers := group
 	receivers.addresses = filterSlice(group.addresses, func(address string) bool { return !hasAccounts[address] })
-	dropFailedHosts(n.distributeFile(ctx, receivers, holders,
+	dropFailedHosts(distributeFile(ctx, receivers, holders,
 		host.File{Kind: host.AccountsFile, Hash: genesis.AccountsHash}, n.getPath(host.GenesisDirectoryName, chain.AccountsFileName)))
 	if inputs.snapshotPath != "" {
-		dropFailedHosts(n.distributeFile(ctx, group, nil, host.File{Kind: host.SnapshotFile, Hash: inputs.snapshotHash}, inputs.snapshotPath))
+		dropFailedHosts(distributeFile(ctx, group, nil, host.File{Kind: host.SnapshotFile, Hash: inputs.snapshotHash}, inputs.snapshotPath))
 	}
 
 	created, createFailures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]host.NodeInfo, error) {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ type Selector struct {
 	Names []string `json:"names,omitempty"`
 	All   bool     `json:"all,omitempty"`
 	Site  string   `json:"site,omitempty"`
-	// Host is an agent's address, with or without its port.
+	// Host is a comma-separated list of agents' addresses, each with or without its port.
 	Host    string `json:"host,omitempty"`
 	Health  string `json:"health,omitempty"`
 	Release string `json:"release,omitempty"`
@@ -60,13 +61,15 @@ func (s Selector) Validate() error {
 	return nil
 }
 
+func (s Selector) matchesLocation(node Node) bool {
+	hostName, _, _ := net.SplitHostPort(node.Host)
+	matchesHost := func(expected string) bool { return expected != "" && (expected == node.Host || expected == hostName) }
+	return cmp.Or(s.Site, node.Site) == node.Site && (s.Host == "" || slices.ContainsFunc(strings.Split(s.Host, ","), matchesHost))
+}
+
 func (s Selector) matchesFilters(status NodeStatus) bool {
-	hostName, _, _ := net.SplitHostPort(status.Host)
-	matchesField := func(expected string, values ...string) bool {
-		return expected == "" || slices.Contains(values, expected)
-	}
-	return (len(s.Names) == 0 || slices.Contains(s.Names, status.Name)) && matchesField(s.Site, status.Site) &&
-		matchesField(s.Host, status.Host, hostName) && matchesField(s.Health, status.Health) && matchesField(s.Release, status.Release)
+	return (len(s.Names) == 0 || slices.Contains(s.Names, status.Name)) && s.matchesLocation(status.Node) &&
+		cmp.Or(s.Health, status.Health) == status.Health && cmp.Or(s.Release, status.Release) == status.Release
 }
 
 // applicability says how an operation relates to one node.
@@ -133,8 +136,25 @@ func (s Selector) drawNodes(candidates []NodeStatus, classify func(NodeStatus) a
 	return chosen, nil
 }
 
-// resolveSelector returns the nodes that an operation acts on. Their
-// Detail is set only if selector filters by health. An empty selector is an error.
+// collectCandidates returns the statuses that selector.selectNodes needs. It contacts no host that
+// the selector's names, site or hosts rule out.
+func (n *Network) collectCandidates(ctx context.Context, selector Selector, limits statusLimits) ([]NodeStatus, error) {
+	current, err := n.readState()
+	if err != nil {
+		return nil, err
+	}
+	names := selector.Names
+	if len(names) == 0 {
+		names = mapSlice(filterSlice(current.listNodes(), selector.matchesLocation), func(node Node) string { return node.Name })
+	}
+	if len(names) == 0 {
+		return []NodeStatus{}, nil
+	}
+	return n.collectStatuses(ctx, names, limits)
+}
+
+// resolveSelector returns the nodes that an operation acts on. Their Detail is set only if selector
+// filters by health. An empty selector is an error.
 func (n *Network) resolveSelector(ctx context.Context, selector Selector, classify func(NodeStatus) applicability) ([]NodeStatus, error) {
 	if selector.IsEmpty() {
 		return nil, newOptionError("a selector is required: node names, --all, --site, --host, --health, --release, --fraction or --count")
@@ -147,7 +167,7 @@ func (n *Network) resolveSelector(ctx context.Context, selector Selector, classi
 	if selector.Health == "" {
 		limits.probeTimeout = 0
 	}
-	statuses, err := n.collectStatuses(ctx, selector.Names, limits)
+	statuses, err := n.collectCandidates(ctx, selector, limits)
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,14 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -101,17 +105,40 @@ type state struct {
 	Nodes []nodeEntry `json:"nodes"`
 }
 
+// decodedState is a state with the bytes that it was decoded from. It is immutable.
+type decodedState struct {
+	encoded []byte
+	state   state
+}
+
+// readState returns a copy of the stored state, which the caller may modify.
 func (n *Network) readState() (*state, error) {
-	current, err := statefile.ReadJSON[state](n.getPath(stateFileName))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	path := n.getPath(stateFileName)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w in %s: run 'snownet up', or pass another --dir", ErrNoNetwork, n.directory)
-	case err != nil:
+	} else if err != nil {
 		return nil, err
-	case current.Version != stateVersion:
-		return nil, fmt.Errorf("%s has format version %d, expected %d", n.getPath(stateFileName), current.Version, stateVersion)
 	}
-	return &current, nil
+	decoded := n.lastRead.Load()
+	if decoded == nil || !bytes.Equal(decoded.encoded, encoded) {
+		decoded = &decodedState{encoded: encoded}
+		if err := json.Unmarshal(encoded, &decoded.state); err != nil {
+			return nil, fmt.Errorf("decode %s: %w", path, err)
+		}
+		if decoded.state.Version != stateVersion {
+			return nil, fmt.Errorf("%s has format version %d, expected %d", path, decoded.state.Version, stateVersion)
+		}
+		n.lastRead.Store(decoded)
+	}
+	return decoded.state.clone(), nil
+}
+
+func (s *state) clone() *state {
+	cloned := *s
+	cloned.Hosts, cloned.Nodes = slices.Clone(s.Hosts), slices.Clone(s.Nodes)
+	cloned.Settings.Sites, cloned.Settings.SiteRoundTripsMs = slices.Clone(s.Settings.Sites), slices.Clone(s.Settings.SiteRoundTripsMs)
+	return &cloned
 }
 
 // updateState applies change under the state lock, and stores the result unless change fails.

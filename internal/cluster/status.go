@@ -21,7 +21,7 @@ const (
 type statusLimits struct{ probeTimeout, hostTimeout time.Duration }
 
 var (
-	// reportLimits keep GetStatus under 2 s, whatever is dead.
+	// reportLimits keep GetStatus under 2 s on a few hosts, whatever is dead.
 	reportLimits = statusLimits{probeTimeout: time.Second, hostTimeout: 1800 * time.Millisecond}
 	// decisionLimits are longer, so that a busy node is not mistaken for a failed one.
 	decisionLimits = statusLimits{probeTimeout: 2 * time.Second, hostTimeout: queryTimeout}
@@ -75,12 +75,12 @@ type Report struct {
 }
 
 // GetStatus reports on the selected nodes, or on all if selector is empty. It asks each host once,
-// and returns within 2 s.
+// and waits 1.8 s for a silent one, plus 15 ms for each host of the network.
 func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, error) {
 	if err := selector.Validate(); err != nil {
 		return nil, err
 	}
-	statuses, err := n.collectStatuses(ctx, selector.Names, reportLimits)
+	statuses, err := n.collectCandidates(ctx, selector, reportLimits)
 	if err != nil {
 		return nil, err
 	}
