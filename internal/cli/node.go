@@ -113,7 +113,7 @@ func (f *nodeFlags) register(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&config.BootstrapAddresses, "bootstrap-addresses", nil, "peer `addresses` of other nodes; one live node is enough")
 	flags.BoolVar(&config.Archive, "archive", false, "keep and backfill all history")
 	flags.Int64Var(&config.RetentionBytes, "retention-bytes", store.DefaultRetentionBytes, "size limit of the history")
-	flags.Float64Var(&config.BackfillMiBPerSecond, "backfill-mib-per-second", node.DefaultBackfillMiBPerSecond, "rate limit for downloading older history")
+	flags.Float64Var(&config.BackfillMiBPerSecond, "backfill-mib-per-second", node.DefaultBackfillMiBPerSecond, "rate limit for an archive node's download of older history; other nodes use an eighth")
 	flags.Uint64Var(&config.MinBackfillHeight, "min-backfill-height", 0, "download no history below this `height`, unless the node is an archive")
 	flags.BoolVar(&config.DisableBackfill, "disable-backfill", false, "download no older history")
 	flags.StringVar(&config.PprofAddress, "pprof-address", "", "loopback `ip:port` for Go profiles (default: none)")

@@ -29,6 +29,16 @@ type fileCopy struct {
 	err            error
 }
 
+// DistributeFile copies the file at path, which the host holder has already, to the hosts at
+// addresses. It returns the error of each host that failed.
+func (n *Network) DistributeFile(ctx context.Context, addresses []string, holder string, file host.File, path string) (map[string]error, error) {
+	current, err := n.readState()
+	if err != nil {
+		return nil, err
+	}
+	return distributeFile(ctx, n.newHostGroup(current, addresses), []string{holder}, file, path), nil
+}
+
 // distributeFile puts the file at path on the hosts of group, and returns the hosts that failed.
 // holders have it already. Every host that receives the file serves it to others, so the time
 // grows with the logarithm of the host count.

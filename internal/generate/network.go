@@ -6,21 +6,11 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/cluster"
 	"rowena.example/snownet/internal/host"
 	"rowena.example/snownet/internal/store/vfs"
-)
-
-const (
-	// maxParallelHosts bounds the copies of the snapshot that are in flight.
-	maxParallelHosts = 16
-	// installTimeout bounds the installation on one host.
-	installTimeout = 5 * time.Minute
 )
 
 // Report describes a generated chain.
@@ -32,6 +22,8 @@ type Report struct {
 	// ArchiveNodes hold every block. The other nodes start from the snapshot, archive nodes on other
 	// hosts included.
 	ArchiveNodes []string `json:"archive_nodes"`
+	// SkippedNodes are on hosts that failed. They start at the genesis, and catch up from their peers.
+	SkippedNodes []string `json:"skipped_nodes,omitempty"`
 }
 
 // CreateNetwork creates a network whose nodes, once started, continue a generated chain. The host of
@@ -73,10 +65,11 @@ func fillNetwork(ctx context.Context, network *cluster.Network, options Options)
 		network.ReportProgress("finishing the installation of the chain that an interrupted command generated")
 	}
 	// A node may have been started meanwhile.
+	var report *Report
 	if nodes, err = listUnstartedNodes(network); err == nil {
 		// The installation is not canceled, since nodes that are left at the genesis could start another chain.
 		ctx = context.WithoutCancel(ctx)
-		if err := installChain(ctx, network, staged.Head, source, nodes); err != nil {
+		if report, err = installChain(ctx, network, staged.Head, source, nodes); err != nil {
 			return nil, fmt.Errorf("install the chain: %w; run the command again before 'snownet up'", err)
 		}
 	}
@@ -85,7 +78,7 @@ func fillNetwork(ctx context.Context, network *cluster.Network, options Options)
 	if _, removeErr := removeStagingTask.Call(ctx, sourceHost, struct{}{}); err != nil || removeErr != nil {
 		return nil, errors.Join(err, removeErr)
 	}
-	return buildReport(staged.Head, source, nodes)
+	return report, nil
 }
 
 func listUnstartedNodes(network *cluster.Network) ([]cluster.Node, error) {
@@ -97,52 +90,4 @@ func listUnstartedNodes(network *cluster.Network) ([]cluster.Node, error) {
 		return nil, fmt.Errorf("the network in %s has already run: pass another --dir, or run 'snownet down --delete' first", network.GetDirectory())
 	}
 	return network.ListNodes()
-}
-
-// installChain gives head to source first, which makes a repeated command keep the staged chain.
-func installChain(ctx context.Context, network *cluster.Network, head encodedHead, source cluster.Node, nodes []cluster.Node) error {
-	installOnHost := func(address string, nodes ...cluster.Node) error {
-		ctx, cancel := context.WithTimeout(ctx, installTimeout)
-		defer cancel()
-		target, err := network.ConnectHost(address)
-		if err == nil {
-			_, err = installTask.Call(ctx, target, installRequest{
-				Head: head, Nodes: nodes, LinksHistory: address == source.Host, LimitsBackfill: address != cluster.LocalHost,
-			})
-		}
-		if err != nil {
-			return fmt.Errorf("host %s: %w", address, err)
-		}
-		return nil
-	}
-	if err := installOnHost(source.Host, source); err != nil {
-		return err
-	}
-	nodesByHost := map[string][]cluster.Node{}
-	for _, node := range nodes {
-		if node.Name != source.Name {
-			nodesByHost[node.Host] = append(nodesByHost[node.Host], node)
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(maxParallelHosts)
-	for address, nodes := range nodesByHost {
-		group.Go(func() error { return installOnHost(address, nodes...) })
-	}
-	return group.Wait()
-}
-
-func buildReport(head encodedHead, source cluster.Node, nodes []cluster.Node) (*Report, error) {
-	manifest, tail, err := head.decode()
-	if err != nil {
-		return nil, err
-	}
-	last := tail[len(tail)-1]
-	report := &Report{last.Height, last.ID, manifest.Height, manifest.ComputeHash(), []string{}}
-	for _, node := range nodes {
-		if node.Archive && node.Host == source.Host {
-			report.ArchiveNodes = append(report.ArchiveNodes, node.Name)
-		}
-	}
-	return report, nil
 }

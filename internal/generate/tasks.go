@@ -1,9 +1,11 @@
 package generate
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -21,8 +23,9 @@ const bytesPerTransfer = 97
 
 // encodedHead is what a node starts from: a snapshot, and the accepted blocks after it.
 type encodedHead struct {
-	Snapshot []byte   `json:"snapshot"`
-	Tail     [][]byte `json:"tail"`
+	// Snapshot names the host's shared file that holds the encoded state.
+	Snapshot host.File `json:"snapshot"`
+	Tail     [][]byte  `json:"tail"`
 }
 
 type stageRequest struct {
@@ -86,7 +89,7 @@ func newStageTask(reportProgress func(transferCount int64)) host.Task[stageReque
 			case !statefile.Exists(staging):
 				return fmt.Errorf("%s already holds a generated chain: run 'snownet up', or 'snownet down --delete' first", request.SourceName)
 			}
-			response.Head, err = readStagedHead(staging)
+			response.Head, err = shareStagedHead(ctx, local)
 			return err
 		})
 		return response, err
@@ -115,7 +118,9 @@ func stageChain(ctx context.Context, local *host.Local, request stageRequest) er
 	})
 }
 
-func readStagedHead(staging string) (head encodedHead, err error) {
+// shareStagedHead writes the staged snapshot to a shared file, which other hosts can copy.
+func shareStagedHead(ctx context.Context, local *host.Local) (head encodedHead, err error) {
+	staging := getStagingPath(local)
 	err = store.Use(staging, store.Options{Archive: true}, func(staged *store.Store) (err error) {
 		replayErr := staged.Log.Replay(func(record chain.Record) error {
 			if record.Kind == chain.BlockRecord {
@@ -127,19 +132,33 @@ func readStagedHead(staging string) (head encodedHead, err error) {
 		if replayErr != nil || len(head.Tail) == 0 || len(manifests) == 0 {
 			return errors.Join(replayErr, fmt.Errorf("%s holds no complete chain", staging))
 		}
-		head.Snapshot, err = staged.Snapshots.Read(manifests[0].Height)
-		return err
+		snapshot, err := staged.Snapshots.Read(manifests[0].Height)
+		if err != nil {
+			return err
+		}
+		head.Snapshot = host.File{Kind: host.SnapshotFile, Hash: chain.ComputeHash(snapshot)}
+		return local.WriteFile(ctx, head.Snapshot, bytes.NewReader(snapshot))
 	})
 	return head, err
 }
 
-// decode checks that the last block of the tail carries the snapshot's hash.
-func (h encodedHead) decode() (store.Manifest, []*chain.Block, error) {
+// readSnapshot returns the encoded state from holder.
+func (h encodedHead) readSnapshot(ctx context.Context, holder host.Host) ([]byte, error) {
+	contents, err := holder.ReadFile(ctx, h.Snapshot)
+	if err != nil {
+		return nil, fmt.Errorf("read the generated snapshot: %w", err)
+	}
+	snapshot, err := io.ReadAll(io.LimitReader(contents, store.MaxSnapshotBytes))
+	return snapshot, errors.Join(err, contents.Close())
+}
+
+// decode checks that the last block of the tail carries the hash of snapshot.
+func (h encodedHead) decode(snapshot []byte) (store.Manifest, []*chain.Block, error) {
 	tail, err := chain.DecodeBlocks(h.Tail)
 	if err != nil || len(tail) == 0 {
 		return store.Manifest{}, nil, errors.Join(errors.New("the snapshot must be followed by valid blocks"), err)
 	}
-	manifest, last := store.NewManifest(tail[0].Height-1, tail[0].Parent, h.Snapshot), tail[len(tail)-1]
+	manifest, last := store.NewManifest(tail[0].Height-1, tail[0].Parent, snapshot), tail[len(tail)-1]
 	if hash := manifest.ComputeHash(); hash != last.SnapshotHash {
 		return store.Manifest{}, nil, fmt.Errorf("the snapshot has hash %s, but block %d carries %s", hash, last.Height, last.SnapshotHash)
 	}
@@ -148,7 +167,11 @@ func (h encodedHead) decode() (store.Manifest, []*chain.Block, error) {
 
 // installHead can be repeated. It refuses a node that has another chain.
 func installHead(ctx context.Context, local *host.Local, request installRequest) (struct{}, error) {
-	manifest, tail, err := request.Head.decode()
+	snapshot, err := request.Head.readSnapshot(ctx, local)
+	if err != nil {
+		return struct{}{}, err
+	}
+	manifest, tail, err := request.Head.decode(snapshot)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -162,7 +185,7 @@ func installHead(ctx context.Context, local *host.Local, request installRequest)
 			}
 			// Committing the tail twice is harmless: a replay skips heights that it has accepted.
 			err := store.Use(dataDirectory, store.Options{Archive: true}, func(target *store.Store) error {
-				return storeHead(target, manifest, request.Head.Snapshot, tail)
+				return storeHead(target, manifest, snapshot, tail)
 			})
 			if err == nil && node.Archive && request.LinksHistory {
 				err = store.LinkHistory(getStagingPath(local), dataDirectory)

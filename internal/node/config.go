@@ -49,7 +49,8 @@ type Config struct {
 	// Archive keeps and backfills all history, instead of RetentionBytes of it.
 	Archive        bool  `json:"archive,omitempty"`
 	RetentionBytes int64 `json:"retention_bytes,omitempty"`
-	// BackfillMiBPerSecond throttles the download of older history. 0 means the default.
+	// BackfillMiBPerSecond throttles an archive node's download of older history. Other nodes use an
+	// eighth of it. 0 means the default.
 	BackfillMiBPerSecond float64 `json:"backfill_mib_per_second,omitempty"`
 	// DisableBackfill saves the traffic and CPU of backfill. It is off because a node without
 	// history asks its peers about every old transfer. Turn it on to measure a network right after

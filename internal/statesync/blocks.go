@@ -27,7 +27,7 @@ func (s *Syncer) syncBlocks(ctx context.Context, replica Replica, peers survey, 
 	if err != nil {
 		return err
 	}
-	holders := peers.listHolders(head.Height+1, target)
+	holders := peers.excludeArchives(peers.listHolders(head.Height+1, target))
 	headers, err := askAny(ctx, s.client, holders, rand.Int(), func(peer chain.ValidatorID) ([]linkedHeader, error) {
 		headers, err := s.client.fetchHeaders(ctx, peer, head.Height+1, target)
 		if err == nil && headers[len(headers)-1].id != anchor.id {

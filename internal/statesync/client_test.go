@@ -49,6 +49,38 @@ func TestBackfillSkipsPeersThatHaveNotCheckedTheirOutcomes(t *testing.T) {
 	}
 }
 
+func TestBackfillOfRecentHistoryEndsIfNoSampledPeerHoldsIt(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	network.addPeer(c, 12, 19)
+	node := network.addPeer(c, 12, 19)
+	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
+	for range maxSurveysWithoutHolder {
+		require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false), errNoPeers)
+	}
+	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false))
+	require.Equal(t, maxSurveysWithoutHolder, network.callCounts[methodSummary])
+	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers, "an archive node keeps trying")
+}
+
+func TestNewNodeDownloadsNothingFromAnArchiveIfOtherPeersHoldTheData(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(39, 0)
+	archive := network.addPeer(c, 1, 39, 20)
+	archive.Archive = true
+	archive.storage.History.SetArchive(true)
+	for range minOtherHolders {
+		network.addPeer(c, 21, 39, 20)
+	}
+	network.intercept = func(to *testPeer, method string, _ []byte) error {
+		if to == archive && (method == methodSnapshotChunk || method == methodBlocks) {
+			t.Errorf("the archive node served %s", method)
+		}
+		return nil
+	}
+	node := network.addPeer(c, 1, 0)
+	node.expectStep(c, StoredSnapshot, 20)
+	node.expectStep(c, ImportedBlocks, 39)
+}
+
 func TestLookupAsksArchiveFirstAndNeverGuesses(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
 	for range 10 {

@@ -61,6 +61,7 @@ type summary struct {
 	Epoch     uint32        `json:"epoch"`
 	Ranges    []store.Range `json:"ranges"`
 	Snapshots []uint64      `json:"snapshots"`
+	IsArchive bool          `json:"is_archive,omitempty"`
 }
 
 // findRange returns the stored range that contains height, or the zero Range.

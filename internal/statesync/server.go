@@ -49,7 +49,7 @@ func ServeChain(network Network, storage *store.Store, checkServable func() erro
 }
 
 func buildSummary(storage *store.Store) (summary, error) {
-	result := summary{Ranges: storage.History.ListRanges()}
+	result := summary{Ranges: storage.History.ListRanges(), IsArchive: storage.History.IsArchive()}
 	for _, manifest := range storage.Snapshots.List() {
 		result.Snapshots = append(result.Snapshots, manifest.Height)
 	}

@@ -30,7 +30,7 @@ var (
 func (s *Syncer) syncSnapshot(ctx context.Context, peers survey, heights []uint64) (failures error) {
 	for _, height := range heights {
 		startedAt := time.Now()
-		holders := peers.listPeers(func(offer summary) bool { return slices.Contains(offer.Snapshots, height) })
+		holders := peers.excludeArchives(peers.listPeers(func(offer summary) bool { return slices.Contains(offer.Snapshots, height) }))
 		manifest, err := s.fetchManifest(ctx, peers, holders, height)
 		if err == nil {
 			err = s.downloadSnapshot(ctx, holders, manifest)

@@ -9,6 +9,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
+// minOtherHolders lets a download go on after one of its peers has failed.
+const minOtherHolders = 2
+
 // survey holds the summaries of a sample of peers, all of the newest epoch that any of them reported.
 type survey struct {
 	summaries map[chain.ValidatorID]summary
@@ -44,6 +47,16 @@ func (s survey) listPeers(matches func(summary) bool) (peers []chain.ValidatorID
 		}
 	}
 	return peers
+}
+
+// excludeArchives returns the holders to download from. The few archive nodes are in the sample of
+// every new node, so they are left out if there are minOtherHolders others.
+func (s survey) excludeArchives(holders []chain.ValidatorID) []chain.ValidatorID {
+	others := slices.DeleteFunc(slices.Clone(holders), func(peer chain.ValidatorID) bool { return s.summaries[peer].IsArchive })
+	if len(others) < minOtherHolders {
+		return holders
+	}
+	return others
 }
 
 // listHolders returns the peers that hold every block from first to last.

@@ -227,6 +227,9 @@ func (h *History) sumSizesAbove(height uint64) (size int64) {
 // SetArchive switches between keeping all history and keeping Options.RetentionBytes of it.
 func (h *History) SetArchive(isArchive bool) { h.isArchive.Store(isArchive) }
 
+// IsArchive reports whether all history is kept.
+func (h *History) IsArchive() bool { return h.isArchive.Load() }
+
 func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unsealedLimit int) (err error) {
 	if err := validateOutcomes(block); err != nil {
 		return err
