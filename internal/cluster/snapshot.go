@@ -33,6 +33,8 @@ type snapshotRequest struct {
 	// AcceptedHeight is 0 for a node that does not report it. It is then read from the disk.
 	AcceptedHeight uint64 `json:"accepted_height"`
 	SnapshotDelay  uint64 `json:"snapshot_delay"`
+	// SnapshotInterval tells scheduled snapshots from checkpoints, whose hash no block carries.
+	SnapshotInterval uint64 `json:"snapshot_interval"`
 }
 
 // snapshotResponse has no State if the node has no committed snapshot.
@@ -57,7 +59,7 @@ func readCommittedSnapshot(_ context.Context, local *host.Local, request snapsho
 	paths, err := store.ListSnapshotFiles(dataDirectory)
 	for _, path := range paths {
 		manifest, state, readErr := store.ReadSnapshotFile(path)
-		if readErr == nil && manifest.Height+request.SnapshotDelay <= response.AcceptedHeight {
+		if readErr == nil && manifest.Height%max(request.SnapshotInterval, 1) == 0 && manifest.Height+request.SnapshotDelay <= response.AcceptedHeight {
 			response.State = state
 			return response, nil
 		}
@@ -105,7 +107,7 @@ func (n *Network) fetchSnapshot(ctx context.Context, genesis *chain.Genesis, sou
 		return nil, err
 	}
 	parameters := genesis.Parameters
-	response, err := SnapshotTask.Call(ctx, target, snapshotRequest{source.Name, source.AcceptedHeight, parameters.SnapshotDelay()})
+	response, err := SnapshotTask.Call(ctx, target, snapshotRequest{source.Name, source.AcceptedHeight, parameters.SnapshotDelay(), parameters.SnapshotInterval})
 	switch {
 	case err != nil:
 		return nil, err

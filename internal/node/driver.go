@@ -98,7 +98,7 @@ func (d *driver) run(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	for _, worker := range []func(context.Context) error{
-		d.runLogWriter, d.runVerifier, d.runPublisher, d.runSnapshotter, d.runSupervisor, d.runCatchUp, d.runBackfill,
+		d.runLogWriter, d.runVerifier, d.runPublisher, d.runSnapshotter, d.runCheckpointer, d.runSupervisor, d.runCatchUp, d.runBackfill,
 	} {
 		group.Go(func() error { return worker(ctx) })
 	}

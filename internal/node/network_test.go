@@ -40,9 +40,10 @@ type testNetwork struct {
 }
 
 type testNode struct {
-	network *testNetwork
-	config  Config
-	files   vfs.FileSystem
+	network         *testNetwork
+	config          Config
+	files           vfs.FileSystem
+	logSegmentBytes int64
 
 	node *Node
 	api  *client.Client
@@ -53,6 +54,10 @@ type testNode struct {
 
 // newTestNetwork creates a genesis with a snapshot every 12 blocks, and starts no node.
 func newTestNetwork(t *testing.T, validatorCount int) *testNetwork {
+	return newTestNetworkWithInterval(t, validatorCount, 12)
+}
+
+func newTestNetworkWithInterval(t *testing.T, validatorCount int, snapshotInterval uint64) *testNetwork {
 	t.Parallel()
 	network := &testNetwork{t: t, directory: t.TempDir()}
 	credential := p2p.NewCredential()
@@ -65,7 +70,7 @@ func newTestNetwork(t *testing.T, validatorCount int) *testNetwork {
 		validators = append(validators, chain.Validator{ID: store.NewValidatorID(), Name: fmt.Sprintf("n%d", index), Site: "site0"})
 	}
 	parameters := chain.DefaultParameters()
-	parameters.Depth, parameters.SnapshotInterval = 4, 12
+	parameters.Depth, parameters.SnapshotInterval = 4, snapshotInterval
 	var err error
 	network.genesis, err = chain.NewGenesis(parameters, accounts, validators)
 	require.NoError(t, err)
@@ -141,6 +146,7 @@ func (n *testNode) launch() {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	node.files, n.node, n.cancel, n.exited = n.files, node, cancel, make(chan error, 1)
+	node.logSegmentBytes = n.logSegmentBytes
 	go func() { n.exited <- node.Run(ctx) }()
 }
 

@@ -54,8 +54,9 @@ type Node struct {
 	startedAt  time.Time
 	credential *p2p.Credential
 	control    atomic.Pointer[Control]
-	// files replaces the operating system's file system under the store in tests.
-	files vfs.FileSystem
+	// Tests set files and logSegmentBytes, which replace the store's defaults.
+	files           vfs.FileSystem
+	logSegmentBytes int64
 
 	server *api.Server
 	apiURL string
@@ -170,7 +171,7 @@ func (n *Node) enforceShutdownTimeout(ctx context.Context) error {
 func (n *Node) runValidator(ctx context.Context) error {
 	err := n.logWrite.run(ctx, func() (err error) {
 		n.storage, err = store.Open(n.config.DataDirectory, store.Options{
-			Files: n.files, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
+			Files: n.files, LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
 			MinBackfillHeight: n.config.MinBackfillHeight, RepairLog: true, ReportDamage: n.reportDamage,
 		})
 		return err

@@ -134,6 +134,7 @@ func (s *session) prepareGenesis(ctx context.Context) (err error) {
 	if s.genesis, s.accounts, err = loadGenesis(s.config.GenesisDirectory, s.config.GenesisHash); err != nil {
 		return err
 	}
+	s.storage.Snapshots.SetInterval(s.genesis.Parameters.SnapshotInterval)
 	limitMemory(s.genesis.AccountCount)
 	s.verifier = signature.NewVerifier(s.genesis.Hash, s.accounts)
 	s.server.SetGenesis(s.genesis, s.accounts, s.verifier)

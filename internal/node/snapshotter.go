@@ -6,9 +6,14 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/clock"
 	"rowena.example/snownet/internal/execution"
 	"rowena.example/snownet/internal/store"
 )
+
+// checkpointInterval is the pause between checks of the log's length.
+const checkpointInterval = time.Second
 
 func (d *driver) queueSnapshots(states []*execution.State) {
 	if len(states) > 0 {
@@ -38,12 +43,49 @@ func (d *driver) runSnapshotter(ctx context.Context) error {
 	}
 }
 
+// runCheckpointer bounds the log in bytes. While it is too long, as with full or rival blocks, the
+// node stores snapshots between the scheduled ones. A snapshot holds only durably accepted heights,
+// and prunes only records at or below them.
+func (d *driver) runCheckpointer(ctx context.Context) error {
+	var checkpointHeight uint64
+	for clock.Sleep(ctx, checkpointInterval) {
+		if !d.storage.Log.NeedsCheckpoint() {
+			continue
+		}
+		var state *execution.State
+		d.inspectEngine(func(time.Duration) {
+			if current := d.engine.GetState(); current.Height > checkpointHeight && allowsCheckpoint(d.genesis.Parameters, current.Height) {
+				state = current.Clone()
+			}
+		})
+		if state == nil {
+			continue
+		}
+		checkpointHeight = state.Height
+		if err := d.published.waitForHeight(ctx, state.Height); err != nil {
+			return err
+		}
+		if err := d.saveSnapshot(state); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// allowsCheckpoint excludes the heights from a scheduled snapshot to the block that carries its hash.
+// A node that restarted from one of them could not compute that hash.
+func allowsCheckpoint(parameters chain.Parameters, height uint64) bool {
+	return height%parameters.SnapshotInterval > parameters.SnapshotDelay()
+}
+
 func (d *driver) saveSnapshot(state *execution.State) error {
 	startedAt := time.Now()
 	data := state.Encode()
 	manifest := store.NewManifest(state.Height, state.BlockID, data)
 	hash := manifest.ComputeHash()
-	d.stepEngine(func(time.Duration) { d.engine.ConfirmSnapshot(manifest.Height, hash) })
+	if d.genesis.Parameters.IsSnapshotHeight(state.Height) {
+		d.stepEngine(func(time.Duration) { d.engine.ConfirmSnapshot(manifest.Height, hash) })
+	}
 
 	switch err := d.storage.SaveSnapshot(manifest, data); {
 	case store.IsDiskFull(err):

@@ -76,7 +76,7 @@ func (s *session) addSessionStatus(status *client.Status) {
 	if newest := s.storage.History.GetNewestRange(); newest.Last >= max(status.AcceptedHeight, 1) {
 		status.HistoryFromHeight = newest.First
 	}
-	if manifests := s.storage.Snapshots.List(); len(manifests) > 0 {
+	if manifests := s.storage.Snapshots.ListScheduled(); len(manifests) > 0 {
 		status.SnapshotHeight, status.SnapshotHash = manifests[0].Height, manifests[0].ComputeHash().String()
 	}
 	skew := s.network.GetClockSkew()

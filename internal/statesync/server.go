@@ -50,7 +50,7 @@ func ServeChain(network Network, storage *store.Store, checkServable func() erro
 
 func buildSummary(storage *store.Store) (summary, error) {
 	result := summary{Ranges: storage.History.ListRanges(), IsArchive: storage.History.IsArchive()}
-	for _, manifest := range storage.Snapshots.List() {
+	for _, manifest := range storage.Snapshots.ListScheduled() {
 		result.Snapshots = append(result.Snapshots, manifest.Height)
 	}
 	if len(result.Ranges) == 0 {

@@ -83,7 +83,7 @@ func (s survey) chooseTarget(first uint64) uint64 {
 func (s survey) listCommittedSnapshots(parameters chain.Parameters, minHeight uint64) (heights []uint64) {
 	for _, offer := range s.summaries {
 		for _, height := range offer.Snapshots {
-			if height >= minHeight && height+parameters.SnapshotDelay() <= s.height && !slices.Contains(heights, height) {
+			if height >= minHeight && parameters.IsSnapshotHeight(height) && height+parameters.SnapshotDelay() <= s.height && !slices.Contains(heights, height) {
 				heights = append(heights, height)
 			}
 		}

@@ -20,6 +20,9 @@ const (
 	MaxCommitBytes = 1 << 30
 	// maxRetainedBufferBytes bounds the encoding buffer that a Log keeps between commits.
 	maxRetainedBufferBytes = 4 << 20
+	// checkpointSegmentCount is 128 MiB of default segments, about twice what one snapshot interval
+	// logs at the reference load. See journal/storage.md.
+	checkpointSegmentCount = 16
 )
 
 // zeroFill is written ahead of the log's end, so that most commits overwrite allocated blocks and
@@ -160,6 +163,16 @@ func (l *Log) listSegments() []logSegment {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Clone(l.segments)
+}
+
+// NeedsCheckpoint reports whether the log is so long that the node should store a snapshot, which
+// prunes it, before the next scheduled one.
+func (l *Log) NeedsCheckpoint() bool {
+	var length int64
+	for _, segment := range l.listSegments() {
+		length += segment.length
+	}
+	return length > checkpointSegmentCount*l.segmentBytes
 }
 
 // Replay calls visit for each stored record, oldest first, and stops at its first error. visit may

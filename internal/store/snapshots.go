@@ -16,11 +16,13 @@ const (
 	snapshotSuffix = ".snapshot"
 	partialSuffix  = ".partial"
 	// retainedSnapshotCount covers the newest snapshot, the one that the chain has committed to
-	// meanwhile, and one that a slow peer is still downloading. The oldest is removed.
+	// meanwhile, and one that a slow peer is still downloading. The oldest is removed. A checkpoint
+	// does not count, and is kept only until the next snapshot of either kind.
 	retainedSnapshotCount = 3
 )
 
-// Snapshots holds the newest encoded states.
+// Snapshots holds the newest encoded states. Those at multiples of the chain's snapshot interval are
+// scheduled. Any other is a checkpoint, which only lets this node prune its log.
 type Snapshots struct {
 	files      vfs.FileSystem
 	directory  string
@@ -30,10 +32,11 @@ type Snapshots struct {
 	changeMutex sync.Mutex
 	mutex       sync.Mutex
 	manifests   []Manifest // Newest first.
+	interval    uint64
 }
 
 func openSnapshots(files vfs.FileSystem, directory string, quarantine *quarantine) (*Snapshots, error) {
-	s := &Snapshots{files: files, directory: directory, quarantine: quarantine}
+	s := &Snapshots{files: files, directory: directory, quarantine: quarantine, interval: 1}
 	if err := s.removeFiles(vfs.TemporarySuffix, ""); err != nil {
 		return nil, err
 	}
@@ -110,6 +113,23 @@ func (s *Snapshots) List() []Manifest {
 	return slices.Clone(s.manifests)
 }
 
+// SetInterval sets the chain's snapshot interval, which must be positive. Until then every snapshot
+// counts as scheduled.
+func (s *Snapshots) SetInterval(interval uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.interval = interval
+}
+
+func (s *Snapshots) isCheckpoint(manifest Manifest) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return manifest.Height%s.interval != 0
+}
+
+// ListScheduled is List without checkpoints.
+func (s *Snapshots) ListScheduled() []Manifest { return slices.DeleteFunc(s.List(), s.isCheckpoint) }
+
 func (s *Snapshots) getNewestHeight() uint64 {
 	if manifests := s.List(); len(manifests) > 0 {
 		return manifests[0].Height
@@ -166,13 +186,31 @@ func (s *Snapshots) addSnapshot(manifest Manifest, createFile func(path string) 
 	manifests := slices.DeleteFunc(s.List(), func(other Manifest) bool { return other.Height == manifest.Height })
 	manifests = append(manifests, manifest)
 	slices.SortFunc(manifests, func(a, b Manifest) int { return cmp.Compare(b.Height, a.Height) })
-	retainedCount := min(len(manifests), retainedSnapshotCount)
+	retained, expired := s.splitExpired(manifests)
 	s.mutex.Lock()
-	s.manifests = manifests[:retainedCount:retainedCount]
+	s.manifests = retained
 	s.mutex.Unlock()
 	var err error
-	for _, expired := range manifests[retainedCount:] {
-		err = errors.Join(err, s.files.Remove(s.formatPath(expired.Height, snapshotSuffix)))
+	for _, removed := range expired {
+		err = errors.Join(err, s.files.Remove(s.formatPath(removed.Height, snapshotSuffix)))
 	}
 	return err
+}
+
+// splitExpired applies retainedSnapshotCount to manifests, which are sorted newest first.
+func (s *Snapshots) splitExpired(manifests []Manifest) (retained, expired []Manifest) {
+	scheduledCount := 0
+	for index, manifest := range manifests {
+		isRetained := index == 0
+		if !s.isCheckpoint(manifest) {
+			scheduledCount++
+			isRetained = scheduledCount <= retainedSnapshotCount
+		}
+		if isRetained {
+			retained = append(retained, manifest)
+		} else {
+			expired = append(expired, manifest)
+		}
+	}
+	return retained, expired
 }

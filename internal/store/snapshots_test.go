@@ -32,6 +32,23 @@ func requireSnapshotHeights(t *testing.T, store *Store, expected ...uint64) {
 	}
 }
 
+func TestCheckpointReplacesNoScheduledSnapshot(t *testing.T) {
+	useStore(t, newTestOptions(vfs.NewMemory()), func(store *Store) {
+		store.Snapshots.SetInterval(10)
+		saveSnapshots := func(heights ...uint64) {
+			for _, height := range heights {
+				manifest, data, _ := buildSnapshot(height)
+				require.NoError(t, store.SaveSnapshot(manifest, data))
+			}
+		}
+		saveSnapshots(10, 15, 20, 30, 33, 36)
+		requireSnapshotHeights(t, store, 36, 30, 20, 10)
+		require.Equal(t, store.Snapshots.List()[1:], store.Snapshots.ListScheduled())
+		saveSnapshots(40, 39)
+		requireSnapshotHeights(t, store, 40, 30, 20)
+	})
+}
+
 func TestNewestSnapshotsAreKeptAndDamagedOnesQuarantined(t *testing.T) {
 	files := vfs.NewMemory()
 	useStore(t, newTestOptions(files), func(store *Store) {

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/execution"
+	"rowena.example/snownet/internal/store"
+)
+
+// writeLongestLog fills directory as a node of the reference network leaves it just before its
+// second snapshot. A restart checks no signature, so the transfers have none.
+func writeLongestLog(b *testing.B, directory string, genesis *chain.Genesis, accounts chain.Accounts) {
+	const blockTransferCount = 800
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, uint64(accounts.Count()-1))
+	state, nextNonces := execution.NewState(genesis, accounts), make([]uint64, accounts.Count())
+	var manifest store.Manifest
+	require.NoError(b, store.Use(directory, store.Options{}, func(target *store.Store) error {
+		for height := uint64(1); height < 2*genesis.Parameters.SnapshotInterval; height++ {
+			transfers := make([]chain.Transfer, blockTransferCount)
+			for index := range transfers {
+				from := uint32(zipf.Uint64())
+				transfers[index].Payment = chain.Payment{From: from, To: uint32(zipf.Uint64()), Amount: 1, Nonce: nextNonces[from]}
+				nextNonces[from]++
+			}
+			header := chain.Header{Height: height, Parent: state.BlockID, Digest: state.GetExpectedDigest(height)}
+			if _, ok := genesis.Parameters.GetCommittedSnapshot(height); ok {
+				header.SnapshotHash = manifest.ComputeHash()
+			}
+			executed, err := state.Apply(chain.NewBlock(header, nil, transfers))
+			require.NoError(b, err)
+			require.NoError(b, target.Log.CommitAccepted([]*chain.Block{executed.Block}, 0))
+			require.NoError(b, target.History.Append(executed))
+			if genesis.Parameters.IsSnapshotHeight(height) {
+				data := state.Encode()
+				manifest = store.NewManifest(height, state.BlockID, data)
+				require.NoError(b, target.SaveSnapshot(manifest, data))
+			}
+		}
+		return nil
+	}))
+}
+
+// BenchmarkRestart reports the time of each step from a data directory to a restored engine.
+func BenchmarkRestart(b *testing.B) {
+	accounts := make(chain.Accounts, 1_000_000*chain.AccountSize)
+	for index := range uint32(accounts.Count()) {
+		accounts.SetAccount(index, [32]byte{}, 1_000_000_000)
+	}
+	self := chain.Validator{ID: 1, Name: "n0", Site: "site0"}
+	genesis, err := chain.NewGenesis(chain.DefaultParameters(), accounts, []chain.Validator{self})
+	require.NoError(b, err)
+	directory := b.TempDir()
+	writeLongestLog(b, directory, genesis, accounts)
+
+	durations := map[string]time.Duration{}
+	for b.Loop() {
+		startedAt := time.Now()
+		endStep := func(name string, err error) {
+			require.NoError(b, err)
+			durations[name] += time.Since(startedAt)
+			startedAt = time.Now()
+		}
+		storage, err := store.Open(directory, store.Options{})
+		endStep("open", err)
+		endStep("accounts", genesis.VerifyAccounts(accounts))
+		d, err := newDriver(&session{Node: &Node{storage: storage, genesis: genesis, accounts: accounts}, self: self})
+		endStep("snapshot", err)
+		endStep("replay", d.restoreLog(b.Context()))
+		require.Equal(b, 2*genesis.Parameters.SnapshotInterval-1, d.GetHead().Height)
+		require.NoError(b, storage.Close())
+	}
+	for name, duration := range durations {
+		b.ReportMetric(float64(duration.Milliseconds())/float64(b.N), name+"-ms/op")
+	}
+}
