@@ -22,8 +22,11 @@ const (
 	checkInterval = 10 * time.Millisecond
 	// keepAliveInterval is a third of the time after which a node closes a stream without input.
 	keepAliveInterval = 20 * time.Second
-	// disconnectTimeout is how long a stream stays open after its node was found silent.
-	disconnectTimeout = 10 * time.Second
+	// maxKeepAlivesPerCheck spreads the probes of streams that were opened together.
+	maxKeepAlivesPerCheck = 8
+	// disconnectTimeout is how long a stream stays open after its node was found silent. A power
+	// loss closes no connection, so this also delays the use of a restarted node.
+	disconnectTimeout = 2 * time.Second
 
 	// maxUnanswered bounds one stream's transfers: one second of 30,000 transfers/s. Further ones
 	// go to other nodes or stay in the queue.
@@ -34,8 +37,12 @@ const (
 	// after all newer transfers and at most maxBacklogInFlight at a time, so it does not delay them.
 	backlogAge         = 2 * time.Second
 	maxBacklogInFlight = 1 << 13
-	// minResendTargets is the number of recently heard nodes below which idle nodes are probed.
-	minResendTargets = 8
+	// minRecentTargets is the number of recently heard nodes below which idle nodes are probed for
+	// a resend, and below which the Pool does not limit its choice to such nodes.
+	minRecentTargets = 8
+	// New transfers are limited to recently heard nodes only if these are at least one in
+	// recentShareDivisor. Idle heartbeats alone make them 15%.
+	recentShareDivisor = 8
 
 	// After a refusal's delay, a node gets up to rampBurst transfers. That total doubles every
 	// rampInterval, which exceeds a round trip, until the next refusal or for rampSteps intervals.
@@ -67,27 +74,17 @@ func (p *Pool) runChecks() {
 
 // checkStreams detects failed nodes, takes their transfers from them, and sends queued transfers.
 func (p *Pool) checkStreams(now time.Time) {
-	needsTargets := p.detectSilence(now) || len(p.queue)+len(p.backlog) > 0
-	p.usable, p.local = p.usable[:0], p.local[:0]
-	var resendTargets []*stream
-	for _, open := range p.streams {
-		if p.isUsable(open) && open.hasCapacity(now) {
-			p.usable = append(p.usable, open)
-			if p.options.PreferredSite != "" && open.node.Site == p.options.PreferredSite {
-				p.local = append(p.local, open)
-			}
-			if needsTargets && p.isRecentlyHeard(open, now) {
-				resendTargets = append(resendTargets, open)
-			}
-		}
-	}
+	needsTargets := p.detectSilence(now)
+	p.sendKeepAlives(now)
+	p.recordHeights(now)
+	resendTargets := p.selectTargets(now)
 	for _, open := range p.streams {
 		if open.heldCount > 0 && len(p.usable) > 0 && !p.isUsable(open) {
 			p.releaseSubmissions(open)
 		}
 	}
-	if needsTargets || len(p.queue) > 0 {
-		p.probeIdleStreams(minResendTargets-len(resendTargets), now)
+	if needsTargets || len(p.queue)+len(p.backlog) > 0 {
+		p.probeIdleStreams(minRecentTargets-len(resendTargets), now)
 	}
 	p.sendQueue(resendTargets, now)
 }
@@ -97,7 +94,7 @@ func (p *Pool) checkStreams(now time.Time) {
 func (p *Pool) detectSilence(now time.Time) (isAnyOverdue bool) {
 	// If this process was not running, the heartbeats of that time are still in its sockets.
 	processPause := now.Sub(p.lastCheck) - checkInterval
-	p.lastCheck, p.stats.Serving = now, 0
+	p.lastCheck, p.stats.Serving, p.hasCurrentNode = now, 0, false
 	for _, open := range p.streams {
 		if processPause > busyHeartbeatInterval && !open.isSilent {
 			open.deadline = open.deadline.Add(processPause)
@@ -105,17 +102,61 @@ func (p *Pool) detectSilence(now time.Time) (isAnyOverdue bool) {
 		open.isSilent = now.After(open.deadline)
 		if now.Sub(open.deadline) > disconnectTimeout {
 			open.cancel(errSilent)
-		} else if now.Sub(open.lastSent) > keepAliveInterval {
-			p.sendProbe(open, now)
 		}
 		if !open.isSilent && open.health == HealthServing {
 			p.stats.Serving++
+			p.hasCurrentNode = p.hasCurrentNode || open.isCurrent()
 		}
-		if open.heldCount > 0 && (open.deadline.Sub(now) < busyHeartbeatInterval || open.health != HealthServing) {
+		if open.heldCount > 0 && (open.deadline.Sub(now) < busyHeartbeatInterval || !open.isCurrent()) {
 			isAnyOverdue = true
 		}
 	}
 	return isAnyOverdue
+}
+
+func (p *Pool) sendKeepAlives(now time.Time) {
+	probeCount := 0
+	for _, open := range p.streams {
+		if probeCount < maxKeepAlivesPerCheck && now.Sub(open.lastSent) > keepAliveInterval {
+			p.sendProbe(open, now)
+			probeCount++
+		}
+	}
+}
+
+// recordHeights adds the heights of the recently heard, serving nodes to p.heights.
+func (p *Pool) recordHeights(now time.Time) {
+	var heights []uint64
+	for _, open := range p.streams {
+		if open.health == HealthServing && p.isRecentlyHeard(open, now) {
+			heights = append(heights, open.height)
+		}
+	}
+	p.heights.recordHeights(heights, now, p.getRecentWindow())
+}
+
+// selectTargets sets p.usable and p.candidates, and returns the streams that may take resends.
+func (p *Pool) selectTargets(now time.Time) (resendTargets []*stream) {
+	isLocal := func(s *stream) bool { return p.options.PreferredSite != "" && s.node.Site == p.options.PreferredSite }
+	isRecent := func(s *stream) bool { return p.isRecentlyHeard(s, now) }
+	p.usable = filterStreams(p.streams, func(s *stream) bool { return p.isUsable(s) && s.hasCapacity(now) })
+	p.candidates = preferStreams(p.usable, isLocal, len(p.pair))
+	// Nodes that stop together thus get new transfers for 150 ms, not until their idle heartbeats are overdue.
+	p.candidates = preferStreams(p.candidates, isRecent, max(minRecentTargets, len(p.candidates)/recentShareDivisor))
+	hasMedianHeight := func(s *stream) bool { return s.height >= p.heights.delayedMedian }
+	return preferStreams(preferStreams(filterStreams(p.usable, isRecent), hasMedianHeight, 1), isLocal, minRecentTargets)
+}
+
+func filterStreams(streams []*stream, matches func(*stream) bool) []*stream {
+	return slices.DeleteFunc(slices.Clone(streams), func(s *stream) bool { return !matches(s) })
+}
+
+// preferStreams returns the streams that match if they are at least minCount, and otherwise all.
+func preferStreams(streams []*stream, matches func(*stream) bool, minCount int) []*stream {
+	if preferred := filterStreams(streams, matches); len(preferred) >= minCount {
+		return preferred
+	}
+	return streams
 }
 
 // isUsable reports whether transfers should go to the node of s, and stay there.
@@ -123,13 +164,20 @@ func (p *Pool) isUsable(s *stream) bool {
 	if s.isSilent || s.ctx.Err() != nil {
 		return false
 	}
-	return s.health == HealthServing || p.stats.Serving == 0 && (s.health == HealthStalled || s.health == HealthLagging)
+	return s.isCurrent() || !p.hasCurrentNode && (s.health == HealthServing || s.health == HealthStalled || s.health == HealthLagging)
 }
+
+func (s *stream) isCurrent() bool { return s.health == HealthServing && !s.isBehind }
 
 // isRecentlyHeard reports whether the node of s has written since the first missed heartbeat of a
 // node that is found silent now. Nodes that stopped together with that one fail this test.
 func (p *Pool) isRecentlyHeard(s *stream, now time.Time) bool {
-	return now.Sub(s.lastHeard) < max(p.options.SilenceTimeout-busyHeartbeatInterval, 2*checkInterval)
+	return now.Sub(s.lastHeard) < p.getRecentWindow()
+}
+
+// getRecentWindow returns 150 ms by default. It is also how far a node may trail the median height.
+func (p *Pool) getRecentWindow() time.Duration {
+	return max(p.options.SilenceTimeout-busyHeartbeatInterval, 2*checkInterval)
 }
 
 func (s *stream) hasCapacity(now time.Time) bool {
@@ -152,24 +200,32 @@ func (p *Pool) chooseStream(preferredNode string, now time.Time) *stream {
 	if preferred := p.nodes[preferredNode]; preferred != nil && canSend(preferred.stream) {
 		return preferred.stream
 	}
-	candidates := p.usable
-	if len(p.local) >= 2 {
-		candidates = p.local
-	} else if len(candidates) == 0 {
+	if len(p.candidates) == 0 {
 		return nil
 	}
 	// The transfers of one write interval alternate between two nodes, so that they share two
 	// writes and two signature batches, and consecutive ones still go to different nodes.
 	if writeTime := p.getWriteTime(now); writeTime.After(p.pairWriteTime) {
-		p.pairWriteTime, p.pairStart = writeTime, p.lastChoice+1
+		p.pairWriteTime, p.pair = writeTime, [2]*stream{}
 	}
-	if p.lastChoice++; p.lastChoice > p.pairStart+1 {
-		p.lastChoice = p.pairStart
+	p.pairIndex = 1 - p.pairIndex
+	if !canSend(p.pair[p.pairIndex]) {
+		p.pair[p.pairIndex] = p.takeCandidate()
 	}
-	if chosen := candidates[p.lastChoice%len(candidates)]; canSend(chosen) {
-		return chosen
+	if p.lastChoice = p.pair[p.pairIndex]; canSend(p.lastChoice) {
+		return p.lastChoice
 	}
 	return nil
+}
+
+// takeCandidate returns the next of p.candidates in turn, and p.lastChoice only if it has no other.
+func (p *Pool) takeCandidate() *stream {
+	for range 2 {
+		if p.candidateIndex = (p.candidateIndex + 1) % len(p.candidates); p.candidates[p.candidateIndex] != p.lastChoice {
+			break
+		}
+	}
+	return p.candidates[p.candidateIndex]
 }
 
 // sendQueue spreads the queue, and then the backlog, over targets. It reorders targets.
@@ -294,6 +350,7 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Time) (callb
 		delete(s.unanswered, event.Index)
 		callback, answer = p.receiveResult(s, entry, event, now)
 	}
+	s.height, s.isBehind = event.AcceptedHeight, event.AcceptedHeight < p.heights.delayedMedian
 	s.isSilent, s.lastHeard, s.deadline = false, now, now.Add(p.options.SilenceTimeout)
 	if len(s.unanswered) == 0 {
 		s.deadline = s.deadline.Add(idleHeartbeatInterval)

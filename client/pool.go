@@ -27,7 +27,7 @@ type PoolOptions struct {
 	// It must exceed the 100 ms between heartbeats plus the round trip. The default is 250 ms.
 	SilenceTimeout time.Duration
 	// PreferredSite limits the Pool's choice for a new transfer to the nodes with this Endpoint.Site,
-	// while at least two of them are usable. Resends go to any site.
+	// while at least two of them are usable. Resends prefer that site too.
 	PreferredSite string
 	// HTTPClient carries the streams, so it must have no Timeout. The default uses no proxy.
 	HTTPClient *http.Client
@@ -63,11 +63,11 @@ type PoolStats struct {
 // Pool submits transfers to a changing set of nodes, over one full-duplex stream for each.
 //
 // A transfer stays with its node until that node answers or fails. A node has failed if its
-// connection breaks, if it is silent for SilenceTimeout, or if it is not serving while another
-// node is. Its transfers are then resent through nodes that have been heard from since, and the
-// first final answer from any node counts. A node that refuses for lack of capacity gets nothing
-// for the delay that it names, and then a slowly growing share. The Pool never gives up on a
-// transfer: only Close ends the wait.
+// connection breaks, if it is silent for SilenceTimeout, if it is not serving while another node
+// is, or if it lacks a block that most nodes had SilenceTimeout minus 100 ms ago. Its transfers are
+// then resent through nodes that have been heard from since, and the first final answer from any
+// node counts. A node that refuses for lack of capacity gets nothing for the delay that it names,
+// and then a slowly growing share. The Pool never gives up on a transfer: only Close ends the wait.
 type Pool struct {
 	options   PoolOptions
 	createdAt time.Time
@@ -79,12 +79,17 @@ type Pool struct {
 	mutex sync.Mutex
 	nodes map[string]*node
 	// streams lists the open streams. usable lists those that took transfers at the last check,
-	// and local those of them in the preferred site.
-	streams, usable, local []*stream
-	cursor                 int
-	// Until pairWriteTime, new transfers go to the candidate at pairStart and the one after it.
-	pairWriteTime         time.Time
-	pairStart, lastChoice int
+	// and candidates those of them that get new transfers.
+	streams, usable, candidates []*stream
+	cursor, candidateIndex      int
+	// Until pairWriteTime, new transfers alternate between the streams of pair.
+	pairWriteTime time.Time
+	pair          [2]*stream
+	pairIndex     int
+	lastChoice    *stream
+	heights       heightHistory
+	// hasCurrentNode is true if, at the last check, some node was serving and neither silent nor behind.
+	hasCurrentNode bool
 	// queue holds the submissions that no stream holds, oldest first. Some may be answered.
 	queue []*submission
 	// backlog holds those that are older than backlogAge. Streams hold backlogInFlight more.

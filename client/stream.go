@@ -60,7 +60,11 @@ type stream struct {
 	unwritten  []*Transfer
 	needsProbe bool
 
-	health              string
+	health string
+	// height is the node's last reported accepted height. isBehind says that it was below
+	// heightHistory.delayedMedian at that time.
+	height              uint64
+	isBehind            bool
 	lastHeard, lastSent time.Time
 	// The node is silent if it has written nothing by deadline.
 	deadline time.Time
