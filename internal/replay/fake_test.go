@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -157,6 +158,18 @@ func (n *fakeNetwork) ListHosts() ([]cluster.HostRecord, error) { return n.hosts
 
 func (n *fakeNetwork) ConnectHost(address string) (host.Host, error) { return n.agents[address], nil }
 
+// GetStatus reports a node as stopped if its API does not answer.
+func (n *fakeNetwork) GetStatus(ctx context.Context, _ cluster.Selector) (*cluster.Report, error) {
+	records, err := n.ListNodes()
+	report := &cluster.Report{HealthCounts: map[string]int{}}
+	for _, record := range records {
+		status, _ := client.New(record.APIURL).GetStatus(ctx)
+		report.HealthCounts[cmp.Or(status.Health, cluster.HealthStopped)]++
+		report.Nodes = append(report.Nodes, cluster.NodeStatus{Node: record})
+	}
+	return report, err
+}
+
 func (n *fakeNetwork) ListNodes() (records []cluster.Node, err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -218,6 +231,8 @@ type fakeAgent struct {
 	host.Host
 	task      host.AnyTask
 	callCount int
+	// outcomeCounts has the number of outcomes in each response.
+	outcomeCounts []int
 	// injectFault may fail a call after the task has run, or replace the task as a restart does.
 	injectFault func(*fakeAgent) error
 }
@@ -230,6 +245,11 @@ func (n *fakeNetwork) addAgent(record cluster.HostRecord, injectFault func(*fake
 func (a *fakeAgent) RunTask(ctx context.Context, _ host.AnyTask, request json.RawMessage) (json.RawMessage, error) {
 	a.callCount++
 	response, err := new(host.Local).RunTask(ctx, a.task, request)
+	if err == nil {
+		var decoded sessionResponse
+		err = json.Unmarshal(response, &decoded)
+		a.outcomeCounts = append(a.outcomeCounts, len(decoded.Outcomes))
+	}
 	if a.injectFault != nil {
 		err = errors.Join(err, a.injectFault(a))
 	}

@@ -9,29 +9,45 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 )
 
 // connectTimeout bounds the wait for every node's stream before time zero. A node that is slower
 // gets transfers once it has connected.
 const connectTimeout = 3 * time.Second
 
+const (
+	// A call carries at most twice as many jobs, or outcomes, as the one before, within these
+	// bounds. TCP's congestion window doubles in a round trip, so a backlog of any size adds about
+	// one round trip to a call and never makes it reach silenceTimeout.
+	minBatchLimit = 512
+	maxBatchLimit = 8192
+)
+
+// takeBatch removes the items for one call from the front of queue.
+func takeBatch[T any](queue *[]T, previousCount int) (batch []T) {
+	count := min(len(*queue), max(minBatchLimit, 2*previousCount), maxBatchLimit)
+	batch, *queue = (*queue)[:count:count], (*queue)[count:]
+	return batch
+}
+
 // job is one transfer for a generator to send. IDs rise with DueAt. Its times, and an outcome's,
 // count from time zero.
 type job struct {
-	ID       uint64          `json:"id"`
-	DueAt    time.Duration   `json:"due_at"`
-	Transfer client.Transfer `json:"transfer"`
+	ID       uint64
+	DueAt    time.Duration
+	Transfer chain.Transfer
 }
 
 // outcome is the end of a job. Result.Status is empty if the transfer is still pending.
 type outcome struct {
-	JobID      uint64        `json:"job_id"`
-	SentAt     time.Duration `json:"sent_at"`
-	AnsweredAt time.Duration `json:"answered_at"`
-	Result     client.Result `json:"result"`
-	Node       string        `json:"node"`
+	JobID      uint64
+	SentAt     time.Duration
+	AnsweredAt time.Duration
+	Result     client.Result
+	Node       string
 	// Refusal is the message of a node that found the transfer invalid.
-	Refusal string `json:"refusal,omitempty"`
+	Refusal string
 }
 
 // exchangeRequest is the one call from a link to its generator.
@@ -42,14 +58,16 @@ type exchangeRequest struct {
 	Endpoints []client.Endpoint `json:"endpoints,omitempty"`
 	// Elapsed is the caller's time since time zero. It is absent from call 0, which connects.
 	Elapsed *time.Duration `json:"elapsed,omitempty"`
-	Jobs    []job          `json:"jobs,omitempty"`
-	// Close ends every job that was sent and drops the others.
+	Jobs    jobList        `json:"jobs,omitempty"`
+	// Close ends every job that was sent and drops the others. It is repeated until there is no backlog.
 	Close bool `json:"close,omitempty"`
 }
 
 type exchangeResponse struct {
-	Outcomes []outcome        `json:"outcomes,omitempty"`
-	Stats    client.PoolStats `json:"stats"`
+	Outcomes outcomeList `json:"outcomes,omitempty"`
+	// HasBacklog is set if further outcomes wait for the next call.
+	HasBacklog bool             `json:"has_backlog,omitempty"`
+	Stats      client.PoolStats `json:"stats"`
 	// Elapsed is the generator's time since time zero.
 	Elapsed time.Duration `json:"elapsed"`
 }
@@ -91,7 +109,7 @@ func (g *generator) close() {
 	g.pool.Close()
 }
 
-// exchange takes new jobs and returns the outcomes since the previous call.
+// exchange takes new jobs and returns the oldest outcomes that no earlier call has returned.
 func (g *generator) exchange(ctx context.Context, request exchangeRequest) (exchangeResponse, error) {
 	g.exchangeMutex.Lock()
 	defer g.exchangeMutex.Unlock()
@@ -118,8 +136,8 @@ func (g *generator) exchange(ctx context.Context, request exchangeRequest) (exch
 	stats := g.pool.GetStats()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.lastResponse = exchangeResponse{Outcomes: g.outcomes, Stats: stats, Elapsed: time.Since(g.timeZero)}
-	g.outcomes = nil
+	outcomes := takeBatch(&g.outcomes, len(g.lastResponse.Outcomes))
+	g.lastResponse = exchangeResponse{Outcomes: outcomes, HasBacklog: len(g.outcomes) > 0, Stats: stats, Elapsed: time.Since(g.timeZero)}
 	g.nextSequence++
 	return g.lastResponse, nil
 }
@@ -179,7 +197,8 @@ func (g *generator) submitNextJob() (wait time.Duration) {
 	// The pool sends consecutive transfers, such as the two sides of a double-spend, to different nodes.
 	jobID := next.ID
 	recordAnswer := func(answer client.Answer) { g.recordOutcome(jobID, now, answer) }
-	if err := g.pool.Submit(next.Transfer, "", recordAnswer); err != nil {
+	transfer := client.Transfer{Payment: client.Payment(next.Transfer.Payment), Signature: next.Transfer.Signature}
+	if err := g.pool.Submit(transfer, "", recordAnswer); err != nil {
 		recordAnswer(client.Answer{Err: err})
 	}
 	return 0

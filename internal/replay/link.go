@@ -23,8 +23,6 @@ const (
 	exchangeTimeout = 5 * time.Second
 	// silenceTimeout is how long a call may take before other generators take over the jobs.
 	silenceTimeout = 500 * time.Millisecond
-	// maxJobsPerExchange bounds a call to about 2 MB, and its signing to about 150 ms of one core.
-	maxJobsPerExchange = 8192
 	// signingChunkSize is the fewest signatures that are worth a goroutine.
 	signingChunkSize = 128
 )
@@ -91,7 +89,7 @@ func (l *link) assignRow(row *trackedRow) {
 	row.link, l.hasAssignedRows = l, true
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.jobs = append(l.jobs, job{ID: row.jobID, DueAt: row.dueAt, Transfer: client.Transfer{Payment: client.Payment(row.Payment)}})
+	l.jobs = append(l.jobs, job{ID: row.jobID, DueAt: row.dueAt, Transfer: chain.Transfer{Payment: row.Payment}})
 }
 
 func (l *link) setEndpoints(endpoints []client.Endpoint) {
@@ -113,41 +111,48 @@ func (l *link) isResponsive() bool {
 	return l.err == nil && (l.callStart.IsZero() || time.Since(l.callStart) < silenceTimeout)
 }
 
-// takeRequest empties the queue into a request, and reports whether jobs remain.
-func (l *link) takeRequest(signer *keys.Signer) (request exchangeRequest, hasBacklog bool) {
+// takeRequest moves one batch of the queue into a request, and reports whether jobs remain.
+func (l *link) takeRequest(signer *keys.Signer, previousJobCount int) (request exchangeRequest, hasBacklog bool) {
 	l.mutex.Lock()
-	count := min(len(l.jobs), maxJobsPerExchange)
-	request = exchangeRequest{Jobs: l.jobs[:count:count], Endpoints: l.endpoints}
-	l.jobs, l.endpoints = l.jobs[count:], nil
-	hasBacklog = len(l.jobs) > 0
+	request = exchangeRequest{Jobs: takeBatch(&l.jobs, previousJobCount), Endpoints: l.endpoints}
+	l.endpoints, hasBacklog = nil, len(l.jobs) > 0
 	l.mutex.Unlock()
 	signJobs(signer, request.Jobs)
 	return request, hasBacklog
 }
 
-// runExchanges calls the generator until ctx ends, and then closes it. It gives up on a generator
-// that is lost, or that is unreachable after ctx has ended.
+// runExchanges calls the generator until ctx ends, and then closes it and collects its last
+// outcomes. It gives up on a generator that is lost, or that is unreachable after ctx has ended.
 func (l *link) runExchanges(ctx context.Context, signer *keys.Signer, timeZero time.Time, deliveries chan<- delivery) {
-	maxClockOffset := time.Duration(math.MaxInt64)
-	for isClosed := false; !isClosed; {
-		request, hasBacklog := exchangeRequest{Close: true}, true
-		if isClosed = ctx.Err() != nil; !isClosed {
-			request, hasBacklog = l.takeRequest(signer)
+	maxClockOffset, previousJobCount := time.Duration(math.MaxInt64), 0
+	for {
+		request, hasBacklog := exchangeRequest{Close: true}, false
+		if ctx.Err() == nil {
+			request, hasBacklog = l.takeRequest(signer, previousJobCount)
 		}
-		for {
-			request.Elapsed = new(time.Since(timeZero))
-			response, err := l.callGenerator(context.WithoutCancel(ctx), request)
-			if err == nil {
-				maxClockOffset = min(maxClockOffset, time.Since(timeZero)-response.Elapsed)
-				deliveries <- delivery{response.Outcomes, maxClockOffset}
-				break
-			}
-			if errors.Is(err, errGeneratorLost) || !clock.Sleep(ctx, retryInterval) {
-				return
-			}
+		response, err := l.callWithRetries(ctx, request, timeZero)
+		if err != nil {
+			return // getState reports it.
 		}
-		if !hasBacklog {
+		maxClockOffset, previousJobCount = min(maxClockOffset, time.Since(timeZero)-response.Elapsed), len(request.Jobs)
+		deliveries <- delivery{response.Outcomes, maxClockOffset}
+		switch {
+		case hasBacklog || response.HasBacklog:
+		case request.Close:
+			return
+		default:
 			clock.Sleep(ctx, l.interval)
+		}
+	}
+}
+
+// callWithRetries makes at least one attempt, and repeats it until ctx ends or the generator is lost.
+func (l *link) callWithRetries(ctx context.Context, request exchangeRequest, timeZero time.Time) (exchangeResponse, error) {
+	for {
+		request.Elapsed = new(time.Since(timeZero))
+		response, err := l.callGenerator(context.WithoutCancel(ctx), request)
+		if err == nil || errors.Is(err, errGeneratorLost) || !clock.Sleep(ctx, retryInterval) {
+			return response, err
 		}
 	}
 }
@@ -157,8 +162,7 @@ func signJobs(signer *keys.Signer, jobs []job) {
 	for chunk := range slices.Chunk(jobs, max(signingChunkSize, len(jobs)/runtime.GOMAXPROCS(0))) {
 		signers.Go(func() {
 			for i := range chunk {
-				transfer := &chunk[i].Transfer
-				transfer.Signature = signer.Sign(chain.Payment(transfer.Payment)).Signature
+				chunk[i].Transfer = signer.Sign(chunk[i].Transfer.Payment)
 			}
 		})
 	}

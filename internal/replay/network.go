@@ -44,6 +44,40 @@ type Network interface {
 	ListNodes() ([]cluster.Node, error)
 	ListHosts() ([]cluster.HostRecord, error)
 	ConnectHost(address string) (host.Host, error)
+	GetStatus(ctx context.Context, selector cluster.Selector) (*cluster.Report, error)
+}
+
+var errNetworkStopped = errors.New("the network is stopped; run `snownet up`")
+
+// sender holds what a command needs to sign transfers with unused nonces.
+type sender struct {
+	network Network
+	genesis *chain.Genesis
+	signer  *keys.Signer
+	lease   *nonceLease
+}
+
+// openSender returns a sender whose lease the caller must unlock.
+func openSender(network Network) (*sender, error) {
+	genesis, err := network.GetGenesis()
+	if err != nil {
+		return nil, err
+	}
+	seed, err := network.GetAccountSeed()
+	if err != nil {
+		return nil, err
+	}
+	lease, err := acquireNonceLease(network.GetDirectory(), genesis.Hash)
+	if err != nil {
+		return nil, err
+	}
+	return &sender{network: network, genesis: genesis, signer: keys.NewSigner(seed, genesis.Hash), lease: lease}, nil
+}
+
+// isStopped reports whether every host answers and runs no node.
+func isStopped(ctx context.Context, network Network) bool {
+	report, err := network.GetStatus(ctx, cluster.Selector{})
+	return err == nil && report.HealthCounts[cluster.HealthStopped] == len(report.Nodes)
 }
 
 // listEndpoints returns the nodes that belong to the network, whether or not they run now.
@@ -71,10 +105,10 @@ type probedNode struct {
 	err    error
 }
 
-// newLedgerReader waits for a node that serves reads. Its reads reflect every answer that an
-// earlier command in the network's directory got.
+// newLedgerReader waits for a node that serves reads, unless the network is stopped. Its reads
+// reflect every answer that an earlier command in the network's directory got.
 func newLedgerReader(ctx context.Context, network Network, genesis *chain.Genesis) (*ledgerReader, error) {
-	for deadline := time.Now().Add(readTimeout); ; {
+	for deadline, isFirst := time.Now().Add(readTimeout), true; ; isFirst = false {
 		endpoints, err := listEndpoints(network)
 		if err != nil {
 			return nil, err
@@ -87,6 +121,9 @@ func newLedgerReader(ctx context.Context, network Network, genesis *chain.Genesi
 				reader.minHeight = max(reader.minHeight, recorded)
 			}
 			return reader, nil
+		}
+		if isFirst && isStopped(ctx, network) {
+			return nil, errNetworkStopped
 		}
 		if time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
 			return nil, fmt.Errorf("no node serves reads; see `snownet status`, or run `snownet up`: %w", errors.Join(context.Cause(ctx), err))

@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 
-	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/keys"
 	"rowena.example/snownet/internal/results"
 	"rowena.example/snownet/internal/trace"
 )
@@ -32,17 +30,13 @@ func Run(ctx context.Context, network Network, options Options) (summary *Summar
 	if options.ReportProgress == nil {
 		options.ReportProgress = func(string, ...any) {}
 	}
-	genesis, signer, err := openSigner(network)
+	sender, err := openSender(network)
 	if err != nil {
 		return nil, err
 	}
-	lease, err := acquireNonceLease(network.GetDirectory(), genesis.Hash)
-	if err != nil {
-		return nil, err
-	}
-	defer lease.unlock()
-	r := &run{network: network, options: options, signer: signer}
-	startHeight, err := r.prepareLoad(ctx, genesis, lease)
+	defer sender.lease.unlock()
+	r := &run{sender: sender, options: options}
+	startHeight, err := r.prepareLoad(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -55,30 +49,19 @@ func Run(ctx context.Context, network Network, options Options) (summary *Summar
 		defer func() { err = errors.Join(err, file.Close()) }()
 		writer = results.NewWriter(file)
 	}
-	r.tracker = newTracker(genesis.Hash, r.load, startHeight, writer)
-	if err := lease.markPending(); err != nil {
+	r.tracker = newTracker(r.genesis.Hash, r.load, startHeight, writer)
+	if err := r.lease.markPending(); err != nil {
 		return nil, err
 	}
 	if err = r.connectGenerators(ctx); err == nil {
 		summary, err = r.sendLoad(ctx)
 	}
-	return summary, errors.Join(err, lease.recordAnswers(r.tracker.answeredHeight, r.tracker.summary.Pending > 0))
-}
-
-func openSigner(network Network) (*chain.Genesis, *keys.Signer, error) {
-	genesis, err := network.GetGenesis()
-	if err != nil {
-		return nil, nil, err
-	}
-	seed, err := network.GetAccountSeed()
-	if err != nil {
-		return nil, nil, err
-	}
-	return genesis, keys.NewSigner(seed, genesis.Hash), nil
+	return summary, errors.Join(err, r.lease.recordAnswers(r.tracker.answeredHeight, r.tracker.summary.Pending > 0))
 }
 
 // prepareLoad sets r.load, from the accounts as they are at startHeight or later.
-func (r *run) prepareLoad(ctx context.Context, genesis *chain.Genesis, lease *nonceLease) (startHeight uint64, err error) {
+func (r *run) prepareLoad(ctx context.Context) (startHeight uint64, err error) {
+	genesis, lease := r.genesis, r.lease
 	var source *trace.Trace
 	senderCount := genesis.AccountCount
 	if r.options.TracePath != "" {

@@ -11,15 +11,16 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/keys"
+	"rowena.example/snownet/internal/cluster"
 )
 
 const (
 	// lookahead is how long before its due time a row is planned and signed.
 	lookahead = time.Second
-	// startDelay lets the first rows be signed before time zero.
-	startDelay   = 300 * time.Millisecond
-	planInterval = 10 * time.Millisecond
+	// localStartDelay lets the first rows be signed before time zero. With remote generators the
+	// delay is lookahead, so that the first calls carry no more rows than later ones.
+	localStartDelay = 300 * time.Millisecond
+	planInterval    = 10 * time.Millisecond
 	// maxStepsPerPlan bounds the time for which planning delays the handling of answers.
 	maxStepsPerPlan = 1 << 14
 	// interruptedDrainTimeout replaces Options.DrainTimeout after an interruption.
@@ -32,9 +33,8 @@ const (
 
 // run is the state of one call of Run. One goroutine uses it.
 type run struct {
-	network   Network
+	*sender
 	options   Options
-	signer    *keys.Signer
 	load      load
 	tracker   *tracker
 	links     []*link
@@ -59,9 +59,11 @@ type run struct {
 // sendLoad runs the schedule, waits for the answers and closes the generators.
 func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	// Adding to time.Now keeps its monotonic reading.
-	now, delay := time.Now(), startDelay
+	now, delay := time.Now(), localStartDelay
 	if !r.options.StartAt.IsZero() {
 		delay = r.options.StartAt.Sub(now)
+	} else if r.links[0].host != cluster.LocalHost {
+		delay = lookahead
 	}
 	r.tracker.timeZero = now.Add(delay)
 	if r.options.ReportStart != nil {

@@ -13,6 +13,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/clock/clocktest"
 	"rowena.example/snownet/internal/cluster"
 	"rowena.example/snownet/internal/results"
 )
@@ -209,6 +210,47 @@ func TestFromSitesSurvivesDeadHostsAndLostResponses(t *testing.T) {
 	requireEqual(t, "counts", summary.Counts, Counts{Submitted: 1000, Accepted: 970, Rejected: 30})
 	requireEqual(t, "generators", fmt.Sprint(summary.Generators), "[site0/lossy site1/load]")
 	requireEqual(t, "rows answered before they were sent", countRows(rows, func(row results.Row) bool { return row.AnsweredUnixMilli < row.SentUnixMilli }), 0)
+}
+
+func TestBacklogOfOutcomesIsReturnedInGrowingBatches(t *testing.T) {
+	t.Parallel()
+	const rowCount = 8 * minBatchLimit
+	for name, endsStall := range map[string]bool{"answered": true, "pending at close": false} {
+		t.Run(name, func(t *testing.T) {
+			network := startFakeNetwork(t, 2, 100, 1e9)
+			network.setStalled(true)
+			network.addAgent(cluster.HostRecord{Address: "agent", Site: "site0"}, nil)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			network.runUntilCleanup(func(context.Context) {
+				network.waitUntil(func() bool { return len(network.pool) >= rowCount })
+				if network.setStalled(!endsStall); !endsStall {
+					cancel()
+				}
+			})
+			summary, _ := network.runLoad(ctx, Options{Rate: 2 * rowCount, Duration: time.Second / 2, FromSites: true})
+			requireEqual(t, "all rows accepted", summary.Accepted == rowCount, endsStall)
+			previousCount, totalCount := 0, 0
+			for _, count := range network.agents["agent"].outcomeCounts {
+				require.LessOrEqual(t, count, max(minBatchLimit, 2*previousCount))
+				previousCount, totalCount = count, totalCount+count
+			}
+			requireEqual(t, "outcomes returned", totalCount, rowCount)
+		})
+	}
+}
+
+func TestCommandsReportAStoppedNetwork(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 3, 100)
+	network.nodes[0].stop()
+	clocktest.WaitUntil(t, readTimeout, "the node has stopped", func() bool { return isStopped(t.Context(), network) })
+	_, err := Run(t.Context(), network, referenceShape)
+	require.ErrorIs(t, err, errNetworkStopped)
+	_, err = ReadAccount(t.Context(), network, 1)
+	require.ErrorIs(t, err, errNetworkStopped)
+	_, err = SendTransfer(t.Context(), network, chain.Payment{From: 1, To: 2, Amount: 1}, false)
+	require.ErrorIs(t, err, errNetworkStopped)
 }
 
 func restartAgent(agent *fakeAgent) error {

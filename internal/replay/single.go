@@ -41,21 +41,18 @@ func readAccount(ctx context.Context, network Network, genesis *chain.Genesis, i
 // SendTransfer signs and submits one payment, and waits for its answer. Unless hasNonce is set, it
 // chooses an unused nonce. If ctx ends first, the Receipt is pending.
 func SendTransfer(ctx context.Context, network Network, payment chain.Payment, hasNonce bool) (*Receipt, error) {
-	genesis, signer, err := openSigner(network)
+	sender, err := openSender(network)
 	if err != nil {
 		return nil, err
 	}
-	lease, err := acquireNonceLease(network.GetDirectory(), genesis.Hash)
-	if err != nil {
-		return nil, err
-	}
+	genesis, lease := sender.genesis, sender.lease
 	defer lease.unlock()
-	sender, err := readAccount(ctx, network, genesis, payment.From)
+	account, err := readAccount(ctx, network, genesis, payment.From)
 	if err != nil {
 		return nil, err
 	}
 	if !hasNonce {
-		if payment.Nonce, err = lease.findFirstNonce(sender.NextNonce); err != nil {
+		if payment.Nonce, err = lease.findFirstNonce(account.NextNonce); err != nil {
 			return nil, fmt.Errorf("account %d: %w; pass --nonce", payment.From, err)
 		}
 	}
@@ -71,11 +68,11 @@ func SendTransfer(ctx context.Context, network Network, payment chain.Payment, h
 	if err := lease.markPending(); err != nil {
 		return nil, err
 	}
-	transfer := client.Transfer{Payment: client.Payment(payment), Signature: signer.Sign(payment).Signature}
+	transfer := client.Transfer{Payment: client.Payment(payment), Signature: sender.signer.Sign(payment).Signature}
 	answer, err := pool.SubmitAndWait(ctx, transfer)
 	isPending := err != nil && answer.Err == nil
 	if isPending {
-		answer.Result = client.Result{ID: payment.FormatID(genesis.Hash), Status: client.StatusPending, AcceptedHeight: sender.AcceptedHeight}
+		answer.Result = client.Result{ID: payment.FormatID(genesis.Hash), Status: client.StatusPending, AcceptedHeight: account.AcceptedHeight}
 	}
 	if err := errors.Join(answer.Err, lease.recordAnswers(answer.Height, isPending)); err != nil {
 		return nil, err
