@@ -68,6 +68,10 @@ func (n *Network) Call(ctx context.Context, to chain.ValidatorID, method string,
 		return nil, fmt.Errorf("method name of %d bytes and request of %d bytes must not exceed %d and %d bytes",
 			len(method), len(request), wire.MaxStringLength, MaxRequestSize)
 	}
+	// Close closes idle streams asynchronously, so one of them could still complete the call.
+	if cause := context.Cause(n.ctx); cause != nil {
+		return nil, cause
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxCallTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
