@@ -78,7 +78,7 @@ func BenchmarkVerifyAll(b *testing.B) {
 	load := getWorkload()
 	library := namedVerifier{"library", &Verifier{libraryVerifier{portableVerifier{testGenesisHash, load.accounts}}}}
 	for _, distribution := range []string{"distinct", "zipf"} {
-		for _, batchSize := range []int{1, 2, 8, 16, 50, 500, 1000, 4096} {
+		for _, batchSize := range []int{1, 2, 8, 12, 16, 50, 500, 1000, 4096} {
 			for _, verifier := range append(buildVerifiers(load.accounts), library) {
 				b.Run(fmt.Sprintf("%s/size=%d/%s", distribution, batchSize, verifier.name), func(b *testing.B) {
 					benchmarkBatches(b, load.transfers[distribution], batchSize, verifier.VerifyAll)

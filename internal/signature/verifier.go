@@ -4,8 +4,8 @@
 // the group order. Under that rule a batch is valid exactly if each of its signatures is (a false
 // result has probability 2^-128), so validators agree however they group transfers.
 //
-// Processors with AVX-512 IFMA run package ifma, and all others curve25519-voi. Both give the same
-// results. GODEBUG=cpu.avx512f=off selects curve25519-voi on any processor.
+// Processors with AVX-512 IFMA or with AVX2 and FMA run package vector, and all others curve25519-voi.
+// All give the same results. GODEBUG=cpu.avx512f=off rules out IFMA, and cpu.fma=off the AVX2 backend.
 package signature
 
 import "rowena.example/snownet/internal/chain"

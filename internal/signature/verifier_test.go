@@ -84,7 +84,7 @@ func TestSingleAndBatchChecksFollowZIP215(t *testing.T) {
 	message := chain.Payment{}.SignedBytes(testGenesisHash)
 	for _, edgeCase := range signaturetest.ListCases(message[:]) {
 		accounts.SetAccount(0, edgeCase.PublicKey, 0)
-		for _, index := range []int{0, 5, 10} {
+		for _, index := range []int{0, 5, 10, 15} {
 			var expected []int
 			if !edgeCase.IsValid {
 				expected = []int{index}

@@ -1,4 +1,4 @@
-package ifma
+package vector
 
 // decompressionWidth is the most points that one call of decompressPoints decodes.
 const decompressionWidth = maxChainCount * laneCount

@@ -13,7 +13,7 @@ const (
 	packedSize     = limbCount * packedLimbSize
 )
 
-// point is the address of eight points in extended coordinates, with loose limbs.
+// point is the address of one point for each lane, in extended coordinates, with loose limbs.
 type point struct{ x, y, z, t operand.Mem }
 
 // factors is the address of the tight values E, F, G and H of RFC 8032, section 5.1.4. Both addition
@@ -29,8 +29,9 @@ func locateFactors(base operand.Mem) factors {
 	return factors{slots.x, slots.y, slots.z, slots.t}
 }
 
-func (p point) listCoordinates() [coordinateCount]operand.Mem {
-	return [...]operand.Mem{p.x, p.y, p.z, p.t}
+func (p point) locateLimb(limb int) [coordinateCount]operand.Mem {
+	offset := limb * vectorSize
+	return [...]operand.Mem{p.x.Offset(offset), p.y.Offset(offset), p.z.Offset(offset), p.t.Offset(offset)}
 }
 
 func (f field) loadTight(source operand.Mem) element { return f.carryLimbs(loadElement(source)) }
@@ -62,10 +63,10 @@ type addend struct {
 // for the identity and for points of small order.
 func (f field) addPoint(out, p point, q addend, scratch factors) {
 	f.storeSumAndDifference(scratch.h, scratch.e, loadElement(p.y), loadElement(p.x))
-	c := f.multiplyElements(f.loadTight(p.t), q.loadScaledT())
+	c := retainElement(f.multiplyElements(q.loadScaledT(), f.loadTight(p.t)))
 	halfD := q.multiplyZ()
 	f.storeSumAndDifference(scratch.g, scratch.f, addElements(halfD, halfD), c)
-	a := f.multiplyElements(loadElement(scratch.e), q.loadDifference())
+	a := retainElement(f.multiplyElements(loadElement(scratch.e), q.loadDifference()))
 	b := f.multiplyElements(loadElement(scratch.h), q.loadSum())
 	f.storeSumAndDifference(scratch.h, scratch.e, b, a)
 	f.storeProduct(out.z, scratch.f, scratch.g)
@@ -75,9 +76,9 @@ func (f field) addPoint(out, p point, q addend, scratch factors) {
 }
 
 func emitAddPoints() {
-	f, p, q := newField(), locatePoint(loadPointer("p")), locatePoint(loadPointer("q"))
-	twiceD := operand.NewDataAddr(operand.Symbol{Name: "·twiceCurveD"}, 0)
-	f.addPoint(locatePoint(loadPointer("out")), p, addend{
+	f, p, q := newField(), locatePoint(loadLanes("p")), locatePoint(loadLanes("q"))
+	twiceD := locateGlobal("twiceCurveD")
+	f.addPoint(locatePoint(loadLanes("out")), p, addend{
 		loadDifference: func() element { return f.carryLimbs(subtractElements(loadElement(q.y), loadElement(q.x))) },
 		loadSum:        func() element { return f.carryLimbs(addElements(loadElement(q.y), loadElement(q.x))) },
 		loadScaledT:    func() element { return f.carryLimbs(f.multiplyElements(f.loadTight(q.t), loadElement(twiceD))) },
@@ -86,24 +87,24 @@ func emitAddPoints() {
 }
 
 func emitDoublePoints() {
-	f, p, scratch := newField(), locatePoint(loadPointer("p")), locateFactors(allocateScratch(pointSize))
+	f, p, scratch := newField(), locatePoint(loadLanes("p")), locateFactors(allocateScratch(pointSize))
 	emitLoop("nextDoubling", loadInteger("count"), func() {
-		a, b := f.squareElement(f.loadTight(p.x)), f.squareElement(f.loadTight(p.y))
+		a, b := retainElement(f.squareElement(f.loadTight(p.x))), f.squareElement(f.loadTight(p.y))
 		f.storeSumAndDifference(scratch.h, scratch.g, a, b)
 		squaredSum := f.squareElement(f.carryLimbs(addElements(loadElement(p.x), loadElement(p.y))))
-		halfC := f.squareElement(f.loadTight(p.z))
 		storeElement(scratch.e, f.carryLimbs(subtractElements(loadElement(scratch.h), squaredSum)))
+		halfC := f.squareElement(f.loadTight(p.z))
 		storeElement(scratch.f, f.carryLimbs(addElements(addElements(halfC, halfC), loadElement(scratch.g))))
 		f.storeXYZ(p, scratch)
 	})
 	f.storeProduct(p.t, scratch.e, scratch.h)
 }
 
-// laneAddresses holds the address of one packed point for each lane.
-type laneAddresses [laneCount]operand.Mem
+// laneAddresses holds the address of one packed point for each lane of a register.
+type laneAddresses []operand.Mem
 
-// loadLaneAddresses reads eight pointers.
-func loadLaneAddresses(pointers operand.Mem) (addresses laneAddresses) {
+func loadLaneAddresses(pointers operand.Mem) laneAddresses {
+	addresses := make(laneAddresses, target.getLaneCount())
 	for lane := range addresses {
 		addresses[lane].Base = asm.GP64()
 		asm.MOVQ(pointers.Offset(lane*wordSize), addresses[lane].Base)
@@ -111,63 +112,38 @@ func loadLaneAddresses(pointers operand.Mem) (addresses laneAddresses) {
 	return addresses
 }
 
-// rowLanes names the two lanes whose packed limbs share a register during a transposition.
-var rowLanes = [coordinateCount][2]int{{0, 2}, {1, 3}, {4, 6}, {5, 7}}
-
-// rowPermutations holds two index vectors that interleave the 128-bit blocks of two registers: the
-// first takes their lower halves, and the second their upper halves.
-var rowPermutations operand.Mem
-
-// unpackPoints transposes eight packed points into out. This is several times faster than the
-// gather instructions, which AMD processors run in microcode.
-func unpackPoints(out point, addresses laneAddresses) {
-	const evenBlocks, oddBlocks = operand.U8(0x88), operand.U8(0xdd)
-	for limb := range limbCount {
-		var rows [coordinateCount]vector
-		for row, lanes := range rowLanes {
-			rows[row] = compute(asm.VBROADCASTI64X4, addresses[lanes[0]].Offset(limb*packedLimbSize))
-			asm.VINSERTI64X4(operand.U8(1), addresses[lanes[1]].Offset(limb*packedLimbSize), rows[row], rows[row])
-		}
-		for parity, interleave := range interleaveInstructions {
-			lower, upper := compute(interleave, rows[1], rows[0]), compute(interleave, rows[3], rows[2])
-			for half, blocks := range []operand.U8{evenBlocks, oddBlocks} {
-				coordinate := out.listCoordinates()[2*half+parity]
-				asm.VMOVDQU64(compute(asm.VSHUFI64X2, blocks, upper, lower), coordinate.Offset(limb*vectorSize))
-			}
-		}
+func (a laneAddresses) locateLimb(limb int) (lanes []operand.Mem) {
+	for _, address := range a {
+		lanes = append(lanes, address.Offset(limb*packedLimbSize))
 	}
+	return lanes
 }
 
 // interleaveInstructions pair the even words, and the odd words, of two registers.
 var interleaveInstructions = [...]func(...operand.Op){asm.VPUNPCKLQDQ, asm.VPUNPCKHQDQ}
 
+// unpackPoints transposes packed points into out. This is several times faster than the gather
+// instructions, which AMD processors run in microcode.
+func unpackPoints(out point, addresses laneAddresses) {
+	for limb := range limbCount {
+		target.unpackLimb(out.locateLimb(limb), addresses.locateLimb(limb))
+	}
+}
+
 // packPoints reverses unpackPoints.
 func packPoints(addresses laneAddresses, in point) {
 	for limb := range limbCount {
-		var limbs [coordinateCount]vector
-		for index, coordinate := range in.listCoordinates() {
-			limbs[index] = compute(asm.VMOVDQU64, coordinate.Offset(limb*vectorSize))
-		}
-		for parity, interleave := range interleaveInstructions {
-			xy, zt := compute(interleave, limbs[1], limbs[0]), compute(interleave, limbs[3], limbs[2])
-			for half := range 2 {
-				row, lanes := compute(asm.VMOVDQU64, rowPermutations.Offset(half*vectorSize)), rowLanes[2*half+parity]
-				asm.VPERMI2Q(zt, xy, row)
-				asm.VMOVDQU64(row.AsY(), addresses[lanes[0]].Offset(limb*packedLimbSize))
-				asm.VEXTRACTI64X4(operand.U8(1), row, addresses[lanes[1]].Offset(limb*packedLimbSize))
-			}
-		}
+		target.packLimb(addresses.locateLimb(limb), in.locateLimb(limb))
 	}
 }
 
 func definePointKernels() {
-	rowPermutations = defineTable("rowPermutations", 0, 1, 8, 9, 2, 3, 10, 11, 4, 5, 12, 13, 6, 7, 14, 15)
 	defineKernel("addPoints", "func(out, p, q *byte)", emitAddPoints)
 	defineKernel("doublePoints", "func(p *byte, count int)", emitDoublePoints)
 	defineKernel("unpackPoints", "func(out, sources *byte)", func() {
-		unpackPoints(locatePoint(loadPointer("out")), loadLaneAddresses(loadPointer("sources")))
+		unpackPoints(locatePoint(loadLanes("out")), loadLaneAddresses(loadLanes("sources")))
 	})
 	defineKernel("packPoints", "func(destinations, p *byte)", func() {
-		packPoints(loadLaneAddresses(loadPointer("destinations")), locatePoint(loadPointer("p")))
+		packPoints(loadLaneAddresses(loadLanes("destinations")), locatePoint(loadLanes("p")))
 	})
 }

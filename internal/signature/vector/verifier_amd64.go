@@ -1,9 +1,20 @@
-package ifma
+package vector
 
 import "slices"
 
 // maxBatchSize bounds a batch's memory at about 3 MiB. Longer inputs are split.
 const maxBatchSize = 4096
+
+// minAVX2Count is the fewest entries that the AVX2 backend verifies faster than curve25519-voi.
+const minAVX2Count = 12
+
+// GetMinEfficientCount returns the number of entries below which curve25519-voi is faster.
+func GetMinEfficientCount() int {
+	if usesIFMA {
+		return 0
+	}
+	return minAVX2Count
+}
 
 // Entry is one signature to verify.
 type Entry struct {

@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// biasedScalarSize must equal the size of biasedScalar in package ifma.
+	// biasedScalarSize must equal the size of biasedScalar in package vector.
 	biasedScalarSize = 5 * wordSize
 
 	// The coordinates of an affine addend, in the order of its packed form.
 	sumIndex, differenceIndex, scaledTIndex, negatedScaledTIndex = 0, 1, 2, 3
 )
 
-// Offsets of the vectors in digitLayout of package ifma.
+// Offsets of the vectors in digitLayout of package vector.
 const (
 	layoutShifts = iota * vectorSize
 	layoutMask
@@ -25,31 +25,28 @@ const (
 
 // selectBuckets extracts one signed digit for each lane from the word at digits. It stores the
 // address of each digit's bucket in pointers, and returns the lanes whose digit is negative.
-func selectBuckets(pointers, digits, layout operand.Mem, buckets reg.Register) reg.OpmaskVirtual {
-	digit := compute(asm.VPSRLVQ, layout.Offset(layoutShifts), compute(asm.VPBROADCASTQ, digits))
-	asm.VPANDQ(layout.Offset(layoutMask), digit, digit)
-	asm.VPSUBQ(layout.Offset(layoutBias), digit, digit)
-	negativeLanes := asm.K()
-	asm.VPMOVQ2M(digit, negativeLanes)
-	address := compute(asm.VPMULUDQ, layout.Offset(layoutBucketStride), compute(asm.VPABSQ, digit))
-	asm.VPADDQ(layout.Offset(layoutLaneOffsets), address, address)
-	asm.VMOVDQU64(compute(asm.VPADDQ, compute(asm.VPBROADCASTQ, buckets), address), pointers)
-	return negativeLanes
+func selectBuckets(pointers, digits, layout operand.Mem, buckets reg.Register) laneMask {
+	windows := compute(asm.VPSRLVQ, layout.Offset(layoutShifts), compute(asm.VPBROADCASTQ, digits))
+	digit := compute(asm.VPSUBQ, layout.Offset(layoutBias), target.computeAnd(layout.Offset(layoutMask), windows))
+	address := compute(asm.VPMULUDQ, layout.Offset(layoutBucketStride), target.computeMagnitude(digit))
+	addToVector(address, layout.Offset(layoutLaneOffsets), target.broadcastInteger(buckets))
+	storeVector(address, pointers)
+	return target.findNegativeLanes(digit)
 }
 
 // broadcastCoordinate loads one coordinate of a packed addend into all lanes: the one at index, or
 // the one at negatedIndex in negativeLanes.
-func broadcastCoordinate(packed operand.Mem, index, negatedIndex int, negativeLanes reg.OpmaskVirtual) (result element) {
+func broadcastCoordinate(packed operand.Mem, index, negatedIndex int, negativeLanes laneMask) (result element) {
 	for limb := range result {
-		result[limb] = compute(asm.VPBROADCASTQ, packed.Offset(limb*packedLimbSize+index*wordSize))
-		asm.VPBROADCASTQ(packed.Offset(limb*packedLimbSize+negatedIndex*wordSize), negativeLanes, result[limb])
+		words := packed.Offset(limb * packedLimbSize)
+		result[limb] = target.broadcastEither(negativeLanes, words.Offset(negatedIndex*wordSize), words.Offset(index*wordSize))
 	}
 	return result
 }
 
 func defineBucketKernel() {
 	defineKernel("accumulateBuckets", "func(buckets, layout, addends, digits *byte, count int)", func() {
-		f, buckets, layout := newField(), loadInteger("buckets"), loadPointer("layout")
+		f, buckets, layout := newField(), loadInteger("buckets"), loadLanes("layout")
 		addends, digits := loadPointer("addends"), loadPointer("digits")
 		scratch := allocateScratch(2*pointSize + vectorSize)
 		bucket, pointers := locatePoint(scratch), scratch.Offset(2*pointSize)

@@ -1,4 +1,4 @@
-package ifma
+package vector
 
 // pointVector is eight curve points in extended coordinates (X/Z, Y/Z, with T = XY/Z) and loose limbs.
 type pointVector struct{ x, y, z, t fieldVector }

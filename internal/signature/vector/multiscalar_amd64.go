@@ -1,4 +1,4 @@
-package ifma
+package vector
 
 // maxKernelTerms bounds one call of accumulateBuckets to tens of microseconds, because the Go
 // runtime cannot preempt assembly.

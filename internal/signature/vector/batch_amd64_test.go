@@ -1,4 +1,4 @@
-package ifma
+package vector
 
 import (
 	"encoding/binary"
@@ -83,93 +83,124 @@ func listEdgeCases() (valid, invalid []Entry) {
 }
 
 func TestZIP215Cases(t *testing.T) {
-	skipUnlessSupported(t)
-	valid, invalid := listEdgeCases()
-	if rejected := findInvalidWithLibrary(slices.Concat(valid, invalid)); len(valid) != 22*22 || len(rejected) != len(invalid) || rejected[0] != len(valid) {
-		t.Fatalf("the library rejects cases %v, expected those from %d on", rejected, len(valid))
-	}
-	checkAllPaths(t, valid, nil)
-	for _, entry := range valid {
-		checkAllPaths(t, []Entry{entry}, nil)
-	}
-	for index, entry := range invalid {
-		checkAllPaths(t, slices.Concat(valid[:index], []Entry{entry}, valid[index:index+3]), []int{index})
-	}
+	runOnEachBackend(t, func(t *testing.T) {
+		valid, invalid := listEdgeCases()
+		if rejected := findInvalidWithLibrary(slices.Concat(valid, invalid)); len(valid) != 22*22 || len(rejected) != len(invalid) || rejected[0] != len(valid) {
+			t.Fatalf("the library rejects cases %v, expected those from %d on", rejected, len(valid))
+		}
+		checkAllPaths(t, valid, nil)
+		for _, entry := range valid {
+			checkAllPaths(t, []Entry{entry}, nil)
+		}
+		for index, entry := range invalid {
+			checkAllPaths(t, slices.Concat(valid[:index], []Entry{entry}, valid[index:index+3]), []int{index})
+		}
+	})
 }
 
 func TestEveryPositionOfEverySmallBatchIsChecked(t *testing.T) {
-	skipUnlessSupported(t)
-	entries := signEntries(decompressionWidth+2, newZipfAccounts())
-	for count := range len(entries) + 1 {
-		checkAllPaths(t, entries[:count], nil)
-		for index := range count {
-			entries[index].Message[0]++
-			checkAllPaths(t, entries[:count], []int{index})
-			entries[index].Message[0]--
+	runOnEachBackend(t, func(t *testing.T) {
+		entries := signEntries(decompressionWidth+2, newZipfAccounts())
+		for count := range len(entries) + 1 {
+			checkAllPaths(t, entries[:count], nil)
+			for index := range count {
+				entries[index].Message[0]++
+				checkAllPaths(t, entries[:count], []int{index})
+				entries[index].Message[0]--
+			}
 		}
-	}
+	})
 }
 
 func TestEveryBitOfAnEntryIsChecked(t *testing.T) {
-	skipUnlessSupported(t)
-	entries := signEntries(1, getDistinctAccount)
-	for _, field := range [][]byte{entries[0].PublicKey[:], entries[0].Signature[:], entries[0].Message[:]} {
-		for bit := range 8 * len(field) {
-			field[bit/8] ^= 1 << (bit % 8)
-			checkAllPaths(t, entries, []int{0})
-			field[bit/8] ^= 1 << (bit % 8)
+	runOnEachBackend(t, func(t *testing.T) {
+		entries := signEntries(1, getDistinctAccount)
+		for _, field := range [][]byte{entries[0].PublicKey[:], entries[0].Signature[:], entries[0].Message[:]} {
+			for bit := range 8 * len(field) {
+				field[bit/8] ^= 1 << (bit % 8)
+				checkAllPaths(t, entries, []int{0})
+				field[bit/8] ^= 1 << (bit % 8)
+			}
 		}
-	}
+	})
 }
 
 func TestInputsLongerThanOneBatch(t *testing.T) {
-	skipUnlessSupported(t)
-	entries := signEntries(2*maxBatchSize+1, newZipfAccounts())
-	checkAllPaths(t, entries, nil)
-	for _, index := range []int{0, maxKernelTerms, maxBatchSize - 1, maxBatchSize, 2 * maxBatchSize} {
-		entries[index].Signature[40]++
-		checkAllPaths(t, entries, []int{index})
-		entries[index].Signature[40]--
-	}
+	runOnEachBackend(t, func(t *testing.T) {
+		entries := signEntries(2*maxBatchSize+1, newZipfAccounts())
+		checkAllPaths(t, entries, nil)
+		for _, index := range []int{0, maxKernelTerms, maxBatchSize - 1, maxBatchSize, 2 * maxBatchSize} {
+			entries[index].Signature[40]++
+			checkAllPaths(t, entries, []int{index})
+			entries[index].Signature[40]--
+		}
+	})
 }
 
 // Two keys keep replacing each other in one cache slot, from several goroutines.
 func TestKeysThatShareACacheSlot(t *testing.T) {
-	skipUnlessSupported(t)
-	var verifier Verifier
-	var colliding []Entry
-	entriesBySlot := map[*cacheSlot]Entry{}
-	for _, entry := range signEntries(400, getDistinctAccount) {
-		slot := verifier.keys.findSlot(&entry.PublicKey)
-		if other, isOccupied := entriesBySlot[slot]; isOccupied {
-			colliding = []Entry{other, entry}
+	runOnEachBackend(t, func(t *testing.T) {
+		var verifier Verifier
+		var colliding []Entry
+		entriesBySlot := map[*cacheSlot]Entry{}
+		for _, entry := range signEntries(400, getDistinctAccount) {
+			slot := verifier.keys.findSlot(&entry.PublicKey)
+			if other, isOccupied := entriesBySlot[slot]; isOccupied {
+				colliding = []Entry{other, entry}
+			}
+			entriesBySlot[slot] = entry
 		}
-		entriesBySlot[slot] = entry
-	}
-	forged := slices.Clone(colliding)
-	forged[1].Message[0]++
-	var workers sync.WaitGroup
-	for range 4 {
-		workers.Go(func() {
-			for range 50 {
-				if invalid := verifier.FindInvalid(forged); !slices.Equal(invalid, []int{1}) || !verifier.VerifyAll(colliding) {
-					t.Errorf("FindInvalid returned %v, expected [1], or VerifyAll rejected the valid entries", invalid)
+		forged := slices.Clone(colliding)
+		forged[1].Message[0]++
+		var workers sync.WaitGroup
+		for range 4 {
+			workers.Go(func() {
+				for range 50 {
+					if invalid := verifier.FindInvalid(forged); !slices.Equal(invalid, []int{1}) || !verifier.VerifyAll(colliding) {
+						t.Errorf("FindInvalid returned %v, expected [1], or VerifyAll rejected the valid entries", invalid)
+					}
+				}
+			})
+		}
+		workers.Wait()
+	})
+}
+
+// The cache stores whatever an off-curve key decodes to, so a hit must not imply that it is valid.
+func TestCachedInvalidEntriesStayInvalid(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T) {
+		_, invalid := listEdgeCases()
+		for _, entry := range invalid {
+			var verifier Verifier
+			for _, lookup := range []string{"miss", "hit"} {
+				if verifier.VerifyAll([]Entry{entry}) {
+					t.Fatalf("key %x with signature %x was accepted on a cache %s", entry.PublicKey, entry.Signature, lookup)
 				}
 			}
-		})
-	}
-	workers.Wait()
+		}
+	})
+}
+
+// One key's sum takes the most products that it can, and every addend is the same point.
+func TestFullBatchOfOneEntry(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T) {
+		entries := slices.Repeat(signEntries(1, getDistinctAccount), maxBatchSize)
+		checkAllPaths(t, entries, nil)
+		entries[maxBatchSize/2].Message[0]++
+		checkAllPaths(t, entries, []int{maxBatchSize / 2})
+	})
 }
 
 // With equal coefficients, adding 1 to one s and subtracting 1 from another would go unnoticed.
 func TestErrorsDoNotCancel(t *testing.T) {
-	skipUnlessSupported(t)
-	entries := signEntries(40, func(int) uint64 { return 7 })
-	for index, delta := range []int64{1, -1} {
-		s := signaturetest.DecodeInteger(entries[index].Signature[32:])
-		*(*[32]byte)(entries[index].Signature[32:]) = signaturetest.EncodeInteger(s.Add(s, big.NewInt(delta)))
-	}
-	checkAllPaths(t, entries, []int{0, 1})
+	runOnEachBackend(t, func(t *testing.T) {
+		entries := signEntries(40, func(int) uint64 { return 7 })
+		for index, delta := range []int64{1, -1} {
+			s := signaturetest.DecodeInteger(entries[index].Signature[32:])
+			*(*[32]byte)(entries[index].Signature[32:]) = signaturetest.EncodeInteger(s.Add(s, big.NewInt(delta)))
+		}
+		checkAllPaths(t, entries, []int{0, 1})
+	})
 }
 
 // newLibraryComparison returns a property over batches of ordinary signatures and edge cases, with
@@ -195,35 +226,39 @@ func newLibraryComparison() func(*rapid.T) {
 }
 
 func TestAgreesWithLibrary(t *testing.T) {
-	skipUnlessSupported(t)
-	rapid.Check(t, newLibraryComparison())
+	runOnEachBackend(t, func(t *testing.T) {
+		rapid.Check(t, newLibraryComparison())
+	})
 }
 
 func FuzzAgreesWithLibrary(f *testing.F) {
-	skipUnlessSupported(f)
 	seed := make([]byte, 4096)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(seed)
 	f.Add(seed)
-	f.Fuzz(rapid.MakeFuzz(newLibraryComparison()))
+	compare := rapid.MakeFuzz(newLibraryComparison())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		runOnEachBackend(t, func(t *testing.T) { compare(t, data) })
+	})
 }
 
 // BenchmarkWindowBits checks selectWindowPlan's cost model against every other choice.
 func BenchmarkWindowBits(b *testing.B) {
-	skipUnlessSupported(b)
-	for _, count := range []int{16, 50, 200, 500, 1000, 1500, 4096} {
-		entries, reused := signEntries(count, newZipfAccounts()), batchPool.Get().(*batch)
-		reused.collectPoints(entries)
-		selected := selectWindowPlan(count, len(reused.encodings)-count)
-		for _, plan := range windowPlans {
-			b.Run(fmt.Sprintf("count=%d/bits=%d/selected=%t", count, plan.windowBits, plan == selected), func(b *testing.B) {
-				for b.Loop() {
-					reused.collectPoints(entries)
-					if !reused.verifyEquation(entries, plan) {
-						b.Fatal("a valid batch was rejected")
+	runOnEachBackend(b, func(b *testing.B) {
+		for _, count := range []int{16, 50, 200, 500, 1000, 1500, 4096} {
+			entries, reused := signEntries(count, newZipfAccounts()), batchPool.Get().(*batch)
+			reused.collectPoints(entries)
+			selected := selectWindowPlan(count, len(reused.encodings)-count)
+			for _, plan := range windowPlans {
+				b.Run(fmt.Sprintf("count=%d/bits=%d/selected=%t", count, plan.windowBits, plan == selected), func(b *testing.B) {
+					for b.Loop() {
+						reused.collectPoints(entries)
+						if !reused.verifyEquation(entries, plan) {
+							b.Fatal("a valid batch was rejected")
+						}
 					}
-				}
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/signature")
-			})
+					b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/signature")
+				})
+			}
 		}
-	}
+	})
 }

@@ -1,11 +1,18 @@
-package ifma
+package vector
 
 import "golang.org/x/sys/cpu"
 
+var (
+	hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA
+	hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasFMA
+
+	// usesIFMA selects the backend: each kernel reads it and runs its IFMA or its AVX2 body. Both
+	// have the same contract and memory layout. Only tests change it.
+	usesIFMA = hasIFMA
+)
+
 // IsSupported reports whether this processor and operating system can run the package.
-func IsSupported() bool {
-	return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA
-}
+func IsSupported() bool { return hasIFMA || hasAVX2 }
 
 // In all kernels an output may be the same variable as an input, and every count must be positive.
 

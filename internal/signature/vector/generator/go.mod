@@ -1,4 +1,4 @@
-module rowena.example/snownet/internal/signature/ifma/generator
+module rowena.example/snownet/internal/signature/vector/generator
 
 go 1.26.0
 

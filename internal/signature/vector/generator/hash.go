@@ -14,13 +14,6 @@ const (
 	roundCount     = 80
 )
 
-// Truth tables for VPTERNLOGQ, whose destination is the first input.
-const (
-	parityTable   = operand.U8(0x96)
-	chooseTable   = operand.U8(0xca)
-	majorityTable = operand.U8(0xe8)
-)
-
 // computeRootFractions returns the first 64 fractional bits of the degree-th roots of the first
 // count primes, which are SHA-512's constants.
 func computeRootFractions(degree, count int) (fractions []uint64) {
@@ -41,38 +34,32 @@ func computeRootFractions(degree, count int) (fractions []uint64) {
 	return fractions
 }
 
-// computeSigma returns the XOR of two right rotations of x and a third shift or rotation.
-func computeSigma(x vector, first, second operand.U8, thirdInstruction func(...operand.Op), third operand.U8) vector {
-	result := compute(asm.VPRORQ, first, x)
-	asm.VPTERNLOGQ(parityTable, compute(asm.VPRORQ, second, x), compute(thirdInstruction, third, x), result)
-	return result
+// computeStateSigma returns the XOR of three right rotations of x.
+func computeStateSigma(x vector, first, second, third operand.U8) vector {
+	return target.computeParity(target.rotateRight(first, x), target.rotateRight(second, x), target.rotateRight(third, x))
 }
 
-func computeTernary(table operand.U8, x, y, z vector) vector {
-	result := compute(asm.VMOVDQA64, x)
-	asm.VPTERNLOGQ(table, z, y, result)
-	return result
-}
-
-func addToVector(sum vector, terms ...vector) {
-	for _, term := range terms {
-		asm.VPADDQ(term, sum, sum)
-	}
+// computeScheduleSigma returns the XOR of two right rotations and a right shift of word.
+func computeScheduleSigma(word value, first, second, shift operand.U8) vector {
+	x := loadVector(word)
+	return target.computeParity(target.rotateRight(first, x), target.rotateRight(second, x), compute(asm.VPSRLQ, shift, x))
 }
 
 // emitRound renames the state's registers instead of moving them; eight rounds restore the names.
-func emitRound(state *[stateWordCount]vector, word vector, roundConstant operand.Mem) {
+func emitRound(state *[stateWordCount]vector, word value, roundConstant operand.Mem) {
 	a, b, c, d, e, f, g, h := state[0], state[1], state[2], state[3], state[4], state[5], state[6], state[7]
-	addToVector(h, compute(asm.VPADDQ_BCST, roundConstant, word), computeTernary(chooseTable, e, f, g), computeSigma(e, 14, 18, asm.VPRORQ, 41))
+	addToVector(h, target.addWord(roundConstant, word), target.computeChoice(e, f, g), computeStateSigma(e, 14, 18, 41))
 	addToVector(d, h)
-	addToVector(h, computeTernary(majorityTable, a, b, c), computeSigma(a, 28, 34, asm.VPRORQ, 39))
+	addToVector(h, target.computeMajority(a, b, c), computeStateSigma(a, 28, 34, 39))
 	*state = [...]vector{h, a, b, c, d, e, f, g}
 }
 
 // advanceSchedule replaces the word of round index with the word of round index+16.
-func advanceSchedule(words *[blockWordCount]vector, index int) {
-	getWord := func(distance int) vector { return words[(index+distance)%blockWordCount] }
-	addToVector(getWord(0), computeSigma(getWord(1), 1, 8, asm.VPSRLQ, 7), getWord(9), computeSigma(getWord(14), 19, 61, asm.VPSRLQ, 6))
+func advanceSchedule(words *[blockWordCount]value, index int) {
+	getWord := func(distance int) value { return words[(index+distance)%blockWordCount] }
+	sum := loadVector(getWord(0))
+	addToVector(sum, computeScheduleSigma(getWord(1), 1, 8, 7), getWord(9), computeScheduleSigma(getWord(14), 19, 61, 6))
+	storeVector(sum, getWord(0))
 }
 
 func defineHashKernel() {
@@ -83,11 +70,12 @@ func defineHashKernel() {
 		for index := range state {
 			state[index] = compute(asm.VPBROADCASTQ, initialState.Offset(index*wordSize))
 		}
-		var words [blockWordCount]vector
-		blocks := loadPointer("blocks")
+		var words [blockWordCount]value
+		blocks := loadLanes("blocks")
 		for index := range words {
-			words[index] = compute(asm.VMOVDQU64, blocks.Offset(index*vectorSize))
+			words[index] = blocks.Offset(index * vectorSize)
 		}
+		words = [blockWordCount]value(target.retainVectors(words[:]))
 		constants, counter := operand.Mem{Base: asm.GP64()}, asm.GP64()
 		asm.LEAQ(roundConstants, constants.Base)
 		asm.MOVQ(operand.U32(roundCount/blockWordCount), counter)
@@ -98,9 +86,9 @@ func defineHashKernel() {
 			}
 			asm.ADDQ(operand.U32(blockWordCount*wordSize), constants.Base)
 		})
-		digests := loadPointer("digests")
+		digests := loadLanes("digests")
 		for index, word := range state {
-			asm.VMOVDQU64(compute(asm.VPADDQ_BCST, initialState.Offset(index*wordSize), word), digests.Offset(index*vectorSize))
+			storeVector(target.addWord(initialState.Offset(index*wordSize), word), digests.Offset(index*vectorSize))
 		}
 	})
 }

@@ -1,4 +1,4 @@
-// Package ifma verifies Ed25519 signatures under ZIP-215 with AVX-512 IFMA, eight lanes at a time.
+// Package vector verifies Ed25519 signatures under ZIP-215, eight lanes at a time.
 //
 // It exists on amd64 only, and callers must check IsSupported first. It handles only public data,
 // so it does not run in constant time.
@@ -18,7 +18,8 @@
 //
 // The last two also identify the invalid signatures of a batch that failed.
 //
-// kernels_amd64.s is the output of ./generator.
-package ifma
+// kernels_amd64.s is the output of ./generator. Each kernel has two backends, which the Go code does
+// not distinguish: AVX-512 IFMA, and AVX2 with FMA, which processes four lanes twice.
+package vector
 
-//go:generate go run -C generator . -out ../kernels_amd64.s -pkg ifma
+//go:generate go run -C generator . -out ../kernels_amd64.s -pkg vector

@@ -1,4 +1,4 @@
-package ifma
+package vector
 
 const (
 	laneCount = 8
@@ -17,12 +17,12 @@ type laneMask uint8
 
 func (m laneMask) hasLane(lane int) bool { return m>>lane&1 != 0 }
 
-// wordVector is the content of one vector register.
+// wordVector is the content of one AVX-512 register.
 type wordVector [laneCount]uint64
 
 // fieldVector is eight integers modulo p = 2^255-19, each as five limbs in radix 2^51. An element is
-// tight if its limbs are below 2^51+2^16, and loose if they are below 2^59. IFMA reads only 52 bits
-// of an operand, so only tight elements can be multiplied.
+// tight if its limbs are below 2^51+2^16, and loose if they are below 2^59. Both backends read only
+// 52 bits of a factor, so only tight elements can be multiplied.
 type fieldVector [limbCount]wordVector
 
 // fieldChains is independent operands of one exponentiation.
