@@ -67,17 +67,8 @@ func (a *application) applyTimeout(command *cobra.Command, defaultTimeout time.D
 	return context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("--timeout %s expired", timeout))
 }
 
-// openNetwork opens the network in --dir, with its progress reported on standard error.
-func (a *application) openNetwork() (*cluster.Network, error) {
-	network, err := cluster.Open(a.directory)
-	if err != nil {
-		return nil, err
-	}
-	network.ReportProgress = a.reportProgress
-	return network, nil
-}
-
-// newNetwork is openNetwork for a directory that need not hold a network yet.
+// newNetwork returns a handle on --dir, which need not hold a network yet. Its progress is reported
+// on standard error.
 func (a *application) newNetwork() (*cluster.Network, error) {
 	network, err := cluster.New(a.directory)
 	if err != nil {
@@ -85,6 +76,39 @@ func (a *application) newNetwork() (*cluster.Network, error) {
 	}
 	network.ReportProgress = a.reportProgress
 	return network, nil
+}
+
+// openNetwork is newNetwork for a directory that must hold a network.
+func (a *application) openNetwork() (*cluster.Network, error) {
+	network, err := a.newNetwork()
+	if err != nil {
+		return nil, err
+	}
+	return network, network.CheckExists()
+}
+
+// networkFunc is the body of a command.
+type networkFunc func(context.Context, *cluster.Network) error
+
+// runOnDirectory calls run with the results of applyTimeout and newNetwork.
+func (a *application) runOnDirectory(command *cobra.Command, defaultTimeout time.Duration, run networkFunc) error {
+	network, err := a.newNetwork()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := a.applyTimeout(command, defaultTimeout)
+	defer cancel()
+	return run(ctx, network)
+}
+
+// runOnNetwork is runOnDirectory for a directory that must hold a network.
+func (a *application) runOnNetwork(command *cobra.Command, defaultTimeout time.Duration, run networkFunc) error {
+	return a.runOnDirectory(command, defaultTimeout, func(ctx context.Context, network *cluster.Network) error {
+		if err := network.CheckExists(); err != nil {
+			return err
+		}
+		return run(ctx, network)
+	})
 }
 
 // reportProgress prints one line on standard error. It is safe for concurrent use.
@@ -135,17 +159,17 @@ type nodesResult struct {
 // runOnNodes opens the network, runs operate, and prints the names that it returns. It prints them
 // after a partial failure too.
 func (a *application) runOnNodes(command *cobra.Command, defaultTimeout time.Duration, operate func(context.Context, *cluster.Network) ([]string, error)) error {
-	network, err := a.openNetwork()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := a.applyTimeout(command, defaultTimeout)
-	defer cancel()
-	names, err := operate(ctx, network)
+	return a.runOnNetwork(command, defaultTimeout, func(ctx context.Context, network *cluster.Network) error {
+		names, err := operate(ctx, network)
+		return a.printNodes(command.Name(), names, err)
+	})
+}
+
+func (a *application) printNodes(action string, names []string, err error) error {
 	if err != nil && len(names) == 0 {
 		return err
 	}
-	result := nodesResult{Action: command.Name(), Nodes: append([]string{}, names...)}
+	result := nodesResult{Action: action, Nodes: append([]string{}, names...)}
 	text := fmt.Sprintf("%s: %s\n", result.Action, strings.Join(names, " "))
 	if err != nil {
 		result.Error, text = err.Error(), fmt.Sprintf("%s (not completed): %s\n", result.Action, strings.Join(names, " "))

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -76,12 +75,8 @@ func runAudit(app *application, command *cobra.Command, options audit.Options, d
 
 // getAuditError returns the error whose exit status stands for the report's verdict.
 func getAuditError(report *audit.Report) error {
-	switch report.Verdict {
-	case audit.Fail:
-		return errors.New("a promise was violated")
-	case audit.Unchecked:
-		return newUncheckedError("some chains or answers could not be checked")
-	default:
-		return nil
+	if report.Verdict == audit.Unchecked {
+		return getVerdictError(report.Verdict, "some chains or answers could not be checked")
 	}
+	return getVerdictError(report.Verdict, "a promise was violated")
 }

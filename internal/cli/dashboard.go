@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/cluster"
 	"rowena.example/snownet/internal/dashboard"
 )
 
@@ -36,25 +38,21 @@ nodes for Prometheus at /prometheus-targets. It has no authentication.`,
 		if host, _, err := net.SplitHostPort(*address); err != nil || host == "" {
 			return newUsageError("--listen %q must be HOST:PORT, such as 127.0.0.1:8650", *address)
 		}
-		network, err := app.openNetwork()
-		if err != nil {
-			return err
-		}
-		ctx, cancel := app.applyTimeout(command, 0)
-		defer cancel()
-		listener, err := net.Listen("tcp", *address)
-		if err != nil {
-			return fmt.Errorf("%w; choose another address with --listen", err)
-		}
-		defer func() { _ = listener.Close() }() // Serve has closed it, unless printing failed.
-		if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-			app.reportProgress("warning: anyone who can reach %s can read the dashboard", listener.Addr())
-		}
-		url := "http://" + listener.Addr().String() + "/"
-		if err := app.printResult(map[string]string{"url": url}, "dashboard: "+url+"\n"); err != nil {
-			return err
-		}
-		return dashboard.New(network, options).Serve(ctx, listener)
+		return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+			listener, err := net.Listen("tcp", *address)
+			if err != nil {
+				return fmt.Errorf("%w; choose another address with --listen", err)
+			}
+			defer func() { _ = listener.Close() }() // Serve has closed it, unless printing failed.
+			if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+				app.reportProgress("warning: anyone who can reach %s can read the dashboard", listener.Addr())
+			}
+			url := "http://" + listener.Addr().String() + "/"
+			if err := app.printResult(map[string]string{"url": url}, "dashboard: "+url+"\n"); err != nil {
+				return err
+			}
+			return dashboard.New(network, options).Serve(ctx, listener)
+		})
 	}
 	return command
 }

@@ -36,17 +36,14 @@ func newFaultActionCommand(app *application, action host.Action, summary, exampl
 		Use: string(action) + " SELECTOR", Short: summary, Long: summary + ".",
 		Example: "  snownet fault " + string(action) + " " + exampleArguments,
 	}
-	buildSelector := addSelectorFlags(command)
 	if cluster.CanUndoFault(action) {
 		command.Flags().DurationVar(&options.Duration, "for", 0, "wait this long, then undo the fault; an interrupt undoes it early")
 	}
-	command.RunE = func(command *cobra.Command, names []string) (err error) {
-		if options.Selector, err = buildSelector(names); err != nil {
-			return err
-		}
+	setSelectorRun(command, func(selector cluster.Selector) error {
+		options.Selector = selector
 		return app.runOnNodes(command, max(0, options.Duration)+2*time.Minute, func(ctx context.Context, network *cluster.Network) ([]string, error) {
 			return network.Fault(ctx, options)
 		})
-	}
+	})
 	return command
 }

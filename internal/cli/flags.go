@@ -22,8 +22,12 @@ func addSeedFlag(command *cobra.Command) func() uint64 {
 func refuseZeroFlags(command *cobra.Command, names ...string) error {
 	for _, name := range names {
 		flag := command.Flags().Lookup(name)
-		if value := flag.Value.String(); flag.Changed && (value == "" || flag.Value.Type() != "string" && (value == "0" || value == "0s")) {
-			return newUsageError("--%s must not be zero or empty", name)
+		switch value := flag.Value.String(); {
+		case !flag.Changed:
+		case value == "":
+			return newUsageError("--%s must not be empty", name)
+		case flag.Value.Type() != "string" && (value == "0" || value == "0s"):
+			return newUsageError("--%s must be above 0", name)
 		}
 	}
 	return nil

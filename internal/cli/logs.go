@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,38 +26,31 @@ func newLogsCommand(app *application) *cobra.Command {
   snownet logs --health stopped --lines 10
   snownet logs --site site1 --follow`,
 	}
-	buildSelector := addSelectorFlags(command)
 	command.Flags().IntVarP(&options.LineCount, "lines", "n", 100, "number of existing lines for each node")
 	command.Flags().BoolVarP(&options.Follow, "follow", "f", false, "print new lines until interrupted; with --json, one document a line")
-	command.RunE = func(command *cobra.Command, names []string) (err error) {
-		if options.Selector, err = buildSelector(names); err != nil {
-			return err
-		}
+	setSelectorRun(command, func(selector cluster.Selector) error {
+		options.Selector = selector
 		if options.LineCount < 0 {
 			return newUsageError("--lines %d must not be negative", options.LineCount)
 		}
-		network, err := app.openNetwork()
-		if err != nil {
-			return err
-		}
-		ctx, cancel := app.applyTimeout(command, 0)
-		defer cancel()
-		collected := []logLine{}
-		err = network.ReadLogs(ctx, options, func(name, line string) (err error) {
-			switch {
-			case !app.json:
-				_, err = fmt.Fprintln(app.stdout, name, line)
-			case options.Follow:
-				err = json.NewEncoder(app.stdout).Encode(logLine{name, line})
-			default:
-				collected = append(collected, logLine{name, line})
+		return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+			collected := []logLine{}
+			err := network.ReadLogs(ctx, options, func(name, line string) (err error) {
+				switch {
+				case !app.json:
+					_, err = fmt.Fprintln(app.stdout, name, line)
+				case options.Follow:
+					err = json.NewEncoder(app.stdout).Encode(logLine{name, line})
+				default:
+					collected = append(collected, logLine{name, line})
+				}
+				return err
+			})
+			if options.Follow || err != nil && len(collected) == 0 {
+				return err
 			}
-			return err
+			return errors.Join(err, app.printResult(map[string]any{"lines": collected}, ""))
 		})
-		if options.Follow || err != nil && len(collected) == 0 {
-			return err
-		}
-		return errors.Join(err, app.printResult(map[string]any{"lines": collected}, ""))
-	}
+	})
 	return command
 }

@@ -55,16 +55,11 @@ is refused.`,
 		Example: `  snownet drain n3 n4
   snownet drain --site site2 --count 5`,
 	}
-	buildSelector := addSelectorFlags(command)
-	command.RunE = func(command *cobra.Command, names []string) error {
-		selector, err := buildSelector(names)
-		if err != nil {
-			return err
-		}
+	setSelectorRun(command, func(selector cluster.Selector) error {
 		return app.runOnNodes(command, membershipTimeout, func(ctx context.Context, network *cluster.Network) ([]string, error) {
 			return network.Drain(ctx, selector)
 		})
-	}
+	})
 	return command
 }
 
@@ -80,21 +75,20 @@ nodes that already run the release, so it can be run again after an interruption
   snownet restart --all --to-release v2
   snownet restart --release v2 --to-release default --resync`,
 	}
-	buildSelector := addSelectorFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.Release, "to-release", "", "restart into this release")
 	flags.IntVar(&options.BatchSize, "batch", 0, "nodes that are down at once (default: 10% of the network)")
 	flags.BoolVar(&options.Force, "force", false, "skip the health checks")
 	flags.BoolVar(&options.Resync, "resync", false, "delete each node's chain data, so that it syncs from its peers")
-	command.RunE = func(command *cobra.Command, names []string) (err error) {
-		options.Selector, err = buildSelector(names)
-		if err := errors.Join(err, refuseZeroFlags(command, "to-release", "batch")); err != nil {
+	setSelectorRun(command, func(selector cluster.Selector) error {
+		options.Selector = selector
+		if err := refuseZeroFlags(command, "to-release", "batch"); err != nil {
 			return err
 		}
 		return app.runOnNodes(command, time.Hour, func(ctx context.Context, network *cluster.Network) ([]string, error) {
 			return network.Restart(ctx, options)
 		})
-	}
+	})
 	return command
 }
 
@@ -119,20 +113,16 @@ progress. The exit status is 1 if an action failed.`,
 		if err := refuseZeroFlags(command, "rate", "max-down", "duration"); err != nil {
 			return err
 		}
-		network, err := app.openNetwork()
-		if err != nil {
-			return err
-		}
-		ctx, cancel := app.applyTimeout(command, 0)
-		defer cancel()
-		options.Seed = getSeed()
-		report, err := network.Churn(ctx, options)
-		if report == nil {
-			return err
-		}
-		return errors.Join(err, app.printResult(report, fmt.Sprintf(
-			"%s (%.2f actions/s); %d skipped to stay within --max-down; %d failed\n",
-			report.FormatCompleted(), report.ActionsPerSecond, report.Skipped, len(report.Failures))))
+		return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+			options.Seed = getSeed()
+			report, err := network.Churn(ctx, options)
+			if report == nil {
+				return err
+			}
+			return errors.Join(err, app.printResult(report, fmt.Sprintf(
+				"%s (%.2f actions/s); %d skipped to stay within --max-down; %d failed\n",
+				report.FormatCompleted(), report.ActionsPerSecond, report.Skipped, len(report.Failures))))
+		})
 	}
 	return command
 }

@@ -35,24 +35,20 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "accept the loss without a prompt")
 	command.Flags().BoolVar(&options.Force, "force", false, "begin a new epoch even if a quorum's disks are intact")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		network, err := app.openNetwork()
-		if err != nil {
-			return err
-		}
-		ctx, cancel := app.applyTimeout(command, recoverTimeout)
-		defer cancel()
-		options.Confirm = func(report *recovery.Report) error {
-			app.reportProgress("%s", formatRecoveryPlan(report))
-			if isConfirmed {
-				return nil
+		return app.runOnNetwork(command, recoverTimeout, func(ctx context.Context, network *cluster.Network) error {
+			options.Confirm = func(report *recovery.Report) error {
+				app.reportProgress("%s", formatRecoveryPlan(report))
+				if isConfirmed {
+					return nil
+				}
+				return confirmRecovery(ctx, app)
 			}
-			return confirmRecovery(ctx, app)
-		}
-		report, err := recovery.Recover(ctx, network, options)
-		if err != nil {
-			return err
-		}
-		return app.printResult(report, formatRecoveryResult(report))
+			report, err := recovery.Recover(ctx, network, options)
+			if err != nil {
+				return err
+			}
+			return app.printResult(report, formatRecoveryResult(report))
+		})
 	}
 	return command
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -32,17 +33,13 @@ this command on each host, with the agent's --dir.`,
   snownet release add v2 ./snownet-v2 --dir /var/lib/snownet`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			network, err := app.newNetwork()
-			if err != nil {
-				return err
-			}
-			ctx, cancel := app.applyTimeout(command, time.Minute)
-			defer cancel()
-			name, binaryPath := arguments[0], arguments[1]
-			if err := network.AddRelease(ctx, name, binaryPath); err != nil {
-				return err
-			}
-			return app.printResult(map[string]string{"release": name}, fmt.Sprintf("added release %s\n", name))
+			return app.runOnDirectory(command, time.Minute, func(ctx context.Context, network *cluster.Network) error {
+				name, binaryPath := arguments[0], arguments[1]
+				if err := network.AddRelease(ctx, name, binaryPath); err != nil {
+					return err
+				}
+				return app.printResult(map[string]string{"release": name}, fmt.Sprintf("added release %s\n", name))
+			})
 		},
 	}
 }
@@ -54,22 +51,18 @@ func newReleaseListCommand(app *application) *cobra.Command {
 		Example: "  snownet release list --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			network, err := app.newNetwork()
-			if err != nil {
-				return err
-			}
-			ctx, cancel := app.applyTimeout(command, time.Minute)
-			defer cancel()
-			releases, err := network.ListReleases(ctx)
-			if err != nil {
-				return err
-			}
-			rows := []string{"NAME\tNODES\tSIZE\tADDED\tHOSTS WITHOUT IT"}
-			for _, release := range releases {
-				rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s", release.Name, release.NodeCount, humanize.IBytes(uint64(release.SizeBytes)),
-					release.AddedAt.Format(time.DateTime), cluster.FormatNames(release.MissingHosts)))
-			}
-			return app.printResult(map[string]any{"releases": releases}, alignColumns(rows))
+			return app.runOnDirectory(command, time.Minute, func(ctx context.Context, network *cluster.Network) error {
+				releases, err := network.ListReleases(ctx)
+				if err != nil {
+					return err
+				}
+				rows := []string{"NAME\tNODES\tSIZE\tADDED\tHOSTS WITHOUT IT"}
+				for _, release := range releases {
+					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s", release.Name, release.NodeCount, humanize.IBytes(uint64(release.SizeBytes)),
+						release.AddedAt.Format(time.DateTime), cluster.FormatNames(release.MissingHosts)))
+				}
+				return app.printResult(map[string]any{"releases": releases}, alignColumns(rows))
+			})
 		},
 	}
 }

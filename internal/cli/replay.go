@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/cluster"
 	"rowena.example/snownet/internal/replay"
 )
 
@@ -37,20 +39,12 @@ The exit status is 1 if a transfer stays pending, an answer is wrong or --max-p9
 	flags.Int64Var(&startUnixMs, "start-at", 0, "time zero, in Unix milliseconds")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		for name, isZero := range map[string]bool{
-			"rate": options.Rate == 0, "duration": options.Duration == 0, "max-p99": options.MaxP99 == 0,
-			"max-unanswered": options.MaxUnanswered == 0,
-		} {
-			if isZero && flags.Changed(name) {
-				return newUsageError("--%s must be above 0", name)
-			}
+		if err := refuseZeroFlags(command, "rate", "duration", "max-p99", "max-unanswered", "seed"); err != nil {
+			return err
 		}
 		// Options reads 0 as "the default", which an explicit 0 on the command line is not.
 		if options.DrainTimeout == 0 {
 			options.DrainTimeout = time.Nanosecond
-		}
-		if options.Seed == 0 && flags.Changed("seed") {
-			return newUsageError("--seed must be above 0")
 		}
 		if len(arguments) > 0 {
 			if options.TracePath = arguments[0]; options.TracePath == "" {
@@ -72,19 +66,15 @@ func runReplay(app *application, command *cobra.Command, options replay.Options)
 	if err := options.Validate(); err != nil {
 		return newUsageError("%w", err)
 	}
-	network, err := app.openNetwork()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := app.applyTimeout(command, 0)
-	defer cancel()
-	options.ReportProgress = app.reportProgress
-	summary, err := replay.Run(ctx, network, options)
-	if summary == nil {
-		return err
-	}
-	if err := errors.Join(err, app.printResult(summary, summary.Format())); err != nil {
-		return err
-	}
-	return summary.Check()
+	return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+		options.ReportProgress = app.reportProgress
+		summary, err := replay.Run(ctx, network, options)
+		if summary == nil {
+			return err
+		}
+		if err := errors.Join(err, app.printResult(summary, summary.Format())); err != nil {
+			return err
+		}
+		return summary.Check()
+	})
 }

@@ -105,6 +105,10 @@ func newRootCommand(app *application) *cobra.Command {
 			wrapRunFunctions(app, command)
 		}
 	}
+	// Without a run function, cobra's own command answers an unknown shell with its help and status 0.
+	root.InitDefaultCompletionCmd()
+	completion, _, _ := root.Find([]string{"completion"})
+	wrapRunFunctions(app, completion)
 	registerCompletions(app, root)
 	return root
 }

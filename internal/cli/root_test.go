@@ -43,6 +43,9 @@ func runJSONCommand(t *testing.T, directory, commandLine string, expectedStatus 
 func TestEveryCommandHasHelpWithExamples(t *testing.T) {
 	var checkCommand func(*cobra.Command)
 	checkCommand = func(command *cobra.Command) {
+		if command.Name() == "completion" { // Cobra defines it.
+			return
+		}
 		if command.Short == "" || !command.HasExample() && !command.HasSubCommands() {
 			t.Errorf("%q lacks a summary or an example", command.CommandPath())
 		}
@@ -60,6 +63,7 @@ func TestExitStatusesWithoutANetwork(t *testing.T) {
 		"status": exitFailed, "add": exitFailed,
 		"up --unknown": exitUsage, "up extra": exitUsage, "up --nodes 0": exitUsage, "up --consensus other": exitUsage,
 		"up --retention large": exitUsage, "up --hosts missing.txt": exitUsage, "up --timeout -1s": exitUsage,
+		"completion": exitUsage, "completion bsh": exitUsage,
 		"fault": exitUsage, "fault other": exitUsage, "fault pause --count 0": exitUsage, "fault resume --all --for 1s": exitUsage,
 		"release add v2 missing": exitUsage, "agent --ports 9-1": exitUsage, "agent --site a/b": exitUsage,
 	} {

@@ -12,8 +12,9 @@ const selectorHelp = `
 A SELECTOR is node names (n0 n17) or --all, --site, --host, --health and --release, which
 intersect. --fraction or --count then draws among the nodes that the action applies to.`
 
-// addSelectorFlags returns a function that builds the selector from the flags and the node names.
-func addSelectorFlags(command *cobra.Command) func(names []string) (cluster.Selector, error) {
+// setSelectorRun gives command the selector flags, and makes it call run with the selector that
+// they and the node names describe.
+func setSelectorRun(command *cobra.Command, run func(cluster.Selector) error) {
 	var selector cluster.Selector
 	flags := command.Flags()
 	flags.BoolVar(&selector.All, "all", false, "select all nodes")
@@ -25,8 +26,11 @@ func addSelectorFlags(command *cobra.Command) func(names []string) (cluster.Sele
 	flags.IntVar(&selector.Count, "count", 0, "draw this many of the selected nodes")
 	getSeed := addSeedFlag(command)
 	command.Long = strings.TrimSpace(command.Long + "\n" + selectorHelp)
-	return func(names []string) (cluster.Selector, error) {
+	command.RunE = func(_ *cobra.Command, names []string) error {
+		if err := refuseZeroFlags(command, "site", "host", "health", "release", "fraction", "count"); err != nil {
+			return err
+		}
 		selector.Names, selector.Seed = names, getSeed()
-		return selector, refuseZeroFlags(command, "site", "host", "health", "release", "fraction", "count")
+		return run(selector)
 	}
 }

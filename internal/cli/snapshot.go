@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"rowena.example/snownet/internal/cluster"
 )
 
 const snapshotSaveTimeout = 2 * time.Minute
@@ -17,20 +20,16 @@ func newSnapshotCommand(app *application) *cobra.Command {
 		Example: "  snownet snapshot save state.snapshot",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			network, err := app.openNetwork()
-			if err != nil {
-				return err
-			}
-			ctx, cancel := app.applyTimeout(command, snapshotSaveTimeout)
-			defer cancel()
-			saved, err := network.SaveSnapshot(ctx, arguments[0])
-			if err != nil {
-				return err
-			}
-			if saved.Height == 0 {
-				app.reportProgress("the chain has not committed to a snapshot yet, so the file holds the genesis state")
-			}
-			return app.printResult(saved, fmt.Sprintf("saved the state at height %d (%d bytes, hash %s) to %s\n", saved.Height, saved.Bytes, saved.Hash, saved.File))
+			return app.runOnNetwork(command, snapshotSaveTimeout, func(ctx context.Context, network *cluster.Network) error {
+				saved, err := network.SaveSnapshot(ctx, arguments[0])
+				if err != nil {
+					return err
+				}
+				if saved.Height == 0 {
+					app.reportProgress("the chain has not committed to a snapshot yet, so the file holds the genesis state")
+				}
+				return app.printResult(saved, fmt.Sprintf("saved the state at height %d (%d bytes, hash %s) to %s\n", saved.Height, saved.Bytes, saved.Hash, saved.File))
+			})
 		},
 	})
 	return command

@@ -29,34 +29,25 @@ func newStatusCommand(app *application) *cobra.Command {
   snownet status --site site1 --watch
   snownet status --prometheus-targets > targets.json`,
 	}
-	buildSelector := addSelectorFlags(command)
 	watch := command.Flags().Bool("watch", false, "print a report every second until interrupted; with --json, one document a line")
 	printTargets := command.Flags().Bool("prometheus-targets", false, "print the nodes as a Prometheus file_sd or http_sd document")
 	command.MarkFlagsMutuallyExclusive("watch", "prometheus-targets")
-	command.RunE = func(command *cobra.Command, names []string) error {
-		selector, err := buildSelector(names)
-		if err != nil {
-			return err
-		}
-		network, err := app.openNetwork()
-		if err != nil {
-			return err
-		}
-		ctx, cancel := app.applyTimeout(command, 0)
-		defer cancel()
-		if *watch {
-			return watchStatus(ctx, app, network, selector)
-		}
-		report, err := network.GetStatus(ctx, selector)
-		if err != nil {
-			return err
-		}
-		if *printTargets {
-			app.json = true
-			return app.printResult(report.ListPrometheusTargets(), "")
-		}
-		return app.printResult(report, formatReport(report, !selector.IsEmpty()))
-	}
+	setSelectorRun(command, func(selector cluster.Selector) error {
+		return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+			if *watch {
+				return watchStatus(ctx, app, network, selector)
+			}
+			report, err := network.GetStatus(ctx, selector)
+			if err != nil {
+				return err
+			}
+			if *printTargets {
+				app.json = true
+				return app.printResult(report.ListPrometheusTargets(), "")
+			}
+			return app.printResult(report, formatReport(report, !selector.IsEmpty()))
+		})
+	})
 	return command
 }
 
@@ -101,6 +92,9 @@ func formatReport(report *cluster.Report, listNodes bool) string {
 	text.WriteString(formatReleaseCounts(report.Nodes) + "\n")
 	for _, group := range report.Outliers {
 		fmt.Fprintf(&text, "  %s\n", group)
+	}
+	if report.Advice != "" {
+		text.WriteString(report.Advice + "\n")
 	}
 	if listNodes {
 		rows := []string{"NAME\tSITE\tHOST\tPID\tHEALTH\tHEIGHT\tLAG_MS\tRELEASE\tARCHIVE\tAPI"}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -32,17 +33,13 @@ contradict an existing network are an error. The nodes keep running after the co
 		if err != nil {
 			return err
 		}
-		network, err := app.newNetwork()
-		if err != nil {
-			return err
-		}
-		ctx, cancel := app.applyTimeout(command, 5*time.Minute)
-		defer cancel()
-		report, err := network.Up(ctx, options)
-		if err != nil {
-			return err
-		}
-		return app.printResult(report, formatReport(report, false))
+		return app.runOnDirectory(command, 5*time.Minute, func(ctx context.Context, network *cluster.Network) error {
+			report, err := network.Up(ctx, options)
+			if err != nil {
+				return err
+			}
+			return app.printResult(report, formatReport(report, false))
+		})
 	}
 	return command
 }
@@ -121,23 +118,19 @@ func newDownCommand(app *application) *cobra.Command {
   snownet down --delete`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			network, err := app.newNetwork()
-			if err != nil {
-				return err
-			}
-			ctx, cancel := app.applyTimeout(command, 2*time.Minute)
-			defer cancel()
-			stopped, err := network.Down(ctx, options)
-			text := fmt.Sprintf("stopped %d nodes\n", len(stopped))
-			switch {
-			case errors.Is(err, cluster.ErrNoNetwork):
-				text = fmt.Sprintf("there is no network in %s\n", network.GetDirectory())
-			case err != nil:
-				return err
-			case options.Delete:
-				text += fmt.Sprintf("deleted the network in %s\n", network.GetDirectory())
-			}
-			return app.printResult(nodesResult{Action: "down", Nodes: append([]string{}, stopped...)}, text)
+			return app.runOnDirectory(command, 2*time.Minute, func(ctx context.Context, network *cluster.Network) error {
+				stopped, err := network.Down(ctx, options)
+				text := fmt.Sprintf("stopped %d nodes\n", len(stopped))
+				switch {
+				case errors.Is(err, cluster.ErrNoNetwork):
+					text = fmt.Sprintf("there is no network in %s\n", network.GetDirectory())
+				case err != nil:
+					return err
+				case options.Delete:
+					text += fmt.Sprintf("deleted the network in %s\n", network.GetDirectory())
+				}
+				return app.printResult(nodesResult{Action: "down", Nodes: append([]string{}, stopped...)}, text)
+			})
 		},
 	}
 	command.Flags().BoolVar(&options.Delete, "delete", false, "also delete the chain and the network's other files")

@@ -19,19 +19,11 @@ var ErrQuorum = errors.New("refused, because it would cost the quorum")
 // their names. An archive node first hands its role and history to another node. Drain fails with
 // ErrQuorum, and changes nothing, unless the remaining voters are a quorum of the remaining roster.
 func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error) {
-	selected, err := n.resolveSelector(ctx, selector, classifyDrain)
+	plan, err := n.planChange(ctx, selector, classifyDrain)
 	if err != nil {
 		return nil, err
 	}
-	names := listNames(selected)
-	genesis, err := n.GetGenesis()
-	if err != nil {
-		return nil, err
-	}
-	statuses, err := n.collectStatuses(ctx, nil, decisionLimits)
-	if err != nil {
-		return nil, err
-	}
+	names := listNames(plan.selected)
 	// Marking the nodes under the lock makes concurrent drains count each other's nodes as gone.
 	var successors []string
 	err = n.updateState(ctx, func(current *state) error {
@@ -40,12 +32,12 @@ func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error
 				entry.State, entry.Owner = Draining, process.IdentifySelf()
 			}
 		}
-		statuses = current.refreshNodes(statuses)
+		statuses := current.refreshNodes(plan.statuses)
 		successors = chooseArchiveSuccessors(statuses, names)
 		for _, entry := range current.findEntries(successors) {
 			entry.Archive = true
 		}
-		return checkQuorumAfterDrain(statuses, genesis.Parameters.Theta)
+		return checkQuorumAfterDrain(statuses, plan.parameters.Theta)
 	})
 	if err != nil {
 		return nil, err

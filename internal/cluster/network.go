@@ -84,10 +84,13 @@ func Open(directory string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := network.readState(); err != nil {
-		return nil, err
-	}
-	return network, nil
+	return network, network.CheckExists()
+}
+
+// CheckExists returns an error that matches ErrNoNetwork if the directory holds no network.
+func (n *Network) CheckExists() error {
+	_, err := n.readState()
+	return err
 }
 
 // GetDirectory returns the absolute path of the network's directory.

@@ -57,35 +57,27 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 	if options.BatchSize < 0 {
 		return nil, newOptionError("batch size %d must be at least 1", options.BatchSize)
 	}
-	selected, err := n.resolveSelector(ctx, options.Selector, classifyMember(options.classifyNode))
+	plan, err := n.planChange(ctx, options.Selector, classifyMember(options.classifyNode))
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := n.GetGenesis()
-	if err != nil {
+	if err := n.checkReleaseIsPresent(ctx, options.Release, plan.selected); err != nil {
 		return nil, err
 	}
-	statuses, err := n.collectStatuses(ctx, nil, decisionLimits)
-	if err != nil {
-		return nil, err
-	}
-	plan := &rollout{RestartOptions: options, network: n, parameters: genesis.Parameters}
-	batches, unreachable := plan.planBatches(statuses, buildSet(listNames(selected)))
-	if err := n.checkReleaseIsPresent(ctx, options.Release, selected); err != nil {
-		return nil, err
-	}
-	activeCount := len(filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active }))
+	r := &rollout{RestartOptions: options, network: n, parameters: plan.parameters}
+	activeCount := len(filterSlice(plan.statuses, func(status NodeStatus) bool { return status.State == Active }))
+	batches, unreachable := r.planBatches(plan.statuses, buildSet(listNames(plan.selected)), activeCount)
 	unverifiedCount := 0
 	for index, batch := range batches {
 		n.ReportProgress("restarting batch %d of %d: %s", index+1, len(batches), FormatNames(batch))
-		done, err := plan.restartBatch(ctx, batch)
+		done, err := r.restartBatch(ctx, batch)
 		if restarted = append(restarted, done...); err != nil {
 			return restarted, err
 		}
 		unverifiedCount += len(batch)
 		isFirstOrLast := index == 0 || index == len(batches)-1
 		if options.Release != "" && !options.Force && (isFirstOrLast || float64(unverifiedCount+len(batch)) > maxUnverifiedShare*float64(activeCount)) {
-			if err := plan.waitForDigestChecks(ctx, batch); err != nil {
+			if err := r.waitForDigestChecks(ctx, batch); err != nil {
 				return restarted, err
 			}
 			unverifiedCount = 0
@@ -95,7 +87,7 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 		return restarted, fmt.Errorf("%d nodes were skipped:%s", len(unreachable), describeOutliers(unreachable))
 	}
 	if len(batches) == 0 && !options.Force {
-		return restarted, plan.waitUntilVoting(ctx, listNames(selected))
+		return restarted, r.waitUntilVoting(ctx, listNames(plan.selected))
 	}
 	return restarted, nil
 }
@@ -108,13 +100,9 @@ func (o RestartOptions) classifyNode(status NodeStatus) applicability {
 }
 
 // planBatches returns the batches, and the selected nodes whose host does not answer.
-func (r *rollout) planBatches(statuses []NodeStatus, isSelected map[string]bool) (batches [][]string, unreachable []NodeStatus) {
+func (r *rollout) planBatches(statuses []NodeStatus, isSelected map[string]bool, activeCount int) (batches [][]string, unreachable []NodeStatus) {
 	var voters, archives, others []string
-	activeCount := 0
 	for _, status := range statuses {
-		if status.State == Active {
-			activeCount++
-		}
 		needsRestart := isSelected[status.Name] && r.classifyNode(status) == applicable
 		switch {
 		case isSelected[status.Name] && status.HostUnreachable:

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 )
 
 // ErrEmptySelection is the cause of the error for a selector that selects no node.
@@ -175,6 +176,27 @@ func (n *Network) resolveSelector(ctx context.Context, selector Selector, classi
 		n.ReportProgress("hosts that do not answer: %s", FormatNames(slices.Sorted(maps.Keys(silentHosts))))
 	}
 	return selector.selectNodes(statuses, classify)
+}
+
+// changePlan is what Drain and Restart need to decide whether the network can spare some nodes.
+type changePlan struct {
+	selected []NodeStatus
+	// statuses covers the whole network.
+	statuses   []NodeStatus
+	parameters chain.Parameters
+}
+
+func (n *Network) planChange(ctx context.Context, selector Selector, classify func(NodeStatus) applicability) (plan changePlan, err error) {
+	if plan.selected, err = n.resolveSelector(ctx, selector, classify); err != nil {
+		return plan, err
+	}
+	genesis, err := n.GetGenesis()
+	if err != nil {
+		return plan, err
+	}
+	plan.parameters = genesis.Parameters
+	plan.statuses, err = n.collectStatuses(ctx, nil, decisionLimits)
+	return plan, err
 }
 
 // classifyMember returns a classifier that applies classify to the reachable nodes which have been

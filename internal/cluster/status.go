@@ -48,6 +48,7 @@ type NodeStatus struct {
 
 	// isOwned means that an Add or a Drain of the node is in progress, and isOrphaned that one was interrupted.
 	isOwned, isOrphaned bool
+	isDataLost          bool
 }
 
 // IsServing reports whether the node is ready for clients.
@@ -71,7 +72,9 @@ type Report struct {
 	Outliers     []OutlierGroup `json:"outliers"`
 	// UnreachableHosts maps each host that did not answer to the cause.
 	UnreachableHosts map[string]string `json:"unreachable_hosts,omitempty"`
-	Nodes            []NodeStatus      `json:"nodes"`
+	// Advice is the operator's next step, if the network cannot resume by itself.
+	Advice string       `json:"advice,omitempty"`
+	Nodes  []NodeStatus `json:"nodes"`
 }
 
 // GetStatus reports on the selected nodes, or on all if selector is empty. It asks each host once,
@@ -89,7 +92,16 @@ func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, er
 			return nil, err
 		}
 	}
-	return buildReport(statuses), nil
+	report := buildReport(statuses)
+	if selector.All = false; !selector.IsEmpty() || report.HealthCounts[client.HealthServing] > 0 {
+		return report, nil
+	}
+	genesis, err := n.GetGenesis()
+	if err != nil {
+		return nil, err
+	}
+	report.Advice = adviseRecovery(report, genesis.Parameters.Theta)
+	return report, nil
 }
 
 func buildReport(statuses []NodeStatus) *Report {
@@ -141,7 +153,7 @@ func (n *Network) collectStatuses(ctx context.Context, names []string, limits st
 
 func (s *NodeStatus) mergeHostReport(report host.NodeStatus) {
 	s.PID, s.Reason, s.Release, s.Paused, s.Cuts, s.Detail = report.PID, report.Reason, report.Release, report.Paused, report.Cuts, report.Detail
-	s.DataDirectory = cmp.Or(report.DataDirectory, s.DataDirectory)
+	s.DataDirectory, s.isDataLost = cmp.Or(report.DataDirectory, s.DataDirectory), report.DataLost
 	switch {
 	case report.Drained:
 		s.State = Drained

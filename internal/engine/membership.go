@@ -66,15 +66,32 @@ func (e *Engine) canExit(now time.Duration) bool {
 	return e.transfers.pending.Len() == 0 && (m.mode == draining && m.hasLeft || m.mode == shuttingDown && now-m.modeSince >= shutdownNotice)
 }
 
+// findLeaver returns the entry that a drain removes, or nil: this node's own or, if it lost its disk
+// and has not joined again, that of its previous key.
+func (e *Engine) findLeaver() *roster.Member {
+	if e.peers.self != nil {
+		return e.peers.self
+	}
+	var leaver *roster.Member
+	for slot := range roster.Slot(e.peers.roster.SlotCount()) {
+		if member := e.peers.roster.GetMember(slot); member.Name == e.Self.Name && (leaver == nil || member.Until > leaver.Until) {
+			leaver = member
+		}
+	}
+	return leaver
+}
+
 // updateDeparture ends a drain once over θ of the new roster have accepted the leaver's last height.
 func (e *Engine) updateDeparture() {
-	m, self := &e.membership, e.peers.self
-	switch {
-	case m.mode != draining || m.isJoining || !e.readiness.servesReads:
-	case self != nil && self.Until > e.state.Height+1:
+	m := &e.membership
+	if m.mode != draining || m.isJoining || !e.readiness.servesReads {
+		return
+	}
+	switch leaver := e.findLeaver(); {
+	case leaver != nil && leaver.Until > e.state.Height+1:
 		m.hasLeft = false
 	case !m.hasLeft:
-		m.hasLeft = self == nil || e.hasQuorumReporting(func(peer report) bool { return peer.acceptedHeight+1 >= self.Until })
+		m.hasLeft = leaver == nil || e.hasQuorumReporting(func(peer report) bool { return peer.acceptedHeight+1 >= leaver.Until })
 	}
 }
 
@@ -92,8 +109,12 @@ func (e *Engine) requestRosterChange() {
 		return
 	case m.isJoining || m.mode == running && (self == nil || self.Until <= e.state.Height+1):
 		change.Kind, m.isJoining = chain.Join, true
-	case m.mode == draining && self != nil && self.Until == roster.NoEnd:
-		change.Kind = chain.Leave
+	case m.mode == draining:
+		leaver := e.findLeaver()
+		if leaver == nil || leaver.Until != roster.NoEnd {
+			return
+		}
+		change.Kind, change.Validator = chain.Leave, leaver.Validator
 	default:
 		return
 	}

@@ -170,10 +170,12 @@ type NodeStatus struct {
 	PID    int  `json:"pid"`
 	Paused bool `json:"paused,omitempty"`
 	// WasStarted is false for a node that has never run.
-	WasStarted bool     `json:"was_started"`
-	Draining   bool     `json:"draining,omitempty"`
-	Drained    bool     `json:"drained,omitempty"`
-	Cuts       []uint64 `json:"cuts,omitempty"`
+	WasStarted bool `json:"was_started"`
+	// DataLost means that the node has run, is stopped, and has an empty data directory.
+	DataLost bool     `json:"data_lost,omitempty"`
+	Draining bool     `json:"draining,omitempty"`
+	Drained  bool     `json:"drained,omitempty"`
+	Cuts     []uint64 `json:"cuts,omitempty"`
 	// Detail is the node's own report. If it is nil, Reason says why.
 	Detail *client.Status `json:"detail,omitempty"`
 	Reason string         `json:"reason,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -45,6 +46,9 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 	switch current.Process.GetState() {
 	case process.Exited:
 		status.Drained, status.Reason = current.hasDrained(), current.explainExit()
+		if entries, _ := os.ReadDir(current.DataDirectory); len(entries) == 0 && status.WasStarted {
+			status.DataLost = true
+		}
 	case process.Paused:
 		status.PID, status.Paused, status.Reason = current.Process.PID, true, "paused"
 	case process.Running:

@@ -42,6 +42,8 @@ type driver struct {
 	published     publishedHead
 	// syncWakeup is signaled by the supervisor while the engine may need blocks from peers.
 	syncWakeup chan engine.Status
+	// checkedRosterSize is the greatest size that has passed checkErrorBound.
+	checkedRosterSize int
 }
 
 // newDriver loads the newest stored snapshot, or the genesis state.

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"rowena.example/snownet/internal/engine"
+	"rowena.example/snownet/internal/snow"
 )
 
 const (
@@ -41,6 +43,9 @@ func (d *driver) runSupervisor(ctx context.Context) error {
 			return errRebuildEngine // An engine cannot cancel its drain.
 		}
 		status := d.getEngineStatus()
+		if err := d.checkErrorBound(status); err != nil {
+			return err
+		}
 		d.reportEngineStatus(status, d.syncer.GetProgress())
 		switch {
 		case status.NeedsNewKey:
@@ -70,6 +75,19 @@ func (d *driver) runSupervisor(ctx context.Context) error {
 		case <-ticker.C:
 		}
 	}
+}
+
+// checkErrorBound keeps a node from joining a roster that has outgrown the genesis parameters. The
+// launcher makes the same check, but does not know of nodes that were started by hand.
+func (d *driver) checkErrorBound(status engine.Status) error {
+	if status.Member || d.control.Load().Drain || status.RosterSize <= max(d.checkedRosterSize, len(d.genesis.Validators)) {
+		return nil
+	}
+	if err := snow.CheckSafety(d.genesis.Parameters, status.RosterSize); err != nil {
+		return fmt.Errorf("cannot join the roster: %w. Both are fixed at genesis, so drain a node or create a new network", err)
+	}
+	d.checkedRosterSize = status.RosterSize
+	return nil
 }
 
 func isNewValidator(status engine.Status) bool { return status.DurableHeight == 0 && !status.Member }

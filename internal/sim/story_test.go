@@ -149,6 +149,22 @@ func TestGrowFromOneValidatorAndReplaceIt(t *testing.T) {
 	}
 }
 
+func TestDrainOfAWipedNodeRemovesItsPreviousKey(t *testing.T) {
+	c := startCluster(t, 5)
+	wiped := c.nodes[0]
+	wiped.crash()
+	*wiped.disk = disk{id: wiped.disk.id}
+	wiped.replaceKey()
+	wiped.mustDrain = true
+	wiped.start()
+	c.runUntil(c.genesis.Parameters.EvictionTimeout()/2, func() error {
+		if size := c.nodes[1].status.RosterSize; !wiped.hasLeft || size != 4 {
+			return fmt.Errorf("the roster has %d members, and hasLeft is %t", size, wiped.hasLeft)
+		}
+		return nil
+	})
+}
+
 func TestBacklogOfAStallDoesNotDelayNewTransfers(t *testing.T) {
 	c := startCluster(t, 20)
 	for i, n := range c.nodes {

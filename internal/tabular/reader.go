@@ -55,6 +55,9 @@ type Reader struct {
 func NewReader(input io.Reader, columns []Column) (*Reader, error) {
 	source := &lineSource{input: transform.NewReader(input, textunicode.BOMOverride(transform.Nop))}
 	lines := bufio.NewReaderSize(source, bufferSize)
+	if err := refuseBinaryFormat(lines); err != nil {
+		return nil, err
+	}
 	closest := headerCandidate{}
 	for lineNumber := 1; lineNumber <= maxTitleLines; lineNumber++ {
 		line, err := lines.ReadString('\n')
@@ -82,6 +85,28 @@ func NewReader(input io.Reader, columns []Column) (*Reader, error) {
 		}
 	}
 	return nil, closest.describeMismatch(columns)
+}
+
+// binaryFormats maps the first bytes of files that are mistaken for CSV to a description and a remedy.
+var binaryFormats = map[string]string{
+	"PK\x03\x04":       "an .xlsx or .ods workbook, or a ZIP archive; save the sheet as CSV, or extract the file",
+	"\xD0\xCF\x11\xE0": "an .xls workbook; save the sheet as CSV",
+	"\x1F\x8B":         "gzip data; decompress it",
+	"\x28\xB5\x2F\xFD": "zstd data; decompress it",
+}
+
+func refuseBinaryFormat(lines *bufio.Reader) error {
+	const longestMagic = 4
+	start, err := lines.Peek(longestMagic)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("line 1: %w", err)
+	}
+	for magic, description := range binaryFormats {
+		if strings.HasPrefix(string(start), magic) {
+			return fmt.Errorf("line 1: the file is not CSV but %s", description)
+		}
+	}
+	return nil
 }
 
 func newCSVReader(input io.Reader, delimiter rune) *csv.Reader {

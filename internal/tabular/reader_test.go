@@ -56,6 +56,8 @@ func TestDialectsReadLikeTheCleanFile(t *testing.T) {
 
 func TestErrorsNameTheLine(t *testing.T) {
 	for expected, contents := range map[string]string{
+		"not CSV but an .xlsx":                    "PK\x03\x04\x14\x00",
+		"not CSV but gzip":                        "\x1F\x8B\x08",
 		"no header in the first 100 lines":        "1,2\n3,4\n",
 		`line 2: the header "from,x" lacks`:       "title\nfrom,x\n",
 		"line 1: columns 1 (\"from\") and 3":      "from,time_ms,From\n",

@@ -1,0 +1,27 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+)
+
+func TestRecoveryIsAdvisedOnlyWithoutAQuorumOfDisks(t *testing.T) {
+	active := Node{State: Active}
+	member := NodeStatus{Node: active, AcceptedHeight: 9, Detail: &client.Status{RosterSize: 5, Member: true}}
+	adviseWith := func(otherCount int, other NodeStatus) string {
+		statuses := append(slices.Repeat([]NodeStatus{member}, 5-otherCount), slices.Repeat([]NodeStatus{other}, otherCount)...)
+		return adviseRecovery(buildReport(statuses), chain.DefaultParameters().Theta)
+	}
+	stopped, wiped := NodeStatus{Node: active}, NodeStatus{Node: active, isDataLost: true}
+	require.Empty(t, adviseWith(5, stopped))
+	require.Empty(t, adviseWith(2, wiped))
+	require.Contains(t, adviseWith(3, wiped), "only 2 of 5")
+	require.Contains(t, adviseWith(5, wiped), "only 0 of 5")
+	require.Contains(t, adviseWith(3, NodeStatus{Node: active, Detail: &client.Status{RosterSize: 5}}), "only 2 of 5")
+	require.Contains(t, adviseWith(3, NodeStatus{Node: active, HostUnreachable: true}), "restore the other hosts")
+}
