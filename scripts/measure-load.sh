@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Starts a three-site network on this machine, replays the reference mix with a new seed, audits it,
-# and prints the latency, its stages, and each validator's cost. RATE 0 measures an idle network.
+# and prints the latency, its stages, and each validator's cost. RATE 0 measures an idle network,
+# and then the first transfers after the idle time.
 # Linux only, since it reads /proc. It needs curl, and go for the crypto/ed25519 reference timing.
 #
 # Usage: scripts/measure-load.sh SNOWNET VALIDATORS RATE SECONDS [UP_FLAG...]
@@ -75,6 +76,17 @@ print_costs() {
     }' "$work_directory/before" "$work_directory/after"
 }
 
+# Prints the time that 'snownet transfer' takes for the first transfer, and for 20 more that follow it.
+print_first_transfers() {
+  local index started_at
+  for index in {0..20}; do
+    started_at=$EPOCHREALTIME
+    run_snownet transfer --from "$index" --to 100 --amount 1 >/dev/null
+    awk "BEGIN { printf \"%.0f\\n\", 1000 * ($EPOCHREALTIME - $started_at) }"
+  done >"$work_directory/transfers"
+  echo "after idling     first transfer $(head -n 1 "$work_directory/transfers") ms, next 20: $(tail -n +2 "$work_directory/transfers" | sort -n | xargs)"
+}
+
 # The reference is timed before the validators start, since competing for cores would slow it.
 verification_ns=$(time_verification)
 run_snownet up --nodes "$node_count" --sites 3 --site-rtt 30ms,50ms,70ms --accounts 1000000 "$@" >/dev/null 2>&1
@@ -98,6 +110,8 @@ if ((rate > 0)); then
   print_stages
   print_snapshot_latency
   run_snownet audit --results "$results" 2>/dev/null | tail -n 1 || exit_status=$?
+else
+  print_first_transfers
 fi
 print_costs "$elapsed"
 grep -qw avx512ifma /proc/cpuinfo || echo "processor        lacks AVX-512 IFMA, so signatures take the portable path"

@@ -42,6 +42,11 @@ func ListCases() []Case {
 		{"rivals", 2, 0, func(*Cluster) {}},
 		{"paused-unsuspected", 0, 0, pauseFifth},
 		{"paused-unsuspected-rivals", 2, 0, pauseFifth},
+		{"paused-proposer", 0, 0, func(c *Cluster) {
+			proposerName := c.nodes[0].status.Proposer
+			c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == proposerName })].paused = true
+			c.pauseNodes(len(c.nodes)/stoppedDivisor - 1)
+		}},
 		{"paused-suspected", 0, 0, pauseFifthAndWait},
 		{"paused-suspected-rivals", 2, 0, pauseFifthAndWait},
 		{"site-lost", 0, 0, func(c *Cluster) {

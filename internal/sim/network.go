@@ -14,6 +14,8 @@ const (
 	baseJitter = time.Millisecond
 	// streamByteTime is a link of 1 Gbit/s.
 	streamByteTime = 8 * time.Nanosecond
+	// handshakeFlights is the number of one-way trips that TCP and TLS 1.3 take to open a stream.
+	handshakeFlights = 4
 )
 
 // conditions are the faults of the whole network. Each node also has a side.
@@ -59,8 +61,8 @@ func (c *Cluster) sendDatagram(from *node, datagram engine.Datagram) {
 	}
 }
 
-// sendMessage models TCP: a lost packet costs a retransmission, and the sender's link carries one
-// message at a time.
+// sendMessage models TLS over TCP: the first message to a peer waits for two handshakes, a lost
+// packet costs a retransmission, and the sender's link carries one message at a time.
 func (c *Cluster) sendMessage(from *node, message engine.Message) {
 	to, sender := c.nodesByID[message.To], from.disk.id
 	if to == nil || !c.canSend(from, to) {
@@ -69,7 +71,10 @@ func (c *Cluster) sendMessage(from *node, message engine.Message) {
 	payload := slices.Concat(message.Prefix, message.Block.Bytes())
 	c.network.byteCount += uint64(len(payload))
 	from.linkFreeAt = max(from.linkFreeAt, c.now) + time.Duration(len(payload))*streamByteTime
-	delay := from.linkFreeAt - c.now + c.drawDelay(from, to)
+	if _, isDialed := from.streamOpenAt[to]; !isDialed {
+		from.streamOpenAt[to] = c.now + handshakeFlights*c.drawDelay(from, to)
+	}
+	delay := max(from.linkFreeAt, from.streamOpenAt[to]) - c.now + c.drawDelay(from, to)
 	if c.drawChance(c.network.loss) {
 		delay += 200 * time.Millisecond
 	}

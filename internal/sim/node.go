@@ -51,6 +51,9 @@ type process struct {
 	paused  bool
 	backlog []event
 
+	// streamOpenAt has the peers that the process has dialed, and when each stream is ready.
+	streamOpenAt map[*node]time.Duration
+
 	timerAt   time.Duration
 	lastBatch uint64
 	isSyncing bool
@@ -96,7 +99,7 @@ func (n *node) start() {
 	random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	n.process = process{
 		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random}, state),
-		readFloor: c.checker.acknowledgedHeight, startedAt: c.now,
+		readFloor: c.checker.acknowledgedHeight, startedAt: c.now, streamOpenAt: map[*node]time.Duration{},
 	}
 	if n.disk.snapshot != nil {
 		n.engine.ConfirmSnapshot(state.Height, n.disk.snapshotHash)
