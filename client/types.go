@@ -148,6 +148,7 @@ type Status struct {
 	FirstServedAtUnixMs int64             `json:"first_served_at_unix_ms" doc:"When this process began to serve reads, or 0 until then."`
 	CPUSeconds          float64           `json:"cpu_seconds"`
 	MemoryBytes         uint64            `json:"memory_bytes"`
+	PeakMemoryBytes     uint64            `json:"peak_memory_bytes" doc:"Highest memory_bytes since the process started."`
 	DiskBytes           uint64            `json:"disk_bytes"`
 	Counters            map[string]uint64 `json:"counters,omitempty"`
 	Traffic             Traffic           `json:"traffic,omitzero"`

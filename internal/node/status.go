@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/metrics"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -31,9 +32,10 @@ func (n *Node) GetStatus() client.Status {
 		HistoryFromHeight: report.head.Height + 1,
 		PendingTransfers:  report.engine.PendingTransfers, PooledTransfers: report.engine.PooledTransfers, UndecidedBlocks: report.engine.UndecidedBlocks,
 		StartedAtUnixMs: n.startedAt.UnixMilli(), FirstServedAtUnixMs: n.firstServedAtUnixMs.Load(),
-		CPUSeconds: readCPUTime().Seconds(), MemoryBytes: readResidentBytes(),
-		Counters: listEngineCounters(report.engine.Counters), Traffic: n.metrics.readTraffic(n.config.GenesisHash),
+		CPUSeconds: readCPUTime().Seconds(),
+		Counters:   listEngineCounters(report.engine.Counters), Traffic: n.metrics.readTraffic(n.config.GenesisHash),
 	}
+	status.MemoryBytes, status.PeakMemoryBytes = readResidentBytes()
 	if !report.head.BlockID.IsZero() {
 		status.AcceptedBlockID, status.Digest = report.head.BlockID.String(), report.head.digest.String()
 	}
@@ -110,15 +112,17 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// readResidentBytes returns the resident set size, or without /proc, the Go runtime's mapped memory.
-func readResidentBytes() uint64 {
-	var totalPages, residentPages uint64
-	if data, err := os.ReadFile("/proc/self/statm"); err == nil {
-		if _, err := fmt.Sscan(string(data), &totalPages, &residentPages); err == nil {
-			return residentPages * uint64(os.Getpagesize())
+// readResidentBytes returns the resident set size and its peak. Without /proc, both are the Go
+// runtime's mapped memory.
+func readResidentBytes() (current, peak uint64) {
+	data, _ := os.ReadFile("/proc/self/status")
+	if _, fields, found := strings.Cut(string(data), "VmHWM:"); found {
+		if _, err := fmt.Sscanf(fields, "%d kB\nVmRSS: %d", &peak, &current); err == nil {
+			return current << 10, peak << 10
 		}
 	}
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64() - samples[1].Value.Uint64()
+	current = samples[0].Value.Uint64() - samples[1].Value.Uint64()
+	return current, current
 }

@@ -98,9 +98,9 @@ class Network:
     def list_nodes(self) -> list[Document]:
         return self.run_command("status")["nodes"]
 
-    def start_load(self, rate: int, seconds: int, *flags: object) -> tuple[Process, int]:
-        """Starts a replay with 3% double-spends. Returns the process and time zero of its schedule."""
-        start_time = math.ceil(time.time()) + 4
+    def start_load(self, rate: int, seconds: int, *flags: object, delay: int = 4) -> tuple[Process, int]:
+        """Starts a replay with 3% double-spends, delay seconds from now. Returns the process and time zero of its schedule."""
+        start_time = math.ceil(time.time()) + delay
         replay = self.start_command(
             "replay", "--rate", rate, "--duration", f"{seconds}s", "--double-spend", 0.03,
             "--start-at", start_time * 1000, "--results", self.results_path, *flags)
