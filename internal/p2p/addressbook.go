@@ -124,10 +124,12 @@ func (b *addressBook) replaceSelf(self record) {
 	b.addToBucket(b.self)
 }
 
-// markHeard reports whether the entry entered the digest.
+// markHeard reports whether the entry entered the digest. A record stays out if the peer's datagrams
+// show that it is outdated: after a restart of all nodes, the peer files' records would otherwise
+// keep every bucket different from every other node's.
 func (b *addressBook) markHeard(now time.Duration, target *entry, heardAt time.Duration) bool {
 	target.heardAt = max(target.heardAt, heardAt)
-	if target.fingerprint != 0 || target.record == nil || now-target.heardAt >= gossipExpiry {
+	if target.fingerprint != 0 || target.record == nil || target.record.Version < target.route.version || now-target.heardAt >= gossipExpiry {
 		return false
 	}
 	b.addToBucket(target)

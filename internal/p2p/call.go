@@ -82,13 +82,22 @@ func (n *Network) Call(ctx context.Context, to chain.ValidatorID, method string,
 	}
 	n.counters.add(callsFailed, 1)
 	// Cancellation closes the stream, and is a better explanation than the resulting I/O error.
-	return nil, fmt.Errorf("call %s on validator %s: %w", method, to, cmp.Or(context.Cause(n.ctx), ctx.Err(), err))
+	return nil, fmt.Errorf("call %s on validator %s: %w", method, to, cmp.Or(context.Cause(n.ctx), checkContext(ctx), err))
+}
+
+// checkContext is ctx.Err, but does not depend on the timer of ctx: a dial and the peer both have
+// a copy of the deadline, and may act on it before that timer fires.
+func checkContext(ctx context.Context) error {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		return cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	}
+	return ctx.Err()
 }
 
 func (n *Network) callPeer(ctx context.Context, to chain.ValidatorID, method string, request []byte) ([]byte, error) {
 	if s := n.streams.acquireStream(to, purposeCall, n.findRoute(to).version); s != nil {
 		response, err := n.exchangeFrames(ctx, s, method, request)
-		if _, isRemote := errors.AsType[*RemoteError](err); err == nil || isRemote || ctx.Err() != nil {
+		if _, isRemote := errors.AsType[*RemoteError](err); err == nil || isRemote || checkContext(ctx) != nil {
 			return response, err
 		}
 	}

@@ -25,6 +25,8 @@ type simulatedNode struct {
 	isStopped bool
 	// packetCount counts the packets sent and received.
 	packetCount int
+	// pollCount is the number of random peers that the node hears from in each step.
+	pollCount int
 }
 
 type simulatedPacket struct {
@@ -32,7 +34,7 @@ type simulatedPacket struct {
 	destination netip.AddrPort
 }
 
-// gossipSimulation runs gossipers on a simulated clock, with 1% packet loss and no other traffic.
+// gossipSimulation runs gossipers on a simulated clock, with 1% packet loss.
 type gossipSimulation struct {
 	testing.TB
 	random    *rand.Rand
@@ -97,6 +99,11 @@ func (s *gossipSimulation) runStep() {
 		s.sendPackets(node, replies)
 	}
 	for _, node := range s.nodes {
+		for range node.pollCount {
+			if peer := s.nodes[s.random.IntN(len(s.nodes))].book.self; peer != node.book.self {
+				node.observeSource(s.now-node.startedAt, peer.id, route{peer.route.address, peer.record.Version})
+			}
+		}
 		if !node.isStopped && s.now-node.startedAt >= node.getDeadline() {
 			s.sendPackets(node, node.startRound(s.now-node.startedAt))
 		}
@@ -153,6 +160,24 @@ func (s *gossipSimulation) moveNode(index int) {
 	s.addNode(old.book.self.id, old.book.self.record.Name, 1)
 }
 
+// restartPollCount is 800 datagrams a second, as a validator receives.
+const restartPollCount = 20
+
+// restartAll restarts every node at its address, with a peer file and a new version, and with polls.
+func (s *gossipSimulation) restartAll() {
+	s.inFlight = nil
+	for _, node := range s.nodes {
+		self, previous := *node.book.self.record, node.gossiper
+		self.Version++
+		node.gossiper, node.startedAt = newGossiper(newAddressBook(self, s.random)), s.now
+		node.pollCount = restartPollCount
+		node.setBootstrapAddresses(0, previous.bootstrapAddresses)
+		for _, cached := range previous.book.listRecords(0) {
+			node.mergeRecord(0, agedRecord{cached.record, listExpiry})
+		}
+	}
+}
+
 func TestGossipConvergesAndThenCostsAFewPackets(t *testing.T) {
 	t.Parallel()
 	s := newGossipSimulation(t, 300)
@@ -166,6 +191,20 @@ func TestGossipConvergesAndThenCostsAFewPackets(t *testing.T) {
 	if meanRate, maxRate := s.runFor(time.Minute); meanRate > 4.5 || maxRate > 10 {
 		t.Fatalf("nodes sent and received %.1f packets a second on average and %.1f at most, expected about 2 each way", meanRate, maxRate)
 	}
+}
+
+func TestOutdatedRecordsOfThePeerFileStayOutOfGossip(t *testing.T) {
+	t.Parallel()
+	s := newGossipSimulation(t, 50)
+	s.runUntilConverged()
+	s.restartAll()
+	s.runStep()
+	for _, node := range s.nodes {
+		if gossiped := slices.Concat(node.book.buckets[:]...); len(gossiped) != 1 {
+			t.Fatalf("%s gossips %d records before any exchange, expected only its own", node.book.self.id, len(gossiped))
+		}
+	}
+	s.runUntilConverged()
 }
 
 func TestDepartedNodesExpireUnderChurn(t *testing.T) {
@@ -259,5 +298,22 @@ func BenchmarkGossip(b *testing.B) {
 			churnRate += meanRate / 20
 		}
 		b.ReportMetric(churnRate, "churn-mean-packets/s")
+	}
+}
+
+// BenchmarkRestartGossip reports the simulated time and packets (sent plus received) after a
+// restart of 2,000 nodes.
+func BenchmarkRestartGossip(b *testing.B) {
+	for b.Loop() {
+		s := newGossipSimulation(b, 2000)
+		s.runUntilConverged()
+		s.restartAll()
+		var packetCount float64
+		for !s.hasConverged() {
+			meanRate, _ := s.runFor(time.Second / 10)
+			packetCount += meanRate / 10
+		}
+		b.ReportMetric((s.now - s.nodes[0].startedAt).Seconds(), "restart-s")
+		b.ReportMetric(packetCount, "mean-packets")
 	}
 }

@@ -47,7 +47,8 @@ func (n *Network) dialStream(ctx context.Context, peer chain.ValidatorID, purpos
 		return nil, err
 	}
 	s := n.newStream(connection, tls.Client, n.clientTLS)
-	s.peer, s.purpose, s.peerVersion = peer, purpose, target.version
+	s.peer, s.purpose = peer, purpose
+	s.peerVersion.Store(target.version)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err = setAcknowledgementTimeout(connection, acknowledgementTimeouts[purpose]); err == nil {
@@ -138,7 +139,7 @@ func (n *Network) acceptHandshake(s *stream) error {
 	if received == nil {
 		return helloErr
 	}
-	s.peer, s.purpose, s.peerVersion = received.sender.ID, received.purpose, received.sender.Version
+	s.peer, s.purpose = received.sender.ID, received.purpose
 	// A refused dialer gets a hello too, from which it can tell the cause.
 	err := errors.Join(helloErr, n.sendHello(s), s.tcp.SetDeadline(time.Time{}),
 		setAcknowledgementTimeout(s.tcp.TCPConn, acknowledgementTimeouts[s.purpose]))
@@ -179,6 +180,7 @@ func (n *Network) receiveHello(s *stream) (*hello, error) {
 		return received, fmt.Errorf("address belongs to validator %s, expected %s", received.sender.ID, s.peer)
 	}
 	s.hasHello, s.delay = true, n.delays[computeSiteTag(received.sender.Site)]
+	s.peerVersion.Store(max(s.peerVersion.Load(), received.sender.Version))
 	if first.side == n.side.Load() {
 		n.updateGossip(func(now time.Duration) { n.gossip.mergeRecord(now, agedRecord{record: received.sender}) })
 	}

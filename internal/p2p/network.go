@@ -77,6 +77,8 @@ type Network struct {
 	gossip      *gossiper
 	// gossipWakeup signals that the gossiper's deadline has moved forward.
 	gossipWakeup chan struct{}
+	// firstSaveInterval is the delay of the first write of the peer file.
+	firstSaveInterval time.Duration
 
 	listener             *net.TCPListener
 	serverTLS, clientTLS *tls.Config

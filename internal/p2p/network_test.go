@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -279,7 +278,7 @@ func TestPartitionDropsAllTrafficUntilHealed(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		_, err := sender.Call(ctx, receiver.id, "echo", nil)
 		cancel()
-		requireEqual(t, errors.Is(err, context.DeadlineExceeded), true)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 	}
 	requireEqual(t, first.findPeer("n3"), Peer{})
 

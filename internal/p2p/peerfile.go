@@ -19,6 +19,9 @@ const (
 	// soon after its start has a file, and a node under churn rarely writes.
 	minSaveInterval = 250 * time.Millisecond
 	maxSaveInterval = 30 * time.Second
+	// restartSaveInterval is the first interval of a node that has a file already. After a restart
+	// of all nodes every record changes, and the writes would compete with the node's recovery.
+	restartSaveInterval = 8 * time.Second
 )
 
 // peerFile is the JSON form of the address book. It is a cache: an unusable file is ignored.
@@ -55,6 +58,9 @@ func (n *Network) loadPeerFile() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.config.Logger.Warn("ignoring the peer file", "path", n.config.PeerFile, "error", err)
 	}
+	if n.firstSaveInterval = minSaveInterval; len(records) > 0 {
+		n.firstSaveInterval = restartSaveInterval
+	}
 	for _, cached := range records {
 		n.gossip.mergeRecord(0, agedRecord{cached, listExpiry})
 	}
@@ -66,7 +72,7 @@ func (n *Network) maintainPeerFile() {
 		return
 	}
 	var savedRevision uint64
-	for interval, isRunning := minSaveInterval, true; isRunning; {
+	for interval, isRunning := n.firstSaveInterval, true; isRunning; {
 		isRunning = clock.Sleep(n.ctx, interval)
 		var revision uint64
 		n.updateGossip(func(time.Duration) { revision = n.gossip.book.revision })

@@ -260,7 +260,9 @@ func (s *packetSocket) modifyWatch(poller uintptr) {
 	if s.watchedEvents == 0 {
 		operation = unix.EPOLL_CTL_DEL
 	}
-	_ = unix.EpollCtl(int(poller), operation, s.descriptor, &unix.EpollEvent{Events: s.watchedEvents})
+	if unix.EpollCtl(int(poller), operation, s.descriptor, &unix.EpollEvent{Events: s.watchedEvents}) != nil && s.isWatching {
+		s.setTimer(time.Millisecond) // Adding needs kernel memory (ENOMEM, ENOSPC), so the socket is polled instead.
+	}
 }
 
 // setAcknowledgementTimeout makes the kernel abort connection when sent data stays unacknowledged

@@ -67,8 +67,9 @@ type stream struct {
 	close   context.CancelFunc
 	peer    chain.ValidatorID
 	purpose streamPurpose
-	// peerVersion is the peer's record version when the stream was opened.
-	peerVersion uint64
+	// peerVersion is the peer's record version when the stream was opened. Until the peer's hello
+	// arrives, a dialed stream has the version of its route, which may come from the peer file.
+	peerVersion atomic.Uint64
 	// hasHello and delay, the emulated delay of incoming frames, belong to the reader.
 	hasHello bool
 	delay    time.Duration
@@ -147,7 +148,7 @@ func (t *streamTable) acquireStream(peer chain.ValidatorID, purpose streamPurpos
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, s := range slices.Backward(t.byPeer[peer]) {
-		if s.purpose == purpose && s.isAvailable && s.peerVersion >= minVersion {
+		if s.purpose == purpose && s.isAvailable && s.peerVersion.Load() >= minVersion {
 			s.isAvailable = purpose == purposeRelay
 			return s
 		}

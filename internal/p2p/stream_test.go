@@ -85,6 +85,15 @@ func TestQueuedMessageFollowsAPeerThatMoves(t *testing.T) {
 	requireNextPayload(t, startNode(t, newTestConfig(2, sender.address)).messages, 1, "queued")
 }
 
+func TestStreamDialedWithAnOutdatedRecordIsReused(t *testing.T) {
+	client, server := listenNode(t, newTestConfig(1)), startNode(t, newTestConfig(2))
+	client.introducePeer(server)
+	server.SetArchive(true) // It raises the record's version.
+	client.requireEcho(t, 2)
+	client.requireEcho(t, 2)
+	requireEqual(t, client.counters[streamsOpened].Load(), 1)
+}
+
 func TestRelayQueueDropsOldestAndExpiredMessages(t *testing.T) {
 	queue := &relayQueue{}
 	for index := range maxQueuedMessages + 5 {
