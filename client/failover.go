@@ -31,6 +31,9 @@ const (
 	// maxUnanswered bounds one stream's transfers: one second of 30,000 transfers/s. Further ones
 	// go to other nodes or stay in the queue.
 	maxUnanswered = 1 << 15
+	// A node that is behind keeps its transfers if they are more than maxMovedWhenBehind, as after
+	// a stall. Verifying them again would put the other nodes behind in turn.
+	maxMovedWhenBehind = 256
 	// maxSendsPerCheck bounds the time for which a check holds the mutex.
 	maxSendsPerCheck = 1 << 13
 	// A queued transfer older than backlogAge, as after a stall, moves to the backlog. That is sent
@@ -79,7 +82,7 @@ func (p *Pool) checkStreams(now time.Time) {
 	p.recordHeights(now)
 	resendTargets := p.selectTargets(now)
 	for _, open := range p.streams {
-		if open.heldCount > 0 && len(p.usable) > 0 && !p.isUsable(open) {
+		if open.heldCount > 0 && len(p.usable) > 0 && !p.isUsable(open) && !open.isBehindWithBacklog() {
 			p.releaseSubmissions(open)
 		}
 	}
@@ -165,6 +168,11 @@ func (p *Pool) isUsable(s *stream) bool {
 		return false
 	}
 	return s.isCurrent() || !p.hasCurrentNode && (s.health == HealthServing || s.health == HealthStalled || s.health == HealthLagging)
+}
+
+// isBehindWithBacklog reports whether s is only behind, and holds too many transfers to move them.
+func (s *stream) isBehindWithBacklog() bool {
+	return s.isBehind && !s.isSilent && s.health == HealthServing && s.heldCount > maxMovedWhenBehind
 }
 
 func (s *stream) isCurrent() bool { return s.health == HealthServing && !s.isBehind }

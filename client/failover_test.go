@@ -112,6 +112,20 @@ func TestTransfersLeaveOnlyAMinorityThatIsBehind(t *testing.T) {
 	}
 }
 
+func TestNodeThatIsBehindKeepsALargeBacklog(t *testing.T) {
+	t.Parallel()
+	p := newScriptedPool(t, 3)
+	for range maxMovedWhenBehind + 1 {
+		p.submitTo(p.streams[0])
+	}
+	p.submitTo(p.streams[1])
+	p.submitTo(p.streams[2])
+	p.getHeight = func(index int) (uint64, bool) { return uint64(1 + index), true }
+	p.advance(time.Second)
+	require.NotContains(t, p.candidates, p.streams[0])
+	require.Zero(t, p.stats.Resent)
+}
+
 func TestNodeThatIsBehindIsUsedWhenAllOthersStop(t *testing.T) {
 	t.Parallel()
 	p := newScriptedPool(t, 3)
