@@ -43,7 +43,18 @@ func (r Record) AppendEncoded(buffer []byte) []byte {
 }
 
 // DecodeRecord reverses Record.AppendEncoded. A BlockRecord keeps data.
-func DecodeRecord(data []byte) (Record, error) {
+func DecodeRecord(data []byte) (Record, error) { return decodeRecord(data, DecodeBlock) }
+
+// DecodeRecordHeader is DecodeRecord, except that a Block has only its Header and ID. It neither
+// checks the block's body nor keeps data.
+func DecodeRecordHeader(data []byte) (Record, error) {
+	return decodeRecord(data, func(encoded []byte) (*Block, error) {
+		header, id, err := DecodeHeader(encoded)
+		return &Block{Header: header, ID: id}, err
+	})
+}
+
+func decodeRecord(data []byte, decodeBlock func([]byte) (*Block, error)) (Record, error) {
 	reader := wire.NewReader(data)
 	record := Record{
 		Kind: RecordKind(reader.ReadUint8()), Height: reader.ReadUint64(), Sequence: reader.ReadUint64(),
@@ -53,7 +64,7 @@ func DecodeRecord(data []byte) (Record, error) {
 	case VoteRecord, LockRecord, AcceptRecord:
 	case BlockRecord:
 		var err error
-		if record.Block, err = DecodeBlock(reader.ReadRest()); err != nil {
+		if record.Block, err = decodeBlock(reader.ReadRest()); err != nil {
 			reader.Fail("%w", err)
 		}
 	default:

@@ -85,6 +85,12 @@ func getFrameSize(data []byte, at position) (int64, bool) {
 	return frameHeaderSize + int64(binary.BigEndian.Uint32(data[4:])), true
 }
 
+// describesPayload reports whether header is valid, and has the length and the checksum of payload.
+func describesPayload(header []byte, at position, payload []byte) bool {
+	size, ok := getFrameSize(header, at)
+	return ok && size == frameHeaderSize+int64(len(payload)) && binary.BigEndian.Uint32(header[16:]) == crc32.Checksum(payload, castagnoliTable)
+}
+
 // parseFrame decodes the frame at the start of data. It returns a *DamageError for an invalid
 // frame, and another error for a valid frame of another format version.
 func parseFrame(data []byte, path string, at position) (frame, error) {
@@ -96,7 +102,7 @@ func parseFrame(data []byte, path string, at position) (frame, error) {
 		return frame{}, fmt.Errorf("%s has format version %d, expected %d: run the release that wrote it", path, data[2], formatVersion)
 	case size > int64(len(data)):
 		return frame{}, &DamageError{path, at.offset, fmt.Sprintf("frame of %d bytes is cut to %d", size, len(data))}
-	case binary.BigEndian.Uint32(data[16:]) != crc32.Checksum(data[frameHeaderSize:size], castagnoliTable):
+	case !describesPayload(data, at, data[frameHeaderSize:size]):
 		return frame{}, &DamageError{path, at.offset, "payload checksum mismatch"}
 	}
 	return frame{frameKind(data[3]), int64(binary.BigEndian.Uint64(data[8:])), data[frameHeaderSize:size:size]}, nil

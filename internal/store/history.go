@@ -241,7 +241,11 @@ func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unseale
 	}
 	h.writeMutex.Lock()
 	defer h.writeMutex.Unlock()
-	if h.findSegment(block.Height) != nil {
+	h.buffer = appendExecuted(beginFrame(h.buffer), block)
+	if holder := h.findSegment(block.Height); holder != nil {
+		if holder.hasFrame(holder.getOrdinal(block.Height), h.buffer) {
+			return nil
+		}
 		if stored, err := h.ReadBlock(block.Height); err == nil && stored.ID == block.ID && !slices.Equal(stored.Outcomes, block.Outcomes) {
 			return ErrOutcomesDiffer
 		}
@@ -252,7 +256,6 @@ func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unseale
 			return err
 		}
 	}
-	h.buffer = appendExecuted(beginFrame(h.buffer), block)
 	if h.bytesUntilSync -= int64(len(h.buffer)); h.bytesUntilSync < 0 {
 		h.bytesUntilSync = drawSyncInterval()
 		h.requestMaintenance()

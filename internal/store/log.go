@@ -184,7 +184,7 @@ func (l *Log) Replay(visit func(chain.Record) error) error {
 	linkage := newLinkageChecker(l.snapshots.getNewestHeight())
 	for _, segment := range l.listSegments() {
 		path := l.formatPath(segment)
-		length, _, err := l.scanSegment(segment, func(record chain.Record) error {
+		length, _, err := l.scanSegment(segment, decodeRecordCopy, func(record chain.Record) error {
 			if err := linkage.checkRecord(record, path); err != nil {
 				return err
 			}
@@ -200,9 +200,14 @@ func (l *Log) Replay(visit func(chain.Record) error) error {
 	return nil
 }
 
+// decodeRecordCopy keeps one retained block from holding its whole segment in memory.
+func decodeRecordCopy(data []byte) (chain.Record, error) {
+	return chain.DecodeRecord(bytes.Clone(data))
+}
+
 // scanSegment is scanFrames for the first segment.length bytes of a segment, whose payloads are
 // records with a length prefix.
-func (l *Log) scanSegment(segment logSegment, visit func(chain.Record) error) (int64, frameKind, error) {
+func (l *Log) scanSegment(segment logSegment, decode func([]byte) (chain.Record, error), visit func(chain.Record) error) (int64, frameKind, error) {
 	path := l.formatPath(segment)
 	data, err := vfs.ReadFile(l.files, path)
 	if err != nil {
@@ -211,8 +216,7 @@ func (l *Log) scanSegment(segment logSegment, visit func(chain.Record) error) (i
 	return scanFrames(data[:min(int64(len(data)), segment.length)], path, segment.number, func(offset int64, payload []byte) error {
 		for len(payload) > 0 {
 			reader := wire.NewReader(payload)
-			// The copy keeps one retained block from holding the whole segment in memory.
-			record, err := chain.DecodeRecord(bytes.Clone(reader.ReadBytes(reader.ReadCount(1))))
+			record, err := decode(reader.ReadBytes(reader.ReadCount(1)))
 			if err != nil {
 				return &DamageError{path, offset, err.Error()}
 			}

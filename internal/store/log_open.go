@@ -41,7 +41,7 @@ func (l *Log) load(segments []logSegment) error {
 	linkage := newLinkageChecker(snapshotHeight)
 	for index, segment := range segments {
 		path, later := l.formatPath(segment), segments[index+1:]
-		length, last, err := l.scanSegment(segment, func(record chain.Record) error {
+		length, last, err := l.scanSegment(segment, chain.DecodeRecordHeader, func(record chain.Record) error {
 			segment.maxHeight = max(segment.maxHeight, record.Height)
 			return linkage.checkRecord(record, path)
 		})

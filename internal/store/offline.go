@@ -30,7 +30,7 @@ func ReadHead(dataDirectory string) (height uint64, blockID chain.Hash, err erro
 	log := &Log{files: vfs.OS{}, directory: filepath.Join(dataDirectory, logDirectoryName)}
 	segments, err := log.findSegments()
 	for _, segment := range segments {
-		_, _, scanError := log.scanSegment(segment, func(record chain.Record) error {
+		_, _, scanError := log.scanSegment(segment, chain.DecodeRecordHeader, func(record chain.Record) error {
 			if record.Kind == chain.AcceptRecord && record.Height > height {
 				height, blockID = record.Height, record.BlockID
 			}

@@ -152,6 +152,17 @@ func (s *segment) readPayload(ordinal int) (payload []byte, offset int64, err er
 	return parsed.payload, offset, err
 }
 
+// hasFrame reports whether the block with this ordinal was stored with the length and checksum of
+// unfinishedFrame's payload. It reads only a frame header, which spares a restart from reading the
+// blocks of its log a second time.
+func (s *segment) hasFrame(ordinal int, unfinishedFrame []byte) bool {
+	s.mutex.RLock()
+	at := position{s.startHeight, int64(s.offsets[ordinal])}
+	s.mutex.RUnlock()
+	header, err := readRange(s.file, s.getPath(), at.offset, frameHeaderSize)
+	return err == nil && describesPayload(header, at, unfinishedFrame[frameHeaderSize:])
+}
+
 func (s *segment) readBlock(ordinal int) (chain.ExecutedBlock, error) {
 	payload, offset, err := s.readPayload(ordinal)
 	if err != nil {
