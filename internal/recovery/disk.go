@@ -24,6 +24,8 @@ type Survey struct {
 	Height  uint64            `json:"height"`
 	BlockID chain.Hash        `json:"block_id"`
 	Locks   []Lock            `json:"locks"`
+	// ReservedEpoch is the reservation of the disk's host. TakeSurvey leaves it 0.
+	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
 }
 
 // Disk is the data directory of a stopped node.

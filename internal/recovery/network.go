@@ -71,6 +71,9 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 		if err := network.ReserveEpoch(ctx, report.Epoch); err != nil {
 			return nil, err
 		}
+		if err := reserveOnHosts(ctx, disks, report.Survivors, report.Epoch); err != nil {
+			return nil, fmt.Errorf("%w; run 'snownet recover' again", err)
+		}
 	}
 	applyErrors := runForEach(report.Survivors, func(_ int, name string) error { return report.Apply(ctx, disks, name) })
 	if report.StartsEpoch {

@@ -7,7 +7,7 @@
 // BuildPlan changes no chain. Apply makes one atomic commit to each survivor's log. After an
 // interruption the next Plan finds the new epoch as the longest chain, with its quorum intact, and
 // only copies it to the remaining survivors. If the disks that have it are unreadable, the next Plan
-// starts a later epoch: the launcher records each number before any disk gets it.
+// starts a later epoch: the launcher and the survivors' hosts record each number before any disk gets it.
 package recovery
 
 import (
@@ -70,7 +70,7 @@ type Plan struct {
 
 // BuildPlan decides how to continue from nodes. It starts an epoch only if some roster lacks a
 // quorum of intact disks, if no node has reservedEpoch, or if force is set. reservedEpoch is the
-// greatest epoch that an earlier Plan may have written to any disk.
+// greatest epoch that an earlier Plan may have written to any disk, unless a node reports a greater one.
 func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, nodes []Node, reservedEpoch uint32, force bool) (*Plan, error) {
 	if len(nodes) == 0 {
 		return nil, ErrNoSurvivors
@@ -85,6 +85,9 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	tip, err := disks.ComputeTip(ctx, source.Name, extension, findRecentHeight(nodes, source))
 	if err != nil {
 		return nil, fmt.Errorf("execute the chain of %s: %w", source.Name, err)
+	}
+	for _, node := range nodes {
+		reservedEpoch = max(reservedEpoch, node.ReservedEpoch)
 	}
 	plan := &Plan{Epoch: source.Epoch, Height: source.Height, Source: source.Name, SurvivingHeight: source.Height}
 	if plan.blocks, err = chain.DecodeBlocks(tip.RecentBlocks); err != nil {

@@ -33,7 +33,8 @@ type testNetwork struct {
 	states []*execution.State
 	files  map[string]*vfs.Memory
 
-	reservedEpoch uint32
+	// reservedEpoch is in the operator's directory, and hostReservedEpoch on every host.
+	reservedEpoch, hostReservedEpoch uint32
 }
 
 func newTestNetwork(t *testing.T, lastHeight int) *testNetwork {
@@ -119,6 +120,7 @@ func (n *testNetwork) buildPlan(force bool) (*Plan, error) {
 	for _, validator := range n.genesis.Validators {
 		require.NoError(n.t, n.useDisk(validator.Name, func(disk *Disk) error {
 			survey, err := disk.TakeSurvey()
+			survey.ReservedEpoch = n.hostReservedEpoch
 			nodes = append(nodes, Node{validator.Name, validator.Site, survey})
 			return err
 		}))
@@ -281,6 +283,15 @@ func TestEpochOnAnUnreadableDiskIsSuperseded(t *testing.T) {
 			t.Fatalf("plan is %+v after the disk returned, expected n0 forked and no new epoch", plan)
 		}
 	}
+}
+
+func TestEpochReservedOnlyOnHostsIsSuperseded(t *testing.T) {
+	n := newTestNetwork(t, 5)
+	for index := range 5 {
+		n.runNode(index, 5)
+	}
+	n.hostReservedEpoch = 1
+	n.requireEpoch(2, 6, n.recoverChain(false).Survivors...)
 }
 
 func TestWipedNetworkIsRefused(t *testing.T) {

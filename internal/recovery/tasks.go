@@ -17,8 +17,12 @@ type diskRequest struct {
 }
 
 var (
-	surveyTask = newDiskTask("recovery-survey", func(disk *Disk, _ *host.Local, _ diskRequest) (Survey, error) {
-		return disk.TakeSurvey()
+	surveyTask = newDiskTask("recovery-survey", func(disk *Disk, local *host.Local, _ diskRequest) (Survey, error) {
+		survey, err := disk.TakeSurvey()
+		if err == nil {
+			survey.ReservedEpoch, err = readReservedEpoch(local)
+		}
+		return survey, err
 	})
 	lockedBlockTask = newDiskTask("recovery-locked-block", func(disk *Disk, _ *host.Local, request diskRequest) ([]byte, error) {
 		block, err := disk.GetLockedBlock(request.BlockID)
@@ -49,7 +53,7 @@ var (
 
 // ListTasks returns the tasks that an agent must run for Recover.
 func ListTasks() []host.AnyTask {
-	return []host.AnyTask{surveyTask, lockedBlockTask, tipTask, acceptTask}
+	return []host.AnyTask{surveyTask, lockedBlockTask, tipTask, reserveTask, acceptTask}
 }
 
 // newDiskTask returns a task that calls run with the Disk of a node, which cannot start meanwhile.
