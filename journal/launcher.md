@@ -45,6 +45,33 @@ With real validators:
 | A release that credits odd accounts one unit too much, 7 nodes, 300 transfers/s | The rollout stopped after its first node, in 2.1 s. Rollback with `--resync`: 7.8 s. Slowest transfer: 556 ms. |
 | `churn --max-down 0.3`, 7 nodes, 15 s, no load | 0.93 actions/s, 1 skipped, none failed |
 
+## From 250 hosts to 1,000
+
+The timeouts were constants: 1.8 s for a status and 5 s to connect. On a network that sets up a path at the first packet, 1,000 first
+packets can take seconds, and `up` would have placed no node on a host that was merely late. A dead host and a late one differ only in time.
+
+| Option | Outcome |
+| --- | --- |
+| Longer constants | Rejected: one dead host among six would cost every `status` 15 s. |
+| Wait while other hosts keep answering | Rejected: nothing bounds the silence before the first answer. |
+| A flag | Rejected: every command needs it, and the launcher knows the host count. |
+| **15 ms more for each host, granted once to a silent one** | Chosen. Without the second half, one dead host would slow each poll of `churn` and `up` to 17 s. |
+
+Reading the code for that size found five more faults, none of which had shown at 250 hosts:
+
+- A failed copy of the accounts was retried as an upload from the operator's machine, without a limit on how many ran at once. It now goes to the next idle source.
+- `up` never started the nodes of a host that missed its first query, and then failed because they were stopped.
+- `churn` began one action for each poll of all hosts, so a slow poll capped its rate. It now takes every turn that is due.
+- A selector with `--host` or `--site` queried every host.
+- `network.json` was decoded for each poll and each `ConnectHost`. It is now decoded when its bytes change.
+
+One run with 1,000 agents in one process on loopback, 1,200 mock validators and 20,000 accounts, on 6 cores at `nice -n 19`. For the first 7 s of
+each command, each new connection was held for a random part of what remained of them.
+
+| `up` | `status`, then again on the same connections | `add --count 5` | `churn --rate 2`, 30 s | `down --delete` |
+| --- | --- | --- | --- | --- |
+| 16.3 s | 7.4 s, 0.42 s | 7.6 s | 1.87 actions/s, none failed | 9.4 s |
+
 ## Wrong guesses and failures
 
 - **Port claims under `TMPDIR`.** Ten runs killed `up` with SIGKILL after 50 to 700 ms and ran it again.

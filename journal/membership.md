@@ -18,6 +18,8 @@
 - **A drain overtook its own join.** A node drained just after it asked to join saw that it was no member, and exited; the join then took
   effect, and two such nodes cost a roster of four its quorum. The simulator found it in the first 100 seeds. A drain now sees a requested
   join through. A node that also crashes in between forgets that, and is evicted after 60 s.
+- **A wiped node drained without leaving.** Its new key was no member, so it exited at once, and its old key stayed in every quorum's denominator
+  until the eviction. It now requests the leave of the key that holds its name. Joining first would also retire that key, but takes two roster changes.
 - **A join starved behind a losing proposer.** With three racing proposers a rejoin took 20 s, because it went only to the one in the
   node's own site. Requests now go to all racers.
 - **Twenty joins at once take two steps.** The limit of a quarter of the roster in 32 blocks makes 20 joins to 40 validators take twice as long to

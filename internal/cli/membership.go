@@ -2,8 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -60,69 +58,5 @@ is refused.`,
 			return network.Drain(ctx, selector)
 		})
 	})
-	return command
-}
-
-func newRestartCommand(app *application) *cobra.Command {
-	var options cluster.RestartOptions
-	command := &cobra.Command{
-		Use:   "restart SELECTOR",
-		Short: "Restart, upgrade or roll back nodes, one batch at a time",
-		Long: `Restarts nodes gracefully. A batch begins only if the other nodes are a quorum, and ends when its
-nodes vote and serve again. An upgrade stops by itself if an upgraded node diverges, and skips the
-nodes that already run the release, so it can be run again after an interruption.`,
-		Example: `  snownet restart n3
-  snownet restart --all --to-release v2
-  snownet restart --release v2 --to-release default --resync`,
-	}
-	flags := command.Flags()
-	flags.StringVar(&options.Release, "to-release", "", "restart into this release")
-	flags.IntVar(&options.BatchSize, "batch", 0, "nodes that are down at once (default: 10% of the network)")
-	flags.BoolVar(&options.Force, "force", false, "skip the health checks")
-	flags.BoolVar(&options.Resync, "resync", false, "delete each node's chain data, so that it syncs from its peers")
-	setSelectorRun(command, func(selector cluster.Selector) error {
-		options.Selector = selector
-		if err := refuseZeroFlags(command, "to-release", "batch"); err != nil {
-			return err
-		}
-		return app.runOnNodes(command, time.Hour, func(ctx context.Context, network *cluster.Network) ([]string, error) {
-			return network.Restart(ctx, options)
-		})
-	})
-	return command
-}
-
-func newChurnCommand(app *application) *cobra.Command {
-	var options cluster.ChurnOptions
-	command := &cobra.Command{
-		Use:   "churn",
-		Short: "Join, drain, restart and crash nodes continuously",
-		Long: `Begins random actions at a fixed rate, keeps the network near its present size, and deletes the
-data of the nodes that it drains. At the end, or on an interrupt, it finishes the actions in
-progress. The exit status is 1 if an action failed.`,
-		Example: `  snownet churn --duration 30m
-  snownet churn --rate 0.2 --max-down 0.05`,
-		Args: cobra.NoArgs,
-	}
-	flags := command.Flags()
-	flags.Float64Var(&options.Rate, "rate", cluster.DefaultChurnRate, "actions begun each second")
-	flags.Float64Var(&options.MaxDown, "max-down", cluster.DefaultChurnMaxDown, "share of the nodes that may be out of service at once")
-	flags.DurationVar(&options.Duration, "duration", 0, "how long to continue (default: until interrupted)")
-	getSeed := addSeedFlag(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := refuseZeroFlags(command, "rate", "max-down", "duration"); err != nil {
-			return err
-		}
-		return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
-			options.Seed = getSeed()
-			report, err := network.Churn(ctx, options)
-			if report == nil {
-				return err
-			}
-			return errors.Join(err, app.printResult(report, fmt.Sprintf(
-				"%s (%.2f actions/s); %d skipped to stay within --max-down; %d failed\n",
-				report.FormatCompleted(), report.ActionsPerSecond, report.Skipped, len(report.Failures))))
-		})
-	}
 	return command
 }

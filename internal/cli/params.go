@@ -13,7 +13,7 @@ import (
 // addRuleFlags adds the flags that override the consensus rule's default parameters.
 func addRuleFlags(command *cobra.Command) *chain.Parameters {
 	parameters, flags := chain.DefaultParameters(), command.Flags()
-	flags.IntVar(&parameters.SampleSize, "k", parameters.SampleSize, "validators asked in one round")
+	flags.IntVar(&parameters.SampleSize, "sample-size", parameters.SampleSize, "validators asked in one round (k)")
 	flags.Float64Var(&parameters.Theta, "theta", parameters.Theta, "share of the roster that a quorum must exceed")
 	flags.Float64Var(&parameters.Epsilon, "epsilon", parameters.Epsilon, "error probability of one test")
 	flags.IntVar(&parameters.QueryRate, "query-rate", parameters.QueryRate, "queries a second of one validator")

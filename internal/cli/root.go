@@ -108,6 +108,7 @@ func newRootCommand(app *application) *cobra.Command {
 	// Without a run function, cobra's own command answers an unknown shell with its help and status 0.
 	root.InitDefaultCompletionCmd()
 	completion, _, _ := root.Find([]string{"completion"})
+	completion.Args = nil
 	wrapRunFunctions(app, completion)
 	registerCompletions(app, root)
 	return root

@@ -64,6 +64,7 @@ func TestExitStatusesWithoutANetwork(t *testing.T) {
 		"up --unknown": exitUsage, "up extra": exitUsage, "up --nodes 0": exitUsage, "up --consensus other": exitUsage,
 		"up --retention large": exitUsage, "up --hosts missing.txt": exitUsage, "up --timeout -1s": exitUsage,
 		"completion": exitUsage, "completion bsh": exitUsage,
+		"sim measure --rate NaN": exitUsage, "params --sample-size 10 --nodes 100": 0,
 		"fault": exitUsage, "fault other": exitUsage, "fault pause --count 0": exitUsage, "fault resume --all --for 1s": exitUsage,
 		"release add v2 missing": exitUsage, "agent --ports 9-1": exitUsage, "agent --site a/b": exitUsage,
 	} {

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -43,13 +45,16 @@ func newSimCommand(app *application) *cobra.Command {
 		}
 		ctx, cancel := app.applyTimeout(command, 0)
 		defer cancel()
-		failures, err := sim.RunSeeds(ctx, *firstSeed, *seedCount, options, func(doneCount, failureCount int) {
-			if doneCount%max(1, *seedCount/10) == 0 {
-				app.reportProgress("%d of %d seeds run, %d failed", doneCount, *seedCount, failureCount)
-			}
+		var failedSeedCount atomic.Int64
+		failures, err := runInterruptibly(ctx, func() ([]sim.Failure, error) {
+			return sim.RunSeeds(ctx, *firstSeed, *seedCount, options, func(doneCount, failureCount int) {
+				if failedSeedCount.Store(int64(failureCount)); doneCount%max(1, *seedCount/10) == 0 {
+					app.reportProgress("%d of %d seeds run, %d failed", doneCount, *seedCount, failureCount)
+				}
+			})
 		})
 		if err != nil {
-			return newUncheckedError("stopped before all seeds ran, with %d failures so far: %w", len(failures), err)
+			return newUncheckedError("stopped before all seeds ran, with %d failures so far: %w", failedSeedCount.Load(), err)
 		}
 		var text strings.Builder
 		for _, failure := range failures {
@@ -83,30 +88,53 @@ func newSimMeasureCommand(app *application) *cobra.Command {
 	seed := flags.Uint64("seed", 1, "the seed")
 	nodeCount := flags.Int("nodes", 200, "validators")
 	rate := flags.Float64("rate", 5000, "transfers a second")
-	command.RunE = func(_ *cobra.Command, names []string) error {
+	command.RunE = func(command *cobra.Command, names []string) error {
 		if err := parameters.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}
-		if *nodeCount < 1 || *nodeCount > maxSimulatedNodes || *rate < 1 || *rate > 100_000 {
+		if *nodeCount < 1 || *nodeCount > maxSimulatedNodes || !(*rate >= 1 && *rate <= 100_000) {
 			return newUsageError("expected 1 <= --nodes <= %d and 1 <= --rate <= 100000", maxSimulatedNodes)
 		}
 		cases := slices.DeleteFunc(sim.ListCases(), func(measured sim.Case) bool { return len(names) > 0 && !slices.Contains(names, measured.Name) })
-		measurements := make([]sim.Measurement, len(cases))
-		var group errgroup.Group
-		group.SetLimit(runtime.GOMAXPROCS(0))
-		for i, measured := range cases {
-			group.Go(func() (err error) {
-				measurements[i], err = sim.Measure(*seed, measured, *nodeCount, *rate, *parameters)
-				app.reportProgress("ran %s", measured.Name)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
+		ctx, cancel := app.applyTimeout(command, 0)
+		defer cancel()
+		measurements, err := runInterruptibly(ctx, func() ([]sim.Measurement, error) {
+			measurements := make([]sim.Measurement, len(cases))
+			var group errgroup.Group
+			group.SetLimit(runtime.GOMAXPROCS(0))
+			for index, measured := range cases {
+				group.Go(func() (err error) {
+					measurements[index], err = sim.Measure(*seed, measured, *nodeCount, *rate, *parameters)
+					app.reportProgress("ran %s", measured.Name)
+					return err
+				})
+			}
+			return measurements, group.Wait()
+		})
+		if err != nil {
 			return err
 		}
 		return app.printResult(map[string]any{"measurements": measurements}, formatMeasurements(measurements))
 	}
 	return command
+}
+
+// runInterruptibly returns the result of run, or the cause of ctx if that ends first. A simulation
+// can take minutes and cannot be canceled, so run then continues until the process exits.
+func runInterruptibly[T any](ctx context.Context, run func() (T, error)) (T, error) {
+	var result, zero T
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = run()
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		return result, err
+	case <-ctx.Done():
+		return zero, context.Cause(ctx)
+	}
 }
 
 func formatMeasurements(measurements []sim.Measurement) string {

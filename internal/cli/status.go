@@ -85,7 +85,7 @@ func formatReport(report *cluster.Report, listNodes bool) string {
 			healthCounts = append(healthCounts, fmt.Sprintf("%d %s", count, health))
 		}
 	}
-	fmt.Fprintf(&text, "%d nodes: %s", len(report.Nodes), strings.Join(healthCounts, ", "))
+	fmt.Fprintf(&text, "%s: %s", cluster.FormatNodeCount(len(report.Nodes)), strings.Join(healthCounts, ", "))
 	if report.RosterSize > 0 {
 		fmt.Fprintf(&text, "; accepted height %d; roster %d", report.AcceptedHeight, report.RosterSize)
 	}

@@ -20,8 +20,8 @@ func adviseRecovery(report *Report, theta float64) string {
 	case len(nodes) == 0 || isQuorum(reachableCount, rosterSize, theta):
 		return ""
 	case isQuorum(len(intact), rosterSize, theta):
-		return fmt.Sprintf("%d of %d validators have their disks on a host that answers, which is not a quorum: restore the other hosts or, if their disks are lost, run 'snownet recover'",
-			reachableCount, rosterSize)
+		return fmt.Sprintf("%d of %d validators have their disks on a host that answers, which is not a quorum: "+
+			"restore the other hosts or, if their disks are lost, run 'snownet recover'", reachableCount, rosterSize)
 	}
 	return fmt.Sprintf("only %d of %d validators have their disks, which is not a quorum: run 'snownet recover'", len(intact), rosterSize)
 }

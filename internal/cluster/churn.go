@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"rowena.example/snownet/internal/clock"
 	"rowena.example/snownet/internal/host"
@@ -77,8 +80,9 @@ type ChurnReport struct {
 
 // FormatCompleted returns the number of completed actions of each kind, as one line of text.
 func (r *ChurnReport) FormatCompleted() string {
-	return fmt.Sprintf("%d joins, %d drains, %d restarts, %d crashes",
-		r.Completed[ChurnJoin], r.Completed[ChurnDrain], r.Completed[ChurnRestart], r.Completed[ChurnCrash])
+	return strings.Join(mapSlice([]ChurnAction{ChurnJoin, ChurnDrain, ChurnRestart, ChurnCrash}, func(action ChurnAction) string {
+		return english.Plural(r.Completed[action], string(action), "")
+	}), ", ")
 }
 
 // churner is one call of Churn.

@@ -78,7 +78,7 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions) error {
 	if err := current.placeGenesisNodes(locations, options); err != nil {
 		return err
 	}
-	n.ReportProgress("creating %s in %s, and %d accounts", formatNodeCount(len(current.Nodes)), english.Plural(len(current.Settings.Sites), "site", ""), options.GetAccountCount())
+	n.ReportProgress("creating %s in %s, and %d accounts", FormatNodeCount(len(current.Nodes)), english.Plural(len(current.Settings.Sites), "site", ""), options.GetAccountCount())
 	if err := n.writeGenesis(current, options); err != nil {
 		return err
 	}

@@ -44,7 +44,8 @@ func abbreviateNames(names []string, maxCount int) string {
 	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxCount], " "), len(names)-maxCount)
 }
 
-func formatNodeCount(count int) string { return english.Plural(count, "node", "") }
+// FormatNodeCount returns "1 node" or "2 nodes".
+func FormatNodeCount(count int) string { return english.Plural(count, "node", "") }
 
 // explainOutlier returns why the node needs attention, or "".
 func explainOutlier(status NodeStatus) string {

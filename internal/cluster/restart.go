@@ -84,7 +84,7 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 		}
 	}
 	if len(unreachable) > 0 {
-		return restarted, fmt.Errorf("%d nodes were skipped:%s", len(unreachable), describeOutliers(unreachable))
+		return restarted, fmt.Errorf("skipped %s:%s", FormatNodeCount(len(unreachable)), describeOutliers(unreachable))
 	}
 	if len(batches) == 0 && !options.Force {
 		return restarted, r.waitUntilVoting(ctx, listNames(plan.selected))

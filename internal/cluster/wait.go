@@ -25,7 +25,7 @@ func (n *Network) waitUntil(ctx context.Context, goal string, names []string, ch
 		if ctx.Err() != nil && len(awaited) == 0 {
 			return fmt.Errorf("%w while waiting for nodes to %s", context.Cause(ctx), goal)
 		} else if ctx.Err() != nil {
-			return fmt.Errorf("%w while waiting for %s to %s%s", context.Cause(ctx), formatNodeCount(len(awaited)), goal, describeOutliers(awaited))
+			return fmt.Errorf("%w while waiting for %s to %s%s", context.Cause(ctx), FormatNodeCount(len(awaited)), goal, describeOutliers(awaited))
 		} else if err != nil {
 			return err
 		}
@@ -33,7 +33,7 @@ func (n *Network) waitUntil(ctx context.Context, goal string, names []string, ch
 			return err
 		}
 		if time.Since(reportedAt) >= progressInterval {
-			n.ReportProgress("waiting for %s to %s%s", formatNodeCount(len(awaited)), goal, describeOutliers(awaited))
+			n.ReportProgress("waiting for %s to %s%s", FormatNodeCount(len(awaited)), goal, describeOutliers(awaited))
 			reportedAt = time.Now()
 		}
 		clock.Sleep(ctx, minPollInterval+time.Duration(len(statuses))*pollIntervalPerNode)
@@ -67,5 +67,5 @@ func hasFailed(status NodeStatus) bool {
 }
 
 func newNodeFailure(goal string, failed []NodeStatus) error {
-	return fmt.Errorf("%s cannot %s; see 'snownet logs %s'%s", formatNodeCount(len(failed)), goal, failed[0].Name, describeOutliers(failed))
+	return fmt.Errorf("%s cannot %s; see 'snownet logs %s'%s", FormatNodeCount(len(failed)), goal, failed[0].Name, describeOutliers(failed))
 }

@@ -96,7 +96,7 @@ func applyStep(ctx context.Context, network *cluster.Network, step Step, seed ui
 	if len(names) == 0 {
 		return "no node", err
 	}
-	return fmt.Sprintf("%s: %s", formatNodeCount(len(names)), cluster.FormatNames(names)), err
+	return fmt.Sprintf("%s: %s", cluster.FormatNodeCount(len(names)), cluster.FormatNames(names)), err
 }
 
 func applyChurn(ctx context.Context, network *cluster.Network, options cluster.ChurnOptions) (detail string, err error) {

@@ -83,8 +83,6 @@ func (r *rehearsal) listReportEvents() (events []report.Event) {
 	return events
 }
 
-func formatNodeCount(count int) string { return english.Plural(count, "node", "") }
-
 // newErrorCheck returns a check that fails with err, or passes with detail if err is nil.
 func newErrorCheck(group report.Group, name, detail string, err error) report.Check {
 	if err != nil {
@@ -132,7 +130,7 @@ func (r *rehearsal) checkNodes() []report.Check {
 		if len(descriptions) == 0 {
 			return newErrorCheck(report.RunGroup, name, fmt.Sprintf("%d samples of every node's status", len(r.monitor.samples)), nil)
 		}
-		check := newErrorCheck(report.RunGroup, name, "", fmt.Errorf("%s %s", formatNodeCount(len(descriptions)), failure))
+		check := newErrorCheck(report.RunGroup, name, "", fmt.Errorf("%s %s", cluster.FormatNodeCount(len(descriptions)), failure))
 		check.Evidence = slices.Sorted(maps.Values(descriptions))[:min(len(descriptions), maxEvidenceCount)]
 		return check
 	}

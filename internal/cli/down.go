@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rowena.example/snownet/internal/cluster"
+)
+
+func newDownCommand(app *application) *cobra.Command {
+	var options cluster.DownOptions
+	command := &cobra.Command{
+		Use:   "down",
+		Short: "Stop all nodes",
+		Long:  "Stops all nodes and ends all partitions. 'snownet up' restores the same identities, endpoints and chain.",
+		Example: `  snownet down
+  snownet down --delete`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return app.runOnDirectory(command, 2*time.Minute, func(ctx context.Context, network *cluster.Network) error {
+				stopped, err := network.Down(ctx, options)
+				text := "stopped " + cluster.FormatNodeCount(len(stopped)) + "\n"
+				switch {
+				case errors.Is(err, cluster.ErrNoNetwork):
+					text = fmt.Sprintf("there is no network in %s\n", network.GetDirectory())
+				case err != nil:
+					return err
+				case options.Delete:
+					text += fmt.Sprintf("deleted the network in %s\n", network.GetDirectory())
+				}
+				return app.printResult(nodesResult{Action: "down", Nodes: append([]string{}, stopped...)}, text)
+			})
+		},
+	}
+	command.Flags().BoolVar(&options.Delete, "delete", false, "also delete the chain and the network's other files")
+	command.Flags().BoolVar(&options.Force, "force", false, "with --delete, forget the nodes of hosts that do not answer")
+	return command
+}

@@ -1,0 +1,26 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their measurements, and what failed. The figures are those of
+their day; [docs/performance.md](../docs/performance.md) has the current ones.
+
+| Area | Entry | Decides |
+| --- | --- | --- |
+| Protocol | [consensus-rule](consensus-rule.md) | Votes and locks instead of the textbook rule; the thresholds and the error bound |
+| | [membership](membership.md) | The roster as chain state |
+| | [failure-detection](failure-detection.md) | Heartbeat counters in the polls |
+| | [transfer-path](transfer-path.md) | Collectors, the relay tree and transfer IDs |
+| Validator | [ledger](ledger.md) | Unordered nonces and their caps |
+| | [storage](storage.md) | The log, the history index and recovery |
+| | [state-sync](state-sync.md) | Snapshots, catching up and backfill |
+| | [peer-transport](peer-transport.md) | Datagrams, streams and address gossip |
+| | [node-driver](node-driver.md) | How a process drives the engine |
+| Speed | [roofline](roofline.md), [baseline](baseline.md) | The hardware limits, and the first measurement |
+| | [poll-timing](poll-timing.md) | One burst of rounds for each block |
+| | [signature-verification](signature-verification.md) | Vectorized batch verification |
+| | [cpu](cpu.md) | What each change to a validator's CPU time gained |
+| Tools | [launcher](launcher.md) | Processes, ports and agents, from one host to 1,000 |
+| | [client-failover](client-failover.md), [load-generation](load-generation.md) | The transfer stream, failover and open-loop load |
+| | [rehearsals](rehearsals.md), [dashboard](dashboard.md) | Scenarios, verdicts and the live page |
+| Checking | [simulator](simulator.md), [history-checker](history-checker.md) | The deterministic simulator and the audit |
+| | [safety-review](safety-review.md) | Findings from reading the code for safety |
+| | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md) | Every run on real processes, failures included |
