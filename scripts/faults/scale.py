@@ -17,6 +17,8 @@ import harness
 
 FRESH_NODE_LIMIT_SECONDS = 30
 FRESH_NODE_COUNT = 5
+REPORTED_COUNTERS = ("rounds", "round_timeouts", "proposed_blocks", "abandoned_blocks", "later_ballots", "rival_conflicts",
+                     "fetch_requests", "resent_transfers")
 
 
 def read_statuses(network: harness.Network) -> dict[str, harness.Document]:
@@ -51,6 +53,7 @@ def compute_costs(before: dict[str, harness.Document], after: dict[str, harness.
     """Summarizes each process's rates since the reading in before, or since its start if that is later."""
     rates: dict[str, list[float]] = {"queries_per_second": [], "cpu_percent": [], "megabytes_sent_per_second": []}
     start_seconds = []
+    totals = dict.fromkeys(REPORTED_COUNTERS, 0)
     for name, last in after.items():
         first = before.get(name)
         if first is None or first["started_at_unix_ms"] != last["started_at_unix_ms"]:
@@ -58,6 +61,7 @@ def compute_costs(before: dict[str, harness.Document], after: dict[str, harness.
             start_seconds.append(((last["first_served_at_unix_ms"] or 1000 * last["time"]) - last["started_at_unix_ms"]) / 1000)
         seconds = last["time"] - first["time"]
         counts = {key: value - first["counters"].get(key, 0) for key, value in last["counters"].items()}
+        totals = {key: total + counts[key] for key, total in totals.items()}
         rates["queries_per_second"].append(counts["queries"] / seconds)
         rates["cpu_percent"].append(100 * (last["cpu_seconds"] - first["cpu_seconds"]) / seconds)
         rates["megabytes_sent_per_second"].append((counts["p2p_stream_bytes_sent"] + counts["p2p_datagram_bytes_sent"]) / seconds / 1e6)
@@ -65,6 +69,7 @@ def compute_costs(before: dict[str, harness.Document], after: dict[str, harness.
         "peak_memory_mib": summarize_values([status["peak_memory_bytes"] / 2**20 for status in after.values()]),
         "disk_mib": summarize_values([status["disk_bytes"] / 2**20 for status in after.values() if not status["archive"]]),
         "seconds_from_start_to_serving": summarize_values(start_seconds),
+        "counter_totals": totals,
     }
 
 
