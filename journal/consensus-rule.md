@@ -39,3 +39,15 @@ case in which a tenth of the disks are rolled back undetected. We state it inste
 
 With two racing proposers, rosters of 4 and 5 stalled for good in 5 of 7 runs. A sample of the whole roster has no noise, so a 2 to 2 split never
 reaches α. A failed round now moves the preference by plurality, as under the default rule; finalizing is unchanged. Four repeats then passed.
+
+## A healed partition stalled for as long as it had lasted
+
+One run of `site-partition.yaml` failed P3: after an 8 s cut into three sites of two validators, all six stayed stalled for another 8 s. In the simulator,
+9 of 1,500 such runs took 8.0 to 8.2 s to accept ten blocks, and the rest at most 1.4 s.
+
+Each site had its own child of the last accepted block, with about 400 wins from the rounds within the site. The cap of three wins on a child's deficit
+was applied after each round, relative to that round's winner. A rival fetched after healing began at 0, and was raised only if the site's own child won
+once more. In an exact tie the best-ranked child wins every round, so it had to earn all 400. A new child now begins at most three wins behind the
+leader, and the slowest of the same 1,500 runs takes 1.34 s. The preference bears on speed only, not on safety.
+
+The 100,000 chaos seeds had not shown it. It takes an exact tie, which needs a roster no larger than a sample, and a rival on every side.

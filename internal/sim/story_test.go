@@ -101,6 +101,28 @@ func TestNetworkResumesAfterAStallBeyondEveryTimeout(t *testing.T) {
 	}
 }
 
+// Each site has its own child of the last accepted block, and every round after healing is a tie.
+func TestThreeEqualSidesResumeSoonAfterHealing(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1163, 1255, 1475} {
+		c, err := NewCluster(seed, 2*siteCount, chain.DefaultParameters())
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.setLoad(100)
+		c.runUntilRecovered(5 * time.Second)
+		c.runFor(time.Duration(seed*7919%200) * time.Millisecond)
+		for _, n := range c.nodes {
+			n.side = n.site
+		}
+		c.runFor(8 * time.Second)
+		c.heal()
+		if c.runUntilRecovered(3 * time.Second); c.checker.violation != nil {
+			t.Errorf("seed %d: %v", seed, c.checker.violation)
+		}
+	}
+}
+
 func TestNodesStayReadyThroughAnIdleHour(t *testing.T) {
 	c := startCluster(t, 4)
 	c.finishLoad(2 * time.Second)

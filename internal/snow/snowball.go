@@ -39,8 +39,13 @@ type snowball struct {
 	streakLength int
 }
 
+// addChild starts the child at most maxLead wins behind, since the leader may win no further round.
 func (s *snowball) addChild(id chain.Hash, position uint32) {
-	s.children = append(s.children, child{id: id, position: position})
+	added := child{id: id, position: position}
+	for _, other := range s.children {
+		added.wins = max(added.wins, other.wins-maxLead)
+	}
+	s.children = append(s.children, added)
 	slices.SortFunc(s.children, func(a, b child) int {
 		return cmp.Or(cmp.Compare(a.position, b.position), bytes.Compare(a.id[:], b.id[:]))
 	})

@@ -18,3 +18,19 @@ func TestClassicRuleLeavesAnEvenSplit(t *testing.T) {
 		t.Errorf("prefers %s and decided %s, expected the better-ranked child and no decision", decision.GetPreference(), decision.GetDecided())
 	}
 }
+
+func TestChildThatArrivesAfterALongPartitionIsPreferredInFourRounds(t *testing.T) {
+	own, better := chain.Hash{1}, chain.Hash{2}
+	var s snowball
+	s.addChild(own, 1)
+	for range 1000 {
+		s.tallyPlurality([]*Stance{{Preferred: own}})
+	}
+	s.addChild(better, 0)
+	for range maxLead + 1 {
+		s.tallyPlurality([]*Stance{{Preferred: own}, {Preferred: better}})
+	}
+	if s.preferred != better {
+		t.Errorf("the children are %+v, expected the better-ranked one to be preferred after an even split", s.children)
+	}
+}
