@@ -30,6 +30,8 @@ type driver struct {
 	engine *engine.Engine
 	// isRunning is false before the engine's Start and after run returns. Inputs are then dropped.
 	isRunning bool
+	// stepDueAt is the deadline that the engine's last step asked for, or 0 before the first step.
+	stepDueAt time.Duration
 
 	// logQueue is bounded by the engine, which adds few records until earlier ones are synced.
 	logQueue *workQueue[logBatch]
@@ -131,6 +133,10 @@ func (d *driver) stepEngine(feed func(now time.Duration)) bool {
 	now := time.Since(d.startedAt)
 	feed(now)
 	output := d.engine.Step(now)
+	if d.stepDueAt != 0 && now >= d.stepDueAt {
+		d.metrics.stepDelaySeconds.Observe((now - d.stepDueAt).Seconds())
+	}
+	d.stepDueAt = max(output.Deadline, now)
 	d.queueWork(output)
 	d.network.SetAlarm(output.Deadline - time.Since(d.startedAt))
 	box := outboxPool.Get().(*outbox)

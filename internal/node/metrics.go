@@ -33,6 +33,7 @@ type metricSet struct {
 	stageSeconds      *prometheus.HistogramVec
 	logCommitSeconds  prometheus.Histogram
 	snapshotSeconds   prometheus.Histogram
+	stepDelaySeconds  prometheus.Histogram
 	damagedFiles      prometheus.Counter
 	diskFreeBytes     prometheus.Gauge
 	transfers         [chain.NonceExpired + 1]prometheus.Counter
@@ -52,6 +53,7 @@ func newMetricSet(getStatus func() client.Status) *metricSet {
 		stageSeconds:     factory.NewHistogramVec(newLatencyOptions("stage_duration_seconds", "Time that transfers and blocks spend in each stage."), []string{"stage"}),
 		logCommitSeconds: factory.NewHistogram(newLatencyOptions("log_commit_duration_seconds", "Time to write and sync one group of log records.")),
 		snapshotSeconds:  factory.NewHistogram(newLatencyOptions("snapshot_duration_seconds", "Time to encode, hash and store one snapshot.")),
+		stepDelaySeconds: factory.NewHistogram(newLatencyOptions("step_delay_seconds", "Time from a deadline of the engine to its next step.")),
 		damagedFiles:     factory.NewCounter(prometheus.CounterOpts{Name: "damaged_files_total", Help: "Damaged files moved to quarantine."}),
 		rejectedAnswers:  factory.NewCounter(prometheus.CounterOpts{Name: "rejected_answers_total", Help: "Transfers that were pending at this node and were rejected."}),
 		diskFreeBytes:    factory.NewGauge(prometheus.GaugeOpts{Name: "disk_free_bytes", Help: "Free space on the data directory's file system."}),
