@@ -6,6 +6,7 @@ Each test writes its records to output_directory, prints one JSON report, and ex
 import argparse
 import contextlib
 import csv
+import functools
 import http.client
 import json
 import math
@@ -71,7 +72,7 @@ class Network:
         self.output_directory = arguments.output_directory
         self.results_path = self.output_directory / "results.csv"
         self.exit_stack = exit_stack
-        self.load_averages = []
+        self.load_averages: list[float] = []
 
     def start_command(self, *words: object) -> Process:
         """Starts a snownet command. Its standard error is appended to a log named after the command."""
@@ -149,7 +150,7 @@ class Network:
 
     def sample_statuses(self, nodes: list[Document], interval: float) -> dict[str, list[Document]]:
         """Returns a dictionary of node name to a growing list of statuses, also written to statuses.jsonl."""
-        samples = {node["name"]: [] for node in nodes}
+        samples: dict[str, list[Document]] = {node["name"]: [] for node in nodes}
         log = self.exit_stack.enter_context(open(self.output_directory / "statuses.jsonl", "wb"))
 
         def record_status(node: Document) -> None:
@@ -158,7 +159,7 @@ class Network:
                 log.write(json.dumps(status).encode() + b"\n")
 
         for node in nodes:
-            self.repeat_call(lambda node=node: record_status(node), interval)
+            self.repeat_call(functools.partial(record_status, node), interval)
         return samples
 
     def read_results(self) -> Iterator[dict[str, str]]:

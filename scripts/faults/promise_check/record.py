@@ -1,0 +1,133 @@
+"""The record of a run, and its file format: a version line, then one JSON object for each entry. Times are Unix seconds."""
+
+import dataclasses
+import json
+import pathlib
+from typing import NamedTuple, TextIO
+
+from harness import Document
+
+FORMAT_VERSION = 1
+OPENING_BALANCE = 1_000_000_000
+QUORUM_SHARE = 0.55
+FINAL_STATUSES = ("accepted", "rejected")
+
+
+class Payment(NamedTuple):
+    sender: int
+    receiver: int
+    amount: int
+    nonce: int
+
+    @classmethod
+    def parse_id(cls, transfer_id: str) -> "Payment":
+        return cls(int(transfer_id[16:24], 16), int(transfer_id[24:32], 16), int(transfer_id[32:48], 16), int(transfer_id[48:], 16))
+
+    def format_id(self, genesis_hash: str) -> str:
+        return f"{genesis_hash[:16]}{self.sender:08x}{self.receiver:08x}{self.amount:016x}{self.nonce:016x}"
+
+
+@dataclasses.dataclass
+class Group:
+    """Transfers that were scheduled together.
+
+    kind is free (no conflict), pinned (no conflict, and no failover), nonce_conflict or overdraft.
+    """
+
+    kind: str
+    transfer_ids: list[str]
+    scheduled_time: float
+
+
+@dataclasses.dataclass
+class Exchange:
+    """One HTTP request and its response. status is None if no complete response arrived."""
+
+    node: str
+    purpose: str
+    path: str
+    transfer_ids: list[str]
+    sent_time: float
+    answered_time: float = 0
+    status: int | None = None
+    # The Accepted-Height and Retry-After headers.
+    start_height: int | None = None
+    retry_after: str | None = None
+    # The body's JSON documents: one for each line of a stream or element of an array, otherwise one.
+    documents: list[Document] = dataclasses.field(default_factory=list)
+
+    def list_results(self) -> list[Document]:
+        """Returns the transfer results in the response, in the order of the request."""
+        if not self.transfer_ids or not self.documents:
+            return []
+        if self.status != 200:
+            return self.documents[0].get("results", [])
+        if self.path.endswith("/stream"):
+            lines = sorted((line for line in self.documents if "result" in line), key=lambda line: line["index"])
+            return [line["result"] for line in lines]
+        return self.documents
+
+    def describe(self) -> str:
+        return f"{self.node} {self.path} ({self.purpose}, sent at {self.sent_time:.3f}, HTTP {self.status})"
+
+
+@dataclasses.dataclass
+class Command:
+    """One CLI command, the nodes that it printed, and every node's /v1/status just after it returned."""
+
+    words: list[str]
+    begin_time: float
+    end_time: float
+    exit_status: int
+    expected_exit_status: int
+    nodes: list[str]
+    statuses: dict[str, Document | None]
+
+
+@dataclasses.dataclass
+class Fault:
+    """One phase of the schedule. It was in full effect from effective_time to repair_time."""
+
+    name: str
+    action: str
+    nodes: list[str]
+    # The share of the roster that remained up on the largest side.
+    connected_share: float
+    # The nodes that were on a side of a partition without a quorum.
+    stalled_nodes: list[str]
+    begin_time: float
+    effective_time: float = 0
+    repair_time: float = 0
+    end_time: float = 0
+
+
+Entry = Group | Exchange | Command | Fault
+
+
+@dataclasses.dataclass
+class Record:
+    groups: list[Group]
+    exchanges: list[Exchange]
+    commands: list[Command]
+    faults: list[Fault]
+
+
+class RecordWriter:
+    def __init__(self, file: TextIO) -> None:
+        self.file = file
+        file.write(json.dumps({"version": FORMAT_VERSION}) + "\n")
+
+    def write_entry(self, entry: Entry) -> None:
+        self.file.write(json.dumps({"type": type(entry).__name__, **vars(entry)}, separators=(",", ":")) + "\n")
+
+
+def read_record(path: pathlib.Path) -> Record:
+    entries: dict[str, list[Document]] = {"Group": [], "Exchange": [], "Command": [], "Fault": []}
+    with open(path) as file:
+        if (version := json.loads(file.readline())["version"]) != FORMAT_VERSION:
+            raise ValueError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+        for fields in map(json.loads, file):
+            entries[fields.pop("type")].append(fields)
+    return Record(
+        [Group(**fields) for fields in entries["Group"]], [Exchange(**fields) for fields in entries["Exchange"]],
+        [Command(**fields) for fields in entries["Command"]], [Fault(**fields) for fields in entries["Fault"]])

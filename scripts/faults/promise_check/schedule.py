@@ -1,0 +1,190 @@
+"""The faults of a run, in order. The seed chooses their nodes, apart from the current proposer."""
+
+import asyncio
+import contextlib
+import json
+import random
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+import harness
+from harness import Document
+
+from .clients import Clients
+from .record import QUORUM_SHARE, Command, Fault, RecordWriter
+from .workload import ACCOUNT_COUNT, Workload
+
+FAULT_SECONDS, RECOVERY_SECONDS = 5, 5
+# Every wait for the network fails the run after this long. It exceeds the eviction timeout of 60 s.
+WAIT_TIMEOUT_SECONDS = 75
+FINAL_RETRY_COUNT = 200
+
+
+async def wait_until(description: str, condition: Callable[[], Awaitable[bool]]) -> None:
+    deadline = time.time() + WAIT_TIMEOUT_SECONDS
+    while not await condition():
+        if time.time() > deadline:
+            raise TimeoutError(f"expected within {WAIT_TIMEOUT_SECONDS} s: {description}")
+        await asyncio.sleep(0.2)
+
+
+class Schedule:
+    def __init__(self, network: harness.Network, record_writer: RecordWriter, seed: int) -> None:
+        self.network = network
+        self.record_writer = record_writer
+        self.random = random.Random(seed)
+        nodes = network.list_nodes()
+        keys = network.run_command("keys", "export", *range(ACCOUNT_COUNT))["keys"]
+        self.clients = Clients(Workload(seed, nodes[0]["detail"]["genesis_hash"], keys), record_writer, seed)
+        self.clients.update_nodes(nodes)
+
+    async def get_statuses(self) -> dict[str, Document | None]:
+        requests = [node.send_request("status", "/v1/status", timeout=1) for node in self.clients.nodes.values()]
+        return {exchange.node: exchange.documents[0] if exchange.status == 200 else None for exchange in await asyncio.gather(*requests)}
+
+    async def list_archives(self) -> list[str]:
+        return [name for name, status in (await self.get_statuses()).items() if status and status["archive"]]
+
+    async def refresh_nodes(self) -> None:
+        self.clients.update_nodes(await asyncio.to_thread(self.network.list_nodes))
+
+    async def run_command(self, *words: str, expected_exit_status: int = 0) -> Command:
+        begin_time = time.time()
+        process = self.network.start_command(*words, "--timeout", f"{WAIT_TIMEOUT_SECONDS}s")
+        output = json.loads((await asyncio.to_thread(process.communicate))[0])
+        end_time = time.time()
+        names = [node if isinstance(node, str) else node["name"] for node in output.get("nodes", [])]
+        statuses = {} if words[0] == "fault" else await self.get_statuses()
+        command = Command(list(words), begin_time, end_time, process.returncode, expected_exit_status, names, statuses)
+        self.record_writer.write_entry(command)
+        return command
+
+    async def wait_until_voting(self, names: list[str]) -> None:
+        async def are_voting() -> bool:
+            statuses = await self.get_statuses()
+            return all(status and status["voting"] and status["health"] == "serving" for status in map(statuses.get, names))
+
+        await wait_until(f"{names} vote and serve", are_voting)
+
+    @contextlib.asynccontextmanager
+    async def record_fault(self, name: str, action: str, nodes: list[str], sides: list[list[str]] | None = None) -> AsyncIterator[Fault]:
+        """Records a fault that lasts for the body. sides are those of a partition; without them, nodes count as down."""
+        count = len(self.clients.nodes)
+        connected_share = max(map(len, sides)) / count if sides else (count - len(nodes)) / count
+        stalled_nodes = [node for side in sides or [] if len(side) <= QUORUM_SHARE * count for node in side]
+        fault = Fault(name, action, nodes, connected_share, stalled_nodes, time.time())
+        yield fault
+        fault.end_time = time.time()
+        self.record_writer.write_entry(fault)
+
+    async def choose_fifth(self) -> list[str]:
+        """Draws 20% of the nodes, with the current proposer among them."""
+        proposer = next(status["proposer"] for status in (await self.get_statuses()).values() if status and status["proposer"])
+        others = [name for name in self.clients.nodes if name != proposer]
+        return [proposer, *self.random.sample(others, len(self.clients.nodes) // 5 - 1)]
+
+    async def stop_nodes(self, name: str, action: str, repair_action: str, nodes: list[str], seconds: float) -> None:
+        async with self.record_fault(name, action, nodes) as fault:
+            fault.effective_time = (await self.run_command("fault", action, *nodes)).end_time
+            await asyncio.sleep(seconds)
+            fault.repair_time = (await self.run_command("fault", repair_action, *nodes)).begin_time
+
+    async def recover_nodes(self, nodes: list[str]) -> None:
+        await self.wait_until_voting(nodes)
+        await asyncio.sleep(RECOVERY_SECONDS)
+
+    async def partition_nodes(self, name: str, cuts: list[list[str]], during_cut: Callable[[], Awaitable[None]] | None = None) -> None:
+        cut_nodes = [node for cut in cuts for node in cut]
+        rest = [node for node in self.clients.nodes if node not in cut_nodes]
+        async with self.record_fault(name, "partition", cut_nodes, [*cuts, rest]) as fault:
+            for cut in cuts:
+                fault.effective_time = (await self.run_command("fault", "partition", *cut)).end_time
+            await asyncio.sleep(FAULT_SECONDS)
+            if during_cut:
+                await during_cut()
+            fault.repair_time = (await self.run_command("fault", "heal")).begin_time
+        await self.recover_nodes(list(self.clients.nodes))
+
+    async def disturb_stalled_nodes(self) -> None:
+        """Fills one node's pool, and restarts another, while no side has a quorum."""
+        full_node, restarted_node = self.random.sample(list(self.clients.nodes), 2)
+        await self.clients.overfill_node(self.clients.nodes[full_node], 8)
+        await self.stop_nodes("restart during the stall", "kill", "start", [restarted_node], 0)
+        await asyncio.sleep(1.5)
+
+    async def inject_outages(self) -> None:
+        names = list(self.clients.nodes)
+        for action, repair_action in (("pause", "resume"), ("kill", "start")):
+            await self.stop_nodes(f"{action} 20%", action, repair_action, await self.choose_fifth(), FAULT_SECONDS)
+            await self.recover_nodes(names)
+        sites = [[name for name in names if self.clients.nodes[name].site == f"site{index}"] for index in range(3)]
+        await self.partition_nodes("cut off 20%", [await self.choose_fifth()])
+        await self.partition_nodes("cut off one site", [self.random.choice(sites)])
+        await self.partition_nodes("halves", [self.random.sample(names, len(names) // 2)])
+        await self.partition_nodes("three-way partition", sites[:2], self.disturb_stalled_nodes)
+        await self.stop_nodes("kill all", "kill", "start", names, 1)
+        await asyncio.sleep(self.random.uniform(0, 0.6))
+        await self.stop_nodes("kill all during the restart", "kill", "start", names, 0)
+        await self.recover_nodes(names)
+
+    async def add_nodes(self) -> None:
+        async with self.record_fault("add", "add", []):
+            command = asyncio.create_task(self.run_command("add", "--count", "2"))
+            while not (await asyncio.wait([command], timeout=0.1))[0]:
+                await self.refresh_nodes()  # The clients poll a new node before it serves.
+            command.result()
+
+    async def change_membership(self) -> None:
+        """Wipes, adds, drains and restarts nodes while one node is down for long enough to be evicted."""
+        archives = await self.list_archives()
+        wiped_archive, drained_archive = self.random.sample(archives, 2)
+        evicted, wiped, drained = self.random.sample([name for name in self.clients.nodes if name not in archives], 3)
+
+        async def is_evicted() -> bool:
+            return all(status["roster_size"] == len(self.clients.nodes) - 1 for status in (await self.get_statuses()).values() if status)
+
+        async with self.record_fault("evict", "evict", [evicted]):
+            await self.run_command("fault", "kill", evicted)
+            await self.stop_nodes("wipe", "wipe", "start", [wiped_archive, wiped], 1)
+            await self.wait_until_voting([wiped_archive, wiped])
+            await self.add_nodes()
+            await self.run_command("drain", "--all", expected_exit_status=1)
+            async with self.record_fault("drain", "drain", [drained_archive, drained]) as fault:
+                await self.run_command("drain", *fault.nodes)
+                await self.refresh_nodes()
+            async with self.record_fault("rolling restart", "restart", []):
+                await self.run_command("restart", *(name for name in self.clients.nodes if name != evicted))
+            await wait_until(f"{evicted} is evicted", is_evicted)
+            await self.run_command("fault", "start", evicted)
+            await self.wait_until_voting([evicted])
+
+    async def read_final_state(self) -> None:
+        """Restarts the idle network, then asks every node for old outcomes and balances, and the archives for the chain."""
+        async with self.record_fault("down and up", "kill", list(self.clients.nodes)) as fault:
+            fault.effective_time = (await self.run_command("down")).end_time
+            fault.repair_time = (await self.run_command("up", "--min-ready", "1")).begin_time
+        await asyncio.sleep(RECOVERY_SECONDS)
+        for node in self.clients.nodes.values():
+            transfers = self.random.sample(self.clients.decided_transfers, FINAL_RETRY_COUNT)
+            await self.clients.submit_transfers(node, transfers, "final_retry")
+            await node.send_request("final_accounts", f"/v1/accounts?from=0&limit={ACCOUNT_COUNT}")
+        await self.clients.stop_tasks()
+        height = max(status["accepted_height"] for status in (await self.get_statuses()).values() if status)
+        for name in await self.list_archives():
+            await self.clients.nodes[name].send_request("final_chain", f"/v1/blocks?from=1&to={height}", timeout=WAIT_TIMEOUT_SECONDS)
+
+    async def run_phases(self, rate: int) -> None:
+        async def are_all_decided() -> bool:
+            return self.clients.undecided_count == 0
+
+        try:
+            await self.wait_until_voting(list(self.clients.nodes))
+            self.clients.start_load(rate)
+            await asyncio.sleep(RECOVERY_SECONDS)
+            await self.inject_outages()
+            await self.change_membership()
+            self.clients.is_loading = False
+            await wait_until("every transfer has its outcome", are_all_decided)
+            await self.read_final_state()
+        finally:
+            await self.clients.stop_tasks()

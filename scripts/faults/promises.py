@@ -1,0 +1,49 @@
+#!/usr/bin/env python3
+"""Records what clients send and get back while nodes fail under load, and checks the record against the documented promises.
+
+--stage is record, check (which reads the record in output_directory again) or all. It needs the package `cryptography`.
+"""
+
+import argparse
+import asyncio
+import gc
+import json
+import os
+import resource
+import sys
+
+import harness
+from promise_check import record, report, schedule
+
+# Short histories and frequent snapshots make a short run prune, sync from snapshots and look up through peers.
+UP_FLAGS = ("--snapshot-interval", 256, "--retention", "8MiB", "--balance", record.OPENING_BALANCE)
+MIN_NODE_COUNT = 20
+# A stall leaves thousands of requests open.
+OPEN_FILE_LIMIT = 10_000
+
+
+async def record_run(arguments: argparse.Namespace, network: harness.Network, record_writer: record.RecordWriter) -> None:
+    await schedule.Schedule(network, record_writer, arguments.seed).run_phases(arguments.rate)
+
+
+def main() -> None:
+    arguments = harness.parse_arguments(__doc__, seed=1, nodes=25, rate=2000, proposers=3, stage="all")
+    if arguments.stage not in ("record", "check", "all") or arguments.nodes < MIN_NODE_COUNT or arguments.rate < 100:
+        sys.exit(f"expected --stage record, check or all, --nodes of at least {MIN_NODE_COUNT} and --rate of at least 100")
+    record_path = arguments.output_directory / "record.jsonl"
+    gc.disable()  # A full collection would delay the open-loop schedule.
+    if arguments.stage != "check":
+        resource.setrlimit(resource.RLIMIT_NOFILE, (OPEN_FILE_LIMIT, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+        with harness.start_network(arguments, "--proposers", arguments.proposers, *UP_FLAGS) as network, open(record_path, "w") as file:
+            asyncio.run(record_run(arguments, network, record.RecordWriter(file)))
+        print(f"load average {min(network.load_averages):.0f} to {max(network.load_averages):.0f} on {os.cpu_count()} cores", file=sys.stderr)
+    if arguments.stage != "record":
+        document = report.build_report(record.read_record(record_path))
+        text = json.dumps(document, indent=1)
+        (arguments.output_directory / "report.json").write_text(text + "\n")
+        print(text)
+        sys.exit(1 if document["failed_checks"] else 0)
+
+
+if __name__ == "__main__":
+    main()
