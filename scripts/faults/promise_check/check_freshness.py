@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from .evidence import PASSED, READ_PURPOSES, Case, Evidence
 from .record import Exchange
 
+LONG_PAUSE_SECONDS = 1.5
+
 
 def check_min_height(exchange: Exchange, min_height: int) -> Case:
     height = exchange.documents[0]["accepted_height"]
@@ -13,19 +15,16 @@ def check_min_height(exchange: Exchange, min_height: int) -> Case:
 
 
 def check_reads_after_start(evidence: Evidence) -> Iterator[Case]:
-    """P5: a restarted, wiped or new node's first read misses no height that any node acknowledged before it started."""
-    checked_starts = set()
+    """P5: a restarted, wiped or new node's reads miss no height that any node acknowledged before it started."""
     for exchange in evidence.list_successes(*READ_PURPOSES):
         start_times = evidence.process_start_times[exchange.node]
-        index = bisect.bisect_left(start_times, exchange.sent_time)
-        if index and (exchange.node, index) not in checked_starts:
-            checked_starts.add((exchange.node, index))
+        if index := bisect.bisect_left(start_times, exchange.sent_time):
             yield check_min_height(exchange, evidence.get_acknowledged_height(start_times[index - 1]))
 
 
 def check_reads_after_pause(evidence: Evidence) -> Iterator[Case]:
     """A node that was paused for over 1.5 s catches up before it serves a read, even one that waited in its socket."""
-    for fault in (fault for fault in evidence.record.faults if fault.action == "pause"):
+    for fault in (fault for fault in evidence.record.faults if fault.action == "pause" and fault.repair_time - fault.effective_time > LONG_PAUSE_SECONDS):
         for exchange in evidence.list_successes(*READ_PURPOSES):
             if exchange.node in fault.nodes and fault.effective_time < exchange.sent_time < fault.end_time + 3:
                 yield check_min_height(exchange, evidence.get_acknowledged_height(fault.repair_time))

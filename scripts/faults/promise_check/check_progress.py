@@ -4,10 +4,9 @@ import math
 from collections.abc import Iterator
 
 from .evidence import PASSED, Case, Evidence
-from .record import QUORUM_SHARE, Fault, Group
+from .record import MIN_CONNECTED_SHARE, QUORUM_SHARE, Fault, Group
 
 LATENCY_LIMIT_SECONDS = 2
-MIN_CONNECTED_SHARE = 0.8
 # docs/audit.md: a network has 3 s to resume once 80% are up again, and a started node counts as up once it serves, or after 30 s.
 RESUME_LIMIT_SECONDS, START_LIMIT_SECONDS = 3, 30
 # docs/membership.md: a silent peer is suspected after at most 2 s. docs/metrics.md: the verdict is at most 100 ms old.

@@ -9,7 +9,8 @@ from harness import Document
 
 FORMAT_VERSION = 1
 OPENING_BALANCE = 1_000_000_000
-QUORUM_SHARE = 0.55
+# A side makes progress with over QUORUM_SHARE of the roster, and P3 applies from MIN_CONNECTED_SHARE.
+QUORUM_SHARE, MIN_CONNECTED_SHARE = 0.55, 0.8
 FINAL_STATUSES = ("accepted", "rejected")
 
 

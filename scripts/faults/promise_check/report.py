@@ -3,13 +3,14 @@
 import collections
 import multiprocessing
 import sys
+from multiprocessing.process import BaseProcess
 
 from harness import Document
 
 from . import check_progress
 from .evidence import Check, Evidence
 from .mutations import CHECKS
-from .record import Group, Record
+from .record import MIN_CONNECTED_SHARE, Group, Record
 
 MAX_REPORTED_VIOLATIONS = 3
 
@@ -20,22 +21,30 @@ def run_check(check: Check, evidence: Evidence) -> tuple[int, list[str]]:
     return len(cases), [case.violation for case in cases if case.violation]
 
 
-def detects_mutation(check: Check, evidence: Evidence, violation_count: int) -> bool:
-    """Mutates a copy of the record in a child process, and reports whether check finds more than violation_count violations."""
+def start_mutated_check(check: Check, evidence: Evidence, violation_count: int) -> BaseProcess:
+    """Starts a process that mutates its copy of the record, and exits with status 0 if check finds over violation_count violations."""
     def check_mutated_record() -> None:
         CHECKS[check](evidence)
         sys.exit(0 if len(run_check(check, Evidence(evidence.record))[1]) > violation_count else 1)
 
     process = multiprocessing.get_context("fork").Process(target=check_mutated_record)
     process.start()
-    process.join()
-    return process.exitcode == 0
+    return process
 
 
 def summarize_latency(evidence: Evidence, groups: list[Group], *kinds: str) -> Document:
     """Returns percentiles in milliseconds. A transfer without an answer counts as 1,000 s."""
     latencies = sorted(round(1000 * min(1000, check_progress.get_latency(evidence, group))) for group in groups if group.kind in kinds)
     return {"p50": latencies[len(latencies) // 2], "p99": latencies[len(latencies) * 99 // 100], "max": latencies[-1]} if latencies else {}
+
+
+def find_slowest_by_fault(evidence: Evidence, groups: list[Group]) -> dict[str, int]:
+    slowest: dict[str, int] = {}
+    for fault in (fault for fault in evidence.record.faults if fault.connected_share >= MIN_CONNECTED_SHARE):
+        affected_groups = [group for group in groups if fault.begin_time - 1 < group.scheduled_time < fault.end_time]
+        if latency := summarize_latency(evidence, affected_groups, "free"):
+            slowest[fault.name] = max(slowest.get(fault.name, 0), latency["max"])
+    return slowest
 
 
 def summarize_run(evidence: Evidence) -> Document:
@@ -52,23 +61,22 @@ def summarize_run(evidence: Evidence) -> Document:
         "latency_ms": summarize_latency(evidence, covered_groups, "free"),
         "latency_without_time_to_resume_ms": summarize_latency(evidence, check_progress.list_covered_groups(evidence, 0), "free"),
         "conflict_latency_ms": summarize_latency(evidence, covered_groups, "nonce_conflict", "overdraft"),
-        "slowest_ms_by_fault": {
-            fault.name: summarize_latency(
-                evidence, [group for group in covered_groups if fault.begin_time - 1 < group.scheduled_time < fault.end_time + 2], "free").get("max")
-            for fault in record.faults if fault.connected_share >= check_progress.MIN_CONNECTED_SHARE},
+        "slowest_ms_by_fault": find_slowest_by_fault(evidence, covered_groups),
     }
 
 
 def build_report(record: Record) -> Document:
     """A check fails if it finds a violation, has no case, or misses its mutation."""
-    evidence, failed_checks = Evidence(record), []
+    evidence, processes = Evidence(record), {}
     results: dict[str, Document] = {}
     for check in CHECKS:
         case_count, violations = run_check(check, evidence)
-        is_sensitive = detects_mutation(check, evidence, len(violations))
-        results[check.__name__] = {"case_count": case_count, "detects_mutation": is_sensitive}
-        if violations:
-            results[check.__name__] |= {"violation_count": len(violations), "violations": list(dict.fromkeys(violations))[:MAX_REPORTED_VIOLATIONS]}
-        if violations or not case_count or not is_sensitive:
-            failed_checks.append(check.__name__)
-    return summarize_run(evidence) | {"checks": results, "failed_checks": failed_checks}
+        processes[check.__name__] = start_mutated_check(check, evidence, len(violations))
+        results[check.__name__] = {
+            "case_count": case_count, "violation_count": len(violations), "violations": list(dict.fromkeys(violations))[:MAX_REPORTED_VIOLATIONS]}
+    summary = summarize_run(evidence)
+    for name, process in processes.items():
+        process.join()
+        results[name]["detects_mutation"] = process.exitcode == 0
+    failed_checks = [name for name, result in results.items() if result["violations"] or not result["case_count"] or not result["detects_mutation"]]
+    return summary | {"checks": results, "failed_checks": failed_checks}

@@ -11,12 +11,12 @@ import harness
 from harness import Document
 
 from .clients import Clients
-from .record import QUORUM_SHARE, Command, Fault, RecordWriter
+from .record import MIN_CONNECTED_SHARE, QUORUM_SHARE, Command, Fault, RecordWriter
 from .workload import ACCOUNT_COUNT, Workload
 
 FAULT_SECONDS, RECOVERY_SECONDS = 5, 5
 # Every wait for the network fails the run after this long. It exceeds the eviction timeout of 60 s.
-WAIT_TIMEOUT_SECONDS = 75
+WAIT_TIMEOUT_SECONDS = 100
 FINAL_RETRY_COUNT = 200
 
 
@@ -37,6 +37,11 @@ class Schedule:
         keys = network.run_command("keys", "export", *range(ACCOUNT_COUNT))["keys"]
         self.clients = Clients(Workload(seed, nodes[0]["detail"]["genesis_hash"], keys), record_writer, seed)
         self.clients.update_nodes(nodes)
+        # The node that stays down, during other faults, until it is evicted.
+        self.absent_node: str | None = None
+
+    def list_present_nodes(self) -> list[str]:
+        return [name for name in self.clients.nodes if name != self.absent_node]
 
     async def get_statuses(self) -> dict[str, Document | None]:
         requests = [node.send_request("status", "/v1/status", timeout=1) for node in self.clients.nodes.values()]
@@ -53,7 +58,9 @@ class Schedule:
         process = self.network.start_command(*words, "--timeout", f"{WAIT_TIMEOUT_SECONDS}s")
         output = json.loads((await asyncio.to_thread(process.communicate))[0])
         end_time = time.time()
-        names = [node if isinstance(node, str) else node["name"] for node in output.get("nodes", [])]
+        names = output.get("nodes", [])
+        if words[0] == "up":  # It prints the document of `status`, which lists drained nodes too.
+            names = [node["name"] for node in names if node["state"] != "drained"]
         statuses = {} if words[0] == "fault" else await self.get_statuses()
         command = Command(list(words), begin_time, end_time, process.returncode, expected_exit_status, names, statuses)
         self.record_writer.write_entry(command)
@@ -70,7 +77,7 @@ class Schedule:
     async def record_fault(self, name: str, action: str, nodes: list[str], sides: list[list[str]] | None = None) -> AsyncIterator[Fault]:
         """Records a fault that lasts for the body. sides are those of a partition; without them, nodes count as down."""
         count = len(self.clients.nodes)
-        connected_share = max(map(len, sides)) / count if sides else (count - len(nodes)) / count
+        connected_share = max(map(len, sides or [list(set(self.list_present_nodes()) - set(nodes))])) / count
         stalled_nodes = [node for side in sides or [] if len(side) <= QUORUM_SHARE * count for node in side]
         fault = Fault(name, action, nodes, connected_share, stalled_nodes, time.time())
         yield fault
@@ -89,13 +96,13 @@ class Schedule:
             await asyncio.sleep(seconds)
             fault.repair_time = (await self.run_command("fault", repair_action, *nodes)).begin_time
 
-    async def recover_nodes(self, nodes: list[str]) -> None:
-        await self.wait_until_voting(nodes)
-        await asyncio.sleep(RECOVERY_SECONDS)
+    async def recover_nodes(self, seconds: float = RECOVERY_SECONDS) -> None:
+        await self.wait_until_voting(self.list_present_nodes())
+        await asyncio.sleep(seconds)
 
     async def partition_nodes(self, name: str, cuts: list[list[str]], during_cut: Callable[[], Awaitable[None]] | None = None) -> None:
         cut_nodes = [node for cut in cuts for node in cut]
-        rest = [node for node in self.clients.nodes if node not in cut_nodes]
+        rest = [node for node in self.list_present_nodes() if node not in cut_nodes]
         async with self.record_fault(name, "partition", cut_nodes, [*cuts, rest]) as fault:
             for cut in cuts:
                 fault.effective_time = (await self.run_command("fault", "partition", *cut)).end_time
@@ -103,7 +110,7 @@ class Schedule:
             if during_cut:
                 await during_cut()
             fault.repair_time = (await self.run_command("fault", "heal")).begin_time
-        await self.recover_nodes(list(self.clients.nodes))
+        await self.recover_nodes(RECOVERY_SECONDS if fault.connected_share < MIN_CONNECTED_SHARE else 0)
 
     async def disturb_stalled_nodes(self) -> None:
         """Fills one node's pool, and restarts another, while no side has a quorum."""
@@ -116,7 +123,7 @@ class Schedule:
         names = list(self.clients.nodes)
         for action, repair_action in (("pause", "resume"), ("kill", "start")):
             await self.stop_nodes(f"{action} 20%", action, repair_action, await self.choose_fifth(), FAULT_SECONDS)
-            await self.recover_nodes(names)
+            await self.recover_nodes(0)
         sites = [[name for name in names if self.clients.nodes[name].site == f"site{index}"] for index in range(3)]
         await self.partition_nodes("cut off 20%", [await self.choose_fifth()])
         await self.partition_nodes("cut off one site", [self.random.choice(sites)])
@@ -125,7 +132,7 @@ class Schedule:
         await self.stop_nodes("kill all", "kill", "start", names, 1)
         await asyncio.sleep(self.random.uniform(0, 0.6))
         await self.stop_nodes("kill all during the restart", "kill", "start", names, 0)
-        await self.recover_nodes(names)
+        await self.recover_nodes()
 
     async def add_nodes(self) -> None:
         async with self.record_fault("add", "add", []):
@@ -134,29 +141,42 @@ class Schedule:
                 await self.refresh_nodes()  # The clients poll a new node before it serves.
             command.result()
 
+    async def inject_random_fault(self, candidates: list[str]) -> None:
+        """Pauses, kills or cuts off as many of candidates as leaves 80% up, and repairs that."""
+        nodes = self.random.sample(candidates, len(self.clients.nodes) // 5 - 1)
+        action, repair_action = self.random.choice([("pause", "resume"), ("kill", "start"), ("partition", "heal")])
+        if action == "partition":
+            await self.partition_nodes("random partition", [nodes])
+        else:
+            await self.stop_nodes(f"random {action}", action, repair_action, nodes, self.random.choice([0.2, 0.5, 1, 3]))
+            await self.recover_nodes(self.random.uniform(0, 1))
+
     async def change_membership(self) -> None:
-        """Wipes, adds, drains and restarts nodes while one node is down for long enough to be evicted."""
+        """Wipes, adds and drains nodes, then injects random faults, while one node is down until it is evicted."""
         archives = await self.list_archives()
         wiped_archive, drained_archive = self.random.sample(archives, 2)
         evicted, wiped, drained = self.random.sample([name for name in self.clients.nodes if name not in archives], 3)
 
-        async def is_evicted() -> bool:
+        async def is_evicted_after_fault() -> bool:
+            await self.inject_random_fault(candidates)
             return all(status["roster_size"] == len(self.clients.nodes) - 1 for status in (await self.get_statuses()).values() if status)
 
         async with self.record_fault("evict", "evict", [evicted]):
+            self.absent_node = evicted
             await self.run_command("fault", "kill", evicted)
             await self.stop_nodes("wipe", "wipe", "start", [wiped_archive, wiped], 1)
-            await self.wait_until_voting([wiped_archive, wiped])
+            await self.recover_nodes(0)
             await self.add_nodes()
             await self.run_command("drain", "--all", expected_exit_status=1)
             async with self.record_fault("drain", "drain", [drained_archive, drained]) as fault:
                 await self.run_command("drain", *fault.nodes)
                 await self.refresh_nodes()
-            async with self.record_fault("rolling restart", "restart", []):
-                await self.run_command("restart", *(name for name in self.clients.nodes if name != evicted))
-            await wait_until(f"{evicted} is evicted", is_evicted)
+            # Only a proposer that has had a quorum for 60 s evicts, so half of the nodes are spared.
+            candidates = self.random.sample(self.list_present_nodes(), len(self.clients.nodes) // 2)
+            await wait_until(f"{evicted} is evicted", is_evicted_after_fault)
             await self.run_command("fault", "start", evicted)
-            await self.wait_until_voting([evicted])
+            self.absent_node = None
+            await self.recover_nodes(0)
 
     async def read_final_state(self) -> None:
         """Restarts the idle network, then asks every node for old outcomes and balances, and the archives for the chain."""
@@ -182,6 +202,8 @@ class Schedule:
             self.clients.start_load(rate)
             await asyncio.sleep(RECOVERY_SECONDS)
             await self.inject_outages()
+            async with self.record_fault("rolling restart", "restart", []):
+                await self.run_command("restart", "--all")
             await self.change_membership()
             self.clients.is_loading = False
             await wait_until("every transfer has its outcome", are_all_decided)
