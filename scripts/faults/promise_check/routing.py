@@ -2,10 +2,14 @@
 
 import asyncio
 import random
+import time
 
 from .transport import NodeClient
 
 POLL_INTERVAL_SECONDS, SILENCE_TIMEOUT_SECONDS = 0.1, 0.25
+# After a stall of every node, the others get this long to follow the first that is ready. Otherwise the whole backlog
+# would be sent to that one node, refused, and sent again.
+RESUME_SECONDS = 1
 
 
 class Router:
@@ -16,6 +20,7 @@ class Router:
         self.last_answers: dict[str, tuple[float, int]] = {}
         self.answering_nodes: list[NodeClient] = []
         self.ready_nodes: list[NodeClient] = []
+        self.last_stall_time = 0.0
         self.failover_signals: dict[NodeClient, asyncio.Future[None]] = {}
 
     async def poll_readiness(self, node: NodeClient) -> float:
@@ -26,11 +31,14 @@ class Router:
         else:
             self.last_answers.pop(node.name, None)
         # Silence is measured against the latest answer of any node, so a delay in this process causes no failover.
-        cutoff_time = max((time for time, _ in self.last_answers.values()), default=0) - SILENCE_TIMEOUT_SECONDS
+        cutoff_time = max((answered_time for answered_time, _ in self.last_answers.values()), default=0) - SILENCE_TIMEOUT_SECONDS
         self.answering_nodes = [node for name, node in self.nodes.items() if name in self.last_answers and self.last_answers[name][0] > cutoff_time]
         self.ready_nodes = [node for node in self.answering_nodes if self.last_answers[node.name][1] == 200]
-        for failed_node in self.failover_signals.keys() - self.ready_nodes if self.ready_nodes else []:
-            self.failover_signals.pop(failed_node).set_result(None)
+        if not self.ready_nodes:
+            self.last_stall_time = exchange.answered_time
+        elif exchange.answered_time > self.last_stall_time + RESUME_SECONDS:
+            for failed_node in self.failover_signals.keys() - self.ready_nodes:
+                self.failover_signals.pop(failed_node).set_result(None)
         return POLL_INTERVAL_SECONDS
 
     def get_failover_signal(self, node: NodeClient) -> asyncio.Future[None]:
@@ -43,7 +51,8 @@ class Router:
         return self.random.choice(list(self.nodes.values()))
 
     def choose_ready_node(self) -> NodeClient:
-        return self.random.choice(self.ready_nodes or self.answering_nodes or list(self.nodes.values()))
+        is_resuming = time.time() < self.last_stall_time + RESUME_SECONDS
+        return self.random.choice((self.answering_nodes if is_resuming else self.ready_nodes) or list(self.nodes.values()))
 
     def choose_rival_nodes(self) -> list[NodeClient]:
         """Draws two nodes that need not be ready, so that rivals land on different sides of a partition."""

@@ -47,9 +47,10 @@ class Workload:
 
     def sign_payment(self, payment: Payment) -> Transfer:
         message = b"SNT1" + bytes.fromhex(self.genesis_hash[:32]) + struct.pack(">IIQQ", *payment)
-        return Transfer(payment.format_id(self.genesis_hash), json.dumps({
-            "from": payment.sender, "to": payment.receiver, "amount": str(payment.amount), "nonce": str(payment.nonce),
-            "signature": self.keys[payment.sender].sign(message).hex()}))
+        signature = self.keys[payment.sender].sign(message).hex()
+        return Transfer(
+            payment.format_id(self.genesis_hash),
+            f'{{"from":{payment.sender},"to":{payment.receiver},"amount":"{payment.amount}","nonce":"{payment.nonce}","signature":"{signature}"}}')
 
     def draw_payment(self) -> Payment:
         """Returns a payment between Zipf(1.1) accounts, with an unused nonce and an amount that no order rejects."""
