@@ -108,6 +108,24 @@ func TestLookupAsksArchiveFirstAndNeverGuesses(t *testing.T) {
 	}
 }
 
+func TestLookupReachesTheOnlyLiveArchive(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	for range 10 {
+		network.addPeer(c, 15, 19)
+	}
+	for range sampledArchives {
+		deadArchive := network.addPeer(c, 1, 19)
+		deadArchive.Archive = true
+		clear(deadArchive.handlers)
+	}
+	network.addPeer(c, 1, 19).Archive = true
+	for range 20 { // Each new Client draws another sample.
+		report, err := NewClient(network.peers[0]).FindNonceUse(t.Context(), 0, chain.NonceKey{Nonce: 3})
+		require.NoError(t, err)
+		require.NotNil(t, report.Use)
+	}
+}
+
 func TestGenesisIsDownloadedOncePerDirectory(t *testing.T) {
 	const chunkCount = 2
 	accounts := make(chain.Accounts, (chain.SnapshotChunkSize/chain.AccountSize+1)*chain.AccountSize)

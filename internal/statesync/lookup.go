@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// lookupArchives is the most archive nodes that a look-up asks. It exceeds sampledArchives because
+	// drained ones stay in the address book, and a miss of the live one would give the client "pruned".
+	lookupArchives = 16
 	// lookupStagger is how long a look-up waits for one peer before it also asks the next.
 	lookupStagger = 150 * time.Millisecond
 	// lookupSampleLifetime is how long look-ups share a sample, since a draw reads the whole address book.
@@ -24,7 +27,7 @@ type lookupSample struct {
 func (c *Client) getLookupPeers() []chain.ValidatorID {
 	sample := c.lookupSample.Load()
 	if sample == nil || len(sample.peers) == 0 || time.Since(sample.drawnAt) > lookupSampleLifetime {
-		sample = &lookupSample{c.drawSample(sampledArchives), time.Now()}
+		sample = &lookupSample{c.drawSample(lookupArchives), time.Now()}
 		c.lookupSample.Store(sample)
 	}
 	return c.sortIDsFailedLast(sample.peers)
