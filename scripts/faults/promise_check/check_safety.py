@@ -47,16 +47,29 @@ def check_decided_transfers_are_known(evidence: Evidence) -> Iterator[Case]:
             yield Case(f"{exchange.describe()} at height {exchange.start_height} did not know {outcome}") if is_known else PASSED
 
 
+def list_reachable_archives(evidence: Evidence, exchange: Exchange, height: int) -> list[str]:
+    """Returns the archive nodes that held height, and that no fault separated from the node, during exchange."""
+    faults = [fault for fault in evidence.record.faults if fault.begin_time < exchange.answered_time and exchange.sent_time < fault.end_time + 1]
+    if any(fault.action == "restart" or exchange.node in fault.stalled_nodes for fault in faults):
+        return []
+    recent_statuses = {
+        poll.node: poll.documents[0] for poll in evidence.list_successes("status") if exchange.sent_time - 1 < poll.answered_time < exchange.sent_time}
+    return [
+        node for node, status in recent_statuses.items()
+        if status["archive"] and status["health"] == "serving" and status["history_from_height"] <= height
+        and not any(node in fault.nodes or node in fault.stalled_nodes for fault in faults)]
+
+
 def check_pruned_answers(evidence: Evidence) -> Iterator[Case]:
-    """`pruned` is given only for a settled nonce, and only while a fault may make the archive nodes unreachable."""
-    faults = [fault for fault in evidence.record.faults if fault.action not in ("evict", "add")]
+    """`pruned` is given only for a settled nonce, and only if no reachable archive node holds its block."""
     for exchange, result in evidence.scan_results():
-        if exchange.purpose == "submit" and result["status"] != "pruned":
-            continue
-        is_allowed = result["status"] != "pruned" or (
-            evidence.ledger.get_outcome(result["id"]) is not None
-            and any(fault.begin_time < exchange.answered_time and exchange.sent_time < fault.end_time + 3 for fault in faults))
-        yield PASSED if is_allowed else Case(f"{exchange.describe()} answered pruned for {result['id']}")
+        if result["status"] != "pruned":
+            yield PASSED
+        elif not (outcome := evidence.ledger.get_outcome(result["id"])):
+            yield Case(f"{exchange.describe()} answered pruned for the unused nonce of {result['id']}")
+        else:
+            archives = list_reachable_archives(evidence, exchange, outcome.height)
+            yield Case(f"{exchange.describe()} answered pruned, but {archives} held block {outcome.height}") if archives else PASSED
 
 
 def check_one_winner(evidence: Evidence) -> Iterator[Case]:
