@@ -50,4 +50,6 @@ was applied after each round, relative to that round's winner. A rival fetched a
 once more. In an exact tie the best-ranked child wins every round, so it had to earn all 400. A new child now begins at most three wins behind the
 leader, and the slowest of the same 1,500 runs takes 1.34 s. The preference bears on speed only, not on safety.
 
-The 100,000 chaos seeds had not shown it. It takes an exact tie, which needs a roster no larger than a sample, and a rival on every side.
+The 100,000 chaos seeds could not show it: their faults last at most 10 s, and a healed network is given 60 s to recover.
+After the fix, 4,000 runs with 2 to 30 validators cut into two to four sides for 12 s took at most 1.44 s, and 2,500 chaos seeds of up to 20 validators
+passed with that allowance lowered to 4 s.
