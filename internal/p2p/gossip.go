@@ -28,6 +28,9 @@ const (
 	isolatedFanout   = 3
 	// recentSampleSize is the number of entries drawn to find a recently heard one.
 	recentSampleSize = 4
+	// A peer with a clock sample counts as heard sampledPeerPenalty earlier. Otherwise its replies keep
+	// it the most recent, and a node of a small network compares its clock with that one peer only.
+	sampledPeerPenalty = 5 * time.Second
 
 	// A reply has at most maxReplyRecords records, in about 32 packets. All replies together have
 	// continuationRate packets a second beyond their first, which bounds a bootstrap node's load.
@@ -172,7 +175,12 @@ func (g *gossiper) chooseTargets(now time.Duration) []packet {
 	var targets []packet
 	peerCount, bootstrapCount := len(g.book.entries)-1, len(g.bootstrapAddresses)
 	addPeer := func(sampleSize int) {
-		peer := g.book.sampleEntry(sampleSize, func(e *entry) time.Duration { return e.heardAt })
+		peer := g.book.sampleEntry(sampleSize, func(e *entry) time.Duration {
+			if g.skew.hasSample(now, e.id) {
+				return e.heardAt - sampledPeerPenalty
+			}
+			return e.heardAt
+		})
 		targets = append(targets, packet{receiver: peer.id, address: peer.route.address})
 	}
 	addBootstrap := func(count int) {

@@ -207,6 +207,21 @@ func TestOutdatedRecordsOfThePeerFileStayOutOfGossip(t *testing.T) {
 	s.runUntilConverged()
 }
 
+func TestEveryPeerOfASmallNetworkGetsAClockSample(t *testing.T) {
+	t.Parallel()
+	s := newGossipSimulation(t, 0)
+	for range 1000 {
+		s.nodes, s.inFlight = nil, nil
+		for index := range 3 {
+			s.addNode(chain.ValidatorID(1+index), fmt.Sprintf("n%d", index), 1000)
+		}
+		s.runFor(10 * time.Second)
+		for _, node := range s.nodes {
+			require.Len(t, node.skew.samples, 2)
+		}
+	}
+}
+
 func TestDepartedNodesExpireUnderChurn(t *testing.T) {
 	t.Parallel()
 	const liveCount, churnInterval = 6, time.Minute

@@ -94,6 +94,7 @@ type Network struct {
 	cancel    context.CancelCauseFunc
 	taskMutex sync.Mutex
 	tasks     sync.WaitGroup
+	closeOnce sync.Once
 }
 
 // Listen binds the node's port and loads the peer file. Nothing is received or gossiped until Run.
@@ -195,7 +196,8 @@ func (n *Network) Close() {
 	n.taskMutex.Lock()
 	n.cancel(ErrClosed)
 	n.taskMutex.Unlock()
-	_, _ = n.listener.Close(), n.socket.Close() // Only a repeated Close fails.
+	// Run calls Close too. A second Close of a socket would return before the first has released the port.
+	n.closeOnce.Do(func() { _, _ = n.listener.Close(), n.socket.Close() })
 	n.tasks.Wait()
 }
 

@@ -37,6 +37,10 @@ func (e *skewEstimator) addSample(now time.Duration, peer chain.ValidatorID, rou
 	e.samples = append(e.samples, skewSample{peer, now - roundTrip/2, peerWallClock})
 }
 
+func (e *skewEstimator) hasSample(now time.Duration, peer chain.ValidatorID) bool {
+	return slices.ContainsFunc(e.samples, func(s skewSample) bool { return s.peer == peer && now-s.takenAt < skewSampleExpiry })
+}
+
 // getSkew returns how far wallClock is ahead of the median clock. The node's own clock is among
 // those compared, so that one wrong clock of three does not implicate the other two.
 func (e *skewEstimator) getSkew(now time.Duration, wallClock time.Time) time.Duration {
