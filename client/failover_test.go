@@ -90,6 +90,18 @@ func TestResendsPreferRunningNodesOfThePreferredSite(t *testing.T) {
 	}
 }
 
+func TestSilentStreamIsClosed(t *testing.T) {
+	t.Parallel()
+	p := newScriptedPool(t, 2)
+	var cause error
+	p.streams[0].cancel = func(err error) { cause = err }
+	p.getHeight = func(index int) (uint64, bool) { return 1, index != 0 }
+	p.advance(idleHeartbeatInterval + disconnectTimeout)
+	require.NoError(t, cause)
+	p.advance(defaultSilenceTimeout + checkInterval)
+	require.ErrorIs(t, cause, errSilent)
+}
+
 func TestTransfersLeaveOnlyAMinorityThatIsBehind(t *testing.T) {
 	t.Parallel()
 	for behindCount, expectedResent := range map[int]uint64{0: 0, 4: 4, 5: 0, 9: 0} {

@@ -74,3 +74,34 @@ each transfer and 0.12 cores, and drew 80 refusals/s in all. After the stall, al
 before the 4 ms interval. The stall lasted about 10 s at the full backlog, not five minutes; no state of the Pool grows with time.
 
 That ramp alone overfilled a small network again and again. [A later run](membership-runs.md) added a window after each refusal.
+
+## Many nodes, a fifth of them stopped
+
+With 667 nodes in a site, a node gets transfers once in 1.3 s and is mostly idle. Reading the Pool for that case found four delays.
+
+| Delay | Change |
+| --- | --- |
+| A stopped idle node got new transfers until its heartbeat was overdue, for up to 1.25 s. Each lost 250 ms on top of the slower consensus. | New transfers go only to nodes heard in the last 150 ms, if those are at least 8 and an eighth. Probing each node before its turn (not built) would add packets. |
+| A resend went to any site, up to 70 ms away. | It prefers the Pool's site. |
+| A node that served but trailed the others kept its transfers, so the slowest node set the slowest answer. | A node below the median height of 150 ms ago is treated as failed. The maximum (not built) could mark all nodes but one. |
+| A power loss closes no connection. An idle stream was replaced only 11.25 s after its last heartbeat, however soon the node was back. | 3.25 s. This follows from the timeouts; no power loss was measured. |
+
+The changes were measured only together, with 200 validators in three emulated sites on one busy machine, `replay --from-sites`, and 40 validators paused during
+each run. Old and new code alternated. At 150/s a node's turn comes as rarely as at 2,000 validators and 5,000/s.
+
+| Rate | Code | Slowest conflict-free transfer, ms | Failovers |
+| --- | --- | --- | --- |
+| 150/s | Old | 1,122, 1,148, 1,132 | 33, 34, 25 |
+| | New | 1,060, 962, 1,024 | 16, 17, 22 |
+| 1,500/s | Old | 1,394, 1,222, 1,278, 1,568, 978 | 40 each time |
+| | New, before the backlog rule below | 1,449, 1,237, 1,229, 1,340, 1,108 | 80, 48, 41, 88, 81 |
+
+At 1,500/s every node is busy, so the first change does nothing, and the others gain nothing that shows: the slowest transfers are those of the second in which
+the pause begins, and wait for consensus. We did not reproduce the 1,931 ms of [an earlier run](scale-runs.md), and its cause stays unknown. A transfer can still
+be resent to a node that stops later than the first, and then loses up to 250 ms again. CPU for each transfer at 2,000 nodes and 10,000/s was 127, 115 and 121 µs
+before, and 121, 120 and 101 µs after.
+
+**The cost, after a stall.** With 5 of 9 validators paused for 5 s at 15,000/s, the slowest transfer took 7.4 to 7.7 s before (six runs) and 7.8 to 7.9 s after
+(three). We guessed that nodes which trail while they execute the backlog lose it to the others, so a node that holds over 256 transfers now keeps them. That gave
+7.4, 7.9 and 7.9 s, and 18,000 to 96,000 resends against 58,000 to 83,000, so it was not the cause. The rule stays as a bound on that work. The other candidate,
+not tested, is that a resumed node refuses the new stream for a second while it confirms its height.

@@ -66,6 +66,30 @@ The first version left a silent agent's transfers with it. Three agents on loopb
 
 Killing an agent gave a p99 of 158 ms and nothing pending. This entry has no run between real machines.
 
+### Calls that outlasted the 500 ms
+
+Between real machines, generators were declared silent when a stall ended, and at 20,000/s and more they sent late. A call returned every waiting answer, as JSON
+objects, so its duration grew with the backlog. The takeover then made the other generators' calls long as well. Also, time zero was 300 ms away while rows are
+planned a second ahead, so the first call carried 0.7 s of load.
+
+Three changes, of which only the encoding was measured alone:
+
+- A call carries at most twice as many jobs or answers as the one before, from 512 to 8,192, and the next follows at once. That follows TCP's congestion window.
+  A fixed small limit (not built) would cap a distant generator's rate, and a separate heartbeat (not built) would hide late jobs.
+- Jobs and answers are binary inside the JSON call. `BenchmarkEncodeCall`: 466 bytes and 20.0, 18.4, 19.1 µs a transfer before; 292 bytes and 10.0, 9.7, 9.8 µs after.
+- With remote generators, time zero is a whole second away.
+
+| Alternating runs | Figure | Before | After |
+| --- | --- | --- | --- |
+| A temporary test: two generators behind 70 ms and 100 Mbit/s, 10,000/s, and a stall of 9 s that ends in one block | Longest call, ms | 751, 795, 757 | 192, 201, 195 |
+| | Transfers moved | 121,221, 153,983, 161,944 | 0, 0, 0 |
+| | Greatest send lag, ms | 3,867, 3,754, 3,851 | 23, 34, 19 |
+| Three agents behind proxies of 2, 30 and 70 ms and 100 Mbit/s, 9 validators, 25,000/s for 5 s | Send lag p99, ms | 29, 12, 4 | 4, 2, 3 |
+| | Greatest send lag, ms | 139, 117, 63 | 13, 7, 13 |
+
+Neither set-up has a congestion window. Our first attempt to reproduce the fault, a pause of 5 of those 9 validators, moved nothing even with the old code,
+presumably because blocks of 4,096 release the answers gradually.
+
 ## Traces of 50 million rows
 
 Finding every repeated nonce beforehand needs 16 bytes a row or an external sort (not built). It is also unnecessary: a row conflicts

@@ -99,4 +99,47 @@ two retransmissions), or 200 ms plus the handshake once the stream is closed.
 `TestBurstLongerThanABatchArrivesWithoutAllocation` sometimes hung with the receiver asleep and a datagram sent. The watch on the socket was switched
 with `EPOLL_CTL_MOD`, which, as we understand the kernel, wakes nobody if the socket is still on the private instance's ready list. A validator would
 have read that datagram only at its next packet or alarm. The socket is now added and removed instead. With 120 copies of the test running at once,
-eight repeats each, 25 of 60 timed out before and none of 60 after. CPU and latency were not measured again.
+eight repeats each, 25 of 60 timed out before and none of 60 after.
+
+The change was later read against epoll(7), epoll_ctl(2) and timerfd_create(2). Adding and removing the socket costs 2.5 µs a pair, against 1.0 µs for two
+`EPOLL_CTL_MOD` (three runs of 200,000, nested in another instance). A pair follows only an empty read, so at most 200 times a second: 0.05% of a core.
+Unlike a modification, an addition can fail for lack of kernel memory, and that error was ignored. The receiver now reads again after 1 ms in that case.
+
+## Failures under stress
+
+These showed only with 60 to 100 copies of the tests on 4 to 6 cores.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A call just after `Close` did not return `ErrClosed`, about 1 in 90 | `Close` closes idle streams from other goroutines, so one could still complete the call | `Call` checks first |
+| A call across a partition returned `i/o timeout`, 3 in 180 | The dial copies the context's deadline to the socket, which expired before the context's timer | `Call` compares the deadline with the clock |
+| The port was taken just after `Close`, 1 in 180 | Probably `Run`'s own `Close`: the second of two returned before the first had released the socket. Another process may have taken the port instead | The second waits |
+| One of three nodes reported half of the clock skew for 15 s, 1 in 240 | Not load: gossip favors the peer heard last, which is the one just asked, so a node could keep one clock sample | Peers without a sample are favored. In 5,000 simulated starts, 200 nodes lacked a sample after 10 s before, and none after |
+
+None of the four recurred in the last 180 runs. In one of those, `TestNodesFindEachOtherThroughOneLateBootstrapNode` timed out waiting for a datagram or a
+message, at a load average above 100. A message expires after 2 s, which a starved process can exceed, but we did not confirm that: 720 further runs of that test passed.
+
+## A restart of all nodes
+
+After a power loss on 250 machines, 2,000 validators served again after about 9 s. We suspected discovery and handshakes, wrongly. Routes come from the peer
+file, and datagrams have no session keys. With 200 validators on one machine, all killed and started again (one run), no datagram was unroutable, no dial failed,
+and no call was made; the median node had opened one stream. The last process began 1.46 s after the first, and all served between 1.72 and 2.14 s. We have no
+such breakdown at 2,000, so this clears the transport only by its mechanism. The transport's work is beside that path, and competes for the CPU:
+
+| Work at 2,000 validators | Cost for one node | Change |
+| --- | --- | --- |
+| Loading the peer file | 9 ms | None |
+| Writing it after 0.25, 0.75, 1.75, 3.75 and 7.75 s, because every version changes | 9 ms each, with an fsync | A node that loaded a file first writes after 8 s |
+| A stream dialed with the file's version was replaced once the new version was heard | 1.9 ms and a dial, for each such stream | The stream takes the version from the hello |
+| Gossip | Below | Below |
+
+A cached record entered the digest as soon as its node was heard, although that datagram named a higher version. Every node then had its own mix of old and new
+records, all buckets differed, and replies were full of outdated records. Such a record now stays out. Simulated packets sent plus received by the mean node:
+
+| Second after the restart | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | Total |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 193 | 299 | 298 | 298 | 298 | 295 | 99 | 20 | 12 | 1,812 |
+| After | 33 | 213 | 289 | 41 | 20 | 11 | 4 | | | 611 |
+
+The simulation spent at most 9 ms of CPU on a node in one of those seconds, so even the old storm would not starve a slow core. Leaving the version out of the
+fingerprint would avoid the exchange, but nodes of two releases would then never agree on a digest. It was not built.

@@ -9,8 +9,8 @@ import (
 	"rowena.example/snownet/internal/wire"
 )
 
-// In a call to an agent, a list of jobs or of outcomes is one base64 string, which takes a fraction
-// of the CPU time of JSON objects (journal/load-generation.md). generatorTaskName versions the
+// In a call to an agent, a list of jobs or of outcomes is one base64 string, which takes half
+// the CPU time of JSON objects (journal/load-generation.md). generatorTaskName versions the
 // formats. Sizes are in bytes, and a string has a one-byte length:
 //
 //	jobs      count(4) transfer... (id(8) dueAt(8))...
