@@ -62,7 +62,24 @@ The guess was that 32 threads for each of many processes would waste CPU on spin
 | `GOMAXPROCS=32` | 30.6, 31.1, 36.9 | 276, 264, 380 | 128, 130, 131 |
 | `GOMAXPROCS=2 GOGC=300` | 31.4, 35.8, 36.8 | 274, 447, 238 | 206, 206, 208 |
 
-Neither guess shows above the noise. The live heap is 34 MB, mostly arrays without pointers, and a collection runs about once a second. `GOGC=300` cost 80 MiB and saved nothing measurable, so the node does not set `GOGC`. It set no memory limit either, until [a longer run](membership-runs.md) needed one. Two threads had the steadiest p99, and let polls run beside a block's verification; the launcher sets at least 2. The resident size includes the 38 MiB of `accounts.bin`, which a host's nodes share. This comparison was not repeated at 300 validators or on a quiet machine.
+Neither guess shows above the noise. The live heap is 34 MB, mostly arrays without pointers, and a collection runs about once a second. `GOGC=300` cost 80 MiB and saved nothing measurable, so the node does not set `GOGC`. It set no memory limit either, until [a longer run](membership-runs.md) needed one. Two threads had the steadiest p99, and let polls run beside a block's verification; the launcher sets at least 2 if the machine has two cores. The resident size includes the 38 MiB of `accounts.bin`, which a host's nodes share. This comparison was not repeated at 300 validators or on a quiet machine.
+
+## Two validators on one busy core
+
+The guess was that on one thread a snapshot, a collection or a block's signatures would hold up polls for long enough to need explicit yields. `step_delay_seconds` was added to find out: it is the time from a deadline of the engine to its next step.
+
+Four validators, two on each of two cores, each core shared with a loop that takes about half of it. 1,000,000 accounts, 5,000 transfers/s for 45 to 50 s, the portable verifier, and a snapshot every 128 blocks instead of 1,024. In the second and third run, two nodes on other cores joined and synced from them.
+
+| | `GOMAXPROCS=1` | `GOMAXPROCS=2` |
+| --- | --- | --- |
+| Steps over 10 ms late, of 18,000 to 23,000 | 554, 615, 518 | 117, 120, 123 |
+| Steps over 25 ms late | 9, 11, 0 | 0, 8, 2 |
+| Longest delay, ms | 29, 53, 24 | 24, 40, 25 |
+| p99 of transfers, ms | 184, 215, 219 | 183, 212, 213 |
+| Slowest transfer, ms | 231, 672, 632 | 235, 592, 308 |
+| CPU of all nodes divided by four, s | 10.2, 13.7, 12.9 | 11.1, 13.9, 14.2 |
+
+The guess was wrong. A snapshot took 45 to 225 ms in the first run, but Go preempts a goroutine after 10 ms, and none of that work holds the engine's mutex. No yields were added. A second thread removes most short delays, but gains at most 6 ms of p99 for up to 10% more CPU, so a one-core machine keeps one. The slowest transfers of the runs with joins were not traced.
 
 ## Profiles
 

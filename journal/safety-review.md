@@ -16,7 +16,7 @@ Each test fails without its fix.
 | The error bound counted one false claim at each of 32 heights. A round tests up to four at each of 24 | At 2,000 validators the yearly bound is 8.8e-7, not 2.9e-7. The default ε now reaches 2,200 validators | `TestYearlyBoundCountsEveryClaimOfARound` |
 | `History.FindNonceUse` kept only its last error, so a concurrently pruned segment hid a damaged one | An old transfer whose nonce has since expired could be reported as `nonce_expired` | `TestPrunedSegmentDoesNotHideADamagedOne` |
 | The log's check against the newest snapshot read only acceptances. It now requires every logged block to have its parent, at each replay too | A node whose downloaded snapshot was damaged after it voted above it, but before it accepted a block, kept its key and forgot those votes | `TestVoteAboveADamagedDownloadedSnapshotIsDamage` |
-| If the only disk that an interrupted `recover` wrote was unreadable at the next attempt, that attempt reused the epoch number. `network.json` now reserves each number first | Two chains whose packets could not be told apart, should the disk return | `TestEpochOnAnUnreadableDiskIsSuperseded` |
+| If the only disk that an interrupted `recover` wrote was unreadable at the next attempt, that attempt reused the epoch number. `network.json` and the survivors' hosts now reserve each number first | Two chains whose packets could not be told apart, should the disk return | `TestEpochOnAnUnreadableDiskIsSuperseded` |
 | Backfill took outcomes from any peer that held the block. It now requires the next D blocks too, so the peer has passed the digest check | A peer on a bad release could pass on the outcomes of its last D blocks | `TestBackfillSkipsPeersThatHaveNotCheckedTheirOutcomes` |
 | Only `up` and `params` checked the error bound. `add` now refuses, a node outside the roster checks it too, and `up` lowers an ε that was not given | A network grown past 2,200 validators exceeded 1e-6 a year without a warning | `TestAddRefusesAnUnsafeSize`, `TestOnlyANonMemberIsStoppedByTheErrorBound`, `TestOmittedEpsilonIsTheLargestSafePowerOfTen` |
 
@@ -41,6 +41,5 @@ But a run with over a fifth of its roster lost skipped the latency check altoget
 ## Not fixed
 
 - A node does not verify backfilled outcomes itself. A digest covers the balances too, so that would take executing the chain from the genesis, or a hash of the outcomes in each header.
-- The reserved epoch number is in one operator's directory. A `recover` repeated from another does not see it. Reserving it on each survivor's disk would cover that, at the cost of another file format.
 - A bad release answers clients for up to D blocks before the digest exposes it. That follows from the design.
 - `accounts.bin` is checked once and then mapped. Overwriting it in place changes the keys of running nodes, and truncating it kills them. snownet itself only renames over it.

@@ -27,7 +27,7 @@ A hash chain is verified from the top, and executed from the bottom.
 ## Designs that were written and thrown away
 
 - **Archive nodes refused snapshots**, so as not to open a gap in their history. Once the store allowed gaps, that rule only made them slower to serve. They now skip ahead like any node, and backfill.
-- **Every sample included archive nodes.** With 2,000 validators a moment of overload would have sent 2,000 TLS handshakes to each of three machines. Now only a new node, a failed step, backfill and look-ups favor them. In a stall a node asks two random peers every 2 to 4 s.
+- **Every sample included archive nodes.** With 2,000 validators a moment of overload would have sent 2,000 TLS handshakes to each of three machines. Now only a new node, a failed step, an archive node's backfill and look-ups favor them. In a stall a node asks two random peers every 2 to 4 s.
 - **A new node also began with that two-peer probe.** With 20 nodes added to 3, both are new nodes three times in four, and the back-off then grows. A new node now skips the probe.
 - **Look-ups were batched**, 1,024 nonces a call, but the API asks for one at a time, from 32 workers. Asking the archive node of the same site first cuts the round trip instead.
 - **Look-ups trusted any peer.** A node left in an old epoch could have named a winner from a block that `recover` dropped. Replies now carry the epoch.
@@ -63,6 +63,8 @@ Sync is not what makes the second slow. The roster may grow by only a quarter in
 An archive node added to the 50-million chain served after 1.1 s and held block 1 after 305 s more: 4.48 GB at 14 MiB/s, or 164,000 transfers a second, for at most 48 s of CPU. The network was under load for the first 20 s or so. The throttle of 16 MiB/s is what limits it; at about 15% of a core it fits beside a validator's own work in half a core. No other rate was tried.
 
 Other nodes stop at 64 MiB. Filling their 512 MiB would cost each new node eight times the traffic to answer retries that an archive node answers in one call. `--disable-backfill` exists for measurements right after adding many nodes. It is off because a node without recent history asks a peer about every retry.
+
+Every new node had the archive nodes in its sample, and spread its downloads evenly over that sample. So one archive node would have sent a seventh of every new node's snapshot and blocks, and all 64 MiB of each backfill on a generated chain, where nobody else has the history. Downloads now leave archive nodes out if two other peers hold the data. A node that is not an archive also backfills only from a random sample, at 2 MiB/s, and gives up after five samples without the blocks. These changes follow from that arithmetic; their effect on latency was not measured.
 
 ## Not measured
 

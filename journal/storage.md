@@ -62,11 +62,51 @@ Appending costs 568, 521 and 319 ns of CPU a transfer in three runs of 3,000 blo
 
 Backfill learns blocks newest first, since each is checked by its child's parent hash. Buffering a segment to write it in ascending order would hold 32 MiB and lose it on a restart. So a segment simply has a direction. A snapshot install and a quarantined segment then need no code of their own: both leave a gap between segments.
 
+## Bounding the log in bytes
+
+The log was pruned every 1,024 blocks, and a height can hold several rival blocks of 360 KB. A soak test reached 1,605 MiB against a budget of 1 GiB.
+
+| Option | Verdict |
+| --- | --- |
+| Prune the history harder while the log is long | The log alone can pass 1 GiB. Not built |
+| Rewrite old segments without the blocks that lost | Leaves 370 MB of accepted blocks to replay, and needs a new crash-safe rewrite. Not built |
+| Let the chain schedule snapshots by bytes | Rival blocks are not part of the chain, and it changes the protocol. Not built |
+| **A local snapshot, or checkpoint, once the log passes 128 MiB** | Chosen. It uses the existing file format and pruning rule, so nothing above the accepted height is removed |
+
+A checkpoint must not replace the scheduled snapshots that peers download, so it is retained separately. None is taken in the 64 blocks after a scheduled snapshot, since a node that restarted from there could not compute the hash that is due.
+
+Three validators in three emulated sites, `--proposers 3 --archive 0`, 1,000,000 accounts, 45,000 transfers/s offered for 170 s. One run each, side by side, at a load average of up to 165. Sizes are the peaks of samples taken every 250 ms:
+
+| | Log, MiB | Data directory, MiB | Accepted a second | Restore after `fault kill` |
+| --- | --- | --- | --- | --- |
+| Before | 921 | 1,346 | 35,271 | 6,978 ms |
+| With checkpoints | 141 | 655 | 34,567 | 266 ms |
+
+The restore time depends on where the kill falls. After another run with checkpoints it was 901 ms.
+
+## Restart time
+
+`BenchmarkRestart` has 1,000,000 accounts and 1,023 blocks of 800 transfers in the log. The guess was that the snapshot or the index would dominate. It was block decoding: each logged block was hashed and parsed three times, to open the log, to replay it, and to compare it with the history.
+
+Opening now decodes only headers, since the frame's checksum covers the rest. The comparison with the history reads one frame header and compares checksums, and reads the block only if they differ. One thread, warm page cache, three alternating runs, in ms:
+
+| Step | Before | After |
+| --- | --- | --- |
+| Open the log and the history (the first change) | 251, 207, 228 | 122, 139, 129 |
+| Hash the accounts | 36, 32, 32 | 31, 32, 32 |
+| Load the snapshot | 36, 33, 35 | 33, 29, 31 |
+| Replay (the second change) | 511, 463, 547 | 288, 364, 370 |
+| All, with closing | 837, 737, 845 | 475, 568, 563 |
+
+Real processes, two on a core beside a loop that takes about half of it, 59 MiB of log, files dropped from the page cache, three alternating runs: the slowest of four nodes served 2.4, 3.6 and 2.4 s after its start before, and 2.0, 2.5 and 1.9 s after.
+
+Execution is now over 40% of the replay. More frequent checkpoints would shorten it in proportion, but each costs a snapshot's work while the network is healthy, so the threshold stays above what the reference load logs. A slow disk was not measured.
+
 ## Recovery
 
 Writing a snapshot of the recovered state to each survivor was rejected: it would be at a height that no block commits to, so peers could not check it. Instead each survivor's log gets the missing blocks and the epoch's first block as one commit, which is atomic, and the node executes them as after any restart.
 
-There is no progress file. The rule "copy the longest chain to the survivors, and add an epoch only if its roster lacks a quorum of disks" finishes an interrupted run and makes a repeated one harmless. It missed one case, a first attempt whose only written disk is unreadable at the second, so `network.json` now reserves the epoch number (see [the safety review](safety-review.md)).
+There is no progress file. The rule "copy the longest chain to the survivors, and add an epoch only if its roster lacks a quorum of disks" finishes an interrupted run and makes a repeated one harmless. It missed one case, a first attempt whose only written disk is unreadable at the second, so `network.json` now reserves the epoch number (see [the safety review](safety-review.md)). That still missed a second attempt from another operator's directory, so each survivor's host records the number too.
 
 The first version stopped a healthy network before finding that nothing was lost. It now looks for a serving quorum first.
 
@@ -76,7 +116,16 @@ One goroutine draws payments, a goroutine for each block signs them, and one exe
 
 The chain is built in a staging directory. Writing straight into a node would let an interrupted run be followed by `up`, with the other nodes at the genesis and free to accept a different chain. Archive nodes get hard links, since three copies would take 14 GB.
 
-With `--hosts`, one agent stages the chain, so the history never crosses the operator's link, and a one-machine network runs the same three tasks in its own process. The other validators get a minimum backfill height: at 64 MiB each, 2,000 of them would download 125 GiB just after `up`. `--disable-backfill` was rejected for that, since such a node could never become an archive. It has run only with two agents on loopback and 3,000 transfers.
+With `--hosts`, one agent stages the chain, so the history never crosses the operator's link, and a one-machine network runs the same three tasks in its own process. The other validators get a minimum backfill height: at 64 MiB each, 2,000 of them would download 125 GiB just after `up`. `--disable-backfill` was rejected for that, since such a node could never become an archive.
+
+The first version sent the snapshot to every host inside a JSON call: 8 GB from the operator's machine for 1,000 hosts. It also failed for as long as one host was down. The snapshot now travels host to host like the accounts, and up to 10% of the nodes may stay at the genesis, which is too few to accept another chain. One run each, on loopback:
+
+| Run | Result |
+| --- | --- |
+| 50 million transfers, 11 agents, 12 nodes, 6 cores at the lowest priority, one agent killed during generation | 192 s, one node skipped. With that agent restarted, `up` took 0.7 s, and `audit --results` passed in 10.5 s |
+| 200,000 transfers, 100,000 accounts, 148 agents, 2,000 nodes, not started | 10.2 s |
+
+Signing was not made faster. The large gain would come from related nonces, which reveal the accounts' keys.
 
 ## Do the tests notice?
 
