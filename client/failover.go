@@ -34,6 +34,9 @@ const (
 	// A node that is behind keeps its transfers if they are more than maxMovedWhenBehind, as after
 	// a stall. Verifying them again would put the other nodes behind in turn.
 	maxMovedWhenBehind = 256
+	// recoveryTime is how long nodes keep their transfers once the first of them serves after a
+	// stall. The others follow within that time, and the first could not take all that they hold.
+	recoveryTime = time.Second
 	// maxSendsPerCheck bounds the time for which a check holds the mutex.
 	maxSendsPerCheck = 1 << 13
 	// A queued transfer older than backlogAge, as after a stall, moves to the backlog. That is sent
@@ -98,6 +101,7 @@ func (p *Pool) detectSilence(now time.Time) (isAnyOverdue bool) {
 	// If this process was not running, the heartbeats of that time are still in its sockets.
 	processPause := now.Sub(p.lastCheck) - checkInterval
 	p.lastCheck, p.stats.Serving, p.hasCurrentNode = now, 0, false
+	isAnyStalled := false
 	for _, open := range p.streams {
 		if processPause > busyHeartbeatInterval && !open.isSilent {
 			open.deadline = open.deadline.Add(processPause)
@@ -110,10 +114,15 @@ func (p *Pool) detectSilence(now time.Time) (isAnyOverdue bool) {
 			p.stats.Serving++
 			p.hasCurrentNode = p.hasCurrentNode || open.isCurrent()
 		}
+		isAnyStalled = isAnyStalled || !open.isSilent && open.health == HealthStalled
 		if open.heldCount > 0 && (open.deadline.Sub(now) < busyHeartbeatInterval || !open.isCurrent()) {
 			isAnyOverdue = true
 		}
 	}
+	if isAnyStalled && !p.hasCurrentNode {
+		p.recoveredAt = now.Add(recoveryTime)
+	}
+	p.hasCurrentNode = p.hasCurrentNode && now.After(p.recoveredAt)
 	return isAnyOverdue
 }
 

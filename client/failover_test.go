@@ -16,6 +16,8 @@ type scriptedPool struct {
 	now time.Time
 	// getHeight returns the accepted height of the node with an index, and false if it is stopped.
 	getHeight func(index int) (uint64, bool)
+	// The nodes with an index below stalledCount report HealthStalled.
+	stalledCount int
 }
 
 func newScriptedPool(t *testing.T, nodeCount int) *scriptedPool {
@@ -43,7 +45,11 @@ func (p *scriptedPool) advance(duration time.Duration) {
 			isDue := s.needsProbe || silence >= idleHeartbeatInterval || len(s.unanswered) > 0 && silence >= busyHeartbeatInterval
 			if height, isRunning := p.getHeight(index); isRunning && isDue {
 				s.needsProbe = false
-				p.receiveEvent(s, &StreamEvent{Health: HealthServing, AcceptedHeight: height}, p.now)
+				event := &StreamEvent{Health: HealthServing, AcceptedHeight: height}
+				if index < p.stalledCount {
+					event.Health = HealthStalled
+				}
+				p.receiveEvent(s, event, p.now)
 			}
 		}
 		p.checkStreams(p.now)
@@ -136,6 +142,22 @@ func TestNodeThatIsBehindKeepsALargeBacklog(t *testing.T) {
 	p.advance(time.Second)
 	require.NotContains(t, p.candidates, p.streams[0])
 	require.Zero(t, p.stats.Resent)
+}
+
+func TestFirstNodeToRecoverFromAStallDoesNotGetEveryTransfer(t *testing.T) {
+	t.Parallel()
+	p := newScriptedPool(t, 10)
+	p.stalledCount = len(p.streams)
+	p.advance(2 * idleHeartbeatInterval)
+	for _, s := range p.streams {
+		p.submitTo(s)
+	}
+	p.stalledCount--
+	p.advance(recoveryTime / 2)
+	require.Zero(t, p.stats.Resent)
+	p.stalledCount = 1
+	p.advance(recoveryTime)
+	require.EqualValues(t, 1, p.stats.Resent)
 }
 
 func TestNodeThatIsBehindIsUsedWhenAllOthersStop(t *testing.T) {

@@ -88,8 +88,10 @@ type Pool struct {
 	pairIndex     int
 	lastChoice    *stream
 	heights       heightHistory
-	// hasCurrentNode is true if, at the last check, some node was serving and neither silent nor behind.
+	// hasCurrentNode is true if, at the last check, some node was serving and neither silent nor
+	// behind. After a stall of all nodes, it stays false until recoveredAt.
 	hasCurrentNode bool
+	recoveredAt    time.Time
 	// queue holds the submissions that no stream holds, oldest first. Some may be answered.
 	queue []*submission
 	// backlog holds those that are older than backlogAge. Streams hold backlogInFlight more.
