@@ -36,7 +36,24 @@ But a run with over a fifth of its roster lost skipped the latency check altoget
 - **Bursts.** The rounds of a burst are one draw without replacement, of which every suffix is uniform too, so the Chernoff bound applies. Both arguments rest on the stated assumption that timing does not depend on the draws: a query does carry heartbeats.
 - **Slots.** A reused slot's member starts above the horizon of every open round, and a new epoch discards the rounds, the census and the per-slot arrays.
 - **Outcomes.** `nonce_expired` needs a search of the whole chain, or a nonce that expired while the transfer was pending here. Otherwise the answer is `pruned`.
-- **ZIP-215.** The Go code of the vector verifier hashes the original encodings, requires s < L, accepts non-canonical points and uses the cofactored equation on all three paths. The generated assembly was not read; the differential tests cover it.
+- **ZIP-215.** The Go code of the vector verifier hashes the original encodings, requires s < L, accepts non-canonical points and uses the cofactored equation on all three paths. The next section covers the arithmetic.
+
+## The vector signature verifier
+
+A second reading, of the Go code and the assembly generator of the IFMA verifier, against ZIP-215, the formulas of RFC 8032 and the source of curve25519-voi. It found no defect. The generated assembly was not read, but running the generator reproduced it byte for byte. The AVX2 backend was written afterwards by this reader, so it has tests but no independent reading.
+
+| Subject | Why it holds |
+| --- | --- |
+| Limb bounds | A product's largest limb is about 124.5·2^52, below the loose bound of 2^59. The largest input of a carry is twice a loose limb plus the subtraction's 2^60, below 2^62. Its carry times 19 is below 2^16, so the result is tight and fits IFMA's 52 bits |
+| Canonical form | A tight element is below 2p, so one conditional subtraction is enough |
+| Encodings | y is taken modulo p, and x = 0 is accepted with either sign, as in the library's `SetCompressedY`. The hash reads the original bytes. The denominator d·y²+1 is never 0 |
+| Small order | Every path multiplies by 8 last. That also removes the error from reducing a key's scalar modulo L, or not fully, when the key has a torsion component. The addition formula is complete |
+| Scalars | s < L is checked on every path. A reduced scalar is below 2^254, so adding the bias cannot carry out of the last window, and no digit read passes the scalar's 40 bytes. Sums of 4,096 products stay far inside 704 bits |
+| Coefficients | Each is uniform over 2^128 consecutive integers, which are distinct modulo L. ChaCha8 is keyed from `crypto/rand` for each batch, after the entries are fixed |
+| Merged and cached keys | Both compare all 32 bytes, so two encodings of one point are separate terms. The cache can hold an off-curve key, but validity is decided again at each use |
+| Feature detection | F, DQ, VL and IFMA cover every instruction. `x/sys/cpu` reports them only if the operating system saves the mask and ZMM registers |
+
+Three of those arguments had no test, and now do: `TestCachedInvalidEntriesStayInvalid`, `TestFullBatchOfOneEntry` and `TestAnyWordsReduceToAScalar`.
 
 ## Not fixed
 

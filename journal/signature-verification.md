@@ -9,8 +9,9 @@ and submissions at the entry validator, which are often a single transfer.
 
 ## Result
 
-`internal/signature/ifma` uses AVX-512 IFMA. Blocks cost about 0.03 of a standard verification, and
-distinct keys are **8 times** as fast as with the library, which remains the portable path.
+With AVX-512 IFMA, `internal/signature/vector` verifies blocks for about 0.03 of a standard
+verification, and distinct keys **8 times** as fast as the library, which remains the portable path.
+[With AVX2](#the-avx2-backend) the ratio is 3.3. The sections before that one describe IFMA.
 
 `go test ./internal/signature -run xx -bench . -cpu 1 -benchtime 250ms`, five runs, the two
 implementations alternating, every result checked. AMD EPYC family 26 (Zen 5) virtual machine, shared
@@ -127,7 +128,92 @@ My estimate before writing any code was 1.3 µs for distinct keys. It assumed 4 
 avo v0.6.0 does not know that `VPXORQ x, x, x` ignores its input, so the register stays live from the
 start of the function and allocation fails. The generator emits that instruction without inputs.
 
+## The AVX2 backend
+
+Without IFMA both goals were missed: distinct keys were 1.1 times as fast as the library's batch, not
+2, and a validator took 0.40 of a standard verification for each transfer, not 0.3.
+
+### Options
+
+| Option | Vector operations for four products, and four squares | Decision |
+| --- | --- | --- |
+| Ten limbs in radix 2^25.5, `VPMULUDQ` | About 235 and 150, counted by hand | Not built. Another limb count changes every Go type, bound and test, and ten limbs leave few of the 16 registers |
+| The five 51-bit limbs, multiplied as `float64` with FMA | 182 and 130, counted in the assembly | Built. The memory layout and the limb bounds stay, so the Go code does not know which backend runs |
+| Caching decompressed keys | | Not built, for the reason under "What failed" |
+
+Two fused multiply-adds and a subtraction split a 102-bit product exactly; `generator/avx2_multiplier.go`
+derives it. The low part is signed, so each product gets 64p added, inside a constant that is needed
+anyway. The point formulas, the carries, the bucket loop and SHA-512 are written once in the generator,
+against a `backend` interface. AVX2 runs each kernel's body twice, on four lanes each.
+
+Each kernel starts with a branch on one variable. Function values would make every argument escape to
+the heap, and a second package would repeat all the Go code.
+
+### Roofline
+
+Zen 3 executes four 256-bit operations a cycle. The limits assume 3.2 GHz; the clock was not measured.
+Nanoseconds for eight lanes, from three runs of `BenchmarkKernels`:
+
+| Kernel | Vector operations | Limit | Median (range) |
+| --- | --- | --- | --- |
+| Squaring | 260 | 20 | 27.1 (26.8 to 30.1) |
+| Decompression | 71,812 | 5,610 | 8,100 (7,899 to 8,216) |
+| Doubling | 2,562 | 200 | 289 (261 to 311) |
+| General addition | 3,518 | 275 | 432 (428 to 456) |
+| Addition to a bucket | 2,800 | 219 | 387 (386 to 438) |
+
+A signature in a batch of 1,000 distinct keys then needs 1.40 µs for decompression, 1.31 for buckets and
+0.28 for their sums: **3.0 µs**. It takes 5.5, or 1.8 times that. My estimate before writing code was 6.
+Converting each factor to `float64` once, not once for each product, would remove about 5% of a bucket
+addition's operations. It needs a second element type in the shared formulas, and was not built.
+
+### Result
+
+An otherwise idle AMD EPYC family 25 (Zen 3) virtual machine with 32 cores. The commits before and after
+the change alternated three times; median (range).
+
+`go test ./internal/signature -run '^$' -bench 'VerifyAll|FindInvalid' -cpu 1`, µs a signature:
+
+| Senders | Batch | The library's batch | Before (portable path) | AVX2 |
+| --- | --- | --- | --- | --- |
+| distinct | 16 | | 23.4 (23.3 to 23.5) | 16.7 (16.5 to 16.8) |
+| distinct | 50 | | 22.9 (22.7 to 23.3) | 10.2 (9.99 to 10.8) |
+| distinct | 1,000 | 18.3 (17.9 to 18.6) | 16.8 (16.5 to 17.6) | **5.47** (5.36 to 5.85) |
+| Zipf | 1,000 | 18.4 (17.7 to 18.6) | 12.8 (12.7 to 13.2) | **4.32** (4.21 to 4.41) |
+| `FindInvalid`, 1 bad | 512 | | 54.8 (54.6 to 76.8) | 24.5 (24.5 to 25.6) |
+| `FindInvalid`, all bad | 512 | | 56.8 (55.0 to 63.6) | 24.7 (24.6 to 24.7) |
+
+`scripts/measure-load.sh bin/snownet 40 10000 15`, with every audit passing:
+
+| | Before | AVX2 |
+| --- | --- | --- |
+| A validator's CPU for each transfer, µs | 24.2 (23.8 to 24.3) | **12.3** (11.9 to 12.8) |
+| As a share of one `crypto/ed25519` verification, each run | 0.397, 0.392, 0.400 | 0.195, 0.204, 0.170 |
+| Conflict-free p50, ms | 241 (240 to 251) | 220 (220 to 222) |
+| Conflict-free p99, ms | 326 (317 to 328) | 304 (303 to 305) |
+
+The 0.170 is too low: that run's reference took 75 µs, against 60 to 61 in the others. No Intel processor
+was measured. The four-lane SHA-512 takes 127 ns a signature; its gain was not measured by itself.
+
+The IFMA bodies have the same arithmetic instructions as before, in a slightly different order, and are no
+slower. On the shared Zen 5, with batches of 1,000 and 45 timings of each commit in alternation, distinct
+keys took 2.13 µs (1.73 to 3.89) before and 2.03 (1.69 to 3.62) after; Zipf senders 1.60 (1.35 to 2.58) and
+1.56 (1.28 to 2.90). Seven earlier timings at a load average of 27 to 57 had medians of 2.34 and 2.65
+for distinct keys, and 1.90 and 1.85 for Zipf.
+
+### What failed
+
+- **Small batches.** With AVX2 forced on the Zen 5, one signature took 114 µs against the library's 40, and
+  eight broke even. So fewer than 12 go to the library. At 12, the Zen 3 takes 21.0 µs a signature
+  against 24.8. The gain over the portable path is 1.4 at 16 signatures, and 2.2 at 50.
+- **A 17th register.** avo assigns Y16 and above when it runs out, and the assembler then silently uses
+  an AVX-512 encoding. The first squaring did that and passed every test on the Zen 5, although it would have
+  crashed any processor that needs it. It now reads two constants from memory, and
+  `TestAVX2KernelsUseNoAVX512` reads the assembly.
+
 ## How it is checked
+
+The tests of package `vector` run every backend that the processor has.
 
 - Field, scalar and digit arithmetic against `math/big`, with limbs at their bounds; hashes against
   `crypto/sha512`; decompression against the library, with every non-canonical y.
@@ -139,3 +225,8 @@ start of the function and allocation fails. The generator emits that instruction
   constant coefficients. Multiplying by 4 instead of 8 survived, and is equivalent, because the point of
   order 2 also has x = 0. Three that ignore an off-curve result survived, because the equation then
   fails anyway; that result itself is tested.
+- With the AVX2 backend: the package's tests on the Zen 3, and the kernel tests under
+  `qemu-x86_64 -cpu Haswell`. Fuzzing on both backends found no difference from the library in 664,035
+  batch inputs and 690,567 decompression inputs.
+- Six deliberate defects in that backend, all caught: 32p and 256p for 64p, a wrong offset for the low
+  part, the 17th register, the wrong half of a lane mask, and a 32-bit comparison with zero.
