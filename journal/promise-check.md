@@ -27,8 +27,8 @@ matched by name and by docs/testing.md, and not reviewed.
 | api | The signed bytes and the `id` | Every transfer of the run; `TestDocumentedSigningVector` |
 | api | A retry at any node moves money once, and keeps status, height, reason and winner | `check_final_answers`, `check_chain_execution` |
 | api | A decided transfer gets its outcome at once; 404 means undecided at that height | `check_decided_transfers_are_known` |
-| api | A `pending` transfer is held until it is decided or the node fails | `check_pending_transfers_are_kept` |
-| api | `pruned` only if no reachable node stores the outcome | `check_pruned_answers`, which allows it during any fault; `TestLookupAsksArchiveFirstAndNeverGuesses` |
+| api | A `pending` transfer is held until it is decided, or the node restarts or loads a snapshot | `check_pending_transfers_are_kept` |
+| api | `pruned` only if no reachable node stores the outcome | `check_pruned_answers`, except at a cut-off node and during a rolling restart; `TestLookup…` |
 | api | `min_height` is honored; `next_nonce` is the highest used nonce plus one | `check_requested_heights`, `check_reads_match_their_height` |
 | api | A batch or stream has one result for each transfer, in order | `check_batch_results` |
 | api | A batch with an invalid member submits nothing, and names it | `check_only_submitted_transfers_execute`, `check_errors` |
@@ -52,8 +52,9 @@ matched by name and by docs/testing.md, and not reviewed.
 | operations | Interrupted commands finish when repeated; concurrent ones are safe | `TestUpFinishes…`, `TestInterruptedFault…`, `TestConcurrent…` |
 | operations | A rollout stops at a diverged node; `churn` keeps to `--max-down` | `TestRolloutStopsOnDivergenceAndRollsBack`; `churn.py` |
 | storage | Torn or damaged files, a full disk, a failed fsync; `recover`; `--retention` | `TestTornAndDamagedLogs`, `TestFullDisk…`, `TestFailedSync…`; `TestRecover…`; `TestHistoryStaysWithinRetention` |
+| storage | A crash during a checkpoint loses nothing; the disk stays within 1 GiB | `checkpoints.py` |
 | state-sync | The time to join does not depend on the chain's length | `join.py` |
-| state-sync | SIGTERM stops a node within 3 s | Not checked |
+| state-sync | SIGTERM stops a node within 3 s | No test. It took 0.75 s in one trial |
 | network | Only holders of the credential, on the same genesis, are peers | `TestOtherNetworksNeverJoin`, `TestInvalidDatagramsAreDroppedAndCounted` |
 | deployment | Agents restart nodes; `attach` takes over | `TestSuperviseRestoresOnlyNodesThatShouldRun`, `TestAttachTakesOver` |
 | replay, scenarios, dashboard | Open loop; exit statuses; `trace import` never rounds; the page is read-only | `internal/replay`, `scenario`, `trace` and `dashboard` tests |
@@ -67,3 +68,51 @@ falsification, or that had no case to check, fails the run.
 
 ## Runs
 
+25 validators at 2,000 transfers/s, with `--proposers 3` unless stated, on a shared 32-core machine. Latencies are p50 / p99 / slowest in
+milliseconds, for the conflict-free transfers that P3 covers. "Lag" is the recorder's own longest delay in sending them.
+
+| Run | Commit | Seed | Load average | Transfers | Latency | Lag | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `9ec6506` | 1 | 31 to 177 | 169,398 | 360 / 155,395 / 159,776 | 158,803 | **Failed** `check_latency` (A) and `check_commands` (B). `check_reads_after_start` missed its falsification (C) |
+| 2 | `533719f` | 1 | 18 to 74 | 369,741 | 342 / 706 / 1,045 | 749 | **Failed** `check_commands` (B) |
+| 3 | `6533955` | 2 | 93 to 183 | 337,071 | 316 / 3,445 / 4,461 | 3,451 | **Failed** `check_latency` (D), and once it was tightened, `check_pruned_answers` (E) |
+| 4 | `6f11910` | 3, one proposer | 107 to 206 | 350,401 | 192 / 958 / 1,487 | 1,250 | Passed |
+| 5 | `6f11910` | 2 | 10 to 27 | 337,978 | 337 / 700 / 926 | 49 | Passed |
+| 6 | `1eb0723` | 4 | 3 to 8 | 341,333 | 323 / 727 / 1,153 | 58 | Passed |
+
+No run found a lost or wrong final answer, two winners, two chains or a stale read. After run 2 the schedule gained the random faults,
+in place of 50 idle seconds. Without the 3 s to resume, the slowest transfer of runs 5 and 6 took 1,061 and 1,529 ms. In runs 2 to 4 it
+took 2.4 to 5.0 s; in runs 2 and 3, where we looked, most of that was lag.
+
+### Faults of the system
+
+- **E. `pruned` for an outcome that a live archive held.** Seven answers in run 3, while two of the three archive nodes were killed. A
+  look-up asked three archives from the address book, where a drained one stays for 10 minutes, and so could miss the live one. It now
+  asks up to 16 (`df43015`, `TestLookupReachesTheOnlyLiveArchive`). The first version of the check allowed `pruned` during any fault, and
+  passed; the count in the summary gave it away.
+- **A node forgets its pending transfers when it catches up from a snapshot.** Found by a separate trial, since no cut in the schedule is
+  that long: 7 validators, a snapshot every 128 blocks. After a cut of 10 s the transfer was accepted. After 37 s the node replaced its
+  engine, and answered 503 and then 404. No answer is wrong, and a client has to handle the same after a crash, so we corrected
+  docs/api.md and left the node as it is.
+
+### Faults of the recorder
+
+None of these changes touched a limit, the rate or a seed.
+
+- **A.** It ignored the answer to a request that it had failed over from, and took its own delay for a node's silence. Once behind, it
+  resent without end: 4.5 million `accepted` answers for 169,398 transfers. Now every answer counts, silence is measured against the other
+  nodes' answers, and resends back off. The run's first late batches (3.0 s, just after a healed cut) were not traced separately.
+- **B.** It expected drained nodes to serve after `up`, because `up` lists them.
+- **C.** It checked only a process's first read, and the falsified read passed. We did not trace why. It now checks every read.
+- **D.** When the three-way partition healed, it moved its whole backlog to the first ready node, got 429, and resent it, falling 4 s
+  behind. Counted from its first send, no late transfer took over 1,033 ms. It now gives the other nodes 1 s to resume. Run 5 repeats
+  the seed, but on a much quieter machine; run 4 passed on a busier one.
+
+The recorder uses 70 to 90% of one core, and can still fail P3 by its own lag on a saturated machine.
+
+## Checkpoints
+
+The recorder's load never takes the log to the 128 MiB at which a node writes a checkpoint. `checkpoints.py` does, and relies on the
+audit. One run at `1eb0723`, load average 5 to 29: 7 validators with three proposers at 20,000 transfers/s were all killed 46 times, each
+time on the appearance of a checkpoint file. All 2,400,000 transfers were answered, P1, P2 and P5 passed, no node lost its key, and the
+disk of a node that is not an archive peaked at 328 MiB.
