@@ -79,9 +79,10 @@ milliseconds, for the conflict-free transfers that P3 covers. "Lag" is the recor
 | 4 | `6f11910` | 3, one proposer | 107 to 206 | 350,401 | 192 / 958 / 1,487 | 1,250 | Passed |
 | 5 | `6f11910` | 2 | 10 to 27 | 337,978 | 337 / 700 / 926 | 49 | Passed |
 | 6 | `1eb0723` | 4 | 3 to 8 | 341,333 | 323 / 727 / 1,153 | 58 | Passed |
+| 7 | `e1cb3a9` | 5 | 9 to 21 | 333,728 | 326 / 649 / 900 | 128 | Passed |
 
 No run found a lost or wrong final answer, two winners, two chains or a stale read. After run 2 the schedule gained the random faults,
-in place of 50 idle seconds. Without the 3 s to resume, the slowest transfer of runs 5 and 6 took 1,061 and 1,529 ms. In runs 2 to 4 it
+in place of 50 idle seconds. Without the 3 s to resume, the slowest transfer of runs 5 to 7 took 1,061, 1,529 and 1,004 ms. In runs 2 to 4 it
 took 2.4 to 5.0 s; in runs 2 and 3, where we looked, most of that was lag.
 
 ### Faults of the system

@@ -15,7 +15,9 @@ def list_checkpoints(nodes: list[harness.Document]) -> set[tuple[str, int]]:
     """Returns the node name and the height of each checkpoint file, complete or not."""
     files = {
         (node["name"], int(path.name.partition(".")[0]))
-        for node in nodes for path in pathlib.Path(node["data_directory"], "snapshots").iterdir()}
+        for node in nodes
+        for path in pathlib.Path(node["data_directory"], "snapshots").iterdir()
+    }
     return {(name, height) for name, height in files if height % SNAPSHOT_INTERVAL}
 
 
@@ -40,16 +42,25 @@ def main() -> None:
 
         statuses = [status for series in samples.values() for status in series]
         peak_disk_bytes = max(status["disk_bytes"] for status in statuses if not status["archive"])
-        report = {"kill_heights": kill_heights, "peak_disk_bytes": peak_disk_bytes, "replay": harness.summarize_replay(summary), "audit": verdicts}
-        network.write_report(report, {
-            f"at least {MIN_KILL_COUNT} kills met a checkpoint": len(kill_heights) >= MIN_KILL_COUNT,
-            "no node takes a new key, as it would after damage": len({status["validator_id"] for status in statuses} - {""}) == len(nodes),
-            "the disk stays within 1 GiB": peak_disk_bytes <= DISK_LIMIT_BYTES,
-            "every transfer is answered": summary["pending"] == 0,
-            "no answer is wrong": summary["violation_count"] == 0,
-            # The backlog of each restart overloads the network, so P3 does not apply.
-            "P1, P2 and P5 pass": all(verdicts[promise][0] == "pass" for promise in ("P1", "P2", "P5")),
-        })
+        report = {
+            "kill_heights": kill_heights,
+            "peak_disk_bytes": peak_disk_bytes,
+            "replay": harness.summarize_replay(summary),
+            "audit": verdicts,
+        }
+        network.write_report(
+            report,
+            {
+                f"at least {MIN_KILL_COUNT} kills met a checkpoint": len(kill_heights) >= MIN_KILL_COUNT,
+                "no node takes a new key, as it would after damage": len({status["validator_id"] for status in statuses} - {""})
+                == len(nodes),
+                "the disk stays within 1 GiB": peak_disk_bytes <= DISK_LIMIT_BYTES,
+                "every transfer is answered": summary["pending"] == 0,
+                "no answer is wrong": summary["violation_count"] == 0,
+                # The backlog of each restart overloads the network, so P3 does not apply.
+                "P1, P2 and P5 pass": all(verdicts[promise][0] == "pass" for promise in ("P1", "P2", "P5")),
+            },
+        )
 
 
 if __name__ == "__main__":

@@ -36,7 +36,9 @@ def main() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (OPEN_FILE_LIMIT, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
         with harness.start_network(arguments, "--proposers", arguments.proposers, *UP_FLAGS) as network, open(record_path, "w") as file:
             asyncio.run(record_run(arguments, network, record.RecordWriter(file)))
-        print(f"load average {min(network.load_averages):.0f} to {max(network.load_averages):.0f} on {os.cpu_count()} cores", file=sys.stderr)
+        print(
+            f"load average {min(network.load_averages):.0f} to {max(network.load_averages):.0f} on {os.cpu_count()} cores", file=sys.stderr
+        )
     if arguments.stage != "record":
         document = report.build_report(record.read_record(record_path))
         text = json.dumps(document, indent=1)

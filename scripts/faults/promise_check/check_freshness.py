@@ -24,7 +24,11 @@ def check_reads_after_start(evidence: Evidence) -> Iterator[Case]:
 
 def check_reads_after_pause(evidence: Evidence) -> Iterator[Case]:
     """A node that was paused for over 1.5 s catches up before it serves a read, even one that waited in its socket."""
-    for fault in (fault for fault in evidence.record.faults if fault.action == "pause" and fault.repair_time - fault.effective_time > LONG_PAUSE_SECONDS):
+    for fault in (
+        fault
+        for fault in evidence.record.faults
+        if fault.action == "pause" and fault.repair_time - fault.effective_time > LONG_PAUSE_SECONDS
+    ):
         for exchange in evidence.list_successes(*READ_PURPOSES):
             if exchange.node in fault.nodes and fault.effective_time < exchange.sent_time < fault.end_time + 3:
                 yield check_min_height(exchange, evidence.get_acknowledged_height(fault.repair_time))

@@ -9,8 +9,17 @@ from .evidence import PASSED, Case, Evidence
 from .record import Command, Exchange
 
 ERROR_STATUSES = {
-    "malformed": 400, "overflow": 400, "not_found": 404, "pruned": 410, "too_large": 413, "unknown_account": 422, "bad_signature": 422,
-    "pool_full": 429, "overloaded": 429, "unavailable": 503, "height_not_reached": 503,
+    "malformed": 400,
+    "overflow": 400,
+    "not_found": 404,
+    "pruned": 410,
+    "too_large": 413,
+    "unknown_account": 422,
+    "bad_signature": 422,
+    "pool_full": 429,
+    "overloaded": 429,
+    "unavailable": 503,
+    "height_not_reached": 503,
 }
 # The error codes that a valid request may get, beside those of 429 and 503.
 EXPECTED_CODES = {"lookup": ["not_found"], "pinned_lookup": ["not_found"], "blocks": ["not_found", "pruned"]}
@@ -42,7 +51,11 @@ def check_errors(evidence: Evidence) -> Iterator[Case]:
         else:
             is_expected = error.get("code") in EXPECTED_CODES.get(kind, [])
         is_documented = ERROR_STATUSES.get(error.get("code", "")) == exchange.status and bool(error.get("message"))
-        yield PASSED if is_expected and is_documented else Case(f"{exchange.describe()} answered {str(error)[:200]}, Retry-After {exchange.retry_after}")
+        yield (
+            PASSED
+            if is_expected and is_documented
+            else Case(f"{exchange.describe()} answered {str(error)[:200]}, Retry-After {exchange.retry_after}")
+        )
 
 
 def check_batch_results(evidence: Evidence) -> Iterator[Case]:
@@ -53,7 +66,11 @@ def check_batch_results(evidence: Evidence) -> Iterator[Case]:
             is_stream = exchange.path.endswith("/stream")
             excluded_status = "pending" if is_stream else "refused" if exchange.status == 200 else None
             is_right = [result["id"] for result in results if result["status"] != excluded_status] == exchange.transfer_ids
-            yield PASSED if is_right else Case(f"{exchange.describe()} has {len(results)} results for {len(exchange.transfer_ids)} transfers, or wrong ones")
+            yield (
+                PASSED
+                if is_right
+                else Case(f"{exchange.describe()} has {len(results)} results for {len(exchange.transfer_ids)} transfers, or wrong ones")
+            )
 
 
 def check_full_pool_refuses(evidence: Evidence) -> Iterator[Case]:

@@ -25,15 +25,21 @@ def get_available_time(evidence: Evidence, fault: Fault) -> float:
 
 
 def list_unavailable_spans(evidence: Evidence) -> list[tuple[float, float]]:
-    return [(fault.begin_time, get_available_time(evidence, fault)) for fault in evidence.record.faults if fault.connected_share < MIN_CONNECTED_SHARE]
+    return [
+        (fault.begin_time, get_available_time(evidence, fault))
+        for fault in evidence.record.faults
+        if fault.connected_share < MIN_CONNECTED_SHARE
+    ]
 
 
 def list_covered_groups(evidence: Evidence, resume_seconds: float = RESUME_LIMIT_SECONDS) -> list[Group]:
     """Returns the groups for which 80% were up and connected from resume_seconds before their time until the limit."""
     spans = list_unavailable_spans(evidence)
     return [
-        group for group in evidence.record.groups
-        if not any(begin - LATENCY_LIMIT_SECONDS < group.scheduled_time < end + resume_seconds for begin, end in spans)]
+        group
+        for group in evidence.record.groups
+        if not any(begin - LATENCY_LIMIT_SECONDS < group.scheduled_time < end + resume_seconds for begin, end in spans)
+    ]
 
 
 def get_latency(evidence: Evidence, group: Group) -> float:
@@ -46,7 +52,11 @@ def check_latency(evidence: Evidence) -> Iterator[Case]:
     for group in list_covered_groups(evidence):
         if group.kind == "free":
             latency = get_latency(evidence, group)
-            case = PASSED if latency <= LATENCY_LIMIT_SECONDS else Case(f"the batch scheduled at {group.scheduled_time:.3f} took {latency:.3f} s")
+            case = (
+                PASSED
+                if latency <= LATENCY_LIMIT_SECONDS
+                else Case(f"the batch scheduled at {group.scheduled_time:.3f} took {latency:.3f} s")
+            )
             yield from [case] * len(group.transfer_ids)
 
 
@@ -107,7 +117,7 @@ def check_majorities_continue(evidence: Evidence) -> Iterator[Case]:
     for fault in list_partitions(evidence):
         if fault.connected_share > QUORUM_SHARE:
             transfer_ids = list_transfers_sent_during(evidence, fault)
-            has_progress = min(map(evidence.get_answer_time, transfer_ids[len(transfer_ids) // 2:])) < fault.repair_time
+            has_progress = min(map(evidence.get_answer_time, transfer_ids[len(transfer_ids) // 2 :])) < fault.repair_time
             yield PASSED if has_progress else Case(f"{fault.name}: the side with {fault.connected_share:.0%} answered nothing")
 
 

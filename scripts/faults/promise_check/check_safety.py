@@ -34,7 +34,11 @@ def check_outcomes_after_restart(evidence: Evidence) -> Iterator[Case]:
         if exchange.purpose == "final_retry":
             statuses = collections.Counter(result["status"] for result in exchange.list_results())
             is_complete = sum(statuses[status] for status in FINAL_STATUSES) == len(exchange.transfer_ids)
-            yield PASSED if is_complete else Case(f"{exchange.describe()} answered {dict(statuses)} for {len(exchange.transfer_ids)} transfers")
+            yield (
+                PASSED
+                if is_complete
+                else Case(f"{exchange.describe()} answered {dict(statuses)} for {len(exchange.transfer_ids)} transfers")
+            )
 
 
 def check_decided_transfers_are_known(evidence: Evidence) -> Iterator[Case]:
@@ -49,15 +53,24 @@ def check_decided_transfers_are_known(evidence: Evidence) -> Iterator[Case]:
 
 def list_reachable_archives(evidence: Evidence, exchange: Exchange, height: int) -> list[str]:
     """Returns the archive nodes that held height, and that no fault separated from the node, during exchange."""
-    faults = [fault for fault in evidence.record.faults if fault.begin_time < exchange.answered_time and exchange.sent_time < fault.end_time + 1]
+    faults = [
+        fault for fault in evidence.record.faults if fault.begin_time < exchange.answered_time and exchange.sent_time < fault.end_time + 1
+    ]
     if any(fault.action == "restart" or exchange.node in fault.stalled_nodes for fault in faults):
         return []
     recent_statuses = {
-        poll.node: poll.documents[0] for poll in evidence.list_successes("status") if exchange.sent_time - 1 < poll.answered_time < exchange.sent_time}
+        poll.node: poll.documents[0]
+        for poll in evidence.list_successes("status")
+        if exchange.sent_time - 1 < poll.answered_time < exchange.sent_time
+    }
     return [
-        node for node, status in recent_statuses.items()
-        if status["archive"] and status["health"] == "serving" and status["history_from_height"] <= height
-        and not any(node in fault.nodes or node in fault.stalled_nodes for fault in faults)]
+        node
+        for node, status in recent_statuses.items()
+        if status["archive"]
+        and status["health"] == "serving"
+        and status["history_from_height"] <= height
+        and not any(node in fault.nodes or node in fault.stalled_nodes for fault in faults)
+    ]
 
 
 def check_pruned_answers(evidence: Evidence) -> Iterator[Case]:
@@ -99,15 +112,22 @@ def check_chains_agree(evidence: Evidence) -> Iterator[Case]:
     digests: dict[int, str] = {}
     for exchange in evidence.list_successes("blocks", "final_chain"):
         for block in (document for document in exchange.documents if "id" in document):
-            [expected] = evidence.chain[block["height"] - 1:block["height"]] or [{}]
+            [expected] = evidence.chain[block["height"] - 1 : block["height"]] or [{}]
             is_equal = all(block[field] == expected.get(field) for field in ("id", "parent_id", "digest", "transfers"))
             yield PASSED if is_equal else Case(f"{exchange.describe()} served another block {block['height']}")
     for exchange in evidence.list_successes("status"):
         status = exchange.documents[0]
         height = status["accepted_height"]
         if status["accepted_block_id"]:
-            is_equal = block_ids[height:height + 1] == [status["accepted_block_id"]] and digests.setdefault(height, status["digest"]) == status["digest"]
-            yield PASSED if is_equal and status["health"] != "diverged" else Case(f"{exchange.describe()} is {status['health']} on another chain at {height}")
+            is_equal = (
+                block_ids[height : height + 1] == [status["accepted_block_id"]]
+                and digests.setdefault(height, status["digest"]) == status["digest"]
+            )
+            yield (
+                PASSED
+                if is_equal and status["health"] != "diverged"
+                else Case(f"{exchange.describe()} is {status['health']} on another chain at {height}")
+            )
 
 
 def check_archives_are_complete(evidence: Evidence) -> Iterator[Case]:
@@ -137,7 +157,8 @@ def matches_ledger(exchange: Exchange, ledger: Ledger) -> bool:
         return (int(read["balance"]), int(read["next_nonce"])) == (ledger.balances[index], ledger.next_nonces[index])
     return all(
         (int(balance), int(next_nonce)) == (ledger.balances[index], ledger.next_nonces[index])
-        for index, (balance, next_nonce) in enumerate(zip(read["balances"], read["next_nonces"], strict=True)))
+        for index, (balance, next_nonce) in enumerate(zip(read["balances"], read["next_nonces"], strict=True))
+    )
 
 
 def check_reads_match_their_height(evidence: Evidence) -> Iterator[Case]:

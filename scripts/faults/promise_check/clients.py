@@ -117,7 +117,9 @@ class Clients:
     async def send_load(self, rate: int) -> None:
         """Sends rate conflict-free transfers a second, open loop, and the double-spends."""
         start_time, batch_size, group_count = time.time(), round(rate * BATCH_INTERVAL_SECONDS), 0
-        conflict_kinds = itertools.cycle([("nonce_conflict", self.workload.create_nonce_conflict), ("overdraft", self.workload.create_overdraft)])
+        conflict_kinds = itertools.cycle(
+            [("nonce_conflict", self.workload.create_nonce_conflict), ("overdraft", self.workload.create_overdraft)]
+        )
         for index in itertools.count():
             scheduled_time = start_time + index * BATCH_INTERVAL_SECONDS
             await asyncio.sleep(scheduled_time - time.time())
@@ -205,7 +207,12 @@ class Clients:
         self.start_task(self.send_load(rate))
         self.start_task(self.follow_blocks())
         for send, request_rate in (
-            (self.send_pinned_transfer, 20), (self.retry_transfers, 20), (self.look_up_transfer, 40), (self.read_own_write, 20),
-            (self.read_block, 4), (self.read_supply, 2), (self.send_invalid_request, 2),
+            (self.send_pinned_transfer, 20),
+            (self.retry_transfers, 20),
+            (self.look_up_transfer, 40),
+            (self.read_own_write, 20),
+            (self.read_block, 4),
+            (self.read_supply, 2),
+            (self.send_invalid_request, 2),
         ):
             self.start_task(self.repeat_request(send, request_rate))

@@ -79,7 +79,9 @@ def forget_pending_transfer(evidence: Evidence) -> None:
 
 
 def advance_stalled_node(evidence: Evidence) -> None:
-    find_stalled_exchange(evidence).documents[0]["accepted_height"] = check_progress.get_first_new_height(evidence, find_fault(evidence, "halves"))
+    find_stalled_exchange(evidence).documents[0]["accepted_height"] = check_progress.get_first_new_height(
+        evidence, find_fault(evidence, "halves")
+    )
 
 
 def heal_earlier(evidence: Evidence) -> None:

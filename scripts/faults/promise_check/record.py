@@ -130,5 +130,8 @@ def read_record(path: pathlib.Path) -> Record:
         for fields in map(json.loads, file):
             entries[fields.pop("type")].append(fields)
     return Record(
-        [Group(**fields) for fields in entries["Group"]], [Exchange(**fields) for fields in entries["Exchange"]],
-        [Command(**fields) for fields in entries["Command"]], [Fault(**fields) for fields in entries["Fault"]])
+        [Group(**fields) for fields in entries["Group"]],
+        [Exchange(**fields) for fields in entries["Exchange"]],
+        [Command(**fields) for fields in entries["Command"]],
+        [Fault(**fields) for fields in entries["Fault"]],
+    )

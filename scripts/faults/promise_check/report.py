@@ -23,6 +23,7 @@ def run_check(check: Check, evidence: Evidence) -> tuple[int, list[str]]:
 
 def start_mutated_check(check: Check, evidence: Evidence, violation_count: int) -> BaseProcess:
     """Starts a process that mutates its copy of the record, and exits with status 0 if check finds over violation_count violations."""
+
     def check_mutated_record() -> None:
         CHECKS[check](evidence)
         sys.exit(0 if len(run_check(check, Evidence(evidence.record))[1]) > violation_count else 1)
@@ -50,7 +51,9 @@ def find_slowest_by_fault(evidence: Evidence, groups: list[Group]) -> dict[str, 
 def summarize_run(evidence: Evidence) -> Document:
     record, covered_groups = evidence.record, check_progress.list_covered_groups(evidence)
     first_sent_times: dict[str, float] = {}
-    for exchange in sorted((exchange for exchange in record.exchanges if exchange.purpose == "submit"), key=lambda exchange: exchange.sent_time):
+    for exchange in sorted(
+        (exchange for exchange in record.exchanges if exchange.purpose == "submit"), key=lambda exchange: exchange.sent_time
+    ):
         first_sent_times.setdefault(exchange.transfer_ids[0], exchange.sent_time)
     return {
         "transfer_count": sum(len(group.transfer_ids) for group in record.groups),
@@ -73,10 +76,15 @@ def build_report(record: Record) -> Document:
         case_count, violations = run_check(check, evidence)
         processes[check.__name__] = start_mutated_check(check, evidence, len(violations))
         results[check.__name__] = {
-            "case_count": case_count, "violation_count": len(violations), "violations": list(dict.fromkeys(violations))[:MAX_REPORTED_VIOLATIONS]}
+            "case_count": case_count,
+            "violation_count": len(violations),
+            "violations": list(dict.fromkeys(violations))[:MAX_REPORTED_VIOLATIONS],
+        }
     summary = summarize_run(evidence)
     for name, process in processes.items():
         process.join()
         results[name]["detects_mutation"] = process.exitcode == 0
-    failed_checks = [name for name, result in results.items() if result["violations"] or not result["case_count"] or not result["detects_mutation"]]
+    failed_checks = [
+        name for name, result in results.items() if result["violations"] or not result["case_count"] or not result["detects_mutation"]
+    ]
     return summary | {"checks": results, "failed_checks": failed_checks}

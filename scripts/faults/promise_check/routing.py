@@ -32,7 +32,9 @@ class Router:
             self.last_answers.pop(node.name, None)
         # Silence is measured against the latest answer of any node, so a delay in this process causes no failover.
         cutoff_time = max((answered_time for answered_time, _ in self.last_answers.values()), default=0) - SILENCE_TIMEOUT_SECONDS
-        self.answering_nodes = [node for name, node in self.nodes.items() if name in self.last_answers and self.last_answers[name][0] > cutoff_time]
+        self.answering_nodes = [
+            node for name, node in self.nodes.items() if name in self.last_answers and self.last_answers[name][0] > cutoff_time
+        ]
         self.ready_nodes = [node for node in self.answering_nodes if self.last_answers[node.name][1] == 200]
         if not self.ready_nodes:
             self.last_stall_time = exchange.answered_time

@@ -34,7 +34,12 @@ class NodeClient:
         self.idle_connections: list[Connection] = []
 
     async def send_request(
-        self, purpose: str, path: str, body: str | None = None, transfer_ids: Sequence[str] = (), timeout: float = 5,
+        self,
+        purpose: str,
+        path: str,
+        body: str | None = None,
+        transfer_ids: Sequence[str] = (),
+        timeout: float = 5,
     ) -> Exchange:
         """Sends a GET, or a POST if there is a body."""
         exchange = Exchange(self.name, purpose, path, list(transfer_ids), time.time())

@@ -50,7 +50,8 @@ class Workload:
         signature = self.keys[payment.sender].sign(message).hex()
         return Transfer(
             payment.format_id(self.genesis_hash),
-            f'{{"from":{payment.sender},"to":{payment.receiver},"amount":"{payment.amount}","nonce":"{payment.nonce}","signature":"{signature}"}}')
+            f'{{"from":{payment.sender},"to":{payment.receiver},"amount":"{payment.amount}","nonce":"{payment.nonce}","signature":"{signature}"}}',
+        )
 
     def draw_payment(self) -> Payment:
         """Returns a payment between Zipf(1.1) accounts, with an unused nonce and an amount that no order rejects."""
