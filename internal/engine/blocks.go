@@ -11,32 +11,10 @@ import (
 	"rowena.example/snownet/internal/snow"
 )
 
-const (
-	// MaxUndecidedBlocks caps the tree. Half of it is open to any relayed block, and the last quarter
-	// only to the root's children, so the lowest height can always be decided. A block that does not
-	// fit is dropped, and fetched again if peers name it. A held block is never dropped to make room.
-	MaxUndecidedBlocks = 256
-
-	// fetchGrace is how long the relay may take to deliver a block that a peer has already named.
-	fetchGrace = 25 * time.Millisecond
-	// A fetch is repeated after fetchRetryInterval, which doubles up to three times.
-	fetchRetryInterval = 100 * time.Millisecond
-	// missingLifetime is how long a block is fetched after the last peer named it.
-	missingLifetime = time.Second
-	// maxMissingBlocks caps the blocks being fetched. Past it, the highest is given up.
-	maxMissingBlocks = 64
-)
-
-// missingBlock is a block that a peer has named and this node lacks.
-type missingBlock struct {
-	id     chain.Hash
-	height uint64
-	source chain.ValidatorID
-	// sourceIsNear says that source is in this site and has not been asked yet.
-	sourceIsNear   bool
-	namedAt, dueAt time.Duration
-	requestCount   int
-}
+// MaxUndecidedBlocks caps the tree. Half of it is open to any relayed block, and the last quarter
+// only to the root's children, so the lowest height can always be decided. A block that does not
+// fit is dropped, and fetched again if peers name it. A held block is never dropped to make room.
+const MaxUndecidedBlocks = 256
 
 func (e *Engine) receiveBlock(from chain.ValidatorID, duty relay.Duty, block *chain.Block) {
 	node := e.tree.nodes[block.ID]
@@ -156,54 +134,5 @@ func (e *Engine) attachBlock(node, parent *treeNode) {
 	parent.decision.AddChild(node.id, node.block.Position)
 	if len(node.block.Changes) > 0 {
 		e.proposal.eagerUntil = max(e.proposal.eagerUntil, node.height+e.parameters.Depth)
-	}
-}
-
-func (e *Engine) findMissing(id chain.Hash) *missingBlock {
-	for _, missing := range e.missing {
-		if missing.id == id {
-			return missing
-		}
-	}
-	return nil
-}
-
-// noteMissing records that source holds a block that this node lacks.
-func (e *Engine) noteMissing(id chain.Hash, height uint64, source chain.ValidatorID, grace time.Duration) {
-	if height <= e.tree.root.height || height > e.getHorizon() {
-		return
-	}
-	missing := e.findMissing(id)
-	if missing == nil {
-		missing = &missingBlock{id: id, height: height, dueAt: e.now + grace}
-		e.missing = append(e.missing, missing)
-		slices.SortStableFunc(e.missing, func(a, b *missingBlock) int { return int(int64(a.height - b.height)) })
-		e.missing = e.missing[:min(len(e.missing), maxMissingBlocks)]
-	}
-	missing.namedAt = e.now
-	if isNear := e.isInSite(source); isNear || !missing.sourceIsNear {
-		missing.source, missing.sourceIsNear = source, isNear
-	}
-}
-
-func (e *Engine) fetchMissingBlocks() {
-	e.missing = slices.DeleteFunc(e.missing, func(missing *missingBlock) bool {
-		return missing.height <= e.tree.root.height || e.now-missing.namedAt > missingLifetime
-	})
-	for _, missing := range e.missing {
-		if !e.isDue(missing.dueAt) {
-			continue
-		}
-		e.sendPacket(missing.source, fetchPacket, func(buffer []byte) []byte { return append(buffer, missing.id[:]...) })
-		missing.dueAt, missing.sourceIsNear = e.now+fetchRetryInterval<<min(missing.requestCount, 3), false
-		missing.requestCount++
-		e.counters.FetchRequests++
-		e.wakeAt(missing.dueAt)
-	}
-}
-
-func (e *Engine) serveFetch(from chain.ValidatorID, id chain.Hash) {
-	if block := e.tree.findBlock(id); block != nil {
-		e.sendBlock(from, relay.Duty{}, block)
 	}
 }

@@ -20,10 +20,6 @@ import (
 	"rowena.example/snownet/internal/liveness"
 )
 
-// pauseThreshold is a gap between inputs that means the process was not running. Step's deadlines
-// are much closer together.
-const pauseThreshold = 1500 * time.Millisecond
-
 // Config is what an Engine needs besides its state.
 type Config struct {
 	Genesis *chain.Genesis
@@ -76,7 +72,7 @@ func (e *Engine) Start(now time.Duration) {
 	e.tree.updatePreferredChain()
 	e.log.published = e.captureView()
 	e.poller = newPoller(e.Random)
-	e.pacer = pacer{paidUntil: now, lastRoundAt: now - idleRoundInterval}
+	e.pacer = newPacer(now)
 	e.adoptRoster()
 }
 
@@ -109,13 +105,12 @@ func (e *Engine) Step(now time.Duration) *Output {
 // setTime begins every input. It runs the periodic work first, so that an answer carries a fresh heartbeat.
 func (e *Engine) setTime(now time.Duration) {
 	e.beginOutput()
-	if now-e.now > pauseThreshold {
-		e.readiness.closeReadGate(now)
-	}
+	e.readiness.noteGap(now, now-e.now)
 	e.now = max(e.now, now)
 	if e.now >= e.nextTickAt && !e.isHalted() {
 		e.nextTickAt = e.now + liveness.Interval
 		e.updateLiveness()
+		e.refreshPeers() // Resends must not go to a peer that has just become a suspect.
 		e.resendTransfers()
 		e.requestRosterChange()
 	}

@@ -42,8 +42,14 @@ type pacer struct {
 	newestAt     time.Duration
 	// evenUntil is the end of the latest silenceWindow.
 	evenUntil time.Duration
-	// polled is what the last burst waited for.
-	polled progress
+	// polled is what the last burst waits for. Its owedRounds start as soon as they fit the rate.
+	polled     progress
+	owedRounds int
+}
+
+// newPacer returns a pacer with all the queries saved up that it may hold.
+func newPacer(now time.Duration) pacer {
+	return pacer{paidUntil: math.MinInt64, lastRoundAt: now - idleRoundInterval}
 }
 
 func (e *Engine) getQueryTime(queryCount int) time.Duration {
@@ -52,6 +58,10 @@ func (e *Engine) getQueryTime(queryCount int) time.Duration {
 
 func (e *Engine) getRoundTime() time.Duration {
 	return e.getQueryTime(max(min(e.parameters.SampleSize, len(e.peers.population)), minRoundCost))
+}
+
+func (e *Engine) getBurstTime() time.Duration {
+	return time.Duration(e.peers.burstRounds) * e.getRoundTime()
 }
 
 // computeBurstRounds returns the fewest rounds that can be evidence, by sampling or one by one.
@@ -70,12 +80,20 @@ func (e *Engine) usesBursts() bool {
 	return e.parameters.Consensus == chain.Locking && e.parameters.Proposers == 1
 }
 
-// getBlockInterval returns the least time between blocks: a little more than it takes to earn a burst.
+// observesSilence reports whether a silenceWindow is open.
+func (e *Engine) observesSilence() bool { return e.now < e.pacer.evenUntil }
+
+// getBlockInterval returns the least time between blocks. While rounds follow the blocks, it is a
+// little more than it takes to earn a burst.
 func (e *Engine) getBlockInterval() time.Duration {
-	if !e.usesBursts() {
+	switch {
+	case e.parameters.Proposers > 1:
+		return racingInterval
+	case !e.usesBursts() || e.observesSilence():
 		return proposer.BlockInterval
+	default:
+		return max(proposer.BlockInterval, e.getBurstTime()*103/100)
 	}
-	return max(proposer.BlockInterval, time.Duration(e.peers.burstRounds)*e.getRoundTime()*103/100)
 }
 
 func (p *pacer) noteBlock(now time.Duration, height uint64) {
@@ -92,7 +110,7 @@ func (p *pacer) noteRound(now time.Duration, r *round) {
 
 // getBurstSize returns how many queries the node is sending at a time.
 func (e *Engine) getBurstSize() int {
-	if !e.usesBursts() || e.now < e.pacer.evenUntil {
+	if !e.usesBursts() || e.observesSilence() {
 		return e.parameters.SampleSize
 	}
 	return e.peers.burstRounds * e.parameters.SampleSize
@@ -100,19 +118,16 @@ func (e *Engine) getBurstSize() int {
 
 // startRounds starts the rounds that are due. A lost query is never retried.
 func (e *Engine) startRounds() {
-	p, roundTime, burstRounds := &e.pacer, e.getRoundTime(), e.peers.burstRounds
-	burstTime := time.Duration(burstRounds) * roundTime
-	p.paidUntil = max(p.paidUntil, e.now-burstTime-spareRounds*roundTime)
+	p, roundTime := &e.pacer, e.getRoundTime()
+	p.paidUntil = max(p.paidUntil, e.now-time.Duration(e.peers.burstRounds+spareRounds)*roundTime)
 
 	dueAt := max(p.paidUntil, p.lastRoundAt+roundTime)
-	if e.usesBursts() && e.canVote() && !e.tree.hasRivals() && e.now >= p.evenUntil {
-		awaited, nextBlockAt := progress{p.newestHeight, e.log.greatestLockHeight}, p.newestAt+e.getBlockInterval()
-		isNewBlock := awaited.votedHeight > p.polled.votedHeight && awaited.votedHeight > e.tree.root.height
-		// A lock gets a burst of its own only if the next block's burst can still be paid for.
-		isNewLock := awaited.lockedHeight > max(p.polled.lockedHeight, e.tree.root.height) && p.paidUntil+2*burstTime <= max(nextBlockAt, e.now)
-		if affordable := int((e.now + roundTime - p.paidUntil) / roundTime); affordable > 0 && (isNewBlock || isNewLock) {
-			p.polled = awaited
-			e.sendRounds(min(burstRounds, affordable), awaited)
+	if e.usesBursts() && e.canVote() && !e.tree.hasRivals() && !e.observesSilence() {
+		nextBlockAt := p.newestAt + e.getBlockInterval()
+		if e.planBurst(nextBlockAt); p.owedRounds > 0 && e.isDue(p.paidUntil) {
+			roundCount := min(p.owedRounds, 1+int((e.now-p.paidUntil)/roundTime))
+			p.owedRounds -= roundCount
+			e.sendRounds(roundCount, p.polled)
 			return
 		}
 		dueAt = max(dueAt, nextBlockAt+lateBlockMargin)
@@ -122,6 +137,25 @@ func (e *Engine) startRounds() {
 	}
 	if e.isDue(dueAt) {
 		e.sendRounds(1, progress{})
+	}
+}
+
+// planBurst starts a burst for a new block or lock, or extends one that has fallen short.
+func (e *Engine) planBurst(nextBlockAt time.Duration) {
+	p, decidedHeight := &e.pacer, e.tree.root.height
+	awaited := progress{p.newestHeight, e.log.greatestLockHeight}
+	if p.newestHeight > decidedHeight+1 {
+		// Even if this node lacks the lock on the parent, its peers have it or are about to hear of it.
+		awaited.lockedHeight = max(awaited.lockedHeight, p.newestHeight-1)
+	}
+	isNewBlock := awaited.votedHeight > max(p.polled.votedHeight, decidedHeight)
+	// A lock gets a burst of its own only if the next block's burst can still be paid for.
+	isNewLock := awaited.lockedHeight > max(p.polled.lockedHeight, decidedHeight) && p.paidUntil+2*e.getBurstTime() <= max(nextBlockAt, e.now)
+	switch {
+	case isNewBlock || isNewLock:
+		p.polled, p.owedRounds = awaited, e.peers.burstRounds
+	case p.owedRounds == 0 && len(e.poller.open) == 0 && decidedHeight < p.polled.lockedHeight:
+		p.owedRounds = 1
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 //	change   rosterChange
 //
 // A stream message is version(1) root(1) first(2) end(2) block: a relay.Duty, then its block.
+// An empty message is ignored.
 const wireVersion = 1
 
 type packetKind uint8
@@ -118,11 +119,12 @@ func readAnswer(reader *wire.Reader, scratch []snow.Stance) answer {
 	return a
 }
 
-// sendPacket queues a datagram whose body appendBody writes. Queries and answers are filled up with heartbeats.
+// sendPacket queues a datagram whose body appendBody writes. Queries and answers are filled up with
+// heartbeats, unless those may predate a pause and so would revive peers that are still behind.
 func (e *Engine) sendPacket(to chain.ValidatorID, kind packetKind, appendBody func([]byte) []byte) {
 	start := len(e.payloads)
 	e.payloads = appendBody(binary.BigEndian.AppendUint32(append(e.payloads, wireVersion, byte(kind)), e.state.Epoch))
-	if kind == queryPacket || kind == answerPacket {
+	if (kind == queryPacket || kind == answerPacket) && !e.readiness.awaitsNews {
 		e.payloads = e.peers.table.AppendSegment(e.payloads, MaxDatagramSize-(len(e.payloads)-start))
 	}
 	e.output.Datagrams = append(e.output.Datagrams, Datagram{to, e.payloads[start:len(e.payloads):len(e.payloads)]})
@@ -191,6 +193,9 @@ func (e *Engine) sendBlock(to chain.ValidatorID, duty relay.Duty, block *chain.B
 // ReceiveMessage takes a stream message from an authenticated peer, and keeps payload.
 func (e *Engine) ReceiveMessage(now time.Duration, from chain.ValidatorID, payload []byte) {
 	e.setTime(now)
+	if len(payload) == 0 {
+		return
+	}
 	reader := wire.NewReader(payload)
 	version := reader.ReadUint8()
 	duty := relay.Duty{Root: reader.ReadUint8(), First: roster.Slot(reader.ReadUint16()), End: roster.Slot(reader.ReadUint16())}

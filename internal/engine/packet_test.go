@@ -29,7 +29,7 @@ func TestAnswerKeepsTheLowestHeightsThatFit(t *testing.T) {
 func TestMalformedInputIsCountedAndDropped(t *testing.T) {
 	s := newScript(t)
 	unknownAccount := chain.AppendTransfers([]byte{wireVersion, byte(poolPacket), 0, 0, 0, 0}, []chain.Transfer{{Payment: chain.Payment{From: 1}}})
-	payloads := [][]byte{nil, {wireVersion + 1, byte(fetchPacket)}, {wireVersion, 99, 0, 0, 0, 0}, {wireVersion, byte(queryPacket), 0, 0, 0, 0, 1}, unknownAccount}
+	payloads := [][]byte{{wireVersion}, {wireVersion + 1, byte(fetchPacket)}, {wireVersion, 99, 0, 0, 0, 0}, {wireVersion, byte(queryPacket), 0, 0, 0, 0, 1}, unknownAccount}
 	for _, payload := range payloads {
 		s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, payload)
 		s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, payload)

@@ -12,8 +12,12 @@ import (
 	"rowena.example/snownet/internal/snow"
 )
 
-// handoverBlocks is how many blocks before a term's end transfers also go to the next term's proposer.
-const handoverBlocks = 3
+const (
+	// handoverBlocks is how many blocks before a term's end transfers also go to the next term's proposer.
+	handoverBlocks = 3
+	// standbyCount is the number of backups that are kept ready to replace the proposer.
+	standbyCount = 2
+)
 
 // liveSpan is a roster.Span with the number of its members that are not suspected.
 type liveSpan struct {
@@ -106,13 +110,16 @@ func (e *Engine) notePeer(from chain.ValidatorID, sequence uint64, heartbeats []
 }
 
 // updateLiveness advances the node's heartbeat and updates its suspicions. A node that cannot
-// vote, or is about to stop, keeps its heartbeat still, so that its peers route around it.
+// vote, is behind or is about to stop keeps its heartbeat still, so that its peers route around it.
 func (e *Engine) updateLiveness() {
 	peers := &e.peers
-	if peers.self != nil && e.canVote() && e.membership.mode != shuttingDown {
+	if peers.self != nil && e.canVote() && e.membership.mode != shuttingDown && e.isUpToDate() {
 		peers.table.Beat(e.now, peers.selfSlot)
 	}
 	peers.table.Refresh(e.now, e.poller.closedQueries, e.getBurstSize())
+	if e.observesSilence() {
+		peers.table.SuspectStale(e.now)
+	}
 	for slot, wasLive := range peers.live {
 		if isLive := peers.table.IsLive(roster.Slot(slot)); isLive != wasLive {
 			peers.live[slot], peers.isStale = isLive, true
@@ -130,6 +137,7 @@ func (e *Engine) refreshPeers() {
 	if !peers.isStale && termSum == peers.termSum && !rosterMoves {
 		return
 	}
+	isNewTerm := termSum != peers.termSum || peers.spans == nil
 	peers.isStale, peers.termSum, peers.heightSum = false, termSum, heightSum
 	e.rebuildPopulation()
 	e.rebuildTopology()
@@ -139,12 +147,32 @@ func (e *Engine) refreshPeers() {
 	peers.roles = proposer.AssignRoles(e.Genesis, peers.roster, nextHeight, e.Self, e.isLive)
 	peers.nextRoles = proposer.AssignRoles(e.Genesis, peers.roster, nextHeight+handoverBlocks, e.Self, e.isLive)
 	peers.nameRoles()
+	if isNewTerm {
+		e.openRelayStreams()
+	}
+	if !slices.Equal(previous.Proposers, peers.roles.Proposers) {
+		e.proposal.blockedAt = e.now // The new proposer gets its full time before a backup steps in.
+	}
 	isSuspect := func(slot roster.Slot) bool { return !e.isLive(slot) }
 	if slices.ContainsFunc(previous.Proposers, isSuspect) {
 		e.handOverPool()
 	}
 	if slices.ContainsFunc(previous.Collectors, isSuspect) {
 		e.transfers.rerouteBefore = e.now
+	}
+}
+
+// openRelayStreams opens the streams that the node needs if it becomes a proposer or a root, so
+// that the first block after the change waits for no handshake.
+func (e *Engine) openRelayStreams() {
+	slots := e.peers.topology.ListRootPeers()
+	if rank := e.peers.nextRoles.Rank; rank >= 0 && rank <= standbyCount {
+		for _, hop := range e.peers.topology.PlanProposal() {
+			slots = append(slots, hop.To)
+		}
+	}
+	for _, slot := range slots {
+		e.output.Messages = append(e.output.Messages, Message{To: e.getID(slot)})
 	}
 }
 

@@ -4,19 +4,28 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/mempool"
 	"rowena.example/snownet/internal/proposer"
 )
 
-// maxUndecidedTransfers stops proposals while the preferred chain holds this many transfers, so that
-// an overloaded network pushes back on clients instead of queueing blocks.
-const maxUndecidedTransfers = 6 * chain.MaxBlockTransfers
+const (
+	// maxUndecidedTransfers stops proposals while the preferred chain holds this many transfers, so
+	// that an overloaded network pushes back on clients instead of queueing blocks.
+	maxUndecidedTransfers = 6 * chain.MaxBlockTransfers
+	// A block that is undecided after slowDecisionTime means that the network has no spare capacity.
+	slowDecisionTime = 500 * time.Millisecond
+	// backlogQuotaStep is the least quota for the backlog, and its growth in one block.
+	backlogQuotaStep = 256
+)
 
 type proposalState struct {
 	// hasWork says that the pool may hold something to propose, and workSince since when.
 	hasWork   bool
 	workSince time.Duration
-	// blockedAt is the last time at which no validator could have proposed.
+	// blockedAt is the last time at which the proposer changed, or no validator could have proposed.
 	blockedAt time.Duration
+	// backlogQuota is how much of the backlog the next block may take.
+	backlogQuota int
 	// last is this node's latest block.
 	last *treeNode
 	// Blocks up to eagerUntil are proposed without waiting for work, to activate a roster change.
@@ -42,33 +51,20 @@ func (e *Engine) isChainFull() bool {
 // backup's once the better ranks have had their time.
 func (e *Engine) proposeBlock() {
 	p, roles, parent := &e.proposal, &e.peers.roles, e.tree.getTip()
-	// A tip with a locked or accepted child is the tip only until that child has been fetched.
-	lacksChild := parent.decision.GetStance().HighestLock.IsSet() || e.readiness.networkHeight > parent.height
-	if !e.peers.hasQuorum || e.isChainFull() || lacksChild {
+	// A tip with a locked or expected child is the tip only until that child has been fetched.
+	lacksChild := parent.decision.GetStance().HighestLock.IsSet() || e.parameters.Proposers == 1 && e.expectsBlock(parent.height+1)
+	if !e.peers.hasQuorum || !e.isUpToDate() || e.isChainFull() || lacksChild {
 		p.blockedAt = e.now
 		return
 	}
 	if roles.Rank < 0 || !e.canVote() || p.last != nil && p.last.status < attached && e.tree.nodes[p.last.id] != nil {
 		return
 	}
-	// A racing proposer builds a rival to a tip at a height where it has not proposed yet.
-	isRacing := e.parameters.Proposers > 1 && roles.Rank == 0
-	if isRacing && parent != e.tree.root && parent.block.Proposer != e.Self.ID && (p.last == nil || p.last.height < parent.height) && len(parent.block.Transfers) > 0 {
-		parent = e.tree.preferred[len(e.tree.preferred)-2]
+	followsLeader := false
+	if e.isChallenger() {
+		parent, followsLeader = e.chooseRivalParent()
 	}
-
-	busyAt, idleAt := parent.arrivedAt, parent.arrivedAt+proposer.IdleInterval
-	if !isRacing && parent != p.last {
-		busyAt += e.getBlockInterval() * 7 / 8 // The parent took the rest to get here.
-	}
-	if p.last != nil {
-		busyAt = max(busyAt, p.last.arrivedAt+e.getBlockInterval())
-	}
-	if roles.Rank > 0 {
-		delay := proposer.GetBackupDelay(roles.Rank)
-		busyAt = max(parent.arrivedAt, p.workSince, p.blockedAt) + e.getBlockInterval() + delay
-		idleAt = max(idleAt, p.blockedAt) + delay
-	}
+	busyAt, idleAt := e.computeProposalTimes(parent, followsLeader)
 	isEager := parent.height < p.eagerUntil
 	if isDue := e.isDue(idleAt) || (p.hasWork || isEager) && e.isDue(busyAt); !isDue {
 		return
@@ -77,8 +73,10 @@ func (e *Engine) proposeBlock() {
 	if !isKnown {
 		return
 	}
-	transfers, changes := e.selectTransfers(parent), e.selectRosterChanges(parent)
-	p.hasWork = len(transfers) == chain.MaxBlockTransfers
+	backlogQuota := e.updateBacklogQuota()
+	transfers, backlogCount := e.selectTransfers(parent, backlogQuota)
+	changes := e.selectRosterChanges(parent)
+	p.hasWork = len(transfers) == chain.MaxBlockTransfers || backlogCount == backlogQuota
 	if len(transfers) == 0 && len(changes) == 0 && !isEager && e.now < idleAt {
 		return
 	}
@@ -86,6 +84,42 @@ func (e *Engine) proposeBlock() {
 		Height: parent.height + 1, Epoch: e.state.Epoch, Proposer: e.Self.ID, Position: roles.Position,
 		Parent: parent.id, Digest: e.state.GetExpectedDigest(parent.height + 1), SnapshotHash: snapshotHash,
 	}, changes, transfers))
+	if followsLeader && !e.isLeader(&e.peers.nextRoles) {
+		e.transfers.pool = mempool.Pool{} // If this block loses, the leader proposes its transfers.
+	}
+}
+
+// computeProposalTimes returns when the node may extend parent if it has work, and if it has none.
+func (e *Engine) computeProposalTimes(parent *treeNode, followsLeader bool) (busyAt, idleAt time.Duration) {
+	p, rank, interval := &e.proposal, e.peers.roles.Rank, e.getBlockInterval()
+	busyAt, idleAt = parent.arrivedAt, parent.arrivedAt+proposer.IdleInterval
+	switch {
+	case rank > 0:
+		delay := proposer.GetBackupDelay(rank)
+		return max(busyAt, p.workSince, p.blockedAt, e.readiness.lastProgressAt) + interval + delay, max(idleAt, p.blockedAt) + delay
+	case e.isChallenger() && !followsLeader:
+		busyAt += leaderTimeout
+	case e.isChallenger():
+		busyAt += interval
+	case parent != p.last:
+		busyAt += interval / 2 // The parent took about the rest to get here.
+	}
+	if p.last != nil {
+		busyAt = max(busyAt, p.last.arrivedAt+interval)
+	}
+	return busyAt, idleAt
+}
+
+// updateBacklogQuota returns how much of the backlog the next block may take. The quota grows while
+// blocks are decided in time and halves when they are not, so the backlog gets the spare capacity.
+func (e *Engine) updateBacklogQuota() int {
+	p := &e.proposal
+	if undecided := e.tree.preferred[1:]; e.transfers.backlog.Len() == 0 || len(undecided) > 0 && e.now-undecided[0].arrivedAt > slowDecisionTime {
+		p.backlogQuota /= 2
+	} else {
+		p.backlogQuota = min(p.backlogQuota+backlogQuotaStep, chain.MaxBlockTransfers)
+	}
+	return max(p.backlogQuota, backlogQuotaStep)
 }
 
 func (e *Engine) publishBlock(block *chain.Block) {
@@ -112,11 +146,12 @@ func (e *Engine) listUnexecuted(parent *treeNode) (blocks []*chain.Block) {
 	return blocks
 }
 
-// selectTransfers returns the pooled transfers whose nonces are unused in parent's chain, the backlog last.
-func (e *Engine) selectTransfers(parent *treeNode) []chain.Transfer {
+// selectTransfers returns the pooled transfers whose nonces are unused in parent's chain. The last
+// backlogCount of them, at most backlogLimit, are from the backlog.
+func (e *Engine) selectTransfers(parent *treeNode, backlogLimit int) (selected []chain.Transfer, backlogCount int) {
 	t := &e.transfers
 	if t.pool.Len()+t.backlog.Len() == 0 {
-		return nil
+		return nil, 0
 	}
 	taken := make(map[chain.NonceKey]struct{}, t.pool.Len())
 	markTaken := func(transfers []chain.Transfer) {
@@ -131,10 +166,11 @@ func (e *Engine) selectTransfers(parent *treeNode) []chain.Transfer {
 	for _, block := range e.listUnexecuted(parent) {
 		markTaken(block.Transfers)
 	}
-	selected := t.pool.Select(chain.MaxBlockTransfers, isTaken)
+	selected = t.pool.Select(chain.MaxBlockTransfers, isTaken)
 	if t.backlog.Len() > 0 {
 		markTaken(selected)
-		selected = append(selected, t.backlog.Select(chain.MaxBlockTransfers-len(selected), isTaken)...)
+		backlog := t.backlog.Select(min(backlogLimit, chain.MaxBlockTransfers-len(selected)), isTaken)
+		selected, backlogCount = append(selected, backlog...), len(backlog)
 	}
-	return selected
+	return selected, backlogCount
 }

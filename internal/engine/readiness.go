@@ -10,6 +10,11 @@ import (
 )
 
 const (
+	// Step's deadlines are at most idleRoundInterval apart, so a longer gap between inputs means that
+	// the process was not running. After shortPauseThreshold its peers may suspect it, and after
+	// pauseThreshold it must catch up before it serves reads.
+	shortPauseThreshold = idleRoundInterval + 200*time.Millisecond
+	pauseThreshold      = 1500 * time.Millisecond
 	// maxSyncDelay is how long a write may wait for the disk before the node stops voting.
 	maxSyncDelay = time.Second
 	// minRosterWithSlack is the least roster in which a validator may forget its votes.
@@ -38,6 +43,10 @@ type readinessState struct {
 	servesReads  bool
 	census       census
 
+	// awaitsNews says that no peer has answered a query sent since resumedAt, the end of a pause.
+	awaitsNews bool
+	resumedAt  time.Duration
+
 	networkHeight uint64
 	// heightMarks has the reported heights above the durable one, lowest first.
 	heightMarks         []heightMark
@@ -58,6 +67,16 @@ func (r *readinessState) start(now time.Duration) {
 // closeReadGate makes the node prove again, from new answers, that it has caught up.
 func (r *readinessState) closeReadGate(now time.Duration) {
 	r.servesReads, r.census = false, census{since: now}
+}
+
+// noteGap distrusts what the node knew before a gap in its inputs, if the process was paused.
+func (r *readinessState) noteGap(now, gap time.Duration) {
+	if gap > shortPauseThreshold {
+		r.awaitsNews, r.resumedAt = true, now
+	}
+	if gap > pauseThreshold {
+		r.closeReadGate(now)
+	}
 }
 
 func (r *readinessState) noteProgress(now time.Duration, durableHeight uint64) {
@@ -83,6 +102,12 @@ func (e *Engine) canVote() bool {
 	return e.readiness.holdsChain && !e.isFarBehind() && e.getSyncDelay(e.now) < maxSyncDelay
 }
 
+// isUpToDate reports whether the node holds every block that its peers have accepted, as far as it
+// can tell. Until then its votes would be missing from their rounds, and its proposals stale.
+func (e *Engine) isUpToDate() bool {
+	return !e.readiness.awaitsNews && e.tree.getTip().height >= e.readiness.networkHeight
+}
+
 func (e *Engine) needsCensus() bool { return !e.readiness.servesReads || e.membership.mode == draining }
 
 // noteReport records what an answer says about its sender's progress and about this node's disk.
@@ -90,6 +115,9 @@ func (e *Engine) noteReport(from chain.ValidatorID, askedAt time.Duration, a *an
 	r := &e.readiness
 	// Peers hear only of synced votes, so an intact disk is never behind them.
 	r.needsNewKey = r.needsNewKey || a.heardSequence > e.log.published.sequence
+	if askedAt >= r.resumedAt && (from != e.Self.ID || e.peers.spans[0].Size == 1) {
+		r.awaitsNews = false
+	}
 	if a.acceptedHeight > r.networkHeight {
 		r.networkHeight = a.acceptedHeight
 		if a.acceptedHeight > e.state.Height && len(r.heightMarks) < maxHeightMarks {

@@ -36,6 +36,8 @@ type treeNode struct {
 
 	// duties are the relay duties discharged for this block.
 	duties []relay.Duty
+	// servedUntil is when the copies sent in answer to fetches will have fitted their rate.
+	servedUntil time.Duration
 
 	arrivedAt, attachedAt, lockedAt, decidedAt time.Duration
 }

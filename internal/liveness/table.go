@@ -30,6 +30,9 @@ const (
 	// typicalSegmentSlots is the number of counters that fit in an answer under load.
 	typicalSegmentSlots = 500
 
+	// A counter that advanced within freshAge is fresh, and one that did not within staleAge is stale.
+	freshAge, staleAge = 2 * Interval, 4 * Interval
+
 	counterSize = 2
 	// unknown is the counter of a validator that has not been heard of. Beat skips it.
 	unknown = 0
@@ -116,6 +119,20 @@ func (t *Table) Refresh(now time.Duration, queryCount uint64, burstSize int) {
 		if mark.at <= now-MinTimeout && queryCount-mark.queryCount >= requiredQueries {
 			t.cutoff = max(t.cutoff, mark.at)
 		}
+	}
+}
+
+// SuspectStale applies a shorter timeout, for a caller who knows that many peers are silent. It does
+// so only while two thirds of the counters are fresh, which shows that gossip is reaching this node.
+func (t *Table) SuspectStale(now time.Duration) {
+	freshCount := 0
+	for _, advancedAt := range t.advancedAt {
+		if now-advancedAt <= freshAge {
+			freshCount++
+		}
+	}
+	if 3*freshCount >= 2*len(t.advancedAt) {
+		t.cutoff = max(t.cutoff, now-staleAge)
 	}
 }
 

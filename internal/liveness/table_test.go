@@ -68,3 +68,16 @@ func TestRestartedNodeResumesItsCounter(t *testing.T) {
 		t.Error("the peer ignored the first beat after the restart")
 	}
 }
+
+func TestStaleCountersAreSuspectedOnlyWhileMostAreFresh(t *testing.T) {
+	const slotCount, now = 9, staleAge + Interval
+	for freshCount, expectsSuspect := range map[roster.Slot]bool{5: false, 6: true} {
+		table := newTable(slotCount)
+		for slot := range freshCount {
+			table.Beat(now-freshAge, slot)
+		}
+		if table.SuspectStale(now); !table.IsLive(0) || table.IsLive(slotCount-1) == expectsSuspect {
+			t.Errorf("with %d of %d counters fresh, a fresh slot is live: %t, and a stale one: %t", freshCount, slotCount, table.IsLive(0), table.IsLive(slotCount-1))
+		}
+	}
+}

@@ -21,7 +21,7 @@ func TestPoolKeepsTheFirstOfEachNonceUntilSettled(t *testing.T) {
 	if expected := []chain.Transfer{buildTransfer(1, 1), buildTransfer(3, 1)}; !slices.Equal(selected, expected) || pool.Len() != 3 {
 		t.Errorf("selected %v of %d, expected %v of 3", selected, pool.Len(), expected)
 	}
-	if pool.Sweep(poolLifetime+1, func(chain.NonceKey) bool { return false }); pool.Len() != 0 {
+	if pool.Sweep(PoolLifetime+1, func(chain.NonceKey) bool { return false }); pool.Len() != 0 {
 		t.Errorf("%d transfers outlived the pool's lifetime", pool.Len())
 	}
 }

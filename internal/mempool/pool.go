@@ -15,8 +15,8 @@ import (
 const (
 	// MaxPooled caps a Pool. Past it, new transfers are dropped.
 	MaxPooled = 8 * chain.MaxBlockTransfers
-	// poolLifetime is how long a Pool keeps a transfer that is not decided.
-	poolLifetime = 3 * time.Second
+	// PoolLifetime is how long a Pool keeps a transfer that is not decided.
+	PoolLifetime = 3 * time.Second
 )
 
 type pooledTransfer struct {
@@ -52,7 +52,7 @@ func (p *Pool) Add(now time.Duration, transfer *chain.Transfer) (added bool) {
 
 // Sweep removes the transfers that are too old, and the oldest ones while isSettled holds for them.
 func (p *Pool) Sweep(now time.Duration, isSettled func(chain.NonceKey) bool) {
-	for len(p.queue) > 0 && (now-p.queue[0].addedAt > poolLifetime || isSettled(p.queue[0].NonceKey())) {
+	for len(p.queue) > 0 && (now-p.queue[0].addedAt > PoolLifetime || isSettled(p.queue[0].NonceKey())) {
 		delete(p.keys, p.queue[0].NonceKey())
 		p.queue = p.queue[1:]
 	}

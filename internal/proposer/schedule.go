@@ -94,27 +94,17 @@ func AssignRoles(genesis *chain.Genesis, members *roster.Roster, height uint64, 
 func GetBackupDelay(rank int) time.Duration { return backupStep * time.Duration(bits.Len(uint(rank))) }
 
 // rankSlots yields each position and its slot. The order is a pseudorandom start and stride, so
-// neighbours in rank are rarely neighbours in the roster, which often share a host.
+// neighbours in rank are rarely neighbours in the roster, which often share a host. It runs over a
+// power of two, so that a join does not reorder the validators, who learn of it at different times.
 func rankSlots(genesisHash chain.Hash, term uint64, slotCount int) iter.Seq2[uint32, roster.Slot] {
 	seed := chain.ComputeHash(binary.BigEndian.AppendUint64(genesisHash[:], term))
-	slot := int(binary.BigEndian.Uint32(seed[:])) % slotCount
-	stride := int(binary.BigEndian.Uint32(seed[4:]))%slotCount + 1
-	for computeGCD(stride, slotCount) != 1 {
-		stride++
-	}
-	stride %= slotCount
+	start, stride := binary.BigEndian.Uint32(seed[:]), binary.BigEndian.Uint32(seed[4:])|1
+	modulus := uint32(1) << bits.Len(uint(slotCount-1))
 	return func(yield func(uint32, roster.Slot) bool) {
-		for position := uint32(0); int(position) < slotCount && yield(position, roster.Slot(slot)); position++ {
-			if slot += stride; slot >= slotCount {
-				slot -= slotCount
+		for position := range modulus {
+			if slot := (start + position*stride) % modulus; int(slot) < slotCount && !yield(position, roster.Slot(slot)) {
+				return
 			}
 		}
 	}
-}
-
-func computeGCD(a, b int) int {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
 }

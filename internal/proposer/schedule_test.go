@@ -2,6 +2,7 @@ package proposer
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -37,6 +38,18 @@ func TestLiveValidatorsAgreeOnRolesAndHaveDistinctRanks(t *testing.T) {
 		}
 		if count := genesis.Parameters.Proposers; rankCounts[0] != count || len(proposerSites) != count || len(rankCounts) != len(genesis.Validators)-count+1 {
 			t.Fatalf("rank counts are %v in %d proposer sites, expected %d proposers in as many sites and unique backups", rankCounts, len(proposerSites), count)
+		}
+	})
+}
+
+func TestNewSlotKeepsTheOrderOfTheOthers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		slotCount := rapid.IntRange(3, 2000).Filter(func(count int) bool { return count&(count-1) != 0 }).Draw(t, "slots")
+		term := rapid.Uint64().Draw(t, "term")
+		before, after := maps.Collect(rankSlots(chain.Hash{}, term, slotCount)), maps.Collect(rankSlots(chain.Hash{}, term, slotCount+1))
+		maps.DeleteFunc(after, func(_ uint32, slot roster.Slot) bool { return int(slot) == slotCount })
+		if len(before) != slotCount || !maps.Equal(before, after) {
+			t.Fatalf("the order of %d slots changed from %v to %v", slotCount, before, after)
 		}
 	})
 }

@@ -3,8 +3,8 @@
 // The proposer hands the block to two roots in its own site. Each passes it to one root of every
 // other site, so a site link is crossed twice, over connections that stay warm when the proposer
 // changes. Within a site, a node that is given a range of slots splits it into Fanout parts and
-// delegates each to the part's first live member. Ranges travel with the block, so nodes need not
-// agree on who is live. A node that the plan misses fetches the block.
+// delegates each to the part's first live member that is not a root. Ranges travel with the block,
+// so nodes need not agree on who is live. A node that the plan misses fetches the block.
 package relay
 
 import (
@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// Fanout bounds what a node sends within its site. It reaches 667 validators in three hops.
-	Fanout = 9
+	// Fanout bounds what a node sends within its site. It reaches 780 validators in four hops. A sender's
+	// copies go out one after another, so on small machines a wider tree is slower.
+	Fanout = 5
 	// rootCount is the number of independent copies that enter each site.
 	rootCount = 2
 )
@@ -76,8 +77,17 @@ func (t *Topology) PlanDuty(duty Duty) (hops []Hop) {
 		}
 	}
 	members := slices.DeleteFunc(slices.Clone(t.LocalSite), func(member Member) bool {
-		return member.Slot < duty.First || member.Slot >= duty.End || member.Slot == t.Self
+		return member.Slot < duty.First || member.Slot >= duty.End
 	})
+	roots := listFirstLive(t.LocalSite, rootCount)
+	for index, member := range members {
+		// A root already has a duty of its own, so it gets a copy and no range.
+		isRoot := slices.Contains(roots, member.Slot)
+		if isRoot && member.Slot != t.Self {
+			hops = append(hops, Hop{To: member.Slot})
+		}
+		members[index].Live = member.Live && !isRoot && member.Slot != t.Self
+	}
 	// Splitting live and suspected members alike keeps the tree, and so its connections, stable.
 	for part := range slices.Chunk(members, max(1, (len(members)+Fanout-1)/Fanout)) {
 		if slot, found := findLive(part, 1); found {
@@ -87,14 +97,32 @@ func (t *Topology) PlanDuty(duty Duty) (hops []Hop) {
 	return hops
 }
 
+// ListRootPeers returns the members of other sites to which the node passes blocks as a root, now
+// or after a root has failed in either site.
+func (t *Topology) ListRootPeers() (slots []roster.Slot) {
+	const candidateCount = rootCount + 1
+	if slices.Contains(listFirstLive(t.LocalSite, candidateCount), t.Self) {
+		for _, site := range t.RemoteSites {
+			slots = append(slots, listFirstLive(site, candidateCount)...)
+		}
+	}
+	return slots
+}
+
+// listFirstLive returns the slots of the first count live members, or of all if there are fewer.
+func listFirstLive(members []Member, count int) (slots []roster.Slot) {
+	for i := 0; i < len(members) && len(slots) < count; i++ {
+		if members[i].Live {
+			slots = append(slots, members[i].Slot)
+		}
+	}
+	return slots
+}
+
 // findLive returns the slot of the ordinal-th live member, counting from 1.
 func findLive(members []Member, ordinal int) (roster.Slot, bool) {
-	for _, member := range members {
-		if member.Live {
-			if ordinal--; ordinal == 0 {
-				return member.Slot, true
-			}
-		}
+	if slots := listFirstLive(members, ordinal); len(slots) == ordinal {
+		return slots[ordinal-1], true
 	}
 	return 0, false
 }

@@ -23,11 +23,11 @@ func TestEveryLiveMemberIsReachedAtBoundedCost(t *testing.T) {
 			return &Topology{self, sites[getSite(self)], slices.Delete(slices.Clone(sites), getSite(self), getSite(self)+1)}
 		}
 
-		duties, crossingCount := map[roster.Slot][]Duty{proposer: {}}, 0
+		duties, copyCounts, crossingCount := map[roster.Slot][]Duty{proposer: {}}, map[roster.Slot]int{}, 0
 		var follow func(from roster.Slot, hops []Hop)
 		follow = func(from roster.Slot, hops []Hop) {
-			if len(hops) > Fanout+siteCount {
-				t.Fatalf("slot %d sends %d copies", from, len(hops))
+			if copyCounts[from] += len(hops); copyCounts[from] > Fanout+siteCount+2*rootCount {
+				t.Fatalf("slot %d sends %d copies", from, copyCounts[from])
 			}
 			for _, hop := range hops {
 				if getSite(hop.To) != getSite(from) {

@@ -64,11 +64,15 @@ func (c *Cluster) sendDatagram(from *node, datagram engine.Datagram) {
 // sendMessage models TLS over TCP: the first message to a peer waits for two handshakes, a lost
 // packet costs a retransmission, and the sender's link carries one message at a time.
 func (c *Cluster) sendMessage(from *node, message engine.Message) {
+	var payload []byte
+	if message.Block != nil {
+		c.checker.noteBlock(message.Block)
+		payload = slices.Concat(message.Prefix, message.Block.Bytes())
+	}
 	to, sender := c.nodesByID[message.To], from.disk.id
 	if to == nil || !c.canSend(from, to) {
 		return
 	}
-	payload := slices.Concat(message.Prefix, message.Block.Bytes())
 	c.network.byteCount += uint64(len(payload))
 	from.linkFreeAt = max(from.linkFreeAt, c.now) + time.Duration(len(payload))*streamByteTime
 	if _, isDialed := from.streamOpenAt[to]; !isDialed {

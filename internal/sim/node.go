@@ -185,7 +185,6 @@ func (n *node) step() {
 		c.sendDatagram(n, datagram)
 	}
 	for _, message := range output.Messages {
-		c.checker.noteBlock(message.Block)
 		c.sendMessage(n, message)
 	}
 	for _, block := range output.Verify {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,9 +41,14 @@ func (c *Cluster) runUntilRecovered(timeout time.Duration) {
 	c.runUntil(timeout, func() error { return c.findUnrecovered(since) })
 }
 
+func findCase(name string) Case {
+	cases := ListCases()
+	return cases[slices.IndexFunc(cases, func(candidate Case) bool { return candidate.Name == name })]
+}
+
 func TestSameSeedGivesTheSameRun(t *testing.T) {
 	measure := func() Measurement {
-		measurement, err := Measure(7, ListCases()[3], 20, 200, chain.DefaultParameters())
+		measurement, err := Measure(7, findCase("paused-unsuspected-rivals"), 20, 200, chain.DefaultParameters())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -57,10 +63,52 @@ func TestLockingKeepsP3WhereClassicDoesNot(t *testing.T) {
 	for rule, expectsPromise := range map[chain.Rule]bool{chain.Locking: true, chain.Classic: false} {
 		parameters := chain.DefaultParameters()
 		parameters.Consensus = rule
-		measurement, err := Measure(1, ListCases()[2], 60, 100, parameters)
+		measurement, err := Measure(1, findCase("paused-unsuspected"), 60, 100, parameters)
 		if keepsPromise := measurement.Pending == 0 && measurement.TransferMs.Max <= 2000; err != nil || keepsPromise != expectsPromise {
 			t.Errorf("%s with a fifth paused: %+v, error %v", rule, measurement, err)
 		}
+	}
+}
+
+func TestPausedProposerLeavesSlackUnderP3(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		measurement, err := Measure(seed, findCase("paused-proposer"), 150, 300, chain.DefaultParameters())
+		if err != nil || measurement.Pending > 0 || measurement.TransferMs.Max > 1250 {
+			t.Errorf("seed %d: %+v, error %v, expected every transfer within 1250 ms", seed, measurement, err)
+		}
+	}
+}
+
+func TestRacingProposersAtMostDoubleTheTraffic(t *testing.T) {
+	t.Parallel()
+	byteRates := map[int]float64{}
+	for _, proposerCount := range []int{1, siteCount} {
+		parameters := chain.DefaultParameters()
+		parameters.Proposers = proposerCount
+		measurement, err := Measure(1, findCase("healthy"), 30, 3000, parameters)
+		if err != nil {
+			t.Fatal(err)
+		}
+		byteRates[proposerCount] = measurement.ByteRate
+	}
+	if byteRates[siteCount] > 2*byteRates[1] {
+		t.Errorf("bytes a second by number of proposers: %v, expected at most twice as many in a race", byteRates)
+	}
+}
+
+func TestResumedNodeStaysSuspectedUntilItHasCaughtUp(t *testing.T) {
+	c := startCluster(t, 30)
+	target, observer := c.nodes[0], c.nodes[1]
+	target.paused = true
+	c.runFor(2 * time.Second)
+	missedHeight := observer.status.DurableHeight
+	target.resume()
+	for observer.engine.GetStatus(observer.readClock()).LiveCount < len(c.nodes) && c.now < time.Minute {
+		c.runFor(time.Millisecond)
+	}
+	if missed := c.checker.blocks[c.checker.accepted[missedHeight-1].ID]; !missed.holders[target] || c.now >= time.Minute {
+		t.Errorf("at %s the resumed node holds block %d: %t, expected it to count as live only after that", c.now, missedHeight, missed.holders[target])
 	}
 }
 
