@@ -79,6 +79,7 @@ print_costs() {
 # Prints the time that 'snownet transfer' takes for the first transfer, and for 20 more that follow it.
 print_first_transfers() {
   local index started_at
+  run_snownet balance 0 >/dev/null # A read starts no round, but loads the command's own files.
   for index in {0..20}; do
     started_at=$EPOCHREALTIME
     run_snownet transfer --from "$index" --to 100 --amount 1 >/dev/null
@@ -114,5 +115,5 @@ else
   print_first_transfers
 fi
 print_costs "$elapsed"
-grep -qw avx512ifma /proc/cpuinfo || echo "processor        lacks AVX-512 IFMA, so signatures take the portable path"
+grep -qw avx512ifma /proc/cpuinfo || echo "processor        lacks AVX-512 IFMA, so signatures take the AVX2 or the portable path"
 exit "$exit_status"
