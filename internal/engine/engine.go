@@ -73,6 +73,7 @@ func (e *Engine) Start(now time.Duration) {
 	e.log.published = e.captureView()
 	e.poller = newPoller(e.Random)
 	e.pacer = newPacer(now)
+	e.transfers.backlogCredit = e.Random.Float64() * transfersPerDatagram
 	e.adoptRoster()
 }
 

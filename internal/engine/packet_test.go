@@ -34,8 +34,12 @@ func TestMalformedInputIsCountedAndDropped(t *testing.T) {
 		s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, payload)
 		s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, payload)
 	}
-	if status := s.engine.GetStatus(s.now); int(status.Counters.MalformedPackets) != 2*len(payloads) || status.PooledTransfers != 0 {
-		t.Errorf("counted %d malformed inputs and pooled %d transfers, expected %d and 0", status.Counters.MalformedPackets, status.PooledTransfers, 2*len(payloads))
+	// An empty datagram is malformed, but an empty message only opens a stream.
+	s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, nil)
+	s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, nil)
+	expectedCount := 2*len(payloads) + 1
+	if status := s.engine.GetStatus(s.now); int(status.Counters.MalformedPackets) != expectedCount || status.PooledTransfers != 0 {
+		t.Errorf("counted %d malformed inputs and pooled %d transfers, expected %d and 0", status.Counters.MalformedPackets, status.PooledTransfers, expectedCount)
 	}
 }
 

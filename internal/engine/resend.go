@@ -72,13 +72,13 @@ func (e *Engine) resendRecent() {
 	}
 }
 
-// resendBacklog sends to the proposer directly, so it spends credit in whole datagrams. The income
-// is rounded at random and never saved up, so that validators do not all send when a stall ends.
+// resendBacklog sends to the proposer directly, so it spends credit in whole datagrams. Unused
+// credit is dropped, and each node starts at a random phase, so validators take turns when a stall ends.
 func (e *Engine) resendBacklog() {
 	t := &e.transfers
-	earnedCount := int(t.backlogCredit / transfersPerDatagram)
+	t.backlogCredit += e.computeIncome(backlogResendRate)
+	datagramCount := int(t.backlogCredit / transfersPerDatagram)
 	t.backlogCredit = math.Mod(t.backlogCredit, transfersPerDatagram)
-	datagramCount := earnedCount + int(e.computeIncome(backlogResendRate)/transfersPerDatagram+e.Random.Float64())
 	backlog, _ := e.takeOverdue(true, datagramCount*transfersPerDatagram)
 	e.sendToProposers(backlogPacket, false, backlog)
 }

@@ -139,8 +139,10 @@ func TestNetworkResumesAfterAStallBeyondEveryTimeout(t *testing.T) {
 	c.runFor(time.Second)
 	stalledHeight := c.checker.acknowledgedHeight
 	c.runFor(3 * time.Minute)
-	if c.checker.acknowledgedHeight != stalledHeight || c.nodes[0].status.UndecidedBlocks == 0 {
-		t.Fatalf("the height moved from %d to %d, with %d blocks undecided", stalledHeight, c.checker.acknowledgedHeight, c.nodes[0].status.UndecidedBlocks)
+	// The side without the proposer may lose its quorum before a backup proposes.
+	undecidedCount := max(c.nodes[0].status.UndecidedBlocks, c.nodes[1].status.UndecidedBlocks)
+	if c.checker.acknowledgedHeight != stalledHeight || undecidedCount == 0 {
+		t.Fatalf("the height moved from %d to %d, with %d blocks undecided", stalledHeight, c.checker.acknowledgedHeight, undecidedCount)
 	}
 	c.heal()
 	c.runUntilRecovered(3 * time.Second)
