@@ -7,7 +7,6 @@ import time
 import harness
 
 SNAPSHOT_INTERVAL = 1024
-DISK_LIMIT_BYTES = 1 << 30
 MIN_KILL_COUNT = 3
 
 
@@ -54,7 +53,7 @@ def main() -> None:
                 f"at least {MIN_KILL_COUNT} kills met a checkpoint": len(kill_heights) >= MIN_KILL_COUNT,
                 "no node takes a new key, as it would after damage": len({status["validator_id"] for status in statuses} - {""})
                 == len(nodes),
-                "the disk stays within 1 GiB": peak_disk_bytes <= DISK_LIMIT_BYTES,
+                "the disk stays within 1 GiB": peak_disk_bytes <= harness.DISK_LIMIT_BYTES,
                 "every transfer is answered": summary["pending"] == 0,
                 "no answer is wrong": summary["violation_count"] == 0,
                 # The backlog of each restart overloads the network, so P3 does not apply.

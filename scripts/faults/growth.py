@@ -40,10 +40,9 @@ def main() -> None:
 
         summary = network.stop_load(replay)
         verdicts = network.finish_audit(audit)
-        slowest_ms = summary["latency_ms"]["max"]
         checks = {
             "the roster follows every step": all(step["roster_size"] == step["nodes"] for step in steps),
-            "every conflict-free transfer is accepted within 2 s": slowest_ms is not None and slowest_ms <= 2000,
+            "every conflict-free transfer is accepted within 2 s": harness.meets_latency_limit(summary),
             "drain refuses to cost the quorum": drain.returncode != 0 and network.run_command("status")["roster_size"] == 3,
         }
         report = {"steps": steps, "refusal": refusal, "replay": harness.summarize_replay(summary), "audit": verdicts}

@@ -30,6 +30,10 @@ Process = subprocess.Popen[bytes]
 URL_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 # The limit of each gauge in /v1/status; see docs/architecture.md.
 CAPS = {"memory_bytes": 512 << 20, "undecided_blocks": 256, "pending_transfers": 8192, "pooled_transfers": 65536}
+# The disk limit of a node that is not an archive.
+DISK_LIMIT_BYTES = 1 << 30
+LATENCY_LIMIT_MS = 2000
+QUERY_RATE = 400
 
 
 def parse_arguments(description: str, **defaults: object) -> argparse.Namespace:
@@ -217,6 +221,12 @@ def check_answers(summary: Document, verdicts: Document) -> dict[str, bool]:
         "no answer is wrong": summary.get("violation_count") == 0,
         "the audit passes": verdicts["verdict"] == "pass",
     }
+
+
+def meets_latency_limit(summary: Document) -> bool:
+    """Reports whether the slowest conflict-free transfer of a replay took at most LATENCY_LIMIT_MS."""
+    slowest_ms = summary["latency_ms"]["max"]
+    return slowest_ms is not None and slowest_ms <= LATENCY_LIMIT_MS
 
 
 def check_caps(peaks: dict[str, int]) -> dict[str, bool]:

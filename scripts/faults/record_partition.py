@@ -32,6 +32,9 @@ def main() -> None:
         return
 
     begin = json.loads(begin_path.read_text())
+    known_sites = {node["site"] for node in begin["nodes"]}
+    if arguments.action == "partition" and not (arguments.sites and known_sites.issuperset(arguments.sites)):
+        parser.error(f"sites is {arguments.sites}, expected one or more of {sorted(known_sites)}")
     event = {"version": 1, "begin_unix_ms": begin["unix_ms"], "end_unix_ms": round(1000 * time.time()), "action": arguments.action}
     # The audit expects the heights from just after a cut, and from just before healing.
     nodes = list_nodes(arguments) if arguments.action == "partition" else begin["nodes"]

@@ -17,14 +17,18 @@ import harness
 
 FRESH_NODE_LIMIT_SECONDS = 30
 FRESH_NODE_COUNT = 5
+# The pacer's token bucket holds at most 280 queries, and a counter in /v1/status can be 100 ms (40 queries) old.
+QUERY_BURST = 320
 REPORTED_COUNTERS = ("rounds", "round_timeouts", "proposed_blocks", "abandoned_blocks", "later_ballots", "rival_conflicts",
                      "fetch_requests", "resent_transfers")
 
 
 def read_statuses(network: harness.Network) -> dict[str, harness.Document]:
-    """Returns the status of each node that answers, with its host and the time of the reading."""
+    """Returns the status of each node that answers, with its host and the times between which it was read."""
+    request_time = time.time()
     nodes = network.list_nodes()
-    return {node["name"]: node["detail"] | {"host": node["host"], "time": time.time()} for node in nodes if "detail" in node}
+    times = {"request_time": request_time, "time": time.time()}
+    return {node["name"]: node["detail"] | times | {"host": node["host"]} for node in nodes if "detail" in node}
 
 
 def pause_hosts(network: harness.Network, seconds: float) -> harness.Document:
@@ -73,6 +77,13 @@ def compute_costs(before: dict[str, harness.Document], after: dict[str, harness.
     }
 
 
+def keeps_query_cap(first: harness.Document | None, last: harness.Document) -> bool:
+    if first is None or first["started_at_unix_ms"] != last["started_at_unix_ms"]:
+        first = {"request_time": last["started_at_unix_ms"] / 1000, "counters": {"queries": 0}}
+    query_count = last["counters"]["queries"] - first["counters"]["queries"]
+    return query_count <= harness.QUERY_RATE * (last["time"] - first["request_time"]) + QUERY_BURST
+
+
 def main() -> None:
     arguments = harness.parse_arguments(__doc__, network=".snownet", fault="none", rate=5000, seconds=60, max_p99_ms=0)
     arguments.output_directory.mkdir(parents=True)
@@ -103,7 +114,16 @@ def main() -> None:
         checks = harness.check_answers(summary, verdicts) | {
             "the replay is within its limits": replay.returncode == 0,
             "memory is within its cap": report["peak_memory_mib"]["max"] <= harness.CAPS["memory_bytes"] / 2**20,
+            "the disk is within its limit": report["disk_mib"].get("max", 0) <= harness.DISK_LIMIT_BYTES / 2**20,
+            "no node exceeds its query cap": all(keeps_query_cap(before.get(name), last) for name, last in after.items()),
+            "the audit checked P3": verdicts.get("P3", [None])[0] == "pass",
         }
+        if arguments.fault != "none":
+            # The audit exempts transfers while over a fifth of the nodes are paused or miss its requests.
+            checks["every conflict-free transfer is accepted within 2 s"] = harness.meets_latency_limit(summary)
+        if arguments.fault == "pause":
+            checks["every process survives the pause"] = all(
+                name in after and after[name]["started_at_unix_ms"] == first["started_at_unix_ms"] for name, first in before.items())
         if arguments.fault == "churn":
             checks["no action of the churn fails"] = report["churn_exit_status"] == 0
             checks["a fresh node serves within 30 s"] = max(

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the reference load with three racing proposers, and stalls the network in the middle with a three-way partition.
 
-Checks each validator's memory, undecided blocks and pools against their caps, and plots them in soak.svg.
+Checks each validator's memory, undecided blocks and pools against their caps, and plots them in soak.svg. Checks its disk too.
 """
 
 import pathlib
@@ -53,6 +53,7 @@ def main() -> None:
         statuses = [status for series in samples.values() for status in series]
         peaks = {field: max(status[field] for status in statuses) for field in GAUGES}
         peaks["memory_bytes"] = max(peaks["memory_bytes"], *map(read_peak_memory, nodes))
+        peaks["disk_bytes"] = max(status["disk_bytes"] for status in statuses if not status["archive"])
         panels = [plot.Panel("Accepted height", list_maxima(statuses, "accepted_height", start_time, 1), None)]
         for field, (title, divisor) in GAUGES.items():
             panels.append(plot.Panel(title, list_maxima(statuses, field, start_time, divisor), harness.CAPS[field] // divisor))
@@ -60,7 +61,8 @@ def main() -> None:
 
         verdicts = network.finish_audit(audit)
         report = {"peaks": peaks, "replay": harness.summarize_replay(summary), "audit": verdicts}
-        network.write_report(report, harness.check_caps(peaks) | harness.check_answers(summary, verdicts))
+        checks = {"the disk is within its limit": peaks["disk_bytes"] <= harness.DISK_LIMIT_BYTES}
+        network.write_report(report, checks | harness.check_caps(peaks) | harness.check_answers(summary, verdicts))
 
 
 if __name__ == "__main__":

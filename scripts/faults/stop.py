@@ -11,9 +11,7 @@ from collections.abc import Iterator
 
 import harness
 
-LATENCY_LIMIT_MS = 2000
-QUERY_RATE = 400
-# The pacer's token bucket holds 140 queries, and a counter in /v1/status can be 100 ms (40 queries) old.
+# With every peer live, the pacer's token bucket holds 140 queries, and a counter in /v1/status can be 100 ms (40 queries) old.
 QUERY_BURST = 180
 
 
@@ -54,7 +52,7 @@ def main() -> None:
 
         windows = list(list_query_windows(samples))
         free_rows = [row for row in network.read_results() if row["kind"] == "free"]
-        late_count = sum(row["status"] != "accepted" or float(row["latency_ms"]) > LATENCY_LIMIT_MS for row in free_rows)
+        late_count = sum(row["status"] != "accepted" or float(row["latency_ms"]) > harness.LATENCY_LIMIT_MS for row in free_rows)
         verdicts = network.finish_audit(audit)
         report = {
             "role_holders": sorted(role_holders),
@@ -71,7 +69,7 @@ def main() -> None:
         }
         checks = {
             "every conflict-free transfer is accepted within 2 s": late_count == 0,
-            "no node exceeds its query cap": all(count <= QUERY_RATE * seconds + QUERY_BURST for count, seconds in windows),
+            "no node exceeds its query cap": all(count <= harness.QUERY_RATE * seconds + QUERY_BURST for count, seconds in windows),
         }
         network.write_report(report, checks | harness.check_answers(summary, verdicts))
 

@@ -67,10 +67,9 @@ def main() -> None:
             "replay": harness.summarize_replay(summary),
             "audit": verdicts,
         }
-        slowest_ms = summary["latency_ms"]["max"]
         checks = {
             "no first validator remains": {node["name"] for node in first_nodes}.isdisjoint(node["name"] for node in live_nodes),
-            "every conflict-free transfer is accepted within 2 s": slowest_ms is not None and slowest_ms <= 2000,
+            "every conflict-free transfer is accepted within 2 s": harness.meets_latency_limit(summary),
             "a retry gets its original height": (retry["status"], retry["height"]) == ("accepted", report["original_height"]),
             "a double-spend is rejected": (double_spend["status"], double_spend["winner_id"]) == ("rejected", early_row["id"]),
             "the stopped node catches up": report["catch_up_seconds"] is not None,

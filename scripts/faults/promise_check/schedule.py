@@ -39,6 +39,7 @@ class Schedule:
         self.clients.update_nodes(nodes)
         # The node that stays down, during other faults, until it is evicted.
         self.absent_node: str | None = None
+        self.drained_names: set[str] = set()
 
     def list_present_nodes(self) -> list[str]:
         return [name for name in self.clients.nodes if name != self.absent_node]
@@ -60,7 +61,9 @@ class Schedule:
         end_time = time.time()
         names = output.get("nodes", [])
         if words[0] == "up":  # It prints the document of `status`, which lists drained nodes too.
-            names = [node["name"] for node in names if node["state"] != "drained"]
+            names = [node["name"] for node in names if node["name"] not in self.drained_names]
+        elif words[0] == "drain" and process.returncode == 0:
+            self.drained_names.update(names)
         statuses = {} if words[0] == "fault" else await self.get_statuses()
         command = Command(list(words), begin_time, end_time, process.returncode, expected_exit_status, names, statuses)
         self.record_writer.write_entry(command)
