@@ -111,6 +111,35 @@ None of these changes touched a limit, the rate or a seed.
 
 The recorder uses 70 to 90% of one core, and can still fail P3 by its own lag on a saturated machine.
 
+## Second reading of the changed checks
+
+By a model that wrote neither the checks nor the product.
+
+| Change | As strict as the promise? |
+| --- | --- |
+| A and D, the recorder's failover | Yes. `check_latency` runs from the scheduled time to the first final answer, and reads nothing from the router, so a slower failover can only fail it. D's second of waiting begins only when no node is ready, and lies inside the 3 s to resume |
+| B, drained nodes after `up` | Nearly. It took `up`'s own word for which nodes were drained, so a node that `up` mislabelled went unchecked. It now skips only those that the schedule drained |
+| C, every read after a start | Yes, and stricter than before: the first read is among them |
+| `e1d11c3`, the audit's unrecorded restarts | Stricter than before. An outage begins at the request of the old process's last status, and ends when the new one serves, or after 30 s |
+| `TestMalformedInputIsCountedAndDropped` in `8ff818c` | No. An empty stream message had become valid, but replacing the input also dropped the empty datagram. The test now expects the datagram to be counted and the message not to be |
+
+Two allowances remain. Both checkers give a network 3 s to resume, which P3's wording does not. And the audit counts a node that misses its
+status requests as down, so a bug that hung over a fifth of the nodes would exempt itself from P3. `stop.py`, `turnover.py`, `growth.py`
+and `promises.py` check the 2 s without that exemption.
+
+The full-size check had these gaps:
+
+| Script | What could not fail | Now |
+| --- | --- | --- |
+| `scale.py` | Latency in the pause. A fifth of the hosts can hold over a fifth of the nodes; the audit then exempts the whole pause, and passes | With `pause` or `churn`, every conflict-free transfer must take at most 2 s |
+| | The audit also passes with P3 `unchecked` | P3 must pass |
+| | The query rate and the disk were printed only | Checked against the cap and 1 GiB |
+| | A node killed for its memory has no peak, or a new one | Every process must survive the pause. In the other phases restarts are expected, so the gap remains |
+| `record_partition.py` | A misspelled site recorded an empty cut, which leaves P4 `unchecked` | It is refused |
+
+With `--fault none`, `scale.py` does not know that a partition was made, so read P4's verdict in its report. The audit allows a healed node
+30 s, and only `partition.py` and `promises.py` check 3 s.
+
 ## Checkpoints
 
 The recorder's load never takes the log to the 128 MiB at which a node writes a checkpoint. `checkpoints.py` does, and relies on the

@@ -40,7 +40,7 @@ But a run with over a fifth of its roster lost skipped the latency check altoget
 
 ## The vector signature verifier
 
-A second reading, of the Go code and the assembly generator of the IFMA verifier, against ZIP-215, the formulas of RFC 8032 and the source of curve25519-voi. It found no defect. The generated assembly was not read, but running the generator reproduced it byte for byte. The AVX2 backend was written afterwards by this reader, so it has tests but no independent reading.
+A second reading, of the Go code and the assembly generator of the IFMA verifier, against ZIP-215, the formulas of RFC 8032 and the source of curve25519-voi. It found no defect. The generated assembly was not read, but running the generator reproduced it byte for byte. This reader wrote the AVX2 backend afterwards; the next section is its review.
 
 | Subject | Why it holds |
 | --- | --- |
@@ -54,6 +54,24 @@ A second reading, of the Go code and the assembly generator of the IFMA verifier
 | Feature detection | F, DQ, VL and IFMA cover every instruction. `x/sys/cpu` reports them only if the operating system saves the mask and ZMM registers |
 
 Three of those arguments had no test, and now do: `TestCachedInvalidEntriesStayInvalid`, `TestFullBatchOfOneEntry` and `TestAnyWordsReduceToAScalar`.
+
+## The AVX2 backend
+
+A model that wrote none of it read the generator at `c4b81d7`, and found no defect. Running the generator reproduced the assembly. Of the assembly itself, only the list of instructions was read.
+
+| Subject | Why it holds |
+| --- | --- |
+| Conversion | A tight limb is below 2^52, so ORing it into 2^52 and subtracting 2^52 is exact. Every factor in the point formulas comes from `carryLimbs` or is declared tight |
+| High part | a·b < 2^103, so a·b + 2^103 stays in the binade whose spacing is 2^51. This is the only operation that rounds |
+| Low part | 2^103 + 3·2^51 and the difference (high − 3)·2^51 are representable. The second FMA gives an integer within 2^50 of 3·2^51, where the spacing is 1 |
+| Columns | Limb 0 has 1 + 19·4 = 77 low parts and 19·5 = 95 high parts. With 64p added it lies between 50·2^50 and 397·2^50: positive, and below the loose bound of 512·2^50. The offsets cancel modulo 2^64 |
+| Carries | They are the IFMA backend's. A carry is below 2^11, so `VPMULUDQ`, which reads 32 bits, loses nothing |
+| Rounding mode | The split is exact in any mode, but rounding up could make a limb negative. Go's `abi-internal.md` fixes MXCSR at round to nearest with exceptions masked, and there is no cgo to change it. No value is denormal or NaN; `VBLENDVPD` and `VMOVMSKPD` only move bits |
+| Two passes | Each half reads and writes only its own lanes. `twiceCurveD` is read without the lane offset, and is equal in all lanes. `returnMask` shifts out all eight uninitialized bits |
+| Aliasing | Operands stay in memory until used, but `addPoint` writes `out` only after its last read of `p` and `q` |
+| Feature detection | The bodies use only AVX, AVX2 and FMA3. `x/sys/cpu` does not check the operating system for `HasFMA`, but does for `HasAVX2`, and both are required |
+
+`TestProductsAtRoundingBoundaries` gives all five limbs one value. A one-time trial mixed boundary and random limbs: 2,000,000 products and as many squares matched `math/big`.
 
 ## Not fixed
 
