@@ -111,3 +111,35 @@ At `535bd8a`, with a load average of 1 to 16. Every audit passed.
 | `partition.py --split sites` | Nothing accepted during the cut; every node resumed within 0.96 s; 112,802 pending transfers answered in 3.9 s |
 | `restart.py` | Every check passed |
 | `measure-load.sh` with `60 5000 60`, and with `--proposers 3` | p99 368 and 991 ms; conflict groups 369 and 1,001 ms; 2,269 conflicts met in rival blocks |
+
+## After the changes to failover
+
+Repeated by a model that wrote none of the product, with the default limits, timing and workload unless stated. From `partition.py` on, two ran
+at a time, and the virtual machine lost up to 45% of its time to steal. [promise-check.md](promise-check.md) has the two runs of `promises.py`, of which one
+failed. Every run below passed.
+
+| Script | Commit | Load | Result |
+| --- | --- | --- | --- |
+| `stop.py` | `a72b2b7` | 9 to 10 | Slowest 942 ms |
+| `stop.py --action kill` | `a72b2b7` | 8 to 11 | 922 ms |
+| `stop.py --rate 5000` | `a72b2b7` | 10 to 13 | 819 ms; 966 ms with the audit's probes |
+| `overload.py` | `a72b2b7` | 9 to 13 | 37,554 accepted/s, 267,127 refusals, 239 MiB. The sustainable rate was not measured again |
+| `turnover.py` | `a72b2b7` | 7 to 11 | All replaced in 36 s; slowest 383 ms |
+| `growth.py` | `31cec08` | 4 to 11 | 79 s up, 55 s down; slowest 812 ms |
+| `join.py --transfers 5000000` | `31cec08` | 4 to 14 | 4.6 to 5.0 s for one node, 9.3 s for 20 (limit 9.8); backfill at 172,413 transfers/s |
+| `partition.py --split sites` | `31cec08` | 12 to 16 | Resumed in 0.57 s; backlog answered in 6.8 s, where it had taken 3.9 |
+| `partition.py --split halves` | `31cec08` | 14 to 32 | 0.45 s; 6.6 s |
+| `partition.py --split one-site` | `31cec08` | 17 to 25 | 1.49 s; 0.35 s |
+| `restart.py` | `31cec08` | 14 to 20 | 28 starts, 1,508 responses before the first reads, all 503 |
+| `disks.py` | `31cec08` | 11 to 32 | First read after 1.5 to 2.0 s, first vote after 5.0 to 5.6 s |
+| `minority.py` | `31cec08` | 7 to 34 | Evicted after 74 s; voting 6 to 15 s after healing |
+| `snapshots.py` | `31cec08` | 7 to 34 | p99 294 ms during five snapshots, 281 ms outside |
+
+**A bug that these networks are too small to show.** `8ff818c` rounded a node's income for resending its backlog at random, to whole datagrams.
+The wait for a node's turn was then exponential, with a mean of 6 s at 2,000 validators, and the slowest node sets the tail. It was found
+by reading. `31cec08` makes the turns periodic, with a random phase. In the simulator, with 600 validators at 300 transfers/s and a
+three-way partition of 6 s, the last answer came 7.05 and 8.4 s after healing before, and 2.2 and 2.55 s after (two seeds).
+
+The fix shifted the simulator's random draws, and `TestNetworkResumesAfterAStallBeyondEveryTimeout` then failed its precondition that n0 holds
+an undecided block. That was false for 9 of 100 seeds before the fix and 11 after, and in all of them the other side held one and the
+network resumed within 3 s. The test now accepts either side; its seed and limits are unchanged. 600 seeds of `sim --roster-changes --max-nodes 20` passed.

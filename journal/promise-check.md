@@ -80,6 +80,8 @@ milliseconds, for the conflict-free transfers that P3 covers. "Lag" is the recor
 | 5 | `6f11910` | 2 | 10 to 27 | 337,978 | 337 / 700 / 926 | 49 | Passed |
 | 6 | `1eb0723` | 4 | 3 to 8 | 341,333 | 323 / 727 / 1,153 | 58 | Passed |
 | 7 | `e1cb3a9` | 5 | 9 to 21 | 333,728 | 326 / 649 / 900 | 128 | Passed |
+| 8 | `31cec08` | 11 | 11 to 25 | 371,036 | 939 / 3,685 / 4,229 | 3,394 | **Failed** `check_latency` (F) |
+| 9 | `31cec08` | 12 | 13 to 21 | 358,737 | 390 / 1,020 / 1,486 | 578 | Passed |
 
 No run found a lost or wrong final answer, two winners, two chains or a stale read. After run 2 the schedule gained the random faults,
 in place of 50 idle seconds. Without the 3 s to resume, the slowest transfer of runs 5 to 7 took 1,061, 1,529 and 1,004 ms. In runs 2 to 4 it
@@ -108,6 +110,10 @@ None of these changes touched a limit, the rate or a seed.
 - **D.** When the three-way partition healed, it moved its whole backlog to the first ready node, got 429, and resent it, falling 4 s
   behind. Counted from its first send, no late transfer took over 1,033 ms. It now gives the other nodes 1 s to resume. Run 5 repeats
   the seed, but on a much quieter machine; run 4 passed on a busier one.
+- **F, not fixed.** Run 8 shared the machine with `disks.py`, and 29,000 of 250,060 transfers were late. The recorder was saturated: in
+  most 5 s intervals its median lag was over 500 ms, and a `/readyz` took it about 50 ms instead of 4. Counted from its first send, no transfer
+  took over 1,490 ms; that is a diagnosis, and not P3, which counts from the scheduled time. Minutes later `vmstat` showed 20 to 45% steal,
+  which the load average hides. The seed was not repeated. Run 9 was planned beforehand, but ran alone because of this, at 3 to 23% steal.
 
 The recorder uses 70 to 90% of one core, and can still fail P3 by its own lag on a saturated machine.
 
