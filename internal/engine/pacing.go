@@ -87,7 +87,7 @@ func (e *Engine) observesSilence() bool { return e.now < e.pacer.evenUntil }
 // little more than it takes to earn a burst.
 func (e *Engine) getBlockInterval() time.Duration {
 	switch {
-	case e.parameters.Proposers > 1:
+	case e.parameters.Proposers > 1 && !e.awaitsRosterChange(e.tree.getTip()):
 		return racingInterval
 	case !e.usesBursts() || e.observesSilence():
 		return proposer.BlockInterval

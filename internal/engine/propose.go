@@ -38,6 +38,11 @@ func (e *Engine) noteWork() {
 	}
 }
 
+// awaitsRosterChange reports whether a roster change needs more blocks after parent to take effect.
+func (e *Engine) awaitsRosterChange(parent *treeNode) bool {
+	return parent.height < e.proposal.eagerUntil
+}
+
 // isChainFull reports whether the preferred chain has reached a cap on undecided work.
 func (e *Engine) isChainFull() bool {
 	transferCount := 0
@@ -65,7 +70,7 @@ func (e *Engine) proposeBlock() {
 		parent, followsLeader = e.chooseRivalParent()
 	}
 	busyAt, idleAt := e.computeProposalTimes(parent, followsLeader)
-	isEager := parent.height < p.eagerUntil
+	isEager := e.awaitsRosterChange(parent)
 	if isDue := e.isDue(idleAt) || (p.hasWork || isEager) && e.isDue(busyAt); !isDue {
 		return
 	}

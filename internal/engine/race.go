@@ -12,7 +12,8 @@ import (
 // A challenger proposes its site's transfers once, in a rival to the leader's block. If all of them
 // repeated each other's, the relay would carry every transfer five times (journal/racing-proposers.md).
 const (
-	// racingInterval is the block interval of a race, in which three blocks share the relay.
+	// racingInterval is the block interval of a race, in which three blocks share the relay. It does
+	// not apply while a roster change is waiting for blocks.
 	racingInterval = 150 * time.Millisecond
 	// leaderTimeout is how long a challenger leaves a height to the leader after a challenger's block.
 	// The leader's blocks are the largest and slowest, and would otherwise lose every race.
