@@ -114,7 +114,7 @@ At `535bd8a`, with a load average of 1 to 16. Every audit passed.
 
 ## After the changes to failover
 
-Repeated by a model that wrote none of the product, with the default limits, timing and workload unless stated. From `partition.py` on, two ran
+Repeated by a model that wrote none of the product, with the default limits, timing and workload unless stated. From `partition.py` to `snapshots.py`, two ran
 at a time, and the virtual machine lost up to 45% of its time to steal. [promise-check.md](promise-check.md) has the two runs of `promises.py`, of which one
 failed. Every run below passed.
 
@@ -134,6 +134,8 @@ failed. Every run below passed.
 | `disks.py` | `31cec08` | 11 to 32 | First read after 1.5 to 2.0 s, first vote after 5.0 to 5.6 s |
 | `minority.py` | `31cec08` | 7 to 34 | Evicted after 74 s; voting 6 to 15 s after healing |
 | `snapshots.py` | `31cec08` | 7 to 34 | p99 294 ms during five snapshots, 281 ms outside |
+| `soak.py --seconds 420 --stall-seconds 180` | `31cec08` | 19 to 36 | Shortened for lack of time. 231 MiB of memory, 307 MiB of disk; backlog cleared in 50 s. Slowest covered transfer 1,807 ms, sent 10 s after healing; the earlier full run had 1,058 ms. Not traced |
+| `churn.py --seconds 210` | `31cec08` | 23 to 66 | Shortened likewise. 210 of 210 actions; slowest 1,009 ms |
 
 **A bug that these networks are too small to show.** `8ff818c` rounded a node's income for resending its backlog at random, to whole datagrams.
 The wait for a node's turn was then exponential, with a mean of 6 s at 2,000 validators, and the slowest node sets the tail. It was found
