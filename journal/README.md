@@ -9,6 +9,8 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [membership](membership.md) | The roster as chain state |
 | | [failure-detection](failure-detection.md) | Heartbeat counters in the polls |
 | | [transfer-path](transfer-path.md) | Collectors, the relay tree and transfer IDs |
+| | [failover](failover.md) | What happens in the second after a fifth of the validators stop |
+| | [racing-proposers](racing-proposers.md) | A leader and challengers |
 | Validator | [ledger](ledger.md) | Unordered nonces and their caps |
 | | [storage](storage.md) | The log, the history index and recovery |
 | | [state-sync](state-sync.md) | Snapshots, catching up and backfill |
@@ -17,6 +19,7 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | Speed | [roofline](roofline.md), [baseline](baseline.md) | The hardware limits, and the first measurement |
 | | [poll-timing](poll-timing.md) | One burst of rounds for each block |
 | | [signature-verification](signature-verification.md) | Vectorized batch verification |
+| | [small-machines](small-machines.md) | The proposer's and the relay's load on one core |
 | | [cpu](cpu.md) | What each change to a validator's CPU time gained |
 | Tools | [launcher](launcher.md) | Processes, ports and agents, from one host to 1,000 |
 | | [client-failover](client-failover.md), [load-generation](load-generation.md) | The transfer stream, failover and open-loop load |

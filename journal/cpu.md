@@ -63,8 +63,8 @@ background load and with unrelated commits between them).
 
 ## What is left
 
-**Without IFMA the goal is missed:** 23 µs against 18. Signatures are 13.4 of them. The next steps would be a cache of
-decompressed keys and AVX2 decompression. Neither was tried.
+**Without IFMA the goal was missed:** 23 µs against 18, of which signatures were 13.4. An AVX2 backend then brought it to 12.3 µs
+([signature-verification.md](signature-verification.md)).
 
 **The demo** takes 55 s on two Zen 3 cores with an empty build cache (one run), which leaves 5 s. Compiling is 40 to 43 s of that,
 for about 340 packages, 220 of them from the standard library. Nothing was removed.

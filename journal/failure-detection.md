@@ -24,3 +24,5 @@ break the promise. Counting received packets would leave an isolated node trusti
 
 We had expected bursts to add 150 ms. They added more, for two reasons. Gossip moves only two or three hops in each burst, so a paused node's last counter keeps
 arriving, and restarting timers, for several bursts. And the first suspicions make bursts larger, which lengthened the timeout for the rest.
+
+A shorter timeout while rounds go unanswered later cut the 650 ms to about 530 ([failover.md](failover.md)).

@@ -39,7 +39,7 @@ See [poll-timing.md](poll-timing.md).
 
 The ledger, log and index together take 1.3 µs of their budget of 3. Only the first limit is the
 hardware's; those for system calls are this virtual machine's unit costs times the fewest calls.
-Without IFMA, signatures take 13.4 µs in a benchmark, of 23 µs in all.
+With AVX2 instead of IFMA, signatures take 4.3 µs in a benchmark, of 12.3 µs in all.
 
 ## Packets
 

@@ -1,7 +1,9 @@
 # Runs on many machines
 
-[docs/performance.md](../docs/performance.md) has today's figures and the method. This lists every run, in order. All used four-core virtual machines, agents, three
+[docs/performance.md](../docs/performance.md) has today's figures and the method. This lists every run, in order. All used virtual machines, agents, three
 sites at 30, 50 and 70 ms, 1,000,000 accounts and 3% double-spends. Latencies are p50 / p99 / slowest in milliseconds, for conflict-free transfers.
+
+## Four-core machines
 
 | Commit | Validators, machines, MTU | Run | Result |
 | --- | --- | --- | --- |
@@ -30,13 +32,37 @@ One audit of the 180 s run overlapped the pause that followed, and reported the 
 We expected the proposer's fan-in, the start-up stampede or the address gossip to break at 2,000 validators. None did. What bounds the size is the machines'
 network stack: a validator's process uses 6% of a core, while a machine with eight of them is 57% busy, seen from outside.
 
-## Open
+After that power loss on 250 machines, validators served again about 9 s after their agents. The audit had counted them as up after 3 s; it now uses the time at which each first served
+([promise-check.md](promise-check.md) has the review). In the full-size check below they served within 1.8 s.
 
-- After the power loss on all 250 machines, validators served again about 9 s after their agents were restarted. The audit counted a node that the launcher had not
-  started as up 3 s after its process began, and blamed the transfers sent in between. It now takes the time at which the node first served from its status, and
-  at most 30 s after the process began, as for the launcher's starts. A run of 504 validators passes with that, but the full-size run has not been repeated, so its P3 failure
-  stands. We have not broken the 9 s down.
-- When a stall ends, tens of thousands of answers reach a remote load generator at once. It then misses its 500 ms deadline, and `replay` moves its transfers to
-  the others and warns. No answer is lost, but the latency of that phase includes the delay.
-- The slowest transfer with a fifth paused is 1.2 to 1.9 s, against a target of 1.5 s. In the simulator the worst case is a paused proposer: 650 ms to detect it, then
-  a decision with five rounds in each phase.
+## Rehearsals of the full-size check
+
+| Validators, machines | Run | Result |
+| --- | --- | --- |
+| 12 to 18, 6 | Steady; a host paused; churn; power loss on all | Pass |
+| | Three-way partition | **P3 failed**, 24 s, with three or four validators on a core |
+| 240, 120 of one core | Every phase but power loss and the cut site, several times | They led to [failover.md](failover.md), [racing-proposers.md](racing-proposers.md) and [small-machines.md](small-machines.md), which list them |
+
+## The full-size check on 995 one-core machines and an archive host (`a72b2b7`)
+
+Generating the 50 million transfers took 268 s, and `up` 32 s. Applying a partition to all machines took 21 s, so a cut planned for 20 s stalled the network for about 45.
+
+| Phase | Result |
+| --- | --- |
+| Three proposers, on a chain of their own | Warm-up 5,280 / 17,465 / 33,010; then 6,038 / 27,951 / 54,641. **P3 failed** |
+| Steady | Warm-up 844 / 1,492 / 1,777; then 717 / 2,060 / 31,783. **P3 failed**. The slowest of a typical second took 1.0 s. The 32 s were the backlog's random turns, fixed in `31cec08` |
+| 198 hosts paused | 736 / 1,069 / 1,297. P3 passes. P2 is `unchecked`: one node was four blocks past the end of the reference chain that the audit had read. The next audit compared it |
+| Three-way partition, then power loss on a fifth and on all, in one load | 1,739 of 750,000 were still pending 90 s after the load. **P3 failed**, 152 s. P1, P2, P4 and P5 pass, but P5 covered no first read after the restart |
+
+We expected the step from 120 machines to 995 to cost one relay hop. It also raised the cost of every packet, and left no capacity for a backlog. Churn and the cut site were not run, to keep
+machine time for a second check.
+
+## The full-size check on 250 four-core machines (`158c6b3`)
+
+[docs/performance.md](../docs/performance.md) has the table. Generating took 163 s and `up` 4.9 s. Each phase ran once, after a warm-up of 4 s for each network (p99 1,166 and 670 ms).
+
+The load generators had two cores each and the operator's machine four, half of what they had in the first check. They sent 58 to 201 ms late at p99, against 3 to 5 ms there, and that counts as latency.
+
+**The three-way partition failed P3**: three seconds after healing, some transfers took up to 2,133 ms. Blocks were being accepted on time. For 1.4 s a part of the answers and of the new
+transfers stood still and then arrived together, and the send lag reached 811 ms at p99, so we suspect a load generator. Its client had also moved transfers 2,866 times, mostly, by our reading, from nodes that were only
+150 ms behind, and the next node takes such a backlog for new transfers. Old transfers now stay with such a node. That change has not run at this size, so the failure stands.

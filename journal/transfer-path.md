@@ -15,15 +15,14 @@ relay may cost only a few hundred milliseconds.
 | Losers and retries | Included and rejected; filtered by the proposer | Filtered. The entry validator answers from the winner's block, so a transfer never has two heights. |
 
 `--proposers N` is off by default because it only costs: p99 940 ms against 483 ms, and a fifth more CPU ([baseline.md](baseline.md)). It exists so
-that a rehearsal exercises Snowball. A racer builds a rival to any tip at a height where it has not proposed; letting each build on its
-preferred tip would, by our reading, have produced a faster chain with few rivals.
+that a rehearsal exercises Snowball ([racing-proposers.md](racing-proposers.md)).
 
 ## What went wrong
 
 - **The relay missed a ninth of each site.** A node relayed each block once, so a site's two roots each dropped the range that the other
   delegated to it. Fetching hid this, until a simulated node showed one fetch for every block. Duplicates are now recognized by duty. With
-  bursts of polls, that alone took a block's median from 322 to 254 ms at 300 validators. The price is duplicates in the first range: the busiest
-  of 2,000 validators sends 11 MB/s, about 27 copies of each block. That is constant in the roster's size, and we have not reduced it.
+  bursts of polls, that alone took a block's median from 322 to 254 ms at 300 validators. The price was duplicates in the first range: the busiest
+  of 2,000 validators sent 11 MB/s, about 27 copies of each block, until [small-machines.md](small-machines.md).
 - **A stall's backlog broke the promise after it.** After a power loss on six machines, transfers sent once the network was back took up to
   2.7 s, behind 58,000 older ones. Transfers older than 2 s now yield, in the client and at the proposer. In the simulator, behind
   100,000, new ones take at most 1.6 s. A stalled node also keeps a quarter of its pending set free.
