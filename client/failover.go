@@ -85,8 +85,13 @@ func (p *Pool) checkStreams(now time.Time) {
 	p.recordHeights(now)
 	resendTargets := p.selectTargets(now)
 	for _, open := range p.streams {
-		if open.heldCount > 0 && len(p.usable) > 0 && !p.isUsable(open) && !open.isBehindWithBacklog() {
-			p.releaseSubmissions(open)
+		switch {
+		case open.heldCount == 0 || len(p.usable) == 0 || p.isUsable(open):
+		case !open.isOnlyBehind():
+			p.releaseSubmissions(open, 0)
+		case open.heldCount <= maxMovedWhenBehind:
+			// The backlog stays, since another node would take it for new transfers and not let it yield.
+			p.releaseSubmissions(open, now.Sub(p.createdAt)-backlogAge)
 		}
 	}
 	if needsTargets || len(p.queue)+len(p.backlog) > 0 {
@@ -179,10 +184,8 @@ func (p *Pool) isUsable(s *stream) bool {
 	return s.isCurrent() || !p.hasCurrentNode && (s.health == HealthServing || s.health == HealthStalled || s.health == HealthLagging)
 }
 
-// isBehindWithBacklog reports whether s is only behind, and holds too many transfers to move them.
-func (s *stream) isBehindWithBacklog() bool {
-	return s.isBehind && !s.isSilent && s.health == HealthServing && s.heldCount > maxMovedWhenBehind
-}
+// isOnlyBehind reports whether the node of s trails the others but is otherwise healthy.
+func (s *stream) isOnlyBehind() bool { return s.isBehind && !s.isSilent && s.health == HealthServing }
 
 func (s *stream) isCurrent() bool { return s.health == HealthServing && !s.isBehind }
 
@@ -328,16 +331,18 @@ func (p *Pool) startWrite(s *stream, now time.Time) {
 	}
 }
 
-// releaseSubmissions queues the transfers that s holds. Its late answers to them still count.
-func (p *Pool) releaseSubmissions(s *stream) {
-	if s.heldCount > 0 && p.ctx.Err() == nil {
-		p.stats.Failovers++
-	}
+// releaseSubmissions queues the transfers that s holds and that were submitted at or after since.
+// Its late answers to them still count.
+func (p *Pool) releaseSubmissions(s *stream, since time.Duration) {
+	previousCount := s.heldCount
 	for _, entry := range s.unanswered {
-		if entry.holder == s {
+		if entry.holder == s && entry.submittedAt >= since {
 			p.releaseHolder(entry)
 			p.queue = append(p.queue, entry)
 		}
+	}
+	if s.heldCount < previousCount && p.ctx.Err() == nil {
+		p.stats.Failovers++
 	}
 }
 

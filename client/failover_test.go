@@ -144,6 +144,20 @@ func TestNodeThatIsBehindKeepsALargeBacklog(t *testing.T) {
 	require.Zero(t, p.stats.Resent)
 }
 
+func TestNodeThatIsBehindKeepsItsOldTransfers(t *testing.T) {
+	t.Parallel()
+	p := newScriptedPool(t, 3)
+	old := p.submitTo(p.streams[0])
+	p.submitTo(p.streams[1])
+	p.submitTo(p.streams[2])
+	p.advance(backlogAge)
+	recent := p.submitTo(p.streams[0])
+	p.getHeight = func(index int) (uint64, bool) { return uint64(1 + index), true }
+	p.advance(time.Second)
+	require.Same(t, p.streams[0], old.holder)
+	require.NotSame(t, p.streams[0], recent.holder)
+}
+
 func TestFirstNodeToRecoverFromAStallDoesNotGetEveryTransfer(t *testing.T) {
 	t.Parallel()
 	p := newScriptedPool(t, 10)

@@ -66,7 +66,8 @@ type PoolStats struct {
 // connection breaks, if it is silent for SilenceTimeout, if it is not serving while another node
 // is, or if it lacks a block that most nodes had SilenceTimeout minus 100 ms ago. Its transfers are
 // then resent through nodes that have been heard from since, and the first final answer from any
-// node counts. A node that refuses for lack of capacity gets nothing for the delay that it names,
+// node counts. Transfers older than 2 s stay with a node that only lacks a block.
+// A node that refuses for lack of capacity gets nothing for the delay that it names,
 // and then a slowly growing share. The Pool never gives up on a transfer: only Close ends the wait.
 type Pool struct {
 	options   PoolOptions

@@ -97,7 +97,7 @@ func (p *Pool) runNode(ctx context.Context, target *node) {
 func (p *Pool) removeStream(s *stream, err error) (retryAfter time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.releaseSubmissions(s)
+	p.releaseSubmissions(s, 0)
 	s.node.lastError = fmt.Errorf("node %s: %w", s.node.Name, err)
 	if s.node.stream != nil {
 		s.node.stream = nil
