@@ -64,5 +64,13 @@ machine time for a second check.
 The load generators had two cores each and the operator's machine four, half of what they had in the first check. They sent 58 to 201 ms late at p99, against 3 to 5 ms there, and that counts as latency.
 
 **The three-way partition failed P3**: three seconds after healing, some transfers took up to 2,133 ms. Blocks were being accepted on time. For 1.4 s a part of the answers and of the new
-transfers stood still and then arrived together, and the send lag reached 811 ms at p99, so we suspect a load generator. Its client had also moved transfers 2,866 times, mostly, by our reading, from nodes that were only
-150 ms behind, and the next node takes such a backlog for new transfers. Old transfers now stay with such a node. That change has not run at this size, so the failure stands.
+transfers stood still and then arrived together, and the send lag reached 811 ms at p99, so we first suspected a load generator. Its client had also moved transfers 2,866 times. It moves them from any node that is
+150 ms behind, and the next node takes such a backlog for new transfers. Old transfers now stay with such a node. On one busy machine, with 150 validators at 5,000/s and a
+three-way cut of 12 s, run alternately:
+
+| Client | Slowest transfer that P3 covers, ms | Resends |
+| --- | --- | --- |
+| Before | 962, **2,518**, 1,958 | 15,851, 55,692, 38,930 |
+| After | 1,435, 1,019, 946 | 17,007, 17,532, 14,455 |
+
+So the failure reproduces without a remote generator, and the change removes it there. It has not run at full size, where the failure therefore stands.

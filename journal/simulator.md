@@ -28,12 +28,24 @@ that precedes the last wipe.
 
 The same seed shows that a wiped node which is drained before it rejoins exits with its old key still in the roster, until that is evicted. Two of the four keys were such.
 
+## After the changes to failover and racing
+
+The simulator now charges two round trips for a stream's first message. 100,098 seeds with a fixed roster passed at `158c6b3`. Of as many with roster changes, two failed:
+
+| Seed | What happened | Outcome |
+| --- | --- | --- |
+| 98598 | 14 roster changes, one every 32 blocks, did not finish in a minute, because racing had slowed the blocks | Fixed in `1fdb0cd`. The 100,000 seeds were repeated |
+| 29455 | Three founders. Two joiners were wiped, the second 0.7 s before its join was proposed, and a cut-off founder was evicted in between. Two of the four keys were then lost, so the chain needs `recover` | Still fails |
+
+The harness excuses such a stall only if the blocks proposed before the last wipe imply it. A proposer cannot know that a joiner died after asking. Deferring joins while a member is silent
+would prevent this case, but would also keep a roster of three with one dead member from ever taking a replacement. We changed neither the engine nor the harness.
+
 ## Against the design's model
 
-The model decides one block with evenly paced rounds. The engine is shown as first written, with the same pacing, and today. All are for 2,000
+The model decides one block with evenly paced rounds. The engine is shown as first written, with the same pacing, and with bursts, before [failover.md](failover.md). All are for 2,000
 validators: a block's median / worst in milliseconds.
 
-| Case | Model | Evenly paced engine | Today |
+| Case | Model | Evenly paced engine | With bursts |
 | --- | --- | --- | --- |
 | Healthy | 520 / 582 | 460 / 535 | 257 / 289 |
 | Split | 839 / 1,125 | 775 / 981 | 435 / 493 |
@@ -48,6 +60,6 @@ validators: a block's median / worst in milliseconds.
 | Classic, 20% paused | 13,926 / over 30,000 | | 3,075 / 4,496 |
 
 Three differences are expected. The engine suspects paused peers after half a second, which the model's "not yet suspected" never does. Two racing
-proposers split the vote evenly only when their blocks happen to arrive together, so the split rows depend on the seed (today's is not a gain from
+proposers split the vote evenly only when their blocks happen to arrive together, so the split rows depend on the seed (the last column's is not a gain from
 bursts, which racing does not use). And the classic rule with a fifth paused takes 3 s, not 14 s, most likely because it shares the engine's catch-up: once one
 lucky validator has finalized a block, those a second behind import it. We did not confirm that by turning catch-up off.
