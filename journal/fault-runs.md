@@ -115,7 +115,7 @@ At `535bd8a`, with a load average of 1 to 16. Every audit passed.
 ## After the changes to failover
 
 Repeated by a model that wrote none of the product, with the default limits, timing and workload unless stated. From `partition.py` to `snapshots.py`, two ran
-at a time, and the virtual machine lost up to 45% of its time to steal. [promise-check.md](promise-check.md) has the two runs of `promises.py`, of which one
+at a time, and the virtual machine lost up to 45% of its time to steal. [promise-check.md](promise-check.md) has the two runs of `promises.py` at `31cec08`, of which one
 failed. Every run below passed.
 
 | Script | Commit | Load | Result |
@@ -145,3 +145,14 @@ three-way partition of 6 s, the last answer came 7.05 and 8.4 s after healing be
 The fix shifted the simulator's random draws, and `TestNetworkResumesAfterAStallBeyondEveryTimeout` then failed its precondition that n0 holds
 an undecided block. That was false for 9 of 100 seeds before the fix and 11 after, and in all of them the other side held one and the
 network resumed within 3 s. The test now accepts either side; its seed and limits are unchanged. 600 seeds of `sim --roster-changes --max-nodes 20` passed.
+
+## After the fixes to racing and to the client's backlog
+
+At `fd1b989`, by a model that wrote none of the product. Each script ran once, one after the other, with the default limits. The only other load was
+at most one core of a simulator at the lowest priority. Every check passed.
+
+| Script | Load | Result |
+| --- | --- | --- |
+| `promises.py --seed 11` | 6 to 25 | Slowest 1,509 ms. Run 10 in [promise-check.md](promise-check.md) |
+| `partition.py --split sites` | 4 to 6 | Nothing accepted during the cut; resumed in 0.53 s; 112,799 pending transfers answered in 6.45 s; slowest covered transfer 361 ms |
+| `stop.py --rate 5000` | 9 to 16 | p99 695 ms; slowest 1,108 ms, where `a72b2b7` had 819. The seeds differ, and the difference was not traced. At most 414 queries a second over 10 s |

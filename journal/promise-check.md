@@ -82,10 +82,15 @@ milliseconds, for the conflict-free transfers that P3 covers. "Lag" is the recor
 | 7 | `e1cb3a9` | 5 | 9 to 21 | 333,728 | 326 / 649 / 900 | 128 | Passed |
 | 8 | `31cec08` | 11 | 11 to 25 | 371,036 | 939 / 3,685 / 4,229 | 3,394 | **Failed** `check_latency` (F) |
 | 9 | `31cec08` | 12 | 13 to 21 | 358,737 | 390 / 1,020 / 1,486 | 578 | Passed |
+| 10 | `fd1b989` | 11 | 6 to 25 | 334,309 | 338 / 739 / 1,509 | 42 | Passed |
 
 No run found a lost or wrong final answer, two winners, two chains or a stale read. After run 2 the schedule gained the random faults,
 in place of 50 idle seconds. Without the 3 s to resume, the slowest transfer of runs 5 to 7 took 1,061, 1,529 and 1,004 ms. In runs 2 to 4 it
 took 2.4 to 5.0 s; in runs 2 and 3, where we looked, most of that was lag.
+
+Run 10 is the check after the last fixes (`1fdb0cd`, `f761051`), made once. It has run 8's seed, but the machine was about 85% idle with at most 1%
+steal, and neither fix addresses the recorder's lag. So it agrees with diagnosis F, and run 8's failure stands. Its slowest transfer came during a
+random partition; without the 3 s to resume, the slowest took 1,946 ms. The recorder has its own client, so the run does not exercise `f761051`.
 
 ### Faults of the system
 
@@ -113,7 +118,7 @@ None of these changes touched a limit, the rate or a seed.
 - **F, not fixed.** Run 8 shared the machine with `disks.py`, and 29,000 of 250,060 transfers were late. The recorder was saturated: in
   most 5 s intervals its median lag was over 500 ms, and a `/readyz` took it about 50 ms instead of 4. Counted from its first send, no transfer
   took over 1,490 ms; that is a diagnosis, and not P3, which counts from the scheduled time. Minutes later `vmstat` showed 20 to 45% steal,
-  which the load average hides. The seed was not repeated. Run 9 was planned beforehand, but ran alone because of this, at 3 to 23% steal.
+  which the load average hides. The seed was not repeated at that commit. Run 9 was planned beforehand, but ran alone because of this, at 3 to 23% steal.
 
 The recorder uses 70 to 90% of one core, and can still fail P3 by its own lag on a saturated machine.
 
