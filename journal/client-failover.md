@@ -105,3 +105,6 @@ before, and 121, 120 and 101 µs after.
 (three). We guessed that nodes which trail while they execute the backlog lose it to the others, so a node that holds over 256 transfers now keeps them. That gave
 7.4, 7.9 and 7.9 s, and 18,000 to 96,000 resends against 58,000 to 83,000, so it was not the cause. The rule stays as a bound on that work. The other candidate,
 not tested, is that a resumed node refuses the new stream for a second while it confirms its height.
+
+Two later changes keep a stall's backlog with its nodes: [small-machines.md](small-machines.md) has the first, and [scale-runs.md](scale-runs.md) the second. A backlog
+that does move, from a silent or stalled node or after a 429, still looks new to the next node, since a submission carries no age.

@@ -63,7 +63,8 @@ changes earlier. At 2,000 validators the pause took 1,260 and 1,297 ms, but one 
 last percent 700 ms later, so a few nodes or a load generator were late, not the decision; we did not find which.
 
 **The cost.** Completing a short burst leaves a node in debt to the query rate, which the interval's 3% of slack repays over many seconds. Until then its rounds are spread out.
-Two seconds after the failure, at 2,000 simulated validators, the p99 is 765 ms instead of 677 with a fifth suspected, and 1,466 instead of 1,095 with a site lost. We accepted that for
+Two seconds after the failure, at 2,000 simulated validators, the p99 is 765 ms instead of 677 with a fifth suspected, and 1,466 instead of 1,095 with a site lost. One seed also took 1,656 ms instead of 684 to accept the blocks left by a
+three-way partition, perhaps because backups on each side now have work and propose rivals. We accepted that for
 the slowest transfer's sake. More slack while bursts are large would repay it sooner, and was not tried.
 
 What is left is the sum of three waits: 400 ms until clients and validators have given up on the silent nodes, one block interval, and about 550 ms to collect

@@ -42,6 +42,7 @@ After that power loss on 250 machines, validators served again about 9 s after t
 | 12 to 18, 6 | Steady; a host paused; churn; power loss on all | Pass |
 | | Three-way partition | **P3 failed**, 24 s, with three or four validators on a core |
 | 240, 120 of one core | Every phase but power loss and the cut site, several times | They led to [failover.md](failover.md), [racing-proposers.md](racing-proposers.md) and [small-machines.md](small-machines.md), which list them |
+| | 10,000/s and 15,000/s, after the change to the relay | 468 / 614 / 709; the collapse in [small-machines.md](small-machines.md) |
 
 ## The full-size check on 995 one-core machines and an archive host (`a72b2b7`)
 
@@ -60,6 +61,7 @@ machine time for a second check.
 ## The full-size check on 250 four-core machines (`158c6b3`)
 
 [docs/performance.md](../docs/performance.md) has the table. Generating took 163 s and `up` 4.9 s. Each phase ran once, after a warm-up of 4 s for each network (p99 1,166 and 670 ms).
+A last replay of 12 s at 10,000/s gave 463 / 683 / 856, and passed.
 
 The load generators had two cores each and the operator's machine four, half of what they had in the first check. They sent 58 to 201 ms late at p99, against 3 to 5 ms there, and that counts as latency.
 
