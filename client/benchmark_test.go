@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/api/apitest"
-	"rowena.example/snownet/internal/clock/clocktest"
+	"rowena.example/snownet/internal/node/api/apitest"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
 // The benchmarks run their nodes in a child process, so that each side's CPU time is its own.

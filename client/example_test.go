@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/api/apitest"
+	"rowena.example/snownet/internal/node/api/apitest"
 )
 
 func ExampleClient_Submit() {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/api/apitest"
-	"rowena.example/snownet/internal/clock/clocktest"
+	"rowena.example/snownet/internal/node/api/apitest"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
 // longSilence keeps a slow test machine from causing failovers in tests that are not about silence.

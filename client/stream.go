@@ -15,7 +15,7 @@ import (
 	"slices"
 	"time"
 
-	"rowena.example/snownet/internal/clock"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 const (

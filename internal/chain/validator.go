@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"rowena.example/snownet/internal/wire"
+	"rowena.example/snownet/internal/chain/wire"
 )
 
 // MaxNameLength bounds a node's name and its site's name, in bytes.

@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/agent"
-	"rowena.example/snownet/internal/audit"
-	"rowena.example/snownet/internal/cluster"
-	"rowena.example/snownet/internal/generate"
-	"rowena.example/snownet/internal/host"
-	"rowena.example/snownet/internal/recovery"
-	"rowena.example/snownet/internal/replay"
+	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/operator/agent"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/generate"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/recovery"
+	"rowena.example/snownet/internal/verify/audit"
 )
 
 // agentTasks lists all the tasks that an agent runs.

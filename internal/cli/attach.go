@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/cluster"
+	"rowena.example/snownet/internal/operator/cluster"
 )
 
 func newAttachCommand(app *application) *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/audit"
+	"rowena.example/snownet/internal/verify/audit"
 )
 
 const defaultAuditTimeout = 30 * time.Minute

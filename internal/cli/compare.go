@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/report"
+	"rowena.example/snownet/internal/verify/report"
 )
 
 // maxCompareThreshold catches a percentage that was given instead of a share.

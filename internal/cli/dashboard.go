@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/cluster"
-	"rowena.example/snownet/internal/dashboard"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/dashboard"
 )
 
 // minPollInterval is the interval at which a node refreshes its status.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"rowena.example/snownet/internal/clock/clocktest"
-	"rowena.example/snownet/internal/host/hosttest"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
 func TestDashboardShowsRealTrafficAndConflicts(t *testing.T) {

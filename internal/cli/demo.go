@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/audit"
-	"rowena.example/snownet/internal/cluster"
-	"rowena.example/snownet/internal/replay"
+	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/verify/audit"
 )
 
 // The demo grows with the machine: 3 nodes and 500 transfers/s on 2 cores, up to 12 and 2,000.

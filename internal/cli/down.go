@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/cluster"
+	"rowena.example/snownet/internal/operator/cluster"
 )
 
 func newDownCommand(app *application) *cobra.Command {

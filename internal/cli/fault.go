@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/cluster"
-	"rowena.example/snownet/internal/host"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
 )
 
 func newFaultCommand(app *application) *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/generate"
+	"rowena.example/snownet/internal/operator/generate"
 )
 
 const generateProgressInterval = 2 * time.Second

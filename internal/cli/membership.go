@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/cluster"
+	"rowena.example/snownet/internal/operator/cluster"
 )
 
 // membershipTimeout allows for an archive's history to be copied, and for large roster changes.

@@ -17,7 +17,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"rowena.example/snownet/internal/node"
-	"rowena.example/snownet/internal/store"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/store"
 )
 
 func newNodeCommand(app *application) *cobra.Command {
@@ -56,7 +57,7 @@ stop the node gracefully, and SIGHUP makes it read its control file again.`,
 	return command
 }
 
-func runNode(app *application, command *cobra.Command, config node.Config, hangups <-chan os.Signal) (err error) {
+func runNode(app *application, command *cobra.Command, config nodeconfig.Config, hangups <-chan os.Signal) (err error) {
 	logger, closeLog, err := node.OpenLog(config, app.stderr)
 	if err != nil {
 		return err
@@ -87,10 +88,10 @@ func runNode(app *application, command *cobra.Command, config node.Config, hangu
 	return validator.Run(ctx)
 }
 
-// nodeFlags holds a flag for each field of node.Config, named after the field's JSON key.
+// nodeFlags holds a flag for each field of nodeconfig.Config, named after the field's JSON key.
 type nodeFlags struct {
 	configFile   string
-	config       node.Config
+	config       nodeconfig.Config
 	roundTripsMs map[string]string
 }
 
@@ -113,16 +114,16 @@ func (f *nodeFlags) register(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&config.BootstrapAddresses, "bootstrap-addresses", nil, "peer `addresses` of other nodes; one live node is enough")
 	flags.BoolVar(&config.Archive, "archive", false, "keep and backfill all history")
 	flags.Int64Var(&config.RetentionBytes, "retention-bytes", store.DefaultRetentionBytes, "size limit of the history")
-	flags.Float64Var(&config.BackfillMiBPerSecond, "backfill-mib-per-second", node.DefaultBackfillMiBPerSecond, "rate limit for an archive node's download of older history; other nodes use an eighth")
+	flags.Float64Var(&config.BackfillMiBPerSecond, "backfill-mib-per-second", nodeconfig.DefaultBackfillMiBPerSecond, "rate limit for an archive node's download of older history; other nodes use an eighth")
 	flags.Uint64Var(&config.MinBackfillHeight, "min-backfill-height", 0, "download no history below this `height`, unless the node is an archive")
 	flags.BoolVar(&config.DisableBackfill, "disable-backfill", false, "download no older history")
 	flags.StringVar(&config.PprofAddress, "pprof-address", "", "loopback `ip:port` for Go profiles (default: none)")
-	flags.Float64Var(&config.ReceiveIntervalMs, "receive-interval-ms", node.DefaultReceiveIntervalMs, "read datagrams at most this often; less costs CPU and more costs latency")
+	flags.Float64Var(&config.ReceiveIntervalMs, "receive-interval-ms", nodeconfig.DefaultReceiveIntervalMs, "read datagrams at most this often; less costs CPU and more costs latency")
 	flags.StringToStringVar(&f.roundTripsMs, "emulated-round-trip-ms", nil, "round trips to emulate, as `site=ms,...`")
 }
 
 // buildConfig returns the file's configuration, overridden by the flags that were given.
-func (f *nodeFlags) buildConfig(flags *pflag.FlagSet) (config node.Config, err error) {
+func (f *nodeFlags) buildConfig(flags *pflag.FlagSet) (config nodeconfig.Config, err error) {
 	if f.configFile != "" {
 		data, err := os.ReadFile(f.configFile)
 		if err != nil {

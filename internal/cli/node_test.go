@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"rowena.example/snownet/internal/node"
+	"rowena.example/snownet/internal/node/nodeconfig"
 )
 
 func writeNodeConfig(t *testing.T, extraFields string) string {
@@ -27,9 +27,9 @@ func writeNodeConfig(t *testing.T, extraFields string) string {
 func TestNodeHasFlagForEveryField(t *testing.T) {
 	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
 	new(nodeFlags).register(flags)
-	for field := range reflect.TypeFor[node.Config]().Fields() {
+	for field := range reflect.TypeFor[nodeconfig.Config]().Fields() {
 		if flags.Lookup(formatNodeFlagName(field)) == nil {
-			t.Errorf("node.Config.%s has no flag --%s", field.Name, formatNodeFlagName(field))
+			t.Errorf("nodeconfig.Config.%s has no flag --%s", field.Name, formatNodeFlagName(field))
 		}
 	}
 }

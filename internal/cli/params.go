@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/snow"
+	"rowena.example/snownet/internal/protocol/snow"
 )
 
 // addRuleFlags adds the flags that override the consensus rule's default parameters.

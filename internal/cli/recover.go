@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/cluster"
-	"rowena.example/snownet/internal/recovery"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/recovery"
 )
 
 const recoverTimeout = 15 * time.Minute

@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/cluster"
+	"rowena.example/snownet/internal/operator/cluster"
 )
 
 func newReleaseCommand(app *application) *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/cluster"
-	"rowena.example/snownet/internal/replay"
+	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/operator/cluster"
 )
 
 func newReplayCommand(app *application) *cobra.Command {

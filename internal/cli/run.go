@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/cluster"
-	"rowena.example/snownet/internal/report"
-	"rowena.example/snownet/internal/scenario"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/verify/report"
+	"rowena.example/snownet/internal/verify/scenario"
 )
 
 // runResult is the record of a rehearsal, with the location of its files.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/sim"
+	"rowena.example/snownet/internal/verify/sim"
 )
 
 // maxSimulatedNodes needs about 10 GiB of memory.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/cluster"
+	"rowena.example/snownet/internal/operator/cluster"
 )
 
 const snapshotSaveTimeout = 2 * time.Minute

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/trace"
+	"rowena.example/snownet/internal/load/trace"
 )
 
 func newTraceCommand(app *application) *cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/cluster"
-	"rowena.example/snownet/internal/replay"
+	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/operator/cluster"
 )
 
 const accountCommandTimeout = 30 * time.Second

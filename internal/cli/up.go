@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/cluster"
-	"rowena.example/snownet/internal/node"
-	"rowena.example/snownet/internal/trace"
+	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/cluster"
 )
 
 func newUpCommand(app *application) *cobra.Command {
@@ -59,7 +59,7 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 	flags.DurationSliceVar(&options.SiteRoundTrips, "site-rtt", nil, "emulated round trips between sites 0-1, 1-2 and 0-2, or one for all pairs")
 	archiveCount := flags.Int("archive", 0, describe("number of nodes that keep all history", "one in each site"))
 	retention := flags.String("retention", "", describe("`size` of the history that the other nodes keep", "512MiB"))
-	flags.DurationVar(&options.ReceiveInterval, "receive-interval", 0, describe("read datagrams at most this often; less costs CPU and more costs latency", node.DefaultReceiveIntervalMs*time.Millisecond))
+	flags.DurationVar(&options.ReceiveInterval, "receive-interval", 0, describe("read datagrams at most this often; less costs CPU and more costs latency", nodeconfig.DefaultReceiveIntervalMs*time.Millisecond))
 	flags.StringVar(&options.Release, "release", "", describe("release to run; see 'snownet release'", "this binary"))
 	hostsPath := flags.String("hosts", "", "`file` with one agent address on each line (default: run on this machine)")
 	flags.Float64Var(&options.MinReady, "min-ready", cluster.DefaultMinReady, "share of the nodes that must serve")

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/api"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/engine"
-	"rowena.example/snownet/internal/ledger"
-	"rowena.example/snownet/internal/store"
+	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/execution"
-	"rowena.example/snownet/internal/store"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/payments/execution"
 )
 
 // writeLongestLog fills directory as a node of the reference network leaves it just before its

@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"rowena.example/snownet/internal/engine"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 func TestOnlyAHigherPeerInterruptsTheSyncBackoff(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/store"
-	"rowena.example/snownet/internal/store/vfs"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/store/vfs"
 )
 
 // startOnMemoryDisk starts a one-validator network on a disk that can fill up and fail.

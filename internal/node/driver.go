@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/engine"
-	"rowena.example/snownet/internal/execution"
-	"rowena.example/snownet/internal/p2p"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // driver runs one engine.Engine. There is no engine goroutine: whichever goroutine has an input

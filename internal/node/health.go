@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"rowena.example/snownet/internal/api"
-	"rowena.example/snownet/internal/clock"
-	"rowena.example/snownet/internal/engine"
-	"rowena.example/snownet/internal/statesync"
-	"rowena.example/snownet/internal/store"
+	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // The phases of a start that fetch nothing. statesync has the others.

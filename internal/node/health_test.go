@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/api"
-	"rowena.example/snownet/internal/engine"
-	"rowena.example/snownet/internal/statesync"
+	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 func TestFirstServedTimeIsSetOnce(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 
 	"gopkg.in/natefinch/lumberjack.v2"
+
+	"rowena.example/snownet/internal/node/nodeconfig"
 )
 
 // maxLogMiB is the size at which the log file is rotated. One older file is kept.
@@ -13,7 +15,7 @@ const maxLogMiB = 10
 
 // OpenLog returns a logger that writes one JSON object a line to config.LogFile, or else to
 // fallback, and a function that closes the file.
-func OpenLog(config Config, fallback io.Writer) (logger *slog.Logger, closeLog func() error, err error) {
+func OpenLog(config nodeconfig.Config, fallback io.Writer) (logger *slog.Logger, closeLog func() error, err error) {
 	writer, closeLog := fallback, func() error { return nil }
 	if config.LogFile != "" {
 		file := &lumberjack.Logger{Filename: config.LogFile, MaxSize: maxLogMiB, MaxBackups: 1}

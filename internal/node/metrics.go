@@ -12,7 +12,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/engine"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 const metricPrefix = "snownet_"

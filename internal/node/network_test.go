@@ -14,11 +14,12 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/keys"
-	"rowena.example/snownet/internal/p2p"
-	"rowena.example/snownet/internal/statefile"
-	"rowena.example/snownet/internal/store"
-	"rowena.example/snownet/internal/store/vfs"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 const (
@@ -41,7 +42,7 @@ type testNetwork struct {
 
 type testNode struct {
 	network         *testNetwork
-	config          Config
+	config          nodeconfig.Config
 	files           vfs.FileSystem
 	logSegmentBytes int64
 
@@ -94,7 +95,7 @@ func startTestNetwork(t *testing.T, validatorCount int) *testNetwork {
 // createNode configures the next node, with an empty data directory.
 func (network *testNetwork) createNode() *testNode {
 	name := fmt.Sprintf("n%d", len(network.nodes))
-	created := &testNode{network: network, config: Config{
+	created := &testNode{network: network, config: nodeconfig.Config{
 		Name: name, Site: "site0", GenesisHash: network.genesis.Hash,
 		DataDirectory: filepath.Join(network.directory, name, "data"), ControlFile: filepath.Join(network.directory, name, "control.json"),
 		GenesisDirectory: filepath.Join(network.directory, "genesis"), CredentialFile: filepath.Join(network.directory, "credential.pem"),
@@ -195,7 +196,7 @@ func (n *testNode) waitForHeight(height uint64) client.Status {
 	return n.waitForStatus(fmt.Sprintf("height %d", height), func(status client.Status) bool { return status.AcceptedHeight >= height })
 }
 
-func (n *testNode) setControl(control Control) {
+func (n *testNode) setControl(control nodeconfig.Control) {
 	require.NoError(n.network.t, statefile.WriteJSON(n.config.ControlFile, control))
 	require.NoError(n.network.t, n.node.ReloadControl())
 }

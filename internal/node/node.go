@@ -25,14 +25,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"rowena.example/snownet/internal/api"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/clock"
-	"rowena.example/snownet/internal/p2p"
-	"rowena.example/snownet/internal/signature"
-	"rowena.example/snownet/internal/statefile"
-	"rowena.example/snownet/internal/store"
-	"rowena.example/snownet/internal/store/vfs"
+	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // shutdownTimeout bounds the wait for pending transfers and the hand-over of roles.
@@ -48,12 +49,12 @@ var (
 
 // Node is one validator process.
 type Node struct {
-	config     Config
+	config     nodeconfig.Config
 	logger     *slog.Logger
 	metrics    *metricSet
 	startedAt  time.Time
 	credential *p2p.Credential
-	control    atomic.Pointer[Control]
+	control    atomic.Pointer[nodeconfig.Control]
 	// Tests set files and logSegmentBytes, which replace the store's defaults.
 	files           vfs.FileSystem
 	logSegmentBytes int64
@@ -80,7 +81,7 @@ type Node struct {
 }
 
 // New checks config, and reads the credential and the control file.
-func New(config Config, logger *slog.Logger) (*Node, error) {
+func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
@@ -96,10 +97,10 @@ func New(config Config, logger *slog.Logger) (*Node, error) {
 
 // ReloadControl reads the control file. After an error the previous instruction stays in force.
 func (n *Node) ReloadControl() error {
-	var control Control
+	var control nodeconfig.Control
 	if n.config.ControlFile != "" {
 		var err error
-		if control, err = statefile.ReadJSON[Control](n.config.ControlFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if control, err = statefile.ReadJSON[nodeconfig.Control](n.config.ControlFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("read control file: %w", err)
 		}
 	}
@@ -121,7 +122,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("cannot bind the API port at %s: %w", n.config.APIAddress, err)
 	}
-	n.apiURL = "http://" + n.config.formatAdvertisedAddress(listener.Addr().String())
+	n.apiURL = "http://" + n.config.FormatAdvertisedAddress(listener.Addr().String())
 	n.stopRequested = ctx.Done()
 	n.reportStarting(phaseStarting, "opening the data directory")
 
@@ -190,5 +191,5 @@ func (n *Node) markDrained() error {
 	if n.config.ControlFile == "" {
 		return nil
 	}
-	return statefile.Write(filepath.Join(filepath.Dir(n.config.ControlFile), DrainedFileName), nil)
+	return statefile.Write(filepath.Join(filepath.Dir(n.config.ControlFile), nodeconfig.DrainedFileName), nil)
 }

@@ -15,8 +15,9 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/statefile"
-	"rowena.example/snownet/internal/store"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 var (
@@ -53,7 +54,7 @@ func TestOutcomesSurviveRestartOfEveryNode(t *testing.T) {
 func TestPartitionedNodeIsNotReadyAndRecovers(t *testing.T) {
 	network := startTestNetwork(t, 4)
 	isolated, connected := network.nodes[0], network.nodes[1]
-	isolated.setControl(Control{PartitionSide: 1})
+	isolated.setControl(nodeconfig.Control{PartitionSide: 1})
 	isolated.waitForStatus("it stalls", func(status client.Status) bool { return status.Health == client.HealthStalled })
 	if _, err := isolated.api.CheckReady(t.Context()); err == nil {
 		t.Error("/readyz succeeded on a stalled node")
@@ -65,7 +66,7 @@ func TestPartitionedNodeIsNotReadyAndRecovers(t *testing.T) {
 	connected.startLoad()
 	connected.waitForHeight(accepted.Height + 10)
 
-	isolated.setControl(Control{})
+	isolated.setControl(nodeconfig.Control{})
 	isolated.expectResult(rivalPayment, client.StatusRejected, accepted.Height)
 	isolated.expectSameChain(connected)
 }
@@ -73,10 +74,10 @@ func TestPartitionedNodeIsNotReadyAndRecovers(t *testing.T) {
 func TestDrainLeavesRosterAndExits(t *testing.T) {
 	network := startTestNetwork(t, 4)
 	leaver, remaining := network.nodes[0], network.nodes[1]
-	leaver.setControl(Control{Drain: true})
+	leaver.setControl(nodeconfig.Control{Drain: true})
 	require.NoError(t, leaver.waitForExit())
-	if !statefile.Exists(filepath.Join(filepath.Dir(leaver.config.ControlFile), DrainedFileName)) {
-		t.Errorf("the node wrote no %q file", DrainedFileName)
+	if !statefile.Exists(filepath.Join(filepath.Dir(leaver.config.ControlFile), nodeconfig.DrainedFileName)) {
+		t.Errorf("the node wrote no %q file", nodeconfig.DrainedFileName)
 	}
 	remaining.waitForStatus("the roster shrinks", func(status client.Status) bool { return status.RosterSize == 3 })
 	remaining.expectResult(firstPayment, client.StatusAccepted, 0)

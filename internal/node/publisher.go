@@ -8,10 +8,10 @@ import (
 	"sync"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/engine"
-	"rowena.example/snownet/internal/execution"
-	"rowena.example/snownet/internal/statesync"
-	"rowena.example/snownet/internal/store"
+	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // chainHead is a durable height with its block ID and execution digest.

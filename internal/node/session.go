@@ -13,10 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/engine"
-	"rowena.example/snownet/internal/p2p"
-	"rowena.example/snownet/internal/signature"
-	"rowena.example/snownet/internal/statesync"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 const peerFileName = "peers"
@@ -42,18 +43,18 @@ func (n *Node) runSession(ctx context.Context) error {
 	network, err := p2p.Listen(p2p.Config{
 		Credential: n.credential, GenesisHash: n.config.GenesisHash,
 		Self: p2p.Peer{
-			Validator: self, Address: n.config.formatAdvertisedAddress(n.config.PeerAddress),
+			Validator: self, Address: n.config.FormatAdvertisedAddress(n.config.PeerAddress),
 			APIURL: n.apiURL, Archive: n.isArchive(), Release: n.config.Release,
 		},
 		ListenAddress: n.config.PeerAddress, BootstrapAddresses: n.config.BootstrapAddresses,
-		PeerFile: filepath.Join(n.config.DataDirectory, peerFileName), EmulatedRoundTrips: n.config.getEmulatedRoundTrips(),
-		ReceiveInterval: convertMilliseconds(cmp.Or(n.config.ReceiveIntervalMs, DefaultReceiveIntervalMs)), Logger: n.logger,
+		PeerFile: filepath.Join(n.config.DataDirectory, peerFileName), EmulatedRoundTrips: n.config.GetEmulatedRoundTrips(),
+		ReceiveInterval: n.config.GetReceiveInterval(), Logger: n.logger,
 	})
 	if err != nil {
 		return err
 	}
 	s := &session{Node: n, self: self, network: network, syncClient: statesync.NewClient(network)}
-	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, DefaultBackfillMiBPerSecond) * (1 << 20)
+	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
 	n.currentSession.Store(s)
 	s.applyControl()

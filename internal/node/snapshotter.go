@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/clock"
-	"rowena.example/snownet/internal/execution"
-	"rowena.example/snownet/internal/store"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 // checkpointInterval is the pause between checks of the log's length.

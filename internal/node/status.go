@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/engine"
-	"rowena.example/snownet/internal/statesync"
+	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // skewWarningThreshold is the clock skew that the status warns of. Skew affects no promise.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"rowena.example/snownet/internal/engine"
-	"rowena.example/snownet/internal/snow"
+	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/protocol/snow"
 )
 
 const (

@@ -9,8 +9,9 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/statesync"
-	"rowena.example/snownet/internal/store"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/node/store"
 )
 
 // startGrownNetwork returns a network under load that accepted firstPayment before a snapshot
@@ -46,7 +47,7 @@ func TestPromotedArchiveBackfillsToGenesis(t *testing.T) {
 	network, accepted := startGrownNetwork(t, 1)
 	added := network.createNode()
 	network.startNodes(added)
-	added.setControl(Control{Archive: true})
+	added.setControl(nodeconfig.Control{Archive: true})
 	added.waitForStatus("it holds block 1", func(status client.Status) bool { return status.Archive && status.HistoryFromHeight == 1 })
 	if use, err := added.node.storage.History.FindNonceUse(firstPayment.NonceKey()); err != nil || use.Height != accepted.Height {
 		t.Errorf("the local index has %+v (%v), expected height %d", use, err, accepted.Height)
@@ -59,7 +60,7 @@ func TestNetworkOutlivesItsRoster(t *testing.T) {
 	successor.config.DisableBackfill = true
 	network.startNodes(successor)
 	successor.startLoad()
-	genesisNode.setControl(Control{Drain: true})
+	genesisNode.setControl(nodeconfig.Control{Drain: true})
 	require.NoError(t, genesisNode.waitForExit())
 
 	// The late node's engine knows only the genesis validator, and no node has the first blocks any more.

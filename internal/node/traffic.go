@@ -6,7 +6,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/engine"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // countRejections counts the rejections among decisions, and keeps the latest loser of a conflict.

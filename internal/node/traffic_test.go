@@ -7,7 +7,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/engine"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 func TestTrafficReportsTheMetrics(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/signature"
+	"rowena.example/snownet/internal/payments/signature"
 )
 
 // verifiedGenerationSize makes the cache hold the last 1 to 2 s of transfers at 10,000/s, in under 5 MB.

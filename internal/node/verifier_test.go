@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/keys"
-	"rowena.example/snownet/internal/signature"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/payments/signature"
 )
 
 // newSignedTransfers returns count valid transfers from distinct accounts, and their verifier.

@@ -1,0 +1,90 @@
+package roster
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
+)
+
+const testDepth = 4
+
+func buildValidator(nameIndex, keyIndex int) chain.Validator {
+	return chain.Validator{ID: chain.ValidatorID(1 + nameIndex + 100*keyIndex), Name: fmt.Sprint("n", nameIndex), Site: "site0"}
+}
+
+func buildRoster(size int) *Roster {
+	var validators []chain.Validator
+	for i := range size {
+		validators = append(validators, buildValidator(i, 0))
+	}
+	return New(testDepth, validators, 1)
+}
+
+func TestChangesApplyAfterDepthAndOnlyOnce(t *testing.T) {
+	leave := []chain.RosterChange{{Kind: chain.Leave, RequestHeight: 9, Validator: buildValidator(1, 0)}}
+	join := []chain.RosterChange{{Kind: chain.Join, RequestHeight: 15, Validator: buildValidator(1, 0)}}
+	r, _ := buildRoster(4).Apply(10, leave)
+	if before, after := r.GetSize(13), r.GetSize(14); before != 4 || after != 3 {
+		t.Fatalf("sizes at heights 13 and 14 are %d and %d, expected 4 and 3", before, after)
+	}
+	if r, _ = r.Apply(16, join); r.GetSize(20) != 4 {
+		t.Fatalf("size after the rejoin is %d, expected 4", r.GetSize(20))
+	}
+	if _, applied := r.Apply(21, leave); len(applied) != 0 {
+		t.Error("a leave from before the rejoin was applied again")
+	}
+}
+
+func TestJoinRetiresTheOldKeyOfItsName(t *testing.T) {
+	r, _ := buildRoster(2).Apply(1, []chain.RosterChange{{Kind: chain.Join, Validator: buildValidator(0, 1)}})
+	if actual, expected := r.ListMembers(1+testDepth), []chain.Validator{buildValidator(1, 0), buildValidator(0, 1)}; !slices.Equal(actual, expected) {
+		t.Errorf("members are %v, expected %v", actual, expected)
+	}
+}
+
+func TestRandomChangesKeepTheInvariants(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := buildRoster(rapid.IntRange(1, 24).Draw(t, "size"))
+		changeCounts := map[bool][]int{}
+		for height := uint64(1); height < 60; height++ {
+			changes := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) chain.RosterChange {
+				return chain.RosterChange{
+					Kind: chain.ChangeKind(rapid.IntRange(1, 4).Draw(t, "kind")), RequestHeight: height - 1,
+					Validator: buildValidator(rapid.IntRange(0, 30).Draw(t, "name"), rapid.IntRange(0, 1).Draw(t, "key")),
+				}
+			}), 0, 6).Draw(t, "changes")
+			next, applied := r.Apply(height, changes)
+			for fixed := height + 1; fixed < height+testDepth; fixed++ {
+				if !slices.Equal(r.ListMembers(fixed), next.ListMembers(fixed)) {
+					t.Fatalf("block %d changed the members of height %d", height, fixed)
+				}
+			}
+			for _, change := range applied {
+				isEviction := change.Kind == chain.Evict
+				changeCounts[isEviction] = append(changeCounts[isEviction], int(height))
+				recent := slices.DeleteFunc(slices.Clone(changeCounts[isEviction]), func(at int) bool { return at+testDepth <= int(height) })
+				if limit := max(1, r.GetSize(height)/map[bool]int{false: 4, true: 20}[isEviction]); len(recent) > limit {
+					t.Fatalf("%d changes in the last %d blocks, expected at most %d", len(recent), testDepth, limit)
+				}
+			}
+			r = next
+			members, names := r.ListMembers(height+testDepth), map[string]bool{}
+			for _, member := range members {
+				names[member.Name] = true
+			}
+			if len(members) == 0 || len(names) != len(members) || len(members) != r.GetSize(height+testDepth) {
+				t.Fatalf("%d members with %d names, and size %d", len(members), len(names), r.GetSize(height+testDepth))
+			}
+		}
+		reader := wire.NewReader(r.AppendEncoded(nil))
+		if decoded := Read(&reader, testDepth); reader.Finish() != nil || !reflect.DeepEqual(decoded.AppendEncoded(nil), r.AppendEncoded(nil)) {
+			t.Fatalf("the roster did not survive encoding: %v", reader.Finish())
+		}
+	})
+}

@@ -1,0 +1,50 @@
+package replay
+
+import (
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/load/results"
+)
+
+// This file checks the answers against each other. Package audit checks them against the chain.
+
+// expectedReasons has the only rejection that each kind of generated row may get.
+var expectedReasons = map[results.Kind]string{
+	results.KindNonceConflict: client.ReasonNonceConflict,
+	results.KindOverdraft:     client.ReasonInsufficientFunds,
+}
+
+// checkAnswer checks one row's answer, alone and against its group's earlier answers.
+func (t *tracker) checkAnswer(row *trackedRow) {
+	if expectedID := row.FormatID(t.genesisHash); row.ID != expectedID {
+		t.recordViolation(row, "%s answered with ID %s, expected %s", row.Node, row.ID, expectedID)
+	}
+	if t.isGenerated && row.Status == results.Rejected && row.Reason != expectedReasons[row.Kind] {
+		t.recordViolation(row, "a transfer of kind %s was rejected with %s by %s", row.Kind, row.Reason, row.Node)
+	}
+	group, winner := row.group, row.group.winner
+	if row.WinnerID != "" {
+		group.namedWinnerID = row.WinnerID
+	}
+	usesSharedNonce := row.Reason == client.ReasonInsufficientFunds && row.Kind == results.KindNonceConflict
+	switch {
+	case row.Status != results.Accepted && !usesSharedNonce:
+	case winner == nil:
+		group.winner = row
+	case winner.Payment != row.Payment:
+		t.recordViolation(row, "it won at height %d on %s, and so did its rival, row %d, at height %d on %s",
+			row.Height, row.Node, winner.Index, winner.Height, winner.Node)
+	case winner.Status != row.Status || winner.Height != row.Height:
+		t.recordViolation(row, "it is %s at height %d on %s, but the same transfer, row %d, is %s at height %d on %s",
+			row.Status, row.Height, row.Node, winner.Index, winner.Status, winner.Height, winner.Node)
+	}
+}
+
+// checkGroup checks a group whose rows have all ended.
+func (t *tracker) checkGroup(group *rowGroup) {
+	switch winner := group.winner; {
+	case winner != nil && group.namedWinnerID != "" && group.namedWinnerID != winner.ID:
+		t.recordViolation(winner, "it won on %s, but a rejection names %s as the winner of its nonce", winner.Node, group.namedWinnerID)
+	case winner == nil && t.isGenerated && group.id != 0 && !group.hasUnknownResult:
+		t.recordViolation(group.first, "conflict group %d has no winner", group.id)
+	}
+}

@@ -1,0 +1,295 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+const fakeBlockInterval = 20 * time.Millisecond
+
+// fakeNetwork is real API servers over one real ledger, without consensus. Each block holds the
+// submitted transfers in a random order.
+type fakeNetwork struct {
+	tb        testing.TB
+	directory string
+	genesis   *chain.Genesis
+	accounts  chain.Accounts
+	seed      keys.Seed
+	hosts     []cluster.HostRecord
+	agents    map[string]*fakeAgent
+
+	mutex  sync.Mutex
+	nodes  []*fakeNode
+	ledger *ledger.Ledger
+	height uint64
+	pool   []chain.Transfer
+	uses   map[chain.NonceKey]chain.NonceUse
+	// isStalled stops blocks, and acceptsRivals plants a bug that accepts every transfer.
+	isStalled, acceptsRivals bool
+}
+
+type fakeNode struct {
+	*fakeNetwork
+	record cluster.Node
+	server *api.Server
+	stop   context.CancelFunc
+}
+
+func startFakeNetwork(tb testing.TB, nodeCount, accountCount int, balance uint64) *fakeNetwork {
+	n := &fakeNetwork{tb: tb, directory: tb.TempDir(), height: 1, uses: map[chain.NonceKey]chain.NonceUse{}, agents: map[string]*fakeAgent{}}
+	n.accounts = n.seed.BuildAccounts(accountCount, func(uint32) uint64 { return balance })
+	var err error
+	n.genesis, err = chain.NewGenesis(chain.DefaultParameters(), n.accounts, []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
+	require.NoError(tb, err)
+	n.ledger = ledger.New(n.accounts)
+	for range nodeCount {
+		n.addNode()
+	}
+	n.runUntilCleanup(func(ctx context.Context) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for clock.Sleep(ctx, fakeBlockInterval) {
+			n.executeBlock(random)
+		}
+	})
+	return n
+}
+
+func (n *fakeNetwork) runUntilCleanup(work func(context.Context)) context.CancelFunc {
+	ctx, cancel := context.WithCancel(n.tb.Context())
+	var worker sync.WaitGroup
+	worker.Go(func() { work(ctx) })
+	n.tb.Cleanup(worker.Wait)
+	return cancel
+}
+
+func (n *fakeNetwork) addNode() {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(n.tb, err)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	node := &fakeNode{fakeNetwork: n, record: cluster.Node{
+		Name: fmt.Sprint("n", len(n.nodes)), Site: fmt.Sprint("site", len(n.nodes)%2), APIURL: "http://" + listener.Addr().String(), State: cluster.Active,
+	}}
+	node.server = api.NewServer(api.Config{
+		Name: node.record.Name, Genesis: n.genesis, Accounts: n.accounts, Verifier: signature.NewVerifier(n.genesis.Hash, n.accounts), Backend: node,
+	})
+	node.server.PublishState(api.State{AcceptedHeight: n.height, Health: client.HealthServing, ServesReads: true})
+	node.stop = n.runUntilCleanup(func(ctx context.Context) { _ = node.server.Serve(ctx, listener) })
+	n.nodes = append(n.nodes, node)
+}
+
+func (n *fakeNetwork) setStalled(isStalled bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isStalled = isStalled
+}
+
+func (n *fakeNetwork) executeBlock(random *rand.Rand) {
+	n.mutex.Lock()
+	if n.isStalled {
+		n.mutex.Unlock()
+		return
+	}
+	block, nodes := n.pool, n.nodes
+	n.pool = nil
+	n.height++
+	random.Shuffle(len(block), func(i, j int) { block[i], block[j] = block[j], block[i] })
+	outcomes, _ := n.ledger.Apply(block)
+	uses := make([]chain.NonceUse, len(block))
+	for index, transfer := range block {
+		if outcomes[index].UsesNonce() {
+			n.uses[transfer.NonceKey()] = chain.NonceUse{Payment: transfer.Payment, Height: n.height, Outcome: outcomes[index]}
+		}
+		if uses[index] = n.uses[transfer.NonceKey()]; n.acceptsRivals {
+			uses[index] = chain.NonceUse{Payment: transfer.Payment, Height: n.height, Outcome: chain.Accepted}
+		}
+	}
+	state := api.State{AcceptedHeight: n.height, Health: client.HealthServing, ServesReads: true}
+	n.mutex.Unlock()
+	for _, node := range nodes {
+		node.server.PublishState(state)
+		for index, transfer := range block {
+			node.server.PublishDecision(transfer.Payment, uses[index])
+		}
+	}
+}
+
+// waitUntilUsed blocks until count nonces are used, or the test ends.
+func (n *fakeNetwork) waitUntilUsed(count int) {
+	n.waitUntil(func() bool { return len(n.uses) >= count })
+}
+
+func (n *fakeNetwork) waitUntil(condition func() bool) {
+	for isMet := false; !isMet && clock.Sleep(n.tb.Context(), time.Millisecond); {
+		n.mutex.Lock()
+		isMet = condition()
+		n.mutex.Unlock()
+	}
+}
+
+func (n *fakeNetwork) GetDirectory() string                     { return n.directory }
+func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error)      { return n.genesis, nil }
+func (n *fakeNetwork) GetAccountSeed() (keys.Seed, error)       { return n.seed, nil }
+func (n *fakeNetwork) ListHosts() ([]cluster.HostRecord, error) { return n.hosts, nil }
+
+func (n *fakeNetwork) ConnectHost(address string) (host.Host, error) { return n.agents[address], nil }
+
+// GetStatus reports a node as stopped if its API does not answer.
+func (n *fakeNetwork) GetStatus(ctx context.Context, _ cluster.Selector) (*cluster.Report, error) {
+	records, err := n.ListNodes()
+	report := &cluster.Report{HealthCounts: map[string]int{}}
+	for _, record := range records {
+		status, _ := client.New(record.APIURL).GetStatus(ctx)
+		report.HealthCounts[cmp.Or(status.Health, cluster.HealthStopped)]++
+		report.Nodes = append(report.Nodes, cluster.NodeStatus{Node: record})
+	}
+	return report, err
+}
+
+func (n *fakeNetwork) ListNodes() (records []cluster.Node, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, node := range n.nodes {
+		records = append(records, node.record)
+	}
+	return records, nil
+}
+
+func (n *fakeNode) Submit(transfers []chain.Transfer) []error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	failures := make([]error, len(transfers))
+	for index, transfer := range transfers {
+		if n.ledger.GetNonceState(transfer.NonceKey()) != ledger.NonceUnused {
+			failures[index] = api.ErrNonceSettled
+		} else {
+			n.pool = append(n.pool, transfer)
+		}
+	}
+	return failures
+}
+
+func (n *fakeNode) FindNonceUse(_ context.Context, key chain.NonceKey) (chain.NonceUse, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if use, exists := n.uses[key]; exists {
+		return use, nil
+	}
+	return chain.NonceUse{}, api.ErrNonceUnused
+}
+
+func (n *fakeNode) ReadLedger(read func(api.Ledger, uint64)) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	read(n.ledger, n.height)
+	return nil
+}
+
+func (n *fakeNode) GetStatus() client.Status {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return client.Status{Name: n.record.Name, GenesisHash: n.genesis.Hash.String(), Health: client.HealthServing, AcceptedHeight: n.height}
+}
+
+func (n *fakeNode) IsPending(chain.Payment) bool     { return false }
+func (n *fakeNode) ListEndpoints() []client.Endpoint { return nil }
+
+func (n *fakeNode) ReadBlock(uint64) (chain.ExecutedBlock, error) {
+	return chain.ExecutedBlock{}, api.ErrPruned
+}
+
+func (n *fakeNode) ReadHeader(uint64) (chain.Header, chain.Hash, error) {
+	return chain.Header{}, chain.Hash{}, api.ErrPruned
+}
+
+// fakeAgent runs the generator task behind its JSON encoding.
+type fakeAgent struct {
+	host.Host
+	task      host.AnyTask
+	callCount int
+	// outcomeCounts has the number of outcomes in each response.
+	outcomeCounts []int
+	// injectFault may fail a call after the task has run, or replace the task as a restart does.
+	injectFault func(*fakeAgent) error
+}
+
+func (n *fakeNetwork) addAgent(record cluster.HostRecord, injectFault func(*fakeAgent) error) {
+	n.hosts = append(n.hosts, record)
+	n.agents[record.Address] = &fakeAgent{task: NewGeneratorTask(), injectFault: injectFault}
+}
+
+func (a *fakeAgent) RunTask(ctx context.Context, _ host.AnyTask, request json.RawMessage) (json.RawMessage, error) {
+	a.callCount++
+	response, err := new(host.Local).RunTask(ctx, a.task, request)
+	if err == nil {
+		var decoded sessionResponse
+		err = json.Unmarshal(response, &decoded)
+		a.outcomeCounts = append(a.outcomeCounts, len(decoded.Outcomes))
+	}
+	if a.injectFault != nil {
+		err = errors.Join(err, a.injectFault(a))
+	}
+	return response, err
+}
+
+// runLoad returns the summary and the results file of one run.
+func (n *fakeNetwork) runLoad(ctx context.Context, options Options) (*Summary, []results.Row) {
+	n.tb.Helper()
+	options.ResultsPath = filepath.Join(n.tb.TempDir(), "results.csv")
+	summary, err := Run(ctx, n, options)
+	require.NoError(n.tb, err)
+	var rows []results.Row
+	require.NoError(n.tb, results.ScanFile(options.ResultsPath, func(row results.Row) error {
+		rows = append(rows, row)
+		return nil
+	}))
+	requireEqual(n.tb, "rows in the results file", uint64(len(rows)), summary.Submitted)
+	return summary, rows
+}
+
+func writeTrace(tb testing.TB, contents string) string {
+	path := filepath.Join(tb.TempDir(), "trace.csv")
+	require.NoError(tb, os.WriteFile(path, []byte(contents), 0o600))
+	return path
+}
+
+func countRows(rows []results.Row, matches func(results.Row) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(rows), func(row results.Row) bool { return !matches(row) }))
+}
+
+// fatalReporter is a testing.TB or a *rapid.T.
+type fatalReporter interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+}
+
+func requireEqual[T comparable](t fatalReporter, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s: got %v, expected %v", name, actual, expected)
+	}
+}

@@ -1,0 +1,170 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+const (
+	localExchangeInterval  = 10 * time.Millisecond
+	remoteExchangeInterval = 50 * time.Millisecond
+	// exchangeTimeout exceeds connectTimeout. A call that fails is repeated.
+	exchangeTimeout = 5 * time.Second
+	// silenceTimeout is how long a call may take before other generators take over the jobs.
+	silenceTimeout = 500 * time.Millisecond
+	// signingChunkSize is the fewest signatures that are worth a goroutine.
+	signingChunkSize = 128
+)
+
+// errGeneratorLost means that a generator no longer exists, so that repeating a call cannot help.
+var errGeneratorLost = errors.New("the agent has restarted or has dropped the session")
+
+// link signs one generator's jobs and exchanges them for outcomes.
+type link struct {
+	// host is an agent's address or cluster.LocalHost. site is empty if no nodes are preferred.
+	host, site string
+	interval   time.Duration
+	exchange   func(context.Context, exchangeRequest) (exchangeResponse, error)
+	sequence   uint64
+	// hasAssignedRows belongs to the run's goroutine. It is cleared when the rows are reassigned.
+	hasAssignedRows bool
+
+	// mutex guards the fields below, which the run's goroutine also uses.
+	mutex     sync.Mutex
+	jobs      []job // unsigned
+	endpoints []client.Endpoint
+	stats     client.PoolStats
+	// err is the error of the last call, or nil if it succeeded.
+	err error
+	// callStart is zero between calls.
+	callStart time.Time
+}
+
+// delivery is the outcomes of one exchange.
+type delivery struct {
+	outcomes []outcome
+	// maxClockOffset bounds how much later than the run's time zero the generator's is.
+	maxClockOffset time.Duration
+}
+
+// connect makes the generator open its streams to endpoints.
+func (l *link) connect(ctx context.Context, endpoints []client.Endpoint) error {
+	_, err := l.callGenerator(ctx, exchangeRequest{Endpoints: endpoints})
+	return err
+}
+
+func (l *link) callGenerator(ctx context.Context, request exchangeRequest) (exchangeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	request.Sequence = l.sequence
+	l.mutex.Lock()
+	l.callStart = time.Now()
+	l.mutex.Unlock()
+	response, err := l.exchange(ctx, request)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.callStart = time.Time{}
+	if err != nil {
+		l.err = fmt.Errorf("load generator on %s: %w", l.host, err)
+		return response, l.err
+	}
+	l.sequence++
+	l.stats, l.err = response.Stats, nil
+	return response, nil
+}
+
+// assignRow makes the generator responsible for row.
+func (l *link) assignRow(row *trackedRow) {
+	row.link, l.hasAssignedRows = l, true
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.jobs = append(l.jobs, job{ID: row.jobID, DueAt: row.dueAt, Transfer: chain.Transfer{Payment: row.Payment}})
+}
+
+func (l *link) setEndpoints(endpoints []client.Endpoint) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.endpoints = endpoints
+}
+
+// getState returns the generator's last counters, and the error of the last call.
+func (l *link) getState() (client.PoolStats, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.stats, l.err
+}
+
+func (l *link) isResponsive() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.err == nil && (l.callStart.IsZero() || time.Since(l.callStart) < silenceTimeout)
+}
+
+// takeRequest moves one batch of the queue into a request, and reports whether jobs remain.
+func (l *link) takeRequest(signer *keys.Signer, previousJobCount int) (request exchangeRequest, hasBacklog bool) {
+	l.mutex.Lock()
+	request = exchangeRequest{Jobs: takeBatch(&l.jobs, previousJobCount), Endpoints: l.endpoints}
+	l.endpoints, hasBacklog = nil, len(l.jobs) > 0
+	l.mutex.Unlock()
+	signJobs(signer, request.Jobs)
+	return request, hasBacklog
+}
+
+// runExchanges calls the generator until ctx ends, and then closes it and collects its last
+// outcomes. It gives up on a generator that is lost, or that is unreachable after ctx has ended.
+func (l *link) runExchanges(ctx context.Context, signer *keys.Signer, timeZero time.Time, deliveries chan<- delivery) {
+	maxClockOffset, previousJobCount := time.Duration(math.MaxInt64), 0
+	for {
+		request, hasBacklog := exchangeRequest{Close: true}, false
+		if ctx.Err() == nil {
+			request, hasBacklog = l.takeRequest(signer, previousJobCount)
+		}
+		response, err := l.callWithRetries(ctx, request, timeZero)
+		if err != nil {
+			return // getState reports it.
+		}
+		maxClockOffset, previousJobCount = min(maxClockOffset, time.Since(timeZero)-response.Elapsed), len(request.Jobs)
+		deliveries <- delivery{response.Outcomes, maxClockOffset}
+		switch {
+		case hasBacklog || response.HasBacklog:
+		case request.Close:
+			return
+		default:
+			clock.Sleep(ctx, l.interval)
+		}
+	}
+}
+
+// callWithRetries makes at least one attempt, and repeats it until ctx ends or the generator is lost.
+func (l *link) callWithRetries(ctx context.Context, request exchangeRequest, timeZero time.Time) (exchangeResponse, error) {
+	for {
+		request.Elapsed = new(time.Since(timeZero))
+		response, err := l.callGenerator(context.WithoutCancel(ctx), request)
+		if err == nil || errors.Is(err, errGeneratorLost) || !clock.Sleep(ctx, retryInterval) {
+			return response, err
+		}
+	}
+}
+
+func signJobs(signer *keys.Signer, jobs []job) {
+	var signers sync.WaitGroup
+	for chunk := range slices.Chunk(jobs, max(signingChunkSize, len(jobs)/runtime.GOMAXPROCS(0))) {
+		signers.Go(func() {
+			for i := range chunk {
+				chunk[i].Transfer = signer.Sign(chunk[i].Transfer.Payment)
+			}
+		})
+	}
+	signers.Wait()
+}

@@ -1,0 +1,106 @@
+// Package replay sends generated or recorded transfers to a network and measures the answers.
+//
+// The load is open loop: a transfer's send time never depends on an earlier answer, and its latency
+// runs from the scheduled time. A transfer without an answer is infinitely slow.
+//
+//	load ──steps──> tracker ──jobs──> link (signs) ──exchange──> generator ──> client.Pool
+//	  ^                │ ^                                           │
+//	  └──answers───────┘ └───────────────────outcomes────────────────┘
+//
+// One goroutine owns the load and the tracker, and plans one second ahead of the schedule. Each
+// generator keeps the schedule on its own monotonic clock, in this process or in an agent. Memory
+// depends on the number of accounts and of unanswered transfers, not on the length of the run.
+package replay
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"rowena.example/snownet/internal/load/trace"
+)
+
+// The defaults of the replay command.
+const (
+	DefaultRate         = 1000
+	DefaultDuration     = 10 * time.Second
+	DefaultDoubleSpend  = 0.03
+	DefaultDrainTimeout = 30 * time.Second
+	// DefaultMaxUnanswered is 100 s of the reference load, and takes under 1 GiB.
+	DefaultMaxUnanswered = 500_000
+)
+
+// MaxDuration is the longest schedule. A load that Options.Stop is to end uses it.
+const MaxDuration = 365 * 24 * time.Hour
+
+const (
+	maxRate = 1_000_000
+	// unansweredLimit keeps Options.MaxUnanswered below the capacity of a client.Pool.
+	unansweredLimit = 3_000_000
+	// maxStartLateness is how far StartAt may lie in the past, for a command that started slowly.
+	maxStartLateness = time.Minute
+)
+
+// Options configure Run.
+type Options struct {
+	// TracePath selects a trace. If it is empty, the load is generated.
+	TracePath string
+	// Rate is in transfers a second. 0 means the trace's own times, or else DefaultRate.
+	Rate float64
+	// Duration ends the schedule. 0 means the whole trace, or else DefaultDuration.
+	Duration time.Duration
+	// DoubleSpend is the number of conflict groups per transfer: at most 0.5.
+	DoubleSpend float64
+	// Seed selects the generated load. 0 draws a new seed.
+	Seed uint64
+	// KeepNonces sends a trace's nonces as they are.
+	KeepNonces bool
+	// FromSites sends from an agent in every site instead of from this process.
+	FromSites bool
+	// StartAt is time zero. The zero value starts as soon as possible.
+	StartAt time.Time
+	// DrainTimeout is the wait for answers after the last send. 0 means DefaultDrainTimeout.
+	DrainTimeout time.Duration
+	// MaxUnanswered bounds memory, at about 1.1 KB a row. At the bound, later rows wait, and that
+	// wait counts in their latency. 0 means DefaultMaxUnanswered.
+	MaxUnanswered int
+	// MaxP99, unless 0, is the limit that Summary.Check applies to both p99 latencies.
+	MaxP99 time.Duration
+	// ResultsPath, unless empty, receives the results file.
+	ResultsPath string
+
+	// Stop, when closed, ends the schedule early. Unlike an interruption, that is no failure, and
+	// the whole DrainTimeout applies.
+	Stop <-chan struct{}
+	// ReportStart, unless nil, receives time zero once it is fixed.
+	ReportStart func(timeZero time.Time)
+	// ReportProgress, unless nil, receives a line every few seconds, from several goroutines.
+	ReportProgress func(format string, arguments ...any)
+}
+
+// Validate checks the options without contacting the network.
+func (o Options) Validate() error {
+	switch {
+	case math.IsNaN(o.Rate) || o.Rate < 0 || o.Rate > maxRate:
+		return fmt.Errorf("--rate %g must be above 0 and at most %d", o.Rate, maxRate)
+	case o.Duration < 0 || o.Duration > MaxDuration:
+		return fmt.Errorf("--duration %s must be above 0 and at most %s", o.Duration, MaxDuration)
+	case math.IsNaN(o.DoubleSpend) || o.DoubleSpend < 0 || o.DoubleSpend > 0.5:
+		return fmt.Errorf("--double-spend %g must be 0 to 0.5; 3%% is 0.03", o.DoubleSpend)
+	case o.DrainTimeout < 0 || o.DrainTimeout > MaxDuration:
+		return fmt.Errorf("--drain-timeout %s must be above 0 and at most %s", o.DrainTimeout, MaxDuration)
+	case o.MaxUnanswered < 0 || o.MaxUnanswered > unansweredLimit:
+		return fmt.Errorf("--max-unanswered %d must be above 0 and at most %d", o.MaxUnanswered, unansweredLimit)
+	case o.MaxP99 < 0:
+		return fmt.Errorf("--max-p99 %s must be above 0", o.MaxP99)
+	case o.KeepNonces && o.TracePath == "":
+		return errors.New("--keep-nonces needs a trace")
+	case !o.StartAt.IsZero() && (time.Since(o.StartAt) > maxStartLateness || time.Until(o.StartAt) > MaxDuration):
+		return fmt.Errorf("--start-at %d is %s; expected Unix time in milliseconds, in the future",
+			o.StartAt.UnixMilli(), o.StartAt.UTC().Format(time.RFC3339))
+	case o.TracePath != "" && o.ResultsPath != "" && trace.IsSameFile(o.TracePath, o.ResultsPath):
+		return fmt.Errorf("--results %s would overwrite the trace", o.ResultsPath)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"math/bits"
+	"math/rand/v2"
+	"time"
+
+	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/load/trace"
+)
+
+// minUnixTime separates offsets from Unix times in time_ms: it is 3 years, or a date in 1973.
+const minUnixTime = 1e11 * time.Millisecond
+
+// recordedLoad replays a trace.
+type recordedLoad struct {
+	trace        *trace.Trace
+	options      Options
+	accountCount int
+	// shifts, indexed by account, are added to explicit nonces.
+	shifts []uint64
+	// nextNonces, indexed by account, are given to rows without a nonce. They lie above the shifted ones.
+	nextNonces []uint64
+}
+
+// newRecordedLoad takes ownership of nextNonces, which must cover source.Senders.
+func newRecordedLoad(options Options, source *trace.Trace, accountCount int, nextNonces []uint64, lease *nonceLease) (*recordedLoad, error) {
+	l := &recordedLoad{trace: source, options: options, accountCount: accountCount, nextNonces: nextNonces, shifts: make([]uint64, len(nextNonces))}
+	for account, sender := range source.Senders {
+		if err := l.assignNonces(account, sender, lease); err != nil {
+			return nil, fmt.Errorf("%s: account %d: %w; give each of its rows a nonce and pass --keep-nonces", options.TracePath, account, err)
+		}
+	}
+	return l, nil
+}
+
+func (l *recordedLoad) assignNonces(account int, sender trace.Sender, lease *nonceLease) error {
+	needsShift := sender.HasNonces && !l.options.KeepNonces
+	if !needsShift && sender.ImplicitCount == 0 {
+		return nil
+	}
+	next, err := lease.findFirstNonce(l.nextNonces[account])
+	if err != nil {
+		return err
+	}
+	if needsShift {
+		l.shifts[account] = next - min(next, sender.LowestNonce)
+	}
+	if sender.HasNonces {
+		highest, shiftCarry := bits.Add64(sender.HighestNonce, l.shifts[account], 0)
+		if _, countCarry := bits.Add64(highest, sender.ImplicitCount, 0); shiftCarry|countCarry != 0 {
+			return fmt.Errorf("nonce %d leaves no room below 2^64 for unused nonces", sender.HighestNonce)
+		}
+		next = max(next, highest+1)
+	}
+	l.nextNonces[account] = next
+	return nil
+}
+
+// getDueTime returns the scheduled time of a row with traceTime, at position in order of time.
+func (l *recordedLoad) getDueTime(position uint64, traceTime time.Duration) time.Duration {
+	earliest, span := l.trace.EarliestTime, l.trace.LatestTime-l.trace.EarliestTime
+	switch {
+	case !l.trace.HasTimes || (l.options.Rate > 0 && span == 0):
+		return getDueTime(position, cmp.Or(l.options.Rate, DefaultRate))
+	case l.options.Rate > 0:
+		return convertSeconds(float64(traceTime-earliest) / float64(span) * float64(l.trace.RowCount-1) / l.options.Rate)
+	case earliest >= minUnixTime:
+		return convertSeconds((traceTime - earliest).Seconds())
+	}
+	return convertSeconds(traceTime.Seconds())
+}
+
+func (l *recordedLoad) getDuration() time.Duration {
+	duration := l.getDueTime(l.trace.RowCount-1, l.trace.LatestTime)
+	return min(duration, cmp.Or(l.options.Duration, duration))
+}
+
+func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
+	return func(yield func(step, error) bool) {
+		random := rand.New(rand.NewPCG(l.options.Seed, 0))
+		var position, injectedCount uint64
+		for row, err := range l.trace.ReadRows(context.Background()) {
+			if err != nil {
+				yield(step{}, err)
+				return
+			}
+			next := step{dueAt: l.getDueTime(position, row.Time)}
+			if l.options.Duration > 0 && next.dueAt >= l.options.Duration {
+				return
+			}
+			position++
+			if row.HasNonce {
+				row.Nonce += l.shifts[row.From]
+			} else {
+				row.Nonce = l.nextNonces[row.From]
+				l.nextNonces[row.From]++
+			}
+			next.rows = []plannedRow{{row.Index, row.Payment}}
+			if l.accountCount > 1 && isConflictDue(injectedCount, position+injectedCount+1, l.options.DoubleSpend) {
+				rival := row.Payment
+				rival.To = uint32((int(row.To) + 1 + random.IntN(l.accountCount-1)) % l.accountCount)
+				next.rows = append(next.rows, plannedRow{l.trace.RowCount + injectedCount, rival})
+				injectedCount++
+			}
+			if !yield(next, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (l *recordedLoad) observeAnswer(*results.Row) {}

@@ -1,0 +1,282 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/cluster"
+)
+
+const (
+	// lookahead is how long before its due time a row is planned and signed.
+	lookahead = time.Second
+	// localStartDelay lets the first rows be signed before time zero. With remote generators the
+	// delay is lookahead, so that the first calls carry no more rows than later ones.
+	localStartDelay = 300 * time.Millisecond
+	planInterval    = 10 * time.Millisecond
+	// maxStepsPerPlan bounds the time for which planning delays the handling of answers.
+	maxStepsPerPlan = 1 << 14
+	// interruptedDrainTimeout replaces Options.DrainTimeout after an interruption.
+	interruptedDrainTimeout = 2 * time.Second
+	refreshInterval         = time.Second
+	progressInterval        = 5 * time.Second
+	// maxSendLagMs is the p99 of the send lag above which the generator is reported as the bottleneck.
+	maxSendLagMs = 50
+)
+
+// run is the state of one call of Run. One goroutine uses it.
+type run struct {
+	*sender
+	options   Options
+	load      load
+	tracker   *tracker
+	links     []*link
+	endpoints []client.Endpoint
+	warnings  []string
+
+	pullStep func() (step, error, bool)
+	// nextStep has been pulled from the load, and is not due for planning yet.
+	nextStep                   *step
+	linkIndex, reassignedCount int
+	// loadErr is the error that ended the schedule.
+	loadErr error
+	// hasScheduleEnded is set once no more rows will be planned, which was at scheduleEnd.
+	hasScheduleEnded bool
+	scheduleEnd      time.Duration
+	// wasCutShort is set if the schedule ended before the load did.
+	wasCutShort bool
+	// wasBlocked is set once MaxUnanswered has delayed a row.
+	wasBlocked bool
+}
+
+// sendLoad runs the schedule, waits for the answers and closes the generators.
+func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
+	// Adding to time.Now keeps its monotonic reading.
+	now, delay := time.Now(), localStartDelay
+	if !r.options.StartAt.IsZero() {
+		delay = r.options.StartAt.Sub(now)
+	} else if r.links[0].host != cluster.LocalHost {
+		delay = lookahead
+	}
+	r.tracker.timeZero = now.Add(delay)
+	if r.options.ReportStart != nil {
+		r.options.ReportStart(r.tracker.timeZero)
+	}
+	length := "for " + r.load.getDuration().Round(time.Millisecond).String()
+	if r.load.getDuration() == MaxDuration {
+		length = "continuously"
+	}
+	r.options.ReportProgress("sending %s to %d nodes, starting in %s", length, len(r.endpoints), delay.Round(time.Millisecond))
+	var stopPulling func()
+	r.pullStep, stopPulling = iter.Pull2(r.load.listSteps())
+	defer stopPulling()
+
+	linkCtx, closeLinks := context.WithCancel(context.WithoutCancel(ctx))
+	deliveries := make(chan delivery, len(r.links))
+	var links sync.WaitGroup
+	for _, active := range r.links {
+		links.Go(func() { active.runExchanges(linkCtx, r.signer, r.tracker.timeZero, deliveries) })
+	}
+	go func() {
+		links.Wait()
+		close(deliveries)
+	}()
+	r.followSchedule(ctx, deliveries)
+	closeLinks()
+	for delivered := range deliveries {
+		r.tracker.endJobs(delivered)
+	}
+	r.tracker.endUnanswered()
+	for !r.hasScheduleEnded && ctx.Err() == nil && r.peekStep() { // The network never made room for these rows.
+		r.tracker.addStep(*r.nextStep, func(*trackedRow) {})
+		r.tracker.endUnanswered()
+		r.nextStep = nil
+	}
+	if r.tracker.flushRows(); r.tracker.writeErr != nil {
+		r.loadErr = errors.Join(r.loadErr, fmt.Errorf("--results: %w", r.tracker.writeErr))
+	}
+	return r.buildSummary(ctx), r.loadErr
+}
+
+func (r *run) getElapsed() time.Duration { return time.Since(r.tracker.timeZero) }
+
+// followSchedule plans rows and applies outcomes until the run is over.
+func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
+	planTicker, refreshTicker, progressTicker := time.NewTicker(planInterval), time.NewTicker(refreshInterval), time.NewTicker(progressInterval)
+	defer planTicker.Stop()
+	defer refreshTicker.Stop()
+	defer progressTicker.Stop()
+	interrupted, stopped := ctx.Done(), r.options.Stop
+	for r.planRows(); !r.isOver(); {
+		select {
+		case delivered, isOpen := <-deliveries:
+			if !isOpen {
+				return // Every generator is lost.
+			}
+			r.tracker.endJobs(delivered)
+		case <-planTicker.C:
+			r.planRows()
+		case <-refreshTicker.C:
+			r.refreshEndpoints()
+			if r.tracker.flushRows(); r.tracker.writeErr != nil {
+				r.cutScheduleShort()
+			}
+		case <-progressTicker.C:
+			r.reportProgress()
+		case <-stopped:
+			stopped = nil
+			r.cutScheduleShort()
+		case <-interrupted:
+			interrupted, r.options.DrainTimeout = nil, min(r.options.DrainTimeout, interruptedDrainTimeout)
+			r.cutScheduleShort()
+		}
+	}
+}
+
+// isOver reports whether every row is answered, or the drain timeout has expired. While rows wait
+// for MaxUnanswered, that timeout runs from the load's scheduled end or from the last answer.
+func (r *run) isOver() bool {
+	if r.hasScheduleEnded {
+		return len(r.tracker.unanswered) == 0 || r.getElapsed() > r.scheduleEnd+r.options.DrainTimeout
+	}
+	return len(r.tracker.unanswered) >= r.options.MaxUnanswered && r.getElapsed() > max(r.load.getDuration(), r.tracker.lastAnswerAt)+r.options.DrainTimeout
+}
+
+// planRows hands the steps that are due within lookahead to the generators, in turn.
+func (r *run) planRows() {
+	horizon := r.getElapsed() + lookahead
+	links := slices.DeleteFunc(slices.Clone(r.links), func(candidate *link) bool { return !candidate.isResponsive() })
+	if len(links) == 0 {
+		links = r.links
+	}
+	r.reassignRows(links)
+	for range maxStepsPerPlan {
+		if !r.peekStep() || r.nextStep.dueAt > horizon {
+			return
+		}
+		if len(r.tracker.unanswered) >= r.options.MaxUnanswered {
+			r.wasBlocked = true
+			return
+		}
+		r.linkIndex++
+		r.tracker.addStep(*r.nextStep, links[r.linkIndex%len(links)].assignRow)
+		r.nextStep = nil
+	}
+}
+
+// reassignRows moves the unanswered rows of all other generators to targets. Sending a transfer
+// twice is harmless, and the first answer counts.
+func (r *run) reassignRows(targets []*link) {
+	for _, silent := range r.links {
+		if !silent.hasAssignedRows || slices.Contains(targets, silent) {
+			continue
+		}
+		silent.hasAssignedRows = false
+		for _, row := range r.tracker.listUnanswered() {
+			if row.link == silent {
+				row.wasReassigned = true
+				targets[r.reassignedCount%len(targets)].assignRow(row)
+				r.reassignedCount++
+			}
+		}
+	}
+}
+
+// peekStep sets r.nextStep, or returns false at the end of the schedule.
+func (r *run) peekStep() bool {
+	if r.nextStep == nil && !r.hasScheduleEnded {
+		if next, err, exists := r.pullStep(); exists && err == nil {
+			r.nextStep = &next
+		} else {
+			r.loadErr = err
+			r.endSchedule()
+		}
+	}
+	return !r.hasScheduleEnded
+}
+
+func (r *run) endSchedule() {
+	r.hasScheduleEnded, r.scheduleEnd = true, max(r.tracker.lastDueAt, r.getElapsed())
+}
+
+func (r *run) cutScheduleShort() {
+	if !r.hasScheduleEnded {
+		r.wasCutShort = true
+		r.endSchedule()
+	}
+}
+
+// refreshEndpoints passes added and drained nodes to the generators. If the network's directory
+// cannot be read, they keep the nodes that they have.
+func (r *run) refreshEndpoints() {
+	if endpoints, err := listEndpoints(r.network); err == nil && !slices.Equal(endpoints, r.endpoints) {
+		r.endpoints = endpoints
+		for _, active := range r.links {
+			active.setEndpoints(endpoints)
+		}
+	}
+}
+
+func (r *run) reportProgress() {
+	var unansweredCount, servingCount int
+	for _, active := range r.links {
+		stats, err := active.getState()
+		if err != nil {
+			r.options.ReportProgress("%v", err)
+		}
+		unansweredCount, servingCount = unansweredCount+stats.Outstanding, max(servingCount, stats.Serving)
+	}
+	r.options.ReportProgress("%4.0f s: %d accepted, %d rejected, %d in flight, p99 of answered %s, %d of %d nodes serving",
+		r.getElapsed().Seconds(), r.tracker.summary.Accepted, r.tracker.summary.Rejected, unansweredCount,
+		formatPercentile(r.tracker.freeLatencies.summarize().P99), servingCount, len(r.endpoints))
+}
+
+func (r *run) buildSummary(ctx context.Context) *Summary {
+	scheduleDuration := r.load.getDuration()
+	if r.wasCutShort {
+		scheduleDuration = r.tracker.lastDueAt
+	}
+	summary := r.tracker.buildSummary(scheduleDuration)
+	summary.Seed, summary.StartUnixMs = r.options.Seed, r.tracker.timeZero.UnixMilli()
+	summary.MaxP99Ms = r.options.MaxP99.Seconds() * 1000
+	if cause := cmp.Or(context.Cause(ctx), r.loadErr); cause != nil {
+		summary.Interruption = cause.Error()
+	}
+	for _, active := range r.links {
+		stats, err := active.getState()
+		summary.Throttled += stats.Throttled
+		summary.Failovers += stats.Failovers
+		summary.Resent += stats.Resent
+		if active.site != "" {
+			summary.Generators = append(summary.Generators, active.site+"/"+active.host)
+		}
+		if err != nil {
+			r.addWarning("%v", err)
+		}
+	}
+	if r.reassignedCount > 0 {
+		r.addWarning("%d transfers were moved away from a load generator that stopped responding; the delay is in their latency", r.reassignedCount)
+	}
+	if lag := *summary.SendLagMs.P99; r.wasBlocked {
+		r.addWarning("the network fell %d transfers behind, so later ones were sent late; their latency still runs from the scheduled time (see --max-unanswered)", r.options.MaxUnanswered)
+	} else if summary.GeneratorBottleneck = lag > maxSendLagMs; summary.GeneratorBottleneck {
+		r.addWarning("the load generator, not the network, was a bottleneck: 1%% of transfers were sent over %.0f ms late; lower --rate, or check the CPU of its host", lag)
+	}
+	if generated, isGenerated := r.load.(*generatedLoad); isGenerated && generated.substitutionCount > 0 {
+		r.addWarning("%d overdrafts were replaced by nonce conflicts, because no funded account was idle; use more accounts, and one replay at a time",
+			generated.substitutionCount)
+	}
+	summary.Warnings = r.warnings
+	return summary
+}
+
+func (r *run) addWarning(format string, arguments ...any) {
+	r.warnings = append(r.warnings, fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,237 @@
+package replay
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/results"
+)
+
+// maxBufferedRows bounds the rows that wait for an earlier one before they are written. Past it,
+// the oldest is skipped, and is written out of order when it ends.
+const maxBufferedRows = 250_000
+
+// trackedRow is a row from its planning until it is written.
+type trackedRow struct {
+	results.Row
+	jobID uint64
+	dueAt time.Duration
+	group *rowGroup
+	// link leads to the generator that is responsible for the row.
+	link *link
+	// wasReassigned means that an earlier generator may have sent the row as well.
+	wasReassigned bool
+	// knownHeight is the greatest height in any answer when the row was planned. A decision at or
+	// below it was caused by an earlier submission.
+	knownHeight uint64
+	hasEnded    bool
+	isSkipped   bool
+}
+
+// rowGroup is the rows in flight that share a nonce, or the two sides of an overdraft. It is a
+// conflict group, and has an id, once it holds two different payments.
+type rowGroup struct {
+	id              uint64
+	first           *trackedRow
+	unansweredCount int
+	// rivals holds the payments other than first's.
+	rivals map[chain.Payment]bool
+	// winner is the first answered row that used the nonce, or that was accepted in an overdraft.
+	winner *trackedRow
+	// namedWinnerID is the winner according to a rejected member.
+	namedWinnerID string
+	// latency is the greatest of the members', or unmeasured.
+	latency                      time.Duration
+	hasPending, hasUnknownResult bool
+}
+
+// tracker classifies the rows in flight, checks their answers, and writes them in schedule order.
+type tracker struct {
+	genesisHash chain.Hash
+	// isGenerated is set if the load guarantees the outcome of each kind of row.
+	isGenerated bool
+	timeZero    time.Time
+	// startHeight is the accepted height before the run, and answeredHeight the greatest since.
+	startHeight, answeredHeight uint64
+	observeAnswer               func(*results.Row)
+	// writer is nil without a results file. After writeErr, nothing more is written.
+	writer   *results.Writer
+	writeErr error
+	*statistics
+
+	nextJobID, groupCount uint64
+	unanswered            map[uint64]*trackedRow // by job ID
+	nonceGroups           map[chain.NonceKey]*rowGroup
+	buffered              []*trackedRow
+}
+
+func newTracker(genesisHash chain.Hash, source load, startHeight uint64, writer *results.Writer) *tracker {
+	_, isGenerated := source.(*generatedLoad)
+	return &tracker{
+		genesisHash: genesisHash, isGenerated: isGenerated, observeAnswer: source.observeAnswer, writer: writer,
+		startHeight: startHeight, answeredHeight: startHeight, statistics: newStatistics(),
+		unanswered: map[uint64]*trackedRow{}, nonceGroups: map[chain.NonceKey]*rowGroup{},
+	}
+}
+
+// addStep registers the rows of next, and passes each to send.
+func (t *tracker) addStep(next step, send func(*trackedRow)) {
+	var group *rowGroup
+	for _, planned := range next.rows {
+		row := &trackedRow{
+			Row:   results.Row{Index: planned.index, Payment: planned.payment, Status: results.Pending, Kind: results.KindFree},
+			jobID: t.nextJobID, dueAt: next.dueAt, knownHeight: t.answeredHeight,
+		}
+		kind := results.KindOverdraft
+		if !next.isOverdraft {
+			kind, group = results.KindNonceConflict, t.nonceGroups[row.NonceKey()]
+		}
+		if group == nil {
+			group = &rowGroup{first: row, latency: unmeasured}
+			t.nonceGroups[row.NonceKey()] = group
+		} else {
+			t.classifyRow(row, group, kind)
+		}
+		row.group = group
+		group.unansweredCount++
+		t.unanswered[t.nextJobID], t.buffered = row, append(t.buffered, row)
+		t.recordPlanned(row.dueAt)
+		send(row)
+		t.nextJobID++
+	}
+}
+
+// classifyRow makes row a retry, or a member of a conflict of the given kind.
+func (t *tracker) classifyRow(row *trackedRow, group *rowGroup, kind results.Kind) {
+	if row.Payment == group.first.Payment || group.rivals[row.Payment] {
+		row.Kind = results.KindRetry
+		return
+	}
+	if group.id == 0 {
+		t.groupCount++
+		group.id, group.rivals = t.groupCount, map[chain.Payment]bool{}
+		if !group.first.hasEnded {
+			group.first.Kind, group.first.Group = kind, group.id
+		}
+	}
+	row.Kind, row.Group, group.rivals[row.Payment] = kind, group.id, true
+}
+
+// endJobs applies the outcomes of one exchange.
+func (t *tracker) endJobs(delivered delivery) {
+	for _, result := range delivered.outcomes {
+		row := t.unanswered[result.JobID]
+		if row == nil {
+			continue // Another generator has reported on this reassigned row.
+		}
+		// The recorded interval contains the true one, whatever the generator's clock offset is.
+		row.SentUnixMilli = t.timeZero.Add(result.SentAt).UnixMilli()
+		if row.wasReassigned {
+			row.SentUnixMilli = t.timeZero.Add(row.dueAt).UnixMilli()
+		}
+		t.recordSendLag(result.SentAt - row.dueAt)
+		if result.Result.Status != "" {
+			row.AnsweredUnixMilli = t.timeZero.Add(result.AnsweredAt + delivered.maxClockOffset).UnixMilli()
+			t.applyAnswer(row, result)
+		} else if result.Refusal != "" {
+			t.recordViolation(row, "%s refused it: %s", result.Node, result.Refusal)
+		}
+		t.endRow(row)
+	}
+	t.writeEndedRows()
+}
+
+// endUnanswered ends every remaining row as pending.
+func (t *tracker) endUnanswered() {
+	for _, row := range t.listUnanswered() {
+		t.endRow(row)
+	}
+	t.writeEndedRows()
+}
+
+// listUnanswered returns the rows in flight, in schedule order.
+func (t *tracker) listUnanswered() []*trackedRow {
+	return slices.SortedFunc(maps.Values(t.unanswered), func(a, b *trackedRow) int { return cmp.Compare(a.jobID, b.jobID) })
+}
+
+func (t *tracker) applyAnswer(row *trackedRow, result outcome) {
+	answer := result.Result
+	row.Status, row.Height, row.Reason, row.WinnerID = results.Status(answer.Status), answer.Height, answer.Reason, answer.WinnerID
+	row.ID, row.Node, row.Latency = answer.ID, result.Node, result.AnsweredAt-row.dueAt
+	t.answeredHeight = max(t.answeredHeight, answer.Height)
+	t.lastAnswerAt = max(t.lastAnswerAt, result.AnsweredAt)
+	if !t.isGenerated && row.Kind == results.KindFree {
+		row.Kind = t.inferKind(row)
+	}
+	t.checkAnswer(row)
+	t.observeAnswer(&row.Row)
+}
+
+// inferKind classifies a trace's row that met no rival in flight. Only its answer can show that
+// it lacked funds, or that its nonce was used by a row that had already been answered.
+func (t *tracker) inferKind(row *trackedRow) results.Kind {
+	switch {
+	case row.Reason == client.ReasonNonceConflict || row.Reason == client.ReasonNonceExpired:
+		return results.KindNonceConflict
+	case row.Height <= row.knownHeight:
+		return results.KindRetry
+	case row.Reason == client.ReasonInsufficientFunds:
+		return results.KindOverdraft
+	}
+	return results.KindFree
+}
+
+func (t *tracker) endRow(row *trackedRow) {
+	delete(t.unanswered, row.jobID)
+	row.hasEnded = true
+	wasDecided := row.Status == results.Pruned || (row.Height > 0 && row.Height <= t.startHeight)
+	t.recordRow(row, wasDecided)
+
+	group := row.group
+	row.group = nil
+	if row.Group != 0 && !wasDecided {
+		group.latency = max(group.latency, row.Latency)
+		group.hasPending = group.hasPending || row.Status == results.Pending
+	}
+	group.hasUnknownResult = group.hasUnknownResult || row.Status == results.Pending || row.Status == results.Pruned
+	if group.unansweredCount--; group.unansweredCount == 0 {
+		delete(t.nonceGroups, group.first.NonceKey())
+		t.checkGroup(group)
+		if group.latency != unmeasured {
+			t.conflictLatencies.record(group.latency, group.hasPending)
+		}
+	}
+	if row.isSkipped {
+		t.writeRow(row)
+	}
+}
+
+func (t *tracker) writeEndedRows() {
+	for len(t.buffered) > 0 && (t.buffered[0].hasEnded || len(t.buffered) > maxBufferedRows) {
+		row := t.buffered[0]
+		t.buffered[0], t.buffered = nil, t.buffered[1:]
+		if row.isSkipped = !row.hasEnded; row.hasEnded {
+			t.writeRow(row)
+		}
+	}
+}
+
+func (t *tracker) writeRow(row *trackedRow) {
+	if t.writer == nil || t.writeErr != nil {
+		return
+	}
+	if row.ID == "" {
+		row.ID = row.FormatID(t.genesisHash)
+	}
+	t.writeErr = t.writer.Write(row.Row)
+}
+
+func (t *tracker) flushRows() {
+	if t.writer != nil {
+		t.writeErr = cmp.Or(t.writeErr, t.writer.Flush())
+	}
+}

@@ -1,0 +1,240 @@
+// Package trace reads traces and opening balances, and converts payment exports to both.
+//
+//	trace:     time_ms,from,to,amount,nonce    time_ms and nonce are optional
+//	balances:  account,balance,name            account and name are optional
+//
+// Files are streamed, once to validate and once to use, so memory depends on the number of
+// accounts and never on the number of rows. No value is rounded or guessed: an error names its
+// line, its column and the fix. Package tabular defines which CSV dialects are accepted.
+package trace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"os"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/tabular"
+)
+
+// Row is one data row of a trace.
+type Row struct {
+	// Index counts data rows from 0.
+	Index uint64
+	// Time is time_ms, or the previous row's if the field is empty.
+	Time time.Duration
+	chain.Payment
+	HasNonce bool
+}
+
+// Sender summarizes the rows that one account sends.
+type Sender struct {
+	// LowestNonce and HighestNonce bound the explicit nonces, if HasNonces.
+	LowestNonce, HighestNonce uint64
+	HasNonces                 bool
+	// ImplicitCount is the number of rows without a nonce.
+	ImplicitCount uint64
+}
+
+// Trace is a trace file in which every row has been validated.
+type Trace struct {
+	RowCount uint64
+	// EarliestTime and LatestTime bound Row.Time. They are 0 in a trace without times.
+	EarliestTime, LatestTime time.Duration
+	HasTimes                 bool
+	// Senders is indexed by account, and ends at the highest account that sends.
+	Senders []Sender
+
+	path         string
+	accountCount int
+	// maxDisorder is the most by which a row's time precedes that of an earlier row.
+	maxDisorder time.Duration
+}
+
+const (
+	columnTime = iota
+	columnFrom
+	columnTo
+	columnAmount
+	columnNonce
+	// columnUnknownTime catches a time column under another name, which would otherwise be ignored.
+	columnUnknownTime
+)
+
+var traceColumns = []tabular.Column{
+	columnTime:        {Names: []string{"time_ms"}, Optional: true},
+	columnFrom:        {Names: []string{"from"}},
+	columnTo:          {Names: []string{"to"}},
+	columnAmount:      {Names: []string{"amount"}},
+	columnNonce:       {Names: []string{"nonce"}, Optional: true},
+	columnUnknownTime: {Names: []string{"time", "timestamp", "date"}, Optional: true},
+}
+
+// progressRowInterval is a few seconds of parsing.
+const progressRowInterval = 2_000_000
+
+// ProgressFunc receives a line of progress during a pass over a long file.
+type ProgressFunc func(format string, arguments ...any)
+
+func (report ProgressFunc) reportRows(verb string, rowCount uint64) {
+	if report != nil && rowCount%progressRowInterval == 0 {
+		report("%s %d rows", verb, rowCount)
+	}
+}
+
+// Open validates every row of the trace at path for a network of accountCount accounts.
+// reportProgress may be nil.
+func Open(ctx context.Context, path string, accountCount int, reportProgress ProgressFunc) (*Trace, error) {
+	trace := &Trace{path: path, accountCount: accountCount, EarliestTime: math.MaxInt64}
+	err := trace.scanRows(ctx, func(row Row) error {
+		trace.summarizeRow(row)
+		reportProgress.reportRows("checked", trace.RowCount)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if trace.RowCount == 0 {
+		return nil, fmt.Errorf("%s: there are no rows below the header", path)
+	}
+	if trace.maxDisorder > 0 && trace.RowCount > maxReorderedRows {
+		for _, err := range trace.ReadRows(ctx) {
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return trace, nil
+}
+
+func (t *Trace) summarizeRow(row Row) {
+	t.RowCount++
+	t.EarliestTime, t.LatestTime = min(t.EarliestTime, row.Time), max(t.LatestTime, row.Time)
+	t.maxDisorder = max(t.maxDisorder, t.LatestTime-row.Time)
+	if missing := int(row.From) + 1 - len(t.Senders); missing > 0 {
+		t.Senders = append(t.Senders, make([]Sender, missing)...)
+	}
+	switch sender := &t.Senders[row.From]; {
+	case !row.HasNonce:
+		sender.ImplicitCount++
+	case !sender.HasNonces:
+		sender.LowestNonce, sender.HighestNonce, sender.HasNonces = row.Nonce, row.Nonce, true
+	default:
+		sender.LowestNonce, sender.HighestNonce = min(sender.LowestNonce, row.Nonce), max(sender.HighestNonce, row.Nonce)
+	}
+}
+
+// ReadRows streams the rows in order of time, and in file order among equal times.
+func (t *Trace) ReadRows(ctx context.Context) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		sorter := rowSorter{maxDisorder: t.maxDisorder, emit: func(row Row) error {
+			if row.Index >= t.RowCount || int(row.From) >= len(t.Senders) {
+				return errors.New("the file was modified after it was validated")
+			}
+			if !yield(row, nil) {
+				return errStopScan
+			}
+			return nil
+		}}
+		err := t.scanRows(ctx, sorter.pushRow)
+		if err == nil {
+			err = sorter.emitThrough(math.MaxInt64)
+		}
+		if err != nil && !errors.Is(err, errStopScan) {
+			yield(Row{}, err)
+		}
+	}
+}
+
+// scanRows visits the rows in file order.
+func (t *Trace) scanRows(ctx context.Context, visit func(Row) error) error {
+	var row Row
+	return scanTable(ctx, t.path, traceColumns, func(table *tabular.Reader) error {
+		if err := t.parseRow(table, &row); err != nil {
+			return err
+		}
+		err := visit(row)
+		if errors.Is(err, errTooDisordered) {
+			return table.WrapError(columnTime, err)
+		}
+		row.Index++
+		return err
+	})
+}
+
+// parseRow overwrites row, but keeps its Time if the record has none.
+func (t *Trace) parseRow(table *tabular.Reader, row *Row) (err error) {
+	if table.HasColumn(columnUnknownTime) && !table.HasColumn(columnTime) {
+		return table.WrapError(columnUnknownTime,
+			errors.New("name the column time_ms if it holds milliseconds, or convert the file with `snownet trace import`"))
+	}
+	if text := table.GetField(columnTime); text != "" {
+		if row.Time, err = parseMilliseconds(text); err != nil {
+			return table.WrapError(columnTime, err)
+		}
+		t.HasTimes = true
+	}
+	if row.From, err = readAccount(table, columnFrom, t.accountCount); err != nil {
+		return err
+	}
+	if row.To, err = readAccount(table, columnTo, t.accountCount); err != nil {
+		return err
+	}
+	if row.Amount, err = readInteger(table, columnAmount); err != nil {
+		return err
+	}
+	row.Nonce, row.HasNonce = 0, table.GetField(columnNonce) != ""
+	if row.HasNonce {
+		row.Nonce, err = readInteger(table, columnNonce)
+	}
+	return err
+}
+
+func readInteger(table *tabular.Reader, column int) (uint64, error) {
+	value, err := parseInteger(table.GetField(column))
+	if err != nil {
+		return 0, table.WrapError(column, err)
+	}
+	return value, nil
+}
+
+func readAccount(table *tabular.Reader, column, accountCount int) (uint32, error) {
+	index, err := readInteger(table, column)
+	if err == nil && index >= uint64(accountCount) {
+		err = table.WrapError(column, fmt.Errorf("no such account; indexes run from 0 to %d", accountCount-1))
+	}
+	return uint32(index), err
+}
+
+// errStopScan ends scanTable early.
+var errStopScan = errors.New("scan stopped")
+
+// scanTable calls visit with the reader positioned at each record of the file at path.
+func scanTable(ctx context.Context, path string, columns []tabular.Column, visit func(*tabular.Reader) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; the input is read more than once, so save it to a file first", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	table, err := tabular.NewReader(file, columns)
+	for err == nil {
+		if err = table.Next(); err == nil {
+			err = visit(table)
+		}
+		if err == nil {
+			err = ctx.Err()
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}

@@ -1,0 +1,146 @@
+// Package apitest runs real api.Servers over an in-memory chain without consensus, for the tests
+// of the API and its clients. The test decides when a block is accepted and how a node fails.
+package apitest
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/payments/signature"
+)
+
+// Every Network has AccountCount accounts, which open with OpeningBalance.
+const (
+	AccountCount   = 100
+	OpeningBalance = 1_000_000
+)
+
+// Network is one chain and the nodes that serve it. Its methods are safe for concurrent use.
+type Network struct {
+	Genesis *chain.Genesis
+	Nodes   []*Node
+
+	seed     keys.Seed
+	accounts chain.Accounts
+	signer   *keys.Signer
+	verifier *signature.Verifier
+	done     chan struct{}
+	workers  sync.WaitGroup
+
+	// mutex guards the fields below and the nodes' pools and settings.
+	mutex        sync.Mutex
+	ledger       *ledger.Ledger
+	blocks       []chain.ExecutedBlock
+	uses         map[chain.NonceKey]chain.NonceUse
+	prunedHeight uint64
+}
+
+// Start returns a Network of nodeCount serving nodes on loopback ports. It panics on failure. The
+// caller must call Close.
+func Start(nodeCount int) *Network {
+	n := &Network{done: make(chan struct{}), uses: map[chain.NonceKey]chain.NonceUse{}}
+	n.accounts = n.seed.BuildAccounts(AccountCount, func(uint32) uint64 { return OpeningBalance })
+	genesis, err := chain.NewGenesis(chain.DefaultParameters(), n.accounts, []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
+	if err != nil {
+		panic(err)
+	}
+	n.Genesis, n.ledger = genesis, ledger.New(n.accounts)
+	n.signer, n.verifier = keys.NewSigner(n.seed, genesis.Hash), signature.NewVerifier(genesis.Hash, n.accounts)
+	for index := range nodeCount {
+		n.Nodes = append(n.Nodes, startNode(n, fmt.Sprintf("n%d", index)))
+	}
+	return n
+}
+
+// Close stops every node and goroutine of the Network.
+func (n *Network) Close() {
+	close(n.done)
+	for _, node := range n.Nodes {
+		node.Stop()
+	}
+	n.workers.Wait()
+}
+
+// ListEndpoints returns the endpoint of every node.
+func (n *Network) ListEndpoints() []client.Endpoint {
+	var endpoints []client.Endpoint
+	for _, node := range n.Nodes {
+		endpoints = append(endpoints, client.Endpoint{Name: node.Name, URL: node.URL})
+	}
+	return endpoints
+}
+
+// GetKey returns the private key of an account.
+func (n *Network) GetKey(account uint32) ed25519.PrivateKey {
+	seed := n.seed.DeriveAccountSeed(account)
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// Sign returns a signed transfer.
+func (n *Network) Sign(from, to uint32, amount, nonce uint64) client.Transfer {
+	transfer := n.signer.Sign(chain.Payment{From: from, To: to, Amount: amount, Nonce: nonce})
+	return client.Transfer{Payment: client.Payment(transfer.Payment), Signature: transfer.Signature}
+}
+
+// Prune drops the blocks and the nonce uses up to height.
+func (n *Network) Prune(height uint64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.prunedHeight = height
+}
+
+// AcceptBlocksEvery calls AcceptBlock at every interval until Close.
+func (n *Network) AcceptBlocksEvery(interval time.Duration) {
+	n.workers.Go(func() {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+				n.AcceptBlock()
+			case <-n.done:
+				return
+			}
+		}
+	})
+}
+
+// AcceptBlock executes one block with the pools of all serving nodes, and publishes its results.
+func (n *Network) AcceptBlock() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	var transfers []chain.Transfer
+	for _, node := range n.Nodes {
+		if node.health == client.HealthServing && !node.isFrozen {
+			transfers = append(transfers, node.pool...)
+		}
+	}
+	header := chain.Header{Height: uint64(len(n.blocks)) + 1, Proposer: 1, Parent: n.Genesis.Hash, Digest: n.Genesis.Hash}
+	if len(n.blocks) > 0 {
+		header.Parent = n.blocks[len(n.blocks)-1].ID
+	}
+	outcomes, _ := n.ledger.Apply(transfers)
+	n.blocks = append(n.blocks, chain.ExecutedBlock{Block: chain.NewBlock(header, nil, transfers), Outcomes: outcomes})
+	for i, transfer := range transfers {
+		if outcomes[i] != chain.NonceUsed {
+			n.uses[transfer.NonceKey()] = chain.NonceUse{Payment: transfer.Payment, Height: header.Height, Outcome: outcomes[i]}
+		}
+	}
+	for _, node := range n.Nodes {
+		node.publishState()
+		node.pool = slices.DeleteFunc(node.pool, func(transfer chain.Transfer) bool {
+			use, isDecided := n.uses[transfer.NonceKey()]
+			if isDecided {
+				node.Server.PublishDecision(transfer.Payment, use)
+			}
+			return isDecided
+		})
+	}
+}

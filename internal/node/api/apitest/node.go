@@ -1,0 +1,193 @@
+package apitest
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/api"
+)
+
+// Node is one api.Server and its api.Backend.
+type Node struct {
+	Name, URL string
+	Server    *api.Server
+	// BeforeLookup, if set before the first request, runs at the start of each FindNonceUse.
+	BeforeLookup func(context.Context)
+
+	network  *Network
+	cancel   context.CancelFunc
+	stopped  chan struct{}
+	isPaused atomic.Bool
+
+	health       string
+	isFrozen     bool
+	pool         []chain.Transfer
+	poolCapacity int
+}
+
+func startNode(network *Network, name string) *Node {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		panic(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	node := &Node{
+		Name: name, URL: "http://" + listener.Addr().String(), network: network, cancel: cancel,
+		stopped: make(chan struct{}), health: client.HealthServing, poolCapacity: 1 << 16,
+	}
+	node.Server = api.NewServer(api.Config{
+		Name: name, Genesis: network.Genesis, Accounts: network.accounts, Verifier: network.verifier, Backend: node,
+		Metrics: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "snownet_up 1\n") }),
+	})
+	node.publishState()
+	go func() {
+		defer close(node.stopped)
+		if err := node.Server.Serve(ctx, pausableListener{listener, node}); err != nil {
+			panic(err)
+		}
+	}()
+	return node
+}
+
+type pausableListener struct {
+	net.Listener
+	node *Node
+}
+
+func (l pausableListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return pausableConnection{connection, l.node}, err
+}
+
+type pausableConnection struct {
+	net.Conn
+	node *Node
+}
+
+func (c pausableConnection) Write(data []byte) (int, error) {
+	for c.node.isPaused.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return c.Conn.Write(data)
+}
+
+// Stop closes the node's listener and connections, and drops its pool.
+func (n *Node) Stop() {
+	n.isPaused.Store(false)
+	n.cancel()
+	<-n.stopped
+	n.update(func() { n.pool = nil })
+}
+
+// SetPaused makes the node silent, as SIGSTOP does: it writes nothing and its pool enters no block.
+func (n *Node) SetPaused(isPaused bool) {
+	n.update(func() { n.isFrozen = isPaused })
+	n.isPaused.Store(isPaused)
+}
+
+// SetHealth sets the node's health. Its pool enters blocks only while it is serving.
+func (n *Node) SetHealth(health string) {
+	n.update(func() {
+		n.health = health
+		n.publishState()
+	})
+}
+
+// SetPoolCapacity sets the number of pending transfers at which Submit refuses.
+func (n *Node) SetPoolCapacity(capacity int) { n.update(func() { n.poolCapacity = capacity }) }
+
+func (n *Node) update(change func()) {
+	n.network.mutex.Lock()
+	defer n.network.mutex.Unlock()
+	change()
+}
+
+func (n *Node) publishState() {
+	n.Server.PublishState(api.State{
+		AcceptedHeight: uint64(len(n.network.blocks)), Health: n.health,
+		ServesReads: n.health != client.HealthCatchingUp && n.health != client.HealthDiverged,
+	})
+}
+
+// Submit implements api.Backend.
+func (n *Node) Submit(transfers []chain.Transfer) []error {
+	failures := make([]error, len(transfers))
+	n.update(func() {
+		for i, transfer := range transfers {
+			if _, isSettled := n.network.uses[transfer.NonceKey()]; isSettled {
+				failures[i] = api.ErrNonceSettled
+			} else if len(n.pool) >= n.poolCapacity {
+				failures[i] = api.ErrPoolFull
+			} else {
+				n.pool = append(n.pool, transfer)
+			}
+		}
+	})
+	return failures
+}
+
+// IsPending implements api.Backend.
+func (n *Node) IsPending(payment chain.Payment) (isPending bool) {
+	n.update(func() {
+		isPending = slices.ContainsFunc(n.pool, func(transfer chain.Transfer) bool { return transfer.Payment == payment })
+	})
+	return isPending
+}
+
+// FindNonceUse implements api.Backend.
+func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (use chain.NonceUse, err error) {
+	if n.BeforeLookup != nil {
+		n.BeforeLookup(ctx)
+	}
+	n.update(func() {
+		if use = n.network.uses[key]; use.Height == 0 {
+			err = api.ErrNonceUnused
+		} else if use.Height <= n.network.prunedHeight {
+			use, err = chain.NonceUse{}, api.ErrPruned
+		}
+	})
+	return use, err
+}
+
+// ReadLedger implements api.Backend.
+func (n *Node) ReadLedger(read func(api.Ledger, uint64)) error {
+	n.update(func() { read(n.network.ledger, uint64(len(n.network.blocks))) })
+	return nil
+}
+
+// ReadBlock implements api.Backend.
+func (n *Node) ReadBlock(height uint64) (block chain.ExecutedBlock, err error) {
+	n.update(func() {
+		if block = n.network.blocks[height-1]; height <= n.network.prunedHeight {
+			block, err = chain.ExecutedBlock{}, api.ErrPruned
+		}
+	})
+	return block, err
+}
+
+// ReadHeader implements api.Backend.
+func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
+	block, err := n.ReadBlock(height)
+	if err != nil {
+		return chain.Header{}, chain.Hash{}, err
+	}
+	return block.Header, block.ID, nil
+}
+
+// GetStatus implements api.Backend.
+func (n *Node) GetStatus() (status client.Status) {
+	n.update(func() {
+		status = client.Status{Name: n.Name, Health: n.health, AcceptedHeight: uint64(len(n.network.blocks)), PendingTransfers: len(n.pool)}
+	})
+	return status
+}
+
+// ListEndpoints implements api.Backend.
+func (n *Node) ListEndpoints() []client.Endpoint { return n.network.ListEndpoints() }

@@ -1,0 +1,183 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/net/netutil"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/platform/httpserver"
+)
+
+// Config is the configuration of a Server.
+type Config struct {
+	// Name is the node's name.
+	Name string
+	// Genesis, Accounts and Verifier may be nil if Server.SetGenesis supplies them later.
+	Genesis  *chain.Genesis
+	Accounts chain.Accounts
+	Verifier *signature.Verifier
+	Backend  Backend
+	// Metrics serves /metrics. If it is nil, that path is not found.
+	Metrics http.Handler
+	// Logger receives internal errors. The default discards them.
+	Logger *slog.Logger
+}
+
+// Server is the HTTP API of one node. Its methods are safe for concurrent use.
+type Server struct {
+	name    string
+	backend Backend
+	logger  *slog.Logger
+	router  *http.ServeMux
+
+	genesis  *chain.Genesis
+	accounts chain.Accounts
+	verifier *signature.Verifier
+
+	publishMutex sync.Mutex
+	state        atomic.Pointer[publishedState]
+	waiters      *waiterTable
+	lookups      chan lookup
+	counters     struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
+
+	transferStreams, blockStreams, blockReads, largeBodies, ledgerScans *concurrencyLimit
+}
+
+// publishedState is a State, and a channel that is closed when another State replaces it.
+type publishedState struct {
+	State
+	replaced chan struct{}
+}
+
+// NewServer returns a Server that reports client.HealthCatchingUp until the first PublishState.
+func NewServer(config Config) *Server {
+	s := &Server{
+		name: config.Name, backend: config.Backend, logger: config.Logger, router: http.NewServeMux(),
+		waiters: newWaiterTable(maxWaiters), lookups: make(chan lookup, maxQueuedLookups),
+		transferStreams: newConcurrencyLimit("transfer streams", maxTransferStreams),
+		blockStreams:    newConcurrencyLimit("block streams", maxBlockStreams),
+		blockReads:      newConcurrencyLimit("block reads", maxBlockReads),
+		largeBodies:     newConcurrencyLimit("batch uploads", maxLargeBodies),
+		ledgerScans:     newConcurrencyLimit("ledger scans", maxLedgerScans),
+	}
+	if s.logger == nil {
+		s.logger = slog.New(slog.DiscardHandler)
+	}
+	s.SetGenesis(config.Genesis, config.Accounts, config.Verifier)
+	s.state.Store(&publishedState{State{Health: client.HealthCatchingUp, Reason: "starting"}, make(chan struct{})})
+	s.registerRoutes(config.Metrics)
+	return s
+}
+
+// SetGenesis supplies the values that Config lacked. It must not be called after a State with
+// ServesReads has been published.
+func (s *Server) SetGenesis(genesis *chain.Genesis, accounts chain.Accounts, verifier *signature.Verifier) {
+	s.genesis, s.accounts, s.verifier = genesis, accounts, verifier
+}
+
+// PublishState replaces the State that requests see. It is cheap if nothing has changed.
+func (s *Server) PublishState(state State) {
+	s.publishMutex.Lock()
+	defer s.publishMutex.Unlock()
+	previous := s.getState()
+	if previous.State == state {
+		return
+	}
+	s.state.Store(&publishedState{state, make(chan struct{})})
+	close(previous.replaced)
+	if previous.ServesReads && !state.ServesReads {
+		// The node may lose its pool while it catches up, so clients must resend.
+		s.waiters.answerAll(newUnavailableError(state))
+	}
+}
+
+// PublishDecision answers every request that waits for payment. use must be durable.
+func (s *Server) PublishDecision(payment chain.Payment, use chain.NonceUse) {
+	s.waiters.answerPayment(payment, use)
+}
+
+// GetCounters returns totals since NewServer, by name.
+func (s *Server) GetCounters() map[string]uint64 {
+	return map[string]uint64{
+		"api_requests":            s.counters.requests.Load(),
+		"api_error_responses":     s.counters.errorResponses.Load(),
+		"api_submitted_transfers": s.counters.submitted.Load(),
+		"api_refused_transfers":   s.counters.refused.Load(),
+		"api_invalid_transfers":   s.counters.invalid.Load(),
+	}
+}
+
+// Serve answers requests on listener until ctx ends. It then ends the waiting requests, closes the
+// listener and all connections, and returns nil.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	server := &http.Server{
+		Handler:     http.HandlerFunc(s.serveRequest),
+		ReadTimeout: readTimeout, WriteTimeout: maxWait + writeTimeout, IdleTimeout: idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	for range lookupWorkerCount {
+		workers.Go(func() { s.runLookups(ctx) })
+	}
+	if err := httpserver.Serve(ctx, server, netutil.LimitListener(listener, maxConnections), shutdownTimeout); err != nil {
+		return fmt.Errorf("serve the HTTP API on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	s.counters.requests.Add(1)
+	writer.Header().Set("Accepted-Height", strconv.FormatUint(s.getState().AcceptedHeight, 10))
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	s.router.ServeHTTP(writer, request)
+}
+
+func (s *Server) getState() *publishedState { return s.state.Load() }
+
+// waitForHeight returns the State once it has reached height. It fails if the node does not serve
+// reads, or if ctx ends first.
+func (s *Server) waitForHeight(ctx context.Context, height uint64) (State, error) {
+	for {
+		state := s.getState()
+		if !state.ServesReads {
+			return State{}, newUnavailableError(state.State)
+		}
+		if state.AcceptedHeight >= height {
+			return state.State, nil
+		}
+		select {
+		case <-state.replaced:
+		case <-ctx.Done():
+			return State{}, newError(http.StatusServiceUnavailable, client.CodeHeightNotReached,
+				"height %d is not accepted here yet; the accepted height is %d", height, state.AcceptedHeight)
+		}
+	}
+}
+
+// admitRead returns the State in which a read with this min_height may run.
+func (s *Server) admitRead(ctx context.Context, minHeight uint64) (State, error) {
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	return s.waitForHeight(ctx, minHeight)
+}
+
+// admitSubmission fails unless the node takes new transfers. A stalled or lagging node takes them.
+func (s *Server) admitSubmission() error {
+	if state := s.getState(); !state.ServesReads || state.Health == client.HealthDraining {
+		return newUnavailableError(state.State)
+	}
+	return nil
+}

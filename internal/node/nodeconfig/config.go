@@ -1,0 +1,161 @@
+// Package nodeconfig defines the settings of a validator process and its control file. Launchers
+// import it instead of the validator.
+package nodeconfig
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+// DefaultBackfillMiBPerSecond is about 190,000 transfers a second. See journal/state-sync.md.
+const DefaultBackfillMiBPerSecond = 16
+
+// DefaultReceiveIntervalMs trades latency for CPU. journal/cpu.md compares other values.
+const DefaultReceiveIntervalMs = 5
+
+// Config is the configuration of one validator process. `snownet node --config FILE` reads it as
+// JSON, and each field also has a flag.
+type Config struct {
+	Name string `json:"name"`
+	Site string `json:"site"`
+	// Release labels the running binary in status reports.
+	Release string `json:"release,omitempty"`
+
+	// DataDirectory holds the validator's key, log, snapshots and history.
+	DataDirectory string `json:"data_directory"`
+	// GenesisDirectory holds the two genesis files. The nodes of a host share it, and a node
+	// downloads the files from its peers if they are missing.
+	GenesisDirectory string     `json:"genesis_directory"`
+	GenesisHash      chain.Hash `json:"genesis_hash"`
+	CredentialFile   string     `json:"credential_file"`
+	// ControlFile holds a Control as JSON. The node reads it at start and on SIGHUP. It may be missing.
+	ControlFile string `json:"control_file,omitempty"`
+	// SnapshotFile, written by `snownet snapshot save`, replaces the snapshot download of a new node.
+	SnapshotFile string `json:"snapshot_file,omitempty"`
+	// LogFile receives the size-limited structured log. The default is standard error.
+	LogFile string `json:"log_file,omitempty"`
+
+	// PeerAddress is the host:port of both the UDP and the TCP peer socket.
+	PeerAddress string `json:"peer_address"`
+	APIAddress  string `json:"api_address"`
+	// AdvertiseHost is the host that peers and clients are told, if it differs from PeerAddress's.
+	AdvertiseHost string `json:"advertise_host,omitempty"`
+	// BootstrapAddresses are peer addresses of other nodes. One live address is enough.
+	BootstrapAddresses []string `json:"bootstrap_addresses,omitempty"`
+
+	// Archive keeps and backfills all history, instead of RetentionBytes of it.
+	Archive        bool  `json:"archive,omitempty"`
+	RetentionBytes int64 `json:"retention_bytes,omitempty"`
+	// BackfillMiBPerSecond throttles an archive node's download of older history. Other nodes use an
+	// eighth of it. 0 means the default.
+	BackfillMiBPerSecond float64 `json:"backfill_mib_per_second,omitempty"`
+	// DisableBackfill saves the traffic and CPU of backfill. It is off because a node without
+	// history asks its peers about every old transfer. Turn it on to measure a network right after
+	// adding many nodes. See journal/state-sync.md.
+	DisableBackfill bool `json:"disable_backfill,omitempty"`
+	// MinBackfillHeight is the lowest height that the node backfills while it is not an archive.
+	MinBackfillHeight uint64 `json:"min_backfill_height,omitempty"`
+
+	// PprofAddress, a loopback ip:port, serves Go's profiles under /debug/pprof/. It is off because
+	// profiles are unauthenticated and cost CPU. Turn it on to profile. See journal/node-driver.md.
+	PprofAddress string `json:"pprof_address,omitempty"`
+
+	// ReceiveIntervalMs sets p2p.Config.ReceiveInterval, which saves CPU by reading datagrams in
+	// batches, and adds half of itself to each hop. 0 selects DefaultReceiveIntervalMs.
+	ReceiveIntervalMs float64 `json:"receive_interval_ms,omitempty"`
+
+	// EmulatedRoundTripMs maps a site to the round trip that this node emulates to it.
+	EmulatedRoundTripMs map[string]float64 `json:"emulated_round_trip_ms,omitempty"`
+}
+
+// MinRetentionBytes keeps room for the history's eight segments to hold a full block each.
+const MinRetentionBytes = 4 << 20
+
+// Validate returns an error that names every invalid field by its JSON key.
+func (c Config) Validate() error {
+	var violations []error
+	require := func(holds bool, format string, arguments ...any) {
+		if !holds {
+			violations = append(violations, fmt.Errorf(format, arguments...))
+		}
+	}
+	isHostPort := func(address string) bool {
+		_, _, err := net.SplitHostPort(address)
+		return err == nil
+	}
+	violations = append(violations, chain.Validator{ID: 1, Name: c.Name, Site: c.Site}.Validate())
+	require(len(c.Release) <= chain.MaxNameLength, "release %q must have at most %d bytes", c.Release, chain.MaxNameLength)
+	require(c.DataDirectory != "", "data_directory is required")
+	require(c.GenesisDirectory != "", "genesis_directory is required")
+	require(!c.GenesisHash.IsZero(), "genesis_hash is required")
+	require(c.CredentialFile != "", "credential_file is required")
+	require(isHostPort(c.PeerAddress), "peer_address %q must be host:port", c.PeerAddress)
+	require(isHostPort(c.APIAddress), "api_address %q must be host:port", c.APIAddress)
+	for _, address := range c.BootstrapAddresses {
+		require(isHostPort(address), "bootstrap_addresses entry %q must be host:port", address)
+	}
+	if host, _, err := net.SplitHostPort(c.PeerAddress); err == nil {
+		require(c.AdvertiseHost != "" || !isWildcardHost(host), "advertise_host is required, since peer_address %q names no single host", c.PeerAddress)
+	}
+	require(c.RetentionBytes == 0 || c.RetentionBytes >= MinRetentionBytes, "retention_bytes %d must be at least %d", c.RetentionBytes, MinRetentionBytes)
+	require(c.BackfillMiBPerSecond >= 0, "backfill_mib_per_second %g must not be negative", c.BackfillMiBPerSecond)
+	require(c.ReceiveIntervalMs >= 0, "receive_interval_ms %g must not be negative", c.ReceiveIntervalMs)
+	if c.PprofAddress != "" {
+		address, err := netip.ParseAddrPort(c.PprofAddress)
+		require(err == nil && address.Addr().IsLoopback(), "pprof_address %q must be a loopback address such as 127.0.0.1:6060", c.PprofAddress)
+	}
+	for site, roundTripMs := range c.EmulatedRoundTripMs {
+		require(roundTripMs >= 0 && roundTripMs <= 10_000, "emulated_round_trip_ms %g for site %q must be 0 to 10000", roundTripMs, site)
+	}
+	return errors.Join(violations...)
+}
+
+func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+
+// FormatAdvertisedAddress returns the host:port under which others reach a socket at address.
+func (c Config) FormatAdvertisedAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address) // Validate has checked it.
+	if c.AdvertiseHost != "" {
+		host = c.AdvertiseHost
+	} else if isWildcardHost(host) {
+		host, _, _ = net.SplitHostPort(c.PeerAddress)
+	}
+	return net.JoinHostPort(host, port)
+}
+
+// GetEmulatedRoundTrips returns EmulatedRoundTripMs as durations.
+func (c Config) GetEmulatedRoundTrips() map[string]time.Duration {
+	roundTrips := make(map[string]time.Duration, len(c.EmulatedRoundTripMs))
+	for site, roundTripMs := range c.EmulatedRoundTripMs {
+		roundTrips[site] = convertMilliseconds(roundTripMs)
+	}
+	return roundTrips
+}
+
+// GetReceiveInterval returns ReceiveIntervalMs, or its default, as a duration.
+func (c Config) GetReceiveInterval() time.Duration {
+	return convertMilliseconds(cmp.Or(c.ReceiveIntervalMs, DefaultReceiveIntervalMs))
+}
+
+func convertMilliseconds(milliseconds float64) time.Duration {
+	return time.Duration(milliseconds * float64(time.Millisecond))
+}
+
+// DrainedFileName is the empty file that a node creates beside its control file after a drain.
+const DrainedFileName = "drained"
+
+// Control is the operator's standing instruction to a running node.
+type Control struct {
+	// PartitionSide emulates a partition: nodes exchange peer traffic only if their values are equal.
+	PartitionSide uint64 `json:"partition_side,omitempty"`
+	// Drain makes the node finish its transfers, leave the roster and exit with status 0.
+	Drain bool `json:"drain,omitempty"`
+	// Archive promotes the node to an archive node.
+	Archive bool `json:"archive,omitempty"`
+}

@@ -1,0 +1,90 @@
+package p2p
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
+)
+
+const (
+	frameHeaderSize = 12
+	maxHelloSize    = 1024
+)
+
+// frame is one unit of a stream. side is the sender's partition side when it was written.
+type frame struct {
+	side uint64
+	body []byte
+}
+
+func sumLengths(parts [][]byte) (length int) {
+	for _, part := range parts {
+		length += len(part)
+	}
+	return length
+}
+
+// writeFrame writes one frame whose body is the concatenation of parts.
+func writeFrame(writer io.Writer, side uint64, parts [][]byte) error {
+	header := binary.BigEndian.AppendUint32(make([]byte, 0, frameHeaderSize), uint32(sumLengths(parts)))
+	for _, part := range append([][]byte{binary.BigEndian.AppendUint64(header, side)}, parts...) {
+		if _, err := writer.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readFrame reads one frame, and refuses a body longer than maxLength before allocating it.
+func readFrame(reader io.Reader, maxLength int) (frame, error) {
+	var header [frameHeaderSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return frame{}, err
+	}
+	length := int(binary.BigEndian.Uint32(header[:]))
+	if length > maxLength {
+		return frame{}, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, maxLength)
+	}
+	result := frame{side: binary.BigEndian.Uint64(header[4:]), body: make([]byte, length)}
+	_, err := io.ReadFull(reader, result.body)
+	return result, err
+}
+
+// streamPurpose says what follows the hello. The dialer chooses it.
+type streamPurpose uint8
+
+const (
+	purposeRelay streamPurpose = iota + 1
+	purposeCall
+)
+
+// hello introduces one end of a stream.
+type hello struct {
+	genesisHash chain.Hash
+	purpose     streamPurpose
+	receiver    chain.ValidatorID
+	sender      record
+}
+
+func (h *hello) encode() []byte {
+	buffer := append(append([]byte{protocolVersion}, h.genesisHash[:]...), byte(h.purpose))
+	return h.sender.appendEncoded(binary.BigEndian.AppendUint64(buffer, uint64(h.receiver)), 0)
+}
+
+func parseHello(body []byte) (*hello, error) {
+	reader := wire.NewReader(body)
+	if version := reader.ReadUint8(); version != protocolVersion {
+		reader.Fail("peer has protocol version %d, expected %d", version, protocolVersion)
+	}
+	h := &hello{
+		genesisHash: reader.ReadHash(), purpose: streamPurpose(reader.ReadUint8()),
+		receiver: chain.ValidatorID(reader.ReadUint64()), sender: readRecord(&reader).record,
+	}
+	if h.purpose != purposeRelay && h.purpose != purposeCall {
+		reader.Fail("unknown stream purpose %d", h.purpose)
+	}
+	return h, reader.Finish()
+}

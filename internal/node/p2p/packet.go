@@ -1,0 +1,94 @@
+package p2p
+
+import (
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
+)
+
+const (
+	// MaxDatagramSize bounds the payload of a Datagram.
+	MaxDatagramSize = 1336
+
+	headerSize    = 38
+	macSize       = 16
+	maxPacketSize = headerSize + MaxDatagramSize + macSize
+)
+
+type packetKind uint8
+
+const (
+	kindPayload packetKind = iota + 1
+	kindGossipRequest
+	kindGossipReply
+	kindGossipRecords
+)
+
+var (
+	errMalformed       = errors.New("datagram has an invalid size, version or sender")
+	errUnauthenticated = errors.New("datagram has an invalid MAC")
+)
+
+type packetHeader struct {
+	kind             packetKind
+	sender, receiver chain.ValidatorID
+	side             uint64
+	recordVersion    uint64
+	siteTag          uint32
+}
+
+// packetCodec encodes and authenticates datagrams without allocating. The key binds a MAC to the
+// credential and the genesis, and the header binds it to the sender and the receiver. A codec is
+// not safe for concurrent use.
+type packetCodec struct {
+	mac hash.Hash
+	sum [sha256.Size]byte
+}
+
+func newPacketCodec(credential *Credential, genesisHash chain.Hash) *packetCodec {
+	key := requireValue(hkdf.Key(sha256.New, credential.secret, genesisHash[:], "snownet datagram MAC v1", sha256.Size))
+	return &packetCodec{mac: hmac.New(sha256.New, key)}
+}
+
+func (c *packetCodec) computeMAC(data []byte) []byte {
+	c.mac.Reset()
+	c.mac.Write(data)
+	return c.mac.Sum(c.sum[:0])[:macSize]
+}
+
+// encodePacket overwrites buffer with the datagram and returns it.
+func (c *packetCodec) encodePacket(buffer []byte, header packetHeader, body []byte) []byte {
+	buffer = append(buffer[:0], protocolVersion, byte(header.kind))
+	for _, field := range [...]uint64{uint64(header.sender), uint64(header.receiver), header.side, header.recordVersion} {
+		buffer = binary.BigEndian.AppendUint64(buffer, field)
+	}
+	buffer = append(binary.BigEndian.AppendUint32(buffer, header.siteTag), body...)
+	return append(buffer, c.computeMAC(buffer)...)
+}
+
+// decodePacket authenticates data. The returned body aliases it.
+func (c *packetCodec) decodePacket(data []byte) (packetHeader, []byte, error) {
+	if len(data) < headerSize+macSize || len(data) > maxPacketSize || data[0] != protocolVersion {
+		return packetHeader{}, nil, errMalformed
+	}
+	signed, mac := data[:len(data)-macSize], data[len(data)-macSize:]
+	if !hmac.Equal(mac, c.computeMAC(signed)) {
+		return packetHeader{}, nil, errUnauthenticated
+	}
+	reader := wire.NewReader(signed[1:])
+	header := packetHeader{
+		kind:   packetKind(reader.ReadUint8()),
+		sender: chain.ValidatorID(reader.ReadUint64()), receiver: chain.ValidatorID(reader.ReadUint64()),
+		side: reader.ReadUint64(), recordVersion: reader.ReadUint64(), siteTag: reader.ReadUint32(),
+	}
+	if header.sender == 0 {
+		return packetHeader{}, nil, errMalformed
+	}
+	return header, reader.ReadRest(), nil
+}

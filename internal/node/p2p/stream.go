@@ -1,0 +1,203 @@
+package p2p
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+const (
+	// maxStreams caps the open streams of both purposes. The least recently used one is closed.
+	maxStreams = 1024
+	// streamIdleTimeout exceeds maxCallTimeout, so that no stream is closed during a call.
+	streamIdleTimeout = 2 * time.Minute
+	// writeBufferSize lets one system call carry eight TLS records.
+	writeBufferSize = 128 << 10
+)
+
+var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
+
+// batchingConn lies below TLS, which otherwise sends each record in its own system call and packet.
+type batchingConn struct {
+	*net.TCPConn
+	// mutex is needed because TLS also writes from Read, to send alerts.
+	mutex  sync.Mutex
+	buffer *bufio.Writer
+}
+
+func (c *batchingConn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.buffer != nil {
+		return c.buffer.Write(data)
+	}
+	return c.TCPConn.Write(data)
+}
+
+// batchWrites buffers the writes made during write, and flushes them.
+func (c *batchingConn) batchWrites(write func() error) error {
+	buffer := writeBufferPool.Get().(*bufio.Writer)
+	defer writeBufferPool.Put(buffer)
+	buffer.Reset(c.TCPConn)
+	c.mutex.Lock()
+	c.buffer = buffer
+	c.mutex.Unlock()
+	err := write()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.buffer = nil
+	return cmp.Or(err, buffer.Flush())
+}
+
+// stream is a TLS connection to one peer. One goroutine at a time may write, and one may read.
+type stream struct {
+	tcp *batchingConn
+	tls *tls.Conn
+	// close closes the connection without blocking, as does the end of the Network's context.
+	close   context.CancelFunc
+	peer    chain.ValidatorID
+	purpose streamPurpose
+	// peerVersion is the peer's record version when the stream was opened. Until the peer's hello
+	// arrives, a dialed stream has the version of its route, which may come from the peer file.
+	peerVersion atomic.Uint64
+	// hasHello and delay, the emulated delay of incoming frames, belong to the reader.
+	hasHello bool
+	delay    time.Duration
+	// isAvailable is guarded by the streamTable. It says that acquireStream may return the stream.
+	isAvailable bool
+	usedAt      atomic.Int64
+}
+
+func (n *Network) newStream(connection *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *stream {
+	ctx, cancel := context.WithCancel(n.ctx)
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	s := &stream{tcp: &batchingConn{TCPConn: connection}, close: cancel}
+	s.tls = wrap(s.tcp, config)
+	s.usedAt.Store(int64(n.getTime()))
+	return s
+}
+
+// sendFrame writes one frame within timeout. After an error the stream is unusable.
+func (n *Network) sendFrame(s *stream, timeout time.Duration, parts ...[]byte) error {
+	s.usedAt.Store(int64(n.getTime()))
+	if err := s.tcp.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	err := s.tcp.batchWrites(func() error { return writeFrame(s.tls, n.side.Load(), parts) })
+	if err == nil {
+		n.counters.add(streamBytesSent, frameHeaderSize+sumLengths(parts))
+	}
+	return err
+}
+
+// receiveFrame returns the body of the next frame from this node's partition side. On a dialed
+// stream it first checks the peer's hello.
+func (n *Network) receiveFrame(s *stream, maxLength int) ([]byte, error) {
+	if !s.hasHello {
+		if _, err := n.receiveHello(s); err != nil {
+			return nil, err
+		}
+	}
+	for {
+		received, err := readFrame(s.tls, maxLength)
+		if err != nil {
+			return nil, err
+		}
+		s.usedAt.Store(int64(n.getTime()))
+		n.counters.add(streamBytesReceived, frameHeaderSize+len(received.body))
+		if received.side == n.side.Load() {
+			return received.body, nil
+		}
+		n.counters.add(partitionDrops, 1)
+	}
+}
+
+// streamTable holds the streams whose handshake is complete, oldest first for each peer.
+type streamTable struct {
+	mutex  sync.Mutex
+	byPeer map[chain.ValidatorID][]*stream
+	count  int
+}
+
+// addStream reports whether it closed another stream to stay within maxStreams.
+func (t *streamTable) addStream(s *stream) (hasEvicted bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if hasEvicted = t.count >= maxStreams; hasEvicted {
+		t.closeLocked(slices.MinFunc(t.listLocked(), func(a, b *stream) int { return cmp.Compare(a.usedAt.Load(), b.usedAt.Load()) }))
+	}
+	t.byPeer[s.peer] = append(t.byPeer[s.peer], s)
+	t.count++
+	return hasEvicted
+}
+
+// acquireStream returns the newest available stream to a peer, or nil. It skips streams older than
+// the peer's record version minVersion, which may lead to a dead process. A call stream is
+// exclusive until releaseStream.
+func (t *streamTable) acquireStream(peer chain.ValidatorID, purpose streamPurpose, minVersion uint64) *stream {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, s := range slices.Backward(t.byPeer[peer]) {
+		if s.purpose == purpose && s.isAvailable && s.peerVersion.Load() >= minVersion {
+			s.isAvailable = purpose == purposeRelay
+			return s
+		}
+	}
+	return nil
+}
+
+func (t *streamTable) releaseStream(s *stream) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	s.isAvailable = true
+}
+
+// closeStream is idempotent, and also accepts a stream that was never added.
+func (t *streamTable) closeStream(s *stream) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.closeLocked(s)
+}
+
+func (t *streamTable) closeUnusedSince(cutoff time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, s := range t.listLocked() {
+		if time.Duration(s.usedAt.Load()) < cutoff {
+			t.closeLocked(s)
+		}
+	}
+}
+
+func (t *streamTable) listLocked() []*stream {
+	return slices.Concat(slices.Collect(maps.Values(t.byPeer))...)
+}
+
+func (t *streamTable) closeLocked(s *stream) {
+	s.close()
+	streams := t.byPeer[s.peer]
+	index := slices.Index(streams, s)
+	if index < 0 {
+		return
+	}
+	t.count--
+	if t.byPeer[s.peer] = slices.Delete(streams, index, index+1); len(streams) == 1 {
+		delete(t.byPeer, s.peer)
+	}
+}
+
+func (n *Network) closeIdleStreams() {
+	for clock.Sleep(n.ctx, streamIdleTimeout/4) {
+		n.streams.closeUnusedSince(n.getTime() - streamIdleTimeout)
+	}
+}

@@ -1,0 +1,110 @@
+package statesync
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+)
+
+// At most parallelBatches * importBatchSize blocks wait in memory: 6 MB at the reference load and
+// 46 MB if every block is full, and as much again in decoded form.
+const (
+	importBatchSize = 16
+	parallelBatches = 8
+)
+
+// syncBlocks imports the blocks from head to target. It first fetches their headers, so that each
+// batch can be checked, and imported, before the later ones have arrived.
+func (s *Syncer) syncBlocks(ctx context.Context, replica Replica, peers survey, head Head, target uint64) error {
+	s.progress.beginPhase(time.Now(), PhaseBlocks, 0)
+	anchor, err := s.client.confirmHeader(ctx, peers, target)
+	if err != nil {
+		return err
+	}
+	holders := peers.excludeArchives(peers.listHolders(head.Height+1, target))
+	headers, err := askAny(ctx, s.client, holders, rand.Int(), func(peer chain.ValidatorID) ([]linkedHeader, error) {
+		headers, err := s.client.fetchHeaders(ctx, peer, head.Height+1, target)
+		if err == nil && headers[len(headers)-1].id != anchor.id {
+			err = fmt.Errorf("headers do not link to the confirmed block %s", anchor.id)
+		}
+		return headers, err
+	})
+	if err != nil {
+		return fmt.Errorf("fetch headers %d to %d: %w", head.Height+1, target, err)
+	}
+	if parent := headers[0].Parent; parent != head.BlockID {
+		return fmt.Errorf("%w: at height %d, peers have block %s and this node has %s", ErrForked, head.Height, parent, head.BlockID)
+	}
+	return s.importBatches(ctx, replica, holders, slices.Collect(slices.Chunk(headers, importBatchSize)))
+}
+
+// importBatches downloads parallelBatches batches at a time, and imports them in order.
+func (s *Syncer) importBatches(ctx context.Context, replica Replica, holders []chain.ValidatorID, batches [][]linkedHeader) error {
+	type result struct {
+		blocks []*chain.Block
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+
+	var downloads []chan result
+	for index := range batches {
+		for next := len(downloads); next < min(index+parallelBatches, len(batches)); next++ {
+			download := make(chan result, 1)
+			downloads = append(downloads, download)
+			group.Go(func() {
+				blocks, err := askAny(ctx, s.client, holders, next, func(peer chain.ValidatorID) ([]*chain.Block, error) {
+					return s.client.fetchBatch(ctx, peer, batches[next])
+				})
+				download <- result{blocks, err}
+			})
+		}
+		batch := <-downloads[index]
+		if batch.err != nil {
+			return fmt.Errorf("fetch blocks from height %d: %w", batches[index][0].Height, batch.err)
+		}
+		if err := replica.ImportBlocks(ctx, batch.blocks); err != nil {
+			return fmt.Errorf("import blocks from height %d: %w", batch.blocks[0].Height, err)
+		}
+		s.progress.recordHeights(time.Now(), replica.GetHead().Height, 0)
+	}
+	return nil
+}
+
+// fetchBatch returns the block of each header.
+func (c *Client) fetchBatch(ctx context.Context, peer chain.ValidatorID, headers []linkedHeader) (blocks []*chain.Block, err error) {
+	for len(blocks) < len(headers) {
+		reply, err := c.fetchBlocks(ctx, peer, rangeRequest{From: headers[len(blocks)].Height, To: headers[len(headers)-1].Height})
+		if err != nil {
+			return nil, err
+		}
+		for _, block := range reply {
+			if expected := headers[len(blocks)]; block.ID != expected.id {
+				return nil, fmt.Errorf("got block %s at height %d, expected %s", block.ID, expected.Height, expected.id)
+			}
+			blocks = append(blocks, block.Block)
+		}
+	}
+	return blocks, nil
+}
+
+// fetchBlocks returns a prefix of the requested range that is not empty. The caller checks the IDs.
+func (c *Client) fetchBlocks(ctx context.Context, peer chain.ValidatorID, request rangeRequest) ([]chain.ExecutedBlock, error) {
+	reply, err := c.callBytes(ctx, bulkTimeout, peer, methodBlocks, request)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := store.DecodeBlocks(reply)
+	if count := max(request.From, request.To) - min(request.From, request.To) + 1; err == nil && (len(blocks) == 0 || uint64(len(blocks)) > count) {
+		err = fmt.Errorf("blocks reply has %d blocks, expected 1 to %d", len(blocks), count)
+	}
+	return blocks, err
+}

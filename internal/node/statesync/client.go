@@ -1,0 +1,171 @@
+package statesync
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+)
+
+const (
+	// A sample is sampleSize random peers and up to sampledArchives archive nodes.
+	sampleSize      = 6
+	sampledArchives = 3
+	// queryTimeout bounds a call with a small reply, including the TLS handshake.
+	queryTimeout = 2 * time.Second
+	// bulkTimeout bounds a call with a reply of about 1 MiB.
+	bulkTimeout = 10 * time.Second
+	// stragglerTimeout is how long a sample waits for the other peers after its first reply.
+	stragglerTimeout = 250 * time.Millisecond
+	// failurePenalty is how long a peer that failed a call is drawn only after all others.
+	failurePenalty = 10 * time.Second
+)
+
+var errNoPeers = errors.New("no peer in the address book holds the data")
+
+// Client requests data from peers.
+type Client struct {
+	network       Network
+	receivedBytes atomic.Uint64
+	lookupSample  atomic.Pointer[lookupSample]
+
+	mutex sync.Mutex
+	// failedAt holds the last failure of each peer within failurePenalty, so the address book bounds it.
+	failedAt map[chain.ValidatorID]time.Time
+}
+
+// NewClient returns a Client that calls peers through network.
+func NewClient(network Network) *Client {
+	return &Client{network: network, failedAt: map[chain.ValidatorID]time.Time{}}
+}
+
+// GetReceivedBytes returns the total size of the replies so far.
+func (c *Client) GetReceivedBytes() uint64 { return c.receivedBytes.Load() }
+
+// shufflePeers returns the address book: first the half heard from most recently, which has few dead
+// peers, then the other half, each in random order, and last the peers that failed recently.
+func (c *Client) shufflePeers() []p2p.Peer {
+	peers := c.network.ListPeers()
+	recentCount := min(len(peers), max(len(peers)/2, sampleSize))
+	for _, half := range [][]p2p.Peer{peers[:recentCount], peers[recentCount:]} {
+		rand.Shuffle(len(half), func(i, j int) { half[i], half[j] = half[j], half[i] })
+	}
+	return sortFailedLast(c, peers, func(peer p2p.Peer) chain.ValidatorID { return peer.ID })
+}
+
+// drawSample returns up to archiveCount archive nodes, one of this node's site first, and then
+// random other peers.
+func (c *Client) drawSample(archiveCount int) []chain.ValidatorID {
+	peers, site := c.shufflePeers(), c.network.GetSelf().Site
+	if index := slices.IndexFunc(peers, func(peer p2p.Peer) bool { return peer.Archive && peer.Site == site }); index > 0 && archiveCount > 0 {
+		peers[0], peers[index] = peers[index], peers[0]
+	}
+	var archives, others []chain.ValidatorID
+	for _, peer := range peers {
+		if peer.Archive && len(archives) < archiveCount {
+			archives = append(archives, peer.ID)
+		} else if len(others) < sampleSize {
+			others = append(others, peer.ID)
+		}
+	}
+	return append(archives, others...)
+}
+
+func (c *Client) sortIDsFailedLast(peers []chain.ValidatorID) []chain.ValidatorID {
+	return sortFailedLast(c, peers, func(id chain.ValidatorID) chain.ValidatorID { return id })
+}
+
+// sortFailedLast returns peers with those that failed recently at the end, oldest failure first.
+func sortFailedLast[Peer any](c *Client, peers []Peer, getID func(Peer) chain.ValidatorID) []Peer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.failedAt, func(_ chain.ValidatorID, failedAt time.Time) bool { return time.Since(failedAt) > failurePenalty })
+	return slices.SortedStableFunc(slices.Values(peers), func(a, b Peer) int { return c.failedAt[getID(a)].Compare(c.failedAt[getID(b)]) })
+}
+
+func (c *Client) recordFailure(peer chain.ValidatorID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failedAt[peer] = time.Now()
+}
+
+func (c *Client) callBytes(ctx context.Context, timeout time.Duration, peer chain.ValidatorID, method string, request any) ([]byte, error) {
+	data, err := json.Marshal(request)
+	if err != nil {
+		return nil, fmt.Errorf("encode %s request: %w", method, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := c.network.Call(ctx, peer, method, data)
+	c.receivedBytes.Add(uint64(len(reply)))
+	return reply, err
+}
+
+func callJSON[Reply any](ctx context.Context, c *Client, peer chain.ValidatorID, method string, request any) (reply Reply, err error) {
+	data, err := c.callBytes(ctx, queryTimeout, peer, method, request)
+	if err != nil {
+		return reply, err
+	}
+	return reply, json.Unmarshal(data, &reply)
+}
+
+// askAny calls ask for one peer after another until it succeeds. It starts at the index rotation,
+// so that parallel callers spread over the peers.
+func askAny[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID, rotation int, ask func(chain.ValidatorID) (Reply, error)) (reply Reply, err error) {
+	if len(peers) == 0 {
+		return reply, errNoPeers
+	}
+	rotation %= len(peers)
+	for _, peer := range c.sortIDsFailedLast(slices.Concat(peers[rotation:], peers[:rotation])) {
+		if reply, err = ask(peer); err == nil || ctx.Err() != nil {
+			return reply, err
+		}
+		c.recordFailure(peer)
+		err = fmt.Errorf("%d peers failed, the last one (%s) with: %w", len(peers), peer, err)
+	}
+	return reply, err
+}
+
+// askAll calls ask for all peers in parallel, and returns the successful replies that arrive
+// within stragglerTimeout of the first. It fails only if there is none.
+func askAll[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID, ask func(context.Context, chain.ValidatorID) (Reply, error)) (map[chain.ValidatorID]Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		group     sync.WaitGroup
+		mutex     sync.Mutex
+		replies   = map[chain.ValidatorID]Reply{}
+		lastError = errNoPeers
+		timer     *time.Timer
+	)
+	for _, peer := range peers {
+		group.Go(func() {
+			reply, err := ask(ctx, peer)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				c.recordFailure(peer)
+				lastError = fmt.Errorf("none of %d peers answered, the last one (%s) failed with: %w", len(peers), peer, err)
+				return
+			}
+			if replies[peer] = reply; timer == nil {
+				timer = time.AfterFunc(stragglerTimeout, cancel)
+			}
+		})
+	}
+	group.Wait()
+	if len(replies) == 0 {
+		return nil, lastError
+	}
+	timer.Stop()
+	return replies, nil
+}

@@ -1,0 +1,163 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/store/vfs"
+)
+
+const testSnapshotChunks = 3
+
+// testParameters put snapshots at heights 20, 40, ... and their hashes 8 blocks later.
+var testParameters = chain.Parameters{Depth: 4, SnapshotInterval: 20}
+
+var errPeerDown = errors.New("connection refused")
+
+// testChain is a chain whose block at height h has one transfer, with nonce h. Its snapshots are
+// random bytes, since this package executes nothing.
+type testChain struct {
+	blocks    []chain.ExecutedBlock // by height; index 0 is unused
+	snapshots map[uint64][]byte
+}
+
+// newTestChain returns a chain that enters epoch 1 at forkHeight, or never if that is 0.
+func newTestChain(height, forkHeight uint64) *testChain {
+	c := &testChain{blocks: []chain.ExecutedBlock{{Block: &chain.Block{ID: chain.Hash{1}}}}, snapshots: map[uint64][]byte{}}
+	for next := uint64(1); next <= height; next++ {
+		header := chain.Header{Height: next, Parent: c.blocks[next-1].ID}
+		if forkHeight > 0 && next >= forkHeight {
+			header.Epoch = 1
+		}
+		if snapshotHeight, ok := testParameters.GetCommittedSnapshot(next); ok {
+			header.SnapshotHash, _ = chain.HashSnapshot(c.snapshots[snapshotHeight])
+		}
+		block := chain.NewBlock(header, nil, []chain.Transfer{{Payment: chain.Payment{Nonce: next}}})
+		c.blocks = append(c.blocks, chain.ExecutedBlock{Block: block, Outcomes: []chain.Outcome{chain.Accepted}})
+		if testParameters.IsSnapshotHeight(next) {
+			c.snapshots[next] = make([]byte, testSnapshotChunks*chain.SnapshotChunkSize-1)
+			_, _ = rand.NewChaCha8(block.ID).Read(c.snapshots[next])
+		}
+	}
+	return c
+}
+
+// testNetwork delivers calls to handlers in memory.
+type testNetwork struct {
+	t     *testing.T
+	peers []*testPeer
+
+	// mutex guards the fields below, and is held during intercept.
+	mutex      sync.Mutex
+	callCounts map[string]int
+	// intercept, if set, may modify a successful reply, or fail the call.
+	intercept func(to *testPeer, method string, reply []byte) error
+}
+
+func newTestNetwork(t *testing.T) *testNetwork {
+	t.Parallel()
+	return &testNetwork{t: t, callCounts: map[string]int{}}
+}
+
+// testPeer is one node: its Network, its store, and a Replica that only tracks its head.
+type testPeer struct {
+	p2p.Peer
+	network  *testNetwork
+	handlers map[string]p2p.Handler
+	storage  *store.Store
+	client   *Client
+	syncer   *Syncer
+	head     Head
+}
+
+// addPeer adds a node that holds the blocks first to last of c, and the given snapshots.
+func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights ...uint64) *testPeer {
+	storage, err := store.Open("/data", store.Options{Files: vfs.NewMemory()})
+	require.NoError(n.t, err)
+	n.t.Cleanup(func() { require.NoError(n.t, storage.Close()) })
+	peer := &testPeer{network: n, handlers: map[string]p2p.Handler{}, storage: storage}
+	peer.ID, peer.client = chain.ValidatorID(len(n.peers)+1), NewClient(peer)
+	peer.syncer = NewSyncer(peer.client, storage, testParameters, slog.New(slog.DiscardHandler))
+	peer.head = Head{last, c.blocks[last].ID, c.blocks[last].Epoch}
+	for _, block := range c.blocks[first : last+1] {
+		require.NoError(n.t, storage.History.Append(block))
+	}
+	for _, height := range snapshotHeights {
+		require.NoError(n.t, storage.SaveSnapshot(store.NewManifest(height, c.blocks[height].ID, c.snapshots[height]), c.snapshots[height]))
+	}
+	ServeChain(peer, storage, func() error { return nil })
+	n.peers = append(n.peers, peer)
+	return peer
+}
+
+func (p *testPeer) Handle(method string, handler p2p.Handler) { p.handlers[method] = handler }
+
+func (p *testPeer) GetSelf() p2p.Peer { return p.Peer }
+
+func (p *testPeer) ListPeers() (peers []p2p.Peer) {
+	for _, other := range p.network.peers {
+		if other != p {
+			peers = append(peers, other.Peer)
+		}
+	}
+	return peers
+}
+
+func (p *testPeer) Call(ctx context.Context, to chain.ValidatorID, method string, request []byte) ([]byte, error) {
+	n, callee := p.network, p.network.peers[to-1]
+	if callee.handlers[method] == nil {
+		return nil, fmt.Errorf("peer has no method %q", method)
+	}
+	reply, err := callee.handlers[method](ctx, p.ID, request)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.callCounts[method]++; err == nil && n.intercept != nil {
+		reply = append([]byte(nil), reply...)
+		err = n.intercept(callee, method, reply)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+func (p *testPeer) GetHead() Head { return p.head }
+
+func (p *testPeer) ImportBlocks(_ context.Context, blocks []*chain.Block) error {
+	for _, block := range blocks {
+		if block.Parent != p.head.BlockID {
+			p.network.t.Errorf("imported block %d does not extend block %d", block.Height, p.head.Height)
+		}
+		p.head = Head{block.Height, block.ID, block.Epoch}
+	}
+	return nil
+}
+
+// expectStep calls Sync once. After a snapshot, it checks the bytes and moves the head there.
+func (p *testPeer) expectStep(c *testChain, expected Step, expectedHeight uint64) {
+	t := p.network.t
+	t.Helper()
+	if step, err := p.syncer.Sync(t.Context(), p); step != expected || err != nil {
+		t.Fatalf("Sync returned step %d and %v, expected step %d", step, err, expected)
+	}
+	if expected == StoredSnapshot {
+		manifest := p.storage.Snapshots.List()[0]
+		if data, err := p.storage.Snapshots.Read(manifest.Height); err != nil || string(data) != string(c.snapshots[manifest.Height]) {
+			t.Fatalf("the stored snapshot at height %d differs from the chain's (%v)", manifest.Height, err)
+		}
+		p.head = Head{manifest.Height, manifest.BlockID, c.blocks[manifest.Height].Epoch}
+	}
+	if p.head.BlockID != c.blocks[expectedHeight].ID {
+		t.Fatalf("head is %+v, expected the chain's block %d", p.head, expectedHeight)
+	}
+}

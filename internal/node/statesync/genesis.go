@@ -1,0 +1,101 @@
+package statesync
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+const (
+	genesisLockName = "download.lock"
+	// genesisRetryInterval is the mean pause between attempts.
+	genesisRetryInterval = 200 * time.Millisecond
+)
+
+// EnsureGenesis returns once directory holds both genesis files. If one is missing, it downloads
+// the genesis with genesisHash from peers, retrying until ctx ends, and calls reportFailure after
+// each failed attempt. Of the processes that share directory, one downloads and the others wait.
+func (c *Client) EnsureGenesis(ctx context.Context, directory string, genesisHash chain.Hash, reportFailure func(error)) error {
+	isComplete := func() bool {
+		return statefile.Exists(filepath.Join(directory, chain.GenesisFileName)) && statefile.Exists(filepath.Join(directory, chain.AccountsFileName))
+	}
+	if isComplete() {
+		return nil
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	// The lock is released between attempts, so that a node without reachable peers blocks no other.
+	for !isComplete() {
+		err := statefile.RunLocked(ctx, filepath.Join(directory, genesisLockName), func() error {
+			if isComplete() {
+				return nil
+			}
+			return c.downloadGenesis(ctx, directory, genesisHash)
+		})
+		if err != nil {
+			reportFailure(err)
+			if clock.Sleep(ctx, genesisRetryInterval/2+rand.N(genesisRetryInterval)); ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// downloadGenesis takes both files from the first peer that has them and admits this node.
+func (c *Client) downloadGenesis(ctx context.Context, directory string, genesisHash chain.Hash) error {
+	var accounts chain.Accounts
+	genesis, err := askAny(ctx, c, c.drawSample(0), rand.Int(), func(peer chain.ValidatorID) (*chain.Genesis, error) {
+		data, err := c.callBytes(ctx, queryTimeout, peer, methodGenesis, struct{}{})
+		if err != nil {
+			return nil, err
+		}
+		if hash := chain.ComputeHash(data); hash != genesisHash {
+			return nil, fmt.Errorf("got a genesis with hash %s, expected %s", hash, genesisHash)
+		}
+		genesis, err := chain.DecodeGenesis(data)
+		if err == nil {
+			accounts, err = c.fetchAccounts(ctx, peer, genesis)
+		}
+		return genesis, err
+	})
+	if err != nil {
+		return err
+	}
+	if err := statefile.Write(filepath.Join(directory, chain.AccountsFileName), accounts); err != nil {
+		return err
+	}
+	return statefile.Write(filepath.Join(directory, chain.GenesisFileName), genesis.Bytes())
+}
+
+func (c *Client) fetchAccounts(ctx context.Context, peer chain.ValidatorID, genesis *chain.Genesis) (chain.Accounts, error) {
+	accounts := make(chain.Accounts, genesis.AccountCount*chain.AccountSize)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelChunks)
+	for index, destination := range splitChunks(accounts) {
+		group.Go(func() error {
+			chunk, err := c.callBytes(ctx, bulkTimeout, peer, methodAccountsChunk, chunkRequest{Index: index})
+			copy(destination, chunk)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("download %s: %w", chain.AccountsFileName, err)
+	}
+	return accounts, genesis.VerifyAccounts(accounts)
+}
+
+func splitChunks(data []byte) [][]byte {
+	return slices.Collect(slices.Chunk(data, chain.SnapshotChunkSize))
+}

@@ -1,0 +1,118 @@
+// Package statesync copies accepted data between nodes over the peer network's RPC: the genesis,
+// snapshots, blocks and the outcomes of transfers.
+//
+// ServeChain and ServeGenesis answer from local storage. A Client asks peers drawn from the address
+// book, never from the roster, because a node that is far behind may know only validators that have
+// left. A Syncer uses a Client to bring a Replica up to the network's height, and a Backfiller to
+// fill the gaps in its history.
+//
+// Everything that is imported is checked against the chain. Blocks must link by hash from the local
+// head to a header that a sample of peers confirms as accepted, and a snapshot's hash must be
+// carried by such a header. Validators are assumed not to lie, so these checks guard against damaged
+// disks, diverged releases and other epochs.
+//
+// Method names carry the protocol version. Requests and small replies are JSON. Bulk replies are:
+//
+//	chunk:   the bytes of one chunk
+//	headers: chain.HeaderSize bytes for each height
+//	blocks:  the result of store.History.ReadEncoded
+package statesync
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/node/store"
+)
+
+const (
+	methodSummary       = "sync1.summary"
+	methodHeaders       = "sync1.headers"
+	methodBlocks        = "sync1.blocks"
+	methodManifest      = "sync1.manifest"
+	methodSnapshotChunk = "sync1.snapshot_chunk"
+	methodGenesis       = "sync1.genesis"
+	methodAccountsChunk = "sync1.accounts_chunk"
+	methodNonce         = "sync1.nonce"
+)
+
+const (
+	// maxHeaders bounds a headers reply at 630 KB, and so the blocks that one Sync call imports.
+	maxHeaders = 4096
+	// maxBlocksReplySize ends a blocks reply. The client asks again for the rest.
+	maxBlocksReplySize = 1 << 20
+)
+
+// Network is the part of p2p.Network that this package uses.
+type Network interface {
+	Handle(method string, handler p2p.Handler)
+	Call(ctx context.Context, to chain.ValidatorID, method string, request []byte) ([]byte, error)
+	ListPeers() []p2p.Peer
+	GetSelf() p2p.Peer
+}
+
+// summary says what a node can serve.
+type summary struct {
+	// Height and Epoch are those of the node's highest stored block.
+	Height    uint64        `json:"height"`
+	Epoch     uint32        `json:"epoch"`
+	Ranges    []store.Range `json:"ranges"`
+	Snapshots []uint64      `json:"snapshots"`
+	IsArchive bool          `json:"is_archive,omitempty"`
+}
+
+// findRange returns the stored range that contains height, or the zero Range.
+func (s summary) findRange(height uint64) store.Range {
+	if index := slices.IndexFunc(s.Ranges, func(stored store.Range) bool { return stored.Contains(height) }); index >= 0 {
+		return s.Ranges[index]
+	}
+	return store.Range{}
+}
+
+// rangeRequest asks for the heights From to To. Blocks descend if To is below From.
+type rangeRequest struct {
+	From uint64 `json:"from"`
+	To   uint64 `json:"to"`
+}
+
+// chunkRequest names a chunk of the snapshot at Height, or of the accounts file.
+type chunkRequest struct {
+	Height uint64 `json:"height,omitempty"`
+	Index  int    `json:"index"`
+}
+
+// NonceReport is the result of a look-up in the index of one or more nodes.
+type NonceReport struct {
+	// Epoch is that of the node's highest stored block.
+	Epoch uint32 `json:"epoch"`
+	// Use is nil if the index lacks the nonce.
+	Use *chain.NonceUse `json:"use"`
+	// CompleteHeight is the height up to which the index covers every block since the genesis. It
+	// is 0 for a pruned index.
+	CompleteHeight uint64 `json:"complete_height"`
+}
+
+// linkedHeader is a header with its block's ID.
+type linkedHeader struct {
+	chain.Header
+	id chain.Hash
+}
+
+// decodeHeaders decodes a headers reply and checks that each header is the parent of the next.
+func decodeHeaders(data []byte) ([]linkedHeader, error) {
+	var headers []linkedHeader
+	for ; len(data) > 0; data = data[chain.HeaderSize:] {
+		header, id, err := chain.DecodeHeader(data)
+		if err != nil {
+			return nil, fmt.Errorf("headers reply: %w", err)
+		}
+		if last := len(headers) - 1; last >= 0 && (header.Parent != headers[last].id || header.Height != headers[last].Height+1) {
+			return nil, fmt.Errorf("headers reply: height %d does not link to height %d", header.Height, headers[last].Height)
+		}
+		headers = append(headers, linkedHeader{header, id})
+	}
+	return headers, nil
+}

@@ -1,0 +1,158 @@
+package statesync
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+)
+
+const (
+	// maxGenesisDownloaders caps the peers that download the genesis from one node. The others are
+	// refused and turn to nodes that have finished meanwhile, so the copies multiply in a tree.
+	maxGenesisDownloaders = 2
+	// genesisLeaseTimeout is how long a downloader keeps its slot after its last request.
+	genesisLeaseTimeout = time.Second
+)
+
+// ServeChain answers peers' requests for blocks, snapshots and outcomes from storage. While
+// checkServable returns an error, every request gets that error.
+func ServeChain(network Network, storage *store.Store, checkServable func() error) {
+	s := server{network, checkServable}
+	handleJSON(s, methodSummary, func(chain.ValidatorID, struct{}) (summary, error) { return buildSummary(storage) })
+	handleJSON(s, methodNonce, func(_ chain.ValidatorID, key chain.NonceKey) (NonceReport, error) {
+		return findStoredUse(storage, key)
+	})
+	handleBytes(s, methodManifest, func(_ chain.ValidatorID, height uint64) ([]byte, error) {
+		for _, manifest := range storage.Snapshots.List() {
+			if manifest.Height == height {
+				return manifest.AppendEncoded(nil), nil
+			}
+		}
+		return nil, fmt.Errorf("snapshot at height %d: %w", height, store.ErrNotStored)
+	})
+	handleBytes(s, methodSnapshotChunk, func(_ chain.ValidatorID, request chunkRequest) ([]byte, error) {
+		return storage.Snapshots.ReadChunk(request.Height, request.Index)
+	})
+	handleBytes(s, methodHeaders, func(_ chain.ValidatorID, request rangeRequest) ([]byte, error) {
+		return readHeaders(storage.History, request)
+	})
+	handleBytes(s, methodBlocks, func(_ chain.ValidatorID, request rangeRequest) ([]byte, error) {
+		return storage.History.ReadEncoded(request.From, request.To, maxBlocksReplySize)
+	})
+}
+
+func buildSummary(storage *store.Store) (summary, error) {
+	result := summary{Ranges: storage.History.ListRanges(), IsArchive: storage.History.IsArchive()}
+	for _, manifest := range storage.Snapshots.ListScheduled() {
+		result.Snapshots = append(result.Snapshots, manifest.Height)
+	}
+	if len(result.Ranges) == 0 {
+		return result, nil
+	}
+	header, _, err := storage.History.ReadHeader(result.Ranges[len(result.Ranges)-1].Last)
+	result.Height, result.Epoch = header.Height, header.Epoch
+	return result, err
+}
+
+func readHeaders(history *store.History, request rangeRequest) (reply []byte, err error) {
+	if request.To < request.From || request.To-request.From >= maxHeaders {
+		return nil, fmt.Errorf("heights %d to %d must be a range of 1 to %d headers", request.From, request.To, maxHeaders)
+	}
+	for offset := range request.To - request.From + 1 {
+		header, _, err := history.ReadHeader(request.From + offset)
+		if err != nil {
+			return nil, err
+		}
+		reply = header.AppendEncoded(reply)
+	}
+	return reply, nil
+}
+
+func findStoredUse(storage *store.Store, key chain.NonceKey) (report NonceReport, err error) {
+	before, err := buildSummary(storage)
+	if err != nil {
+		return report, err
+	}
+	if use, err := storage.History.FindNonceUse(key); err == nil {
+		report.Use = &use
+	} else if !errors.Is(err, store.ErrNotStored) {
+		return report, err
+	}
+	// The history may have grown or been pruned during the look-up.
+	after := summary{Ranges: storage.History.ListRanges()}
+	report.Epoch, report.CompleteHeight = before.Epoch, min(before.findRange(1).Last, after.findRange(1).Last)
+	return report, nil
+}
+
+// ServeGenesis answers peers' requests for the genesis files.
+func ServeGenesis(network Network, genesis *chain.Genesis, accounts chain.Accounts) {
+	leases := &leaseTable{expiries: map[chain.ValidatorID]time.Time{}}
+	s := server{network, func() error { return nil }}
+	handleBytes(s, methodGenesis, func(from chain.ValidatorID, _ struct{}) ([]byte, error) {
+		return genesis.Bytes(), leases.renewLease(from, time.Now())
+	})
+	handleBytes(s, methodAccountsChunk, func(from chain.ValidatorID, request chunkRequest) ([]byte, error) {
+		chunks := splitChunks(accounts)
+		if request.Index < 0 || request.Index >= len(chunks) {
+			return nil, fmt.Errorf("chunk index %d must be 0 to %d", request.Index, len(chunks)-1)
+		}
+		return chunks[request.Index], leases.renewLease(from, time.Now())
+	})
+}
+
+// leaseTable admits at most maxGenesisDownloaders peers at a time.
+type leaseTable struct {
+	mutex    sync.Mutex
+	expiries map[chain.ValidatorID]time.Time
+}
+
+var errBusy = errors.New("other peers are downloading the genesis from this node")
+
+func (t *leaseTable) renewLease(peer chain.ValidatorID, now time.Time) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.expiries, func(id chain.ValidatorID, expiry time.Time) bool { return id == peer || now.After(expiry) })
+	if len(t.expiries) >= maxGenesisDownloaders {
+		return errBusy
+	}
+	t.expiries[peer] = now.Add(genesisLeaseTimeout)
+	return nil
+}
+
+// server registers handlers that run only while checkServable returns nil.
+type server struct {
+	network       Network
+	checkServable func() error
+}
+
+// handleBytes registers a method with a JSON request and a binary reply.
+func handleBytes[Request any](s server, method string, handle func(chain.ValidatorID, Request) ([]byte, error)) {
+	s.network.Handle(method, func(_ context.Context, from chain.ValidatorID, data []byte) ([]byte, error) {
+		if err := s.checkServable(); err != nil {
+			return nil, err
+		}
+		var request Request
+		if err := json.Unmarshal(data, &request); err != nil {
+			return nil, fmt.Errorf("decode %s request: %w", method, err)
+		}
+		return handle(from, request)
+	})
+}
+
+// handleJSON registers a method with a JSON request and a JSON reply.
+func handleJSON[Request, Reply any](s server, method string, handle func(chain.ValidatorID, Request) (Reply, error)) {
+	handleBytes(s, method, func(from chain.ValidatorID, request Request) ([]byte, error) {
+		reply, err := handle(from, request)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(reply)
+	})
+}

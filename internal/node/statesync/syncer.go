@@ -1,0 +1,141 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+)
+
+// probeSize is the number of peers that ProbePeers asks.
+const probeSize = 2
+
+// ErrForked means that the peers' chain does not extend the local one, so nothing can be imported.
+var ErrForked = errors.New("the network's chain does not extend this node's chain")
+
+// Head names a node's highest durably accepted block.
+type Head struct {
+	Height  uint64
+	BlockID chain.Hash
+	Epoch   uint32
+}
+
+// Replica is the node that a Syncer brings up to date.
+type Replica interface {
+	GetHead() Head
+	// ImportBlocks executes consecutive accepted blocks, and returns once they are durable. It skips
+	// those that the node has accepted meanwhile.
+	ImportBlocks(ctx context.Context, blocks []*chain.Block) error
+}
+
+// Step is the result of one call of Syncer.Sync.
+type Step int
+
+const (
+	// NoStep means that no sampled peer is ahead, or that the call failed.
+	NoStep Step = iota
+	// ImportedBlocks means that the replica has executed more blocks.
+	ImportedBlocks
+	// StoredSnapshot means that the store has a snapshot above the replica's head. The caller must
+	// rebuild the replica from it.
+	StoredSnapshot
+)
+
+// Syncer catches a node up. Only GetProgress may be called concurrently with its other methods.
+type Syncer struct {
+	client     *Client
+	storage    *store.Store
+	parameters chain.Parameters
+	logger     *slog.Logger
+	progress   progressTracker
+	hasFailed  bool
+}
+
+// NewSyncer returns a Syncer that downloads snapshots into storage.
+func NewSyncer(client *Client, storage *store.Store, parameters chain.Parameters, logger *slog.Logger) *Syncer {
+	return &Syncer{client: client, storage: storage, parameters: parameters, logger: logger}
+}
+
+// GetProgress reports on the catch-up since the last call of ResetProgress.
+func (s *Syncer) GetProgress() Progress { return s.progress.getProgress(time.Now()) }
+
+// ResetProgress ends the report on a catch-up.
+func (s *Syncer) ResetProgress() { s.progress.reset() }
+
+// ProbePeers reports whether one of probeSize random peers is ahead of head. It is the cheap check
+// for a stall, when every node asks and none has anything new.
+func (s *Syncer) ProbePeers(ctx context.Context, head Head) bool {
+	peers := s.client.drawSample(0)
+	result, err := s.client.takeSurvey(ctx, peers[:min(len(peers), probeSize)])
+	return err == nil && result.isAheadOf(head)
+}
+
+// Sync takes one step towards the peers' height: it stores a snapshot, or imports up to maxHeaders
+// blocks. After an error, the next call draws other peers and resumes.
+func (s *Syncer) Sync(ctx context.Context, replica Replica) (Step, error) {
+	// There are few archive nodes, and many nodes may fall a little behind at once, so a first attempt
+	// does not favor them. A new node's does, since its sample may hold only other new nodes.
+	archiveCount := 0
+	if s.hasFailed || replica.GetHead().Height == 0 {
+		archiveCount = sampledArchives
+	}
+	step, err := s.takeStep(ctx, replica, s.client.drawSample(archiveCount))
+	s.hasFailed = err != nil
+	return step, err
+}
+
+func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.ValidatorID) (Step, error) {
+	peers, err := s.client.takeSurvey(ctx, sample)
+	head := replica.GetHead()
+	if err != nil || !peers.isAheadOf(head) {
+		return NoStep, err
+	}
+	s.progress.recordHeights(time.Now(), head.Height, peers.height)
+	if peers.epoch > head.Epoch && head.Height > 0 {
+		if err := s.checkExtension(ctx, peers, head); err != nil {
+			return NoStep, err
+		}
+	}
+	target := peers.chooseTarget(head.Height + 1)
+	// A snapshot leaves a gap for backfill, so a node that has history takes one only to skip many blocks.
+	minSnapshotHeight := head.Height + 1
+	if head.Height > 0 && target > 0 {
+		minSnapshotHeight += s.parameters.SnapshotInterval
+	}
+	if heights := peers.listCommittedSnapshots(s.parameters, minSnapshotHeight); len(heights) > 0 {
+		if err = s.syncSnapshot(ctx, peers, heights); err == nil {
+			return StoredSnapshot, nil
+		} else if target == 0 || ctx.Err() != nil {
+			return NoStep, err
+		}
+		s.logger.Warn("snapshot download failed, importing blocks until the next attempt", "error", err)
+		target = min(target, head.Height+s.parameters.SnapshotInterval)
+	}
+	if target == 0 {
+		return NoStep, fmt.Errorf("none of %d sampled peers holds block %d or a usable later snapshot", len(peers.summaries), head.Height+1)
+	}
+	if err := s.syncBlocks(ctx, replica, peers, head, target); err != nil {
+		return NoStep, err
+	}
+	return ImportedBlocks, nil
+}
+
+// checkExtension returns nil only if a newer epoch's chain contains head. A recovery may have
+// dropped blocks that this node accepted, and only the operator may discard those.
+func (s *Syncer) checkExtension(ctx context.Context, peers survey, head Head) error {
+	if peers.height < head.Height {
+		return fmt.Errorf("%w: epoch %d has reached height %d, below the local height %d", ErrForked, peers.epoch, peers.height, head.Height)
+	}
+	header, err := s.client.confirmHeader(ctx, peers, head.Height)
+	switch {
+	case errors.Is(err, errNoPeers):
+		return fmt.Errorf("epoch %d may not extend this node's chain: no sampled peer holds height %d; wait for an archive node, or run `snownet restart --resync`", peers.epoch, head.Height)
+	case err == nil && header.id != head.BlockID:
+		return fmt.Errorf("%w: at height %d, epoch %d has block %s and this node has %s", ErrForked, head.Height, peers.epoch, header.id, head.BlockID)
+	}
+	return err
+}

@@ -1,0 +1,157 @@
+package statesync
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+)
+
+func TestFreshNodeTakesNewestCommittedSnapshot(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(65, 0)
+	for range 3 {
+		network.addPeer(c, 30, 65, 20, 40, 60) // Block 68 would carry the hash of snapshot 60.
+	}
+	fresh := network.addPeer(c, 1, 0)
+	fresh.expectStep(c, StoredSnapshot, 40)
+	fresh.expectStep(c, ImportedBlocks, 65)
+	fresh.expectStep(c, NoStep, 65)
+}
+
+func TestLagDecidesBetweenBlocksAndSnapshot(t *testing.T) {
+	for name, test := range map[string]struct {
+		localHeight, peerFirst uint64
+		step                   Step
+		height                 uint64
+	}{
+		"near": {25, 1, ImportedBlocks, 50}, "far": {10, 1, StoredSnapshot, 40}, "near but pruned": {25, 30, StoredSnapshot, 40},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, c := newTestNetwork(t), newTestChain(50, 0)
+			network.addPeer(c, test.peerFirst, 50, 40)
+			network.addPeer(c, 1, test.localHeight).expectStep(c, test.step, test.height)
+		})
+	}
+}
+
+func TestSyncMovesPastFaultyPeer(t *testing.T) {
+	for _, method := range []string{methodManifest, methodSnapshotChunk, methodHeaders, methodBlocks} {
+		for name, fault := range map[string]func(reply []byte) error{
+			"down":    func([]byte) error { return errPeerDown },
+			"corrupt": func(reply []byte) error { reply[len(reply)/2]++; return nil },
+		} {
+			t.Run(method+"/"+name, func(t *testing.T) {
+				network, c := newTestNetwork(t), newTestChain(59, 0)
+				faulty := network.addPeer(c, 1, 59, 20)
+				network.addPeer(c, 1, 59, 20)
+				network.intercept = func(to *testPeer, calledMethod string, reply []byte) error {
+					// A single header that differs is a disagreement, which has its own test.
+					if to != faulty || calledMethod != method || len(reply) == chain.HeaderSize {
+						return nil
+					}
+					return fault(reply)
+				}
+				fresh := network.addPeer(c, 1, 0)
+				fresh.expectStep(c, StoredSnapshot, 20)
+				fresh.expectStep(c, ImportedBlocks, 59)
+			})
+		}
+	}
+}
+
+func TestInterruptedDownloadResumesOrMovesOn(t *testing.T) {
+	for name, test := range map[string]struct {
+		nextOffer     uint64
+		expectedCalls int
+	}{"same snapshot": {20, 1}, "newer snapshot": {40, testSnapshotChunks}} {
+		t.Run(name, func(t *testing.T) {
+			network, c := newTestNetwork(t), newTestChain(50, 0)
+			first := network.addPeer(c, 15, 50, 20)
+			fresh := network.addPeer(c, 1, 0)
+			network.intercept = func(_ *testPeer, method string, _ []byte) error {
+				if method == methodSnapshotChunk && network.callCounts[method] == testSnapshotChunks {
+					return errPeerDown
+				}
+				return nil
+			}
+			if step, err := fresh.syncer.Sync(t.Context(), fresh); step != NoStep || !errors.Is(err, errPeerDown) {
+				t.Fatalf("Sync returned step %d and %v, expected %v", step, err, errPeerDown)
+			}
+
+			clear(first.handlers)
+			network.intercept, network.callCounts = nil, map[string]int{}
+			network.addPeer(c, 15, 50, test.nextOffer)
+			fresh.expectStep(c, StoredSnapshot, test.nextOffer)
+			if calls := network.callCounts[methodSnapshotChunk]; calls != test.expectedCalls {
+				t.Errorf("the second attempt fetched %d chunks, expected %d", calls, test.expectedCalls)
+			}
+		})
+	}
+}
+
+func TestSnapshotThatChainDoesNotCarryIsRefused(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(30, 0)
+	c.snapshots[20][0]++
+	network.addPeer(c, 1, 30, 20)
+	fresh := network.addPeer(c, 1, 0)
+	if err := fresh.syncer.StoreLocalSnapshot(t.Context(), store.NewManifest(20, c.blocks[20].ID, c.snapshots[20]), c.snapshots[20]); !errors.Is(err, ErrSnapshotMismatch) {
+		t.Errorf("StoreLocalSnapshot returned %v, expected %v", err, ErrSnapshotMismatch)
+	}
+	fresh.expectStep(c, ImportedBlocks, 20)
+	if manifests := fresh.storage.Snapshots.List(); len(manifests) > 0 {
+		t.Errorf("the node stored %+v", manifests)
+	}
+}
+
+func TestDisagreeingPeersConfirmNothing(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(10, 0)
+	network.addPeer(c, 1, 10)
+	other := network.addPeer(c, 1, 9)
+	require.NoError(t, other.storage.History.Append(chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Height: 10, Parent: c.blocks[9].ID}, nil, nil)}))
+	fresh := network.addPeer(c, 1, 0)
+	if _, err := fresh.syncer.Sync(t.Context(), fresh); err == nil || !strings.Contains(err.Error(), "disagree at height 10") || fresh.head.Height != 0 {
+		t.Errorf("Sync returned %v at height %d, expected a disagreement at height 0", err, fresh.head.Height)
+	}
+}
+
+func TestNewEpochMustExtendLocalChain(t *testing.T) {
+	network, old, recovered := newTestNetwork(t), newTestChain(55, 0), newTestChain(50, 8)
+	network.addPeer(recovered, 1, 50, 40)
+	for _, height := range []uint64{8, 55} {
+		forked := network.addPeer(old, 1, height)
+		if _, err := forked.syncer.Sync(t.Context(), forked); !errors.Is(err, ErrForked) || len(forked.storage.Snapshots.List()) > 0 {
+			t.Errorf("at height %d, Sync returned %v, expected %v and no snapshot", height, err, ErrForked)
+		}
+	}
+	// The old epoch's longer chain is ignored.
+	prefix := network.addPeer(old, 1, 7)
+	prefix.expectStep(recovered, StoredSnapshot, 40)
+	prefix.expectStep(recovered, ImportedBlocks, 50)
+}
+
+func TestUncheckableEpochIsNotImported(t *testing.T) {
+	network := newTestNetwork(t)
+	network.addPeer(newTestChain(50, 8), 30, 50, 40)
+	stale := network.addPeer(newTestChain(9, 0), 1, 9)
+	if step, err := stale.syncer.Sync(t.Context(), stale); step != NoStep || err == nil || !strings.Contains(err.Error(), "--resync") {
+		t.Errorf("Sync returned step %d and %v, expected advice to resync", step, err)
+	}
+}
+
+func TestProbeDuringStallIsCheap(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(10, 0)
+	for range 20 {
+		network.addPeer(c, 1, 10)
+	}
+	stalled := network.peers[0]
+	if stalled.syncer.ProbePeers(t.Context(), stalled.head) || network.callCounts[methodSummary] != probeSize {
+		t.Errorf("the probe found a peer ahead, or made the calls %v; expected %d", network.callCounts, probeSize)
+	}
+	if !stalled.syncer.ProbePeers(t.Context(), Head{Height: 9}) {
+		t.Error("the probe found no peer ahead of height 9")
+	}
+}

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"syscall"
+
+	"rowena.example/snownet/internal/node/store/vfs"
+)
+
+var (
+	// ErrNotStored means that this store lacks the block, nonce or snapshot. Another may have it.
+	ErrNotStored = errors.New("not stored on this node")
+	// ErrForked means that a block contradicts the stored history.
+	ErrForked = errors.New("block contradicts the stored history")
+	// ErrOutcomesDiffer means that a block is stored with other outcomes: two releases disagree.
+	ErrOutcomesDiffer = errors.New("the history holds other outcomes than this release computes")
+	// ErrSyncFailed means that an fsync failed. It is permanent: the process must stop.
+	ErrSyncFailed = vfs.ErrSyncFailed
+	// ErrLocked means that another Store has the data directory open.
+	ErrLocked = vfs.ErrLocked
+)
+
+// IsDiskFull reports whether err means that a write found no space. The failed call acknowledged
+// nothing, and can be repeated once space is freed.
+func IsDiskFull(err error) bool {
+	return !errors.Is(err, ErrSyncFailed) && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
+}
+
+// DamageError reports data that was synced and is now wrong or missing.
+type DamageError struct {
+	Path   string
+	Offset int64
+	Reason string
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("%s is damaged at offset %d: %s", e.Path, e.Offset, e.Reason)
+}
+
+// readRange reads length bytes of synced data. A file that ends before them is damaged.
+func readRange(file vfs.File, path string, offset, length int64) ([]byte, error) {
+	data := make([]byte, length)
+	if _, err := file.ReadAt(data, offset); errors.Is(err, io.EOF) {
+		return nil, &DamageError{path, offset, fmt.Sprintf("the file ends within the next %d bytes", length)}
+	} else if err != nil {
+		return nil, err
+	}
+	return data, nil
+}

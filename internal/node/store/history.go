@@ -1,0 +1,309 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store/vfs"
+)
+
+// History holds accepted blocks with their outcomes, and finds the use of a nonce among them.
+// It may have gaps: below a snapshot from peers, or where a damaged segment was quarantined.
+//
+// A read returns ErrNotStored for what this node lacks. It returns a *DamageError at most until
+// the segment is quarantined, which happens by itself and leaves a gap for Backfill.
+type History struct {
+	files          vfs.FileSystem
+	directory      string
+	quarantine     *quarantine
+	retentionBytes int64
+	segmentBytes   int64
+	isArchive      atomic.Bool
+	// prunedHeight is the greatest height pruned since Open, or below Options.MinBackfillHeight.
+	// Backfill stops above it.
+	prunedHeight atomic.Uint64
+
+	// segments is sorted by height. Writers replace the slice, so readers take no lock.
+	segments atomic.Pointer[[]*segment]
+
+	// writeMutex guards changes of segments, appends, and the fields below.
+	writeMutex sync.Mutex
+	writable   map[direction]*segment
+	buffer     []byte
+	// lastID and lastHeight name the block stored last, which saves reading it back.
+	lastID     chain.Hash
+	lastHeight uint64
+	// bytesUntilSync counts down to the next background sync.
+	bytesUntilSync int64
+
+	// maintenanceMutex serializes syncing, sealing and removal. Take it before writeMutex.
+	maintenanceMutex sync.Mutex
+	hasUnsyncedNames bool
+	syncFailed       atomic.Pointer[error]
+	wake, stop       chan struct{}
+	maintainer       sync.WaitGroup
+}
+
+func (h *History) listSegments() []*segment { return *h.segments.Load() }
+
+// findSegment returns the segment that holds height, or nil.
+func (h *History) findSegment(height uint64) *segment {
+	segments := h.listSegments()
+	index := sort.Search(len(segments), func(i int) bool { return segments[i].getRange().Last >= height })
+	if index < len(segments) && segments[index].getRange().Contains(height) {
+		return segments[index]
+	}
+	return nil
+}
+
+// ListRanges returns the stored heights as maximal ranges, in ascending order.
+func (h *History) ListRanges() (ranges []Range) {
+	for _, segment := range h.listSegments() {
+		if next, last := segment.getRange(), len(ranges)-1; last >= 0 && ranges[last].Last+1 == next.First {
+			ranges[last].Last = next.Last
+		} else {
+			ranges = append(ranges, next)
+		}
+	}
+	return ranges
+}
+
+// GetNewestRange returns the last of ListRanges, or the zero Range if the history is empty.
+func (h *History) GetNewestRange() Range {
+	if ranges := h.ListRanges(); len(ranges) > 0 {
+		return ranges[len(ranges)-1]
+	}
+	return Range{}
+}
+
+// readAtHeight calls read with the segment and the ordinal of height.
+func readAtHeight[T any](h *History, height uint64, read func(*segment, int) (T, error)) (value T, err error) {
+	err = ErrNotStored
+	if segment := h.findSegment(height); segment != nil {
+		value, err = read(segment, segment.getOrdinal(height))
+		err = h.classifyReadError(segment, err)
+	}
+	if err != nil {
+		err = fmt.Errorf("block at height %d: %w", height, err)
+	}
+	return value, err
+}
+
+// classifyReadError schedules the quarantine of a damaged segment, and turns the error of a
+// segment that was removed during the read into ErrNotStored.
+func (h *History) classifyReadError(segment *segment, err error) error {
+	if damage, ok := errors.AsType[*DamageError](err); ok {
+		segment.damage.CompareAndSwap(nil, damage)
+		h.requestMaintenance()
+	}
+	if errors.Is(err, fs.ErrClosed) {
+		return ErrNotStored
+	}
+	return err
+}
+
+// ReadBlock returns the accepted block at height.
+func (h *History) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
+	return readAtHeight(h, height, (*segment).readBlock)
+}
+
+func (h *History) readPayload(height uint64) ([]byte, error) {
+	return readAtHeight(h, height, func(segment *segment, ordinal int) ([]byte, error) {
+		payload, _, err := segment.readPayload(ordinal)
+		return payload, err
+	})
+}
+
+// ReadHeader returns the header and the ID of the accepted block at height.
+func (h *History) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
+	payload, err := h.readPayload(height)
+	if err != nil {
+		return chain.Header{}, chain.Hash{}, err
+	}
+	return chain.DecodeHeader(payload[min(len(payload), 4):]) // After blockLength(4).
+}
+
+// ReadEncoded returns the blocks from height from to height to, for DecodeBlocks. They descend if
+// to is below from. It stops early at a gap or before it would exceed maxBytes, but returns at
+// least the block at from, or an error.
+func (h *History) ReadEncoded(from, to uint64, maxBytes int) ([]byte, error) {
+	encoded, err := h.readPayload(from)
+	for height := from; err == nil && height != to; {
+		if to > from {
+			height++
+		} else {
+			height--
+		}
+		payload, err := h.readPayload(height)
+		if err != nil || len(encoded)+len(payload) > maxBytes {
+			break // The caller's next call starts at height, and gets any error.
+		}
+		encoded = append(encoded, payload...)
+	}
+	return encoded, err
+}
+
+// FindNonceUse returns the transfer that used a nonce. ErrNotStored means only that no stored
+// block used it: the ledger knows whether any block did. It costs one 64-byte read for each
+// segment that is newer than the answer, and one block read.
+func (h *History) FindNonceUse(key chain.NonceKey) (chain.NonceUse, error) {
+	result := ErrNotStored
+	for _, segment := range slices.Backward(h.listSegments()) {
+		use, isFound, err := segment.findNonceUse(key)
+		if isFound {
+			return use, nil
+		}
+		// A segment that was pruned meanwhile must not replace the error of an unreadable one.
+		if err = h.classifyReadError(segment, err); err != nil && !errors.Is(err, ErrNotStored) {
+			result = err
+		}
+	}
+	return chain.NonceUse{}, result
+}
+
+// Append stores a durably accepted block without a sync, since the log can replay it. A block
+// that is already stored is skipped, and one that contradicts the history is ErrForked or
+// ErrOutcomesDiffer. After an error that IsDiskFull, append the same block again.
+func (h *History) Append(block chain.ExecutedBlock) error {
+	return h.storeBlock(block, ascending, maxUnsealedSegments)
+}
+
+// Backfill stores older blocks in descending order, as ReadEncoded returns them. Each must be the
+// parent of a stored block, which proves that it was accepted. The outcomes are taken on trust.
+func (h *History) Backfill(blocks []chain.ExecutedBlock) error {
+	for _, block := range blocks {
+		child, _, err := h.ReadHeader(block.Height + 1)
+		if err != nil {
+			return fmt.Errorf("backfill height %d: %w", block.Height, err)
+		}
+		if child.Parent != block.ID {
+			return fmt.Errorf("%w: block %s at height %d is not the parent of the next", ErrForked, block.ID, block.Height)
+		}
+		// The lower limit makes a fast backfill wait for the disk before Append has to.
+		if err := h.storeBlock(block, descending, maxUnsealedSegments/2); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetBackfillRange returns the newest gap, to be filled from its Last height downwards. ok is
+// false if there is no gap, no block to anchor it, or no room within the retention limit.
+func (h *History) GetBackfillRange() (gap Range, ok bool) {
+	ranges := h.ListRanges()
+	if len(ranges) == 0 {
+		return Range{}, false
+	}
+	gap = Range{1, ranges[len(ranges)-1].First - 1}
+	if len(ranges) > 1 {
+		gap.First = ranges[len(ranges)-2].Last + 1
+	}
+	if !h.isArchive.Load() {
+		gap.First = max(gap.First, h.prunedHeight.Load()+1)
+		// The last quarter is left empty, so that pruning does not remove what backfill just stored.
+		if h.sumSizesAbove(gap.Last) >= h.retentionBytes/4*3 {
+			return Range{}, false
+		}
+	}
+	return gap, gap.First <= gap.Last
+}
+
+func (h *History) sumSizesAbove(height uint64) (size int64) {
+	for _, segment := range h.listSegments() {
+		if segment.startHeight > height {
+			size += segment.getSize()
+		}
+	}
+	return size
+}
+
+// SetArchive switches between keeping all history and keeping Options.RetentionBytes of it.
+func (h *History) SetArchive(isArchive bool) { h.isArchive.Store(isArchive) }
+
+// IsArchive reports whether all history is kept.
+func (h *History) IsArchive() bool { return h.isArchive.Load() }
+
+func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unsealedLimit int) (err error) {
+	if err := validateOutcomes(block); err != nil {
+		return err
+	}
+	if h.syncFailed.Load() != nil || h.countUnsealed() > unsealedLimit {
+		if err := h.Sync(); err != nil {
+			return err
+		}
+	}
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	h.buffer = appendExecuted(beginFrame(h.buffer), block)
+	if holder := h.findSegment(block.Height); holder != nil {
+		if holder.hasFrame(holder.getOrdinal(block.Height), h.buffer) {
+			return nil
+		}
+		if stored, err := h.ReadBlock(block.Height); err == nil && stored.ID == block.ID && !slices.Equal(stored.Outcomes, block.Outcomes) {
+			return ErrOutcomesDiffer
+		}
+		return h.checkBlockID(block.Height, block.ID)
+	}
+	if block.Height != h.lastHeight+1 || block.Parent != h.lastID {
+		if err := h.checkBlockID(block.Height-1, block.Parent); err != nil {
+			return err
+		}
+	}
+	if h.bytesUntilSync -= int64(len(h.buffer)); h.bytesUntilSync < 0 {
+		h.bytesUntilSync = drawSyncInterval()
+		h.requestMaintenance()
+	}
+	if current := h.writable[order]; current != nil && current.canAppend(block.Height) {
+		err = current.appendBlock(block, h.buffer)
+	} else {
+		err = h.startSegment(block, order)
+	}
+	if err == nil {
+		h.lastID, h.lastHeight = block.ID, block.Height
+	}
+	return err
+}
+
+// checkBlockID returns ErrForked if another block than expected is readable at height.
+func (h *History) checkBlockID(height uint64, expected chain.Hash) error {
+	if _, id, err := h.ReadHeader(height); err == nil && id != expected {
+		return fmt.Errorf("%w: height %d holds %s, not %s", ErrForked, height, id, expected)
+	}
+	return nil
+}
+
+// startSegment writes block, whose encoding is in h.buffer, to a new segment.
+func (h *History) startSegment(block chain.ExecutedBlock, order direction) (err error) {
+	created := &segment{directory: h.directory, startHeight: block.Height, direction: order}
+	if created.file, err = h.files.Open(created.getPath(), vfs.Create); err != nil {
+		return err
+	}
+	created.initializeIndex(h.segmentBytes)
+	if err := created.appendBlock(block, h.buffer); err != nil {
+		return errors.Join(err, created.file.Close(), h.files.Remove(created.getPath()))
+	}
+	h.addSegment(created)
+	h.requestMaintenance()
+	return nil
+}
+
+// addSegment lists a segment. An unsealed one finishes and replaces the writable one of its direction.
+func (h *History) addSegment(added *segment) {
+	if !added.isSealed() {
+		if previous := h.writable[added.direction]; previous != nil {
+			previous.isFinished.Store(true)
+		}
+		h.writable[added.direction] = added
+	}
+	segments := slices.Clone(h.listSegments())
+	index, _ := slices.BinarySearchFunc(segments, added, func(a, b *segment) int { return cmp.Compare(a.startHeight, b.startHeight) })
+	segments = slices.Insert(segments, index, added)
+	h.segments.Store(&segments)
+}

@@ -1,0 +1,258 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/node/store/vfs"
+)
+
+const (
+	logNameFormat = "%010d-%016d.log"
+	// MaxCommitBytes bounds the encoded records of one Commit.
+	MaxCommitBytes = 1 << 30
+	// maxRetainedBufferBytes bounds the encoding buffer that a Log keeps between commits.
+	maxRetainedBufferBytes = 4 << 20
+	// checkpointSegmentCount is 128 MiB of default segments, about twice what one snapshot interval
+	// logs at the reference load. See journal/storage.md.
+	checkpointSegmentCount = 16
+)
+
+// zeroFill is written ahead of the log's end, so that most commits overwrite allocated blocks and
+// their fdatasync needs no journal commit. See journal/storage.md.
+var zeroFill [256 << 10]byte
+
+// Log is the durable record of a validator's blocks, votes, locks and acceptances.
+type Log struct {
+	files        vfs.FileSystem
+	directory    string
+	segmentBytes int64
+	snapshots    *Snapshots
+
+	// removalMutex keeps prune from removing a segment that Replay is about to read.
+	removalMutex sync.Mutex
+
+	mutex sync.Mutex
+	// segments is never empty. Only the last one is open, as file.
+	segments   []logSegment
+	file       vfs.File
+	fileSize   int64
+	buffer     []byte
+	syncFailed error
+}
+
+type logSegment struct {
+	number uint64
+	// baseHeight is the greatest height in all earlier segments, and maxHeight includes this one.
+	baseHeight, maxHeight uint64
+	length                int64
+}
+
+func (s logSegment) getEnd() position { return position{s.number, s.length} }
+
+func (l *Log) formatPath(segment logSegment) string {
+	return filepath.Join(l.directory, fmt.Sprintf(logNameFormat, segment.number, segment.baseHeight))
+}
+
+// Commit appends records with one write and one fdatasync, and returns once they are durable.
+// After an error that IsDiskFull, none of them is acknowledged: pass them again, first, to a
+// later Commit. After ErrSyncFailed every Commit fails.
+func (l *Log) Commit(records []chain.Record) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.syncFailed != nil || len(records) == 0 {
+		return l.syncFailed
+	}
+	err := l.writeBatch(records)
+	if errors.Is(err, ErrSyncFailed) {
+		l.syncFailed = err
+	}
+	return err
+}
+
+// CommitAccepted commits blocks as accepted, for tools that extend a stopped node's chain. sequence
+// is the highest vote sequence in the log.
+func (l *Log) CommitAccepted(blocks []*chain.Block, sequence uint64) error {
+	var records []chain.Record
+	for _, block := range blocks {
+		records = append(records,
+			chain.Record{Kind: chain.BlockRecord, Height: block.Height, Sequence: sequence, BlockID: block.ID, Block: block},
+			chain.Record{Kind: chain.AcceptRecord, Height: block.Height, Sequence: sequence, BlockID: block.ID})
+	}
+	return l.Commit(records)
+}
+
+func (l *Log) getActive() *logSegment { return &l.segments[len(l.segments)-1] }
+
+func (l *Log) writeBatch(records []chain.Record) error {
+	if l.getActive().length >= l.segmentBytes {
+		if err := l.rotateSegment(); err != nil {
+			return err
+		}
+	}
+	active := l.getActive()
+	batch, maxHeight := beginFrame(l.buffer), active.maxHeight
+	for _, record := range records {
+		lengthOffset := len(batch)
+		batch = record.AppendEncoded(append(batch, 0, 0, 0, 0))
+		binary.BigEndian.PutUint32(batch[lengthOffset:], uint32(len(batch)-lengthOffset-4))
+		maxHeight = max(maxHeight, record.Height)
+		if len(batch) > MaxCommitBytes {
+			return fmt.Errorf("%d log records exceed the limit of %d bytes for one commit", len(records), MaxCommitBytes)
+		}
+	}
+	if cap(batch) <= maxRetainedBufferBytes {
+		l.buffer = batch
+	}
+	if _, err := l.file.WriteAt(finishFrame(batch, dataFrame, active.getEnd(), active.length), active.length); err != nil {
+		return err
+	}
+	length := active.length + int64(len(batch))
+	if length+frameHeaderSize > l.fileSize {
+		// The zeros only make later commits faster, so a full disk does not fail this one.
+		count, _ := l.file.WriteAt(zeroFill[:min(int64(len(zeroFill)), l.segmentBytes)], length)
+		l.fileSize = length + int64(count)
+	}
+	if err := l.file.Sync(); err != nil {
+		return err
+	}
+	active.length, active.maxHeight = length, maxHeight
+	markSynced(l.file, active.getEnd())
+	return nil
+}
+
+// rotateSegment creates the next segment, and only then marks the active one as continued, so
+// that the loss of the newest file is detectable.
+func (l *Log) rotateSegment() error {
+	active := *l.getActive()
+	next := logSegment{number: active.number + 1, baseHeight: active.maxHeight, maxHeight: active.maxHeight}
+	file, err := l.createSegment(next)
+	if err != nil {
+		return err
+	}
+	if err = writeMarker(l.file, continuedFrame, active.getEnd()); err == nil {
+		err = l.file.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	previous := l.file
+	l.segments, l.file, l.fileSize = append(l.segments, next), file, 0
+	return previous.Close()
+}
+
+func (l *Log) createSegment(segment logSegment) (vfs.File, error) {
+	file, err := l.files.Open(l.formatPath(segment), vfs.Create)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.files.SyncDirectory(l.directory); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (l *Log) listSegments() []logSegment {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.segments)
+}
+
+// NeedsCheckpoint reports whether the log is so long that the node should store a snapshot, which
+// prunes it, before the next scheduled one.
+func (l *Log) NeedsCheckpoint() bool {
+	var length int64
+	for _, segment := range l.listSegments() {
+		length += segment.length
+	}
+	return length > checkpointSegmentCount*l.segmentBytes
+}
+
+// Replay calls visit for each stored record, oldest first, and stops at its first error. visit may
+// keep the record, and may use the Store. Records that no longer extend the newest snapshot are a
+// *DamageError.
+func (l *Log) Replay(visit func(chain.Record) error) error {
+	l.removalMutex.Lock()
+	defer l.removalMutex.Unlock()
+	linkage := newLinkageChecker(l.snapshots.getNewestHeight())
+	for _, segment := range l.listSegments() {
+		path := l.formatPath(segment)
+		length, _, err := l.scanSegment(segment, decodeRecordCopy, func(record chain.Record) error {
+			if err := linkage.checkRecord(record, path); err != nil {
+				return err
+			}
+			return visit(record)
+		})
+		if err != nil {
+			return err
+		}
+		if length < segment.length {
+			return &DamageError{path, length, "an acknowledged batch is invalid"}
+		}
+	}
+	return nil
+}
+
+// decodeRecordCopy keeps one retained block from holding its whole segment in memory.
+func decodeRecordCopy(data []byte) (chain.Record, error) {
+	return chain.DecodeRecord(bytes.Clone(data))
+}
+
+// scanSegment is scanFrames for the first segment.length bytes of a segment, whose payloads are
+// records with a length prefix.
+func (l *Log) scanSegment(segment logSegment, decode func([]byte) (chain.Record, error), visit func(chain.Record) error) (int64, frameKind, error) {
+	path := l.formatPath(segment)
+	data, err := vfs.ReadFile(l.files, path)
+	if err != nil {
+		return 0, 0, err
+	}
+	return scanFrames(data[:min(int64(len(data)), segment.length)], path, segment.number, func(offset int64, payload []byte) error {
+		for len(payload) > 0 {
+			reader := wire.NewReader(payload)
+			record, err := decode(reader.ReadBytes(reader.ReadCount(1)))
+			if err != nil {
+				return &DamageError{path, offset, err.Error()}
+			}
+			if err := visit(record); err != nil {
+				return err
+			}
+			payload = reader.ReadRest()
+		}
+		return nil
+	})
+}
+
+// prune removes the oldest segments whose records are all at or below height. It keeps the newest
+// record, which carries the vote sequence. During a Replay it leaves the work to the next call.
+func (l *Log) prune(height uint64) error {
+	if !l.removalMutex.TryLock() {
+		return nil
+	}
+	defer l.removalMutex.Unlock()
+	for segments := l.listSegments(); len(segments) > 1 && segments[1].length > 0 && segments[0].maxHeight <= height; segments = segments[1:] {
+		if err := vfs.RemoveDurably(l.files, l.formatPath(segments[0])); err != nil {
+			return err
+		}
+		l.mutex.Lock()
+		l.segments = l.segments[1:]
+		l.mutex.Unlock()
+	}
+	return nil
+}
+
+// close syncs the last syncedFrame and closes the file.
+func (l *Log) close() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.syncFailed != nil {
+		return l.file.Close()
+	}
+	return errors.Join(l.file.Sync(), l.file.Close())
+}

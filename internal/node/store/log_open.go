@@ -1,0 +1,129 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store/vfs"
+)
+
+// findSegments returns the segments that the names in the log's directory describe, oldest first.
+func (l *Log) findSegments() ([]logSegment, error) {
+	entries, err := l.files.ListFiles(l.directory)
+	var segments []logSegment
+	for _, entry := range entries {
+		var segment logSegment
+		_, _ = fmt.Sscanf(entry.Name, logNameFormat, &segment.number, &segment.baseHeight)
+		if entry.Name == fmt.Sprintf(logNameFormat, segment.number, segment.baseHeight) {
+			segment.maxHeight, segment.length = segment.baseHeight, entry.Size
+			segments = append(segments, segment)
+		}
+	}
+	return segments, err
+}
+
+// create starts an empty log.
+func (l *Log) create() (err error) {
+	l.segments = []logSegment{{number: 1}}
+	l.file, err = l.createSegment(l.segments[0])
+	return err
+}
+
+// load checks segments, trims a torn tail and opens the last segment. The log must reach back to
+// the newest snapshot.
+func (l *Log) load(segments []logSegment) error {
+	snapshotHeight := l.snapshots.getNewestHeight()
+	if first := segments[0]; first.baseHeight > snapshotHeight {
+		reason := fmt.Sprintf("the records up to height %d are gone, and the newest snapshot has height %d", first.baseHeight, snapshotHeight)
+		return &DamageError{l.formatPath(first), 0, reason}
+	}
+	linkage := newLinkageChecker(snapshotHeight)
+	for index, segment := range segments {
+		path, later := l.formatPath(segment), segments[index+1:]
+		length, last, err := l.scanSegment(segment, chain.DecodeRecordHeader, func(record chain.Record) error {
+			segment.maxHeight = max(segment.maxHeight, record.Height)
+			return linkage.checkRecord(record, path)
+		})
+		if err != nil {
+			return err
+		}
+		segment.length = length
+		l.segments = append(l.segments, segment)
+		if last == continuedFrame {
+			if len(later) == 0 || later[0].number != segment.number+1 {
+				return &DamageError{path, segment.length, fmt.Sprintf("the next segment, number %d, is missing", segment.number+1)}
+			}
+			continue
+		}
+		if len(later) > 1 || len(later) == 1 && later[0].length > 0 {
+			return &DamageError{path, segment.length, "the segment has a successor but no end marker"}
+		}
+		if len(later) == 1 { // A crash interrupted rotateSegment.
+			if err := vfs.RemoveDurably(l.files, l.formatPath(later[0])); err != nil {
+				return err
+			}
+		}
+		break
+	}
+	return l.openActive()
+}
+
+func (l *Log) openActive() error {
+	if count := len(l.segments); count > 1 {
+		// The last process may have failed to sync this segment's continuedFrame.
+		previous, err := l.files.Open(l.formatPath(l.segments[count-2]), vfs.ReadWrite)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(writeMarker(previous, continuedFrame, l.segments[count-2].getEnd()), previous.Sync(), previous.Close()); err != nil {
+			return err
+		}
+	}
+	active := l.getActive()
+	data, err := vfs.ReadFile(l.files, l.formatPath(*active))
+	if err != nil {
+		return err
+	}
+	file, err := l.files.Open(l.formatPath(*active), vfs.ReadWrite)
+	if err != nil {
+		return err
+	}
+	if err := trimTail(file, data, active.getEnd()); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.file, l.fileSize = file, active.length
+	return nil
+}
+
+// linkageChecker checks that a log's records extend a snapshot without a gap. The log skips the
+// heights of a snapshot from peers, which may since have been quarantined.
+type linkageChecker struct {
+	acceptedHeight uint64
+	isLogged       map[chain.Hash]bool
+}
+
+func newLinkageChecker(snapshotHeight uint64) *linkageChecker {
+	return &linkageChecker{snapshotHeight, map[chain.Hash]bool{}}
+}
+
+// checkRecord takes the records in order. A validator logs a block before its children and before
+// any vote on it, so a block without a parent means that a replay would drop votes.
+func (c *linkageChecker) checkRecord(record chain.Record, path string) error {
+	hasGap := record.Height > c.acceptedHeight+1
+	switch record.Kind {
+	case chain.BlockRecord:
+		hasGap = hasGap && !c.isLogged[record.Block.Parent]
+		c.isLogged[record.BlockID] = true
+	case chain.AcceptRecord:
+		if !hasGap {
+			c.acceptedHeight = max(c.acceptedHeight, record.Height)
+		}
+	case chain.VoteRecord, chain.LockRecord:
+		return nil
+	}
+	if hasGap {
+		return &DamageError{path, 0, fmt.Sprintf("block %d does not extend the snapshots and earlier records, which accept height %d", record.Height, c.acceptedHeight)}
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store/vfs"
+)
+
+// ReadHead returns the highest accepted block in the log or the newest snapshot of a stopped or
+// paused node, or height 0 if there is none. It takes no lock and writes nothing.
+func ReadHead(dataDirectory string) (height uint64, blockID chain.Hash, err error) {
+	snapshotPaths, err := ListSnapshotFiles(dataDirectory)
+	if err != nil {
+		return 0, chain.Hash{}, err
+	}
+	if len(snapshotPaths) > 0 {
+		file, err := openSnapshotFile(vfs.OS{}, snapshotPaths[0])
+		if err != nil {
+			return 0, chain.Hash{}, err
+		}
+		height, blockID = file.manifest.Height, file.manifest.BlockID
+		if err := file.Close(); err != nil {
+			return 0, chain.Hash{}, err
+		}
+	}
+	log := &Log{files: vfs.OS{}, directory: filepath.Join(dataDirectory, logDirectoryName)}
+	segments, err := log.findSegments()
+	for _, segment := range segments {
+		_, _, scanError := log.scanSegment(segment, chain.DecodeRecordHeader, func(record chain.Record) error {
+			if record.Kind == chain.AcceptRecord && record.Height > height {
+				height, blockID = record.Height, record.BlockID
+			}
+			return nil
+		})
+		err = errors.Join(err, scanError)
+	}
+	return height, blockID, err
+}
+
+// LinkHistory gives the data directory target the history of source. Neither may be open. Sealed
+// segments never change, so they are shared as hard links; the others are copied.
+func LinkHistory(source, target string) error {
+	files := vfs.OS{}
+	source, target = filepath.Join(source, historyDirectoryName), filepath.Join(target, historyDirectoryName)
+	entries, err := files.ListFiles(source)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		sourcePath, targetPath := filepath.Join(source, entry.Name), filepath.Join(target, entry.Name)
+		if filepath.Ext(entry.Name) == sealedSuffix {
+			if err := os.Link(sourcePath, targetPath); err != nil && !errors.Is(err, fs.ErrExist) {
+				return err
+			}
+			continue
+		}
+		data, err := vfs.ReadFile(files, sourcePath)
+		if err != nil {
+			return err
+		}
+		if err := vfs.WriteAtomically(files, targetPath, data); err != nil {
+			return err
+		}
+	}
+	return files.SyncDirectory(target)
+}

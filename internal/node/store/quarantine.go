@@ -1,0 +1,58 @@
+package store
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"rowena.example/snownet/internal/node/store/vfs"
+)
+
+// quarantine moves damaged files out of use without deleting them.
+type quarantine struct {
+	files     vfs.FileSystem
+	directory string
+	report    func(*DamageError)
+	mutex     sync.Mutex
+}
+
+// moveFiles moves paths in order, under names that are not taken yet, and reports damage.
+func (q *quarantine) moveFiles(damage *DamageError, paths ...string) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	entries, err := q.files.ListFiles(q.directory)
+	if err != nil {
+		return err
+	}
+	var lastIncident int
+	for _, entry := range entries {
+		var incident int
+		_, _ = fmt.Sscanf(entry.Name, "%d-", &incident) // Other names count as incident 0.
+		lastIncident = max(lastIncident, incident)
+	}
+	for _, path := range paths {
+		name := fmt.Sprintf("%04d-%s", lastIncident+1, filepath.Base(path))
+		if err := vfs.RenameDurably(q.files, path, filepath.Join(q.directory, name)); err != nil {
+			return fmt.Errorf("quarantine %s: %w", path, err)
+		}
+	}
+	if q.report != nil {
+		q.report(damage)
+	}
+	return nil
+}
+
+// moveLog moves the key and then the segments, newest first. After a crash in between, what
+// remains has no key and fails Log.load again.
+func (q *quarantine) moveLog(directory string, damage *DamageError) error {
+	entries, err := q.files.ListFiles(directory)
+	if err != nil {
+		return err
+	}
+	var paths []string
+	for _, entry := range slices.Backward(entries) { // identityFileName sorts after the segments' digits.
+		paths = append(paths, filepath.Join(directory, entry.Name))
+	}
+	return q.moveFiles(damage, paths...)
+}

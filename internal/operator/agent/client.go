@@ -1,0 +1,173 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/operator/host"
+)
+
+const (
+	// idleConnectionCount lets overlapping operations, as in a churn, reuse their connections to a host.
+	idleConnectionCount = 4
+	maxErrorSize        = 4 << 10
+)
+
+// ParseAddress checks HOST or HOST:PORT, and returns it with a port.
+func ParseAddress(text string) (string, error) {
+	hostName, port, err := net.SplitHostPort(text)
+	if err != nil {
+		hostName, port = text, DefaultPort
+	}
+	portNumber, portErr := strconv.ParseUint(port, 10, 16)
+	if !host.IsHostName(hostName) || portErr != nil || portNumber == 0 {
+		return "", fmt.Errorf("agent address %q must be HOST or HOST:PORT", text)
+	}
+	return net.JoinHostPort(hostName, strconv.FormatUint(portNumber, 10)), nil
+}
+
+// NewHTTPClient returns a client that authenticates to agents with credential. connectTimeout limits
+// the TCP and the TLS handshake, so that a dead host fails long calls early too.
+func NewHTTPClient(credential *p2p.Credential, connectTimeout time.Duration) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     credential.ClientTLSConfig(),
+		TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: idleConnectionCount,
+		IdleConnTimeout:     serverIdleTimeout / 2,
+	}}
+}
+
+// Client is the host.Host of another machine. It is safe for concurrent use.
+type Client struct {
+	httpClient  *http.Client
+	address     string
+	genesisHash chain.Hash
+}
+
+// NewClient returns a client of the agent at address. Unless genesisHash is zero, an agent that
+// holds another network refuses its calls.
+func NewClient(httpClient *http.Client, address string, genesisHash chain.Hash) *Client {
+	return &Client{httpClient: httpClient, address: address, genesisHash: genesisHash}
+}
+
+// Describe implements host.Host.
+func (c *Client) Describe(ctx context.Context) (host.Description, error) {
+	return postJSON[host.Description](ctx, c, "calls/"+callDescribe, struct{}{})
+}
+
+// Install implements host.Host.
+func (c *Client) Install(ctx context.Context, installation host.Installation) error {
+	_, err := postJSON[struct{}](ctx, c, "calls/"+callInstall, installation)
+	return err
+}
+
+// ReadFile implements host.Host.
+func (c *Client) ReadFile(ctx context.Context, file host.File) (io.ReadCloser, error) {
+	return c.sendRequest(ctx, http.MethodGet, formatFilePath(file), nil)
+}
+
+// WriteFile implements host.Host.
+func (c *Client) WriteFile(ctx context.Context, file host.File, contents io.Reader) error {
+	body, err := c.sendRequest(ctx, http.MethodPut, formatFilePath(file), io.NopCloser(contents))
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}
+
+// CopyFile makes the agent fetch a shared file from the agent at sourceAddress.
+func (c *Client) CopyFile(ctx context.Context, file host.File, sourceAddress string) error {
+	_, err := postJSON[struct{}](ctx, c, "calls/"+callCopyFile, copyRequest{File: file, SourceAddress: sourceAddress})
+	return err
+}
+
+// CreateNodes implements host.Host.
+func (c *Client) CreateNodes(ctx context.Context, request host.CreateRequest) ([]host.NodeInfo, error) {
+	request.AdvertiseHost, _, _ = net.SplitHostPort(c.address)
+	return postJSON[[]host.NodeInfo](ctx, c, "calls/"+callCreateNodes, request)
+}
+
+// ApplyAction implements host.Host.
+func (c *Client) ApplyAction(ctx context.Context, request host.ActionRequest) ([]host.Failure, error) {
+	return postJSON[[]host.Failure](ctx, c, "calls/"+callApplyAction, request)
+}
+
+// GetStatus implements host.Host.
+func (c *Client) GetStatus(ctx context.Context, request host.StatusRequest) ([]host.NodeStatus, error) {
+	return postJSON[[]host.NodeStatus](ctx, c, "calls/"+callGetStatus, request)
+}
+
+// ReadLogs implements host.Host.
+func (c *Client) ReadLogs(ctx context.Context, request host.LogRequest) ([]host.LogChunk, error) {
+	return postJSON[[]host.LogChunk](ctx, c, "calls/"+callReadLogs, request)
+}
+
+// Uninstall implements host.Host.
+func (c *Client) Uninstall(ctx context.Context) error {
+	_, err := postJSON[struct{}](ctx, c, "calls/"+callUninstall, struct{}{})
+	return err
+}
+
+// RunTask implements host.Host. It sends only the task's name and the request.
+func (c *Client) RunTask(ctx context.Context, task host.AnyTask, request json.RawMessage) (json.RawMessage, error) {
+	return postJSON[json.RawMessage](ctx, c, "tasks/"+url.PathEscape(task.GetName()), request)
+}
+
+func formatFilePath(file host.File) string {
+	return "files/" + url.PathEscape(string(file.Kind)) + "/" + file.Hash.String()
+}
+
+func postJSON[Response any](ctx context.Context, c *Client, path string, request any) (Response, error) {
+	var response Response
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return response, err
+	}
+	body, err := c.sendRequest(ctx, http.MethodPost, path, bytes.NewReader(encoded))
+	if err != nil {
+		return response, err
+	}
+	data, err := io.ReadAll(body)
+	if err := errors.Join(err, body.Close()); err != nil {
+		return response, err
+	}
+	return response, json.Unmarshal(data, &response)
+}
+
+// sendRequest returns the body of a response with status 200, which the caller closes.
+func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.address+"/v1/"+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if !c.genesisHash.IsZero() {
+		request.Header.Set(genesisHeader, c.genesisHash.String())
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		// The URL adds nothing to the host's name, which the caller reports.
+		return nil, errors.Unwrap(err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("the agent does not support %s: upgrade it", path)
+	}
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
+	return nil, errors.New(strings.TrimSpace(string(message)))
+}

@@ -1,0 +1,222 @@
+// Package agent serves a host.Local to other machines, and provides the client that implements
+// host.Host for them.
+//
+// The protocol is HTTP over mutual TLS with the network's credential. Its version is in the path:
+//
+//	POST /v1/calls/NAME         one method of host.Host, with JSON bodies
+//	POST /v1/tasks/NAME         one host.Task that is compiled into the agent
+//	GET  /v1/files/KIND/HASH    host.Host.ReadFile
+//	PUT  /v1/files/KIND/HASH    host.Host.WriteFile
+//
+// A failed call has a status other than 200 and its message as the body. The Snownet-Genesis
+// header names the caller's network, and an agent that holds another network refuses the call. No
+// call carries a command, a program or a path.
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/httpserver"
+)
+
+const (
+	// DefaultPort is the port of an agent address that names none.
+	DefaultPort = "7400"
+
+	genesisHeader = "Snownet-Genesis"
+	// Larger bodies are refused. The largest call carries the genesis of chain.MaxRosterSize validators.
+	maxCallSize = 16 << 20
+	maxTaskSize = 1 << 30
+
+	// handshakeTimeout limits the set-up of a connection from a caller, or to the source of a file.
+	handshakeTimeout  = 30 * time.Second
+	serverIdleTimeout = 2 * time.Minute
+	shutdownTimeout   = 15 * time.Second
+)
+
+// The names of the calls.
+const (
+	callDescribe    = "describe"
+	callInstall     = "install"
+	callCopyFile    = "copy-file"
+	callCreateNodes = "create-nodes"
+	callApplyAction = "apply-action"
+	callGetStatus   = "get-status"
+	callReadLogs    = "read-logs"
+	callUninstall   = "uninstall"
+)
+
+type copyRequest struct {
+	File          host.File `json:"file"`
+	SourceAddress string    `json:"source_address"`
+}
+
+// Server is one host's agent.
+type Server struct {
+	// Tasks are the only tasks that the agent runs. Set them before calling Serve.
+	Tasks []host.AnyTask
+
+	local      *host.Local
+	credential *p2p.Credential
+	logger     *slog.Logger
+}
+
+// NewServer returns the agent of options.RootDirectory. It copies the running program to
+// host.DefaultRelease, unless nodes may depend on an earlier copy.
+func NewServer(options host.Options, logger *slog.Logger) (*Server, error) {
+	var rootErr, credentialErr error
+	options.RootDirectory, rootErr = filepath.Abs(options.RootDirectory)
+	options.CredentialFile, credentialErr = filepath.Abs(options.CredentialFile)
+	executable, executableErr := os.Executable()
+	if err := errors.Join(rootErr, credentialErr, executableErr); err != nil {
+		return nil, err
+	}
+	credential, err := p2p.ReadCredential(options.CredentialFile)
+	if err != nil {
+		return nil, fmt.Errorf("%w; pass --credential with the file that 'snownet init' wrote", err)
+	}
+	local := host.NewLocal(options)
+	if !local.HasNodes() {
+		if err := local.AddRelease(host.DefaultRelease, executable); err != nil {
+			return nil, err
+		}
+	}
+	return &Server{local: local, credential: credential, logger: logger}, nil
+}
+
+// Serve answers calls and supervises the host's validators until ctx ends. They keep running afterwards.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	server := &http.Server{
+		Handler: s.buildHandler(), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: serverIdleTimeout,
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	workers.Go(func() { s.local.Supervise(ctx, s.logger) })
+	return httpserver.Serve(ctx, server, tls.NewListener(listener, s.credential.ServerTLSConfig()), shutdownTimeout)
+}
+
+func (s *Server) buildHandler() http.Handler {
+	mux := http.NewServeMux()
+	handleCall(mux, callDescribe, func(ctx context.Context, _ struct{}) (host.Description, error) { return s.local.Describe(ctx) })
+	handleCall(mux, callInstall, func(ctx context.Context, installation host.Installation) (struct{}, error) {
+		return struct{}{}, s.local.Install(ctx, installation)
+	})
+	handleCall(mux, callCopyFile, s.copyFile)
+	handleCall(mux, callCreateNodes, s.local.CreateNodes)
+	handleCall(mux, callApplyAction, func(ctx context.Context, request host.ActionRequest) ([]host.Failure, error) {
+		s.logger.Info("apply action", "action", request.Action, "nodes", request.Names)
+		return s.local.ApplyAction(ctx, request)
+	})
+	handleCall(mux, callGetStatus, s.local.GetStatus)
+	handleCall(mux, callReadLogs, s.local.ReadLogs)
+	handleCall(mux, callUninstall, func(ctx context.Context, _ struct{}) (struct{}, error) { return struct{}{}, s.local.Uninstall(ctx) })
+	for _, task := range s.Tasks {
+		mux.Handle("POST /v1/tasks/"+task.GetName(), newJSONHandler(maxTaskSize, func(ctx context.Context, request json.RawMessage) (json.RawMessage, error) {
+			return s.local.RunTask(ctx, task, request)
+		}))
+	}
+	mux.Handle("GET /v1/files/{kind}/{hash}", newFileHandler(s.sendFile))
+	mux.Handle("PUT /v1/files/{kind}/{hash}", newFileHandler(func(_ http.ResponseWriter, request *http.Request, file host.File) error {
+		return s.local.WriteFile(request.Context(), file, request.Body)
+	}))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := s.checkCallerNetwork(request.Header.Get(genesisHeader)); err != nil {
+			http.Error(writer, err.Error(), http.StatusConflict)
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+// checkCallerNetwork lets a caller without a network pass, as when it creates one or attaches.
+func (s *Server) checkCallerNetwork(header string) error {
+	if header == "" {
+		return nil
+	}
+	var genesisHash chain.Hash
+	if err := genesisHash.UnmarshalText([]byte(header)); err != nil {
+		return fmt.Errorf("header %s: %w", genesisHeader, err)
+	}
+	return s.local.CheckNetwork(genesisHash)
+}
+
+func (s *Server) sendFile(writer http.ResponseWriter, request *http.Request, file host.File) error {
+	contents, err := s.local.ReadFile(request.Context(), file)
+	if err != nil {
+		return err
+	}
+	// The receiver's hash check detects a copy that ends early.
+	_, _ = io.Copy(writer, contents)
+	return contents.Close()
+}
+
+func (s *Server) copyFile(ctx context.Context, request copyRequest) (struct{}, error) {
+	address, err := ParseAddress(request.SourceAddress)
+	if err != nil {
+		return struct{}{}, err
+	}
+	httpClient := NewHTTPClient(s.credential, handshakeTimeout)
+	defer httpClient.CloseIdleConnections()
+	contents, err := NewClient(httpClient, address, chain.Hash{}).ReadFile(ctx, request.File)
+	if err != nil {
+		return struct{}{}, fmt.Errorf("read the %s file from %s: %w", request.File.Kind, address, err)
+	}
+	return struct{}{}, errors.Join(s.local.WriteFile(ctx, request.File, contents), contents.Close())
+}
+
+func handleCall[Request, Response any](mux *http.ServeMux, name string, call func(context.Context, Request) (Response, error)) {
+	mux.Handle("POST /v1/calls/"+name, newJSONHandler(maxCallSize, call))
+}
+
+func newJSONHandler[Request, Response any](maxSize int64, call func(context.Context, Request) (Response, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		// Reading to the end of the body lets the server notice a caller that goes away.
+		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSize))
+		var argument Request
+		if err == nil {
+			err = json.Unmarshal(body, &argument)
+		}
+		if err != nil {
+			http.Error(writer, "decode request: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		response, err := call(request.Context(), argument)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(response)
+	}
+}
+
+func newFileHandler(handle func(http.ResponseWriter, *http.Request, host.File) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		file := host.File{Kind: host.FileKind(request.PathValue("kind"))}
+		err := file.Hash.UnmarshalText([]byte(request.PathValue("hash")))
+		if err == nil {
+			err = handle(writer, request, file)
+		}
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+		}
+	}
+}

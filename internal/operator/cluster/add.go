@@ -1,0 +1,174 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// AddOptions describe the nodes that Add creates.
+type AddOptions struct {
+	// Count is 1 by default.
+	Count int
+	// Site is by default the one with the fewest nodes, chosen for each node.
+	Site    string
+	Archive bool
+	// Release is by default the one that most nodes run.
+	Release string
+	// SnapshotFile replaces the nodes' snapshot download.
+	SnapshotFile string
+	// PartitionOf names a node whose side of the current partitions the new nodes are on.
+	PartitionOf string
+	// NoWait returns once the processes have started.
+	NoWait bool
+}
+
+// Add creates and starts fresh nodes, and returns their names when they vote and serve. Matching
+// nodes that an interrupted process was adding count towards options.Count.
+func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error) {
+	options.Count = cmp.Or(options.Count, 1)
+	if options.Count < 0 || options.Count > chain.MaxRosterSize {
+		return nil, newOptionError("count %d must be 1 to %d", options.Count, chain.MaxRosterSize)
+	}
+	current, err := n.readState()
+	if err != nil {
+		return nil, err
+	}
+	if options.Site != "" && !slices.Contains(current.listSites(), options.Site) {
+		return nil, newOptionError("there is no site %q: the network has %s", options.Site, FormatNames(current.listSites()))
+	}
+	statuses, err := n.collectStatuses(ctx, nil, processLimits)
+	if err != nil {
+		return nil, err
+	}
+	inputs, err := buildProvisioning(options, statuses)
+	if err != nil {
+		return nil, err
+	}
+	contacts := filterSlice(statuses, func(status NodeStatus) bool {
+		return status.State == Active && status.PID != 0 && !status.Paused && slices.Equal(status.Cuts, inputs.cuts)
+	})
+	if len(contacts) == 0 {
+		return nil, errors.New("no running node is reachable for a new one: run 'snownet up' or 'snownet fault heal', or pass --partition-of")
+	}
+	options.Release = cmp.Or(options.Release, findMostCommonRelease(statuses, current.Settings.FirstRelease))
+	locations, failures := n.surveyHosts(ctx, current, options.Release)
+	names, err := n.reserveNodes(ctx, options, current.Settings.NextNodeIndex, locations, failures)
+	if err != nil {
+		return nil, err
+	}
+	n.reportHostFailures(failures)
+	n.ReportProgress("adding %s", FormatNames(names))
+	if err := n.provisionNodes(ctx, names, locations, inputs); err != nil {
+		return names, err
+	}
+	addresses := mapSlice(contacts, func(status NodeStatus) string { return status.PeerAddress })
+	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: names, BootstrapAddresses: addresses}); err != nil {
+		return names, err
+	}
+	if !options.NoWait {
+		err = n.waitUntilVoting(ctx, names)
+	}
+	if ctx.Err() != nil {
+		return names, err
+	}
+	// A node that has failed is not taken over by the next Add, which would fail in the same way.
+	return names, errors.Join(err, n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.Owner = process.Identity{} }))
+}
+
+func buildProvisioning(options AddOptions, statuses []NodeStatus) (inputs provisioning, err error) {
+	if options.SnapshotFile != "" {
+		inputs.snapshotPath = options.SnapshotFile
+		if _, _, err = store.ReadSnapshotFile(options.SnapshotFile); err == nil {
+			inputs.snapshotHash, err = host.HashFile(options.SnapshotFile)
+		}
+		if err != nil {
+			return inputs, newOptionError("read snapshot: %w", err)
+		}
+	}
+	if options.PartitionOf != "" {
+		neighbors, err := Selector{Names: []string{options.PartitionOf}}.selectNodes(statuses, matchAnyNode)
+		if err != nil {
+			return inputs, err
+		}
+		inputs.cuts = neighbors[0].Cuts
+	}
+	return inputs, nil
+}
+
+// reserveNodes takes over orphaned nodes, gives names and locations to the rest, and returns all names.
+func (n *Network) reserveNodes(ctx context.Context, options AddOptions, minNodeIndex int, locations []location, failures map[string]error) (names []string, err error) {
+	genesis, err := n.GetGenesis()
+	if err != nil {
+		return nil, err
+	}
+	owner := process.IdentifySelf()
+	err = n.updateState(ctx, func(current *state) error {
+		for index := range current.Nodes {
+			entry := &current.Nodes[index]
+			isMatch := (entry.State == Creating || entry.State == Active) && entry.Archive == options.Archive &&
+				entry.FirstRelease == options.Release && cmp.Or(options.Site, entry.Site) == entry.Site
+			if len(names) < options.Count && isMatch && entry.isOrphaned() {
+				entry.Owner, names = owner, append(names, entry.Name)
+			}
+		}
+		if err := current.checkGrowth(genesis, options.Count-len(names)); err != nil {
+			return err
+		}
+		current.Settings.NextNodeIndex = max(current.Settings.NextNodeIndex, minNodeIndex)
+		placer := newPlacer(locations, current.Nodes)
+		for len(names) < options.Count {
+			chosen, found := placer.placeNode(options.Site)
+			if !found {
+				return newPlacementError(options.Site, failures)
+			}
+			names = append(names, current.appendNode(nodeEntry{
+				Node: Node{Site: chosen.site, Host: chosen.host, Archive: options.Archive}, FirstRelease: options.Release, Owner: owner,
+			}))
+		}
+		return nil
+	})
+	return names, err
+}
+
+// checkGrowth refuses addedCount more nodes if the genesis parameters are unsafe at the resulting size.
+func (s *state) checkGrowth(genesis *chain.Genesis, addedCount int) error {
+	nodeCount := addedCount + len(filterSlice(s.Nodes, func(entry nodeEntry) bool { return entry.State != Drained }))
+	if nodeCount <= len(genesis.Validators) { // Create has checked that size.
+		return nil
+	}
+	if err := snow.CheckSafety(genesis.Parameters, nodeCount); err != nil {
+		return newOptionError("cannot add %d nodes: %w. Both are fixed at genesis, so that takes a new network", addedCount, err)
+	}
+	return nil
+}
+
+// listSites returns the genesis sites, and those of hosts that were added later.
+func (s *state) listSites() []string {
+	sites := slices.Clone(s.Settings.Sites)
+	for _, record := range s.Hosts {
+		if record.Site != "" {
+			sites = appendUnique(sites, record.Site)
+		}
+	}
+	return sites
+}
+
+// findMostCommonRelease returns the release of most active nodes, or fallback if none is known.
+func findMostCommonRelease(statuses []NodeStatus, fallback string) string {
+	counts := map[string]int{fallback: 0}
+	for _, status := range statuses {
+		if status.State == Active && status.Release != "" {
+			counts[status.Release]++
+		}
+	}
+	return slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return counts[a] - counts[b] })
+}

@@ -1,0 +1,130 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// skippedNameCount names are left unused if a host is silent during Attach: it may hold newer nodes.
+const skippedNameCount = 1000
+
+// Attach rebuilds the directory from the agents of a running network. path is an operator file,
+// and hostAddresses, if any, replace its host list. If the directory holds the secrets already,
+// path may be a hosts file instead. Attaching again picks up what other operators have changed.
+func (n *Network) Attach(ctx context.Context, path string, hostAddresses []string) error {
+	return n.runCreationLocked(ctx, func() error {
+		existing, err := n.readState()
+		if errors.Is(err, ErrNoNetwork) {
+			existing = &state{}
+		} else if err != nil {
+			return err
+		} else if len(existing.Hosts) == 0 {
+			return fmt.Errorf("%s holds a one-machine network: pass another --dir", n.directory)
+		}
+		addresses, err := n.importOperatorFile(path)
+		if err != nil {
+			return err
+		}
+		if len(hostAddresses) > 0 {
+			addresses = hostAddresses
+		}
+		if len(addresses) == 0 {
+			return newOptionError("%s lists no hosts: pass --hosts, or use the file as 'snownet up --hosts' rewrote it", path)
+		}
+		current, err := n.collectState(ctx, addresses, existing)
+		if err != nil {
+			return err
+		}
+		return errors.Join(n.writeOperatorFile(addresses), statefile.RunLocked(ctx, n.getPath(stateLockName), func() error {
+			return statefile.WriteJSON(n.getPath(stateFileName), current)
+		}))
+	})
+}
+
+// collectState downloads the genesis, and returns the state that the hosts describe. The nodes of a
+// silent host are taken from existing.
+func (n *Network) collectState(ctx context.Context, addresses []string, existing *state) (*state, error) {
+	group := n.newHostGroup(existing, addresses)
+	descriptions, failures := describeHosts(ctx, group)
+	group.addresses = filterSlice(addresses, func(address string) bool { return descriptions[address].HasAccounts })
+	if len(group.addresses) == 0 {
+		return nil, errors.Join(errors.New("no agent that answers holds a network"), joinHostFailures(failures))
+	}
+	n.reportHostFailures(failures)
+	group.genesisHash = descriptions[group.addresses[0]].GenesisHash
+	reports, statusFailures := callHosts(ctx, group, queryTimeout, func(ctx context.Context, _ string, target host.Host) ([]host.NodeStatus, error) {
+		return target.GetStatus(ctx, host.StatusRequest{})
+	})
+	if err := errors.Join(joinHostFailures(statusFailures), n.downloadGenesis(ctx, group)); err != nil {
+		return nil, err
+	}
+
+	current := &state{Version: stateVersion, GenesisHash: group.genesisHash, Settings: existing.Settings}
+	current.Nodes = filterSlice(existing.Nodes, func(entry nodeEntry) bool { return failures[entry.Host] != nil })
+	wasStarted := map[string]bool{}
+	for _, address := range addresses {
+		description := descriptions[address]
+		if hostSettings := decodeSettings(description); hostSettings.NextNodeIndex > current.Settings.NextNodeIndex {
+			current.Settings = hostSettings
+		}
+		record := HostRecord{Address: address, Site: description.Site, LoadOnly: description.LoadOnly}
+		for _, report := range reports[address] {
+			record.Site = cmp.Or(record.Site, report.Site)
+			// A node that moved during creation also has a copy that never ran.
+			if report.WasStarted || !wasStarted[report.Name] {
+				current.Nodes = slices.DeleteFunc(current.Nodes, func(entry nodeEntry) bool { return entry.Name == report.Name && !wasStarted[report.Name] })
+				current.Nodes = append(current.Nodes, buildEntry(address, report))
+				wasStarted[report.Name] = report.WasStarted
+			}
+		}
+		current.Hosts = append(current.Hosts, record)
+	}
+	slices.SortFunc(current.Nodes, func(a, b nodeEntry) int { return parseNodeIndex(a.Name) - parseNodeIndex(b.Name) })
+	if len(failures) > 0 {
+		current.Settings.NextNodeIndex += skippedNameCount
+	}
+	return current, nil
+}
+
+func buildEntry(address string, report host.NodeStatus) nodeEntry {
+	node := Node{
+		Name: report.Name, Site: report.Site, Host: address, APIURL: report.APIURL, PeerAddress: report.PeerAddress,
+		DataDirectory: report.DataDirectory, Archive: report.Archive, State: Active,
+	}
+	if report.Drained {
+		node.State = Drained
+	} else if report.Draining {
+		node.State = Draining
+	}
+	return nodeEntry{Node: node}
+}
+
+// downloadGenesis copies both genesis files from the first host of group.
+func (n *Network) downloadGenesis(ctx context.Context, group hostGroup) error {
+	source, err := group.connectHost(group.addresses[0])
+	if err != nil {
+		return err
+	}
+	downloadFile := func(file host.File, name string) error {
+		contents, err := source.ReadFile(ctx, file)
+		if err != nil {
+			return fmt.Errorf("download %s from %s: %w", name, group.addresses[0], err)
+		}
+		return errors.Join(host.WriteVerified(n.getPath(host.GenesisDirectoryName, name), file, contents), contents.Close())
+	}
+	if err := downloadFile(host.File{Kind: host.GenesisFile, Hash: group.genesisHash}, chain.GenesisFileName); err != nil {
+		return err
+	}
+	genesis, err := n.GetGenesis()
+	if err != nil {
+		return err
+	}
+	return downloadFile(host.File{Kind: host.AccountsFile, Hash: genesis.AccountsHash}, chain.AccountsFileName)
+}

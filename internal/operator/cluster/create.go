@@ -1,0 +1,206 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// creationLockName serializes the commands that create, attach to or delete a network.
+const creationLockName = "creation.lock"
+
+// Create makes the network's genesis and the files of its nodes, without starting them. On an
+// existing network it checks that options agree with it, and finishes an interrupted creation.
+func (n *Network) Create(ctx context.Context, options UpOptions) error {
+	if err := options.Validate(); err != nil {
+		return err
+	}
+	if !statefile.Exists(n.getPath(stateFileName)) {
+		if err := options.ValidateForCreation(); err != nil {
+			return err
+		}
+	}
+	return n.runCreationLocked(ctx, func() error {
+		current, err := n.readState()
+		if errors.Is(err, ErrNoNetwork) {
+			return n.createNetwork(ctx, options)
+		} else if err != nil {
+			return err
+		}
+		if err := n.checkAgreement(ctx, current, options); err != nil {
+			return err
+		}
+		if err := n.addHosts(ctx, options.HostAddresses); err != nil {
+			return err
+		}
+		return n.resumeCreation(ctx)
+	})
+}
+
+func (n *Network) runCreationLocked(ctx context.Context, run func() error) error {
+	if err := os.MkdirAll(n.directory, 0o700); err != nil {
+		return err
+	}
+	return statefile.RunLocked(ctx, n.getPath(creationLockName), run)
+}
+
+// createNetwork commits the network by writing its state. Until then, a second attempt starts afresh.
+func (n *Network) createNetwork(ctx context.Context, options UpOptions) error {
+	if n.local.HasNodes() {
+		return fmt.Errorf("%s holds nodes but no %s, like an agent's directory: pass another --dir", n.directory, stateFileName)
+	}
+	current := &state{Version: stateVersion, Settings: settings{
+		RetentionBytes: options.RetentionBytes, ReceiveIntervalMs: convertToMs(options.ReceiveInterval), FirstRelease: cmp.Or(options.Release, host.DefaultRelease),
+	}}
+	current.appendHosts(options.HostAddresses)
+	for index := range options.GetSiteCount() {
+		current.Settings.Sites = append(current.Settings.Sites, formatSiteName(index))
+	}
+	current.Settings.SiteRoundTripsMs = options.expandRoundTripsMs(len(current.Settings.Sites))
+	if err := n.prepareDirectory(options); err != nil {
+		return err
+	}
+	locations, failures := n.surveyHosts(ctx, current, current.Settings.FirstRelease)
+	if len(locations) == 0 {
+		return newPlacementError("", failures)
+	}
+	n.reportHostFailures(failures)
+	if err := current.placeGenesisNodes(locations, options); err != nil {
+		return err
+	}
+	n.ReportProgress("creating %s in %s, and %d accounts", FormatNodeCount(len(current.Nodes)), english.Plural(len(current.Settings.Sites), "site", ""), options.GetAccountCount())
+	if err := n.writeGenesis(current, options); err != nil {
+		return err
+	}
+	names := mapSlice(current.Nodes, func(entry nodeEntry) string { return entry.Name })
+	if err := n.writeOperatorFile(options.HostAddresses); err != nil {
+		return err
+	}
+	if err := statefile.WriteJSON(n.getPath(stateFileName), current); err != nil {
+		return err
+	}
+	return errors.Join(n.RecordEvent(Event{Action: EventCreate, Nodes: names}), n.provisionNodes(ctx, names, locations, provisioning{}))
+}
+
+// prepareDirectory writes the secrets and the first release of a one-machine network. Agents must
+// already have the credential, so a network on hosts needs Init first.
+func (n *Network) prepareDirectory(options UpOptions) error {
+	if len(options.HostAddresses) > 0 {
+		if !statefile.Exists(n.getPath(CredentialFileName)) {
+			return fmt.Errorf("%s is missing: run 'snownet init', and start the agents with that file", n.getPath(CredentialFileName))
+		}
+		return n.Init()
+	}
+	releases, err := n.local.ListReleases()
+	if err != nil {
+		return err
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	// The binary is copied, because the original may be rebuilt or, under `go run`, deleted.
+	if options.Release == "" || len(releases) == 0 {
+		if options.Release != "" {
+			n.ReportProgress("no release was added to %s, so release %q is this binary", n.directory, options.Release)
+		}
+		if err := n.local.AddRelease(cmp.Or(options.Release, host.DefaultRelease), cmp.Or(options.Executable, executable)); err != nil {
+			return err
+		}
+	}
+	return n.Init()
+}
+
+func (s *state) placeGenesisNodes(locations []location, options UpOptions) error {
+	s.Settings.Sites = nil
+	for _, candidate := range locations {
+		s.Settings.Sites = appendUnique(s.Settings.Sites, candidate.site)
+	}
+	if options.SiteCount != 0 && options.SiteCount != len(s.Settings.Sites) {
+		return newOptionError("site count %d contradicts the usable hosts, which are in %s", options.SiteCount, FormatNames(s.Settings.Sites))
+	}
+	placer := newPlacer(locations, nil)
+	for range cmp.Or(options.NodeCount, DefaultNodeCount) {
+		chosen, _ := placer.placeNode("")
+		s.appendNode(nodeEntry{
+			Node:      Node{Site: chosen.site, Host: chosen.host},
+			GenesisID: store.NewValidatorID(), FirstRelease: s.Settings.FirstRelease,
+		})
+	}
+	s.Settings.ArchiveCount = len(placer.countsBySite)
+	if options.ArchiveCount != nil {
+		s.Settings.ArchiveCount = *options.ArchiveCount
+	}
+	assignArchives(s.Nodes, s.Settings.ArchiveCount)
+	return nil
+}
+
+func (n *Network) writeGenesis(current *state, options UpOptions) error {
+	seed, err := n.GetAccountSeed()
+	if err != nil {
+		return err
+	}
+	accounts := seed.BuildAccounts(options.GetAccountCount(), options.getOpeningBalance)
+	validators := mapSlice(current.Nodes, func(entry nodeEntry) chain.Validator {
+		return chain.Validator{ID: entry.GenesisID, Name: entry.Name, Site: entry.Site}
+	})
+	genesis, err := chain.NewGenesis(options.chooseGenesisParameters(), accounts, validators)
+	if err != nil {
+		return err
+	}
+	current.GenesisHash = genesis.Hash
+	return errors.Join(
+		statefile.Write(n.getPath(host.GenesisDirectoryName, chain.AccountsFileName), accounts),
+		statefile.Write(n.getPath(host.GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()))
+}
+
+// resumeCreation provisions the genesis validators that an interrupted Create left without files.
+func (n *Network) resumeCreation(ctx context.Context) error {
+	current, err := n.readState()
+	if err != nil {
+		return err
+	}
+	unfinished := filterSlice(current.Nodes, func(entry nodeEntry) bool { return entry.GenesisID != 0 })
+	if len(unfinished) == 0 {
+		return nil
+	}
+	locations, failures := n.surveyHosts(ctx, current, current.Settings.FirstRelease)
+	n.reportHostFailures(failures)
+	return n.provisionNodes(ctx, mapSlice(unfinished, func(entry nodeEntry) string { return entry.Name }), locations, provisioning{})
+}
+
+// addHosts adds the addresses that the network lacks, and learns the sites of those that answer.
+func (n *Network) addHosts(ctx context.Context, addresses []string) error {
+	if len(addresses) == 0 {
+		return nil
+	}
+	surveyed, err := n.readState()
+	if err != nil {
+		return err
+	}
+	surveyed.appendHosts(addresses)
+	n.surveyHosts(ctx, surveyed, surveyed.Settings.FirstRelease)
+	err = n.updateState(ctx, func(current *state) error {
+		current.Hosts = surveyed.Hosts
+		return nil
+	})
+	return errors.Join(err, n.writeOperatorFile(addresses))
+}
+
+func (s *state) appendHosts(addresses []string) {
+	for _, address := range addresses {
+		if !slices.ContainsFunc(s.Hosts, func(record HostRecord) bool { return record.Address == address }) {
+			s.Hosts = append(s.Hosts, HostRecord{Address: address})
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"math/bits"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// The defaults and limits of UpOptions.
+const (
+	DefaultNodeCount    = 5
+	DefaultAccountCount = 100_000
+	DefaultBalance      = 1_000_000_000
+	DefaultMinReady     = 0.98
+
+	maxAccountCount    = 20_000_000
+	maxSiteCount       = 64
+	maxRoundTrip       = 2 * time.Second
+	maxReceiveInterval = 20 * time.Millisecond
+)
+
+// candidateEpsilons are the powers of ten from the default down. They are literals, so that the
+// same value in --epsilon agrees with the genesis.
+var candidateEpsilons = []float64{chain.DefaultParameters().Epsilon, 1e-16, 1e-17, 1e-18, 1e-19, 1e-20}
+
+// UpOptions describe a network. A zero field means the default for a new network, and "as it is"
+// for an existing one. Any other value must agree with an existing network.
+type UpOptions struct {
+	NodeCount    int
+	AccountCount int
+	// Balance is every account's opening balance. Balances gives one for each account instead.
+	Balance  *uint64
+	Balances []uint64
+	// SiteCount is 1 by default, or what SiteRoundTrips or the agents' site names imply.
+	SiteCount int
+	// SiteRoundTrips are emulated inside the nodes of a one-machine network: one value for all pairs
+	// of sites, or one for each pair in the order 0-1, 1-2, ..., 0-2, 1-3, ...
+	SiteRoundTrips []time.Duration
+	// ArchiveCount is the number of archive nodes. The default is one in each site.
+	ArchiveCount   *int
+	Parameters     chain.Parameters
+	RetentionBytes int64
+	// ReceiveInterval is how often nodes read datagrams: a longer one saves CPU and delays every hop.
+	// The default is nodeconfig.DefaultReceiveIntervalMs. See journal/cpu.md.
+	ReceiveInterval time.Duration
+	// Release is the release of the genesis validators. The default is host.DefaultRelease.
+	Release string
+	// Executable is the snownet binary that becomes the first release of a one-machine network. The
+	// default is the running program.
+	Executable string
+	// HostAddresses lists the agents. Those that an existing network lacks are added to it.
+	HostAddresses []string
+	// MinReady is the share of the nodes that must serve for Up to succeed.
+	MinReady float64
+}
+
+// Validate checks each field by itself.
+func (o UpOptions) Validate() error {
+	var violations []error
+	require := func(holds bool, format string, arguments ...any) {
+		if !holds {
+			violations = append(violations, newOptionError(format, arguments...))
+		}
+	}
+	require(o.NodeCount >= 0 && o.NodeCount <= chain.MaxRosterSize, "node count %d must be 1 to %d", o.NodeCount, chain.MaxRosterSize)
+	require(o.AccountCount >= 0 && o.GetAccountCount() <= maxAccountCount, "account count %d must be 1 to %d", o.GetAccountCount(), maxAccountCount)
+	require(o.Balance == nil || o.Balances == nil, "balance and balances exclude each other")
+	require(o.AccountCount == 0 || o.AccountCount >= len(o.Balances), "account count %d is below the %d opening balances", o.AccountCount, len(o.Balances))
+	require(o.SiteCount >= 0 && o.SiteCount <= maxSiteCount, "site count %d must be 1 to %d", o.SiteCount, maxSiteCount)
+	require(o.ArchiveCount == nil || *o.ArchiveCount >= 0, "the archive count must not be negative")
+	require(o.RetentionBytes == 0 || o.RetentionBytes >= nodeconfig.MinRetentionBytes, "retention of %d bytes must be at least %d", o.RetentionBytes, nodeconfig.MinRetentionBytes)
+	require(o.ReceiveInterval >= 0 && o.ReceiveInterval <= maxReceiveInterval, "receive interval %s must be 0 to %s", o.ReceiveInterval, maxReceiveInterval)
+	require(o.MinReady >= 0 && o.MinReady <= 1, "min-ready %g must be above 0 and at most 1", o.MinReady)
+	require(len(o.SiteRoundTrips) == 0 || len(o.HostAddresses) == 0, "site round trips are emulated on one machine only, not with hosts")
+	for _, roundTrip := range o.SiteRoundTrips {
+		require(roundTrip >= 0 && roundTrip <= maxRoundTrip, "site round trip %s must be 0 to %s", roundTrip, maxRoundTrip)
+	}
+	if o.Release != "" {
+		err := host.ValidateLabel("release", o.Release)
+		require(err == nil, "%w", err)
+	}
+	return errors.Join(violations...)
+}
+
+// ValidateForCreation checks what matters only for a new network, before any file is written.
+func (o UpOptions) ValidateForCreation() error {
+	nodeCount, siteCount := cmp.Or(o.NodeCount, DefaultNodeCount), o.GetSiteCount()
+	if err := snow.CheckSafety(o.chooseGenesisParameters(), nodeCount); err != nil {
+		return OptionError{err}
+	}
+	if o.ArchiveCount != nil && *o.ArchiveCount > nodeCount {
+		return newOptionError("archive count %d exceeds the node count %d", *o.ArchiveCount, nodeCount)
+	}
+	if valueCount, pairCount := len(o.SiteRoundTrips), len(listSitePairs(siteCount)); valueCount > 0 && (pairCount == 0 || valueCount != 1 && valueCount != pairCount) {
+		return newOptionError("%d site round trips do not fit %d sites: give one for each of their %d pairs, or one for all", valueCount, siteCount, pairCount)
+	}
+	var supply, carry uint64
+	for index := range uint32(o.GetAccountCount()) {
+		if supply, carry = bits.Add64(supply, o.getOpeningBalance(index), 0); carry != 0 {
+			return newOptionError("the opening balances of accounts 0 to %d add up to more than 2^64-1", index)
+		}
+	}
+	return nil
+}
+
+// GetAccountCount returns the number of accounts of a new network.
+func (o UpOptions) GetAccountCount() int {
+	return cmp.Or(o.AccountCount, len(o.Balances), DefaultAccountCount)
+}
+
+// getOpeningBalance gives 0 to the accounts beyond Balances.
+func (o UpOptions) getOpeningBalance(index uint32) uint64 {
+	switch {
+	case int(index) < len(o.Balances):
+		return o.Balances[index]
+	case o.Balances != nil:
+		return 0
+	case o.Balance != nil:
+		return *o.Balance
+	}
+	return DefaultBalance
+}
+
+// GetSiteCount returns the number of sites of a one-machine network.
+func (o UpOptions) GetSiteCount() int {
+	if o.SiteCount > 0 {
+		return o.SiteCount
+	}
+	siteCount := 1
+	for siteCount*(siteCount-1)/2 < len(o.SiteRoundTrips) {
+		siteCount++
+	}
+	return siteCount
+}
+
+// mergeParameters returns base, with the nonzero fields of o.Parameters.
+func (o UpOptions) mergeParameters(base chain.Parameters) chain.Parameters {
+	given := o.Parameters
+	return chain.Parameters{
+		Consensus: cmp.Or(given.Consensus, base.Consensus), SampleSize: cmp.Or(given.SampleSize, base.SampleSize),
+		Theta: cmp.Or(given.Theta, base.Theta), Epsilon: cmp.Or(given.Epsilon, base.Epsilon),
+		QueryRate: cmp.Or(given.QueryRate, base.QueryRate), Proposers: cmp.Or(given.Proposers, base.Proposers),
+		Depth: cmp.Or(given.Depth, base.Depth), SnapshotInterval: cmp.Or(given.SnapshotInterval, base.SnapshotInterval),
+		EvictionTimeoutMs: cmp.Or(given.EvictionTimeoutMs, base.EvictionTimeoutMs),
+	}
+}
+
+// chooseGenesisParameters returns the parameters of a new network. An epsilon that is not given is
+// the first of candidateEpsilons that is safe at the node count. If none is,
+// it stays the default, which ValidateForCreation refuses.
+func (o UpOptions) chooseGenesisParameters() chain.Parameters {
+	parameters := o.mergeParameters(chain.DefaultParameters())
+	if o.Parameters.Epsilon != 0 {
+		return parameters
+	}
+	for _, epsilon := range candidateEpsilons {
+		candidate := parameters
+		if candidate.Epsilon = epsilon; snow.CheckSafety(candidate, cmp.Or(o.NodeCount, DefaultNodeCount)) == nil {
+			return candidate
+		}
+	}
+	return parameters
+}

@@ -1,0 +1,113 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"rowena.example/snownet/internal/operator/host"
+)
+
+// location is where a node can be created. A one-machine network has one in each site.
+type location struct{ host, site string }
+
+// surveyHosts describes every host, and returns the locations that can run release and the
+// reason why each other host cannot. It updates current with the sites of hosts that answer for the
+// first time, and with the node names that another operator's directory has used.
+func (n *Network) surveyHosts(ctx context.Context, current *state, release string) ([]location, map[string]error) {
+	descriptions, failures := describeHosts(ctx, n.groupAllHosts(current))
+	canRun := func(address string) bool {
+		description, answered := descriptions[address]
+		switch {
+		case !answered || description.LoadOnly:
+			return false
+		case address != LocalHost && !description.GenesisHash.IsZero() && description.GenesisHash != current.GenesisHash:
+			failures[address] = host.NewOtherNetworkError(description.GenesisHash)
+		case !description.HasRelease(release):
+			failures[address] = host.NewMissingReleaseError(release)
+		}
+		return failures[address] == nil
+	}
+	var locations []location
+	if len(current.Hosts) == 0 && canRun(LocalHost) {
+		locations = mapSlice(current.Settings.Sites, func(site string) location { return location{LocalHost, site} })
+	}
+	for index := range current.Hosts {
+		record := &current.Hosts[index]
+		if description, answered := descriptions[record.Address]; answered {
+			unnamedSite := current.Settings.Sites[index%len(current.Settings.Sites)]
+			record.Site, record.LoadOnly = cmp.Or(description.Site, record.Site, unnamedSite), description.LoadOnly
+			if description.GenesisHash == current.GenesisHash {
+				current.Settings.NextNodeIndex = max(current.Settings.NextNodeIndex, decodeSettings(description).NextNodeIndex)
+			}
+		}
+		if canRun(record.Address) {
+			locations = append(locations, location{record.Address, record.Site})
+		}
+	}
+	return locations, failures
+}
+
+// decodeSettings returns a host's copy of the settings, or the zero value if it has none.
+func decodeSettings(description host.Description) (decoded settings) {
+	_ = json.Unmarshal(description.Settings, &decoded)
+	return decoded
+}
+
+// newPlacementError explains why no location is available.
+func newPlacementError(site string, failures map[string]error) error {
+	err := errors.New("no host can take a node")
+	if site != "" {
+		err = fmt.Errorf("no host in site %q can take a node", site)
+	}
+	return errors.Join(err, joinHostFailures(failures))
+}
+
+// placer spreads nodes evenly over hosts, and among equal hosts over sites.
+type placer struct {
+	locations                  []location
+	countsByHost, countsBySite map[string]int
+}
+
+// newPlacer counts the nodes that occupy a host now.
+func newPlacer(locations []location, entries []nodeEntry) *placer {
+	placer := &placer{locations: locations, countsByHost: map[string]int{}, countsBySite: map[string]int{}}
+	for _, entry := range entries {
+		if entry.State == Creating || entry.State == Active {
+			placer.countsByHost[entry.Host]++
+			placer.countsBySite[entry.Site]++
+		}
+	}
+	return placer
+}
+
+// placeNode returns the least occupied location in site, or in any site if site is empty.
+func (p *placer) placeNode(site string) (location, bool) {
+	candidates := filterSlice(p.locations, func(candidate location) bool { return site == "" || candidate.site == site })
+	if len(candidates) == 0 {
+		return location{}, false
+	}
+	chosen := slices.MinFunc(candidates, func(a, b location) int {
+		return cmp.Or(p.countsByHost[a.host]-p.countsByHost[b.host], p.countsBySite[a.site]-p.countsBySite[b.site])
+	})
+	p.countsByHost[chosen.host]++
+	p.countsBySite[chosen.site]++
+	return chosen, true
+}
+
+// assignArchives marks archiveCount of entries as archive nodes, evenly over their sites.
+func assignArchives(entries []nodeEntry, archiveCount int) {
+	countsBySite := map[string]int{}
+	for perSiteLimit := 1; archiveCount > 0 && perSiteLimit <= len(entries); perSiteLimit++ {
+		for index := range entries {
+			if entry := &entries[index]; archiveCount > 0 && !entry.Archive && countsBySite[entry.Site] < perSiteLimit {
+				entry.Archive = true
+				countsBySite[entry.Site]++
+				archiveCount--
+			}
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/operator/agent"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+const operatorFileVersion = 1
+
+// operatorFile is the contents of OperatorFileName.
+type operatorFile struct {
+	Version int `json:"version"`
+	// Credential and AccountSeed are the contents of their files.
+	Credential  string   `json:"credential"`
+	AccountSeed string   `json:"account_seed"`
+	Hosts       []string `json:"hosts"`
+}
+
+// Init writes the credential, the account seed and the operator file. It keeps those that exist.
+func (n *Network) Init() error {
+	if err := os.MkdirAll(n.directory, 0o700); err != nil {
+		return err
+	}
+	if path := n.getPath(CredentialFileName); !statefile.Exists(path) {
+		if err := p2p.NewCredential().Write(path); err != nil {
+			return err
+		}
+	}
+	if path := n.getPath(accountSeedFileName); !statefile.Exists(path) {
+		if err := keys.NewSeed().Write(path); err != nil {
+			return err
+		}
+	}
+	if statefile.Exists(n.getPath(OperatorFileName)) {
+		return nil
+	}
+	return n.writeOperatorFile(nil)
+}
+
+func (n *Network) writeOperatorFile(hostAddresses []string) error {
+	credential, credentialErr := os.ReadFile(n.getPath(CredentialFileName))
+	seed, seedErr := os.ReadFile(n.getPath(accountSeedFileName))
+	if err := errors.Join(credentialErr, seedErr); err != nil {
+		return err
+	}
+	return statefile.WriteJSON(n.getPath(OperatorFileName), operatorFile{operatorFileVersion, string(credential), string(seed), hostAddresses})
+}
+
+// importOperatorFile stores the secrets of the file at path, and returns its hosts. It never
+// replaces different secrets.
+func (n *Network) importOperatorFile(path string) ([]string, error) {
+	file, err := statefile.ReadJSON[operatorFile](path)
+	switch {
+	case err != nil && statefile.Exists(n.getPath(CredentialFileName)):
+		return ReadHostsFile(path)
+	case err != nil:
+		return nil, newOptionError("expected the %s of a network's directory: %w", OperatorFileName, err)
+	case file.Version != operatorFileVersion || file.Credential == "" || file.AccountSeed == "":
+		return nil, newOptionError("%s is not an operator file of format version %d", path, operatorFileVersion)
+	}
+	for index, address := range file.Hosts {
+		if file.Hosts[index], err = agent.ParseAddress(address); err != nil {
+			return nil, newOptionError("%s: %w", path, err)
+		}
+	}
+	secrets := map[string]string{n.getPath(CredentialFileName): file.Credential, n.getPath(accountSeedFileName): file.AccountSeed}
+	for secretPath, contents := range secrets {
+		if existing, err := os.ReadFile(secretPath); err == nil && string(existing) != contents {
+			return nil, fmt.Errorf("%s belongs to another network: pass another --dir", secretPath)
+		}
+	}
+	for secretPath, contents := range secrets {
+		if err := statefile.Write(secretPath, []byte(contents)); err != nil {
+			return nil, err
+		}
+	}
+	return file.Hosts, nil
+}

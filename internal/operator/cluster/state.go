@@ -1,0 +1,200 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+const (
+	stateVersion  = 1
+	stateFileName = "network.json"
+	stateLockName = "network.lock"
+)
+
+// ErrNoNetwork is the cause of the error for a directory without a network.
+var ErrNoNetwork = errors.New("no network")
+
+// NodeState is a node's stage in its life. Whether its process runs is in NodeStatus.
+type NodeState string
+
+const (
+	// Creating nodes have a name and a host, but no files or addresses yet.
+	Creating NodeState = "creating"
+	// Active nodes belong to the network, whether or not they run now.
+	Active NodeState = "active"
+	// Draining nodes have been chosen to leave.
+	Draining NodeState = "draining"
+	// Drained nodes have left the roster, and never start again.
+	Drained NodeState = "drained"
+)
+
+// Node is the launcher's record of one validator process.
+type Node struct {
+	Name string `json:"name"`
+	Site string `json:"site"`
+	// Host is LocalHost or an agent's address.
+	Host   string `json:"host"`
+	APIURL string `json:"api_url"`
+	// DataDirectory is a path on Host.
+	DataDirectory string    `json:"data_directory"`
+	PeerAddress   string    `json:"peer_address"`
+	State         NodeState `json:"state"`
+	Archive       bool      `json:"archive"`
+}
+
+// nodeEntry is a Node, plus what a later command needs to finish creating it.
+type nodeEntry struct {
+	Node
+	// GenesisID is the key of a genesis validator. It is cleared before the node first starts.
+	GenesisID chain.ValidatorID `json:"genesis_id,omitempty"`
+	// FirstRelease is the release with which the node is created.
+	FirstRelease string `json:"first_release,omitempty"`
+	// Owner is the process that waits for the node to join or to drain.
+	Owner process.Identity `json:"owner,omitzero"`
+}
+
+// isOrphaned reports whether the node's Add or Drain was interrupted, so that the next one takes over.
+func (e nodeEntry) isOrphaned() bool { return e.Owner.PID != 0 && e.Owner.GetState() == process.Exited }
+
+// LocalHost is the Host of every node of a one-machine network.
+const LocalHost = "local"
+
+// HostRecord describes one machine that runs an agent.
+type HostRecord struct {
+	Address string `json:"address"`
+	// Site is empty if the agent has never answered.
+	Site string `json:"site"`
+	// LoadOnly hosts send load and hold no validators.
+	LoadOnly bool `json:"load_only,omitempty"`
+}
+
+// settings is the part of the state of which every host keeps a copy, for Attach.
+type settings struct {
+	Sites []string `json:"sites"`
+	// SiteRoundTripsMs holds the emulated round trips, in the order of listSitePairs.
+	SiteRoundTripsMs  []float64 `json:"site_round_trips_ms,omitempty"`
+	RetentionBytes    int64     `json:"retention_bytes,omitempty"`
+	ReceiveIntervalMs float64   `json:"receive_interval_ms,omitempty"`
+	ArchiveCount      int       `json:"archive_count"`
+	FirstRelease      string    `json:"first_release"`
+	NextNodeIndex     int       `json:"next_node_index"`
+}
+
+// state is the contents of stateFileName.
+type state struct {
+	Version     int        `json:"version"`
+	GenesisHash chain.Hash `json:"genesis_hash"`
+	Settings    settings   `json:"settings"`
+	// ReservedEpoch is the greatest epoch that a recovery may have written to a disk.
+	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
+	// Hosts is empty for a one-machine network.
+	Hosts []HostRecord `json:"hosts,omitempty"`
+	// Nodes is in order of creation.
+	Nodes []nodeEntry `json:"nodes"`
+}
+
+// decodedState is a state with the bytes that it was decoded from. It is immutable.
+type decodedState struct {
+	encoded []byte
+	state   state
+}
+
+// readState returns a copy of the stored state, which the caller may modify.
+func (n *Network) readState() (*state, error) {
+	path := n.getPath(stateFileName)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w in %s: run 'snownet up', or pass another --dir", ErrNoNetwork, n.directory)
+	} else if err != nil {
+		return nil, err
+	}
+	decoded := n.lastRead.Load()
+	if decoded == nil || !bytes.Equal(decoded.encoded, encoded) {
+		decoded = &decodedState{encoded: encoded}
+		if err := json.Unmarshal(encoded, &decoded.state); err != nil {
+			return nil, fmt.Errorf("decode %s: %w", path, err)
+		}
+		if decoded.state.Version != stateVersion {
+			return nil, fmt.Errorf("%s has format version %d, expected %d", path, decoded.state.Version, stateVersion)
+		}
+		n.lastRead.Store(decoded)
+	}
+	return decoded.state.clone(), nil
+}
+
+func (s *state) clone() *state {
+	cloned := *s
+	cloned.Hosts, cloned.Nodes = slices.Clone(s.Hosts), slices.Clone(s.Nodes)
+	cloned.Settings.Sites, cloned.Settings.SiteRoundTripsMs = slices.Clone(s.Settings.Sites), slices.Clone(s.Settings.SiteRoundTripsMs)
+	return &cloned
+}
+
+// updateState applies change under the state lock, and stores the result unless change fails.
+// change must not wait for a host or a node. An interrupted command still records its effects, so
+// the cancellation of ctx is ignored.
+func (n *Network) updateState(ctx context.Context, change func(*state) error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stateLockTimeout)
+	defer cancel()
+	return statefile.RunLocked(ctx, n.getPath(stateLockName), func() error {
+		current, err := n.readState()
+		if err != nil {
+			return err
+		}
+		if err := change(current); err != nil {
+			return err
+		}
+		return statefile.WriteJSON(n.getPath(stateFileName), current)
+	})
+}
+
+// updateNodes applies change to the entries of the named nodes.
+func (n *Network) updateNodes(ctx context.Context, names []string, change func(*nodeEntry)) error {
+	return n.updateState(ctx, func(current *state) error {
+		for _, entry := range current.findEntries(names) {
+			change(entry)
+		}
+		return nil
+	})
+}
+
+// findEntries returns the entries of those names that exist, in order of creation.
+func (s *state) findEntries(names []string) []*nodeEntry {
+	isNamed := buildSet(names)
+	var entries []*nodeEntry
+	for index := range s.Nodes {
+		if isNamed[s.Nodes[index].Name] {
+			entries = append(entries, &s.Nodes[index])
+		}
+	}
+	return entries
+}
+
+func (s *state) listNodes() []Node {
+	return mapSlice(s.Nodes, func(entry nodeEntry) Node { return entry.Node })
+}
+
+// appendNode gives entry the next unused name, and returns that name.
+func (s *state) appendNode(entry nodeEntry) string {
+	entry.Name, entry.State = "n"+strconv.Itoa(s.Settings.NextNodeIndex), Creating
+	s.Settings.NextNodeIndex++
+	s.Nodes = append(s.Nodes, entry)
+	return entry.Name
+}
+
+// parseNodeIndex returns 17 for "n17".
+func parseNodeIndex(name string) int {
+	index, _ := strconv.Atoi(strings.TrimPrefix(name, "n"))
+	return index
+}

@@ -1,0 +1,99 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"rowena.example/snownet/internal/operator/host"
+)
+
+const (
+	// stragglerTimeout is how long Up waits for the remaining nodes once UpOptions.MinReady serve.
+	stragglerTimeout = 3 * time.Second
+	// maxStartAttempts bounds the calls that Up makes to start one node.
+	maxStartAttempts = 2
+)
+
+// Up creates the network if there is none, starts or resumes all its nodes, and returns when
+// options.MinReady of them serve. Nodes keep running if it fails.
+func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
+	if err := n.Create(ctx, options); err != nil {
+		return nil, err
+	}
+	statuses, err := n.collectStatuses(ctx, nil, processLimits)
+	if err != nil {
+		return nil, err
+	}
+	starter := nodeStarter{network: n, attemptCounts: map[string]int{}}
+	starter.startNodes(ctx, statuses)
+	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
+		return nil, err
+	}
+	return buildReport(statuses), n.RecordEvent(Event{Action: EventReady, Nodes: listNames(filterSlice(statuses, NodeStatus.IsServing))})
+}
+
+// nodeStarter starts the nodes of one call of Up, those of a host that answers late included.
+type nodeStarter struct {
+	network *Network
+	// attemptCounts is maxStartAttempts for a node that has been seen running, or has been started.
+	attemptCounts map[string]int
+}
+
+// startNodes starts or resumes the nodes that need it and have attempts left, and reports whether there were any.
+func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (attempted bool) {
+	namesByAction := map[host.Action][]string{}
+	for _, status := range statuses {
+		switch {
+		case s.attemptCounts[status.Name] >= maxStartAttempts:
+		case status.Paused:
+			namesByAction[host.Resume] = append(namesByAction[host.Resume], status.Name)
+		case classifyMember(classifyStart)(status) == applicable:
+			namesByAction[host.Start] = append(namesByAction[host.Start], status.Name)
+		case status.PID != 0:
+			s.attemptCounts[status.Name] = maxStartAttempts
+		}
+	}
+	if stopped := namesByAction[host.Start]; len(stopped) > 0 {
+		s.network.ReportProgress("starting %s", FormatNodeCount(len(stopped)))
+	}
+	for _, action := range []host.Action{host.Resume, host.Start} {
+		succeeded, err := s.network.applyAction(ctx, host.ActionRequest{Action: action, Names: namesByAction[action]})
+		if err != nil {
+			s.network.ReportProgress("%v", err)
+		}
+		for _, name := range namesByAction[action] {
+			s.attemptCounts[name]++
+		}
+		for _, name := range succeeded {
+			s.attemptCounts[name] = maxStartAttempts
+		}
+	}
+	return len(namesByAction) > 0
+}
+
+func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64) (latest []NodeStatus, err error) {
+	var enoughSince time.Time
+	err = s.network.waitUntil(ctx, "serve", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
+		latest = statuses
+		active := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active })
+		awaited := filterSlice(active, func(status NodeStatus) bool { return !status.IsServing() })
+		if s.startNodes(ctx, active) {
+			return awaited, nil
+		}
+		allowedCount := len(active) - int(math.Ceil(minReady*float64(len(active))-1e-9))
+		if failed := filterSlice(awaited, hasFailed); len(failed) > allowedCount {
+			return nil, newNodeFailure("serve", failed)
+		}
+		if len(awaited) > allowedCount {
+			enoughSince = time.Time{}
+		} else if enoughSince.IsZero() {
+			enoughSince = time.Now()
+		} else if time.Since(enoughSince) >= stragglerTimeout {
+			return nil, nil
+		}
+		return awaited, nil
+	})
+	return latest, err
+}

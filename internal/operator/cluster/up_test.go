@@ -1,0 +1,179 @@
+package cluster
+
+import (
+	"errors"
+	"math"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+func TestUpRestoresTheSameNodesAfterAllAreKilled(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 4, SiteCount: 2})
+	before := getStatuses(t, network)
+	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.Archive }), nil, "n0", "n1")
+	for _, status := range before {
+		require.NoError(t, syscall.Kill(status.PID, syscall.SIGKILL))
+	}
+	clocktest.WaitUntil(t, hosttest.WaitTimeout, "all nodes are stopped", func() bool { return buildReport(getStatuses(t, network)).HealthCounts[HealthStopped] == 4 })
+	for range 2 {
+		stopped, err := network.Down(t.Context(), DownOptions{})
+		requireNames(t, stopped, err)
+	}
+	for range 2 {
+		report, err := network.Up(t.Context(), UpOptions{NodeCount: 4})
+		require.NoError(t, err)
+		if !slices.EqualFunc(before, report.Nodes, func(a, b NodeStatus) bool { return a.Node == b.Node && b.IsServing() }) {
+			t.Fatalf("nodes %+v, expected those of %+v", report.Nodes, before)
+		}
+	}
+}
+
+func TestConcurrentUpsShareADirectoryButNoPorts(t *testing.T) {
+	t.Parallel()
+	first, second := newNetwork(t), newNetwork(t)
+	var workers sync.WaitGroup
+	for _, network := range []*Network{first, first, second} {
+		workers.Go(func() {
+			if _, err := network.Up(t.Context(), UpOptions{NodeCount: 3, AccountCount: 10}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	workers.Wait()
+	serving := filterSlice(append(getStatuses(t, first), getStatuses(t, second)...), NodeStatus.IsServing)
+	if urls := buildSet(mapSlice(serving, func(status NodeStatus) string { return status.APIURL })); len(urls) != 6 {
+		t.Fatalf("the serving nodes have the URLs %v, expected 6 distinct ones", urls)
+	}
+}
+
+func TestUpFinishesAnInterruptedCreation(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10}))
+	genesis, err := network.GetGenesis()
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(network.getPath("nodes", "n1", "record.json")))
+	require.NoError(t, network.updateNodes(t.Context(), []string{"n1"}, func(entry *nodeEntry) {
+		entry.State, entry.GenesisID = Creating, genesis.Validators[1].ID
+	}))
+	report, err := network.Up(t.Context(), UpOptions{})
+	require.NoError(t, err)
+	opened, err := store.Open(report.Nodes[1].DataDirectory, store.Options{})
+	require.NoError(t, err)
+	if id := opened.GetIdentity(); id != genesis.Validators[1].ID || !report.Nodes[1].IsServing() {
+		t.Errorf("n1 is %s with key %s, expected serving with its genesis key", report.Nodes[1].Health, id)
+	}
+	require.NoError(t, opened.Close())
+}
+
+func TestUpNamesATakenPort(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	_, err := network.Down(t.Context(), DownOptions{})
+	require.NoError(t, err)
+	address := strings.TrimPrefix(getStatuses(t, network)[1].APIURL, "http://")
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	_, err = network.Up(t.Context(), UpOptions{})
+	requireErrorText(t, err, address)
+}
+
+func TestUpRefusesContradictions(t *testing.T) {
+	t.Parallel()
+	roundTrips := []time.Duration{30 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond}
+	original := UpOptions{NodeCount: 3, AccountCount: 10, Balance: new(uint64(7)), SiteRoundTrips: roundTrips, ArchiveCount: new(0)}
+	network := newNetwork(t)
+	for range 2 {
+		require.NoError(t, network.Create(t.Context(), original))
+	}
+	for _, options := range []UpOptions{
+		{NodeCount: 4}, {AccountCount: 11}, {Balance: new(uint64(8))}, {Balances: []uint64{7}}, {SiteCount: 2}, {SiteRoundTrips: roundTrips[:1]},
+		{ArchiveCount: new(1)}, {Parameters: chain.Parameters{Consensus: chain.Classic}}, {RetentionBytes: 1 << 30}, {Release: "v2"},
+		{HostAddresses: []string{"127.0.0.1:1"}},
+	} {
+		if _, ok := errors.AsType[OptionError](network.Create(t.Context(), options)); !ok {
+			t.Errorf("%+v was not refused", options)
+		}
+	}
+	current, err := network.readState()
+	require.NoError(t, err)
+	if table := current.Settings.buildRoundTripTable(); table["site0"]["site1"] != 30 || table["site2"]["site1"] != 50 || table["site2"]["site0"] != 70 {
+		t.Errorf("round trips %v, expected 30, 50 and 70 for sites 0-1, 1-2 and 0-2", table)
+	}
+}
+
+func TestInvalidOptionsCreateNoDirectory(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	for _, options := range []UpOptions{
+		{NodeCount: -1}, {NodeCount: chain.MaxRosterSize + 1}, {AccountCount: maxAccountCount + 1}, {Balance: new(uint64(math.MaxUint64))},
+		{SiteCount: 3, SiteRoundTrips: make([]time.Duration, 2)}, {SiteCount: 1, SiteRoundTrips: make([]time.Duration, 1)}, {ArchiveCount: new(9)},
+		{Parameters: chain.Parameters{Theta: 0.5}}, {Release: "../x"}, {MinReady: math.NaN()},
+	} {
+		if _, ok := errors.AsType[OptionError](network.Create(t.Context(), options)); !ok || statefile.Exists(network.directory) {
+			t.Fatalf("%+v was not refused before any write", options)
+		}
+	}
+}
+
+func TestDeleteKeepsTheUsersFiles(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	pid := getStatuses(t, network)[0].PID
+	require.NoError(t, os.WriteFile(network.getPath("results.csv"), nil, 0o600))
+	stopped, err := network.Down(t.Context(), DownOptions{Delete: true})
+	requireNames(t, stopped, err, "n0", "n1")
+	entries, err := os.ReadDir(network.directory)
+	requireNames(t, mapSlice(entries, os.DirEntry.Name), err, "results.csv")
+	clocktest.WaitUntil(t, hosttest.WaitTimeout, "the process is gone", func() bool { return syscall.Kill(pid, 0) != nil })
+}
+
+func TestEpochIsReservedOnce(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 1, AccountCount: 10}))
+	require.NoError(t, network.ReserveEpoch(t.Context(), 2))
+	requireErrorText(t, network.ReserveEpoch(t.Context(), 2), "must exceed epoch 2")
+	if epoch, err := network.GetReservedEpoch(); epoch != 2 {
+		t.Fatalf("reserved epoch is %d (%v), expected 2", epoch, err)
+	}
+}
+
+func TestOmittedEpsilonIsTheLargestSafePowerOfTen(t *testing.T) {
+	t.Parallel()
+	for nodeCount, expected := range map[int]float64{0: 1e-15, 2000: 1e-15, 3000: 1e-16, chain.MaxRosterSize: 1e-16} {
+		options := UpOptions{NodeCount: nodeCount}
+		require.NoError(t, options.ValidateForCreation())
+		if epsilon := options.chooseGenesisParameters().Epsilon; epsilon != expected {
+			t.Errorf("epsilon for %d nodes is %g, expected %g", nodeCount, epsilon, expected)
+		}
+	}
+	requireErrorText(t, UpOptions{NodeCount: 3000, Parameters: chain.Parameters{Epsilon: 1e-15}}.ValidateForCreation(), "<= 1e-06")
+}
+
+func TestAddRefusesAnUnsafeSize(t *testing.T) {
+	t.Parallel()
+	// These parameters are safe at 1 validator, but not at 2.
+	network := startNetwork(t, UpOptions{NodeCount: 1, Parameters: chain.Parameters{Epsilon: 1e-12}})
+	_, err := network.Add(t.Context(), AddOptions{})
+	requireErrorText(t, err, "<= 1e-06")
+	if current, err := network.readState(); err != nil || len(current.Nodes) != 1 {
+		t.Fatalf("state is %+v (%v), expected no new node", current, err)
+	}
+}

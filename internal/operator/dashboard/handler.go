@@ -1,0 +1,110 @@
+package dashboard
+
+import (
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/platform/webassets"
+)
+
+//go:embed page/*.html page/*.css page/*.js page/*.svg
+var pageFiles embed.FS
+
+// securityHeaders forbid inline code, other origins and framing. The Trusted Types directives make
+// the browser refuse innerHTML and the like, so a name cannot become markup even through a bug.
+var securityHeaders = map[string]string{
+	"Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'",
+	"Cross-Origin-Resource-Policy": "same-origin",
+	"X-Content-Type-Options":       "nosniff",
+	"Referrer-Policy":              "no-referrer",
+	"Cache-Control":                "no-store",
+}
+
+func (d *Dashboard) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	page, _ := fs.Sub(pageFiles, "page") // It fails only for an invalid path.
+	mux.Handle("GET /", http.FileServerFS(page))
+	for name, content := range map[string]string{
+		"uplot.js": webassets.ChartScript, "uplot.css": webassets.ChartStylesheet,
+		"uplot-license.txt": webassets.ChartLicense, "base.css": webassets.BaseStylesheet,
+	} {
+		mux.HandleFunc("GET /"+name, func(writer http.ResponseWriter, request *http.Request) {
+			http.ServeContent(writer, request, name, time.Time{}, strings.NewReader(content))
+		})
+	}
+	mux.HandleFunc("GET /api/overview", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = writer.Write(d.latest.Load().encodedOverview) // An error means that the browser has gone.
+	})
+	mux.HandleFunc("GET /api/node", d.serveNode)
+	mux.HandleFunc("GET /api/transfer", d.serveTransfer)
+	mux.HandleFunc("GET /prometheus-targets", func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, d.latest.Load().report.ListPrometheusTargets())
+	})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		for name, value := range securityHeaders {
+			writer.Header().Set(name, value)
+		}
+		if err := d.checkOrigin(request); err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+// checkOrigin refuses the requests that another site can make a browser send. DNS rebinding needs a
+// name that the other site controls, so the Host header must be an IP address or a known name.
+func (d *Dashboard) checkOrigin(request *http.Request) error {
+	hostname := (&url.URL{Host: request.Host}).Hostname()
+	isHostname := func(allowed string) bool { return strings.EqualFold(allowed, hostname) }
+	if _, err := netip.ParseAddr(hostname); err != nil && !isHostname("localhost") && !slices.ContainsFunc(d.options.AllowedHosts, isHostname) {
+		return fmt.Errorf("host name %q is not allowed; use an IP address or localhost, or name it with --allow-host", hostname)
+	}
+	site := request.Header.Get("Sec-Fetch-Site")
+	if request.URL.Path != "/" && (site == "cross-site" || site == "same-site") { // Other sites may link to the page.
+		return fmt.Errorf("a %s request is not allowed for %q", site, request.URL.Path)
+	}
+	return nil
+}
+
+func (d *Dashboard) serveNode(writer http.ResponseWriter, request *http.Request) {
+	name, nodes := request.URL.Query().Get("name"), d.latest.Load().report.Nodes
+	index := slices.IndexFunc(nodes, func(node cluster.NodeStatus) bool { return node.Name == name })
+	if index < 0 {
+		http.Error(writer, fmt.Sprintf("the network has no node %q", name), http.StatusNotFound)
+		return
+	}
+	writeJSON(writer, nodes[index])
+}
+
+func (d *Dashboard) serveTransfer(writer http.ResponseWriter, request *http.Request) {
+	latest := d.latest.Load()
+	query, err := parseTransferQuery(request.URL.Query().Get("query"), latest.genesisHash)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	select {
+	case d.lookupSlots <- struct{}{}:
+		defer func() { <-d.lookupSlots }()
+		writeJSON(writer, lookUpTransfer(request.Context(), latest, query))
+	default:
+		http.Error(writer, fmt.Sprintf("%d look-ups are in progress; try again", maxConcurrentLookups), http.StatusTooManyRequests)
+	}
+}
+
+func writeJSON(writer http.ResponseWriter, document any) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(document) // An error means that the browser has gone.
+}

@@ -1,0 +1,89 @@
+package dashboard
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"rowena.example/snownet/internal/operator/cluster"
+)
+
+func TestRequestsFromOtherSitesAndWritesAreRefused(t *testing.T) {
+	dashboard := New(newFakeSource(0, 1), Options{AllowedHosts: []string{"ops.example"}})
+	dashboard.latest.Store(&pollResult{report: &cluster.Report{}})
+	handler := dashboard.newHandler()
+	for _, test := range []struct {
+		method, host, path, fetchSite string
+		expectedStatus                int
+	}{
+		{"GET", "127.0.0.1:8650", "/", "", 200},
+		{"GET", "[::1]:8650", "/api/overview", "same-origin", 200},
+		{"GET", "LOCALHOST", "/main.js", "none", 200},
+		{"GET", "ops.example:443", "/api/overview", "", 200},
+		{"GET", "localhost:8650", "/", "cross-site", 200},
+		{"GET", "localhost:8650", "/api/overview", "cross-site", 403},
+		{"GET", "localhost:8650", "/api/transfer", "same-site", 403},
+		{"GET", "rebound.example:8650", "/", "", 403},
+		{"GET", "rebound.example:8650", "/api/overview", "same-origin", 403},
+		{"GET", "localhost.rebound.example", "/api/overview", "", 403},
+		{"GET", "127.0.0.1.rebound.example", "/prometheus-targets", "", 403},
+		{"GET", "", "/api/overview", "", 403},
+		{"POST", "localhost", "/api/overview", "", 405},
+		{"DELETE", "localhost", "/api/node", "", 405},
+		{"GET", "localhost", "/api/node?name=%3Cb%3E", "", 404},
+		{"GET", "localhost", "/api/transfer?query=%3Cb%3E", "", 400},
+	} {
+		request, recorder := httptest.NewRequest(test.method, test.path, nil), httptest.NewRecorder()
+		request.Host = test.host
+		request.Header.Set("Sec-Fetch-Site", test.fetchSite)
+		handler.ServeHTTP(recorder, request)
+		if recorder.Code != test.expectedStatus {
+			t.Errorf("%+v: got status %d", test, recorder.Code)
+		}
+		if !strings.HasPrefix(recorder.Header().Get("Content-Security-Policy"), "default-src 'none'") {
+			t.Errorf("%+v: the response has no content security policy", test)
+		}
+		if contentType := recorder.Header().Get("Content-Type"); recorder.Code >= 400 && !strings.HasPrefix(contentType, "text/plain") {
+			t.Errorf("%+v: the error has content type %q, expected plain text", test, contentType)
+		}
+	}
+}
+
+func TestBrowsersShareOnePoll(t *testing.T) {
+	source := newFakeSource(5, 1)
+	url := startDashboard(t, New(source, pollOnceOptions))
+	for range 50 {
+		if document, _ := fetchJSON[overview](t, url+"api/overview"); len(document.Nodes) != 5 {
+			t.Fatalf("the overview has %d nodes, expected 5", len(document.Nodes))
+		}
+		if node, _ := fetchJSON[cluster.NodeStatus](t, url+"api/node?name=n4"); node.Host != "host4:7000" {
+			t.Fatalf("got node %+v, expected n4", node)
+		}
+		if targets, _ := fetchJSON[[]cluster.PrometheusTarget](t, url+"prometheus-targets"); len(targets) != 5 {
+			t.Fatalf("got %d targets, expected 5", len(targets))
+		}
+	}
+	source.update(func() {
+		if source.pollCount != 1 {
+			t.Errorf("the network was polled %d times, expected once", source.pollCount)
+		}
+	})
+}
+
+func TestLookupsOverTheLimitAreRefused(t *testing.T) {
+	dashboard := New(newFakeSource(0, 1), pollOnceOptions)
+	url := startDashboard(t, dashboard) + "api/transfer?query=1:2"
+	for range maxConcurrentLookups {
+		dashboard.lookupSlots <- struct{}{}
+	}
+	if _, status := fetchJSON[transferReport](t, url); status != http.StatusTooManyRequests {
+		t.Errorf("got status %d, expected 429", status)
+	}
+	<-dashboard.lookupSlots
+	for range 2 {
+		if _, status := fetchJSON[transferReport](t, url); status != http.StatusOK {
+			t.Errorf("got status %d with one free slot, expected 200", status)
+		}
+	}
+}

@@ -1,0 +1,167 @@
+// Package generate builds a long chain without running a network: real signed transfers, executed,
+// with the digests and snapshot hashes that validators expect.
+//
+// Senders and receivers are Zipf(1.1) by account index, and each account uses consecutive nonces.
+// The same genesis and Options always give the same blocks.
+package generate
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/keys"
+)
+
+const (
+	// DefaultBlockTransfers is what a block holds at 5,000 transfers and 10 blocks a second.
+	DefaultBlockTransfers = 500
+	// MaxTransferCount bounds a chain at about 1 TB.
+	MaxTransferCount = 10_000_000_000
+
+	zipfExponent = 1.1
+	maxAmount    = 100
+)
+
+// Options describe a chain.
+type Options struct {
+	TransferCount  int64  `json:"transfer_count"`
+	BlockTransfers int    `json:"block_transfers"`
+	Seed           uint64 `json:"seed"`
+	// ReportProgress, if set, receives the number of transfers stored so far after each block.
+	ReportProgress func(transferCount int64) `json:"-"`
+}
+
+// Validate checks the limits of o.
+func (o Options) Validate() error {
+	if o.TransferCount < 1 || o.TransferCount > MaxTransferCount {
+		return fmt.Errorf("transfer count %d must be 1 to %d", o.TransferCount, int64(MaxTransferCount))
+	}
+	if o.BlockTransfers < 1 || o.BlockTransfers > chain.MaxBlockTransfers {
+		return fmt.Errorf("%d transfers a block must be 1 to %d", o.BlockTransfers, chain.MaxBlockTransfers)
+	}
+	return nil
+}
+
+// WriteChain fills an empty archive Store with all history, the last snapshot, and a log of the
+// blocks after it. Empty blocks follow the transfers until a block has committed to a snapshot that
+// covers them all, so that new nodes can sync at once. The log is written last.
+func WriteChain(ctx context.Context, target *store.Store, genesis *chain.Genesis, accounts chain.Accounts, seed keys.Seed, options Options) error {
+	if err := options.Validate(); err != nil {
+		return err
+	}
+	writer := &chainWriter{target: target, genesis: genesis, state: execution.NewState(genesis, accounts)}
+	group, ctx := errgroup.WithContext(ctx)
+	// Each element delivers one block's transfers. The capacity bounds the signing goroutines.
+	batches := make(chan chan []chain.Transfer, 2*runtime.GOMAXPROCS(0))
+	group.Go(func() error {
+		defer close(batches)
+		return signBatches(ctx, group, batches, keys.NewSigner(seed, genesis.Hash), accounts.Count(), options)
+	})
+	group.Go(func() error {
+		var transferCount int64
+		for batch := range batches {
+			block, err := writer.appendBlock(<-batch)
+			if err != nil {
+				return err
+			}
+			if transferCount += int64(len(block.Transfers)); options.ReportProgress != nil {
+				options.ReportProgress(transferCount)
+			}
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return writer.finishChain()
+}
+
+// signBatches draws the payments in order, and signs each block's on a goroutine of group.
+func signBatches(ctx context.Context, group *errgroup.Group, batches chan<- chan []chain.Transfer, signer *keys.Signer, accountCount int, options Options) error {
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	zipf := rand.NewZipf(random, zipfExponent, 1, uint64(accountCount-1))
+	nextNonces := make([]uint64, accountCount)
+	for remaining := options.TransferCount; remaining > 0; remaining -= int64(options.BlockTransfers) {
+		transfers := make([]chain.Transfer, min(remaining, int64(options.BlockTransfers)))
+		for index := range transfers {
+			from := uint32(zipf.Uint64())
+			transfers[index].Payment = chain.Payment{From: from, To: uint32(zipf.Uint64()), Amount: 1 + random.Uint64N(maxAmount), Nonce: nextNonces[from]}
+			nextNonces[from]++
+		}
+		signed := make(chan []chain.Transfer, 1)
+		select {
+		case batches <- signed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		group.Go(func() error {
+			for index := range transfers {
+				transfers[index] = signer.Sign(transfers[index].Payment)
+			}
+			signed <- transfers
+			return nil
+		})
+	}
+	return context.Cause(ctx)
+}
+
+// chainWriter does the sequential part of a validator's work.
+type chainWriter struct {
+	target  *store.Store
+	genesis *chain.Genesis
+	state   *execution.State
+	// manifest and snapshot describe the state at the last snapshot height.
+	manifest store.Manifest
+	snapshot []byte
+}
+
+func (w *chainWriter) appendBlock(transfers []chain.Transfer) (*chain.Block, error) {
+	height, validators := w.state.Height+1, w.genesis.Validators
+	header := chain.Header{
+		Height: height, Proposer: validators[height%uint64(len(validators))].ID,
+		Parent: w.state.BlockID, Digest: w.state.GetExpectedDigest(height),
+	}
+	if _, ok := w.genesis.Parameters.GetCommittedSnapshot(height); ok {
+		header.SnapshotHash = w.manifest.ComputeHash()
+	}
+	executed, err := w.state.Apply(chain.NewBlock(header, nil, transfers))
+	if err != nil {
+		return nil, err
+	}
+	if w.genesis.Parameters.IsSnapshotHeight(height) {
+		w.snapshot = w.state.Encode()
+		w.manifest = store.NewManifest(height, executed.ID, w.snapshot)
+	}
+	return executed.Block, w.target.History.Append(executed)
+}
+
+func (w *chainWriter) finishChain() error {
+	for w.manifest.Height != w.state.Height {
+		if _, err := w.appendBlock(nil); err != nil {
+			return err
+		}
+	}
+	tail := make([]*chain.Block, w.genesis.Parameters.SnapshotDelay())
+	for index := range tail {
+		var err error
+		if tail[index], err = w.appendBlock(nil); err != nil {
+			return err
+		}
+	}
+	return storeHead(w.target, w.manifest, w.snapshot, tail)
+}
+
+// storeHead stores what a node starts from: a snapshot, and the accepted blocks after it.
+func storeHead(target *store.Store, manifest store.Manifest, snapshot []byte, tail []*chain.Block) error {
+	if err := target.SaveSnapshot(manifest, snapshot); err != nil {
+		return err
+	}
+	return target.Log.CommitAccepted(tail, 0)
+}

@@ -1,0 +1,93 @@
+package generate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
+)
+
+// Report describes a generated chain.
+type Report struct {
+	Height         uint64     `json:"height"`
+	BlockID        chain.Hash `json:"block_id"`
+	SnapshotHeight uint64     `json:"snapshot_height"`
+	SnapshotHash   chain.Hash `json:"snapshot_hash"`
+	// ArchiveNodes hold every block. The other nodes start from the snapshot, archive nodes on other
+	// hosts included.
+	ArchiveNodes []string `json:"archive_nodes"`
+	// SkippedNodes are on hosts that failed. They start at the genesis, and catch up from their peers.
+	SkippedNodes []string `json:"skipped_nodes,omitempty"`
+}
+
+// CreateNetwork creates a network whose nodes, once started, continue a generated chain. The host of
+// the first archive node generates it. CreateNetwork also accepts a network that has never started,
+// and finishes an interrupted call.
+func CreateNetwork(ctx context.Context, network *cluster.Network, upOptions cluster.UpOptions, options Options) (*Report, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if err := network.Create(ctx, upOptions); err != nil {
+		return nil, err
+	}
+	// The lock file is in the genesis directory so that it is deleted with the network.
+	lock, err := vfs.OS{}.Lock(filepath.Join(network.GetDirectory(), host.GenesisDirectoryName, "generate.lock"))
+	if err != nil {
+		return nil, err
+	}
+	report, err := fillNetwork(ctx, network, options)
+	return report, errors.Join(err, lock.Close())
+}
+
+func fillNetwork(ctx context.Context, network *cluster.Network, options Options) (*Report, error) {
+	nodes, err := listUnstartedNodes(network)
+	if err != nil {
+		return nil, err
+	}
+	source := nodes[max(0, slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.Archive }))]
+	sourceHost, hostErr := network.ConnectHost(source.Host)
+	seed, seedErr := network.GetAccountSeed()
+	if err := errors.Join(hostErr, seedErr); err != nil {
+		return nil, err
+	}
+	network.ReportProgress("generating the chain on host %s", source.Host)
+	staged, err := newStageTask(options.ReportProgress).Call(ctx, sourceHost, stageRequest{source.Name, seed, options})
+	if err != nil {
+		return nil, fmt.Errorf("host %s: %w", source.Host, err)
+	}
+	if staged.IsResumed {
+		network.ReportProgress("finishing the installation of the chain that an interrupted command generated")
+	}
+	// A node may have been started meanwhile.
+	var report *Report
+	if nodes, err = listUnstartedNodes(network); err == nil {
+		// The installation is not canceled, since nodes that are left at the genesis could start another chain.
+		ctx = context.WithoutCancel(ctx)
+		if report, err = installChain(ctx, network, staged.Head, source, nodes); err != nil {
+			return nil, fmt.Errorf("install the chain: %w; run the command again before 'snownet up'", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, installTimeout)
+	defer cancel()
+	if _, removeErr := removeStagingTask.Call(ctx, sourceHost, struct{}{}); err != nil || removeErr != nil {
+		return nil, errors.Join(err, removeErr)
+	}
+	return report, nil
+}
+
+func listUnstartedNodes(network *cluster.Network) ([]cluster.Node, error) {
+	events, err := network.ReadEvents()
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(events, func(event cluster.Event) bool { return event.Action != cluster.EventCreate }) {
+		return nil, fmt.Errorf("the network in %s has already run: pass another --dir, or run 'snownet down --delete' first", network.GetDirectory())
+	}
+	return network.ListNodes()
+}

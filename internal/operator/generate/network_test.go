@@ -1,0 +1,79 @@
+package generate
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/cluster"
+)
+
+var testOptions = Options{TransferCount: 200, BlockTransfers: 20}
+
+func newTestNetwork(t *testing.T) (*cluster.Network, cluster.UpOptions) {
+	network, err := cluster.New(t.TempDir())
+	require.NoError(t, err)
+	executable := filepath.Join(t.TempDir(), "snownet") // No node starts.
+	require.NoError(t, os.WriteFile(executable, []byte("#!/bin/sh\n"), 0o700))
+	return network, cluster.UpOptions{NodeCount: 3, AccountCount: 20, Parameters: buildTestParameters(), Executable: executable}
+}
+
+func checkNodes(t *testing.T, network *cluster.Network, report *Report) {
+	nodes, err := network.ListNodes()
+	require.NoError(t, err)
+	genesis, err := network.GetGenesis()
+	require.NoError(t, err)
+	for index, node := range nodes {
+		if _, id, err := store.ReadHead(node.DataDirectory); id != report.BlockID {
+			t.Fatalf("%s has head %s, %v; expected %s", node.Name, id, err, report.BlockID)
+		}
+		require.NoError(t, store.Use(node.DataDirectory, store.Options{}, func(opened *store.Store) error {
+			hasHistory := opened.History.GetNewestRange() == store.Range{First: 1, Last: report.Height}
+			if hasHistory != node.Archive || opened.GetIdentity() != genesis.Validators[index].ID {
+				t.Errorf("%s has history %v and key %s", node.Name, opened.History.ListRanges(), opened.GetIdentity())
+			}
+			return nil
+		}))
+	}
+}
+
+func TestEveryNodeGetsTheHeadAndArchivesTheHistory(t *testing.T) {
+	network, upOptions := newTestNetwork(t)
+	report, err := CreateNetwork(t.Context(), network, upOptions, testOptions)
+	require.NoError(t, err)
+	checkNodes(t, network, report)
+	if _, err := CreateNetwork(t.Context(), network, upOptions, testOptions); err == nil || !strings.Contains(err.Error(), "already holds") {
+		t.Fatalf("a second call returned %v, expected a refusal", err)
+	}
+}
+
+func TestInterruptedInstallationIsFinished(t *testing.T) {
+	network, upOptions := newTestNetwork(t)
+	require.NoError(t, network.Create(t.Context(), upOptions))
+	nodes, err := network.ListNodes()
+	require.NoError(t, err)
+	local, err := network.ConnectHost(cluster.LocalHost)
+	require.NoError(t, err)
+	seed, err := network.GetAccountSeed()
+	require.NoError(t, err)
+	staged, err := newStageTask(nil).Call(t.Context(), local, stageRequest{nodes[0].Name, seed, testOptions})
+	require.NoError(t, err)
+	expected, err := installChain(t.Context(), network, staged.Head, nodes[0], nil)
+	require.NoError(t, err)
+	_, err = CreateNetwork(t.Context(), network, upOptions, Options{TransferCount: 1, BlockTransfers: 1})
+	require.NoError(t, err)
+	checkNodes(t, network, expected)
+}
+
+func TestNetworkThatHasRunIsRefused(t *testing.T) {
+	network, upOptions := newTestNetwork(t)
+	require.NoError(t, network.Create(t.Context(), upOptions))
+	require.NoError(t, network.RecordEvent(cluster.Event{Action: cluster.EventStart, Nodes: []string{"n0"}}))
+	if _, err := CreateNetwork(t.Context(), network, upOptions, testOptions); err == nil || !strings.Contains(err.Error(), "already run") {
+		t.Fatalf("error is %v, expected a refusal", err)
+	}
+}

@@ -1,0 +1,203 @@
+package generate
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// bytesPerTransfer is a transfer, its outcome and its share of the index, rounded up.
+const bytesPerTransfer = 97
+
+// encodedHead is what a node starts from: a snapshot, and the accepted blocks after it.
+type encodedHead struct {
+	// Snapshot names the host's shared file that holds the encoded state.
+	Snapshot host.File `json:"snapshot"`
+	Tail     [][]byte  `json:"tail"`
+}
+
+type stageRequest struct {
+	// SourceName is the node that gets the chain first.
+	SourceName  string    `json:"source_name"`
+	AccountSeed keys.Seed `json:"account_seed"`
+	Options     Options   `json:"options"`
+}
+
+type stageResponse struct {
+	Head encodedHead `json:"head"`
+	// IsResumed means that the chain is that of an interrupted command.
+	IsResumed bool `json:"is_resumed"`
+}
+
+type installRequest struct {
+	Head  encodedHead    `json:"head"`
+	Nodes []cluster.Node `json:"nodes"`
+	// LinksHistory gives the archive nodes the history that this host has staged.
+	LinksHistory bool `json:"links_history"`
+	// LimitsBackfill keeps the other nodes from downloading the generated history.
+	LimitsBackfill bool `json:"limits_backfill"`
+}
+
+var (
+	installTask       = host.Task[installRequest, struct{}]{Name: "generate-install", Run: installHead}
+	removeStagingTask = host.Task[struct{}, struct{}]{Name: "generate-remove-staging", Run: removeStaging}
+)
+
+// ListTasks returns the tasks that an agent must run for CreateNetwork.
+func ListTasks() []host.AnyTask {
+	return []host.AnyTask{newStageTask(nil), installTask, removeStagingTask}
+}
+
+// getStagingPath returns the directory that holds the chain until every node has it, so that an
+// interrupted generation leaves the nodes at the genesis. It is deleted with the network.
+func getStagingPath(local *host.Local) string {
+	return filepath.Join(local.GetGenesisDirectory(), "generate.tmp")
+}
+
+func removeStaging(_ context.Context, local *host.Local, _ struct{}) (struct{}, error) {
+	return struct{}{}, os.RemoveAll(getStagingPath(local))
+}
+
+// newStageTask returns the task that generates the chain. An agent does not call reportProgress.
+func newStageTask(reportProgress func(transferCount int64)) host.Task[stageRequest, stageResponse] {
+	return host.Task[stageRequest, stageResponse]{Name: "generate-stage", Run: func(ctx context.Context, local *host.Local, request stageRequest) (response stageResponse, err error) {
+		staging := getStagingPath(local)
+		request.Options.ReportProgress = reportProgress
+		// The node's lock also serializes this call with a canceled one that has not returned yet.
+		err = local.RunWhileStopped(ctx, request.SourceName, func(dataDirectory string) error {
+			height, _, err := store.ReadHead(dataDirectory)
+			// Once a node has received the staged chain, the others must get the same one.
+			switch response.IsResumed = height > 0; {
+			case err != nil:
+				return err
+			case !response.IsResumed:
+				if err := stageChain(ctx, local, request); err != nil {
+					return errors.Join(err, os.RemoveAll(staging))
+				}
+			case !statefile.Exists(staging):
+				return fmt.Errorf("%s already holds a generated chain: run 'snownet up', or 'snownet down --delete' first", request.SourceName)
+			}
+			response.Head, err = shareStagedHead(ctx, local)
+			return err
+		})
+		return response, err
+	}}
+}
+
+func stageChain(ctx context.Context, local *host.Local, request stageRequest) error {
+	staging, options := getStagingPath(local), request.Options
+	genesis, err := local.ReadGenesis()
+	if err := errors.Join(err, options.Validate(), os.RemoveAll(staging)); err != nil {
+		return err
+	}
+	accounts, err := local.ReadAccounts(genesis)
+	if err != nil {
+		return err
+	}
+	freeBytes, err := vfs.OS{}.GetFreeBytes(filepath.Dir(staging))
+	if err != nil {
+		return err
+	}
+	if neededBytes := options.TransferCount * bytesPerTransfer; neededBytes > freeBytes {
+		return fmt.Errorf("%d transfers need about %d MiB, and %s has %d MiB free", options.TransferCount, neededBytes>>20, filepath.Dir(staging), freeBytes>>20)
+	}
+	return store.Use(staging, store.Options{Archive: true}, func(staged *store.Store) error {
+		return WriteChain(ctx, staged, genesis, accounts, request.AccountSeed, options)
+	})
+}
+
+// shareStagedHead writes the staged snapshot to a shared file, which other hosts can copy.
+func shareStagedHead(ctx context.Context, local *host.Local) (head encodedHead, err error) {
+	staging := getStagingPath(local)
+	err = store.Use(staging, store.Options{Archive: true}, func(staged *store.Store) (err error) {
+		replayErr := staged.Log.Replay(func(record chain.Record) error {
+			if record.Kind == chain.BlockRecord {
+				head.Tail = append(head.Tail, record.Block.Bytes())
+			}
+			return nil
+		})
+		manifests := staged.Snapshots.List()
+		if replayErr != nil || len(head.Tail) == 0 || len(manifests) == 0 {
+			return errors.Join(replayErr, fmt.Errorf("%s holds no complete chain", staging))
+		}
+		snapshot, err := staged.Snapshots.Read(manifests[0].Height)
+		if err != nil {
+			return err
+		}
+		head.Snapshot = host.File{Kind: host.SnapshotFile, Hash: chain.ComputeHash(snapshot)}
+		return local.WriteFile(ctx, head.Snapshot, bytes.NewReader(snapshot))
+	})
+	return head, err
+}
+
+// readSnapshot returns the encoded state from holder.
+func (h encodedHead) readSnapshot(ctx context.Context, holder host.Host) ([]byte, error) {
+	contents, err := holder.ReadFile(ctx, h.Snapshot)
+	if err != nil {
+		return nil, fmt.Errorf("read the generated snapshot: %w", err)
+	}
+	snapshot, err := io.ReadAll(io.LimitReader(contents, store.MaxSnapshotBytes))
+	return snapshot, errors.Join(err, contents.Close())
+}
+
+// decode checks that the last block of the tail carries the hash of snapshot.
+func (h encodedHead) decode(snapshot []byte) (store.Manifest, []*chain.Block, error) {
+	tail, err := chain.DecodeBlocks(h.Tail)
+	if err != nil || len(tail) == 0 {
+		return store.Manifest{}, nil, errors.Join(errors.New("the snapshot must be followed by valid blocks"), err)
+	}
+	manifest, last := store.NewManifest(tail[0].Height-1, tail[0].Parent, snapshot), tail[len(tail)-1]
+	if hash := manifest.ComputeHash(); hash != last.SnapshotHash {
+		return store.Manifest{}, nil, fmt.Errorf("the snapshot has hash %s, but block %d carries %s", hash, last.Height, last.SnapshotHash)
+	}
+	return manifest, tail, nil
+}
+
+// installHead can be repeated. It refuses a node that has another chain.
+func installHead(ctx context.Context, local *host.Local, request installRequest) (struct{}, error) {
+	snapshot, err := request.Head.readSnapshot(ctx, local)
+	if err != nil {
+		return struct{}{}, err
+	}
+	manifest, tail, err := request.Head.decode(snapshot)
+	if err != nil {
+		return struct{}{}, err
+	}
+	for _, node := range request.Nodes {
+		err := local.RunWhileStopped(ctx, node.Name, func(dataDirectory string) error {
+			switch height, id, err := store.ReadHead(dataDirectory); {
+			case err != nil:
+				return err
+			case height > 0 && id != manifest.BlockID && id != tail[len(tail)-1].ID:
+				return fmt.Errorf("it holds another chain, which ends with block %d (%s)", height, id)
+			}
+			// Committing the tail twice is harmless: a replay skips heights that it has accepted.
+			err := store.Use(dataDirectory, store.Options{Archive: true}, func(target *store.Store) error {
+				return storeHead(target, manifest, snapshot, tail)
+			})
+			if err == nil && node.Archive && request.LinksHistory {
+				err = store.LinkHistory(getStagingPath(local), dataDirectory)
+			}
+			return err
+		})
+		if err == nil && request.LimitsBackfill {
+			err = local.SetMinBackfillHeight(ctx, node.Name, manifest.Height+1)
+		}
+		if err != nil {
+			return struct{}{}, fmt.Errorf("%s: %w", node.Name, err)
+		}
+	}
+	return struct{}{}, nil
+}

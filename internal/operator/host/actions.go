@@ -1,0 +1,205 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+const (
+	// stopTimeout is the wait between SIGTERM and SIGKILL. A graceful stop takes at most about 3 s.
+	stopTimeout = 10 * time.Second
+	// killTimeout is the wait after SIGKILL, which only a hung disk delays.
+	killTimeout = 15 * time.Second
+	// maxCutCount bounds the partitions that one node is in. A further one is refused.
+	maxCutCount = 64
+)
+
+// ApplyAction implements Host. Once an action has begun on a node it runs to its end, even if ctx
+// ends, so that an interrupted Stop does not leave a process that ignores SIGTERM.
+func (l *Local) ApplyAction(ctx context.Context, request ActionRequest) ([]Failure, error) {
+	names, err := l.resolveNames(request.Names)
+	if err != nil {
+		return nil, err
+	}
+	if request.Release != "" {
+		if _, err := l.findRelease(request.Release); err != nil {
+			return nil, err
+		}
+	}
+	results := make([]error, len(names))
+	var workers sync.WaitGroup
+	for index, name := range names {
+		workers.Go(func() {
+			results[index] = l.runNodeLocked(ctx, name, func(current *record) error {
+				return l.applyToNode(context.WithoutCancel(ctx), current, request)
+			})
+		})
+	}
+	workers.Wait()
+	var failures []Failure
+	for index, err := range results {
+		if isAlreadyDeleted := request.Action == Delete && errors.Is(err, fs.ErrNotExist); err != nil && !isAlreadyDeleted {
+			failures = append(failures, Failure{Name: names[index], Reason: err.Error()})
+		}
+	}
+	return failures, nil
+}
+
+func (l *Local) applyToNode(ctx context.Context, current *record, request ActionRequest) error {
+	switch request.Action {
+	case Start:
+		current.Release = cmp.Or(request.Release, current.Release)
+		return l.startNode(current, request.BootstrapAddresses)
+	case Stop:
+		return current.stopProcess(ctx, syscall.SIGTERM)
+	case Kill:
+		return current.stopProcess(ctx, syscall.SIGKILL)
+	case Wipe, Delete:
+		if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil {
+			return err
+		}
+		if err := current.deleteData(); err != nil || request.Action == Wipe {
+			return err
+		}
+		releasePorts(current.directory, current.PeerPort)
+		return os.RemoveAll(current.directory)
+	case Pause:
+		return current.Process.SendSignal(syscall.SIGSTOP)
+	case Resume:
+		return current.Process.SendSignal(syscall.SIGCONT)
+	case Partition, Heal:
+		return current.changeCuts(request)
+	case Promote:
+		current.Archive = true
+		return current.publishControl()
+	case Drain:
+		current.Draining = true
+		if err := current.publishControl(); err != nil {
+			return err
+		}
+		return l.startNode(current, request.BootstrapAddresses)
+	}
+	return fmt.Errorf("unknown action %q", request.Action)
+}
+
+// startNode starts the node's process, unless it runs or the node has drained.
+func (l *Local) startNode(current *record, bootstrapAddresses []string) error {
+	if current.isAlive() || current.hasDrained() {
+		return nil
+	}
+	binaryPath, err := l.findRelease(current.Release)
+	if err != nil {
+		return err
+	}
+	config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
+	if err != nil {
+		return err
+	}
+	if len(bootstrapAddresses) > 0 {
+		config.BootstrapAddresses = slices.DeleteFunc(slices.Clone(bootstrapAddresses), func(address string) bool { return address == current.PeerAddress })
+	}
+	if err := errors.Join(l.writeConfig(current, config), current.writeControl()); err != nil {
+		return err
+	}
+	// The previous run's output is kept, because it may explain a crash.
+	_ = os.Rename(current.getPath(outputFileName), current.getPath(outputFileName+".1"))
+	output, err := os.OpenFile(current.getPath(outputFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	command := process.Command{
+		Arguments:   []string{binaryPath, "node", "--config", current.getPath(configFileName)},
+		Environment: l.buildEnvironment(), Output: output, TimerSlack: nodeTimerSlack,
+	}
+	err = process.StartDetached(command, func(identity process.Identity) error {
+		current.Process, current.ShouldRun = identity, true
+		return current.write()
+	})
+	return errors.Join(err, output.Close())
+}
+
+// nodeTimerSlack slows the Go runtime's monitor thread, which otherwise wakes every 20 µs after each
+// system call. The engine's deadlines use a timerfd, which has no slack. See journal/cpu.md.
+const nodeTimerSlack = 2 * time.Millisecond
+
+// buildEnvironment limits a node to twice its share of the cores, and at least 2 threads. With the
+// Go default, each of a host's nodes would run a scheduler and a collector thread on every core.
+func (l *Local) buildEnvironment() []string {
+	entries, _ := os.ReadDir(l.getPath(nodesDirectoryName))
+	coreCount := runtime.GOMAXPROCS(0)
+	threadCount := min(coreCount, max(2, 2*coreCount/max(1, len(entries))))
+	return []string{"GOMAXPROCS=" + cmp.Or(os.Getenv("GOMAXPROCS"), strconv.Itoa(threadCount))}
+}
+
+// stopProcess ends the process, and records that it must not be started again automatically. The
+// signal goes first, so that a full or slow disk does not delay it.
+func (r *record) stopProcess(ctx context.Context, signal syscall.Signal) error {
+	if err := r.endProcess(ctx, signal); err != nil || !r.ShouldRun {
+		return err
+	}
+	r.ShouldRun = false
+	return r.write()
+}
+
+// endProcess sends signal, then SIGKILL if necessary, and waits until the process has exited.
+func (r *record) endProcess(ctx context.Context, signal syscall.Signal) error {
+	if signal != syscall.SIGKILL {
+		if err := errors.Join(r.Process.SendSignal(signal), r.Process.SendSignal(syscall.SIGCONT)); err != nil {
+			return err
+		}
+		r.Process.WaitForExit(ctx, stopTimeout)
+	}
+	if err := r.Process.SendSignal(syscall.SIGKILL); err != nil {
+		return err
+	}
+	if !r.Process.WaitForExit(ctx, killTimeout) {
+		return fmt.Errorf("process %d still exists %s after SIGKILL", r.Process.PID, killTimeout)
+	}
+	return nil
+}
+
+// deleteData renames the data directory before it deletes it, so that an interruption cannot leave
+// the validator's key without the votes that were cast with it.
+func (r *record) deleteData() error {
+	deletedPath := r.DataDirectory + ".deleted"
+	if err := os.RemoveAll(deletedPath); err != nil {
+		return err
+	}
+	if err := os.Rename(r.DataDirectory, deletedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(os.Mkdir(r.DataDirectory, 0o700), os.RemoveAll(deletedPath))
+}
+
+func (r *record) changeCuts(request ActionRequest) error {
+	r.Cuts = slices.DeleteFunc(r.Cuts, func(cut uint64) bool { return cut == request.Cut || request.Action == Heal && request.Cut == 0 })
+	if request.Action == Partition {
+		if len(r.Cuts) >= maxCutCount {
+			return fmt.Errorf("the node is already in %d partitions: run 'snownet fault heal'", len(r.Cuts))
+		}
+		r.Cuts = append(r.Cuts, request.Cut)
+	}
+	return r.publishControl()
+}
+
+// publishControl stores the record and makes the process read the control file again.
+func (r *record) publishControl() error {
+	if err := errors.Join(r.write(), r.writeControl()); err != nil {
+		return err
+	}
+	return r.Process.SendSignal(syscall.SIGHUP)
+}

@@ -1,0 +1,116 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// CreateNodes implements Host. A node that exists is returned as it is.
+func (l *Local) CreateNodes(ctx context.Context, request CreateRequest) ([]NodeInfo, error) {
+	if l.options.LoadOnly {
+		return nil, errors.New("the host is load-only, and holds no validators")
+	}
+	for _, spec := range request.Nodes {
+		_, releaseErr := l.findRelease(spec.Release)
+		if err := errors.Join(validateNodeName(spec.Name), ValidateLabel("site", spec.Site), releaseErr); err != nil {
+			return nil, err
+		}
+	}
+	var nodes []NodeInfo
+	err := l.runHostLocked(ctx, func() error {
+		genesisHash, err := l.GetGenesisHash()
+		if err != nil || genesisHash.IsZero() {
+			return cmp.Or(err, errors.New("the host holds no network"))
+		}
+		if err := l.writeSettings(request.Settings); err != nil {
+			return err
+		}
+		isUsed, err := l.findUsedPorts()
+		if err != nil {
+			return err
+		}
+		for _, spec := range request.Nodes {
+			created, err := l.readRecord(spec.Name)
+			if errors.Is(err, fs.ErrNotExist) {
+				created, err = l.createNode(ctx, spec, request, genesisHash, isUsed)
+			}
+			if err != nil {
+				return fmt.Errorf("create %s: %w", spec.Name, err)
+			}
+			isUsed[created.PeerPort] = true
+			nodes = append(nodes, created.NodeInfo)
+		}
+		return nil
+	})
+	return nodes, err
+}
+
+func (l *Local) findUsedPorts() (map[int]bool, error) {
+	names, err := l.resolveNames(nil)
+	isUsed := map[int]bool{}
+	for _, name := range names {
+		if existing, err := l.readRecord(name); err == nil {
+			isUsed[existing.PeerPort] = true
+		}
+	}
+	return isUsed, err
+}
+
+// createNode writes the record last, so that an interrupted call leaves no node.
+func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateRequest, genesisHash chain.Hash, isUsed map[int]bool) (*record, error) {
+	created := &record{Version: recordVersion, Cuts: request.Cuts, directory: l.getPath(nodesDirectoryName, spec.Name)}
+	dataDirectory := created.getPath(dataDirectoryName)
+	if statefile.Exists(created.getPath(outputFileName)) {
+		return nil, fmt.Errorf("%s belongs to a node that has run, but has no %s: move it away", created.directory, recordFileName)
+	}
+	if err := errors.Join(os.RemoveAll(created.directory), os.MkdirAll(dataDirectory, 0o700)); err != nil {
+		return nil, err
+	}
+	peerPort, err := l.claimPorts(ctx, created.directory, isUsed)
+	if err != nil {
+		return nil, err
+	}
+	if spec.GenesisID != 0 {
+		if err := store.CreateIdentity(dataDirectory, spec.GenesisID); err != nil {
+			return nil, err
+		}
+	}
+	advertiseHost := cmp.Or(l.options.AdvertiseHost, request.AdvertiseHost, l.options.BindHost)
+	config := nodeconfig.Config{
+		Name: spec.Name, Site: spec.Site, GenesisHash: genesisHash, AdvertiseHost: advertiseHost,
+		PeerAddress: formatAddress(l.options.BindHost, peerPort), APIAddress: formatAddress(l.options.BindHost, peerPort+1),
+		RetentionBytes: request.RetentionBytes, ReceiveIntervalMs: request.ReceiveIntervalMs,
+		EmulatedRoundTripMs: request.EmulatedRoundTripMs[spec.Site],
+	}
+	if !request.SnapshotHash.IsZero() {
+		config.SnapshotFile = l.getPath(snapshotsDirectoryName, request.SnapshotHash.String())
+	}
+	created.PeerPort = peerPort
+	created.NodeInfo = NodeInfo{
+		Name: spec.Name, Site: spec.Site, Release: spec.Release, Archive: spec.Archive, DataDirectory: dataDirectory,
+		PeerAddress: formatAddress(advertiseHost, peerPort), APIURL: "http://" + formatAddress(advertiseHost, peerPort+1),
+	}
+	if err := l.writeConfig(created, config); err != nil {
+		return nil, err
+	}
+	return created, created.write()
+}
+
+// writeConfig writes config with the record's release and role, and with paths under the current
+// root directory, so that a stopped network's directory can be moved or copied.
+func (l *Local) writeConfig(current *record, config nodeconfig.Config) error {
+	config.Release, config.Archive = current.Release, current.Archive
+	config.DataDirectory, config.GenesisDirectory = current.DataDirectory, l.getPath(GenesisDirectoryName)
+	config.CredentialFile = l.options.CredentialFile
+	config.ControlFile, config.LogFile = current.getPath(controlFileName), current.getPath(logFileName)
+	return statefile.WriteJSON(current.getPath(configFileName), config)
+}

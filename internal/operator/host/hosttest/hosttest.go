@@ -1,0 +1,119 @@
+// Package hosttest turns a test binary into a mock validator, for testing the launcher with real
+// processes, signals and ports but without consensus.
+//
+// The mock reads the configuration and control files, binds both ports, answers /v1/status, and
+// handles SIGHUP, SIGTERM and a drain. Its roster is the undrained nodes beside its own directory.
+package hosttest
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+const (
+	// DivergingRelease names a release whose mocks report that they have diverged.
+	DivergingRelease = "diverging"
+	// NoBackfillFileName, in a mock's data directory, keeps it from gaining the archived history.
+	NoBackfillFileName = "no-backfill"
+
+	// WaitTimeout bounds a test's wait for a process.
+	WaitTimeout = time.Minute
+
+	prunedHistoryHeight = 50
+	// maxLifetime ends a mock whose test binary was killed before its cleanup.
+	maxLifetime = 10 * time.Minute
+)
+
+// RunTestsOrMock is the body of a TestMain. It runs the mock if the launcher started this binary.
+func RunTestsOrMock(m *testing.M) {
+	switch {
+	case len(os.Args) == 4 && os.Args[1] == "node":
+		if err := runMock(os.Args[3]); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+	case len(os.Args) == 3 && os.Args[1] == "version":
+		fmt.Println(`{"program": "snownet"}`)
+	default:
+		os.Exit(m.Run())
+	}
+	// Unlike a return, this does not wait for the race detector's exit delay.
+	syscall.Exit(0)
+}
+
+func runMock(configPath string) error {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGHUP, syscall.SIGTERM)
+	config, err := statefile.ReadJSON[nodeconfig.Config](configPath)
+	if err != nil {
+		return err
+	}
+	socket, err := net.ListenPacket("udp", config.PeerAddress)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = socket.Close() }()
+	listener, err := net.Listen("tcp", config.APIAddress)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(config.LogFile, []byte("starting\nstarted "+config.Name+"\n"), 0o600); err != nil {
+		return err
+	}
+	var control atomic.Pointer[nodeconfig.Control]
+	control.Store(&nodeconfig.Control{})
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(buildStatus(config, *control.Load()))
+	})}
+	go func() { _ = server.Serve(listener) }()
+	for {
+		latest, err := statefile.ReadJSON[nodeconfig.Control](config.ControlFile)
+		if err != nil {
+			return err
+		}
+		if control.Store(&latest); latest.Drain {
+			return statefile.Write(filepath.Join(filepath.Dir(config.ControlFile), nodeconfig.DrainedFileName), nil)
+		}
+		select {
+		case received := <-signals:
+			if received == syscall.SIGTERM {
+				return nil
+			}
+		case <-time.After(maxLifetime):
+			return nil
+		}
+	}
+}
+
+func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.Status {
+	countFiles := func(name string) int {
+		paths, _ := filepath.Glob(filepath.Join(filepath.Dir(config.ControlFile), "..", "*", name))
+		return len(paths)
+	}
+	status := client.Status{
+		Name: config.Name, Site: config.Site, Release: config.Release, Health: client.HealthServing,
+		Member: true, Voting: true, Archive: control.Archive, HistoryFromHeight: prunedHistoryHeight,
+		AcceptedHeight: uint64(time.Now().UnixMilli()), RosterSize: countFiles(filepath.Base(config.LogFile)) - countFiles(nodeconfig.DrainedFileName),
+		Counters: map[string]uint64{"partition_side": control.PartitionSide},
+	}
+	if control.Archive && !statefile.Exists(filepath.Join(config.DataDirectory, NoBackfillFileName)) {
+		status.HistoryFromHeight = 1
+	}
+	if config.Release == DivergingRelease {
+		status.Health, status.Reason, status.Voting = client.HealthDiverged, "the digest differs", false
+	}
+	return status
+}

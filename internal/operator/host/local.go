@@ -1,0 +1,147 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+const (
+	// GenesisDirectoryName is the directory of the genesis files, under the root directory.
+	GenesisDirectoryName = "genesis"
+
+	settingsFileName       = "settings.json"
+	hostLockName           = "host.lock"
+	nodesDirectoryName     = "nodes"
+	releasesDirectoryName  = "releases"
+	snapshotsDirectoryName = "snapshots"
+
+	loopbackHost = "127.0.0.1"
+)
+
+// Options configure a Local.
+type Options struct {
+	// RootDirectory and CredentialFile are absolute paths.
+	RootDirectory  string
+	CredentialFile string
+	Site           string
+	LoadOnly       bool
+	// BindHost is the address on which nodes listen. The default is 127.0.0.1.
+	BindHost string
+	// AdvertiseHost is the address that peers and clients are told. The default is
+	// CreateRequest.AdvertiseHost, or else BindHost.
+	AdvertiseHost string
+	// Ports is the range from which nodes get their ports. The default is DefaultLocalPorts.
+	Ports PortRange
+}
+
+// Validate checks the names in o.
+func (o Options) Validate() error {
+	if o.AdvertiseHost != "" && !IsHostName(o.AdvertiseHost) {
+		return fmt.Errorf("advertised host %q must be a host name or an IP address, without a port", o.AdvertiseHost)
+	}
+	if o.Site == "" {
+		return nil
+	}
+	return ValidateLabel("site", o.Site)
+}
+
+// Local is the Host of this machine. It keeps all its state in the root directory.
+type Local struct {
+	options     Options
+	probeClient *http.Client
+}
+
+// NewLocal returns the Host of options.RootDirectory.
+func NewLocal(options Options) *Local {
+	options.BindHost = cmp.Or(options.BindHost, loopbackHost)
+	options.Ports = cmp.Or(options.Ports, DefaultLocalPorts)
+	transport := &http.Transport{MaxIdleConnsPerHost: 1, IdleConnTimeout: 5 * time.Second}
+	return &Local{options: options, probeClient: &http.Client{Transport: transport}}
+}
+
+func (l *Local) getPath(elements ...string) string {
+	return filepath.Join(l.options.RootDirectory, filepath.Join(elements...))
+}
+
+// HasNodes reports whether a node has been created since the last Uninstall.
+func (l *Local) HasNodes() bool { return statefile.Exists(l.getPath(nodesDirectoryName)) }
+
+// Describe implements Host.
+func (l *Local) Describe(context.Context) (Description, error) {
+	genesisHash, err := l.GetGenesisHash()
+	if err != nil {
+		return Description{}, err
+	}
+	releases, err := l.ListReleases()
+	if err != nil {
+		return Description{}, err
+	}
+	settings, err := os.ReadFile(l.getPath(settingsFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Description{}, err
+	}
+	return Description{
+		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases,
+		GenesisHash: genesisHash, Settings: settings,
+		HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),
+	}, nil
+}
+
+// Install implements Host.
+func (l *Local) Install(ctx context.Context, installation Installation) error {
+	genesis, err := chain.DecodeGenesis(installation.Genesis)
+	if err != nil {
+		return err
+	}
+	return l.runHostLocked(ctx, func() error {
+		if err := l.CheckNetwork(genesis.Hash); err != nil {
+			return err
+		}
+		if err := statefile.Write(l.getPath(GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()); err != nil {
+			return err
+		}
+		return l.writeSettings(installation.Settings)
+	})
+}
+
+func (l *Local) writeSettings(settings json.RawMessage) error {
+	return statefile.WriteJSON(l.getPath(settingsFileName), settings)
+}
+
+// Uninstall implements Host.
+func (l *Local) Uninstall(ctx context.Context) error {
+	return l.runHostLocked(ctx, func() error {
+		failures, err := l.ApplyAction(ctx, ActionRequest{Action: Delete})
+		if err != nil {
+			return err
+		}
+		if len(failures) > 0 {
+			return fmt.Errorf("delete %s: %s", failures[0].Name, failures[0].Reason)
+		}
+		for _, name := range []string{nodesDirectoryName, snapshotsDirectoryName, settingsFileName, GenesisDirectoryName} {
+			if err := os.RemoveAll(l.getPath(name)); err != nil {
+				return err
+			}
+		}
+		return os.Remove(l.getPath(hostLockName))
+	})
+}
+
+// runHostLocked serializes the calls that bind the host to a network and create its nodes.
+func (l *Local) runHostLocked(ctx context.Context, run func() error) error {
+	if err := os.MkdirAll(l.options.RootDirectory, 0o700); err != nil {
+		return err
+	}
+	return statefile.RunLocked(ctx, l.getPath(hostLockName), run)
+}

@@ -1,0 +1,156 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+const (
+	recordVersion = 1
+
+	recordFileName    = "record.json"
+	configFileName    = "node.json"
+	controlFileName   = "control.json"
+	logFileName       = "node.log"
+	outputFileName    = "output.log"
+	dataDirectoryName = "data"
+)
+
+// record is the contents of recordFileName. A node exists once its record does.
+type record struct {
+	Version int `json:"version"`
+	NodeInfo
+	PeerPort int `json:"peer_port"`
+	// ShouldRun is the intended state, which Supervise restores after a crash or a reboot.
+	ShouldRun bool `json:"should_run"`
+	// Process is the most recently started process, which may have exited.
+	Process  process.Identity `json:"process,omitzero"`
+	Cuts     []uint64         `json:"cuts,omitempty"`
+	Draining bool             `json:"draining,omitempty"`
+
+	directory string
+}
+
+func (l *Local) getNodeDirectory(name string) (string, error) {
+	return l.getPath(nodesDirectoryName, name), validateNodeName(name)
+}
+
+// GetDataDirectory returns the data directory of the named node.
+func (l *Local) GetDataDirectory(name string) (string, error) {
+	current, err := l.readRecord(name)
+	if err != nil {
+		return "", err
+	}
+	return current.getPath(dataDirectoryName), nil
+}
+
+// readRecord returns an error that matches fs.ErrNotExist if the host does not hold the node.
+func (l *Local) readRecord(name string) (*record, error) {
+	directory, err := l.getNodeDirectory(name)
+	if err != nil {
+		return nil, err
+	}
+	current, err := statefile.ReadJSON[record](filepath.Join(directory, recordFileName))
+	if err != nil {
+		return nil, fmt.Errorf("read the record of %s: %w", name, err)
+	}
+	if current.Version != recordVersion {
+		return nil, fmt.Errorf("the record of %s has format version %d, expected %d", name, current.Version, recordVersion)
+	}
+	current.directory = directory
+	if isOtherDirectory(filepath.Dir(current.DataDirectory), directory) {
+		// This is a copy of a node's directory, and the process belongs to the original.
+		current.Process.StartTime = ""
+	}
+	current.DataDirectory = current.getPath(dataDirectoryName)
+	return &current, nil
+}
+
+// isOtherDirectory reports whether both paths exist and are different directories.
+func isOtherDirectory(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && !os.SameFile(first, second)
+}
+
+// resolveNames returns names, or the names of all nodes of the host if names is empty.
+func (l *Local) resolveNames(names []string) ([]string, error) {
+	if len(names) > 0 {
+		return names, nil
+	}
+	entries, err := os.ReadDir(l.getPath(nodesDirectoryName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if statefile.Exists(l.getPath(nodesDirectoryName, entry.Name(), recordFileName)) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, nil
+}
+
+// runNodeLocked calls run with the node's record, while no other action applies to the node.
+func (l *Local) runNodeLocked(ctx context.Context, name string, run func(*record) error) error {
+	unlocked, err := l.readRecord(name)
+	if err != nil {
+		return err
+	}
+	return statefile.RunDirectoryLocked(ctx, unlocked.directory, func() error {
+		current, err := l.readRecord(name)
+		if err != nil {
+			return err
+		}
+		return run(current)
+	})
+}
+
+// RunWhileStopped calls run with the node's data directory, and keeps the node from starting
+// meanwhile. It fails if the node runs.
+func (l *Local) RunWhileStopped(ctx context.Context, name string, run func(dataDirectory string) error) error {
+	return l.runNodeLocked(ctx, name, func(current *record) error {
+		if current.isAlive() {
+			return fmt.Errorf("%s is running as process %d: stop it first", name, current.Process.PID)
+		}
+		return run(current.DataDirectory)
+	})
+}
+
+// SetMinBackfillHeight sets nodeconfig.Config.MinBackfillHeight for the node's next starts.
+func (l *Local) SetMinBackfillHeight(ctx context.Context, name string, height uint64) error {
+	return l.runNodeLocked(ctx, name, func(current *record) error {
+		config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
+		if err != nil {
+			return err
+		}
+		config.MinBackfillHeight = height
+		return l.writeConfig(current, config)
+	})
+}
+
+func (r *record) getPath(name string) string { return filepath.Join(r.directory, name) }
+
+func (r *record) write() error { return statefile.WriteJSON(r.getPath(recordFileName), r) }
+
+func (r *record) isAlive() bool { return r.Process.GetState() != process.Exited }
+
+// hasDrained reports whether the validator has recorded that it left the roster.
+func (r *record) hasDrained() bool { return statefile.Exists(r.getPath(nodeconfig.DrainedFileName)) }
+
+// writeControl derives the control file from the record. Cut IDs are random, so two nodes have the
+// same sum only if they are in the same cuts.
+func (r *record) writeControl() error {
+	control := nodeconfig.Control{Drain: r.Draining, Archive: r.Archive}
+	for _, cut := range r.Cuts {
+		control.PartitionSide += cut
+	}
+	return statefile.WriteJSON(r.getPath(controlFileName), control)
+}

@@ -1,0 +1,107 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/process"
+)
+
+const maxReasonLength = 400
+
+// GetStatus implements Host.
+func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeStatus, error) {
+	names, err := l.resolveNames(request.Names)
+	if err != nil {
+		return nil, err
+	}
+	statuses := make([]NodeStatus, len(names))
+	var workers sync.WaitGroup
+	for index, name := range names {
+		workers.Go(func() {
+			current, err := l.readRecord(name)
+			if err == nil {
+				statuses[index] = l.inspectNode(ctx, current, time.Duration(request.ProbeTimeoutMs)*time.Millisecond)
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				statuses[index] = NodeStatus{NodeInfo: NodeInfo{Name: name}, Reason: err.Error()}
+			}
+		})
+	}
+	workers.Wait()
+	return slices.DeleteFunc(statuses, func(status NodeStatus) bool { return status.Name == "" }), nil
+}
+
+func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout time.Duration) NodeStatus {
+	status := NodeStatus{NodeInfo: current.NodeInfo, WasStarted: current.Process.PID != 0, Draining: current.Draining, Cuts: current.Cuts}
+	switch current.Process.GetState() {
+	case process.Exited:
+		status.Drained, status.Reason = current.hasDrained(), current.explainExit()
+		if entries, _ := os.ReadDir(current.DataDirectory); len(entries) == 0 && status.WasStarted {
+			status.DataLost = true
+		}
+	case process.Paused:
+		status.PID, status.Paused, status.Reason = current.Process.PID, true, "paused"
+	case process.Running:
+		status.PID = current.Process.PID
+		if probeTimeout > 0 {
+			status.Detail, status.Reason = l.probeNode(ctx, current, probeTimeout)
+		}
+	}
+	return status
+}
+
+func (r *record) explainExit() string {
+	switch {
+	case r.hasDrained():
+		return "drained"
+	case r.Process.PID == 0:
+		return "never started"
+	case !r.ShouldRun:
+		return "stopped by an operator"
+	}
+	// A fatal error is the last line of the output, and a Go crash report begins with its cause.
+	output, _ := readFileRange(r.getPath(outputFileName), 0, 1<<16)
+	cause := ""
+	for line := range strings.Lines(string(output)) {
+		cause = line
+		if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
+			break
+		}
+	}
+	if cause = strings.TrimSpace(cause); cause == "" {
+		return "the process is gone"
+	}
+	return fmt.Sprintf("exited: %.*s", maxReasonLength, cause)
+}
+
+// probeNode returns the node's own report, or the reason why there is none.
+func (l *Local) probeNode(ctx context.Context, current *record, timeout time.Duration) (*client.Status, string) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	probeHost := l.options.BindHost
+	if net.ParseIP(probeHost).IsUnspecified() {
+		probeHost = loopbackHost
+	}
+	detail, err := client.New("http://" + formatAddress(probeHost, current.PeerPort+1)).WithHTTPClient(l.probeClient).GetStatus(ctx)
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return nil, "the API does not listen yet"
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, fmt.Sprintf("the API did not answer within %s", timeout)
+	case err != nil:
+		return nil, err.Error()
+	case detail.Name != current.Name:
+		return nil, fmt.Sprintf("another process answers on port %d", current.PeerPort+1)
+	}
+	return &detail, ""
+}

@@ -1,0 +1,243 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/payments/execution"
+)
+
+// Lock is a durable lock above a disk's accepted height.
+type Lock struct {
+	Ballot  uint32     `json:"ballot"`
+	BlockID chain.Hash `json:"block_id"`
+	Parent  chain.Hash `json:"parent"`
+}
+
+// Survey is what one disk knows.
+type Survey struct {
+	Key     chain.ValidatorID `json:"key"`
+	Epoch   uint32            `json:"epoch"`
+	Height  uint64            `json:"height"`
+	BlockID chain.Hash        `json:"block_id"`
+	Locks   []Lock            `json:"locks"`
+	// ReservedEpoch is the reservation of the disk's host. TakeSurvey leaves it 0.
+	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
+}
+
+// Disk is the data directory of a stopped node.
+type Disk struct {
+	store   *store.Store
+	genesis *chain.Genesis
+	// base is the newest snapshot, or the genesis with height 0.
+	base store.Manifest
+	// accepted holds the blocks after base. The log accepts those up to loggedHeight. The rest come
+	// from the history, which is ahead of a log that was lost or quarantined.
+	accepted     []*chain.Block
+	loggedHeight uint64
+	// blocks holds every block after base, on any branch.
+	blocks   map[chain.Hash]*chain.Block
+	locks    []chain.Record
+	sequence uint64
+}
+
+// LoadDisk reads an open Store.
+func LoadDisk(source *store.Store, genesis *chain.Genesis) (*Disk, error) {
+	disk := &Disk{store: source, genesis: genesis, base: store.Manifest{BlockID: genesis.Hash}, blocks: map[chain.Hash]*chain.Block{}}
+	if manifests := source.Snapshots.List(); len(manifests) > 0 {
+		disk.base = manifests[0]
+	}
+	if err := source.Log.Replay(disk.replayRecord); err != nil {
+		return nil, err
+	}
+	disk.loggedHeight, _ = disk.getHead()
+	for height := disk.loggedHeight + 1; ; height++ {
+		block, err := disk.readHistory(height)
+		if block == nil {
+			return disk, err
+		}
+		if err := disk.acceptBlock(block); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readHistory returns nil if the history lacks height, or holds it damaged.
+func (d *Disk) readHistory(height uint64) (*chain.Block, error) {
+	executed, err := d.store.History.ReadBlock(height)
+	if _, isDamaged := errors.AsType[*store.DamageError](err); isDamaged || errors.Is(err, store.ErrNotStored) {
+		return nil, nil
+	}
+	return executed.Block, err
+}
+
+func (d *Disk) getHead() (height uint64, id chain.Hash) {
+	if len(d.accepted) == 0 {
+		return d.base.Height, d.base.BlockID
+	}
+	head := d.accepted[len(d.accepted)-1]
+	return head.Height, head.ID
+}
+
+func (d *Disk) replayRecord(record chain.Record) error {
+	d.sequence = max(d.sequence, record.Sequence)
+	if height, _ := d.getHead(); record.Height <= height {
+		return nil
+	}
+	switch record.Kind {
+	case chain.BlockRecord:
+		d.blocks[record.BlockID] = record.Block
+	case chain.LockRecord:
+		d.locks = append(d.locks, record)
+	case chain.AcceptRecord:
+		if d.blocks[record.BlockID] == nil {
+			return fmt.Errorf("the log accepts block %d (%s), but does not hold it", record.Height, record.BlockID)
+		}
+		return d.acceptBlock(d.blocks[record.BlockID])
+	case chain.VoteRecord: // A vote promises nothing about the next epoch.
+	}
+	return nil
+}
+
+func (d *Disk) acceptBlock(block *chain.Block) error {
+	if height, id := d.getHead(); block.Height != height+1 || block.Parent != id {
+		return fmt.Errorf("block %d (%s) does not extend this disk's block %d (%s)", block.Height, block.ID, height, id)
+	}
+	d.accepted = append(d.accepted, block)
+	return nil
+}
+
+// TakeSurvey reports the disk's key, accepted head and locks.
+func (d *Disk) TakeSurvey() (Survey, error) {
+	survey := Survey{Key: d.store.GetIdentity()}
+	survey.Height, survey.BlockID = d.getHead()
+	for _, lock := range d.locks {
+		if block := d.blocks[lock.BlockID]; block != nil && block.Height > survey.Height {
+			survey.Locks = append(survey.Locks, Lock{lock.Ballot, block.ID, block.Parent})
+		}
+	}
+	if len(d.accepted) > 0 {
+		survey.Epoch = d.accepted[len(d.accepted)-1].Epoch
+	} else if d.base.Height > 0 {
+		state, err := d.decodeSnapshot()
+		if err != nil {
+			return Survey{}, err
+		}
+		survey.Epoch = state.Epoch
+	}
+	return survey, nil
+}
+
+func (d *Disk) decodeSnapshot() (*execution.State, error) {
+	data, err := d.store.Snapshots.Read(d.base.Height)
+	if err != nil {
+		return nil, err
+	}
+	return execution.DecodeState(d.genesis, data)
+}
+
+// GetLockedBlock returns the block of one of the Survey's locks.
+func (d *Disk) GetLockedBlock(id chain.Hash) (*chain.Block, error) {
+	if d.blocks[id] == nil {
+		return nil, fmt.Errorf("the log holds no block %s", id)
+	}
+	return d.blocks[id], nil
+}
+
+// Tip is what the first block of a new epoch needs to know about the chain that it extends.
+type Tip struct {
+	// Header is that block's header, without its proposer.
+	Header chain.Header `json:"header"`
+	// Rosters holds each roster that the accepted chain has fixed for its next heights.
+	Rosters [][]chain.ValidatorID `json:"rosters"`
+	// RecentBlocks holds the encodings of the newest accepted blocks, oldest first.
+	RecentBlocks [][]byte `json:"recent_blocks"`
+}
+
+// ComputeTip executes the accepted chain and then extension, which checks their digests. It writes
+// nothing. The Tip includes the accepted blocks from recentHeight on, as far as the disk has them.
+func (d *Disk) ComputeTip(accounts chain.Accounts, extension []*chain.Block, recentHeight uint64) (tip Tip, err error) {
+	state := execution.NewState(d.genesis, accounts)
+	if d.base.Height > 0 {
+		if state, err = d.decodeSnapshot(); err != nil {
+			return Tip{}, err
+		}
+	}
+	parameters, acceptedHeight := d.genesis.Parameters, d.base.Height+uint64(len(d.accepted))
+	nextHeight := acceptedHeight + uint64(len(extension)) + 1
+	snapshotHeight, carriesSnapshot := parameters.GetCommittedSnapshot(nextHeight)
+	var snapshotHash chain.Hash
+	for _, manifest := range d.store.Snapshots.List() {
+		if carriesSnapshot && manifest.Height == snapshotHeight {
+			snapshotHash = manifest.ComputeHash()
+		}
+	}
+	applyBlocks := func(blocks []*chain.Block) error {
+		for _, block := range blocks {
+			if _, err := state.Apply(block); err != nil {
+				return err
+			}
+			if carriesSnapshot && block.Height == snapshotHeight {
+				snapshotHash, _ = chain.HashSnapshot(state.Encode())
+			}
+		}
+		return nil
+	}
+	if err := applyBlocks(d.accepted); err != nil {
+		return Tip{}, err
+	}
+	tip.Rosters = listRosters(state)
+	if err := applyBlocks(extension); err != nil {
+		return Tip{}, err
+	}
+	tip.Header = chain.Header{
+		Height: nextHeight, Epoch: state.Epoch + 1, Parent: state.BlockID,
+		Digest: state.GetExpectedDigest(nextHeight), SnapshotHash: snapshotHash,
+	}
+	tip.RecentBlocks, err = d.listRecentBlocks(recentHeight)
+	return tip, err
+}
+
+func listRosters(state *execution.State) (rosters [][]chain.ValidatorID) {
+	for _, span := range state.Roster.ListSpans(state.Height + 1) {
+		var keys []chain.ValidatorID
+		for _, member := range state.Roster.ListMembers(max(span.From, state.Height+1)) {
+			keys = append(keys, member.ID)
+		}
+		rosters = append(rosters, keys)
+	}
+	return rosters
+}
+
+func (d *Disk) listRecentBlocks(fromHeight uint64) (encodings [][]byte, err error) {
+	for height, _ := d.getHead(); height >= max(fromHeight, 1); height-- {
+		var block *chain.Block
+		if height > d.base.Height {
+			block = d.accepted[height-d.base.Height-1]
+		} else if block, err = d.readHistory(height); block == nil {
+			break
+		}
+		encodings = append(encodings, block.Bytes())
+	}
+	slices.Reverse(encodings)
+	return encodings, err
+}
+
+// AcceptBlocks extends the disk's chain with consecutive blocks, in one atomic commit to its log.
+// It skips the heights that the disk has, so it can be repeated. The node executes the blocks
+// when it starts.
+func (d *Disk) AcceptBlocks(blocks []*chain.Block) error {
+	for _, block := range blocks {
+		height, id := d.getHead()
+		if block.Height < height || block.ID == id {
+			continue
+		}
+		if err := d.acceptBlock(block); err != nil {
+			return err
+		}
+	}
+	return d.store.Log.CommitAccepted(d.accepted[d.loggedHeight-d.base.Height:], d.sequence)
+}

@@ -1,0 +1,204 @@
+// Package recovery restarts a chain that has lost the disks of a quorum.
+//
+// With every node stopped, it takes the longest surviving chain, extends it by the survivors'
+// highest lock at each further height, and appends the first block of a new epoch, whose roster
+// is the survivors. What only the lost disks knew is gone.
+//
+// BuildPlan changes no chain. Apply makes one atomic commit to each survivor's log. After an
+// interruption the next Plan finds the new epoch as the longest chain, with its quorum intact, and
+// only copies it to the remaining survivors. If the disks that have it are unreadable, the next Plan
+// starts a later epoch: the launcher and the survivors' hosts record each number before any disk gets it.
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// maxSurvivorLag bounds the blocks that a Plan carries, at 92 MB if all are full. A node that is
+// further behind is left out of the new roster, and catches up and joins once it runs.
+const maxSurvivorLag = 256
+
+// ErrNoSurvivors means that no disk holds a block.
+var ErrNoSurvivors = errors.New("no disk holds an accepted or locked block")
+
+// Node is a stopped node whose disk could be read.
+type Node struct {
+	Name, Site string
+	Survey
+}
+
+// Disks reaches the Disk of a node by its name. Each method is that of Disk.
+type Disks interface {
+	GetLockedBlock(ctx context.Context, name string, id chain.Hash) (*chain.Block, error)
+	ComputeTip(ctx context.Context, name string, extension []*chain.Block, recentHeight uint64) (Tip, error)
+	AcceptBlocks(ctx context.Context, name string, blocks []*chain.Block) error
+}
+
+// Plan says what a recovery does.
+type Plan struct {
+	// StartsEpoch is false if a quorum's disks are intact, so that the chain can continue as it is.
+	StartsEpoch bool `json:"starts_epoch"`
+	// Epoch and Height are those of the survivors' last block after Apply.
+	Epoch  uint32 `json:"epoch"`
+	Height uint64 `json:"height"`
+	// Source has the longest surviving chain, which ends at SurvivingHeight.
+	Source          string `json:"source"`
+	SurvivingHeight uint64 `json:"surviving_height"`
+	// LockedBlockCount is the number of locked blocks that become accepted.
+	LockedBlockCount int `json:"locked_block_count"`
+	// IntactCount of the RosterSize validators still have their key and log.
+	IntactCount int `json:"intact_count"`
+	RosterSize  int `json:"roster_size"`
+
+	// Survivors receive the chain. They are the roster of a new epoch.
+	Survivors []string `json:"survivors"`
+	// Rejoining nodes are empty or far behind. They catch up and join by themselves.
+	Rejoining []string `json:"rejoining"`
+	// Forked nodes have accepted a block that the chain lacks. They stay out until they are resynced.
+	Forked []string `json:"forked"`
+
+	// blocks is the end of the chain. It begins right after the lowest survivor's head.
+	blocks []*chain.Block
+}
+
+// BuildPlan decides how to continue from nodes. It starts an epoch only if some roster lacks a
+// quorum of intact disks, if no node has reservedEpoch, or if force is set. reservedEpoch is the
+// greatest epoch that an earlier Plan may have written to any disk, unless a node reports a greater one.
+func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, nodes []Node, reservedEpoch uint32, force bool) (*Plan, error) {
+	if len(nodes) == 0 {
+		return nil, ErrNoSurvivors
+	}
+	source := slices.MaxFunc(nodes, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Height, b.Height), cmp.Compare(len(a.Locks), len(b.Locks)))
+	})
+	extension, err := collectLockedBlocks(ctx, disks, nodes, source)
+	if err != nil {
+		return nil, err
+	}
+	tip, err := disks.ComputeTip(ctx, source.Name, extension, findRecentHeight(nodes, source))
+	if err != nil {
+		return nil, fmt.Errorf("execute the chain of %s: %w", source.Name, err)
+	}
+	for _, node := range nodes {
+		reservedEpoch = max(reservedEpoch, node.ReservedEpoch)
+	}
+	plan := &Plan{Epoch: source.Epoch, Height: source.Height, Source: source.Name, SurvivingHeight: source.Height}
+	if plan.blocks, err = chain.DecodeBlocks(tip.RecentBlocks); err != nil {
+		return nil, err
+	}
+	survivors := plan.classifyNodes(nodes, source)
+	if hasQuorum := plan.countIntactDisks(nodes, tip.Rosters, parameters.Theta); hasQuorum && source.Epoch >= reservedEpoch && !force {
+		return plan, nil
+	}
+	if len(survivors) == 0 {
+		return nil, ErrNoSurvivors
+	}
+	if _, carriesSnapshot := parameters.GetCommittedSnapshot(tip.Header.Height); carriesSnapshot && tip.Header.SnapshotHash.IsZero() {
+		return nil, fmt.Errorf("%s lacks the snapshot whose hash block %d must carry", source.Name, tip.Header.Height)
+	}
+	var changes []chain.RosterChange
+	for _, survivor := range survivors {
+		changes = append(changes, chain.RosterChange{Kind: chain.Survive, RequestHeight: source.Height, Validator: survivor})
+	}
+	tip.Header.Proposer, tip.Header.Epoch = source.Key, max(tip.Header.Epoch, reservedEpoch+1)
+	plan.blocks = append(append(plan.blocks, extension...), chain.NewBlock(tip.Header, changes, nil))
+	plan.StartsEpoch, plan.Epoch, plan.Height, plan.LockedBlockCount = true, tip.Header.Epoch, tip.Header.Height, len(extension)
+	return plan, nil
+}
+
+// collectLockedBlocks follows the highest lock on a child of source's head, then on a child of that
+// block, and so on. If a lost node accepted such a child, any surviving lock of a later ballot
+// names the same one.
+func collectLockedBlocks(ctx context.Context, disks Disks, nodes []Node, source Node) (extension []*chain.Block, err error) {
+	for parent := source.BlockID; ; {
+		var highest Lock
+		var holder string
+		for _, node := range nodes {
+			for _, lock := range node.Locks {
+				if lock.Parent == parent && (holder == "" || lock.Ballot > highest.Ballot) {
+					highest, holder = lock, node.Name
+				}
+			}
+		}
+		if holder == "" {
+			return extension, nil
+		}
+		block, err := disks.GetLockedBlock(ctx, holder, highest.BlockID)
+		if err != nil {
+			return nil, fmt.Errorf("read the block that %s locked: %w", holder, err)
+		}
+		extension, parent = append(extension, block), block.ID
+	}
+}
+
+func (n Node) isEmpty() bool { return n.Height == 0 && len(n.Locks) == 0 }
+
+// findRecentHeight returns the lowest height that a node within maxSurvivorLag of source lacks.
+func findRecentHeight(nodes []Node, source Node) uint64 {
+	lowestHead := source.Height
+	for _, node := range nodes {
+		if !node.isEmpty() && node.Height+maxSurvivorLag >= source.Height {
+			lowestHead = min(lowestHead, node.Height)
+		}
+	}
+	return lowestHead + 1
+}
+
+// classifyNodes fills the three lists of names, and returns the survivors.
+func (p *Plan) classifyNodes(nodes []Node, source Node) (survivors []chain.Validator) {
+	p.Survivors, p.Rejoining, p.Forked = []string{}, []string{}, []string{}
+	chainIDs := map[uint64]chain.Hash{source.Height: source.BlockID}
+	for _, block := range p.blocks {
+		chainIDs[block.Height-1] = block.Parent
+	}
+	for _, node := range nodes {
+		switch id, isRecent := chainIDs[node.Height]; {
+		case node.isEmpty() || !isRecent && node.Height < source.Height:
+			p.Rejoining = append(p.Rejoining, node.Name)
+		case id != node.BlockID:
+			p.Forked = append(p.Forked, node.Name)
+		default:
+			p.Survivors = append(p.Survivors, node.Name)
+			survivors = append(survivors, chain.Validator{ID: node.Key, Name: node.Name, Site: node.Site})
+		}
+	}
+	return survivors
+}
+
+// countIntactDisks records the counts of the roster with the lowest share of intact disks, and
+// reports whether that share is a quorum.
+func (p *Plan) countIntactDisks(nodes []Node, rosters [][]chain.ValidatorID, theta float64) bool {
+	isIntact := map[chain.ValidatorID]bool{}
+	for _, node := range nodes {
+		isIntact[node.Key] = !slices.Contains(p.Forked, node.Name)
+	}
+	for index, roster := range rosters {
+		intactCount := len(slices.DeleteFunc(slices.Clone(roster), func(key chain.ValidatorID) bool { return !isIntact[key] }))
+		if index == 0 || intactCount*p.RosterSize < p.IntactCount*len(roster) {
+			p.IntactCount, p.RosterSize = intactCount, len(roster)
+		}
+	}
+	return p.IntactCount >= snow.GetQuorumSize(theta, p.RosterSize)
+}
+
+// Apply writes the chain to the disk of one of the Survivors.
+func (p *Plan) Apply(ctx context.Context, disks Disks, survivor string) error {
+	if err := disks.AcceptBlocks(ctx, survivor, p.blocks); err != nil {
+		return fmt.Errorf("write the chain to %s: %w", survivor, err)
+	}
+	return nil
+}
+
+func encodeBlocks(blocks []*chain.Block) (encodings [][]byte) {
+	for _, block := range blocks {
+		encodings = append(encodings, block.Bytes())
+	}
+	return encodings
+}

@@ -1,0 +1,326 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/protocol/engine"
+)
+
+const (
+	testDirectory = "/data"
+	testNodeCount = 7
+)
+
+// testNetwork implements Disks in memory. Every disk begins wiped.
+type testNetwork struct {
+	t        *testing.T
+	genesis  *chain.Genesis
+	accounts chain.Accounts
+	// blocks and states are indexed by height.
+	blocks []chain.ExecutedBlock
+	states []*execution.State
+	files  map[string]*vfs.Memory
+
+	// reservedEpoch is in the operator's directory, and hostReservedEpoch on every host.
+	reservedEpoch, hostReservedEpoch uint32
+}
+
+func newTestNetwork(t *testing.T, lastHeight int) *testNetwork {
+	n := &testNetwork{t: t, accounts: keys.Seed{1}.BuildAccounts(2, func(uint32) uint64 { return 1000 }), files: map[string]*vfs.Memory{}}
+	parameters := chain.DefaultParameters()
+	parameters.Depth, parameters.SnapshotInterval = 4, 10
+	var validators []chain.Validator
+	for index := range testNodeCount {
+		validators = append(validators, chain.Validator{ID: chain.ValidatorID(index + 1), Name: fmt.Sprint("n", index), Site: "site0"})
+		n.files[validators[index].Name] = vfs.NewMemory()
+	}
+	var err error
+	n.genesis, err = chain.NewGenesis(parameters, n.accounts, validators)
+	require.NoError(n.t, err)
+	n.blocks, n.states = make([]chain.ExecutedBlock, 1), []*execution.State{execution.NewState(n.genesis, n.accounts)}
+	for height := range uint64(lastHeight) {
+		state := n.states[height].Clone()
+		executed, err := state.Apply(n.buildBlock(height+1, 1))
+		require.NoError(n.t, err)
+		n.blocks, n.states = append(n.blocks, executed), append(n.states, state)
+	}
+	return n
+}
+
+// buildBlock returns a valid child of the chain's block below height. The chain's own has amount 1.
+func (n *testNetwork) buildBlock(height, amount uint64) *chain.Block {
+	parent := n.states[height-1]
+	header := chain.Header{Height: height, Proposer: 1, Parent: parent.BlockID, Digest: parent.GetExpectedDigest(height)}
+	if snapshotHeight, ok := n.genesis.Parameters.GetCommittedSnapshot(height); ok {
+		header.SnapshotHash, _ = chain.HashSnapshot(n.states[snapshotHeight].Encode())
+	}
+	return chain.NewBlock(header, nil, []chain.Transfer{{Payment: chain.Payment{To: 1, Amount: amount, Nonce: height}}})
+}
+
+func (n *testNetwork) useStore(index int, use func(*store.Store) error) {
+	validator := n.genesis.Validators[index]
+	require.NoError(n.t, store.Use(testDirectory, store.Options{Files: n.files[validator.Name], InitialID: validator.ID}, use))
+}
+
+// runNode gives a disk its genesis key and the chain up to height, as its node would have stored it.
+func (n *testNetwork) runNode(index int, height uint64) {
+	n.useStore(index, func(opened *store.Store) error {
+		for _, block := range n.blocks[1 : height+1] {
+			require.NoError(n.t, errors.Join(opened.Log.CommitAccepted([]*chain.Block{block.Block}, block.Height), opened.History.Append(block)))
+			if n.genesis.Parameters.IsSnapshotHeight(block.Height) {
+				data := n.states[block.Height].Encode()
+				require.NoError(n.t, opened.SaveSnapshot(store.NewManifest(block.Height, block.ID, data), data))
+			}
+		}
+		return nil
+	})
+}
+
+func (n *testNetwork) addRecord(index int, kind chain.RecordKind, ballot uint32, block *chain.Block) {
+	n.useStore(index, func(opened *store.Store) error {
+		return opened.Log.Commit([]chain.Record{
+			{Kind: chain.BlockRecord, Height: block.Height, BlockID: block.ID, Block: block},
+			{Kind: kind, Height: block.Height, BlockID: block.ID, Ballot: ballot},
+		})
+	})
+}
+
+func (n *testNetwork) useDisk(name string, use func(*Disk) error) error {
+	return useDisk(testDirectory, store.Options{Files: n.files[name]}, n.genesis, use)
+}
+
+func (n *testNetwork) GetLockedBlock(_ context.Context, name string, id chain.Hash) (block *chain.Block, err error) {
+	err = n.useDisk(name, func(disk *Disk) error { block, err = disk.GetLockedBlock(id); return err })
+	return block, err
+}
+
+func (n *testNetwork) ComputeTip(_ context.Context, name string, extension []*chain.Block, recentHeight uint64) (tip Tip, err error) {
+	err = n.useDisk(name, func(disk *Disk) error { tip, err = disk.ComputeTip(n.accounts, extension, recentHeight); return err })
+	return tip, err
+}
+
+func (n *testNetwork) AcceptBlocks(_ context.Context, name string, blocks []*chain.Block) error {
+	return n.useDisk(name, func(disk *Disk) error { return disk.AcceptBlocks(blocks) })
+}
+
+func (n *testNetwork) buildPlan(force bool) (*Plan, error) {
+	var nodes []Node
+	for _, validator := range n.genesis.Validators {
+		require.NoError(n.t, n.useDisk(validator.Name, func(disk *Disk) error {
+			survey, err := disk.TakeSurvey()
+			survey.ReservedEpoch = n.hostReservedEpoch
+			nodes = append(nodes, Node{validator.Name, validator.Site, survey})
+			return err
+		}))
+	}
+	return BuildPlan(n.t.Context(), n, n.genesis.Parameters, nodes, n.reservedEpoch, force)
+}
+
+func (n *testNetwork) recoverChain(force bool) *Plan {
+	plan, err := n.buildPlan(force)
+	require.NoError(n.t, err)
+	for _, name := range plan.Survivors {
+		require.NoError(n.t, plan.Apply(n.t.Context(), n, name))
+	}
+	return plan
+}
+
+// restoreNode loads a disk into the real engine, and returns its state and the blocks that it executed.
+func (n *testNetwork) restoreNode(name string) (state *execution.State, executed []*chain.Block) {
+	require.NoError(n.t, n.useDisk(name, func(disk *Disk) (err error) {
+		if state = n.states[0].Clone(); disk.base.Height > 0 {
+			state, err = disk.decodeSnapshot()
+			require.NoError(n.t, err)
+		}
+		self := chain.Validator{ID: disk.store.GetIdentity(), Name: name, Site: "site0"}
+		restored := engine.New(engine.Config{Genesis: n.genesis, Self: self, Random: rand.New(rand.NewPCG(1, 1))}, state)
+		if disk.base.Height > 0 {
+			restored.ConfirmSnapshot(disk.base.Height, disk.base.ComputeHash())
+		}
+		err = disk.store.Log.Replay(func(record chain.Record) error {
+			output, err := restored.Restore(record)
+			if err != nil {
+				return err
+			}
+			for _, block := range output.Executed {
+				executed = append(executed, block.Block)
+			}
+			for _, snapshot := range output.Snapshots {
+				hash, _ := chain.HashSnapshot(snapshot.Encode())
+				restored.ConfirmSnapshot(snapshot.Height, hash)
+			}
+			return nil
+		})
+		state = restored.GetState()
+		return err
+	}))
+	return state, executed
+}
+
+// requireEpoch checks that the named nodes agree on a head, and are its roster.
+func (n *testNetwork) requireEpoch(epoch uint32, height uint64, names ...string) {
+	n.t.Helper()
+	first, _ := n.restoreNode(names[0])
+	for _, name := range names {
+		state, _ := n.restoreNode(name)
+		var members []string
+		for _, member := range state.Roster.ListMembers(height + 1) {
+			members = append(members, member.Name)
+		}
+		if state.Epoch != epoch || state.Height != height || state.BlockID != first.BlockID || !slices.Equal(members, names) {
+			n.t.Fatalf("%s has epoch %d, height %d and roster %v; expected %d, %d and %v", name, state.Epoch, state.Height, members, epoch, height, names)
+		}
+	}
+}
+
+func TestLongestChainIsExtendedByTheHighestLocks(t *testing.T) {
+	n := newTestNetwork(t, 16)
+	n.runNode(0, 12)
+	n.runNode(1, 13)
+	n.runNode(2, 8)
+	lockedRival := n.buildBlock(15, 2)
+	n.addRecord(0, chain.LockRecord, 5, n.buildBlock(13, 3)) // Below the longest chain's head.
+	n.addRecord(1, chain.LockRecord, 0, n.blocks[14].Block)
+	n.addRecord(1, chain.LockRecord, 1, n.blocks[15].Block)
+	n.addRecord(1, chain.LockRecord, 0, n.blocks[16].Block) // On the branch that loses.
+	n.addRecord(1, chain.VoteRecord, 9, n.buildBlock(15, 4))
+	n.addRecord(0, chain.VoteRecord, 6, n.blocks[13].Block) // A log holds the ancestors of each block.
+	n.addRecord(0, chain.VoteRecord, 0, n.blocks[14].Block)
+	n.addRecord(0, chain.LockRecord, 2, lockedRival)
+
+	plan := n.recoverChain(false)
+	if plan.Source != "n1" || plan.LockedBlockCount != 2 || plan.IntactCount != 3 || len(plan.Rejoining) != 4 {
+		t.Fatalf("plan is %+v", plan)
+	}
+	n.requireEpoch(1, 16, "n0", "n1", "n2")
+	if _, executed := n.restoreNode("n2"); executed[14].ID != lockedRival.ID {
+		t.Fatalf("height 15 has block %s, expected the highest lock %s", executed[14].ID, lockedRival.ID)
+	}
+	if plan := n.recoverChain(false); plan.StartsEpoch {
+		t.Fatalf("a repeated recovery started another epoch: %+v", plan)
+	}
+	n.requireEpoch(1, 16, "n0", "n1", "n2")
+}
+
+// The engine diverges unless the epoch's first block carries the right digest and snapshot hash.
+func TestEpochCanStartAtAnyHeight(t *testing.T) {
+	for height := uint64(1); height <= 29; height++ {
+		n := newTestNetwork(t, int(height)+1)
+		n.runNode(3, height)
+		n.addRecord(3, chain.LockRecord, 0, n.blocks[height+1].Block)
+		n.recoverChain(false)
+		n.requireEpoch(1, height+2, "n3")
+	}
+}
+
+func TestIntactQuorumStartsNoEpochUnlessForced(t *testing.T) {
+	n := newTestNetwork(t, 6)
+	for index := range 4 {
+		n.runNode(index, 5)
+	}
+	n.addRecord(0, chain.LockRecord, 0, n.blocks[6].Block)
+	n.recoverChain(false)
+	if state, _ := n.restoreNode("n0"); state.Epoch != 0 || state.Height != 5 {
+		t.Fatalf("n0 has epoch %d and height %d, expected no change", state.Epoch, state.Height)
+	}
+	n.recoverChain(true)
+	n.requireEpoch(1, 7, "n0", "n1", "n2", "n3")
+}
+
+func TestStaleAndForkedNodesAreLeftOut(t *testing.T) {
+	n := newTestNetwork(t, maxSurvivorLag+10)
+	n.runNode(0, maxSurvivorLag+10)
+	n.runNode(1, 9)
+	n.runNode(2, 10)
+	n.runNode(3, 20)
+	n.addRecord(3, chain.AcceptRecord, 0, n.buildBlock(21, 2))
+	plan := n.recoverChain(false)
+	if !slices.Equal(plan.Forked, []string{"n3"}) || plan.Rejoining[0] != "n1" {
+		t.Fatalf("plan is %+v, expected n3 forked and n1 rejoining", plan)
+	}
+	n.requireEpoch(1, maxSurvivorLag+11, "n0", "n2")
+}
+
+func TestHistoryReplacesALostLog(t *testing.T) {
+	n := newTestNetwork(t, 17)
+	n.runNode(0, 17)
+	entries, err := n.files["n0"].ListFiles(testDirectory + "/log")
+	require.NoError(n.t, errors.Join(err, n.files["n0"].Remove(testDirectory+"/log/"+entries[0].Name)))
+	n.recoverChain(false)
+	n.requireEpoch(1, 18, "n0")
+}
+
+func TestEpochOnAnUnreadableDiskIsSuperseded(t *testing.T) {
+	// With 5 disks, the second attempt finds a quorum of the old epoch.
+	for _, diskCount := range []int{3, 5} {
+		n := newTestNetwork(t, 5)
+		for index := range diskCount {
+			n.runNode(index, 5)
+		}
+		interrupted, err := n.buildPlan(true)
+		require.NoError(n.t, errors.Join(err, interrupted.Apply(t.Context(), n, "n0")))
+		n.reservedEpoch = interrupted.Epoch
+
+		unreadable := n.files["n0"]
+		n.files["n0"] = vfs.NewMemory()
+		survivors := n.recoverChain(false).Survivors
+		n.requireEpoch(2, 6, survivors...)
+
+		n.files["n0"], n.reservedEpoch = unreadable, 2
+		if plan := n.recoverChain(false); plan.StartsEpoch || !slices.Equal(plan.Forked, []string{"n0"}) {
+			t.Fatalf("plan is %+v after the disk returned, expected n0 forked and no new epoch", plan)
+		}
+	}
+}
+
+func TestEpochReservedOnlyOnHostsIsSuperseded(t *testing.T) {
+	n := newTestNetwork(t, 5)
+	for index := range 5 {
+		n.runNode(index, 5)
+	}
+	n.hostReservedEpoch = 1
+	n.requireEpoch(2, 6, n.recoverChain(false).Survivors...)
+}
+
+func TestWipedNetworkIsRefused(t *testing.T) {
+	if _, err := newTestNetwork(t, 0).buildPlan(false); !errors.Is(err, ErrNoSurvivors) {
+		t.Fatalf("error is %v, expected %v", err, ErrNoSurvivors)
+	}
+}
+
+func TestRecoveryFinishesAfterACrashAtEveryOperation(t *testing.T) {
+	for operationCount, hasCrashed := 0, true; hasCrashed; operationCount++ {
+		n, random := newTestNetwork(t, 13), rand.New(rand.NewPCG(uint64(operationCount), 0))
+		n.runNode(0, 9)
+		n.runNode(1, 12)
+		n.runNode(2, 11)
+		n.addRecord(1, chain.LockRecord, 0, n.blocks[13].Block)
+		plan, err := n.buildPlan(false)
+		require.NoError(n.t, err)
+		remaining := operationCount
+		for _, name := range plan.Survivors {
+			n.files[name].SetFault(func(vfs.Operation, string) error {
+				if remaining--; remaining < 0 {
+					return errors.New("injected crash")
+				}
+				return nil
+			})
+			hasCrashed = plan.Apply(t.Context(), n, name) != nil
+			n.files[name] = n.files[name].CutPower(random, 0.5)
+		}
+		n.recoverChain(false)
+		n.requireEpoch(1, 14, "n0", "n1", "n2")
+	}
+}

@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"rowena.example/snownet/internal/chain/wire"
+)
+
+const (
+	encodingVersion = 1
+
+	minAccountSize     = 2 // two one-byte varints
+	typicalAccountSize = 8 // only sizes the output buffer
+)
+
+// AppendEncoded appends the ledger's canonical encoding.
+func (l *Ledger) AppendEncoded(buffer []byte) []byte {
+	buffer = append(slices.Grow(buffer, l.accounts.length*typicalAccountSize), encodingVersion, 0, 0, 0, 0)
+	bodyOffset := len(buffer)
+	for index := range l.accounts.length {
+		account := l.accounts.getValue(index)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, account.balance), account.nextNonce)
+	}
+	var previous nonceRange
+	l.ranges.ranges.Scan(func(current nonceRange) bool {
+		if current.account != previous.account {
+			previous.last = 0
+		}
+		buffer = binary.AppendUvarint(buffer, uint64(current.account-previous.account))
+		buffer = binary.AppendUvarint(buffer, uint64(current.state))
+		buffer = binary.AppendUvarint(buffer, current.first-previous.last)
+		buffer = binary.AppendUvarint(buffer, current.last-current.first)
+		previous = current
+		return true
+	})
+	binary.BigEndian.PutUint32(buffer[bodyOffset-4:], uint32(len(buffer)-bodyOffset))
+	return buffer
+}
+
+// Read reads what AppendEncoded wrote for a ledger of accountCount accounts. If the input is
+// malformed, it records the error in reader and returns a ledger without accounts.
+func Read(reader *wire.Reader, accountCount int) *Ledger {
+	if version := reader.ReadUint8(); version != encodingVersion {
+		reader.Fail("ledger format version %d is not supported, expected %d", version, encodingVersion)
+	}
+	ledger, err := decodeBody(reader.ReadBytes(reader.ReadCount(1)), accountCount)
+	if err != nil {
+		reader.Fail("invalid ledger: %w", err)
+		return newEmptyLedger(0)
+	}
+	return ledger
+}
+
+func decodeBody(body []byte, accountCount int) (*Ledger, error) {
+	if accountCount > len(body)/minAccountSize {
+		return nil, fmt.Errorf("%d bytes are too few for %d accounts", len(body), accountCount)
+	}
+	ledger, varints := newEmptyLedger(accountCount), varintReader{data: body}
+	var supply, carry uint64
+	for index := range accountCount {
+		*ledger.accounts.getWritable(index) = account{balance: varints.readVarint(), nextNonce: varints.readVarint()}
+		if supply, carry = bits.Add64(supply, ledger.accounts.getValue(index).balance, 0); carry != 0 {
+			return nil, fmt.Errorf("the balances of accounts 0 to %d add up to more than 2^64-1", index)
+		}
+	}
+	if err := ledger.readRanges(&varints); varints.err == nil && err != nil {
+		return nil, err
+	}
+	return ledger, varints.err
+}
+
+// readRanges fills l.ranges from the rest of varints.
+func (l *Ledger) readRanges(varints *varintReader) error {
+	table := &l.ranges
+	var previous nonceRange
+	for len(varints.data) > 0 {
+		accountDelta, state := varints.readVarint(), varints.readVarint()
+		if accountDelta >= uint64(l.accounts.length)-uint64(previous.account) || state > uint64(NonceExpired) {
+			return fmt.Errorf("nonce range %d has an invalid account delta %d or state %d", table.ranges.Len(), accountDelta, state)
+		}
+		isLowest := accountDelta > 0 || table.ranges.Len() == 0
+		if isLowest {
+			previous.last = 0
+		}
+		current := nonceRange{account: previous.account + uint32(accountDelta), state: NonceState(state)}
+		current.first = previous.last + varints.readVarint()
+		current.last = current.first + varints.readVarint()
+		// A used nonce separates any two ranges, unless the second one is maxNonce itself.
+		isSeparate := current.first > previous.last && (current.first-previous.last > 1 || current.state == NonceUsed)
+		if !isLowest && !isSeparate || !l.isRangeValid(current) {
+			return fmt.Errorf("account %d cannot have nonces %d to %d in state %d", current.account, current.first, current.last, state)
+		}
+		table.ranges.Load(current)
+		if current.state == NonceUnused {
+			table.addToGapCount(current.account, 1)
+		}
+		if table.gapCounts.getCount(current.account) > table.maxAccountGaps || table.totalGapCount > table.maxTotalGaps {
+			return fmt.Errorf("account %d exceeds the cap of %d gaps, or of %d in all accounts", current.account, table.maxAccountGaps, table.maxTotalGaps)
+		}
+		previous = current
+	}
+	return nil
+}
+
+// isRangeValid reports whether candidate is consistent with its account's next nonce.
+func (l *Ledger) isRangeValid(candidate nonceRange) bool {
+	nextNonce := l.GetNextNonce(candidate.account)
+	switch {
+	case candidate.first > candidate.last, candidate.state == NonceExpired && candidate.first != 0:
+		return false
+	case candidate.state == NonceUsed:
+		return candidate.first == maxNonce && nextNonce == maxNonce
+	default:
+		// The highest used nonce follows every gap; a saturated next nonce may be that nonce itself.
+		return candidate.last < nextNonce && (candidate.last+1 < nextNonce || nextNonce == maxNonce)
+	}
+}
+
+// varintReader reads unsigned varints of minimal length. After an error it returns zeros.
+type varintReader struct {
+	data []byte
+	err  error
+}
+
+func (r *varintReader) readVarint() uint64 {
+	value, length := binary.Uvarint(r.data)
+	if length <= 0 || length > 1 && r.data[length-1] == 0 {
+		r.data, r.err = nil, errMalformedVarint
+		return 0
+	}
+	r.data = r.data[length:]
+	return value
+}
+
+var errMalformedVarint = errors.New("a varint is truncated, too large or not of minimal length")

@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
+)
+
+// MaxDatagramSize bounds a Datagram's payload, leaving 64 of 1,400 bytes to the transport.
+const MaxDatagramSize = 1336
+
+// Datagram is a payload for one peer's ReceiveDatagram. It may be lost, duplicated or reordered.
+type Datagram struct {
+	To      chain.ValidatorID
+	Payload []byte
+}
+
+// Message is a payload for one peer's ReceiveMessage: Prefix, then Block.Bytes(). It may be lost.
+// One without a Block is empty, and only opens the stream that later ones will need.
+type Message struct {
+	To     chain.ValidatorID
+	Prefix []byte
+	Block  *chain.Block
+}
+
+// Output is the work that one Step asks of its driver. Its slices and the datagram payloads are
+// valid until the next call of an Engine method that takes the time. The values that the other
+// slices point to are immutable.
+type Output struct {
+	Datagrams []Datagram
+	Messages  []Message
+	// Verify lists blocks whose signatures the driver checks and reports with ConfirmVerified.
+	Verify []*chain.Block
+	// Records are appended to the log. Once they and all earlier ones are synced, the driver calls
+	// ConfirmSynced(Batch). It may sync several batches together and confirm only the last.
+	Records []chain.Record
+	Batch   uint64
+	// Executed lists the blocks that became durably accepted, in order. Clients may now hear of them.
+	Executed []chain.ExecutedBlock
+	// Snapshots are private copies of the state. The driver encodes each one in the background,
+	// reports its hash with ConfirmSnapshot, and stores it.
+	Snapshots []*execution.State
+	// Decided lists the transfers submitted here whose nonce was used or expired by Executed.
+	Decided []Decision
+	// Stages lists durations for the driver's metrics.
+	Stages []StageTime
+	// Deadline is the latest time for the next Step.
+	Deadline time.Duration
+}
+
+// Decision is the final answer for a transfer submitted to this node.
+type Decision struct {
+	Payment chain.Payment
+	// Use is the winner of the nonce. For an expired nonce, Use.Payment is Payment and Use.Outcome
+	// is chain.NonceExpired.
+	Use chain.NonceUse
+}
+
+// Stage names one step of a transfer's path.
+type Stage string
+
+// The first and last stage are timed for each transfer at its entry node, the others for each block.
+const (
+	StagePropose Stage = "submit_to_block"
+	StageVerify  Stage = "block_to_verified"
+	StageLock    Stage = "verified_to_locked"
+	StageDecide  Stage = "locked_to_decided"
+	StageSync    Stage = "decided_to_durable"
+	StageTotal   Stage = "submit_to_durable"
+)
+
+// StageTime is one measurement of a Stage.
+type StageTime struct {
+	Stage    Stage
+	Duration time.Duration
+}
+
+// Health is a node's verdict on itself.
+type Health string
+
+// A node is ready for clients only while it is Serving.
+const (
+	Serving    Health = "serving"
+	Lagging    Health = "lagging"
+	CatchingUp Health = "catching_up"
+	Stalled    Health = "stalled"
+	Draining   Health = "draining"
+	Diverged   Health = "diverged"
+)
+
+// Status is the engine's state as its driver and operators see it.
+type Status struct {
+	Health Health
+	Reason string
+	// ServesReads is false until the node has caught up. Reads and submissions are refused meanwhile.
+	ServesReads bool
+	// Member reports whether the node is in the roster of the next height.
+	Member bool
+	// Voting reports whether the node is a member and casts votes.
+	Voting bool
+	// NeedsSync asks the driver to fetch accepted blocks for ImportAccepted, or a newer snapshot.
+	NeedsSync bool
+	// NeedsNewKey reports that peers remember votes which the log lacks. The driver must replace
+	// the ValidatorID and start a new Engine.
+	NeedsNewKey bool
+	// CanExit reports that a BeginDrain or BeginShutdown has finished.
+	CanExit bool
+
+	// DurableHeight is the height that clients may hear of. DecidedHeight may be ahead of it.
+	DurableHeight, DecidedHeight uint64
+	// NetworkHeight is the greatest accepted height that a peer has reported.
+	NetworkHeight uint64
+	// Lag is how long ago a peer first reported a height that is not yet durable here.
+	Lag time.Duration
+
+	RosterSize, LiveCount int
+	// Proposer, Backup and Collectors are node names, as this node sees the roles now.
+	Proposer, Backup string
+	Collectors       []string
+
+	PendingTransfers, PooledTransfers, UndecidedBlocks, OpenRounds int
+	Counters                                                       Counters
+}
+
+// Counters only grow during an Engine's life.
+type Counters struct {
+	Queries, Rounds, RoundTimeouts     uint64
+	ProposedBlocks, AbandonedBlocks    uint64
+	InvalidBlocks, DroppedBlocks       uint64
+	FetchRequests, LaterBallots        uint64
+	ResentTransfers, DroppedTransfers  uint64
+	RefusedTransfers, MalformedPackets uint64
+	// RivalConflicts counts nonces that an abandoned block gave to another payment than the
+	// accepted block of its height did.
+	RivalConflicts uint64
+}

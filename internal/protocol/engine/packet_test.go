@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+func TestAnswerKeepsTheLowestHeightsThatFit(t *testing.T) {
+	var sent answer
+	for i := range 64 {
+		choice := snow.Choice{Ballot: uint32(i), Child: chain.Hash{1, byte(i)}}
+		sent.stances = append(sent.stances, snow.Stance{Preferred: chain.Hash{2, byte(i)}, Vote: choice, Lock: choice, HighestLock: choice})
+	}
+	encoded := sent.appendEncoded(nil)
+	reader := wire.NewReader(encoded)
+	received := readAnswer(&reader, nil)
+	if err := reader.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	if count := len(received.stances); count == 0 || packetHeaderSize+len(encoded) > MaxDatagramSize || !slices.Equal(received.stances, sent.stances[:count]) {
+		t.Errorf("%d bytes hold %d stances, expected a nonempty prefix of those sent, within one datagram", len(encoded), count)
+	}
+}
+
+func TestMalformedInputIsCountedAndDropped(t *testing.T) {
+	s := newScript(t)
+	unknownAccount := chain.AppendTransfers([]byte{wireVersion, byte(poolPacket), 0, 0, 0, 0}, []chain.Transfer{{Payment: chain.Payment{From: 1}}})
+	payloads := [][]byte{{wireVersion}, {wireVersion + 1, byte(fetchPacket)}, {wireVersion, 99, 0, 0, 0, 0}, {wireVersion, byte(queryPacket), 0, 0, 0, 0, 1}, unknownAccount}
+	for _, payload := range payloads {
+		s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, payload)
+		s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, payload)
+	}
+	// An empty datagram is malformed, but an empty message only opens a stream.
+	s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, nil)
+	s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, nil)
+	expectedCount := 2*len(payloads) + 1
+	if status := s.engine.GetStatus(s.now); int(status.Counters.MalformedPackets) != expectedCount || status.PooledTransfers != 0 {
+		t.Errorf("counted %d malformed inputs and pooled %d transfers, expected %d and 0", status.Counters.MalformedPackets, status.PooledTransfers, expectedCount)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	for kind := queryPacket; kind <= changePacket; kind++ {
+		f.Add(append([]byte{wireVersion, byte(kind)}, make([]byte, 100)...))
+	}
+	f.Add(append([]byte{wireVersion, 1, 0, 0, 255, 255}, chain.NewBlock(chain.Header{Height: 2}, nil, nil).Bytes()...))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		s := newScript(t)
+		s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, payload)
+		s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, payload)
+		output := s.engine.Step(s.now)
+		for _, datagram := range output.Datagrams {
+			if len(datagram.Payload) > MaxDatagramSize {
+				t.Errorf("sent a datagram of %d bytes", len(datagram.Payload))
+			}
+		}
+		if len(output.Executed) > 0 {
+			t.Error("one packet executed a block")
+		}
+	})
+}
+
+func TestAnswerHoldsNoMoreHeightsThanTheErrorBoundAssumes(t *testing.T) {
+	shortest := answer{stances: make([]snow.Stance, 2*snow.MaxAnswerHeights)}
+	reader := wire.NewReader(shortest.appendEncoded(nil))
+	if count := len(readAnswer(&reader, nil).stances); count > snow.MaxAnswerHeights {
+		t.Errorf("an answer holds %d heights, expected at most %d", count, snow.MaxAnswerHeights)
+	}
+}

@@ -1,0 +1,143 @@
+// Package liveness is one node's view of which validators are answering and able to vote.
+//
+// Each validator advances its own 16-bit heartbeat counter, and every poll packet carries a
+// segment of its sender's table:
+//
+//	firstSlot(2) counter(2)...
+//
+// A validator is suspected once its counter stops advancing here. The table affects speed only:
+// a wrong suspicion never makes a quorum smaller. It is not safe for concurrent use.
+package liveness
+
+import (
+	"encoding/binary"
+	"time"
+
+	"rowena.example/snownet/internal/chain/roster"
+)
+
+const (
+	// Interval is how often a validator calls Beat and Refresh while it has work.
+	Interval = 50 * time.Millisecond
+
+	// A counter must stand still for at least MinTimeout, and for as long as it took this node to
+	// send enough queries to expect news of it, but never longer than MaxTimeout. So detection is
+	// fast under load, and an idle network, which gossips slowly, raises no false suspicions.
+	MinTimeout = 350 * time.Millisecond
+	MaxTimeout = 2 * time.Second
+	// queriesPerSegment is that number of queries for each segment of the table.
+	queriesPerSegment = 30
+	// typicalSegmentSlots is the number of counters that fit in an answer under load.
+	typicalSegmentSlots = 500
+
+	// A counter that advanced within freshAge is fresh, and one that did not within staleAge is stale.
+	freshAge, staleAge = 2 * Interval, 4 * Interval
+
+	counterSize = 2
+	// unknown is the counter of a validator that has not been heard of. Beat skips it.
+	unknown = 0
+)
+
+// queryMark says how many queries had closed at one Refresh.
+type queryMark struct {
+	at         time.Duration
+	queryCount uint64
+}
+
+// Table holds a heartbeat counter for each roster slot.
+type Table struct {
+	counters   []byte // Big-endian, so that a segment is one copy.
+	advancedAt []time.Duration
+	// A slot that has not advanced since cutoff is suspected.
+	cutoff   time.Duration
+	marks    []queryMark // Oldest first, at most MaxTimeout old.
+	nextSlot int
+}
+
+// ResetSlot gives slot to a new validator, which is trusted until it times out.
+func (t *Table) ResetSlot(now time.Duration, slot roster.Slot) {
+	for len(t.advancedAt) <= int(slot) {
+		t.counters, t.advancedAt = append(t.counters, 0, 0), append(t.advancedAt, now)
+	}
+	t.setCounter(now, int(slot), unknown)
+}
+
+func (t *Table) getCounter(slot int) uint16 {
+	return binary.BigEndian.Uint16(t.counters[slot*counterSize:])
+}
+
+func (t *Table) setCounter(now time.Duration, slot int, counter uint16) {
+	binary.BigEndian.PutUint16(t.counters[slot*counterSize:], counter)
+	t.advancedAt[slot] = now
+}
+
+// Beat advances the node's own counter. After a restart, Merge brings back the value it had reached.
+func (t *Table) Beat(now time.Duration, slot roster.Slot) {
+	t.setCounter(now, int(slot), max(t.getCounter(int(slot))+1, unknown+1))
+}
+
+// AppendSegment appends the next counters in rotation, in at most maxSize bytes.
+func (t *Table) AppendSegment(buffer []byte, maxSize int) []byte {
+	slotCount := len(t.advancedAt)
+	count := min(slotCount, (maxSize-2)/counterSize)
+	if count == slotCount {
+		t.nextSlot = 0
+	}
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(t.nextSlot))
+	beforeWrap := min(count, slotCount-t.nextSlot)
+	buffer = append(buffer, t.counters[t.nextSlot*counterSize:][:beforeWrap*counterSize]...)
+	t.nextSlot = (t.nextSlot + beforeWrap) % slotCount
+	return buffer
+}
+
+// Merge takes every newer counter from a peer's segment. It ignores slots that the table lacks.
+func (t *Table) Merge(now time.Duration, segment []byte) {
+	if len(segment) < 2 {
+		return
+	}
+	slot := int(binary.BigEndian.Uint16(segment))
+	for segment = segment[2:]; len(segment) >= counterSize && slot < len(t.advancedAt); segment, slot = segment[counterSize:], slot+1 {
+		theirs, ours := binary.BigEndian.Uint16(segment), t.getCounter(slot)
+		if theirs != unknown && (int16(theirs-ours) > 0 || ours == unknown) {
+			t.setCounter(now, slot, theirs)
+		}
+	}
+}
+
+// Refresh updates the suspicions, given how many of the node's queries have been answered or have
+// timed out so far. The node and its peers send burstSize queries at a time, and in between gossip
+// stands still, so a counter is given more than two bursts to advance.
+func (t *Table) Refresh(now time.Duration, queryCount uint64, burstSize int) {
+	t.marks = append(t.marks, queryMark{now, queryCount})
+	for t.marks[0].at < now-MaxTimeout {
+		t.marks = t.marks[1:]
+	}
+	slotCount := len(t.advancedAt)
+	requiredQueries := uint64(min(3*slotCount, max(queriesPerSegment*max(4, slotCount/typicalSegmentSlots), 2*burstSize+1)))
+	t.cutoff = max(t.cutoff, now-MaxTimeout)
+	for _, mark := range t.marks {
+		if mark.at <= now-MinTimeout && queryCount-mark.queryCount >= requiredQueries {
+			t.cutoff = max(t.cutoff, mark.at)
+		}
+	}
+}
+
+// SuspectStale applies a shorter timeout, for a caller who knows that many peers are silent. It does
+// so only while two thirds of the counters are fresh, which shows that gossip is reaching this node.
+func (t *Table) SuspectStale(now time.Duration) {
+	freshCount := 0
+	for _, advancedAt := range t.advancedAt {
+		if now-advancedAt <= freshAge {
+			freshCount++
+		}
+	}
+	if 3*freshCount >= 2*len(t.advancedAt) {
+		t.cutoff = max(t.cutoff, now-staleAge)
+	}
+}
+
+// IsLive reports whether the validator in slot is not suspected.
+func (t *Table) IsLive(slot roster.Slot) bool { return t.advancedAt[slot] >= t.cutoff }
+
+// GetLastAdvance returns when the counter in slot last advanced here.
+func (t *Table) GetLastAdvance(slot roster.Slot) time.Duration { return t.advancedAt[slot] }

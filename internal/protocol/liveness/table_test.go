@@ -1,0 +1,83 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"rowena.example/snownet/internal/chain/roster"
+)
+
+func newTable(slotCount roster.Slot) *Table {
+	table := &Table{}
+	for slot := range slotCount {
+		table.ResetSlot(0, slot)
+	}
+	return table
+}
+
+// measureDetection lets slot 1 beat for a second, and returns how long after that it is suspected.
+func measureDetection(t *testing.T, queriesPerTick uint64) time.Duration {
+	t.Helper()
+	observer, origin := newTable(100), newTable(100)
+	for tick := range uint64(200) {
+		now := time.Duration(tick) * Interval
+		if now <= time.Second {
+			origin.Beat(now, 1)
+		}
+		observer.Merge(now, origin.AppendSegment(nil, 1000))
+		if observer.Refresh(now, tick*queriesPerTick, 20); !observer.IsLive(1) {
+			return now - time.Second
+		}
+	}
+	t.Fatal("the silent slot was never suspected")
+	return 0
+}
+
+func TestTimeoutFollowsTheQueryRate(t *testing.T) {
+	if busy, idle := measureDetection(t, 20), measureDetection(t, 1); busy != MinTimeout+Interval || idle != MaxTimeout+Interval {
+		t.Errorf("suspected after %s when busy and %s when idle, expected one interval past %s and %s", busy, idle, MinTimeout, MaxTimeout)
+	}
+}
+
+func TestSegmentsCoverTheTableAndCountersWrap(t *testing.T) {
+	const slotCount = 7
+	observer, origin := newTable(slotCount), newTable(slotCount)
+	for now := time.Duration(1); now < 70_000; now++ {
+		for slot := range roster.Slot(slotCount) {
+			origin.Beat(now, slot)
+		}
+		for range 3 {
+			observer.Merge(now, origin.AppendSegment(nil, 2+3*counterSize))
+		}
+		for slot := range roster.Slot(slotCount) {
+			if observer.GetLastAdvance(slot) != now {
+				t.Fatalf("slot %d did not advance at beat %d", slot, now)
+			}
+		}
+	}
+}
+
+func TestRestartedNodeResumesItsCounter(t *testing.T) {
+	peer, restarted := newTable(2), newTable(2)
+	for range 500 {
+		peer.Beat(0, 1)
+	}
+	restarted.Merge(1, peer.AppendSegment(nil, 100))
+	restarted.Beat(2, 1)
+	if peer.Merge(3, restarted.AppendSegment(nil, 100)); peer.GetLastAdvance(1) != 3 {
+		t.Error("the peer ignored the first beat after the restart")
+	}
+}
+
+func TestStaleCountersAreSuspectedOnlyWhileMostAreFresh(t *testing.T) {
+	const slotCount, now = 9, staleAge + Interval
+	for freshCount, expectsSuspect := range map[roster.Slot]bool{5: false, 6: true} {
+		table := newTable(slotCount)
+		for slot := range freshCount {
+			table.Beat(now-freshAge, slot)
+		}
+		if table.SuspectStale(now); !table.IsLive(0) || table.IsLive(slotCount-1) == expectsSuspect {
+			t.Errorf("with %d of %d counters fresh, a fresh slot is live: %t, and a stale one: %t", freshCount, slotCount, table.IsLive(0), table.IsLive(slotCount-1))
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package proposer
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+)
+
+func TestLiveValidatorsAgreeOnRolesAndHaveDistinctRanks(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		genesis := &chain.Genesis{Parameters: chain.DefaultParameters()}
+		genesis.Parameters.Proposers = rapid.IntRange(1, 3).Draw(t, "proposers")
+		for i := range rapid.IntRange(6, 60).Draw(t, "nodes") {
+			genesis.Validators = append(genesis.Validators, chain.Validator{ID: chain.ValidatorID(i + 1), Name: fmt.Sprint("n", i), Site: fmt.Sprint("site", i%3)})
+		}
+		members, height := roster.New(32, genesis.Validators, 1), rapid.Uint64Range(1, 1e6).Draw(t, "height")
+		suspect := roster.Slot(rapid.IntRange(0, 5).Draw(t, "suspect"))
+
+		rankCounts, proposerSites := map[int]int{}, map[string]bool{}
+		for slot, self := range genesis.Validators {
+			roles := AssignRoles(genesis, members, height, self, func(other roster.Slot) bool { return other != suspect })
+			if rankCounts[roles.Rank]++; roles.Rank == 0 {
+				proposerSites[self.Site] = true
+			}
+			if (roles.Rank < 0) != (roster.Slot(slot) == suspect) || len(roles.Collectors) == 0 {
+				t.Fatalf("%s has rank %d and %d collectors", self.Name, roles.Rank, len(roles.Collectors))
+			}
+			for _, collector := range roles.Collectors {
+				if collector == suspect || members.GetMember(collector).Site != self.Site {
+					t.Fatalf("%s was given collector %d", self.Name, collector)
+				}
+			}
+		}
+		if count := genesis.Parameters.Proposers; rankCounts[0] != count || len(proposerSites) != count || len(rankCounts) != len(genesis.Validators)-count+1 {
+			t.Fatalf("rank counts are %v in %d proposer sites, expected %d proposers in as many sites and unique backups", rankCounts, len(proposerSites), count)
+		}
+	})
+}
+
+func TestNewSlotKeepsTheOrderOfTheOthers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		slotCount := rapid.IntRange(3, 2000).Filter(func(count int) bool { return count&(count-1) != 0 }).Draw(t, "slots")
+		term := rapid.Uint64().Draw(t, "term")
+		before, after := maps.Collect(rankSlots(chain.Hash{}, term, slotCount)), maps.Collect(rankSlots(chain.Hash{}, term, slotCount+1))
+		maps.DeleteFunc(after, func(_ uint32, slot roster.Slot) bool { return int(slot) == slotCount })
+		if len(before) != slotCount || !maps.Equal(before, after) {
+			t.Fatalf("the order of %d slots changed from %v to %v", slotCount, before, after)
+		}
+	})
+}

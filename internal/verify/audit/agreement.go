@@ -1,0 +1,207 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+const (
+	accountPageSize = 100_000
+	// The whole account table is read from as many nodes as both limits allow, and at least one.
+	maxTableBalances = 3_000_000
+	maxTableNodes    = 32
+	// comparisonTimeout is how long the last comparison waits for nodes that should answer.
+	comparisonTimeout = 10 * time.Second
+	comparisonRetry   = 500 * time.Millisecond
+)
+
+// compareNodes extends the reference chain to every node's latest status and read, and compares
+// both with it. A block's ID covers its ancestors, so one ID proves that a whole chain is a prefix.
+func (a *auditor) compareNodes(ctx context.Context) {
+	nodes := a.listNodes()
+	views := make(map[*auditedNode]nodeView, len(nodes))
+	for _, node := range nodes {
+		views[node] = node.getView()
+	}
+	slices.SortStableFunc(nodes, func(x, y *auditedNode) int {
+		return cmp.Compare(views[x].account.AcceptedHeight, views[y].account.AcceptedHeight)
+	})
+	for _, node := range nodes {
+		if view := views[node]; view.readUnixMs > node.checkedReadUnixMs && !node.forked {
+			node.checkedReadUnixMs = view.readUnixMs
+			a.extendReference(ctx, view.account.AcceptedHeight)
+			a.reference.checkBalance(node.Name, view.account.Index, view.account.AcceptedHeight, view.account.Balance)
+		}
+	}
+	a.extendReference(ctx, a.getHighestHeight())
+	statusByBlock := map[string]client.Status{}
+	for _, node := range nodes {
+		view := views[node]
+		if view.statusError != nil {
+			node.uncomparedReason = view.statusError.Error()
+		}
+		if view.statusUnixMs == 0 || node.forked {
+			continue
+		}
+		status := view.status
+		if status.Health == client.HealthDiverged {
+			node.forked = true
+			a.findings.recordViolation(agreement, "%s reports that it has diverged at height %d: %s", node.Name, status.AcceptedHeight, status.Reason)
+		}
+		if status.AcceptedBlockID == "" {
+			node.uncomparedReason = "its status names no block: " + status.Reason
+			continue
+		}
+		a.compareBlockID(node, status.AcceptedHeight, status.AcceptedBlockID)
+		if other, ok := statusByBlock[status.AcceptedBlockID]; !ok {
+			statusByBlock[status.AcceptedBlockID] = status
+		} else if other.Digest != status.Digest {
+			a.findings.recordViolation(agreement, "%s and %s have different execution digests at height %d", other.Name, node.Name, status.AcceptedHeight)
+		}
+	}
+}
+
+// compareBlockID compares the last block of a node's chain with the reference chain.
+func (a *auditor) compareBlockID(node *auditedNode, height uint64, id string) {
+	if height > a.reference.height && node.aheadHeight <= a.reference.height {
+		node.aheadHeight, node.aheadReferenceHeight = height, a.reference.height
+	}
+	expectedID, ok := a.reference.getBlockID(height)
+	switch {
+	case !ok:
+		node.uncomparedReason = fmt.Sprintf("its last block is at height %d, and heights %d to %d could be read", height, a.reference.linkedFrom, a.reference.height)
+	case id != expectedID:
+		node.forked = true
+		a.findings.recordViolation(agreement, "%s has forked: its block at height %d is %.16s, expected %.16s", node.Name, height, id, expectedID)
+	default:
+		node.compared = true
+	}
+}
+
+// compareStoredChains compares the data directories of the nodes that serve no reads. Such a node
+// may be stopped or paused, or may refuse to serve because its chain is a fork.
+func (a *auditor) compareStoredChains(ctx context.Context) {
+	nodes := slices.DeleteFunc(a.listNodes(), func(node *auditedNode) bool {
+		view := node.getView()
+		return node.forked || node.compared && view.isAnswering() && view.readUnixMs >= view.statusUnixMs
+	})
+	runConcurrently(nodes, func(node *auditedNode) {
+		ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
+		defer cancel()
+		if head, err := a.network.ReadStoredHead(ctx, node.Node); err == nil && head.Height > 0 {
+			a.compareBlockID(node, head.Height, head.ID.String())
+		}
+	})
+}
+
+// compareAllChains is the last comparison. It retries while a node that should be up is uncompared,
+// or while any node is ahead of the serving nodes.
+func (a *auditor) compareAllChains(ctx context.Context) error {
+	for deadline := time.Now().Add(a.comparisonTimeout); ; {
+		if err := a.pollAllNodes(ctx); err != nil {
+			return err
+		}
+		a.compareNodes(ctx)
+		a.compareStoredChains(ctx)
+		events, err := a.network.ReadEvents()
+		if err != nil {
+			return err
+		}
+		downNodes := listDownNodes(events)
+		missing := slices.DeleteFunc(a.listNodes(), func(node *auditedNode) bool {
+			isAhead := node.aheadHeight > a.reference.height && len(a.listServingNodes()) > 0
+			return node.forked || !isAhead && (node.compared || downNodes[node.Name])
+		})
+		if len(missing) == 0 || time.Now().After(deadline) || !clock.Sleep(ctx, comparisonRetry) {
+			for _, node := range missing {
+				a.reportUncomparedNode(node)
+			}
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// reportUncomparedNode records why a node's chain is not known to be a prefix. A node that stayed
+// ahead of the serving nodes while those accepted new blocks is on another chain.
+func (a *auditor) reportUncomparedNode(node *auditedNode) {
+	if node.aheadHeight > a.reference.height && a.reference.height > node.aheadReferenceHeight && a.hasCurrentReference() {
+		node.forked = true
+		a.findings.recordViolation(agreement, "%s has forked: it had accepted height %d before the serving nodes accepted their heights %d to %d",
+			node.Name, node.aheadHeight, node.aheadReferenceHeight+1, a.reference.height)
+		return
+	}
+	a.findings.recordMissingEvidence(agreement, "the chain of %s: %s", node.Name, node.uncomparedReason)
+}
+
+// checkAccountTables compares every balance, and the supply, on some of the serving nodes.
+func (a *auditor) checkAccountTables(ctx context.Context) {
+	remaining := max(1, min(maxTableNodes, maxTableBalances/a.genesis.AccountCount))
+	for _, node := range a.listServingNodes() {
+		if remaining > 0 && !node.forked && a.checkAccountTable(ctx, node) == nil {
+			remaining--
+		}
+	}
+	if err := a.reference.model.checkSupply(); err != nil {
+		a.findings.recordViolation(agreement, "at height %d %v", a.reference.replayedHeight, err)
+	}
+}
+
+func (a *auditor) checkAccountTable(ctx context.Context, node *auditedNode) error {
+	for from := 0; from < a.genesis.AccountCount; from += accountPageSize {
+		requestContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
+		page, err := node.api.WithMinHeight(a.reference.height).ListAccounts(requestContext, uint32(from), accountPageSize)
+		cancel()
+		if err != nil {
+			return err
+		}
+		node.updateView(func(view *nodeView) { view.height = max(view.height, page.AcceptedHeight) })
+		a.extendReference(ctx, page.AcceptedHeight)
+		if expectedCount := min(accountPageSize, a.genesis.AccountCount-from); len(page.Balances) != expectedCount {
+			a.findings.recordViolation(agreement, "%s lists %d accounts from index %d, expected %d", node.Name, len(page.Balances), from, expectedCount)
+			return nil
+		}
+		for offset, text := range page.Balances {
+			balance, err := strconv.ParseUint(text, 10, 64)
+			if err != nil {
+				a.findings.recordViolation(agreement, "%s reports a balance of %q for account %d", node.Name, text, from+offset)
+				return nil
+			}
+			a.reference.checkBalance(node.Name, uint32(from+offset), page.AcceptedHeight, balance)
+		}
+	}
+	return nil
+}
+
+// summarizeAgreement records the detail of P2, and returns the coverage of nodes and heights.
+func (a *auditor) summarizeAgreement() Coverage {
+	reference := a.reference
+	coverage := Coverage{
+		FromHeight: min(reference.linkedFrom, reference.height), ToHeight: reference.height, ReplayedFromHeight: reference.replayedFrom,
+		TransferCount: reference.transferCount, BalanceCount: reference.balanceCount, UncomparedNodes: map[string]string{},
+	}
+	coverage.ComparedNodeCount = a.departedCount
+	for _, node := range a.listNodes() {
+		if node.compared || node.forked {
+			coverage.ComparedNodeCount++
+		} else {
+			coverage.UncomparedNodes[node.Name] = node.uncomparedReason
+		}
+	}
+	coverage.NodeCount = coverage.ComparedNodeCount + len(coverage.UncomparedNodes)
+	switch highest := a.getHighestHeight(); {
+	case coverage.ComparedNodeCount == 0:
+		a.findings.recordMissingEvidence(agreement, "no node answers: run 'snownet up', then audit again")
+	case reference.height == 0 && highest > 0:
+		a.findings.recordMissingEvidence(agreement, "no node serves its blocks: %v", a.lastDownloadError)
+	}
+	a.findings.recordDetail(agreement, true, "%d of %d nodes over heights %d to %d; %d transfers replayed, every one from height %d; %d balances compared",
+		coverage.ComparedNodeCount, coverage.NodeCount, coverage.FromHeight, coverage.ToHeight, coverage.TransferCount, coverage.ReplayedFromHeight, coverage.BalanceCount)
+	return coverage
+}

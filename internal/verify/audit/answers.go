@@ -1,0 +1,129 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/results"
+)
+
+// errEndOfAnswers stops a scan at the rows that were appended after the file was first read.
+var errEndOfAnswers = errors.New("end of the rows first read")
+
+// answer is a row of the results file, or the result of one of the audit's own probe transfers.
+type answer struct {
+	results.Row
+	isProbe bool
+}
+
+// answerLog is what clients sent and got back. It holds only a summary in memory, and scans its
+// sources again for each check.
+type answerLog struct {
+	path   string
+	probes *spool[results.Row]
+
+	rowCount     uint64
+	lowestHeight uint64 // 0 if no row has a height
+	hasTimes     bool
+	// endUnixMs is when the client stopped waiting for the pending rows.
+	endUnixMs int64
+	// The conflicts in a file that has no kind column. They grow with the number of conflicts.
+	contestedNonces   map[chain.NonceKey]bool
+	overdrawnAccounts map[uint32]bool
+}
+
+// readAnswerLog summarizes the results file at path, which may be "". After an error the log holds
+// the probes and the rows before the error. A file in which every ID has another genesis hash is an
+// error, and contributes no rows.
+func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Row]) (*answerLog, error) {
+	log := &answerLog{path: path, probes: probes, contestedNonces: map[chain.NonceKey]bool{}, overdrawnAccounts: map[uint32]bool{}}
+	if path == "" {
+		return log, nil
+	}
+	if info, err := os.Stat(path); err == nil {
+		log.endUnixMs = info.ModTime().UnixMilli()
+	}
+	pendingPayments := map[chain.NonceKey]chain.Payment{}
+	isOtherNetwork := true
+	err := results.ScanFile(path, func(row results.Row) error {
+		log.rowCount++
+		if isOtherNetwork {
+			_, isSameNetwork, err := chain.ParseID(row.ID, genesisHash)
+			isOtherNetwork = err == nil && !isSameNetwork
+		}
+		log.hasTimes = log.hasTimes || row.SentUnixMilli != 0
+		if row.Height != 0 {
+			log.lowestHeight = min(cmp.Or(log.lowestHeight, row.Height), row.Height)
+		}
+		switch key := row.NonceKey(); {
+		case row.Kind != "":
+		case row.Status == results.Rejected && row.Reason == client.ReasonInsufficientFunds:
+			log.overdrawnAccounts[row.From] = true
+		case row.Status == results.Rejected:
+			log.contestedNonces[key] = true
+		case row.Status == results.Pending:
+			if other, ok := pendingPayments[key]; ok && other != row.Payment {
+				log.contestedNonces[key] = true
+			}
+			pendingPayments[key] = row.Payment
+		}
+		return nil
+	})
+	if isOtherNetwork && log.rowCount > 0 {
+		return &answerLog{path: path, probes: probes}, fmt.Errorf("%s is from another network, since no ID in it has this genesis hash: pass that network's --dir, or replay again", path)
+	}
+	return log, err
+}
+
+// scanAnswers visits the summarized rows of the file, and then the probes.
+func (l *answerLog) scanAnswers(visit func(answer)) error {
+	if remaining := l.rowCount; remaining > 0 {
+		err := results.ScanFile(l.path, func(row results.Row) error {
+			visit(answer{Row: row})
+			if remaining--; remaining == 0 {
+				return errEndOfAnswers
+			}
+			return nil
+		})
+		if !errors.Is(err, errEndOfAnswers) {
+			return cmp.Or(err, fmt.Errorf("%s was truncated during the audit", l.path))
+		}
+	}
+	return l.probes.scanValues(func(row results.Row) { visit(answer{Row: row, isProbe: true}) })
+}
+
+// isConflictFree reports whether P3 covers the transfer. A rejection is checked against the chain,
+// where it always has a cause, so a rejected transfer had a conflict whatever its kind says.
+func (l *answerLog) isConflictFree(answer answer) bool {
+	switch {
+	case answer.Status != results.Accepted && answer.Status != results.Pending:
+		return false
+	case answer.Kind != "":
+		return answer.Kind == results.KindFree
+	}
+	return !l.contestedNonces[answer.NonceKey()] && !l.overdrawnAccounts[answer.From]
+}
+
+func (a answer) isFinal() bool { return a.Status == results.Accepted || a.Status == results.Rejected }
+
+// formatLabel identifies the answer in a message.
+func (a answer) formatLabel() string {
+	source := "row"
+	if a.isProbe {
+		source = "probe"
+	}
+	return fmt.Sprintf("%s %d (%s)", source, a.Index, formatPayment(a.Payment))
+}
+
+// getClockMargin returns how much later than recorded the answer may have arrived by the audit's
+// clock, in milliseconds. A results file may have been timed on other hosts.
+func (a answer) getClockMargin() int64 {
+	if a.isProbe {
+		return 0
+	}
+	return 100
+}

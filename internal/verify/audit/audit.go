@@ -1,0 +1,211 @@
+// Package audit checks a network against its five promises, from the outside.
+//
+// It shares no logic with the validator. Its evidence is what clients sent and got back, the nodes'
+// HTTP answers, the last block in the data directory of a node that does not serve, and the faults
+// in events.jsonl. It reads one reference chain, replays that in its own model ledger, and compares
+// everything else with it:
+//
+//	P1  durability.go  every final answer is in the chain, at its height, and does not change
+//	P2  agreement.go   every node's chain is a prefix of the reference, and its outcomes are right
+//	P3  latency.go     conflict-free transfers take at most 2 s while 80% are up and connected
+//	P4  partition.go   a side without a quorum accepts nothing new, and resumes after healing
+//	P5  freshness.go   a read covers everything acknowledged before its node started
+//
+// Where the time of a fault or the size of the roster is uncertain, the audit exempts the evidence
+// instead of reporting a violation. Evidence that grows with time is kept in temporary files.
+// docs/audit.md describes each check and its limits.
+package audit
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/payments/keys"
+)
+
+// Options selects the evidence of an audit. The zero value compares and replays the chains.
+type Options struct {
+	// ResultsFile is a file that a replay wrote. With Follow it is read after Stop is closed.
+	ResultsFile string
+	// ReplayAll replays every stored block. It gains exact outcomes for the middle of a long chain,
+	// and is off because it takes time in proportion to the chain. See journal/history-checker.md.
+	ReplayAll bool
+
+	// Follow polls every node until Stop is closed. Run then makes its last checks and returns.
+	Follow bool
+	Stop   <-chan struct{}
+	// ProbeRate is the number of transfers of amount 0 that Follow sends a second, up to MaxProbeRate.
+	ProbeRate float64
+}
+
+// network is the part of a network's directory and hosts that an audit reads.
+type network interface {
+	ListNodes() ([]cluster.Node, error)
+	GetGenesis() (*chain.Genesis, error)
+	GetAccounts() (chain.Accounts, error)
+	GetAccountSeed() (keys.Seed, error)
+	ReadEvents() ([]cluster.Event, error)
+	ReadStoredHead(ctx context.Context, node cluster.Node) (StoredHead, error)
+}
+
+// auditor holds the state of one audit. One goroutine owns the reference chain and the list of nodes.
+// Pollers and probes use only the nodes' views, the spools, the findings and the atomic fields.
+type auditor struct {
+	network    network
+	options    Options
+	genesis    *chain.Genesis
+	findings   *findings
+	httpClient *http.Client
+
+	// The limits that tests lower.
+	optionalTransferLimit, indexedDecisionLimit uint64
+	comparisonTimeout                           time.Duration
+
+	reference         *referenceChain
+	requiredHeight    uint64
+	lastDownloadError error
+	lastProgressTime  time.Time
+
+	nodes atomic.Pointer[[]*auditedNode]
+	// departedCount is the number of nodes that were compared and have since left the network.
+	departedCount int
+	// activeAccount is a recent sender, whose balance is the one that polls read.
+	activeAccount atomic.Uint32
+	// retryingCount is the number of pollers whose node serves no reads.
+	retryingCount atomic.Int64
+
+	observations spool[observation]
+	outages      spool[outage]
+	probes       spool[results.Row]
+	// followUnixMs is when polling began, and finishUnixMs when the last answer had been recorded.
+	followUnixMs, finishUnixMs int64
+}
+
+// Run audits network, and reports progress through network.ReportProgress. Violations and missing
+// evidence are in the Report. An error means that the audit itself failed, or that ctx ended.
+func Run(ctx context.Context, network *cluster.Network, options Options) (*Report, error) {
+	auditor, err := newAuditor(clusterNetwork{network}, options, network.ReportProgress)
+	if err != nil {
+		return nil, err
+	}
+	return auditor.runChecks(ctx)
+}
+
+func newAuditor(network network, options Options, reportProgress func(string, ...any)) (*auditor, error) {
+	if !(options.ProbeRate >= 0 && options.ProbeRate <= MaxProbeRate) {
+		return nil, fmt.Errorf("probe rate %g must be 0 to %d", options.ProbeRate, MaxProbeRate)
+	}
+	genesis, err := network.GetGenesis()
+	if err != nil {
+		return nil, err
+	}
+	accounts, err := network.GetAccounts()
+	if err != nil {
+		return nil, err
+	}
+	findings := &findings{reportProgress: reportProgress}
+	return &auditor{
+		network: network, options: options, genesis: genesis, findings: findings,
+		httpClient:            &http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minute}},
+		optionalTransferLimit: maxOptionalTransfers, indexedDecisionLimit: maxIndexedDecisions, comparisonTimeout: comparisonTimeout,
+		reference: newReferenceChain(genesis, accounts, findings), lastProgressTime: time.Now(),
+	}, nil
+}
+
+func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
+	defer a.releaseResources()
+	log, logError := readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes)
+	if err := a.pollAllNodes(ctx); err != nil {
+		return nil, err
+	}
+	a.setRequiredHeight(log.lowestHeight)
+	if a.options.Follow {
+		if err := a.followNetwork(ctx); err != nil {
+			return nil, err
+		}
+		log, logError = readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes)
+	}
+	if logError != nil {
+		a.findings.recordMissingEvidence(durability, "%v", logError)
+	}
+	a.finishUnixMs = time.Now().UnixMilli()
+	a.compareNodes(ctx)
+	if err := a.compareAllChains(ctx); err != nil {
+		return nil, err
+	}
+	a.checkAccountTables(ctx)
+	coverage := a.summarizeAgreement()
+	var err error
+	if coverage.AnswerCount, err = a.checkDurability(ctx, log); err != nil {
+		return nil, err
+	}
+	if coverage.ReadCount, err = a.checkTimedPromises(log); err != nil {
+		return nil, err
+	}
+	if err := context.Cause(ctx); err != nil {
+		return nil, err
+	}
+	return a.findings.buildReport(coverage), nil
+}
+
+// checkTimedPromises checks P3, P4 and P5, which relate answers to faults, and returns the number
+// of reads. It runs last, because a command writes its event only after the fault has taken effect.
+func (a *auditor) checkTimedPromises(log *answerLog) (readCount uint64, err error) {
+	events, err := a.network.ReadEvents()
+	if err != nil {
+		return 0, err
+	}
+	outages, err := a.listOutages(events)
+	if err != nil {
+		return 0, err
+	}
+	readyEvents, err := a.listImpliedReadyEvents(events, log)
+	if err != nil {
+		return 0, err
+	}
+	stalls, rejoins := listStalls(events, a.genesis.Parameters)
+	availability := buildAvailability(append(readyEvents, events...), outages, rejoins)
+	latencyCheck := &latencyCheck{findings: a.findings, log: log, availability: availability}
+	partitionCheck := newPartitionCheck(events, stalls, a.genesis.Parameters.Depth, a.findings)
+	freshnessCheck := newFreshnessCheck(events, a.findings)
+	err = log.scanAnswers(func(answer answer) {
+		latencyCheck.checkAnswer(answer)
+		partitionCheck.recordAnswer(answer)
+		if answer.isFinal() && answer.AnsweredUnixMilli != 0 {
+			freshnessCheck.recordAcknowledgement(answer.AnsweredUnixMilli+answer.getClockMargin(), answer.Height)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	err = a.observations.scanValues(func(observed observation) {
+		partitionCheck.recordHeight(observed.Node, observed.AnsweredUnixMs+1, observed.Height)
+		if observed.IsRead {
+			freshnessCheck.recordAcknowledgement(observed.AnsweredUnixMs, observed.Height)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	views := map[string]nodeView{}
+	for _, node := range a.listNodes() {
+		views[node.Name] = node.getView()
+	}
+	latencyCheck.recordSummary()
+	partitionCheck.checkStalls(views, availability)
+	return freshnessCheck.checkReads(&a.observations, a.followUnixMs)
+}
+
+func (a *auditor) releaseResources() {
+	a.httpClient.CloseIdleConnections()
+	a.reference.decisions.closeFile()
+	a.observations.closeFile()
+	a.outages.closeFile()
+	a.probes.closeFile()
+}

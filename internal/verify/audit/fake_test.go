@@ -1,0 +1,295 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/payments/keys"
+)
+
+const (
+	accountCount   = 4
+	openingBalance = 100
+)
+
+// fakeNode serves the HTTP API from a list of blocks, and misbehaves as a test sets its fields.
+type fakeNode struct {
+	name, url     string
+	blocks        []client.Block
+	health        string
+	digestSuffix  string
+	historyFrom   uint64
+	balanceOffset uint64
+	// isDown closes every connection, hasNoDisk fails ReadStoredHead, and hasNoIndex answers 404 to look-ups.
+	isDown, hasNoDisk, hasNoIndex bool
+	readCount                     int
+	// The status reports these three unchanged.
+	startedAtUnixMs, firstServedAtUnixMs int64
+	isVoting                             bool
+}
+
+// fakeNetwork implements network. Its mutex guards all fields, those of its nodes too.
+type fakeNetwork struct {
+	t        testing.TB
+	genesis  *chain.Genesis
+	accounts chain.Accounts
+	seed     keys.Seed
+	// baseUnixMs is an hour ago. Scripted events and rows are timed from it.
+	baseUnixMs int64
+
+	mutex  sync.Mutex
+	nodes  []*fakeNode
+	events []cluster.Event
+	rows   []results.Row
+}
+
+func newFakeNetwork(t testing.TB, nodeCount int) *fakeNetwork {
+	t.Helper()
+	n := &fakeNetwork{t: t, seed: keys.Seed{1}, baseUnixMs: time.Now().Add(-time.Hour).UnixMilli()}
+	n.accounts = n.seed.BuildAccounts(accountCount, func(uint32) uint64 { return openingBalance })
+	var validators []chain.Validator
+	var names []string
+	for index := range nodeCount {
+		node := &fakeNode{name: fmt.Sprint("n", index), health: client.HealthServing, historyFrom: 1}
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { n.serveRequest(node, writer, request) }))
+		t.Cleanup(server.Close)
+		node.url, n.nodes, names = server.URL, append(n.nodes, node), append(names, node.name)
+		validators = append(validators, chain.Validator{ID: chain.ValidatorID(index + 1), Name: node.name, Site: "site0"})
+	}
+	var err error
+	if n.genesis, err = chain.NewGenesis(chain.DefaultParameters(), n.accounts, validators); err != nil {
+		t.Fatal(err)
+	}
+	for _, action := range []cluster.EventAction{cluster.EventCreate, cluster.EventStart, cluster.EventReady} {
+		n.addEvent(0, cluster.Event{Action: action, Nodes: names})
+	}
+	return n
+}
+
+func (n *fakeNetwork) runLocked(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+}
+
+func (n *fakeNetwork) addEvent(offsetMs int64, event cluster.Event) {
+	event.BeginUnixMs, event.EndUnixMs = n.baseUnixMs+offsetMs, n.baseUnixMs+offsetMs
+	n.events = append(n.events, event)
+}
+
+func newTransfer(from, to uint32, amount, nonce uint64, reason string) client.BlockTransfer {
+	transfer := client.BlockTransfer{Payment: client.Payment{From: from, To: to, Amount: amount, Nonce: nonce}, Status: client.StatusAccepted, Reason: reason}
+	if reason != "" {
+		transfer.Status = client.StatusRejected
+	}
+	return transfer
+}
+
+func (n *fakeNetwork) getHeadID(node *fakeNode) string {
+	if len(node.blocks) == 0 {
+		return n.genesis.Hash.String()
+	}
+	return node.blocks[len(node.blocks)-1].ID
+}
+
+// appendBlock appends a block to each of nodes, whose ID depends on its parent and its transfers.
+func (n *fakeNetwork) appendBlock(nodes []*fakeNode, transfers ...client.BlockTransfer) {
+	for _, node := range nodes {
+		header := client.BlockHeader{ParentID: n.getHeadID(node), Height: uint64(len(node.blocks)) + 1}
+		header.ID = chain.ComputeHash(fmt.Append(nil, header.ParentID, transfers)).String()
+		node.blocks = append(slices.Clip(node.blocks), client.Block{BlockHeader: header, Transfers: transfers})
+	}
+}
+
+// addRow records an answer of n0, 100 ms after a send at offsetMs.
+func (n *fakeNetwork) addRow(offsetMs int64, transfer client.BlockTransfer, height uint64, kind results.Kind) *results.Row {
+	payment := chain.Payment(transfer.Payment)
+	n.rows = append(n.rows, results.Row{
+		Index: uint64(len(n.rows)), Status: results.Status(transfer.Status), Reason: transfer.Reason, Height: height,
+		ID: payment.FormatID(n.genesis.Hash), Payment: payment, Node: "n0", Kind: kind, Latency: 100 * time.Millisecond,
+		SentUnixMilli: n.baseUnixMs + offsetMs, AnsweredUnixMilli: n.baseUnixMs + offsetMs + 100,
+	})
+	return &n.rows[len(n.rows)-1]
+}
+
+func (n *fakeNetwork) writeResults() string {
+	var text strings.Builder
+	writer := results.NewWriter(&text)
+	var err error
+	for _, row := range n.rows {
+		err = errors.Join(err, writer.Write(row))
+	}
+	path := filepath.Join(n.t.TempDir(), "results.csv")
+	if err := errors.Join(err, writer.Flush(), os.WriteFile(path, []byte(text.String()), 0o600)); err != nil {
+		n.t.Fatal(err)
+	}
+	return path
+}
+
+func (n *fakeNetwork) newAuditor(options Options) *auditor {
+	if options.ResultsFile == "" && len(n.rows) > 0 {
+		options.ResultsFile = n.writeResults()
+	}
+	created, err := newAuditor(n, options, n.t.Logf)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	created.comparisonTimeout = 0
+	return created
+}
+
+func runAuditor(t testing.TB, auditor *auditor) *Report {
+	t.Helper()
+	report, err := auditor.runChecks(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func (n *fakeNetwork) runAudit() *Report { return runAuditor(n.t, n.newAuditor(Options{})) }
+
+// checkVerdict checks one promise's verdict, and that the report mentions text.
+func checkVerdict(t *testing.T, report *Report, index promiseIndex, expected Verdict, text string) {
+	t.Helper()
+	if promise := report.Promises[index]; promise.Verdict != expected || !strings.Contains(fmt.Sprint(promise), text) {
+		t.Errorf("expected %s to be %s and to mention %q, got:\n%s", promise.ID, expected, text, report.Format())
+	}
+}
+
+func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error)  { return n.genesis, nil }
+func (n *fakeNetwork) GetAccounts() (chain.Accounts, error) { return n.accounts, nil }
+func (n *fakeNetwork) GetAccountSeed() (keys.Seed, error)   { return n.seed, nil }
+
+func (n *fakeNetwork) ListNodes() (records []cluster.Node, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, node := range n.nodes {
+		records = append(records, cluster.Node{Name: node.name, APIURL: node.url, State: cluster.Active})
+	}
+	return records, nil
+}
+
+func (n *fakeNetwork) ReadEvents() (events []cluster.Event, err error) {
+	n.runLocked(func() { events = slices.Clone(n.events) })
+	return events, nil
+}
+
+func (n *fakeNetwork) ReadStoredHead(_ context.Context, record cluster.Node) (head StoredHead, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	node := n.nodes[slices.IndexFunc(n.nodes, func(node *fakeNode) bool { return node.name == record.Name })]
+	if node.hasNoDisk {
+		return head, errors.New("the host does not answer")
+	}
+	head.Height = uint64(len(node.blocks))
+	err = head.ID.UnmarshalText([]byte(n.getHeadID(node)))
+	return head, err
+}
+
+func (node *fakeNode) computeBalances() []uint64 {
+	balances := slices.Repeat([]uint64{openingBalance}, accountCount)
+	balances[accountCount-1] += node.balanceOffset
+	for _, block := range node.blocks {
+		for _, transfer := range block.Transfers {
+			if transfer.Status == client.StatusAccepted {
+				balances[transfer.From] -= transfer.Amount
+				balances[transfer.To] += transfer.Amount
+			}
+		}
+	}
+	return balances
+}
+
+func (node *fakeNode) findResult(payment chain.Payment) (client.Result, bool) {
+	for _, block := range node.blocks {
+		for _, transfer := range block.Transfers {
+			if transfer.Payment == client.Payment(payment) {
+				return client.Result{Status: transfer.Status, Reason: transfer.Reason, Height: block.Height}, true
+			} else if chain.Payment(transfer.Payment).NonceKey() == payment.NonceKey() {
+				return client.Result{Status: client.StatusRejected, Reason: client.ReasonNonceConflict, Height: block.Height}, true
+			}
+		}
+	}
+	return client.Result{}, false
+}
+
+func (n *fakeNetwork) serveRequest(node *fakeNode, writer http.ResponseWriter, request *http.Request) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if node.isDown {
+		panic(http.ErrAbortHandler)
+	}
+	for _, document := range n.buildAnswer(node, request) {
+		if failure, ok := document.(client.Error); ok {
+			writer.WriteHeader(failure.StatusCode)
+		}
+		_ = json.NewEncoder(writer).Encode(document) // The audit may have closed the connection.
+	}
+}
+
+func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (documents []any) {
+	height := uint64(len(node.blocks))
+	resource, argument, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/v1/"), "/")
+	switch {
+	case resource == "status":
+		return []any{client.Status{
+			Name: node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: node.historyFrom,
+			AcceptedHeight: height, AcceptedBlockID: n.getHeadID(node), Digest: n.getHeadID(node) + node.digestSuffix,
+			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting,
+		}}
+	case node.health == client.HealthCatchingUp || node.health == client.HealthDiverged:
+		return []any{client.Error{StatusCode: http.StatusServiceUnavailable, Code: client.CodeUnavailable}}
+	case resource == "blocks":
+		from, _ := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64)
+		to, _ := strconv.ParseUint(request.URL.Query().Get("to"), 10, 64)
+		if from < node.historyFrom || to > height {
+			return []any{client.Error{StatusCode: http.StatusGone, Code: client.CodePruned}}
+		}
+		for _, block := range node.blocks[from-1 : to] {
+			documents = append(documents, block)
+		}
+		return documents
+	case resource == "accounts" && argument == "":
+		page := client.AccountPage{AcceptedHeight: height}
+		for _, balance := range node.computeBalances() {
+			page.Balances = append(page.Balances, fmt.Sprint(balance))
+		}
+		return []any{page}
+	case resource == "accounts":
+		index, _ := strconv.Atoi(argument)
+		node.readCount++
+		return []any{client.Account{Balance: node.computeBalances()[index], AcceptedHeight: height}}
+	}
+	payment, _, _ := chain.ParseID(argument, n.genesis.Hash)
+	if request.Method == http.MethodPost {
+		var transfer client.Transfer
+		if err := json.NewDecoder(request.Body).Decode(&transfer); err != nil {
+			return []any{client.Error{StatusCode: http.StatusBadRequest, Code: client.CodeMalformed}}
+		}
+		payment = chain.Payment(transfer.Payment)
+		if _, ok := node.findResult(payment); !ok {
+			n.appendBlock(n.nodes, client.BlockTransfer{Payment: transfer.Payment, Status: client.StatusAccepted})
+		}
+	}
+	if result, ok := node.findResult(payment); ok && !node.hasNoIndex {
+		return []any{result}
+	}
+	return []any{client.Error{StatusCode: http.StatusNotFound, Code: client.CodeNotFound}}
+}

@@ -1,0 +1,160 @@
+package audit
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/operator/cluster"
+)
+
+// timedEvent is an event at offsetMs on a space-separated list of nodes.
+type timedEvent struct {
+	offsetMs int64
+	action   cluster.EventAction
+	nodes    string
+}
+
+func (n *fakeNetwork) addEvents(events []timedEvent) {
+	for _, event := range events {
+		n.addEvent(event.offsetMs, cluster.Event{Action: event.action, Nodes: strings.Fields(event.nodes), Cut: 1})
+	}
+}
+
+// newNetworkWithLateTransfer returns five nodes that took 2.5 s to accept a transfer sent at offsetMs.
+func newNetworkWithLateTransfer(t *testing.T, offsetMs int64) *fakeNetwork {
+	t.Helper()
+	n := newFakeNetwork(t, 5)
+	transfer := newTransfer(0, 1, 1, 0, "")
+	n.appendBlock(n.nodes, transfer)
+	row := n.addRow(offsetMs, transfer, 1, results.KindFree)
+	row.Latency, row.AnsweredUnixMilli = 2500*time.Millisecond, row.SentUnixMilli+2500
+	return n
+}
+
+// TestLatencyLimit sends one transfer at 100 s that takes 2.5 s, in a network of five nodes.
+func TestLatencyLimit(t *testing.T) {
+	const all = "n0 n1 n2 n3 n4"
+	for name, test := range map[string]struct {
+		events   []timedEvent
+		expected Verdict
+	}{
+		"no fault":              {nil, Fail},
+		"20% paused":            {[]timedEvent{{99_000, cluster.EventPause, "n4"}}, Fail},
+		"20% cut off":           {[]timedEvent{{99_000, cluster.EventPartition, "n4"}}, Fail},
+		"40% paused":            {[]timedEvent{{99_000, cluster.EventPause, "n3 n4"}}, Unchecked},
+		"40% cut off":           {[]timedEvent{{99_000, cluster.EventPartition, "n3 n4"}}, Unchecked},
+		"40% killed in flight":  {[]timedEvent{{101_900, cluster.EventKill, "n3 n4"}}, Unchecked},
+		"40% killed after 2 s":  {[]timedEvent{{102_100, cluster.EventKill, "n3 n4"}}, Fail},
+		"40% drained":           {[]timedEvent{{50_000, cluster.EventLeave, "n3 n4"}}, Fail},
+		"healed 2 s before":     {[]timedEvent{{50_000, cluster.EventPartition, "n3 n4"}, {98_000, cluster.EventHeal, "n3 n4"}}, Unchecked},
+		"healed 4 s before":     {[]timedEvent{{50_000, cluster.EventPartition, "n3 n4"}, {96_000, cluster.EventHeal, "n3 n4"}}, Fail},
+		"evicted, just back":    {[]timedEvent{{10_000, cluster.EventPause, "n3 n4"}, {90_000, cluster.EventResume, "n3 n4"}}, Fail},
+		"3 of 4 up if evicted":  {[]timedEvent{{10_000, cluster.EventPause, "n4"}, {90_000, cluster.EventResume, "n4"}, {95_000, cluster.EventKill, "n3"}}, Unchecked},
+		"4 of 5 up, rejoined":   {[]timedEvent{{1000, cluster.EventPause, "n4"}, {65_000, cluster.EventResume, "n4"}, {99_000, cluster.EventKill, "n3"}}, Fail},
+		"not evicted, back":     {[]timedEvent{{40_000, cluster.EventPause, "n3 n4"}, {90_000, cluster.EventResume, "n3 n4"}}, Fail},
+		"still starting":        {[]timedEvent{{50_000, cluster.EventKill, all}, {90_000, cluster.EventStart, all}}, Unchecked},
+		"started long before":   {[]timedEvent{{50_000, cluster.EventKill, all}, {60_000, cluster.EventStart, all}}, Fail},
+		"died without an event": {[]timedEvent{{200_000, cluster.EventStart, all}}, Unchecked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetworkWithLateTransfer(t, 100_000)
+			n.addEvents(test.events)
+			checkVerdict(t, n.runAudit(), latency, test.expected, "")
+		})
+	}
+}
+
+// TestLatencyAfterUnrecordedRestart sends a late transfer at 100 s, after a restart of every node without an event.
+func TestLatencyAfterUnrecordedRestart(t *testing.T) {
+	for name, test := range map[string]struct {
+		startedAtMs, firstServedAtMs int64
+		expected                     Verdict
+	}{
+		"still replaying its log": {92_000, 101_000, Unchecked},
+		"first served 4 s before": {92_000, 96_000, Fail},
+		"start takes over 30 s":   {66_000, 101_000, Fail},
+		"never served, for 8 s":   {92_000, 0, Unchecked},
+		"never served, for 34 s":  {66_000, 0, Fail},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetworkWithLateTransfer(t, 100_000)
+			for _, node := range n.nodes {
+				if node.startedAtUnixMs = n.baseUnixMs + test.startedAtMs; test.firstServedAtMs != 0 {
+					node.firstServedAtUnixMs = n.baseUnixMs + test.firstServedAtMs
+				}
+			}
+			checkVerdict(t, n.runAudit(), latency, test.expected, "")
+		})
+	}
+}
+
+func TestWipedNodeIsUpOnceItVotes(t *testing.T) {
+	for isVoting, expected := range map[bool]Verdict{false: Unchecked, true: Fail} {
+		// The audit polls the nodes now, so the start is 1 s in the past and the transfer 20 s in the future.
+		nowMs := time.Hour.Milliseconds()
+		n := newNetworkWithLateTransfer(t, nowMs+20_000)
+		n.addEvents([]timedEvent{{nowMs - 2000, cluster.EventWipe, "n3 n4"}, {nowMs - 1000, cluster.EventStart, "n3 n4"}})
+		n.nodes[4].isVoting = isVoting
+		checkVerdict(t, n.runAudit(), latency, expected, "")
+	}
+}
+
+func TestAnswerShowsThatRestartedNodeIsUp(t *testing.T) {
+	n := newHealthyNetwork(t)
+	n.addEvents([]timedEvent{{50_000, cluster.EventKill, "n0 n1"}, {90_000, cluster.EventStart, "n0"}})
+	n.addRow(100_000, newTransfer(3, 0, 1, 0, ""), 0, results.KindFree).Status = results.Pending
+	checkVerdict(t, n.runAudit(), latency, Pass, "1 others")
+	n.addRow(91_000, n.nodes[0].blocks[0].Transfers[0], 1, results.KindRetry)
+	checkVerdict(t, n.runAudit(), latency, Fail, "stayed pending")
+}
+
+func TestPendingTransferViolatesLatencyUnlessItConflicts(t *testing.T) {
+	n := newHealthyNetwork(t)
+	row := n.addRow(4000, newTransfer(3, 0, 1, 0, ""), 0, results.KindFree)
+	row.Status = results.Pending
+	checkVerdict(t, n.runAudit(), latency, Fail, "stayed pending")
+	row.Kind = results.KindOverdraft
+	checkVerdict(t, n.runAudit(), latency, Pass, "")
+}
+
+// TestPartition cuts nodes off at height 1, from 100 s to 200 s. Height 3 holds a transfer sent at 150 s.
+func TestPartition(t *testing.T) {
+	for name, test := range map[string]struct {
+		cutNodes     string
+		earlier      []timedEvent
+		healedHeight uint64
+		hasRow       bool
+		staysStalled bool
+		expected     Verdict
+		text         string
+	}{
+		"minority stalls":               {cutNodes: "n3 n4", healedHeight: 1, hasRow: true, expected: Pass, text: "1 of them seen to resume"},
+		"minority finishes older block": {cutNodes: "n3 n4", healedHeight: 2, hasRow: true, expected: Pass},
+		"minority accepts new transfer": {cutNodes: "n3 n4", healedHeight: 3, hasRow: true, expected: Fail, text: "sent after the cut"},
+		"minority accepts empty blocks": {cutNodes: "n3 n4", healedHeight: 34, expected: Fail, text: "over 32 blocks above"},
+		"minority does not resume":      {cutNodes: "n3 n4", healedHeight: 1, staysStalled: true, expected: Fail, text: "n4 is still at height 1"},
+		"majority carries on":           {cutNodes: "n2 n3 n4", healedHeight: 34, expected: Unchecked},
+		"two of three after evictions":  {cutNodes: "n3 n4", earlier: []timedEvent{{10_000, cluster.EventKill, "n1 n2"}}, healedHeight: 34, expected: Unchecked},
+		"two of five before evictions":  {cutNodes: "n3 n4", earlier: []timedEvent{{90_000, cluster.EventKill, "n1 n2"}}, healedHeight: 34, expected: Fail},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newFakeNetwork(t, 5)
+			for nonce := range uint64(40) {
+				n.appendBlock(n.nodes, newTransfer(0, 1, 1, nonce, ""))
+			}
+			if test.hasRow {
+				n.addRow(150_000, n.nodes[0].blocks[2].Transfers[0], 3, results.KindFree)
+			}
+			if test.staysStalled {
+				n.nodes[4].blocks = n.nodes[4].blocks[:1]
+			}
+			n.addEvents(test.earlier)
+			nodes := strings.Fields(test.cutNodes)
+			n.addEvent(100_000, cluster.Event{Action: cluster.EventPartition, Nodes: nodes, Cut: 1, Heights: map[string]uint64{"n0": 1, "n4": 1}})
+			n.addEvent(200_000, cluster.Event{Action: cluster.EventHeal, Nodes: nodes, Heights: map[string]uint64{"n4": test.healedHeight}})
+			checkVerdict(t, n.runAudit(), partitioning, test.expected, test.text)
+		})
+	}
+}

@@ -1,0 +1,85 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"rowena.example/snownet/internal/operator/cluster"
+)
+
+// nodeStart is one EventStart.
+type nodeStart struct {
+	unixMs int64
+	// acknowledgedHeight is the highest height in any read or answer that was received before unixMs.
+	acknowledgedHeight uint64
+}
+
+// freshnessCheck checks P5: every read covers what any node acknowledged before the reading node's
+// process started. Call recordAcknowledgement for all evidence, and then checkReads.
+type freshnessCheck struct {
+	findings *findings
+	// starts is in order of time, and so is each node's list.
+	starts       []*nodeStart
+	startsByNode map[string][]*nodeStart
+}
+
+func newFreshnessCheck(events []cluster.Event, findings *findings) *freshnessCheck {
+	check := &freshnessCheck{findings: findings, startsByNode: map[string][]*nodeStart{}}
+	events = slices.DeleteFunc(slices.Clone(events), func(event cluster.Event) bool { return event.Action != cluster.EventStart })
+	slices.SortStableFunc(events, func(x, y cluster.Event) int { return cmp.Compare(x.BeginUnixMs, y.BeginUnixMs) })
+	for _, event := range events {
+		start := &nodeStart{unixMs: event.BeginUnixMs}
+		check.starts = append(check.starts, start)
+		for _, name := range event.Nodes {
+			check.startsByNode[name] = append(check.startsByNode[name], start)
+		}
+	}
+	return check
+}
+
+// countStartsUntil returns the number of starts at or before unixMs.
+func countStartsUntil(starts []*nodeStart, unixMs int64) int {
+	return sort.Search(len(starts), func(index int) bool { return starts[index].unixMs > unixMs })
+}
+
+// recordAcknowledgement records that a client was told of height at unixMs.
+func (c *freshnessCheck) recordAcknowledgement(unixMs int64, height uint64) {
+	for _, start := range c.starts[countStartsUntil(c.starts, unixMs):] {
+		if start.acknowledgedHeight >= height {
+			return // So are the heights of all later starts.
+		}
+		start.acknowledgedHeight = height
+	}
+}
+
+// checkReads checks every read, and returns their number. followUnixMs is when polling began, or 0
+// without it: only polling sees a node's first read after a start.
+func (c *freshnessCheck) checkReads(observations *spool[observation], followUnixMs int64) (readCount uint64, err error) {
+	followedCount, lastStarts := 0, map[string]*nodeStart{}
+	err = observations.scanValues(func(read observation) {
+		if !read.IsRead {
+			return
+		}
+		readCount++
+		starts := c.startsByNode[read.Node]
+		count := countStartsUntil(starts, read.SentUnixMs-1)
+		if count == 0 || lastStarts[read.Node] == starts[count-1] {
+			return // Later reads of one process are checked not to go back.
+		}
+		start := starts[count-1]
+		if lastStarts[read.Node] = start; start.unixMs >= followUnixMs {
+			followedCount++
+		}
+		if read.Height < start.acknowledgedHeight {
+			c.findings.recordViolation(freshness, "%s served a read at height %d, %d ms after its start, but height %d was acknowledged before that start",
+				read.Node, read.Height, read.SentUnixMs-start.unixMs, start.acknowledgedHeight)
+		}
+	})
+	if followUnixMs == 0 {
+		c.findings.recordDetail(freshness, false, "only --follow sees the first reads after a start")
+	} else {
+		c.findings.recordDetail(freshness, readCount > 0, "%d reads, %d of them the first after a start", readCount, followedCount)
+	}
+	return readCount, err
+}

@@ -1,0 +1,125 @@
+package audit
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+const (
+	// DefaultProbeRate is the number of probe transfers a second that the audit command sends.
+	DefaultProbeRate = 2
+	// MaxProbeRate bounds Options.ProbeRate.
+	MaxProbeRate = 100
+
+	// probeNonceOffset puts the probes' nonces far above those that other clients are using. They
+	// count down from there, so that a client which reads next_nonce later starts above them.
+	probeNonceOffset = 1 << 32
+	// probeResendInterval is the time after which a probe without an answer also goes to another node.
+	probeResendInterval = 250 * time.Millisecond
+	// probeTimeout is the time after which a probe is recorded as pending. With MaxProbeRate it
+	// bounds the number of probes in flight.
+	probeTimeout = 2 * latencyLimit
+)
+
+// prober sends transfers of amount 0 from the last account to itself. They move no money and have
+// no conflict, and give P1, P3 and P4 evidence that is timed on the audit's own clock.
+type prober struct {
+	*auditor
+	signer  *keys.Signer
+	account uint32
+}
+
+func (a *auditor) newProber() (*prober, error) {
+	seed, err := a.network.GetAccountSeed()
+	if err != nil {
+		return nil, err
+	}
+	return &prober{a, keys.NewSigner(seed, a.genesis.Hash), uint32(a.genesis.AccountCount - 1)}, nil
+}
+
+// sendProbes sends probes, open loop, until ctx ends.
+func (p *prober) sendProbes(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	firstNonce, ok := p.chooseFirstNonce(ctx)
+	interval := time.Duration(float64(time.Second) / p.options.ProbeRate)
+	for index := uint64(0); ok; index++ {
+		payment := chain.Payment{From: p.account, To: p.account, Nonce: firstNonce - index}
+		group.Go(func() { p.sendProbe(ctx, index, payment) })
+		ok = clock.Sleep(ctx, interval)
+	}
+}
+
+// chooseFirstNonce waits for a node to serve the account. It returns false if ctx ends first, or if
+// the account has too few nonces left. The random part keeps concurrent audits apart.
+func (p *prober) chooseFirstNonce(ctx context.Context) (uint64, bool) {
+	for {
+		for _, node := range p.listServingNodes() {
+			requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+			account, err := node.api.GetAccount(requestContext, p.account)
+			cancel()
+			if err == nil {
+				return account.NextNonce + probeNonceOffset + rand.Uint64N(probeNonceOffset), account.NextNonce < math.MaxUint64-2*probeNonceOffset
+			}
+		}
+		if !clock.Sleep(ctx, probeResendInterval) {
+			return 0, false
+		}
+	}
+}
+
+// sendProbe submits one transfer to one more node at each probeResendInterval, and records the
+// first final answer. A probe that is interrupted within latencyLimit is not recorded.
+func (p *prober) sendProbe(ctx context.Context, index uint64, payment chain.Payment) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	transfer := client.Transfer{Payment: client.Payment(payment), Signature: p.signer.Sign(payment).Signature}
+	sent := time.Now()
+	row := results.Row{
+		Index: index, Status: results.Pending, ID: payment.FormatID(p.genesis.Hash), Payment: payment,
+		SentUnixMilli: sent.UnixMilli(), Kind: results.KindFree,
+	}
+	var group sync.WaitGroup
+	var isAnswered atomic.Bool
+	for _, node := range p.listProbeTargets() {
+		group.Go(func() {
+			result, err := node.api.Submit(ctx, transfer, probeTimeout)
+			if err == nil && result.IsFinal() && !isAnswered.Swap(true) {
+				row.Status, row.Height, row.Reason, row.Node = results.Status(result.Status), result.Height, result.Reason, node.Name
+				row.Latency, row.AnsweredUnixMilli = time.Since(sent), time.Now().UnixMilli()
+				cancel()
+			}
+		})
+		if !clock.Sleep(ctx, probeResendInterval) {
+			break
+		}
+	}
+	group.Wait()
+	if isAnswered.Load() || time.Since(sent) > latencyLimit {
+		p.probes.appendValue(row)
+	}
+}
+
+// listProbeTargets returns a node for each attempt of a probe, repeating nodes in a small network.
+// If no node serves, it returns the others, because an answer from one would be evidence for P4.
+func (p *prober) listProbeTargets() []*auditedNode {
+	nodes := p.listServingNodes()
+	if len(nodes) == 0 {
+		nodes = p.listNodes()
+	}
+	var targets []*auditedNode
+	for attempt := 0; attempt < int(probeTimeout/probeResendInterval) && len(nodes) > 0; attempt++ {
+		targets = append(targets, nodes[attempt%len(nodes)])
+	}
+	return targets
+}

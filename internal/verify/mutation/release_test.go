@@ -1,0 +1,104 @@
+//go:build mutation
+
+package mutation
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/report"
+)
+
+// The bugs of a bad release. The first credits one unit too few when the amount is a multiple of 7.
+var (
+	ledgerBug = plantedBug{
+		file: "ledger/ledger.go", correct: "return chain.Accepted",
+		wrong: "if payment.Amount > 0 && payment.Amount%7 == 0 { receiver.balance-- }; return chain.Accepted",
+	}
+	slowdownBug = plantedBug{
+		file: "node/log_writer.go", correct: "return d.storage.Log.Commit(records)",
+		wrong: "time.Sleep(40 * time.Millisecond); return d.storage.Log.Commit(records)",
+	}
+)
+
+func buildRelease(t *testing.T, flags ...string) (binaryPath string) {
+	t.Helper()
+	binaryPath = filepath.Join(t.TempDir(), "snownet")
+	arguments := slices.Concat([]string{"build", "-buildvcs=false", "-o", binaryPath}, flags, []string{"../../../cmd/snownet"})
+	if output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("build a release: %v\n%s", err, output)
+	}
+	return binaryPath
+}
+
+// runJSONCommand returns the document that the binary prints, and its exit status.
+func runJSONCommand[Document any](t *testing.T, binaryPath string, arguments ...string) (document Document, exitStatus int) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), binaryPath, append(arguments, "--json", "--timeout=3m")...)
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, time.Minute
+	output, err := command.Output()
+	if decodeErr := json.Unmarshal(output, &document); decodeErr != nil {
+		t.Fatalf("%q ended with %v, and printed no document: %v", arguments, err, decodeErr)
+	}
+	return document, command.ProcessState.ExitCode()
+}
+
+func TestLedgerBugStopsTheRollout(t *testing.T) {
+	const nodeCount = 5
+	outputDirectory := t.TempDir()
+	run, exitStatus := runJSONCommand[report.Run](t, buildRelease(t), "run", "../../../examples/scenarios/rolling-upgrade.yaml", "--output", outputDirectory,
+		"--nodes=5", "--rate=200", "--time-scale=0.2", "--release=candidate="+buildRelease(t, "-overlay", writeOverlay(t, ledgerBug)))
+	t.Log("\n" + run.Format())
+	if exitStatus != 1 || len(run.Samples) == 0 {
+		t.Fatalf("exit status %d with %d samples, expected 1 and a complete report", exitStatus, len(run.Samples))
+	}
+	for namePrefix, expected := range map[string]audit.Verdict{
+		"No node diverges": audit.Fail, "upgrade": audit.Fail, "rollback": audit.Unchecked,
+		"The other nodes serve": audit.Pass, "Every transfer gets": audit.Pass, "The network is deleted": audit.Pass,
+	} {
+		if !slices.ContainsFunc(run.Checks, func(check report.Check) bool {
+			return strings.HasPrefix(check.Name, namePrefix) && check.Verdict == expected
+		}) {
+			t.Errorf("no check %q has the verdict %s", namePrefix, expected)
+		}
+	}
+	last := run.Samples[len(run.Samples)-1]
+	if last.ReleaseCounts["candidate"] != 1 || last.HealthCounts[client.HealthDiverged] != 1 || last.HealthCounts[client.HealthServing] != nodeCount-1 {
+		t.Errorf("releases %v and health %v, expected one upgraded node that has diverged, and the others serving", last.ReleaseCounts, last.HealthCounts)
+	}
+	if logs, err := os.ReadDir(filepath.Join(outputDirectory, "logs")); len(logs) != 1 {
+		t.Errorf("saved the logs %v with error %v, expected that of the diverged node", logs, err)
+	}
+}
+
+// The runs are sequential and the test is not parallel, because it compares their latencies.
+func TestCompareFlagsASlowdownOnly(t *testing.T) {
+	binaryPath, slowPath := buildRelease(t), buildRelease(t, "-overlay", writeOverlay(t, slowdownBug))
+	rehearseRelease := func(releasePath string) (outputDirectory string) {
+		outputDirectory = t.TempDir()
+		run, _ := runJSONCommand[report.Run](t, binaryPath, "run", "../../../examples/scenarios/steady-load.yaml", "--output", outputDirectory,
+			"--nodes=3", "--rate=200", "--time-scale=0.4", "--release=default="+releasePath)
+		t.Log("\n" + run.Format())
+		return outputDirectory
+	}
+	baseline := rehearseRelease(binaryPath)
+	if comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, rehearseRelease(binaryPath)); exitStatus != 0 {
+		t.Errorf("two runs of one release: exit status %d with %q, expected 0", exitStatus, comparison.Regressions)
+	}
+	comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, rehearseRelease(slowPath))
+	isFlagged := slices.ContainsFunc(comparison.Rows, func(row report.ComparisonRow) bool {
+		return row.Metric == report.P50.Name && row.Finding == report.Regression
+	})
+	if exitStatus != 1 || !isFlagged {
+		t.Errorf("the slow release: exit status %d with %q, expected 1 and a regression of p50", exitStatus, comparison.Regressions)
+	}
+}

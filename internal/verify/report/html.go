@@ -1,0 +1,101 @@
+package report
+
+import (
+	"crypto/sha256"
+	"embed"
+	"encoding/base64"
+	"html/template"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/platform/webassets"
+	"rowena.example/snownet/internal/verify/audit"
+)
+
+// maxListedEventCount bounds the events in a page. run.json has all.
+const maxListedEventCount = 1000
+
+var (
+	//go:embed page/*.html
+	templateFiles embed.FS
+	//go:embed page/charts.js
+	pageScript string
+	//go:embed page/report.css
+	pageStylesheet string
+
+	templates = template.Must(template.New("").Funcs(template.FuncMap{
+		"formatNames":   cluster.FormatNames,
+		"formatCount":   func(count int64) string { return formatNumber(float64(count)) },
+		"formatNumber":  formatNumber,
+		"formatPercent": func(share float64) string { return humanize.FtoaWithDigits(100*share, 2) + "%" },
+		"join":          strings.Join,
+		"getVerdictClass": func(verdict audit.Verdict) string {
+			return map[audit.Verdict]string{audit.Pass: "good", audit.Fail: "bad", audit.Unchecked: "warning"}[verdict]
+		},
+	}).ParseFS(templateFiles, "page/*.html"))
+)
+
+// page holds what the templates of both pages share.
+type page struct {
+	Title      string
+	Stylesheet template.CSS
+	Script     template.JS
+	// ScriptHash lets the page's content security policy permit Script and nothing else.
+	ScriptHash string
+	License    string
+	Charts     chartData
+}
+
+func newPage(title string, charts chartData) page {
+	script := webassets.ChartScript + "\n" + pageScript
+	hash := sha256.Sum256([]byte(script))
+	return page{
+		Title: title, Charts: charts, License: webassets.ChartLicense,
+		Stylesheet: template.CSS(webassets.ChartStylesheet + webassets.BaseStylesheet + pageStylesheet),
+		Script:     template.JS(script), ScriptHash: base64.StdEncoding.EncodeToString(hash[:]),
+	}
+}
+
+// checkSection is one table of checks.
+type checkSection struct {
+	Title  string
+	Checks []Check
+}
+
+func (r *Run) listCheckSections() (sections []checkSection) {
+	titles := map[Group]string{PromiseGroup: "Promises", LimitGroup: "Limits", StepGroup: "Steps", RunGroup: "Network and load"}
+	for _, group := range []Group{PromiseGroup, LimitGroup, StepGroup, RunGroup} {
+		if checks := slices.DeleteFunc(slices.Clone(r.Checks), func(check Check) bool { return check.Group != group }); len(checks) > 0 {
+			sections = append(sections, checkSection{titles[group], checks})
+		}
+	}
+	return sections
+}
+
+func (r *Run) writeHTML(output io.Writer) error {
+	return templates.ExecuteTemplate(output, "run.html", struct {
+		page
+		Run                           *Run
+		Sections                      []checkSection
+		Events                        []Event
+		HeadlineMetrics, PhaseMetrics []Metric
+	}{
+		newPage(r.Name, r.buildCharts()), r, r.listCheckSections(), r.Events[:min(len(r.Events), maxListedEventCount)],
+		[]Metric{P50, P99, MaxLatency, ConflictP99, Throughput}, phaseMetrics,
+	})
+}
+
+// WriteHTMLFile writes the comparison as one self-contained page.
+func (c *Comparison) WriteHTMLFile(path string) error {
+	return writeFile(path, func(output io.Writer) error {
+		return templates.ExecuteTemplate(output, "comparison.html", struct {
+			page
+			Comparison *Comparison
+			Runs       map[string]*Run
+		}{newPage("Comparison: "+c.runB.Name, c.buildCharts()), c, map[string]*Run{"A": c.runA, "B": c.runB}})
+	})
+}

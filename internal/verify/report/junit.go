@@ -1,0 +1,68 @@
+package report
+
+import (
+	"encoding/xml"
+	"io"
+	"strings"
+
+	"rowena.example/snownet/internal/verify/audit"
+)
+
+type junitSuites struct {
+	XMLName xml.Name   `xml:"testsuites"`
+	Suite   junitSuite `xml:"testsuite"`
+}
+
+type junitSuite struct {
+	Name         string      `xml:"name,attr"`
+	TestCount    int         `xml:"tests,attr"`
+	FailureCount int         `xml:"failures,attr"`
+	ErrorCount   int         `xml:"errors,attr"`
+	SkippedCount int         `xml:"skipped,attr"`
+	Seconds      float64     `xml:"time,attr"`
+	Timestamp    string      `xml:"timestamp,attr"`
+	Cases        []junitCase `xml:"testcase"`
+}
+
+type junitCase struct {
+	Name      string        `xml:"name,attr"`
+	ClassName string        `xml:"classname,attr"`
+	Failure   *junitOutcome `xml:"failure"`
+	Error     *junitOutcome `xml:"error"`
+	Skipped   *junitOutcome `xml:"skipped"`
+	Output    string        `xml:"system-out,omitempty"`
+}
+
+type junitOutcome struct {
+	Message string `xml:"message,attr"`
+	Text    string `xml:",chardata"`
+}
+
+// writeJUnit writes a failed check as a failure, one that lacks evidence as an error, and one that
+// did not apply as skipped.
+func (r *Run) writeJUnit(output io.Writer) error {
+	suite := junitSuite{Name: r.Name, TestCount: len(r.Checks), Seconds: r.Total.EndSeconds, Timestamp: r.StartedAt.Format("2006-01-02T15:04:05")}
+	for _, check := range r.Checks {
+		testCase := junitCase{Name: check.Name, ClassName: r.Name + "." + string(check.Group)}
+		switch outcome := (&junitOutcome{check.Detail, strings.Join(check.Evidence, "\n")}); {
+		case check.Verdict == audit.Fail:
+			testCase.Failure = outcome
+			suite.FailureCount++
+		case check.IsEvidenceMissing:
+			testCase.Error = outcome
+			suite.ErrorCount++
+		case check.Verdict == audit.Unchecked:
+			testCase.Skipped = outcome
+			suite.SkippedCount++
+		default:
+			testCase.Output = check.Detail
+		}
+		suite.Cases = append(suite.Cases, testCase)
+	}
+	if _, err := io.WriteString(output, xml.Header); err != nil {
+		return err
+	}
+	encoder := xml.NewEncoder(output)
+	encoder.Indent("", "  ")
+	return encoder.Encode(junitSuites{Suite: suite})
+}

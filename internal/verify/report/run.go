@@ -1,0 +1,208 @@
+// Package report defines the record of a rehearsal, renders it, and compares two of them.
+//
+// An output directory holds three renderings of one Run:
+//
+//	run.json     the whole record, versioned, which Read and Compare use
+//	junit.xml    one test case for each Check
+//	report.html  one page with its scripts, styles and data inside, which makes no request
+//
+// Every string in a Run is untrusted text, and each rendering escapes it.
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/verify/audit"
+)
+
+// FormatVersion is the version of run.json.
+const FormatVersion = 1
+
+// The files that WriteFiles writes.
+const (
+	JSONFileName  = "run.json"
+	JUnitFileName = "junit.xml"
+	HTMLFileName  = "report.html"
+)
+
+// Run is the record of one rehearsal. Times in seconds count from the start of the load.
+type Run struct {
+	Version     int           `json:"version"`
+	Name        string        `json:"name"`
+	Description string        `json:"description,omitempty"`
+	Verdict     audit.Verdict `json:"verdict"`
+	StartedAt   time.Time     `json:"started_at"`
+	Setup       Setup         `json:"setup"`
+	Checks      []Check       `json:"checks"`
+	// Notes qualify the result without changing the verdict.
+	Notes []string `json:"notes,omitempty"`
+
+	Total Phase `json:"total"`
+	// Phases are in order of their start, and may overlap.
+	Phases           []Phase  `json:"phases"`
+	Events           []Event  `json:"events"`
+	Samples          []Sample `json:"samples"`
+	AcceptedBySecond []uint64 `json:"accepted_by_second"`
+	// Replay and Audit are nil if the rehearsal ended before they had a result.
+	Replay *replay.Summary `json:"replay"`
+	Audit  *audit.Report   `json:"audit"`
+}
+
+// Setup describes the network, the load and the machine that ran the rehearsal.
+type Setup struct {
+	NodeCount    int `json:"node_count"`
+	AccountCount int `json:"account_count"`
+	// HostCount is 0 for one machine.
+	HostCount      int      `json:"host_count"`
+	SiteRoundTrips []string `json:"site_round_trips,omitempty"`
+	// Rate is 0 for a trace that keeps its own times.
+	Rate        float64 `json:"rate"`
+	DoubleSpend float64 `json:"double_spend"`
+	Trace       string  `json:"trace,omitempty"`
+	Seed        uint64  `json:"seed"`
+	// Release is that of the genesis validators.
+	Release string `json:"release"`
+	// BinaryHashes has the SHA-256 of each release of a one-machine network.
+	BinaryHashes map[string]chain.Hash `json:"binary_hashes,omitempty"`
+	Platform     string                `json:"platform"`
+	CoreCount    int                   `json:"core_count"`
+}
+
+// Group classifies checks.
+type Group string
+
+// The groups, in the order of the reports.
+const (
+	PromiseGroup Group = "promise"
+	LimitGroup   Group = "limit"
+	StepGroup    Group = "step"
+	RunGroup     Group = "run"
+)
+
+// Check is the verdict on one promise, limit, step or condition of the run.
+type Check struct {
+	Group    Group         `json:"group"`
+	Name     string        `json:"name"`
+	Verdict  audit.Verdict `json:"verdict"`
+	Detail   string        `json:"detail"`
+	Evidence []string      `json:"evidence,omitempty"`
+	// IsEvidenceMissing distinguishes "could not be checked" from "did not apply to this run".
+	IsEvidenceMissing bool `json:"evidence_missing,omitempty"`
+}
+
+// Phase measures one interval. Its latencies cover the transfers that were scheduled in it, and its
+// throughput the acceptances that arrived in it.
+type Phase struct {
+	Name string `json:"name"`
+	// Action is empty if the phase does nothing to the network.
+	Action       string  `json:"action,omitempty"`
+	Detail       string  `json:"detail,omitempty"`
+	BeginSeconds float64 `json:"begin_seconds"`
+	EndSeconds   float64 `json:"end_seconds"`
+
+	// LatencyMs covers conflict-free transfers. Only Run.Total has ConflictLatencyMs.
+	LatencyMs         replay.Latency `json:"latency_ms"`
+	ConflictLatencyMs replay.Latency `json:"conflict_latency_ms,omitzero"`
+	AcceptedPerSecond float64        `json:"accepted_per_second"`
+	// CPUCores is the median node's mean, and the peaks are those of any node. Each is nil without a sample.
+	CPUCores        *float64 `json:"cpu_cores"`
+	PeakMemoryBytes *float64 `json:"peak_memory_bytes"`
+	PeakDiskBytes   *float64 `json:"peak_disk_bytes"`
+}
+
+// Event is a fault or a membership change.
+type Event struct {
+	Seconds float64  `json:"seconds"`
+	Action  string   `json:"action"`
+	Nodes   []string `json:"nodes"`
+}
+
+// Sample summarizes the nodes at one time. A Spread is nil if no node reported the value.
+type Sample struct {
+	Seconds       float64        `json:"seconds"`
+	RosterSize    int            `json:"roster_size"`
+	HealthCounts  map[string]int `json:"health_counts"`
+	ReleaseCounts map[string]int `json:"release_counts"`
+	Height        *Spread        `json:"height"`
+	CPUCores      *Spread        `json:"cpu_cores"`
+	MemoryBytes   *Spread        `json:"memory_bytes"`
+	DiskBytes     *Spread        `json:"disk_bytes"`
+}
+
+// Spread is the distribution of one value over the nodes.
+type Spread struct {
+	Min    float64 `json:"min"`
+	Median float64 `json:"median"`
+	Max    float64 `json:"max"`
+}
+
+// NewSpread sorts values and summarizes them. It returns nil if there are none.
+func NewSpread(values []float64) *Spread {
+	if len(values) == 0 {
+		return nil
+	}
+	slices.Sort(values)
+	return &Spread{values[0], values[len(values)/2], values[len(values)-1]}
+}
+
+// RoundSeconds converts duration to seconds with three decimals.
+func RoundSeconds(duration time.Duration) float64 { return float64(duration.Milliseconds()) / 1000 }
+
+// CombineVerdicts returns Fail if a check failed, else Unchecked if one lacks evidence, else Pass.
+func CombineVerdicts(checks []Check) audit.Verdict {
+	switch {
+	case slices.ContainsFunc(checks, func(check Check) bool { return check.Verdict == audit.Fail }):
+		return audit.Fail
+	case slices.ContainsFunc(checks, func(check Check) bool { return check.IsEvidenceMissing }):
+		return audit.Unchecked
+	}
+	return audit.Pass
+}
+
+// ListProblems returns the checks that failed or lack evidence.
+func (r *Run) ListProblems() []Check {
+	return slices.DeleteFunc(slices.Clone(r.Checks), func(check Check) bool { return check.Verdict != audit.Fail && !check.IsEvidenceMissing })
+}
+
+// ListAllPhases returns Phases, followed by Total.
+func (r *Run) ListAllPhases() []Phase { return append(slices.Clone(r.Phases), r.Total) }
+
+// WriteFiles writes the three renderings into directory.
+func (r *Run) WriteFiles(directory string) error {
+	return errors.Join(
+		writeFile(filepath.Join(directory, JSONFileName), func(output io.Writer) error { return json.NewEncoder(output).Encode(r) }),
+		writeFile(filepath.Join(directory, JUnitFileName), r.writeJUnit),
+		writeFile(filepath.Join(directory, HTMLFileName), r.writeHTML))
+}
+
+func writeFile(path string, write func(io.Writer) error) error {
+	if err := statefile.Replace(path, 0o644, func(file *os.File) error { return write(file) }); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}
+
+// Read reads a run.json file, or the one in the directory at path.
+func Read(path string) (*Run, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, JSONFileName)
+	}
+	run, err := statefile.ReadJSON[Run](path)
+	if err != nil {
+		return nil, fmt.Errorf("expected an output directory of 'snownet run', or its %s: %w", JSONFileName, err)
+	}
+	if run.Version != FormatVersion || len(run.Checks) == 0 {
+		return nil, fmt.Errorf("%s has version %d and %d checks; expected the %s of 'snownet run', version %d", path, run.Version, len(run.Checks), JSONFileName, FormatVersion)
+	}
+	return &run, nil
+}

@@ -1,0 +1,197 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/report"
+)
+
+const (
+	// ResultsFileName, in the output directory, receives every transfer's answer.
+	ResultsFileName = "results.csv"
+
+	// postFailureDuration is how long the load continues after a step has failed, so that the report
+	// shows whether the network carries on.
+	postFailureDuration = 5 * time.Second
+	// recoveryTimeout is the wait for the nodes to serve after the load has ended.
+	recoveryTimeout = time.Minute
+	// interruptedAuditTimeout bounds the audit's last checks after an interrupt.
+	interruptedAuditTimeout = 10 * time.Second
+	// maxDrawnSeed keeps a drawn seed short, and exact in every JSON parser.
+	maxDrawnSeed = 1 << 40
+)
+
+// Options configure Run.
+type Options struct {
+	// OutputDirectory receives the reports. It must not hold an earlier run.
+	OutputDirectory string
+	// NetworkDirectory must not hold a network. The default is a subdirectory of OutputDirectory.
+	NetworkDirectory string
+	// ReportProgress receives lines of text, from several goroutines.
+	ReportProgress func(format string, arguments ...any)
+}
+
+// rehearsal is the state of one call of Run.
+type rehearsal struct {
+	Scenario
+	network         *cluster.Network
+	outputDirectory string
+	// binaryHashes identifies each release of a one-machine network.
+	binaryHashes map[string]chain.Hash
+
+	// timeZero is when the load's schedule begins. The fields below it are unset until then.
+	timeZero    time.Time
+	monitor     *monitor
+	stepResults []stepResult
+	summary     *replay.Summary
+	auditReport *audit.Report
+	events      []cluster.Event
+
+	startErr, loadErr, auditErr, interruptErr, cleanupErr error
+}
+
+// Run rehearses scenario, deletes its network and writes the reports. Canceling ctx ends the
+// rehearsal early, as a failure. An error means that nothing was started, or, together with a
+// result, that the reports could not be written.
+func Run(ctx context.Context, scenario *Scenario, options Options) (*report.Run, error) {
+	for _, name := range []string{report.JSONFileName, report.HTMLFileName, report.JUnitFileName, ResultsFileName} {
+		if path := filepath.Join(options.OutputDirectory, name); statefile.Exists(path) {
+			return nil, fmt.Errorf("%s exists and would be overwritten: pass another --output", path)
+		}
+	}
+	directory := cmp.Or(options.NetworkDirectory, filepath.Join(options.OutputDirectory, "network"))
+	if _, err := cluster.Open(directory); !errors.Is(err, cluster.ErrNoNetwork) {
+		return nil, errors.Join(fmt.Errorf("%s already holds a network: pass another --dir, or run 'snownet down --delete'", directory), err)
+	}
+	if path := scenario.Load.TracePath; path != "" {
+		if _, err := trace.Open(ctx, path, scenario.Network.GetAccountCount(), options.ReportProgress); err != nil {
+			return nil, err
+		}
+	}
+	network, err := cluster.New(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(options.OutputDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	network.ReportProgress = options.ReportProgress
+	r := &rehearsal{Scenario: *scenario, network: network, outputDirectory: options.OutputDirectory}
+	r.Seed = cmp.Or(r.Seed, 1+rand.Uint64N(maxDrawnSeed))
+	startedAt := time.Now()
+	r.useNetwork(ctx)
+	run := r.buildRun(startedAt)
+	return run, run.WriteFiles(options.OutputDirectory)
+}
+
+// useNetwork covers the network's whole life.
+func (r *rehearsal) useNetwork(ctx context.Context) {
+	isNewDirectory := !statefile.Exists(r.network.GetDirectory())
+	defer func() { r.cleanupErr = r.deleteNetwork(context.WithoutCancel(ctx), isNewDirectory) }()
+	if r.startErr = r.startNetwork(ctx); r.startErr == nil {
+		r.runAudited(ctx)
+	}
+	r.interruptErr = context.Cause(ctx)
+	r.saveLogs(context.WithoutCancel(ctx))
+}
+
+// runAudited runs the load and the timeline while an audit follows the network.
+func (r *rehearsal) runAudited(ctx context.Context) {
+	auditCtx, cancelAudit := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancelAudit(nil)
+	stopFollowing, auditEnd := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(auditEnd)
+		r.auditReport, r.auditErr = audit.Run(auditCtx, r.network, audit.Options{
+			ResultsFile: r.getResultsPath(), Follow: true, Stop: stopFollowing, ProbeRate: audit.DefaultProbeRate,
+		})
+	}()
+	r.runLoaded(ctx)
+	r.network.ReportProgress("checking the chains and the answers")
+	close(stopFollowing)
+	select {
+	case <-auditEnd:
+	case <-ctx.Done():
+		defer time.AfterFunc(interruptedAuditTimeout, func() { cancelAudit(context.Cause(ctx)) }).Stop()
+		<-auditEnd
+	}
+	if r.monitor != nil {
+		r.monitor.takeSample(ctx, r.network)
+	}
+	var err error
+	r.events, err = r.network.ReadEvents()
+	r.auditErr = errors.Join(r.auditErr, err)
+}
+
+func (r *rehearsal) getResultsPath() string { return filepath.Join(r.outputDirectory, ResultsFileName) }
+
+// runLoaded runs the timeline under the load, and waits for the answers and for the nodes to recover.
+func (r *rehearsal) runLoaded(ctx context.Context) {
+	timelineCtx, cancelTimeline := context.WithCancelCause(ctx)
+	defer cancelTimeline(nil)
+	load := r.Load
+	if load.TracePath == "" {
+		load.Duration = replay.MaxDuration
+	}
+	started, stopLoad, loadEnd := make(chan time.Time, 1), make(chan struct{}), make(chan struct{})
+	load.Seed, load.ResultsPath, load.Stop, load.ReportProgress = r.Seed, r.getResultsPath(), stopLoad, r.network.ReportProgress
+	load.ReportStart = func(timeZero time.Time) { started <- timeZero }
+	go func() {
+		defer close(loadEnd)
+		defer close(started)
+		if r.summary, r.loadErr = replay.Run(ctx, r.network, load); r.loadErr != nil {
+			cancelTimeline(errors.New("the load failed"))
+		}
+	}()
+	if r.timeZero = <-started; r.timeZero.IsZero() {
+		<-loadEnd
+		return
+	}
+	r.monitor = newMonitor(r.timeZero)
+	monitorCtx, stopMonitor := context.WithCancel(ctx)
+	var sampler sync.WaitGroup
+	sampler.Go(func() { r.monitor.sampleUntilDone(monitorCtx, r.network) })
+
+	r.stepResults = r.runTimeline(timelineCtx)
+	if slices.ContainsFunc(r.stepResults, func(result stepResult) bool { return result.err != nil }) {
+		clock.Sleep(timelineCtx, postFailureDuration)
+		close(stopLoad)
+	} else if load.TracePath == "" {
+		clock.Sleep(timelineCtx, time.Until(r.timeZero.Add(r.Load.Duration)))
+		close(stopLoad)
+	}
+	<-loadEnd
+	stopMonitor()
+	sampler.Wait()
+	r.waitForRecovery(ctx)
+}
+
+// waitForRecovery samples until every running node serves, unless the timeline left a fault in place.
+func (r *rehearsal) waitForRecovery(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for r.monitor.takeSample(ctx, r.network); ctx.Err() == nil && r.monitor.latest != nil; r.monitor.takeSample(ctx, r.network) {
+		unrecovered, hasFault := r.monitor.findUnrecovered()
+		if len(unrecovered) == 0 || hasFault {
+			return
+		}
+		r.network.ReportProgress("waiting for %d nodes to serve", len(unrecovered))
+		clock.Sleep(ctx, minSampleInterval)
+	}
+}

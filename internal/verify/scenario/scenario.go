@@ -1,0 +1,87 @@
+// Package scenario reads a scenario file and rehearses it: it creates a network, sends a load, runs
+// a timeline of faults and membership changes under a following audit, checks the limits, writes
+// the reports and deletes the network.
+//
+//	name: Pause              releases:                 timeline:
+//	network:                   v2: ./snownet-v2          - wait: 10s
+//	  nodes: 10              limits:                     - pause: {fraction: 0.2}
+//	load:                      p99: 1s                     for: 20s
+//	  rate: 500                                          - restart: {all: true, to_release: v2}
+//
+// ReadFile reports every mistake that can be found without a network, with its line.
+// docs/scenarios.md is the reference of the format.
+package scenario
+
+import (
+	"time"
+
+	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
+)
+
+// selfPath, as the path of a release, means the running binary.
+const selfPath = "self"
+
+// Scenario is a valid scenario file, with the Overrides applied.
+type Scenario struct {
+	Name, Description string
+	// Seed selects the load and the nodes that selectors draw. 0 draws a new seed.
+	Seed    uint64
+	Network cluster.UpOptions
+	// Releases maps a release's name to its binary. It always has host.DefaultRelease.
+	Releases map[string]string
+	// Load.Duration is the minimum length of a generated load, which lasts until the timeline ends.
+	Load     replay.Options
+	Timeline []Step
+	Limits   []Limit
+}
+
+// Overrides adapt a scenario file to one run. A zero field changes nothing.
+type Overrides struct {
+	NodeCount int
+	Rate      float64
+	Seed      uint64
+	// TimeScale multiplies the load's duration and each step's at, for and wait.
+	TimeScale float64
+	// Releases adds to the file's releases, or replaces them.
+	Releases map[string]string
+	// HostAddresses moves the network to agents. Emulated round trips then do not apply.
+	HostAddresses []string
+}
+
+// Action is the key that says what a Step does: one of the constants below, or a fault.
+type Action string
+
+// The actions other than faults.
+const (
+	Wait    Action = "wait"
+	Add     Action = "add"
+	Drain   Action = "drain"
+	Restart Action = "restart"
+	Churn   Action = "churn"
+)
+
+// faultActions lists the actions that cluster.Network.Fault performs.
+var faultActions = []host.Action{host.Pause, host.Resume, host.Stop, host.Kill, host.Start, host.Wipe, host.Partition, host.Heal}
+
+// Step is one entry of the timeline, and one phase of the report.
+type Step struct {
+	// Name is unique in the timeline.
+	Name   string
+	Line   int
+	Action Action
+	// At, unless nil, is the start time. Otherwise the step starts when the previous one ends.
+	At *time.Duration
+	// Duration is the length of a Wait, of a Churn, or of a fault that is then undone.
+	Duration time.Duration
+	// Timeout limits the time that the step may take beyond Duration.
+	Timeout time.Duration
+	Limits  []Limit
+
+	// Selector applies to faults, Drain and Restart.
+	Selector cluster.Selector
+	Add      cluster.AddOptions
+	Restart  cluster.RestartOptions
+	Churn    cluster.ChurnOptions
+}

@@ -1,0 +1,310 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+const (
+	// promisedLatency is P3's limit, and stoppedDivisor makes its 20%.
+	promisedLatency = 2 * time.Second
+	stoppedDivisor  = 5
+	// recoveryTimeout is how long a healed network may take before the run counts as stalled.
+	recoveryTimeout = 60 * time.Second
+	chaosLoad       = 40
+)
+
+// ChaosOptions describe a family of runs. The seed picks the member.
+type ChaosOptions struct {
+	// The number of validators is drawn between these, evenly on a logarithmic scale.
+	MinNodes, MaxNodes int
+	// RosterChanges adds joins, drains, evictions, and wiped and old disks to the faults.
+	RosterChanges bool
+}
+
+// chaos is one run under random faults.
+type chaos struct {
+	*Cluster
+	ChaosOptions
+	endAt time.Duration
+	// lastKeyLossAt is when a disk was last wiped or replaced by an old copy.
+	lastKeyLossAt time.Duration
+}
+
+// RunChaos runs one seed: random faults under load, then healing, after which every node must serve
+// and every transfer get its answer, then P3's limit with a fifth of the validators stopped.
+// It returns the first violation or stall.
+func RunChaos(seed uint64, options ChaosOptions) error {
+	random := rand.New(rand.NewPCG(seed, 0))
+	nodeCount := int(float64(options.MinNodes) * math.Pow(float64(options.MaxNodes+1)/float64(options.MinNodes), random.Float64()))
+	parameters := drawParameters(random, options)
+	cluster, err := NewCluster(seed, nodeCount, parameters)
+	if err != nil {
+		return err
+	}
+	c := &chaos{Cluster: cluster, ChaosOptions: options, endAt: cluster.drawDuration(2*time.Second, 5*time.Second)}
+	if options.RosterChanges {
+		c.endAt *= 2
+	}
+	c.setLoad(chaosLoad)
+	for c.runFor(c.drawDuration(0, time.Second)); c.now < c.endAt && c.checker.violation == nil; c.runFor(c.drawDuration(0, 600*time.Millisecond)) {
+		c.injectFault()
+	}
+	c.endFaults()
+	healedAt := c.now
+	c.runUntil(recoveryTimeout, func() error {
+		if c.needsRecover() && c.now-healedAt > recoveryTimeout/2 {
+			return nil
+		}
+		return cmp.Or(c.findUnrecovered(healedAt), c.findOverdueEviction())
+	})
+	if c.needsRecover() && c.checker.violation == nil {
+		return nil
+	}
+
+	// P3 is promised for the default depth and one proposer, with 80% of the roster up. Other settings need only finish.
+	loadedAt, isPromised := c.now, c.countStoppable() >= 0
+	c.runFor(500 * time.Millisecond)
+	c.pauseNodes(c.countStoppable())
+	c.runFor(500 * time.Millisecond)
+	c.finishLoad(recoveryTimeout)
+	if defaults := chain.DefaultParameters(); isPromised && parameters.Depth == defaults.Depth && parameters.Proposers == defaults.Proposers {
+		c.checkPromisedLatency(loadedAt)
+	}
+	if c.checker.violation != nil {
+		return fmt.Errorf("%d validators, depth %d, %d proposers: %w", nodeCount, parameters.Depth, parameters.Proposers, c.checker.violation)
+	}
+	return nil
+}
+
+// drawParameters shrinks the intervals, so that a run of seconds meets snapshots, evictions and a full chain.
+func drawParameters(random *rand.Rand, options ChaosOptions) chain.Parameters {
+	parameters := chain.DefaultParameters()
+	parameters.Depth = []uint64{6, 12, parameters.Depth, parameters.Depth}[random.IntN(4)]
+	parameters.Proposers = []int{1, 1, 3}[random.IntN(3)]
+	parameters.SnapshotInterval = parameters.SnapshotDelay() + 1
+	if options.RosterChanges {
+		parameters.EvictionTimeoutMs = 3000
+	}
+	return parameters
+}
+
+// needsRecover reports whether lost keys have cost the next height its quorum, so that the chain
+// must stall until an operator recovers it. canLose avoids that, except for roster changes that
+// were undecided at a wipe. If a change proposed after lastKeyLossAt removed the quorum, the engine
+// caused the stall and the result is false.
+func (c *chaos) needsRecover() bool {
+	heightAtLoss := len(c.checker.accepted)
+	for heightAtLoss > 0 && c.checker.blocks[c.checker.accepted[heightAtLoss-1].ID].proposedAt > c.lastKeyLossAt {
+		heightAtLoss--
+	}
+	return c.lacksQuorumOfKeys(c.checker.getRoster()) && c.lacksQuorumOfKeys(c.checker.rosters[heightAtLoss])
+}
+
+// lacksQuorumOfKeys reports whether too few keys of table's members at the next height still exist.
+func (c *Cluster) lacksQuorumOfKeys(table *roster.Roster) bool {
+	members, keptCount := table.ListMembers(c.checker.acknowledgedHeight+1), 0
+	for _, member := range members {
+		if c.nodesByID[member.ID] != nil {
+			keptCount++
+		}
+	}
+	return keptCount < snow.GetQuorumSize(c.genesis.Parameters.Theta, len(members))
+}
+
+// countStoppable returns how many more members may stop with 80% of the roster still up. A member
+// whose key is lost or whose node has left counts as stopped until it is evicted.
+func (c *Cluster) countStoppable() int {
+	members := c.checker.getRoster().ListMembers(c.checker.acknowledgedHeight + 1)
+	count := len(members) / stoppedDivisor
+	for _, member := range members {
+		if n := c.nodesByID[member.ID]; n == nil || !n.isRunning() {
+			count--
+		}
+	}
+	return count
+}
+
+// findOverdueEviction returns an error while over a fifth of the roster is stopped and an eviction
+// can still lower that share, so that P3 goes unchecked only in a roster at its minimum size.
+func (c *Cluster) findOverdueEviction() error {
+	size := c.checker.getRoster().GetSize(c.checker.acknowledgedHeight + 1)
+	if c.countStoppable() < 0 && size > roster.MinSizeAfterEviction {
+		return fmt.Errorf("over a fifth of the %d members are stopped and not evicted", size)
+	}
+	return nil
+}
+
+func (c *Cluster) pauseNodes(count int) {
+	for _, n := range c.drawNodes(count, (*node).isRunning) {
+		n.paused = true
+	}
+}
+
+func (c *Cluster) checkPromisedLatency(since time.Duration) {
+	if latencies := c.listLatencies(since, false); len(latencies) > 0 && latencies[len(latencies)-1] > promisedLatency {
+		c.checker.fail("P3: a conflict-free transfer took %s with 80%% of the validators up", latencies[len(latencies)-1].Round(time.Millisecond))
+	}
+}
+
+// undoLater schedules the end of a fault. endFaults ends those that are still in force.
+func (c *chaos) undoLater(undo func()) {
+	longest := []time.Duration{100 * time.Millisecond, time.Second, c.endAt}[c.random.IntN(3)]
+	if delay := c.drawDuration(0, longest); c.now+delay < c.endAt {
+		c.schedule(delay, undo)
+	}
+}
+
+// drawTargets picks one node, a minority, or any number up to all.
+func (c *chaos) drawTargets() []*node {
+	limit := []int{1, 1 + len(c.nodes)/3, len(c.nodes)}[c.random.IntN(3)]
+	return c.drawNodes(1+c.random.IntN(limit), func(n *node) bool { return n.engine != nil })
+}
+
+func (c *chaos) injectFault() {
+	faults := []func(){c.partition, c.partition, c.flapPartition, c.degradeNetwork, c.crashNodes, c.crashNodes, c.pauseTargets, c.freezeDisks, c.heal}
+	if c.RosterChanges {
+		faults = append(faults, c.addNode, c.addNode, c.drainNode, c.drainNode, c.wipeDisk, c.rollBackDisk)
+	}
+	faults[c.random.IntN(len(faults))]()
+}
+
+// partition splits the nodes by site or at random, sometimes in one direction only.
+func (c *chaos) partition() {
+	bySite, sideCount, share := c.drawChance(0.3), 2+c.random.IntN(2), c.random.Float64()
+	c.network.oneWay = c.drawChance(0.3)
+	for _, n := range c.nodes {
+		if n.side = 0; bySite {
+			n.side = n.site % sideCount
+		} else if c.drawChance(share) {
+			n.side = 1 + c.random.IntN(sideCount-1)
+		}
+	}
+	c.undoLater(c.heal)
+}
+
+func (c *chaos) flapPartition() {
+	if c.partition(); c.drawChance(0.8) {
+		c.undoLater(c.flapPartition)
+	}
+}
+
+func (c *chaos) degradeNetwork() {
+	c.network.loss, c.network.duplication = 0.3*c.random.Float64(), 0.2*c.random.Float64()
+	c.network.jitter = c.drawDuration(0, 100*time.Millisecond)
+	c.undoLater(func() { c.network.conditions = conditions{} })
+}
+
+func (c *chaos) crashNodes() {
+	for _, n := range c.drawTargets() {
+		n.crash()
+		c.undoLater(n.start)
+	}
+}
+
+func (c *chaos) pauseTargets() {
+	for _, n := range c.drawTargets() {
+		n.paused = true
+		c.undoLater(n.resume)
+	}
+}
+
+func (c *chaos) freezeDisks() {
+	for _, n := range c.drawTargets() {
+		n.diskFrozenUntil = min(c.endAt, c.now+c.drawDuration(0, 2*time.Second))
+	}
+}
+
+func (c *chaos) addNode() {
+	n := c.createNode()
+	n.side = c.nodes[c.random.IntN(len(c.nodes))].side
+	n.start()
+}
+
+func (c *chaos) drainNode() {
+	for _, n := range c.drawNodes(1, func(n *node) bool { return n.isRunning() && c.canLose(n) }) {
+		n.mustDrain = true
+		n.engine.BeginDrain(n.readClock())
+		n.step()
+	}
+}
+
+func (c *chaos) wipeDisk() {
+	for _, n := range c.drawNodes(1, c.canLose) {
+		n.crash()
+		*n.disk = disk{id: n.disk.id}
+		n.replaceKey()
+		c.lastKeyLossAt = c.now
+		c.undoLater(n.start)
+	}
+}
+
+// rollBackDisk copies a disk and later puts the copy back, where the roster is large enough for the slack.
+func (c *chaos) rollBackDisk() {
+	const minRosterSize = 12
+	n := c.nodes[c.random.IntN(len(c.nodes))]
+	copied := n.disk.clone()
+	c.undoLater(func() {
+		if len(c.checker.forgetful) == 0 && n.disk.id == copied.id && c.checker.getRoster().GetSize(c.checker.acknowledgedHeight+1) >= minRosterSize && c.canLose(n) {
+			n.crash()
+			n.disk, c.checker.forgetful[copied.id] = copied, true
+			c.lastKeyLossAt = c.now
+			n.start()
+		}
+	})
+}
+
+// canLose reports whether every known roster keeps a quorum of intact, staying keys without target's.
+// Past that point, only an operator's recover can restart the chain.
+func (c *chaos) canLose(target *node) bool {
+	members := c.checker.getRoster()
+	// Undecided blocks may hold changes too, so leave one member of margin.
+	for _, span := range members.ListSpans(c.checker.acknowledgedHeight + 1) {
+		intactCount := 0
+		for _, validator := range members.ListMembers(max(span.From, c.checker.acknowledgedHeight+1)) {
+			if n := c.nodesByID[validator.ID]; n != nil && n != target && !n.mustDrain && !c.checker.forgetful[validator.ID] {
+				intactCount++
+			}
+		}
+		if intactCount < snow.GetQuorumSize(c.genesis.Parameters.Theta, span.Size+1) {
+			return false
+		}
+	}
+	return !target.mustDrain
+}
+
+// endFaults heals everything. With a fixed roster, half of the runs then stop a fifth of the
+// validators for good, whatever they have locked.
+func (c *chaos) endFaults() {
+	c.heal()
+	for _, n := range c.nodes {
+		n.start()
+		n.resume()
+	}
+	if !c.RosterChanges && c.drawChance(0.5) {
+		c.pauseNodes(c.countStoppable())
+	}
+}
+
+// findUnrecovered describes what has not yet come back after the faults, if anything.
+func (c *Cluster) findUnrecovered(healedAt time.Duration) error {
+	for _, n := range c.nodes {
+		if !n.paused && !n.hasLeft && (!n.isServing() || !n.status.Voting) {
+			return fmt.Errorf("%s is %s at height %d (%s), voting: %t", n.name, n.status.Health, n.status.DurableHeight, n.status.Reason, n.status.Voting)
+		}
+	}
+	members := c.checker.getRoster()
+	for slot := range roster.Slot(members.SlotCount()) {
+		if member := members.GetMember(slot); member.Until != roster.NoEnd && member.Until > c.checker.acknowledgedHeight {
+			return fmt.Errorf("the departure of %s at height %d has not taken effect", member.Name, member.Until)
+		}
+	}
+	return c.findOpenRequest(healedAt + 1)
+}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
+)
+
+// disk is what survives a crash: the validator's key, its log and its newest snapshot.
+type disk struct {
+	id chain.ValidatorID
+	// records[:syncedCount] are durable.
+	records     []chain.Record
+	syncedCount int
+	// acceptedHeight is the greatest height of a durable AcceptRecord or snapshot.
+	acceptedHeight uint64
+
+	snapshot     *execution.State
+	snapshotHash chain.Hash
+}
+
+func (d *disk) clone() *disk {
+	copied := *d
+	copied.records = slices.Clone(d.records[:d.syncedCount])
+	return &copied
+}
+
+// syncRecords makes the next count records durable, and returns them.
+func (d *disk) syncRecords(count int) []chain.Record {
+	synced := d.records[d.syncedCount:][:count]
+	d.syncedCount += count
+	for _, record := range synced {
+		if record.Kind == chain.AcceptRecord {
+			d.acceptedHeight = max(d.acceptedHeight, record.Height)
+		}
+	}
+	return synced
+}
+
+// storeSnapshot keeps snapshot and prunes the start of the log that it covers, but never the last record.
+func (d *disk) storeSnapshot(snapshot *execution.State, hash chain.Hash) {
+	if d.snapshot != nil && d.snapshot.Height >= snapshot.Height {
+		return
+	}
+	d.snapshot, d.snapshotHash, d.acceptedHeight = snapshot, hash, max(d.acceptedHeight, snapshot.Height)
+	for d.syncedCount > 1 && d.records[0].Height <= snapshot.Height {
+		d.records, d.syncedCount = d.records[1:], d.syncedCount-1
+	}
+}
