@@ -133,10 +133,12 @@ type Status struct {
 	Backup     string   `json:"backup"`
 	Collectors []string `json:"collectors,omitempty"`
 
-	HistoryFromHeight uint64     `json:"history_from_height" doc:"Lowest block height that the node stores."`
-	SnapshotHeight    uint64     `json:"snapshot_height"`
-	SnapshotHash      string     `json:"snapshot_hash"`
-	Sync              SyncStatus `json:"sync,omitzero"`
+	HistoryFromHeight uint64        `json:"history_from_height" doc:"Lowest height from which the node stores every block up to accepted_height."`
+	HistoryRanges     []HeightRange `json:"history_ranges,omitempty" doc:"The heights whose blocks the node stores, in ascending order."`
+	LostRanges        []HeightRange `json:"lost_ranges,omitempty" doc:"The heights that this archive node lacks and that no peer that it asked could supply."`
+	SnapshotHeight    uint64        `json:"snapshot_height"`
+	SnapshotHash      string        `json:"snapshot_hash"`
+	Sync              SyncStatus    `json:"sync,omitzero"`
 
 	PendingTransfers int      `json:"pending_transfers" doc:"Undecided transfers that clients submitted to this node."`
 	PooledTransfers  int      `json:"pooled_transfers" doc:"Transfers that this node holds as a collector or proposer."`
@@ -150,8 +152,16 @@ type Status struct {
 	MemoryBytes         uint64            `json:"memory_bytes"`
 	PeakMemoryBytes     uint64            `json:"peak_memory_bytes" doc:"Highest memory_bytes since the process started."`
 	DiskBytes           uint64            `json:"disk_bytes"`
+	DiskFullInSeconds   uint64            `json:"disk_full_in_seconds,omitempty" doc:"On an archive node, the time until its file system is full at the recent rate. Absent while the free space does not shrink."`
+	RetentionBytes      int64             `json:"retention_bytes,omitempty" doc:"The size limit of the history. Absent on an archive node."`
 	Counters            map[string]uint64 `json:"counters,omitempty"`
 	Traffic             Traffic           `json:"traffic,omitzero"`
+}
+
+// HeightRange is the block heights from First to Last, both included.
+type HeightRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
 }
 
 // Traffic holds a node's totals since its process started. Two readings give rates and percentiles.

@@ -12,6 +12,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -75,6 +76,7 @@ func (n *Node) addDiskStatus(status *client.Status) {
 
 func (s *session) addSessionStatus(status *client.Status) {
 	status.ValidatorID = s.self.ID.String()
+	status.HistoryRanges = convertRanges(s.storage.History.ListRanges())
 	if newest := s.storage.History.GetNewestRange(); newest.Last >= max(status.AcceptedHeight, 1) {
 		status.HistoryFromHeight = newest.First
 	}
@@ -92,6 +94,13 @@ func (s *session) addSessionStatus(status *client.Status) {
 		status.Counters["p2p_"+name] = value
 	}
 	status.Counters["sync_bytes_received"] = s.syncClient.GetReceivedBytes()
+}
+
+func convertRanges(ranges []store.Range) (converted []client.HeightRange) {
+	for _, heights := range ranges {
+		converted = append(converted, client.HeightRange(heights))
+	}
+	return converted
 }
 
 func listEngineCounters(counters engine.Counters) map[string]uint64 {
