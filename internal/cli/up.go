@@ -55,6 +55,7 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 	flags.IntVar(&options.AccountCount, "accounts", 0, describe("number of accounts", cluster.DefaultAccountCount))
 	balance := flags.Uint64("balance", cluster.DefaultBalance, "opening balance of every account")
 	balancesPath := flags.String("balances", "", "CSV `file` with each account's opening balance")
+	flags.TextVar(&options.ClientAccounts, "client-accounts", options.ClientAccounts, "accounts `FIRST-LAST` that your own clients sign for; generated load never touches them")
 	flags.IntVar(&options.SiteCount, "sites", 0, describe("number of sites", 1))
 	flags.DurationSliceVar(&options.SiteRoundTrips, "site-rtt", nil, "emulated round trips between sites 0-1, 1-2 and 0-2, or one for all pairs")
 	archiveCount := flags.Int("archive", 0, describe("number of nodes that keep all history", "one in each site"))

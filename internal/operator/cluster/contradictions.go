@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -23,8 +24,10 @@ func (n *Network) checkAgreement(ctx context.Context, current *state, options Up
 	existing := current.Settings
 	activeCount := len(filterSlice(current.Nodes, func(entry nodeEntry) bool { return entry.State == Active }))
 	require(slices.Contains([]int{0, len(genesis.Validators), activeCount}, options.NodeCount), "nodes", options.NodeCount, activeCount)
-	require(options.AccountCount == 0 && options.Balances == nil || options.GetAccountCount() == genesis.AccountCount,
+	require(options.AccountCount == 0 && len(options.Balances) <= genesis.AccountCount || options.GetAccountCount() == genesis.AccountCount,
 		"accounts", options.GetAccountCount(), genesis.AccountCount)
+	require(options.ClientAccounts == nil || slices.Equal(options.ClientAccounts, existing.ClientAccounts),
+		"client accounts", options.ClientAccounts, cmp.Or(existing.ClientAccounts.String(), "none"))
 	require(options.SiteCount == 0 || options.SiteCount == len(existing.Sites), "sites", options.SiteCount, len(existing.Sites))
 	roundTripsMs := options.expandRoundTripsMs(len(existing.Sites))
 	require(len(roundTripsMs) == 0 || slices.Equal(roundTripsMs, existing.SiteRoundTripsMs), "site round trips (ms)", roundTripsMs, existing.SiteRoundTripsMs)

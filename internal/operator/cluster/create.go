@@ -62,6 +62,7 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions) error {
 	current := &state{Version: stateVersion, Settings: settings{
 		RetentionBytes: options.RetentionBytes, ReceiveIntervalMs: convertToMs(options.ReceiveInterval), FirstRelease: cmp.Or(options.Release, host.DefaultRelease),
 	}}
+	current.Settings.ClientAccounts = options.ClientAccounts
 	current.appendHosts(options.HostAddresses)
 	for index := range options.GetSiteCount() {
 		current.Settings.Sites = append(current.Settings.Sites, formatSiteName(index))

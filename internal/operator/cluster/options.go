@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
@@ -37,6 +38,8 @@ type UpOptions struct {
 	// Balance is every account's opening balance. Balances gives one for each account instead.
 	Balance  *uint64
 	Balances []uint64
+	// ClientAccounts are signed for by the users' own clients. Generated load never touches them.
+	ClientAccounts accountset.Set
 	// SiteCount is 1 by default, or what SiteRoundTrips or the agents' site names imply.
 	SiteCount int
 	// SiteRoundTrips are emulated inside the nodes of a one-machine network: one value for all pairs
@@ -99,6 +102,9 @@ func (o UpOptions) ValidateForCreation() error {
 	}
 	if valueCount, pairCount := len(o.SiteRoundTrips), len(listSitePairs(siteCount)); valueCount > 0 && (pairCount == 0 || valueCount != 1 && valueCount != pairCount) {
 		return newOptionError("%d site round trips do not fit %d sites: give one for each of their %d pairs, or one for all", valueCount, siteCount, pairCount)
+	}
+	if o.ClientAccounts.GetEnd() > o.GetAccountCount() {
+		return newOptionError("client accounts %s do not all exist; indexes run from 0 to %d", o.ClientAccounts, o.GetAccountCount()-1)
 	}
 	var supply, carry uint64
 	for index := range uint32(o.GetAccountCount()) {

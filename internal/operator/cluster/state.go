@@ -14,6 +14,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -90,6 +91,8 @@ type settings struct {
 	ArchiveCount      int       `json:"archive_count"`
 	FirstRelease      string    `json:"first_release"`
 	NextNodeIndex     int       `json:"next_node_index"`
+
+	ClientAccounts accountset.Set `json:"client_accounts,omitempty"`
 }
 
 // state is the contents of stateFileName.
@@ -191,6 +194,15 @@ func (s *state) appendNode(entry nodeEntry) string {
 	s.Settings.NextNodeIndex++
 	s.Nodes = append(s.Nodes, entry)
 	return entry.Name
+}
+
+// GetClientAccounts returns UpOptions.ClientAccounts.
+func (n *Network) GetClientAccounts() (accountset.Set, error) {
+	current, err := n.readState()
+	if err != nil {
+		return nil, err
+	}
+	return current.Settings.ClientAccounts, nil
 }
 
 // parseNodeIndex returns 17 for "n17".
