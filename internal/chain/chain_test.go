@@ -82,7 +82,7 @@ func FuzzDecodeRecord(f *testing.F) {
 }
 
 func FuzzDecodeBlockBody(f *testing.F) {
-	f.Add(buildTestBlock().Bytes()[HeaderSize:])
+	f.Add(buildTestBlock().Bytes()[rules1HeaderSize:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		header := Header{BodyHash: ComputeHash(body)}
 		block, err := DecodeBlock(append(header.AppendEncoded(nil), body...))

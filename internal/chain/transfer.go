@@ -95,31 +95,3 @@ func ReadTransfers(reader *wire.Reader) []Transfer {
 	}
 	return transfers
 }
-
-// Outcome is the result of executing one transfer of a block. Its values are stored on disk.
-type Outcome uint8
-
-// The first transfer to use a nonce is Accepted or InsufficientFunds. The others change no state.
-const (
-	Accepted Outcome = iota + 1
-	InsufficientFunds
-	NonceUsed
-	NonceExpired
-)
-
-// UsesNonce reports whether a transfer with this outcome is the winner of its nonce.
-func (o Outcome) UsesNonce() bool { return o == Accepted || o == InsufficientFunds }
-
-// ExecutedBlock is a durably accepted block with the outcome of each of its transfers.
-type ExecutedBlock struct {
-	*Block
-	Outcomes []Outcome
-}
-
-// NonceUse records which Payment used a nonce, at which height, and with which outcome. It decides
-// every transfer with that NonceKey: the same Payment has Outcome, and any other lost a conflict.
-type NonceUse struct {
-	Payment Payment
-	Height  uint64
-	Outcome Outcome
-}

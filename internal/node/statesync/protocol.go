@@ -14,7 +14,7 @@
 // Method names carry the protocol version. Requests and small replies are JSON. Bulk replies are:
 //
 //	chunk:   the bytes of one chunk
-//	headers: chain.HeaderSize bytes for each height
+//	headers: the encoded chain.Header of each height
 //	blocks:  the result of store.History.ReadEncoded
 package statesync
 
@@ -40,7 +40,7 @@ const (
 )
 
 const (
-	// maxHeaders bounds a headers reply at 630 KB, and so the blocks that one Sync call imports.
+	// maxHeaders bounds a headers reply at 920 KB, and so the blocks that one Sync call imports.
 	maxHeaders = 4096
 	// maxBlocksReplySize ends a blocks reply. The client asks again for the rest.
 	maxBlocksReplySize = 1 << 20
@@ -104,7 +104,7 @@ type linkedHeader struct {
 // decodeHeaders decodes a headers reply and checks that each header is the parent of the next.
 func decodeHeaders(data []byte) ([]linkedHeader, error) {
 	var headers []linkedHeader
-	for ; len(data) > 0; data = data[chain.HeaderSize:] {
+	for len(data) > 0 {
 		header, id, err := chain.DecodeHeader(data)
 		if err != nil {
 			return nil, fmt.Errorf("headers reply: %w", err)
@@ -112,7 +112,7 @@ func decodeHeaders(data []byte) ([]linkedHeader, error) {
 		if last := len(headers) - 1; last >= 0 && (header.Parent != headers[last].id || header.Height != headers[last].Height+1) {
 			return nil, fmt.Errorf("headers reply: height %d does not link to height %d", header.Height, headers[last].Height)
 		}
-		headers = append(headers, linkedHeader{header, id})
+		headers, data = append(headers, linkedHeader{header, id}), data[header.Size():]
 	}
 	return headers, nil
 }

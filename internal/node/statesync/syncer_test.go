@@ -50,7 +50,7 @@ func TestSyncMovesPastFaultyPeer(t *testing.T) {
 				network.addPeer(c, 1, 59, 20)
 				network.intercept = func(to *testPeer, calledMethod string, reply []byte) error {
 					// A single header that differs is a disagreement, which has its own test.
-					if to != faulty || calledMethod != method || len(reply) == chain.HeaderSize {
+					if to != faulty || calledMethod != method || len(reply) == c.blocks[1].Size() {
 						return nil
 					}
 					return fault(reply)

@@ -98,8 +98,9 @@ func (l *Ledger) readRanges(varints *varintReader) error {
 		if current.state == NonceUnused {
 			table.addToGapCount(current.account, 1)
 		}
-		if table.gapCounts.getCount(current.account) > table.maxAccountGaps || table.totalGapCount > table.maxTotalGaps {
-			return fmt.Errorf("account %d exceeds the cap of %d gaps, or of %d in all accounts", current.account, table.maxAccountGaps, table.maxTotalGaps)
+		// No version allows more gaps than version 1 could leave behind, plus the guaranteed ones.
+		if table.gapCounts.getCount(current.account) > rules1AccountGaps || table.totals.borrowed > rules1TotalGaps {
+			return fmt.Errorf("account %d exceeds the cap of %d gaps, or of %d borrowed by all accounts", current.account, rules1AccountGaps, rules1TotalGaps)
 		}
 		previous = current
 	}

@@ -2,8 +2,11 @@
 //
 // Execution is deterministic: equal genesis accounts and equal transfers give equal outcomes and
 // equal encodings, however the transfers are split into blocks. The total supply never changes.
-// Callers check signatures and that account indexes are in range. Apply needs exclusive access;
-// all other methods may run concurrently with each other, except Clone with another Clone.
+// Callers check signatures and that account indexes are in range.
+//
+// Transfers execute on an Overlay, under the Rules of one version, and Commit writes the overlay
+// to the Ledger. Commit and Apply need exclusive access. A Ledger's getters may run concurrently
+// with everything else.
 //
 // The encoding is canonical. Fields marked (v) are unsigned varints of minimal length:
 //
@@ -15,14 +18,8 @@
 package ledger
 
 import (
-	"encoding/binary"
-
 	"rowena.example/snownet/internal/chain"
 )
-
-// effectSize is the input that one transfer adds to the effects hash:
-// outcome(1) senderBalance(8) receiverBalance(8).
-const effectSize = 17
 
 // account holds all that a transfer with the next nonce reads, within one cache line.
 type account struct {
@@ -58,35 +55,12 @@ func (l *Ledger) Clone() *Ledger {
 // GetBalance returns the balance of the account at index.
 func (l *Ledger) GetBalance(index uint32) uint64 { return l.accounts.getValue(int(index)).balance }
 
-// Apply executes transfers in order. It returns their outcomes, and a hash of each outcome with
-// the balances of the sender and the receiver after it.
+// Apply executes transfers in order under version 1's rules. It returns their outcomes and the
+// hash of their effects.
 func (l *Ledger) Apply(transfers []chain.Transfer) (outcomes []chain.Outcome, effects chain.Hash) {
-	outcomes = make([]chain.Outcome, len(transfers))
-	encoded := make([]byte, 0, len(transfers)*effectSize)
-	for i := range transfers {
-		payment := transfers[i].Payment
-		outcomes[i] = l.applyPayment(payment)
-		encoded = append(encoded, byte(outcomes[i]))
-		encoded = binary.BigEndian.AppendUint64(encoded, l.GetBalance(payment.From))
-		encoded = binary.BigEndian.AppendUint64(encoded, l.GetBalance(payment.To))
-	}
-	return outcomes, chain.ComputeHash(encoded)
-}
-
-func (l *Ledger) applyPayment(payment chain.Payment) chain.Outcome {
-	switch previousState := l.useNonce(payment.NonceKey()); {
-	case previousState == NonceUsed:
-		return chain.NonceUsed
-	case previousState == NonceExpired:
-		return chain.NonceExpired
-	case l.GetBalance(payment.From) < payment.Amount:
-		return chain.InsufficientFunds
-	}
-	l.accounts.getWritable(int(payment.From)).balance -= payment.Amount
-	receiver := l.accounts.getWritable(int(payment.To))
-	receiver.balance += payment.Amount
-	if receiver.balance < payment.Amount {
-		panic("ledger: a balance overflowed, so the total supply exceeds 2^64-1")
-	}
-	return chain.Accepted
+	overlay := l.NewOverlay(nil, DefaultRuleTable()[chain.Rules1], len(transfers))
+	outcomes = overlay.ApplyAll(transfers)
+	effects = overlay.Seal()
+	l.Commit(overlay)
+	return outcomes, effects
 }

@@ -125,8 +125,11 @@ func TestLedgerMatchesModel(t *testing.T) {
 		}
 		ledger, replaced := buildLedger(balances...), map[*Ledger][]byte{}
 		for _, block := range rapid.SliceOfN(rapid.SliceOfN(generateTransfer, 10, 40), 1, 10).Draw(t, "blocks") {
-			ledger.ranges.maxAccountGaps, ledger.ranges.maxTotalGaps = expected.maxAccountGaps, expected.maxTotalGaps
-			outcomes, _ := ledger.Apply(block)
+			rules := DefaultRuleTable()[chain.Rules1]
+			rules.MaxAccountGaps, rules.MaxSharedGaps = expected.maxAccountGaps, expected.maxTotalGaps
+			overlay := ledger.NewOverlay(nil, rules, len(block))
+			outcomes := overlay.ApplyAll(block)
+			ledger.Commit(overlay)
 			for index, transfer := range block {
 				if outcome := expected.applyPayment(transfer.Payment); outcomes[index] != outcome {
 					t.Fatalf("%+v has outcome %d, expected %d", transfer.Payment, outcomes[index], outcome)
@@ -189,13 +192,13 @@ func TestEffectsCoverOutcomeAndBothBalances(t *testing.T) {
 
 func TestLowestGapExpiresPastTheAccountCap(t *testing.T) {
 	ledger := buildLedger(0)
-	for gap := range uint64(MaxAccountGaps) {
-		ledger.applyPayment(chain.Payment{Nonce: 2*gap + 1})
+	for gap := range uint64(rules1AccountGaps) {
+		ledger.useNonce(chain.NonceKey{Nonce: 2*gap + 1})
 	}
 	if state := ledger.GetNonceState(chain.NonceKey{}); state != NonceUnused {
 		t.Fatalf("at the cap, nonce 0 has state %d, expected NonceUnused", state)
 	}
-	outcomes, _ := ledger.Apply([]chain.Transfer{buildTransfer(0, 0, 0, 2*MaxAccountGaps+1), buildTransfer(0, 0, 0, 0), buildTransfer(0, 0, 0, 2)})
+	outcomes, _ := ledger.Apply([]chain.Transfer{buildTransfer(0, 0, 0, 2*rules1AccountGaps+1), buildTransfer(0, 0, 0, 0), buildTransfer(0, 0, 0, 2)})
 	if expected := []chain.Outcome{chain.Accepted, chain.NonceExpired, chain.Accepted}; !slices.Equal(outcomes, expected) {
 		t.Errorf("the outcomes are %v, expected %v", outcomes, expected)
 	}

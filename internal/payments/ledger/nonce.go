@@ -14,9 +14,13 @@ const (
 	NonceUnused NonceState = iota
 	// NonceUsed is a nonce that an executed transfer has used.
 	NonceUsed
-	// NonceExpired is a nonce in or below an expired gap. No transfer can use it any more, and only
+	// NonceExpired is a nonce in or below a gap that expired under version 1. No transfer can use it any more, and only
 	// the history knows whether one did before.
 	NonceExpired
+	// NonceWaiting is an unused nonce that would open a gap beyond its account's GuaranteedGaps,
+	// while the account can borrow no more. It becomes NonceUnused when a nonce next to it is used
+	// or another gap closes. It is never stored.
+	NonceWaiting
 )
 
 const maxNonce = math.MaxUint64
@@ -25,7 +29,7 @@ const maxNonce = math.MaxUint64
 // has used none. The result saturates at 2^64-1, even if that nonce is used.
 func (l *Ledger) GetNextNonce(index uint32) uint64 { return l.accounts.getValue(int(index)).nextNonce }
 
-// GetNonceState returns the state of one nonce.
+// GetNonceState returns the stored state of one nonce, which is never NonceWaiting.
 func (l *Ledger) GetNonceState(key chain.NonceKey) NonceState { return l.findNonceRange(key).state }
 
 // findNonceRange returns a range that contains key. Nonces outside l.ranges are used if they are
@@ -43,20 +47,20 @@ func (l *Ledger) findNonceRange(key chain.NonceKey) nonceRange {
 	return implicit
 }
 
-// useNonce marks an unused nonce as used. It returns the state that the nonce had before.
-func (l *Ledger) useNonce(key chain.NonceKey) NonceState {
+// useNonce marks a nonce as used, unless it is used or expired. It applies no cap on gaps.
+func (l *Ledger) useNonce(key chain.NonceKey) {
 	nextNonce := &l.accounts.getWritable(int(key.Account)).nextNonce
 	if key.Nonce == *nextNonce && key.Nonce != maxNonce {
 		*nextNonce++
-		return NonceUnused
+		return
 	}
 	containing := l.findNonceRange(key)
 	if containing.state != NonceUnused {
-		return containing.state
+		return
 	}
 	if key.Nonce < *nextNonce {
 		l.ranges.splitGap(containing, key.Nonce)
-		return NonceUnused
+		return
 	}
 	if key.Nonce > *nextNonce {
 		l.ranges.openGap(key.Account, *nextNonce, key.Nonce-1)
@@ -64,6 +68,8 @@ func (l *Ledger) useNonce(key chain.NonceKey) NonceState {
 	if key.Nonce == maxNonce {
 		l.ranges.markMaxNonceUsed(key.Account)
 	}
-	*nextNonce = min(key.Nonce, maxNonce-1) + 1
-	return NonceUnused
+	*nextNonce = getSuccessor(key.Nonce)
 }
+
+// getSuccessor returns nonce+1, saturated at maxNonce.
+func getSuccessor(nonce uint64) uint64 { return min(nonce, maxNonce-1) + 1 }

@@ -6,17 +6,18 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-// A gap is a maximal run of unused nonces below an account's highest used nonce. Both caps are
-// consensus rules: changing one changes the outcomes of transfers.
-const (
-	// MaxAccountGaps caps the gaps of one account; past it, the account's lowest gap expires. The
-	// busiest account of the reference load sends 620 transfers/s, or 372,000 in a ten-minute
-	// stall. Consecutive nonces in the worst order open 186,000 gaps, under a fifth of the cap.
-	MaxAccountGaps = 1 << 20
-	// MaxTotalGaps caps the gaps of all accounts, and so their memory; past it, the lowest gap of
-	// the account with the most gaps expires (the highest index, among equals).
-	MaxTotalGaps = 1 << 21
-)
+// gapTotals counts the gaps of all accounts.
+type gapTotals struct {
+	all int
+	// borrowed counts only the gaps beyond each account's GuaranteedGaps.
+	borrowed int
+}
+
+// add records that an account with count gaps now has count+delta.
+func (t *gapTotals) add(count, delta int) {
+	t.all += delta
+	t.borrowed += max(count+delta, GuaranteedGaps) - max(count, GuaranteedGaps)
+}
 
 // nonceRange is the nonces first to last, inclusive, of one account.
 type nonceRange struct {
@@ -34,18 +35,13 @@ func isRangeBefore(a, b nonceRange) bool {
 // as NonceUnused ranges; and maxNonce as a NonceUsed range, if it is used. Every operation takes
 // logarithmic time, whichever nonces clients choose.
 type rangeTable struct {
-	ranges        *btree.BTreeG[nonceRange]
-	gapCounts     gapCounts
-	totalGapCount int
-
-	maxAccountGaps, maxTotalGaps int
+	ranges    *btree.BTreeG[nonceRange]
+	gapCounts gapCounts
+	totals    gapTotals
 }
 
 func newRangeTable(accountCount int) rangeTable {
-	return rangeTable{
-		ranges: btree.NewBTreeG(isRangeBefore), gapCounts: newGapCounts(accountCount),
-		maxAccountGaps: MaxAccountGaps, maxTotalGaps: MaxTotalGaps,
-	}
+	return rangeTable{ranges: btree.NewBTreeG(isRangeBefore), gapCounts: newGapCounts(accountCount)}
 }
 
 func (t *rangeTable) clone() rangeTable {
@@ -67,15 +63,9 @@ func (t *rangeTable) markMaxNonceUsed(account uint32) {
 	t.ranges.Set(nonceRange{account: account, state: NonceUsed, first: maxNonce, last: maxNonce})
 }
 
-// openGap adds a gap, and expires one if that exceeds a cap.
 func (t *rangeTable) openGap(account uint32, first, last uint64) {
 	t.ranges.Set(nonceRange{account: account, state: NonceUnused, first: first, last: last})
 	t.addToGapCount(account, 1)
-	if t.gapCounts.getCount(account) > t.maxAccountGaps {
-		t.expireLowestGap(account)
-	} else if t.totalGapCount > t.maxTotalGaps {
-		t.expireLowestGap(t.gapCounts.findLargestAccount())
-	}
 }
 
 // splitGap removes nonce from gap, which leaves up to two smaller gaps.
@@ -110,6 +100,7 @@ func (t *rangeTable) expireLowestGap(account uint32) {
 }
 
 func (t *rangeTable) addToGapCount(account uint32, delta int) {
-	t.gapCounts.setCount(account, t.gapCounts.getCount(account)+delta)
-	t.totalGapCount += delta
+	count := t.gapCounts.getCount(account)
+	t.gapCounts.setCount(account, count+delta)
+	t.totals.add(count, delta)
 }

@@ -1,0 +1,124 @@
+package chain
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"rowena.example/snownet/internal/chain/wire"
+)
+
+// RuleVersion numbers the rules of block format, consensus and ledger. A block's version is never
+// below its parent's.
+type RuleVersion uint8
+
+const (
+	// Rules1 is the version of release 1, and of the genesis.
+	Rules1 RuleVersion = iota + 1
+	// Rules2 puts each block's result in its own header, and never expires a nonce. Any block may
+	// move the chain from Rules1 to Rules2. Later versions keep its header layout, so a release
+	// can decode a block whose rules it cannot run.
+	Rules2
+)
+
+const (
+	rules1HeaderSize = 1 + 8 + 4 + 8 + 4 + 4*len(Hash{})
+	// MaxHeaderSize is the encoded size of a Header from Rules2 on.
+	MaxHeaderSize = rules1HeaderSize + len(Hash{}) + 8 + 1 + 3*8 + 2 + 4
+)
+
+// Header is the fixed-size part of a block, whose ID is the hash of these bytes. Under Rules1 it
+// ends after the first line.
+//
+//	rules(1) height(8) epoch(4) proposer(8) position(4) parent(32) digest(32) snapshot(32) body(32)
+//	outcomes(32) time(8) flags(1) process(8) successor(8) successorProcess(8) interval(2) admission(4)
+type Header struct {
+	// Rules is the version under which the block is valid and is executed.
+	Rules  RuleVersion
+	Height uint64
+	// Epoch counts the operator's recoveries from the loss of a quorum's disks.
+	Epoch    uint32
+	Proposer ValidatorID
+	// Position is the proposer's index in its term's rank order. Lower is better.
+	Position uint32
+	// Parent is the ID of the previous block, or the genesis hash at height 1.
+	Parent Hash
+	// Digest is the execution digest after this block. Under Rules1 it is the digest at
+	// Height-Parameters.Depth instead, or the genesis hash before that.
+	Digest Hash
+	// SnapshotHash is set only where Parameters.GetCommittedSnapshot names a snapshot. It commits
+	// to the logical state at that height; under Rules1, to release 1's encoding of it.
+	SnapshotHash Hash
+	// BodyHash covers the roster changes and the transfers. NewBlock sets it.
+	BodyHash Hash
+
+	// OutcomesHash is HashOutcomes of the block's outcomes. It and the following fields are zero
+	// under Rules1.
+	OutcomesHash Hash
+	// TimeMs is the proposer's wall clock, in milliseconds since the Unix epoch. No rule reads it.
+	TimeMs int64
+
+	// The remaining fields belong to consensus. Execution ignores them.
+	Flags            uint8
+	Process          uint64
+	Successor        ValidatorID
+	SuccessorProcess uint64
+	IntervalMs       uint16
+	Admission        uint32
+}
+
+// HasResult reports whether Digest and OutcomesHash describe this block's own execution.
+func (h *Header) HasResult() bool { return h.Rules >= Rules2 }
+
+// Size returns the length of h's encoding.
+func (h *Header) Size() int {
+	if h.HasResult() {
+		return MaxHeaderSize
+	}
+	return rules1HeaderSize
+}
+
+// AppendEncoded appends the Size bytes of h.
+func (h *Header) AppendEncoded(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(max(h.Rules, Rules1))), h.Height)
+	buffer = binary.BigEndian.AppendUint32(buffer, h.Epoch)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.Proposer))
+	buffer = binary.BigEndian.AppendUint32(buffer, h.Position)
+	for _, hash := range []Hash{h.Parent, h.Digest, h.SnapshotHash, h.BodyHash} {
+		buffer = append(buffer, hash[:]...)
+	}
+	if !h.HasResult() {
+		return buffer
+	}
+	buffer = binary.BigEndian.AppendUint64(append(buffer, h.OutcomesHash[:]...), uint64(h.TimeMs))
+	buffer = binary.BigEndian.AppendUint64(append(buffer, h.Flags), h.Process)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.Successor))
+	buffer = binary.BigEndian.AppendUint64(buffer, h.SuccessorProcess)
+	buffer = binary.BigEndian.AppendUint16(buffer, h.IntervalMs)
+	return binary.BigEndian.AppendUint32(buffer, h.Admission)
+}
+
+// DecodeHeader decodes the header at the start of data, and returns the block's ID.
+func DecodeHeader(data []byte) (header Header, id Hash, err error) {
+	if len(data) > 0 {
+		header.Rules = RuleVersion(data[0])
+	}
+	data = data[:min(len(data), header.Size())]
+	reader := wire.NewReader(data)
+	if reader.ReadUint8() == 0 {
+		reader.Fail("rule version 0 does not exist")
+	}
+	header.Height, header.Epoch = reader.ReadUint64(), reader.ReadUint32()
+	header.Proposer, header.Position = ValidatorID(reader.ReadUint64()), reader.ReadUint32()
+	header.Parent, header.Digest = reader.ReadHash(), reader.ReadHash()
+	header.SnapshotHash, header.BodyHash = reader.ReadHash(), reader.ReadHash()
+	if header.HasResult() {
+		header.OutcomesHash, header.TimeMs = reader.ReadHash(), int64(reader.ReadUint64())
+		header.Flags, header.Process = reader.ReadUint8(), reader.ReadUint64()
+		header.Successor, header.SuccessorProcess = ValidatorID(reader.ReadUint64()), reader.ReadUint64()
+		header.IntervalMs, header.Admission = reader.ReadUint16(), reader.ReadUint32()
+	}
+	if err := reader.Finish(); err != nil {
+		return Header{}, Hash{}, fmt.Errorf("block header: %w", err)
+	}
+	return header, ComputeHash(data), nil
+}

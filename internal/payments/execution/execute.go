@@ -1,0 +1,197 @@
+package execution
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/payments/ledger"
+)
+
+// Result is a block with what its execution changes. It keeps no other block or Result alive.
+type Result struct {
+	chain.ExecutedBlock
+	// Digest is the execution digest after the block. From chain.Rules2 on, it equals the header's.
+	Digest chain.Hash
+	// Roster is the roster after the block. It is the parent's own pointer if nothing changed.
+	Roster *roster.Roster
+
+	// overlay is nil once the result is committed.
+	overlay *ledger.Overlay
+	link    *link
+}
+
+// link is a Result's entry in the list of its uncommitted ancestors. Commit cuts the list.
+type link struct {
+	parent   *link
+	height   uint64
+	parentID chain.Hash
+	digest   chain.Hash
+}
+
+// findAncestor returns the link at height, or nil if the list ends above it.
+func (l *link) findAncestor(height uint64) *link {
+	for l != nil && l.height > height {
+		l = l.parent
+	}
+	return l
+}
+
+// MismatchError says that a block's header carries another result than this release computes.
+type MismatchError struct {
+	Height uint64
+	// Claimed and Computed are execution digests, or outcome hashes if only those differ.
+	Claimed, Computed chain.Hash
+}
+
+func (e *MismatchError) Error() string {
+	return fmt.Sprintf("block %d carries execution digest %s, but this node computed %s", e.Height, e.Claimed, e.Computed)
+}
+
+// UnknownRulesError says that the chain needs a rule version that this release cannot run.
+type UnknownRulesError struct {
+	Height uint64
+	Rules  chain.RuleVersion
+}
+
+func (e *UnknownRulesError) Error() string {
+	return fmt.Sprintf("block %d needs rule version %d, which this release cannot run; upgrade the node", e.Height, e.Rules)
+}
+
+// tip is the state that a block extends: the committed one, or a speculative one.
+type tip struct {
+	height  uint64
+	id      chain.Hash
+	epoch   uint32
+	rules   chain.RuleVersion
+	digest  chain.Hash
+	roster  *roster.Roster
+	overlay *ledger.Overlay
+	link    *link
+}
+
+func (s *State) isSpeculative(result *Result) bool { return result != nil && result.Height > s.Height }
+
+func (s *State) resolveTip(parent *Result) (tip, error) {
+	if !s.isSpeculative(parent) {
+		return tip{height: s.Height, id: s.BlockID, epoch: s.Epoch, rules: s.Rules, digest: s.GetDigest(s.Height), roster: s.Roster}, nil
+	}
+	if oldest := parent.link.findAncestor(s.Height + 1); oldest == nil || oldest.parentID != s.BlockID || parent.overlay == nil {
+		return tip{}, fmt.Errorf("block %d (%s) does not extend block %d (%s)", parent.Height, parent.ID, s.Height, s.BlockID)
+	}
+	return tip{parent.Height, parent.ID, parent.Epoch, parent.Rules, parent.Digest, parent.Roster, parent.overlay, parent.link}, nil
+}
+
+// getNextRules returns the version of a child. Only a version-1 block may have a version-1 child instead.
+func (t *tip) getNextRules() chain.RuleVersion { return max(t.rules, chain.Rules2) }
+
+// Execute executes block on the speculative state after parent, without changing s. A nil or
+// committed parent stands for s itself. The error is a *MismatchError if the header carries another
+// result. The caller checks the signatures and SnapshotHash.
+func (s *State) Execute(parent *Result, block *chain.Block) (*Result, error) {
+	base, err := s.resolveTip(parent)
+	if err != nil {
+		return nil, err
+	}
+	rules, err := s.checkHeader(&base, &block.Header)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.CheckAccounts(block.Transfers); err != nil {
+		return nil, err
+	}
+	nextRoster, _, err := s.applyRosterChanges(&base, &block.Header, block.Changes)
+	if err != nil {
+		return nil, err
+	}
+	overlay := s.Ledger.NewOverlay(base.overlay, rules, len(block.Transfers))
+	result := &Result{ExecutedBlock: chain.ExecutedBlock{Block: block, Outcomes: overlay.ApplyAll(block.Transfers)}, Roster: nextRoster, overlay: overlay}
+	result.seal(&base, &block.Header, block.ID)
+	if !block.HasResult() {
+		return result, nil
+	}
+	if result.Digest != block.Digest {
+		return nil, &MismatchError{block.Height, block.Digest, result.Digest}
+	}
+	if hash := chain.HashOutcomes(result.Outcomes); hash != block.OutcomesHash {
+		return nil, &MismatchError{block.Height, block.OutcomesHash, hash}
+	}
+	if index := slices.Index(result.Outcomes, chain.NonceWaiting); index >= 0 {
+		return nil, fmt.Errorf("transfer %d of block %d is outside its account's nonce window", index, block.Height)
+	}
+	return result, nil
+}
+
+// checkHeader checks what precedes the execution of a child of base, and returns its ledger rules.
+func (s *State) checkHeader(base *tip, header *chain.Header) (ledger.Rules, error) {
+	rules, isKnown := s.ruleTable[header.Rules]
+	switch {
+	case header.Height != base.height+1 || header.Parent != base.id:
+		return rules, fmt.Errorf("block %d with parent %s does not extend block %d (%s)", header.Height, header.Parent, base.height, base.id)
+	case header.Rules != base.getNextRules() && (header.HasResult() || base.rules != chain.Rules1):
+		return rules, fmt.Errorf("block %d has rule version %d, expected %d", header.Height, header.Rules, base.getNextRules())
+	case !isKnown:
+		return rules, &UnknownRulesError{header.Height, header.Rules}
+	case header.HasResult():
+		return rules, nil
+	}
+	expected := s.GetExpectedDigest(header.Height)
+	if depth := s.genesis.Parameters.Depth; header.Height > s.Height+depth {
+		expected = base.link.findAncestor(header.Height - depth).digest
+	}
+	if header.Digest != expected {
+		return rules, &MismatchError{header.Height, header.Digest, expected}
+	}
+	return rules, nil
+}
+
+// applyRosterChanges returns the roster after a child of base, and the changes that took effect.
+func (s *State) applyRosterChanges(base *tip, header *chain.Header, changes []chain.RosterChange) (*roster.Roster, []chain.RosterChange, error) {
+	if header.Epoch == base.epoch {
+		next, applied := base.roster.Apply(header.Height, changes)
+		return next, applied, nil
+	}
+	var survivors []chain.Validator
+	var applied []chain.RosterChange
+	for _, change := range changes {
+		if change.Kind == chain.Survive {
+			survivors, applied = append(survivors, change.Validator), append(applied, change)
+		}
+	}
+	if header.Epoch < base.epoch || len(survivors) == 0 {
+		return nil, nil, fmt.Errorf("block %d changes the epoch from %d to %d with %d survivors", header.Height, base.epoch, header.Epoch, len(survivors))
+	}
+	return roster.New(s.genesis.Parameters.Depth, survivors, header.Height+1), applied, nil
+}
+
+// seal computes Digest and links r to its ancestors. The digest's input is:
+//
+//	parentDigest(32) rules(1) height(8) epoch(4) effects(32) roster   from chain.Rules2 on
+//	parentDigest(32) blockID(32) effects(32) roster                   under chain.Rules1
+//
+// The effects cover the outcomes, and the roster is present only if the block changed it.
+func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
+	identity := blockID[:]
+	if header.HasResult() {
+		identity = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{byte(header.Rules)}, header.Height), header.Epoch)
+	}
+	effects := r.overlay.Seal()
+	input := slices.Concat(base.digest[:], identity, effects[:])
+	if r.Roster != base.roster {
+		input = r.Roster.AppendEncoded(input)
+	}
+	r.Digest = chain.ComputeHash(input)
+	r.link = &link{parent: base.link, height: header.Height, parentID: base.id, digest: r.Digest}
+}
+
+// GetNonceState returns the state of a nonce for the first transfer of a child of parent, which
+// must extend s. A nil or committed parent stands for s itself.
+func (s *State) GetNonceState(parent *Result, key chain.NonceKey) ledger.NonceState {
+	base := tip{rules: s.Rules}
+	if s.isSpeculative(parent) {
+		base = tip{rules: parent.Rules, overlay: parent.overlay}
+	}
+	return s.Ledger.GetNextNonceState(base.overlay, s.ruleTable[base.getNextRules()], key)
+}

@@ -1,0 +1,82 @@
+package execution
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/payments/ledger"
+)
+
+const (
+	// release1Format is frozen, because version-1 blocks commit to its bytes.
+	release1Format = 1
+	// stateFormat is private to the nodes that read and write it. No block commits to it.
+	stateFormat = 2
+
+	commitmentTag = "snownet state"
+)
+
+// Encode returns the contents of a snapshot. A state under chain.Rules1 has release 1's format,
+// which lacks the rules field.
+//
+//	format(1) rules(1) genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster ledger
+func (s *State) Encode() []byte {
+	prefix := []byte{release1Format}
+	if s.Rules != chain.Rules1 {
+		prefix = []byte{stateFormat, byte(s.Rules)}
+	}
+	return s.Ledger.AppendEncoded(s.appendChainFields(prefix))
+}
+
+// appendChainFields appends the fields from genesisHash to roster. Commitments depend on these
+// bytes, so a new file format needs a function of its own.
+func (s *State) appendChainFields(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, s.genesis.Hash[:]...), s.Height)
+	buffer = binary.BigEndian.AppendUint32(append(buffer, s.BlockID[:]...), s.Epoch)
+	for _, digest := range s.digests {
+		buffer = append(buffer, digest[:]...)
+	}
+	return s.Roster.AppendEncoded(buffer)
+}
+
+// ComputeCommitment returns the SnapshotHash that a block of version carrier has for this state.
+// It is the same for every carrier from chain.Rules2 on. It reads the whole ledger.
+func (s *State) ComputeCommitment(carrier chain.RuleVersion) chain.Hash {
+	if carrier < chain.Rules2 {
+		root, _ := chain.HashSnapshot(s.Ledger.AppendEncoded(s.appendChainFields([]byte{release1Format})))
+		return root
+	}
+	ledgerHash := s.Ledger.ComputeCommitment()
+	return chain.ComputeHash(append(s.appendChainFields(append([]byte(commitmentTag), byte(s.Rules))), ledgerHash[:]...))
+}
+
+// DecodeState reverses Encode.
+func DecodeState(genesis *chain.Genesis, data []byte) (*State, error) {
+	reader := wire.NewReader(data)
+	state := &State{genesis: genesis, ruleTable: ledger.DefaultRuleTable(), Rules: chain.Rules1}
+	switch format := reader.ReadUint8(); format {
+	case release1Format:
+	case stateFormat:
+		if state.Rules = chain.RuleVersion(reader.ReadUint8()); state.Rules < chain.Rules2 {
+			reader.Fail("format version %d cannot hold rule version %d", format, state.Rules)
+		}
+	default:
+		reader.Fail("format version %d is not supported, expected %d or %d", format, release1Format, stateFormat)
+	}
+	if genesisHash := chain.Hash(reader.ReadHash()); genesisHash != genesis.Hash {
+		reader.Fail("it belongs to genesis %s, expected %s", genesisHash, genesis.Hash)
+	}
+	state.Height, state.BlockID, state.Epoch = reader.ReadUint64(), reader.ReadHash(), reader.ReadUint32()
+	for range genesis.Parameters.Depth {
+		state.digests = append(state.digests, reader.ReadHash())
+	}
+	state.Roster = roster.Read(&reader, genesis.Parameters.Depth)
+	state.Ledger = ledger.Read(&reader, genesis.AccountCount)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode snapshot: %w", err)
+	}
+	return state, nil
+}

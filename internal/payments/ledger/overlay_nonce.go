@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+// GetNextNonceState returns the state that a nonce has for the first transfer of a block that is
+// executed under rules on parent, or on l if parent is nil.
+func (l *Ledger) GetNextNonceState(parent *Overlay, rules Rules, key chain.NonceKey) NonceState {
+	view := l.buildView(parent, rules)
+	return view.GetNonceState(key)
+}
+
+// GetNonceState returns the state that a nonce has for the overlay's next transfer.
+func (o *Overlay) GetNonceState(key chain.NonceKey) NonceState {
+	state, _ := o.inspectNonce(key, o.getAccount(key.Account).nextNonce)
+	return state
+}
+
+// inspectNonce returns the state of key, and by how much its use changes its account's gap count.
+func (o *Overlay) inspectNonce(key chain.NonceKey, nextNonce uint64) (state NonceState, gapDelta int) {
+	if key.Nonce < nextNonce || key.Nonce == maxNonce {
+		if state = o.getStoredState(key); state != NonceUnused {
+			return state, 0
+		}
+	}
+	if key.Nonce > nextNonce {
+		gapDelta = 1
+	} else if key.Nonce < nextNonce {
+		// The gap is replaced by one for each unused neighbor.
+		gapDelta = -1
+		if key.Nonce > 0 && o.getStoredState(chain.NonceKey{Account: key.Account, Nonce: key.Nonce - 1}) == NonceUnused {
+			gapDelta++
+		}
+		if o.getStoredState(chain.NonceKey{Account: key.Account, Nonce: key.Nonce + 1}) == NonceUnused {
+			gapDelta++
+		}
+	}
+	if gapDelta > 0 && !o.rules.expiresGaps && !o.canOpenGap(key.Account) {
+		return NonceWaiting, 0
+	}
+	return NonceUnused, gapDelta
+}
+
+func (o *Overlay) getStoredState(key chain.NonceKey) NonceState {
+	base := o.findChange(key.Account, func(layer *Overlay, change *changedAccount) bool {
+		_, isScattered := layer.scatteredKeys[key]
+		return isScattered || change.runStart <= key.Nonce && key.Nonce < change.nextNonce
+	})
+	if base == nil {
+		return NonceUsed
+	}
+	return base.GetNonceState(key)
+}
+
+func (o *Overlay) getGapCount(index uint32) (count int) {
+	if base := o.findChange(index, func(_ *Overlay, change *changedAccount) bool {
+		count = int(change.gapCount)
+		return count != unknownGapCount
+	}); base != nil {
+		return base.ranges.gapCounts.getCount(index)
+	}
+	return count
+}
+
+func (o *Overlay) canOpenGap(index uint32) bool {
+	count := o.getGapCount(index)
+	return count < GuaranteedGaps || count < o.rules.MaxAccountGaps && o.totals.borrowed < o.rules.MaxSharedGaps
+}
+
+// useNonce marks an unused nonce as used. It returns the state that the nonce had before.
+func (o *Overlay) useNonce(key chain.NonceKey) NonceState {
+	sender := o.getWritable(key.Account)
+	state, gapDelta := o.inspectNonce(key, sender.nextNonce)
+	if state != NonceUnused {
+		return state
+	}
+	o.usedKeys = append(o.usedKeys, key)
+	if key.Nonce > sender.nextNonce {
+		for nonce := sender.runStart; nonce < sender.nextNonce; nonce++ {
+			o.addScatteredKey(chain.NonceKey{Account: key.Account, Nonce: nonce})
+		}
+		sender.runStart = key.Nonce
+	}
+	if key.Nonce < sender.nextNonce || key.Nonce == maxNonce {
+		o.addScatteredKey(key)
+	}
+	sender.nextNonce = max(sender.nextNonce, getSuccessor(key.Nonce))
+	if gapDelta != 0 {
+		count := o.getGapCount(key.Account)
+		sender.gapCount = int32(count + gapDelta)
+		o.totals.add(count, gapDelta)
+		if o.rules.expiresGaps && gapDelta > 0 {
+			o.expireExcessGap(key.Account)
+		}
+	}
+	return NonceUnused
+}
+
+func (o *Overlay) addScatteredKey(key chain.NonceKey) {
+	if o.scatteredKeys == nil {
+		o.scatteredKeys = map[chain.NonceKey]struct{}{}
+	}
+	o.scatteredKeys[key] = struct{}{}
+}
+
+// expireExcessGap applies version 1's caps after the account at index has gained a gap.
+func (o *Overlay) expireExcessGap(index uint32) {
+	exceedsAccountCap := o.getGapCount(index) > o.rules.MaxAccountGaps
+	if !exceedsAccountCap && o.totals.all <= o.rules.MaxSharedGaps {
+		return
+	}
+	table := &o.flatten().ranges
+	if !exceedsAccountCap {
+		index = table.gapCounts.findLargestAccount()
+	}
+	table.expireLowestGap(index)
+	o.totals = table.totals
+}
+
+// flatten moves the changes of o and its ancestors into a private clone of the ledger, and returns
+// it. Only version 1's expiry needs this, because it depends on the gaps of all accounts.
+func (o *Overlay) flatten() *Ledger {
+	if o.flattened == nil {
+		var ancestors []*Overlay
+		for layer := o.parent; layer != nil; layer = layer.parent {
+			ancestors = append(ancestors, layer)
+		}
+		o.flattened = o.base.Clone()
+		for _, layer := range slices.Backward(ancestors) {
+			layer.writeTo(o.flattened)
+		}
+	}
+	o.writeTo(o.flattened)
+	o.changes, o.indexes, o.usedKeys, o.scatteredKeys = o.changes[:0], map[uint32]int32{}, o.usedKeys[:0], nil
+	return o.flattened
+}
