@@ -13,7 +13,7 @@ func adviseRecovery(report *Report, theta float64) string {
 	intact := filterSlice(nodes, func(status NodeStatus) bool {
 		// A node reports a roster only once it has read its disk.
 		isOutsideRoster := status.Detail != nil && status.Detail.RosterSize > 0 && !status.Detail.Member
-		return !status.isDataLost && !isOutsideRoster
+		return !status.DataLost && !isOutsideRoster
 	})
 	reachableCount := len(filterSlice(intact, func(status NodeStatus) bool { return !status.HostUnreachable }))
 	switch {

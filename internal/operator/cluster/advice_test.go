@@ -17,7 +17,7 @@ func TestRecoveryIsAdvisedOnlyWithoutAQuorumOfDisks(t *testing.T) {
 		statuses := append(slices.Repeat([]NodeStatus{member}, 5-otherCount), slices.Repeat([]NodeStatus{other}, otherCount)...)
 		return adviseRecovery(buildReport(statuses), chain.DefaultParameters().Theta)
 	}
-	stopped, wiped := NodeStatus{Node: active}, NodeStatus{Node: active, isDataLost: true}
+	stopped, wiped := NodeStatus{Node: active}, NodeStatus{Node: active, DataLost: true}
 	require.Empty(t, adviseWith(5, stopped))
 	require.Empty(t, adviseWith(2, wiped))
 	require.Contains(t, adviseWith(3, wiped), "only 2 of 5")

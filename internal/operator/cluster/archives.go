@@ -12,7 +12,7 @@ import (
 // chooseArchiveSuccessors returns a voter for each archive node among leavers whose site would be
 // left without one: another node of that site, or else any archive node or voter.
 func chooseArchiveSuccessors(statuses []NodeStatus, leavers []string) []string {
-	voters := filterSlice(statuses, NodeStatus.isVoter)
+	voters := filterSlice(statuses, NodeStatus.IsVoter)
 	var successors []string
 	for _, leaver := range statuses {
 		if !leaver.Archive || leaver.State == Drained || !slices.Contains(leavers, leaver.Name) || len(voters) == 0 {

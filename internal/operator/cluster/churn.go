@@ -191,13 +191,13 @@ func (c *churner) chooseAction(statuses []NodeStatus, backlog time.Duration) (ac
 	defer c.mutex.Unlock()
 	// A node that is still joining is not in the roster yet, so it does not count as down.
 	members := filterSlice(statuses, func(status NodeStatus) bool {
-		return status.State == Draining || status.State == Active && (!status.isOwned || status.isVoter())
+		return status.State == Draining || status.State == Active && (!status.Owned || status.IsVoter())
 	})
-	idle := filterSlice(members, func(status NodeStatus) bool { return status.isVoter() && c.busy[status.Name] == "" })
+	idle := filterSlice(members, func(status NodeStatus) bool { return status.IsVoter() && c.busy[status.Name] == "" })
 	size := c.joinCount + len(filterSlice(members, func(status NodeStatus) bool {
-		return status.State == Active && !status.isOwned && c.busy[status.Name] != ChurnDrain
+		return status.State == Active && !status.Owned && c.busy[status.Name] != ChurnDrain
 	}))
-	candidates := filterSlice(idle, func(status NodeStatus) bool { return !status.isOwned })
+	candidates := filterSlice(idle, func(status NodeStatus) bool { return !status.Owned })
 
 	var actions []ChurnAction
 	if c.joinCount < c.downLimit && size < c.targetSize+c.downLimit {

@@ -53,11 +53,12 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 				return fmt.Errorf("host %s may still run %s, so the network is kept: run the command again, or pass --force", entry.Host, entry.Name)
 			}
 		}
-		names := []string{host.GenesisDirectoryName, eventsFileName, LeaseDirectoryName}
+		names := []string{host.GenesisDirectoryName, LeaseDirectoryName}
 		if len(current.Hosts) == 0 {
 			names = append(names, CredentialFileName, accountSeedFileName, OperatorFileName)
 			err = n.local.RemoveReleases()
 		}
+		err = errors.Join(err, n.GetEventLog().Delete())
 		for _, name := range append(names, stateFileName, stateLockName, creationLockName) {
 			err = errors.Join(err, os.RemoveAll(n.getPath(name)))
 		}

@@ -11,9 +11,6 @@ import (
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
-// ErrQuorum is the cause of the error for an operation that is refused because it would cost the quorum.
-var ErrQuorum = errors.New("refused, because it would cost the quorum")
-
 // Drain makes the selected nodes finish their transfers, leave the roster and exit, and returns
 // their names. An archive node first hands its role and history to another node. Drain fails with
 // ErrQuorum, and changes nothing, unless the remaining voters are a quorum of the remaining roster.
@@ -57,7 +54,7 @@ func classifyDrain(status NodeStatus) applicability {
 	switch {
 	case status.State == Creating || status.Paused || status.HostUnreachable:
 		return inapplicable
-	case status.State != Active && status.isOrphaned:
+	case status.State != Active && status.Orphaned:
 		return interrupted
 	case status.State == Draining || status.State == Active && status.PID == 0:
 		// Such a node drains if it is named or matched, but a draw takes another.
@@ -82,7 +79,7 @@ func (s *state) refreshNodes(statuses []NodeStatus) []NodeStatus {
 
 // checkQuorumAfterDrain counts a leaver as gone from the roster only if it reports being a member.
 func checkQuorumAfterDrain(statuses []NodeStatus, theta float64) error {
-	voterCount := len(filterSlice(statuses, NodeStatus.isVoter))
+	voterCount := len(filterSlice(statuses, NodeStatus.IsVoter))
 	leaverCount := len(filterSlice(statuses, func(status NodeStatus) bool {
 		return status.State == Draining && status.Detail != nil && status.Detail.Member
 	}))

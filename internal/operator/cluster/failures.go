@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// maxListedFailures bounds the names in one error. It exceeds maxListedNames, because no other
+// maxListedFailures bounds the names in one error. It is high, because no other
 // output names a host that failed before it got a node.
 const maxListedFailures = 50
 
@@ -22,7 +24,7 @@ func groupFailures(prefix string, failures map[string]error) []error {
 	}
 	return mapSlice(causes, func(cause string) error {
 		names := namesByCause[cause]
-		return fmt.Errorf("%s%s: %w", prefix, abbreviateNames(names, maxListedFailures), failures[names[0]])
+		return fmt.Errorf("%s%s: %w", prefix, inventory.AbbreviateNames(names, maxListedFailures), failures[names[0]])
 	})
 }
 

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/keys"
 )
@@ -54,6 +55,9 @@ type Network struct {
 	// ReportProgress receives progress messages, possibly from several goroutines. Set it before
 	// calling any method. The default discards them.
 	ReportProgress func(format string, arguments ...any)
+
+	// Origin is recorded with every event.
+	Origin events.Origin
 
 	directory string
 

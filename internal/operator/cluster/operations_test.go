@@ -88,7 +88,7 @@ func TestDrainRefusesToCostTheQuorum(t *testing.T) {
 	if _, err := network.Drain(t.Context(), selectNames("n2")); !errors.Is(err, ErrQuorum) {
 		t.Fatalf("error %v, expected ErrQuorum", err)
 	}
-	requireNames(t, findNames(t, network, NodeStatus.isVoter), nil, "n0", "n1", "n2")
+	requireNames(t, findNames(t, network, NodeStatus.IsVoter), nil, "n0", "n1", "n2")
 }
 
 func TestConcurrentDrainsLeaveAValidator(t *testing.T) {
@@ -104,7 +104,7 @@ func TestConcurrentDrainsLeaveAValidator(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	if voters := findNames(t, network, NodeStatus.isVoter); len(voters) != 1 || refusalCount.Load() != 1 {
+	if voters := findNames(t, network, NodeStatus.IsVoter); len(voters) != 1 || refusalCount.Load() != 1 {
 		t.Fatalf("voters %v after %d refusals, expected one of each", voters, refusalCount.Load())
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 // The defaults and limits of UpOptions.
 const (
-	DefaultNodeCount    = 5
+	DefaultNodeCount    = 6
 	DefaultAccountCount = 100_000
 	DefaultBalance      = 1_000_000_000
 	DefaultMinReady     = 0.98

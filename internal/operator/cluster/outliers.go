@@ -10,9 +10,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 )
 
-// maxListedNames bounds the names in one line of text. JSON documents list all.
-const maxListedNames = 12
-
 // numberPattern matches the parts in which two reasons with the same cause differ.
 var numberPattern = regexp.MustCompile(`[0-9a-f]{16,}|[0-9][0-9.:]*`)
 
@@ -32,16 +29,6 @@ func (g OutlierGroup) String() string {
 		location += "; host " + FormatNames(g.Hosts)
 	}
 	return fmt.Sprintf("%d %s (%s): %s [%s]", len(g.Nodes), g.Health, g.Reason, FormatNames(g.Nodes), location)
-}
-
-// FormatNames joins names with spaces, and abbreviates a long list.
-func FormatNames(names []string) string { return abbreviateNames(names, maxListedNames) }
-
-func abbreviateNames(names []string, maxCount int) string {
-	if len(names) <= maxCount {
-		return strings.Join(names, " ")
-	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxCount], " "), len(names)-maxCount)
 }
 
 // FormatNodeCount returns "1 node" or "2 nodes".

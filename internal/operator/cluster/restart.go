@@ -107,9 +107,9 @@ func (r *rollout) planBatches(statuses []NodeStatus, isSelected map[string]bool,
 		switch {
 		case isSelected[status.Name] && status.HostUnreachable:
 			unreachable = append(unreachable, status)
-		case needsRestart && status.Archive && (isCastingVotes(status) || r.Resync):
+		case needsRestart && status.Archive && (status.IsCastingVotes() || r.Resync):
 			archives = append(archives, status.Name)
-		case needsRestart && isCastingVotes(status):
+		case needsRestart && status.IsCastingVotes():
 			voters = append(voters, status.Name)
 		case needsRestart:
 			others = append(others, status.Name)
@@ -128,11 +128,6 @@ func (r *rollout) planBatches(statuses []NodeStatus, isSelected map[string]bool,
 		archiveBatchSize = 1
 	}
 	return slices.AppendSeq(slices.AppendSeq(batches, slices.Chunk(voters, batchSize)), slices.Chunk(archives, archiveBatchSize)), unreachable
-}
-
-// isCastingVotes differs from NodeStatus.isVoter in that it includes stalled nodes.
-func isCastingVotes(status NodeStatus) bool {
-	return status.Detail != nil && status.Detail.Voting && status.Health != client.HealthDiverged
 }
 
 func (r *rollout) restartBatch(ctx context.Context, batch []string) ([]string, error) {
@@ -172,7 +167,7 @@ func (r *rollout) waitUntilSafeToStop(ctx context.Context, batch []string) error
 		}
 		refusal := r.checkSafeToStop(statuses, batch)
 		recovering := filterSlice(statuses, func(status NodeStatus) bool {
-			return status.State == Active && !status.isVoter() && !hasFailed(status) && !status.Paused &&
+			return status.State == Active && !status.IsVoter() && !hasFailed(status) && !status.Paused &&
 				!status.HostUnreachable && (status.Health != client.HealthStalled || time.Since(startedAt) < stallTimeout)
 		})
 		if refusal == nil || len(recovering) == 0 {
@@ -185,11 +180,11 @@ func (r *rollout) waitUntilSafeToStop(ctx context.Context, batch []string) error
 func (r *rollout) checkSafeToStop(statuses []NodeStatus, batch []string) error {
 	isInBatch := buildSet(batch)
 	leaving := filterSlice(statuses, func(status NodeStatus) bool { return isInBatch[status.Name] })
-	staying := filterSlice(statuses, func(status NodeStatus) bool { return !isInBatch[status.Name] && status.isVoter() })
+	staying := filterSlice(statuses, func(status NodeStatus) bool { return !isInBatch[status.Name] && status.IsVoter() })
 	rosterSize := buildReport(statuses).RosterSize
 	// A roster of one or two has no quorum without any of its nodes. It stalls during a restart.
 	isUnavoidable := len(batch) == 1 && len(staying)+1 >= rosterSize
-	isHarmless := !r.Resync && (isUnavoidable || !slices.ContainsFunc(leaving, isCastingVotes))
+	isHarmless := !r.Resync && (isUnavoidable || !slices.ContainsFunc(leaving, NodeStatus.IsCastingVotes))
 	if !isHarmless && !isQuorum(len(staying), rosterSize, r.parameters.Theta) {
 		return fmt.Errorf("%w: without %s, %d of %d validators would vote, and more than %.0f%% must. Start the others, lower --batch, or pass --force%s",
 			ErrQuorum, FormatNames(batch), len(staying), rosterSize, 100*r.parameters.Theta, describeOutliers(statuses))

@@ -27,34 +27,6 @@ const (
 // ErrNoNetwork is the cause of the error for a directory without a network.
 var ErrNoNetwork = errors.New("no network")
 
-// NodeState is a node's stage in its life. Whether its process runs is in NodeStatus.
-type NodeState string
-
-const (
-	// Creating nodes have a name and a host, but no files or addresses yet.
-	Creating NodeState = "creating"
-	// Active nodes belong to the network, whether or not they run now.
-	Active NodeState = "active"
-	// Draining nodes have been chosen to leave.
-	Draining NodeState = "draining"
-	// Drained nodes have left the roster, and never start again.
-	Drained NodeState = "drained"
-)
-
-// Node is the launcher's record of one validator process.
-type Node struct {
-	Name string `json:"name"`
-	Site string `json:"site"`
-	// Host is LocalHost or an agent's address.
-	Host   string `json:"host"`
-	APIURL string `json:"api_url"`
-	// DataDirectory is a path on Host.
-	DataDirectory string    `json:"data_directory"`
-	PeerAddress   string    `json:"peer_address"`
-	State         NodeState `json:"state"`
-	Archive       bool      `json:"archive"`
-}
-
 // nodeEntry is a Node, plus what a later command needs to finish creating it.
 type nodeEntry struct {
 	Node
@@ -68,18 +40,6 @@ type nodeEntry struct {
 
 // isOrphaned reports whether the node's Add or Drain was interrupted, so that the next one takes over.
 func (e nodeEntry) isOrphaned() bool { return e.Owner.PID != 0 && e.Owner.GetState() == process.Exited }
-
-// LocalHost is the Host of every node of a one-machine network.
-const LocalHost = "local"
-
-// HostRecord describes one machine that runs an agent.
-type HostRecord struct {
-	Address string `json:"address"`
-	// Site is empty if the agent has never answered.
-	Site string `json:"site"`
-	// LoadOnly hosts send load and hold no validators.
-	LoadOnly bool `json:"load_only,omitempty"`
-}
 
 // settings is the part of the state of which every host keeps a copy, for Attach.
 type settings struct {

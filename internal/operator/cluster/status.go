@@ -8,13 +8,8 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
-)
-
-// The values of NodeStatus.Health that a node cannot report itself. Package client has the others.
-const (
-	HealthUnreachable = "unreachable"
-	HealthStopped     = "stopped"
 )
 
 // statusLimits bounds one collection of statuses.
@@ -28,39 +23,6 @@ var (
 	// processLimits skip the nodes' APIs.
 	processLimits = statusLimits{hostTimeout: queryTimeout}
 )
-
-// NodeStatus is what is known about one node now.
-type NodeStatus struct {
-	Node
-	// PID is 0 if the process does not run or its host does not answer.
-	PID            int    `json:"pid"`
-	Health         string `json:"health"`
-	Reason         string `json:"reason"`
-	AcceptedHeight uint64 `json:"accepted_height"`
-	LagMs          int64  `json:"lag_ms"`
-	Release        string `json:"release"`
-	Paused         bool   `json:"paused"`
-	// Cuts identifies the partitions that the node is in.
-	Cuts            []uint64 `json:"cuts,omitempty"`
-	HostUnreachable bool     `json:"host_unreachable,omitempty"`
-	// Detail is the node's own report, or nil if it gave none.
-	Detail *client.Status `json:"detail,omitempty"`
-
-	// isOwned means that an Add or a Drain of the node is in progress, and isOrphaned that one was interrupted.
-	isOwned, isOrphaned bool
-	isDataLost          bool
-}
-
-// IsServing reports whether the node is ready for clients.
-func (s NodeStatus) IsServing() bool { return s.Health == client.HealthServing }
-
-// IsVotingAndServing reports whether the node is a full validator.
-func (s NodeStatus) IsVotingAndServing() bool { return s.IsServing() && s.Detail.Voting }
-
-// isVoter reports whether the node counts towards a quorum, and is not about to leave.
-func (s NodeStatus) isVoter() bool {
-	return s.State == Active && s.Detail != nil && s.Detail.Voting && (s.IsServing() || s.Health == client.HealthLagging)
-}
 
 // Report is the status of a set of nodes.
 type Report struct {
@@ -136,7 +98,7 @@ func (n *Network) collectStatuses(ctx context.Context, names []string, limits st
 		return nil, context.Cause(ctx)
 	}
 	return mapSlice(entries, func(entry nodeEntry) NodeStatus {
-		status := NodeStatus{Node: entry.Node, isOwned: entry.Owner.GetState() != process.Exited, isOrphaned: entry.isOrphaned()}
+		status := NodeStatus{Node: entry.Node, Owned: entry.Owner.GetState() != process.Exited, Orphaned: entry.isOrphaned()}
 		status.Health, status.Reason = HealthStopped, "the host has no files for this node"
 		index := slices.IndexFunc(reports[entry.Host], func(report host.NodeStatus) bool { return report.Name == entry.Name })
 		switch err := failures[entry.Host]; {
@@ -145,25 +107,40 @@ func (n *Network) collectStatuses(ctx context.Context, names []string, limits st
 		case err != nil:
 			status.Health, status.HostUnreachable, status.Reason = HealthUnreachable, true, "the host does not answer: "+err.Error()
 		case index >= 0:
-			status.mergeHostReport(reports[entry.Host][index])
+			mergeHostReport(&status, reports[entry.Host][index])
 		}
 		return status
 	}), nil
 }
 
-func (s *NodeStatus) mergeHostReport(report host.NodeStatus) {
+func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 	s.PID, s.Reason, s.Release, s.Paused, s.Cuts, s.Detail = report.PID, report.Reason, report.Release, report.Paused, report.Cuts, report.Detail
-	s.DataDirectory, s.isDataLost = cmp.Or(report.DataDirectory, s.DataDirectory), report.DataLost
+	s.DataDirectory, s.DataLost = cmp.Or(report.DataDirectory, s.DataDirectory), report.DataLost
 	switch {
 	case report.Drained:
 		s.State = Drained
 	case report.Detail != nil:
-		s.Health, s.Reason, s.AcceptedHeight, s.LagMs = report.Detail.Health, report.Detail.Reason, report.Detail.AcceptedHeight, report.Detail.LagMs
+		s.SetDetail(report.Detail)
 	case report.PID != 0:
 		s.Health = HealthUnreachable
 	}
 }
 
-func listNames(statuses []NodeStatus) []string {
-	return mapSlice(statuses, func(status NodeStatus) string { return status.Name })
+// GetInventory returns the state of every node. Its timeouts are long enough that a busy node is not
+// mistaken for a failed one.
+func (n *Network) GetInventory(ctx context.Context) (inventory.Inventory, error) {
+	genesis, err := n.GetGenesis()
+	if err != nil {
+		return inventory.Inventory{}, err
+	}
+	statuses, err := n.collectStatuses(ctx, nil, decisionLimits)
+	return inventory.Inventory{Nodes: statuses, Theta: genesis.Parameters.Theta}, err
+}
+
+// ListRunningNodes returns the nodes that clients may be sent to: those that are present, without
+// those that their host reports as not running, whose ports another process may have taken.
+func (n *Network) ListRunningNodes(ctx context.Context) ([]Node, error) {
+	statuses, err := n.collectStatuses(ctx, nil, statusLimits{hostTimeout: reportLimits.hostTimeout})
+	running := filterSlice(statuses, func(status NodeStatus) bool { return status.IsPresent() && status.Health != HealthStopped })
+	return mapSlice(running, func(status NodeStatus) Node { return status.Node }), err
 }

@@ -1,0 +1,85 @@
+// Package events records the faults and membership changes that commands cause, and derives from
+// them the state of every node at any time.
+//
+// A Log is a few files of JSON lines in a network's directory, which several processes append to
+// and read at once. A Timeline is a pure function of a list of events.
+package events
+
+// Action says what happened to the nodes of an Event.
+type Action string
+
+// The actions that commands record.
+const (
+	// Command is the beginning of a command that sends load. It has no nodes.
+	Command Action = "command"
+	// Create lists the genesis validators.
+	Create Action = "create"
+	// Start means that the processes run. They may still be catching up.
+	Start Action = "start"
+	// Ready means that a command which waited for the nodes saw them vote and serve.
+	Ready Action = "ready"
+	// Stop is a graceful stop.
+	Stop Action = "stop"
+	// Kill is a SIGKILL.
+	Kill Action = "kill"
+	// Wipe is a SIGKILL and the deletion of the chain data.
+	Wipe Action = "wipe"
+	// Pause is a SIGSTOP.
+	Pause Action = "pause"
+	// Resume is a SIGCONT.
+	Resume Action = "resume"
+	// Drain means that the nodes were asked to leave.
+	Drain Action = "drain"
+	// Leave means that the nodes have left the roster and never run again.
+	Leave Action = "leave"
+	// Partition cuts the nodes off from all others.
+	Partition Action = "partition"
+	// Heal ends one partition of the nodes, or all of them.
+	Heal Action = "heal"
+	// Recover starts a new epoch whose roster is the nodes.
+	Recover Action = "recover"
+)
+
+// The actions that an observer adds to a Timeline, for changes that no command caused.
+const (
+	// Join and Evict are roster changes that the chain has executed.
+	Join  Action = "join"
+	Evict Action = "evict"
+	// ImpliedReady is Ready for a node that still runs.
+	ImpliedReady Action = "implied_ready"
+	// Between OutageBegin and OutageEnd the nodes did not answer.
+	OutageBegin Action = "outage_begin"
+	OutageEnd   Action = "outage_end"
+	// Between RejoinBegin and RejoinEnd the nodes may be outside the roster after an eviction.
+	RejoinBegin Action = "rejoin_begin"
+	RejoinEnd   Action = "rejoin_end"
+)
+
+// Origin says who caused an event.
+type Origin struct {
+	// User is USER@HOST.
+	User string `json:"user,omitempty"`
+	// Command is the command line, without the program's name.
+	Command string `json:"command,omitempty"`
+	// Seed is the seed of the command's random draws, also if it was not given on the command line.
+	Seed *uint64 `json:"seed,omitempty,string"`
+}
+
+// Event is one line of the log: a change that took effect between the two wall-clock times, on the
+// nodes listed.
+type Event struct {
+	Version     int      `json:"version"`
+	BeginUnixMs int64    `json:"begin_unix_ms"`
+	EndUnixMs   int64    `json:"end_unix_ms"`
+	Action      Action   `json:"action"`
+	Nodes       []string `json:"nodes"`
+	// Cut identifies a partition. Two nodes are connected if they are in the same set of cuts. A
+	// Heal without a Cut removes its nodes from all cuts.
+	Cut uint64 `json:"cut,omitempty"`
+	// Heights holds each reachable node's accepted height just after a partition or before a heal.
+	Heights map[string]uint64 `json:"heights,omitempty"`
+	Origin
+	// Checkpoint marks an event that restates the effect of older events, which have been deleted.
+	// Nothing is known about the time before it.
+	Checkpoint bool `json:"checkpoint,omitempty"`
+}

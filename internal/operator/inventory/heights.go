@@ -1,0 +1,81 @@
+package inventory
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"rowena.example/snownet/client"
+)
+
+// maxListedRanges bounds the ranges in one line of text.
+const maxListedRanges = 6
+
+// Heights is a set of block heights, as ascending ranges that do not overlap.
+type Heights []client.HeightRange
+
+// subtractRanges returns the heights of h that are in none of removed, which may overlap and be in any order.
+func (h Heights) subtractRanges(removed []client.HeightRange) (remaining Heights) {
+	removed = slices.SortedFunc(slices.Values(removed), func(a, b client.HeightRange) int { return cmp.Compare(a.First, b.First) })
+	for _, kept := range h {
+		for _, cut := range removed {
+			if cut.First > kept.Last || kept.First > kept.Last {
+				break
+			}
+			if cut.First > kept.First {
+				remaining = append(remaining, client.HeightRange{First: kept.First, Last: cut.First - 1})
+			}
+			kept.First = max(kept.First, min(cut.Last, kept.Last)+1)
+		}
+		if kept.First <= kept.Last {
+			remaining = append(remaining, kept)
+		}
+	}
+	return remaining
+}
+
+// Count returns the number of heights.
+func (h Heights) Count() (count uint64) {
+	for _, heights := range h {
+		count += heights.Last - heights.First + 1
+	}
+	return count
+}
+
+func (h Heights) String() string {
+	var parts []string
+	for _, heights := range h[:min(len(h), maxListedRanges)] {
+		if heights.First == heights.Last {
+			parts = append(parts, fmt.Sprint(heights.First))
+		} else {
+			parts = append(parts, fmt.Sprintf("%d-%d", heights.First, heights.Last))
+		}
+	}
+	if len(h) > maxListedRanges {
+		parts = append(parts, fmt.Sprintf("and %d more ranges", len(h)-maxListedRanges))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// ListHeldHeights returns the heights of the blocks that the node reports in its history.
+func (s NodeStatus) ListHeldHeights() Heights {
+	if s.Detail != nil && len(s.Detail.HistoryRanges) > 0 {
+		return s.Detail.HistoryRanges
+	}
+	// Release 1 reports only its newest range.
+	if s.Detail == nil || max(1, s.Detail.HistoryFromHeight) > s.AcceptedHeight {
+		return nil
+	}
+	return Heights{{First: max(1, s.Detail.HistoryFromHeight), Last: s.AcceptedHeight}}
+}
+
+// ListMissingHeights returns the accepted heights that no answering node holds.
+func (i Inventory) ListMissingHeights() Heights {
+	acceptedHeight, _ := i.GetHead()
+	var held []client.HeightRange
+	for _, status := range i.Nodes {
+		held = append(held, status.ListHeldHeights()...)
+	}
+	return Heights{{First: 1, Last: acceptedHeight}}.subtractRanges(held)
+}

@@ -1,0 +1,72 @@
+// Package inventory is the tools' one view of a network's nodes, and the policy that decides from
+// it whether nodes may be stopped, removed or deleted, and whether a new epoch may start.
+//
+// An Inventory is a value: package cluster fills it from the launcher's records, the hosts' reports
+// and the roster. The policy functions are pure. Their answer holds only while no other command
+// changes a node, so cluster.Network.Reserve evaluates them and records the reservation in one step.
+//
+// Probe is the only I/O here.
+package inventory
+
+import (
+	"slices"
+
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// Inventory is the state of every known node of one network, at about one time.
+type Inventory struct {
+	// Nodes is in order of creation. Unmanaged nodes come last.
+	Nodes []NodeStatus
+	// Theta is the share of the roster that a quorum must exceed.
+	Theta float64
+}
+
+// GetHead returns the highest accepted height that a node reports, and the roster size at that node.
+// Both are 0 if no node answers.
+func (i Inventory) GetHead() (acceptedHeight uint64, rosterSize int) {
+	for _, status := range i.Nodes {
+		if status.Detail == nil || status.AcceptedHeight < acceptedHeight {
+			continue
+		}
+		// A node reports a roster only once it has read its disk.
+		if acceptedHeight = status.AcceptedHeight; status.Detail.RosterSize > 0 {
+			rosterSize = status.Detail.RosterSize
+		}
+	}
+	return acceptedHeight, rosterSize
+}
+
+// IsQuorum reports whether voterCount validators are a quorum of a roster of rosterSize.
+func (i Inventory) IsQuorum(voterCount, rosterSize int) bool {
+	return voterCount >= snow.GetQuorumSize(i.Theta, rosterSize)
+}
+
+// HasServingQuorum reports whether a quorum of the roster votes and serves.
+func (i Inventory) HasServingQuorum() bool {
+	_, rosterSize := i.GetHead()
+	return i.IsQuorum(len(i.Filter(NodeStatus.IsVotingAndServing)), rosterSize)
+}
+
+// Filter returns the nodes for which keep holds.
+func (i Inventory) Filter(keep func(NodeStatus) bool) []NodeStatus { return filterNodes(i.Nodes, keep) }
+
+// splitNodes returns the named nodes, and the other nodes that are present.
+func (i Inventory) splitNodes(names []string) (named, others []NodeStatus) {
+	isNamed := make(map[string]bool, len(names))
+	for _, name := range names {
+		isNamed[name] = true
+	}
+	for _, status := range i.Nodes {
+		if isNamed[status.Name] {
+			named = append(named, status)
+		} else if status.IsPresent() {
+			others = append(others, status)
+		}
+	}
+	return named, others
+}
+
+func filterNodes(statuses []NodeStatus, keep func(NodeStatus) bool) []NodeStatus {
+	return slices.DeleteFunc(slices.Clone(statuses), func(status NodeStatus) bool { return !keep(status) })
+}

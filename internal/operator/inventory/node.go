@@ -1,0 +1,123 @@
+package inventory
+
+import "rowena.example/snownet/client"
+
+// LocalHost is the Host of every node of a one-machine network.
+const LocalHost = "local"
+
+// The values of NodeStatus.Health that a node cannot report itself. Package client has the others.
+const (
+	HealthUnreachable = "unreachable"
+	HealthStopped     = "stopped"
+)
+
+// HostRecord describes one machine that runs an agent.
+type HostRecord struct {
+	// ID identifies the agent's directory, whatever its address. It is empty until the agent has answered.
+	ID      string `json:"id,omitempty"`
+	Address string `json:"address"`
+	// Site is empty if the agent has never answered.
+	Site string `json:"site"`
+	// LoadOnly hosts send load and hold no validators.
+	LoadOnly bool `json:"load_only,omitempty"`
+}
+
+// NodeState is a node's stage in its life. Whether its process runs is in NodeStatus.
+type NodeState string
+
+const (
+	// Creating nodes have a name and a host, but no files or addresses yet.
+	Creating NodeState = "creating"
+	// Active nodes belong to the network, whether or not they run now.
+	Active NodeState = "active"
+	// Draining nodes have been chosen to leave.
+	Draining NodeState = "draining"
+	// Drained nodes have left the roster, and never start again.
+	Drained NodeState = "drained"
+)
+
+// Node identifies and locates one validator process.
+type Node struct {
+	Name string `json:"name"`
+	Site string `json:"site"`
+	// Host is LocalHost or an agent's address. For an Unmanaged node it is the host name in APIURL.
+	Host   string `json:"host"`
+	APIURL string `json:"api_url"`
+	// DataDirectory is a path on Host.
+	DataDirectory string    `json:"data_directory"`
+	PeerAddress   string    `json:"peer_address"`
+	State         NodeState `json:"state"`
+	Archive       bool      `json:"archive"`
+	// Unmanaged nodes are known from the roster only. No host of the network controls their process.
+	Unmanaged bool `json:"unmanaged,omitempty"`
+}
+
+// IsPresent reports whether the node has been created and has not left.
+func (n Node) IsPresent() bool { return n.State == Active || n.State == Draining }
+
+// Intent is what a running command has reserved a node for.
+type Intent string
+
+const (
+	// IntentStop takes the node out of service for a while, and keeps its data.
+	IntentStop Intent = "stop"
+	// IntentDelete also deletes the node's data.
+	IntentDelete Intent = "delete"
+)
+
+// NodeStatus is what is known about one node now.
+type NodeStatus struct {
+	Node
+	// PID is 0 if the process does not run, its host does not answer, or the node is Unmanaged.
+	PID            int    `json:"pid"`
+	Health         string `json:"health"`
+	Reason         string `json:"reason"`
+	AcceptedHeight uint64 `json:"accepted_height"`
+	LagMs          int64  `json:"lag_ms"`
+	Release        string `json:"release"`
+	Paused         bool   `json:"paused"`
+	// Cuts identifies the partitions that the node is in.
+	Cuts            []uint64 `json:"cuts,omitempty"`
+	HostUnreachable bool     `json:"host_unreachable,omitempty"`
+	// DataLost means that the node has run, is stopped, and has an empty data directory.
+	DataLost bool `json:"data_lost,omitempty"`
+	// Reserved is set while a command may change the node, and ReservedBy describes that command.
+	Reserved   Intent `json:"reserved,omitempty"`
+	ReservedBy string `json:"reserved_by,omitempty"`
+	// Detail is the node's own report, or nil if it gave none.
+	Detail *client.Status `json:"detail,omitempty"`
+
+	// Owned means that a command is adding or draining the node, and Orphaned that one was interrupted.
+	Owned    bool `json:"-"`
+	Orphaned bool `json:"-"`
+}
+
+// SetDetail stores the node's own report, and the fields that follow from it.
+func (s *NodeStatus) SetDetail(detail *client.Status) {
+	s.Detail, s.Health, s.Reason, s.AcceptedHeight, s.LagMs = detail, detail.Health, detail.Reason, detail.AcceptedHeight, detail.LagMs
+}
+
+// IsServing reports whether the node is ready for clients.
+func (s NodeStatus) IsServing() bool { return s.Health == client.HealthServing }
+
+// IsVotingAndServing reports whether the node is a full validator.
+func (s NodeStatus) IsVotingAndServing() bool { return s.IsServing() && s.Detail.Voting }
+
+// IsVoter reports whether the node counts towards a quorum, and is not about to leave.
+func (s NodeStatus) IsVoter() bool {
+	return s.State == Active && s.Detail != nil && s.Detail.Voting && (s.IsServing() || s.Health == client.HealthLagging)
+}
+
+// IsCastingVotes differs from IsVoter in that it includes stalled and draining nodes.
+func (s NodeStatus) IsCastingVotes() bool {
+	return s.Detail != nil && s.Detail.Voting && s.Health != client.HealthDiverged
+}
+
+// ListNames returns the name of each of statuses.
+func ListNames(statuses []NodeStatus) []string {
+	names := make([]string, len(statuses))
+	for index, status := range statuses {
+		names[index] = status.Name
+	}
+	return names
+}

@@ -1,0 +1,139 @@
+package inventory
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// The causes of the policy's refusals.
+var (
+	ErrQuorum     = errors.New("refused, because it would cost the quorum")
+	ErrArchives   = errors.New("refused, because it would stop all archive nodes at once")
+	ErrHistory    = errors.New("refused, because it could lose the only copy of accepted blocks")
+	ErrLiveQuorum = errors.New("refused, because a quorum may still be running")
+)
+
+// isAvailable reports whether the node is a voter that no command is about to change.
+func isAvailable(status NodeStatus) bool { return status.IsVoter() && status.Reserved == "" }
+
+// CanStop returns nil if the named nodes may be down together: the other voters are a quorum, and an
+// archive node keeps running if there are several. Reserved nodes count as down.
+func (i Inventory) CanStop(names []string) error {
+	stopping, others := i.splitNodes(names)
+	voterCount := len(filterNodes(others, isAvailable))
+	_, rosterSize := i.GetHead()
+	// A roster of one or two has no quorum without any of its nodes. It stalls during a restart.
+	isUnavoidable := len(names) == 1 && voterCount+1 >= rosterSize
+	if slices.ContainsFunc(stopping, NodeStatus.IsCastingVotes) && !isUnavoidable && !i.IsQuorum(voterCount, rosterSize) {
+		return i.newQuorumError(names, voterCount, rosterSize)
+	}
+	isLiveArchive := func(status NodeStatus) bool { return status.Archive && status.IsServing() }
+	stoppingArchives := filterNodes(stopping, isLiveArchive)
+	hasOtherArchive := slices.ContainsFunc(others, func(status NodeStatus) bool { return isLiveArchive(status) && status.Reserved == "" })
+	hasReservedArchive := slices.ContainsFunc(others, func(status NodeStatus) bool { return status.Archive && status.Reserved != "" })
+	if !hasOtherArchive && (len(stoppingArchives) > 1 || len(stoppingArchives) == 1 && hasReservedArchive) {
+		return fmt.Errorf("%w: none would serve without %s", ErrArchives, FormatNames(ListNames(stoppingArchives)))
+	}
+	return nil
+}
+
+// CanLeave returns nil if the other voters are a quorum of the roster that remains without the named
+// nodes and those that are draining. A leaver shrinks the roster only if it reports being a member.
+func (i Inventory) CanLeave(names []string) error {
+	leaving, others := i.splitNodes(names)
+	leaving = append(leaving, filterNodes(others, func(status NodeStatus) bool { return status.State == Draining })...)
+	voterCount := len(filterNodes(others, isAvailable))
+	_, rosterSize := i.GetHead()
+	rosterSize -= len(filterNodes(leaving, func(status NodeStatus) bool { return status.Detail != nil && status.Detail.Member }))
+	if rosterSize = max(rosterSize, voterCount); !i.IsQuorum(voterCount, rosterSize) {
+		return i.newQuorumError(names, voterCount, rosterSize)
+	}
+	return nil
+}
+
+// CanDelete returns nil if the named nodes' keys and chain data may be deleted: CanStop holds, the
+// other voters are a quorum that can admit the new keys, and other nodes hold all their blocks.
+func (i Inventory) CanDelete(names []string) error {
+	_, others := i.splitNodes(names)
+	voterCount := len(filterNodes(others, isAvailable))
+	if _, rosterSize := i.GetHead(); !i.IsQuorum(voterCount, rosterSize) {
+		return i.newQuorumError(names, voterCount, rosterSize)
+	}
+	if err := i.CanStop(names); err != nil {
+		return err
+	}
+	return i.CheckHistoryIsCopied(names)
+}
+
+// CheckHistoryIsCopied returns an error that matches ErrHistory if FindSoleHeights finds any.
+func (i Inventory) CheckHistoryIsCopied(names []string) error {
+	name, heights := i.FindSoleHeights(names)
+	if len(heights) > 0 {
+		return fmt.Errorf("%w: no other node is known to keep heights %s of %s", ErrHistory, heights, name)
+	}
+	return nil
+}
+
+// FindSoleHeights returns the first named node with blocks that the other nodes are not known to
+// keep, and those heights. The blocks of an archive node count as kept only by another archive node,
+// because the rest prune theirs. A named node that does not answer may hold every height.
+func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights) {
+	leaving, others := i.splitNodes(names)
+	holders := filterNodes(others, func(status NodeStatus) bool {
+		return status.State == Active && status.Detail != nil && status.Health != client.HealthDiverged && status.Reserved != IntentDelete
+	})
+	acceptedHeight, _ := i.GetHead()
+	for _, leaver := range leaving {
+		if leaver.DataLost || leaver.State == Drained {
+			continue
+		}
+		heights = leaver.ListHeldHeights()
+		if leaver.Detail == nil {
+			heights = Heights{{First: 1, Last: max(1, acceptedHeight)}}
+		}
+		if heights = heights.subtractRanges(listCopies(leaver, holders)); len(heights) > 0 {
+			return leaver.Name, heights
+		}
+	}
+	return "", nil
+}
+
+// listCopies returns the heights of the blocks that holders keep in place of leaver.
+func listCopies(leaver NodeStatus, holders []NodeStatus) (copies []client.HeightRange) {
+	for _, holder := range holders {
+		if leaver.Archive && !holder.Detail.Archive {
+			continue
+		}
+		copies = append(copies, holder.ListHeldHeights()...)
+		// The reports are not simultaneous. A serving holder gets the later blocks of a live chain.
+		if holder.IsServing() && (leaver.Detail == nil || leaver.IsCastingVotes() && leaver.Health != client.HealthStalled) {
+			copies = append(copies, client.HeightRange{First: holder.AcceptedHeight + 1, Last: math.MaxUint64})
+		}
+	}
+	return copies
+}
+
+// CanRecover returns nil if a new epoch cannot run beside the old one: the members that are not
+// known to be stopped are no quorum. members names the newest roster on any disk. The operator
+// vouches that the nodes on destroyedHosts, which are values of Node.Host, never run again.
+func (i Inventory) CanRecover(members, destroyedHosts []string) error {
+	isStopped := map[string]bool{}
+	for _, status := range i.Nodes {
+		isStopped[status.Name] = status.Health == HealthStopped || status.Detail == nil && slices.Contains(destroyedHosts, status.Host)
+	}
+	running := slices.DeleteFunc(slices.Clone(members), func(name string) bool { return isStopped[name] })
+	if i.IsQuorum(len(running), len(members)) {
+		return fmt.Errorf("%w: %d of %d validators could not be stopped: %s", ErrLiveQuorum, len(running), len(members), FormatNames(running))
+	}
+	return nil
+}
+
+func (i Inventory) newQuorumError(names []string, voterCount, rosterSize int) error {
+	return fmt.Errorf("%w: without %s, %d of %d validators would vote, and a quorum is %d",
+		ErrQuorum, FormatNames(names), voterCount, rosterSize, snow.GetQuorumSize(i.Theta, rosterSize))
+}
