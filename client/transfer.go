@@ -87,17 +87,17 @@ func ParseKey(seed string) (ed25519.PrivateKey, error) {
 
 // The values of Result.Status.
 const (
-	// StatusPending means that the node holds the transfer, which is not decided yet.
+	// StatusPending means that the node took the transfer and knows no decision. It may take effect.
 	StatusPending = "pending"
 	// StatusAccepted is final and durable: the money has moved.
 	StatusAccepted = "accepted"
 	// StatusRejected is final and durable: the money will never move. Result.Reason says why.
 	StatusRejected = "rejected"
-	// StatusPruned means that the nonce is settled, but no reachable node still stores the outcome.
+	// StatusPruned means that the nonce is settled, and that no node stores the outcome any more.
 	StatusPruned = "pruned"
-	// StatusRefused means that the node does not hold this submission; it says nothing about the
-	// transfer's outcome. Result.Reason is an error code. It appears only in a transfer stream
-	// and in Error.Results.
+	// StatusRefused means that this submission will never have an effect. It says nothing about
+	// other submissions of the same transfer. Result.Reason is an error code. It appears only in a
+	// transfer stream and in Error.Results.
 	StatusRefused = "refused"
 )
 
@@ -108,14 +108,19 @@ const (
 	ReasonNonceExpired      = "nonce_expired"
 )
 
+// ReasonAwaitingNonces is the Result.Reason of a pending transfer that cannot enter a block until
+// its account has used more of the lower nonces.
+const ReasonAwaitingNonces = "awaiting_earlier_nonces"
+
 // Result is what one node knows about one transfer.
 type Result struct {
 	ID             string `json:"id,omitempty" doc:"Transfer ID. Absent only for an invalid line of a stream."`
 	Status         string `json:"status" enum:"pending,accepted,rejected,pruned,refused"`
 	Height         uint64 `json:"height,omitempty" doc:"Height of the block that decided the transfer."`
-	Reason         string `json:"reason,omitempty" doc:"If rejected: insufficient_funds, nonce_conflict or nonce_expired. If refused: an error code."`
+	Reason         string `json:"reason,omitempty" doc:"If rejected: insufficient_funds, nonce_conflict or nonce_expired. If pending: awaiting_earlier_nonces, or unavailable if the node may have dropped the transfer. If refused: an error code."`
+	AlreadyKnown   bool   `json:"already_known,omitempty" doc:"True if this same transfer was pending at the node, or decided, before this submission. The submission then pays nothing more."`
 	WinnerID       string `json:"winner_id,omitempty" doc:"For nonce_conflict, the ID of the transfer that used the nonce."`
-	Message        string `json:"message,omitempty" doc:"If refused, the cause in English."`
+	Message        string `json:"message,omitempty" doc:"If refused, or pending with a reason, the cause in English."`
 	AcceptedHeight uint64 `json:"accepted_height"`
 }
 
