@@ -158,7 +158,7 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 	}
 	// An expired nonce may have been used before, so only a search of the whole chain shows that it was not.
 	if nonceState == ledger.NonceExpired && searchedFrom == 1 {
-		return chain.NonceUse{Height: height, Outcome: chain.NonceExpired}, nil
+		return chain.NonceUse{Outcome: chain.NonceExpired}, nil
 	}
 	return chain.NonceUse{}, api.ErrPruned
 }

@@ -125,6 +125,15 @@ func (d *driver) ImportBlocks(ctx context.Context, blocks []*chain.Block) (err e
 	return d.published.waitForHeight(ctx, blocks[len(blocks)-1].Height)
 }
 
+// checkSnapshot is the node's statesync.SnapshotCheck.
+func (s *session) checkSnapshot(manifest store.Manifest, data []byte, carrier *chain.Header) error {
+	state, err := execution.DecodeCommittedState(s.genesis, data, carrier)
+	if err == nil && (state.Height != manifest.Height || state.BlockID != manifest.BlockID) {
+		return fmt.Errorf("the manifest names block %d (%s), but the state is that of block %d (%s)", manifest.Height, manifest.BlockID, state.Height, state.BlockID)
+	}
+	return err
+}
+
 // importSnapshotFile stores Config.SnapshotFile, if the node has no chain data yet.
 func (s *session) importSnapshotFile(ctx context.Context) error {
 	path := s.config.SnapshotFile

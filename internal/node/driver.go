@@ -70,7 +70,9 @@ func newDriver(s *session) (*driver, error) {
 			return nil, fmt.Errorf("snapshot at height %d in %s: %w", manifests[0].Height, s.config.DataDirectory, err)
 		}
 		d.engine = engine.New(config, state)
-		d.engine.ConfirmSnapshot(manifests[0].Height, manifests[0].ComputeHash())
+		if s.genesis.Parameters.IsSnapshotHeight(state.Height) {
+			d.confirmSnapshot(state.Height, state.ComputeCommitments())
+		}
 	}
 	return d, nil
 }

@@ -109,7 +109,7 @@ func (s *session) runDrivers(ctx context.Context) error {
 		return err
 	}
 	statesync.ServeGenesis(s.network, s.genesis, s.accounts)
-	s.syncer = statesync.NewSyncer(s.syncClient, s.storage, s.genesis.Parameters, s.logger)
+	s.syncer = statesync.NewSyncer(s.syncClient, s.storage, s.genesis.Parameters, s.checkSnapshot, s.logger)
 	if err := s.importSnapshotFile(ctx); err != nil {
 		return err
 	}

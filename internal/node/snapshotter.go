@@ -78,14 +78,19 @@ func allowsCheckpoint(parameters chain.Parameters, height uint64) bool {
 	return height%parameters.SnapshotInterval > parameters.SnapshotDelay()
 }
 
+// confirmSnapshot gives the engine, which the caller has locked, the hashes of a scheduled snapshot.
+func (d *driver) confirmSnapshot(height uint64, commitments execution.Commitments) {
+	d.engine.ConfirmSnapshot(height, commitments.Get(chain.Rules1))
+}
+
 func (d *driver) saveSnapshot(state *execution.State) error {
 	startedAt := time.Now()
+	if d.genesis.Parameters.IsSnapshotHeight(state.Height) {
+		commitments := state.ComputeCommitments()
+		d.stepEngine(func(time.Duration) { d.confirmSnapshot(state.Height, commitments) })
+	}
 	data := state.Encode()
 	manifest := store.NewManifest(state.Height, state.BlockID, data)
-	hash := manifest.ComputeHash()
-	if d.genesis.Parameters.IsSnapshotHeight(state.Height) {
-		d.stepEngine(func(time.Duration) { d.engine.ConfirmSnapshot(manifest.Height, hash) })
-	}
 
 	switch err := d.storage.SaveSnapshot(manifest, data); {
 	case store.IsDiskFull(err):
@@ -95,7 +100,7 @@ func (d *driver) saveSnapshot(state *execution.State) error {
 		return fmt.Errorf("store the snapshot at height %d: %w", manifest.Height, err)
 	default:
 		d.metrics.snapshotSeconds.Observe(time.Since(startedAt).Seconds())
-		d.logger.Info("stored snapshot", "height", manifest.Height, "hash", hash, "bytes", len(data), "duration_ms", time.Since(startedAt).Milliseconds())
+		d.logger.Info("stored snapshot", "height", manifest.Height, "bytes", len(data), "duration_ms", time.Since(startedAt).Milliseconds())
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func TestBackfillFillsEveryGap(t *testing.T) {
 }
 
 func TestBackfillSkipsPeersThatHaveNotCheckedTheirOutcomes(t *testing.T) {
-	network, c, misexecuted := newTestNetwork(t), newTestChain(19, 0), newTestChain(19, 0)
+	network, c, misexecuted := newTestNetwork(t), buildTestChain(chain.Rules1, 19, 0), buildTestChain(chain.Rules1, 19, 0)
 	misexecuted.blocks[10].Outcomes[0] = chain.NonceExpired
 	network.addPeer(misexecuted, 1, 10+testParameters.Depth-1) // The next block's digest would expose it.
 	node := network.addPeer(c, 11, 19)

@@ -33,23 +33,35 @@ type testChain struct {
 
 // newTestChain returns a chain that enters epoch 1 at forkHeight, or never if that is 0.
 func newTestChain(height, forkHeight uint64) *testChain {
+	return buildTestChain(chain.Rules2, height, forkHeight)
+}
+
+func buildTestChain(rules chain.RuleVersion, height, forkHeight uint64) *testChain {
 	c := &testChain{blocks: []chain.ExecutedBlock{{Block: &chain.Block{ID: chain.Hash{1}}}}, snapshots: map[uint64][]byte{}}
 	for next := uint64(1); next <= height; next++ {
-		header := chain.Header{Height: next, Parent: c.blocks[next-1].ID}
+		header := chain.Header{Rules: rules, Height: next, Parent: c.blocks[next-1].ID, OutcomesHash: chain.HashOutcomes([]chain.Outcome{chain.Accepted})}
 		if forkHeight > 0 && next >= forkHeight {
 			header.Epoch = 1
 		}
 		if snapshotHeight, ok := testParameters.GetCommittedSnapshot(next); ok {
-			header.SnapshotHash, _ = chain.HashSnapshot(c.snapshots[snapshotHeight])
+			header.SnapshotHash = chain.ComputeHash(c.snapshots[snapshotHeight][1:])
 		}
 		block := chain.NewBlock(header, nil, []chain.Transfer{{Payment: chain.Payment{Nonce: next}}})
 		c.blocks = append(c.blocks, chain.ExecutedBlock{Block: block, Outcomes: []chain.Outcome{chain.Accepted}})
 		if testParameters.IsSnapshotHeight(next) {
 			c.snapshots[next] = make([]byte, testSnapshotChunks*chain.SnapshotChunkSize-1)
-			_, _ = rand.NewChaCha8(block.ID).Read(c.snapshots[next])
+			_, _ = rand.NewChaCha8(block.ID).Read(c.snapshots[next][1:])
 		}
 	}
 	return c
+}
+
+// checkTestSnapshot takes the first byte for the format, of which it knows 0 and 1, and the rest for the state.
+func checkTestSnapshot(_ store.Manifest, data []byte, carrier *chain.Header) error {
+	if data[0] > 1 || chain.ComputeHash(data[1:]) != carrier.SnapshotHash {
+		return errors.New("unknown format or wrong state")
+	}
+	return nil
 }
 
 // testNetwork delivers calls to handlers in memory.
@@ -87,7 +99,7 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	n.t.Cleanup(func() { require.NoError(n.t, storage.Close()) })
 	peer := &testPeer{network: n, handlers: map[string]p2p.Handler{}, storage: storage}
 	peer.ID, peer.client = chain.ValidatorID(len(n.peers)+1), NewClient(peer)
-	peer.syncer = NewSyncer(peer.client, storage, testParameters, slog.New(slog.DiscardHandler))
+	peer.syncer = NewSyncer(peer.client, storage, testParameters, checkTestSnapshot, slog.New(slog.DiscardHandler))
 	peer.head = Head{last, c.blocks[last].ID, c.blocks[last].Epoch}
 	for _, block := range c.blocks[first : last+1] {
 		require.NoError(n.t, storage.History.Append(block))

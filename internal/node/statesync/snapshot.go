@@ -1,10 +1,11 @@
 package statesync
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,8 +16,12 @@ import (
 	"rowena.example/snownet/internal/node/store"
 )
 
-// parallelChunks is the number of chunk requests in flight.
-const parallelChunks = 8
+const (
+	// parallelChunks is the number of chunk requests in flight.
+	parallelChunks = 8
+	// maxRefusedSnapshots bounds Syncer.refusedSnapshots, which is cleared when it is full.
+	maxRefusedSnapshots = 64
+)
 
 var (
 	// ErrSnapshotMismatch means that the chain carries another hash for a snapshot's height.
@@ -26,17 +31,22 @@ var (
 	ErrSnapshotPruned = errors.New("peers have pruned the blocks after the snapshot")
 )
 
+// SnapshotCheck returns an error unless data decodes to the state that manifest names, and that
+// carrier commits to.
+type SnapshotCheck func(manifest store.Manifest, data []byte, carrier *chain.Header) error
+
+// snapshotOffer is one encoding of a snapshot, with the peers that store exactly those bytes.
+type snapshotOffer struct {
+	manifest store.Manifest
+	hash     chain.Hash
+	holders  []chain.ValidatorID
+}
+
 // syncSnapshot stores the first of the snapshots at heights that can be downloaded.
 func (s *Syncer) syncSnapshot(ctx context.Context, peers survey, heights []uint64) (failures error) {
 	for _, height := range heights {
-		startedAt := time.Now()
-		holders := peers.excludeArchives(peers.listPeers(func(offer summary) bool { return slices.Contains(offer.Snapshots, height) }))
-		manifest, err := s.fetchManifest(ctx, peers, holders, height)
+		err := s.syncSnapshotAt(ctx, peers, height)
 		if err == nil {
-			err = s.downloadSnapshot(ctx, holders, manifest)
-		}
-		if err == nil {
-			s.logger.Info("downloaded snapshot", "height", height, "bytes", manifest.Size, "peers", len(holders), "duration_ms", time.Since(startedAt).Milliseconds())
 			return nil
 		}
 		if failures = errors.Join(failures, fmt.Errorf("snapshot at height %d: %w", height, err)); ctx.Err() != nil {
@@ -46,39 +56,77 @@ func (s *Syncer) syncSnapshot(ctx context.Context, peers survey, heights []uint6
 	return failures
 }
 
-// fetchManifest returns the manifest whose hash the chain carries for height.
-func (s *Syncer) fetchManifest(ctx context.Context, peers survey, holders []chain.ValidatorID, height uint64) (store.Manifest, error) {
-	commitment, err := s.client.confirmHeader(ctx, peers, height+s.parameters.SnapshotDelay())
+// syncSnapshotAt tries each encoding that peers offer. The chain commits to the state and not to a
+// file, so only decoding a download shows whether this release can use it.
+func (s *Syncer) syncSnapshotAt(ctx context.Context, peers survey, height uint64) (failures error) {
+	carrier, err := s.client.confirmHeader(ctx, peers, height+s.parameters.SnapshotDelay())
+	if err != nil {
+		return err
+	}
+	offers, err := s.client.listOffers(ctx, peers, height)
+	if err != nil {
+		return err
+	}
+	for _, offer := range offers {
+		startedAt := time.Now()
+		err, isRefused := s.refusedSnapshots[offer.hash]
+		if !isRefused {
+			err = s.downloadSnapshot(ctx, peers.excludeArchives(offer.holders), offer.manifest, &carrier.Header)
+		}
+		if err == nil {
+			s.logger.Info("downloaded snapshot", "height", height, "bytes", offer.manifest.Size, "peers", len(offer.holders), "duration_ms", time.Since(startedAt).Milliseconds())
+			return nil
+		}
+		if failures = errors.Join(failures, fmt.Errorf("the file of peer %s: %w", offer.holders[0], err)); ctx.Err() != nil {
+			break
+		}
+	}
+	return failures
+}
+
+// listOffers returns the encodings of the snapshot at height, the one with the most holders first.
+func (c *Client) listOffers(ctx context.Context, peers survey, height uint64) (offers []snapshotOffer, err error) {
+	holders := peers.listPeers(func(offer summary) bool { return slices.Contains(offer.Snapshots, height) })
+	manifests, err := askAll(ctx, c, holders, func(ctx context.Context, peer chain.ValidatorID) (store.Manifest, error) {
+		return c.fetchManifest(ctx, peer, height)
+	})
+	for peer, manifest := range manifests {
+		hash := hashManifest(manifest)
+		index := slices.IndexFunc(offers, func(offer snapshotOffer) bool { return offer.hash == hash })
+		if index < 0 {
+			index, offers = len(offers), append(offers, snapshotOffer{manifest: manifest, hash: hash})
+		}
+		offers[index].holders = append(offers[index].holders, peer)
+	}
+	slices.SortFunc(offers, func(a, b snapshotOffer) int {
+		return cmp.Or(cmp.Compare(len(b.holders), len(a.holders)), bytes.Compare(a.hash[:], b.hash[:]))
+	})
+	return offers, err
+}
+
+func hashManifest(manifest store.Manifest) chain.Hash {
+	return chain.ComputeHash(manifest.AppendEncoded(nil))
+}
+
+func (c *Client) fetchManifest(ctx context.Context, peer chain.ValidatorID, height uint64) (store.Manifest, error) {
+	reply, err := c.callBytes(ctx, queryTimeout, peer, methodManifest, height)
 	if err != nil {
 		return store.Manifest{}, err
 	}
-	return askAny(ctx, s.client, holders, rand.Int(), func(peer chain.ValidatorID) (store.Manifest, error) {
-		reply, err := s.client.callBytes(ctx, queryTimeout, peer, methodManifest, height)
-		if err != nil {
-			return store.Manifest{}, err
-		}
-		reader := wire.NewReader(reply)
-		manifest := store.ReadManifest(&reader)
-		if manifest.Height != height {
-			reader.Fail("its height is %d, expected %d", manifest.Height, height)
-		}
-		if err := reader.Finish(); err != nil {
-			return manifest, fmt.Errorf("manifest: %w", err)
-		}
-		return manifest, checkCommitment(manifest, commitment)
-	})
-}
-
-func checkCommitment(manifest store.Manifest, commitment linkedHeader) error {
-	if hash := manifest.ComputeHash(); hash != commitment.SnapshotHash {
-		return fmt.Errorf("%w: its hash is %s, but block %d carries %s", ErrSnapshotMismatch, hash, commitment.Height, commitment.SnapshotHash)
+	reader := wire.NewReader(reply)
+	manifest := store.ReadManifest(&reader)
+	if manifest.Height != height {
+		reader.Fail("its height is %d, expected %d", manifest.Height, height)
 	}
-	return nil
+	if err := reader.Finish(); err != nil {
+		return manifest, fmt.Errorf("manifest: %w", err)
+	}
+	return manifest, nil
 }
 
 // downloadSnapshot fetches the chunks that an earlier attempt did not store. It moves to another
 // peer when one fails or sends a chunk with the wrong hash.
-func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.ValidatorID, manifest store.Manifest) (err error) {
+func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.ValidatorID, manifest store.Manifest, carrier *chain.Header) (err error) {
 	download, err := s.storage.BeginDownload(manifest)
 	if err != nil {
 		return err
@@ -107,6 +155,17 @@ func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.Validator
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	data, err := download.ReadState()
+	if err != nil {
+		return err
+	}
+	if err := s.checkSnapshot(manifest, data, carrier); err != nil {
+		if len(s.refusedSnapshots) >= maxRefusedSnapshots {
+			clear(s.refusedSnapshots)
+		}
+		s.refusedSnapshots[hashManifest(manifest)] = err
+		return errors.Join(err, download.Discard())
+	}
 	_, err = download.Install()
 	return err
 }
@@ -132,8 +191,8 @@ func (s *Syncer) StoreLocalSnapshot(ctx context.Context, manifest store.Manifest
 	if err != nil {
 		return err
 	}
-	if err := checkCommitment(manifest, commitment); err != nil {
-		return err
+	if err := s.checkSnapshot(manifest, data, &commitment.Header); err != nil {
+		return fmt.Errorf("%w: %w", ErrSnapshotMismatch, err)
 	}
 	return s.storage.SaveSnapshot(manifest, data)
 }

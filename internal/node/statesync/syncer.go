@@ -53,11 +53,15 @@ type Syncer struct {
 	logger     *slog.Logger
 	progress   progressTracker
 	hasFailed  bool
+
+	checkSnapshot SnapshotCheck
+	// refusedSnapshots holds the errors of checkSnapshot by manifest, so that a file is downloaded once.
+	refusedSnapshots map[chain.Hash]error
 }
 
 // NewSyncer returns a Syncer that downloads snapshots into storage.
-func NewSyncer(client *Client, storage *store.Store, parameters chain.Parameters, logger *slog.Logger) *Syncer {
-	return &Syncer{client: client, storage: storage, parameters: parameters, logger: logger}
+func NewSyncer(client *Client, storage *store.Store, parameters chain.Parameters, checkSnapshot SnapshotCheck, logger *slog.Logger) *Syncer {
+	return &Syncer{client: client, storage: storage, parameters: parameters, logger: logger, checkSnapshot: checkSnapshot, refusedSnapshots: map[chain.Hash]error{}}
 }
 
 // GetProgress reports on the catch-up since the last call of ResetProgress.

@@ -95,7 +95,7 @@ func TestInterruptedDownloadResumesOrMovesOn(t *testing.T) {
 
 func TestSnapshotThatChainDoesNotCarryIsRefused(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(30, 0)
-	c.snapshots[20][0]++
+	c.snapshots[20][1]++
 	network.addPeer(c, 1, 30, 20)
 	fresh := network.addPeer(c, 1, 0)
 	if err := fresh.syncer.StoreLocalSnapshot(t.Context(), store.NewManifest(20, c.blocks[20].ID, c.snapshots[20]), c.snapshots[20]); !errors.Is(err, ErrSnapshotMismatch) {

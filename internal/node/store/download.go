@@ -66,13 +66,21 @@ func (d *Download) WriteChunk(index int, chunk []byte) error {
 	return nil
 }
 
-// Install makes the complete download a stored snapshot, with the effects of SaveSnapshot, and
-// returns the encoded state.
-func (d *Download) Install() ([]byte, error) {
+// ReadState returns the encoded state of a complete download.
+func (d *Download) ReadState() ([]byte, error) {
 	if missing := d.ListMissingChunks(); len(missing) > 0 {
 		return nil, fmt.Errorf("snapshot %d lacks %d of its %d chunks", d.file.manifest.Height, len(missing), len(d.isStored))
 	}
-	data, err := d.file.readState()
+	return d.file.readState()
+}
+
+// Discard deletes the downloaded chunks.
+func (d *Download) Discard() error { return d.store.options.Files.Remove(d.file.path) }
+
+// Install makes the complete download a stored snapshot, with the effects of SaveSnapshot, and
+// returns the encoded state.
+func (d *Download) Install() ([]byte, error) {
+	data, err := d.ReadState()
 	if err != nil {
 		return nil, err
 	}

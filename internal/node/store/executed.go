@@ -37,8 +37,8 @@ func readExecuted(reader *wire.Reader) chain.ExecutedBlock {
 }
 
 func validateOutcomes(block chain.ExecutedBlock) error {
-	if len(block.Outcomes) != len(block.Transfers) {
-		return fmt.Errorf("block at height %d has %d transfers but %d outcomes", block.Height, len(block.Transfers), len(block.Outcomes))
+	if err := block.CheckOutcomes(); err != nil {
+		return err
 	}
 	for index, outcome := range block.Outcomes {
 		if outcome < chain.Accepted || outcome > chain.NonceExpired {
@@ -48,8 +48,8 @@ func validateOutcomes(block chain.ExecutedBlock) error {
 	return nil
 }
 
-// DecodeBlocks decodes the result of History.ReadEncoded, and checks each body against its
-// header. The blocks keep data.
+// DecodeBlocks decodes the result of History.ReadEncoded, and checks each body and its outcomes
+// against its header. The blocks keep data.
 func DecodeBlocks(data []byte) (blocks []chain.ExecutedBlock, err error) {
 	for len(data) > 0 {
 		reader := wire.NewReader(data)

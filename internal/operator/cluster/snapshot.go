@@ -96,7 +96,7 @@ func (n *Network) SaveSnapshot(ctx context.Context, path string) (*SavedSnapshot
 		if err := store.WriteSnapshotFile(path, manifest, encoded); err != nil {
 			return nil, err
 		}
-		return &SavedSnapshot{path, source.Name, state.Height, state.BlockID, manifest.ComputeHash(), len(encoded)}, nil
+		return &SavedSnapshot{path, source.Name, state.Height, state.BlockID, state.ComputeCommitment(chain.Rules2), len(encoded)}, nil
 	}
 	return nil, errors.Join(failures...)
 }

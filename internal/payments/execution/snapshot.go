@@ -53,6 +53,38 @@ func (s *State) ComputeCommitment(carrier chain.RuleVersion) chain.Hash {
 	return chain.ComputeHash(append(s.appendChainFields(append([]byte(commitmentTag), byte(s.Rules))), ledgerHash[:]...))
 }
 
+// Commitments holds the SnapshotHash of one state for each version of the block that may carry it.
+type Commitments struct{ rules1, logical chain.Hash }
+
+// ComputeCommitments calls ComputeCommitment for the versions that a descendant of s can have.
+func (s *State) ComputeCommitments() Commitments {
+	commitments := Commitments{logical: s.ComputeCommitment(chain.Rules2)}
+	if s.Rules == chain.Rules1 {
+		commitments.rules1 = s.ComputeCommitment(chain.Rules1)
+	}
+	return commitments
+}
+
+// Get returns the SnapshotHash that a block of version carrier must have.
+func (c Commitments) Get(carrier chain.RuleVersion) chain.Hash {
+	if carrier < chain.Rules2 {
+		return c.rules1
+	}
+	return c.logical
+}
+
+// DecodeCommittedState is DecodeState for a snapshot that must match the SnapshotHash of carrier.
+func DecodeCommittedState(genesis *chain.Genesis, data []byte, carrier *chain.Header) (*State, error) {
+	state, err := DecodeState(genesis, data)
+	if err != nil {
+		return nil, err
+	}
+	if hash := state.ComputeCommitment(carrier.Rules); hash != carrier.SnapshotHash {
+		return nil, fmt.Errorf("the snapshot's state has hash %s, but block %d carries %s", hash, carrier.Height, carrier.SnapshotHash)
+	}
+	return state, nil
+}
+
 // DecodeState reverses Encode.
 func DecodeState(genesis *chain.Genesis, data []byte) (*State, error) {
 	reader := wire.NewReader(data)
