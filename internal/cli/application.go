@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/operator/cluster"
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 const (
@@ -180,11 +180,11 @@ func (a *application) printNodes(action string, names []string, err error) error
 }
 
 // getVerdictError returns the error with message whose exit status stands for verdict.
-func getVerdictError(verdict audit.Verdict, message string) error {
+func getVerdictError(verdict finding.Verdict, message string) error {
 	switch verdict {
-	case audit.Fail:
+	case finding.Fail:
 		return errors.New(message)
-	case audit.Unchecked:
+	case finding.Unchecked:
 		return newUncheckedError("%s", message)
 	default:
 		return nil

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 const defaultAuditTimeout = 30 * time.Minute
@@ -18,9 +19,10 @@ func newAuditCommand(app *application) *cobra.Command {
 		Use:   "audit",
 		Short: "Check the nodes' chains and the clients' answers against the five promises",
 		Long: `Audit prints pass, fail or unchecked for each promise, with the nodes and heights covered.
-It exits 1 on a violation, and 3 if chains could not be compared or recorded answers could not be
-checked. With --follow it also polls every node and sends probe transfers of amount 0, until
-SIGINT, SIGTERM or --duration, and then prints its verdict.`,
+It exits 1 on a violation, and 3 if chains could not be compared, recorded answers could not be
+checked, or no known fault explains a late or pending transfer. With --follow it also polls every
+node and sends probe transfers of amount 0, until SIGINT, SIGTERM or --duration, and then prints
+its verdict.`,
 		Example: `  snownet audit --results results.csv
   snownet audit --follow --duration 30m`,
 		Args: cobra.NoArgs,
@@ -75,8 +77,8 @@ func runAudit(app *application, command *cobra.Command, options audit.Options, d
 
 // getAuditError returns the error whose exit status stands for the report's verdict.
 func getAuditError(report *audit.Report) error {
-	if report.Verdict == audit.Unchecked {
-		return getVerdictError(report.Verdict, "some chains or answers could not be checked")
+	if report.Verdict == finding.Unchecked {
+		return getVerdictError(report.Verdict, "some evidence is missing: see the lines \"not checked\"")
 	}
 	return getVerdictError(report.Verdict, "a promise was violated")
 }

@@ -10,6 +10,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// The whole account table is read from as many nodes as both limits allow, and at least one.
 	maxTableBalances = 3_000_000
 	maxTableNodes    = 32
+	// maxTableFailures is the number of nodes that may fail to list their accounts before no more are asked.
+	maxTableFailures = 8
 	// comparisonTimeout is how long the last comparison waits for nodes that should answer.
 	comparisonTimeout = 10 * time.Second
 	comparisonRetry   = 500 * time.Millisecond
@@ -53,7 +56,7 @@ func (a *auditor) compareNodes(ctx context.Context) {
 		status := view.status
 		if status.Health == client.HealthDiverged {
 			node.forked = true
-			a.findings.recordViolation(agreement, "%s reports that it has diverged at height %d: %s", node.Name, status.AcceptedHeight, status.Reason)
+			a.findings.recordViolation(checkDivergence, node.getLocation(status.AcceptedHeight), "%s reports that it has diverged at height %d: %s", node.Name, status.AcceptedHeight, status.Reason)
 		}
 		if status.AcceptedBlockID == "" {
 			node.uncomparedReason = "its status names no block: " + status.Reason
@@ -63,7 +66,7 @@ func (a *auditor) compareNodes(ctx context.Context) {
 		if other, ok := statusByBlock[status.AcceptedBlockID]; !ok {
 			statusByBlock[status.AcceptedBlockID] = status
 		} else if other.Digest != status.Digest {
-			a.findings.recordViolation(agreement, "%s and %s have different execution digests at height %d", other.Name, node.Name, status.AcceptedHeight)
+			a.findings.recordViolation(checkDigest, node.getLocation(status.AcceptedHeight), "%s and %s have different execution digests at height %d", other.Name, node.Name, status.AcceptedHeight)
 		}
 	}
 }
@@ -79,7 +82,7 @@ func (a *auditor) compareBlockID(node *auditedNode, height uint64, id string) {
 		node.uncomparedReason = fmt.Sprintf("its last block is at height %d, and heights %d to %d could be read", height, a.reference.linkedFrom, a.reference.height)
 	case id != expectedID:
 		node.forked = true
-		a.findings.recordViolation(agreement, "%s has forked: its block at height %d is %.16s, expected %.16s", node.Name, height, id, expectedID)
+		a.findings.recordViolation(checkChainPrefix, node.getLocation(height), "%s has forked: its block at height %d is %.16s, expected %.16s", node.Name, height, id, expectedID)
 	default:
 		node.compared = true
 	}
@@ -133,23 +136,32 @@ func (a *auditor) compareAllChains(ctx context.Context) error {
 func (a *auditor) reportUncomparedNode(node *auditedNode) {
 	if node.aheadHeight > a.reference.height && a.reference.height > node.aheadReferenceHeight && a.hasCurrentReference() {
 		node.forked = true
-		a.findings.recordViolation(agreement, "%s has forked: it had accepted height %d before the serving nodes accepted their heights %d to %d",
+		a.findings.recordViolation(checkChainPrefix, node.getLocation(node.aheadHeight), "%s has forked: it had accepted height %d before the serving nodes accepted their heights %d to %d",
 			node.Name, node.aheadHeight, node.aheadReferenceHeight+1, a.reference.height)
 		return
 	}
-	a.findings.recordMissingEvidence(agreement, "the chain of %s: %s", node.Name, node.uncomparedReason)
+	a.findings.recordMissingEvidence(checkChainPrefix, node.getLocation(0), "the chain of %s: %s", node.Name, node.uncomparedReason)
 }
 
 // checkAccountTables compares every balance, and the supply, on some of the serving nodes.
 func (a *auditor) checkAccountTables(ctx context.Context) {
-	remaining := max(1, min(maxTableNodes, maxTableBalances/a.genesis.AccountCount))
+	tableLimit, tableCount, failureCount := max(1, min(maxTableNodes, maxTableBalances/a.genesis.AccountCount)), 0, 0
+	var lastError error
 	for _, node := range a.listServingNodes() {
-		if remaining > 0 && !node.forked && a.checkAccountTable(ctx, node) == nil {
-			remaining--
+		if tableCount == tableLimit || failureCount == maxTableFailures || node.forked {
+			continue
+		}
+		if err := a.checkAccountTable(ctx, node); err != nil {
+			failureCount, lastError = failureCount+1, err
+		} else {
+			tableCount++
 		}
 	}
+	if tableCount == 0 && lastError != nil {
+		a.findings.recordMissingEvidence(checkAccountTable, finding.Location{}, "%d serving nodes did not list their accounts: %v", failureCount, lastError)
+	}
 	if err := a.reference.model.checkSupply(); err != nil {
-		a.findings.recordViolation(agreement, "at height %d %v", a.reference.replayedHeight, err)
+		a.findings.recordViolation(checkSupply, finding.Location{Height: a.reference.replayedHeight}, "at height %d %v", a.reference.replayedHeight, err)
 	}
 }
 
@@ -164,13 +176,13 @@ func (a *auditor) checkAccountTable(ctx context.Context, node *auditedNode) erro
 		node.updateView(func(view *nodeView) { view.height = max(view.height, page.AcceptedHeight) })
 		a.extendReference(ctx, page.AcceptedHeight)
 		if expectedCount := min(accountPageSize, a.genesis.AccountCount-from); len(page.Balances) != expectedCount {
-			a.findings.recordViolation(agreement, "%s lists %d accounts from index %d, expected %d", node.Name, len(page.Balances), from, expectedCount)
+			a.findings.recordViolation(checkAccountTable, node.getLocation(page.AcceptedHeight), "%s lists %d accounts from index %d, expected %d", node.Name, len(page.Balances), from, expectedCount)
 			return nil
 		}
 		for offset, text := range page.Balances {
 			balance, err := strconv.ParseUint(text, 10, 64)
 			if err != nil {
-				a.findings.recordViolation(agreement, "%s reports a balance of %q for account %d", node.Name, text, from+offset)
+				a.findings.recordViolation(checkAccountTable, node.getLocation(page.AcceptedHeight), "%s reports a balance of %q for account %d", node.Name, text, from+offset)
 				return nil
 			}
 			a.reference.checkBalance(node.Name, uint32(from+offset), page.AcceptedHeight, balance)
@@ -197,9 +209,9 @@ func (a *auditor) summarizeAgreement() Coverage {
 	coverage.NodeCount = coverage.ComparedNodeCount + len(coverage.UncomparedNodes)
 	switch highest := a.getHighestHeight(); {
 	case coverage.ComparedNodeCount == 0:
-		a.findings.recordMissingEvidence(agreement, "no node answers: run 'snownet up', then audit again")
+		a.findings.recordMissingEvidence(checkChainPrefix, finding.Location{}, "no node answers: run 'snownet up', then audit again")
 	case reference.height == 0 && highest > 0:
-		a.findings.recordMissingEvidence(agreement, "no node serves its blocks: %v", a.lastDownloadError)
+		a.findings.recordMissingEvidence(checkChainPrefix, finding.Location{}, "no node serves its blocks: %v", a.lastDownloadError)
 	}
 	a.findings.recordDetail(agreement, true, "%d of %d nodes over heights %d to %d; %d transfers replayed, every one from height %d; %d balances compared",
 		coverage.ComparedNodeCount, coverage.NodeCount, coverage.FromHeight, coverage.ToHeight, coverage.TransferCount, coverage.ReplayedFromHeight, coverage.BalanceCount)

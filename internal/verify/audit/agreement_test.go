@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // newHealthyNetwork returns five nodes with three blocks, and rows with each kind of answer.
@@ -31,10 +33,10 @@ func TestHealthyNetworkPasses(t *testing.T) {
 	n.nodes[4].blocks = n.nodes[4].blocks[:1]
 	n.nodes[4].health = client.HealthLagging
 	report := n.runAudit()
-	for index, expected := range []Verdict{Pass, Pass, Pass, Unchecked, Unchecked} {
+	for index, expected := range []finding.Verdict{finding.Pass, finding.Pass, finding.Pass, finding.Unchecked, finding.Unchecked} {
 		checkVerdict(t, report, promiseIndex(index), expected, "")
 	}
-	if coverage := report.Coverage; report.Verdict != Pass || coverage.ComparedNodeCount != 5 || coverage.ToHeight != 3 || coverage.AnswerCount != 4 {
+	if coverage := report.Coverage; report.Verdict != finding.Pass || coverage.ComparedNodeCount != 5 || coverage.ToHeight != 3 || coverage.AnswerCount != 4 {
 		t.Errorf("expected a pass over 5 nodes, 3 heights and 4 answers, got %+v", report)
 	}
 }
@@ -67,6 +69,21 @@ func TestAgreementViolations(t *testing.T) {
 		"conflict of nothing":   {appendTransfer(newTransfer(0, 2, 1, 1, client.ReasonNonceConflict)), "nonce is unused"},
 		"highest nonce expired": {appendTransfer(newTransfer(0, 2, 1, 1, client.ReasonNonceExpired)), "no higher nonce"},
 		"unknown reason":        {appendTransfer(newTransfer(0, 2, 1, 1, "other")), "reason is unknown"},
+		"unknown account": {func(n *fakeNetwork) {
+			n.appendBlock(n.nodes, newTransfer(0, accountCount, 1, 1, client.ReasonInsufficientFunds))
+		}, "only 4 accounts exist"},
+		"undecided transfer": {appendTransfer(client.BlockTransfer{Payment: client.Payment{Nonce: 1}, Status: client.StatusPending}), "must be accepted or rejected"},
+		"short account table": {func(n *fakeNetwork) {
+			n.nodes[1].editPage = func(page client.AccountPage) any { page.Balances = page.Balances[1:]; return page }
+		}, "n1 lists 3 accounts"},
+		"malformed balance": {func(n *fakeNetwork) {
+			n.nodes[1].editPage = func(page client.AccountPage) any { page.Balances[2] = "-1"; return page }
+		}, `a balance of "-1"`},
+		"supply lost after pruning": {func(n *fakeNetwork) {
+			for _, node := range n.nodes {
+				node.historyFrom, node.balanceOffset = 2, math.MaxUint64
+			}
+		}, "1 less than the supply"},
 		"broken link": {func(n *fakeNetwork) {
 			for _, node := range n.nodes {
 				node.blocks[2].ParentID = strings.Repeat("0", 64)
@@ -82,8 +99,8 @@ func TestAgreementViolations(t *testing.T) {
 			n := newHealthyNetwork(t)
 			test.change(n)
 			report := n.runAudit()
-			checkVerdict(t, report, agreement, Fail, test.expected)
-			if report.Verdict != Fail {
+			checkVerdict(t, report, agreement, finding.Fail, test.expected)
+			if report.Verdict != finding.Fail {
 				t.Errorf("expected the audit to fail, got %s", report.Verdict)
 			}
 		})
@@ -101,23 +118,23 @@ func TestStoppedForkAheadOfNetworkFails(t *testing.T) {
 	}
 	n.runLocked(func() { n.appendBlock(n.nodes[:4]) })
 	auditor.comparisonTimeout = time.Millisecond
-	checkVerdict(t, runAuditor(t, auditor), agreement, Fail, "n4 has forked: it had accepted height 100")
+	checkVerdict(t, runAuditor(t, auditor), agreement, finding.Fail, "n4 has forked: it had accepted height 100")
 }
 
 func TestUnreachableNode(t *testing.T) {
 	n := newHealthyNetwork(t)
 	n.nodes[3].isDown = true
-	checkVerdict(t, n.runAudit(), agreement, Pass, "5 of 5 nodes")
+	checkVerdict(t, n.runAudit(), agreement, finding.Pass, "5 of 5 nodes")
 
 	n.nodes[3].hasNoDisk = true
 	report := n.runAudit()
-	checkVerdict(t, report, agreement, Unchecked, "the chain of n3")
-	if report.Verdict != Unchecked {
+	checkVerdict(t, report, agreement, finding.Unchecked, "the chain of n3")
+	if report.Verdict != finding.Unchecked {
 		t.Errorf("expected the audit to be unchecked, got %s", report.Verdict)
 	}
 
 	n.addEvent(5000, cluster.Event{Action: cluster.EventKill, Nodes: []string{"n3"}})
-	checkVerdict(t, n.runAudit(), agreement, Pass, "4 of 5 nodes")
+	checkVerdict(t, n.runAudit(), agreement, finding.Pass, "4 of 5 nodes")
 }
 
 func TestStoppedNetworkIsUnchecked(t *testing.T) {
@@ -126,8 +143,8 @@ func TestStoppedNetworkIsUnchecked(t *testing.T) {
 		node.isDown = true
 	}
 	report := n.runAudit()
-	checkVerdict(t, report, agreement, Unchecked, "no node answers")
-	checkVerdict(t, report, durability, Unchecked, "4 answers are outside")
+	checkVerdict(t, report, agreement, finding.Unchecked, "no node answers")
+	checkVerdict(t, report, durability, finding.Unchecked, "4 answers are outside")
 }
 
 func TestPrunedHistory(t *testing.T) {
@@ -135,12 +152,12 @@ func TestPrunedHistory(t *testing.T) {
 	for _, node := range n.nodes[:4] {
 		node.historyFrom = 2
 	}
-	checkVerdict(t, n.runAudit(), durability, Pass, "4 answers")
+	checkVerdict(t, n.runAudit(), durability, finding.Pass, "4 answers")
 
 	n.nodes[4].historyFrom = 2
 	report := n.runAudit()
-	checkVerdict(t, report, agreement, Pass, "heights 2 to 3")
-	checkVerdict(t, report, durability, Unchecked, "1 answers are outside")
+	checkVerdict(t, report, agreement, finding.Pass, "heights 2 to 3")
+	checkVerdict(t, report, durability, finding.Unchecked, "1 answers are outside")
 }
 
 func TestLongChainIsReplayedInPart(t *testing.T) {
@@ -156,7 +173,7 @@ func TestLongChainIsReplayedInPart(t *testing.T) {
 		auditor := n.newAuditor(test.options)
 		auditor.optionalTransferLimit, auditor.indexedDecisionLimit = 10, 100
 		report := runAuditor(t, auditor)
-		if coverage := report.Coverage; report.Verdict != Pass || coverage.FromHeight != 1 || coverage.ReplayedFromHeight != test.replayedFromHeight || coverage.AnswerCount != 1 {
+		if coverage := report.Coverage; report.Verdict != finding.Pass || coverage.FromHeight != 1 || coverage.ReplayedFromHeight != test.replayedFromHeight || coverage.AnswerCount != 1 {
 			t.Errorf("expected a pass with a replay from height %d, got:\n%s", test.replayedFromHeight, report.Format())
 		}
 	}
@@ -167,7 +184,7 @@ func BenchmarkAuditOf2000Nodes(b *testing.B) {
 	n := newFakeNetwork(b, 2000)
 	n.appendBlock(n.nodes, newTransfer(0, 1, 1, 0, ""))
 	for b.Loop() {
-		if report := n.runAudit(); report.Verdict != Pass || report.Coverage.ComparedNodeCount != len(n.nodes) {
+		if report := n.runAudit(); report.Verdict != finding.Pass || report.Coverage.ComparedNodeCount != len(n.nodes) {
 			b.Fatal(report.Format())
 		}
 	}

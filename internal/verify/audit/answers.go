@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // errEndOfAnswers stops a scan at the rows that were appended after the file was first read.
@@ -76,6 +78,9 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 	if isOtherNetwork && log.rowCount > 0 {
 		return &answerLog{path: path, probes: probes}, fmt.Errorf("%s is from another network, since no ID in it has this genesis hash: pass that network's --dir, or replay again", path)
 	}
+	if err == nil && log.rowCount == 0 {
+		err = fmt.Errorf("%s has no rows", path)
+	}
 	return log, err
 }
 
@@ -117,6 +122,37 @@ func (a answer) formatLabel() string {
 		source = "probe"
 	}
 	return fmt.Sprintf("%s %d (%s)", source, a.Index, formatPayment(a.Payment))
+}
+
+// getLocation returns the answer's row in the results file, and the time at which it was sent.
+func (a answer) getLocation() finding.Location {
+	location := finding.Location{Node: a.Node, Height: a.Height}
+	if !a.isProbe {
+		location.Row = new(a.Index)
+	}
+	if a.SentUnixMilli != 0 {
+		location.Time = time.UnixMilli(a.SentUnixMilli)
+	}
+	return location
+}
+
+// answerTally counts the answers that lack the same evidence, and keeps the first as an example.
+type answerTally struct {
+	count uint64
+	first answer
+}
+
+func (t *answerTally) addAnswer(answer answer) {
+	if t.count++; t.count == 1 {
+		t.first = answer
+	}
+}
+
+// recordMissingEvidence records description, which follows the count, unless the tally is empty.
+func (t *answerTally) recordMissingEvidence(findings *findings, check check, description string) {
+	if t.count > 0 {
+		findings.recordMissingEvidence(check, t.first.getLocation(), "%d %s; the first is %s", t.count, description, t.first.formatLabel())
+	}
 }
 
 // getClockMargin returns how much later than recorded the answer may have arrived by the audit's

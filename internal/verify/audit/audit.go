@@ -11,8 +11,8 @@
 //	P4  partition.go   a side without a quorum accepts nothing new, and resumes after healing
 //	P5  freshness.go   a read covers everything acknowledged before its node started
 //
-// Where the time of a fault or the size of the roster is uncertain, the audit exempts the evidence
-// instead of reporting a violation. Evidence that grows with time is kept in temporary files.
+// Where the time of a fault or the size of the roster is uncertain, a late transfer is neither a
+// violation nor exempt, and the verdict is unchecked. Evidence that grows with time is kept in temporary files.
 // docs/audit.md describes each check and its limits.
 package audit
 
@@ -27,6 +27,7 @@ import (
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // Options selects the evidence of an audit. The zero value compares and replays the chains.
@@ -132,7 +133,7 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 		log, logError = readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes)
 	}
 	if logError != nil {
-		a.findings.recordMissingEvidence(durability, "%v", logError)
+		a.findings.recordMissingEvidence(checkResultsFile, finding.Location{}, "%v", logError)
 	}
 	a.finishUnixMs = time.Now().UnixMilli()
 	a.compareNodes(ctx)
@@ -140,12 +141,13 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	a.checkAccountTables(ctx)
+	a.checkHistory()
 	coverage := a.summarizeAgreement()
 	var err error
 	if coverage.AnswerCount, err = a.checkDurability(ctx, log); err != nil {
 		return nil, err
 	}
-	if coverage.ReadCount, err = a.checkTimedPromises(log); err != nil {
+	if err := a.checkTimedPromises(log, &coverage); err != nil {
 		return nil, err
 	}
 	if err := context.Cause(ctx); err != nil {
@@ -154,23 +156,18 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 	return a.findings.buildReport(coverage), nil
 }
 
-// checkTimedPromises checks P3, P4 and P5, which relate answers to faults, and returns the number
-// of reads. It runs last, because a command writes its event only after the fault has taken effect.
-func (a *auditor) checkTimedPromises(log *answerLog) (readCount uint64, err error) {
+// checkTimedPromises checks P3, P4 and P5, which relate answers to faults, and completes coverage.
+// It runs last, because a command writes its event only after the fault has taken effect.
+func (a *auditor) checkTimedPromises(log *answerLog, coverage *Coverage) error {
 	events, err := a.network.ReadEvents()
 	if err != nil {
-		return 0, err
+		return err
 	}
-	outages, err := a.listOutages(events)
+	stalls, roster := listStalls(events, a.genesis.Parameters)
+	availability, err := a.buildAvailabilityBounds(events, roster, log)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	readyEvents, err := a.listImpliedReadyEvents(events, log)
-	if err != nil {
-		return 0, err
-	}
-	stalls, rejoins := listStalls(events, a.genesis.Parameters)
-	availability := buildAvailability(append(readyEvents, events...), outages, rejoins)
 	latencyCheck := &latencyCheck{findings: a.findings, log: log, availability: availability}
 	partitionCheck := newPartitionCheck(events, stalls, a.genesis.Parameters.Depth, a.findings)
 	freshnessCheck := newFreshnessCheck(events, a.findings)
@@ -182,7 +179,7 @@ func (a *auditor) checkTimedPromises(log *answerLog) (readCount uint64, err erro
 		}
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	err = a.observations.scanValues(func(observed observation) {
 		partitionCheck.recordHeight(observed.Node, observed.AnsweredUnixMs+1, observed.Height)
@@ -191,15 +188,16 @@ func (a *auditor) checkTimedPromises(log *answerLog) (readCount uint64, err erro
 		}
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	views := map[string]nodeView{}
 	for _, node := range a.listNodes() {
 		views[node.Name] = node.getView()
 	}
-	latencyCheck.recordSummary()
-	partitionCheck.checkStalls(views, availability)
-	return freshnessCheck.checkReads(&a.observations, a.followUnixMs)
+	coverage.Latency = latencyCheck.recordSummary()
+	partitionCheck.checkStalls(views, availability.certain)
+	coverage.ReadCount, err = freshnessCheck.checkReads(&a.observations, a.followUnixMs)
+	return err
 }
 
 func (a *auditor) releaseResources() {

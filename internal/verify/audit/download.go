@@ -34,7 +34,7 @@ type blockSource struct {
 	rank                    int // 0 for a serving node, otherwise 1
 }
 
-// listSources returns the nodes that have a block above the reference chain, best first.
+// listSources returns the stored ranges that end above the reference chain, best first.
 func (a *auditor) listSources() []blockSource {
 	var sources []blockSource
 	nextHeight := a.reference.height + 1
@@ -43,12 +43,14 @@ func (a *auditor) listSources() []blockSource {
 		if node.forked || !view.isAnswering() || view.height < nextHeight {
 			continue
 		}
-		source := blockSource{node: node, firstHeight: max(view.status.HistoryFromHeight, nextHeight), lastHeight: view.height}
+		rank := 0
 		if view.status.Health != client.HealthServing {
-			source.rank = 1
+			rank = 1
 		}
-		if source.firstHeight <= source.lastHeight {
-			sources = append(sources, source)
+		for _, stored := range view.listStoredRanges() {
+			if stored.Last >= nextHeight {
+				sources = append(sources, blockSource{node, max(stored.First, nextHeight), stored.Last, rank})
+			}
 		}
 	}
 	slices.SortStableFunc(sources, func(x, y blockSource) int {

@@ -7,10 +7,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 const (
@@ -26,9 +28,11 @@ type durabilityCheck struct {
 	*auditor
 	decisions map[chain.NonceKey]decision
 	// answeredHeights holds the highest height in each node's answers.
-	answeredHeights               map[string]uint64
-	sample                        []answer
-	checkedCount, unreadableCount uint64
+	answeredHeights map[string]uint64
+	sample          []answer
+	// checkedCount includes the probes, and finalRowCount does not.
+	checkedCount, finalRowCount uint64
+	unreadable, pruned          answerTally
 	// isChainComplete is true if no node is known to have a block above the reference chain.
 	isChainComplete bool
 }
@@ -51,7 +55,7 @@ func (a *auditor) checkDurability(ctx context.Context, log *answerLog) (uint64, 
 			return 0, err
 		}
 		err = log.scanAnswers(func(answer answer) {
-			if answer.isFinal() && isInPass(answer.NonceKey()) {
+			if answer.Status != results.Pending && isInPass(answer.NonceKey()) {
 				check.checkAnswer(answer)
 			}
 		})
@@ -61,9 +65,11 @@ func (a *auditor) checkDurability(ctx context.Context, log *answerLog) (uint64, 
 	}
 	check.checkAnsweringNodes()
 	lookupCount := check.repeatLookups(ctx)
-	if check.unreadableCount > 0 {
-		a.findings.recordMissingEvidence(durability, "%d answers are outside heights %d to %d, whose blocks could be read: start an archive node, or the stopped nodes",
-			check.unreadableCount, a.reference.replayedFrom, a.reference.replayedHeight)
+	check.unreadable.recordMissingEvidence(a.findings, checkAnswerReadable, fmt.Sprintf(
+		"answers are outside heights %d to %d, whose blocks could be read, and need an archive node or the stopped nodes", a.reference.replayedFrom, a.reference.replayedHeight))
+	check.pruned.recordMissingEvidence(a.findings, checkPrunedAnswer, "answers are pruned, so their outcomes are unknown")
+	if log.rowCount > 0 && check.finalRowCount+check.pruned.count == 0 {
+		a.findings.recordMissingEvidence(checkResultsFile, finding.Location{}, "none of the %d rows of %s has a final answer", log.rowCount, log.path)
 	}
 	if check.checkedCount == 0 && log.path == "" {
 		a.findings.recordDetail(durability, false, "no answers were recorded: pass --results or --follow")
@@ -81,17 +87,24 @@ func (a *auditor) hasCurrentReference() bool {
 
 func (c *durabilityCheck) checkAnswer(answer answer) {
 	winner, isDecided := c.decisions[answer.NonceKey()]
+	if answer.Status == results.Pruned {
+		c.checkPrunedAnswer(answer, winner, isDecided)
+		return
+	}
+	if !answer.isProbe {
+		c.finalRowCount++
+	}
 	isBeforeReplay := answer.Height > 0 && answer.Height < c.reference.replayedFrom
 	if !isDecided && (isBeforeReplay || answer.Height > c.reference.replayedHeight && !c.isChainComplete) {
-		c.unreadableCount++
+		c.unreadable.addAnswer(answer)
 		return
 	}
 	c.checkedCount++
 	if problem := c.findContradiction(answer, winner, isDecided); problem != "" {
-		c.findings.recordViolation(durability, "%s was answered %s at height %d by %s, but %s",
+		c.findings.recordViolation(checkAnswerInChain, answer.getLocation(), "%s was answered %s at height %d by %s, but %s",
 			answer.formatLabel(), formatOutcome(string(answer.Status), answer.Reason), answer.Height, answer.Node, problem)
 		if isDecided && winner.Accepted && winner.Payment != answer.Payment && answer.Status == results.Accepted {
-			c.findings.recordViolation(agreement, "%s and a transfer with the same nonce (%s) were both accepted", answer.formatLabel(), formatPayment(winner.Payment))
+			c.findings.recordViolation(checkDoubleSpend, answer.getLocation(), "%s and a transfer with the same nonce (%s) were both accepted", answer.formatLabel(), formatPayment(winner.Payment))
 		}
 		return
 	}
@@ -103,6 +116,16 @@ func (c *durabilityCheck) checkAnswer(answer answer) {
 	} else if index := rand.Uint64N(c.checkedCount); index < maxLookups {
 		c.sample[index] = answer
 	}
+}
+
+// checkPrunedAnswer requires that pruned is the answer only if no node has the deciding block.
+func (c *durabilityCheck) checkPrunedAnswer(answer answer, winner decision, isDecided bool) {
+	if !isDecided {
+		c.pruned.addAnswer(answer)
+		return
+	}
+	c.findings.recordViolation(checkPrunedAnswer, answer.getLocation(), "%s was answered pruned by %s, but the block at height %d, which used its nonce, is stored",
+		answer.formatLabel(), answer.Node, winner.Height)
 }
 
 // findContradiction returns how the chain contradicts a final answer, or "".
@@ -118,7 +141,7 @@ func (c *durabilityCheck) findContradiction(answer answer, winner decision, isDe
 	case answer.ID != expectedID:
 		return fmt.Sprintf("its ID is %q, and those fields have the ID %s in this network", answer.ID, expectedID)
 	case answer.Status == results.Rejected && answer.Reason == client.ReasonNonceExpired && !isWinner:
-		if model := c.reference.model; int(answer.From) >= len(model.accounts) || model.complete && !model.accounts[answer.From].usedNonces.containsAbove(answer.Nonce) {
+		if model := c.reference.model; int(answer.From) >= len(model.accounts) || model.complete && !model.usedNonces.containsAbove(answer.From, answer.Nonce) {
 			return "the account has used no higher nonce"
 		}
 	case !isDecided:
@@ -136,7 +159,7 @@ func (c *durabilityCheck) checkAnsweringNodes() {
 	for _, node := range c.listNodes() {
 		view := node.getView()
 		if height := c.answeredHeights[node.Name]; view.readUnixMs >= c.finishUnixMs && view.account.AcceptedHeight < height {
-			c.findings.recordViolation(durability, "%s gave an answer at height %d, and now serves reads at height %d", node.Name, height, view.account.AcceptedHeight)
+			c.findings.recordViolation(checkAnsweredHeight, node.getLocation(height), "%s gave an answer at height %d, and now serves reads at height %d", node.Name, height, view.account.AcceptedHeight)
 		}
 	}
 }
@@ -154,12 +177,18 @@ func (c *durabilityCheck) repeatLookups(ctx context.Context) uint64 {
 		defer cancel()
 		node := nodes[rand.IntN(len(nodes))]
 		result, err := node.api.WithMinHeight(answer.Height).GetTransfer(ctx, answer.ID)
+		location := answer.getLocation()
+		location.Node, location.Time = node.Name, time.Now()
 		switch {
 		case client.HasCode(err, client.CodeNotFound):
-			c.findings.recordViolation(durability, "%s was decided at height %d, but %s does not know it", answer.formatLabel(), answer.Height, node.Name)
-		case err != nil || result.Status == client.StatusPruned:
+			c.findings.recordViolation(checkRepeatedLookup, location, "%s was decided at height %d, but %s does not know it", answer.formatLabel(), answer.Height, node.Name)
+		case err != nil:
+		case result.Status == client.StatusPruned:
+			if archive := c.findArchive(answer.Height); archive != nil {
+				c.findings.recordViolation(checkRepeatedLookup, location, "%s answers pruned for %s, but %s stores its height %d", node.Name, answer.formatLabel(), archive.Name, answer.Height)
+			}
 		case result.Status != string(answer.Status) || result.Height != answer.Height && answer.Reason != client.ReasonNonceExpired:
-			c.findings.recordViolation(durability, "%s was answered %s at height %d, but %s now answers %s at height %d",
+			c.findings.recordViolation(checkRepeatedLookup, location, "%s was answered %s at height %d, but %s now answers %s at height %d",
 				answer.formatLabel(), answer.Status, answer.Height, node.Name, result.Status, result.Height)
 		default:
 			lookupCount.Add(1)

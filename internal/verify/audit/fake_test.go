@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -21,6 +23,7 @@ import (
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 const (
@@ -42,6 +45,12 @@ type fakeNode struct {
 	// The status reports these three unchanged.
 	startedAtUnixMs, firstServedAtUnixMs int64
 	isVoting                             bool
+	isArchive                            bool
+	// lostHeight is a block that the node does not store. lookupStatus replaces the status of every look-up.
+	lostHeight   uint64
+	lookupStatus string
+	// editPage changes the answer to a request for the account table.
+	editPage func(client.AccountPage) any
 }
 
 // fakeNetwork implements network. Its mutex guards all fields, those of its nodes too.
@@ -160,13 +169,43 @@ func runAuditor(t testing.TB, auditor *auditor) *Report {
 	if err != nil {
 		t.Fatal(err)
 	}
+	for _, promise := range report.Promises {
+		for _, found := range promise.Findings {
+			reportedChecks.Store(found.Check, true)
+		}
+	}
 	return report
+}
+
+// reportedChecks holds the name of each check that has affected a verdict in some test.
+var reportedChecks sync.Map
+
+// TestMain requires, after a run of all tests, that each check has affected a verdict in one of them.
+func TestMain(m *testing.M) {
+	exitStatus := m.Run()
+	if flag.Lookup("test.run").Value.String()+flag.Lookup("test.skip").Value.String()+flag.Lookup("test.list").Value.String() == "" {
+		for _, check := range allChecks {
+			if _, isReported := reportedChecks.Load(check.name); !isReported {
+				fmt.Printf("no test makes the check %s report a finding\n", check.name)
+				exitStatus = 1
+			}
+		}
+	}
+	os.Exit(exitStatus)
+}
+
+// checkIncomplete checks that the whole audit is unchecked, because a promise lacks evidence described by text.
+func checkIncomplete(t *testing.T, report *Report, index promiseIndex, text string) {
+	t.Helper()
+	if report.Verdict != finding.Unchecked || !strings.Contains(fmt.Sprint(report.Promises[index].MissingEvidence), text) {
+		t.Errorf("expected an unchecked audit whose P%d lacks %q, got:\n%s", index+1, text, report.Format())
+	}
 }
 
 func (n *fakeNetwork) runAudit() *Report { return runAuditor(n.t, n.newAuditor(Options{})) }
 
 // checkVerdict checks one promise's verdict, and that the report mentions text.
-func checkVerdict(t *testing.T, report *Report, index promiseIndex, expected Verdict, text string) {
+func checkVerdict(t *testing.T, report *Report, index promiseIndex, expected finding.Verdict, text string) {
 	t.Helper()
 	if promise := report.Promises[index]; promise.Verdict != expected || !strings.Contains(fmt.Sprint(promise), text) {
 		t.Errorf("expected %s to be %s and to mention %q, got:\n%s", promise.ID, expected, text, report.Format())
@@ -181,7 +220,7 @@ func (n *fakeNetwork) ListNodes() (records []cluster.Node, err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, node := range n.nodes {
-		records = append(records, cluster.Node{Name: node.name, APIURL: node.url, State: cluster.Active})
+		records = append(records, cluster.Node{Name: node.name, APIURL: node.url, Archive: node.isArchive, State: cluster.Active})
 	}
 	return records, nil
 }
@@ -249,8 +288,13 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 	resource, argument, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/v1/"), "/")
 	switch {
 	case resource == "status":
+		historyFrom, ranges := node.historyFrom, []client.HeightRange(nil)
+		if node.lostHeight > historyFrom {
+			historyFrom, ranges = node.lostHeight+1, []client.HeightRange{{First: historyFrom, Last: node.lostHeight - 1}}
+		}
 		return []any{client.Status{
-			Name: node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: node.historyFrom,
+			Archive: node.isArchive, HistoryRanges: ranges,
+			Name: node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
 			AcceptedHeight: height, AcceptedBlockID: n.getHeadID(node), Digest: n.getHeadID(node) + node.digestSuffix,
 			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting,
 		}}
@@ -259,7 +303,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 	case resource == "blocks":
 		from, _ := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64)
 		to, _ := strconv.ParseUint(request.URL.Query().Get("to"), 10, 64)
-		if from < node.historyFrom || to > height {
+		if from < node.historyFrom || to > height || from <= node.lostHeight && node.lostHeight <= to {
 			return []any{client.Error{StatusCode: http.StatusGone, Code: client.CodePruned}}
 		}
 		for _, block := range node.blocks[from-1 : to] {
@@ -270,6 +314,9 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		page := client.AccountPage{AcceptedHeight: height}
 		for _, balance := range node.computeBalances() {
 			page.Balances = append(page.Balances, fmt.Sprint(balance))
+		}
+		if node.editPage != nil {
+			return []any{node.editPage(page)}
 		}
 		return []any{page}
 	case resource == "accounts":
@@ -289,6 +336,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		}
 	}
 	if result, ok := node.findResult(payment); ok && !node.hasNoIndex {
+		result.Status = cmp.Or(node.lookupStatus, result.Status)
 		return []any{result}
 	}
 	return []any{client.Error{StatusCode: http.StatusNotFound, Code: client.CodeNotFound}}

@@ -7,6 +7,7 @@ import (
 
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // timedEvent is an event at offsetMs on a space-separated list of nodes.
@@ -38,25 +39,24 @@ func TestLatencyLimit(t *testing.T) {
 	const all = "n0 n1 n2 n3 n4"
 	for name, test := range map[string]struct {
 		events   []timedEvent
-		expected Verdict
+		expected finding.Verdict
 	}{
-		"no fault":              {nil, Fail},
-		"20% paused":            {[]timedEvent{{99_000, cluster.EventPause, "n4"}}, Fail},
-		"20% cut off":           {[]timedEvent{{99_000, cluster.EventPartition, "n4"}}, Fail},
-		"40% paused":            {[]timedEvent{{99_000, cluster.EventPause, "n3 n4"}}, Unchecked},
-		"40% cut off":           {[]timedEvent{{99_000, cluster.EventPartition, "n3 n4"}}, Unchecked},
-		"40% killed in flight":  {[]timedEvent{{101_900, cluster.EventKill, "n3 n4"}}, Unchecked},
-		"40% killed after 2 s":  {[]timedEvent{{102_100, cluster.EventKill, "n3 n4"}}, Fail},
-		"40% drained":           {[]timedEvent{{50_000, cluster.EventLeave, "n3 n4"}}, Fail},
-		"healed 2 s before":     {[]timedEvent{{50_000, cluster.EventPartition, "n3 n4"}, {98_000, cluster.EventHeal, "n3 n4"}}, Unchecked},
-		"healed 4 s before":     {[]timedEvent{{50_000, cluster.EventPartition, "n3 n4"}, {96_000, cluster.EventHeal, "n3 n4"}}, Fail},
-		"evicted, just back":    {[]timedEvent{{10_000, cluster.EventPause, "n3 n4"}, {90_000, cluster.EventResume, "n3 n4"}}, Fail},
-		"3 of 4 up if evicted":  {[]timedEvent{{10_000, cluster.EventPause, "n4"}, {90_000, cluster.EventResume, "n4"}, {95_000, cluster.EventKill, "n3"}}, Unchecked},
-		"4 of 5 up, rejoined":   {[]timedEvent{{1000, cluster.EventPause, "n4"}, {65_000, cluster.EventResume, "n4"}, {99_000, cluster.EventKill, "n3"}}, Fail},
-		"not evicted, back":     {[]timedEvent{{40_000, cluster.EventPause, "n3 n4"}, {90_000, cluster.EventResume, "n3 n4"}}, Fail},
-		"still starting":        {[]timedEvent{{50_000, cluster.EventKill, all}, {90_000, cluster.EventStart, all}}, Unchecked},
-		"started long before":   {[]timedEvent{{50_000, cluster.EventKill, all}, {60_000, cluster.EventStart, all}}, Fail},
-		"died without an event": {[]timedEvent{{200_000, cluster.EventStart, all}}, Unchecked},
+		"no fault":              {nil, finding.Fail},
+		"20% paused":            {[]timedEvent{{99_000, cluster.EventPause, "n4"}}, finding.Fail},
+		"20% cut off":           {[]timedEvent{{99_000, cluster.EventPartition, "n4"}}, finding.Fail},
+		"40% paused":            {[]timedEvent{{99_000, cluster.EventPause, "n3 n4"}}, finding.Unchecked},
+		"40% cut off":           {[]timedEvent{{99_000, cluster.EventPartition, "n3 n4"}}, finding.Unchecked},
+		"40% killed in flight":  {[]timedEvent{{101_900, cluster.EventKill, "n3 n4"}}, finding.Unchecked},
+		"40% killed after 2 s":  {[]timedEvent{{102_100, cluster.EventKill, "n3 n4"}}, finding.Fail},
+		"40% drained":           {[]timedEvent{{50_000, cluster.EventLeave, "n3 n4"}}, finding.Fail},
+		"healed 4 s before":     {[]timedEvent{{50_000, cluster.EventPartition, "n3 n4"}, {96_000, cluster.EventHeal, "n3 n4"}}, finding.Fail},
+		"evicted, just back":    {[]timedEvent{{10_000, cluster.EventPause, "n3 n4"}, {90_000, cluster.EventResume, "n3 n4"}}, finding.Fail},
+		"3 of 4 up if evicted":  {[]timedEvent{{10_000, cluster.EventPause, "n4"}, {90_000, cluster.EventResume, "n4"}, {95_000, cluster.EventKill, "n3"}}, finding.Unchecked},
+		"4 of 5 up, rejoined":   {[]timedEvent{{1000, cluster.EventPause, "n4"}, {65_000, cluster.EventResume, "n4"}, {99_000, cluster.EventKill, "n3"}}, finding.Fail},
+		"not evicted, back":     {[]timedEvent{{40_000, cluster.EventPause, "n3 n4"}, {90_000, cluster.EventResume, "n3 n4"}}, finding.Fail},
+		"still starting":        {[]timedEvent{{50_000, cluster.EventKill, all}, {90_000, cluster.EventStart, all}}, finding.Unchecked},
+		"started long before":   {[]timedEvent{{50_000, cluster.EventKill, all}, {60_000, cluster.EventStart, all}}, finding.Fail},
+		"died without an event": {[]timedEvent{{200_000, cluster.EventStart, all}}, finding.Unchecked},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetworkWithLateTransfer(t, 100_000)
@@ -70,13 +70,13 @@ func TestLatencyLimit(t *testing.T) {
 func TestLatencyAfterUnrecordedRestart(t *testing.T) {
 	for name, test := range map[string]struct {
 		startedAtMs, firstServedAtMs int64
-		expected                     Verdict
+		expected                     finding.Verdict
 	}{
-		"still replaying its log": {92_000, 101_000, Unchecked},
-		"first served 4 s before": {92_000, 96_000, Fail},
-		"start takes over 30 s":   {66_000, 101_000, Fail},
-		"never served, for 8 s":   {92_000, 0, Unchecked},
-		"never served, for 34 s":  {66_000, 0, Fail},
+		"still replaying its log": {92_000, 101_000, finding.Unchecked},
+		"first served 4 s before": {92_000, 96_000, finding.Fail},
+		"start takes over 30 s":   {66_000, 101_000, finding.Fail},
+		"never served, for 8 s":   {92_000, 0, finding.Unchecked},
+		"never served, for 34 s":  {66_000, 0, finding.Fail},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetworkWithLateTransfer(t, 100_000)
@@ -91,7 +91,7 @@ func TestLatencyAfterUnrecordedRestart(t *testing.T) {
 }
 
 func TestWipedNodeIsUpOnceItVotes(t *testing.T) {
-	for isVoting, expected := range map[bool]Verdict{false: Unchecked, true: Fail} {
+	for isVoting, expected := range map[bool]finding.Verdict{false: finding.Unchecked, true: finding.Fail} {
 		// The audit polls the nodes now, so the start is 1 s in the past and the transfer 20 s in the future.
 		nowMs := time.Hour.Milliseconds()
 		n := newNetworkWithLateTransfer(t, nowMs+20_000)
@@ -105,18 +105,18 @@ func TestAnswerShowsThatRestartedNodeIsUp(t *testing.T) {
 	n := newHealthyNetwork(t)
 	n.addEvents([]timedEvent{{50_000, cluster.EventKill, "n0 n1"}, {90_000, cluster.EventStart, "n0"}})
 	n.addRow(100_000, newTransfer(3, 0, 1, 0, ""), 0, results.KindFree).Status = results.Pending
-	checkVerdict(t, n.runAudit(), latency, Pass, "1 others")
+	checkIncomplete(t, n.runAudit(), latency, "1 transfers were late or pending while it is unknown")
 	n.addRow(91_000, n.nodes[0].blocks[0].Transfers[0], 1, results.KindRetry)
-	checkVerdict(t, n.runAudit(), latency, Fail, "stayed pending")
+	checkVerdict(t, n.runAudit(), latency, finding.Fail, "stayed pending")
 }
 
-func TestPendingTransferViolatesLatencyUnlessItConflicts(t *testing.T) {
+func TestPendingTransferViolatesLatency(t *testing.T) {
 	n := newHealthyNetwork(t)
 	row := n.addRow(4000, newTransfer(3, 0, 1, 0, ""), 0, results.KindFree)
 	row.Status = results.Pending
-	checkVerdict(t, n.runAudit(), latency, Fail, "stayed pending")
+	checkVerdict(t, n.runAudit(), latency, finding.Fail, "stayed pending")
 	row.Kind = results.KindOverdraft
-	checkVerdict(t, n.runAudit(), latency, Pass, "")
+	checkVerdict(t, n.runAudit(), latency, finding.Fail, "is a conflict or a retry, and stayed pending")
 }
 
 // TestPartition cuts nodes off at height 1, from 100 s to 200 s. Height 3 holds a transfer sent at 150 s.
@@ -127,17 +127,17 @@ func TestPartition(t *testing.T) {
 		healedHeight uint64
 		hasRow       bool
 		staysStalled bool
-		expected     Verdict
+		expected     finding.Verdict
 		text         string
 	}{
-		"minority stalls":               {cutNodes: "n3 n4", healedHeight: 1, hasRow: true, expected: Pass, text: "1 of them seen to resume"},
-		"minority finishes older block": {cutNodes: "n3 n4", healedHeight: 2, hasRow: true, expected: Pass},
-		"minority accepts new transfer": {cutNodes: "n3 n4", healedHeight: 3, hasRow: true, expected: Fail, text: "sent after the cut"},
-		"minority accepts empty blocks": {cutNodes: "n3 n4", healedHeight: 34, expected: Fail, text: "over 32 blocks above"},
-		"minority does not resume":      {cutNodes: "n3 n4", healedHeight: 1, staysStalled: true, expected: Fail, text: "n4 is still at height 1"},
-		"majority carries on":           {cutNodes: "n2 n3 n4", healedHeight: 34, expected: Unchecked},
-		"two of three after evictions":  {cutNodes: "n3 n4", earlier: []timedEvent{{10_000, cluster.EventKill, "n1 n2"}}, healedHeight: 34, expected: Unchecked},
-		"two of five before evictions":  {cutNodes: "n3 n4", earlier: []timedEvent{{90_000, cluster.EventKill, "n1 n2"}}, healedHeight: 34, expected: Fail},
+		"minority stalls":               {cutNodes: "n3 n4", healedHeight: 1, hasRow: true, expected: finding.Pass, text: "1 of them seen to resume"},
+		"minority finishes older block": {cutNodes: "n3 n4", healedHeight: 2, hasRow: true, expected: finding.Pass},
+		"minority accepts new transfer": {cutNodes: "n3 n4", healedHeight: 3, hasRow: true, expected: finding.Fail, text: "sent after the cut"},
+		"minority accepts empty blocks": {cutNodes: "n3 n4", healedHeight: 34, expected: finding.Fail, text: "over 32 blocks above"},
+		"minority does not resume":      {cutNodes: "n3 n4", healedHeight: 1, staysStalled: true, expected: finding.Fail, text: "n4 is still at height 1"},
+		"majority carries on":           {cutNodes: "n2 n3 n4", healedHeight: 34, expected: finding.Unchecked},
+		"two of three after evictions":  {cutNodes: "n3 n4", earlier: []timedEvent{{10_000, cluster.EventKill, "n1 n2"}}, healedHeight: 34, expected: finding.Unchecked},
+		"two of five before evictions":  {cutNodes: "n3 n4", earlier: []timedEvent{{90_000, cluster.EventKill, "n1 n2"}}, healedHeight: 34, expected: finding.Fail},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newFakeNetwork(t, 5)

@@ -6,6 +6,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // followWhile runs an audit with Follow until script returns.
@@ -43,9 +44,9 @@ func TestFollowChecksProbes(t *testing.T) {
 	n := newFakeNetwork(t, 3)
 	report := n.followWhile(20, func() { n.waitUntil(func() bool { return len(n.nodes[0].blocks) >= 5 }) })
 	for _, index := range []promiseIndex{durability, agreement, freshness} {
-		checkVerdict(t, report, index, Pass, "")
+		checkVerdict(t, report, index, finding.Pass, "")
 	}
-	if report.Promises[latency].Verdict == Unchecked {
+	if report.Promises[latency].Verdict == finding.Unchecked {
 		t.Errorf("expected the probes to be evidence for P3, got:\n%s", report.Format())
 	}
 }
@@ -72,9 +73,9 @@ func TestFollowChecksFirstReadAfterStart(t *testing.T) {
 				n.waitForRead(restarted)
 			})
 			if catchesUp {
-				checkVerdict(t, report, freshness, Pass, "1 of them the first after a start")
+				checkVerdict(t, report, freshness, finding.Pass, "1 of them the first after a start")
 			} else {
-				checkVerdict(t, report, freshness, Fail, "but height 4 was acknowledged")
+				checkVerdict(t, report, freshness, finding.Fail, "but height 4 was acknowledged")
 			}
 		})
 	}
@@ -85,11 +86,11 @@ func TestFollowChecksLatencyBeforeUnrecordedRestart(t *testing.T) {
 	nowMs := time.Hour.Milliseconds()
 	for name, test := range map[string]struct {
 		sentAtMs int64
-		expected Verdict
+		expected finding.Verdict
 	}{
-		"before the last status":   {100_000, Fail},
-		"before the first read":    {nowMs + 610_000, Unchecked},
-		"4 s after the first read": {nowMs + 624_000, Fail},
+		"before the last status":   {100_000, finding.Fail},
+		"before the first read":    {nowMs + 610_000, finding.Unchecked},
+		"4 s after the first read": {nowMs + 624_000, finding.Fail},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -132,7 +133,7 @@ func TestFollowSeesTransientViolations(t *testing.T) {
 				}
 				n.runLocked(func() { n.nodes[4].blocks = n.nodes[0].blocks })
 			})
-			checkVerdict(t, report, test.index, Fail, test.expected)
+			checkVerdict(t, report, test.index, finding.Fail, test.expected)
 		})
 	}
 }
@@ -154,6 +155,6 @@ func TestFollowForgetsDeletedNode(t *testing.T) {
 		n.runLocked(func() { deleted.blocks = nil })
 		waitForPolls()
 	})
-	checkVerdict(t, report, freshness, Pass, "")
-	checkVerdict(t, report, agreement, Pass, "5 of 5 nodes")
+	checkVerdict(t, report, freshness, finding.Pass, "")
+	checkVerdict(t, report, agreement, finding.Pass, "5 of 5 nodes")
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // nodeStart is one EventStart.
@@ -72,7 +74,8 @@ func (c *freshnessCheck) checkReads(observations *spool[observation], followUnix
 			followedCount++
 		}
 		if read.Height < start.acknowledgedHeight {
-			c.findings.recordViolation(freshness, "%s served a read at height %d, %d ms after its start, but height %d was acknowledged before that start",
+			c.findings.recordViolation(checkFirstRead, finding.Location{Time: time.UnixMilli(read.AnsweredUnixMs), Node: read.Node, Height: read.Height},
+				"%s served a read at height %d, %d ms after its start, but height %d was acknowledged before that start",
 				read.Node, read.Height, read.SentUnixMs-start.unixMs, start.acknowledgedHeight)
 		}
 	})

@@ -1,176 +1,143 @@
 package audit
 
 import (
-	"math"
-	"slices"
-	"sort"
+	"fmt"
 	"time"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
 )
 
-const (
-	latencyLimit = 2 * time.Second
-	// minUpPercent of the roster must be up and connected for latencyLimit to apply.
-	minUpPercent = 80
-	// recoveryTimeMs is how long the network may take to resume after it regains minUpPercent.
-	recoveryTimeMs = 3000
+const latencyLimit = 2 * time.Second
 
-	// The counters in which a node reports the last time that its process was suspended.
-	suspensionBeginCounter = "last_suspension_begin_unix_ms"
-	suspensionEndCounter   = "last_suspension_end_unix_ms"
-)
-
-// outage is a span in which a node may have been down although no event says so. Its fields are
-// exported for encoding/gob.
-type outage struct {
-	Node                   string
-	BeginUnixMs, EndUnixMs int64
+// LatencyCoverage divides the answers by what P3 could say about them.
+type LatencyCoverage struct {
+	// CheckedCount conflict-free transfers were in time, or are violations.
+	CheckedCount uint64 `json:"checked_count"`
+	SlowestMs    int64  `json:"slowest_ms"`
+	// ConflictCount is the same for the members of conflict groups, and for retries.
+	ConflictCount     uint64 `json:"conflict_count"`
+	SlowestConflictMs int64  `json:"slowest_conflict_ms"`
+	// ExemptCount answers of either kind were late or pending because of a fault, and
+	// UnexplainedCount for no known reason.
+	ExemptCount      uint64 `json:"exempt_count"`
+	UnexplainedCount uint64 `json:"unexplained_count"`
 }
 
-// availability lists, in order, the intervals in which minUpPercent was up and connected.
-type availability []interval
-
-func buildAvailability(events []cluster.Event, outages, rejoins []outage) availability {
-	events = slices.Concat(events, listSpanEvents(outages, eventOutageBegin, eventOutageEnd), listSpanEvents(rejoins, eventRejoinBegin, eventRejoinEnd))
-	var intervals availability
-	scanPhases(events, longestFaults, func(current phase) {
-		switch last := len(intervals) - 1; {
-		case current.beginUnixMs == current.endUnixMs || !hasAvailableSide(current):
-		case last >= 0 && intervals[last].endUnixMs == current.beginUnixMs:
-			intervals[last].endUnixMs = current.endUnixMs
-		default:
-			intervals = append(intervals, current.interval)
-		}
-	})
-	return intervals
-}
-
-func listSpanEvents(spans []outage, beginAction, endAction cluster.EventAction) (events []cluster.Event) {
-	for _, span := range spans {
-		events = append(events,
-			cluster.Event{Action: beginAction, Nodes: []string{span.Node}, BeginUnixMs: span.BeginUnixMs},
-			cluster.Event{Action: endAction, Nodes: []string{span.Node}, BeginUnixMs: span.EndUnixMs})
-	}
-	return events
-}
-
-// hasAvailableSide reports whether minUpPercent of every possible roster is up on one side. A
-// rejoining node that is up on that side is either an up member or not a member. The second gives
-// the lower share, so it counts in neither the numerator nor the denominator.
-func hasAvailableSide(current phase) bool {
-	memberCount, upCounts, rejoiningCounts := 0, map[string]int{}, map[string]int{}
-	for _, node := range current.nodes {
-		if !node.member {
-			continue
-		}
-		if memberCount++; node.ready && !node.paused && node.outageCount == 0 {
-			if upCounts[node.side]++; node.rejoinCount > 0 {
-				rejoiningCounts[node.side]++
-			}
-		}
-	}
-	for side, upCount := range upCounts {
-		if 100*(upCount-rejoiningCounts[side]) >= minUpPercent*(memberCount-rejoiningCounts[side]) {
-			return true
-		}
-	}
-	return false
-}
-
-// coversInterval reports whether the network was available, and had recovered, throughout span.
-func (a availability) coversInterval(span interval) bool {
-	index := sort.Search(len(a), func(index int) bool { return a[index].endUnixMs >= span.endUnixMs })
-	if index == 0 && len(a) > 0 {
-		return a[0].beginUnixMs <= span.beginUnixMs // The first start has no backlog to recover from.
-	}
-	return index < len(a) && a[index].beginUnixMs+recoveryTimeMs <= span.beginUnixMs
-}
-
-// listOutages returns the outages that the audit observed or that nodes reported, and infers those
-// of nodes that died without an event. The time of such a death is unknown, so the outage begins
-// when the node was last known to be alive. It ends when the next process serves.
-func (a *auditor) listOutages(events []cluster.Event) ([]outage, error) {
-	var outages []outage
-	aliveUnixMs := map[string]int64{} // holds the nodes that run according to the events
-	for _, event := range events {
-		for _, name := range event.Nodes {
-			switch event.Action {
-			case cluster.EventStart:
-				if since, isRunning := aliveUnixMs[name]; isRunning {
-					outages = append(outages, outage{name, since, event.EndUnixMs})
-				}
-				aliveUnixMs[name] = event.EndUnixMs
-			case cluster.EventStop, cluster.EventKill, cluster.EventWipe, cluster.EventLeave:
-				delete(aliveUnixMs, name)
-			}
-		}
-	}
-	downNodes := listDownNodes(events)
-	for _, node := range a.listNodes() {
-		view := node.getView()
-		since, isRunning := aliveUnixMs[node.Name]
-		if !isRunning {
-			continue
-		}
-		outages = append(outages, listUnrecordedRestarts(node.Name, view.processes, since)...)
-		if !view.isAnswering() && !downNodes[node.Name] {
-			outages = append(outages, outage{node.Name, max(since, view.statusUnixMs), math.MaxInt64})
-		}
-	}
-	err := a.outages.scanValues(func(observed outage) { outages = append(outages, observed) })
-	return outages, err
-}
-
-// latencyCheck checks P3.
+// latencyCheck checks P3, and that conflict groups are answered.
 type latencyCheck struct {
 	findings     *findings
 	log          *answerLog
-	availability availability
+	availability availabilityBounds
 
-	checkedCount, exemptCount, untimedCount uint64
-	slowest                                 time.Duration
+	coverage LatencyCoverage
+	// The late or pending answers that are neither violations nor exempt, by cause.
+	untimed, abandoned, uncertain, overdue, lateConflicts answerTally
+}
+
+// getWait returns the span from a timed answer's scheduled time until the client stopped waiting.
+func (c *latencyCheck) getWait(answer answer) interval {
+	switch {
+	case answer.Status == results.Pending && answer.isProbe:
+		return interval{answer.SentUnixMilli, answer.SentUnixMilli + answer.Latency.Milliseconds()}
+	case answer.Status == results.Pending:
+		return interval{answer.SentUnixMilli, c.log.endUnixMs}
+	case answer.AnsweredUnixMilli != 0:
+		return interval{answer.AnsweredUnixMilli - answer.Latency.Milliseconds(), answer.AnsweredUnixMilli}
+	}
+	return interval{answer.SentUnixMilli, answer.SentUnixMilli + answer.Latency.Milliseconds()}
 }
 
 func (c *latencyCheck) checkAnswer(answer answer) {
+	if answer.Kind == results.KindFree && answer.Reason == client.ReasonNonceExpired {
+		c.findings.recordViolation(checkExpiredNonce, answer.getLocation(), "%s has no conflict, and %s rejected it with %s", answer.formatLabel(), answer.Node, answer.Reason)
+	}
 	isPending := answer.Status == results.Pending
-	if !c.log.isConflictFree(answer) || isPending && answer.SentUnixMilli == 0 && c.log.hasTimes {
-		return // It has a conflict, or was never sent.
+	if !isPending && answer.Latency <= latencyLimit {
+		c.countAnswer(answer)
+		return
 	}
-	isLate := isPending || answer.Latency > latencyLimit
-	scheduledUnixMs := answer.SentUnixMilli
-	if answer.AnsweredUnixMilli != 0 && !isPending {
-		scheduledUnixMs = answer.AnsweredUnixMilli - answer.Latency.Milliseconds()
+	if answer.SentUnixMilli == 0 && answer.AnsweredUnixMilli == 0 {
+		c.checkUntimedAnswer(answer)
+		return
 	}
-	deadlineUnixMs := scheduledUnixMs + latencyLimit.Milliseconds()
-	isAlwaysAvailable := len(c.availability) == 1 && c.availability[0].endUnixMs == math.MaxInt64
-	switch {
-	case scheduledUnixMs == 0 && isLate && !isAlwaysAvailable:
-		c.untimedCount++
-	case scheduledUnixMs != 0 && !c.availability.coversInterval(interval{scheduledUnixMs, deadlineUnixMs}):
-		c.exemptCount++
-	case isPending && !answer.isProbe && deadlineUnixMs > c.log.endUnixMs:
-		c.exemptCount++ // The client did not wait for latencyLimit.
-	case isPending:
-		c.checkedCount++
-		c.findings.recordViolation(latency, "%s stayed pending", answer.formatLabel())
+	wait := c.getWait(answer)
+	switch limit := (interval{wait.beginUnixMs, wait.beginUnixMs + latencyLimit.Milliseconds()}); {
+	case !c.availability.possible.coversInterval(limit) && c.availability.certain.exceedsBacklogTime(wait):
+		c.overdue.addAnswer(answer)
+	case !c.availability.possible.coversInterval(limit):
+		c.coverage.ExemptCount++
+	case !c.availability.certain.coversInterval(limit):
+		c.uncertain.addAnswer(answer)
+	case isPending && wait.endUnixMs < limit.endUnixMs:
+		c.abandoned.addAnswer(answer)
 	default:
-		c.checkedCount++
-		if c.slowest = max(c.slowest, answer.Latency); isLate {
-			c.findings.recordViolation(latency, "%s took %d ms, to height %d at %s", answer.formatLabel(), answer.Latency.Milliseconds(), answer.Height, answer.Node)
-		}
+		c.recordLateAnswer(answer, c.availability.certain.exceedsBacklogTime(wait))
 	}
 }
 
-func (c *latencyCheck) recordSummary() {
+// checkUntimedAnswer judges a late or pending row that has no send time.
+func (c *latencyCheck) checkUntimedAnswer(answer answer) {
 	switch {
-	case c.untimedCount > 0:
-		c.findings.recordDetail(latency, false, "%d transfers were late, and without sent_unix_ms it is unknown whether %d%% of the nodes were up", c.untimedCount, minUpPercent)
-	case c.checkedCount == 0:
-		c.findings.recordDetail(latency, false, "no conflict-free transfer was recorded while %d%% of the nodes were known to be up and connected", minUpPercent)
+	case c.log.hasTimes:
+		c.abandoned.addAnswer(answer) // It was never sent.
+	case c.availability.certain.isUninterrupted():
+		c.recordLateAnswer(answer, answer.Latency.Milliseconds() > resumeTimeoutMs)
 	default:
-		c.findings.recordDetail(latency, true, "%d transfers, the slowest in %d ms; %d others were sent with under %d%% of the nodes known to be up and connected",
-			c.checkedCount, c.slowest.Milliseconds(), c.exemptCount, minUpPercent)
+		c.untimed.addAnswer(answer)
 	}
+}
+
+// recordLateAnswer records a late or pending answer for which the network was certainly available.
+// P3 sets no limit for a conflict, so that is a violation only if it isOverdue.
+func (c *latencyCheck) recordLateAnswer(answer answer, isOverdue bool) {
+	c.countAnswer(answer)
+	description := fmt.Sprintf("took %d ms, to height %d at %s", answer.Latency.Milliseconds(), answer.Height, answer.Node)
+	if answer.Status == results.Pending {
+		description = "stayed pending"
+	}
+	switch {
+	case c.log.isConflictFree(answer):
+		c.findings.recordViolation(checkLatencyLimit, answer.getLocation(), "%s %s", answer.formatLabel(), description)
+	case isOverdue:
+		c.findings.recordViolation(checkConflictLatency, answer.getLocation(), "%s is a conflict or a retry, and %s; expected an answer within %d s",
+			answer.formatLabel(), description, resumeTimeoutMs/1000)
+	default:
+		c.lateConflicts.addAnswer(answer)
+	}
+}
+
+func (c *latencyCheck) countAnswer(answer answer) {
+	count, slowestMs := &c.coverage.ConflictCount, &c.coverage.SlowestConflictMs
+	if c.log.isConflictFree(answer) {
+		count, slowestMs = &c.coverage.CheckedCount, &c.coverage.SlowestMs
+	}
+	if answer.Status != results.Pruned {
+		*count, *slowestMs = *count+1, max(*slowestMs, answer.Latency.Milliseconds())
+	}
+}
+
+func (c *latencyCheck) recordSummary() LatencyCoverage {
+	recordTally := func(tally answerTally, check check, format string, arguments ...any) {
+		c.coverage.UnexplainedCount += tally.count
+		tally.recordMissingEvidence(c.findings, check, fmt.Sprintf(format, arguments...))
+	}
+	recordTally(c.untimed, checkLatencyLimit, "transfers were late or pending, and without sent_unix_ms it is unknown whether %d%% of the nodes were up", minUpPercent)
+	recordTally(c.abandoned, checkLatencyLimit, "transfers are pending, and the client did not send them or did not wait for %s", latencyLimit)
+	recordTally(c.uncertain, checkLatencyLimit, "transfers were late or pending while it is unknown whether %d%% of the roster was up; --follow times crashes and starts", minUpPercent)
+	recordTally(c.overdue, checkLatencyLimit, "transfers were sent during a fault, and still had no answer over %d s after it had ended", resumeTimeoutMs/1000)
+	recordTally(c.lateConflicts, checkConflictLatency, "conflicting or repeated transfers had no answer within %s, and no fault explains that", latencyLimit)
+	coverage := c.coverage
+	detail := fmt.Sprintf("%d transfers, the slowest in %d ms", coverage.CheckedCount, coverage.SlowestMs)
+	if coverage.CheckedCount == 0 {
+		detail = fmt.Sprintf("no conflict-free transfer was recorded while %d%% of the nodes were known to be up and connected", minUpPercent)
+	}
+	if coverage.ConflictCount > 0 {
+		detail += fmt.Sprintf("; %d with a conflict, the slowest in %d ms", coverage.ConflictCount, coverage.SlowestConflictMs)
+	}
+	if coverage.ExemptCount > 0 {
+		detail += fmt.Sprintf("; %d others were late with under %d%% of the nodes up and connected", coverage.ExemptCount, minUpPercent)
+	}
+	c.findings.recordDetail(latency, coverage.CheckedCount > 0, "%s", detail)
+	return coverage
 }

@@ -13,20 +13,20 @@ import (
 type modelAccount struct {
 	low, high     uint64
 	changedHeight uint64
-	usedNonces    nonceSet
 }
 
 // model is the audit's own ledger. It does not compute outcomes: it checks that the outcomes and
 // balances that nodes report are possible under the ledger's rules.
 type model struct {
-	accounts []modelAccount
-	supply   uint64
+	accounts   []modelAccount
+	usedNonces nonceTable
+	supply     uint64
 	// complete is true if the model has seen every transfer since genesis.
 	complete bool
 }
 
 func newModel(accounts chain.Accounts, supply uint64) *model {
-	m := &model{accounts: make([]modelAccount, accounts.Count()), supply: supply, complete: true}
+	m := &model{accounts: make([]modelAccount, accounts.Count()), usedNonces: newNonceTable(accounts.Count()), supply: supply, complete: true}
 	for index := range m.accounts {
 		balance := accounts.GetOpeningBalance(uint32(index))
 		m.accounts[index] = modelAccount{low: balance, high: balance}
@@ -53,13 +53,12 @@ func (m *model) applyTransfer(height uint64, transfer client.BlockTransfer) erro
 	if int(max(transfer.From, transfer.To)) >= len(m.accounts) {
 		return fmt.Errorf("only %d accounts exist", len(m.accounts))
 	}
-	sender := &m.accounts[transfer.From]
-	isUsed := sender.usedNonces.contains(transfer.Nonce)
+	isUsed := m.usedNonces.contains(transfer.From, transfer.Nonce)
 	switch {
 	case usesNonce(transfer) && isUsed:
 		return errors.New("its nonce already has a winner")
 	case usesNonce(transfer):
-		sender.usedNonces = sender.usedNonces.add(transfer.Nonce)
+		m.usedNonces.addNonce(transfer.From, transfer.Nonce)
 		return m.applyPayment(height, transfer)
 	case transfer.Status != client.StatusRejected:
 		return errors.New("a transfer in a block must be accepted or rejected")
@@ -68,7 +67,7 @@ func (m *model) applyTransfer(height uint64, transfer client.BlockTransfer) erro
 			return errors.New("its nonce is unused")
 		}
 	case transfer.Reason == client.ReasonNonceExpired:
-		if m.complete && !sender.usedNonces.containsAbove(transfer.Nonce) {
+		if m.complete && !m.usedNonces.containsAbove(transfer.From, transfer.Nonce) {
 			return errors.New("no higher nonce is used")
 		}
 	default:

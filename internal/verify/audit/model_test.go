@@ -7,28 +7,46 @@ import (
 	"pgregory.net/rapid"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/keys"
 )
 
-func TestNonceSetMatchesMap(t *testing.T) {
+func TestNonceTableMatchesMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var set nonceSet
-		expected := map[uint64]bool{}
-		for _, offset := range rapid.SliceOf(rapid.Uint64Range(0, 15)).Draw(t, "offsets") {
-			nonce := offset - 8 // Half of the nonces wrap to the top of the range.
-			if set.contains(nonce) != expected[nonce] {
-				t.Fatalf("contains(%d) = %t in %v", nonce, !expected[nonce], set)
+		table, expected := newNonceTable(2), map[chain.NonceKey]bool{}
+		for _, value := range rapid.SliceOfN(rapid.Uint64Range(0, 31), 0, 60).Draw(t, "values") {
+			key := chain.NonceKey{Account: uint32(value % 2), Nonce: value/2 - 8} // Half of the nonces wrap to the top of the range.
+			if table.contains(key.Account, key.Nonce) != expected[key] {
+				t.Fatalf("contains(%v) = %t", key, !expected[key])
 			}
-			if !expected[nonce] {
-				set, expected[nonce] = set.add(nonce), true
+			if !expected[key] {
+				table.addNonce(key.Account, key.Nonce)
+				expected[key] = true
 			}
 		}
-		for index := 1; index < len(set); index++ {
-			if set[index-1].last+1 >= set[index].first {
-				t.Fatalf("ranges %d and %d of %v are not separate", index-1, index, set)
+		for _, lower := range table.lowerRanges.Items() {
+			if table.contains(lower.account, lower.last+1) {
+				t.Fatalf("the range %v was not merged with the next", lower)
 			}
 		}
 	})
+}
+
+// BenchmarkMostGaps opens 2^20 gaps in one account, each below all others, and then fills them.
+func BenchmarkMostGaps(b *testing.B) {
+	const gapCount = 1 << 20
+	for b.Loop() {
+		table := newNonceTable(1)
+		for index := range uint64(gapCount) {
+			table.addNonce(0, 2*(gapCount-index))
+		}
+		for index := range uint64(gapCount) {
+			table.addNonce(0, 2*index+1)
+		}
+		if count := table.lowerRanges.Len(); count != 0 {
+			b.Fatalf("%d gaps are left", count)
+		}
+	}
 }
 
 // TestModelAcceptsOnlyRightOutcomes flips at most one outcome of a random history. The model must

@@ -13,6 +13,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 const (
@@ -71,6 +72,10 @@ func (n *auditedNode) getView() nodeView {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.view
+}
+
+func (n *auditedNode) getLocation(height uint64) finding.Location {
+	return finding.Location{Node: n.Name, Height: height}
 }
 
 func (n *auditedNode) updateView(change func(*nodeView)) {
@@ -152,10 +157,10 @@ func (a *auditor) pollStatus(ctx context.Context, node *auditedNode) {
 		return
 	}
 	if previous.statusError != nil && previous.statusUnixMs != 0 {
-		a.outages.appendValue(outage{node.Name, previous.statusUnixMs, now})
+		a.outages.appendValue(outage{Node: node.Name, BeginUnixMs: previous.statusUnixMs, EndUnixMs: now, IsAssumed: true})
 	}
 	if begin := status.Counters[suspensionBeginCounter]; begin != previous.status.Counters[suspensionBeginCounter] && begin != 0 {
-		a.outages.appendValue(outage{node.Name, int64(begin), int64(status.Counters[suspensionEndCounter])})
+		a.outages.appendValue(outage{Node: node.Name, BeginUnixMs: int64(begin), EndUnixMs: int64(status.Counters[suspensionEndCounter])})
 	}
 	node.updateView(func(view *nodeView) {
 		view.status, view.statusError, view.statusUnixMs, view.height = status, nil, now, status.AcceptedHeight
@@ -180,7 +185,7 @@ func (a *auditor) pollAccount(ctx context.Context, node *auditedNode) bool {
 	now := time.Now().UnixMilli()
 	account.Index = index
 	if account.AcceptedHeight < node.lastReadHeight {
-		a.findings.recordViolation(freshness, "%s served a read at height %d after one at height %d", node.Name, account.AcceptedHeight, node.lastReadHeight)
+		a.findings.recordViolation(checkReadOrder, node.getLocation(account.AcceptedHeight), "%s served a read at height %d after one at height %d", node.Name, account.AcceptedHeight, node.lastReadHeight)
 	}
 	node.lastReadHeight = account.AcceptedHeight
 	node.updateView(func(view *nodeView) {

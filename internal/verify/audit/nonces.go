@@ -1,45 +1,79 @@
 package audit
 
-import (
-	"slices"
-	"sort"
-)
+import "github.com/tidwall/btree"
 
-// nonceRange holds the nonces first to last, inclusive.
-type nonceRange struct{ first, last uint64 }
-
-// nonceSet holds one account's used nonces as sorted, disjoint, non-adjacent ranges, so that its
-// size follows the number of gaps and not the number of transfers.
-type nonceSet []nonceRange
-
-// findRange returns the index of the first range that ends at or after nonce.
-func (s nonceSet) findRange(nonce uint64) int {
-	return sort.Search(len(s), func(index int) bool { return s[index].last >= nonce })
+// nonceRange holds the nonces first to last, inclusive, of one account.
+type nonceRange struct {
+	account     uint32
+	isUsed      bool
+	first, last uint64
 }
 
-func (s nonceSet) contains(nonce uint64) bool {
-	index := s.findRange(nonce)
-	return index < len(s) && s[index].first <= nonce
+// nonceTable holds the used nonces of all accounts as disjoint, non-adjacent ranges, so that its
+// size follows the number of gaps and not the number of transfers. Adding a nonce takes constant
+// time if it extends the account's highest range, and otherwise logarithmic time.
+type nonceTable struct {
+	highestRanges []nonceRange
+	// lowerRanges is ordered by account and by last.
+	lowerRanges *btree.BTreeG[nonceRange]
 }
 
-// containsAbove reports whether the set holds a nonce greater than nonce.
-func (s nonceSet) containsAbove(nonce uint64) bool { return len(s) > 0 && s[len(s)-1].last > nonce }
+func newNonceTable(accountCount int) nonceTable {
+	isLess := func(x, y nonceRange) bool { return x.account < y.account || x.account == y.account && x.last < y.last }
+	return nonceTable{make([]nonceRange, accountCount), btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+}
 
-// add returns the set with nonce in it. The set must not contain nonce yet.
-func (s nonceSet) add(nonce uint64) nonceSet {
-	index := s.findRange(nonce)
-	extendsPrevious := index > 0 && s[index-1].last+1 == nonce
-	extendsNext := index < len(s) && s[index].first-1 == nonce
-	switch {
-	case extendsPrevious && extendsNext:
-		s[index-1].last = s[index].last
-		return slices.Delete(s, index, index+1)
-	case extendsPrevious:
-		s[index-1].last = nonce
-	case extendsNext:
-		s[index].first = nonce
-	default:
-		return slices.Insert(s, index, nonceRange{nonce, nonce})
+// findRange returns the account's first range that ends at or after nonce, or else its highest.
+func (t nonceTable) findRange(account uint32, nonce uint64) nonceRange {
+	found := t.highestRanges[account]
+	if nonce < found.first {
+		t.lowerRanges.Ascend(nonceRange{account: account, last: nonce}, func(candidate nonceRange) bool {
+			if candidate.account == account {
+				found = candidate
+			}
+			return false
+		})
 	}
-	return s
+	return found
+}
+
+func (t nonceTable) contains(account uint32, nonce uint64) bool {
+	found := t.findRange(account, nonce)
+	return found.isUsed && found.first <= nonce && nonce <= found.last
+}
+
+// containsAbove reports whether the account has used a nonce greater than nonce.
+func (t nonceTable) containsAbove(account uint32, nonce uint64) bool {
+	return t.highestRanges[account].last > nonce
+}
+
+// addNonce requires that the table does not contain nonce yet.
+func (t nonceTable) addNonce(account uint32, nonce uint64) {
+	added, highest := nonceRange{account, true, nonce, nonce}, &t.highestRanges[account]
+	switch {
+	case !highest.isUsed:
+		*highest = added
+		return
+	case nonce > highest.last && nonce-1 == highest.last:
+		highest.last = nonce
+		return
+	case nonce > highest.last:
+		t.lowerRanges.Set(*highest)
+		*highest = added
+		return
+	}
+	if nonce > 0 {
+		if previous, ok := t.lowerRanges.Delete(nonceRange{account: account, last: nonce - 1}); ok {
+			added.first = previous.first
+		}
+	}
+	switch next := t.findRange(account, nonce); {
+	case next.first != nonce+1:
+		t.lowerRanges.Set(added)
+	case next == *highest:
+		highest.first = added.first
+	default:
+		next.first = added.first
+		t.lowerRanges.Set(next)
+	}
 }

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"cmp"
+	"time"
 
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // resumeTimeoutMs is how long a healed node may take to accept a block. It allows for a state sync.
@@ -71,24 +73,30 @@ func (c *partitionCheck) recordAnswer(answer answer) {
 
 // checkStalls judges the evidence. views holds each node's last view.
 func (c *partitionCheck) checkStalls(views map[string]nodeView, availability availability) {
-	checkedCount, resumedCount := 0, 0
+	checkedCount, resumedCount, missingCount := 0, 0, 0
 	for _, stall := range c.stalls {
+		location := finding.Location{Time: time.UnixMilli(stall.beginUnixMs), Node: stall.highestNode, Height: stall.highestHeight}
 		if stall.highestNode == "" || !stall.hasCutHeight && stall.freshHeight == 0 {
+			if stall.isPartition {
+				missingCount++
+				c.findings.recordMissingEvidence(checkStall, location,
+					"a partition left a side of %d nodes without a quorum, and its heights are unknown: record heights in the partition and heal events, or use --follow", len(stall.nodes))
+			}
 			continue
 		}
 		checkedCount++
 		switch {
 		case stall.freshHeight != 0 && stall.highestHeight >= stall.freshHeight:
-			c.findings.recordViolation(partitioning, "%s accepted height %d on a side of %d nodes without a quorum, and height %d holds a transfer sent after the cut",
+			c.findings.recordViolation(checkStall, location, "%s accepted height %d on a side of %d nodes without a quorum, and height %d holds a transfer sent after the cut",
 				stall.highestNode, stall.highestHeight, len(stall.nodes), stall.freshHeight)
 		case stall.hasCutHeight && stall.highestHeight > stall.cutHeight+c.depth:
-			c.findings.recordViolation(partitioning, "%s accepted height %d on a side of %d nodes without a quorum, over %d blocks above height %d of the cut",
+			c.findings.recordViolation(checkStall, location, "%s accepted height %d on a side of %d nodes without a quorum, over %d blocks above height %d of the cut",
 				stall.highestNode, stall.highestHeight, len(stall.nodes), c.depth, stall.cutHeight)
 		case c.checkResumption(stall, views, availability):
 			resumedCount++
 		}
 	}
-	if checkedCount == 0 {
+	if checkedCount+missingCount == 0 {
 		c.findings.recordDetail(partitioning, false, "no side without a quorum was observed")
 	} else {
 		c.findings.recordDetail(partitioning, true, "%d observed, %d of them seen to resume", checkedCount, resumedCount)
@@ -107,7 +115,7 @@ func (c *partitionCheck) checkResumption(stall *stallEvidence, views map[string]
 			behindCount++
 			recent := interval{view.statusUnixMs - resumeTimeoutMs, view.statusUnixMs}
 			if c.getLastStallEnd(name) < recent.beginUnixMs && view.status.StartedAtUnixMs < recent.beginUnixMs && availability.coversInterval(recent) {
-				c.findings.recordViolation(partitioning, "%s is still at height %d, %d s after its side regained a quorum",
+				c.findings.recordViolation(checkResumption, finding.Location{Node: name, Height: view.height}, "%s is still at height %d, %d s after its side regained a quorum",
 					name, view.height, (view.statusUnixMs-stall.endUnixMs)/1000)
 			}
 		}

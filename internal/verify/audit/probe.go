@@ -79,7 +79,8 @@ func (p *prober) chooseFirstNonce(ctx context.Context) (uint64, bool) {
 }
 
 // sendProbe submits one transfer to one more node at each probeResendInterval, and records the
-// first final answer. A probe that is interrupted within latencyLimit is not recorded.
+// first final answer. A probe that is interrupted within latencyLimit is not recorded, and the
+// Latency of a pending one is how long it waited.
 func (p *prober) sendProbe(ctx context.Context, index uint64, payment chain.Payment) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -105,7 +106,10 @@ func (p *prober) sendProbe(ctx context.Context, index uint64, payment chain.Paym
 		}
 	}
 	group.Wait()
-	if isAnswered.Load() || time.Since(sent) > latencyLimit {
+	if !isAnswered.Load() {
+		row.Latency = time.Since(sent)
+	}
+	if isAnswered.Load() || row.Latency > latencyLimit {
 		p.probes.appendValue(row)
 	}
 }

@@ -1,98 +1,112 @@
 package audit
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/cluster"
 )
 
-// startTimeMs is how long a started node counts as down if nobody saw it serving.
-const startTimeMs = 30_000
+// A started node whose first read nobody saw counts as down for minStartTimeMs, and as up after maxStartTimeMs.
+const (
+	minStartTimeMs = 3000
+	maxStartTimeMs = 30_000
+)
 
-// observedProcess is one process of a node that answered a request sent at aliveUnixMs. If no
-// command started it, it counts as up from readyUnixMs.
-type observedProcess struct{ startedUnixMs, readyUnixMs, aliveUnixMs int64 }
-
-// recordProcess returns a copy of processes that ends with the one that gave status. A process is
-// ready when it first serves, and at most startTimeMs after it began.
-func recordProcess(processes []observedProcess, status client.Status, sentUnixMs int64) []observedProcess {
-	if last := len(processes) - 1; last >= 0 && processes[last].startedUnixMs == status.StartedAtUnixMs {
-		processes = processes[:last]
-	}
-	readyUnixMs := min(cmp.Or(status.FirstServedAtUnixMs, math.MaxInt64), status.StartedAtUnixMs+startTimeMs)
-	return append(slices.Clip(processes), observedProcess{status.StartedAtUnixMs, readyUnixMs, sentUnixMs})
-}
-
-// listUnrecordedRestarts returns an outage for each process that began after the last recorded
-// start of the node. It begins when the previous process was last known to be alive.
-func listUnrecordedRestarts(name string, processes []observedProcess, recordedStartUnixMs int64) (outages []outage) {
-	aliveUnixMs := recordedStartUnixMs
-	for index, process := range processes {
-		if process.startedUnixMs > recordedStartUnixMs+recoveryTimeMs {
-			endUnixMs := process.readyUnixMs
-			if index+1 < len(processes) {
-				endUnixMs = min(endUnixMs, process.aliveUnixMs) // The next outage continues this one.
-			}
-			outages = append(outages, outage{name, aliveUnixMs, max(aliveUnixMs, endUnixMs)})
-		}
-		aliveUnixMs = max(aliveUnixMs, process.aliveUnixMs)
-	}
-	return outages
-}
-
-// processStart is one start of one node, which was serving by readyUnixMs.
+// processStart is one recorded start of one node, which was serving by readyUnixMs.
 type processStart struct {
 	interval
 	readyUnixMs int64
+	// isTimed is true if the node is known not to have served much before readyUnixMs.
+	isTimed bool
 	// hasKey is false for a new or wiped node, which serves before it is in the roster.
 	hasKey bool
 }
 
-// listImpliedReadyEvents returns an event for each start of a node, at its first read or answer
-// after that start, or else after startTimeMs. Not every command waits for a node to serve.
-// A node that started without a key must be seen voting instead.
-func (a *auditor) listImpliedReadyEvents(events []cluster.Event, log *answerLog) (implied []cluster.Event, err error) {
-	starts := map[string][]*processStart{}
-	hasKey := map[string]bool{}
+// startHistory holds each node's starts, in order of time.
+type startHistory map[string][]*processStart
+
+func newStartHistory(events []cluster.Event, followUnixMs int64) startHistory {
+	starts, hasKey := startHistory{}, map[string]bool{}
 	for _, event := range events {
 		for _, name := range event.Nodes {
-			if event.Action == cluster.EventStart {
-				starts[name] = append(starts[name], &processStart{interval{event.BeginUnixMs, event.EndUnixMs}, event.EndUnixMs + startTimeMs, hasKey[name]})
+			switch event.Action {
+			case cluster.EventStart:
+				starts[name] = append(starts[name], &processStart{
+					interval: interval{event.BeginUnixMs, event.EndUnixMs}, readyUnixMs: event.EndUnixMs + maxStartTimeMs,
+					isTimed: followUnixMs != 0 && followUnixMs <= event.BeginUnixMs, hasKey: hasKey[name],
+				})
+				hasKey[name] = true
+			case cluster.EventCreate, cluster.EventWipe:
+				hasKey[name] = event.Action == cluster.EventCreate
+			case cluster.EventReady:
+				if start := starts.findStart(name, event.EndUnixMs+1); start != nil {
+					start.isTimed = true
+				}
 			}
-			hasKey[name] = event.Action != cluster.EventWipe && (hasKey[name] || event.Action == cluster.EventStart || event.Action == cluster.EventCreate)
 		}
 	}
-	recordAnswer := func(node string, sentUnixMs, answeredUnixMs int64, isVoting bool) {
-		for _, start := range slices.Backward(starts[node]) {
-			if start.endUnixMs < sentUnixMs {
-				if start.hasKey || isVoting {
-					start.readyUnixMs = min(start.readyUnixMs, answeredUnixMs)
-				}
-				return
-			}
+	return starts
+}
+
+// findStart returns the node's last start that ended before unixMs, or nil.
+func (h startHistory) findStart(node string, unixMs int64) *processStart {
+	for _, start := range slices.Backward(h[node]) {
+		if start.endUnixMs < unixMs {
+			return start
+		}
+	}
+	return nil
+}
+
+// recordAnswer records that node served a request. A node without a key must be seen voting instead.
+func (h startHistory) recordAnswer(node string, sentUnixMs, answeredUnixMs int64, isVoting bool) {
+	if start := h.findStart(node, sentUnixMs); start != nil && (start.hasKey || isVoting) {
+		start.readyUnixMs = min(start.readyUnixMs, answeredUnixMs)
+	}
+}
+
+// recordProcess applies the time at which a process says that it first served.
+func (h startHistory) recordProcess(node string, process observedProcess) {
+	start := h.findStart(node, process.aliveUnixMs+1)
+	if start != nil && start.hasKey && process.startedUnixMs >= start.beginUnixMs && process.startedUnixMs <= start.endUnixMs+startMarginMs {
+		start.readyUnixMs, start.isTimed = min(start.readyUnixMs, max(process.readyUnixMs, start.endUnixMs+1)), true
+	}
+}
+
+// listImpliedReadyEvents returns events for the earliest and the latest time at which each started
+// node began to serve. Not every command waits for that.
+func (a *auditor) listImpliedReadyEvents(events []cluster.Event, log *answerLog) (earliest, latest []cluster.Event, err error) {
+	starts := newStartHistory(events, a.followUnixMs)
+	for _, node := range a.listNodes() {
+		for _, process := range node.getView().processes {
+			starts.recordProcess(node.Name, process)
 		}
 	}
 	err = a.observations.scanValues(func(observed observation) {
 		if observed.IsRead || observed.IsVoting {
-			recordAnswer(observed.Node, observed.SentUnixMs, observed.AnsweredUnixMs, observed.IsVoting)
+			starts.recordAnswer(observed.Node, observed.SentUnixMs, observed.AnsweredUnixMs, observed.IsVoting)
 		}
 	})
 	if err == nil {
 		err = log.scanAnswers(func(answer answer) {
 			if answer.isFinal() && answer.AnsweredUnixMilli != 0 {
-				recordAnswer(answer.Node, answer.SentUnixMilli, answer.AnsweredUnixMilli, false)
+				starts.recordAnswer(answer.Node, answer.SentUnixMilli, answer.AnsweredUnixMilli, false)
 			}
 		})
 	}
 	for name, nodeStarts := range starts {
 		for index, start := range nodeStarts {
-			if index+1 == len(nodeStarts) || start.readyUnixMs < nodeStarts[index+1].beginUnixMs {
-				implied = append(implied, cluster.Event{Action: eventImpliedReady, Nodes: []string{name}, BeginUnixMs: start.readyUnixMs})
+			appendEvent := func(implied *[]cluster.Event, unixMs int64) {
+				if index+1 == len(nodeStarts) || unixMs < nodeStarts[index+1].beginUnixMs {
+					*implied = append(*implied, cluster.Event{Action: eventImpliedReady, Nodes: []string{name}, BeginUnixMs: unixMs})
+				}
+			}
+			if appendEvent(&latest, start.readyUnixMs); start.isTimed {
+				appendEvent(&earliest, start.readyUnixMs)
+			} else {
+				appendEvent(&earliest, min(start.readyUnixMs, start.endUnixMs+minStartTimeMs))
 			}
 		}
 	}
-	return implied, err
+	return earliest, latest, err
 }

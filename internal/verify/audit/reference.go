@@ -6,6 +6,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // maxBlockIDs caps the table of block IDs at 64 MiB, over two days of blocks. When it is full the
@@ -67,7 +68,7 @@ func (r *referenceChain) appendHeader(source string, header client.BlockHeader) 
 		r.blockIDs = append(r.blockIDs, parentID)
 	}
 	if expectedID := r.blockIDs[len(r.blockIDs)-1]; header.Height != r.height+1 || parentID != expectedID {
-		r.findings.recordViolation(agreement, "%s has a block at height %d with parent %.16s, but the block at height %d is %.16s",
+		r.findings.recordViolation(checkHashLink, finding.Location{Node: source, Height: header.Height}, "%s has a block at height %d with parent %.16s, but the block at height %d is %.16s",
 			source, header.Height, parentID, r.height, expectedID)
 		return errForked
 	}
@@ -92,7 +93,7 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 	for index, transfer := range block.Transfers {
 		payment := chain.Payment(transfer.Payment)
 		if err := r.model.applyTransfer(block.Height, transfer); err != nil {
-			r.findings.recordViolation(agreement, "%s shows transfer %d of height %d (%s) as %s, but %v",
+			r.findings.recordViolation(checkOutcome, finding.Location{Node: source, Height: block.Height}, "%s shows transfer %d of height %d (%s) as %s, but %v",
 				source, index, block.Height, formatPayment(payment), formatOutcome(transfer.Status, transfer.Reason), err)
 		}
 		if usesNonce(transfer) {
@@ -115,7 +116,7 @@ func (r *referenceChain) checkBalance(node string, index uint32, height, balance
 	}
 	checked, err := r.model.checkBalance(index, height, balance)
 	if err != nil {
-		r.findings.recordViolation(agreement, "%s reports a balance of %d for account %d at height %d, but %v", node, balance, index, height, err)
+		r.findings.recordViolation(checkBalance, finding.Location{Node: node, Height: height}, "%s reports a balance of %d for account %d at height %d, but %v", node, balance, index, height, err)
 	}
 	if checked {
 		r.balanceCount++

@@ -4,53 +4,25 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+
+	"rowena.example/snownet/internal/verify/finding"
 )
 
-// maxMessages caps each list of messages in a Promise. Later violations are only counted.
-const maxMessages = 10
-
-// Verdict is the result for one promise, or for a whole audit.
-type Verdict string
-
-const (
-	// Pass means that there was evidence, and that none of it violates the promise.
-	Pass Verdict = "pass"
-	// Fail means that there was at least one violation.
-	Fail Verdict = "fail"
-	// Unchecked means that the promise's conditions never arose, or that evidence was unavailable.
-	Unchecked Verdict = "unchecked"
-)
-
-type promiseIndex int
-
-const (
-	durability   promiseIndex = iota // P1
-	agreement                        // P2
-	latency                          // P3
-	partitioning                     // P4
-	freshness                        // P5
-	promiseCount
-)
-
-var promiseTitles = [promiseCount]string{
-	"final answers are durable",
-	"nodes agree on one valid chain",
-	"conflict-free transfers take at most 2 s",
-	"a side without a quorum stalls, then resumes",
-	"reads are served only after catching up",
-}
+// maxFindings caps the violations of a Promise, and its missing evidence. Later violations are only counted.
+const maxFindings = 10
 
 // Promise is the result for one of P1 to P5.
 type Promise struct {
-	ID      string  `json:"id"`
-	Title   string  `json:"title"`
-	Verdict Verdict `json:"verdict"`
+	ID      string          `json:"id"`
+	Title   string          `json:"title"`
+	Verdict finding.Verdict `json:"verdict"`
 	// Detail says what was checked, or why nothing was.
 	Detail         string `json:"detail"`
 	ViolationCount int    `json:"violation_count"`
-	// Violations describes the first violations.
-	Violations []string `json:"violations,omitempty"`
-	// MissingEvidence names what should have been checked and could not be.
+	// Findings has the first violations, and what should have been checked and could not be.
+	Findings []finding.Finding `json:"findings,omitempty"`
+	// Violations and MissingEvidence are the messages of those two kinds of Findings.
+	Violations      []string `json:"violations,omitempty"`
 	MissingEvidence []string `json:"missing_evidence,omitempty"`
 }
 
@@ -65,19 +37,20 @@ type Coverage struct {
 	FromHeight uint64 `json:"from_height"`
 	ToHeight   uint64 `json:"to_height"`
 	// ReplayedFromHeight to ToHeight were replayed in the model ledger without an omission.
-	ReplayedFromHeight uint64 `json:"replayed_from_height"`
-	TransferCount      uint64 `json:"transfer_count"`
-	BalanceCount       uint64 `json:"balance_count"`
-	AnswerCount        uint64 `json:"answer_count"`
-	ReadCount          uint64 `json:"read_count"`
+	ReplayedFromHeight uint64          `json:"replayed_from_height"`
+	TransferCount      uint64          `json:"transfer_count"`
+	BalanceCount       uint64          `json:"balance_count"`
+	AnswerCount        uint64          `json:"answer_count"`
+	ReadCount          uint64          `json:"read_count"`
+	Latency            LatencyCoverage `json:"latency"`
 }
 
 // Report is the result of an audit.
 type Report struct {
 	// Verdict is Fail if any promise fails, else Unchecked if any has MissingEvidence, else Pass.
-	Verdict  Verdict   `json:"verdict"`
-	Promises []Promise `json:"promises"`
-	Coverage Coverage  `json:"coverage"`
+	Verdict  finding.Verdict `json:"verdict"`
+	Promises []Promise       `json:"promises"`
+	Coverage Coverage        `json:"coverage"`
 }
 
 // Format returns the report as text for a terminal.
@@ -85,14 +58,15 @@ func (r *Report) Format() string {
 	var lines []string
 	for _, promise := range r.Promises {
 		lines = append(lines, fmt.Sprintf("%s %-9s %s: %s", promise.ID, promise.Verdict, promise.Title, promise.Detail))
-		for _, violation := range promise.Violations {
-			lines = append(lines, "    violation: "+violation)
+		for _, found := range promise.Findings {
+			label := "not checked"
+			if found.Verdict == finding.Fail {
+				label = "violation"
+			}
+			lines = append(lines, fmt.Sprintf("    %s: %s", label, found))
 		}
 		if omitted := promise.ViolationCount - len(promise.Violations); omitted > 0 {
 			lines = append(lines, fmt.Sprintf("    and %d more violations", omitted))
-		}
-		for _, missing := range promise.MissingEvidence {
-			lines = append(lines, "    not checked: "+missing)
 		}
 	}
 	coverage := r.Coverage
@@ -110,23 +84,25 @@ type findings struct {
 	hasEvidence [promiseCount]bool
 }
 
-func (f *findings) recordViolation(index promiseIndex, format string, arguments ...any) {
+func (f *findings) recordViolation(check check, location finding.Location, format string, arguments ...any) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	promise := &f.promises[index]
-	if promise.ViolationCount++; promise.ViolationCount <= maxMessages {
-		promise.Violations = append(promise.Violations, fmt.Sprintf(format, arguments...))
+	promise := &f.promises[check.promise]
+	if promise.ViolationCount++; promise.ViolationCount <= maxFindings {
+		found := finding.New(check.name, finding.Fail, location, format, arguments...)
+		promise.Findings, promise.Violations = append(promise.Findings, found), append(promise.Violations, found.Message)
 	}
 	if promise.ViolationCount == 1 {
-		f.reportProgress("P%d violated: %s", index+1, promise.Violations[0])
+		f.reportProgress("P%d violated: %s", check.promise+1, promise.Violations[0])
 	}
 }
 
-func (f *findings) recordMissingEvidence(index promiseIndex, format string, arguments ...any) {
+func (f *findings) recordMissingEvidence(check check, location finding.Location, format string, arguments ...any) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if promise := &f.promises[index]; len(promise.MissingEvidence) < maxMessages {
-		promise.MissingEvidence = append(promise.MissingEvidence, fmt.Sprintf(format, arguments...))
+	if promise := &f.promises[check.promise]; len(promise.MissingEvidence) < maxFindings {
+		found := finding.New(check.name, finding.Unchecked, location, format, arguments...)
+		promise.Findings, promise.MissingEvidence = append(promise.Findings, found), append(promise.MissingEvidence, found.Message)
 	}
 }
 
@@ -140,18 +116,21 @@ func (f *findings) recordDetail(index promiseIndex, hasEvidence bool, format str
 func (f *findings) buildReport(coverage Coverage) *Report {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	report := &Report{Verdict: Pass, Coverage: coverage}
+	report := &Report{Coverage: coverage}
+	var verdicts []finding.Verdict
 	for index, promise := range f.promises {
-		promise.ID, promise.Title, promise.Verdict = fmt.Sprintf("P%d", index+1), promiseTitles[index], Unchecked
+		promise.ID, promise.Title = fmt.Sprintf("P%d", index+1), promiseTitles[index]
 		switch {
 		case promise.ViolationCount > 0:
-			promise.Verdict, report.Verdict = Fail, Fail
-		case len(promise.MissingEvidence) > 0 && report.Verdict == Pass:
-			report.Verdict = Unchecked
+			promise.Verdict = finding.Fail
 		case len(promise.MissingEvidence) == 0 && f.hasEvidence[index]:
-			promise.Verdict = Pass
+			promise.Verdict = finding.Pass
+		}
+		if isApplicable := f.hasEvidence[index] || len(promise.Findings) > 0; isApplicable {
+			verdicts = append(verdicts, promise.Verdict)
 		}
 		report.Promises = append(report.Promises, promise)
 	}
+	report.Verdict = finding.Combine(verdicts...)
 	return report
 }

@@ -22,6 +22,8 @@ type stall struct {
 	// cutHeight is the highest height of any node when the stall began, if hasCutHeight.
 	cutHeight    uint64
 	hasCutHeight bool
+	// isPartition is true if a partition began the stall while some node of the side was running.
+	isPartition bool
 }
 
 // rosterBounds tracks which nodes may be in the roster and which must be. Evictions and joins are
@@ -36,6 +38,9 @@ type rosterBounds struct {
 	evictedUntil map[string]int64
 	// rejoins lists the spans in which a node that is back may still be outside the roster.
 	rejoins []outage
+	// evictions lists the spans in which an absent node may be outside the roster.
+	evictions           []outage
+	lastEvictionIndexes map[string]int
 }
 
 // findQuorumSides returns the sides that may have more than theta of the roster.
@@ -76,19 +81,35 @@ func (b *rosterBounds) applyPhase(current phase, quorumSides map[string]bool) {
 		}
 		if wasAbsent && len(quorumSides) > 0 && absentUntil-since >= int64(b.parameters.EvictionTimeoutMs)-cutDelayMs {
 			b.evictedUntil[name] = max(absentUntil, absentUntil+rejoinTimeMs) // The sum overflows in the last phase.
+			if !isPresent {
+				b.recordEviction(name, interval{max(current.beginUnixMs, since+int64(b.parameters.EvictionTimeoutMs)), current.endUnixMs})
+			}
 		} else if len(quorumSides) == 0 && b.evictedUntil[name] > current.beginUnixMs {
 			b.evictedUntil[name] = max(current.endUnixMs, current.endUnixMs+rejoinTimeMs)
 		}
 		if isPresent && wasAbsent && b.evictedUntil[name] > current.beginUnixMs {
-			b.rejoins = append(b.rejoins, outage{name, current.beginUnixMs, b.evictedUntil[name]})
+			b.rejoins = append(b.rejoins, outage{Node: name, BeginUnixMs: current.beginUnixMs, EndUnixMs: b.evictedUntil[name]})
 		}
 	}
 }
 
-// listStalls returns every stall that the events imply, in order of beginning, and the spans in
-// which evicted nodes may be waiting to rejoin.
-func listStalls(events []cluster.Event, parameters chain.Parameters) (stalls []*stall, rejoins []outage) {
-	bounds := rosterBounds{parameters, map[string]bool{}, map[string]int64{}, map[string]int64{}, nil}
+// recordEviction appends a span to evictions, or extends the node's span that ends where it begins.
+func (b *rosterBounds) recordEviction(name string, span interval) {
+	if index, ok := b.lastEvictionIndexes[name]; ok && b.evictions[index].EndUnixMs == span.beginUnixMs {
+		b.evictions[index].EndUnixMs = span.endUnixMs
+	} else if span.beginUnixMs < span.endUnixMs {
+		b.lastEvictionIndexes[name] = len(b.evictions)
+		b.evictions = append(b.evictions, outage{Node: name, BeginUnixMs: span.beginUnixMs, EndUnixMs: span.endUnixMs})
+	}
+}
+
+// listStalls returns every stall that the events imply, in order of beginning, and what they imply
+// about the roster.
+func listStalls(events []cluster.Event, parameters chain.Parameters) (stalls []*stall, bounds *rosterBounds) {
+	bounds = &rosterBounds{
+		parameters: parameters, mayHaveJoined: map[string]bool{}, absentSince: map[string]int64{},
+		evictedUntil: map[string]int64{}, lastEvictionIndexes: map[string]int{},
+	}
 	openStalls := map[string]*stall{}
 	scanPhases(events, shortestFaults, func(current phase) {
 		quorumSides := bounds.findQuorumSides(current)
@@ -112,12 +133,18 @@ func listStalls(events []cluster.Event, parameters chain.Parameters) (stalls []*
 			openStalls[side].endUnixMs = current.endUnixMs
 		}
 	})
-	return slices.DeleteFunc(stalls, func(s *stall) bool { return s.endUnixMs < s.beginUnixMs }), bounds.rejoins
+	return slices.DeleteFunc(stalls, func(s *stall) bool { return s.endUnixMs < s.beginUnixMs }), bounds
 }
 
 func newStall(first phase, nodes map[string]bool) *stall {
 	created := &stall{interval: interval{beginUnixMs: first.beginUnixMs + cutDelayMs}, nodes: nodes}
-	if first.cause.Action == cluster.EventPartition && len(first.cause.Heights) > 0 {
+	if first.cause.Action != cluster.EventPartition {
+		return created
+	}
+	for name := range nodes {
+		created.isPartition = created.isPartition || first.nodes[name].running && !first.nodes[name].paused
+	}
+	if len(first.cause.Heights) > 0 {
 		created.cutHeight, created.hasCutHeight = slices.Max(slices.Collect(maps.Values(first.cause.Heights))), true
 	}
 	return created

@@ -11,11 +11,11 @@ import (
 
 // Actions that the audit derives itself, for changes that no command recorded.
 const (
-	eventImpliedReady cluster.EventAction = "implied_ready"
-	eventOutageBegin  cluster.EventAction = "outage_begin"
-	eventOutageEnd    cluster.EventAction = "outage_end"
-	eventRejoinBegin  cluster.EventAction = "rejoin_begin"
-	eventRejoinEnd    cluster.EventAction = "rejoin_end"
+	eventImpliedReady   cluster.EventAction = "implied_ready"
+	eventOutageBegin    cluster.EventAction = "outage_begin"
+	eventOutageEnd      cluster.EventAction = "outage_end"
+	eventExclusionBegin cluster.EventAction = "exclusion_begin"
+	eventExclusionEnd   cluster.EventAction = "exclusion_end"
 )
 
 // interval is a span of wall-clock time. An interval that has not ended has endUnixMs = math.MaxInt64.
@@ -26,9 +26,9 @@ type nodeState struct {
 	// member is true from the genesis, or from the node's first EventReady, until it leaves.
 	member, draining       bool
 	running, ready, paused bool
-	// While rejoinCount is positive, the node may have been evicted and not have rejoined.
-	outageCount, rejoinCount int
-	cuts                     []uint64
+	// While exclusionCount is positive, the node is taken to be outside the roster.
+	outageCount, exclusionCount int
+	cuts                        []uint64
 	// side is equal for the nodes that are connected.
 	side string
 }
@@ -117,10 +117,10 @@ func (n *nodeState) applyEvent(event cluster.Event) {
 		n.outageCount++
 	case eventOutageEnd:
 		n.outageCount--
-	case eventRejoinBegin:
-		n.rejoinCount++
-	case eventRejoinEnd:
-		n.rejoinCount--
+	case eventExclusionBegin:
+		n.exclusionCount++
+	case eventExclusionEnd:
+		n.exclusionCount--
 	}
 }
 

@@ -128,12 +128,12 @@ func checkAudit(audit *command, passingPromises string) {
 	for _, promise := range report.Promises {
 		isMissing := strings.Contains(passingPromises, promise.ID) && promise.Verdict != "pass" || len(promise.MissingEvidence) > 0
 		if promise.ID == "P3" {
-			audit.t.Logf("P3: %s %q", promise.Verdict, promise.Violations)
+			audit.t.Logf("P3: %s %q %q", promise.Verdict, promise.Violations, promise.MissingEvidence)
 		} else if isMissing || promise.Verdict == "fail" {
 			audit.t.Errorf("%s is %s: %s", promise.ID, promise.Verdict, audit.formatOutput())
 		}
 	}
-	if report.Promises[2].Verdict != "fail" {
+	if latency := report.Promises[2]; latency.Verdict != "fail" && len(latency.MissingEvidence) == 0 {
 		audit.expectExit(0)
 	}
 }

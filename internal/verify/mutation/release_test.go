@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
 
@@ -61,9 +61,9 @@ func TestLedgerBugStopsTheRollout(t *testing.T) {
 	if exitStatus != 1 || len(run.Samples) == 0 {
 		t.Fatalf("exit status %d with %d samples, expected 1 and a complete report", exitStatus, len(run.Samples))
 	}
-	for namePrefix, expected := range map[string]audit.Verdict{
-		"No node diverges": audit.Fail, "upgrade": audit.Fail, "rollback": audit.Unchecked,
-		"The other nodes serve": audit.Pass, "Every transfer gets": audit.Pass, "The network is deleted": audit.Pass,
+	for namePrefix, expected := range map[string]finding.Verdict{
+		"No node diverges": finding.Fail, "upgrade": finding.Fail, "rollback": finding.Unchecked,
+		"The other nodes serve": finding.Pass, "Every transfer gets": finding.Pass, "The network is deleted": finding.Pass,
 	} {
 		if !slices.ContainsFunc(run.Checks, func(check report.Check) bool {
 			return strings.HasPrefix(check.Name, namePrefix) && check.Verdict == expected

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 const (
@@ -37,8 +37,8 @@ const (
 // Comparison sets a candidate run B beside a baseline run A.
 type Comparison struct {
 	// Verdict is Unchecked if there are Differences, else Fail if there are Regressions, else Pass.
-	Verdict   audit.Verdict `json:"verdict"`
-	Threshold float64       `json:"threshold"`
+	Verdict   finding.Verdict `json:"verdict"`
+	Threshold float64         `json:"threshold"`
 	// Regressions describes the checks that fail only in B, and the rows that are a Regression.
 	Regressions []string `json:"regressions"`
 	// Differences says why the two runs did not measure the same thing.
@@ -125,11 +125,11 @@ func Compare(runA, runB *Run, threshold float64) *Comparison {
 	}
 	switch {
 	case len(c.Differences) > 0:
-		c.Verdict = audit.Unchecked
+		c.Verdict = finding.Unchecked
 	case len(c.Regressions) > 0:
-		c.Verdict = audit.Fail
+		c.Verdict = finding.Fail
 	default:
-		c.Verdict = audit.Pass
+		c.Verdict = finding.Pass
 	}
 	return c
 }
@@ -152,10 +152,10 @@ func listSetupDifferences(a, b Setup) []string {
 
 func (c *Comparison) compareChecks() {
 	for _, check := range c.runB.Checks {
-		failsInA := slices.ContainsFunc(c.runA.Checks, func(other Check) bool { return other.Name == check.Name && other.Verdict == audit.Fail })
-		if check.Verdict == audit.Fail && failsInA {
+		failsInA := slices.ContainsFunc(c.runA.Checks, func(other Check) bool { return other.Name == check.Name && other.Verdict == finding.Fail })
+		if check.Verdict == finding.Fail && failsInA {
 			c.Notes = append(c.Notes, fmt.Sprintf("%q fails in both runs", check.Name))
-		} else if check.Verdict == audit.Fail {
+		} else if check.Verdict == finding.Fail {
 			c.Regressions = append(c.Regressions, fmt.Sprintf("%q fails only in B: %s", check.Name, check.Detail))
 		}
 	}
@@ -243,9 +243,9 @@ func (r ComparisonRow) FormatChange() string {
 // GetConclusion returns the verdict as a sentence.
 func (c *Comparison) GetConclusion() string {
 	switch c.Verdict {
-	case audit.Fail:
+	case finding.Fail:
 		return "B is worse than A"
-	case audit.Unchecked:
+	case finding.Unchecked:
 		return "the runs are not comparable"
 	}
 	return "B shows no regression against A"

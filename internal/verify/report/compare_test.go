@@ -6,7 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 func TestCompareFlagsOnlyPersistentChanges(t *testing.T) {
@@ -18,17 +18,17 @@ func TestCompareFlagsOnlyPersistentChanges(t *testing.T) {
 	}
 	for name, testCase := range map[string]struct {
 		candidate *Run
-		expected  audit.Verdict
+		expected  finding.Verdict
 	}{
-		"noise":            {newRun(108, 112, 100, 118, 109, 111, 104, 113, 107, 110), audit.Pass},
-		"two slow seconds": {newRun(100, 900, 700, 110, 101, 99, 103, 100, 97, 102), audit.Pass},
-		"faster":           {newRun(50, 52, 49, 55, 50, 49, 51, 50, 48, 51), audit.Pass},
-		"slower":           {newRun(140, 144, 138, 150, 141, 139, 143, 140, 137, 142), audit.Fail},
-		"periodic stall":   {newRun(400, 104, 98, 400, 101, 99, 400, 100, 97, 102), audit.Fail},
-		"too short":        {newRun(900, 900), audit.Unchecked},
-		"another rate":     {modifyRun(func(run *Run) { run.Setup.Rate = 5 }), audit.Unchecked},
-		"failed check":     {modifyRun(func(run *Run) { run.Checks[0].Verdict = audit.Fail }), audit.Fail},
-		"failed to start":  {&Run{Checks: []Check{{Name: "The network starts", Verdict: audit.Fail}}}, audit.Fail},
+		"noise":            {newRun(108, 112, 100, 118, 109, 111, 104, 113, 107, 110), finding.Pass},
+		"two slow seconds": {newRun(100, 900, 700, 110, 101, 99, 103, 100, 97, 102), finding.Pass},
+		"faster":           {newRun(50, 52, 49, 55, 50, 49, 51, 50, 48, 51), finding.Pass},
+		"slower":           {newRun(140, 144, 138, 150, 141, 139, 143, 140, 137, 142), finding.Fail},
+		"periodic stall":   {newRun(400, 104, 98, 400, 101, 99, 400, 100, 97, 102), finding.Fail},
+		"too short":        {newRun(900, 900), finding.Unchecked},
+		"another rate":     {modifyRun(func(run *Run) { run.Setup.Rate = 5 }), finding.Unchecked},
+		"failed check":     {modifyRun(func(run *Run) { run.Checks[0].Verdict = finding.Fail }), finding.Fail},
+		"failed to start":  {&Run{Checks: []Check{{Name: "The network starts", Verdict: finding.Fail}}}, finding.Fail},
 	} {
 		if comparison := Compare(newRun(steady...), testCase.candidate, DefaultThreshold); comparison.Verdict != testCase.expected {
 			t.Errorf("%s: expected %s, got\n%s", name, testCase.expected, comparison.Format())
@@ -37,7 +37,7 @@ func TestCompareFlagsOnlyPersistentChanges(t *testing.T) {
 }
 
 func TestShortPhasesGetAWiderThreshold(t *testing.T) {
-	for secondCount, expected := range map[int]audit.Verdict{longPhaseSecondCount - 1: audit.Pass, longPhaseSecondCount: audit.Fail} {
+	for secondCount, expected := range map[int]finding.Verdict{longPhaseSecondCount - 1: finding.Pass, longPhaseSecondCount: finding.Fail} {
 		a, b := newRun(slices.Repeat([]float64{100}, secondCount)...), newRun(slices.Repeat([]float64{125}, secondCount)...)
 		if verdict := Compare(a, b, DefaultThreshold).Verdict; verdict != expected {
 			t.Errorf("25%% slower for %d s: verdict %s, expected %s", secondCount, verdict, expected)
@@ -66,7 +66,7 @@ func TestCompareIsAntisymmetric(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		latencies := rapid.SliceOfN(rapid.Float64Range(1, 3000), minSecondCount, 30)
 		a, b := newRun(latencies.Draw(t, "a")...), newRun(latencies.Draw(t, "b")...)
-		if comparison := Compare(a, a, DefaultThreshold); comparison.Verdict != audit.Pass {
+		if comparison := Compare(a, a, DefaultThreshold); comparison.Verdict != finding.Pass {
 			t.Fatalf("a run differs from itself:\n%s", comparison.Format())
 		}
 		forward, backward := Compare(a, b, DefaultThreshold), Compare(b, a, DefaultThreshold)

@@ -13,7 +13,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/platform/webassets"
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // maxListedEventCount bounds the events in a page. run.json has all.
@@ -33,8 +33,8 @@ var (
 		"formatNumber":  formatNumber,
 		"formatPercent": func(share float64) string { return humanize.FtoaWithDigits(100*share, 2) + "%" },
 		"join":          strings.Join,
-		"getVerdictClass": func(verdict audit.Verdict) string {
-			return map[audit.Verdict]string{audit.Pass: "good", audit.Fail: "bad", audit.Unchecked: "warning"}[verdict]
+		"getVerdictClass": func(verdict finding.Verdict) string {
+			return map[finding.Verdict]string{finding.Pass: "good", finding.Fail: "bad", finding.Unchecked: "warning"}[verdict]
 		},
 	}).ParseFS(templateFiles, "page/*.html"))
 )

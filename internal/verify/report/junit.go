@@ -5,7 +5,7 @@ import (
 	"io"
 	"strings"
 
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 type junitSuites struct {
@@ -45,13 +45,13 @@ func (r *Run) writeJUnit(output io.Writer) error {
 	for _, check := range r.Checks {
 		testCase := junitCase{Name: check.Name, ClassName: r.Name + "." + string(check.Group)}
 		switch outcome := (&junitOutcome{check.Detail, strings.Join(check.Evidence, "\n")}); {
-		case check.Verdict == audit.Fail:
+		case check.Verdict == finding.Fail:
 			testCase.Failure = outcome
 			suite.FailureCount++
 		case check.IsEvidenceMissing:
 			testCase.Error = outcome
 			suite.ErrorCount++
-		case check.Verdict == audit.Unchecked:
+		case check.Verdict == finding.Unchecked:
 			testCase.Skipped = outcome
 			suite.SkippedCount++
 		default:

@@ -18,7 +18,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/replay"
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 const (
@@ -35,8 +35,8 @@ func newRun(p50Ms ...float64) *Run {
 	}
 	sorted := slices.Sorted(slices.Values(p50Ms))
 	run := &Run{
-		Version: FormatVersion, Name: "test", Verdict: audit.Pass, Replay: &replay.Summary{},
-		Checks: []Check{{Group: PromiseGroup, Name: "P1", Verdict: audit.Pass}},
+		Version: FormatVersion, Name: "test", Verdict: finding.Pass, Replay: &replay.Summary{},
+		Checks: []Check{{Group: PromiseGroup, Name: "P1", Verdict: finding.Pass}},
 		Total:  Phase{Name: "whole run", EndSeconds: float64(len(p50Ms)), LatencyMs: newLatency(sorted[len(sorted)/2], 2*slices.Max(sorted))},
 	}
 	for second, p50 := range p50Ms {
@@ -50,15 +50,15 @@ func newRun(p50Ms ...float64) *Run {
 
 func newHostileRun(text string) *Run {
 	run := newRun(100, 110, 120, 100, 100)
-	run.Name, run.Description, run.Notes, run.Verdict = text, text, []string{text}, audit.Fail
+	run.Name, run.Description, run.Notes, run.Verdict = text, text, []string{text}, finding.Fail
 	run.Setup = Setup{Release: text, Trace: text, BinaryHashes: map[string]chain.Hash{text: {}}}
 	run.Phases[0].Name, run.Phases[0].Action, run.Phases[0].Detail = text, text, text
 	run.Events = []Event{{1, text, []string{text}}}
 	run.Samples[0].HealthCounts, run.Samples[0].ReleaseCounts = map[string]int{text: 1}, map[string]int{text: 1, "__proto__": 1}
 	run.Checks = append(run.Checks,
-		Check{Group: RunGroup, Name: text, Verdict: audit.Fail, Detail: text, Evidence: []string{text}},
-		Check{Group: LimitGroup, Name: "missing", Verdict: audit.Unchecked, IsEvidenceMissing: true},
-		Check{Group: StepGroup, Name: "skipped", Verdict: audit.Unchecked})
+		Check{Group: RunGroup, Name: text, Verdict: finding.Fail, Detail: text, Evidence: []string{text}},
+		Check{Group: LimitGroup, Name: "missing", Verdict: finding.Unchecked, IsEvidenceMissing: true},
+		Check{Group: StepGroup, Name: "skipped", Verdict: finding.Unchecked})
 	return run
 }
 
@@ -146,7 +146,7 @@ func TestBrowserDrawsEveryChart(t *testing.T) {
 }
 
 func TestReadReturnsWhatWasWritten(t *testing.T) {
-	for _, run := range []*Run{newHostileRun(controlText), {Version: FormatVersion, Checks: []Check{{Name: "The network starts", Verdict: audit.Fail}}}} {
+	for _, run := range []*Run{newHostileRun(controlText), {Version: FormatVersion, Checks: []Check{{Name: "The network starts", Verdict: finding.Fail}}}} {
 		read, err := Read(writeRun(t, run))
 		if err != nil || !reflect.DeepEqual(read, run) {
 			t.Errorf("read %+v and error %v, expected %+v", read, err, run)

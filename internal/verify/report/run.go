@@ -23,6 +23,7 @@ import (
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // FormatVersion is the version of run.json.
@@ -37,13 +38,13 @@ const (
 
 // Run is the record of one rehearsal. Times in seconds count from the start of the load.
 type Run struct {
-	Version     int           `json:"version"`
-	Name        string        `json:"name"`
-	Description string        `json:"description,omitempty"`
-	Verdict     audit.Verdict `json:"verdict"`
-	StartedAt   time.Time     `json:"started_at"`
-	Setup       Setup         `json:"setup"`
-	Checks      []Check       `json:"checks"`
+	Version     int             `json:"version"`
+	Name        string          `json:"name"`
+	Description string          `json:"description,omitempty"`
+	Verdict     finding.Verdict `json:"verdict"`
+	StartedAt   time.Time       `json:"started_at"`
+	Setup       Setup           `json:"setup"`
+	Checks      []Check         `json:"checks"`
 	// Notes qualify the result without changing the verdict.
 	Notes []string `json:"notes,omitempty"`
 
@@ -91,11 +92,11 @@ const (
 
 // Check is the verdict on one promise, limit, step or condition of the run.
 type Check struct {
-	Group    Group         `json:"group"`
-	Name     string        `json:"name"`
-	Verdict  audit.Verdict `json:"verdict"`
-	Detail   string        `json:"detail"`
-	Evidence []string      `json:"evidence,omitempty"`
+	Group    Group           `json:"group"`
+	Name     string          `json:"name"`
+	Verdict  finding.Verdict `json:"verdict"`
+	Detail   string          `json:"detail"`
+	Evidence []string        `json:"evidence,omitempty"`
 	// IsEvidenceMissing distinguishes "could not be checked" from "did not apply to this run".
 	IsEvidenceMissing bool `json:"evidence_missing,omitempty"`
 }
@@ -159,19 +160,19 @@ func NewSpread(values []float64) *Spread {
 func RoundSeconds(duration time.Duration) float64 { return float64(duration.Milliseconds()) / 1000 }
 
 // CombineVerdicts returns Fail if a check failed, else Unchecked if one lacks evidence, else Pass.
-func CombineVerdicts(checks []Check) audit.Verdict {
+func CombineVerdicts(checks []Check) finding.Verdict {
 	switch {
-	case slices.ContainsFunc(checks, func(check Check) bool { return check.Verdict == audit.Fail }):
-		return audit.Fail
+	case slices.ContainsFunc(checks, func(check Check) bool { return check.Verdict == finding.Fail }):
+		return finding.Fail
 	case slices.ContainsFunc(checks, func(check Check) bool { return check.IsEvidenceMissing }):
-		return audit.Unchecked
+		return finding.Unchecked
 	}
-	return audit.Pass
+	return finding.Pass
 }
 
 // ListProblems returns the checks that failed or lack evidence.
 func (r *Run) ListProblems() []Check {
-	return slices.DeleteFunc(slices.Clone(r.Checks), func(check Check) bool { return check.Verdict != audit.Fail && !check.IsEvidenceMissing })
+	return slices.DeleteFunc(slices.Clone(r.Checks), func(check Check) bool { return check.Verdict != finding.Fail && !check.IsEvidenceMissing })
 }
 
 // ListAllPhases returns Phases, followed by Total.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
 
@@ -71,13 +71,13 @@ func checkLimits(limits []Limit, phase report.Phase) (checks []report.Check) {
 			relation, holds = "at least", value >= limit.Bound
 		}
 		check := report.Check{
-			Group: report.LimitGroup, Verdict: audit.Pass, Detail: "measured " + rule.metric.FormatValue(value),
+			Group: report.LimitGroup, Verdict: finding.Pass, Detail: "measured " + rule.metric.FormatValue(value),
 			Name: fmt.Sprintf("%s: %s %s %s", phase.Name, rule.metric.Name, relation, rule.metric.FormatValue(limit.Bound)),
 		}
 		if !isMeasured {
-			check.Verdict, check.Detail, check.IsEvidenceMissing = audit.Unchecked, "no measurement falls in this phase", true
+			check.Verdict, check.Detail, check.IsEvidenceMissing = finding.Unchecked, "no measurement falls in this phase", true
 		} else if !holds {
-			check.Verdict = audit.Fail
+			check.Verdict = finding.Fail
 		}
 		checks = append(checks, check)
 	}

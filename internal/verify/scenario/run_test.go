@@ -22,7 +22,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
 
@@ -85,7 +85,7 @@ func (t *rehearsalTest) runScenario(ctx context.Context, path string, flags ...s
 	t.Log("\n" + run.Format())
 	var printed report.Run
 	require.NoError(t, json.Unmarshal(stdout.Bytes(), &printed))
-	if expected := map[audit.Verdict]int{audit.Pass: 0, audit.Fail: 1, audit.Unchecked: 3}[run.Verdict]; exitStatus != expected || printed.Verdict != run.Verdict {
+	if expected := map[finding.Verdict]int{finding.Pass: 0, finding.Fail: 1, finding.Unchecked: 3}[run.Verdict]; exitStatus != expected || printed.Verdict != run.Verdict {
 		t.Errorf("exit status %d and printed verdict %s, expected %d and %s", exitStatus, printed.Verdict, expected, run.Verdict)
 	}
 	for name, isExpected := range map[string]bool{report.HTMLFileName: true, report.JUnitFileName: true, "network": false} {
@@ -226,7 +226,7 @@ func TestInterruptReportsAndStopsPausedNodes(t *testing.T) {
 		interrupt()
 	}
 	path := test.writeFile(smallNetwork + "timeline: [{wait: 1s}, {pause: {count: 1}, for: 1h}]")
-	if run := test.runScenario(ctx, path); run.Verdict != audit.Fail || len(pids) != 3 {
+	if run := test.runScenario(ctx, path); run.Verdict != finding.Fail || len(pids) != 3 {
 		t.Errorf("verdict %s with the processes %v, expected a failure with 3", run.Verdict, pids)
 	}
 	for _, pid := range pids {

@@ -15,7 +15,7 @@ import (
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
 
@@ -86,15 +86,15 @@ func (r *rehearsal) listReportEvents() (events []report.Event) {
 // newErrorCheck returns a check that fails with err, or passes with detail if err is nil.
 func newErrorCheck(group report.Group, name, detail string, err error) report.Check {
 	if err != nil {
-		return report.Check{Group: group, Name: name, Verdict: audit.Fail, Detail: err.Error()}
+		return report.Check{Group: group, Name: name, Verdict: finding.Fail, Detail: err.Error()}
 	}
-	return report.Check{Group: group, Name: name, Verdict: audit.Pass, Detail: detail}
+	return report.Check{Group: group, Name: name, Verdict: finding.Pass, Detail: detail}
 }
 
 func (r *rehearsal) checkPromises() (checks []report.Check) {
 	if r.auditErr != nil || r.auditReport == nil {
 		cause := cmp.Or(r.auditErr, errors.New("the network did not start"))
-		checks = append(checks, report.Check{Group: report.PromiseGroup, Name: "The audit finishes", Verdict: audit.Unchecked, Detail: cause.Error(), IsEvidenceMissing: true})
+		checks = append(checks, report.Check{Group: report.PromiseGroup, Name: "The audit finishes", Verdict: finding.Unchecked, Detail: cause.Error(), IsEvidenceMissing: true})
 	}
 	if r.auditReport == nil {
 		return checks
@@ -138,7 +138,7 @@ func (r *rehearsal) checkNodes() []report.Check {
 		newNodeCheck("No node diverges", "diverged", r.monitor.divergences),
 		newNodeCheck("No node crashes by itself", "crashed", r.monitor.findCrashes(r.events)),
 	}
-	recovery := report.Check{Group: report.RunGroup, Name: "The other nodes serve at the end", Verdict: audit.Unchecked, Detail: "the rehearsal ended early"}
+	recovery := report.Check{Group: report.RunGroup, Name: "The other nodes serve at the end", Verdict: finding.Unchecked, Detail: "the rehearsal ended early"}
 	if r.interruptErr == nil && r.monitor.latest != nil {
 		if unrecovered, hasFault := r.monitor.findUnrecovered(); hasFault && len(unrecovered) > 0 {
 			recovery.Detail = "some nodes are still paused, partitioned or stopped"
@@ -159,9 +159,9 @@ func (r *rehearsal) checkSteps() (checks []report.Check) {
 		check := newErrorCheck(report.StepGroup, step.Name, result.detail, result.err)
 		switch {
 		case !result.hasStarted:
-			check.Verdict, check.Detail = audit.Unchecked, "skipped"
+			check.Verdict, check.Detail = finding.Unchecked, "skipped"
 		case result.isCanceled:
-			check.Verdict, check.Detail = audit.Unchecked, "canceled: "+check.Detail
+			check.Verdict, check.Detail = finding.Unchecked, "canceled: "+check.Detail
 		case result.err != nil:
 			check.Detail = fmt.Sprintf("line %d: %s", step.Line, check.Detail)
 		}

@@ -9,16 +9,16 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/cluster"
-	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
 
 func TestCheckLimits(t *testing.T) {
 	phase := report.Phase{EndSeconds: 10, AcceptedPerSecond: 90, LatencyMs: replay.Latency{Count: 900, P50: new(100.0), P99: new(400.0)}}
-	for limit, expected := range map[Limit]audit.Verdict{
-		{"p50", 100}: audit.Pass, {"p99", 399}: audit.Fail, {"min_throughput", 90}: audit.Pass, {"min_throughput", 91}: audit.Fail,
-		{"max", 1e9}:    audit.Fail, // The slowest transfer is pending.
-		{"memory", 1e9}: audit.Unchecked,
+	for limit, expected := range map[Limit]finding.Verdict{
+		{"p50", 100}: finding.Pass, {"p99", 399}: finding.Fail, {"min_throughput", 90}: finding.Pass, {"min_throughput", 91}: finding.Fail,
+		{"max", 1e9}:    finding.Fail, // The slowest transfer is pending.
+		{"memory", 1e9}: finding.Unchecked,
 	} {
 		if verdict := report.CombineVerdicts(checkLimits([]Limit{limit}, phase)); verdict != expected {
 			t.Errorf("limit %v: verdict %s, expected %s", limit, verdict, expected)
