@@ -81,6 +81,23 @@ func (n *Node) IsPending(payment chain.Payment) (isPending bool) {
 	return isPending
 }
 
+// FindWaitingNonces implements api.Backend.
+func (n *Node) FindWaitingNonces(keys []chain.NonceKey) []bool {
+	isWaiting := make([]bool, 0, len(keys))
+	d, err := n.getServingDriver()
+	if err != nil {
+		return isWaiting[:len(keys)]
+	}
+	for batch := range slices.Chunk(keys, submitBatchSize) {
+		d.inspectEngine(func(time.Duration) {
+			for _, key := range batch {
+				isWaiting = append(isWaiting, d.engine.GetState().GetNonceState(nil, key) == ledger.NonceWaiting)
+			}
+		})
+	}
+	return isWaiting
+}
+
 // ReadLedger implements api.Backend.
 func (n *Node) ReadLedger(read func(ledger api.Ledger, height uint64)) error {
 	d, err := n.getServingDriver()

@@ -215,6 +215,8 @@ func (n *fakeNode) GetStatus() client.Status {
 	return client.Status{Name: n.record.Name, GenesisHash: n.genesis.Hash.String(), Health: client.HealthServing, AcceptedHeight: n.height}
 }
 
+func (n *fakeNode) FindWaitingNonces(keys []chain.NonceKey) []bool { return make([]bool, len(keys)) }
+
 func (n *fakeNode) IsPending(chain.Payment) bool     { return false }
 func (n *fakeNode) ListEndpoints() []client.Endpoint { return nil }
 

@@ -34,6 +34,8 @@ type Backend interface {
 	Submit(transfers []chain.Transfer) []error
 	// IsPending reports whether payment was submitted here and is undecided.
 	IsPending(payment chain.Payment) bool
+	// FindWaitingNonces reports for each key whether its account's nonce window holds it back.
+	FindWaitingNonces(keys []chain.NonceKey) []bool
 	// FindNonceUse returns the use that decides every transfer with key, and may ask peers for it.
 	// For an expired nonce, the Outcome is chain.NonceExpired and the Payment is ignored. The errors
 	// are ErrNonceUnused, ErrPruned and ErrUnavailable. It finds every use that the ledger has.

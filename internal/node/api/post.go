@@ -137,10 +137,14 @@ func (s *Server) collectResults(ctx context.Context, submissions []submission, w
 			}
 		}
 	}
+	var pending []*client.Result
+	var pendingKeys []chain.NonceKey
 	for i := range results {
 		if results[i].Status == "" {
 			results[i] = s.buildPendingResult(submissions[i].transfer.Payment)
+			pending, pendingKeys = append(pending, &results[i]), append(pendingKeys, submissions[i].transfer.NonceKey())
 		}
 	}
+	s.explainWaits(pending, pendingKeys)
 	return results, failure
 }

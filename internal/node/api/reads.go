@@ -36,6 +36,7 @@ func (s *Server) getTransfer(ctx context.Context, _ State, input *transferInput)
 	}
 	// The pool is checked before the history, so a transfer that is decided in between is found.
 	if result := s.buildPendingResult(payment); s.backend.IsPending(payment) {
+		s.explainWaits([]*client.Result{&result}, []chain.NonceKey{payment.NonceKey()})
 		return result, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)

@@ -130,6 +130,9 @@ func (s *Server) buildResult(reply answer) (result client.Result, failure *apiEr
 	}
 	result.Status, result.Reason = describeOutcome(outcome)
 	result.Height, result.AcceptedHeight = reply.use.Height, max(result.AcceptedHeight, reply.use.Height)
+	if outcome == chain.NonceExpired {
+		result.Height = 0 // No block records an expiry, and a final answer must never change.
+	}
 	return result, nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/payments/signature"
@@ -36,7 +37,7 @@ type Network struct {
 
 	// mutex guards the fields below and the nodes' pools and settings.
 	mutex        sync.Mutex
-	ledger       *ledger.Ledger
+	state        *execution.State
 	blocks       []chain.ExecutedBlock
 	uses         map[chain.NonceKey]chain.NonceUse
 	prunedHeight uint64
@@ -51,7 +52,7 @@ func Start(nodeCount int) *Network {
 	if err != nil {
 		panic(err)
 	}
-	n.Genesis, n.ledger = genesis, ledger.New(n.accounts)
+	n.Genesis, n.state = genesis, execution.NewState(genesis, n.accounts)
 	n.signer, n.verifier = keys.NewSigner(n.seed, genesis.Hash), signature.NewVerifier(genesis.Hash, n.accounts)
 	for index := range nodeCount {
 		n.Nodes = append(n.Nodes, startNode(n, fmt.Sprintf("n%d", index)))
@@ -112,6 +113,13 @@ func (n *Network) AcceptBlocksEvery(interval time.Duration) {
 	})
 }
 
+// SetRuleTable replaces the ledger's rules.
+func (n *Network) SetRuleTable(table ledger.RuleTable) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.state.SetRuleTable(table)
+}
+
 // AcceptBlock executes one block with the pools of all serving nodes, and publishes its results.
 func (n *Network) AcceptBlock() {
 	n.mutex.Lock()
@@ -122,16 +130,11 @@ func (n *Network) AcceptBlock() {
 			transfers = append(transfers, node.pool...)
 		}
 	}
-	header := chain.Header{Height: uint64(len(n.blocks)) + 1, Proposer: 1, Parent: n.Genesis.Hash, Digest: n.Genesis.Hash}
-	if len(n.blocks) > 0 {
-		header.Parent = n.blocks[len(n.blocks)-1].ID
-	}
-	outcomes, _ := n.ledger.Apply(transfers)
-	n.blocks = append(n.blocks, chain.ExecutedBlock{Block: chain.NewBlock(header, nil, transfers), Outcomes: outcomes})
-	for i, transfer := range transfers {
-		if outcomes[i] != chain.NonceUsed {
-			n.uses[transfer.NonceKey()] = chain.NonceUse{Payment: transfer.Payment, Height: header.Height, Outcome: outcomes[i]}
-		}
+	block, result := n.state.Build(nil, chain.Header{Proposer: 1}, nil, transfers)
+	n.state.Commit(result)
+	n.blocks = append(n.blocks, result.ExecutedBlock)
+	for i, transfer := range block.Transfers {
+		n.uses[transfer.NonceKey()] = chain.NonceUse{Payment: transfer.Payment, Height: block.Height, Outcome: result.Outcomes[i]}
 	}
 	for _, node := range n.Nodes {
 		node.publishState()

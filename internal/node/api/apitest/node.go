@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/payments/ledger"
 )
 
 // Node is one api.Server and its api.Backend.
@@ -141,6 +142,16 @@ func (n *Node) IsPending(payment chain.Payment) (isPending bool) {
 	return isPending
 }
 
+// FindWaitingNonces implements api.Backend.
+func (n *Node) FindWaitingNonces(keys []chain.NonceKey) (isWaiting []bool) {
+	n.update(func() {
+		for _, key := range keys {
+			isWaiting = append(isWaiting, n.network.state.GetNonceState(nil, key) == ledger.NonceWaiting)
+		}
+	})
+	return isWaiting
+}
+
 // FindNonceUse implements api.Backend.
 func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (use chain.NonceUse, err error) {
 	if n.BeforeLookup != nil {
@@ -158,7 +169,7 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (use chain.
 
 // ReadLedger implements api.Backend.
 func (n *Node) ReadLedger(read func(api.Ledger, uint64)) error {
-	n.update(func() { read(n.network.ledger, uint64(len(n.network.blocks))) })
+	n.update(func() { read(n.network.state.Ledger, uint64(len(n.network.blocks))) })
 	return nil
 }
 
