@@ -52,7 +52,15 @@ const (
 	Evict
 	// Survive appears only in the first block of an epoch, whose Survive changes are the whole roster.
 	Survive
+	// Announce says that the validator can run every rule version up to RosterChange.Rules.
+	Announce
+	// Activate passes on the operator's request for the version RosterChange.Rules. A request for
+	// the version in force withdraws an earlier one.
+	Activate
 )
+
+// HasRules reports whether a change of this kind is about rule versions, and leaves the members as they are.
+func (k ChangeKind) HasRules() bool { return k == Announce || k == Activate }
 
 const minRosterChangeSize = 1 + 8 + 8 + 2
 
@@ -63,17 +71,25 @@ type RosterChange struct {
 	// Validator.Name has changed since.
 	RequestHeight uint64
 	Validator     Validator
+	// Rules is set only if Kind.HasRules.
+	Rules RuleVersion
 }
 
-// AppendEncoded appends kind(1) requestHeight(8) and the validator.
+// AppendEncoded appends kind(1) requestHeight(8) and the validator, then rules(1) if Kind.HasRules.
 func (c RosterChange) AppendEncoded(buffer []byte) []byte {
-	return c.Validator.AppendEncoded(binary.BigEndian.AppendUint64(append(buffer, byte(c.Kind)), c.RequestHeight))
+	buffer = c.Validator.AppendEncoded(binary.BigEndian.AppendUint64(append(buffer, byte(c.Kind)), c.RequestHeight))
+	if c.Kind.HasRules() {
+		buffer = append(buffer, byte(c.Rules))
+	}
+	return buffer
 }
 
 // ReadRosterChange reads what RosterChange.AppendEncoded wrote.
 func ReadRosterChange(reader *wire.Reader) RosterChange {
 	change := RosterChange{Kind: ChangeKind(reader.ReadUint8()), RequestHeight: reader.ReadUint64(), Validator: ReadValidator(reader)}
-	if change.Kind < Join || change.Kind > Survive {
+	if change.Kind.HasRules() {
+		change.Rules = RuleVersion(reader.ReadUint8())
+	} else if change.Kind < Join || change.Kind > Survive {
 		reader.Fail("unknown roster change kind %d", change.Kind)
 	}
 	if err := change.Validator.Validate(); err != nil {

@@ -22,17 +22,17 @@ func (s *State) Build(parent *Result, header chain.Header, changes []chain.Roste
 	if err != nil {
 		return nil, nil
 	}
-	header.Rules, header.Height, header.Parent, header.Epoch = base.getNextRules(), base.height+1, base.id, max(header.Epoch, base.epoch)
+	header.Rules, header.Height, header.Parent, header.Epoch = base.schedule.InForce, base.height+1, base.id, max(header.Epoch, base.epoch)
 	rules, err := s.checkHeader(&base, &header)
 	if err != nil {
 		return nil, nil
 	}
-	nextRoster, applied, err := s.applyRosterChanges(&base, &header, changes)
+	result, applied, err := s.applyChanges(&base, &header, changes)
 	if err != nil {
 		return nil, nil
 	}
 	capacity := min(len(candidates), chain.MaxBlockTransfers)
-	result := &Result{Roster: nextRoster, overlay: s.Ledger.NewOverlay(base.overlay, rules, capacity)}
+	result.overlay = s.Ledger.NewOverlay(base.overlay, rules, capacity)
 	transfers := make([]chain.Transfer, 0, capacity)
 	result.Outcomes = make([]chain.Outcome, 0, capacity)
 	for _, index := range orderByNonce(candidates) {

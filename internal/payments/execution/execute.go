@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/activation"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/payments/ledger"
 )
@@ -17,6 +18,8 @@ type Result struct {
 	Digest chain.Hash
 	// Roster is the roster after the block. It is the parent's own pointer if nothing changed.
 	Roster *roster.Roster
+	// Schedule says which version a child has. It too is the parent's if nothing changed.
+	Schedule *activation.Schedule
 
 	// overlay is nil once the result is committed.
 	overlay *ledger.Overlay
@@ -50,42 +53,30 @@ func (e *MismatchError) Error() string {
 	return fmt.Sprintf("block %d carries execution digest %s, but this node computed %s", e.Height, e.Claimed, e.Computed)
 }
 
-// UnknownRulesError says that the chain needs a rule version that this release cannot run.
-type UnknownRulesError struct {
-	Height uint64
-	Rules  chain.RuleVersion
-}
-
-func (e *UnknownRulesError) Error() string {
-	return fmt.Sprintf("block %d needs rule version %d, which this release cannot run; upgrade the node", e.Height, e.Rules)
-}
-
 // tip is the state that a block extends: the committed one, or a speculative one.
 type tip struct {
-	height  uint64
-	id      chain.Hash
-	epoch   uint32
-	rules   chain.RuleVersion
-	digest  chain.Hash
-	roster  *roster.Roster
-	overlay *ledger.Overlay
-	link    *link
+	height   uint64
+	id       chain.Hash
+	epoch    uint32
+	rules    chain.RuleVersion
+	digest   chain.Hash
+	roster   *roster.Roster
+	schedule *activation.Schedule
+	overlay  *ledger.Overlay
+	link     *link
 }
 
 func (s *State) isSpeculative(result *Result) bool { return result != nil && result.Height > s.Height }
 
 func (s *State) resolveTip(parent *Result) (tip, error) {
 	if !s.isSpeculative(parent) {
-		return tip{height: s.Height, id: s.BlockID, epoch: s.Epoch, rules: s.Rules, digest: s.GetDigest(s.Height), roster: s.Roster}, nil
+		return tip{height: s.Height, id: s.BlockID, epoch: s.Epoch, rules: s.Rules, digest: s.GetDigest(s.Height), roster: s.Roster, schedule: s.Schedule}, nil
 	}
 	if oldest := parent.link.findAncestor(s.Height + 1); oldest == nil || oldest.parentID != s.BlockID || parent.overlay == nil {
 		return tip{}, fmt.Errorf("block %d (%s) does not extend block %d (%s)", parent.Height, parent.ID, s.Height, s.BlockID)
 	}
-	return tip{parent.Height, parent.ID, parent.Epoch, parent.Rules, parent.Digest, parent.Roster, parent.overlay, parent.link}, nil
+	return tip{parent.Height, parent.ID, parent.Epoch, parent.Rules, parent.Digest, parent.Roster, parent.Schedule, parent.overlay, parent.link}, nil
 }
-
-// getNextRules returns the version of a child. Only a version-1 block may have a version-1 child instead.
-func (t *tip) getNextRules() chain.RuleVersion { return max(t.rules, chain.Rules2) }
 
 // Execute executes block on the speculative state after parent, without changing s. A nil or
 // committed parent stands for s itself. The error is a *MismatchError if the header carries another
@@ -102,12 +93,12 @@ func (s *State) Execute(parent *Result, block *chain.Block) (*Result, error) {
 	if err := s.CheckAccounts(block.Transfers); err != nil {
 		return nil, err
 	}
-	nextRoster, _, err := s.applyRosterChanges(&base, &block.Header, block.Changes)
+	result, _, err := s.applyChanges(&base, &block.Header, block.Changes)
 	if err != nil {
 		return nil, err
 	}
-	overlay := s.Ledger.NewOverlay(base.overlay, rules, len(block.Transfers))
-	result := &Result{ExecutedBlock: chain.ExecutedBlock{Block: block, Outcomes: overlay.ApplyAll(block.Transfers)}, Roster: nextRoster, overlay: overlay}
+	result.overlay = s.Ledger.NewOverlay(base.overlay, rules, len(block.Transfers))
+	result.Block, result.Outcomes = block, result.overlay.ApplyAll(block.Transfers)
 	result.seal(&base, &block.Header, block.ID)
 	if !block.HasResult() {
 		return result, nil
@@ -130,10 +121,11 @@ func (s *State) checkHeader(base *tip, header *chain.Header) (ledger.Rules, erro
 	switch {
 	case header.Height != base.height+1 || header.Parent != base.id:
 		return rules, fmt.Errorf("block %d with parent %s does not extend block %d (%s)", header.Height, header.Parent, base.height, base.id)
-	case header.Rules != base.getNextRules() && (header.HasResult() || base.rules != chain.Rules1):
-		return rules, fmt.Errorf("block %d has rule version %d, expected %d", header.Height, header.Rules, base.getNextRules())
+	// Only a version-1 block may have a version-1 child.
+	case header.Rules != base.schedule.InForce && (header.HasResult() || base.rules != chain.Rules1):
+		return rules, fmt.Errorf("block %d has rule version %d, expected %d", header.Height, header.Rules, base.schedule.InForce)
 	case !isKnown:
-		return rules, &UnknownRulesError{header.Height, header.Rules}
+		return rules, &UnknownRulesError{header.Height, header.Rules, s.GetHighestRules()}
 	case header.HasResult():
 		return rules, nil
 	}
@@ -145,6 +137,21 @@ func (s *State) checkHeader(base *tip, header *chain.Header) (ledger.Rules, erro
 		return rules, &MismatchError{header.Height, header.Digest, expected}
 	}
 	return rules, nil
+}
+
+// applyChanges begins the Result of a child of base, and returns the changes that took effect.
+func (s *State) applyChanges(base *tip, header *chain.Header, changes []chain.RosterChange) (*Result, []chain.RosterChange, error) {
+	memberChanges := slices.DeleteFunc(slices.Clone(changes), func(change chain.RosterChange) bool { return change.Kind.HasRules() })
+	nextRoster, applied, err := s.applyRosterChanges(base, header, memberChanges)
+	if err != nil {
+		return nil, nil, err
+	}
+	result := &Result{Roster: nextRoster, Schedule: base.schedule}
+	if header.HasResult() {
+		result.Schedule, changes = base.schedule.Apply(nextRoster, header.Height, changes)
+		applied = append(applied, changes...)
+	}
+	return result, applied, nil
 }
 
 // applyRosterChanges returns the roster after a child of base, and the changes that took effect.
@@ -168,10 +175,11 @@ func (s *State) applyRosterChanges(base *tip, header *chain.Header, changes []ch
 
 // seal computes Digest and links r to its ancestors. The digest's input is:
 //
-//	parentDigest(32) rules(1) height(8) epoch(4) effects(32) roster   from chain.Rules2 on
-//	parentDigest(32) blockID(32) effects(32) roster                   under chain.Rules1
+//	parentDigest(32) rules(1) height(8) epoch(4) effects(32) roster "S" schedule   from chain.Rules2 on
+//	parentDigest(32) blockID(32) effects(32) roster                                under chain.Rules1
 //
-// The effects cover the outcomes, and the roster is present only if the block changed it.
+// The effects cover the outcomes, and the roster and the schedule are present only if the block
+// changed them.
 func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
 	identity := blockID[:]
 	if header.HasResult() {
@@ -182,6 +190,9 @@ func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
 	if r.Roster != base.roster {
 		input = r.Roster.AppendEncoded(input)
 	}
+	if r.Schedule != base.schedule {
+		input = r.Schedule.AppendEncoded(append(input, 'S'))
+	}
 	r.Digest = chain.ComputeHash(input)
 	r.link = &link{parent: base.link, height: header.Height, parentID: base.id, digest: r.Digest}
 }
@@ -189,9 +200,8 @@ func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
 // GetNonceState returns the state of a nonce for the first transfer of a child of parent, which
 // must extend s. A nil or committed parent stands for s itself.
 func (s *State) GetNonceState(parent *Result, key chain.NonceKey) ledger.NonceState {
-	base := tip{rules: s.Rules}
 	if s.isSpeculative(parent) {
-		base = tip{rules: parent.Rules, overlay: parent.overlay}
+		return s.Ledger.GetNextNonceState(parent.overlay, s.ruleTable[parent.Schedule.InForce], key)
 	}
-	return s.Ledger.GetNextNonceState(base.overlay, s.ruleTable[base.getNextRules()], key)
+	return s.Ledger.GetNextNonceState(nil, s.ruleTable[s.Schedule.InForce], key)
 }

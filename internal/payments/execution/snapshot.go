@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/activation"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/payments/ledger"
@@ -20,9 +21,9 @@ const (
 )
 
 // Encode returns the contents of a snapshot. A state under chain.Rules1 has release 1's format,
-// which lacks the rules field.
+// which lacks the rules and the schedule.
 //
-//	format(1) rules(1) genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster ledger
+//	format(1) rules(1) genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster schedule ledger
 func (s *State) Encode() []byte {
 	prefix := []byte{release1Format}
 	if s.Rules != chain.Rules1 {
@@ -31,7 +32,7 @@ func (s *State) Encode() []byte {
 	return s.Ledger.AppendEncoded(s.appendChainFields(prefix))
 }
 
-// appendChainFields appends the fields from genesisHash to roster. Commitments depend on these
+// appendChainFields appends the fields from genesisHash to schedule. Commitments depend on these
 // bytes, so a new file format needs a function of its own.
 func (s *State) appendChainFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, s.genesis.Hash[:]...), s.Height)
@@ -39,7 +40,10 @@ func (s *State) appendChainFields(buffer []byte) []byte {
 	for _, digest := range s.digests {
 		buffer = append(buffer, digest[:]...)
 	}
-	return s.Roster.AppendEncoded(buffer)
+	if buffer = s.Roster.AppendEncoded(buffer); s.Rules == chain.Rules1 {
+		return buffer
+	}
+	return s.Schedule.AppendEncoded(buffer)
 }
 
 // ComputeCommitment returns the SnapshotHash that a block of version carrier has for this state.
@@ -88,7 +92,7 @@ func DecodeCommittedState(genesis *chain.Genesis, data []byte, carrier *chain.He
 // DecodeState reverses Encode.
 func DecodeState(genesis *chain.Genesis, data []byte) (*State, error) {
 	reader := wire.NewReader(data)
-	state := &State{genesis: genesis, ruleTable: ledger.DefaultRuleTable(), Rules: chain.Rules1}
+	state := &State{genesis: genesis, ruleTable: ledger.DefaultRuleTable(), Rules: chain.Rules1, Schedule: activation.GetInitial()}
 	switch format := reader.ReadUint8(); format {
 	case release1Format:
 	case stateFormat:
@@ -106,6 +110,9 @@ func DecodeState(genesis *chain.Genesis, data []byte) (*State, error) {
 		state.digests = append(state.digests, reader.ReadHash())
 	}
 	state.Roster = roster.Read(&reader, genesis.Parameters.Depth)
+	if state.Rules != chain.Rules1 {
+		state.Schedule = activation.Read(&reader)
+	}
 	state.Ledger = ledger.Read(&reader, genesis.AccountCount)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/activation"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/payments/ledger"
 )
@@ -26,6 +27,8 @@ type State struct {
 	Rules  chain.RuleVersion
 	Ledger *ledger.Ledger
 	Roster *roster.Roster
+	// Schedule says which version the next block has.
+	Schedule *activation.Schedule
 
 	genesis   *chain.Genesis
 	ruleTable ledger.RuleTable
@@ -38,7 +41,7 @@ func NewState(genesis *chain.Genesis, accounts chain.Accounts) *State {
 	depth := genesis.Parameters.Depth
 	return &State{
 		BlockID: genesis.Hash, Rules: chain.Rules1, Ledger: ledger.New(accounts), Roster: roster.New(depth, genesis.Validators, 1),
-		genesis: genesis, ruleTable: ledger.DefaultRuleTable(), digests: slices.Repeat([]chain.Hash{genesis.Hash}, int(depth)),
+		Schedule: activation.GetInitial(), genesis: genesis, ruleTable: ledger.DefaultRuleTable(), digests: slices.Repeat([]chain.Hash{genesis.Hash}, int(depth)),
 	}
 }
 
@@ -87,7 +90,8 @@ func (s *State) Commit(result *Result) {
 		panic(fmt.Sprintf("execution: block %d is committed already, or does not extend block %d (%s)", result.Height, s.Height, s.BlockID))
 	}
 	s.Ledger.Commit(result.overlay)
-	s.Height, s.BlockID, s.Epoch, s.Rules, s.Roster = result.Height, result.ID, result.Epoch, result.Rules, result.Roster
+	s.Height, s.BlockID, s.Epoch, s.Rules = result.Height, result.ID, result.Epoch, result.Rules
+	s.Roster, s.Schedule = result.Roster, result.Schedule
 	s.digests[s.Height%uint64(len(s.digests))] = result.Digest
 	result.overlay, result.link.parent = nil, nil
 }

@@ -9,10 +9,13 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-func newTestState(t testing.TB) *State {
+func newTestState(t testing.TB, validators ...chain.Validator) *State {
+	if len(validators) == 0 {
+		validators = []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}}
+	}
 	accounts := make(chain.Accounts, 4*chain.AccountSize)
 	accounts.SetAccount(0, [32]byte{}, 100)
-	genesis, err := chain.NewGenesis(chain.DefaultParameters(), accounts, []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
+	genesis, err := chain.NewGenesis(chain.DefaultParameters(), accounts, validators)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,6 +68,9 @@ func TestInvalidBlockLeavesTheStateUnchanged(t *testing.T) {
 
 func FuzzDecodeState(f *testing.F) {
 	state := newTestState(f)
+	f.Add(state.Encode())
+	_, result := state.Build(nil, chain.Header{}, []chain.RosterChange{{Kind: chain.Announce, Validator: state.genesis.Validators[0], Rules: nextRules}}, nil)
+	state.Commit(result)
 	f.Add(state.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := DecodeState(state.genesis, data)
