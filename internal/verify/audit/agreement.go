@@ -113,14 +113,15 @@ func (a *auditor) compareAllChains(ctx context.Context) error {
 		}
 		a.compareNodes(ctx)
 		a.compareStoredChains(ctx)
-		events, err := a.network.ReadEvents()
+		timeline, err := a.network.ReadEvents()
 		if err != nil {
 			return err
 		}
-		downNodes := listDownNodes(events)
+		states := timeline.GetLastStates()
 		missing := slices.DeleteFunc(a.listNodes(), func(node *auditedNode) bool {
 			isAhead := node.aheadHeight > a.reference.height && len(a.listServingNodes()) > 0
-			return node.forked || !isAhead && (node.compared || downNodes[node.Name])
+			isDown := states[node.Name] != nil && !states[node.Name].IsExpectedToAnswer()
+			return node.forked || !isAhead && (node.compared || isDown)
 		})
 		if len(missing) == 0 || time.Now().After(deadline) || !clock.Sleep(ctx, comparisonRetry) {
 			for _, node := range missing {

@@ -8,7 +8,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -59,6 +59,7 @@ func TestAgreementViolations(t *testing.T) {
 		"serving fork":          {func(n *fakeNetwork) { forkNode(n) }, "n4"},
 		"longer serving fork":   {func(n *fakeNetwork) { forkNode(n); n.appendBlock(n.nodes[4:]) }, "forked"},
 		"fork refuses to serve": {func(n *fakeNetwork) { forkNode(n).health = client.HealthCatchingUp }, "n4 has forked"},
+		"unmanaged fork":        {func(n *fakeNetwork) { forkNode(n).isUnmanaged = true }, "n4"},
 		"stopped fork":          {func(n *fakeNetwork) { forkNode(n).isDown = true }, "n4 has forked"},
 		"diverged":              {func(n *fakeNetwork) { n.nodes[1].health = client.HealthDiverged }, "n1 reports that it has diverged"},
 		"digest":                {func(n *fakeNetwork) { n.nodes[1].digestSuffix = "0" }, "different execution digests"},
@@ -133,7 +134,7 @@ func TestUnreachableNode(t *testing.T) {
 		t.Errorf("expected the audit to be unchecked, got %s", report.Verdict)
 	}
 
-	n.addEvent(5000, cluster.Event{Action: cluster.EventKill, Nodes: []string{"n3"}})
+	n.addEvent(5000, events.Event{Action: events.Kill, Nodes: []string{"n3"}})
 	checkVerdict(t, n.runAudit(), agreement, finding.Pass, "4 of 5 nodes")
 }
 

@@ -18,6 +18,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -26,6 +27,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -47,12 +50,13 @@ type Options struct {
 
 // network is the part of a network's directory and hosts that an audit reads.
 type network interface {
-	ListNodes() ([]cluster.Node, error)
+	ListNodes() ([]inventory.Node, error)
+	GetInventory(ctx context.Context) (inventory.Inventory, error)
 	GetGenesis() (*chain.Genesis, error)
 	GetAccounts() (chain.Accounts, error)
 	GetAccountSeed() (keys.Seed, error)
-	ReadEvents() ([]cluster.Event, error)
-	ReadStoredHead(ctx context.Context, node cluster.Node) (StoredHead, error)
+	ReadEvents() (events.Timeline, error)
+	ReadStoredHead(ctx context.Context, node inventory.Node) (StoredHead, error)
 }
 
 // auditor holds the state of one audit. One goroutine owns the reference chain and the list of nodes.
@@ -74,6 +78,8 @@ type auditor struct {
 	lastProgressTime  time.Time
 
 	nodes atomic.Pointer[[]*auditedNode]
+	// unmanagedNodes are the roster members that ListNodes omits.
+	unmanagedNodes []inventory.Node
 	// departedCount is the number of nodes that were compared and have since left the network.
 	departedCount int
 	// activeAccount is a recent sender, whose balance is the one that polls read.
@@ -113,7 +119,7 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 	findings := &findings{reportProgress: reportProgress}
 	return &auditor{
 		network: network, options: options, genesis: genesis, findings: findings,
-		httpClient:            &http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minute}},
+		httpClient:            inventory.NewHTTPClient(idleConnectionCount),
 		optionalTransferLimit: maxOptionalTransfers, indexedDecisionLimit: maxIndexedDecisions, comparisonTimeout: comparisonTimeout,
 		reference: newReferenceChain(genesis, accounts, findings), lastProgressTime: time.Now(),
 	}, nil
@@ -122,12 +128,12 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 	defer a.releaseResources()
 	log, logError := readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes)
-	if err := a.pollAllNodes(ctx); err != nil {
+	if err := errors.Join(a.findUnmanagedNodes(ctx), a.pollAllNodes(ctx)); err != nil {
 		return nil, err
 	}
 	a.setRequiredHeight(log.lowestHeight)
 	if a.options.Follow {
-		if err := a.followNetwork(ctx); err != nil {
+		if err := errors.Join(a.followNetwork(ctx), a.findUnmanagedNodes(ctx)); err != nil {
 			return nil, err
 		}
 		log, logError = readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes)
@@ -159,18 +165,18 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 // checkTimedPromises checks P3, P4 and P5, which relate answers to faults, and completes coverage.
 // It runs last, because a command writes its event only after the fault has taken effect.
 func (a *auditor) checkTimedPromises(log *answerLog, coverage *Coverage) error {
-	events, err := a.network.ReadEvents()
+	timeline, err := a.network.ReadEvents()
 	if err != nil {
 		return err
 	}
-	stalls, roster := listStalls(events, a.genesis.Parameters)
-	availability, err := a.buildAvailabilityBounds(events, roster, log)
+	stalls, roster := listStalls(timeline, a.genesis.Parameters)
+	availability, err := a.buildAvailabilityBounds(timeline, roster, log)
 	if err != nil {
 		return err
 	}
 	latencyCheck := &latencyCheck{findings: a.findings, log: log, availability: availability}
-	partitionCheck := newPartitionCheck(events, stalls, a.genesis.Parameters.Depth, a.findings)
-	freshnessCheck := newFreshnessCheck(events, a.findings)
+	partitionCheck := newPartitionCheck(timeline, stalls, a.genesis.Parameters.Depth, a.findings)
+	freshnessCheck := newFreshnessCheck(timeline, a.findings)
 	err = log.scanAnswers(func(answer answer) {
 		latencyCheck.checkAnswer(answer)
 		partitionCheck.recordAnswer(answer)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 )
 
 const (
@@ -14,6 +14,9 @@ const (
 	// recoveryTimeMs is how long the network may take to resume after it regains minUpPercent.
 	recoveryTimeMs = 3000
 )
+
+// interval is a span of wall-clock time. An interval that has not ended has endUnixMs = math.MaxInt64.
+type interval struct{ beginUnixMs, endUnixMs int64 }
 
 // outage is a span in which a node was down although no event says so. Its fields are exported for
 // encoding/gob.
@@ -29,64 +32,73 @@ type availability []interval
 
 // availabilityBounds encloses the true availability. A late transfer within certain is a violation,
 // one outside possible is explained by a fault, and one in between cannot be judged.
-type availabilityBounds struct{ certain, possible availability }
+type availabilityBounds struct {
+	certain, possible availability
+	// knownFromUnixMs is the time of the first event in the log. Nothing is explained before it.
+	knownFromUnixMs int64
+}
+
+// explainsDelay reports whether the network is known to have been unavailable at some time in span.
+func (b availabilityBounds) explainsDelay(span interval) bool {
+	return span.beginUnixMs >= b.knownFromUnixMs && !b.possible.coversInterval(span)
+}
 
 // buildAvailabilityBounds resolves every doubt against the nodes being up for certain, and in
 // favor of it for possible.
-func (a *auditor) buildAvailabilityBounds(events []cluster.Event, roster *rosterBounds, log *answerLog) (bounds availabilityBounds, err error) {
-	outages, err := a.listOutages(events)
+func (a *auditor) buildAvailabilityBounds(timeline events.Timeline, roster *rosterBounds, log *answerLog) (bounds availabilityBounds, err error) {
+	outages, err := a.listOutages(timeline)
 	if err != nil {
 		return bounds, err
 	}
-	earliestReady, latestReady, err := a.listImpliedReadyEvents(events, log)
+	earliestReady, latestReady, err := a.listImpliedReadyEvents(timeline, log)
 	if err != nil {
 		return bounds, err
 	}
 	knownOutages := slices.DeleteFunc(slices.Clone(outages), func(span outage) bool { return span.IsAssumed })
-	return availabilityBounds{
-		certain:  buildAvailability(append(latestReady, events...), outages, roster.rejoins, isUp),
-		possible: buildAvailability(append(earliestReady, events...), knownOutages, roster.evictions, isAnyNode),
-	}, nil
+	bounds.certain = buildAvailability(slices.Concat(latestReady, timeline,
+		listSpanEvents(outages, events.OutageBegin, events.OutageEnd), listSpanEvents(roster.rejoins, events.RejoinBegin, events.RejoinEnd)))
+	bounds.possible = buildAvailability(slices.Concat(earliestReady, timeline,
+		listSpanEvents(knownOutages, events.OutageBegin, events.OutageEnd), listSpanEvents(roster.evictions, events.Evict, events.Join)))
+	if bounds.knownFromUnixMs = math.MaxInt64; len(timeline) > 0 {
+		bounds.knownFromUnixMs = timeline[0].BeginUnixMs
+	}
+	return bounds, nil
 }
 
-func isUp(node *nodeState) bool { return node.ready && !node.paused && node.outageCount == 0 }
-
-func isAnyNode(*nodeState) bool { return true }
-
-// buildAvailability takes a node out of the roster during its exclusions, if mayExclude holds for it.
-func buildAvailability(events []cluster.Event, outages, exclusions []outage, mayExclude func(*nodeState) bool) availability {
-	events = slices.Concat(events, listSpanEvents(outages, eventOutageBegin, eventOutageEnd), listSpanEvents(exclusions, eventExclusionBegin, eventExclusionEnd))
+func buildAvailability(timeline events.Timeline) availability {
 	var intervals availability
-	scanPhases(events, longestFaults, func(current phase) {
+	timeline.ScanPhases(events.LongestFaults, func(current events.Phase) {
 		switch last := len(intervals) - 1; {
-		case current.beginUnixMs == current.endUnixMs || !hasAvailableSide(current, mayExclude):
-		case last >= 0 && intervals[last].endUnixMs == current.beginUnixMs:
-			intervals[last].endUnixMs = current.endUnixMs
+		case current.BeginUnixMs == current.EndUnixMs || !hasAvailableSide(current):
+		case last >= 0 && intervals[last].endUnixMs == current.BeginUnixMs:
+			intervals[last].endUnixMs = current.EndUnixMs
 		default:
-			intervals = append(intervals, current.interval)
+			intervals = append(intervals, interval{current.BeginUnixMs, current.EndUnixMs})
 		}
 	})
 	return intervals
 }
 
-func listSpanEvents(spans []outage, beginAction, endAction cluster.EventAction) (events []cluster.Event) {
+func listSpanEvents(spans []outage, beginAction, endAction events.Action) (timeline events.Timeline) {
 	for _, span := range spans {
-		events = append(events,
-			cluster.Event{Action: beginAction, Nodes: []string{span.Node}, BeginUnixMs: span.BeginUnixMs},
-			cluster.Event{Action: endAction, Nodes: []string{span.Node}, BeginUnixMs: span.EndUnixMs})
+		timeline = append(timeline,
+			events.Event{Action: beginAction, Nodes: []string{span.Node}, BeginUnixMs: span.BeginUnixMs, EndUnixMs: span.BeginUnixMs},
+			events.Event{Action: endAction, Nodes: []string{span.Node}, BeginUnixMs: span.EndUnixMs, EndUnixMs: span.EndUnixMs})
 	}
-	return events
+	return timeline
 }
 
-// hasAvailableSide reports whether minUpPercent of the roster is up on one side.
-func hasAvailableSide(current phase, mayExclude func(*nodeState) bool) bool {
+// hasAvailableSide reports whether minUpPercent of the roster is up on one side. A rejoining node
+// that is up is either an up member or no member. The second gives the lower share.
+func hasAvailableSide(current events.Phase) bool {
 	memberCount, upCounts := 0, map[string]int{}
-	for _, node := range current.nodes {
-		if !node.member || node.exclusionCount > 0 && mayExclude(node) {
+	for _, node := range current.Nodes {
+		isUp := node.Ready && !node.Paused && node.OutageCount == 0
+		if !node.Member || node.Left || isUp && node.RejoinCount > 0 {
 			continue
 		}
-		if memberCount++; isUp(node) {
-			upCounts[node.side]++
+		if memberCount++; isUp {
+			upCounts[node.Side]++
 		}
 	}
 	for _, upCount := range upCounts {

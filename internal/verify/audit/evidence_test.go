@@ -11,7 +11,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -38,11 +38,11 @@ func TestLaterRestartsDoNotExcuseLateRows(t *testing.T) {
 	require.Equal(t, LatencyCoverage{UnexplainedCount: 4}, report.Coverage.Latency)
 
 	n = newSlowNetwork()
-	n.addEvents([]timedEvent{{100_000, cluster.EventStart, "n3 n4"}})
+	n.addEvents([]timedEvent{{100_000, events.Start, "n3 n4"}})
 	checkIncomplete(t, n.runAudit(), latency, "4 transfers were late or pending while it is unknown")
 
 	n = newSlowNetwork()
-	n.addEvents([]timedEvent{{100_000, cluster.EventKill, "n3 n4"}, {101_000, cluster.EventStart, "n3 n4"}})
+	n.addEvents([]timedEvent{{100_000, events.Kill, "n3 n4"}, {101_000, events.Start, "n3 n4"}})
 	checkVerdict(t, n.runAudit(), latency, finding.Fail, "took 60000 ms")
 }
 
@@ -54,14 +54,14 @@ func TestOnlyKnownFaultsExempt(t *testing.T) {
 		firstServedAtMs int64
 		expected        finding.Verdict
 	}{
-		"40% paused":              {events: []timedEvent{{99_000, cluster.EventPause, "n3 n4"}}, expected: finding.Pass},
-		"40% paused, and evicted": {events: []timedEvent{{10_000, cluster.EventPause, "n3 n4"}}, expected: finding.Unchecked},
-		"60% paused, no eviction": {events: []timedEvent{{10_000, cluster.EventPause, "n2 n3 n4"}}, expected: finding.Pass},
-		"just started":            {events: []timedEvent{{50_000, cluster.EventKill, all}, {99_000, cluster.EventStart, all}}, expected: finding.Pass},
-		"started, time unknown":   {events: []timedEvent{{50_000, cluster.EventKill, all}, {90_000, cluster.EventStart, all}}, expected: finding.Unchecked},
-		"started, seen ready":     {events: []timedEvent{{50_000, cluster.EventKill, all}, {90_000, cluster.EventStart, all}, {101_000, cluster.EventReady, all}}, expected: finding.Pass},
-		"started, served later":   {events: []timedEvent{{50_000, cluster.EventKill, all}, {90_000, cluster.EventStart, all}}, firstServedAtMs: 101_000, expected: finding.Pass},
-		"started, served at once": {events: []timedEvent{{50_000, cluster.EventKill, all}, {90_000, cluster.EventStart, all}}, firstServedAtMs: 91_000, expected: finding.Fail},
+		"40% paused":              {events: []timedEvent{{99_000, events.Pause, "n3 n4"}}, expected: finding.Pass},
+		"40% paused, and evicted": {events: []timedEvent{{10_000, events.Pause, "n3 n4"}}, expected: finding.Unchecked},
+		"60% paused, no eviction": {events: []timedEvent{{10_000, events.Pause, "n2 n3 n4"}}, expected: finding.Pass},
+		"just started":            {events: []timedEvent{{50_000, events.Kill, all}, {99_000, events.Start, all}}, expected: finding.Pass},
+		"started, time unknown":   {events: []timedEvent{{50_000, events.Kill, all}, {90_000, events.Start, all}}, expected: finding.Unchecked},
+		"started, seen ready":     {events: []timedEvent{{50_000, events.Kill, all}, {90_000, events.Start, all}, {101_000, events.Ready, all}}, expected: finding.Pass},
+		"started, served later":   {events: []timedEvent{{50_000, events.Kill, all}, {90_000, events.Start, all}}, firstServedAtMs: 101_000, expected: finding.Pass},
+		"started, served at once": {events: []timedEvent{{50_000, events.Kill, all}, {90_000, events.Start, all}}, firstServedAtMs: 91_000, expected: finding.Fail},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetworkWithLateTransfer(t, 100_000)
@@ -80,7 +80,7 @@ func TestOnlyKnownFaultsExempt(t *testing.T) {
 func TestRecoveryTime(t *testing.T) {
 	for offsetMs, expected := range map[int64]finding.Verdict{recoveryTimeMs - 1: finding.Pass, recoveryTimeMs: finding.Fail} {
 		n := newNetworkWithLateTransfer(t, 100_000+offsetMs)
-		n.addEvents([]timedEvent{{90_000, cluster.EventPause, "n3 n4"}, {100_000, cluster.EventResume, "n3 n4"}})
+		n.addEvents([]timedEvent{{90_000, events.Pause, "n3 n4"}, {100_000, events.Resume, "n3 n4"}})
 		report := n.runAudit()
 		require.Equal(t, expected, report.Verdict, report.Format())
 	}
@@ -88,13 +88,13 @@ func TestRecoveryTime(t *testing.T) {
 
 func TestTimelyRowsAreNeverExempt(t *testing.T) {
 	n := newHealthyNetwork(t)
-	n.addEvents([]timedEvent{{500, cluster.EventPause, "n3 n4"}})
+	n.addEvents([]timedEvent{{500, events.Pause, "n3 n4"}})
 	require.Equal(t, LatencyCoverage{CheckedCount: 1, SlowestMs: 100, ConflictCount: 3, SlowestConflictMs: 100}, n.runAudit().Coverage.Latency)
 }
 
 func TestShortFaultDoesNotExcuseLongWait(t *testing.T) {
 	n := newNetworkWithLateTransfer(t, 100_000)
-	n.addEvents([]timedEvent{{99_000, cluster.EventPause, "n3 n4"}, {105_000, cluster.EventResume, "n3 n4"}})
+	n.addEvents([]timedEvent{{99_000, events.Pause, "n3 n4"}, {105_000, events.Resume, "n3 n4"}})
 	setLatency(&n.rows[0], 39*time.Second)
 	require.Equal(t, finding.Pass, n.runAudit().Verdict)
 	setLatency(&n.rows[0], 41*time.Second)
@@ -107,7 +107,7 @@ func TestConflictGroupsMustBeAnswered(t *testing.T) {
 	checkIncomplete(t, n.runAudit(), latency, "1 conflicting or repeated transfers had no answer within 2s")
 	setLatency(&n.rows[2], 31*time.Second)
 	checkVerdict(t, n.runAudit(), latency, finding.Fail, "row 2 (20 from account 1 to 3, nonce 0) is a conflict")
-	n.addEvents([]timedEvent{{1500, cluster.EventPause, "n3 n4"}, {30_000, cluster.EventResume, "n3 n4"}})
+	n.addEvents([]timedEvent{{1500, events.Pause, "n3 n4"}, {30_000, events.Resume, "n3 n4"}})
 	checkVerdict(t, n.runAudit(), latency, finding.Pass, "1 others were late")
 }
 
@@ -122,7 +122,7 @@ func TestPendingRowsWithoutEvidence(t *testing.T) {
 			for index := range n.rows {
 				n.rows[index].SentUnixMilli, n.rows[index].AnsweredUnixMilli = 0, 0
 			}
-			n.addEvents([]timedEvent{{1500, cluster.EventPause, "n3 n4"}})
+			n.addEvents([]timedEvent{{1500, events.Pause, "n3 n4"}})
 		}, "without sent_unix_ms"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -153,7 +153,7 @@ func TestFileWithoutOutcomes(t *testing.T) {
 	}
 	checkIncomplete(t, n.runAudit(), durability, "4 answers are pruned")
 
-	n.addEvents([]timedEvent{{500, cluster.EventPause, "n2 n3 n4"}})
+	n.addEvents([]timedEvent{{500, events.Pause, "n2 n3 n4"}})
 	for index := range n.rows {
 		n.rows[index].Status = results.Pending
 	}
@@ -170,8 +170,8 @@ func TestPartitionWithoutHeights(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newHealthyNetwork(t)
-			n.addEvent(100_000, cluster.Event{Action: cluster.EventPartition, Nodes: []string{"n3", "n4"}, Cut: 1, Heights: test.cutHeights})
-			n.addEvent(110_000, cluster.Event{Action: cluster.EventHeal, Nodes: []string{"n3", "n4"}, Heights: test.healHeights})
+			n.addEvent(100_000, events.Event{Action: events.Partition, Nodes: []string{"n3", "n4"}, Cut: 1, Heights: test.cutHeights})
+			n.addEvent(110_000, events.Event{Action: events.Heal, Nodes: []string{"n3", "n4"}, Heights: test.healHeights})
 			checkIncomplete(t, n.runAudit(), partitioning, "its heights are unknown")
 		})
 	}
@@ -212,4 +212,11 @@ func TestFindingSaysWhenAndWhere(t *testing.T) {
 	require.Len(t, found, 1)
 	require.Equal(t, "latency_limit", found[0].Check)
 	require.Equal(t, finding.Location{Time: time.UnixMilli(n.baseUnixMs + 100_000).UTC(), Node: "n0", Height: 1, Row: new(uint64(0))}, found[0].Location)
+}
+
+func TestRowsBeforeTheEventLogAreUnexplained(t *testing.T) {
+	n := newNetworkWithLateTransfer(t, -10_000)
+	checkIncomplete(t, n.runAudit(), latency, "while it is unknown")
+	n.events = nil
+	checkIncomplete(t, n.runAudit(), latency, "while it is unknown")
 }

@@ -21,7 +21,8 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -45,7 +46,7 @@ type fakeNode struct {
 	// The status reports these three unchanged.
 	startedAtUnixMs, firstServedAtUnixMs int64
 	isVoting                             bool
-	isArchive                            bool
+	isArchive, isUnmanaged               bool
 	// lostHeight is a block that the node does not store. lookupStatus replaces the status of every look-up.
 	lostHeight   uint64
 	lookupStatus string
@@ -64,7 +65,7 @@ type fakeNetwork struct {
 
 	mutex  sync.Mutex
 	nodes  []*fakeNode
-	events []cluster.Event
+	events events.Timeline
 	rows   []results.Row
 }
 
@@ -85,8 +86,8 @@ func newFakeNetwork(t testing.TB, nodeCount int) *fakeNetwork {
 	if n.genesis, err = chain.NewGenesis(chain.DefaultParameters(), n.accounts, validators); err != nil {
 		t.Fatal(err)
 	}
-	for _, action := range []cluster.EventAction{cluster.EventCreate, cluster.EventStart, cluster.EventReady} {
-		n.addEvent(0, cluster.Event{Action: action, Nodes: names})
+	for _, action := range []events.Action{events.Create, events.Start, events.Ready} {
+		n.addEvent(0, events.Event{Action: action, Nodes: names})
 	}
 	return n
 }
@@ -97,7 +98,7 @@ func (n *fakeNetwork) runLocked(change func()) {
 	change()
 }
 
-func (n *fakeNetwork) addEvent(offsetMs int64, event cluster.Event) {
+func (n *fakeNetwork) addEvent(offsetMs int64, event events.Event) {
 	event.BeginUnixMs, event.EndUnixMs = n.baseUnixMs+offsetMs, n.baseUnixMs+offsetMs
 	n.events = append(n.events, event)
 }
@@ -216,21 +217,36 @@ func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error)  { return n.genesis, 
 func (n *fakeNetwork) GetAccounts() (chain.Accounts, error) { return n.accounts, nil }
 func (n *fakeNetwork) GetAccountSeed() (keys.Seed, error)   { return n.seed, nil }
 
-func (n *fakeNetwork) ListNodes() (records []cluster.Node, err error) {
+func (n *fakeNetwork) ListNodes() (records []inventory.Node, err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, node := range n.nodes {
-		records = append(records, cluster.Node{Name: node.name, APIURL: node.url, Archive: node.isArchive, State: cluster.Active})
+		if !node.isUnmanaged {
+			records = append(records, node.getRecord())
+		}
 	}
 	return records, nil
 }
 
-func (n *fakeNetwork) ReadEvents() (events []cluster.Event, err error) {
-	n.runLocked(func() { events = slices.Clone(n.events) })
-	return events, nil
+func (n *fakeNetwork) GetInventory(context.Context) (current inventory.Inventory, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, node := range n.nodes {
+		current.Nodes = append(current.Nodes, inventory.NodeStatus{Node: node.getRecord()})
+	}
+	return current, nil
 }
 
-func (n *fakeNetwork) ReadStoredHead(_ context.Context, record cluster.Node) (head StoredHead, err error) {
+func (node *fakeNode) getRecord() inventory.Node {
+	return inventory.Node{Name: node.name, APIURL: node.url, Archive: node.isArchive, State: inventory.Active, Unmanaged: node.isUnmanaged}
+}
+
+func (n *fakeNetwork) ReadEvents() (timeline events.Timeline, err error) {
+	n.runLocked(func() { timeline = slices.Clone(n.events) })
+	return timeline, nil
+}
+
+func (n *fakeNetwork) ReadStoredHead(_ context.Context, record inventory.Node) (head StoredHead, err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	node := n.nodes[slices.IndexFunc(n.nodes, func(node *fakeNode) bool { return node.name == record.Name })]

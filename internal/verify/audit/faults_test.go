@@ -6,20 +6,20 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
 // timedEvent is an event at offsetMs on a space-separated list of nodes.
 type timedEvent struct {
 	offsetMs int64
-	action   cluster.EventAction
+	action   events.Action
 	nodes    string
 }
 
-func (n *fakeNetwork) addEvents(events []timedEvent) {
-	for _, event := range events {
-		n.addEvent(event.offsetMs, cluster.Event{Action: event.action, Nodes: strings.Fields(event.nodes), Cut: 1})
+func (n *fakeNetwork) addEvents(timeline []timedEvent) {
+	for _, event := range timeline {
+		n.addEvent(event.offsetMs, events.Event{Action: event.action, Nodes: strings.Fields(event.nodes), Cut: 1})
 	}
 }
 
@@ -42,21 +42,21 @@ func TestLatencyLimit(t *testing.T) {
 		expected finding.Verdict
 	}{
 		"no fault":              {nil, finding.Fail},
-		"20% paused":            {[]timedEvent{{99_000, cluster.EventPause, "n4"}}, finding.Fail},
-		"20% cut off":           {[]timedEvent{{99_000, cluster.EventPartition, "n4"}}, finding.Fail},
-		"40% paused":            {[]timedEvent{{99_000, cluster.EventPause, "n3 n4"}}, finding.Unchecked},
-		"40% cut off":           {[]timedEvent{{99_000, cluster.EventPartition, "n3 n4"}}, finding.Unchecked},
-		"40% killed in flight":  {[]timedEvent{{101_900, cluster.EventKill, "n3 n4"}}, finding.Unchecked},
-		"40% killed after 2 s":  {[]timedEvent{{102_100, cluster.EventKill, "n3 n4"}}, finding.Fail},
-		"40% drained":           {[]timedEvent{{50_000, cluster.EventLeave, "n3 n4"}}, finding.Fail},
-		"healed 4 s before":     {[]timedEvent{{50_000, cluster.EventPartition, "n3 n4"}, {96_000, cluster.EventHeal, "n3 n4"}}, finding.Fail},
-		"evicted, just back":    {[]timedEvent{{10_000, cluster.EventPause, "n3 n4"}, {90_000, cluster.EventResume, "n3 n4"}}, finding.Fail},
-		"3 of 4 up if evicted":  {[]timedEvent{{10_000, cluster.EventPause, "n4"}, {90_000, cluster.EventResume, "n4"}, {95_000, cluster.EventKill, "n3"}}, finding.Unchecked},
-		"4 of 5 up, rejoined":   {[]timedEvent{{1000, cluster.EventPause, "n4"}, {65_000, cluster.EventResume, "n4"}, {99_000, cluster.EventKill, "n3"}}, finding.Fail},
-		"not evicted, back":     {[]timedEvent{{40_000, cluster.EventPause, "n3 n4"}, {90_000, cluster.EventResume, "n3 n4"}}, finding.Fail},
-		"still starting":        {[]timedEvent{{50_000, cluster.EventKill, all}, {90_000, cluster.EventStart, all}}, finding.Unchecked},
-		"started long before":   {[]timedEvent{{50_000, cluster.EventKill, all}, {60_000, cluster.EventStart, all}}, finding.Fail},
-		"died without an event": {[]timedEvent{{200_000, cluster.EventStart, all}}, finding.Unchecked},
+		"20% paused":            {[]timedEvent{{99_000, events.Pause, "n4"}}, finding.Fail},
+		"20% cut off":           {[]timedEvent{{99_000, events.Partition, "n4"}}, finding.Fail},
+		"40% paused":            {[]timedEvent{{99_000, events.Pause, "n3 n4"}}, finding.Unchecked},
+		"40% cut off":           {[]timedEvent{{99_000, events.Partition, "n3 n4"}}, finding.Unchecked},
+		"40% killed in flight":  {[]timedEvent{{101_900, events.Kill, "n3 n4"}}, finding.Unchecked},
+		"40% killed after 2 s":  {[]timedEvent{{102_100, events.Kill, "n3 n4"}}, finding.Fail},
+		"40% drained":           {[]timedEvent{{50_000, events.Leave, "n3 n4"}}, finding.Fail},
+		"healed 4 s before":     {[]timedEvent{{50_000, events.Partition, "n3 n4"}, {96_000, events.Heal, "n3 n4"}}, finding.Fail},
+		"evicted, just back":    {[]timedEvent{{10_000, events.Pause, "n3 n4"}, {90_000, events.Resume, "n3 n4"}}, finding.Fail},
+		"3 of 4 up if evicted":  {[]timedEvent{{10_000, events.Pause, "n4"}, {90_000, events.Resume, "n4"}, {95_000, events.Kill, "n3"}}, finding.Unchecked},
+		"4 of 5 up, rejoined":   {[]timedEvent{{1000, events.Pause, "n4"}, {65_000, events.Resume, "n4"}, {99_000, events.Kill, "n3"}}, finding.Fail},
+		"not evicted, back":     {[]timedEvent{{40_000, events.Pause, "n3 n4"}, {90_000, events.Resume, "n3 n4"}}, finding.Fail},
+		"still starting":        {[]timedEvent{{50_000, events.Kill, all}, {90_000, events.Start, all}}, finding.Unchecked},
+		"started long before":   {[]timedEvent{{50_000, events.Kill, all}, {60_000, events.Start, all}}, finding.Fail},
+		"died without an event": {[]timedEvent{{200_000, events.Start, all}}, finding.Unchecked},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetworkWithLateTransfer(t, 100_000)
@@ -95,7 +95,7 @@ func TestWipedNodeIsUpOnceItVotes(t *testing.T) {
 		// The audit polls the nodes now, so the start is 1 s in the past and the transfer 20 s in the future.
 		nowMs := time.Hour.Milliseconds()
 		n := newNetworkWithLateTransfer(t, nowMs+20_000)
-		n.addEvents([]timedEvent{{nowMs - 2000, cluster.EventWipe, "n3 n4"}, {nowMs - 1000, cluster.EventStart, "n3 n4"}})
+		n.addEvents([]timedEvent{{nowMs - 2000, events.Wipe, "n3 n4"}, {nowMs - 1000, events.Start, "n3 n4"}})
 		n.nodes[4].isVoting = isVoting
 		checkVerdict(t, n.runAudit(), latency, expected, "")
 	}
@@ -103,7 +103,7 @@ func TestWipedNodeIsUpOnceItVotes(t *testing.T) {
 
 func TestAnswerShowsThatRestartedNodeIsUp(t *testing.T) {
 	n := newHealthyNetwork(t)
-	n.addEvents([]timedEvent{{50_000, cluster.EventKill, "n0 n1"}, {90_000, cluster.EventStart, "n0"}})
+	n.addEvents([]timedEvent{{50_000, events.Kill, "n0 n1"}, {90_000, events.Start, "n0"}})
 	n.addRow(100_000, newTransfer(3, 0, 1, 0, ""), 0, results.KindFree).Status = results.Pending
 	checkIncomplete(t, n.runAudit(), latency, "1 transfers were late or pending while it is unknown")
 	n.addRow(91_000, n.nodes[0].blocks[0].Transfers[0], 1, results.KindRetry)
@@ -136,8 +136,8 @@ func TestPartition(t *testing.T) {
 		"minority accepts empty blocks": {cutNodes: "n3 n4", healedHeight: 34, expected: finding.Fail, text: "over 32 blocks above"},
 		"minority does not resume":      {cutNodes: "n3 n4", healedHeight: 1, staysStalled: true, expected: finding.Fail, text: "n4 is still at height 1"},
 		"majority carries on":           {cutNodes: "n2 n3 n4", healedHeight: 34, expected: finding.Unchecked},
-		"two of three after evictions":  {cutNodes: "n3 n4", earlier: []timedEvent{{10_000, cluster.EventKill, "n1 n2"}}, healedHeight: 34, expected: finding.Unchecked},
-		"two of five before evictions":  {cutNodes: "n3 n4", earlier: []timedEvent{{90_000, cluster.EventKill, "n1 n2"}}, healedHeight: 34, expected: finding.Fail},
+		"two of three after evictions":  {cutNodes: "n3 n4", earlier: []timedEvent{{10_000, events.Kill, "n1 n2"}}, healedHeight: 34, expected: finding.Unchecked},
+		"two of five before evictions":  {cutNodes: "n3 n4", earlier: []timedEvent{{90_000, events.Kill, "n1 n2"}}, healedHeight: 34, expected: finding.Fail},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newFakeNetwork(t, 5)
@@ -152,8 +152,8 @@ func TestPartition(t *testing.T) {
 			}
 			n.addEvents(test.earlier)
 			nodes := strings.Fields(test.cutNodes)
-			n.addEvent(100_000, cluster.Event{Action: cluster.EventPartition, Nodes: nodes, Cut: 1, Heights: map[string]uint64{"n0": 1, "n4": 1}})
-			n.addEvent(200_000, cluster.Event{Action: cluster.EventHeal, Nodes: nodes, Heights: map[string]uint64{"n4": test.healedHeight}})
+			n.addEvent(100_000, events.Event{Action: events.Partition, Nodes: nodes, Cut: 1, Heights: map[string]uint64{"n0": 1, "n4": 1}})
+			n.addEvent(200_000, events.Event{Action: events.Heal, Nodes: nodes, Heights: map[string]uint64{"n4": test.healedHeight}})
 			checkVerdict(t, n.runAudit(), partitioning, test.expected, test.text)
 		})
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -65,7 +65,7 @@ func TestFollowChecksFirstReadAfterStart(t *testing.T) {
 				})
 				n.waitForRead(n.nodes[0])
 				n.runLocked(func() {
-					n.addEvent(time.Now().UnixMilli()-n.baseUnixMs, cluster.Event{Action: cluster.EventStart, Nodes: []string{"n4"}})
+					n.addEvent(time.Now().UnixMilli()-n.baseUnixMs, events.Event{Action: events.Start, Nodes: []string{"n4"}})
 					if restarted.isDown = false; catchesUp {
 						restarted.blocks = n.nodes[0].blocks
 					}

@@ -6,7 +6,7 @@ import (
 	"sort"
 	"time"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -26,11 +26,11 @@ type freshnessCheck struct {
 	startsByNode map[string][]*nodeStart
 }
 
-func newFreshnessCheck(events []cluster.Event, findings *findings) *freshnessCheck {
+func newFreshnessCheck(timeline events.Timeline, findings *findings) *freshnessCheck {
 	check := &freshnessCheck{findings: findings, startsByNode: map[string][]*nodeStart{}}
-	events = slices.DeleteFunc(slices.Clone(events), func(event cluster.Event) bool { return event.Action != cluster.EventStart })
-	slices.SortStableFunc(events, func(x, y cluster.Event) int { return cmp.Compare(x.BeginUnixMs, y.BeginUnixMs) })
-	for _, event := range events {
+	timeline = slices.DeleteFunc(slices.Clone(timeline), func(event events.Event) bool { return event.Action != events.Start || event.Checkpoint })
+	slices.SortStableFunc(timeline, func(x, y events.Event) int { return cmp.Compare(x.BeginUnixMs, y.BeginUnixMs) })
+	for _, event := range timeline {
 		start := &nodeStart{unixMs: event.BeginUnixMs}
 		check.starts = append(check.starts, start)
 		for _, name := range event.Nodes {

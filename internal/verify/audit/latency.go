@@ -63,9 +63,9 @@ func (c *latencyCheck) checkAnswer(answer answer) {
 	}
 	wait := c.getWait(answer)
 	switch limit := (interval{wait.beginUnixMs, wait.beginUnixMs + latencyLimit.Milliseconds()}); {
-	case !c.availability.possible.coversInterval(limit) && c.availability.certain.exceedsBacklogTime(wait):
+	case c.availability.explainsDelay(limit) && c.availability.certain.exceedsBacklogTime(wait):
 		c.overdue.addAnswer(answer)
-	case !c.availability.possible.coversInterval(limit):
+	case c.availability.explainsDelay(limit):
 		c.coverage.ExemptCount++
 	case !c.availability.certain.coversInterval(limit):
 		c.uncertain.addAnswer(answer)

@@ -3,7 +3,6 @@ package audit
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,16 +11,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
 const (
 	requestTimeout        = 3 * time.Second
 	maxConcurrentRequests = 256
+	idleConnectionCount   = 2
 )
-
-var errOtherNode = errors.New("another node has its address")
 
 // observation is a height that a node stated in an answer, timed on the audit's own clock. Its
 // fields are exported for encoding/gob.
@@ -52,7 +50,7 @@ type nodeView struct {
 
 // auditedNode is one node of the network. Only one goroutine at a time polls it.
 type auditedNode struct {
-	cluster.Node
+	inventory.Node
 	api *client.Client
 
 	mutex sync.Mutex
@@ -87,6 +85,19 @@ func (n *auditedNode) updateView(change func(*nodeView)) {
 // isAnswering reports whether the last request for a status succeeded.
 func (v nodeView) isAnswering() bool { return v.statusUnixMs != 0 && v.statusError == nil }
 
+// findUnmanagedNodes lists the nodes that were started by hand or by another operator. It asks
+// every host and node, so it runs only at the beginning and at the end of following.
+func (a *auditor) findUnmanagedNodes(ctx context.Context) error {
+	current, err := a.network.GetInventory(ctx)
+	a.unmanagedNodes = nil
+	for _, status := range current.Nodes {
+		if status.Unmanaged {
+			a.unmanagedNodes = append(a.unmanagedNodes, status.Node)
+		}
+	}
+	return err
+}
+
 // refreshNodes re-reads the network's directory, and returns its nodes. It forgets those that were
 // drained or deleted, whose addresses other processes may take.
 func (a *auditor) refreshNodes() ([]*auditedNode, error) {
@@ -99,8 +110,8 @@ func (a *auditor) refreshNodes() ([]*auditedNode, error) {
 		departed[node.Name] = node
 	}
 	var nodes []*auditedNode
-	for _, record := range records {
-		if record.State == cluster.Drained {
+	for _, record := range slices.Concat(records, a.unmanagedNodes) {
+		if record.State == inventory.Drained {
 			continue
 		}
 		node := departed[record.Name]
@@ -144,12 +155,9 @@ func (a *auditor) pollStatus(ctx context.Context, node *auditedNode) {
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	sent := time.Now().UnixMilli()
-	status, err := node.api.GetStatus(requestContext)
+	status, err := inventory.Probe(requestContext, node.api, node.Name, a.genesis.Hash)
 	if ctx.Err() != nil {
 		return
-	}
-	if err == nil && (status.Name != node.Name || status.GenesisHash != a.genesis.Hash.String()) {
-		err = fmt.Errorf("%w: %s answers as node %q of network %.16s", errOtherNode, node.APIURL, status.Name, status.GenesisHash)
 	}
 	now, previous := time.Now().UnixMilli(), node.getView()
 	if err != nil {
@@ -172,7 +180,7 @@ func (a *auditor) pollStatus(ctx context.Context, node *auditedNode) {
 // pollAccount reads one account without a minimum height, as any client may, and reports whether
 // the node served the read. It checks that the node's reads never go back in height.
 func (a *auditor) pollAccount(ctx context.Context, node *auditedNode) bool {
-	if errors.Is(node.getView().statusError, errOtherNode) {
+	if errors.Is(node.getView().statusError, inventory.ErrOtherNode) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)

@@ -8,7 +8,7 @@ import (
 	"syscall"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 )
 
 const (
@@ -36,38 +36,38 @@ func recordProcess(processes []observedProcess, status client.Status, sentUnixMs
 
 // listOutages returns the outages that the audit observed or that nodes reported, and infers those
 // of nodes that died without an event.
-func (a *auditor) listOutages(events []cluster.Event) ([]outage, error) {
+func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 	views := map[string]nodeView{}
 	for _, node := range a.listNodes() {
 		views[node.Name] = node.getView()
 	}
 	var outages []outage
 	startUnixMs := map[string]int64{} // holds the nodes that run according to the events
-	endRun := func(name string, end cluster.Event) {
+	endRun := func(name string, end events.Event) {
 		if since, isRunning := startUnixMs[name]; isRunning {
 			outages = append(outages, listUnrecordedOutages(name, views[name].processes, since, end)...)
 		}
 		delete(startUnixMs, name)
 	}
-	for _, event := range events {
+	for _, event := range timeline {
 		for _, name := range event.Nodes {
 			switch event.Action {
-			case cluster.EventStart:
+			case events.Start:
 				endRun(name, event)
 				startUnixMs[name] = event.EndUnixMs
-			case cluster.EventStop, cluster.EventKill, cluster.EventWipe, cluster.EventLeave:
+			case events.Stop, events.Kill, events.Wipe, events.Leave:
 				endRun(name, event)
 			}
 		}
 	}
-	downNodes := listDownNodes(events)
+	states := timeline.GetLastStates()
 	for name, view := range views {
-		if since, isRunning := startUnixMs[name]; isRunning && !view.isAnswering() && !downNodes[name] {
+		if since, isRunning := startUnixMs[name]; isRunning && !view.isAnswering() && states[name].IsExpectedToAnswer() {
 			// A process that refuses connections is dead. One that only misses a request may be running.
 			isKnown := view.statusUnixMs >= since && errors.Is(view.statusError, syscall.ECONNREFUSED)
 			outages = append(outages, outage{name, max(since, view.statusUnixMs), math.MaxInt64, !isKnown})
 		}
-		endRun(name, cluster.Event{BeginUnixMs: math.MaxInt64, EndUnixMs: math.MaxInt64})
+		endRun(name, events.Event{BeginUnixMs: math.MaxInt64, EndUnixMs: math.MaxInt64})
 	}
 	err := a.outages.scanValues(func(observed outage) { outages = append(outages, observed) })
 	return outages, err
@@ -76,7 +76,7 @@ func (a *auditor) listOutages(events []cluster.Event) ([]outage, error) {
 // listUnrecordedOutages returns an outage for each process of the node that died without an event,
 // between a recorded start and the event end. The outage begins at the process's last status. If
 // the audit saw none, it is assumed to begin at the start.
-func listUnrecordedOutages(name string, processes []observedProcess, startUnixMs int64, end cluster.Event) (outages []outage) {
+func listUnrecordedOutages(name string, processes []observedProcess, startUnixMs int64, end events.Event) (outages []outage) {
 	aliveUnixMs, isSeenAlive := startUnixMs, false
 	for index, process := range processes {
 		if process.aliveUnixMs < startUnixMs || process.aliveUnixMs > end.EndUnixMs || process.startedUnixMs >= end.BeginUnixMs {
@@ -92,7 +92,7 @@ func listUnrecordedOutages(name string, processes []observedProcess, startUnixMs
 		}
 		aliveUnixMs, isSeenAlive = max(aliveUnixMs, process.aliveUnixMs), true
 	}
-	if end.Action == cluster.EventStart {
+	if end.Action == events.Start {
 		outages = append(outages, outage{name, aliveUnixMs, max(aliveUnixMs, end.EndUnixMs), !isSeenAlive})
 	}
 	return outages

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -30,13 +30,13 @@ type partitionCheck struct {
 	stalls   []*stallEvidence
 }
 
-func newPartitionCheck(events []cluster.Event, stalls []*stall, depth uint64, findings *findings) *partitionCheck {
+func newPartitionCheck(timeline events.Timeline, stalls []*stall, depth uint64, findings *findings) *partitionCheck {
 	check := &partitionCheck{findings: findings, depth: depth}
 	for _, stall := range stalls {
 		check.stalls = append(check.stalls, &stallEvidence{stall: stall})
 	}
-	for _, event := range events {
-		if event.Action == cluster.EventHeal {
+	for _, event := range timeline {
+		if event.Action == events.Heal {
 			for name, height := range event.Heights {
 				check.recordHeight(name, event.BeginUnixMs, height)
 			}

@@ -3,7 +3,7 @@ package audit
 import (
 	"slices"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 )
 
 // A started node whose first read nobody saw counts as down for minStartTimeMs, and as up after maxStartTimeMs.
@@ -25,20 +25,20 @@ type processStart struct {
 // startHistory holds each node's starts, in order of time.
 type startHistory map[string][]*processStart
 
-func newStartHistory(events []cluster.Event, followUnixMs int64) startHistory {
+func newStartHistory(timeline events.Timeline, followUnixMs int64) startHistory {
 	starts, hasKey := startHistory{}, map[string]bool{}
-	for _, event := range events {
+	for _, event := range timeline {
 		for _, name := range event.Nodes {
 			switch event.Action {
-			case cluster.EventStart:
+			case events.Start:
 				starts[name] = append(starts[name], &processStart{
 					interval: interval{event.BeginUnixMs, event.EndUnixMs}, readyUnixMs: event.EndUnixMs + maxStartTimeMs,
 					isTimed: followUnixMs != 0 && followUnixMs <= event.BeginUnixMs, hasKey: hasKey[name],
 				})
 				hasKey[name] = true
-			case cluster.EventCreate, cluster.EventWipe:
-				hasKey[name] = event.Action == cluster.EventCreate
-			case cluster.EventReady:
+			case events.Create, events.Wipe:
+				hasKey[name] = event.Action == events.Create
+			case events.Ready:
 				if start := starts.findStart(name, event.EndUnixMs+1); start != nil {
 					start.isTimed = true
 				}
@@ -75,8 +75,8 @@ func (h startHistory) recordProcess(node string, process observedProcess) {
 
 // listImpliedReadyEvents returns events for the earliest and the latest time at which each started
 // node began to serve. Not every command waits for that.
-func (a *auditor) listImpliedReadyEvents(events []cluster.Event, log *answerLog) (earliest, latest []cluster.Event, err error) {
-	starts := newStartHistory(events, a.followUnixMs)
+func (a *auditor) listImpliedReadyEvents(timeline events.Timeline, log *answerLog) (earliest, latest events.Timeline, err error) {
+	starts := newStartHistory(timeline, a.followUnixMs)
 	for _, node := range a.listNodes() {
 		for _, process := range node.getView().processes {
 			starts.recordProcess(node.Name, process)
@@ -96,9 +96,9 @@ func (a *auditor) listImpliedReadyEvents(events []cluster.Event, log *answerLog)
 	}
 	for name, nodeStarts := range starts {
 		for index, start := range nodeStarts {
-			appendEvent := func(implied *[]cluster.Event, unixMs int64) {
+			appendEvent := func(implied *events.Timeline, unixMs int64) {
 				if index+1 == len(nodeStarts) || unixMs < nodeStarts[index+1].beginUnixMs {
-					*implied = append(*implied, cluster.Event{Action: eventImpliedReady, Nodes: []string{name}, BeginUnixMs: unixMs})
+					*implied = append(*implied, events.Event{Action: events.ImpliedReady, Nodes: []string{name}, BeginUnixMs: unixMs})
 				}
 			}
 			if appendEvent(&latest, start.readyUnixMs); start.isTimed {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 )
 
 const (
@@ -44,16 +44,16 @@ type rosterBounds struct {
 }
 
 // findQuorumSides returns the sides that may have more than theta of the roster.
-func (b *rosterBounds) findQuorumSides(current phase) map[string]bool {
+func (b *rosterBounds) findQuorumSides(current events.Phase) map[string]bool {
 	certainCount, voterCounts, uncertainVoterCounts := 0, map[string]int{}, map[string]int{}
-	for name, node := range current.nodes {
-		isCertain := node.member && !node.draining && b.evictedUntil[name] <= current.beginUnixMs
+	for name, node := range current.Nodes {
+		isCertain := node.Member && !node.Draining && b.evictedUntil[name] <= current.BeginUnixMs
 		if isCertain {
 			certainCount++
 		}
-		if node.running && !node.paused && (node.member || b.mayHaveJoined[name]) {
-			if voterCounts[node.side]++; !isCertain {
-				uncertainVoterCounts[node.side]++
+		if node.Running && !node.Paused && (node.Member || b.mayHaveJoined[name]) {
+			if voterCounts[node.Side]++; !isCertain {
+				uncertainVoterCounts[node.Side]++
 			}
 		}
 	}
@@ -67,28 +67,28 @@ func (b *rosterBounds) findQuorumSides(current phase) map[string]bool {
 }
 
 // applyPhase records the joins and evictions that the sides with a quorum may have made in a phase.
-func (b *rosterBounds) applyPhase(current phase, quorumSides map[string]bool) {
-	for name, node := range current.nodes {
-		isPresent := node.running && !node.paused && quorumSides[node.side]
+func (b *rosterBounds) applyPhase(current events.Phase, quorumSides map[string]bool) {
+	for name, node := range current.Nodes {
+		isPresent := node.Running && !node.Paused && quorumSides[node.Side]
 		since, wasAbsent := b.absentSince[name]
-		if !isPresent && !wasAbsent && (node.member || node.running) && len(b.mayHaveJoined) > 0 {
-			since, wasAbsent, b.absentSince[name] = current.beginUnixMs, true, current.beginUnixMs
+		if !isPresent && !wasAbsent && (node.Member || node.Running) && len(b.mayHaveJoined) > 0 {
+			since, wasAbsent, b.absentSince[name] = current.BeginUnixMs, true, current.BeginUnixMs
 		}
-		absentUntil := current.endUnixMs
+		absentUntil := current.EndUnixMs
 		if isPresent {
-			absentUntil, b.mayHaveJoined[name] = current.beginUnixMs, true
+			absentUntil, b.mayHaveJoined[name] = current.BeginUnixMs, true
 			delete(b.absentSince, name)
 		}
 		if wasAbsent && len(quorumSides) > 0 && absentUntil-since >= int64(b.parameters.EvictionTimeoutMs)-cutDelayMs {
 			b.evictedUntil[name] = max(absentUntil, absentUntil+rejoinTimeMs) // The sum overflows in the last phase.
-			if !isPresent {
-				b.recordEviction(name, interval{max(current.beginUnixMs, since+int64(b.parameters.EvictionTimeoutMs)), current.endUnixMs})
+			if !isPresent && node.Member {
+				b.recordEviction(name, interval{max(current.BeginUnixMs, since+int64(b.parameters.EvictionTimeoutMs)), current.EndUnixMs})
 			}
-		} else if len(quorumSides) == 0 && b.evictedUntil[name] > current.beginUnixMs {
-			b.evictedUntil[name] = max(current.endUnixMs, current.endUnixMs+rejoinTimeMs)
+		} else if len(quorumSides) == 0 && b.evictedUntil[name] > current.BeginUnixMs {
+			b.evictedUntil[name] = max(current.EndUnixMs, current.EndUnixMs+rejoinTimeMs)
 		}
-		if isPresent && wasAbsent && b.evictedUntil[name] > current.beginUnixMs {
-			b.rejoins = append(b.rejoins, outage{Node: name, BeginUnixMs: current.beginUnixMs, EndUnixMs: b.evictedUntil[name]})
+		if isPresent && wasAbsent && b.evictedUntil[name] > current.BeginUnixMs {
+			b.rejoins = append(b.rejoins, outage{Node: name, BeginUnixMs: current.BeginUnixMs, EndUnixMs: b.evictedUntil[name]})
 		}
 	}
 }
@@ -105,24 +105,24 @@ func (b *rosterBounds) recordEviction(name string, span interval) {
 
 // listStalls returns every stall that the events imply, in order of beginning, and what they imply
 // about the roster.
-func listStalls(events []cluster.Event, parameters chain.Parameters) (stalls []*stall, bounds *rosterBounds) {
+func listStalls(timeline events.Timeline, parameters chain.Parameters) (stalls []*stall, bounds *rosterBounds) {
 	bounds = &rosterBounds{
 		parameters: parameters, mayHaveJoined: map[string]bool{}, absentSince: map[string]int64{},
 		evictedUntil: map[string]int64{}, lastEvictionIndexes: map[string]int{},
 	}
 	openStalls := map[string]*stall{}
-	scanPhases(events, shortestFaults, func(current phase) {
+	timeline.ScanPhases(events.ShortestFaults, func(current events.Phase) {
 		quorumSides := bounds.findQuorumSides(current)
 		bounds.applyPhase(current, quorumSides)
 		stalledSides := map[string]map[string]bool{}
-		for name, node := range current.nodes {
-			if quorumSides[node.side] {
+		for name, node := range current.Nodes {
+			if quorumSides[node.Side] {
 				continue
 			}
-			if stalledSides[node.side] == nil {
-				stalledSides[node.side] = map[string]bool{}
+			if stalledSides[node.Side] == nil {
+				stalledSides[node.Side] = map[string]bool{}
 			}
-			stalledSides[node.side][name] = true
+			stalledSides[node.Side][name] = true
 		}
 		maps.DeleteFunc(openStalls, func(side string, open *stall) bool { return !maps.Equal(open.nodes, stalledSides[side]) })
 		for _, side := range slices.Sorted(maps.Keys(stalledSides)) {
@@ -130,22 +130,22 @@ func listStalls(events []cluster.Event, parameters chain.Parameters) (stalls []*
 				openStalls[side] = newStall(current, stalledSides[side])
 				stalls = append(stalls, openStalls[side])
 			}
-			openStalls[side].endUnixMs = current.endUnixMs
+			openStalls[side].endUnixMs = current.EndUnixMs
 		}
 	})
 	return slices.DeleteFunc(stalls, func(s *stall) bool { return s.endUnixMs < s.beginUnixMs }), bounds
 }
 
-func newStall(first phase, nodes map[string]bool) *stall {
-	created := &stall{interval: interval{beginUnixMs: first.beginUnixMs + cutDelayMs}, nodes: nodes}
-	if first.cause.Action != cluster.EventPartition {
+func newStall(first events.Phase, nodes map[string]bool) *stall {
+	created := &stall{interval: interval{beginUnixMs: first.BeginUnixMs + cutDelayMs}, nodes: nodes}
+	if first.Cause.Action != events.Partition {
 		return created
 	}
 	for name := range nodes {
-		created.isPartition = created.isPartition || first.nodes[name].running && !first.nodes[name].paused
+		created.isPartition = created.isPartition || first.Nodes[name].Running && !first.Nodes[name].Paused
 	}
-	if len(first.cause.Heights) > 0 {
-		created.cutHeight, created.hasCutHeight = slices.Max(slices.Collect(maps.Values(first.cause.Heights))), true
+	if len(first.Cause.Heights) > 0 {
+		created.cutHeight, created.hasCutHeight = slices.Max(slices.Collect(maps.Values(first.Cause.Heights))), true
 	}
 	return created
 }

@@ -6,7 +6,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // StoredHead is the highest accepted block in a data directory. Height is 0 if there is none.
@@ -30,7 +32,9 @@ var ReadHeadTask = host.Task[string, StoredHead]{
 // clusterNetwork is the network of a real directory.
 type clusterNetwork struct{ *cluster.Network }
 
-func (n clusterNetwork) ReadStoredHead(ctx context.Context, node cluster.Node) (StoredHead, error) {
+func (n clusterNetwork) ReadEvents() (events.Timeline, error) { return n.GetEventLog().ReadAll() }
+
+func (n clusterNetwork) ReadStoredHead(ctx context.Context, node inventory.Node) (StoredHead, error) {
 	target, err := n.ConnectHost(node.Host)
 	if err != nil {
 		return StoredHead{}, err
