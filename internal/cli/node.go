@@ -105,6 +105,7 @@ func (f *nodeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.GenesisDirectory, "genesis-directory", "", "`directory` of the genesis files, which are downloaded if missing")
 	flags.Func("genesis-hash", "the network's genesis `hash`", func(text string) error { return config.GenesisHash.UnmarshalText([]byte(text)) })
 	flags.StringVar(&config.CredentialFile, "credential-file", "", "`file` with the network's credential")
+	flags.StringVar(&config.MarkDirectory, "mark-directory", "", "`directory` outside the data directory, whose marks expose a restored disk (default: marks/NAME in the genesis directory)")
 	flags.StringVar(&config.ControlFile, "control-file", "", "JSON `file` with drain, archive and partition_side, read again on SIGHUP")
 	flags.StringVar(&config.SnapshotFile, "snapshot-file", "", "`file` from 'snownet snapshot save', for a new node to start from")
 	flags.StringVar(&config.LogFile, "log-file", "", "`file` for the rotated log (default: standard error)")

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/engine"
@@ -157,27 +159,35 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 	if err == nil {
 		return use, nil
 	}
+	// doubt is why a use that the search did not find may still be stored somewhere.
+	var doubt error
 	if searchedFrom = max(searchedFrom, d.findFirstStoredHeight(height)); !errors.Is(err, store.ErrNotStored) {
-		searchedFrom = height + 1
+		searchedFrom, doubt = height+1, err
 	}
 	if searchedFrom > 1 {
 		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 		defer cancel()
 		report, err := d.syncClient.FindNonceUse(ctx, d.GetHead().Epoch, key)
-		switch {
-		case err != nil:
-			return chain.NonceUse{}, fmt.Errorf("%w: %w", api.ErrUnavailable, err)
-		case report.Use != nil:
+		if report.Use != nil {
 			return *report.Use, nil
-		case report.CompleteHeight+1 >= searchedFrom:
+		}
+		if doubt = cmp.Or(doubt, err, d.checkBackfillIsDone()); report.CompleteHeight+1 >= searchedFrom {
 			searchedFrom = 1
 		}
 	}
 	// An expired nonce may have been used before, so only a search of the whole chain shows that it was not.
 	if nonceState == ledger.NonceExpired && searchedFrom == 1 {
-		return chain.NonceUse{Outcome: chain.NonceExpired}, nil
+		return chain.NonceUse{Height: height, Outcome: chain.NonceExpired}, nil
 	}
-	return chain.NonceUse{}, api.ErrPruned
+	return chain.NonceUse{}, convertAbsence(doubt)
+}
+
+// convertAbsence returns the API's error for history that was not found: ErrPruned only without a doubt.
+func convertAbsence(doubt error) error {
+	if doubt == nil {
+		return api.ErrPruned
+	}
+	return fmt.Errorf("%w: it lacks that history, and %w", api.ErrUnavailable, doubt)
 }
 
 // findFirstStoredHeight returns the start of the history's range that contains height, or height+1.
@@ -193,23 +203,41 @@ func (n *Node) findFirstStoredHeight(height uint64) uint64 {
 // ReadBlock implements api.Backend.
 func (n *Node) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 	block, err := n.storage.History.ReadBlock(height)
-	return block, convertReadError(err)
+	err = n.retryAtPeers(err, func(ctx context.Context, peers *statesync.RemoteHistory, epoch uint32) (err error) {
+		block, err = peers.ReadBlock(ctx, epoch, height)
+		return err
+	})
+	return block, err
 }
 
 // ReadHeader implements api.Backend.
 func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 	header, id, err := n.storage.History.ReadHeader(height)
-	return header, id, convertReadError(err)
+	err = n.retryAtPeers(err, func(ctx context.Context, peers *statesync.RemoteHistory, epoch uint32) (err error) {
+		header, id, err = peers.ReadHeader(ctx, epoch, height)
+		return err
+	})
+	return header, id, err
 }
 
-func convertReadError(err error) error {
-	if errors.Is(err, store.ErrNotStored) {
-		return api.ErrPruned
+// retryAtPeers calls read if localError says that the local history lacks a block or holds it damaged.
+func (n *Node) retryAtPeers(localError error, read func(context.Context, *statesync.RemoteHistory, uint32) error) error {
+	damage, isDamaged := errors.AsType[*store.DamageError](localError)
+	if !isDamaged && !errors.Is(localError, store.ErrNotStored) {
+		return localError
 	}
-	if _, isDamaged := errors.AsType[*store.DamageError](err); isDamaged {
-		return fmt.Errorf("%w: %w", api.ErrUnavailable, err)
+	s := n.currentSession.Load()
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	defer cancel()
+	switch err := read(ctx, s.remoteHistory, n.health.getReport().head.Epoch); {
+	case err == nil:
+		return nil
+	case !errors.Is(err, statesync.ErrGone):
+		return convertAbsence(err)
+	case isDamaged: // The salvage may still recover the block.
+		return convertAbsence(damage)
 	}
-	return err
+	return convertAbsence(s.checkBackfillIsDone())
 }
 
 // ListEndpoints implements api.Backend.

@@ -68,7 +68,7 @@ func BenchmarkRestart(b *testing.B) {
 		storage, err := store.Open(directory, store.Options{})
 		endStep("open", err)
 		endStep("accounts", genesis.VerifyAccounts(accounts))
-		d, err := newDriver(&session{Node: &Node{storage: storage, genesis: genesis, accounts: accounts}, self: self})
+		d, err := newDriver(b.Context(), &session{Node: &Node{storage: storage, genesis: genesis, accounts: accounts}, self: self})
 		endStep("snapshot", err)
 		endStep("replay", d.restoreLog(b.Context()))
 		require.Equal(b, 2*genesis.Parameters.SnapshotInterval-1, d.GetHead().Height)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/store/vfs"
 )
@@ -116,4 +117,93 @@ func TestOldDiskRejoinsWithNewKey(t *testing.T) {
 
 	node.config.DataDirectory = backup
 	expectRejoinWithNewKey(t, node, oldID, accepted)
+}
+
+func TestRestoredDisksFormNoQuorumWithNodesThatWereDown(t *testing.T) {
+	network := startTestNetwork(t, 4)
+	wasDown, restored, intact := network.nodes[0], network.nodes[1:3], network.nodes[3]
+	network.stopNodes(network.nodes...)
+	for _, node := range restored {
+		require.NoError(t, os.CopyFS(node.config.DataDirectory+".backup", os.DirFS(node.config.DataDirectory)))
+	}
+	network.startNodes(network.nodes[1:]...)
+	intact.expectResult(firstPayment, client.StatusAccepted, 0)
+	network.stopNodes(network.nodes...)
+
+	wasDown.start()
+	for _, node := range restored {
+		node.config.DataDirectory += ".backup"
+		node.start()
+		status := node.waitForStatus("it has read its roster", func(status client.Status) bool { return status.RosterSize > 0 })
+		require.False(t, status.Member)
+		require.True(t, hasWarning(status, "`snownet recover` if too few are left"), "warnings %q", status.Warnings)
+	}
+	wasDown.waitForStatus("it reports the stall", func(status client.Status) bool { return status.Health == client.HealthStalled })
+	result, _ := wasDown.api.Submit(t.Context(), network.signPayment(rivalPayment), time.Second)
+	require.False(t, result.IsFinal(), "got %+v", result)
+}
+
+func TestNodeStopsOnceItsDataDirectoryIsDeleted(t *testing.T) {
+	node := startTestNetwork(t, 1).nodes[0]
+	require.NoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, "log")))
+	result, _ := node.api.Submit(t.Context(), node.network.signPayment(firstPayment), time.Second)
+	require.False(t, result.IsFinal(), "got %+v", result)
+	require.ErrorIs(t, node.waitForExit(), store.ErrFileRemoved)
+}
+
+// damageFirstBlock flips a bit of block 1 under the running node.
+func (n *testNode) damageFirstBlock() {
+	t := n.network.t
+	file, err := os.OpenFile(filepath.Join(n.config.DataDirectory, "history", "0000000000000001.ascending.open"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	var value [1]byte
+	_, err = file.ReadAt(value[:], 50)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{value[0] ^ 1}, 50)
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+func TestDamagedBlockIsRepairedFromAPeer(t *testing.T) {
+	network, _ := startGrownNetwork(t, 3)
+	node := network.nodes[0]
+	node.damageFirstBlock()
+	_, err := node.api.GetBlock(t.Context(), 1)
+	require.NoError(t, err)
+	node.waitForStatus("the repair", func(status client.Status) bool {
+		return hasWarning(status, "is damaged") && status.HistoryFromHeight == 1
+	})
+	_, err = node.node.storage.History.ReadBlock(1)
+	require.NoError(t, err)
+}
+
+func TestArchiveReportsABlockThatNoPeerHolds(t *testing.T) {
+	network, _ := startGrownNetwork(t, 1)
+	node := network.nodes[0]
+	node.setControl(nodeconfig.Control{Archive: true})
+	node.damageFirstBlock()
+	_, err := node.api.GetBlock(t.Context(), 1)
+	require.True(t, client.HasCode(err, client.CodeUnavailable), "got %v", err)
+	status := node.waitForStatus("it reports the loss", func(status client.Status) bool { return hasWarning(status, "history is lost") })
+	require.Equal(t, []client.HeightRange{{First: 1, Last: 1}}, status.LostRanges)
+	require.Equal(t, uint64(2), status.HistoryRanges[0].First)
+	_, err = node.api.GetBlock(t.Context(), 1)
+	require.True(t, client.HasCode(err, client.CodePruned), "got %v", err)
+}
+
+func TestSnapshotsOfAnotherReleaseAreReplacedUnderTheSameKey(t *testing.T) {
+	network, accepted := startGrownNetwork(t, 1)
+	node := network.nodes[0]
+	oldID := node.node.GetStatus().ValidatorID
+	network.stopNodes(node)
+	require.NoError(t, store.Use(node.config.DataDirectory, store.Options{}, func(opened *store.Store) (err error) {
+		data := []byte("another encoding")
+		for _, manifest := range opened.Snapshots.List() {
+			err = errors.Join(err, opened.SaveSnapshot(store.NewManifest(manifest.Height, manifest.BlockID, data), data))
+		}
+		return err
+	}))
+	network.startNodes(node)
+	require.Equal(t, oldID, node.node.GetStatus().ValidatorID)
+	node.expectResult(rivalPayment, client.StatusRejected, accepted.Height)
+	node.expectResult(laterPayment, client.StatusAccepted, 0)
 }

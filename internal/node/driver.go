@@ -49,7 +49,7 @@ type driver struct {
 }
 
 // newDriver loads the newest stored snapshot, or the genesis state.
-func newDriver(s *session) (*driver, error) {
+func newDriver(ctx context.Context, s *session) (*driver, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	config := engine.Config{Genesis: s.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed))}
@@ -58,21 +58,13 @@ func newDriver(s *session) (*driver, error) {
 		logQueue: newWorkQueue[logBatch](), verifyQueue: newWorkQueue[*chain.Block](),
 		publishQueue: newWorkQueue[publication](), snapshotQueue: newWorkQueue[*execution.State](),
 	}
-	if manifests := s.storage.Snapshots.List(); len(manifests) == 0 {
-		d.engine = engine.New(config, execution.NewState(s.genesis, s.accounts))
-	} else {
-		data, err := s.storage.Snapshots.Read(manifests[0].Height)
-		if err != nil {
-			return nil, err
-		}
-		state, err := execution.DecodeState(s.genesis, data)
-		if err != nil {
-			return nil, fmt.Errorf("snapshot at height %d in %s: %w", manifests[0].Height, s.config.DataDirectory, err)
-		}
-		d.engine = engine.New(config, state)
-		if s.genesis.Parameters.IsSnapshotHeight(state.Height) {
-			d.confirmSnapshot(state.Height, state.ComputeCommitments())
-		}
+	state, err := s.loadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	d.engine = engine.New(config, state)
+	if s.genesis.Parameters.IsSnapshotHeight(state.Height) {
+		d.confirmSnapshot(state.Height, state.ComputeCommitments())
 	}
 	return d, nil
 }
@@ -85,11 +77,13 @@ func (d *driver) restoreLog(ctx context.Context) error {
 			return err
 		}
 		d.queueSnapshots(output.Snapshots)
+		d.archives.ApplyBlocks(output.Executed, d.engine.GetState().Roster)
 		return errors.Join(d.appendHistory(ctx, output.Executed), ctx.Err())
 	})
 	if err != nil {
 		return fmt.Errorf("replay the log in %s: %w", d.config.DataDirectory, err)
 	}
+	d.archives.ApplyBlocks(nil, d.engine.GetState().Roster)
 	d.published.advance(newChainHead(d.engine.GetState()))
 	return nil
 }

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
@@ -32,6 +34,9 @@ const (
 	maxDamageWarnings = 4
 )
 
+// forkAdvice follows the report of a fork. Either side may be the right one, so it advises no deletion.
+const forkAdvice = "keep this node's data directory, which may hold the only copy of acknowledged blocks; `snownet audit` compares the nodes' chains"
+
 // healthReport is the one verdict behind /v1/status, /readyz and the metrics.
 type healthReport struct {
 	health      engine.Health
@@ -49,9 +54,10 @@ type healthState struct {
 	report healthReport
 	// forkReason is set, until the process ends, once peers turn out to follow another chain, or the
 	// history to hold another release's outcomes.
-	forkReason string
-	usage      *store.Usage
-	damages    []string
+	forkReason     string
+	oldDiskWarning string
+	usage          *store.Usage
+	damages        []string
 }
 
 func (h *healthState) getReport() healthReport {
@@ -73,6 +79,9 @@ func (n *Node) updateHealth(change func(*healthReport)) {
 	change(report)
 	if n.health.forkReason != "" {
 		report.health, report.reason, report.servesReads = engine.Diverged, n.health.forkReason, false
+	}
+	if report.engine.Member {
+		n.health.oldDiskWarning = ""
 	}
 	if report.servesReads {
 		n.firstServedAtUnixMs.CompareAndSwap(0, time.Now().UnixMilli())
@@ -143,37 +152,47 @@ func (n *Node) describeDiskFault() string {
 
 func (n *Node) reportFork(cause error) {
 	n.updateHealth(func(*healthReport) {
-		n.health.forkReason = fmt.Sprintf("%v; %s", cause, n.formatResyncAdvice())
+		n.health.forkReason = fmt.Sprintf("%v; %s", cause, forkAdvice)
 	})
 }
 
-func (n *Node) formatResyncAdvice() string {
-	return fmt.Sprintf("`snownet restart --resync %s` discards this node's chain", n.config.Name)
+// reportOldDisk records why the node has a new key. The status shows it until that key is a member.
+func (n *Node) reportOldDisk(retiredID chain.ValidatorID, evidence string) {
+	n.logger.Warn("the disk may lack votes of this validator; continuing with a new key", "old_validator_id", retiredID, "evidence", evidence)
+	n.health.mutex.Lock()
+	defer n.health.mutex.Unlock()
+	n.health.oldDiskWarning = fmt.Sprintf("the disk is older than the node's last votes (%s), so the node has a new key and keeps its data; "+
+		"it votes again once a quorum of the other validators admits it, or after `snownet recover` if too few are left", evidence)
 }
 
 func (n *Node) reportDamage(damage *store.DamageError) {
-	n.logger.Error("moved a damaged file to quarantine; peers will replace its contents", "path", damage.Path, "offset", damage.Offset, "reason", damage.Reason)
+	n.logger.Error("moved a damaged file to quarantine; peers will replace what was damaged", "path", damage.Path, "offset", damage.Offset, "reason", damage.Reason)
 	n.metrics.damagedFiles.Inc()
 	n.health.mutex.Lock()
 	defer n.health.mutex.Unlock()
-	n.health.damages = append(n.health.damages, fmt.Sprintf("%v; it was moved to quarantine", damage))
+	n.health.damages = append(n.health.damages, fmt.Sprintf("%v; the file was moved to quarantine", damage))
 	n.health.damages = n.health.damages[max(0, len(n.health.damages)-maxDamageWarnings):]
 }
 
-// watchDiskUsage measures the disk in the background, so that a frozen disk does not block the status.
-func (n *Node) watchDiskUsage(ctx context.Context) error {
+// watchDisk does the periodic disk work in the background, so that a frozen disk does not block the
+// status. It ends the session if files that a restart needs are gone.
+func (s *session) watchDisk(ctx context.Context) error {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, diskUsageInterval) {
-		usage, err := n.storage.GetUsage()
+		if err := s.storage.CheckFiles(); errors.Is(err, store.ErrFileRemoved) {
+			return err
+		}
+		_ = s.archives.Refresh(s.network.ListPeers(), time.Now()) // The next call repeats a failed write.
+		usage, err := s.storage.GetUsage()
 		if err != nil {
 			continue // A file was removed during the listing.
 		}
-		n.metrics.diskFreeBytes.Set(float64(usage.FreeBytes))
-		if usage.FreeBytes < lowDiskBytes && !n.health.isDiskLow() {
-			n.logger.Warn("the disk is nearly full", "free_bytes", usage.FreeBytes, "used_bytes", usage.UsedBytes)
+		s.metrics.diskFreeBytes.Set(float64(usage.FreeBytes))
+		if usage.FreeBytes < lowDiskBytes && !s.health.isDiskLow() {
+			s.logger.Warn("the disk is nearly full", "free_bytes", usage.FreeBytes, "used_bytes", usage.UsedBytes)
 		}
-		n.health.mutex.Lock()
-		n.health.usage = &usage
-		n.health.mutex.Unlock()
+		s.health.mutex.Lock()
+		s.health.usage = &usage
+		s.health.mutex.Unlock()
 	}
 	return nil
 }

@@ -13,6 +13,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +31,7 @@ import (
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/payments/signature"
@@ -64,8 +67,9 @@ type Node struct {
 	// stopRequested is closed when a graceful shutdown begins.
 	stopRequested <-chan struct{}
 
-	// storage is set before the first session, and the other three before the first driver.
+	// storage and archives are set before the first session, and the other three before the first driver.
 	storage  *store.Store
+	archives *statesync.ArchiveRegistry
 	genesis  *chain.Genesis
 	accounts chain.Accounts
 	verifier *signature.Verifier
@@ -170,20 +174,39 @@ func (n *Node) enforceShutdownTimeout(ctx context.Context) error {
 
 // runValidator opens the store and runs one session for each key. It never returns nil.
 func (n *Node) runValidator(ctx context.Context) error {
-	err := n.logWrite.run(ctx, func() (err error) {
-		n.storage, err = store.Open(n.config.DataDirectory, store.Options{
-			Files: n.files, LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
-			MinBackfillHeight: n.config.MinBackfillHeight, RepairLog: true, ReportDamage: n.reportDamage,
-		})
-		return err
-	})
+	err := n.logWrite.run(ctx, n.openStorage)
 	for err == nil {
 		if err = n.runSession(ctx); errors.Is(err, errReplaceKey) {
-			n.logger.Warn("the disk is older than this validator's last votes; continuing with a new key", "old_validator_id", n.storage.GetIdentity())
+			n.reportOldDisk(n.storage.GetIdentity(), errReplaceKey.Error())
 			_, err = n.storage.ReplaceIdentity()
 		}
 	}
 	return err
+}
+
+func (n *Node) openStorage() (err error) {
+	options := store.Options{
+		Files: cmp.Or[vfs.FileSystem](n.files, vfs.OS{}), LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
+		MinBackfillHeight: n.config.MinBackfillHeight, MarkDirectory: n.config.MarkDirectory,
+		RepairLog: true, ReportDamage: n.reportDamage, ReportOldDisk: n.reportOldDisk,
+	}
+	if options.MarkDirectory == "" {
+		options.MarkDirectory = nodeconfig.FormatMarkDirectory(n.config.GenesisDirectory, n.config.Name)
+		if err := options.Files.MakeDirectory(options.MarkDirectory); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+			// A shared genesis directory may be read-only.
+			options.MarkDirectory = filepath.Clean(n.config.DataDirectory) + ".marks"
+		}
+	}
+	if err := options.Files.MakeDirectory(options.MarkDirectory); err != nil {
+		return fmt.Errorf("%w; set mark_directory to a writable directory outside data_directory", err)
+	}
+	if n.storage, err = store.Open(n.config.DataDirectory, options); err != nil {
+		return err
+	}
+	if n.archives, err = statesync.OpenArchiveRegistry(filepath.Join(n.config.DataDirectory, archiveFileName)); err != nil {
+		n.logger.Warn("ignoring the stored list of archive nodes", "error", err)
+	}
+	return nil
 }
 
 func (n *Node) markDrained() error {

@@ -115,8 +115,8 @@ func TestWrongOutcomeInTheHistoryIsNotServed(t *testing.T) {
 	}))
 	node.start()
 	status := node.waitForStatus("it has started", func(status client.Status) bool { return status.Health != client.HealthCatchingUp })
-	if status.Health != client.HealthDiverged || !strings.Contains(status.Reason, "--resync") {
-		t.Errorf("health is %s (%s), expected %s and the advice to resync", status.Health, status.Reason, client.HealthDiverged)
+	if status.Health != client.HealthDiverged || strings.Contains(status.Reason, "--resync") {
+		t.Errorf("health is %s (%s), expected %s and no advice to delete the data", status.Health, status.Reason, client.HealthDiverged)
 	}
 }
 

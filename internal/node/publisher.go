@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
@@ -29,10 +30,11 @@ type publication struct {
 	executed []chain.ExecutedBlock
 	decided  []engine.Decision
 	head     chainHead
+	members  *roster.Roster
 }
 
 func newPublication(output *engine.Output, state *execution.State) publication {
-	return publication{slices.Clone(output.Executed), slices.Clone(output.Decided), newChainHead(state)}
+	return publication{slices.Clone(output.Executed), slices.Clone(output.Decided), newChainHead(state), state.Roster}
 }
 
 // runPublisher appends executed blocks to the history, and only then tells clients of them. So
@@ -47,6 +49,7 @@ func (d *driver) runPublisher(ctx context.Context) error {
 			if err := d.appendHistory(ctx, next.executed); err != nil {
 				return err
 			}
+			d.archives.ApplyBlocks(next.executed, next.members)
 			d.publishHead(next.head)
 			d.published.advance(next.head)
 			for _, decision := range next.decided {
@@ -66,7 +69,7 @@ func (d *driver) appendHistory(ctx context.Context, blocks []chain.ExecutedBlock
 			continue
 		}
 		if errors.Is(err, store.ErrForked) {
-			err = fmt.Errorf("%w; %s", err, d.formatResyncAdvice())
+			err = fmt.Errorf("%w; %s", err, forkAdvice)
 		}
 		if err != nil {
 			return fmt.Errorf("append block %d to the history: %w", block.Height, err)

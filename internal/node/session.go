@@ -20,15 +20,19 @@ import (
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
-const peerFileName = "peers"
+const (
+	peerFileName    = "peers"
+	archiveFileName = "archives"
+)
 
 // session is the node's life under one validator key.
 type session struct {
 	*Node
-	self       chain.Validator
-	network    *p2p.Network
-	syncClient *statesync.Client
-	backfiller *statesync.Backfiller
+	self          chain.Validator
+	network       *p2p.Network
+	syncClient    *statesync.Client
+	backfiller    *statesync.Backfiller
+	remoteHistory *statesync.RemoteHistory
 	// syncer is set before the first driver.
 	syncer *statesync.Syncer
 	// syncError is the failure of the last sync step, or nil.
@@ -53,7 +57,8 @@ func (n *Node) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &session{Node: n, self: self, network: network, syncClient: statesync.NewClient(network)}
+	s := &session{Node: n, self: self, network: network, syncClient: statesync.NewClient(network, n.archives)}
+	s.remoteHistory = statesync.NewRemoteHistory(s.syncClient)
 	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
 	n.currentSession.Store(s)
@@ -63,15 +68,27 @@ func (n *Node) runSession(ctx context.Context) error {
 			return fmt.Errorf("node %s has diverged: %s", self.Name, report.reason)
 		}
 		return nil
-	})
+	}, s.getCoverage)
 	n.logger.Info("node started", "validator_id", self.ID, "site", self.Site, "release", n.config.Release,
 		"peer_address", network.GetSelf().Address, "api_url", n.apiURL, "archive", n.isArchive())
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return network.Run(ctx, n.newHandlers()) })
-	group.Go(func() error { return n.watchDiskUsage(ctx) })
+	group.Go(func() error { return s.watchDisk(ctx) })
 	group.Go(func() error { return s.runDrivers(ctx) })
 	return group.Wait()
+}
+
+// checkBackfillIsDone returns an error if the node is an archive that may still obtain blocks that it lacks.
+func (s *session) checkBackfillIsDone() error {
+	if s.isArchive() && !s.config.DisableBackfill && s.backfiller.HasOpenGaps() {
+		return errors.New("it is still backfilling")
+	}
+	return nil
+}
+
+func (s *session) getCoverage() statesync.Coverage {
+	return statesync.Coverage{Name: s.self.Name, Archives: s.archives.ListNames(), IsBackfilling: s.checkBackfillIsDone() != nil}
 }
 
 // newHandlers passes peer traffic to the current driver, and drops it while there is none.
@@ -135,7 +152,7 @@ func (s *session) prepareGenesis(ctx context.Context) (err error) {
 	if s.genesis, s.accounts, err = loadGenesis(s.config.GenesisDirectory, s.config.GenesisHash); err != nil {
 		return err
 	}
-	s.storage.Snapshots.SetInterval(s.genesis.Parameters.SnapshotInterval)
+	s.storage.Snapshots.SetSchedule(s.genesis.Parameters)
 	limitMemory(s.genesis.AccountCount)
 	s.verifier = signature.NewVerifier(s.genesis.Hash, s.accounts)
 	s.server.SetGenesis(s.genesis, s.accounts, s.verifier)
@@ -146,7 +163,7 @@ func (s *session) prepareGenesis(ctx context.Context) (err error) {
 func (s *session) runDriver(ctx context.Context) error {
 	s.reportStarting(phaseRestore, "loading the snapshot and replaying the log")
 	startedAt := time.Now()
-	d, err := newDriver(s)
+	d, err := newDriver(ctx, s)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -67,6 +68,9 @@ func (n *Node) addDiskStatus(status *client.Status) {
 	n.health.mutex.Lock()
 	defer n.health.mutex.Unlock()
 	status.Warnings = slices.Concat(status.Warnings, n.health.damages)
+	if n.health.oldDiskWarning != "" {
+		status.Warnings = append(status.Warnings, n.health.oldDiskWarning)
+	}
 	if usage := n.health.usage; usage != nil {
 		if status.DiskBytes = uint64(usage.UsedBytes); usage.FreeBytes < lowDiskBytes {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s has %d MiB left; free space or lower retention_bytes", n.config.DataDirectory, usage.FreeBytes>>20))
@@ -77,6 +81,14 @@ func (n *Node) addDiskStatus(status *client.Status) {
 func (s *session) addSessionStatus(status *client.Status) {
 	status.ValidatorID = s.self.ID.String()
 	status.HistoryRanges = convertRanges(s.storage.History.ListRanges())
+	status.LostRanges = convertRanges(s.backfiller.ListLostRanges())
+	if lost := status.LostRanges; len(lost) > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("history is lost: this archive node lacks the blocks at heights %d to %d, and no peer holds them (lost ranges in all: %d)",
+			lost[0].First, lost[0].Last, len(lost)))
+	}
+	if !status.Archive {
+		status.RetentionBytes = cmp.Or(s.config.RetentionBytes, store.DefaultRetentionBytes)
+	}
 	if newest := s.storage.History.GetNewestRange(); newest.Last >= max(status.AcceptedHeight, 1) {
 		status.HistoryFromHeight = newest.First
 	}

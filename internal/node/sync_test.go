@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,9 +36,10 @@ func TestNewNodeJoinsFromHashAndOneAddress(t *testing.T) {
 	network.startNodes(added)
 	added.expectSameChain(network.nodes[0])
 
-	if _, err := added.api.GetBlock(t.Context(), accepted.Height); !client.HasCode(err, client.CodePruned) {
-		t.Errorf("a read below the snapshot returned %v, expected code %s", err, client.CodePruned)
-	}
+	require.Greater(t, added.node.GetStatus().HistoryFromHeight, accepted.Height)
+	block, err := added.api.GetBlock(t.Context(), accepted.Height)
+	require.NoError(t, err, "a block below the snapshot comes from a peer")
+	require.True(t, slices.ContainsFunc(block.Transfers, func(transfer client.BlockTransfer) bool { return transfer.Payment == client.Payment(firstPayment) }))
 	added.expectResult(firstPayment, client.StatusAccepted, accepted.Height)
 	added.expectResult(rivalPayment, client.StatusRejected, accepted.Height)
 	added.expectResult(laterPayment, client.StatusAccepted, 0)
@@ -72,6 +74,27 @@ func TestNetworkOutlivesItsRoster(t *testing.T) {
 	if result, err := successor.api.GetTransfer(t.Context(), accepted.ID); err != nil || result.Status != client.StatusPruned {
 		t.Errorf("look-up returned %+v (%v), expected %s", result, err, client.StatusPruned)
 	}
+}
+
+func TestHistoryIsNotPrunedWhileItsArchiveIsDown(t *testing.T) {
+	network, accepted := startGrownNetwork(t, 1)
+	archive := network.nodes[0]
+	archive.setControl(nodeconfig.Control{Archive: true})
+	for range 3 {
+		network.createNode().config.DisableBackfill = true
+	}
+	network.startNodes(network.nodes[1:]...)
+	node := network.nodes[1]
+	node.waitForStatus("it knows the archive node", func(client.Status) bool { return len(node.node.archives.ListNames()) == 1 })
+	network.stopNodes(archive)
+	node.waitForStatus("it serves without the archive node", func(status client.Status) bool { return status.Health == client.HealthServing })
+
+	result, err := node.api.GetTransfer(t.Context(), accepted.ID)
+	require.True(t, client.HasCode(err, client.CodeUnavailable), "got %+v, %v", result, err)
+	_, err = node.api.GetBlock(t.Context(), accepted.Height)
+	require.True(t, client.HasCode(err, client.CodeUnavailable), "got %v", err)
+	network.startNodes(archive)
+	node.expectResult(firstPayment, client.StatusAccepted, accepted.Height)
 }
 
 func TestFarBehindNodeKeepsKeyAndFillsGap(t *testing.T) {

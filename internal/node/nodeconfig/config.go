@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
+	"path/filepath"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -34,6 +36,9 @@ type Config struct {
 	GenesisDirectory string     `json:"genesis_directory"`
 	GenesisHash      chain.Hash `json:"genesis_hash"`
 	CredentialFile   string     `json:"credential_file"`
+	// MarkDirectory holds the log's high-water mark, which exposes a restored DataDirectory. No backup
+	// should include it. The default is FormatMarkDirectory(GenesisDirectory, Name).
+	MarkDirectory string `json:"mark_directory,omitempty"`
 	// ControlFile holds a Control as JSON. The node reads it at start and on SIGHUP. It may be missing.
 	ControlFile string `json:"control_file,omitempty"`
 	// SnapshotFile, written by `snownet snapshot save`, replaces the snapshot download of a new node.
@@ -117,6 +122,12 @@ func (c Config) Validate() error {
 }
 
 func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+
+// FormatMarkDirectory returns the default MarkDirectory of the named node. It is outside everything
+// that belongs to that node alone, and moves with the network's directory.
+func FormatMarkDirectory(genesisDirectory, name string) string {
+	return filepath.Join(genesisDirectory, "marks", url.PathEscape(name))
+}
 
 // FormatAdvertisedAddress returns the host:port under which others reach a socket at address.
 func (c Config) FormatAdvertisedAddress(address string) string {

@@ -2,7 +2,11 @@ package statesync
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -19,86 +23,196 @@ const (
 	maxRequestsPerSurvey = 64
 	// maxSurveysWithoutHolder ends the backfill of a node that is not an archive: few peers hold the gap.
 	maxSurveysWithoutHolder = 5
+	// maxRepairBlocks is the longest gap that such a node fills whatever it has backfilled before.
+	maxRepairBlocks = 64
 	// nonArchiveRateDivisor slows the backfill of a node that is not an archive. Many such nodes may
 	// be added at once, and their history only saves look-ups at peers.
 	nonArchiveRateDivisor = 8
 )
 
-// Backfiller fills the gaps of a history from the newest downwards. Only GetProgress may be called
-// concurrently with its other methods.
+// Backfiller fills the gaps of a history from the newest downwards. FillGaps must not be called
+// concurrently with itself.
 type Backfiller struct {
 	client         *Client
 	history        *store.History
 	bytesPerSecond float64
 	storedBytes    int64
-	// surveysWithoutHolder counts the consecutive surveys in which no peer held the gap.
+	// surveysWithoutHolder counts the consecutive runs in which no peer held a gap.
 	surveysWithoutHolder int
+	lostRanges           atomic.Pointer[[]store.Range]
 	progress             progressTracker
 }
 
 // NewBackfiller returns a Backfiller that stores at most bytesPerSecond on an archive node.
 func NewBackfiller(client *Client, history *store.History, bytesPerSecond float64) *Backfiller {
-	return &Backfiller{client: client, history: history, bytesPerSecond: bytesPerSecond}
+	b := &Backfiller{client: client, history: history, bytesPerSecond: bytesPerSecond}
+	b.lostRanges.Store(new([]store.Range))
+	return b
 }
 
 // GetProgress reports on the gap that is being filled.
 func (b *Backfiller) GetProgress() Progress { return b.progress.getProgress(time.Now()) }
 
-// FillGaps returns nil once there is nothing more to backfill. After an error it can be called again.
+// ListLostRanges returns, in ascending order, the heights that this archive node lacks, and that every
+// other archive node and a sample of the other peers lacked when FillGaps last asked them all.
+func (b *Backfiller) ListLostRanges() []store.Range {
+	gaps := b.history.ListBackfillRanges()
+	return slices.DeleteFunc(slices.Clone(*b.lostRanges.Load()), func(lost store.Range) bool {
+		return !slices.ContainsFunc(gaps, func(gap store.Range) bool { return gap.Contains(lost.First) && gap.Contains(lost.Last) })
+	})
+}
+
+// HasOpenGaps reports whether the history has a gap that is not known to be lost.
+func (b *Backfiller) HasOpenGaps() bool {
+	lostRanges := b.ListLostRanges()
+	return slices.ContainsFunc(b.history.ListBackfillRanges(), func(gap store.Range) bool { return !slices.Contains(lostRanges, gap) })
+}
+
+// backfillRun is the state of one call of FillGaps.
+type backfillRun struct {
+	*Backfiller
+	depth     uint64
+	isArchive bool
+	peers     survey
+	// maxHeight is the greatest height that the run has not skipped for want of a holder.
+	maxHeight  uint64
+	lostRanges []store.Range
+	// isConclusive says that every peer that may hold a skipped height has answered.
+	isConclusive               bool
+	requestCount, storedBlocks uint64
+	meanBlockSize              int64
+}
+
+// FillGaps stores the missing blocks that peers hold. It returns nil once there is nothing more to
+// backfill, and can be called again after an error.
 //
-// Outcomes cannot be checked without the ledger of their height. So it asks only peers that also
-// hold the next depth blocks, the last of which made them compare their outcomes with the chain's digest.
+// The outcomes of a block without a result hash cannot be checked without the ledger of their height.
+// So it asks only peers that have compared them with the chain's digest, depth blocks later.
 func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool) error {
 	defer b.progress.reset()
-	// Only an archive node seeks out other archive nodes, which would otherwise serve every new node.
-	archiveCount, bytesPerSecond := 0, b.bytesPerSecond/nonArchiveRateDivisor
-	if isArchive {
-		archiveCount, bytesPerSecond = sampledArchives, b.bytesPerSecond
-	}
-	var peers survey
-	// The tracker expects a rising height, so it is given the number of blocks stored.
-	var storedBlocks uint64
-	var meanBlockSize int64
-	for request := 0; ; request++ {
-		gap, ok := b.history.GetBackfillRange()
-		if !ok || !isArchive && (b.storedBytes >= recentHistoryBytes || b.surveysWithoutHolder >= maxSurveysWithoutHolder) {
-			return nil
-		}
-		startedAt := time.Now()
-		b.progress.beginPhase(startedAt, PhaseBackfill, 0)
-		if remainingBlocks := gap.Last - gap.First + 1; isArchive {
-			b.progress.recordHeights(startedAt, storedBlocks, storedBlocks+remainingBlocks)
-		} else if meanBlockSize > 0 {
-			b.progress.recordHeights(startedAt, storedBlocks, storedBlocks+min(remainingBlocks, uint64((recentHistoryBytes-b.storedBytes)/meanBlockSize)))
-		}
-		if request%maxRequestsPerSurvey == 0 || len(peers.listHolders(gap.Last, gap.Last+depth)) == 0 {
-			var err error
-			if peers, err = b.client.takeSurvey(ctx, b.client.drawSample(archiveCount)); err != nil {
-				return err
-			}
-		}
-		holders := peers.excludeArchives(peers.listHolders(gap.Last, gap.Last+depth))
-		if b.surveysWithoutHolder++; len(holders) > 0 {
-			b.surveysWithoutHolder = 0
-		}
-		blocks, err := askAny(ctx, b.client, holders, request, func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
-			blocks, err := b.client.fetchBlocks(ctx, peer, rangeRequest{From: gap.Last, To: gap.First})
-			if err != nil {
-				return nil, err
-			}
-			return blocks, b.history.Backfill(blocks)
-		})
-		if err != nil {
+	run := backfillRun{Backfiller: b, depth: depth, isArchive: isArchive, maxHeight: math.MaxUint64, isConclusive: true}
+	for gap, ok := run.findNextGap(); ok; gap, ok = run.findNextGap() {
+		if err := run.shortenGap(ctx, gap); err != nil {
 			return fmt.Errorf("backfill from height %d: %w", gap.Last, err)
 		}
-		var size int
-		for _, block := range blocks {
-			size += len(block.Bytes())
-		}
-		storedBlocks, b.storedBytes = storedBlocks+uint64(len(blocks)), b.storedBytes+int64(size)
-		meanBlockSize = int64(size / len(blocks))
-		if clock.Sleep(ctx, time.Duration(float64(size)/bytesPerSecond*float64(time.Second))-time.Since(startedAt)); ctx.Err() != nil {
-			return ctx.Err()
+	}
+	if slices.Reverse(run.lostRanges); isArchive && run.isConclusive {
+		b.lostRanges.Store(&run.lostRanges)
+	}
+	if run.maxHeight == math.MaxUint64 {
+		return nil
+	}
+	b.surveysWithoutHolder++
+	return fmt.Errorf("backfill height %d: %w", run.maxHeight+1, errNoPeers)
+}
+
+// isRepair reports whether gap is what damage leaves: a few blocks between stored ones.
+func (r *backfillRun) isRepair(gap store.Range) bool {
+	return gap.Last-gap.First < maxRepairBlocks && slices.ContainsFunc(r.history.ListRanges(), func(stored store.Range) bool { return stored.Last+1 == gap.First })
+}
+
+func (r *backfillRun) findNextGap() (store.Range, bool) {
+	hasBudget := r.isArchive || r.storedBytes < recentHistoryBytes && r.surveysWithoutHolder < maxSurveysWithoutHolder
+	for _, gap := range r.history.ListBackfillRanges() {
+		if gap.First <= r.maxHeight && (hasBudget || r.isRepair(gap)) {
+			return store.Range{First: gap.First, Last: min(gap.Last, r.maxHeight)}, true
 		}
 	}
+	return store.Range{}, false
+}
+
+// shortenGap stores one reply's worth of the highest blocks of gap, or skips those that no peer holds.
+func (r *backfillRun) shortenGap(ctx context.Context, gap store.Range) error {
+	startedAt := time.Now()
+	r.recordProgress(startedAt, gap)
+	if r.requestCount%maxRequestsPerSurvey == 0 || len(r.listHolders(gap.Last)) == 0 {
+		// Only an archive node and a repair seek out archive nodes, which would otherwise serve every new node.
+		archiveCount := 0
+		if r.isArchive || r.isRepair(gap) {
+			archiveCount = allArchives
+		}
+		r.peers, _ = r.client.takeSurvey(ctx, r.client.drawSample(archiveCount)) // skipHeights notices silent peers.
+	}
+	holders := r.listHolders(gap.Last)
+	if len(holders) == 0 {
+		r.skipHeights(gap)
+		return ctx.Err()
+	}
+	r.requestCount, r.surveysWithoutHolder = r.requestCount+1, 0
+	size, err := r.storeBlocks(ctx, holders, gap)
+	if err != nil {
+		return err
+	}
+	bytesPerSecond := r.bytesPerSecond
+	if !r.isArchive {
+		bytesPerSecond /= nonArchiveRateDivisor
+	}
+	clock.Sleep(ctx, time.Duration(float64(size)/bytesPerSecond*float64(time.Second))-time.Since(startedAt))
+	return ctx.Err()
+}
+
+// recordProgress gives the tracker the number of blocks stored, since it expects a rising height.
+func (r *backfillRun) recordProgress(now time.Time, gap store.Range) {
+	r.progress.beginPhase(now, PhaseBackfill, 0)
+	if remainingBlocks := gap.Last - gap.First + 1; r.isArchive {
+		r.progress.recordHeights(now, r.storedBlocks, r.storedBlocks+remainingBlocks)
+	} else if r.meanBlockSize > 0 {
+		r.progress.recordHeights(now, r.storedBlocks, r.storedBlocks+min(remainingBlocks, uint64(max(0, recentHistoryBytes-r.storedBytes)/r.meanBlockSize)))
+	}
+}
+
+// listHolders returns the peers to fetch height from. An archive node need not hold the depth blocks
+// after it, or the loss of one block would keep the ones below it from being copied.
+func (r *backfillRun) listHolders(height uint64) []chain.ValidatorID {
+	return r.peers.excludeArchives(r.peers.listPeers(func(offer summary) bool {
+		last := offer.findRange(height).Last
+		return last >= height+r.depth || last >= height && offer.IsArchive && offer.Height >= height+r.depth
+	}))
+}
+
+// skipHeights lowers maxHeight to the next height of gap that a surveyed peer holds.
+func (r *backfillRun) skipHeights(gap store.Range) {
+	r.maxHeight = gap.First - 1
+	if len(r.peers.listHolders(gap.Last, gap.Last)) > 0 { // Its outcomes have not been compared yet.
+		r.isConclusive = false
+		return
+	}
+	for _, offer := range r.peers.summaries {
+		for _, stored := range offer.Ranges {
+			if stored.Last < gap.Last {
+				r.maxHeight = max(r.maxHeight, stored.Last)
+			}
+		}
+	}
+	r.lostRanges = append(r.lostRanges, store.Range{First: r.maxHeight + 1, Last: gap.Last})
+	r.isConclusive = r.isConclusive && r.client.checkAllReplied(r.peers.asked, r.peers.listCoverage()) == nil
+}
+
+// storeBlocks returns the size of the blocks that it stored.
+func (r *backfillRun) storeBlocks(ctx context.Context, holders []chain.ValidatorID, gap store.Range) (size int64, err error) {
+	child, _, err := r.history.ReadHeader(gap.Last + 1)
+	acceptedID := child.Parent
+	if errors.Is(err, store.ErrNotStored) { // The child is lost, so peers must confirm the block.
+		var confirmed linkedHeader
+		confirmed, err = r.client.confirmHeader(ctx, r.peers, gap.Last)
+		acceptedID = confirmed.id
+	}
+	if err != nil {
+		return 0, err
+	}
+	blocks, err := askAny(ctx, r.client, holders, int(r.requestCount), func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
+		blocks, err := r.client.fetchBlocks(ctx, peer, rangeRequest{From: gap.Last, To: gap.First})
+		if err != nil {
+			return nil, err
+		}
+		return blocks, r.history.BackfillFrom(acceptedID, blocks)
+	})
+	if err != nil {
+		return 0, err
+	}
+	for _, block := range blocks {
+		size += int64(len(block.Bytes()))
+	}
+	r.storedBlocks, r.storedBytes, r.meanBlockSize = r.storedBlocks+uint64(len(blocks)), r.storedBytes+size, size/int64(len(blocks))
+	return size, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	// A sample is sampleSize random peers and up to sampledArchives archive nodes.
 	sampleSize      = 6
 	sampledArchives = 3
+	// allArchives is the archive count of a sample from which a node concludes that data is gone.
+	allArchives = math.MaxInt
 	// queryTimeout bounds a call with a small reply, including the TLS handshake.
 	queryTimeout = 2 * time.Second
 	// bulkTimeout bounds a call with a reply of about 1 MiB.
@@ -35,6 +38,7 @@ var errNoPeers = errors.New("no peer in the address book holds the data")
 // Client requests data from peers.
 type Client struct {
 	network       Network
+	archives      *ArchiveRegistry
 	receivedBytes atomic.Uint64
 	lookupSample  atomic.Pointer[lookupSample]
 
@@ -44,8 +48,8 @@ type Client struct {
 }
 
 // NewClient returns a Client that calls peers through network.
-func NewClient(network Network) *Client {
-	return &Client{network: network, failedAt: map[chain.ValidatorID]time.Time{}}
+func NewClient(network Network, archives *ArchiveRegistry) *Client {
+	return &Client{network: network, archives: archives, failedAt: map[chain.ValidatorID]time.Time{}}
 }
 
 // GetReceivedBytes returns the total size of the replies so far.

@@ -88,6 +88,7 @@ func TestLookupAsksArchiveFirstAndNeverGuesses(t *testing.T) {
 	}
 	node, archive, key := network.peers[0], network.addPeer(c, 1, 19), chain.NonceKey{Nonce: 3}
 	archive.Archive = true
+	node.registerPeers()
 	var called []*testPeer
 	network.intercept = func(to *testPeer, _ string, _ []byte) error { called = append(called, to); return nil }
 	report, err := node.client.FindNonceUse(t.Context(), 0, key)
@@ -95,12 +96,12 @@ func TestLookupAsksArchiveFirstAndNeverGuesses(t *testing.T) {
 		t.Errorf("got %+v (%v) from peer %s first, expected height 3 from the archive", report, err, called[0].ID)
 	}
 
-	if report, err := node.client.FindNonceUse(t.Context(), 1, key); err != nil || report.Use != nil || report.CompleteHeight > 0 {
-		t.Errorf("from peers of another epoch, got %+v (%v), expected an empty report", report, err)
+	if report, err := node.client.FindNonceUse(t.Context(), 1, key); err == nil || report.Use != nil || report.CompleteHeight > 0 {
+		t.Errorf("from peers of another epoch, got %+v (%v), expected an empty report and an error", report, err)
 	}
 	clear(archive.handlers)
-	if report, err := node.client.FindNonceUse(t.Context(), 0, key); err != nil || report.Use != nil || report.CompleteHeight > 0 {
-		t.Errorf("without the archive, got %+v (%v), expected an empty report", report, err)
+	if report, err := node.client.FindNonceUse(t.Context(), 0, key); err == nil || report.Use != nil || report.CompleteHeight > 0 {
+		t.Errorf("without the archive, got %+v (%v), expected an empty report and an error", report, err)
 	}
 	network.intercept = func(*testPeer, string, []byte) error { return errPeerDown }
 	if _, err := node.client.FindNonceUse(t.Context(), 0, key); err == nil {
@@ -120,7 +121,7 @@ func TestLookupReachesTheOnlyLiveArchive(t *testing.T) {
 	}
 	network.addPeer(c, 1, 19).Archive = true
 	for range 20 { // Each new Client draws another sample.
-		report, err := NewClient(network.peers[0]).FindNonceUse(t.Context(), 0, chain.NonceKey{Nonce: 3})
+		report, err := NewClient(network.peers[0], network.peers[0].archives).FindNonceUse(t.Context(), 0, chain.NonceKey{Nonce: 3})
 		require.NoError(t, err)
 		require.NotNil(t, report.Use)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -84,12 +85,14 @@ func newTestNetwork(t *testing.T) *testNetwork {
 // testPeer is one node: its Network, its store, and a Replica that only tracks its head.
 type testPeer struct {
 	p2p.Peer
-	network  *testNetwork
-	handlers map[string]p2p.Handler
-	storage  *store.Store
-	client   *Client
-	syncer   *Syncer
-	head     Head
+	network       *testNetwork
+	handlers      map[string]p2p.Handler
+	storage       *store.Store
+	archives      *ArchiveRegistry
+	isBackfilling bool
+	client        *Client
+	syncer        *Syncer
+	head          Head
 }
 
 // addPeer adds a node that holds the blocks first to last of c, and the given snapshots.
@@ -98,7 +101,10 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	require.NoError(n.t, err)
 	n.t.Cleanup(func() { require.NoError(n.t, storage.Close()) })
 	peer := &testPeer{network: n, handlers: map[string]p2p.Handler{}, storage: storage}
-	peer.ID, peer.client = chain.ValidatorID(len(n.peers)+1), NewClient(peer)
+	peer.ID, peer.Name = chain.ValidatorID(len(n.peers)+1), fmt.Sprint("n", len(n.peers)+1)
+	peer.archives, err = OpenArchiveRegistry(filepath.Join(n.t.TempDir(), "archives"))
+	require.NoError(n.t, err)
+	peer.client = NewClient(peer, peer.archives)
 	peer.syncer = NewSyncer(peer.client, storage, testParameters, checkTestSnapshot, slog.New(slog.DiscardHandler))
 	peer.head = Head{last, c.blocks[last].ID, c.blocks[last].Epoch}
 	for _, block := range c.blocks[first : last+1] {
@@ -107,7 +113,7 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	for _, height := range snapshotHeights {
 		require.NoError(n.t, storage.SaveSnapshot(store.NewManifest(height, c.blocks[height].ID, c.snapshots[height]), c.snapshots[height]))
 	}
-	ServeChain(peer, storage, func() error { return nil })
+	ServeChain(peer, storage, func() error { return nil }, func() Coverage { return Coverage{peer.Name, peer.archives.ListNames(), peer.isBackfilling} })
 	n.peers = append(n.peers, peer)
 	return peer
 }

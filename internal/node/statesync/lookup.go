@@ -2,16 +2,12 @@ package statesync
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 )
 
 const (
-	// lookupArchives is the most archive nodes that a look-up asks. It exceeds sampledArchives because
-	// drained ones stay in the address book, and a miss of the live one would give the client "pruned".
-	lookupArchives = 16
 	// lookupStagger is how long a look-up waits for one peer before it also asks the next.
 	lookupStagger = 150 * time.Millisecond
 	// lookupSampleLifetime is how long look-ups share a sample, since a draw reads the whole address book.
@@ -27,23 +23,25 @@ type lookupSample struct {
 func (c *Client) getLookupPeers() []chain.ValidatorID {
 	sample := c.lookupSample.Load()
 	if sample == nil || len(sample.peers) == 0 || time.Since(sample.drawnAt) > lookupSampleLifetime {
-		sample = &lookupSample{c.drawSample(lookupArchives), time.Now()}
+		sample = &lookupSample{c.drawSample(allArchives), time.Now()}
 		c.lookupSample.Store(sample)
 	}
 	return c.sortIDsFailedLast(sample.peers)
 }
 
 // FindNonceUse asks peers of epoch who used key: one at a time and archive nodes first, so that the
-// common case costs one call. The report has no Use if no peer that answered has one. It fails if
-// there are peers and none answered.
+// common case costs one call. The report has no Use if no peer that answered has one. With such a
+// report, an error means that a peer which did not answer may have it, and nil that it is gone.
 func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.NonceKey) (merged NonceReport, err error) {
 	type result struct {
+		peer   chain.ValidatorID
 		report NonceReport
 		err    error
 	}
-	peers := c.getLookupPeers()
+	asked := c.getLookupPeers()
+	peers, replies := asked, map[chain.ValidatorID]Coverage{}
 	results := make(chan result, len(peers))
-	openCalls, isAnswered := 0, len(peers) == 0
+	openCalls := 0
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		for cancel(); openCalls > 0; openCalls-- {
@@ -56,7 +54,7 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.Nonce
 		if err != nil && (ctx.Err() == nil || time.Since(startedAt) > lookupStagger) {
 			c.recordFailure(peer)
 		}
-		results <- result{report, err}
+		results <- result{peer, report, err}
 	}
 
 	for len(peers)+openCalls > 0 {
@@ -70,18 +68,13 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.Nonce
 		case reply := <-results:
 			switch openCalls--; {
 			case reply.err != nil:
-				err = reply.err
 			case reply.report.Epoch != epoch: // Its chain may hold blocks that a recovery dropped.
-				isAnswered = true
 			case reply.report.Use != nil:
 				return reply.report, nil
 			default:
-				isAnswered, merged.CompleteHeight = true, max(merged.CompleteHeight, reply.report.CompleteHeight)
+				replies[reply.peer], merged.CompleteHeight = reply.report.Coverage, max(merged.CompleteHeight, reply.report.CompleteHeight)
 			}
 		}
 	}
-	if !isAnswered || ctx.Err() != nil && err != nil {
-		return NonceReport{}, fmt.Errorf("look up a nonce at peers: %w", err)
-	}
-	return merged, nil
+	return merged, c.checkAbsenceIsFinal(asked, replies)
 }

@@ -56,6 +56,7 @@ type Network interface {
 
 // summary says what a node can serve.
 type summary struct {
+	Coverage
 	// Height and Epoch are those of the node's highest stored block.
 	Height    uint64        `json:"height"`
 	Epoch     uint32        `json:"epoch"`
@@ -86,6 +87,7 @@ type chunkRequest struct {
 
 // NonceReport is the result of a look-up in the index of one or more nodes.
 type NonceReport struct {
+	Coverage
 	// Epoch is that of the node's highest stored block.
 	Epoch uint32 `json:"epoch"`
 	// Use is nil if the index lacks the nonce.

@@ -23,11 +23,11 @@ const (
 
 // ServeChain answers peers' requests for blocks, snapshots and outcomes from storage. While
 // checkServable returns an error, every request gets that error.
-func ServeChain(network Network, storage *store.Store, checkServable func() error) {
+func ServeChain(network Network, storage *store.Store, checkServable func() error, getCoverage func() Coverage) {
 	s := server{network, checkServable}
-	handleJSON(s, methodSummary, func(chain.ValidatorID, struct{}) (summary, error) { return buildSummary(storage) })
+	handleJSON(s, methodSummary, func(chain.ValidatorID, struct{}) (summary, error) { return buildSummary(storage, getCoverage()) })
 	handleJSON(s, methodNonce, func(_ chain.ValidatorID, key chain.NonceKey) (NonceReport, error) {
-		return findStoredUse(storage, key)
+		return findStoredUse(storage, key, getCoverage())
 	})
 	handleBytes(s, methodManifest, func(_ chain.ValidatorID, height uint64) ([]byte, error) {
 		for _, manifest := range storage.Snapshots.List() {
@@ -48,8 +48,8 @@ func ServeChain(network Network, storage *store.Store, checkServable func() erro
 	})
 }
 
-func buildSummary(storage *store.Store) (summary, error) {
-	result := summary{Ranges: storage.History.ListRanges(), IsArchive: storage.History.IsArchive()}
+func buildSummary(storage *store.Store, coverage Coverage) (summary, error) {
+	result := summary{Coverage: coverage, Ranges: storage.History.ListRanges(), IsArchive: storage.History.IsArchive()}
 	for _, manifest := range storage.Snapshots.ListScheduled() {
 		result.Snapshots = append(result.Snapshots, manifest.Height)
 	}
@@ -75,8 +75,9 @@ func readHeaders(history *store.History, request rangeRequest) (reply []byte, er
 	return reply, nil
 }
 
-func findStoredUse(storage *store.Store, key chain.NonceKey) (report NonceReport, err error) {
-	before, err := buildSummary(storage)
+func findStoredUse(storage *store.Store, key chain.NonceKey, coverage Coverage) (report NonceReport, err error) {
+	report.Coverage = coverage
+	before, err := buildSummary(storage, coverage)
 	if err != nil {
 		return report, err
 	}

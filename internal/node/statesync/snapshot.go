@@ -42,6 +42,16 @@ type snapshotOffer struct {
 	holders  []chain.ValidatorID
 }
 
+// DownloadSnapshot stores the newest snapshot from minHeight on that peers offer and this release can use.
+func (s *Syncer) DownloadSnapshot(ctx context.Context, minHeight uint64) error {
+	peers, err := s.client.takeSurvey(ctx, s.client.drawSample(sampledArchives))
+	heights := peers.listCommittedSnapshots(s.parameters, minHeight)
+	if len(heights) == 0 {
+		return cmp.Or(err, errNoPeers)
+	}
+	return s.syncSnapshot(ctx, peers, heights)
+}
+
 // syncSnapshot stores the first of the snapshots at heights that can be downloaded.
 func (s *Syncer) syncSnapshot(ctx context.Context, peers survey, heights []uint64) (failures error) {
 	for _, height := range heights {

@@ -14,6 +14,7 @@ const minOtherHolders = 2
 
 // survey holds the summaries of a sample of peers, all of the newest epoch that any of them reported.
 type survey struct {
+	asked     []chain.ValidatorID
 	summaries map[chain.ValidatorID]summary
 	epoch     uint32
 	// height is the greatest accepted height among the summaries.
@@ -24,7 +25,7 @@ func (c *Client) takeSurvey(ctx context.Context, peers []chain.ValidatorID) (sur
 	summaries, err := askAll(ctx, c, peers, func(ctx context.Context, peer chain.ValidatorID) (summary, error) {
 		return callJSON[summary](ctx, c, peer, methodSummary, struct{}{})
 	})
-	result := survey{summaries: summaries}
+	result := survey{asked: peers, summaries: summaries}
 	for _, offer := range summaries {
 		result.epoch = max(result.epoch, offer.Epoch)
 	}
@@ -37,6 +38,14 @@ func (c *Client) takeSurvey(ctx context.Context, peers []chain.ValidatorID) (sur
 
 func (s survey) isAheadOf(head Head) bool {
 	return s.epoch > head.Epoch || s.epoch == head.Epoch && s.height > head.Height
+}
+
+func (s survey) listCoverage() map[chain.ValidatorID]Coverage {
+	coverage := map[chain.ValidatorID]Coverage{}
+	for peer, offer := range s.summaries {
+		coverage[peer] = offer.Coverage
+	}
+	return coverage
 }
 
 // listPeers returns the peers whose summary satisfies matches, in random order.

@@ -137,7 +137,7 @@ func (s *Syncer) checkExtension(ctx context.Context, peers survey, head Head) er
 	header, err := s.client.confirmHeader(ctx, peers, head.Height)
 	switch {
 	case errors.Is(err, errNoPeers):
-		return fmt.Errorf("epoch %d may not extend this node's chain: no sampled peer holds height %d; wait for an archive node, or run `snownet restart --resync`", peers.epoch, head.Height)
+		return fmt.Errorf("epoch %d may not extend this node's chain: no sampled peer holds height %d; start an archive node", peers.epoch, head.Height)
 	case err == nil && header.id != head.BlockID:
 		return fmt.Errorf("%w: at height %d, epoch %d has block %s and this node has %s", ErrForked, head.Height, peers.epoch, header.id, head.BlockID)
 	}

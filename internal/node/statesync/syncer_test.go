@@ -137,8 +137,8 @@ func TestUncheckableEpochIsNotImported(t *testing.T) {
 	network := newTestNetwork(t)
 	network.addPeer(newTestChain(50, 8), 30, 50, 40)
 	stale := network.addPeer(newTestChain(9, 0), 1, 9)
-	if step, err := stale.syncer.Sync(t.Context(), stale); step != NoStep || err == nil || !strings.Contains(err.Error(), "--resync") {
-		t.Errorf("Sync returned step %d and %v, expected advice to resync", step, err)
+	if step, err := stale.syncer.Sync(t.Context(), stale); step != NoStep || err == nil || !strings.Contains(err.Error(), "start an archive node") {
+		t.Errorf("Sync returned step %d and %v, expected advice to start an archive node", step, err)
 	}
 }
 

@@ -46,6 +46,10 @@ func (w *workload) buildSnapshot(height uint64) (Manifest, []byte) {
 func (w *workload) run(t *testing.T, files vfs.FileSystem) (err error) {
 	options := newTestOptions(files)
 	options.ReportDamage = func(damage *DamageError) { t.Errorf("a crash was taken for damage: %v", damage) }
+	options.MarkDirectory = "/marks"
+	options.ReportOldDisk = func(_ chain.ValidatorID, evidence string) {
+		t.Errorf("a crash was taken for an old disk: %s", evidence)
+	}
 	var store *Store
 	if err := w.retry(func() (err error) { store, err = Open(testDirectory, options); return err }); err != nil {
 		return err
@@ -104,8 +108,8 @@ func (w *workload) downloadSnapshot(store *Store) error {
 }
 
 func (w *workload) backfillBlocks(store *Store, count int) error {
-	for gap, ok := store.History.GetBackfillRange(); ok && count > 0; gap, ok = store.History.GetBackfillRange() {
-		if err := store.History.Backfill(w.blocks[gap.Last : gap.Last+1]); err != nil {
+	for gaps := store.History.ListBackfillRanges(); len(gaps) > 0 && count > 0; gaps = store.History.ListBackfillRanges() {
+		if err := store.History.Backfill(w.blocks[gaps[0].Last : gaps[0].Last+1]); err != nil {
 			return err
 		}
 		count--

@@ -18,6 +18,9 @@ var (
 	ErrOutcomesDiffer = errors.New("the history holds other outcomes than this release computes")
 	// ErrSyncFailed means that an fsync failed. It is permanent: the process must stop.
 	ErrSyncFailed = vfs.ErrSyncFailed
+	// ErrFileRemoved means that a file which the next Open needs was deleted, moved or replaced while the
+	// Store was open. What the Store acknowledged might not survive a restart, so the process must stop.
+	ErrFileRemoved = errors.New("a file of the data directory was deleted, moved or replaced while the node ran")
 	// ErrLocked means that another Store has the data directory open.
 	ErrLocked = vfs.ErrLocked
 )
@@ -39,11 +42,23 @@ func (e *DamageError) Error() string {
 	return fmt.Sprintf("%s is damaged at offset %d: %s", e.Path, e.Offset, e.Reason)
 }
 
-// readRange reads length bytes of synced data. A file that ends before them is damaged.
+func isDamage(err error) bool {
+	_, ok := errors.AsType[*DamageError](err)
+	return ok
+}
+
+// isUnreadable reports whether a read failed because of a bad sector or a file system's own checksum.
+func isUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// readRange reads length bytes of synced data. A file that ends before them, or cannot be read, is damaged.
 func readRange(file vfs.File, path string, offset, length int64) ([]byte, error) {
 	data := make([]byte, length)
 	if _, err := file.ReadAt(data, offset); errors.Is(err, io.EOF) {
 		return nil, &DamageError{path, offset, fmt.Sprintf("the file ends within the next %d bytes", length)}
+	} else if isUnreadable(err) {
+		return nil, &DamageError{path, offset, err.Error()}
 	} else if err != nil {
 		return nil, err
 	}

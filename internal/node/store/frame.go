@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 
 	"rowena.example/snownet/internal/node/store/vfs"
 )
@@ -30,6 +31,7 @@ const (
 	tableFrame
 	manifestFrame
 	identityFrame
+	markFrame
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -46,6 +48,10 @@ type frame struct {
 type position struct {
 	fileNumber uint64
 	offset     int64
+}
+
+func (p position) isBefore(other position) bool {
+	return cmp.Or(cmp.Compare(p.fileNumber, other.fileNumber), cmp.Compare(p.offset, other.offset)) < 0
 }
 
 func computeHeaderChecksum(header []byte, at position) uint32 {
@@ -155,17 +161,29 @@ func scanFrames(data []byte, path string, fileNumber uint64, visit func(offset i
 	}
 }
 
+// findValidFrames yields the valid frames at or after a position, and skips whatever lies between them.
+func findValidFrames(data []byte, at position) iter.Seq[frame] {
+	return func(yield func(frame) bool) {
+		for at.offset < int64(len(data)) {
+			distance := bytes.Index(data[at.offset:], []byte(frameMagic))
+			if distance < 0 {
+				return
+			}
+			at.offset += int64(distance)
+			parsed, err := parseFrame(data[at.offset:], "", at)
+			if err != nil {
+				at.offset++
+			} else if at.offset += frameHeaderSize + int64(len(parsed.payload)); !yield(parsed) {
+				return
+			}
+		}
+	}
+}
+
 // findSyncedLength returns the greatest syncedLength of the valid frames at or after a position.
 func findSyncedLength(data []byte, at position) (syncedLength int64) {
-	for ; at.offset < int64(len(data)); at.offset++ {
-		distance := bytes.Index(data[at.offset:], []byte(frameMagic))
-		if distance < 0 {
-			break
-		}
-		at.offset += int64(distance)
-		if parsed, err := parseFrame(data[at.offset:], "", at); err == nil {
-			syncedLength = max(syncedLength, parsed.syncedLength)
-		}
+	for parsed := range findValidFrames(data, at) {
+		syncedLength = max(syncedLength, parsed.syncedLength)
 	}
 	return syncedLength
 }

@@ -15,13 +15,14 @@ import (
 )
 
 // History holds accepted blocks with their outcomes, and finds the use of a nonce among them.
-// It may have gaps: below a snapshot from peers, or where a damaged segment was quarantined.
+// It may have gaps: below a snapshot from peers, or where a block was damaged.
 //
 // A read returns ErrNotStored for what this node lacks. It returns a *DamageError at most until
-// the segment is quarantined, which happens by itself and leaves a gap for Backfill.
+// the segment is salvaged, which happens by itself and leaves a gap of the damaged blocks for Backfill.
 type History struct {
 	files          vfs.FileSystem
 	directory      string
+	snapshots      *Snapshots
 	quarantine     *quarantine
 	retentionBytes int64
 	segmentBytes   int64
@@ -96,14 +97,18 @@ func readAtHeight[T any](h *History, height uint64, read func(*segment, int) (T,
 	return value, err
 }
 
-// classifyReadError schedules the quarantine of a damaged segment, and turns the error of a
-// segment that was removed during the read into ErrNotStored.
+// classifyReadError schedules the salvage of a damaged segment, and turns the error of a segment
+// that was pruned during the read into ErrNotStored. A salvaged one keeps its *DamageError, since its
+// blocks may still be stored.
 func (h *History) classifyReadError(segment *segment, err error) error {
 	if damage, ok := errors.AsType[*DamageError](err); ok {
 		segment.damage.CompareAndSwap(nil, damage)
 		h.requestMaintenance()
 	}
 	if errors.Is(err, fs.ErrClosed) {
+		if damage := segment.damage.Load(); damage != nil {
+			return damage
+		}
 		return ErrNotStored
 	}
 	return err
@@ -178,41 +183,54 @@ func (h *History) Append(block chain.ExecutedBlock) error {
 // Backfill stores older blocks in descending order, as ReadEncoded returns them. Each must be the
 // parent of a stored block, which proves that it was accepted. The outcomes are taken on trust.
 func (h *History) Backfill(blocks []chain.ExecutedBlock) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	child, _, err := h.ReadHeader(blocks[0].Height + 1)
+	if err != nil {
+		return fmt.Errorf("backfill height %d: %w", blocks[0].Height, err)
+	}
+	return h.BackfillFrom(child.Parent, blocks)
+}
+
+// BackfillFrom is Backfill for blocks whose first must have the ID acceptedID, and needs no stored child.
+func (h *History) BackfillFrom(acceptedID chain.Hash, blocks []chain.ExecutedBlock) error {
 	for _, block := range blocks {
-		child, _, err := h.ReadHeader(block.Height + 1)
-		if err != nil {
-			return fmt.Errorf("backfill height %d: %w", block.Height, err)
-		}
-		if child.Parent != block.ID {
-			return fmt.Errorf("%w: block %s at height %d is not the parent of the next", ErrForked, block.ID, block.Height)
+		if block.ID != acceptedID {
+			return fmt.Errorf("%w: got block %s at height %d, expected %s", ErrForked, block.ID, block.Height, acceptedID)
 		}
 		// The lower limit makes a fast backfill wait for the disk before Append has to.
 		if err := h.storeBlock(block, descending, maxUnsealedSegments/2); err != nil {
 			return err
 		}
+		acceptedID = block.Parent
 	}
 	return nil
 }
 
-// GetBackfillRange returns the newest gap, to be filled from its Last height downwards. ok is
-// false if there is no gap, no block to anchor it, or no room within the retention limit.
-func (h *History) GetBackfillRange() (gap Range, ok bool) {
-	ranges := h.ListRanges()
-	if len(ranges) == 0 {
-		return Range{}, false
-	}
-	gap = Range{1, ranges[len(ranges)-1].First - 1}
-	if len(ranges) > 1 {
-		gap.First = ranges[len(ranges)-2].Last + 1
-	}
-	if !h.isArchive.Load() {
-		gap.First = max(gap.First, h.prunedHeight.Load()+1)
-		// The last quarter is left empty, so that pruning does not remove what backfill just stored.
-		if h.sumSizesAbove(gap.Last) >= h.retentionBytes/4*3 {
-			return Range{}, false
+// ListBackfillRanges returns the gaps below the highest stored block, newest first, as far as the
+// retention limit has room for them. Each is filled from its Last height downwards.
+func (h *History) ListBackfillRanges() (gaps []Range) {
+	ranges := append([]Range{{}}, h.ListRanges()...)
+	for index := len(ranges) - 1; index > 0; index-- {
+		gap := Range{ranges[index-1].Last + 1, ranges[index].First - 1}
+		if !h.isArchive.Load() {
+			gap.First = max(gap.First, h.prunedHeight.Load()+1)
+			// The last quarter is left empty, so that pruning does not remove what backfill just stored.
+			if h.sumSizesAbove(gap.Last) >= h.retentionBytes/4*3 && gap.Last <= h.getPruneLimit() {
+				break
+			}
+		}
+		if gap.First <= gap.Last {
+			gaps = append(gaps, gap)
 		}
 	}
-	return gap, gap.First <= gap.Last
+	return gaps
+}
+
+// getPruneLimit returns the greatest height that may be pruned, whatever the retention limit is.
+func (h *History) getPruneLimit() uint64 {
+	return h.snapshots.findCommittedHeight(h.GetNewestRange().Last)
 }
 
 func (h *History) sumSizesAbove(height uint64) (size int64) {
@@ -280,18 +298,28 @@ func (h *History) checkBlockID(height uint64, expected chain.Hash) error {
 }
 
 // startSegment writes block, whose encoding is in h.buffer, to a new segment.
-func (h *History) startSegment(block chain.ExecutedBlock, order direction) (err error) {
-	created := &segment{directory: h.directory, startHeight: block.Height, direction: order}
-	if created.file, err = h.files.Open(created.getPath(), vfs.Create); err != nil {
+func (h *History) startSegment(block chain.ExecutedBlock, order direction) error {
+	created, err := h.createSegment(block.Height, order, h.segmentBytes)
+	if err != nil {
 		return err
 	}
-	created.initializeIndex(h.segmentBytes)
 	if err := created.appendBlock(block, h.buffer); err != nil {
 		return errors.Join(err, created.file.Close(), h.files.Remove(created.getPath()))
 	}
 	h.addSegment(created)
 	h.requestMaintenance()
 	return nil
+}
+
+// createSegment returns an empty segment that is not listed yet.
+func (h *History) createSegment(startHeight uint64, order direction, capacityBytes int64) (created *segment, err error) {
+	created = &segment{directory: h.directory, startHeight: startHeight, direction: order}
+	created.suffix.Store(openSuffix)
+	if created.file, err = h.files.Open(created.getPath(), vfs.Create); err != nil {
+		return nil, err
+	}
+	created.initializeIndex(capacityBytes)
+	return created, nil
 }
 
 // addSegment lists a segment. An unsealed one finishes and replaces the writable one of its direction.
@@ -302,8 +330,10 @@ func (h *History) addSegment(added *segment) {
 		}
 		h.writable[added.direction] = added
 	}
-	segments := slices.Clone(h.listSegments())
-	index, _ := slices.BinarySearchFunc(segments, added, func(a, b *segment) int { return cmp.Compare(a.startHeight, b.startHeight) })
-	segments = slices.Insert(segments, index, added)
+	h.storeSegments(append(slices.Clone(h.listSegments()), added))
+}
+
+func (h *History) storeSegments(segments []*segment) {
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.startHeight, b.startHeight) })
 	h.segments.Store(&segments)
 }

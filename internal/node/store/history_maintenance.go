@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -26,9 +28,9 @@ const (
 // do not sync at the same moment.
 func drawSyncInterval() int64 { return meanSyncIntervalBytes/2 + rand.Int64N(meanSyncIntervalBytes) }
 
-func openHistory(directory string, options Options, quarantine *quarantine) (*History, error) {
+func openHistory(directory string, options Options, snapshots *Snapshots, quarantine *quarantine) (*History, error) {
 	h := &History{
-		files: options.Files, directory: directory, quarantine: quarantine, retentionBytes: options.RetentionBytes,
+		files: options.Files, directory: directory, snapshots: snapshots, quarantine: quarantine, retentionBytes: options.RetentionBytes,
 		segmentBytes: min(maxHistorySegmentBytes, options.RetentionBytes/minSegmentsInRetention),
 		writable:     map[direction]*segment{}, bytesUntilSync: drawSyncInterval(),
 		wake: make(chan struct{}, 1), stop: make(chan struct{}),
@@ -36,11 +38,7 @@ func openHistory(directory string, options Options, quarantine *quarantine) (*Hi
 	h.isArchive.Store(options.Archive)
 	h.prunedHeight.Store(max(options.MinBackfillHeight, 1) - 1)
 	h.segments.Store(new([]*segment))
-	entries, err := h.files.ListFiles(directory)
-	for index := 0; err == nil && index < len(entries); index++ {
-		err = h.loadSegment(entries[index])
-	}
-	if err != nil {
+	if err := h.loadSegments(); err != nil {
 		return nil, errors.Join(err, h.closeFiles())
 	}
 	h.maintainer.Go(func() {
@@ -56,35 +54,67 @@ func openHistory(directory string, options Options, quarantine *quarantine) (*Hi
 	return h, nil
 }
 
-// loadSegment lists the segment in a file. It ignores other names, removes an empty segment and
-// quarantines a damaged one.
-func (h *History) loadSegment(entry vfs.Entry) (err error) {
+// loadSegments lists the intact segments, and then salvages the blocks that only damaged ones hold.
+func (h *History) loadSegments() error {
+	entries, err := h.files.ListFiles(h.directory)
+	var damaged []*segment
+	for index := 0; err == nil && index < len(entries); index++ {
+		var loaded *segment
+		switch loaded, err = h.loadSegment(entries[index]); {
+		case loaded == nil:
+		case len(damaged) > 0 && damaged[len(damaged)-1].getPath() == loaded.formatPath(damagedSuffix):
+			// An interrupted salvage wrote this file, and is about to write it again.
+			err = errors.Join(loaded.file.Close(), vfs.RemoveDurably(h.files, loaded.getPath()))
+		default:
+			damaged = append(damaged, loaded)
+		}
+	}
+	for _, segment := range damaged {
+		if err == nil {
+			err = h.salvageSegment(segment)
+		}
+		if err != nil {
+			_ = segment.file.Close() // Nothing was written to it.
+		}
+	}
+	return err
+}
+
+// loadSegment lists the segment in a file, or returns it if it is damaged. It ignores other names, and
+// removes an empty segment.
+func (h *History) loadSegment(entry vfs.Entry) (damaged *segment, err error) {
 	path, suffix := filepath.Join(h.directory, entry.Name), filepath.Ext(entry.Name)
 	heightText, order, _ := strings.Cut(strings.TrimSuffix(entry.Name, suffix), ".")
 	loaded := &segment{directory: h.directory, direction: direction(order)}
 	loaded.startHeight, _ = strconv.ParseUint(heightText, 10, 64) // The comparison below rejects a bad number.
-	if path != loaded.formatPath(suffix) || suffix != openSuffix && suffix != sealedSuffix ||
+	if path != loaded.formatPath(suffix) || !slices.Contains([]string{openSuffix, sealedSuffix, damagedSuffix}, suffix) ||
 		loaded.direction != ascending && loaded.direction != descending {
-		return nil
+		return nil, nil
 	}
+	loaded.suffix.Store(suffix)
 	if loaded.file, err = h.files.Open(path, vfs.ReadWrite); err != nil {
-		return err
+		return nil, err
 	}
-	if suffix == sealedSuffix {
+	switch suffix {
+	case sealedSuffix:
 		err = loaded.loadSealed(entry.Size)
-	} else {
+	case openSuffix:
 		err = loaded.loadOpen(entry.Size, h.segmentBytes)
+	default:
+		err = &DamageError{path, 0, "the node stopped while it salvaged the file's blocks"}
+	}
+	if damage, ok := errors.AsType[*DamageError](err); ok {
+		loaded.damage.Store(damage)
+		return loaded, nil
 	}
 	if err == nil && len(loaded.offsets) > 1 {
 		h.addSegment(loaded)
-		return nil
+		return nil, nil
 	}
-	if damage, ok := errors.AsType[*DamageError](err); ok {
-		err = h.quarantine.moveFiles(damage, path)
-	} else if err == nil {
+	if err == nil {
 		err = vfs.RemoveDurably(h.files, path)
 	}
-	return errors.Join(err, loaded.file.Close())
+	return nil, errors.Join(err, loaded.file.Close())
 }
 
 func (h *History) requestMaintenance() {
@@ -103,45 +133,54 @@ func (h *History) countUnsealed() (count int) {
 	return count
 }
 
-// Sync makes every block stored so far durable, and finishes the pending quarantine, pruning and sealing.
+// Sync makes every block stored so far durable, and finishes the pending salvage, pruning and sealing.
 func (h *History) Sync() error {
 	h.maintenanceMutex.Lock()
 	defer h.maintenanceMutex.Unlock()
 	if failure := h.syncFailed.Load(); failure != nil {
 		return *failure
 	}
-	// Removal comes first, since it needs no space and frees some.
-	err := errors.Join(h.quarantineDamaged(), h.pruneSegments(), h.syncSegments())
+	// Pruning comes first, since it needs no space and frees some.
+	err := errors.Join(h.pruneSegments(), h.salvageDamaged(), h.syncSegments())
 	if errors.Is(err, ErrSyncFailed) {
 		h.syncFailed.Store(&err)
 	}
 	return err
 }
 
-func (h *History) quarantineDamaged() error {
-	for _, segment := range h.listSegments() {
-		if damage := segment.damage.Load(); damage != nil {
-			if err := h.quarantine.moveFiles(damage, segment.getPath()); err != nil {
-				return err
-			}
-			if err := h.unlistSegment(segment); err != nil {
-				return err
-			}
+// unlistDeleted unlists the segments whose files are gone, so that ListRanges says what a restart would find.
+func (h *History) unlistDeleted() error {
+	h.maintenanceMutex.Lock()
+	defer h.maintenanceMutex.Unlock()
+	segments := h.listSegments()
+	entries, err := h.files.ListFiles(h.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %s", ErrFileRemoved, h.directory)
+	}
+	for _, segment := range segments {
+		_, isFound := slices.BinarySearchFunc(entries, filepath.Base(segment.getPath()), func(entry vfs.Entry, name string) int { return strings.Compare(entry.Name, name) })
+		if !isFound {
+			err = errors.Join(err, h.replaceSegment(segment))
 		}
 	}
-	return nil
+	return err
 }
 
 // pruneSegments removes the oldest segments until the writable ones can fill up within the
-// retention limit. The newest segment always stays.
+// retention limit, but none above getPruneLimit.
 func (h *History) pruneSegments() error {
 	for !h.isArchive.Load() && len(h.listSegments()) > 1 && h.sumSizesAbove(0)+h.getHeadroom() > h.retentionBytes {
 		oldest := h.listSegments()[0]
-		if err := vfs.RemoveDurably(h.files, oldest.getPath()); err != nil {
+		if oldest.getRange().Last > h.getPruneLimit() {
+			break
+		}
+		if err := h.files.Remove(oldest.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		h.prunedHeight.Store(max(h.prunedHeight.Load(), oldest.getRange().Last))
-		if err := h.unlistSegment(oldest); err != nil {
+		if err := errors.Join(h.replaceSegment(oldest), h.files.SyncDirectory(h.directory)); err != nil {
 			return err
 		}
 	}
@@ -151,19 +190,10 @@ func (h *History) pruneSegments() error {
 // getHeadroom returns how much Append can write before it requests maintenance again.
 func (h *History) getHeadroom() int64 { return min(h.segmentBytes, 2*meanSyncIntervalBytes) }
 
-func (h *History) unlistSegment(removed *segment) error {
-	h.writeMutex.Lock()
-	removed.isFinished.Store(true)
-	segments := slices.DeleteFunc(slices.Clone(h.listSegments()), func(other *segment) bool { return other == removed })
-	h.segments.Store(&segments)
-	h.writeMutex.Unlock()
-	return removed.file.Close() // Closing a removed file frees its blocks, which is slow.
-}
-
 // syncSegments syncs the unsealed segments, and seals the finished ones.
 func (h *History) syncSegments() (err error) {
 	for _, segment := range h.listSegments() {
-		if segment.isSealed() {
+		if segment.isSealed() || segment.getSuffix() == damagedSuffix {
 			continue
 		}
 		isFinished := segment.isFinished.Load()

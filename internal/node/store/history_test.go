@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -30,7 +29,8 @@ func TestHistoryAgreesWithASetOfHeights(t *testing.T) {
 				for _, block := range blocks[first : rapid.Uint64Range(first, lastHeight).Draw(rt, "last")+1] {
 					require.NoError(t, store.History.Append(block))
 					isStored[block.Height] = true
-					if gap, ok := store.History.GetBackfillRange(); ok && rapid.Bool().Draw(rt, "backfill") {
+					if gaps := store.History.ListBackfillRanges(); len(gaps) > 0 && rapid.Bool().Draw(rt, "backfill") {
+						gap := gaps[0]
 						require.NoError(t, store.History.Backfill(blocks[gap.Last:gap.Last+1]))
 						isStored[gap.Last] = true
 					}
@@ -92,22 +92,40 @@ func TestPruningHoldsRetentionAndArchiveBackfillsAll(t *testing.T) {
 	blocks, options := buildChain(1200), newTestOptions(vfs.NewMemory())
 	options.Archive, options.RetentionBytes = false, 1<<20
 	useStore(t, options, func(store *Store) {
+		store.Snapshots.SetSchedule(chain.Parameters{SnapshotInterval: 50, Depth: 4})
 		for batch := range slices.Chunk(blocks[1:], 50) {
 			appendBlocks(t, store, batch)
-			require.NoError(t, store.History.Sync())
+			require.NoError(t, store.SaveSnapshot(NewManifest(batch[49].Height, batch[49].ID, nil), nil))
 			if usage, err := store.GetUsage(); err != nil || usage.UsedBytes > options.RetentionBytes {
 				t.Fatalf("usage is %+v, %v; expected at most %d bytes", usage, err, options.RetentionBytes)
 			}
 		}
 		retained := store.History.GetNewestRange()
-		if _, ok := store.History.GetBackfillRange(); ok || retained.First == 1 || retained.Last-retained.First < 300 {
+		if ok := len(store.History.ListBackfillRanges()) > 0; ok || retained.First == 1 || retained.Last-retained.First < 300 {
 			t.Fatalf("history has heights %v and backfill = %t, expected a pruned history and no backfill", retained, ok)
 		}
 		checkHistory(t, store.History, blocks)
 		store.History.SetArchive(true)
-		gap, _ := store.History.GetBackfillRange()
+		gap := store.History.ListBackfillRanges()[0]
 		require.NoError(t, store.History.Backfill(reverseBlocks(blocks[gap.First:gap.Last+1])))
 		requireRanges(t, store.History, Range{1, 1200})
+	})
+}
+
+func TestNoRetentionPrunesBlocksAboveTheCommittedSnapshot(t *testing.T) {
+	blocks, options := buildChain(108), newTestOptions(vfs.NewMemory())
+	options.Archive, options.RetentionBytes = false, 1
+	useStore(t, options, func(store *Store) {
+		store.Snapshots.SetSchedule(chain.Parameters{SnapshotInterval: 50, Depth: 4})
+		for _, block := range blocks[1:] {
+			require.NoError(t, store.History.Append(block))
+			if block.Height%25 == 0 { // Every second one is a checkpoint, which peers cannot use.
+				require.NoError(t, store.SaveSnapshot(NewManifest(block.Height, block.ID, nil), nil))
+			}
+			require.NoError(t, store.History.Sync())
+			committedHeight := (max(block.Height, 8) - 8) / 50 * 50
+			requireRanges(t, store.History, Range{committedHeight + 1, block.Height})
+		}
 	})
 }
 
@@ -116,7 +134,7 @@ func TestOnlyAnArchiveBackfillsBelowMinBackfillHeight(t *testing.T) {
 		appendBlocks(t, store, buildChain(8)[8:])
 		for isArchive, expected := range map[bool]Range{false: {5, 7}, true: {1, 7}} {
 			store.History.SetArchive(isArchive)
-			if gap, _ := store.History.GetBackfillRange(); gap != expected {
+			if gap := store.History.ListBackfillRanges()[0]; gap != expected {
 				t.Errorf("with archive = %t the gap is %v, expected %v", isArchive, gap, expected)
 			}
 		}
@@ -161,36 +179,6 @@ func TestAppendDoesNotWaitForSealing(t *testing.T) {
 	})
 }
 
-// No bit flip may give a wrong answer. It is either harmless, or costs one segment until backfill.
-func TestDamagedHistoryIsQuarantinedAndBackfilled(t *testing.T) {
-	t.Parallel()
-	blocks, intact := buildChain(14), vfs.NewMemory()
-	useStore(t, newTestOptions(intact), func(store *Store) { appendBlocks(t, store, blocks[1:14]) })
-	for _, path := range listPaths(t, intact, historyDirectoryName, "") {
-		size, detectedCount := int64(len(readFile(t, intact, path))), 0
-		for offset := size - 1; offset >= 0; offset -= 61 {
-			files := cloneDisk(intact)
-			flipBit(t, files, path, offset)
-			options := newTestOptions(files)
-			options.ReportDamage = func(*DamageError) { detectedCount++ }
-			useStore(t, options, func(store *Store) {
-				readEverything(store.History, blocks)
-				require.NoError(t, store.History.Sync())
-				checkHistory(t, store.History, blocks)
-				if len(listPaths(t, files, quarantineDirectoryName, "")) == 0 {
-					requireRanges(t, store.History, Range{1, 13})
-				}
-				appendBlocks(t, store, blocks[14:])
-				require.NoError(t, store.History.Backfill(reverseBlocks(blocks[1:14])))
-				requireRanges(t, store.History, Range{1, 14})
-			})
-		}
-		if detectedCount == 0 || strings.HasSuffix(path, openSuffix) && detectedCount < int(size/61)-1 {
-			t.Errorf("only %d bit flips in %s were detected", detectedCount, path)
-		}
-	}
-}
-
 func TestPrunedSegmentDoesNotHideADamagedOne(t *testing.T) {
 	// Unlike vfs.Memory, the operating system fails the read of a closed file.
 	blocks, files := buildChain(20), vfs.OS{}
@@ -202,7 +190,7 @@ func TestPrunedSegmentDoesNotHideADamagedOne(t *testing.T) {
 		defer history.maintenanceMutex.Unlock()
 		// The look-up has listed the segments, and then the oldest is pruned.
 		listed := history.listSegments()
-		require.NoError(t, history.unlistSegment(listed[0]))
+		require.NoError(t, history.replaceSegment(listed[0]))
 		defer history.segments.Store(history.segments.Swap(&listed))
 		path := listed[1].getPath()
 		writeFile(t, files, path, nil)
@@ -210,15 +198,6 @@ func TestPrunedSegmentDoesNotHideADamagedOne(t *testing.T) {
 		_ = requireDamage(t, err, path)
 		return nil
 	}))
-}
-
-func readEverything(history *History, blocks []chain.ExecutedBlock) {
-	for _, block := range blocks {
-		_, _ = history.ReadBlock(block.Height)
-		for _, transfer := range block.Transfers {
-			_, _ = history.FindNonceUse(transfer.NonceKey())
-		}
-	}
 }
 
 func TestFullSegmentIndexFindsEveryNonce(t *testing.T) {

@@ -45,7 +45,18 @@ func (s *Store) GetIdentity() chain.ValidatorID { return chain.ValidatorID(s.ide
 // ReplaceIdentity durably replaces the key with a random one. The log keeps its records.
 func (s *Store) ReplaceIdentity() (chain.ValidatorID, error) {
 	id := NewValidatorID()
-	return id, s.writeIdentity(id)
+	if err := s.writeIdentity(id); err != nil {
+		return 0, err
+	}
+	return id, s.attachMark()
+}
+
+// identity is the contents of identityFileName: id(8) inheritedHeight(8). Release 1 wrote only id.
+type identity struct {
+	id chain.ValidatorID
+	// inheritedHeight is the history's height when the key was created. The log need not reach it,
+	// since an earlier key accepted those blocks.
+	inheritedHeight uint64
 }
 
 func (s *Store) getIdentityPath() string {
@@ -53,24 +64,48 @@ func (s *Store) getIdentityPath() string {
 }
 
 func (s *Store) writeIdentity(id chain.ValidatorID) error {
-	encoded := finishFrame(binary.BigEndian.AppendUint64(beginFrame(nil), uint64(id)), identityFrame, position{}, 0)
-	if err := vfs.WriteAtomically(s.options.Files, s.getIdentityPath(), encoded); err != nil {
+	encoded := binary.BigEndian.AppendUint64(beginFrame(nil), uint64(id))
+	encoded = binary.BigEndian.AppendUint64(encoded, s.History.GetNewestRange().Last)
+	if err := vfs.WriteAtomically(s.options.Files, s.getIdentityPath(), finishFrame(encoded, identityFrame, position{}, 0)); err != nil {
 		return err
 	}
 	s.identity.Store(uint64(id))
 	return nil
 }
 
-// readIdentity returns the stored key, or 0 if there is none.
-func (s *Store) readIdentity() (chain.ValidatorID, error) {
+// readIdentity returns the zero identity if there is no key.
+func (s *Store) readIdentity() (stored identity, err error) {
 	path := s.getIdentityPath()
 	data, err := vfs.ReadFile(s.options.Files, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return identity{}, nil
 	} else if err != nil {
-		return 0, err
+		return identity{}, err
 	}
 	parsed, err := parseFrame(data, path, position{})
 	reader := wire.NewReader(parsed.payload)
-	return chain.ValidatorID(reader.ReadUint64()), err
+	if stored.id = chain.ValidatorID(reader.ReadUint64()); len(parsed.payload) > 8 {
+		stored.inheritedHeight = reader.ReadUint64()
+	}
+	return stored, err
+}
+
+// adoptIdentity continues under the stored key, unless the log may lack some of its votes. A key that
+// forgot a vote could cast a conflicting one, so it is replaced. No data is moved or deleted.
+func (s *Store) adoptIdentity(stored identity) error {
+	evidence, err := s.findForgottenVotes(stored)
+	if err != nil {
+		return err
+	}
+	if evidence == "" {
+		s.identity.Store(uint64(stored.id))
+		return nil
+	}
+	if err := s.writeIdentity(NewValidatorID()); err != nil {
+		return err
+	}
+	if s.options.ReportOldDisk != nil {
+		s.options.ReportOldDisk(stored.id, evidence)
+	}
+	return nil
 }

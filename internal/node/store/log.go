@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -36,16 +38,22 @@ type Log struct {
 	segmentBytes int64
 	snapshots    *Snapshots
 
+	// acceptedHeightAtOpen is the greatest height that the log had accepted or pruned when it was loaded.
+	acceptedHeightAtOpen uint64
+
 	// removalMutex keeps prune from removing a segment that Replay is about to read.
 	removalMutex sync.Mutex
 
 	mutex sync.Mutex
 	// segments is never empty. Only the last one is open, as file.
-	segments   []logSegment
-	file       vfs.File
-	fileSize   int64
-	buffer     []byte
-	syncFailed error
+	segments []logSegment
+	file     vfs.File
+	fileSize int64
+	buffer   []byte
+	// mark is nil without Options.MarkDirectory.
+	mark *markFile
+	// failure is ErrSyncFailed or ErrFileRemoved, which fail every later Commit.
+	failure error
 }
 
 type logSegment struct {
@@ -53,6 +61,7 @@ type logSegment struct {
 	// baseHeight is the greatest height in all earlier segments, and maxHeight includes this one.
 	baseHeight, maxHeight uint64
 	length                int64
+	fileID                vfs.FileID
 }
 
 func (s logSegment) getEnd() position { return position{s.number, s.length} }
@@ -63,16 +72,16 @@ func (l *Log) formatPath(segment logSegment) string {
 
 // Commit appends records with one write and one fdatasync, and returns once they are durable.
 // After an error that IsDiskFull, none of them is acknowledged: pass them again, first, to a
-// later Commit. After ErrSyncFailed every Commit fails.
+// later Commit. After ErrSyncFailed or ErrFileRemoved every Commit fails.
 func (l *Log) Commit(records []chain.Record) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.syncFailed != nil || len(records) == 0 {
-		return l.syncFailed
+	if l.failure != nil || len(records) == 0 {
+		return l.failure
 	}
 	err := l.writeBatch(records)
-	if errors.Is(err, ErrSyncFailed) {
-		l.syncFailed = err
+	if errors.Is(err, ErrSyncFailed) || errors.Is(err, ErrFileRemoved) {
+		l.failure = err
 	}
 	return err
 }
@@ -123,9 +132,54 @@ func (l *Log) writeBatch(records []chain.Record) error {
 	if err := l.file.Sync(); err != nil {
 		return err
 	}
+	// An fsync also succeeds on a deleted file.
+	if err := l.checkSegmentFile(*active); err != nil {
+		return err
+	}
 	active.length, active.maxHeight = length, maxHeight
 	markSynced(l.file, active.getEnd())
-	return nil
+	if l.mark == nil {
+		return nil
+	}
+	// A retry after a full disk appends the records again, which a replay tolerates.
+	return l.mark.advance(active.getEnd(), active.fileID, false)
+}
+
+// checkSegmentFile returns ErrFileRemoved unless the segment's path still names its file.
+func (l *Log) checkSegmentFile(segment logSegment) error {
+	path := l.formatPath(segment)
+	id, err := l.files.GetFileID(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && id.Inode != segment.fileID.Inode {
+		return fmt.Errorf("%w: %s", ErrFileRemoved, path)
+	}
+	return err
+}
+
+// checkFiles is checkSegmentFile for every segment. It must not run during prune.
+func (l *Log) checkFiles() (err error) {
+	for _, segment := range l.listSegments() {
+		err = cmp.Or(err, l.checkSegmentFile(segment))
+	}
+	return err
+}
+
+// replaceMark durably stores the log's end in opened, which every Commit then advances. The Log owns
+// opened, also after an error.
+func (l *Log) replaceMark(opened *markFile) (err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.mark != nil {
+		err = l.mark.close()
+	}
+	l.mark = opened
+	return cmp.Or(err, l.syncMark(false))
+}
+
+func (l *Log) syncMark(isFinal bool) error {
+	if err := l.mark.advance(l.getActive().getEnd(), l.getActive().fileID, isFinal); err != nil {
+		return err
+	}
+	return l.mark.file.Sync()
 }
 
 // rotateSegment creates the next segment, and only then marks the active one as continued, so
@@ -133,7 +187,7 @@ func (l *Log) writeBatch(records []chain.Record) error {
 func (l *Log) rotateSegment() error {
 	active := *l.getActive()
 	next := logSegment{number: active.number + 1, baseHeight: active.maxHeight, maxHeight: active.maxHeight}
-	file, err := l.createSegment(next)
+	file, err := l.createSegment(&next)
 	if err != nil {
 		return err
 	}
@@ -148,12 +202,16 @@ func (l *Log) rotateSegment() error {
 	return previous.Close()
 }
 
-func (l *Log) createSegment(segment logSegment) (vfs.File, error) {
-	file, err := l.files.Open(l.formatPath(segment), vfs.Create)
+// createSegment creates the file of segment, and sets its fileID.
+func (l *Log) createSegment(segment *logSegment) (vfs.File, error) {
+	file, err := l.files.Open(l.formatPath(*segment), vfs.Create)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.files.SyncDirectory(l.directory); err != nil {
+	if segment.fileID, err = l.files.GetFileID(l.formatPath(*segment)); err == nil {
+		err = l.files.SyncDirectory(l.directory)
+	}
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
@@ -247,12 +305,17 @@ func (l *Log) prune(height uint64) error {
 	return nil
 }
 
-// close syncs the last syncedFrame and closes the file.
-func (l *Log) close() error {
+// close syncs the last syncedFrame, makes the mark final and closes both files.
+func (l *Log) close() (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.syncFailed != nil {
-		return l.file.Close()
+	if l.failure == nil {
+		if err = l.file.Sync(); err == nil && l.mark != nil {
+			err = l.syncMark(true)
+		}
 	}
-	return errors.Join(l.file.Sync(), l.file.Close())
+	if l.mark != nil {
+		err = errors.Join(err, l.mark.close())
+	}
+	return errors.Join(err, l.file.Close())
 }

@@ -26,7 +26,7 @@ func (l *Log) findSegments() ([]logSegment, error) {
 // create starts an empty log.
 func (l *Log) create() (err error) {
 	l.segments = []logSegment{{number: 1}}
-	l.file, err = l.createSegment(l.segments[0])
+	l.file, err = l.createSegment(&l.segments[0])
 	return err
 }
 
@@ -39,13 +39,20 @@ func (l *Log) load(segments []logSegment) error {
 		return &DamageError{l.formatPath(first), 0, reason}
 	}
 	linkage := newLinkageChecker(snapshotHeight)
+	l.acceptedHeightAtOpen = segments[0].baseHeight
 	for index, segment := range segments {
 		path, later := l.formatPath(segment), segments[index+1:]
 		length, last, err := l.scanSegment(segment, chain.DecodeRecordHeader, func(record chain.Record) error {
 			segment.maxHeight = max(segment.maxHeight, record.Height)
+			if record.Kind == chain.AcceptRecord {
+				l.acceptedHeightAtOpen = max(l.acceptedHeightAtOpen, record.Height)
+			}
 			return linkage.checkRecord(record, path)
 		})
 		if err != nil {
+			return err
+		}
+		if segment.fileID, err = l.files.GetFileID(path); err != nil {
 			return err
 		}
 		segment.length = length

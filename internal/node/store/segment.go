@@ -18,8 +18,9 @@ const (
 	// maxSegmentBlocks keeps a block's ordinal within an index entry.
 	maxSegmentBlocks = 1<<16 - 1
 
-	openSuffix   = ".open"
-	sealedSuffix = ".sealed"
+	openSuffix    = ".open"
+	sealedSuffix  = ".sealed"
+	damagedSuffix = ".damaged"
 )
 
 // direction is the order of heights within a segment. Backfill writes descending segments.
@@ -48,8 +49,10 @@ type segment struct {
 
 	isFinished   atomic.Bool
 	syncedLength atomic.Int64
-	// damage is set by the first read that finds any. Maintenance then quarantines the segment.
+	// damage is set by the first read that finds any. Maintenance then salvages the segment.
 	damage atomic.Pointer[DamageError]
+	// suffix is the string that ends the file's name.
+	suffix atomic.Value
 
 	// mutex guards the fields below. It is never held during a read or write of a block.
 	mutex sync.RWMutex
@@ -70,11 +73,17 @@ func (s *segment) isSealed() bool {
 	return s.indexOffset != 0
 }
 
-func (s *segment) getPath() string {
-	if s.isSealed() {
-		return s.formatPath(sealedSuffix)
+func (s *segment) getSuffix() string { return s.suffix.Load().(string) }
+
+func (s *segment) getPath() string { return s.formatPath(s.getSuffix()) }
+
+// renameFile gives the file another suffix, without a sync.
+func (s *segment) renameFile(files vfs.FileSystem, suffix string) error {
+	if err := files.Rename(s.getPath(), s.formatPath(suffix)); err != nil {
+		return err
 	}
-	return s.formatPath(openSuffix)
+	s.suffix.Store(suffix)
+	return nil
 }
 
 // initializeIndex prepares an empty segment for capacityBytes, plus the block that passes them.
@@ -207,7 +216,7 @@ func (s *segment) readBucket(bucket uint32) ([]byte, error) {
 		return s.index.getBucket(bucket), nil
 	}
 	offset, entries := s.indexOffset+int64(bucket)*bucketSize, make([]byte, bucketSize)
-	if _, err := s.file.ReadAt(entries, offset); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := s.file.ReadAt(entries, offset); err != nil && !errors.Is(err, io.EOF) && !isUnreadable(err) {
 		return nil, err
 	}
 	if binary.BigEndian.Uint32(entries[bucketEntryBytes:]) != computeBucketChecksum(entries, bucket) {

@@ -41,7 +41,7 @@ func (s *segment) seal(files vfs.FileSystem) error {
 	if err := vfs.ReplaceTail(s.file, length, table, s.index.buckets, trailer); err != nil {
 		return err
 	}
-	if err := files.Rename(s.formatPath(openSuffix), s.formatPath(sealedSuffix)); err != nil {
+	if err := s.renameFile(files, sealedSuffix); err != nil {
 		return err
 	}
 	s.syncedLength.Store(length)

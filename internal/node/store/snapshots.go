@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store/vfs"
 )
 
@@ -32,11 +33,12 @@ type Snapshots struct {
 	changeMutex sync.Mutex
 	mutex       sync.Mutex
 	manifests   []Manifest // Newest first.
-	interval    uint64
+	// parameters is nil until SetSchedule.
+	parameters *chain.Parameters
 }
 
 func openSnapshots(files vfs.FileSystem, directory string, quarantine *quarantine) (*Snapshots, error) {
-	s := &Snapshots{files: files, directory: directory, quarantine: quarantine, interval: 1}
+	s := &Snapshots{files: files, directory: directory, quarantine: quarantine}
 	if err := s.removeFiles(vfs.TemporarySuffix, ""); err != nil {
 		return nil, err
 	}
@@ -113,18 +115,31 @@ func (s *Snapshots) List() []Manifest {
 	return slices.Clone(s.manifests)
 }
 
-// SetInterval sets the chain's snapshot interval, which must be positive. Until then every snapshot
-// counts as scheduled.
-func (s *Snapshots) SetInterval(interval uint64) {
+// SetSchedule sets the heights of the chain's snapshots and of their commitments. Until then every
+// snapshot counts as scheduled, and no history is pruned.
+func (s *Snapshots) SetSchedule(parameters chain.Parameters) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.interval = interval
+	s.parameters = &parameters
 }
 
 func (s *Snapshots) isCheckpoint(manifest Manifest) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return manifest.Height%s.interval != 0
+	return s.parameters != nil && !s.parameters.IsSnapshotHeight(manifest.Height)
+}
+
+// findCommittedHeight returns the height of the newest stored snapshot whose hash a block up to
+// chainHeight carries, or 0. A peer that catches up from this node needs every block above it.
+func (s *Snapshots) findCommittedHeight(chainHeight uint64) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, manifest := range s.manifests {
+		if s.parameters != nil && s.parameters.IsSnapshotHeight(manifest.Height) && manifest.Height+s.parameters.SnapshotDelay() <= chainHeight {
+			return manifest.Height
+		}
+	}
+	return 0
 }
 
 // ListScheduled is List without checkpoints.

@@ -1,12 +1,16 @@
 // Package store keeps a validator's data directory: its key, log, snapshots and history.
 //
 //	lock                                   held by the one open Store
+//	origin                                 its own file ID, by which a copy of the directory is recognized
 //	log/identity                           the ValidatorID; valid only beside log segments
 //	log/NUMBER-BASEHEIGHT.log              one frame for each Commit, then an empty marker frame
 //	snapshots/HEIGHT.snapshot, .partial    a manifest frame, then the encoded state
 //	history/HEIGHT.DIRECTION.open          one frame for each accepted block, from HEIGHT up or down
 //	history/HEIGHT.DIRECTION.sealed        the same, then a table frame, the nonce index, length(8)
+//	history/HEIGHT.DIRECTION.damaged       either of them, while its intact blocks are being copied
 //	quarantine/                            damaged files, which only an operator deletes
+//
+// Options.MarkDirectory holds the high-water mark of each key's log, which exposes an old disk.
 //
 // A frame is:
 //
@@ -25,7 +29,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"rowena.example/snownet/internal/chain"
@@ -62,6 +68,11 @@ type Options struct {
 	// RepairLog lets Open quarantine a damaged log together with its key, and continue as a new
 	// validator that catches up from peers. Without it Open returns the *DamageError.
 	RepairLog bool
+	// MarkDirectory is where the log's high-water mark is kept, outside the data directory. Without it
+	// Open can compare the log only with the history.
+	MarkDirectory string
+	// ReportOldDisk is called by Open after it replaced a key whose log may lack votes.
+	ReportOldDisk func(retiredID chain.ValidatorID, evidence string)
 	// ReportDamage is called, on any goroutine, after a damaged file is moved to quarantine. It
 	// must not use the Store.
 	ReportDamage func(*DamageError)
@@ -77,11 +88,13 @@ type Store struct {
 	options   Options
 	lock      io.Closer
 	identity  atomic.Uint64
+	// pruneMutex keeps CheckFiles from missing a file that a new snapshot has made obsolete.
+	pruneMutex sync.Mutex
 }
 
 // Open locks a data directory, creating it if necessary, and recovers from any crash. A directory
-// without a log or without a key gets a new key. Damaged snapshots and history are quarantined
-// whenever they are found, since peers can replace them.
+// without a log, without a key or with an old log gets a new key. A damaged snapshot or block is dropped
+// whenever it is found, since peers can replace it.
 func Open(directory string, options Options) (*Store, error) {
 	if options.RetentionBytes < 0 || options.LogSegmentBytes < 0 {
 		return nil, fmt.Errorf("retention of %d bytes and log segments of %d bytes must not be negative", options.RetentionBytes, options.LogSegmentBytes)
@@ -127,6 +140,9 @@ func (s *Store) openParts() (err error) {
 	if s.Snapshots, err = openSnapshots(files, filepath.Join(s.directory, snapshotDirectoryName), quarantine); err != nil {
 		return err
 	}
+	if s.History, err = openHistory(filepath.Join(s.directory, historyDirectoryName), s.options, s.Snapshots, quarantine); err != nil {
+		return err
+	}
 	err = s.openLog()
 	if damage, ok := errors.AsType[*DamageError](err); ok && s.options.RepairLog {
 		if err = quarantine.moveLog(filepath.Dir(s.getIdentityPath()), damage); err == nil {
@@ -136,8 +152,7 @@ func (s *Store) openParts() (err error) {
 	if err != nil {
 		return err
 	}
-	s.History, err = openHistory(filepath.Join(s.directory, historyDirectoryName), s.options, quarantine)
-	return err
+	return s.attachMark()
 }
 
 func (s *Store) openLog() error {
@@ -146,17 +161,17 @@ func (s *Store) openLog() error {
 	if err != nil {
 		return err
 	}
-	id, err := s.readIdentity()
+	stored, err := s.readIdentity()
 	if err != nil {
 		return err
 	}
 	newID := cmp.Or(s.options.InitialID, NewValidatorID())
-	if len(segments) == 0 && id != 0 {
+	if len(segments) == 0 && stored.id != 0 {
 		// The votes of this key are lost. It must be gone before an empty log appears beside it.
 		if err := vfs.RemoveDurably(log.files, s.getIdentityPath()); err != nil {
 			return err
 		}
-		id, newID = 0, NewValidatorID()
+		stored, newID = identity{}, NewValidatorID()
 	}
 	if len(segments) == 0 {
 		err = log.create()
@@ -167,11 +182,10 @@ func (s *Store) openLog() error {
 		return err
 	}
 	s.Log = log
-	if id == 0 {
+	if stored.id == 0 {
 		return s.writeIdentity(newID)
 	}
-	s.identity.Store(uint64(id))
-	return nil
+	return s.adoptIdentity(stored)
 }
 
 // SaveSnapshot durably stores an encoded state, whose Manifest comes from NewManifest, and prunes
@@ -190,10 +204,38 @@ func (s *Store) installSnapshot(manifest Manifest, createFile func(path string) 
 	if err := s.History.Sync(); err != nil {
 		return err
 	}
+	s.pruneMutex.Lock()
+	defer s.pruneMutex.Unlock()
 	if err := s.Snapshots.addSnapshot(manifest, createFile); err != nil {
 		return err
 	}
 	return s.Log.prune(s.Snapshots.getNewestHeight())
+}
+
+// CheckFiles returns ErrFileRemoved if the key, the log or the snapshot that the log extends is no
+// longer in the data directory. It unlists deleted history segments, which leaves gaps for Backfill.
+func (s *Store) CheckFiles() error {
+	s.pruneMutex.Lock()
+	defer s.pruneMutex.Unlock()
+	if err := s.checkRequiredFiles(); err != nil {
+		return err
+	}
+	return s.History.unlistDeleted()
+}
+
+func (s *Store) checkRequiredFiles() error {
+	s.Snapshots.changeMutex.Lock()
+	defer s.Snapshots.changeMutex.Unlock()
+	paths := []string{s.getIdentityPath()}
+	if height := s.Snapshots.getNewestHeight(); height > 0 {
+		paths = append(paths, s.Snapshots.formatPath(height, snapshotSuffix))
+	}
+	for _, path := range paths {
+		if _, err := s.options.Files.GetFileID(path); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %s", ErrFileRemoved, path)
+		}
+	}
+	return s.Log.checkFiles()
 }
 
 // Usage is the size of a data directory and the space left on its file system, in bytes.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -43,7 +44,11 @@ type Memory struct {
 	fault               func(Operation, string) error
 }
 
+// lastInodeNumber is shared, so that a file's ID is unique among all Memory file systems.
+var lastInodeNumber atomic.Uint64
+
 type inode struct {
+	number            uint64
 	data, durableData []byte
 	// droppedSectors holds the offsets of the sectors that a Sync failed to write with EIO. As on
 	// Linux, reads still return their data, but no later Sync stores it unless it is written again.
@@ -125,7 +130,7 @@ func (m *Memory) CutPower(random *rand.Rand, survival float64) *Memory {
 	crashed := NewMemory()
 	for _, path := range slices.Sorted(maps.Keys(names)) {
 		data := names[path].mergeSectors(survives)
-		crashed.names[path] = &inode{data: data, durableData: bytes.Clone(data)}
+		crashed.names[path] = &inode{number: names[path].number, data: data, durableData: bytes.Clone(data)}
 	}
 	crashed.durableNames = maps.Clone(crashed.names)
 	return crashed
@@ -182,7 +187,7 @@ func (m *Memory) Open(path string, mode OpenMode) (File, error) {
 			if m.names[path] != nil {
 				return nil
 			}
-			return m.changeName(nameChange{newPath: path, inode: &inode{}})
+			return m.changeName(nameChange{newPath: path, inode: &inode{number: lastInodeNumber.Add(1)}})
 		})
 		if err != nil {
 			return nil, err
@@ -261,6 +266,16 @@ func (l memoryLock) Close() error {
 	defer l.memory.mutex.Unlock()
 	delete(l.memory.locks, l.path)
 	return nil
+}
+
+// GetFileID implements FileSystem.
+func (m *Memory) GetFileID(path string) (FileID, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.names[path] == nil {
+		return FileID{}, &fs.PathError{Op: "stat", Path: path, Err: fs.ErrNotExist}
+	}
+	return FileID{Inode: m.names[path].number, BirthUnixNano: 1}, nil
 }
 
 // GetFreeBytes implements FileSystem.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -99,6 +100,14 @@ func (OS) Lock(path string) (io.Closer, error) {
 		return nil, errors.Join(&fs.PathError{Op: "lock", Path: path, Err: err}, file.Close())
 	}
 	return file, nil
+}
+
+func getInodeID(path string) (FileID, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return FileID{}, err
+	}
+	return FileID{Inode: info.Sys().(*syscall.Stat_t).Ino}, nil
 }
 
 // GetFreeBytes implements FileSystem.

@@ -34,6 +34,19 @@ type Entry struct {
 	Size int64
 }
 
+// FileID identifies a file. A rename and a reboot keep it, and a copy gets another.
+type FileID struct {
+	Inode uint64
+	// BirthUnixNano is 0 on a file system that stores no creation time.
+	BirthUnixNano int64
+}
+
+// ProvesCopyOf reports whether id is certainly not the file that had the ID original. A file system
+// without creation times proves nothing, since it may number its inodes anew at each mount.
+func (id FileID) ProvesCopyOf(original FileID) bool {
+	return id != original && id.BirthUnixNano != 0 && original.BirthUnixNano != 0
+}
+
 // FileSystem is the set of directory operations that the store uses.
 type FileSystem interface {
 	Open(path string, mode OpenMode) (File, error)
@@ -46,6 +59,7 @@ type FileSystem interface {
 	SyncDirectory(path string) error
 	// Lock takes an exclusive lock that ends with Close or with the process, or returns ErrLocked.
 	Lock(path string) (io.Closer, error)
+	GetFileID(path string) (FileID, error)
 	GetFreeBytes(directory string) (int64, error)
 }
 

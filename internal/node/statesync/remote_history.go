@@ -1,0 +1,138 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+const (
+	// readAheadBlocks bounds the batch of a sequential read. maxBlocksReplySize usually ends it first.
+	readAheadBlocks = 1024
+	// maxCachedBatches is the number of sequential readers that need no call for each block. A new
+	// batch replaces the oldest.
+	maxCachedBatches = 4
+)
+
+// ErrGone means that every archive node and a sample of the other peers lack a block.
+var ErrGone = errors.New("no node holds it any more")
+
+// RemoteHistory reads from peers the accepted blocks that the local history lacks. A read returns
+// ErrGone, or another error if it cannot tell. It is safe for concurrent use.
+type RemoteHistory struct {
+	client *Client
+	// surveyMutex is held during a survey, so that concurrent reads share it.
+	surveyMutex sync.Mutex
+	peers       survey
+	surveyedAt  time.Time
+
+	blocks  batchCache[chain.ExecutedBlock]
+	headers batchCache[linkedHeader]
+}
+
+// NewRemoteHistory returns a RemoteHistory that asks peers through client.
+func NewRemoteHistory(client *Client) *RemoteHistory { return &RemoteHistory{client: client} }
+
+// ReadBlock returns the block at a height that this node, which is in epoch, has accepted.
+func (h *RemoteHistory) ReadBlock(ctx context.Context, epoch uint32, height uint64) (chain.ExecutedBlock, error) {
+	return readRemote(ctx, h, &h.blocks, epoch, height, func(peer chain.ValidatorID, last uint64) ([]chain.ExecutedBlock, error) {
+		blocks, err := h.client.fetchBlocks(ctx, peer, rangeRequest{From: height, To: last})
+		for index, block := range blocks {
+			if expected := height + uint64(index); block.Height != expected {
+				return nil, fmt.Errorf("blocks reply has height %d, expected %d", block.Height, expected)
+			}
+		}
+		return blocks, err
+	})
+}
+
+// ReadHeader is ReadBlock for the header and the block's ID only.
+func (h *RemoteHistory) ReadHeader(ctx context.Context, epoch uint32, height uint64) (chain.Header, chain.Hash, error) {
+	header, err := readRemote(ctx, h, &h.headers, epoch, height, func(peer chain.ValidatorID, last uint64) ([]linkedHeader, error) {
+		return h.client.fetchHeaders(ctx, peer, height, last)
+	})
+	return header.Header, header.id, err
+}
+
+// readRemote returns the item at height from cache, or calls fetch for the items from height to at most last.
+func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[T], epoch uint32, height uint64,
+	fetch func(peer chain.ValidatorID, last uint64) ([]T, error),
+) (item T, err error) {
+	item, isCached := cache.findItem(height)
+	if isCached {
+		return item, nil
+	}
+	peers := h.getSurvey(ctx)
+	if len(peers.summaries) > 0 && peers.epoch != epoch {
+		return item, fmt.Errorf("peers are in epoch %d, and this node is in epoch %d", peers.epoch, epoch)
+	}
+	holders := peers.excludeArchives(peers.listHolders(height, height))
+	if len(holders) == 0 {
+		if err := h.client.checkAbsenceIsFinal(peers.asked, peers.listCoverage()); err != nil {
+			return item, err
+		}
+		if len(peers.summaries) > 0 && peers.height < height {
+			return item, fmt.Errorf("the sampled peers have reached only height %d", peers.height)
+		}
+		return item, ErrGone
+	}
+	batchSize := uint64(1)
+	if _, isSequential := cache.findItem(height - 1); isSequential {
+		batchSize = readAheadBlocks
+	}
+	items, err := askAny(ctx, h.client, holders, rand.Int(), func(peer chain.ValidatorID) ([]T, error) {
+		return fetch(peer, min(height+batchSize-1, peers.summaries[peer].findRange(height).Last))
+	})
+	if err != nil {
+		return item, err
+	}
+	cache.addBatch(height, items)
+	return items[0], nil
+}
+
+// getSurvey returns a survey that is at most lookupSampleLifetime old. It is empty if no peer answered.
+func (h *RemoteHistory) getSurvey(ctx context.Context) survey {
+	h.surveyMutex.Lock()
+	defer h.surveyMutex.Unlock()
+	if time.Since(h.surveyedAt) > lookupSampleLifetime {
+		h.peers, _ = h.client.takeSurvey(ctx, h.client.getLookupPeers()) // The caller names the peers that are missing.
+		h.surveyedAt = time.Now()
+	}
+	return h.peers
+}
+
+// batchCache holds the newest runs of items with consecutive heights.
+type batchCache[T any] struct {
+	mutex   sync.Mutex
+	batches []cachedBatch[T]
+}
+
+type cachedBatch[T any] struct {
+	firstHeight uint64
+	items       []T
+}
+
+func (c *batchCache[T]) findItem(height uint64) (item T, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, batch := range c.batches {
+		if height >= batch.firstHeight && height-batch.firstHeight < uint64(len(batch.items)) {
+			return batch.items[height-batch.firstHeight], true
+		}
+	}
+	return item, false
+}
+
+// addBatch also drops the batch that the new one continues.
+func (c *batchCache[T]) addBatch(firstHeight uint64, items []T) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.batches = slices.DeleteFunc(c.batches, func(batch cachedBatch[T]) bool { return batch.firstHeight+uint64(len(batch.items)) == firstHeight })
+	c.batches = append(slices.Delete(c.batches, 0, max(0, len(c.batches)+1-maxCachedBatches)), cachedBatch[T]{firstHeight, items})
+}

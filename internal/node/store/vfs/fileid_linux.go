@@ -1,0 +1,24 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// GetFileID implements FileSystem.
+func (OS) GetFileID(path string) (FileID, error) {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
+	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EINTR) {
+		return getInodeID(path)
+	} else if err != nil {
+		return FileID{}, &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	id := FileID{Inode: status.Ino}
+	if status.Mask&unix.STATX_BTIME != 0 {
+		id.BirthUnixNano = status.Btime.Sec*1e9 + int64(status.Btime.Nsec)
+	}
+	return id, nil
+}
