@@ -13,6 +13,7 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [racing-proposers](racing-proposers.md) | A leader and challengers |
 | Validator | [ledger](ledger.md) | Unordered nonces and their caps |
 | | [storage](storage.md) | The log, the history index and recovery |
+| | [old-disks](old-disks.md) | The high-water mark, the salvage of damaged history, and when data counts as pruned |
 | | [state-sync](state-sync.md) | Snapshots, catching up and backfill |
 | | [peer-transport](peer-transport.md) | Datagrams, streams and address gossip |
 | | [node-driver](node-driver.md) | How a process drives the engine |
