@@ -14,12 +14,12 @@ import (
 func newReleaseCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "release",
-		Short: "Add and list the binaries that nodes can run",
+		Short: "Add, list and remove the binaries that nodes can run",
 		Example: `  snownet release add v2 ./snownet-v2
   snownet release list
   snownet restart --all --to-release v2`,
 	}
-	command.AddCommand(newReleaseAddCommand(app), newReleaseListCommand(app))
+	command.AddCommand(newReleaseAddCommand(app), newReleaseListCommand(app), newReleaseRemoveCommand(app))
 	return command
 }
 
@@ -47,7 +47,7 @@ this command on each host, with the agent's --dir.`,
 func newReleaseListCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
-		Short:   "List the releases, and how many nodes run each",
+		Short:   "List the releases with their SHA-256, and how many nodes run each",
 		Example: "  snownet release list --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -56,12 +56,34 @@ func newReleaseListCommand(app *application) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				rows := []string{"NAME\tNODES\tSIZE\tADDED\tHOSTS WITHOUT IT"}
+				rows := []string{"NAME\tNODES\tSIZE\tADDED\tSHA-256\tPEER PROTOCOL\tHOSTS WITHOUT IT\tHOSTS WITH ANOTHER BINARY"}
 				for _, release := range releases {
-					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s", release.Name, release.NodeCount, humanize.IBytes(uint64(release.SizeBytes)),
-						release.AddedAt.Format(time.DateTime), cluster.FormatNames(release.MissingHosts)))
+					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%s\t%s", release.Name, release.NodeCount, humanize.IBytes(uint64(release.SizeBytes)),
+						release.AddedAt.Format(time.DateTime), release.SHA256, release.PeerProtocol,
+						cluster.FormatNames(release.MissingHosts), cluster.FormatNames(release.DifferingHosts)))
 				}
 				return app.printResult(map[string]any{"releases": releases}, alignColumns(rows))
+			})
+		},
+	}
+}
+
+func newReleaseRemoveCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Delete a release that no node uses",
+		Long: `Deletes a release from every host of the network. With an agent's --dir, it deletes the release
+from that host alone.`,
+		Example: `  snownet release remove v1
+  snownet release remove v2 --dir /var/lib/snownet`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return app.runOnDirectory(command, time.Minute, func(ctx context.Context, network *cluster.Network) error {
+				name := arguments[0]
+				if err := network.RemoveRelease(ctx, name); err != nil {
+					return err
+				}
+				return app.printResult(map[string]string{"release": name}, fmt.Sprintf("removed release %s\n", name))
 			})
 		},
 	}

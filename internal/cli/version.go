@@ -2,18 +2,11 @@ package cli
 
 import (
 	"fmt"
-	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
-)
 
-type versionReport struct {
-	Program   string `json:"program"`
-	Version   string `json:"version"`
-	GoVersion string `json:"go_version"`
-	Platform  string `json:"platform"`
-}
+	"rowena.example/snownet/internal/operator/host"
+)
 
 func newVersionCommand(app *application) *cobra.Command {
 	return &cobra.Command{
@@ -22,10 +15,7 @@ func newVersionCommand(app *application) *cobra.Command {
 		Example: "  snownet version --json",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			report := versionReport{Program: "snownet", Version: "unknown", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
-			if build, ok := debug.ReadBuildInfo(); ok {
-				report.Version = build.Main.Version
-			}
+			report := host.GetProgramVersion()
 			return app.printResult(report, fmt.Sprintf("snownet %s %s %s\n", report.Version, report.GoVersion, report.Platform))
 		},
 	}

@@ -33,7 +33,7 @@ func (n *Node) GetStatus() client.Status {
 		Proposer: report.engine.Proposer, Backup: report.engine.Backup, Collectors: report.engine.Collectors,
 		HistoryFromHeight: report.head.Height + 1,
 		PendingTransfers:  report.engine.PendingTransfers, PooledTransfers: report.engine.PooledTransfers, UndecidedBlocks: report.engine.UndecidedBlocks,
-		StartedAtUnixMs: n.startedAt.UnixMilli(), FirstServedAtUnixMs: n.firstServedAtUnixMs.Load(),
+		PID: os.Getpid(), StartedAtUnixMs: n.startedAt.UnixMilli(), FirstServedAtUnixMs: n.firstServedAtUnixMs.Load(),
 		CPUSeconds: readCPUTime().Seconds(),
 		Counters:   listEngineCounters(report.engine.Counters), Traffic: n.metrics.readTraffic(n.config.GenesisHash),
 	}

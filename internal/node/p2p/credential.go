@@ -9,7 +9,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"rowena.example/snownet/internal/platform/statefile"
@@ -82,9 +81,9 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-// ReadCredential reads a file written by Credential.Write.
+// ReadCredential reads a file written by Credential.Write. It refuses one that other users can access.
 func ReadCredential(path string) (*Credential, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := statefile.ReadSecret(path)
 	if err != nil {
 		return nil, fmt.Errorf("read credential: %w", err)
 	}

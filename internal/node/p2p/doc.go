@@ -26,5 +26,6 @@
 //	  response  status(1) payload                 status 1: the payload is an error message
 package p2p
 
-// protocolVersion is the first byte of every datagram and of every hello.
-const protocolVersion = 1
+// ProtocolVersion is the first byte of every datagram and of every hello. It also covers the
+// payloads of the engine and of state sync. Nodes with different versions exchange nothing.
+const ProtocolVersion = 1

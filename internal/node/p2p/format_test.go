@@ -34,6 +34,12 @@ func TestCredentialFileRoundTrips(t *testing.T) {
 	clocktest.WaitUntil(t, testTimeout, "the node has joined", func() bool { return len(node.ListPeers()) == 1 })
 	node.requireEcho(t, 1)
 
+	for _, mode := range []os.FileMode{0o644, 0o640, 0o602} {
+		require.NoError(t, os.Chmod(path, mode))
+		_, err = ReadCredential(path)
+		requireErrorContains(t, err, "chmod 600 "+path)
+	}
+	require.NoError(t, os.Chmod(path, 0o600))
 	require.NoError(t, os.WriteFile(path, testCredential.Encode()[:900], 0o600))
 	_, err = ReadCredential(path)
 	requireErrorContains(t, err, path)

@@ -70,14 +70,14 @@ type hello struct {
 }
 
 func (h *hello) encode() []byte {
-	buffer := append(append([]byte{protocolVersion}, h.genesisHash[:]...), byte(h.purpose))
+	buffer := append(append([]byte{ProtocolVersion}, h.genesisHash[:]...), byte(h.purpose))
 	return h.sender.appendEncoded(binary.BigEndian.AppendUint64(buffer, uint64(h.receiver)), 0)
 }
 
 func parseHello(body []byte) (*hello, error) {
 	reader := wire.NewReader(body)
-	if version := reader.ReadUint8(); version != protocolVersion {
-		reader.Fail("peer has protocol version %d, expected %d", version, protocolVersion)
+	if version := reader.ReadUint8(); version != ProtocolVersion {
+		reader.Fail("peer has protocol version %d, expected %d", version, ProtocolVersion)
 	}
 	h := &hello{
 		genesisHash: reader.ReadHash(), purpose: streamPurpose(reader.ReadUint8()),

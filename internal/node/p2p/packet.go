@@ -64,7 +64,7 @@ func (c *packetCodec) computeMAC(data []byte) []byte {
 
 // encodePacket overwrites buffer with the datagram and returns it.
 func (c *packetCodec) encodePacket(buffer []byte, header packetHeader, body []byte) []byte {
-	buffer = append(buffer[:0], protocolVersion, byte(header.kind))
+	buffer = append(buffer[:0], ProtocolVersion, byte(header.kind))
 	for _, field := range [...]uint64{uint64(header.sender), uint64(header.receiver), header.side, header.recordVersion} {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
 	}
@@ -74,7 +74,7 @@ func (c *packetCodec) encodePacket(buffer []byte, header packetHeader, body []by
 
 // decodePacket authenticates data. The returned body aliases it.
 func (c *packetCodec) decodePacket(data []byte) (packetHeader, []byte, error) {
-	if len(data) < headerSize+macSize || len(data) > maxPacketSize || data[0] != protocolVersion {
+	if len(data) < headerSize+macSize || len(data) > maxPacketSize || data[0] != ProtocolVersion {
 		return packetHeader{}, nil, errMalformed
 	}
 	signed, mac := data[:len(data)-macSize], data[len(data)-macSize:]

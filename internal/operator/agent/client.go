@@ -102,6 +102,9 @@ func (c *Client) CreateNodes(ctx context.Context, request host.CreateRequest) ([
 
 // ApplyAction implements host.Host.
 func (c *Client) ApplyAction(ctx context.Context, request host.ActionRequest) ([]host.Failure, error) {
+	if request.Action == host.Start || request.Action == host.Drain {
+		request.AdvertiseHost, _, _ = net.SplitHostPort(c.address)
+	}
 	return postJSON[[]host.Failure](ctx, c, "calls/"+callApplyAction, request)
 }
 
@@ -118,6 +121,12 @@ func (c *Client) ReadLogs(ctx context.Context, request host.LogRequest) ([]host.
 // Uninstall implements host.Host.
 func (c *Client) Uninstall(ctx context.Context) error {
 	_, err := postJSON[struct{}](ctx, c, "calls/"+callUninstall, struct{}{})
+	return err
+}
+
+// RemoveRelease implements host.Host.
+func (c *Client) RemoveRelease(ctx context.Context, name string) error {
+	_, err := postJSON[struct{}](ctx, c, "calls/"+callRemoveRelease, name)
 	return err
 }
 

@@ -25,6 +25,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,20 +46,22 @@ const (
 
 	// handshakeTimeout limits the set-up of a connection from a caller, or to the source of a file.
 	handshakeTimeout  = 30 * time.Second
+	resolveTimeout    = 2 * time.Second
 	serverIdleTimeout = 2 * time.Minute
 	shutdownTimeout   = 15 * time.Second
 )
 
 // The names of the calls.
 const (
-	callDescribe    = "describe"
-	callInstall     = "install"
-	callCopyFile    = "copy-file"
-	callCreateNodes = "create-nodes"
-	callApplyAction = "apply-action"
-	callGetStatus   = "get-status"
-	callReadLogs    = "read-logs"
-	callUninstall   = "uninstall"
+	callDescribe      = "describe"
+	callInstall       = "install"
+	callCopyFile      = "copy-file"
+	callCreateNodes   = "create-nodes"
+	callApplyAction   = "apply-action"
+	callGetStatus     = "get-status"
+	callReadLogs      = "read-logs"
+	callRemoveRelease = "remove-release"
+	callUninstall     = "uninstall"
 )
 
 type copyRequest struct {
@@ -96,6 +99,13 @@ func NewServer(options host.Options, logger *slog.Logger) (*Server, error) {
 			return nil, err
 		}
 	}
+	if err := local.CreateID(); err != nil {
+		return nil, err
+	}
+	// This hashes the releases, so that the first call need not.
+	if _, err := local.ListReleases(); err != nil {
+		return nil, err
+	}
 	return &Server{local: local, credential: credential, logger: logger}, nil
 }
 
@@ -120,9 +130,16 @@ func (s *Server) buildHandler() http.Handler {
 		return struct{}{}, s.local.Install(ctx, installation)
 	})
 	handleCall(mux, callCopyFile, s.copyFile)
-	handleCall(mux, callCreateNodes, s.local.CreateNodes)
+	handleCall(mux, callCreateNodes, func(ctx context.Context, request host.CreateRequest) ([]host.NodeInfo, error) {
+		request.AdvertiseHost = replaceLoopbackName(ctx, request.AdvertiseHost)
+		return s.local.CreateNodes(ctx, request)
+	})
+	handleCall(mux, callRemoveRelease, func(ctx context.Context, name string) (struct{}, error) {
+		return struct{}{}, s.local.RemoveRelease(ctx, name)
+	})
 	handleCall(mux, callApplyAction, func(ctx context.Context, request host.ActionRequest) ([]host.Failure, error) {
 		s.logger.Info("apply action", "action", request.Action, "nodes", request.Names)
+		request.AdvertiseHost = replaceLoopbackName(ctx, request.AdvertiseHost)
 		return s.local.ApplyAction(ctx, request)
 	})
 	handleCall(mux, callGetStatus, s.local.GetStatus)
@@ -144,6 +161,23 @@ func (s *Server) buildHandler() http.Handler {
 		}
 		mux.ServeHTTP(writer, request)
 	})
+}
+
+// replaceLoopbackName returns hostName, unless this machine resolves it to loopback addresses only
+// although the call came in on another. It then returns that address. Debian maps a machine's own
+// name to 127.0.1.1, where no peer can reach it.
+func replaceLoopbackName(ctx context.Context, hostName string) string {
+	local, _ := ctx.Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	if hostName == "" || local == nil || local.IP.IsLoopback() {
+		return hostName
+	}
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	addresses, err := net.DefaultResolver.LookupIP(ctx, "ip", hostName)
+	if err != nil || slices.ContainsFunc(addresses, func(address net.IP) bool { return !address.IsLoopback() }) {
+		return hostName
+	}
+	return local.IP.String()
 }
 
 // checkCallerNetwork lets a caller without a network pass, as when it creates one or attaches.

@@ -60,6 +60,9 @@ func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error)
 		return nil, errors.New("no running node is reachable for a new one: run 'snownet up' or 'snownet fault heal', or pass --partition-of")
 	}
 	options.Release = cmp.Or(options.Release, findMostCommonRelease(statuses, current.Settings.FirstRelease))
+	if err := n.checkRunsBeside(ctx, options.Release); err != nil {
+		return nil, err
+	}
 	locations, failures := n.surveyHosts(ctx, current, options.Release)
 	names, err := n.reserveNodes(ctx, options, current.Settings.NextNodeIndex, locations, failures)
 	if err != nil {

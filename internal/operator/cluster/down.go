@@ -37,7 +37,7 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 }
 
 // deleteNetwork deletes only the files that this package wrote. A network on hosts keeps its
-// secrets, because the agents still use the credential.
+// credential, because the agents still use it. Its account keys go, so the next network gets new ones.
 func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 	err := n.runCreationLocked(ctx, func() error {
 		current, err := n.readState()
@@ -53,9 +53,9 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 				return fmt.Errorf("host %s may still run %s, so the network is kept: run the command again, or pass --force", entry.Host, entry.Name)
 			}
 		}
-		names := []string{host.GenesisDirectoryName, LeaseDirectoryName}
+		names := []string{host.GenesisDirectoryName, LeaseDirectoryName, accountSeedFileName, OperatorFileName}
 		if len(current.Hosts) == 0 {
-			names = append(names, CredentialFileName, accountSeedFileName, OperatorFileName)
+			names = append(names, CredentialFileName)
 			err = n.local.RemoveReleases()
 		}
 		err = errors.Join(err, n.GetEventLog().Delete())

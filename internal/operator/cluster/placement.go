@@ -19,6 +19,7 @@ type location struct{ host, site string }
 // first time, and with the node names that another operator's directory has used.
 func (n *Network) surveyHosts(ctx context.Context, current *state, release string) ([]location, map[string]error) {
 	descriptions, failures := describeHosts(ctx, n.groupAllHosts(current))
+	_, releaseFailures := host.CheckRelease(descriptions, release)
 	canRun := func(address string) bool {
 		description, answered := descriptions[address]
 		switch {
@@ -26,8 +27,8 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 			return false
 		case address != LocalHost && !description.GenesisHash.IsZero() && description.GenesisHash != current.GenesisHash:
 			failures[address] = host.NewOtherNetworkError(description.GenesisHash)
-		case !description.HasRelease(release):
-			failures[address] = host.NewMissingReleaseError(release)
+		case releaseFailures[address] != nil:
+			failures[address] = releaseFailures[address]
 		}
 		return failures[address] == nil
 	}

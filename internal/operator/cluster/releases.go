@@ -1,12 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -19,6 +18,8 @@ type ReleaseSummary struct {
 	NodeCount int `json:"node_count"`
 	// MissingHosts lists the hosts that answered and lack the binary.
 	MissingHosts []string `json:"missing_hosts,omitempty"`
+	// DifferingHosts lists the hosts that have another binary under this name, or do not report its SHA-256.
+	DifferingHosts []string `json:"differing_hosts,omitempty"`
 }
 
 // AddRelease copies a snownet binary into the directory, which is that of a one-machine network,
@@ -34,21 +35,15 @@ func (n *Network) AddRelease(ctx context.Context, name, binaryPath string) error
 	if err != nil {
 		return err
 	}
-	output, err := exec.CommandContext(ctx, binaryPath, "version", "--json").Output()
-	if err != nil {
-		return newOptionError("%s is not a snownet binary for this machine: %w", binaryPath, err)
-	}
-	var version struct {
-		Program string `json:"program"`
-	}
-	if json.Unmarshal(output, &version) != nil || version.Program != "snownet" {
-		return newOptionError("%s is not a snownet binary: 'version --json' printed %.80q", binaryPath, output)
+	if _, err := host.ReadProgramVersion(ctx, binaryPath); err != nil {
+		return OptionError{err}
 	}
 	return n.local.AddRelease(name, binaryPath)
 }
 
-// ListReleases returns the releases on the network's hosts, or in the directory if it holds no network.
-func (n *Network) ListReleases(ctx context.Context) ([]ReleaseSummary, error) {
+// surveyReleases returns the hosts of the network with their descriptions, and the nodes that have
+// not drained. A directory without a network counts as one host without nodes.
+func (n *Network) surveyReleases(ctx context.Context) (hostGroup, map[string]host.Description, []NodeStatus, error) {
 	current, err := n.readState()
 	var statuses []NodeStatus
 	if errors.Is(err, ErrNoNetwork) {
@@ -57,10 +52,20 @@ func (n *Network) ListReleases(ctx context.Context) ([]ReleaseSummary, error) {
 		statuses, err = n.collectStatuses(ctx, nil, processLimits)
 	}
 	if err != nil {
+		return hostGroup{}, nil, nil, err
+	}
+	group := n.groupAllHosts(current)
+	descriptions, failures := describeHosts(ctx, group)
+	n.reportHostFailures(failures)
+	return group, descriptions, filterSlice(statuses, func(status NodeStatus) bool { return status.State != Drained }), nil
+}
+
+// ListReleases returns the releases on the network's hosts, or in the directory if it holds no network.
+func (n *Network) ListReleases(ctx context.Context) ([]ReleaseSummary, error) {
+	_, descriptions, nodes, err := n.surveyReleases(ctx)
+	if err != nil {
 		return nil, err
 	}
-	descriptions, failures := describeHosts(ctx, n.groupAllHosts(current))
-	n.reportHostFailures(failures)
 	releases := map[string]host.Release{}
 	for _, description := range descriptions {
 		for _, release := range description.Releases {
@@ -68,30 +73,92 @@ func (n *Network) ListReleases(ctx context.Context) ([]ReleaseSummary, error) {
 		}
 	}
 	return mapSlice(slices.Sorted(maps.Keys(releases)), func(name string) ReleaseSummary {
-		nodes := filterSlice(statuses, func(status NodeStatus) bool { return status.Release == name && status.State != Drained })
-		return ReleaseSummary{Release: releases[name], NodeCount: len(nodes), MissingHosts: listHostsWithoutRelease(descriptions, name)}
+		common, failures := host.CheckRelease(descriptions, name)
+		summary := ReleaseSummary{Release: cmp.Or(common, releases[name]), NodeCount: len(filterByRelease(nodes, name))}
+		for _, address := range slices.Sorted(maps.Keys(failures)) {
+			if _, found := descriptions[address].FindRelease(name); found {
+				summary.DifferingHosts = append(summary.DifferingHosts, address)
+			} else {
+				summary.MissingHosts = append(summary.MissingHosts, address)
+			}
+		}
+		return summary
 	}), nil
 }
 
-func listHostsWithoutRelease(descriptions map[string]host.Description, release string) []string {
-	return filterSlice(slices.Sorted(maps.Keys(descriptions)), func(address string) bool {
-		return !descriptions[address].LoadOnly && !descriptions[address].HasRelease(release)
-	})
+func filterByRelease(nodes []NodeStatus, release string) []NodeStatus {
+	return filterSlice(nodes, func(status NodeStatus) bool { return status.Release == release })
 }
 
-// checkReleaseIsPresent fails if a host of nodes lacks release, before any node is stopped.
+// RemoveRelease deletes a release that no node uses from every host, or from the directory if it
+// holds no network.
+func (n *Network) RemoveRelease(ctx context.Context, name string) error {
+	if err := host.ValidateLabel("release", name); err != nil {
+		return OptionError{err}
+	}
+	group, descriptions, nodes, err := n.surveyReleases(ctx)
+	if err != nil {
+		return err
+	}
+	if users := listNames(filterByRelease(nodes, name)); len(users) > 0 {
+		return fmt.Errorf("release %q is in use by %s: restart them with --to-release, or drain them", name, FormatNames(users))
+	}
+	holders := filterSlice(group.addresses, func(address string) bool {
+		description, answered := descriptions[address]
+		_, found := description.FindRelease(name)
+		return found || !answered
+	})
+	if len(holders) == 0 {
+		return fmt.Errorf("no host has a release %q: see 'snownet release list'", name)
+	}
+	group.addresses = holders
+	_, failures := callHosts(ctx, group, queryTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
+		return struct{}{}, target.RemoveRelease(ctx, name)
+	})
+	return joinHostFailures(failures)
+}
+
+// checkReleaseIsPresent fails, before any node is stopped or created, unless nodes can run release
+// beside the running ones: their hosts have it, no host has another binary of that name, and it has
+// the running nodes' peer protocol.
 func (n *Network) checkReleaseIsPresent(ctx context.Context, release string, nodes []NodeStatus) error {
 	if release == "" {
 		return nil
 	}
-	current, err := n.readState()
+	_, descriptions, allNodes, err := n.surveyReleases(ctx)
 	if err != nil {
 		return err
 	}
-	group, _ := n.groupByHost(current, mapSlice(nodes, func(status NodeStatus) Node { return status.Node }))
-	descriptions, _ := describeHosts(ctx, group)
-	if missing := listHostsWithoutRelease(descriptions, release); len(missing) > 0 {
-		return fmt.Errorf("host %s: %w", FormatNames(missing), host.NewMissingReleaseError(release))
+	common, failures := host.CheckRelease(descriptions, release)
+	isUsed := buildSet(mapSlice(nodes, func(status NodeStatus) string { return status.Host }))
+	maps.DeleteFunc(failures, func(address string, _ error) bool {
+		_, found := descriptions[address].FindRelease(release)
+		return !found && !isUsed[address]
+	})
+	if len(failures) > 0 {
+		return joinHostFailures(failures)
+	}
+	return checkPeerProtocol(common, descriptions, allNodes)
+}
+
+// checkRunsBeside fails if new nodes with release could not talk to the running ones.
+func (n *Network) checkRunsBeside(ctx context.Context, release string) error {
+	_, descriptions, nodes, err := n.surveyReleases(ctx)
+	if err != nil {
+		return err
+	}
+	common, _ := host.CheckRelease(descriptions, release)
+	return checkPeerProtocol(common, descriptions, nodes)
+}
+
+// checkPeerProtocol fails if a running node could not talk to one that runs target.
+func checkPeerProtocol(target host.Release, descriptions map[string]host.Description, nodes []NodeStatus) error {
+	for _, node := range nodes {
+		running, _ := descriptions[node.Host].FindRelease(node.Release)
+		if node.PID != 0 && running.PeerProtocol != 0 && target.PeerProtocol != 0 && running.PeerProtocol != target.PeerProtocol {
+			return fmt.Errorf("release %q has peer protocol version %d, but %s runs release %q with version %d, and the two cannot run together: run 'snownet down', then 'snownet up --to-release %s'",
+				target.Name, target.PeerProtocol, node.Name, running.Name, running.PeerProtocol, target.Name)
+		}
 	}
 	return nil
 }

@@ -64,6 +64,9 @@ func (n *Network) importOperatorFile(path string) ([]string, error) {
 	case file.Version != operatorFileVersion || file.Credential == "" || file.AccountSeed == "":
 		return nil, newOptionError("%s is not an operator file of format version %d", path, operatorFileVersion)
 	}
+	if _, err := statefile.ReadSecret(path); err != nil {
+		return nil, OptionError{err}
+	}
 	for index, address := range file.Hosts {
 		if file.Hosts[index], err = agent.ParseAddress(address); err != nil {
 			return nil, newOptionError("%s: %w", path, err)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -63,7 +64,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	switch request.Action {
 	case Start:
 		current.Release = cmp.Or(request.Release, current.Release)
-		return l.startNode(current, request.BootstrapAddresses)
+		return l.startNode(ctx, current, request)
 	case Stop:
 		return current.stopProcess(ctx, syscall.SIGTERM)
 	case Kill:
@@ -91,15 +92,19 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		if err := current.publishControl(); err != nil {
 			return err
 		}
-		return l.startNode(current, request.BootstrapAddresses)
+		return l.startNode(ctx, current, request)
 	}
 	return fmt.Errorf("unknown action %q", request.Action)
 }
 
 // startNode starts the node's process, unless it runs or the node has drained.
-func (l *Local) startNode(current *record, bootstrapAddresses []string) error {
-	if current.isAlive() || current.hasDrained() {
-		return nil
+func (l *Local) startNode(ctx context.Context, current *record, request ActionRequest) error {
+	if state, err := current.Process.Inspect(); state != process.Exited || current.hasDrained() {
+		return err
+	}
+	// A node whose port some other program holds exits by itself, and names the port.
+	if _, err := l.requestStatus(ctx, current, otherNodeTimeout); errors.Is(err, inventory.ErrOtherNode) {
+		return err
 	}
 	binaryPath, err := l.findRelease(current.Release)
 	if err != nil {
@@ -109,8 +114,9 @@ func (l *Local) startNode(current *record, bootstrapAddresses []string) error {
 	if err != nil {
 		return err
 	}
-	if len(bootstrapAddresses) > 0 {
-		config.BootstrapAddresses = slices.DeleteFunc(slices.Clone(bootstrapAddresses), func(address string) bool { return address == current.PeerAddress })
+	l.assignAddresses(current, &config, request.AdvertiseHost)
+	if len(request.BootstrapAddresses) > 0 {
+		config.BootstrapAddresses = slices.DeleteFunc(slices.Clone(request.BootstrapAddresses), func(address string) bool { return address == current.PeerAddress })
 	}
 	if err := errors.Join(l.writeConfig(current, config), current.writeControl()); err != nil {
 		return err
@@ -126,7 +132,7 @@ func (l *Local) startNode(current *record, bootstrapAddresses []string) error {
 		Environment: l.buildEnvironment(), Output: output, TimerSlack: nodeTimerSlack,
 	}
 	err = process.StartDetached(command, func(identity process.Identity) error {
-		current.Process, current.ShouldRun = identity, true
+		current.Process, current.ProcessDirectory, current.ShouldRun = identity, identifyFile(current.directory), true
 		return current.write()
 	})
 	return errors.Join(err, output.Close())

@@ -72,7 +72,7 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 	if statefile.Exists(created.getPath(outputFileName)) {
 		return nil, fmt.Errorf("%s belongs to a node that has run, but has no %s: move it away", created.directory, recordFileName)
 	}
-	if err := errors.Join(os.RemoveAll(created.directory), os.MkdirAll(dataDirectory, 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(created.directory), statefile.MakeDirectory(dataDirectory)); err != nil {
 		return nil, err
 	}
 	peerPort, err := l.claimPorts(ctx, created.directory, isUsed)
@@ -84,10 +84,8 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 			return nil, err
 		}
 	}
-	advertiseHost := cmp.Or(l.options.AdvertiseHost, request.AdvertiseHost, l.options.BindHost)
 	config := nodeconfig.Config{
-		Name: spec.Name, Site: spec.Site, GenesisHash: genesisHash, AdvertiseHost: advertiseHost,
-		PeerAddress: formatAddress(l.options.BindHost, peerPort), APIAddress: formatAddress(l.options.BindHost, peerPort+1),
+		Name: spec.Name, Site: spec.Site, GenesisHash: genesisHash,
 		RetentionBytes: request.RetentionBytes, ReceiveIntervalMs: request.ReceiveIntervalMs,
 		EmulatedRoundTripMs: request.EmulatedRoundTripMs[spec.Site],
 	}
@@ -95,10 +93,8 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 		config.SnapshotFile = l.getPath(snapshotsDirectoryName, request.SnapshotHash.String())
 	}
 	created.PeerPort = peerPort
-	created.NodeInfo = NodeInfo{
-		Name: spec.Name, Site: spec.Site, Release: spec.Release, Archive: spec.Archive, DataDirectory: dataDirectory,
-		PeerAddress: formatAddress(advertiseHost, peerPort), APIURL: "http://" + formatAddress(advertiseHost, peerPort+1),
-	}
+	created.NodeInfo = NodeInfo{Name: spec.Name, Site: spec.Site, Release: spec.Release, Archive: spec.Archive, DataDirectory: dataDirectory}
+	l.assignAddresses(created, &config, request.AdvertiseHost)
 	if err := l.writeConfig(created, config); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@
 // program or a path: a release is a binary that is already under the root directory.
 //
 //	genesis/                 genesis.json and accounts.bin, shared by the nodes
+//	host-id.json             an agent's Description.ID
 //	settings.json            the launcher's settings, stored for a later attach
 //	releases/NAME            one binary for each release
 //	snapshots/HASH           snapshot files for new nodes
@@ -49,12 +50,19 @@ type Host interface {
 	ReadLogs(context.Context, LogRequest) ([]LogChunk, error)
 	// Uninstall kills all nodes and deletes the network's files. The releases stay.
 	Uninstall(context.Context) error
+	// RemoveRelease deletes a release, unless a node that has not drained uses it.
+	RemoveRelease(ctx context.Context, name string) error
 	// RunTask runs a Task. Use Task.Call.
 	RunTask(ctx context.Context, task AnyTask, request json.RawMessage) (json.RawMessage, error)
 }
 
 // Description is the result of Host.Describe.
 type Description struct {
+	// ID stays the same when the host's address changes. Only an agent has one, since the second release.
+	ID string `json:"id,omitempty"`
+	// AgentVersion is that of the program that answers.
+	AgentVersion string `json:"agent_version,omitempty"`
+
 	Site     string    `json:"site,omitempty"`
 	LoadOnly bool      `json:"load_only,omitempty"`
 	Releases []Release `json:"releases"`
@@ -144,6 +152,9 @@ type ActionRequest struct {
 	Names []string `json:"names"`
 	// BootstrapAddresses, if any, replace those of a node that starts.
 	BootstrapAddresses []string `json:"bootstrap_addresses,omitempty"`
+	// AdvertiseHost is the name by which the caller reaches the host. A node that starts advertises
+	// it if the host no longer has the node's previous address.
+	AdvertiseHost string `json:"advertise_host,omitempty"`
 	// Release, if set, replaces the release of a node that starts.
 	Release string `json:"release,omitempty"`
 	Cut     uint64 `json:"cut,omitempty"`

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,9 +11,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"time"
+	"sync"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -21,6 +23,7 @@ const (
 	GenesisDirectoryName = "genesis"
 
 	settingsFileName       = "settings.json"
+	identityFileName       = "host-id.json"
 	hostLockName           = "host.lock"
 	nodesDirectoryName     = "nodes"
 	releasesDirectoryName  = "releases"
@@ -60,14 +63,15 @@ func (o Options) Validate() error {
 type Local struct {
 	options     Options
 	probeClient *http.Client
+	// inspectedReleases maps a release's name to its inspectedRelease.
+	inspectedReleases sync.Map
 }
 
 // NewLocal returns the Host of options.RootDirectory.
 func NewLocal(options Options) *Local {
 	options.BindHost = cmp.Or(options.BindHost, loopbackHost)
 	options.Ports = cmp.Or(options.Ports, DefaultLocalPorts)
-	transport := &http.Transport{MaxIdleConnsPerHost: 1, IdleConnTimeout: 5 * time.Second}
-	return &Local{options: options, probeClient: &http.Client{Transport: transport}}
+	return &Local{options: options, probeClient: inventory.NewHTTPClient(1)}
 }
 
 func (l *Local) getPath(elements ...string) string {
@@ -76,6 +80,20 @@ func (l *Local) getPath(elements ...string) string {
 
 // HasNodes reports whether a node has been created since the last Uninstall.
 func (l *Local) HasNodes() bool { return statefile.Exists(l.getPath(nodesDirectoryName)) }
+
+// hostIdentity is the contents of identityFileName.
+type hostIdentity struct {
+	Version int    `json:"version"`
+	ID      string `json:"id"`
+}
+
+// CreateID gives the host a Description.ID, unless it has one.
+func (l *Local) CreateID() error {
+	if path := l.getPath(identityFileName); !statefile.Exists(path) {
+		return statefile.WriteJSON(path, hostIdentity{Version: 1, ID: rand.Text()})
+	}
+	return nil
+}
 
 // Describe implements Host.
 func (l *Local) Describe(context.Context) (Description, error) {
@@ -91,7 +109,12 @@ func (l *Local) Describe(context.Context) (Description, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Description{}, err
 	}
+	identity, err := statefile.ReadJSON[hostIdentity](l.getPath(identityFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Description{}, err
+	}
 	return Description{
+		ID: identity.ID, AgentVersion: GetProgramVersion().Version,
 		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases,
 		GenesisHash: genesisHash, Settings: settings,
 		HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),
@@ -140,7 +163,7 @@ func (l *Local) Uninstall(ctx context.Context) error {
 
 // runHostLocked serializes the calls that bind the host to a network and create its nodes.
 func (l *Local) runHostLocked(ctx context.Context, run func() error) error {
-	if err := os.MkdirAll(l.options.RootDirectory, 0o700); err != nil {
+	if err := statefile.MakeDirectory(l.options.RootDirectory); err != nil {
 		return err
 	}
 	return statefile.RunLocked(ctx, l.getPath(hostLockName), run)

@@ -2,11 +2,13 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -42,28 +44,49 @@ func (r *PortRange) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// getClaimsDirectory returns the directory of the port claims of all this user's networks.
+// openClaimsDirectory returns the directory of the port claims of all this user's networks.
 //
 // A node has an even port for peers and the next port for its API. A free port can still belong to
 // a node that is stopped or about to start, in any network on this machine. So each pair is also
 // claimed by a symbolic link to the node's directory. A claim lapses when that directory is gone.
-// TMPDIR is only a fallback, because launchers that differ in it would miss each other's claims.
-func getClaimsDirectory() string {
-	parent := "/tmp"
-	if unix.Access(parent, unix.W_OK) != nil {
-		parent = os.TempDir()
+// The other parents are only fallbacks, because launchers that differ in their environment would
+// miss each other's claims.
+func openClaimsDirectory() (string, error) {
+	parents := []string{"/tmp", os.TempDir()}
+	if cacheDirectory, err := os.UserCacheDir(); err == nil {
+		parents = append(parents, cacheDirectory)
 	}
-	return filepath.Join(parent, "snownet-ports-"+strconv.Itoa(os.Getuid()))
+	return openPrivateDirectory(parents, "snownet-ports-"+strconv.Itoa(os.Getuid()))
 }
 
-func getClaimPath(peerPort int) string {
-	return filepath.Join(getClaimsDirectory(), strconv.Itoa(peerPort))
+// openPrivateDirectory returns the first directory of this name in one of parents that belongs to
+// this user alone. It creates a missing one. Anybody can take a name in /tmp first, and could then
+// redirect this user's writes with a symbolic link.
+func openPrivateDirectory(parents []string, name string) (string, error) {
+	var failures []error
+	for _, parent := range slices.Compact(parents) {
+		path := filepath.Join(parent, name)
+		err := os.MkdirAll(path, 0o700)
+		var status unix.Stat_t
+		if err == nil {
+			err = unix.Lstat(path, &status)
+		}
+		if err == nil && (status.Mode&unix.S_IFMT != unix.S_IFDIR || int(status.Uid) != os.Geteuid() || status.Mode&0o022 != 0) {
+			err = fmt.Errorf("%s must be a directory that only user %d can write to, but has mode %o and owner %d", path, os.Geteuid(), status.Mode, status.Uid)
+		}
+		if err == nil {
+			return path, nil
+		}
+		failures = append(failures, err)
+	}
+	return "", fmt.Errorf("no directory can hold the port claims: %w", errors.Join(failures...))
 }
 
 // claimPorts returns the peer port of a free pair, and claims the pair for nodeDirectory. It skips
 // the ports in isUsed, whose claims a reboot may have deleted.
 func (l *Local) claimPorts(ctx context.Context, nodeDirectory string, isUsed map[int]bool) (peerPort int, err error) {
-	if err := os.MkdirAll(getClaimsDirectory(), 0o700); err != nil {
+	claimsDirectory, err := openClaimsDirectory()
+	if err != nil {
 		return 0, err
 	}
 	ports := l.options.Ports
@@ -71,12 +94,13 @@ func (l *Local) claimPorts(ctx context.Context, nodeDirectory string, isUsed map
 	pairCount := (ports.Last+1)/2 - firstPair
 	// The random offset separates users of the machine, who do not share a claims directory.
 	offset := rand.IntN(pairCount)
-	err = statefile.RunLocked(ctx, filepath.Join(getClaimsDirectory(), "lock"), func() error {
+	err = statefile.RunLocked(ctx, filepath.Join(claimsDirectory, "lock"), func() error {
 		for index := range pairCount {
 			peerPort = 2 * (firstPair + (offset+index)%pairCount)
-			if !isUsed[peerPort] && !statefile.Exists(getClaimPath(peerPort)) && l.canBind(peerPort) && l.canBind(peerPort+1) {
-				_ = os.Remove(getClaimPath(peerPort))
-				return os.Symlink(nodeDirectory, getClaimPath(peerPort))
+			claimPath := filepath.Join(claimsDirectory, strconv.Itoa(peerPort))
+			if !isUsed[peerPort] && !statefile.Exists(claimPath) && l.canBind(peerPort) && l.canBind(peerPort+1) {
+				_ = os.Remove(claimPath)
+				return os.Symlink(nodeDirectory, claimPath)
 			}
 		}
 		return fmt.Errorf("no pair of ports is free in %d-%d on %s: widen the range with --ports", ports.First, ports.Last, l.options.BindHost)
@@ -86,8 +110,13 @@ func (l *Local) claimPorts(ctx context.Context, nodeDirectory string, isUsed map
 
 // releasePorts removes the claim of nodeDirectory, if it still has one.
 func releasePorts(nodeDirectory string, peerPort int) {
-	if target, _ := os.Readlink(getClaimPath(peerPort)); target == nodeDirectory {
-		_ = os.Remove(getClaimPath(peerPort))
+	claimsDirectory, err := openClaimsDirectory()
+	if err != nil {
+		return
+	}
+	claimPath := filepath.Join(claimsDirectory, strconv.Itoa(peerPort))
+	if target, _ := os.Readlink(claimPath); target == nodeDirectory {
+		_ = os.Remove(claimPath)
 	}
 }
 
@@ -101,5 +130,3 @@ func (l *Local) canBind(port int) bool {
 	socket, err := net.ListenPacket("udp", address)
 	return err == nil && socket.Close() == nil
 }
-
-func formatAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -1,12 +1,15 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/process"
@@ -32,9 +35,12 @@ type record struct {
 	// ShouldRun is the intended state, which Supervise restores after a crash or a reboot.
 	ShouldRun bool `json:"should_run"`
 	// Process is the most recently started process, which may have exited.
-	Process  process.Identity `json:"process,omitzero"`
-	Cuts     []uint64         `json:"cuts,omitempty"`
-	Draining bool             `json:"draining,omitempty"`
+	Process process.Identity `json:"process,omitzero"`
+	// ProcessDirectory is the node's directory when Process started. A move keeps it, and a copy does
+	// not. The first release did not record it.
+	ProcessDirectory fileIdentity `json:"process_directory,omitzero"`
+	Cuts             []uint64     `json:"cuts,omitempty"`
+	Draining         bool         `json:"draining,omitempty"`
 
 	directory string
 }
@@ -66,7 +72,7 @@ func (l *Local) readRecord(name string) (*record, error) {
 		return nil, fmt.Errorf("the record of %s has format version %d, expected %d", name, current.Version, recordVersion)
 	}
 	current.directory = directory
-	if isOtherDirectory(filepath.Dir(current.DataDirectory), directory) {
+	if current.isCopy() {
 		// This is a copy of a node's directory, and the process belongs to the original.
 		current.Process.StartTime = ""
 	}
@@ -74,11 +80,25 @@ func (l *Local) readRecord(name string) (*record, error) {
 	return &current, nil
 }
 
-// isOtherDirectory reports whether both paths exist and are different directories.
-func isOtherDirectory(firstPath, secondPath string) bool {
-	first, firstErr := os.Stat(firstPath)
-	second, secondErr := os.Stat(secondPath)
-	return firstErr == nil && secondErr == nil && !os.SameFile(first, second)
+// fileIdentity tells the files of one machine apart until it reboots. The zero value names none.
+type fileIdentity struct {
+	Device uint64 `json:"device"`
+	Inode  uint64 `json:"inode"`
+}
+
+func identifyFile(path string) fileIdentity {
+	var status unix.Stat_t
+	if unix.Stat(path, &status) != nil {
+		return fileIdentity{}
+	}
+	return fileIdentity{Device: uint64(status.Dev), Inode: status.Ino} //nolint:unconvert // Dev is an int32 on macOS.
+}
+
+// isCopy reports whether the record's process was started for another directory.
+func (r *record) isCopy() bool {
+	original := cmp.Or(r.ProcessDirectory, identifyFile(filepath.Dir(r.DataDirectory)))
+	actual := identifyFile(r.directory)
+	return original != fileIdentity{} && actual != fileIdentity{} && original != actual
 }
 
 // resolveNames returns names, or the names of all nodes of the host if names is empty.
@@ -117,8 +137,8 @@ func (l *Local) runNodeLocked(ctx context.Context, name string, run func(*record
 // meanwhile. It fails if the node runs.
 func (l *Local) RunWhileStopped(ctx context.Context, name string, run func(dataDirectory string) error) error {
 	return l.runNodeLocked(ctx, name, func(current *record) error {
-		if current.isAlive() {
-			return fmt.Errorf("%s is running as process %d: stop it first", name, current.Process.PID)
+		if state, err := current.Process.Inspect(); state != process.Exited {
+			return cmp.Or(err, fmt.Errorf("%s is running as process %d: stop it first", name, current.Process.PID))
 		}
 		return run(current.DataDirectory)
 	})
@@ -140,6 +160,7 @@ func (r *record) getPath(name string) string { return filepath.Join(r.directory,
 
 func (r *record) write() error { return statefile.WriteJSON(r.getPath(recordFileName), r) }
 
+// isAlive is also true if the process's state is unknown.
 func (r *record) isAlive() bool { return r.Process.GetState() != process.Exited }
 
 // hasDrained reports whether the validator has recorded that it left the roster.

@@ -1,25 +1,45 @@
 package host
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // DefaultRelease names the copy of the binary that created a network or started an agent.
 const DefaultRelease = "default"
 
+// versionTimeout bounds a release's 'version' command.
+const versionTimeout = 30 * time.Second
+
 // Release describes one binary in the releases directory.
 type Release struct {
 	Name      string    `json:"name"`
 	SizeBytes int64     `json:"size_bytes"`
 	AddedAt   time.Time `json:"added_at"`
+	// SHA256 and the following fields are zero in the report of an agent of the first release.
+	SHA256 chain.Hash `json:"sha256,omitzero"`
+	// Version, Platform and PeerProtocol are zero if the binary does not run on the host.
+	Version      string `json:"version,omitempty"`
+	Platform     string `json:"platform,omitempty"`
+	PeerProtocol int    `json:"peer_protocol,omitempty"`
+}
+
+// inspectedRelease is valid while the file has the same identity, size and modification time.
+type inspectedRelease struct {
+	Release
+	file fs.FileInfo
 }
 
 // ListReleases returns the releases in order of name.
@@ -30,11 +50,41 @@ func (l *Local) ListReleases() ([]Release, error) {
 	}
 	var releases []Release
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && ValidateLabel("release", entry.Name()) == nil {
-			releases = append(releases, Release{Name: entry.Name(), SizeBytes: info.Size(), AddedAt: info.ModTime()})
+		if ValidateLabel("release", entry.Name()) != nil {
+			continue
+		}
+		if release, err := l.inspectRelease(entry.Name()); err == nil {
+			releases = append(releases, release)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
 	return releases, nil
+}
+
+func (l *Local) inspectRelease(name string) (Release, error) {
+	path := l.getPath(releasesDirectoryName, name)
+	file, err := os.Stat(path)
+	if err != nil {
+		return Release{}, err
+	}
+	release := Release{Name: name, SizeBytes: file.Size(), AddedAt: file.ModTime()}
+	if value, found := l.inspectedReleases.Load(name); found {
+		if cached := value.(inspectedRelease); os.SameFile(cached.file, file) && cached.SizeBytes == release.SizeBytes && cached.AddedAt.Equal(release.AddedAt) {
+			return cached.Release, nil
+		}
+	}
+	if release.SHA256, err = HashFile(path); err != nil {
+		return Release{}, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), versionTimeout)
+	defer cancel()
+	// A binary that does not run is still listed, so that it can be removed.
+	if version, err := ReadProgramVersion(ctx, path); err == nil {
+		release.Version, release.Platform, release.PeerProtocol = version.Version, version.Platform, version.PeerProtocol
+		l.inspectedReleases.Store(name, inspectedRelease{release, file})
+	}
+	return release, nil
 }
 
 // AddRelease copies the binary at binaryPath into the releases directory. A name keeps its
@@ -51,7 +101,7 @@ func (l *Local) AddRelease(name, binaryPath string) error {
 			return err
 		}
 		if l.HasNodes() {
-			return fmt.Errorf("release %q already exists and differs from %s: choose another name", name, binaryPath)
+			return fmt.Errorf("release %q already exists and differs from %s: choose another name, or run 'snownet release remove %s' first", name, binaryPath, name)
 		}
 	}
 	source, err := os.Open(binaryPath)
@@ -63,6 +113,23 @@ func (l *Local) AddRelease(name, binaryPath string) error {
 		_, err := io.Copy(output, source)
 		return err
 	})
+}
+
+// RemoveRelease implements Host. A release that the host lacks is no error.
+func (l *Local) RemoveRelease(ctx context.Context, name string) error {
+	if err := ValidateLabel("release", name); err != nil {
+		return err
+	}
+	statuses, err := l.GetStatus(ctx, StatusRequest{})
+	if err != nil {
+		return err
+	}
+	for _, status := range statuses {
+		if status.Release == name && !status.Drained {
+			return fmt.Errorf("%s uses release %q: restart it with --to-release, or drain it", status.Name, name)
+		}
+	}
+	return os.RemoveAll(l.getPath(releasesDirectoryName, name))
 }
 
 // RemoveReleases deletes all releases.
@@ -85,7 +152,48 @@ func NewMissingReleaseError(name string) error {
 	return fmt.Errorf("release %q is not on the host: run 'snownet release add NAME BINARY' there", name)
 }
 
-// HasRelease reports whether the host has the named release.
-func (d Description) HasRelease(name string) bool {
-	return slices.ContainsFunc(d.Releases, func(release Release) bool { return release.Name == name })
+// FindRelease returns the host's release of this name.
+func (d Description) FindRelease(name string) (release Release, found bool) {
+	index := slices.IndexFunc(d.Releases, func(release Release) bool { return release.Name == name })
+	if index < 0 {
+		return Release{}, false
+	}
+	return d.Releases[index], true
+}
+
+// CheckRelease returns the binary that most hosts have under name, and the reason why each other
+// host cannot run it. descriptions is indexed by address. Load-only hosts run no release.
+//
+// Hosts of one platform must have the same SHA-256, and hosts of different platforms the same version.
+func CheckRelease(descriptions map[string]Description, name string) (common Release, failures map[string]error) {
+	failures = map[string]error{}
+	releases, hostCounts := map[string]Release{}, map[chain.Hash]int{}
+	for address, description := range descriptions {
+		switch release, found := description.FindRelease(name); {
+		case description.LoadOnly:
+		case !found:
+			failures[address] = NewMissingReleaseError(name)
+		case release.SHA256.IsZero():
+			failures[address] = fmt.Errorf("the agent is too old to report the SHA-256 of release %q: upgrade it", name)
+		default:
+			releases[address] = release
+			hostCounts[release.SHA256]++
+		}
+	}
+	// Among equally frequent binaries the oldest wins, since running nodes are most likely to use it.
+	ranked := slices.SortedFunc(maps.Values(releases), func(a, b Release) int {
+		return cmp.Or(hostCounts[b.SHA256]-hostCounts[a.SHA256], a.AddedAt.Compare(b.AddedAt), bytes.Compare(a.SHA256[:], b.SHA256[:]))
+	})
+	for address, release := range releases {
+		common = ranked[0]
+		expected := ranked[slices.IndexFunc(ranked, func(other Release) bool { return other.Platform == release.Platform })]
+		if release.Version != common.Version {
+			expected = common
+		}
+		if release.SHA256 != expected.SHA256 {
+			failures[address] = fmt.Errorf("release %q has SHA-256 %.16s here and %.16s on other hosts: run 'snownet release remove' and 'snownet release add' on the hosts with the wrong binary",
+				name, release.SHA256, expected.SHA256)
+		}
+	}
+	return common, failures
 }

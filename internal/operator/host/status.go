@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"slices"
 	"strings"
@@ -14,10 +13,17 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
-const maxReasonLength = 400
+const (
+	maxReasonLength = 400
+	// otherNodeTimeout bounds the request before a start. A free port refuses it at once.
+	otherNodeTimeout = 2 * time.Second
+)
 
 // GetStatus implements Host.
 func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeStatus, error) {
@@ -43,7 +49,9 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 
 func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout time.Duration) NodeStatus {
 	status := NodeStatus{NodeInfo: current.NodeInfo, WasStarted: current.Process.PID != 0, Draining: current.Draining, Cuts: current.Cuts}
-	switch current.Process.GetState() {
+	switch state, err := current.Process.Inspect(); state {
+	case process.Unknown:
+		status.PID, status.Reason = current.Process.PID, err.Error()
 	case process.Exited:
 		status.Drained, status.Reason = current.hasDrained(), current.explainExit()
 		if entries, _ := os.ReadDir(current.DataDirectory); len(entries) == 0 && status.WasStarted {
@@ -84,24 +92,41 @@ func (r *record) explainExit() string {
 	return fmt.Sprintf("exited: %.*s", maxReasonLength, cause)
 }
 
-// probeNode returns the node's own report, or the reason why there is none.
-func (l *Local) probeNode(ctx context.Context, current *record, timeout time.Duration) (*client.Status, string) {
+// requestStatus asks the process on the node's API port. The error matches inventory.ErrOtherNode
+// unless that is the recorded process.
+func (l *Local) requestStatus(ctx context.Context, current *record, timeout time.Duration) (client.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
+	if err != nil {
+		return client.Status{}, err
+	}
 	probeHost := l.options.BindHost
-	if net.ParseIP(probeHost).IsUnspecified() {
+	if isWildcardHost(probeHost) {
 		probeHost = loopbackHost
 	}
-	detail, err := client.New("http://" + formatAddress(probeHost, current.PeerPort+1)).WithHTTPClient(l.probeClient).GetStatus(ctx)
+	api := client.New("http://" + formatAddress(probeHost, current.PeerPort+1)).WithHTTPClient(l.probeClient)
+	detail, err := inventory.Probe(ctx, api, current.Name, config.GenesisHash)
+	// The first release reports no PID.
+	if err == nil && (detail.PID != 0 && detail.PID != current.Process.PID || !current.isAlive()) {
+		err = fmt.Errorf("%w: a node of another directory, such as a copy of this one, uses port %d; run 'snownet down' there first",
+			inventory.ErrOtherNode, current.PeerPort+1)
+	}
+	return detail, err
+}
+
+// probeNode returns the node's own report, or the reason why there is none.
+func (l *Local) probeNode(ctx context.Context, current *record, timeout time.Duration) (*client.Status, string) {
+	detail, err := l.requestStatus(ctx, current, timeout)
 	switch {
+	case errors.Is(err, inventory.ErrOtherNode) && detail.PID == current.Process.PID:
+		return nil, "the process has just exited"
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return nil, "the API does not listen yet"
 	case errors.Is(err, context.DeadlineExceeded):
 		return nil, fmt.Sprintf("the API did not answer within %s", timeout)
 	case err != nil:
 		return nil, err.Error()
-	case detail.Name != current.Name:
-		return nil, fmt.Sprintf("another process answers on port %d", current.PeerPort+1)
 	}
 	return &detail, ""
 }

@@ -55,7 +55,7 @@ func (l *Local) restoreNode(ctx context.Context, name string, logger *slog.Logge
 			return nil
 		}
 		logger.Warn("starting a node that should run", "node", name, "reason", current.explainExit())
-		return l.startNode(current, nil)
+		return l.startNode(ctx, current, ActionRequest{})
 	})
 	if err != nil {
 		logger.Error("start node", "node", name, "error", err)

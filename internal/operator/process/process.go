@@ -17,7 +17,10 @@ import (
 	"rowena.example/snownet/internal/platform/clock"
 )
 
-const exitPollInterval = 10 * time.Millisecond
+const (
+	exitPollInterval = 10 * time.Millisecond
+	unknownStartTime = "unknown"
+)
 
 // Identity names one process. The zero value names none.
 type Identity struct {
@@ -34,30 +37,51 @@ const (
 	Exited State = iota
 	Running
 	Paused
+	// Unknown means that the system gave no definite answer, for example for lack of descriptors.
+	// The process may be running.
+	Unknown
 )
 
-// IdentifySelf returns the Identity of the calling process.
+// IdentifySelf returns the Identity of the calling process. If its start time cannot be read, the
+// Identity has state Unknown for as long as the PID is in use.
 func IdentifySelf() Identity {
-	startTime, _ := inspectProcess(os.Getpid())
+	startTime, _, err := inspectProcess(os.Getpid())
+	if err != nil {
+		startTime = unknownStartTime
+	}
 	return Identity{PID: os.Getpid(), StartTime: startTime}
 }
 
 // GetState returns the current state of the process.
 func (i Identity) GetState() State {
-	if i.PID <= 0 || i.StartTime == "" {
-		return Exited
-	}
-	startTime, state := inspectProcess(i.PID)
-	if startTime != i.StartTime {
-		return Exited
-	}
+	state, _ := i.Inspect()
 	return state
 }
 
-// SendSignal sends signal to the process. It does nothing if the process has exited.
+// Inspect returns the current state of the process, and the cause if that is Unknown.
+func (i Identity) Inspect() (State, error) {
+	if i.PID <= 0 || i.StartTime == "" {
+		return Exited, nil
+	}
+	startTime, state, err := inspectProcess(i.PID)
+	switch {
+	case err != nil && errors.Is(syscall.Kill(i.PID, 0), syscall.ESRCH):
+		return Exited, nil
+	case err != nil:
+		return Unknown, fmt.Errorf("cannot tell whether process %d runs: %w", i.PID, err)
+	case i.StartTime == unknownStartTime:
+		return Unknown, fmt.Errorf("cannot tell whether process %d runs: its start time was not recorded", i.PID)
+	case startTime != i.StartTime:
+		return Exited, nil
+	}
+	return state, nil
+}
+
+// SendSignal sends signal to the process. It does nothing if the process has exited, and fails if
+// its state is Unknown.
 func (i Identity) SendSignal(signal syscall.Signal) error {
-	if i.GetState() == Exited {
-		return nil
+	if state, err := i.Inspect(); err != nil || state == Exited {
+		return err
 	}
 	if err := syscall.Kill(i.PID, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
 		return fmt.Errorf("send signal %q to process %d: %w", signal, i.PID, err)
@@ -108,8 +132,10 @@ func StartDetached(command Command, record func(Identity) error) error {
 	if err := startWithTimerSlack(child, command.TimerSlack); err != nil {
 		return fmt.Errorf("start %s: %w", command.Arguments[0], err)
 	}
-	startTime, _ := inspectProcess(child.Process.Pid)
-	err = record(Identity{PID: child.Process.Pid, StartTime: startTime})
+	startTime, _, err := inspectProcess(child.Process.Pid)
+	if err == nil {
+		err = record(Identity{PID: child.Process.Pid, StartTime: startTime})
+	}
 	if err == nil {
 		_, err = io.WriteString(gate, "\n")
 	}

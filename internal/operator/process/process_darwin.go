@@ -14,19 +14,19 @@ const (
 	statusZombie  = 5
 )
 
-func inspectProcess(pid int) (startTime string, state State) {
+func inspectProcess(pid int) (startTime string, state State, err error) {
 	information, err := unix.SysctlKinfoProc("kern.proc.pid", pid)
 	if err != nil {
-		return "", Exited
+		return "", Unknown, err
 	}
 	startTime = fmt.Sprintf("%d.%06d", information.Proc.P_starttime.Sec, information.Proc.P_starttime.Usec)
 	switch information.Proc.P_stat {
 	case statusZombie:
-		return startTime, Exited
+		return startTime, Exited, nil
 	case statusStopped:
-		return startTime, Paused
+		return startTime, Paused, nil
 	}
-	return startTime, Running
+	return startTime, Running, nil
 }
 
 // startWithTimerSlack ignores the slack, which only Linux has.

@@ -2,12 +2,15 @@ package process
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"runtime"
 	"strconv"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,29 +23,46 @@ const (
 	startTimeField   = 19
 )
 
-// getBootID distinguishes start times, which count from the boot, across reboots.
-var getBootID = sync.OnceValue(func() string {
-	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(bytes.TrimSpace(bootID))
-})
+// bootID distinguishes start times, which count from the boot, across reboots. It is nil until a read succeeds.
+var bootID atomic.Pointer[string]
 
-func inspectProcess(pid int) (startTime string, state State) {
-	stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+func getBootID() (string, error) {
+	if cached := bootID.Load(); cached != nil {
+		return *cached, nil
+	}
+	data, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	// Some sandboxes have no such file.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	id := string(bytes.TrimSpace(data))
+	bootID.Store(&id)
+	return id, nil
+}
+
+// inspectProcess also fails if no process has the pid.
+func inspectProcess(pid int) (startTime string, state State, err error) {
+	path := "/proc/" + strconv.Itoa(pid) + "/stat"
+	stat, err := os.ReadFile(path)
 	if err != nil {
-		return "", Exited
+		return "", Unknown, err
 	}
 	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
 	if len(fields) <= startTimeField {
-		return "", Exited
+		return "", Unknown, fmt.Errorf("%s has %d fields after the command name, expected over %d", path, len(fields), startTimeField)
 	}
-	startTime = getBootID() + "/" + fields[startTimeField]
+	boot, err := getBootID()
+	if err != nil {
+		return "", Unknown, err
+	}
+	startTime = boot + "/" + fields[startTimeField]
 	switch code := fields[stateField]; {
 	case code == "X", code == "Z" && fields[threadCountField] == "1":
-		return startTime, Exited
+		return startTime, Exited, nil
 	case code == "T":
-		return startTime, Paused
+		return startTime, Paused, nil
 	}
-	return startTime, Running
+	return startTime, Running, nil
 }
 
 // startWithTimerSlack starts child from a thread with this timer slack, which every thread of the

@@ -24,6 +24,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 const (
@@ -43,7 +44,7 @@ func NewSeed() Seed {
 
 // ReadSeed reads a file that Write wrote.
 func ReadSeed(path string) (Seed, error) {
-	data, err := os.ReadFile(path)
+	data, err := statefile.ReadSecret(path)
 	if err != nil {
 		return Seed{}, fmt.Errorf("read account seed: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -52,7 +53,7 @@ func Write(path string, data []byte) error {
 // parent directories.
 func Replace(path string, mode os.FileMode, fill func(*os.File) error) error {
 	directory := filepath.Dir(path)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := MakeDirectory(directory); err != nil {
 		return err
 	}
 	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(mode))
@@ -66,11 +67,45 @@ func Replace(path string, mode os.FileMode, fill func(*os.File) error) error {
 	if err := pending.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	parent, err := os.Open(directory)
+	return syncDirectory(directory)
+}
+
+// MakeDirectory creates the directory at path and its missing parents, so that they survive a power loss.
+func MakeDirectory(path string) error {
+	if Exists(path) {
+		return nil
+	}
+	parent := filepath.Dir(path)
+	if parent != path {
+		if err := MakeDirectory(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDirectory(parent)
+}
+
+// syncDirectory makes the directory's entries durable. A test replaces it.
+var syncDirectory = func(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// ReadSecret reads the file at path, unless its mode gives other users access.
+func ReadSecret(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); info.Mode().IsRegular() && mode&0o077 != 0 {
+		return nil, fmt.Errorf("%s holds a secret, but its mode %04o gives other users access: run 'chmod 600 %s'", path, mode, path)
+	}
+	return os.ReadFile(path)
 }
 
 // Exists reports whether there is a file or a directory at path.

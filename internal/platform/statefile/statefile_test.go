@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 )
@@ -43,5 +44,20 @@ func TestFailedReplaceKeepsTheFile(t *testing.T) {
 	entries, _ := os.ReadDir(filepath.Dir(path))
 	if !errors.Is(err, errFill) || value != "old" || len(entries) != 1 {
 		t.Fatalf("error %v, value %q and %d files, expected the fill's error, the old value and 1 file", err, value, len(entries))
+	}
+}
+
+func TestEveryNewDirectoryEntryIsSynced(t *testing.T) {
+	var synced []string
+	original := syncDirectory
+	defer func() { syncDirectory = original }()
+	syncDirectory = func(path string) error {
+		synced = append(synced, path)
+		return original(path)
+	}
+	root := t.TempDir()
+	nodes, node := filepath.Join(root, "nodes"), filepath.Join(root, "nodes", "n0")
+	if err := Write(filepath.Join(node, "record.json"), nil); err != nil || !slices.Equal(synced, []string{root, nodes, node}) {
+		t.Fatalf("synced %v with error %v, expected the parent of each of the three new entries", synced, err)
 	}
 }

@@ -26,6 +26,8 @@ import (
 const (
 	// DivergingRelease names a release whose mocks report that they have diverged.
 	DivergingRelease = "diverging"
+	// NextProtocolRelease names a release with peer protocol version 2. All others have version 1.
+	NextProtocolRelease = "next-protocol"
 	// NoBackfillFileName, in a mock's data directory, keeps it from gaining the archived history.
 	NoBackfillFileName = "no-backfill"
 
@@ -46,7 +48,11 @@ func RunTestsOrMock(m *testing.M) {
 			os.Exit(1)
 		}
 	case len(os.Args) == 3 && os.Args[1] == "version":
-		fmt.Println(`{"program": "snownet"}`)
+		peerProtocol := 1
+		if filepath.Base(os.Args[0]) == NextProtocolRelease {
+			peerProtocol++
+		}
+		fmt.Printf(`{"program": "snownet", "peer_protocol": %d}`, peerProtocol)
 	default:
 		os.Exit(m.Run())
 	}
@@ -104,7 +110,7 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 		return len(paths)
 	}
 	status := client.Status{
-		Name: config.Name, Site: config.Site, Release: config.Release, Health: client.HealthServing,
+		PID: os.Getpid(), GenesisHash: config.GenesisHash.String(), Name: config.Name, Site: config.Site, Release: config.Release, Health: client.HealthServing,
 		Member: true, Voting: true, Archive: control.Archive, HistoryFromHeight: prunedHistoryHeight,
 		AcceptedHeight: uint64(time.Now().UnixMilli()), RosterSize: countFiles(filepath.Base(config.LogFile)) - countFiles(nodeconfig.DrainedFileName),
 		Counters: map[string]uint64{"partition_side": control.PartitionSide},

@@ -1,0 +1,106 @@
+package cluster
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+)
+
+// addAgentRelease gives an agent a mock release whose binary ends with suffix.
+func addAgentRelease(t *testing.T, target *testAgent, name, suffix string) {
+	t.Helper()
+	binary, err := os.ReadFile(filepath.Join(target.options.RootDirectory, "releases", host.DefaultRelease))
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), name)
+	require.NoError(t, os.WriteFile(path, append(binary, suffix...), 0o600))
+	require.NoError(t, host.NewLocal(target.options).AddRelease(name, path))
+}
+
+func TestReleaseNameMeansOneBinaryOnAllHosts(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	agents := []*testAgent{startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})}
+	startOnAgents(t, network, 3, agents...)
+	for index, suffix := range []string{"other", "", ""} {
+		addAgentRelease(t, agents[index], "v2", suffix)
+	}
+	releases, err := network.ListReleases(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{agents[0].address}, releases[1].DifferingHosts)
+	require.Equal(t, releases[0].SHA256, releases[1].SHA256)
+
+	_, err = network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: "v2"})
+	requireErrorText(t, err, agents[0].address)
+	requireErrorText(t, err, "SHA-256")
+	require.Empty(t, findNames(t, network, func(status NodeStatus) bool { return status.Release == "v2" }))
+	_, err = network.Add(t.Context(), AddOptions{Count: 3, Release: "v2"})
+	require.NoError(t, err)
+	require.Empty(t, findNames(t, network, func(status NodeStatus) bool { return status.Release == "v2" && status.Host == agents[0].address }))
+}
+
+func TestReleaseWithAnotherPeerProtocolDoesNotRunBesideOthers(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 3})
+	addMockRelease(t, network, hosttest.NextProtocolRelease)
+	_, restartErr := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Release: hosttest.NextProtocolRelease, Force: true})
+	_, addErr := network.Add(t.Context(), AddOptions{Release: hosttest.NextProtocolRelease})
+	for _, err := range []error{restartErr, addErr} {
+		requireErrorText(t, err, `peer protocol version 2, but n0 runs release "default" with version 1`)
+	}
+	require.Equal(t, []string{"n0", "n1", "n2"}, findNames(t, network, NodeStatus.IsServing))
+}
+
+func TestOnlyUnusedReleasesAreRemoved(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	used, empty := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 1, used, empty)
+	addAgentRelease(t, used, "v2", "")
+	addAgentRelease(t, empty, "v2", "")
+	requireErrorText(t, network.RemoveRelease(t.Context(), host.DefaultRelease), "in use by n0")
+	requireErrorText(t, host.NewLocal(used.options).RemoveRelease(t.Context(), host.DefaultRelease), "n0 uses")
+	require.NoError(t, network.RemoveRelease(t.Context(), "v2"))
+	requireErrorText(t, network.RemoveRelease(t.Context(), "v2"), "no host has")
+	releases, err := network.ListReleases(t.Context())
+	require.NoError(t, err)
+	require.Len(t, releases, 1)
+	require.Empty(t, releases[0].MissingHosts)
+}
+
+func TestDeletingANetworkOnHostsLeavesNoAccountKeys(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	started := startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 1, started)
+	seed, err := os.ReadFile(network.getPath(accountSeedFileName))
+	require.NoError(t, err)
+	_, err = network.Down(t.Context(), DownOptions{Delete: true})
+	require.NoError(t, err)
+	for _, root := range []string{network.GetDirectory(), started.options.RootDirectory} {
+		require.NoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+			contents, _ := os.ReadFile(path)
+			require.False(t, bytes.Contains(contents, bytes.TrimSpace(seed)), "%s holds the account seed", path)
+			return err
+		}))
+	}
+	startOnAgents(t, network, 1, started)
+}
+
+func TestSecretsThatOthersCanReadAreRefused(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	require.NoError(t, network.Init())
+	for _, name := range []string{accountSeedFileName, OperatorFileName} {
+		require.NoError(t, os.Chmod(network.getPath(name), 0o644))
+	}
+	_, err := network.GetAccountSeed()
+	requireErrorText(t, err, "chmod 600")
+	requireErrorText(t, newNetwork(t).Attach(t.Context(), network.getPath(OperatorFileName), nil), "chmod 600")
+}

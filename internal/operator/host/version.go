@@ -1,0 +1,50 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+
+	"rowena.example/snownet/internal/node/p2p"
+)
+
+const programName = "snownet"
+
+// ProgramVersion is the output of 'snownet version --json'.
+type ProgramVersion struct {
+	Program   string `json:"program"`
+	Version   string `json:"version"`
+	GoVersion string `json:"go_version"`
+	Platform  string `json:"platform"`
+	// PeerProtocol must be the same in all running nodes of a network.
+	PeerProtocol int `json:"peer_protocol"`
+}
+
+// GetProgramVersion describes the running binary.
+func GetProgramVersion() ProgramVersion {
+	version := ProgramVersion{
+		Program: programName, Version: "unknown", GoVersion: runtime.Version(),
+		Platform: runtime.GOOS + "/" + runtime.GOARCH, PeerProtocol: p2p.ProtocolVersion,
+	}
+	if build, ok := debug.ReadBuildInfo(); ok {
+		version.Version = build.Main.Version
+	}
+	return version
+}
+
+// ReadProgramVersion runs the binary at the absolute binaryPath, and fails unless it is snownet.
+func ReadProgramVersion(ctx context.Context, binaryPath string) (version ProgramVersion, err error) {
+	output, err := exec.CommandContext(ctx, binaryPath, "version", "--json").Output()
+	if err != nil {
+		return ProgramVersion{}, fmt.Errorf("%s is not a snownet binary for this machine: %w", binaryPath, err)
+	}
+	if json.Unmarshal(output, &version) != nil || version.Program != programName {
+		return ProgramVersion{}, fmt.Errorf("%s is not a snownet binary: 'version --json' printed %.80q", binaryPath, output)
+	}
+	version.PeerProtocol = cmp.Or(version.PeerProtocol, 1) // The first release does not print it.
+	return version, nil
+}
