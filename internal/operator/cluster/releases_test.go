@@ -2,25 +2,38 @@ package cluster
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 )
 
-// addAgentRelease gives an agent a mock release whose binary ends with suffix.
-func addAgentRelease(t *testing.T, target *testAgent, name, suffix string) {
+// writeMockBinary returns the path of a copy of the mock validator, with suffix appended to its contents.
+func writeMockBinary(t *testing.T, name, suffix string) string {
 	t.Helper()
-	binary, err := os.ReadFile(filepath.Join(target.options.RootDirectory, "releases", host.DefaultRelease))
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	binary, err := os.ReadFile(executable)
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), name)
-	require.NoError(t, os.WriteFile(path, append(binary, suffix...), 0o600))
-	require.NoError(t, host.NewLocal(target.options).AddRelease(name, path))
+	// A child that another test forks meanwhile would keep the file open for writing, and so unable to run.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	require.NoError(t, os.WriteFile(path, append(binary, suffix...), 0o700))
+	return path
+}
+
+func addAgentRelease(t *testing.T, target *testAgent, name, suffix string) {
+	t.Helper()
+	require.NoError(t, host.NewLocal(target.options).AddRelease(name, writeMockBinary(t, name, suffix)))
 }
 
 func TestReleaseNameMeansOneBinaryOnAllHosts(t *testing.T) {
@@ -48,11 +61,11 @@ func TestReleaseNameMeansOneBinaryOnAllHosts(t *testing.T) {
 func TestReleaseWithAnotherPeerProtocolDoesNotRunBesideOthers(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 3})
-	addMockRelease(t, network, hosttest.NextProtocolRelease)
+	require.NoError(t, network.AddRelease(t.Context(), hosttest.NextProtocolRelease, writeMockBinary(t, hosttest.NextProtocolRelease, "")))
 	_, restartErr := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Release: hosttest.NextProtocolRelease, Force: true})
 	_, addErr := network.Add(t.Context(), AddOptions{Release: hosttest.NextProtocolRelease})
 	for _, err := range []error{restartErr, addErr} {
-		requireErrorText(t, err, `peer protocol version 2, but n0 runs release "default" with version 1`)
+		requireErrorText(t, err, fmt.Sprintf(`peer protocol version %d, but n0 runs release "default" with version %d`, p2p.ProtocolVersion+1, p2p.ProtocolVersion))
 	}
 	require.Equal(t, []string{"n0", "n1", "n2"}, findNames(t, network, NodeStatus.IsServing))
 }

@@ -7,7 +7,7 @@
 //	genesis/                 genesis.json and accounts.bin, shared by the nodes
 //	host-id.json             an agent's Description.ID
 //	settings.json            the launcher's settings, stored for a later attach
-//	releases/NAME            one binary for each release
+//	releases/NAME            one binary for each release; .NAME.json has its version
 //	snapshots/HASH           snapshot files for new nodes
 //	nodes/nX/record.json     ports, release, intended state and process identity
 //	nodes/nX/node.json       the validator's configuration

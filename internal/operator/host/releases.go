@@ -20,8 +20,11 @@ import (
 // DefaultRelease names the copy of the binary that created a network or started an agent.
 const DefaultRelease = "default"
 
-// versionTimeout bounds a release's 'version' command.
-const versionTimeout = 30 * time.Second
+const (
+	releaseMetadataVersion = 1
+	// versionTimeout bounds a release's 'version' command.
+	versionTimeout = 30 * time.Second
+)
 
 // Release describes one binary in the releases directory.
 type Release struct {
@@ -77,14 +80,36 @@ func (l *Local) inspectRelease(name string) (Release, error) {
 	if release.SHA256, err = HashFile(path); err != nil {
 		return Release{}, err
 	}
+	stored, err := statefile.ReadJSON[releaseMetadata](l.getMetadataPath(name))
+	if err != nil || stored.Version != releaseMetadataVersion || stored.SHA256 != release.SHA256 {
+		stored.Program = identifyProgram(path) // The first release stored no metadata.
+	}
+	release.Version, release.Platform, release.PeerProtocol = stored.Program.Version, stored.Program.Platform, stored.Program.PeerProtocol
+	l.inspectedReleases.Store(name, inspectedRelease{release, file})
+	return release, nil
+}
+
+// releaseMetadata saves running a release's binary whenever the host is described.
+type releaseMetadata struct {
+	Version int            `json:"version"`
+	SHA256  chain.Hash     `json:"sha256"`
+	Program ProgramVersion `json:"program"`
+}
+
+// getMetadataPath returns a name that no release can have.
+func (l *Local) getMetadataPath(name string) string {
+	return l.getPath(releasesDirectoryName, "."+name+".json")
+}
+
+// identifyProgram returns the zero value for a binary that does not run here. It never runs the calling program.
+func identifyProgram(binaryPath string) ProgramVersion {
+	if executable, err := os.Executable(); err == nil && identifyFile(executable) == identifyFile(binaryPath) {
+		return GetProgramVersion()
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), versionTimeout)
 	defer cancel()
-	// A binary that does not run is still listed, so that it can be removed.
-	if version, err := ReadProgramVersion(ctx, path); err == nil {
-		release.Version, release.Platform, release.PeerProtocol = version.Version, version.Platform, version.PeerProtocol
-		l.inspectedReleases.Store(name, inspectedRelease{release, file})
-	}
-	return release, nil
+	version, _ := ReadProgramVersion(ctx, binaryPath)
+	return version
 }
 
 // AddRelease copies the binary at binaryPath into the releases directory. A name keeps its
@@ -94,15 +119,20 @@ func (l *Local) AddRelease(name, binaryPath string) error {
 		return err
 	}
 	path := l.getPath(releasesDirectoryName, name)
+	hash, err := HashFile(binaryPath)
+	if err != nil {
+		return err
+	}
 	if statefile.Exists(path) {
-		existingHash, existingErr := HashFile(path)
-		newHash, newErr := HashFile(binaryPath)
-		if err := errors.Join(existingErr, newErr); err != nil || existingHash == newHash {
+		if existingHash, err := HashFile(path); err != nil || existingHash == hash {
 			return err
 		}
 		if l.HasNodes() {
 			return fmt.Errorf("release %q already exists and differs from %s: choose another name, or run 'snownet release remove %s' first", name, binaryPath, name)
 		}
+	}
+	if err := statefile.WriteJSON(l.getMetadataPath(name), releaseMetadata{releaseMetadataVersion, hash, identifyProgram(binaryPath)}); err != nil {
+		return err
 	}
 	source, err := os.Open(binaryPath)
 	if err != nil {
@@ -129,7 +159,7 @@ func (l *Local) RemoveRelease(ctx context.Context, name string) error {
 			return fmt.Errorf("%s uses release %q: restart it with --to-release, or drain it", status.Name, name)
 		}
 	}
-	return os.RemoveAll(l.getPath(releasesDirectoryName, name))
+	return errors.Join(os.RemoveAll(l.getPath(releasesDirectoryName, name)), os.RemoveAll(l.getMetadataPath(name)))
 }
 
 // RemoveReleases deletes all releases.

@@ -20,13 +20,14 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
 const (
 	// DivergingRelease names a release whose mocks report that they have diverged.
 	DivergingRelease = "diverging"
-	// NextProtocolRelease names a release with peer protocol version 2. All others have version 1.
+	// NextProtocolRelease is the file name under which the mock reports the next peer protocol version.
 	NextProtocolRelease = "next-protocol"
 	// NoBackfillFileName, in a mock's data directory, keeps it from gaining the archived history.
 	NoBackfillFileName = "no-backfill"
@@ -48,7 +49,7 @@ func RunTestsOrMock(m *testing.M) {
 			os.Exit(1)
 		}
 	case len(os.Args) == 3 && os.Args[1] == "version":
-		peerProtocol := 1
+		peerProtocol := p2p.ProtocolVersion
 		if filepath.Base(os.Args[0]) == NextProtocolRelease {
 			peerProtocol++
 		}
