@@ -16,7 +16,8 @@ import (
 
 // TestMain makes the test binary act as snownet when the launcher starts it as a validator.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "node" {
+	// This binary is also a release. It must never answer a command by running the tests again.
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		exitStatus := Execute(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 		stop()

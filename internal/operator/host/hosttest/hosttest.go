@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -54,6 +55,8 @@ func RunTestsOrMock(m *testing.M) {
 			peerProtocol++
 		}
 		fmt.Printf(`{"program": "snownet", "peer_protocol": %d}`, peerProtocol)
+	case len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-"):
+		os.Exit(2) // Running the tests in answer to a command would recurse.
 	default:
 		os.Exit(m.Run())
 	}
