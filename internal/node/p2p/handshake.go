@@ -12,6 +12,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/descriptors"
 )
 
 const (
@@ -20,9 +21,6 @@ const (
 	connectInterval  = 200 * time.Millisecond
 	connectTimeout   = 2 * time.Second
 	handshakeTimeout = 5 * time.Second
-	// maxHandshakes caps the inbound handshakes in progress. Further connections wait in the
-	// kernel's accept queue.
-	maxHandshakes = 256
 	// acceptRetryInterval is the pause after a failed accept, for example for lack of descriptors.
 	acceptRetryInterval = 100 * time.Millisecond
 )
@@ -103,7 +101,8 @@ func (n *Network) connectToPeer(ctx context.Context, peer chain.ValidatorID, tar
 }
 
 func (n *Network) acceptStreams() {
-	slots := make(chan struct{}, maxHandshakes)
+	// Connections beyond the cap on handshakes wait in the kernel's accept queue.
+	slots := make(chan struct{}, descriptors.GetBudget().PeerHandshakes)
 	for n.ctx.Err() == nil {
 		connection, err := n.listener.AcceptTCP()
 		if err != nil {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/descriptors"
 )
 
 // maxReceiveInterval keeps the added delay below the round trip between sites.
@@ -142,7 +143,7 @@ func Listen(config Config) (*Network, error) {
 		gossip:       newGossiper(newAddressBook(self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))),
 		gossipWakeup: make(chan struct{}, 1),
 		listener:     listener, serverTLS: config.Credential.ServerTLSConfig(), clientTLS: config.Credential.ClientTLSConfig(),
-		streams: streamTable{byPeer: map[chain.ValidatorID][]*stream{}},
+		streams: streamTable{byPeer: map[chain.ValidatorID][]*stream{}, capacity: descriptors.GetBudget().PeerStreams},
 		relay:   relayQueues{byPeer: map[chain.ValidatorID]*relayQueue{}},
 		calls:   callServer{slots: make(chan struct{}, maxServedCalls)},
 		started: make(chan struct{}),

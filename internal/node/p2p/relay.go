@@ -19,7 +19,7 @@ const (
 	maxQueuedBytes    = 8 << 20
 	messageExpiry     = 2 * time.Second
 	// maxRelayQueues caps the peers with messages waiting. Messages to further peers are dropped.
-	maxRelayQueues = maxStreams
+	maxRelayQueues = 1024
 
 	messageWriteTimeout = 5 * time.Second
 	// redialInterval also spaces dials to a peer that completes the handshake and then refuses.

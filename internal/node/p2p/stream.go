@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// maxStreams caps the open streams of both purposes. The least recently used one is closed.
-	maxStreams = 1024
 	// streamIdleTimeout exceeds maxCallTimeout, so that no stream is closed during a call.
 	streamIdleTimeout = 2 * time.Minute
 	// writeBufferSize lets one system call carry eight TLS records.
@@ -126,14 +124,15 @@ func (n *Network) receiveFrame(s *stream, maxLength int) ([]byte, error) {
 type streamTable struct {
 	mutex  sync.Mutex
 	byPeer map[chain.ValidatorID][]*stream
-	count  int
+	// capacity caps count, the open streams of both purposes. The least recently used one is closed.
+	count, capacity int
 }
 
-// addStream reports whether it closed another stream to stay within maxStreams.
+// addStream reports whether it closed another stream to stay within the capacity.
 func (t *streamTable) addStream(s *stream) (hasEvicted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if hasEvicted = t.count >= maxStreams; hasEvicted {
+	if hasEvicted = t.count >= t.capacity; hasEvicted {
 		t.closeLocked(slices.MinFunc(t.listLocked(), func(a, b *stream) int { return cmp.Compare(a.usedAt.Load(), b.usedAt.Load()) }))
 	}
 	t.byPeer[s.peer] = append(t.byPeer[s.peer], s)

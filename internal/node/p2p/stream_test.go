@@ -105,7 +105,8 @@ func TestRelayQueueDropsOldestAndExpiredMessages(t *testing.T) {
 }
 
 func TestStreamTableClosesTheLeastRecentlyUsedStream(t *testing.T) {
-	table := streamTable{byPeer: map[chain.ValidatorID][]*stream{}}
+	const maxStreams = 20
+	table := streamTable{byPeer: map[chain.ValidatorID][]*stream{}, capacity: maxStreams}
 	var closed []int
 	for index := range maxStreams + 1 {
 		added := &stream{peer: chain.ValidatorID(index % 100), close: func() { closed = append(closed, index) }}
