@@ -6,6 +6,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/snow"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	changeLifetime = time.Second
 	// maxChanges caps the requests that a proposer keeps, and a block's evictions. The rest are repeated.
 	maxChanges = 256
+	// replacementTimeout is the eviction timeout while silent members keep a join or leave waiting.
+	replacementTimeout = 3 * time.Second
 	// shutdownNotice is how long a stopping node goes on working with its heartbeat still, which
 	// gives its peers time to route around it.
 	shutdownNotice = 700 * time.Millisecond
@@ -146,29 +149,58 @@ func (e *Engine) expireRosterChanges() {
 }
 
 // selectRosterChanges returns the requests and evictions that would take effect in a child of parent.
+// A request that could cost the quorum waits, and brings forward the evictions that make it safe.
 func (e *Engine) selectRosterChanges(parent *treeNode) []chain.RosterChange {
 	e.expireRosterChanges()
-	changes := e.listEvictions()
+	var requests []chain.RosterChange
 	for _, request := range e.membership.requests {
-		changes = append(changes, request.RosterChange)
+		requests = append(requests, request.RosterChange)
 	}
-	if len(changes) == 0 {
+	evictions := e.listEvictions(e.parameters.EvictionTimeout())
+	if len(requests)+len(evictions) == 0 {
 		return nil
 	}
-	members := e.state.Roster
+	members, height := e.state.Roster, parent.height+1
 	for _, block := range e.listUnexecuted(parent) {
 		members, _ = members.Apply(block.Height, block.Changes)
 	}
-	_, effective := members.Apply(parent.height+1, changes)
-	return effective
+	for {
+		// Evictions follow the joins, so that one block can replace a silent member of a roster of three.
+		next, effective := members.Apply(height, slices.Concat(requests, evictions))
+		if len(effective) == 0 || effective[0].Kind == chain.Evict || e.keepsLiveQuorum(next, height) {
+			return effective
+		}
+		if early := e.listEvictions(replacementTimeout); len(early) > len(evictions) {
+			evictions = early
+		} else {
+			requests = slices.DeleteFunc(requests, func(request chain.RosterChange) bool { return request == effective[0] })
+		}
+	}
 }
 
-// listEvictions names the members that have been silent for the eviction timeout. Silence counts
+// keepsLiveQuorum reports whether, in next, the unsuspected members are a quorum even if every
+// validator whose join is not yet active fails. It also holds if no other member is suspected.
+func (e *Engine) keepsLiveQuorum(next *roster.Roster, height uint64) bool {
+	validators := next.ListMembers(height + e.parameters.Depth)
+	liveCount, suspectCount := 0, 0
+	for _, validator := range validators {
+		if slot, found := e.peers.roster.FindSlot(validator.ID); found && e.peers.roster.GetMember(slot).IsActive(height) {
+			if e.isLive(slot) {
+				liveCount++
+			} else {
+				suspectCount++
+			}
+		}
+	}
+	return suspectCount == 0 || liveCount >= snow.GetQuorumSize(e.parameters.Theta, len(validators))
+}
+
+// listEvictions names the members that have been silent for timeout. Silence counts
 // only while this node had a quorum, so the end of a partition or of a stall evicts nobody.
-func (e *Engine) listEvictions() (changes []chain.RosterChange) {
+func (e *Engine) listEvictions(timeout time.Duration) (changes []chain.RosterChange) {
 	for slot := range roster.Slot(e.peers.roster.SlotCount()) {
 		silentSince := max(e.peers.table.GetLastAdvance(slot), e.peers.quorumSince)
-		if member := e.peers.roster.GetMember(slot); member.Until == roster.NoEnd && e.now-silentSince > e.parameters.EvictionTimeout() && len(changes) < maxChanges {
+		if member := e.peers.roster.GetMember(slot); member.Until == roster.NoEnd && e.now-silentSince > timeout && len(changes) < maxChanges {
 			changes = append(changes, chain.RosterChange{Kind: chain.Evict, RequestHeight: e.state.Height, Validator: member.Validator})
 		}
 	}

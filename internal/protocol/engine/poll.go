@@ -32,7 +32,7 @@ type draw struct {
 func (d *draw) getSample(members *roster.Roster, height uint64) (sample snow.Sample) {
 	for _, span := range d.spans {
 		if span.From <= height && height <= d.horizon {
-			sample.LiveShare = float64(span.liveCount) / float64(span.Size)
+			sample.LiveShare, sample.RosterSize = float64(span.liveCount)/float64(span.Size), span.Size
 		}
 	}
 	for _, slot := range d.slots {

@@ -49,7 +49,7 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 	case r.needsNewKey:
 		return CatchingUp, "peers remember votes that this disk lacks; rejoining as a new validator"
 	case r.networkEpoch > e.state.Epoch:
-		return CatchingUp, fmt.Sprintf("the network was recovered into epoch %d, and this node is in epoch %d; run restart --resync if it does not catch up", r.networkEpoch, e.state.Epoch)
+		return CatchingUp, fmt.Sprintf("the network was recovered into epoch %d, and this node is in epoch %d", r.networkEpoch, e.state.Epoch)
 	case e.membership.mode == draining:
 		return Draining, "leaving the roster"
 	case e.membership.mode == shuttingDown:

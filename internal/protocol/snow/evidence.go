@@ -26,12 +26,20 @@ type Sample struct {
 	Size int
 	// LiveShare is at most |L|/N, where the round drew uniformly from L of the height's N members.
 	LiveShare float64
+	// RosterSize is N.
+	RosterSize int
 }
 
-// GetQuorumSize returns the least count that exceeds share of rosterSize.
+// GetQuorumSize returns the least count that exceeds share of rosterSize. A majority quorum of four
+// or more validators is one larger where two such quorums would share only one validator, whose disk
+// could be an old copy.
 func GetQuorumSize(share float64, rosterSize int) int {
 	const roundingSlack = 1e-9 // share*rosterSize may round to just below an integer.
-	return int(share*float64(rosterSize)+roundingSlack) + 1
+	size := int(share*float64(rosterSize)+roundingSlack) + 1
+	if share > 0.5 && rosterSize > 3 && 2*size-rosterSize < 2 {
+		size++
+	}
+	return size
 }
 
 // tally is the result of one or more rounds for one Claim.
@@ -96,7 +104,11 @@ func (c *Claim) AddRound(backerCount int, sample Sample) {
 	if len(c.streak) == MaxStreak {
 		c.streak = slices.Delete(c.streak, 0, 1)
 	}
-	c.streak = append(c.streak, tally{backers, size, size * min(1, c.share/sample.LiveShare)})
+	falseShare := c.share
+	if sample.RosterSize > 0 {
+		falseShare = max(falseShare, float64(GetQuorumSize(c.share, sample.RosterSize)-1)/float64(sample.RosterSize))
+	}
+	c.streak = append(c.streak, tally{backers, size, size * min(1, falseShare/sample.LiveShare)})
 	var total tally
 	for _, round := range slices.Backward(c.streak) {
 		total = tally{total.backers + round.backers, total.size + round.size, total.expected + round.expected}

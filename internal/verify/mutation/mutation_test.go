@@ -48,7 +48,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		"sampling only reachable peers as if they were all", "protocol/engine/poll.go",
-		"float64(span.liveCount) / float64(span.Size)", "4",
+		"float64(span.liveCount)/float64(span.Size)", "4",
 		"verify/sim", "TestChaosWithFixedRoster", "without a quorum of durable",
 	},
 	{
