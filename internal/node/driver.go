@@ -36,7 +36,7 @@ type driver struct {
 	// logQueue is bounded by the engine, which adds few records until earlier ones are synced.
 	logQueue *workQueue[logBatch]
 	// verifyQueue is bounded by the engine's cap on undecided blocks.
-	verifyQueue *workQueue[*chain.Block]
+	verifyQueue *workQueue[verification]
 	// publishQueue is bounded by the log writer, which waits while maxUnpublishedBlocks are queued.
 	publishQueue *workQueue[publication]
 	// snapshotQueue holds one state. A newer one replaces it: the chain has passed the older one's commitment.
@@ -52,10 +52,10 @@ type driver struct {
 func newDriver(ctx context.Context, s *session) (*driver, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	config := engine.Config{Genesis: s.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed))}
+	config := engine.Config{Genesis: s.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed)), ClockOrigin: time.Now()}
 	d := &driver{
-		session: s, startedAt: time.Now(), syncWakeup: make(chan engine.Status),
-		logQueue: newWorkQueue[logBatch](), verifyQueue: newWorkQueue[*chain.Block](),
+		session: s, startedAt: config.ClockOrigin, syncWakeup: make(chan engine.Status),
+		logQueue: newWorkQueue[logBatch](), verifyQueue: newWorkQueue[verification](),
 		publishQueue: newWorkQueue[publication](), snapshotQueue: newWorkQueue[*execution.State](),
 	}
 	state, err := s.loadState(ctx)
@@ -64,7 +64,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	}
 	d.engine = engine.New(config, state)
 	if s.genesis.Parameters.IsSnapshotHeight(state.Height) {
-		d.confirmSnapshot(state.Height, state.ComputeCommitments())
+		d.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())
 	}
 	return d, nil
 }
@@ -167,7 +167,7 @@ func (d *driver) queueWork(output *engine.Output) {
 	if len(output.Executed) > 0 || len(output.Decided) > 0 {
 		d.publishQueue.push(newPublication(output, d.engine.GetState()))
 	}
-	d.verifyQueue.push(output.Verify...)
+	d.verifyQueue.push(listVerifications(output)...)
 	d.queueSnapshots(output.Snapshots)
 	d.metrics.observeStages(output.Stages)
 }

@@ -78,16 +78,11 @@ func allowsCheckpoint(parameters chain.Parameters, height uint64) bool {
 	return height%parameters.SnapshotInterval > parameters.SnapshotDelay()
 }
 
-// confirmSnapshot gives the engine, which the caller has locked, the hashes of a scheduled snapshot.
-func (d *driver) confirmSnapshot(height uint64, commitments execution.Commitments) {
-	d.engine.ConfirmSnapshot(height, commitments.Get(chain.Rules1))
-}
-
 func (d *driver) saveSnapshot(state *execution.State) error {
 	startedAt := time.Now()
 	if d.genesis.Parameters.IsSnapshotHeight(state.Height) {
 		commitments := state.ComputeCommitments()
-		d.stepEngine(func(time.Duration) { d.confirmSnapshot(state.Height, commitments) })
+		d.stepEngine(func(time.Duration) { d.engine.ConfirmSnapshot(state.Height, commitments) })
 	}
 	data := state.Encode()
 	manifest := store.NewManifest(state.Height, state.BlockID, data)

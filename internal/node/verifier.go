@@ -3,32 +3,60 @@ package node
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // verifiedGenerationSize makes the cache hold the last 1 to 2 s of transfers at 10,000/s, in under 5 MB.
 const verifiedGenerationSize = 3 * chain.MaxBlockTransfers
 
+// verification is a block to check, or else a batch of forwarded transfers.
+type verification struct {
+	block     *chain.Block
+	transfers []chain.Transfer
+}
+
+func (v verification) getHeight() uint64 {
+	if v.block == nil {
+		return math.MaxUint64
+	}
+	return v.block.Height
+}
+
+func listVerifications(output *engine.Output) (verifications []verification) {
+	for _, block := range output.Verify {
+		verifications = append(verifications, verification{block: block})
+	}
+	if len(output.VerifyTransfers) > 0 {
+		verifications = append(verifications, verification{transfers: output.VerifyTransfers})
+	}
+	return verifications
+}
+
 // runVerifier checks the signatures of blocks, lowest height first, since a block gets no vote
-// before its ancestors.
+// before its ancestors. Forwarded transfers come last.
 func (d *driver) runVerifier(ctx context.Context) error {
 	checker := blockChecker{verifier: d.verifier, cachesTransfers: d.genesis.Parameters.Proposers > 1}
-	var waiting []*chain.Block
+	var waiting []verification
 	for ctx.Err() == nil {
 		if waiting = append(waiting, d.verifyQueue.takeAll()...); len(waiting) == 0 {
 			waiting = d.verifyQueue.waitForItems(ctx)
 			continue
 		}
-		slices.SortStableFunc(waiting, func(a, b *chain.Block) int { return cmp.Compare(a.Height, b.Height) })
-		block := waiting[0]
+		slices.SortStableFunc(waiting, func(a, b verification) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
+		next := waiting[0]
 		waiting = slices.Delete(waiting, 0, 1)
-		if block.Height > d.published.getHead().Height {
-			isValid := checker.checkSignatures(block.Transfers)
-			d.stepEngine(func(now time.Duration) { d.engine.ConfirmVerified(now, block.ID, isValid) })
+		if next.block == nil {
+			invalidIndexes := d.verifier.FindInvalid(next.transfers)
+			d.stepEngine(func(now time.Duration) { d.engine.ConfirmTransfers(now, invalidIndexes) })
+		} else if next.block.Height > d.published.getHead().Height {
+			isValid := checker.checkSignatures(next.block.Transfers)
+			d.stepEngine(func(now time.Duration) { d.engine.ConfirmVerified(now, next.block.ID, isValid) })
 		}
 	}
 	return nil

@@ -19,7 +19,8 @@ func TestRecoveryIsAdvisedOnlyWithoutAQuorumOfDisks(t *testing.T) {
 	}
 	stopped, wiped := NodeStatus{Node: active}, NodeStatus{Node: active, DataLost: true}
 	require.Empty(t, adviseWith(5, stopped))
-	require.Empty(t, adviseWith(2, wiped))
+	require.Empty(t, adviseWith(1, wiped))
+	require.Contains(t, adviseWith(2, wiped), "only 3 of 5")
 	require.Contains(t, adviseWith(3, wiped), "only 2 of 5")
 	require.Contains(t, adviseWith(5, wiped), "only 0 of 5")
 	require.Contains(t, adviseWith(3, NodeStatus{Node: active, Detail: &client.Status{RosterSize: 5}}), "only 2 of 5")

@@ -147,7 +147,7 @@ func (n *testNetwork) restoreNode(name string) (state *execution.State, executed
 		self := chain.Validator{ID: disk.store.GetIdentity(), Name: name, Site: "site0"}
 		restored := engine.New(engine.Config{Genesis: n.genesis, Self: self, Random: rand.New(rand.NewPCG(1, 1))}, state)
 		if disk.base.Height > 0 {
-			restored.ConfirmSnapshot(disk.base.Height, disk.base.ComputeHash())
+			restored.ConfirmSnapshot(disk.base.Height, state.ComputeCommitments())
 		}
 		err = disk.store.Log.Replay(func(record chain.Record) error {
 			output, err := restored.Restore(record)
@@ -158,8 +158,7 @@ func (n *testNetwork) restoreNode(name string) (state *execution.State, executed
 				executed = append(executed, block.Block)
 			}
 			for _, snapshot := range output.Snapshots {
-				hash, _ := chain.HashSnapshot(snapshot.Encode())
-				restored.ConfirmSnapshot(snapshot.Height, hash)
+				restored.ConfirmSnapshot(snapshot.Height, snapshot.ComputeCommitments())
 			}
 			return nil
 		})
@@ -227,7 +226,7 @@ func TestEpochCanStartAtAnyHeight(t *testing.T) {
 
 func TestIntactQuorumStartsNoEpochUnlessForced(t *testing.T) {
 	n := newTestNetwork(t, 6)
-	for index := range 4 {
+	for index := range 5 {
 		n.runNode(index, 5)
 	}
 	n.addRecord(0, chain.LockRecord, 0, n.blocks[6].Block)
@@ -236,7 +235,7 @@ func TestIntactQuorumStartsNoEpochUnlessForced(t *testing.T) {
 		t.Fatalf("n0 has epoch %d and height %d, expected no change", state.Epoch, state.Height)
 	}
 	n.recoverChain(true)
-	n.requireEpoch(1, 7, "n0", "n1", "n2", "n3")
+	n.requireEpoch(1, 7, "n0", "n1", "n2", "n3", "n4")
 }
 
 func TestStaleAndForkedNodesAreLeftOut(t *testing.T) {

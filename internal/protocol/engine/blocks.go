@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/relay"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -19,7 +20,7 @@ const MaxUndecidedBlocks = 256
 func (e *Engine) receiveBlock(from chain.ValidatorID, duty relay.Duty, block *chain.Block) {
 	node := e.tree.nodes[block.ID]
 	if node == nil && e.hasRoomFor(block) {
-		node = e.holdBlock(block)
+		node = e.holdBlock(block, nil)
 		if e.tree.nodes[block.Parent] == nil {
 			e.noteMissing(block.Parent, block.Height-1, from, fetchGrace)
 		}
@@ -61,14 +62,16 @@ func (e *Engine) hasRoomFor(block *chain.Block) bool {
 }
 
 // holdBlock adds a new block to the tree and starts its verification.
-func (e *Engine) holdBlock(block *chain.Block) *treeNode {
+// result is set for the node's own block, whose transfers it has verified.
+func (e *Engine) holdBlock(block *chain.Block, result *execution.Result) *treeNode {
 	node := e.tree.insert(block, e.now)
+	node.result = result
 	e.pacer.noteBlock(e.now, block.Height)
 	e.missing = slices.DeleteFunc(e.missing, func(missing *missingBlock) bool { return missing.id == block.ID })
 	switch err := e.state.CheckAccounts(block.Transfers); {
 	case err != nil:
 		e.rejectBlock(node, err)
-	case len(block.Transfers) == 0:
+	case len(block.Transfers) == 0 || result != nil:
 		node.status, e.tree.dirty = verified, true
 	default:
 		e.output.Verify = append(e.output.Verify, block)
@@ -90,49 +93,50 @@ func (e *Engine) ConfirmVerified(now time.Duration, blockID chain.Hash, valid bo
 	}
 }
 
-// rejectBlock marks a block that this node will never back. It stays in the tree, so that the node
-// notices if the network accepts it.
+// rejectBlock marks a block that this node will never back.
 func (e *Engine) rejectBlock(node *treeNode, fault error) {
-	node.status, node.fault, e.tree.dirty = invalid, fault, true
+	e.tree.reject(node, fault)
 	e.counters.InvalidBlocks++
 }
 
-// attachBlocks checks the header of each verified block whose parent is attached. The result
-// depends only on the block and its ancestors.
+// attachBlocks executes each verified block whose parent is attached. The result depends only on
+// the block and its ancestors.
 func (e *Engine) attachBlocks() {
-	for _, node := range e.tree.undecided {
-		if node.status != verified || node.height > e.getHorizon() {
+	for _, node := range slices.Clone(e.tree.undecided) {
+		parent := e.tree.nodes[node.block.Parent]
+		if parent != nil && parent.status == invalid {
+			e.rejectBlock(node, fmt.Errorf("its parent is invalid: %w", parent.fault))
 			continue
 		}
-		parent := e.tree.findAttached(node.block.Parent)
-		snapshotHash, isKnown := e.getExpectedSnapshotHash(node.height)
-		if parent == nil || !isKnown {
+		if node.status != verified || node.height > e.getHorizon() || parent == nil || parent.status != attached {
 			continue
 		}
-		if err := e.checkHeader(node.block, parent, snapshotHash); err != nil {
+		snapshotHash, isKnown := e.getExpectedSnapshotHash(node.height, node.block.Rules)
+		if !isKnown {
+			continue
+		}
+		if node.block.SnapshotHash != snapshotHash {
+			e.rejectBlock(node, &execution.MismatchError{Height: node.height, Claimed: node.block.SnapshotHash, Computed: snapshotHash})
+		} else if e.attachBlock(node, parent) {
+			e.appendRecord(chain.BlockRecord, node, 0)
+			e.recordStage(StageVerify, node.arrivedAt)
+		}
+	}
+}
+
+// attachBlock executes node on the speculative state after parent, and rejects it if that fails.
+func (e *Engine) attachBlock(node, parent *treeNode) (isValid bool) {
+	if node.result == nil {
+		var err error
+		if node.result, err = e.state.Execute(parent.result, node.block); err != nil {
 			e.rejectBlock(node, err)
-			continue
+			return false
 		}
-		e.attachBlock(node, parent)
-		e.appendRecord(chain.BlockRecord, node, 0)
-		e.recordStage(StageVerify, node.arrivedAt)
 	}
-}
-
-func (e *Engine) checkHeader(block *chain.Block, parent *treeNode, snapshotHash chain.Hash) error {
-	if block.Height != parent.height+1 {
-		return fmt.Errorf("block %d has a parent at height %d", block.Height, parent.height)
-	}
-	if block.SnapshotHash != snapshotHash {
-		return fmt.Errorf("block %d carries snapshot hash %s, but this node computed %s", block.Height, block.SnapshotHash, snapshotHash)
-	}
-	return e.state.CheckBlock(block)
-}
-
-func (e *Engine) attachBlock(node, parent *treeNode) {
 	node.status, node.attachedAt, node.decision = attached, e.now, snow.NewDecision(e.parameters)
 	parent.decision.AddChild(node.id, node.block.Position)
 	if len(node.block.Changes) > 0 {
 		e.proposal.eagerUntil = max(e.proposal.eagerUntil, node.height+e.parameters.Depth)
 	}
+	return true
 }

@@ -55,7 +55,7 @@ func (e *Engine) advanceDecision(parent *treeNode) {
 func (e *Engine) acceptDecidedChild() bool {
 	child := e.tree.nodes[e.tree.root.decision.GetDecided()]
 	if child != nil && child.status == invalid {
-		e.diverge(fmt.Errorf("the network accepted block %d, which is invalid here: %w", child.height, child.fault))
+		e.divergeAt(child)
 	}
 	if child == nil || child.status != attached {
 		return false
@@ -64,6 +64,18 @@ func (e *Engine) acceptDecidedChild() bool {
 	e.appendRecord(chain.AcceptRecord, child, 0)
 	e.decideBlock(child)
 	return true
+}
+
+// divergeAt halts the node at a block that the network accepted and that is invalid here. The
+// acceptance is logged, so every restart executes the block again, until a release reproduces it.
+func (e *Engine) divergeAt(node *treeNode) {
+	e.appendRecord(chain.BlockRecord, node, 0)
+	e.appendRecord(chain.AcceptRecord, node, 0)
+	e.diverge(describeInvalidAcceptance(node))
+}
+
+func describeInvalidAcceptance(node *treeNode) error {
+	return fmt.Errorf("the network accepted block %d, which is invalid here: %w", node.height, node.fault)
 }
 
 // decideBlock moves the decided height. The block is executed once its AcceptRecord is synced.
@@ -111,7 +123,10 @@ func (e *Engine) ImportAccepted(now time.Duration, blocks []*chain.Block) error 
 			node = e.tree.insert(block, e.now)
 		}
 		if node.status != attached {
-			e.attachBlock(node, root)
+			if node.status == invalid || !e.attachBlock(node, root) {
+				e.divergeAt(node)
+				break
+			}
 			e.appendRecord(chain.BlockRecord, node, 0)
 		}
 		e.appendRecord(chain.AcceptRecord, node, 0)

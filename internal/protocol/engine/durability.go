@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
@@ -42,9 +43,10 @@ type logState struct {
 	published   view
 	viewIsStale bool
 
-	// snapshotHashes holds the hash of each recent snapshot, from whichever came first: this node's
-	// own computation or an accepted block.
-	snapshotHashes map[uint64]chain.Hash
+	// commitments holds this node's hashes of each recent snapshot, and carriers the accepted header
+	// that commits to it, both by the snapshot's height. Either may come first.
+	commitments map[uint64]execution.Commitments
+	carriers    map[uint64]chain.Header
 }
 
 func (e *Engine) appendRecord(kind chain.RecordKind, node *treeNode, ballot uint32) {
@@ -138,15 +140,13 @@ func (e *Engine) executeBlocks(durableHeight uint64) {
 	for e.state.Height < durableHeight && e.readiness.divergence == nil {
 		node := e.tree.findDecided(e.state.Height + 1)
 		if snapshotHeight, isCommitment := e.parameters.GetCommittedSnapshot(node.height); isCommitment {
-			if e.ConfirmSnapshot(snapshotHeight, node.block.SnapshotHash); e.readiness.divergence != nil {
+			e.log.carriers[snapshotHeight] = node.block.Header
+			if e.compareSnapshot(snapshotHeight); e.readiness.divergence != nil {
 				return
 			}
 		}
-		executed, err := e.state.Apply(node.block)
-		if err != nil {
-			e.diverge(err)
-			return
-		}
+		e.state.Commit(node.result)
+		executed := node.result.ExecutedBlock
 		e.output.Executed = append(e.output.Executed, executed)
 		if e.parameters.IsSnapshotHeight(node.height) {
 			e.output.Snapshots = append(e.output.Snapshots, e.state.Clone())
@@ -159,28 +159,34 @@ func (e *Engine) executeBlocks(durableHeight uint64) {
 	e.tree.dirty = true // The horizon has moved.
 }
 
-// ConfirmSnapshot reports the hash of the snapshot at height. The node diverges if an accepted
+// ConfirmSnapshot reports the hashes of the snapshot at height. The node diverges if an accepted
 // block carries another.
-func (e *Engine) ConfirmSnapshot(height uint64, hash chain.Hash) {
-	if other, isKnown := e.log.snapshotHashes[height]; isKnown && other != hash {
-		e.diverge(fmt.Errorf("the snapshot at height %d has hash %s in one of this node and the chain, and %s in the other", height, hash, other))
-	}
-	const keptSnapshotHashes = 64
-	e.log.snapshotHashes[height], e.tree.dirty = hash, true
-	maps.DeleteFunc(e.log.snapshotHashes, func(other uint64, _ chain.Hash) bool {
-		return other+keptSnapshotHashes*e.parameters.SnapshotInterval < height
-	})
+func (e *Engine) ConfirmSnapshot(height uint64, commitments execution.Commitments) {
+	e.log.commitments[height], e.tree.dirty = commitments, true
+	e.compareSnapshot(height)
 }
 
-// getExpectedSnapshotHash returns the SnapshotHash of a block at blockHeight, or false while the
-// driver is still computing it.
-func (e *Engine) getExpectedSnapshotHash(blockHeight uint64) (chain.Hash, bool) {
+func (e *Engine) compareSnapshot(height uint64) {
+	commitments, isComputed := e.log.commitments[height]
+	if carrier, isAccepted := e.log.carriers[height]; isComputed && isAccepted && commitments.Get(carrier.Rules) != carrier.SnapshotHash {
+		e.diverge(fmt.Errorf("block %d commits to the state at height %d with hash %s, but this node computed %s",
+			carrier.Height, height, carrier.SnapshotHash, commitments.Get(carrier.Rules)))
+	}
+	const keptSnapshots = 64
+	isOld := func(other uint64) bool { return other+keptSnapshots*e.parameters.SnapshotInterval < height }
+	maps.DeleteFunc(e.log.commitments, func(other uint64, _ execution.Commitments) bool { return isOld(other) })
+	maps.DeleteFunc(e.log.carriers, func(other uint64, _ chain.Header) bool { return isOld(other) })
+}
+
+// getExpectedSnapshotHash returns the SnapshotHash of a block of version rules at blockHeight, or
+// false while the driver is still computing it.
+func (e *Engine) getExpectedSnapshotHash(blockHeight uint64, rules chain.RuleVersion) (chain.Hash, bool) {
 	snapshotHeight, isCommitment := e.parameters.GetCommittedSnapshot(blockHeight)
 	if !isCommitment {
 		return chain.Hash{}, true
 	}
-	hash, isKnown := e.log.snapshotHashes[snapshotHeight]
-	return hash, isKnown
+	commitments, isKnown := e.log.commitments[snapshotHeight]
+	return commitments.Get(rules), isKnown
 }
 
 // Restore replays one log record. The driver handles Output.Executed and Output.Snapshots.
@@ -198,10 +204,15 @@ func (e *Engine) Restore(record chain.Record) (*Output, error) {
 		if node == nil || node.block.Parent != e.tree.root.id {
 			return nil, fmt.Errorf("the log accepts block %d (%s), but holds no such child of block %d", record.Height, record.BlockID, e.tree.root.height)
 		}
+		if node.status == invalid {
+			e.diverge(describeInvalidAcceptance(node))
+			break
+		}
 		e.decideBlock(node)
 		e.executeBlocks(node.height)
 	case record.Kind == chain.BlockRecord:
-		if parent := e.tree.nodes[record.Block.Parent]; parent != nil && node == nil {
+		// Another release may have logged a block that is invalid here. Votes on it still count.
+		if parent := e.tree.findAttached(record.Block.Parent); parent != nil && node == nil {
 			e.attachBlock(e.tree.insert(record.Block, e.now), parent)
 		}
 	case node == nil:

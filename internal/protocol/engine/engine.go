@@ -26,6 +26,8 @@ type Config struct {
 	Self    chain.Validator
 	// Random draws the samples. In production its seed must be secret.
 	Random *rand.Rand
+	// ClockOrigin is the wall time at which the engine's clock reads 0. It only dates proposals.
+	ClockOrigin time.Time
 }
 
 // Engine is one validator.
@@ -60,7 +62,7 @@ type Engine struct {
 func New(config Config, state *execution.State) *Engine {
 	e := &Engine{Config: config, parameters: &config.Genesis.Parameters, state: state}
 	e.tree = newTree(state.Height, state.BlockID, e.parameters)
-	e.log.snapshotHashes = map[uint64]chain.Hash{}
+	e.log.commitments, e.log.carriers = map[uint64]execution.Commitments{}, map[uint64]chain.Header{}
 	return e
 }
 
@@ -84,13 +86,16 @@ func (e *Engine) GetState() *execution.State { return e.state }
 func (e *Engine) Step(now time.Duration) *Output {
 	e.setTime(now)
 	e.output.Deadline = now + idleRoundInterval
-	if !e.isHalted() {
+	if e.isHalted() {
+		e.commitBatch()
+	} else {
 		e.releaseHeldQueries()
 		e.closeRounds()
 		e.advanceConsensus()
 		e.refreshPeers()
 		e.updateReadiness()
 		e.forwardTransfers()
+		e.requestVerification()
 		e.proposeBlock()
 		e.fetchMissingBlocks()
 		e.commitBatch()

@@ -160,10 +160,7 @@ func (e *Engine) selectRosterChanges(parent *treeNode) []chain.RosterChange {
 	if len(requests)+len(evictions) == 0 {
 		return nil
 	}
-	members, height := e.state.Roster, parent.height+1
-	for _, block := range e.listUnexecuted(parent) {
-		members, _ = members.Apply(block.Height, block.Changes)
-	}
+	members, height := e.getRoster(parent), parent.height+1
 	for {
 		// Evictions follow the joins, so that one block can replace a silent member of a roster of three.
 		next, effective := members.Apply(height, slices.Concat(requests, evictions))

@@ -32,6 +32,9 @@ type Output struct {
 	Messages  []Message
 	// Verify lists blocks whose signatures the driver checks and reports with ConfirmVerified.
 	Verify []*chain.Block
+	// VerifyTransfers is a batch whose signatures the driver checks and reports with ConfirmTransfers.
+	// The engine asks for one batch at a time, and the driver may keep the slice.
+	VerifyTransfers []chain.Transfer
 	// Records are appended to the log. Once they and all earlier ones are synced, the driver calls
 	// ConfirmSynced(Batch). It may sync several batches together and confirm only the last.
 	Records []chain.Record
@@ -114,6 +117,9 @@ type Status struct {
 	// Lag is how long ago a peer first reported a height that is not yet durable here.
 	Lag time.Duration
 
+	// Disagreement is set while the node is stalled at a block whose result it does not reproduce.
+	Disagreement *Disagreement
+
 	RosterSize, LiveCount int
 	// Proposer, Backup and Collectors are node names, as this node sees the roles now.
 	Proposer, Backup string
@@ -123,6 +129,14 @@ type Status struct {
 	Counters                                                       Counters
 }
 
+// Disagreement describes a block whose proposer computed another result than this node.
+type Disagreement struct {
+	Height            uint64
+	BlockID           chain.Hash
+	Proposer          string
+	Claimed, Computed chain.Hash
+}
+
 // Counters only grow during an Engine's life.
 type Counters struct {
 	Queries, Rounds, RoundTimeouts     uint64
@@ -130,6 +144,7 @@ type Counters struct {
 	InvalidBlocks, DroppedBlocks       uint64
 	FetchRequests, LaterBallots        uint64
 	ResentTransfers, DroppedTransfers  uint64
+	InvalidTransfers                   uint64
 	RefusedTransfers, MalformedPackets uint64
 	// RivalConflicts counts nonces that an abandoned block gave to another payment than the
 	// accepted block of its height did.

@@ -24,7 +24,7 @@ import (
 //
 // A stream message is version(1) root(1) first(2) end(2) block: a relay.Duty, then its block.
 // An empty message is ignored.
-const wireVersion = 1
+const wireVersion = 2
 
 type packetKind uint8
 
@@ -196,11 +196,22 @@ func (e *Engine) ReceiveMessage(now time.Duration, from chain.ValidatorID, paylo
 	if len(payload) == 0 {
 		return
 	}
-	reader := wire.NewReader(payload)
+	const prefixSize = 6
+	prefix := payload[:min(len(payload), prefixSize)]
+	if block, err := e.decodeBlock(payload[len(prefix):]); err != nil {
+		e.counters.MalformedPackets++
+	} else {
+		e.ReceiveBlock(now, from, prefix, block)
+	}
+}
+
+// ReceiveBlock is ReceiveMessage for a driver that already has the Message's two parts.
+func (e *Engine) ReceiveBlock(now time.Duration, from chain.ValidatorID, prefix []byte, block *chain.Block) {
+	e.setTime(now)
+	reader := wire.NewReader(prefix)
 	version := reader.ReadUint8()
 	duty := relay.Duty{Root: reader.ReadUint8(), First: roster.Slot(reader.ReadUint16()), End: roster.Slot(reader.ReadUint16())}
-	block, err := e.decodeBlock(reader.ReadRest())
-	if err != nil || version != wireVersion {
+	if reader.Finish() != nil || version != wireVersion {
 		e.counters.MalformedPackets++
 	} else if block.Epoch == e.state.Epoch && !e.isHalted() {
 		e.receiveBlock(from, duty, block)

@@ -4,6 +4,9 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/proposer"
 )
@@ -74,7 +77,7 @@ func (e *Engine) proposeBlock() {
 	if isDue := e.isDue(idleAt) || (p.hasWork || isEager) && e.isDue(busyAt); !isDue {
 		return
 	}
-	snapshotHash, isKnown := e.getExpectedSnapshotHash(parent.height + 1)
+	snapshotHash, isKnown := e.getExpectedSnapshotHash(parent.height+1, chain.Rules2)
 	if !isKnown {
 		return
 	}
@@ -85,9 +88,8 @@ func (e *Engine) proposeBlock() {
 	if len(transfers) == 0 && len(changes) == 0 && !isEager && e.now < idleAt {
 		return
 	}
-	e.publishBlock(chain.NewBlock(chain.Header{
-		Height: parent.height + 1, Epoch: e.state.Epoch, Proposer: e.Self.ID, Position: roles.Position,
-		Parent: parent.id, Digest: e.state.GetExpectedDigest(parent.height + 1), SnapshotHash: snapshotHash,
+	e.publishBlock(e.state.Build(parent.result, chain.Header{
+		Proposer: e.Self.ID, Position: roles.Position, SnapshotHash: snapshotHash, TimeMs: e.ClockOrigin.Add(e.now).UnixMilli(),
 	}, changes, transfers))
 	if followsLeader && !e.isLeader(&e.peers.nextRoles) {
 		e.transfers.pool = mempool.Pool{} // If this block loses, the leader proposes its transfers.
@@ -127,11 +129,11 @@ func (e *Engine) updateBacklogQuota() int {
 	return max(p.backlogQuota, backlogQuotaStep)
 }
 
-func (e *Engine) publishBlock(block *chain.Block) {
-	if e.tree.nodes[block.ID] != nil || !e.hasRoomFor(block) {
+func (e *Engine) publishBlock(block *chain.Block, result *execution.Result) {
+	if block == nil || e.tree.nodes[block.ID] != nil || !e.hasRoomFor(block) {
 		return
 	}
-	e.proposal.last = e.holdBlock(block)
+	e.proposal.last = e.holdBlock(block, result)
 	e.counters.ProposedBlocks++
 	e.relayBlock(block, e.peers.topology.PlanProposal())
 	if e.tree.dirty {
@@ -139,16 +141,12 @@ func (e *Engine) publishBlock(block *chain.Block) {
 	}
 }
 
-// listUnexecuted returns the blocks from the durable height, exclusive, up to parent, a preferred block.
-func (e *Engine) listUnexecuted(parent *treeNode) (blocks []*chain.Block) {
-	root := e.tree.root
-	for height := e.state.Height + 1; height <= root.height; height++ {
-		blocks = append(blocks, e.tree.findDecided(height).block)
+// getRoster returns the roster after parent, an attached block.
+func (e *Engine) getRoster(parent *treeNode) *roster.Roster {
+	if parent.result == nil {
+		return e.state.Roster
 	}
-	for _, node := range e.tree.preferred[1 : 1+parent.height-root.height] {
-		blocks = append(blocks, node.block)
-	}
-	return blocks
+	return parent.result.Roster
 }
 
 // selectTransfers returns the pooled transfers whose nonces are unused in parent's chain. The last
@@ -158,7 +156,7 @@ func (e *Engine) selectTransfers(parent *treeNode, backlogLimit int) (selected [
 	if t.pool.Len()+t.backlog.Len() == 0 {
 		return nil, 0
 	}
-	taken := make(map[chain.NonceKey]struct{}, t.pool.Len())
+	taken := map[chain.NonceKey]struct{}{}
 	markTaken := func(transfers []chain.Transfer) {
 		for i := range transfers {
 			taken[transfers[i].NonceKey()] = struct{}{}
@@ -166,10 +164,7 @@ func (e *Engine) selectTransfers(parent *treeNode, backlogLimit int) (selected [
 	}
 	isTaken := func(key chain.NonceKey) bool {
 		_, found := taken[key]
-		return found || e.isSettled(key)
-	}
-	for _, block := range e.listUnexecuted(parent) {
-		markTaken(block.Transfers)
+		return found || e.state.GetNonceState(parent.result, key) != ledger.NonceUnused
 	}
 	selected = t.pool.Select(chain.MaxBlockTransfers, isTaken)
 	if t.backlog.Len() > 0 {

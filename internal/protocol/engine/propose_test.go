@@ -13,7 +13,7 @@ func TestNoProposalWhileTheLockedChildIsMissing(t *testing.T) {
 	s := newScript(t)
 	for nonce, endAt := uint64(0), s.now+2*proposer.IdleInterval+proposer.GetBackupDelay(4); s.now < endAt; nonce++ {
 		s.answerRound("p1 p2: prefer=A vote=0:A lock=0:A highest=0:A")
-		s.engine.receiveTransfers(poolPacket, []chain.Transfer{{Payment: chain.Payment{Nonce: nonce}}})
+		s.engine.poolTransfers(poolPacket, []chain.Transfer{{Payment: chain.Payment{Nonce: nonce}}})
 		for _, node := range s.engine.tree.undecided {
 			s.engine.ConfirmVerified(s.now, node.id, true)
 		}

@@ -39,6 +39,6 @@ func (e *Engine) chooseRivalParent() (parent *treeNode, followsLeader bool) {
 // poolRivalTransfers lets the leader propose the transfers of a rival block, should that lose.
 func (e *Engine) poolRivalTransfers(block *chain.Block) {
 	if e.parameters.Proposers > 1 && (e.isLeader(&e.peers.roles) || e.isLeader(&e.peers.nextRoles)) && block.Proposer != e.Self.ID {
-		e.receiveTransfers(poolPacket, block.Transfers)
+		e.poolTransfers(poolPacket, block.Transfers)
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
-// TestScripts drives one engine, in a roster of five where a quorum is three, against four scripted
+// TestScripts drives one engine, in a roster of five where a quorum is four, against four scripted
 // peers p1 to p4. Each command prints the records that the engine logs and the blocks it executes.
 //
 //	block NAME parent=NAME [position=N] [transfer] [evict=PEER] [wrong-digest]   deliver a block
@@ -120,14 +120,16 @@ func (s *script) runCommand(data *datadriven.TestData) {
 // restart builds an engine from the synced log, and lets it hear from every peer so that it votes.
 func (s *script) restart() {
 	s.unsynced = nil
-	s.engine = New(Config{s.genesis, s.self, rand.New(rand.NewPCG(uint64(s.now), 0))}, execution.NewState(s.genesis, s.accounts))
+	s.engine = New(Config{Genesis: s.genesis, Self: s.self, Random: rand.New(rand.NewPCG(uint64(s.now), 0))}, execution.NewState(s.genesis, s.accounts))
 	for _, record := range s.synced {
 		if _, err := s.engine.Restore(record); err != nil {
 			s.t.Fatal(err)
 		}
 	}
 	s.engine.Start(s.now)
-	s.answerRound("p1 p2 p3 p4:")
+	if !s.engine.isHalted() {
+		s.answerRound("p1 p2 p3 p4:")
+	}
 }
 
 // step steps the engine and confirms syncs until it has nothing more to do at this instant.
@@ -180,7 +182,7 @@ func (s *script) defineBlock(name string, header chain.Header, changes []chain.R
 }
 
 func (s *script) deliverBlock(data *datadriven.TestData, name string) {
-	header := chain.Header{Height: 1, Parent: s.genesis.Hash, Digest: s.genesis.Hash}
+	header := chain.Header{Rules: chain.Rules1, Height: 1, Parent: s.genesis.Hash, Digest: s.genesis.Hash}
 	if parent := s.blocks[scanArgument[string](s.t, data, "parent")]; parent != nil {
 		header.Height, header.Parent = parent.Height+1, parent.ID
 	}
@@ -232,7 +234,7 @@ func (s *script) answerRound(input string) {
 
 func (s *script) parseStance(text string) (stance snow.Stance) {
 	getID := func(name string) chain.Hash {
-		return s.defineBlock(name, chain.Header{Height: 1, Parent: s.genesis.Hash, Digest: s.genesis.Hash}, nil, make([]chain.Transfer, 1)).ID
+		return s.defineBlock(name, chain.Header{Rules: chain.Rules1, Height: 1, Parent: s.genesis.Hash, Digest: s.genesis.Hash}, nil, make([]chain.Transfer, 1)).ID
 	}
 	choices := map[string]*snow.Choice{"vote": &stance.Vote, "lock": &stance.Lock, "highest": &stance.HighestLock}
 	for _, field := range strings.Fields(text) {

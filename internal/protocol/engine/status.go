@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
@@ -36,6 +38,9 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	idleTime := now - r.lastProgressAt
 	status.NeedsSync = !e.isHalted() && (e.isFarBehind() || idleTime > stallTimeout || status.Lag > time.Second && idleTime > time.Second)
 	status.Proposer, status.Backup, status.Collectors = peers.proposerName, peers.backupName, peers.collectorNames
+	if idleTime > stallTimeout {
+		status.Disagreement = e.findDisagreement()
+	}
 	status.Health, status.Reason = e.judgeHealth(now, &status)
 	return status
 }
@@ -58,6 +63,9 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 		return Lagging, fmt.Sprintf("a write has waited %s for the disk", syncDelay.Round(time.Second))
 	case !status.ServesReads && status.NetworkHeight > status.DurableHeight:
 		return CatchingUp, fmt.Sprintf("%d blocks behind its peers", status.NetworkHeight-status.DurableHeight)
+	case status.Disagreement != nil:
+		d := status.Disagreement
+		return Stalled, fmt.Sprintf("releases disagree at height %d: %s proposed result %s, and this node computed %s", d.Height, d.Proposer, d.Claimed, d.Computed)
 	case !e.peers.hasQuorum && (status.ServesReads || idleTime > stallTimeout):
 		return Stalled, fmt.Sprintf("%d of %d validators are reachable, and a quorum is %d",
 			status.LiveCount, status.RosterSize, snow.GetQuorumSize(e.parameters.Theta, status.RosterSize))
@@ -70,6 +78,20 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 	default:
 		return Serving, ""
 	}
+}
+
+// findDisagreement returns the lowest undecided block whose result this node does not reproduce, or nil.
+func (e *Engine) findDisagreement() *Disagreement {
+	for _, node := range e.tree.rejected {
+		if mismatch, found := errors.AsType[*execution.MismatchError](node.fault); found && mismatch.Height == node.height {
+			disagreement := &Disagreement{node.height, node.id, node.block.Proposer.String(), mismatch.Claimed, mismatch.Computed}
+			if slot, found := e.peers.roster.FindSlot(node.block.Proposer); found {
+				disagreement.Proposer = e.peers.roster.GetMember(slot).Name
+			}
+			return disagreement
+		}
+	}
+	return nil
 }
 
 // nameRoles caches the names that Status reports, since drivers ask for it often.

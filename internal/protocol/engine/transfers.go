@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -23,6 +24,7 @@ type transferState struct {
 	// pool holds what this node has collected or may propose, and backlog what it proposes after that.
 	pool, backlog             mempool.Pool
 	toCollectors, toProposers outbox
+	unverified, verifying     []unverifiedBatch
 	// waitingSince is when this collector sent its first batch after the newest block arrived, and
 	// standbySince when it last began to copy its batches to the backups.
 	waitingSince, standbySince time.Duration
@@ -58,9 +60,50 @@ func (e *Engine) isSettled(key chain.NonceKey) bool {
 	return e.state.Ledger.GetNonceState(key) != ledger.NonceUnused
 }
 
-// receiveTransfers pools transfers. A collector also passes them on, and pools them only so that it
-// can send them again if the proposer fails.
+// unverifiedBatch is the transfers of one packet, before their signatures are checked.
+type unverifiedBatch struct {
+	kind      packetKind
+	transfers []chain.Transfer
+}
+
+// receiveTransfers queues a peer's transfers for verification. The peer's release may have admitted
+// an invalid signature, which would make every block that holds it invalid.
 func (e *Engine) receiveTransfers(kind packetKind, transfers []chain.Transfer) {
+	if t := &e.transfers; len(t.unverified) < mempool.MaxPooled/transfersPerDatagram {
+		t.unverified = append(t.unverified, unverifiedBatch{kind, slices.Clone(transfers)})
+	} else {
+		e.counters.DroppedTransfers += uint64(len(transfers))
+	}
+}
+
+func (e *Engine) requestVerification() {
+	if t := &e.transfers; len(t.verifying) == 0 {
+		t.verifying, t.unverified = t.unverified, nil
+		for _, batch := range t.verifying {
+			e.output.VerifyTransfers = append(e.output.VerifyTransfers, batch.transfers...)
+		}
+	}
+}
+
+// ConfirmTransfers reports the indexes, in rising order, of the invalid signatures in the last
+// Output.VerifyTransfers.
+func (e *Engine) ConfirmTransfers(now time.Duration, invalidIndexes []int) {
+	e.setTime(now)
+	e.counters.InvalidTransfers += uint64(len(invalidIndexes))
+	index := -1
+	for _, batch := range e.transfers.verifying {
+		e.poolTransfers(batch.kind, slices.DeleteFunc(batch.transfers, func(chain.Transfer) bool {
+			index++
+			_, isInvalid := slices.BinarySearch(invalidIndexes, index)
+			return isInvalid
+		}))
+	}
+	e.transfers.verifying = nil
+}
+
+// poolTransfers pools verified transfers. A collector also passes them on, and pools them only so that it
+// can send them again if the proposer fails.
+func (e *Engine) poolTransfers(kind packetKind, transfers []chain.Transfer) {
 	t, pool := &e.transfers, &e.transfers.pool
 	if kind == backlogPacket {
 		pool = &t.backlog
@@ -108,7 +151,7 @@ func (e *Engine) settleTransfers(block chain.ExecutedBlock) {
 // expireTransfers answers transfers whose nonce is settled although no block used it.
 func (e *Engine) expireTransfers(key chain.NonceKey) {
 	for _, entry := range e.transfers.pending.Remove(key) {
-		use := chain.NonceUse{Payment: entry.Payment, Height: e.state.Height, Outcome: chain.NonceExpired}
+		use := chain.NonceUse{Payment: entry.Payment, Outcome: chain.NonceExpired}
 		e.output.Decided = append(e.output.Decided, Decision{entry.Payment, use})
 	}
 }

@@ -6,16 +6,19 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/relay"
 	"rowena.example/snownet/internal/protocol/snow"
 )
+
+const maxRejectedBlocks = 32
 
 // blockStatus says how far a held block has been checked.
 type blockStatus uint8
 
 const (
 	verifying blockStatus = iota // The driver is checking its signatures.
-	verified                     // It waits for its parent, or for the state that its header is checked against.
+	verified                     // It waits for its parent, or for the snapshot that its header is checked against.
 	attached                     // It is valid, in the log, and a child in its parent's Decision.
 	invalid
 )
@@ -27,6 +30,8 @@ type treeNode struct {
 	// block is nil only in the root that New creates.
 	block  *chain.Block
 	status blockStatus
+	// result is set while status is attached, except in the root that New creates.
+	result *execution.Result
 	// fault says why status is invalid.
 	fault error
 	// decision chooses among this block's children. It is set once the block is attached.
@@ -48,7 +53,9 @@ type tree struct {
 	root *treeNode
 	// undecided is ordered by height, so a parent precedes its children.
 	undecided []*treeNode
-	nodes     map[chain.Hash]*treeNode
+	// rejected holds invalid blocks, ordered by height, so that the node notices if the network accepts one.
+	rejected []*treeNode
+	nodes    map[chain.Hash]*treeNode
 	// preferred is the root, its preferred child, and so on.
 	preferred []*treeNode
 	// decided holds the latest decided blocks: all that are not yet executed, and some for slower peers.
@@ -64,12 +71,28 @@ func newTree(height uint64, id chain.Hash, parameters *chain.Parameters) tree {
 
 func (t *tree) insert(block *chain.Block, now time.Duration) *treeNode {
 	node := &treeNode{id: block.ID, height: block.Height, block: block, arrivedAt: now}
-	index, _ := slices.BinarySearchFunc(t.undecided, block.Height+1, func(other *treeNode, height uint64) int {
+	t.undecided, t.nodes[node.id] = insertByHeight(t.undecided, node), node
+	return node
+}
+
+func insertByHeight(nodes []*treeNode, node *treeNode) []*treeNode {
+	index, _ := slices.BinarySearchFunc(nodes, node.height+1, func(other *treeNode, height uint64) int {
 		return cmp.Compare(other.height, height)
 	})
-	t.undecided = slices.Insert(t.undecided, index, node)
-	t.nodes[node.id] = node
-	return node
+	return slices.Insert(nodes, index, node)
+}
+
+// reject moves node out of the undecided blocks, so that it takes no room from valid ones. Past
+// maxRejectedBlocks the oldest of the highest is forgotten, and fetched again if peers name it.
+func (t *tree) reject(node *treeNode, fault error) {
+	node.status, node.fault, t.dirty = invalid, fault, true
+	t.undecided = slices.DeleteFunc(t.undecided, func(other *treeNode) bool { return other == node })
+	if t.rejected = insertByHeight(t.rejected, node); len(t.rejected) > maxRejectedBlocks {
+		highest := t.rejected[len(t.rejected)-1].height
+		index := slices.IndexFunc(t.rejected, func(other *treeNode) bool { return other.height == highest })
+		delete(t.nodes, t.rejected[index].id)
+		t.rejected = slices.Delete(t.rejected, index, index+1)
+	}
 }
 
 func (t *tree) setArrivalTimes(now time.Duration) {
@@ -175,6 +198,10 @@ func (t *tree) advanceRoot(child *treeNode) (abandoned []*treeNode) {
 		}
 		return isExcluded
 	})
+	for len(t.rejected) > 0 && t.rejected[0].height <= child.height {
+		delete(t.nodes, t.rejected[0].id)
+		t.rejected = slices.Delete(t.rejected, 0, 1)
+	}
 	return abandoned
 }
 

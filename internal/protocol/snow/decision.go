@@ -60,7 +60,11 @@ func NewDecision(parameters *chain.Parameters) *Decision { return &Decision{para
 func (d *Decision) AddChild(id chain.Hash, position uint32) { d.snowball.addChild(id, position) }
 
 // RestoreVote reinstates a vote from the log.
-func (d *Decision) RestoreVote(vote Choice) { d.vote, d.snowball.preferred = vote, vote.Child }
+func (d *Decision) RestoreVote(vote Choice) {
+	if d.vote = vote; d.snowball.findChild(vote.Child) != nil {
+		d.snowball.preferred = vote.Child
+	}
+}
 
 // RestoreLock reinstates a lock from the log.
 func (d *Decision) RestoreLock(lock Choice) { d.lock, d.highestLock = lock, lock }

@@ -26,7 +26,7 @@ func TestRoundsNeededForEvidence(t *testing.T) {
 	} {
 		claim, rounds := NewClaim(0.55, 1e-15), never
 		for round := 1; round <= 1000 && rounds == never; round++ {
-			if claim.AddRound(test.backers, Sample{20, test.liveShare}); claim.HasEvidence(2000) {
+			if claim.AddRound(test.backers, Sample{Size: 20, LiveShare: test.liveShare}); claim.HasEvidence(2000) {
 				rounds = round
 			}
 		}
@@ -40,7 +40,7 @@ func TestDisagreeingRoundEndsTheStreak(t *testing.T) {
 	claim := NewClaim(0.55, 1e-15)
 	for range 100 {
 		for _, backers := range []int{20, 20, 10} {
-			claim.AddRound(backers, Sample{20, 1})
+			claim.AddRound(backers, Sample{Size: 20, LiveShare: 1})
 		}
 	}
 	if claim.HasEvidence(2000) {
@@ -71,7 +71,7 @@ func TestErrorRateIsBelowTheBound(t *testing.T) {
 				backers++
 			}
 		}
-		if claim.AddRound(backers, Sample{parameters.SampleSize, 1}); claim.HasEvidence(2000) {
+		if claim.AddRound(backers, Sample{Size: parameters.SampleSize, LiveShare: 1}); claim.HasEvidence(2000) {
 			claim, errorCount = NewClaim(parameters.Theta, parameters.Epsilon), errorCount+1
 		}
 	}

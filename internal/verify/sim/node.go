@@ -102,7 +102,7 @@ func (n *node) start() {
 		readFloor: c.checker.acknowledgedHeight, startedAt: c.now, streamOpenAt: map[*node]time.Duration{},
 	}
 	if n.disk.snapshot != nil {
-		n.engine.ConfirmSnapshot(state.Height, n.disk.snapshotHash)
+		n.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())
 	}
 	for _, record := range n.disk.records {
 		output, err := n.engine.Restore(record)
@@ -191,6 +191,9 @@ func (n *node) step() {
 		delay := time.Duration(len(block.Transfers))*signatureTime + c.drawDuration(time.Millisecond, 10*time.Millisecond)
 		n.scheduleInput(delay, func() { n.engine.ConfirmVerified(n.readClock(), block.ID, true) })
 	}
+	if count := len(output.VerifyTransfers); count > 0 {
+		n.scheduleInput(time.Duration(count)*signatureTime, func() { n.engine.ConfirmTransfers(n.readClock(), nil) })
+	}
 	if len(output.Records) > 0 {
 		n.disk.records, n.lastBatch = append(n.disk.records, output.Records...), output.Batch
 		n.syncDisk()
@@ -228,7 +231,7 @@ func (n *node) takeSnapshots(output *engine.Output) {
 	for _, snapshot := range output.Snapshots {
 		n.scheduleInput(n.cluster.drawDuration(10*time.Millisecond, 300*time.Millisecond), func() {
 			hash, _ := chain.HashSnapshot(snapshot.Encode())
-			n.engine.ConfirmSnapshot(snapshot.Height, hash)
+			n.engine.ConfirmSnapshot(snapshot.Height, snapshot.ComputeCommitments())
 			n.disk.storeSnapshot(snapshot, hash)
 		})
 	}
