@@ -15,8 +15,11 @@ import (
 	"rowena.example/snownet/internal/verify/sim"
 )
 
-// maxSimulatedNodes needs about 10 GiB of memory.
-const maxSimulatedNodes = 10_000
+const (
+	// maxSimulatedNodes needs about 10 GiB of memory.
+	maxSimulatedNodes = 10_000
+	maxSimulatedRate  = 200_000
+)
 
 type simReport struct {
 	Seeds    int           `json:"seeds"`
@@ -29,6 +32,7 @@ func newSimCommand(app *application) *cobra.Command {
 		Short: "Run the real engine under random faults in a deterministic simulator",
 		Example: `  snownet sim --seeds 1000
   snownet sim --seeds 10 --min-nodes 2000 --max-nodes 2000 --roster-changes
+  snownet sim load --nodes 315 --per-machine 5 --fault pause-fifth
   snownet sim measure --nodes 2000`,
 		Args: cobra.NoArgs,
 	}
@@ -66,14 +70,14 @@ func newSimCommand(app *application) *cobra.Command {
 		}
 		return fmt.Errorf("%d of %d seeds violated a promise or stalled", len(failures), *seedCount)
 	}
-	command.AddCommand(newSimMeasureCommand(app))
+	command.AddCommand(newSimLoadCommand(app), newSimMeasureCommand(app))
 	return command
 }
 
 func newSimMeasureCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "measure [CASE...]",
-		Short: "Time blocks and transfers in the simulator, healthy and under standard faults",
+		Short: "Time blocks and transfers on infinitely fast simulated machines, healthy and under standard faults",
 		Example: `  snownet sim measure --nodes 2000
   snownet sim measure healthy paused-suspected --query-rate 800`,
 		Args: cobra.OnlyValidArgs,
@@ -92,8 +96,8 @@ func newSimMeasureCommand(app *application) *cobra.Command {
 		if err := parameters.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}
-		if *nodeCount < 1 || *nodeCount > maxSimulatedNodes || !(*rate >= 1 && *rate <= 100_000) {
-			return newUsageError("expected 1 <= --nodes <= %d and 1 <= --rate <= 100000", maxSimulatedNodes)
+		if *nodeCount < 1 || *nodeCount > maxSimulatedNodes || !(*rate >= 1 && *rate <= maxSimulatedRate) {
+			return newUsageError("expected 1 <= --nodes <= %d and 1 <= --rate <= %d", maxSimulatedNodes, maxSimulatedRate)
 		}
 		cases := slices.DeleteFunc(sim.ListCases(), func(measured sim.Case) bool { return len(names) > 0 && !slices.Contains(names, measured.Name) })
 		ctx, cancel := app.applyTimeout(command, 0)
@@ -139,7 +143,6 @@ func runInterruptibly[T any](ctx context.Context, run func() (T, error)) (T, err
 
 func formatMeasurements(measurements []sim.Measurement) string {
 	rows := []string{"case (ms: p50/p99/max)\tblock\ttransfer\tconflict\tpending\tqueries/s\tdatagrams/s\tKB/s"}
-	formatPercentiles := func(p sim.Percentiles) string { return fmt.Sprintf("%.0f/%.0f/%.0f", p.P50, p.P99, p.Max) }
 	for _, m := range measurements {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%.0f\t%.0f\t%.0f", m.Case, formatPercentiles(m.BlockMs),
 			formatPercentiles(m.TransferMs), formatPercentiles(m.ConflictMs), m.Pending, m.QueryRate, m.DatagramRate, m.ByteRate/1000))

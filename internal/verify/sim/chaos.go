@@ -45,7 +45,7 @@ func RunChaos(seed uint64, options ChaosOptions) error {
 	random := rand.New(rand.NewPCG(seed, 0))
 	nodeCount := int(float64(options.MinNodes) * math.Pow(float64(options.MaxNodes+1)/float64(options.MinNodes), random.Float64()))
 	parameters := drawParameters(random, options)
-	cluster, err := NewCluster(seed, nodeCount, parameters)
+	cluster, err := newCluster(clusterConfig{seed: seed, nodeCount: nodeCount, parameters: parameters, hardware: drawHardware(random)})
 	if err != nil {
 		return err
 	}
@@ -96,6 +96,14 @@ func drawParameters(random *rand.Rand, options ChaosOptions) chain.Parameters {
 	return parameters
 }
 
+// drawHardware returns machines that carry the load of a run. Infinitely fast ones meet other interleavings.
+func drawHardware(random *rand.Rand) Hardware {
+	return Hardware{
+		ValidatorsPerMachine: 1 + random.IntN(2), CostScale: []float64{0, 0.25, 1}[random.IntN(3)],
+		ReceiveInterval: []time.Duration{1, 5, 10, 10}[random.IntN(4)] * time.Millisecond,
+	}
+}
+
 // needsRecover reports whether lost keys have cost the next height its quorum, so that the chain
 // must stall until an operator recovers it. canLose avoids that, except for roster changes that
 // were undecided at a wipe. If a change proposed after lastKeyLossAt removed the quorum, the engine
@@ -142,15 +150,11 @@ func (c *Cluster) findOverdueEviction() error {
 	return nil
 }
 
-func (c *Cluster) pauseNodes(count int) {
-	for _, n := range c.drawNodes(count, (*node).isRunning) {
-		n.paused = true
-	}
-}
-
 func (c *Cluster) checkPromisedLatency(since time.Duration) {
-	if latencies := c.listLatencies(since, false); len(latencies) > 0 && latencies[len(latencies)-1] > promisedLatency {
-		c.checker.fail("P3: a conflict-free transfer took %s with 80%% of the validators up", latencies[len(latencies)-1].Round(time.Millisecond))
+	for _, r := range c.clients.listRequests(since, c.now+1) {
+		if r.rival == nil && r.latency > promisedLatency {
+			c.checker.fail("P3: a conflict-free transfer, sent at %s, took %s with 80%% of the validators up", r.sentAt.Round(time.Millisecond), r.latency.Round(time.Millisecond))
+		}
 	}
 }
 
@@ -169,7 +173,7 @@ func (c *chaos) drawTargets() []*node {
 }
 
 func (c *chaos) injectFault() {
-	faults := []func(){c.partition, c.partition, c.flapPartition, c.degradeNetwork, c.crashNodes, c.crashNodes, c.pauseTargets, c.freezeDisks, c.heal}
+	faults := []func(){c.partition, c.partition, c.flapPartition, c.degradeNetwork, c.crashNodes, c.crashNodes, c.pauseTargets, c.freezeDisks, c.slowDownMachines, c.heal}
 	if c.RosterChanges {
 		faults = append(faults, c.addNode, c.addNode, c.drainNode, c.drainNode, c.wipeDisk, c.rollBackDisk)
 	}
@@ -199,7 +203,7 @@ func (c *chaos) flapPartition() {
 func (c *chaos) degradeNetwork() {
 	c.network.loss, c.network.duplication = 0.3*c.random.Float64(), 0.2*c.random.Float64()
 	c.network.jitter = c.drawDuration(0, 100*time.Millisecond)
-	c.undoLater(func() { c.network.conditions = conditions{} })
+	c.undoLater(func() { c.network = conditions{} })
 }
 
 func (c *chaos) crashNodes() {
@@ -219,6 +223,13 @@ func (c *chaos) pauseTargets() {
 func (c *chaos) freezeDisks() {
 	for _, n := range c.drawTargets() {
 		n.diskFrozenUntil = min(c.endAt, c.now+c.drawDuration(0, 2*time.Second))
+	}
+}
+
+func (c *chaos) slowDownMachines() {
+	for _, n := range c.drawTargets() {
+		n.machine.slowdown = 1 + 30*c.random.Float64()
+		c.undoLater(func() { n.machine.slowdown = 1 })
 	}
 }
 
@@ -285,6 +296,7 @@ func (c *chaos) canLose(target *node) bool {
 func (c *chaos) endFaults() {
 	c.heal()
 	for _, n := range c.nodes {
+		n.machine.slowdown = 1
 		n.start()
 		n.resume()
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -38,6 +39,8 @@ type voterHistory struct{ vote, lock snow.Choice }
 type checker struct {
 	cluster   *Cluster
 	violation error
+	// continuesAfterViolation lets a measurement finish.
+	continuesAfterViolation bool
 
 	blocks map[chain.Hash]*blockHistory
 	voters map[voterKey]voterHistory
@@ -45,31 +48,26 @@ type checker struct {
 	forgetful map[chain.ValidatorID]bool
 
 	// accepted is the one chain, from height 1, and rosters the roster after each height, from 0.
-	accepted      []*chain.Block
-	rosters       []*roster.Roster
-	genesisRoster *roster.Roster
+	accepted []*chain.Block
+	rosters  []*roster.Roster
 	// acknowledgedHeight is the greatest height that any node has executed.
 	acknowledgedHeight uint64
-	// balances and uses are a reference ledger at len(accepted).
-	balances [accountCount]uint64
-	uses     map[chain.NonceKey]chain.NonceUse
+	// reference is at height len(accepted), and outcomes has its results for each block of accepted.
+	reference referenceLedger
+	outcomes  [][]chain.Outcome
 
 	// onExecuted, if set, is told of each block that a node executes.
 	onExecuted func(*blockHistory)
 }
 
 func newChecker(c *Cluster) checker {
-	genesisRoster := roster.New(c.genesis.Parameters.Depth, c.genesis.Validators, 1)
-	k := checker{
-		cluster: c, genesisRoster: genesisRoster, rosters: []*roster.Roster{genesisRoster},
-		blocks: map[chain.Hash]*blockHistory{}, voters: map[voterKey]voterHistory{},
-		forgetful: map[chain.ValidatorID]bool{}, uses: map[chain.NonceKey]chain.NonceUse{},
+	return checker{
+		cluster: c, rosters: []*roster.Roster{c.genesisState.Roster}, reference: newReferenceLedger(c.genesis.AccountCount),
+		blocks: map[chain.Hash]*blockHistory{}, voters: map[voterKey]voterHistory{}, forgetful: map[chain.ValidatorID]bool{},
 	}
-	for i := range k.balances {
-		k.balances[i] = openingBalance
-	}
-	return k
 }
+
+func (k *checker) isStopped() bool { return k.violation != nil && !k.continuesAfterViolation }
 
 func (k *checker) fail(format string, arguments ...any) {
 	if k.violation == nil {
@@ -180,36 +178,40 @@ func (k *checker) checkAcceptance(n *node, history *blockHistory) {
 func (k *checker) extendChain(block *chain.Block) {
 	members, _ := k.getRoster().Apply(block.Height, block.Changes)
 	k.accepted, k.rosters = append(k.accepted, block), append(k.rosters, members)
-	for _, transfer := range block.Transfers {
-		if _, isUsed := k.uses[transfer.NonceKey()]; isUsed {
-			k.fail("block %d holds a transfer whose nonce %v is used", block.Height, transfer.NonceKey())
-		}
-		use := chain.NonceUse{Payment: transfer.Payment, Height: block.Height, Outcome: chain.InsufficientFunds}
-		if k.balances[transfer.From] >= transfer.Amount {
-			use.Outcome = chain.Accepted
-			k.balances[transfer.From] -= transfer.Amount
-			k.balances[transfer.To] += transfer.Amount
-		}
-		k.uses[transfer.NonceKey()] = use
+	outcomes := k.reference.applyBlock(block)
+	k.outcomes = append(k.outcomes, outcomes)
+	if index := slices.Index(outcomes, chain.NonceUsed); index >= 0 {
+		k.fail("block %d holds a transfer whose nonce %v is used", block.Height, block.Transfers[index].NonceKey())
 	}
 }
 
-// checkOutput checks what a node is about to tell its clients.
-func (k *checker) checkOutput(n *node, output *engine.Output) {
-	for _, executed := range output.Executed {
-		if executed.Height > n.disk.acceptedHeight {
-			k.fail("P1: %s acknowledged height %d, but its disk holds only %d", n.name, executed.Height, n.disk.acceptedHeight)
+// checkAnswers checks what a node tells its clients while its disk holds acceptedHeight. The outcomes
+// of an executed block are the answers to every later look-up.
+func (k *checker) checkAnswers(n *node, acceptedHeight uint64, executedBlocks []chain.ExecutedBlock, decisions []engine.Decision) {
+	for _, executed := range executedBlocks {
+		if executed.Height > min(acceptedHeight, uint64(len(k.accepted))) {
+			k.fail("P1: %s acknowledged height %d, but its disk holds only %d", n.name, executed.Height, acceptedHeight)
 			return
+		}
+		if expected := k.outcomes[executed.Height-1]; !slices.Equal(executed.Outcomes, expected) {
+			k.fail("wrong answer: %s executed block %d with the outcomes %v, expected %v", n.name, executed.Height, executed.Outcomes, expected)
 		}
 		k.acknowledgedHeight = max(k.acknowledgedHeight, executed.Height)
 		if k.onExecuted != nil {
 			k.onExecuted(k.blocks[executed.ID])
 		}
 	}
-	for _, decision := range output.Decided {
-		if expected := k.uses[decision.Payment.NonceKey()]; decision.Use != expected {
-			k.fail("P3: %s answered %+v, expected %+v", n.name, decision.Use, expected)
+	for _, decision := range decisions {
+		if expected := k.reference.uses[decision.Payment.NonceKey()]; decision.Use != expected {
+			k.fail("wrong answer: %s answered %+v, expected %+v", n.name, decision.Use, expected)
 		}
+	}
+}
+
+// checkSettled checks a node's claim that the nonce of payment was used at or below height.
+func (k *checker) checkSettled(n *node, height uint64, payment chain.Payment) {
+	if use, isUsed := k.reference.uses[payment.NonceKey()]; !isUsed || use.Height > height {
+		k.fail("wrong answer: at height %d, %s took the unused nonce of %+v for settled", height, n.name, payment)
 	}
 }
 
@@ -219,21 +221,22 @@ func (k *checker) checkRestart(n *node) {
 	}
 }
 
+// checkStatus runs in the node's shard.
 func (k *checker) checkStatus(n *node) {
 	status, parameters := &n.status, &k.cluster.genesis.Parameters
-	queryCap := (k.cluster.now-n.startedAt).Seconds()*n.clockRate*float64(parameters.QueryRate) + float64(queryBurstRounds*parameters.SampleSize)
+	queryCap := (n.statusAt-n.startedAt).Seconds()*n.clockRate*float64(parameters.QueryRate) + float64(queryBurstRounds*parameters.SampleSize)
 	switch {
 	case status.ServesReads && status.DurableHeight < n.readFloor:
-		k.fail("P5: %s serves reads at height %d, but %d was acknowledged before it started", n.name, status.DurableHeight, n.readFloor)
+		n.fail("P5: %s serves reads at height %d, but %d was acknowledged before it started", n.name, status.DurableHeight, n.readFloor)
 	case status.Health == engine.Diverged:
-		k.fail("P2: %s diverged: %s", n.name, status.Reason)
+		n.fail("P2: %s diverged: %s", n.name, status.Reason)
 	case status.NeedsNewKey && !k.forgetful[n.disk.id]:
-		k.fail("%s took its intact disk for an old one", n.name)
+		n.fail("%s took its intact disk for an old one", n.name)
 	case float64(status.Counters.Queries) > queryCap:
-		k.fail("%s sent %d queries, over its cap of %.0f", n.name, status.Counters.Queries, queryCap)
+		n.fail("%s sent %d queries, over its cap of %.0f", n.name, status.Counters.Queries, queryCap)
 	case status.UndecidedBlocks > engine.MaxUndecidedBlocks+2 || status.PendingTransfers > mempool.MaxPending || status.PooledTransfers > 2*mempool.MaxPooled:
-		k.fail("%s is over a cap: %d undecided blocks, %d pending and %d pooled transfers", n.name, status.UndecidedBlocks, status.PendingTransfers, status.PooledTransfers)
+		n.fail("%s is over a cap: %d undecided blocks, %d pending and %d pooled transfers", n.name, status.UndecidedBlocks, status.PendingTransfers, status.PooledTransfers)
 	case status.Counters.MalformedPackets > 0 || status.Counters.InvalidBlocks > 0:
-		k.fail("%s counted %d malformed packets and %d invalid blocks", n.name, status.Counters.MalformedPackets, status.Counters.InvalidBlocks)
+		n.fail("%s counted %d malformed packets and %d invalid blocks", n.name, status.Counters.MalformedPackets, status.Counters.InvalidBlocks)
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,13 +15,15 @@ const (
 	// A client checks its validator every clientCheckInterval, and resends after clientSilence.
 	clientCheckInterval, clientSilence = 100 * time.Millisecond, 250 * time.Millisecond
 	doubleSpendShare                   = 0.03
+	zipfExponent                       = 1.1
 )
 
 // request is one transfer from its client's side.
 type request struct {
-	chain.Payment
-	isConflict bool
-	sentAt     time.Duration
+	chain.Transfer
+	// rival is the other side of a double-spend.
+	rival  *request
+	sentAt time.Duration
 	// holder has the transfer in the process holderEngine, and was last seen healthy at heardAt.
 	holder       *node
 	holderEngine *engine.Engine
@@ -31,12 +34,24 @@ type request struct {
 
 type clients struct {
 	// rate is in transfers a second. loadID tells a superseded load to stop.
-	rate       float64
-	loadID     int
-	nextNonces [accountCount]uint64
-	requests   []*request
-	open       []*request
-	byPayment  map[chain.Payment]*request
+	rate        float64
+	loadID      int
+	drawAccount func() uint32
+	nextNonces  []uint64
+	// requests is in the order of sending, and open has those that may lack an answer.
+	requests, open []*request
+	byPayment      map[chain.Payment]*request
+
+	throttledCount, failoverCount int
+}
+
+func newClients(hasZipfAccounts bool, random *rand.Rand) clients {
+	accountCount, drawAccount := fewAccountCount, func() uint32 { return random.Uint32N(fewAccountCount) }
+	if hasZipfAccounts {
+		zipf := rand.NewZipf(random, zipfExponent, 1, manyAccountCount-1)
+		accountCount, drawAccount = manyAccountCount, func() uint32 { return uint32(zipf.Uint64()) }
+	}
+	return clients{drawAccount: drawAccount, nextNonces: make([]uint64, accountCount), byPayment: map[chain.Payment]*request{}}
 }
 
 // setLoad sends transfers at random times from now on, a share of them double-spends.
@@ -59,9 +74,9 @@ func (c *Cluster) scheduleTransfer(loadID int) {
 }
 
 func (c *Cluster) sendTransfer() {
-	payment := c.drawPayment(c.random.Uint32N(accountCount), 1)
+	payment := c.clients.drawPayment(c.clients.drawAccount(), 1)
 	if !c.drawChance(doubleSpendShare) {
-		c.openRequest(payment, false)
+		c.openRequest(payment)
 		return
 	}
 	rival := payment
@@ -69,61 +84,72 @@ func (c *Cluster) sendTransfer() {
 		rival.Amount++
 	} else {
 		payment.Amount = openingBalance * 2 / 3
-		rival = c.drawPayment(payment.From, payment.Amount)
+		rival = c.clients.drawPayment(payment.From, payment.Amount)
 	}
-	c.openRequest(payment, true)
-	c.openRequest(rival, true)
+	first, second := c.openRequest(payment), c.openRequest(rival)
+	first.rival, second.rival = second, first
 }
 
-func (c *Cluster) drawPayment(from uint32, amount uint64) chain.Payment {
-	c.clients.nextNonces[from]++
-	return chain.Payment{From: from, To: c.random.Uint32N(accountCount), Amount: amount, Nonce: c.clients.nextNonces[from] - 1}
+func (c *clients) drawPayment(from uint32, amount uint64) chain.Payment {
+	c.nextNonces[from]++
+	return chain.Payment{From: from, To: c.drawAccount(), Amount: amount, Nonce: c.nextNonces[from] - 1}
 }
 
-func (c *Cluster) openRequest(payment chain.Payment, isConflict bool) {
-	r := &request{Payment: payment, isConflict: isConflict, sentAt: c.now, heardAt: c.now}
-	if c.clients.byPayment == nil {
-		c.clients.byPayment = map[chain.Payment]*request{}
-	}
+func (c *Cluster) openRequest(payment chain.Payment) *request {
+	r := &request{Transfer: signPayment(payment, len(c.clients.requests)), sentAt: c.now, heardAt: c.now}
 	c.clients.requests, c.clients.open, c.clients.byPayment[payment] = append(c.clients.requests, r), append(c.clients.open, r), r
 	// The client does not know yet that a validator has just been paused.
 	c.submitRequest(r, func(n *node) bool {
 		return n.engine != nil && n.status.Health == engine.Serving && c.now-n.statusAt < clientCheckInterval+clientSilence
 	})
+	return r
 }
 
 // submitRequest gives r to a random node for which isUsable holds, if a few draws find one.
 func (c *Cluster) submitRequest(r *request, isUsable func(*node) bool) {
 	const maxDraws = 16
 	for range maxDraws {
-		n := c.nodes[c.random.IntN(len(c.nodes))]
-		if !isUsable(n) {
-			continue
+		if n := c.nodes[c.random.IntN(len(c.nodes))]; isUsable(n) {
+			r.holder, r.holderEngine, r.heardAt = n, n.engine, c.now
+			n.machine.events.push(c.now, event{node: n, engine: n.engine, action: func() { n.submissions = append(n.submissions, r) }})
+			return
 		}
-		r.holder, r.holderEngine, r.heardAt = n, n.engine, c.now
-		n.scheduleInput(0, func() {
-			switch err := n.engine.Submit(n.readClock(), chain.Transfer{Payment: r.Payment}); {
-			case errors.Is(err, engine.ErrNonceSettled):
-				c.closeRequest(r) // The driver answers from its index.
-			case err != nil:
-				r.holder = nil
-			}
-		})
+	}
+}
+
+// admitSubmissions is the node's API. It reads the transfers that have arrived as one batch.
+func (n *node) admitSubmissions() {
+	c, m := n.cluster, n.machine
+	if len(n.submissions) == 0 {
 		return
 	}
+	m.chargeCost(messageCost, 1)
+	m.chargeCost(submissionCost, len(n.submissions))
+	for _, r := range n.submissions {
+		switch err := n.engine.Submit(n.readClock(), r.Transfer); {
+		case errors.Is(err, engine.ErrNonceSettled): // The driver answers from its index.
+			sentAt, height := m.getTime(), n.engine.GetState().Height
+			m.runSerially(func() {
+				c.checker.checkSettled(n, height, r.Payment)
+				r.close(sentAt)
+			})
+		case err != nil:
+			m.runSerially(func() {
+				c.clients.throttledCount++
+				r.holder = nil
+			})
+		}
+	}
+	n.submissions = n.submissions[:0]
+	n.step()
 }
 
-func (c *Cluster) answerTransfer(decision engine.Decision) {
-	c.closeRequest(c.clients.byPayment[decision.Payment])
-}
-
-func (c *Cluster) closeRequest(r *request) {
+// close records the first answer.
+func (r *request) close(answeredAt time.Duration) {
 	if !r.isAnswered {
-		r.isAnswered, r.latency = true, c.now-r.sentAt
+		r.isAnswered, r.latency = true, answeredAt-r.sentAt
 	}
 }
-
-func (n *node) isServing() bool { return n.isRunning() && n.status.Health == engine.Serving }
 
 func (c *Cluster) failOverTransfers() {
 	c.clients.open = slices.DeleteFunc(c.clients.open, func(r *request) bool { return r.isAnswered })
@@ -132,7 +158,10 @@ func (c *Cluster) failOverTransfers() {
 		case isHeld && r.holder.isServing():
 			r.heardAt = c.now
 		case !isHeld || !r.holder.paused || c.now-r.heardAt >= clientSilence:
-			c.submitRequest(r, (*node).isServing)
+			previous := r.holder
+			if c.submitRequest(r, (*node).isServing); previous != nil && r.holder != previous {
+				c.clients.failoverCount++
+			}
 		}
 	}
 }
@@ -153,13 +182,27 @@ func (c *Cluster) finishLoad(timeout time.Duration) {
 	c.runUntil(timeout, func() error { return c.findOpenRequest(c.now + 1) })
 }
 
-// listLatencies returns, sorted, the latencies of the answered transfers of one kind sent since a time.
-func (c *Cluster) listLatencies(since time.Duration, isConflict bool) (latencies []time.Duration) {
-	for _, r := range c.clients.requests {
-		if r.isAnswered && r.sentAt >= since && r.isConflict == isConflict {
-			latencies = append(latencies, r.latency)
+// listRequests returns the requests that were sent from start to end, exclusive.
+func (c *clients) listRequests(start, end time.Duration) []*request {
+	findIndex := func(at time.Duration) int {
+		index, _ := slices.BinarySearchFunc(c.requests, at, func(r *request, at time.Duration) int { return int(r.sentAt - at) })
+		return index
+	}
+	return c.requests[findIndex(start):findIndex(end)]
+}
+
+// listLatencies returns the latencies of the answered conflict-free requests, those of the conflict
+// groups whose members all have their answer, and the number of requests without an answer.
+func listLatencies(requests []*request) (conflictFree, conflictGroups []time.Duration, pendingCount int) {
+	for index, r := range requests {
+		switch {
+		case !r.isAnswered:
+			pendingCount++
+		case r.rival == nil:
+			conflictFree = append(conflictFree, r.latency)
+		case r.rival.isAnswered && index > 0 && requests[index-1] == r.rival:
+			conflictGroups = append(conflictGroups, max(r.latency, r.rival.latency))
 		}
 	}
-	slices.Sort(latencies)
-	return latencies
+	return conflictFree, conflictGroups, pendingCount
 }

@@ -1,9 +1,11 @@
-// Package sim runs real engines on a simulated network, with simulated disks and clocks.
+// Package sim runs real engines on simulated machines, disks, clocks and links.
 //
 // Everything follows from one seed, so a failure replays exactly. A checker with a view of every
-// disk tests the promises at each step. Signature checks and the bulk download of blocks and
-// snapshots are modelled as delays, and processors are infinitely fast. A Cluster is not safe for
-// concurrent use, but any number may run side by side.
+// disk tests the promises at each step, and compares every answer with a reference execution.
+// Validators share one-core machines, on which messages, bytes, signatures, execution, syncs and
+// wake-ups take the times in cost.go. The bulk download of blocks and snapshots takes no time.
+//
+// A Cluster is not safe for concurrent use, but any number may run side by side.
 package sim
 
 import (
@@ -12,47 +14,73 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
 )
 
 const (
 	siteCount      = 3
-	accountCount   = 64
 	openingBalance = 1_000_000
+	// Few accounts make a short run meet every conflict. Many give Zipf senders their long tail.
+	fewAccountCount, manyAccountCount = 64, 10_000
 )
+
+// clusterConfig describes a network at its genesis.
+type clusterConfig struct {
+	seed       uint64
+	nodeCount  int
+	parameters chain.Parameters
+	hardware   Hardware
+	// hasZipfAccounts selects manyAccountCount accounts, drawn by Zipf's law, instead of fewAccountCount.
+	hasZipfAccounts bool
+	// isParallel spreads the machines over shards, which run on all cores.
+	isParallel bool
+}
 
 // Cluster is a simulated network with its validators, clients and checker.
 type Cluster struct {
-	genesis  *chain.Genesis
-	accounts chain.Accounts
-	random   *rand.Rand
+	// The embedded shard runs the clients and the faults. If machineShards is empty, it runs the machines too.
+	*shard
+	machineShards []*shard
 
-	now    time.Duration
-	events eventQueue
+	hardware     Hardware
+	genesis      *chain.Genesis
+	genesisState *execution.State
 
+	machines  []*machine
 	nodes     []*node
 	nodesByID map[chain.ValidatorID]*node
-	network   network
+	network   conditions
 	clients   clients
 	checker   checker
 }
 
-// NewCluster starts nodeCount validators, spread over three sites.
+// NewCluster starts nodeCount validators on infinitely fast machines, spread over three sites.
 func NewCluster(seed uint64, nodeCount int, parameters chain.Parameters) (*Cluster, error) {
+	return newCluster(clusterConfig{seed: seed, nodeCount: nodeCount, parameters: parameters, hardware: Hardware{ValidatorsPerMachine: 1}})
+}
+
+func newCluster(config clusterConfig) (*Cluster, error) {
 	c := &Cluster{
-		random: rand.New(rand.NewPCG(seed, uint64(nodeCount))), nodesByID: map[chain.ValidatorID]*node{},
-		accounts: make(chain.Accounts, accountCount*chain.AccountSize),
+		shard:    &shard{random: rand.New(rand.NewPCG(config.seed, uint64(config.nodeCount)))},
+		hardware: config.hardware, nodesByID: map[chain.ValidatorID]*node{},
 	}
-	for index := range uint32(accountCount) {
-		c.accounts.SetAccount(index, [32]byte{}, openingBalance)
+	if config.isParallel {
+		c.machineShards = newMachineShards(config.nodeCount/config.hardware.ValidatorsPerMachine, c.random)
+	}
+	c.clients = newClients(config.hasZipfAccounts, c.random)
+	accounts := make(chain.Accounts, len(c.clients.nextNonces)*chain.AccountSize)
+	for index := range uint32(accounts.Count()) {
+		accounts.SetAccount(index, [32]byte{}, openingBalance)
 	}
 	var validators []chain.Validator
-	for range nodeCount {
+	for range config.nodeCount {
 		validators = append(validators, c.createNode().getValidator())
 	}
 	var err error
-	if c.genesis, err = chain.NewGenesis(parameters, c.accounts, validators); err != nil {
+	if c.genesis, err = chain.NewGenesis(config.parameters, accounts, validators); err != nil {
 		return nil, err
 	}
+	c.genesisState = execution.NewState(c.genesis, accounts)
 	c.checker = newChecker(c)
 	for _, n := range c.nodes {
 		c.schedule(c.drawDuration(0, 50*time.Millisecond), n.start)
@@ -61,19 +89,21 @@ func NewCluster(seed uint64, nodeCount int, parameters chain.Parameters) (*Clust
 	return c, nil
 }
 
+// createNode adds a stopped node. Sites take turns, and each fills one machine after another.
 func (c *Cluster) createNode() *node {
-	n := &node{cluster: c, name: fmt.Sprintf("n%d", len(c.nodes)), site: len(c.nodes) % siteCount}
+	index := len(c.nodes)
+	n := &node{cluster: c, name: fmt.Sprintf("n%d", index), site: index % siteCount}
+	if index/siteCount%c.hardware.ValidatorsPerMachine == 0 {
+		n.machine = c.createMachine()
+	} else {
+		n.machine = c.nodes[index-siteCount].machine
+	}
 	c.nodes = append(c.nodes, n)
 	n.replaceKey()
 	return n
 }
 
-// schedule runs action after delay.
-func (c *Cluster) schedule(delay time.Duration, action func()) {
-	c.events.push(c.now+delay, event{action: action})
-}
-
-// repeat runs action every interval, for good.
+// repeat runs action every interval until the run ends.
 func (c *Cluster) repeat(interval time.Duration, action func()) {
 	c.schedule(interval, func() {
 		action()
@@ -81,40 +111,31 @@ func (c *Cluster) repeat(interval time.Duration, action func()) {
 	})
 }
 
-// runFor advances the simulation by duration, or to the first violation.
+// runFor advances the simulation by duration, or until the checker stops it.
 func (c *Cluster) runFor(duration time.Duration) {
-	for end := c.now + duration; c.checker.violation == nil; {
-		next, at, found := c.events.popUntil(end)
-		if c.now = at; !found {
-			return
+	end := c.now + duration
+	if len(c.machineShards) == 0 {
+		for !c.checker.isStopped() && c.runNextEvent(end) {
 		}
-		if next.action != nil {
-			next.action()
-		} else {
-			next.node.handleEvent(next)
-		}
+		return
+	}
+	for c.now < end && !c.checker.isStopped() {
+		c.runWindow(min(end, c.now+minLinkDelay))
 	}
 }
 
 // runUntil advances the simulation until checkCondition returns nil, and reports a stall after timeout.
 func (c *Cluster) runUntil(timeout time.Duration, checkCondition func() error) {
-	for deadline := c.now + timeout; c.checker.violation == nil; c.runFor(50 * time.Millisecond) {
+	for deadline := c.now + timeout; !c.checker.isStopped(); c.runFor(50 * time.Millisecond) {
 		err := checkCondition()
 		if err == nil {
 			return
 		}
 		if c.now >= deadline {
 			c.checker.fail("stall: after %s, %w", timeout, err)
+			return
 		}
 	}
-}
-
-func (c *Cluster) drawDuration(low, high time.Duration) time.Duration {
-	return low + time.Duration(c.random.Int64N(int64(high-low)))
-}
-
-func (c *Cluster) drawChance(probability float64) bool {
-	return probability > 0 && c.random.Float64() < probability
 }
 
 // drawNodes returns up to count different nodes that match, at random.

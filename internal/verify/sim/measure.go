@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -43,22 +42,16 @@ func ListCases() []Case {
 		{"paused-unsuspected", 0, 0, pauseFifth},
 		{"paused-unsuspected-rivals", 2, 0, pauseFifth},
 		{"paused-proposer", 0, 0, func(c *Cluster) {
-			proposerName := c.nodes[0].status.Proposer
-			c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == proposerName })].paused = true
-			c.pauseNodes(len(c.nodes)/stoppedDivisor - 1)
+			c.pauseProposerAmong(len(c.nodes) / stoppedDivisor)
 		}},
 		{"paused-suspected", 0, 0, pauseFifthAndWait},
 		{"paused-suspected-rivals", 2, 0, pauseFifthAndWait},
 		{"site-lost", 0, 0, func(c *Cluster) {
-			for _, n := range c.nodes {
-				n.paused = n.site == 1
-			}
+			c.pauseSite(1)
 			c.runFor(warmUpTime)
 		}},
 		{"partition-healed", 0, partitionTime, func(c *Cluster) {
-			for _, n := range c.nodes {
-				n.side = n.site
-			}
+			c.partitionSites()
 			c.runFor(measuredTime)
 			rate := c.clients.rate
 			c.setLoad(0)
@@ -67,24 +60,6 @@ func ListCases() []Case {
 			c.setLoad(rate)
 		}},
 	}
-}
-
-// Percentiles summarize durations, in milliseconds.
-type Percentiles struct {
-	P50 float64 `json:"p50"`
-	P99 float64 `json:"p99"`
-	Max float64 `json:"max"`
-}
-
-func summarize(durations []time.Duration) Percentiles {
-	if len(durations) == 0 {
-		return Percentiles{}
-	}
-	slices.Sort(durations)
-	getPercentile := func(percent int) float64 {
-		return float64(durations[(len(durations)-1)*percent/100].Milliseconds())
-	}
-	return Percentiles{getPercentile(50), getPercentile(99), getPercentile(100)}
 }
 
 // Measurement is the result of one Case.
@@ -104,7 +79,7 @@ type Measurement struct {
 	ByteRate     float64 `json:"bytes_per_second"`
 }
 
-// Measure times one Case on a network of nodeCount validators, at transferRate transfers a second.
+// Measure times one Case on a network of nodeCount validators on infinitely fast machines, at transferRate transfers a second.
 func Measure(seed uint64, measured Case, nodeCount int, transferRate float64, parameters chain.Parameters) (Measurement, error) {
 	if measured.proposers != 0 {
 		parameters.Proposers = measured.proposers
@@ -136,12 +111,11 @@ func Measure(seed uint64, measured Case, nodeCount int, transferRate float64, pa
 		return Measurement{}, fmt.Errorf("case %s with seed %d: %w", measured.Name, seed, c.checker.violation)
 	}
 
-	c.clients.requests = slices.DeleteFunc(c.clients.requests, func(r *request) bool { return r.sentAt < startedAt || r.sentAt >= endedAt })
-	transfers, conflicts := c.listLatencies(startedAt, false), c.listLatencies(startedAt, true)
+	latencies := summarizeRequests(c.clients.listRequests(startedAt, endedAt))
 	nodeSeconds := float64(after.runningCount) * measuredTime.Seconds()
 	return Measurement{
-		Case: measured.Name, BlockMs: summarize(blockLatencies), TransferMs: summarize(transfers), ConflictMs: summarize(conflicts),
-		Pending:      len(c.clients.requests) - len(transfers) - len(conflicts),
+		Case: measured.Name, BlockMs: summarizeDurations(blockLatencies), TransferMs: latencies.ConflictFreeMs, ConflictMs: latencies.ConflictGroupMs,
+		Pending:      latencies.Pending,
 		QueryRate:    float64(after.queries-before.queries) / nodeSeconds,
 		DatagramRate: float64(after.datagrams-before.datagrams) / nodeSeconds,
 		ByteRate:     float64(after.bytes-before.bytes) / nodeSeconds,
@@ -154,7 +128,11 @@ type traffic struct {
 }
 
 func (c *Cluster) countTraffic() traffic {
-	total := traffic{datagrams: c.network.datagramCount, bytes: c.network.byteCount}
+	var total traffic
+	for _, m := range c.machines {
+		total.datagrams += m.usage.unitCounts[sendDatagramCost]
+		total.bytes += m.usage.sentByteCount
+	}
 	for _, n := range c.nodes {
 		if n.isRunning() {
 			total.runningCount++

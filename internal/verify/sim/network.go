@@ -11,11 +11,15 @@ import (
 var roundTripMs = [siteCount][siteCount]time.Duration{{1, 30, 70}, {30, 1, 50}, {70, 50, 1}}
 
 const (
-	baseJitter = time.Millisecond
+	// minLinkDelay is the least time in which one machine can affect another.
+	minLinkDelay = time.Millisecond
+	baseJitter   = time.Millisecond
 	// streamByteTime is a link of 1 Gbit/s.
 	streamByteTime = 8 * time.Nanosecond
 	// handshakeFlights is the number of one-way trips that TCP and TLS 1.3 take to open a stream.
 	handshakeFlights = 4
+	// retransmissionTimeout is what a lost packet costs a stream message.
+	retransmissionTimeout = 200 * time.Millisecond
 )
 
 // conditions are the faults of the whole network. Each node also has a side.
@@ -27,68 +31,89 @@ type conditions struct {
 	oneWay bool
 }
 
-type network struct {
-	conditions
-	spareBuffers             [][]byte
-	datagramCount, byteCount uint64
+func (n *node) canReach(to *node) bool {
+	return n.side == to.side || n.cluster.network.oneWay && n.side < to.side
 }
 
-func (c *Cluster) canSend(from, to *node) bool {
-	return from.side == to.side || c.network.oneWay && from.side < to.side
+func (n *node) drawDelay(to *node) time.Duration {
+	jitter := time.Duration(n.machine.random.ExpFloat64() * float64(baseJitter+n.cluster.network.jitter))
+	return max(minLinkDelay, roundTripMs[n.site][to.site]*time.Millisecond/2+jitter)
 }
 
-func (c *Cluster) drawDelay(from, to *node) time.Duration {
-	jitter := time.Duration(c.random.ExpFloat64() * float64(baseJitter+c.network.jitter))
-	return roundTripMs[from.site][to.site]*time.Millisecond/2 + jitter
-}
-
-func (c *Cluster) sendDatagram(from *node, datagram engine.Datagram) {
-	c.network.datagramCount++
-	c.network.byteCount += uint64(len(datagram.Payload))
-	if len(datagram.Payload) > engine.MaxDatagramSize {
-		c.checker.fail("%s sent a datagram of %d bytes", from.name, len(datagram.Payload))
+func (n *node) sendDatagram(sent engine.Datagram) {
+	c, m := n.cluster, n.machine
+	m.chargeCost(sendDatagramCost, 1)
+	m.usage.sentByteCount += uint64(len(sent.Payload))
+	if len(sent.Payload) > engine.MaxDatagramSize {
+		n.fail("%s sent a datagram of %d bytes", n.name, len(sent.Payload))
 	}
-	to := c.nodesByID[datagram.To]
-	if to == nil || !c.canSend(from, to) || c.drawChance(c.network.loss) {
+	to := c.nodesByID[sent.To]
+	if to == nil || !n.canReach(to) || m.drawChance(c.network.loss) {
 		return
 	}
-	for isDuplicated := true; isDuplicated; isDuplicated = c.drawChance(c.network.duplication) {
-		var buffer []byte
-		if last := len(c.network.spareBuffers) - 1; last >= 0 {
-			buffer, c.network.spareBuffers = c.network.spareBuffers[last], c.network.spareBuffers[:last]
-		}
-		c.events.push(c.now+c.drawDelay(from, to), event{node: to, from: from.disk.id, payload: append(buffer[:0], datagram.Payload...)})
+	for isDuplicated := true; isDuplicated; isDuplicated = m.drawChance(c.network.duplication) {
+		m.sendEvent(m.getTime()+n.drawDelay(to), event{node: to, datagram: datagram{n.disk.id, m.copyPayload(sent.Payload)}})
+	}
+}
+
+// copyPayload returns a copy of payload, for which it reuses the buffer of a delivered datagram.
+func (s *shard) copyPayload(payload []byte) []byte {
+	var buffer []byte
+	if last := len(s.spareBuffers) - 1; last >= 0 {
+		buffer, s.spareBuffers = s.spareBuffers[last], s.spareBuffers[:last]
+	}
+	return append(buffer[:0], payload...)
+}
+
+// releasePayload keeps a buffer for copyPayload, unless the shard receives far more than it sends.
+func (s *shard) releasePayload(payload []byte) {
+	const maxSpareBuffers = 4096
+	if len(s.spareBuffers) < maxSpareBuffers {
+		s.spareBuffers = append(s.spareBuffers, payload)
 	}
 }
 
 // sendMessage models TLS over TCP: the first message to a peer waits for two handshakes, a lost
 // packet costs a retransmission, and the sender's link carries one message at a time.
-func (c *Cluster) sendMessage(from *node, message engine.Message) {
-	var payload []byte
+func (n *node) sendMessage(message engine.Message) {
+	c, m, size := n.cluster, n.machine, 0
 	if message.Block != nil {
-		c.checker.noteBlock(message.Block)
-		payload = slices.Concat(message.Prefix, message.Block.Bytes())
+		size = len(message.Prefix) + len(message.Block.Bytes())
+		m.runSerially(func() { c.checker.noteBlock(message.Block) })
 	}
-	to, sender := c.nodesByID[message.To], from.disk.id
-	if to == nil || !c.canSend(from, to) {
+	to, sender := c.nodesByID[message.To], n.disk.id
+	if to == nil || !n.canReach(to) {
 		return
 	}
-	c.network.byteCount += uint64(len(payload))
-	from.linkFreeAt = max(from.linkFreeAt, c.now) + time.Duration(len(payload))*streamByteTime
-	if _, isDialed := from.streamOpenAt[to]; !isDialed {
-		from.streamOpenAt[to] = c.now + handshakeFlights*c.drawDelay(from, to)
+	m.chargeMessage(size)
+	m.usage.sentMessageCount++
+	m.usage.sentByteCount += uint64(size)
+	n.linkFreeAt = max(n.linkFreeAt, m.getTime()) + time.Duration(size)*streamByteTime
+	if _, isDialed := n.streamOpenAt[to]; !isDialed {
+		n.streamOpenAt[to] = m.getTime() + handshakeFlights*n.drawDelay(to)
 	}
-	delay := max(from.linkFreeAt, from.streamOpenAt[to]) - c.now + c.drawDelay(from, to)
-	if c.drawChance(c.network.loss) {
-		delay += 200 * time.Millisecond
+	arrivalAt := max(n.linkFreeAt, n.streamOpenAt[to]) + n.drawDelay(to)
+	if m.drawChance(c.network.loss) {
+		arrivalAt += retransmissionTimeout
 	}
-	to.scheduleInput(delay, func() { to.engine.ReceiveMessage(to.readClock(), sender, payload) })
+	m.sendEvent(arrivalAt, event{node: to, engine: to.engine, action: func() {
+		to.machine.chargeMessage(size)
+		var payload []byte
+		if message.Block != nil {
+			payload = slices.Concat(message.Prefix, message.Block.Bytes())
+		}
+		to.engine.ReceiveMessage(to.readClock(), sender, payload)
+		to.step()
+	}})
+}
+
+func (m *machine) chargeMessage(size int) {
+	m.chargeCost(messageCost, 1)
+	m.chargeCost(streamByteCost, size)
 }
 
 // heal ends every partition and restores the reference conditions.
 func (c *Cluster) heal() {
-	c.network.conditions = conditions{}
-	for _, n := range c.nodes {
-		n.side = 0
-	}
+	c.network = conditions{}
+	c.joinSides()
 }

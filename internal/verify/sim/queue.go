@@ -4,13 +4,19 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
-// event is an action, or one of the two frequent inputs of a node, which need no closure: a
-// datagram if payload is set, and otherwise a timer.
+// event is an action of a shard if node is nil. Otherwise it is an input of the node: a task for the
+// process that runs engine if action is set, a datagram if payload is set, and otherwise a timer.
 type event struct {
-	action  func()
-	node    *node
+	action func()
+	node   *node
+	engine *engine.Engine
+	datagram
+}
+
+type datagram struct {
 	from    chain.ValidatorID
 	payload []byte
 }

@@ -1,0 +1,70 @@
+package sim
+
+import "time"
+
+// costKind is a kind of work that occupies a machine's core.
+type costKind int
+
+const (
+	// wakeUpCost is for a process that becomes runnable, and stepCost for each of its engine's steps.
+	wakeUpCost costKind = iota
+	stepCost
+	// The costs of a datagram include the network stack's, and do not depend on its size.
+	sendDatagramCost
+	receiveDatagramCost
+	// messageCost is for sending or receiving one write to a stream, and streamByteCost for each of its bytes.
+	messageCost
+	streamByteCost
+	// signatureCost is for one signature in a block's batch, and submissionCost for one transfer from a client.
+	signatureCost
+	submissionCost
+	// executionCost is for one transfer of an accepted block.
+	executionCost
+	// syncCost is for one commit to the log, and diskByteCost for each byte of the log or the history.
+	syncCost
+	diskByteCost
+	costKindCount
+)
+
+// unitCosts has the time of one unit of each kind of work on the median machine of the reference
+// network. journal/simulator-cost-model.md derives the values from measurements.
+var unitCosts = [costKindCount]struct {
+	name     string
+	duration time.Duration
+}{
+	wakeUpCost:          {"wake-ups", 130 * time.Microsecond},
+	stepCost:            {"steps", 20 * time.Microsecond},
+	sendDatagramCost:    {"datagrams sent", 75 * time.Microsecond},
+	receiveDatagramCost: {"datagrams received", 55 * time.Microsecond},
+	messageCost:         {"messages", 250 * time.Microsecond},
+	streamByteCost:      {"stream bytes", 8 * time.Nanosecond},
+	signatureCost:       {"signatures", 4500 * time.Nanosecond},
+	submissionCost:      {"submissions", 30 * time.Microsecond},
+	executionCost:       {"execution", 1500 * time.Nanosecond},
+	syncCost:            {"syncs", 900 * time.Microsecond},
+	diskByteCost:        {"disk bytes", 8 * time.Nanosecond},
+}
+
+const (
+	// backgroundShare is the share of a core that an idle machine uses.
+	backgroundShare = 0.06
+	// idlePollTime is how long a virtual core polls before it halts. That counts as busy, but delays nothing.
+	idlePollTime = 200 * time.Microsecond
+	// speedSpread is the speed of the fastest machine over that of the slowest.
+	speedSpread = 2
+	// signaturesPerTurn is about one time slice of verification.
+	signaturesPerTurn = 512
+	// socketCapacity is the number of datagrams that fit in a socket's buffer at Linux's default limit.
+	socketCapacity = 192
+	// maxInterruptBacklog is how far the core may be behind before the network card drops datagrams.
+	maxInterruptBacklog = 100 * time.Millisecond
+)
+
+// Hardware describes the machines of a run, and the settings of the driver that depend on them.
+type Hardware struct {
+	ValidatorsPerMachine int
+	// CostScale multiplies every cost. It is 1 for the reference machines, and 0 for infinitely fast ones.
+	CostScale float64
+	// ReceiveInterval is the least time between two reads of a validator's socket.
+	ReceiveInterval time.Duration
+}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+)
+
+// loadFault starts a fault, and returns the function that ends it.
+type loadFault func(*Cluster, *LoadOptions) (undo func())
+
+var loadFaults = map[string]loadFault{
+	"pause-fifth": func(c *Cluster, _ *LoadOptions) func() {
+		c.pauseProposerAmong(len(c.nodes) / stoppedDivisor)
+		return c.resumeNodes
+	},
+	"pause-proposer": func(c *Cluster, _ *LoadOptions) func() {
+		c.pauseProposerAmong(1)
+		return c.resumeNodes
+	},
+	"stall": func(c *Cluster, _ *LoadOptions) func() {
+		c.pauseNodes(len(c.nodes) / 2)
+		return c.resumeNodes
+	},
+	"site-lost": func(c *Cluster, _ *LoadOptions) func() {
+		c.pauseSite(1)
+		return c.resumeNodes
+	},
+	"three-way": func(c *Cluster, _ *LoadOptions) func() {
+		c.partitionSites()
+		return c.joinSides
+	},
+	"minority-cut": func(c *Cluster, _ *LoadOptions) func() {
+		for _, n := range c.drawNodes(len(c.nodes)*2/5, (*node).isRunning) {
+			n.side = 1
+		}
+		return c.joinSides
+	},
+	"burst": func(c *Cluster, options *LoadOptions) func() {
+		c.setLoad(options.Rate + options.BurstRate)
+		return func() { c.setLoad(options.Rate) }
+	},
+	"join": func(c *Cluster, _ *LoadOptions) func() {
+		const joinerCount = 20
+		for range joinerCount {
+			c.createNode().start()
+		}
+		return func() {}
+	},
+}
+
+// ListLoadFaults returns the values of LoadOptions.Fault.
+func ListLoadFaults() []string { return slices.Sorted(maps.Keys(loadFaults)) }
+
+// findProposer returns the proposer as the first serving node sees it, or else the first node.
+func (c *Cluster) findProposer() *node {
+	observer := c.nodes[max(0, slices.IndexFunc(c.nodes, (*node).isServing))]
+	return c.nodes[max(0, slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == observer.status.Proposer }))]
+}
+
+func (c *Cluster) pauseNodes(count int) {
+	for _, n := range c.drawNodes(count, (*node).isRunning) {
+		n.paused = true
+	}
+}
+
+// pauseProposerAmong pauses count nodes, of which the proposer is one.
+func (c *Cluster) pauseProposerAmong(count int) {
+	c.findProposer().paused = true
+	c.pauseNodes(count - 1)
+}
+
+func (c *Cluster) pauseSite(site int) {
+	for _, n := range c.nodes {
+		n.paused = n.site == site
+	}
+}
+
+func (c *Cluster) resumeNodes() {
+	for _, n := range c.nodes {
+		if n.paused {
+			n.resume()
+		}
+	}
+}
+
+func (c *Cluster) partitionSites() {
+	for _, n := range c.nodes {
+		n.side = n.site
+	}
+}
+
+func (c *Cluster) joinSides() {
+	for _, n := range c.nodes {
+		n.side = 0
+	}
+}
