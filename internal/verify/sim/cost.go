@@ -32,24 +32,24 @@ var unitCosts = [costKindCount]struct {
 	name     string
 	duration time.Duration
 }{
-	wakeUpCost:          {"wake-ups", 130 * time.Microsecond},
+	wakeUpCost:          {"wake-ups", 220 * time.Microsecond},
 	stepCost:            {"steps", 20 * time.Microsecond},
-	sendDatagramCost:    {"datagrams sent", 75 * time.Microsecond},
-	receiveDatagramCost: {"datagrams received", 55 * time.Microsecond},
+	sendDatagramCost:    {"datagrams sent", 90 * time.Microsecond},
+	receiveDatagramCost: {"datagrams received", 60 * time.Microsecond},
 	messageCost:         {"messages", 250 * time.Microsecond},
-	streamByteCost:      {"stream bytes", 8 * time.Nanosecond},
-	signatureCost:       {"signatures", 4500 * time.Nanosecond},
+	streamByteCost:      {"stream bytes", 6 * time.Nanosecond},
+	signatureCost:       {"signatures", 4 * time.Microsecond},
 	submissionCost:      {"submissions", 30 * time.Microsecond},
-	executionCost:       {"execution", 1500 * time.Nanosecond},
-	syncCost:            {"syncs", 900 * time.Microsecond},
-	diskByteCost:        {"disk bytes", 8 * time.Nanosecond},
+	executionCost:       {"execution", time.Microsecond},
+	syncCost:            {"syncs", 1500 * time.Microsecond},
+	diskByteCost:        {"disk bytes", 4 * time.Nanosecond},
 }
 
 const (
 	// backgroundShare is the share of a core that an idle machine uses.
 	backgroundShare = 0.06
 	// idlePollTime is how long a virtual core polls before it halts. That counts as busy, but delays nothing.
-	idlePollTime = 200 * time.Microsecond
+	idlePollTime = 40 * time.Microsecond
 	// speedSpread is the speed of the fastest machine over that of the slowest.
 	speedSpread = 2
 	// signaturesPerTurn is about one time slice of verification.

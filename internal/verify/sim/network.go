@@ -13,7 +13,8 @@ var roundTripMs = [siteCount][siteCount]time.Duration{{1, 30, 70}, {30, 1, 50}, 
 const (
 	// minLinkDelay is the least time in which one machine can affect another.
 	minLinkDelay = time.Millisecond
-	baseJitter   = time.Millisecond
+	// baseJitter is the mean of an exponential delay. The virtual network of a reference machine adds tunnelJitter.
+	baseJitter, tunnelJitter = time.Millisecond, 2 * time.Millisecond
 	// streamByteTime is a link of 1 Gbit/s.
 	streamByteTime = 8 * time.Nanosecond
 	// handshakeFlights is the number of one-way trips that TCP and TLS 1.3 take to open a stream.
@@ -36,7 +37,7 @@ func (n *node) canReach(to *node) bool {
 }
 
 func (n *node) drawDelay(to *node) time.Duration {
-	jitter := time.Duration(n.machine.random.ExpFloat64() * float64(baseJitter+n.cluster.network.jitter))
+	jitter := time.Duration(n.machine.random.ExpFloat64() * (float64(baseJitter+n.cluster.network.jitter) + float64(tunnelJitter)*n.machine.costScale))
 	return max(minLinkDelay, roundTripMs[n.site][to.site]*time.Millisecond/2+jitter)
 }
 
