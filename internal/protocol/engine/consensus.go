@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
 )
 
 // advanceConsensus attaches blocks, votes, locks and accepts until nothing more follows.
@@ -68,7 +70,11 @@ func (e *Engine) acceptDecidedChild() bool {
 
 // divergeAt halts the node at a block that the network accepted and that is invalid here. The
 // acceptance is logged, so every restart executes the block again, until a release reproduces it.
+// A block of an unknown rule version is no divergence: the driver stops a node that is too old.
 func (e *Engine) divergeAt(node *treeNode) {
+	if _, isTooOld := errors.AsType[*execution.UnknownRulesError](node.fault); isTooOld {
+		return
+	}
 	e.appendRecord(chain.BlockRecord, node, 0)
 	e.appendRecord(chain.AcceptRecord, node, 0)
 	e.diverge(describeInvalidAcceptance(node))

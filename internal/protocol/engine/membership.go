@@ -122,6 +122,12 @@ func (e *Engine) requestRosterChange() {
 		return
 	}
 	m.askedAt = e.now
+	e.SubmitChange(e.now, change)
+}
+
+// SubmitChange sends change to the proposers once. The caller repeats it until a block applies it.
+func (e *Engine) SubmitChange(now time.Duration, change chain.RosterChange) {
+	e.setTime(now)
 	for _, slot := range e.listProposers(false) {
 		if to := e.getID(slot); to == e.Self.ID {
 			e.receiveRosterChange(change)
@@ -135,7 +141,9 @@ func (e *Engine) receiveRosterChange(change chain.RosterChange) {
 	m := &e.membership
 	e.expireRosterChanges()
 	request := changeRequest{change, e.now}
-	if index := slices.IndexFunc(m.requests, func(other changeRequest) bool { return other.Validator.Name == change.Validator.Name }); index >= 0 {
+	if index := slices.IndexFunc(m.requests, func(other changeRequest) bool {
+		return other.Validator.Name == change.Validator.Name && (other.Kind == change.Kind || !other.Kind.HasRules() && !change.Kind.HasRules())
+	}); index >= 0 {
 		m.requests[index] = request
 	} else if len(m.requests) < maxChanges {
 		m.requests = append(m.requests, request)
@@ -152,20 +160,24 @@ func (e *Engine) expireRosterChanges() {
 // A request that could cost the quorum waits, and brings forward the evictions that make it safe.
 func (e *Engine) selectRosterChanges(parent *treeNode) []chain.RosterChange {
 	e.expireRosterChanges()
-	var requests []chain.RosterChange
+	var requests, ruleChanges []chain.RosterChange
 	for _, request := range e.membership.requests {
-		requests = append(requests, request.RosterChange)
+		if request.Kind.HasRules() {
+			ruleChanges = append(ruleChanges, request.RosterChange)
+		} else {
+			requests = append(requests, request.RosterChange)
+		}
 	}
 	evictions := e.listEvictions(e.parameters.EvictionTimeout())
 	if len(requests)+len(evictions) == 0 {
-		return nil
+		return ruleChanges
 	}
 	members, height := e.getRoster(parent), parent.height+1
 	for {
 		// Evictions follow the joins, so that one block can replace a silent member of a roster of three.
 		next, effective := members.Apply(height, slices.Concat(requests, evictions))
 		if len(effective) == 0 || effective[0].Kind == chain.Evict || e.keepsLiveQuorum(next, height) {
-			return effective
+			return append(effective, ruleChanges...)
 		}
 		if early := e.listEvictions(replacementTimeout); len(early) > len(evictions) {
 			evictions = early

@@ -20,28 +20,28 @@ func runSeeds(t *testing.T, seedCount int, options ChaosOptions) {
 	}
 }
 
-// TestNeedsRecover wipes keys of seven validators at 10 s. Block 1 evicts a validator whose key is intact.
+// TestNeedsRecover wipes keys of twelve validators at 10 s. Block 1 evicts a validator whose key is intact.
 func TestNeedsRecover(t *testing.T) {
 	for name, test := range map[string]struct {
 		wipedCount         int
 		evictionProposedAt time.Duration
 		expected           bool
 	}{
-		"a quorum of keys remains":           {2, 9 * time.Second, false},
-		"eviction proposed before the wipes": {3, 9 * time.Second, true},
-		"later eviction removes the quorum":  {3, 11 * time.Second, false},
-		"wipes alone remove the quorum":      {4, 11 * time.Second, true},
+		"a quorum of keys remains":           {4, 9 * time.Second, false},
+		"eviction proposed before the wipes": {5, 9 * time.Second, true},
+		"later eviction removes the quorum":  {5, 11 * time.Second, false},
+		"wipes alone remove the quorum":      {6, 11 * time.Second, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			parameters := chain.DefaultParameters()
-			cluster, err := NewCluster(1, 7, parameters)
+			cluster, err := NewCluster(1, 12, parameters)
 			require.NoError(t, err)
 			c := &chaos{Cluster: cluster, lastKeyLossAt: 10 * time.Second}
 			for _, n := range c.nodes[:test.wipedCount] {
 				n.replaceKey()
 			}
 			block := &chain.Block{}
-			block.Height, block.Changes = 1, []chain.RosterChange{{Kind: chain.Evict, Validator: c.nodes[6].getValidator()}}
+			block.Height, block.Changes = 1, []chain.RosterChange{{Kind: chain.Evict, Validator: c.nodes[11].getValidator()}}
 			c.checker.noteBlock(block).proposedAt = test.evictionProposedAt
 			c.checker.extendChain(block)
 			c.checker.acknowledgedHeight = parameters.Depth // The eviction applies from the next height.

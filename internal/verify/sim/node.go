@@ -85,7 +85,7 @@ func (n *node) start() {
 		readFloor: c.checker.acknowledgedHeight, startedAt: n.machine.now, streamOpenAt: map[*node]time.Duration{},
 	}
 	if n.disk.snapshot != nil {
-		n.engine.ConfirmSnapshot(state.Height, n.disk.snapshotHash)
+		n.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())
 	}
 	for _, record := range n.disk.records {
 		output, err := n.engine.Restore(record)

@@ -141,6 +141,13 @@ func (n *node) step() {
 		n.sendMessage(message)
 	}
 	n.queueVerification(output.Verify)
+	if count := len(output.VerifyTransfers); count > 0 {
+		m.chargeCost(signatureCost, count)
+		n.scheduleTask(0, func() {
+			n.engine.ConfirmTransfers(n.readClock(), nil)
+			n.step()
+		})
+	}
 	if len(output.Records) > 0 {
 		n.disk.records, n.lastBatch = append(n.disk.records, output.Records...), output.Batch
 		n.syncDisk()
@@ -202,7 +209,7 @@ func (n *node) takeSnapshots(output *engine.Output) {
 	for _, snapshot := range output.Snapshots {
 		n.scheduleTask(n.machine.drawDuration(10*time.Millisecond, 300*time.Millisecond), func() {
 			hash, _ := chain.HashSnapshot(snapshot.Encode())
-			n.engine.ConfirmSnapshot(snapshot.Height, hash)
+			n.engine.ConfirmSnapshot(snapshot.Height, snapshot.ComputeCommitments())
 			n.disk.storeSnapshot(snapshot, hash)
 			n.step()
 		})

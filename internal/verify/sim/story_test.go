@@ -294,13 +294,13 @@ func TestFailureDetection(t *testing.T) {
 }
 
 func TestP3AppliesAgainOnceLostMembersAreEvicted(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 6)
 	c.setLoad(1)
 	for _, n := range c.nodes[:2] {
 		n.crash()
 	}
 	if c.countStoppable() != -1 || c.findOverdueEviction() == nil {
-		t.Fatalf("with 2 of 5 members stopped, %d more may stop and no eviction is overdue", c.countStoppable())
+		t.Fatalf("with 2 of 6 members stopped, %d more may stop and no eviction is overdue", c.countStoppable())
 	}
 	c.runUntil(2*c.genesis.Parameters.EvictionTimeout(), c.findOverdueEviction)
 	if count := c.countStoppable(); count != 0 {
