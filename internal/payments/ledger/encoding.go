@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"rowena.example/snownet/internal/chain/wire"
@@ -60,10 +59,9 @@ func decodeBody(body []byte, accountCount int) (*Ledger, error) {
 		return nil, fmt.Errorf("%d bytes are too few for %d accounts", len(body), accountCount)
 	}
 	ledger, varints := newEmptyLedger(accountCount), varintReader{data: body}
-	var supply, carry uint64
 	for index := range accountCount {
-		*ledger.accounts.getWritable(index) = account{balance: varints.readVarint(), nextNonce: varints.readVarint()}
-		if supply, carry = bits.Add64(supply, ledger.accounts.getValue(index).balance, 0); carry != 0 {
+		ledger.setBalance(index, varints.readVarint())
+		if ledger.accounts.getWritable(index).nextNonce = varints.readVarint(); ledger.supplyHigh != 0 {
 			return nil, fmt.Errorf("the balances of accounts 0 to %d add up to more than 2^64-1", index)
 		}
 	}

@@ -18,6 +18,9 @@
 package ledger
 
 import (
+	"math/big"
+	"math/bits"
+
 	"rowena.example/snownet/internal/chain"
 )
 
@@ -32,13 +35,16 @@ type account struct {
 type Ledger struct {
 	accounts pagedArray[account]
 	ranges   rangeTable
+	// supplyHigh and supplyLow are the 128-bit sum of the balances, which setBalance keeps. A faulty
+	// rule that mints money or wraps a balance below zero changes it.
+	supplyHigh, supplyLow uint64
 }
 
 // New returns the ledger at genesis. The opening balances must add up to at most 2^64-1.
 func New(accounts chain.Accounts) *Ledger {
 	ledger := newEmptyLedger(accounts.Count())
 	for index := range ledger.accounts.length {
-		ledger.accounts.getWritable(index).balance = accounts.GetOpeningBalance(uint32(index))
+		ledger.setBalance(index, accounts.GetOpeningBalance(uint32(index)))
 	}
 	return ledger
 }
@@ -49,11 +55,24 @@ func newEmptyLedger(accountCount int) *Ledger {
 
 // Clone returns an independent copy. Accounts and nonce ranges are shared until either ledger changes them.
 func (l *Ledger) Clone() *Ledger {
-	return &Ledger{accounts: l.accounts.clone(), ranges: l.ranges.clone()}
+	return &Ledger{accounts: l.accounts.clone(), ranges: l.ranges.clone(), supplyHigh: l.supplyHigh, supplyLow: l.supplyLow}
 }
 
 // GetBalance returns the balance of the account at index.
 func (l *Ledger) GetBalance(index uint32) uint64 { return l.accounts.getValue(int(index)).balance }
+
+func (l *Ledger) setBalance(index int, balance uint64) {
+	target := l.accounts.getWritable(index)
+	low, borrow := bits.Sub64(l.supplyLow, target.balance, 0)
+	low, carry := bits.Add64(low, balance, 0)
+	target.balance, l.supplyHigh, l.supplyLow = balance, l.supplyHigh-borrow+carry, low
+}
+
+// GetSupply returns the sum of all balances, in constant time.
+func (l *Ledger) GetSupply() *big.Int {
+	supply := new(big.Int).SetUint64(l.supplyHigh)
+	return supply.Lsh(supply, 64).Add(supply, new(big.Int).SetUint64(l.supplyLow))
+}
 
 // Apply executes transfers in order under version 1's rules. It returns their outcomes and the
 // hash of their effects.

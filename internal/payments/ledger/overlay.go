@@ -74,7 +74,7 @@ func (o *Overlay) writeTo(target *Ledger) {
 		*target = *o.flattened.Clone()
 	}
 	for i := range o.changes {
-		target.accounts.getWritable(int(o.changes[i].index)).balance = o.changes[i].balance
+		target.setBalance(int(o.changes[i].index), o.changes[i].balance)
 	}
 	for _, key := range o.usedKeys {
 		target.useNonce(key)
