@@ -40,7 +40,7 @@ func (a *auditor) compareNodes(ctx context.Context) {
 		if view := views[node]; view.readUnixMs > node.checkedReadUnixMs && !node.forked {
 			node.checkedReadUnixMs = view.readUnixMs
 			a.extendReference(ctx, view.account.AcceptedHeight)
-			a.reference.checkBalance(node.Name, view.account.Index, view.account.AcceptedHeight, view.account.Balance)
+			a.reference.checkAccount(node.Name, view.account)
 		}
 	}
 	a.extendReference(ctx, a.getHighestHeight())
@@ -176,17 +176,20 @@ func (a *auditor) checkAccountTable(ctx context.Context, node *auditedNode) erro
 		}
 		node.updateView(func(view *nodeView) { view.height = max(view.height, page.AcceptedHeight) })
 		a.extendReference(ctx, page.AcceptedHeight)
-		if expectedCount := min(accountPageSize, a.genesis.AccountCount-from); len(page.Balances) != expectedCount {
-			a.findings.recordViolation(checkAccountTable, node.getLocation(page.AcceptedHeight), "%s lists %d accounts from index %d, expected %d", node.Name, len(page.Balances), from, expectedCount)
+		if expectedCount := min(accountPageSize, a.genesis.AccountCount-from); len(page.Balances) != expectedCount || len(page.NextNonces) != expectedCount {
+			a.findings.recordViolation(checkAccountTable, node.getLocation(page.AcceptedHeight), "%s lists %d balances and %d next nonces from index %d, expected %d",
+				node.Name, len(page.Balances), len(page.NextNonces), from, expectedCount)
 			return nil
 		}
 		for offset, text := range page.Balances {
-			balance, err := strconv.ParseUint(text, 10, 64)
-			if err != nil {
-				a.findings.recordViolation(checkAccountTable, node.getLocation(page.AcceptedHeight), "%s reports a balance of %q for account %d", node.Name, text, from+offset)
+			balance, balanceErr := strconv.ParseUint(text, 10, 64)
+			nextNonce, nonceErr := strconv.ParseUint(page.NextNonces[offset], 10, 64)
+			if balanceErr != nil || nonceErr != nil {
+				a.findings.recordViolation(checkAccountTable, node.getLocation(page.AcceptedHeight), "%s reports a balance of %q and a next nonce of %q for account %d",
+					node.Name, text, page.NextNonces[offset], from+offset)
 				return nil
 			}
-			a.reference.checkBalance(node.Name, uint32(from+offset), page.AcceptedHeight, balance)
+			a.reference.checkAccount(node.Name, client.Account{Index: uint32(from + offset), Balance: balance, NextNonce: nextNonce, AcceptedHeight: page.AcceptedHeight})
 		}
 	}
 	return nil

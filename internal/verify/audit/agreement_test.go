@@ -76,7 +76,13 @@ func TestAgreementViolations(t *testing.T) {
 		"undecided transfer": {appendTransfer(client.BlockTransfer{Payment: client.Payment{Nonce: 1}, Status: client.StatusPending}), "must be accepted or rejected"},
 		"short account table": {func(n *fakeNetwork) {
 			n.nodes[1].editPage = func(page client.AccountPage) any { page.Balances = page.Balances[1:]; return page }
-		}, "n1 lists 3 accounts"},
+		}, "n1 lists 3 balances"},
+		"next nonce": {func(n *fakeNetwork) {
+			n.nodes[1].editPage = func(page client.AccountPage) any { page.NextNonces[2] = "0"; return page }
+		}, "n1 reports a next nonce of 0 for account 2"},
+		"stored outcome": {func(n *fakeNetwork) {
+			n.nodes[3].blocks[2].Transfers = []client.BlockTransfer{newTransfer(2, 3, 122, 0, client.ReasonInsufficientFunds)}
+		}, "report different transfers or outcomes at height 3"},
 		"malformed balance": {func(n *fakeNetwork) {
 			n.nodes[1].editPage = func(page client.AccountPage) any { page.Balances[2] = "-1"; return page }
 		}, `a balance of "-1"`},

@@ -148,6 +148,7 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 	}
 	a.checkAccountTables(ctx)
 	a.checkHistory()
+	a.checkStoredBlocks(ctx)
 	coverage := a.summarizeAgreement()
 	var err error
 	if coverage.AnswerCount, err = a.checkDurability(ctx, log); err != nil {

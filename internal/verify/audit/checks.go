@@ -51,6 +51,8 @@ var (
 	checkDoubleSpend  = defineCheck(agreement, "double_spend")
 	checkBalance      = defineCheck(agreement, "balance")
 	checkAccountTable = defineCheck(agreement, "account_table")
+	checkNextNonce    = defineCheck(agreement, "next_nonce")
+	checkStoredBlock  = defineCheck(agreement, "stored_block")
 	checkSupply       = defineCheck(agreement, "supply")
 
 	checkLatencyLimit    = defineCheck(latency, "latency_limit")

@@ -272,6 +272,17 @@ func (node *fakeNode) computeBalances() []uint64 {
 	return balances
 }
 
+func (node *fakeNode) computeNextNonce(account int) (nextNonce uint64) {
+	for _, block := range node.blocks {
+		for _, transfer := range block.Transfers {
+			if int(transfer.From) == account && usesNonce(transfer) {
+				nextNonce = max(nextNonce, transfer.Nonce+1)
+			}
+		}
+	}
+	return nextNonce
+}
+
 func (node *fakeNode) findResult(payment chain.Payment) (client.Result, bool) {
 	for _, block := range node.blocks {
 		for _, transfer := range block.Transfers {
@@ -316,6 +327,9 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		}}
 	case node.health == client.HealthCatchingUp || node.health == client.HealthDiverged:
 		return []any{client.Error{StatusCode: http.StatusServiceUnavailable, Code: client.CodeUnavailable}}
+	case resource == "blocks" && argument != "":
+		requested, _ := strconv.Atoi(argument)
+		return []any{node.blocks[requested-1]}
 	case resource == "blocks":
 		from, _ := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64)
 		to, _ := strconv.ParseUint(request.URL.Query().Get("to"), 10, 64)
@@ -328,8 +342,8 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		return documents
 	case resource == "accounts" && argument == "":
 		page := client.AccountPage{AcceptedHeight: height}
-		for _, balance := range node.computeBalances() {
-			page.Balances = append(page.Balances, fmt.Sprint(balance))
+		for index, balance := range node.computeBalances() {
+			page.Balances, page.NextNonces = append(page.Balances, fmt.Sprint(balance)), append(page.NextNonces, fmt.Sprint(node.computeNextNonce(index)))
 		}
 		if node.editPage != nil {
 			return []any{node.editPage(page)}
@@ -338,7 +352,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 	case resource == "accounts":
 		index, _ := strconv.Atoi(argument)
 		node.readCount++
-		return []any{client.Account{Balance: node.computeBalances()[index], AcceptedHeight: height}}
+		return []any{client.Account{Balance: node.computeBalances()[index], NextNonce: node.computeNextNonce(index), AcceptedHeight: height}}
 	}
 	payment, _, _ := chain.ParseID(argument, n.genesis.Hash)
 	if request.Method == http.MethodPost {

@@ -2,10 +2,20 @@ package audit
 
 import (
 	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/verify/finding"
+)
+
+// At most maxSampledBlocks blocks are read again, from each of maxSampledNodes nodes.
+const (
+	maxSampledBlocks = 32
+	maxSampledNodes  = 16
 )
 
 // listStoredRanges returns the heights whose blocks the node stored at its last answer.
@@ -19,11 +29,14 @@ func (v nodeView) listStoredRanges() []client.HeightRange {
 	return ranges
 }
 
+func (v nodeView) storesHeight(height uint64) bool {
+	return slices.ContainsFunc(v.listStoredRanges(), func(stored client.HeightRange) bool { return stored.First <= height && height <= stored.Last })
+}
+
 // findArchive returns a serving archive node that stores height, or nil.
 func (a *auditor) findArchive(height uint64) *auditedNode {
-	containsHeight := func(stored client.HeightRange) bool { return stored.First <= height && height <= stored.Last }
 	for _, node := range a.listServingNodes() {
-		if view := node.getView(); view.status.Archive && slices.ContainsFunc(view.listStoredRanges(), containsHeight) {
+		if view := node.getView(); view.status.Archive && view.storesHeight(height) {
 			return node
 		}
 	}
@@ -71,4 +84,51 @@ func (a *auditor) checkHistory() {
 				"the accepted blocks at heights %d to %d are lost: neither the archive node %s nor any other node stores them", gap.First, gap.Last, answeringArchive)
 		}
 	}
+}
+
+// sampledBlock is what source said about the block at height.
+type sampledBlock struct {
+	source      string
+	height      uint64
+	contentHash chain.Hash
+}
+
+// blockSample is a uniform sample of the replayed blocks.
+type blockSample struct {
+	blocks       []sampledBlock
+	offeredCount int
+}
+
+// hashContents covers what a block's ID does not: the transfers and outcomes as a node reports them.
+func hashContents(block client.Block) chain.Hash {
+	return chain.ComputeHash(fmt.Append(nil, block.ID, block.Transfers))
+}
+
+func (s *blockSample) offerBlock(source string, block client.Block) {
+	if s.offeredCount++; len(s.blocks) < maxSampledBlocks {
+		s.blocks = append(s.blocks, sampledBlock{source, block.Height, hashContents(block)})
+	} else if index := rand.IntN(s.offeredCount); index < maxSampledBlocks {
+		s.blocks[index] = sampledBlock{source, block.Height, hashContents(block)}
+	}
+}
+
+// checkStoredBlocks reads the sampled blocks from several nodes, which may have executed,
+// imported or backfilled them, and compares them with the reference chain.
+func (a *auditor) checkStoredBlocks(ctx context.Context) {
+	nodes := slices.DeleteFunc(a.listServingNodes(), func(node *auditedNode) bool { return node.forked })
+	runConcurrently(nodes[:min(len(nodes), maxSampledNodes)], func(node *auditedNode) {
+		ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
+		defer cancel()
+		view := node.getView()
+		for _, sampled := range a.reference.sampledBlocks.blocks {
+			if !view.storesHeight(sampled.height) {
+				continue
+			}
+			block, err := node.api.GetBlock(ctx, sampled.height)
+			if err == nil && hashContents(block) != sampled.contentHash {
+				a.findings.recordViolation(checkStoredBlock, node.getLocation(sampled.height), "%s and %s report different transfers or outcomes at height %d", node.Name, sampled.source, sampled.height)
+				return
+			}
+		}
+	})
 }

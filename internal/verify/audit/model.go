@@ -23,10 +23,13 @@ type model struct {
 	supply     uint64
 	// complete is true if the model has seen every transfer since genesis.
 	complete bool
+	// knowsRules is false from the first block of an unknown rule version on. The model then checks
+	// only that each nonce is used once.
+	knowsRules bool
 }
 
 func newModel(accounts chain.Accounts, supply uint64) *model {
-	m := &model{accounts: make([]modelAccount, accounts.Count()), usedNonces: newNonceTable(accounts.Count()), supply: supply, complete: true}
+	m := &model{accounts: make([]modelAccount, accounts.Count()), usedNonces: newNonceTable(accounts.Count()), supply: supply, complete: true, knowsRules: true}
 	for index := range m.accounts {
 		balance := accounts.GetOpeningBalance(uint32(index))
 		m.accounts[index] = modelAccount{low: balance, high: balance}
@@ -59,9 +62,14 @@ func (m *model) applyTransfer(height uint64, transfer client.BlockTransfer) erro
 		return errors.New("its nonce already has a winner")
 	case usesNonce(transfer):
 		m.usedNonces.addNonce(transfer.From, transfer.Nonce)
+		m.accounts[transfer.From].changedHeight = height
+		if !m.knowsRules {
+			return nil
+		}
 		return m.applyPayment(height, transfer)
 	case transfer.Status != client.StatusRejected:
 		return errors.New("a transfer in a block must be accepted or rejected")
+	case !m.knowsRules:
 	case transfer.Reason == client.ReasonNonceConflict:
 		if m.complete && !isUsed {
 			return errors.New("its nonce is unused")
@@ -88,7 +96,7 @@ func (m *model) applyPayment(height uint64, transfer client.BlockTransfer) error
 	if sender.high < amount {
 		return fmt.Errorf("the sender has at most %d, so its balance would be negative", sender.high)
 	}
-	sender.low, sender.high, sender.changedHeight = max(sender.low, amount)-amount, sender.high-amount, height
+	sender.low, sender.high = max(sender.low, amount)-amount, sender.high-amount
 	if receiver.low > m.supply-amount {
 		return fmt.Errorf("the receiver would have more than the supply of %d", m.supply)
 	}
@@ -101,7 +109,7 @@ func (m *model) applyPayment(height uint64, transfer client.BlockTransfer) error
 func (m *model) checkBalance(index uint32, height, balance uint64) (checked bool, err error) {
 	account := &m.accounts[index]
 	switch {
-	case account.changedHeight > height:
+	case account.changedHeight > height || !m.knowsRules:
 		return false, nil
 	case account.low == account.high && balance != account.low:
 		return true, fmt.Errorf("the chain gives %d", account.low)
@@ -112,8 +120,24 @@ func (m *model) checkBalance(index uint32, height, balance uint64) (checked bool
 	return true, nil
 }
 
+// checkNextNonce compares a next nonce read at height, which the model must have reached.
+func (m *model) checkNextNonce(index uint32, height, nextNonce uint64) error {
+	highest, expected := m.usedNonces.highestRanges[index], uint64(0)
+	if highest.isUsed {
+		expected = max(highest.last, highest.last+1) // The sum overflows after the last nonce.
+	}
+	isExact := m.complete && m.knowsRules
+	if m.accounts[index].changedHeight <= height && (nextNonce < expected || isExact && nextNonce != expected) {
+		return fmt.Errorf("the chain gives %d", expected)
+	}
+	return nil
+}
+
 // checkSupply checks that the balances can add up to the supply.
 func (m *model) checkSupply() error {
+	if !m.knowsRules {
+		return nil
+	}
 	remainder, shortfall := m.supply, m.supply
 	for index := range m.accounts {
 		account := &m.accounts[index]

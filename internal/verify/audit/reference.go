@@ -33,6 +33,7 @@ type referenceChain struct {
 	// replayedHeight is the height of the model.
 	replayedHeight uint64
 
+	sampledBlocks                              blockSample
 	decisions                                  spool[[]decision]
 	decisionCount, transferCount, balanceCount uint64
 }
@@ -89,6 +90,7 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 		r.replayedFrom = block.Height
 	}
 	r.replayedHeight = block.Height
+	r.sampledBlocks.offerBlock(source, block)
 	decisions := make([]decision, 0, len(block.Transfers))
 	for index, transfer := range block.Transfers {
 		payment := chain.Payment(transfer.Payment)
@@ -108,11 +110,16 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 	return nil
 }
 
-// checkBalance compares a balance that a node reported at height with the model, if the model
-// knows the account's state at that height.
-func (r *referenceChain) checkBalance(node string, index uint32, height, balance uint64) {
+// checkAccount compares an account that a node reported with the model, if the model knows the
+// account's state at that height.
+func (r *referenceChain) checkAccount(node string, account client.Account) {
+	index, height, balance := account.Index, account.AcceptedHeight, account.Balance
 	if height > r.replayedHeight {
 		return
+	}
+	if err := r.model.checkNextNonce(index, height, account.NextNonce); err != nil {
+		r.findings.recordViolation(checkNextNonce, finding.Location{Node: node, Height: height},
+			"%s reports a next nonce of %d for account %d at height %d, but %v", node, account.NextNonce, index, height, err)
 	}
 	checked, err := r.model.checkBalance(index, height, balance)
 	if err != nil {

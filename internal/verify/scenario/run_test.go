@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/cli"
@@ -24,6 +25,7 @@ import (
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
+	"rowena.example/snownet/internal/verify/scenario"
 )
 
 // TestMain makes the test binary act as snownet when the launcher runs it as a release.
@@ -214,6 +216,19 @@ func TestCrashFailsTheRunAndKeepsTheLog(t *testing.T) {
 	if info, err := os.Stat(filepath.Join(test.outputDirectory, "logs", "n2.log")); err != nil || info.Size() == 0 {
 		t.Errorf("the crashed node's log is missing or empty: %v", err)
 	}
+}
+
+// TestFailedAuditFailsTheRun changes one recorded answer just before the audit reads the results.
+func TestFailedAuditFailsTheRun(t *testing.T) {
+	test := newRehearsalTest(t)
+	test.progress.trigger, test.progress.action = "checking the chains", func() {
+		path := filepath.Join(test.outputDirectory, scenario.ResultsFileName)
+		data, err := os.ReadFile(path)
+		assert.NoError(t, errors.Join(err, os.WriteFile(path, bytes.Replace(data, []byte(",accepted,"), []byte(",rejected,"), 1), 0o600)))
+	}
+	run := test.runScenario(t.Context(), test.writeFile(smallNetwork+"timeline: [{wait: 1s}]"))
+	test.expectProblems(run, "P1 final answers are durable")
+	require.Equal(t, finding.Fail, run.Verdict)
 }
 
 func TestInterruptReportsAndStopsPausedNodes(t *testing.T) {

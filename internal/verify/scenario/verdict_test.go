@@ -1,14 +1,22 @@
 package scenario
 
 import (
+	"bytes"
+	"errors"
 	"maps"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/verify/audit"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
@@ -72,4 +80,66 @@ func TestMonitorDistinguishesCrashesFromFaults(t *testing.T) {
 	if cpu := observer.samples[1].CPUCores; *cpu != (report.Spread{Min: 0.1, Median: 0.1, Max: 0.1}) {
 		t.Errorf("CPU %+v, expected 1 s in 10 s for each process that both samples saw", *cpu)
 	}
+}
+
+// newPassingRehearsal returns the record of a rehearsal of one step in which nothing went wrong.
+func newPassingRehearsal(t *testing.T) *rehearsal {
+	r := &rehearsal{outputDirectory: t.TempDir(), timeZero: time.Now(), summary: &replay.Summary{DurationMs: 10_000}}
+	writer := bytes.Buffer{}
+	require.NoError(t, results.NewWriter(&writer).Flush())
+	require.NoError(t, os.WriteFile(r.getResultsPath(), writer.Bytes(), 0o600))
+	r.Timeline, r.stepResults = []Step{{Name: "step", Action: Drain}}, []stepResult{{hasStarted: true}}
+	r.auditReport = &audit.Report{Verdict: finding.Pass, Promises: []audit.Promise{{ID: "P1", Verdict: finding.Pass}, {ID: "P4"}}}
+	r.monitor = newMonitor(r.timeZero)
+	r.monitor.latest = &cluster.Report{}
+	return r
+}
+
+func TestEveryProblemDecidesTheVerdict(t *testing.T) {
+	require.Equal(t, finding.Pass, newPassingRehearsal(t).buildRun(time.Now()).Verdict)
+	failure := errors.New("the cause")
+	for name, test := range map[string]struct {
+		change        func(*rehearsal)
+		expected      finding.Verdict
+		expectedCheck string
+	}{
+		"audit fails": {func(r *rehearsal) {
+			r.auditReport.Promises[0].Verdict, r.auditReport.Promises[0].ViolationCount = finding.Fail, 1
+		}, finding.Fail, "P1"},
+		"audit lacks evidence":       {func(r *rehearsal) { r.auditReport.Promises[1].MissingEvidence = []string{"heights"} }, finding.Unchecked, "P4"},
+		"audit does not finish":      {func(r *rehearsal) { r.auditErr = failure }, finding.Unchecked, "The audit finishes"},
+		"no audit":                   {func(r *rehearsal) { r.auditReport = nil }, finding.Unchecked, "The audit finishes"},
+		"wrong answer":               {func(r *rehearsal) { r.summary.ViolationCount, r.summary.Violations = 1, []string{"row 3"} }, finding.Fail, "Every transfer"},
+		"pending transfer":           {func(r *rehearsal) { r.summary.Pending = 1 }, finding.Fail, "Every transfer"},
+		"load fails":                 {func(r *rehearsal) { r.loadErr = failure }, finding.Fail, "Every transfer"},
+		"no load":                    {func(r *rehearsal) { r.summary, r.loadErr = nil, failure }, finding.Fail, "Every transfer"},
+		"no results":                 {func(r *rehearsal) { r.outputDirectory = t.TempDir() }, finding.Fail, "Every transfer"},
+		"start fails":                {func(r *rehearsal) { r.startErr = failure }, finding.Fail, "The network starts"},
+		"interrupt":                  {func(r *rehearsal) { r.interruptErr = failure }, finding.Fail, "The rehearsal runs to its end"},
+		"cleanup fails":              {func(r *rehearsal) { r.cleanupErr = failure }, finding.Fail, "The network is deleted"},
+		"step fails":                 {func(r *rehearsal) { r.stepResults[0].err = failure }, finding.Fail, "step"},
+		"limit exceeded":             {func(r *rehearsal) { r.Limits = []Limit{{"min_throughput", 1}} }, finding.Fail, "whole run: throughput"},
+		"step's limit lacks samples": {func(r *rehearsal) { r.Timeline[0].Limits = []Limit{{"memory", 1}} }, finding.Unchecked, "step: memory"},
+		"divergence":                 {func(r *rehearsal) { recordNode(r, 1, client.HealthDiverged) }, finding.Fail, "No node diverges"},
+		"crash": {func(r *rehearsal) {
+			recordNode(r, 1, client.HealthServing)
+			recordNode(r, 2, client.HealthServing)
+		}, finding.Fail, "No node crashes"},
+		"no recovery": {func(r *rehearsal) { recordNode(r, 1, client.HealthCatchingUp) }, finding.Fail, "The other nodes serve"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newPassingRehearsal(t)
+			test.change(r)
+			run := r.buildRun(time.Now())
+			require.Equal(t, test.expected, run.Verdict, run.Format())
+			require.Len(t, run.ListProblems(), 1, run.Format())
+			require.Contains(t, run.ListProblems()[0].Name, test.expectedCheck)
+		})
+	}
+}
+
+// recordNode records a sample of a network with one node.
+func recordNode(r *rehearsal, pid int, health string) {
+	status := inventory.NodeStatus{Node: inventory.Node{Name: "n0", State: inventory.Active}, PID: pid, Health: health}
+	r.monitor.recordStatuses(&cluster.Report{Nodes: []inventory.NodeStatus{status}}, time.Now(), time.Now())
 }
