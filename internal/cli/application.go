@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -20,6 +21,9 @@ const (
 	exitFailed    = 1
 	exitUsage     = 2
 	exitUnchecked = 3
+
+	// untilNoProgress is the default timeout of a command that waits for as long as its nodes make progress.
+	untilNoProgress time.Duration = 0
 )
 
 // application holds the options and streams that all commands share.
@@ -31,6 +35,10 @@ type application struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 	progressMutex  sync.Mutex
+
+	// arguments is the command line, and origin is set once it has been parsed.
+	arguments []string
+	origin    events.Origin
 
 	parsed        bool // the flags and arguments were accepted
 	printedResult bool
@@ -74,7 +82,7 @@ func (a *application) newNetwork() (*cluster.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	network.ReportProgress = a.reportProgress
+	network.ReportProgress, network.Origin = a.reportProgress, a.origin
 	return network, nil
 }
 

@@ -1,20 +1,44 @@
 package cli
 
 import (
+	"math"
 	"math/rand/v2"
+	"strconv"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 )
 
-// addSeedFlag returns a function that gives --seed, or else a random seed.
+// randomSeedAnnotation marks a --seed flag of addSeedFlag, and holds the seed that applies without it.
+const randomSeedAnnotation = "random-seed"
+
+// addSeedFlag returns a function that gives --seed, or else one random seed.
 func addSeedFlag(command *cobra.Command) func() uint64 {
-	seed := command.Flags().Uint64("seed", 0, "seed of the random choices (default: random)")
-	return func() uint64 {
-		if command.Flags().Changed("seed") {
-			return *seed
-		}
-		return rand.Uint64()
+	command.Flags().Uint64("seed", 0, "seed of the random choices (default: random)")
+	command.Flags().Lookup("seed").Annotations = map[string][]string{randomSeedAnnotation: {strconv.FormatUint(rand.Uint64(), 10)}}
+	return func() uint64 { return getSeed(command) }
+}
+
+func getSeed(command *cobra.Command) uint64 {
+	flag := command.Flags().Lookup("seed")
+	text := flag.Annotations[randomSeedAnnotation][0]
+	if flag.Changed {
+		text = flag.Value.String()
 	}
+	seed, _ := strconv.ParseUint(text, 10, 64) // Both texts were formatted from a uint64.
+	return seed
+}
+
+// parseRetention returns the bytes of a --retention flag, or 0 if text is empty.
+func parseRetention(text string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size == 0 || size > math.MaxInt64 {
+		return 0, newUsageError("--retention %q must be a size such as 512MiB", text)
+	}
+	return int64(size), nil
 }
 
 // refuseZeroFlags returns a usage error if one of the named flags was given as zero or empty,

@@ -2,15 +2,11 @@ package cli
 
 import (
 	"context"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/operator/cluster"
 )
-
-// membershipTimeout allows for an archive's history to be copied, and for large roster changes.
-const membershipTimeout = 15 * time.Minute
 
 func newAddCommand(app *application) *cobra.Command {
 	var options cluster.AddOptions
@@ -27,7 +23,7 @@ interruption, the same command takes over the unfinished nodes instead of creati
 			if err := refuseZeroFlags(command, "count", "site", "release", "snapshot", "partition-of"); err != nil {
 				return err
 			}
-			return app.runOnNodes(command, membershipTimeout, func(ctx context.Context, network *cluster.Network) ([]string, error) {
+			return app.runOnNodes(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) ([]string, error) {
 				return network.Add(ctx, options)
 			})
 		},
@@ -36,7 +32,7 @@ interruption, the same command takes over the unfinished nodes instead of creati
 	flags.IntVar(&options.Count, "count", 1, "number of nodes")
 	flags.StringVar(&options.Site, "site", "", "site of the nodes (default: spread evenly)")
 	flags.BoolVar(&options.Archive, "archive", false, "backfill and keep all history")
-	flags.StringVar(&options.Release, "release", "", "release to run (default: the one that most nodes run)")
+	flags.StringVar(&options.Release, "release", "", "release to run (default: that of a rollout in progress, or the one that most nodes run)")
 	flags.StringVar(&options.SnapshotFile, "snapshot", "", "`file` from 'snownet snapshot save', instead of a download")
 	flags.StringVar(&options.PartitionOf, "partition-of", "", "put the nodes on this `node`'s side of the current partitions")
 	flags.BoolVar(&options.NoWait, "no-wait", false, "return once the processes have started")
@@ -47,14 +43,14 @@ func newDrainCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain SELECTOR",
 		Short: "Remove nodes from the network without losing a transfer",
-		Long: `Makes nodes stop taking clients, finish their pending transfers, leave the roster and exit. An
-archive node first hands its role and history to another node. A drain that would cost the quorum
-is refused.`,
+		Long: `Makes nodes stop taking clients, finish their pending transfers, leave the roster and exit. They
+leave only when other nodes hold all their blocks, and an archive node first hands over its role.
+A drain that would cost the quorum is refused.`,
 		Example: `  snownet drain n3 n4
   snownet drain --site site2 --count 5`,
 	}
 	setSelectorRun(command, func(selector cluster.Selector) error {
-		return app.runOnNodes(command, membershipTimeout, func(ctx context.Context, network *cluster.Network) ([]string, error) {
+		return app.runOnNodes(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) ([]string, error) {
 			return network.Drain(ctx, selector)
 		})
 	})

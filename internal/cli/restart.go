@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,22 +15,29 @@ func newRestartCommand(app *application) *cobra.Command {
 		Short: "Restart, upgrade or roll back nodes, one batch at a time",
 		Long: `Restarts nodes gracefully. A batch begins only if the other nodes are a quorum, and ends when its
 nodes vote and serve again. An upgrade stops by itself if an upgraded node diverges, and skips the
-nodes that already run the release, so it can be run again after an interruption.`,
+nodes that already run the release, so it can be run again after an interruption. With --all,
+nodes that join meanwhile get the release too.`,
 		Example: `  snownet restart n3
   snownet restart --all --to-release v2
-  snownet restart --release v2 --to-release default --resync`,
+  snownet restart --release v2 --to-release default
+  snownet restart --all --retention 2GiB`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Release, "to-release", "", "restart into this release")
 	flags.IntVar(&options.BatchSize, "batch", 0, "nodes that are down at once (default: 10% of the network)")
-	flags.BoolVar(&options.Force, "force", false, "skip the health checks")
+	flags.BoolVar(&options.Force, "force", false, "skip the health checks; with --resync, this can delete the only copy of accepted blocks")
 	flags.BoolVar(&options.Resync, "resync", false, "delete each node's chain data, so that it syncs from its peers")
+	retention := flags.String("retention", "", "`size` of the history that the nodes keep from now on; with --all, new nodes too")
 	setSelectorRun(command, func(selector cluster.Selector) error {
 		options.Selector = selector
-		if err := refuseZeroFlags(command, "to-release", "batch"); err != nil {
+		if err := refuseZeroFlags(command, "to-release", "batch", "retention"); err != nil {
 			return err
 		}
-		return app.runOnNodes(command, time.Hour, func(ctx context.Context, network *cluster.Network) ([]string, error) {
+		var err error
+		if options.RetentionBytes, err = parseRetention(*retention); err != nil {
+			return err
+		}
+		return app.runOnNodes(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) ([]string, error) {
 			return network.Restart(ctx, options)
 		})
 	})

@@ -64,7 +64,7 @@ var commandGroups = []struct {
 // Execute runs the command that arguments name, and returns its exit status. Canceling ctx
 // interrupts the command.
 func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	app := &application{stdin: stdin, stdout: stdout, stderr: stderr}
+	app := &application{stdin: stdin, stdout: stdout, stderr: stderr, arguments: arguments}
 	root := newRootCommand(app)
 	root.SetArgs(arguments)
 	command, err := root.ExecuteContextC(ctx)
@@ -136,7 +136,7 @@ func wrapRunFunctions(app *application, command *cobra.Command) {
 		case app.timeout < 0:
 			return newUsageError("--timeout %s must not be negative", app.timeout)
 		}
-		app.parsed = true
+		app.parsed, app.origin = true, buildOrigin(command, app.arguments)
 		return run(command, arguments)
 	}
 	for _, subcommand := range command.Commands() {

@@ -93,6 +93,9 @@ func formatReport(report *cluster.Report, listNodes bool) string {
 	for _, group := range report.Outliers {
 		fmt.Fprintf(&text, "  %s\n", group)
 	}
+	for _, finding := range report.Findings {
+		text.WriteString(finding + "\n")
+	}
 	if report.Advice != "" {
 		text.WriteString(report.Advice + "\n")
 	}

@@ -1,12 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/chain"
@@ -27,12 +27,14 @@ contradict an existing network are an error. The nodes keep running after the co
 		Args: cobra.NoArgs,
 	}
 	buildOptions := addUpFlags(command)
+	toRelease := command.Flags().String("to-release", "", "start every node of an existing network on this release, which migrates their data")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := buildOptions()
-		if err != nil {
+		if err := cmp.Or(err, refuseZeroFlags(command, "to-release")); err != nil {
 			return err
 		}
-		return app.runOnDirectory(command, 5*time.Minute, func(ctx context.Context, network *cluster.Network) error {
+		options.ToRelease = *toRelease
+		return app.runOnDirectory(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) error {
 			report, err := network.Up(ctx, options)
 			if err != nil {
 				return err
@@ -63,7 +65,7 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 	flags.DurationVar(&options.ReceiveInterval, "receive-interval", 0, describe("read datagrams at most this often; less costs CPU and more costs latency", nodeconfig.DefaultReceiveIntervalMs*time.Millisecond))
 	flags.StringVar(&options.Release, "release", "", describe("release to run; see 'snownet release'", "this binary"))
 	hostsPath := flags.String("hosts", "", "`file` with one agent address on each line (default: run on this machine)")
-	flags.Float64Var(&options.MinReady, "min-ready", cluster.DefaultMinReady, "share of the nodes that must serve")
+	flags.Float64Var(&options.MinReady, "min-ready", 0, describe("share of the nodes that must serve", fmt.Sprint(cluster.DefaultMinReady, ", and none may exit")))
 
 	parameters, defaults := &options.Parameters, chain.DefaultParameters()
 	flags.StringVar((*string)(&parameters.Consensus), "consensus", "", describe("consensus `rule`: locking or classic", defaults.Consensus))
@@ -89,12 +91,8 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 		if flags.Changed("archive") {
 			options.ArchiveCount = archiveCount
 		}
-		if *retention != "" {
-			size, err := humanize.ParseBytes(*retention)
-			if err != nil || size == 0 || size > math.MaxInt64 {
-				return options, newUsageError("--retention %q must be a size such as 512MiB", *retention)
-			}
-			options.RetentionBytes = int64(size)
+		if options.RetentionBytes, err = parseRetention(*retention); err != nil {
+			return options, err
 		}
 		if *balancesPath != "" {
 			if options.Balances, err = trace.ReadBalances(*balancesPath); err != nil {

@@ -21,10 +21,32 @@ var eventsByAction = map[host.Action]EventAction{
 	host.Partition: EventPartition, host.Heal: EventHeal,
 }
 
-// applyAction applies request to request.Names with one call to each host, and records the events.
+// applyAction is callHostsWithAction for the command of ctx. It waits for other commands' calls about
+// the same nodes, and an action that starts or stops a process also waits for their faults to end.
+func (n *Network) applyAction(ctx context.Context, request host.ActionRequest) (succeeded []string, err error) {
+	admit := admitAfterFaults(request.Names)
+	if request.Action == host.Promote || request.Action == host.Delete {
+		admit = admitAfterFaults(nil)
+	}
+	return n.callAdmitted(ctx, request, admit)
+}
+
+// callAdmitted is applyAction with another admission.
+func (n *Network) callAdmitted(ctx context.Context, request host.ActionRequest, admit admission) (succeeded []string, err error) {
+	if len(request.Names) == 0 {
+		return nil, nil
+	}
+	err = n.runExclusively(ctx, request.Names, admit, func() error {
+		succeeded, err = n.callHostsWithAction(ctx, request)
+		return err
+	})
+	return succeeded, err
+}
+
+// callHostsWithAction applies request to request.Names with one call to each host, and records the events.
 // It returns the nodes on which the action succeeded, and an error that names the others.
 // request.BootstrapAddresses are candidates; the default is those of all active nodes.
-func (n *Network) applyAction(ctx context.Context, request host.ActionRequest) (succeeded []string, err error) {
+func (n *Network) callHostsWithAction(ctx context.Context, request host.ActionRequest) (succeeded []string, err error) {
 	current, err := n.readState()
 	if err != nil || len(request.Names) == 0 {
 		return nil, err
@@ -70,17 +92,34 @@ func (n *Network) applyAction(ctx context.Context, request host.ActionRequest) (
 	return event.Nodes, err
 }
 
-// restartNodes stops the named nodes, deletes their chain data if resync is set, and starts them on
-// release, or on their own if that is empty. It runs to the end even if ctx ends.
-func (n *Network) restartNodes(ctx context.Context, names []string, release string, resync bool) (restarted []string, err error) {
-	ctx = context.WithoutCancel(ctx)
-	names, err = n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: names})
-	var wipeErr error
-	if resync {
-		names, wipeErr = n.applyAction(ctx, host.ActionRequest{Action: host.Wipe, Names: names})
+// restartNodes stops the nodes of start, deletes their chain data if resync is set, and applies start
+// to them. Once it has begun it runs to the end, even if ctx ends.
+func (n *Network) restartNodes(ctx context.Context, start host.ActionRequest, resync bool) (restarted []string, err error) {
+	err = n.runExclusively(ctx, start.Names, admitAfterFaults(start.Names), func() error {
+		ctx := context.WithoutCancel(ctx)
+		names, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: start.Names})
+		var wipeErr, startErr error
+		if resync {
+			names, wipeErr = n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Wipe, Names: names})
+		}
+		start.Action, start.Names = host.Start, names
+		restarted, startErr = n.callHostsWithAction(ctx, start)
+		return errors.Join(stopErr, wipeErr, startErr)
+	})
+	return restarted, err
+}
+
+// setRetention does nothing if retentionBytes is 0.
+func (n *Network) setRetention(ctx context.Context, names []string, retentionBytes int64) error {
+	current, err := n.readState()
+	if err != nil || retentionBytes == 0 {
+		return err
 	}
-	restarted, startErr := n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: names, Release: release})
-	return restarted, errors.Join(err, wipeErr, startErr)
+	group, namesByHost := n.groupByHost(current, mapSlice(current.findEntries(names), func(entry *nodeEntry) Node { return entry.Node }))
+	_, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {
+		return host.SetRetentionTask.Call(ctx, target, host.RetentionRequest{Names: namesByHost[address], RetentionBytes: retentionBytes})
+	})
+	return joinHostFailures(failures)
 }
 
 func drawBootstrapAddresses(candidates []string) []string {

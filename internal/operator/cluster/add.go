@@ -10,7 +10,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
@@ -21,7 +23,7 @@ type AddOptions struct {
 	// Site is by default the one with the fewest nodes, chosen for each node.
 	Site    string
 	Archive bool
-	// Release is by default the one that most nodes run.
+	// Release is by default that of a rollout in progress, or else the one that most nodes run.
 	Release string
 	// SnapshotFile replaces the nodes' snapshot download.
 	SnapshotFile string
@@ -38,6 +40,11 @@ func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error)
 	if options.Count < 0 || options.Count > chain.MaxRosterSize {
 		return nil, newOptionError("count %d must be 1 to %d", options.Count, chain.MaxRosterSize)
 	}
+	ctx, endCommand, err := n.beginCommand(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endCommand()
 	current, err := n.readState()
 	if err != nil {
 		return nil, err
@@ -59,18 +66,20 @@ func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error)
 	if len(contacts) == 0 {
 		return nil, errors.New("no running node is reachable for a new one: run 'snownet up' or 'snownet fault heal', or pass --partition-of")
 	}
-	options.Release = cmp.Or(options.Release, findMostCommonRelease(statuses, current.Settings.FirstRelease))
+	if options.Release, err = n.chooseJoinRelease(ctx, options.Release, findMostCommonRelease(statuses, current.Settings.FirstRelease)); err != nil {
+		return nil, err
+	}
 	if err := n.checkRunsBeside(ctx, options.Release); err != nil {
 		return nil, err
 	}
 	locations, failures := n.surveyHosts(ctx, current, options.Release)
-	names, err := n.reserveNodes(ctx, options, current.Settings.NextNodeIndex, locations, failures)
+	names, err := n.allocateNodes(ctx, options, current.Settings.NextNodeIndex, locations, failures)
 	if err != nil {
 		return nil, err
 	}
 	n.reportHostFailures(failures)
-	n.ReportProgress("adding %s", FormatNames(names))
-	if err := n.provisionNodes(ctx, names, locations, inputs); err != nil {
+	n.ReportProgress("adding %s", inventory.FormatNames(names))
+	if err := n.createReservedNodes(ctx, names, locations, inputs); err != nil {
 		return names, err
 	}
 	addresses := mapSlice(contacts, func(status NodeStatus) string { return status.PeerAddress })
@@ -80,11 +89,40 @@ func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error)
 	if !options.NoWait {
 		err = n.waitUntilVoting(ctx, names)
 	}
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || errors.Is(err, ErrNetworkStopped) {
 		return names, err
 	}
 	// A node that has failed is not taken over by the next Add, which would fail in the same way.
 	return names, errors.Join(err, n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.Owner = process.Identity{} }))
+}
+
+// chooseJoinRelease returns requested if it is set, or else the release of a rollout in progress, or
+// else mostCommon. A rollout to another release waits until createReservedNodes has returned.
+func (n *Network) chooseJoinRelease(ctx context.Context, requested, mostCommon string) (release string, err error) {
+	err = n.updateCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
+		release = cmp.Or(requested, mostCommon)
+		if rollout := table.FindCommand(func(other *reservation.Command) bool { return other.RolloutRelease != "" }); rollout != nil {
+			release = cmp.Or(requested, rollout.RolloutRelease)
+		}
+		self.JoinRelease = release
+		return nil
+	})
+	return release, err
+}
+
+// createReservedNodes reserves the named nodes until the end of the command, and provisions them.
+func (n *Network) createReservedNodes(ctx context.Context, names []string, locations []location, inputs provisioning) error {
+	admit := func(_ *reservation.Table, self *reservation.Command) *reservation.Command {
+		self.Reserve(reservation.Stop, names)
+		return nil
+	}
+	if err := n.runExclusively(ctx, names, admit, func() error { return n.provisionNodes(ctx, names, locations, inputs) }); err != nil {
+		return err
+	}
+	return n.updateCommand(ctx, func(_ *reservation.Table, self *reservation.Command) error {
+		self.JoinRelease = ""
+		return nil
+	})
 }
 
 func buildProvisioning(options AddOptions, statuses []NodeStatus) (inputs provisioning, err error) {
@@ -107,8 +145,8 @@ func buildProvisioning(options AddOptions, statuses []NodeStatus) (inputs provis
 	return inputs, nil
 }
 
-// reserveNodes takes over orphaned nodes, gives names and locations to the rest, and returns all names.
-func (n *Network) reserveNodes(ctx context.Context, options AddOptions, minNodeIndex int, locations []location, failures map[string]error) (names []string, err error) {
+// allocateNodes takes over orphaned nodes, gives names and locations to the rest, and returns all names.
+func (n *Network) allocateNodes(ctx context.Context, options AddOptions, minNodeIndex int, locations []location, failures map[string]error) (names []string, err error) {
 	genesis, err := n.GetGenesis()
 	if err != nil {
 		return nil, err

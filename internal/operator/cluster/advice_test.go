@@ -8,6 +8,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 func TestRecoveryIsAdvisedOnlyWithoutAQuorumOfDisks(t *testing.T) {
@@ -15,7 +16,7 @@ func TestRecoveryIsAdvisedOnlyWithoutAQuorumOfDisks(t *testing.T) {
 	member := NodeStatus{Node: active, AcceptedHeight: 9, Detail: &client.Status{RosterSize: 5, Member: true}}
 	adviseWith := func(otherCount int, other NodeStatus) string {
 		statuses := append(slices.Repeat([]NodeStatus{member}, 5-otherCount), slices.Repeat([]NodeStatus{other}, otherCount)...)
-		return adviseRecovery(buildReport(statuses), chain.DefaultParameters().Theta)
+		return adviseRecovery(inventory.Inventory{Nodes: statuses, Theta: chain.DefaultParameters().Theta})
 	}
 	stopped, wiped := NodeStatus{Node: active}, NodeStatus{Node: active, DataLost: true}
 	require.Empty(t, adviseWith(5, stopped))

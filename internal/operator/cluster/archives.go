@@ -2,72 +2,108 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"math"
 	"slices"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/reservation"
 )
 
-// chooseArchiveSuccessors returns a voter for each archive node among leavers whose site would be
-// left without one: another node of that site, or else any archive node or voter.
-func chooseArchiveSuccessors(statuses []NodeStatus, leavers []string) []string {
-	voters := filterSlice(statuses, NodeStatus.IsVoter)
-	var successors []string
-	for _, leaver := range statuses {
-		if !leaver.Archive || leaver.State == Drained || !slices.Contains(leavers, leaver.Name) || len(voters) == 0 {
+// handOverHistory returns when the nodes that stay hold every block of leavers, and leavers are
+// reserved to leave. They are reserved when it is called. A copy can take hours, in which they keep
+// voting, so it releases them meanwhile and decides again afterwards.
+func (n *Network) handOverHistory(ctx context.Context, leavers []string) error {
+	isReserved := true
+	return n.waitUntilObserved(ctx, "copy the archived history", nil, func(observed observation) ([]NodeStatus, error) {
+		successors := chooseArchiveSuccessors(observed.Inventory, leavers)
+		if err := n.promoteNodes(ctx, successors); err != nil {
+			return nil, err
+		}
+		_, err := n.tryReserve(ctx, observed, reservation.Delete, func(current inventory.Inventory) ([]string, error) {
+			if err := checkHandOver(current, leavers); err != nil || isReserved {
+				return leavers, err
+			}
+			return decideDrain(leavers)(current)
+		})
+		if !errors.Is(err, inventory.ErrHistory) && !errors.Is(err, inventory.ErrQuorum) && !errors.Is(err, errReserved) {
+			return nil, err
+		}
+		if isReserved {
+			n.ReportProgress("not yet: %v", err)
+			n.releaseNodes(ctx, leavers, reservation.Delete)
+			isReserved = false
+		}
+		// A stopped node neither says which blocks it has nor serves them.
+		stopped := observed.Filter(func(status NodeStatus) bool {
+			return slices.Contains(leavers, status.Name) && status.IsPresent() && status.Health == inventory.HealthStopped && status.Reserved == ""
+		})
+		if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: inventory.ListNames(stopped)}); err != nil {
+			return nil, fmt.Errorf("start the nodes whose blocks must be copied: %w", err)
+		}
+		return observed.Filter(func(status NodeStatus) bool {
+			return slices.Contains(leavers, status.Name) || status.State == inventory.Active && (status.Archive || isBackfilling(status))
+		}), nil
+	})
+}
+
+// checkHandOver is Inventory.CheckHistoryIsCopied. But a network without archive nodes keeps only what
+// each node's retention allows, so it waits only for the nodes that are still backfilling.
+func checkHandOver(current inventory.Inventory, leavers []string) error {
+	keepsHistory := slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool {
+		return status.IsPresent() && status.Archive || status.State == inventory.Active && isBackfilling(status)
+	})
+	if !keepsHistory {
+		return nil
+	}
+	return current.CheckHistoryIsCopied(leavers)
+}
+
+func isBackfilling(status NodeStatus) bool {
+	return status.IsServing() && status.Detail.Sync.Phase != ""
+}
+
+// chooseArchiveSuccessors returns a successor for each archive node among leavers: another archive
+// node of its site, or else a voter of that site, or else any archive node or voter.
+func chooseArchiveSuccessors(current inventory.Inventory, leavers []string) (successors []NodeStatus) {
+	candidates := current.Filter(func(status NodeStatus) bool {
+		// An archive node that is restarting keeps the role, or every restart would create another.
+		willVote := status.Archive && status.Health != client.HealthDiverged && isRecovering(status, true)
+		return status.State == inventory.Active && !status.Unmanaged && (status.IsVoter() && status.Reserved != inventory.IntentDelete || willVote)
+	})
+	for _, leaver := range current.Nodes {
+		if !leaver.Archive || !leaver.IsPresent() || !slices.Contains(leavers, leaver.Name) || len(candidates) == 0 {
 			continue
 		}
-		rankVoter := func(voter NodeStatus) (rank int) {
-			if voter.Site == leaver.Site {
+		isChosen := buildSet(inventory.ListNames(successors))
+		rankCandidate := func(candidate NodeStatus) (rank int) {
+			if candidate.Site == leaver.Site {
 				rank += 2
 			}
-			if voter.Archive || slices.Contains(successors, voter.Name) {
+			if candidate.Archive || isChosen[candidate.Name] {
 				rank++
 			}
 			return rank
 		}
-		successors = appendUnique(successors, slices.MaxFunc(voters, func(a, b NodeStatus) int { return rankVoter(a) - rankVoter(b) }).Name)
+		if best := slices.MaxFunc(candidates, func(a, b NodeStatus) int { return rankCandidate(a) - rankCandidate(b) }); !isChosen[best.Name] {
+			successors = append(successors, best)
+		}
 	}
 	return successors
 }
 
-// handOverArchives promotes successors, and waits until a node that stays holds all the history
-// that the archive nodes among leavers hold.
-func (n *Network) handOverArchives(ctx context.Context, leavers, successors []string) error {
-	if len(successors) == 0 {
+// promoteNodes makes archive nodes of those among statuses that do not report the role yet.
+func (n *Network) promoteNodes(ctx context.Context, statuses []NodeStatus) error {
+	names := inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.Detail != nil && !status.Detail.Archive }))
+	if len(names) == 0 {
 		return nil
 	}
-	n.ReportProgress("handing the archive role to %s", FormatNames(successors))
-	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Promote, Names: successors}); err != nil {
+	n.ReportProgress("handing the archive role to %s", inventory.FormatNames(names))
+	if err := n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.Archive = true }); err != nil {
 		return err
 	}
-	return n.waitUntil(ctx, "copy the archived history", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
-		archives := filterSlice(statuses, func(status NodeStatus) bool { return status.Archive && status.State != Drained })
-		leaving := filterSlice(archives, func(status NodeStatus) bool { return slices.Contains(leavers, status.Name) })
-		staying := filterSlice(archives, func(status NodeStatus) bool { return status.State == Active })
-		if len(leaving) == 0 || holdsHistoryOf(staying, leaving) {
-			return nil, nil
-		}
-		if slices.ContainsFunc(leaving, func(status NodeStatus) bool { return status.PID == 0 }) {
-			return nil, fmt.Errorf("an archive node among %s is stopped, and no other holds the whole history: run 'snownet fault start' on it", FormatNames(listNames(leaving)))
-		}
-		return append(staying, leaving...), nil
-	})
-}
-
-// holdsHistoryOf reports whether one serving archive node among holders has every block that the
-// nodes of originals have. An original that does not report is assumed to have all.
-func holdsHistoryOf(holders, originals []NodeStatus) bool {
-	fromHeight := uint64(math.MaxUint64)
-	for _, original := range originals {
-		if original.Detail == nil {
-			fromHeight = 1
-		} else {
-			fromHeight = min(fromHeight, max(1, original.Detail.HistoryFromHeight))
-		}
-	}
-	return slices.ContainsFunc(holders, func(holder NodeStatus) bool {
-		return holder.IsServing() && holder.Detail.Archive && holder.Detail.HistoryFromHeight <= fromHeight
-	})
+	_, err := n.applyAction(ctx, host.ActionRequest{Action: host.Promote, Names: names})
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -13,7 +14,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/reservation"
 )
 
 // The defaults and limits of ChurnOptions.
@@ -23,8 +25,6 @@ const (
 
 	maxChurnRate    = 50
 	maxChurnMaxDown = 0.4
-	// churnActionTimeout makes an action that does not finish count as failed.
-	churnActionTimeout = 3 * time.Minute
 	// churnCrashDuration is how long a killed node stays down.
 	churnCrashDuration = 2 * time.Second
 	// maxChurnBacklog bounds the burst of actions after a slow observation. Further turns are skipped.
@@ -89,19 +89,18 @@ func (r *ChurnReport) FormatCompleted() string {
 type churner struct {
 	network    *Network
 	random     *rand.Rand
-	theta      float64
 	targetSize int
 	// downLimit is ChurnOptions.MaxDown as a number of nodes.
 	downLimit int
 
-	mutex     sync.Mutex
-	busy      map[string]ChurnAction
-	joinCount int
-	// The finished actions are still in busy and joinCount.
-	finishedNames     []string
-	finishedJoinCount int
-	report            ChurnReport
+	mutex sync.Mutex
+	// joinCount includes the finishedJoinCount joins that the last observation may not show.
+	joinCount, finishedJoinCount int
+	report                       ChurnReport
 }
+
+// errNoRoom is the refusal of a turn in which no action is within the limits.
+var errNoRoom = errors.New("no action is within the limits")
 
 // Churn joins, drains, restarts and crashes nodes at random, keeping the network near its present
 // size, and deletes the files of the nodes that it drains. When ctx or the duration ends, it
@@ -111,6 +110,11 @@ func (n *Network) Churn(ctx context.Context, options ChurnOptions) (*ChurnReport
 		return nil, err
 	}
 	options.Rate, options.MaxDown = cmp.Or(options.Rate, DefaultChurnRate), cmp.Or(options.MaxDown, DefaultChurnMaxDown)
+	ctx, endCommand, err := n.beginCommand(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endCommand()
 	churn, err := n.newChurner(options)
 	if err != nil {
 		return nil, err
@@ -123,20 +127,24 @@ func (n *Network) Churn(ctx context.Context, options ChurnOptions) (*ChurnReport
 	interval := time.Duration(float64(time.Second) / options.Rate)
 	var workers sync.WaitGroup
 	startedAt, startedCount := time.Now(), 0
-	for nextTurnAt := startedAt; ctx.Err() == nil && err == nil; {
-		var statuses []NodeStatus
-		statuses, err = churn.observeNodes(ctx)
+	for nextTurnAt := startedAt; err == nil; {
+		var observed observation
+		observed, err = churn.observeNodes(ctx)
 		// A large network takes longer to observe than one interval, so several turns may be due.
-		for turnCount := 0; err == nil && !nextTurnAt.After(time.Now()); turnCount++ {
+		for backlog := time.Duration(0); err == nil && !nextTurnAt.After(time.Now()); backlog += interval {
 			nextTurnAt = nextTurnAt.Add(interval)
-			if action, name := churn.chooseAction(statuses, time.Duration(turnCount)*interval); action != "" {
+			var turn *churnTurn
+			if turn, err = churn.beginTurn(ctx, observed, backlog); turn != nil {
 				startedCount++
-				workers.Go(func() { churn.runAction(ctx, action, name, n.ReportProgress) })
+				workers.Go(func() { churn.runTurn(turn, n.ReportProgress) })
 			}
 		}
-		if clock.Sleep(ctx, time.Until(nextTurnAt)); ctx.Err() != nil {
-			err = nil
+		if err == nil {
+			err = n.sleepUntil(ctx, nextTurnAt)
 		}
+	}
+	if ctx.Err() != nil {
+		err = nil
 	}
 	actionsPerSecond := float64(startedCount) / time.Since(startedAt).Seconds()
 	n.ReportProgress("finishing the actions in progress")
@@ -153,96 +161,147 @@ func (n *Network) newChurner(options ChurnOptions) (*churner, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := n.GetGenesis()
+	// The actions use their own handle, whose progress is discarded.
+	quietNetwork, err := New(n.directory)
 	if err != nil {
 		return nil, err
 	}
-	// The actions use their own handle, whose progress is discarded.
-	quietNetwork, err := New(n.directory)
+	quietNetwork.Origin, quietNetwork.progressTimeout = n.Origin, n.progressTimeout
 	size := len(filterSlice(nodes, func(node Node) bool { return node.State == Active }))
 	return &churner{
-		network: quietNetwork, random: rand.New(rand.NewPCG(options.Seed, 0)), theta: genesis.Parameters.Theta,
+		network: quietNetwork, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		targetSize: size, downLimit: max(1, int(options.MaxDown*float64(size))),
-		busy: map[string]ChurnAction{}, report: ChurnReport{Completed: map[ChurnAction]int{}, Failures: []string{}},
-	}, err
+		report: ChurnReport{Completed: map[ChurnAction]int{}, Failures: []string{}},
+	}, nil
 }
 
-// observeNodes returns the statuses for the next turns. An action that ends meanwhile keeps its
-// reservation until the next call, because the statuses may not show its effect.
-func (c *churner) observeNodes(ctx context.Context) ([]NodeStatus, error) {
+// observeNodes returns the observation for the next turns.
+func (c *churner) observeNodes(ctx context.Context) (observation, error) {
 	c.mutex.Lock()
-	for _, name := range c.finishedNames {
-		delete(c.busy, name)
-	}
-	c.joinCount -= c.finishedJoinCount
-	c.finishedNames, c.finishedJoinCount = nil, 0
+	c.joinCount, c.finishedJoinCount = c.joinCount-c.finishedJoinCount, 0
 	failureCount := len(c.report.Failures)
 	c.mutex.Unlock()
 	if failureCount >= maxChurnFailures {
-		return nil, fmt.Errorf("stopped early after %d failures", failureCount)
+		return observation{}, fmt.Errorf("stopped early after %d failures", failureCount)
 	}
-	return c.network.collectStatuses(ctx, nil, reportLimits)
+	return c.network.observeNodes(ctx, nil, reportLimits)
 }
 
-// chooseAction reserves an action and its node. It returns no action if none is within the limits.
-// backlog is the scheduled time of the turns that were taken on the same statuses.
-func (c *churner) chooseAction(statuses []NodeStatus, backlog time.Duration) (action ChurnAction, name string) {
+// churnTurn is one action, which runs as a command of its own and has reserved its node.
+type churnTurn struct {
+	// ctx is not canceled with the churn, so that no node is left down.
+	ctx        context.Context
+	endCommand func()
+	action     ChurnAction
+	names      []string
+}
+
+// beginTurn returns nil if the turn is skipped. backlog is the scheduled time of the turns that were
+// taken on the same observation.
+func (c *churner) beginTurn(ctx context.Context, observed observation, backlog time.Duration) (turn *churnTurn, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// A node that is still joining is not in the roster yet, so it does not count as down.
-	members := filterSlice(statuses, func(status NodeStatus) bool {
-		return status.State == Draining || status.State == Active && (!status.Owned || status.IsVoter())
+	if backlog > maxChurnBacklog {
+		c.report.Skipped++
+		return nil, nil
+	}
+	turn = &churnTurn{}
+	if turn.ctx, turn.endCommand, err = c.network.beginCommand(context.WithoutCancel(ctx)); err != nil {
+		return nil, err
+	}
+	err = c.network.updateCommand(turn.ctx, func(table *reservation.Table, self *reservation.Command) (err error) {
+		observed.Nodes = table.MarkNodes(observed.Nodes, observed.sequence, self)
+		if turn.action, turn.names, err = c.chooseAction(observed.Inventory); turn.action == ChurnDrain {
+			self.Reserve(reservation.Delete, turn.names)
+		} else {
+			self.Reserve(reservation.Stop, turn.names)
+		}
+		return err
 	})
-	idle := filterSlice(members, func(status NodeStatus) bool { return status.IsVoter() && c.busy[status.Name] == "" })
+	if err != nil {
+		if turn.endCommand(); errors.Is(err, errNoRoom) {
+			c.report.Skipped, err = c.report.Skipped+1, nil
+		}
+		return nil, err
+	}
+	if turn.action == ChurnJoin {
+		c.joinCount++
+	}
+	return turn, nil
+}
+
+// chooseAction draws a node, and an action that the limits and the policy allow.
+func (c *churner) chooseAction(current inventory.Inventory) (ChurnAction, []string, error) {
+	// A node that is still joining is not in the roster yet, so it does not count as down.
+	members := current.Filter(func(status NodeStatus) bool {
+		return status.IsPresent() && !status.Unmanaged && (status.State == inventory.Draining || !status.Owned)
+	})
+	available := filterSlice(members, NodeStatus.IsAvailable)
+	candidates := filterSlice(available, func(status NodeStatus) bool { return status.State == inventory.Active })
 	size := c.joinCount + len(filterSlice(members, func(status NodeStatus) bool {
-		return status.State == Active && !status.Owned && c.busy[status.Name] != ChurnDrain
+		return status.State == inventory.Active && status.Reserved != inventory.IntentDelete
 	}))
-	candidates := filterSlice(idle, func(status NodeStatus) bool { return !status.Owned })
 
 	var actions []ChurnAction
-	if c.joinCount < c.downLimit && size < c.targetSize+c.downLimit {
+	var names []string
+	if c.joinCount < c.downLimit && size < c.targetSize+c.downLimit && len(available) > 0 {
 		actions = append(actions, ChurnJoin)
 	}
-	if len(candidates) > 0 && len(members)-len(idle) < c.downLimit && isQuorum(len(idle)-1, len(members), c.theta) {
-		actions = append(actions, ChurnRestart, ChurnCrash)
-		if size >= c.targetSize {
-			actions = append(actions, ChurnDrain)
+	if len(candidates) > 0 && len(members)-len(available) < c.downLimit {
+		chosen := candidates[c.random.IntN(len(candidates))]
+		// The size excludes the restarts that CanStop allows only because they are unavoidable.
+		if names = []string{chosen.Name}; len(available) > 2 && current.CanStop(names) == nil {
+			actions = append(actions, ChurnRestart, ChurnCrash)
+			if size >= c.targetSize && canChurnDrain(current, chosen) {
+				actions = append(actions, ChurnDrain)
+			}
 		}
 	}
-	if len(actions) == 0 || backlog > maxChurnBacklog {
-		c.report.Skipped++
-		return "", ""
+	if len(actions) == 0 {
+		return "", nil, errNoRoom
 	}
-	if action = actions[c.random.IntN(len(actions))]; action == ChurnJoin {
-		c.joinCount++
-	} else {
-		name = candidates[c.random.IntN(len(candidates))].Name
-		c.busy[name] = action
+	if action := actions[c.random.IntN(len(actions))]; action != ChurnJoin {
+		return action, names, nil
 	}
-	return action, name
+	return ChurnJoin, nil, nil
 }
 
-// runAction runs to the end even if ctx ends, so that no node is left down.
-func (c *churner) runAction(ctx context.Context, action ChurnAction, name string, reportProgress func(string, ...any)) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), churnActionTimeout)
-	defer cancel()
+// canChurnDrain allows one copy of the archived history at a time. On a long chain, a successor would
+// otherwise be drained before it had finished.
+func canChurnDrain(current inventory.Inventory, chosen NodeStatus) bool {
+	names := []string{chosen.Name}
+	if current.CanLeave(names) != nil {
+		return false
+	}
+	if !chosen.Archive {
+		return checkHandOver(current, names) == nil
+	}
+	return !slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool {
+		return status.Archive && status.IsPresent() && (status.State == inventory.Draining || status.Reserved != "" || isBackfilling(status))
+	})
+}
+
+func (c *churner) runTurn(turn *churnTurn, reportProgress func(string, ...any)) {
 	startedAt := time.Now()
-	names, err := c.applyAction(ctx, action, []string{name})
+	names, err := c.applyAction(turn.ctx, turn.action, turn.names)
+	turn.endCommand()
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if action == ChurnJoin {
+	if turn.action == ChurnJoin {
 		c.finishedJoinCount++
-	} else {
-		c.finishedNames = append(c.finishedNames, name)
 	}
-	if err != nil {
-		c.report.Failures = append(c.report.Failures, fmt.Sprintf("%s %s: %v", action, FormatNames(names), err))
-		reportProgress("%s %s failed: %v", action, FormatNames(names), err)
-		return
+	description := fmt.Sprint(turn.action, " ", inventory.FormatNames(names))
+	switch {
+	case errors.Is(err, ErrNetworkStopped):
+		reportProgress("%s: %v", description, err)
+	case err != nil:
+		c.report.Failures = append(c.report.Failures, fmt.Sprintf("%s: %v", description, err))
+		reportProgress("%s failed: %v", description, err)
+	default:
+		c.report.Completed[turn.action]++
+		reportProgress("%s took %.1f s", description, time.Since(startedAt).Seconds())
 	}
-	c.report.Completed[action]++
-	reportProgress("%s %s took %.1f s", action, FormatNames(names), time.Since(startedAt).Seconds())
 }
 
 func (c *churner) applyAction(ctx context.Context, action ChurnAction, names []string) ([]string, error) {
@@ -251,12 +310,12 @@ func (c *churner) applyAction(ctx context.Context, action ChurnAction, names []s
 	case ChurnJoin:
 		return c.network.Add(ctx, AddOptions{})
 	case ChurnDrain:
-		if _, err := c.network.Drain(ctx, Selector{Names: names}); err != nil {
+		if err := c.network.drainReservedNodes(ctx, names); err != nil {
 			return names, err
 		}
 		return names, c.network.deleteDrainedNodes(ctx, names)
 	case ChurnRestart:
-		_, err = c.network.restartNodes(ctx, names, "", false)
+		_, err = c.network.restartNodes(ctx, host.ActionRequest{Names: names}, false)
 	case ChurnCrash:
 		_, err = c.network.Fault(ctx, FaultOptions{Action: host.Kill, Selector: Selector{Names: names}, Duration: churnCrashDuration})
 	}

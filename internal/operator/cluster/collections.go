@@ -30,3 +30,8 @@ func appendUnique(values []string, value string) []string {
 	}
 	return append(values, value)
 }
+
+func appendAllUnique(values, added []string) []string {
+	isPresent := buildSet(values)
+	return append(values, filterSlice(added, func(value string) bool { return !isPresent[value] })...)
+}

@@ -5,8 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
+	"time"
 
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 // DownOptions modify Down.
@@ -17,23 +22,64 @@ type DownOptions struct {
 	Force bool
 }
 
-// Down stops every node and ends all partitions. It returns the nodes that were running, and an
-// error that names each host which may still run some.
+// cancellationTimeout is how long Down waits for canceled commands that are not calling a host. Those
+// can start no node any more.
+const cancellationTimeout = 5 * time.Second
+
+// Down cancels every other command, stops every node and ends all partitions. It returns the nodes
+// that were running, and an error that names each host which may still run some.
 func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, error) {
-	statuses, err := n.collectStatuses(ctx, nil, processLimits)
+	commandCtx, endCommand, err := n.registerCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
+		self.StopsNetwork = true
+		for _, other := range table.Commands {
+			if !other.StopsNetwork {
+				other.CanceledBy = self.Description
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, syscall.ENOSPC) {
+		n.ReportProgress("other commands cannot be canceled: %v", err)
+	} else if err != nil {
+		return nil, err
+	} else {
+		defer endCommand()
+	}
+	if err := n.waitForCanceledCommands(commandCtx); err != nil {
+		return nil, err
+	}
+	statuses, err := n.queryHosts(ctx, nil, processLimits)
 	if err != nil {
 		return nil, err
 	}
-	running := listNames(filterSlice(statuses, func(status NodeStatus) bool { return status.PID != 0 }))
+	running := inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.PID != 0 }))
 	if options.Delete {
 		return running, n.deleteNetwork(ctx, options.Force)
 	}
 	// Stopped nodes are included, so that no agent starts one that has crashed.
-	created := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active || status.State == Draining })
-	_, stopErr := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: listNames(created)})
-	partitioned := filterSlice(created, func(status NodeStatus) bool { return len(status.Cuts) > 0 })
-	_, healErr := n.applyAction(ctx, host.ActionRequest{Action: host.Heal, Names: listNames(partitioned)})
+	present := filterSlice(statuses, NodeStatus.IsPresent)
+	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(present)})
+	partitioned := filterSlice(present, func(status NodeStatus) bool { return len(status.Cuts) > 0 })
+	_, healErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Heal, Names: inventory.ListNames(partitioned)})
 	return running, errors.Join(stopErr, healErr)
+}
+
+func (n *Network) waitForCanceledCommands(ctx context.Context) error {
+	for startedAt := time.Now(); ; {
+		table, err := n.getReservations().Read()
+		if err != nil {
+			return err
+		}
+		awaited := table.FindCommand(func(other *reservation.Command) bool {
+			return other.CanceledBy != "" && (len(other.Nodes[reservation.Call]) > 0 || time.Since(startedAt) < cancellationTimeout)
+		})
+		if awaited == nil {
+			return nil
+		}
+		if !clock.Sleep(ctx, lockPollInterval) {
+			return fmt.Errorf("%w while waiting for %s, which may start nodes", context.Cause(ctx), awaited.Description)
+		}
+	}
 }
 
 // deleteNetwork deletes only the files that this package wrote. A network on hosts keeps its
@@ -59,7 +105,7 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 			err = n.local.RemoveReleases()
 		}
 		err = errors.Join(err, n.GetEventLog().Delete())
-		for _, name := range append(names, stateFileName, stateLockName, creationLockName) {
+		for _, name := range append(names, stateFileName, stateLockName, reservationsFileName, creationLockName) {
 			err = errors.Join(err, os.RemoveAll(n.getPath(name)))
 		}
 		return err

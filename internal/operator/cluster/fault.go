@@ -3,11 +3,13 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/reservation"
 )
 
 // maxCutID keeps a cut's ID exact in JavaScript, and the sum of a node's cuts below 2^64.
@@ -18,27 +20,32 @@ type faultRule struct {
 	classify func(NodeStatus) applicability
 	// undo ends the fault. It is empty for an action that is itself the end of one.
 	undo host.Action
+	// kind is the reservation that the fault holds for its duration, or that the action ends.
+	kind reservation.Kind
 }
 
+// permanentKinds has, for each kind of fault that two commands can share, the mark of the nodes that must keep it.
+var permanentKinds = map[reservation.Kind]reservation.Kind{reservation.Pause: reservation.StayPaused, reservation.Kill: reservation.StayKilled}
+
 var faultRules = map[host.Action]faultRule{
-	host.Pause: {undo: host.Resume, classify: func(status NodeStatus) applicability {
-		if status.PID == 0 {
+	host.Pause: {undo: host.Resume, kind: reservation.Pause, classify: func(status NodeStatus) applicability {
+		if status.PID == 0 && status.Reserved == "" {
 			return inapplicable
 		}
-		return applyIf(!status.Paused)
+		return applyIf(!status.Paused && status.PID != 0)
 	}},
-	host.Resume: {classify: func(status NodeStatus) applicability {
+	host.Resume: {kind: reservation.Pause, classify: func(status NodeStatus) applicability {
 		if status.PID == 0 {
 			return inapplicable
 		}
 		return applyIf(status.Paused)
 	}},
-	host.Stop:      {undo: host.Start, classify: classifyStop},
-	host.Kill:      {undo: host.Start, classify: classifyStop},
-	host.Start:     {classify: classifyStart},
-	host.Wipe:      {undo: host.Start, classify: matchAnyNode},
-	host.Partition: {undo: host.Heal, classify: matchAnyNode},
-	host.Heal:      {classify: func(status NodeStatus) applicability { return applyIf(len(status.Cuts) > 0) }},
+	host.Stop:      {undo: host.Start, kind: reservation.Kill, classify: classifyStop},
+	host.Kill:      {undo: host.Start, kind: reservation.Kill, classify: classifyStop},
+	host.Start:     {kind: reservation.Kill, classify: classifyStart},
+	host.Wipe:      {undo: host.Start, kind: reservation.Kill, classify: matchAnyNode},
+	host.Partition: {undo: host.Heal, kind: reservation.Partition, classify: matchAnyNode},
+	host.Heal:      {kind: reservation.Partition, classify: func(status NodeStatus) applicability { return applyIf(len(status.Cuts) > 0) }},
 }
 
 // CanUndoFault reports whether action takes a FaultOptions.Duration.
@@ -67,6 +74,9 @@ type FaultOptions struct {
 
 // Fault applies an action to the selected nodes, and returns their names. A start is complete when
 // the nodes' APIs answer; they may still be catching up.
+//
+// A node keeps a fault until the last command that applied it has ended. Only an explicit resume,
+// start, heal or Up ends it sooner, and the commands that were cut short then fail.
 func (n *Network) Fault(ctx context.Context, options FaultOptions) ([]string, error) {
 	rule, exists := faultRules[options.Action]
 	switch {
@@ -79,39 +89,145 @@ func (n *Network) Fault(ctx context.Context, options FaultOptions) ([]string, er
 	case options.Action == host.Heal && options.Selector.IsEmpty():
 		options.Selector.All = true
 	}
+	ctx, endCommand, err := n.beginCommand(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endCommand()
 	selected, err := n.resolveSelector(ctx, options.Selector, classifyMember(rule.classify))
 	if err != nil {
 		return nil, err
 	}
 	// A node that runs gets no start, which would be recorded as an event.
 	targets := filterSlice(selected, func(status NodeStatus) bool { return options.Action != host.Start || status.PID == 0 })
-	request := host.ActionRequest{Action: options.Action, Names: listNames(targets)}
+	request := host.ActionRequest{Action: options.Action, Names: inventory.ListNames(targets)}
 	if options.Action == host.Partition {
 		request.Cut = 1 + rand.Uint64N(maxCutID)
 	}
-	affected, err := n.applyFaultAction(ctx, request)
-	if options.Duration == 0 || len(affected) == 0 {
-		return affected, err
+	switch {
+	case rule.undo == "":
+		affected, err := n.endFaults(ctx, request)
+		return affected, errors.Join(err, n.waitForStarts(ctx, request.Action, affected))
+	case options.Duration == 0:
+		return n.beginPermanentFault(ctx, request)
 	}
-	n.ReportProgress("%s for %s: %s", options.Action, options.Duration, FormatNames(affected))
-	clock.Sleep(ctx, options.Duration)
+	affected, err := n.beginTimedFault(ctx, request, targets)
+	if len(affected) == 0 {
+		return nil, err
+	}
+	n.ReportProgress("%s for %s: %s", options.Action, options.Duration, inventory.FormatNames(affected))
+	sleepErr := n.sleepUntil(ctx, time.Now().Add(options.Duration))
+	if errors.Is(sleepErr, ErrNetworkStopped) {
+		return affected, errors.Join(err, sleepErr)
+	}
 	undoCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*(actionTimeout+maxExtraTimeout))
 	defer cancel()
-	_, undoErr := n.applyFaultAction(undoCtx, host.ActionRequest{Action: rule.undo, Names: affected, Cut: request.Cut})
-	if undoErr == nil {
-		n.ReportProgress("ended the fault with %s: %s", rule.undo, FormatNames(affected))
-	}
-	return affected, errors.Join(err, context.Cause(ctx), undoErr)
+	return affected, errors.Join(err, sleepErr, n.undoTimedFault(undoCtx, host.ActionRequest{Action: rule.undo, Names: affected, Cut: request.Cut}))
 }
 
-func (n *Network) applyFaultAction(ctx context.Context, request host.ActionRequest) ([]string, error) {
-	affected, err := n.applyAction(ctx, request)
-	if request.Action == host.Start {
-		err = errors.Join(err, n.waitForEach(ctx, "start", affected, func(status NodeStatus) bool {
-			return status.Detail != nil || status.Paused || status.State == Drained
+// endFaults applies a resume, a start or a heal, which also ends other commands' faults of that kind.
+func (n *Network) endFaults(ctx context.Context, request host.ActionRequest) ([]string, error) {
+	kind := faultRules[request.Action].kind
+	return n.callAdmitted(ctx, request, func(table *reservation.Table, _ *reservation.Command) *reservation.Command {
+		for _, command := range table.Commands {
+			table.Release(command, request.Names, kind, permanentKinds[kind])
+			if request.Action == host.Start {
+				table.Release(command, request.Names, reservation.Pause, reservation.StayPaused)
+			}
+		}
+		return nil
+	})
+}
+
+// beginPermanentFault applies a fault without a duration, which the end of no other fault undoes.
+func (n *Network) beginPermanentFault(ctx context.Context, request host.ActionRequest) ([]string, error) {
+	kind := faultRules[request.Action].kind
+	return n.callAdmitted(ctx, request, func(table *reservation.Table, _ *reservation.Command) *reservation.Command {
+		for _, command := range table.Commands {
+			if permanentKind, canBeShared := permanentKinds[kind]; canBeShared {
+				command.Reserve(permanentKind, filterSlice(request.Names, func(name string) bool { return command.HasReserved(name, kind) }))
+			}
+		}
+		return nil
+	})
+}
+
+// beginTimedFault applies a fault and reserves its nodes. Those that have it already, without a duration, will keep it.
+func (n *Network) beginTimedFault(ctx context.Context, request host.ActionRequest, targets []NodeStatus) (affected []string, err error) {
+	kind := faultRules[request.Action].kind
+	err = n.runExclusively(ctx, request.Names, admitAfterFaults(nil), func() error {
+		// The selection may have seen a node in the middle of a restart.
+		var statuses []NodeStatus
+		if reachable := filterSlice(targets, func(status NodeStatus) bool { return !status.HostUnreachable }); len(reachable) > 0 {
+			if statuses, err = n.collectStatuses(ctx, inventory.ListNames(reachable), statusLimits{hostTimeout: reportLimits.hostTimeout}); err != nil {
+				return err
+			}
+		}
+		faulted := inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool {
+			return request.Action == host.Pause && status.Paused || request.Action == host.Kill && status.Health == inventory.HealthStopped
 		}))
-	}
+		err := n.updateCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
+			self.Reserve(kind, request.Names)
+			for _, name := range faulted {
+				if names := []string{name}; table.FindHolder(self, names, kind) == nil || table.FindHolder(self, names, permanentKinds[kind]) != nil {
+					self.Reserve(permanentKinds[kind], names)
+				}
+			}
+			return nil
+		})
+		if err == nil {
+			affected, err = n.callHostsWithAction(ctx, request)
+		}
+		return err
+	})
 	return affected, err
+}
+
+// undoTimedFault applies undo to those of its nodes that have no other fault of the same kind.
+func (n *Network) undoTimedFault(ctx context.Context, undo host.ActionRequest) error {
+	kind, names := faultRules[undo.Action].kind, undo.Names
+	var endedEarly, paused, undone []string
+	admit := func(table *reservation.Table, self *reservation.Command) *reservation.Command {
+		endedEarly = filterSlice(names, func(name string) bool { return !self.HasReserved(name, kind) })
+		undo.Names = filterSlice(names, func(name string) bool {
+			// Each partition has its own cut, so its end affects no other.
+			isShared := kind != reservation.Partition && table.FindHolder(self, []string{name}, kind) != nil
+			return self.HasReserved(name, kind) && !self.HasReserved(name, permanentKinds[kind]) && !isShared
+		})
+		paused = filterSlice(undo.Names, func(name string) bool {
+			return kind == reservation.Kill && table.FindHolder(self, []string{name}, reservation.Pause) != nil
+		})
+		table.Release(self, names, kind, permanentKinds[kind])
+		return nil
+	}
+	err := n.runExclusively(ctx, names, admit, func() (err error) {
+		undone, err = n.callHostsWithAction(ctx, undo)
+		_, pauseErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Pause, Names: paused})
+		return errors.Join(err, pauseErr)
+	})
+	if err := errors.Join(err, n.waitForStarts(ctx, undo.Action, undone)); err != nil {
+		return err
+	}
+	if len(undone) > 0 {
+		n.ReportProgress("ended the fault with %s: %s", undo.Action, inventory.FormatNames(undone))
+	}
+	if keptCount := len(names) - len(undone) - len(endedEarly); keptCount > 0 {
+		n.ReportProgress("another command's fault continues on %s", FormatNodeCount(keptCount))
+	}
+	if len(endedEarly) > 0 {
+		return fmt.Errorf("another command ended the fault early on %s: see events.jsonl", inventory.FormatNames(endedEarly))
+	}
+	return nil
+}
+
+// waitForStarts waits for the named nodes' APIs to answer, if action is a start.
+func (n *Network) waitForStarts(ctx context.Context, action host.Action, names []string) error {
+	if action != host.Start {
+		return nil
+	}
+	return n.waitForEach(ctx, "start", names, func(status NodeStatus) bool {
+		return status.Detail != nil || status.Paused || status.State == inventory.Drained || status.PID == 0 && status.ReservedBy != ""
+	})
 }
 
 // Stop stops the selected nodes gracefully, and returns their names.

@@ -4,7 +4,8 @@
 // No process has to stay alive between operations. Everything is in the network's directory:
 //
 //	network.json     the nodes' names, hosts and addresses, replaced under network.lock
-//	events.jsonl     the faults and membership changes that operations caused
+//	events.jsonl     the faults and membership changes that operations caused; see package events
+//	reservations.json  the running operations and their nodes; see package reservation
 //	genesis/         genesis.json and accounts.bin
 //	account-seed     the secret from which account keys are derived
 //	credential.pem   the secret that authenticates peers, agents and operators
@@ -27,6 +28,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/keys"
 )
 
@@ -62,6 +64,9 @@ type Network struct {
 	directory string
 
 	local *host.Local
+	// nodeClient calls the nodes' APIs.
+	nodeClient      *http.Client
+	progressTimeout time.Duration
 
 	agentClientMutex sync.Mutex
 	agentClient      *http.Client // created on first use
@@ -69,7 +74,8 @@ type Network struct {
 	timedOutHosts sync.Map
 
 	// lastRead saves decoding the state file again while its contents are the same.
-	lastRead atomic.Pointer[decodedState]
+	lastRead    atomic.Pointer[decodedState]
+	lastGenesis atomic.Pointer[chain.Genesis]
 }
 
 // New returns a handle on directory, which need not hold a network yet.
@@ -79,7 +85,10 @@ func New(directory string) (*Network, error) {
 		return nil, err
 	}
 	local := host.NewLocal(host.Options{RootDirectory: absolute, CredentialFile: filepath.Join(absolute, CredentialFileName)})
-	return &Network{directory: absolute, local: local, ReportProgress: func(string, ...any) {}}, nil
+	return &Network{
+		directory: absolute, local: local, nodeClient: inventory.NewHTTPClient(1), progressTimeout: defaultProgressTimeout,
+		ReportProgress: func(string, ...any) {},
+	}, nil
 }
 
 // Open returns a handle on the network in directory. Without one, the error matches ErrNoNetwork.

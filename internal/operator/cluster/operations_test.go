@@ -3,9 +3,10 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -115,8 +116,8 @@ func TestDrainWaitsForTheArchivesSuccessor(t *testing.T) {
 	markerPath := filepath.Join(getStatuses(t, network)[2].DataDirectory, hosttest.NoBackfillFileName)
 	require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
 	ctx, cancel := context.WithCancel(t.Context())
-	network.ReportProgress = func(_ string, arguments ...any) {
-		if slices.Contains(arguments, any("copy the archived history")) {
+	network.ReportProgress = func(format string, arguments ...any) {
+		if strings.Contains(fmt.Sprintf(format, arguments...), "copy the archived history") {
 			cancel()
 		}
 	}
@@ -166,7 +167,7 @@ func TestRestartIsGatedUnlessForced(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 4})
 	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Resync: true})
-	requireErrorText(t, err, "history of the archive node n0")
+	requireErrorText(t, err, "no other node is known to keep heights")
 	applyFault(t, network, host.Kill, "n3")
 	if _, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1")}); !errors.Is(err, ErrQuorum) {
 		t.Fatalf("error %v, expected ErrQuorum", err)
@@ -197,4 +198,15 @@ func TestChurnLeavesEveryNodeServing(t *testing.T) {
 	if entries, _ := os.ReadDir(network.getPath("nodes")); len(entries) != expectedSize {
 		t.Fatalf("%d node directories, expected %d", len(entries), expectedSize)
 	}
+}
+
+func TestUpToReleaseMovesEveryNode(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	applyFault(t, network, host.Kill, "n1")
+	addMockRelease(t, network, "v2")
+	_, err := network.Up(t.Context(), UpOptions{ToRelease: "v2"})
+	require.NoError(t, err)
+	_, err = network.Add(t.Context(), AddOptions{})
+	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.Detail.Release == "v2" }), err, "n0", "n1", "n2")
 }

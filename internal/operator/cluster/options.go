@@ -54,12 +54,15 @@ type UpOptions struct {
 	ReceiveInterval time.Duration
 	// Release is the release of the genesis validators. The default is host.DefaultRelease.
 	Release string
+	// ToRelease is the release on which every node of an existing network starts. Those that run another are stopped first.
+	ToRelease string
 	// Executable is the snownet binary that becomes the first release of a one-machine network. The
 	// default is the running program.
 	Executable string
 	// HostAddresses lists the agents. Those that an existing network lacks are added to it.
 	HostAddresses []string
-	// MinReady is the share of the nodes that must serve for Up to succeed.
+	// MinReady is the share of the nodes that must serve for Up to succeed. By default it is
+	// DefaultMinReady, and the others may be slow or unreachable, but must not have failed.
 	MinReady float64
 }
 
@@ -84,6 +87,7 @@ func (o UpOptions) Validate() error {
 	for _, roundTrip := range o.SiteRoundTrips {
 		require(roundTrip >= 0 && roundTrip <= maxRoundTrip, "site round trip %s must be 0 to %s", roundTrip, maxRoundTrip)
 	}
+	require(o.Release == "" || o.ToRelease == "", "release and to-release exclude each other")
 	if o.Release != "" {
 		err := host.ValidateLabel("release", o.Release)
 		require(err == nil, "%w", err)

@@ -42,6 +42,9 @@ func explainOutlier(status NodeStatus) string {
 	} else if !status.Detail.Voting {
 		causes = append(causes, "not voting yet")
 	}
+	if status.ReservedBy != "" && len(causes) > 0 {
+		causes = append(causes, "reserved by "+status.ReservedBy)
+	}
 	if len(status.Cuts) > 0 {
 		causes = append(causes, "partitioned by an operator")
 	}

@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/reservation"
 )
 
 const (
@@ -21,8 +24,6 @@ const (
 	// idle: it then grows by one empty block a second, and has no transfers to diverge on.
 	digestCheckTimeout = 15 * time.Second
 	idleCheckDelay     = 1500 * time.Millisecond
-	// stallTimeout is how long a batch waits for stalled nodes, which an earlier batch may have revived.
-	stallTimeout = 5 * time.Second
 )
 
 // ErrDiverged is the cause of the error for a rollout that stopped because a restarted node diverged.
@@ -33,6 +34,8 @@ type RestartOptions struct {
 	Selector Selector
 	// Release, if set, is the release to restart into. Running nodes that have it are skipped.
 	Release string
+	// RetentionBytes, if set, is the size of the history that the nodes keep from now on.
+	RetentionBytes int64
 	// BatchSize is the number of nodes that are down at once. The default is 10% of the network.
 	BatchSize int
 	// Force skips every health check, and waits only for the nodes' APIs to answer.
@@ -44,105 +47,212 @@ type RestartOptions struct {
 // rollout is one call of Restart.
 type rollout struct {
 	RestartOptions
-	network    *Network
-	parameters chain.Parameters
-	// watched lists the nodes whose divergence stops the rollout.
-	watched []string
+	network *Network
+	// isSelected holds the nodes that the selector chose at the beginning, and isDone those that have been restarted.
+	isSelected, isDone map[string]bool
+	// includesJoiners is set if the nodes that join meanwhile must get Release too.
+	includesJoiners bool
 }
 
 // Restart restarts the selected nodes in batches, and returns those that it restarted. Each batch
 // begins when the network can spare it, and ends when its nodes vote and serve. Nodes that do not
 // vote go first. If a restarted node diverges, the error matches ErrDiverged.
+//
+// While it moves the whole network to a release, or all nodes off one, new nodes get the release too,
+// and it ends only when no member is left behind.
 func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarted []string, err error) {
 	if options.BatchSize < 0 {
 		return nil, newOptionError("batch size %d must be at least 1", options.BatchSize)
 	}
-	plan, err := n.planChange(ctx, options.Selector, classifyMember(options.classifyNode))
+	if options.RetentionBytes != 0 && options.RetentionBytes < nodeconfig.MinRetentionBytes {
+		return nil, newOptionError("retention of %d bytes must be at least %d", options.RetentionBytes, nodeconfig.MinRetentionBytes)
+	}
+	ctx, endCommand, err := n.beginCommand(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := n.checkReleaseIsPresent(ctx, options.Release, plan.selected); err != nil {
+	defer endCommand()
+	selected, err := n.resolveSelector(ctx, options.Selector, classifyMember(options.classifyNode))
+	if err != nil {
 		return nil, err
 	}
-	r := &rollout{RestartOptions: options, network: n, parameters: plan.parameters}
-	activeCount := len(filterSlice(plan.statuses, func(status NodeStatus) bool { return status.State == Active }))
-	batches, unreachable := r.planBatches(plan.statuses, buildSet(listNames(plan.selected)), activeCount)
-	unverifiedCount := 0
-	for index, batch := range batches {
-		n.ReportProgress("restarting batch %d of %d: %s", index+1, len(batches), FormatNames(batch))
-		done, err := r.restartBatch(ctx, batch)
-		if restarted = append(restarted, done...); err != nil {
-			return restarted, err
-		}
-		unverifiedCount += len(batch)
-		isFirstOrLast := index == 0 || index == len(batches)-1
-		if options.Release != "" && !options.Force && (isFirstOrLast || float64(unverifiedCount+len(batch)) > maxUnverifiedShare*float64(activeCount)) {
-			if err := r.waitForDigestChecks(ctx, batch); err != nil {
-				return restarted, err
-			}
-			unverifiedCount = 0
-		}
+	if err := n.checkReleaseIsPresent(ctx, options.Release, selected); err != nil {
+		return nil, err
 	}
-	if len(unreachable) > 0 {
-		return restarted, fmt.Errorf("skipped %s:%s", FormatNodeCount(len(unreachable)), describeOutliers(unreachable))
+	r := &rollout{
+		RestartOptions: options, network: n, isSelected: buildSet(inventory.ListNames(selected)), isDone: map[string]bool{},
+		includesJoiners: options.Release != "" && options.Selector.isNetworkWide(),
 	}
-	if len(batches) == 0 && !options.Force {
-		return restarted, r.waitUntilVoting(ctx, listNames(plan.selected))
+	if err := r.announceSettings(ctx); err != nil {
+		return nil, err
 	}
-	return restarted, nil
+	if restarted, err = r.restartBatches(ctx); err != nil {
+		return restarted, err
+	}
+	return restarted, r.checkCompletion(ctx)
 }
 
 func (o RestartOptions) classifyNode(status NodeStatus) applicability {
-	if status.State == Draining {
-		return inapplicable
+	if status.State == inventory.Draining {
+		return satisfied
 	}
-	return applyIf(o.Release != status.Release || o.Resync || status.PID == 0)
+	return applyIf(o.needsRestart(status))
 }
 
-// planBatches returns the batches, and the selected nodes whose host does not answer.
-func (r *rollout) planBatches(statuses []NodeStatus, isSelected map[string]bool, activeCount int) (batches [][]string, unreachable []NodeStatus) {
-	var voters, archives, others []string
-	for _, status := range statuses {
-		needsRestart := isSelected[status.Name] && r.classifyNode(status) == applicable
-		switch {
-		case isSelected[status.Name] && status.HostUnreachable:
-			unreachable = append(unreachable, status)
-		case needsRestart && status.Archive && (status.IsCastingVotes() || r.Resync):
-			archives = append(archives, status.Name)
-		case needsRestart && status.IsCastingVotes():
-			voters = append(voters, status.Name)
-		case needsRestart:
-			others = append(others, status.Name)
-		case r.Release != "" && status.Release == r.Release:
-			r.watched = append(r.watched, status.Name)
+func (o RestartOptions) needsRestart(status NodeStatus) bool {
+	return o.Release != status.Release || o.Resync || o.RetentionBytes != 0 || status.PID == 0 && status.Reserved == ""
+}
+
+// announceSettings makes the nodes that are added from now on get the rollout's release and retention.
+func (r *rollout) announceSettings(ctx context.Context) error {
+	if r.includesJoiners {
+		err := r.network.updateCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
+			if rival := table.FindCommand(func(other *reservation.Command) bool { return cmp.Or(other.RolloutRelease, r.Release) != r.Release }); rival != nil {
+				return fmt.Errorf("%s is moving the network to release %s: wait for it, or interrupt it", rival.Description, rival.RolloutRelease)
+			}
+			self.RolloutRelease = r.Release
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 	}
-	batchSize := cmp.Or(r.BatchSize, max(1, int(defaultBatchShare*float64(activeCount))))
-	// Nodes that do not vote cost nothing, and may be able to serve only together.
-	if len(others) > 0 {
-		batches = append(batches, others)
+	if r.RetentionBytes == 0 || !r.Selector.isNetworkWide() || r.Selector.Release != "" {
+		return nil
 	}
-	// Archive nodes go last, because their history is the hardest to replace, and resync one by one.
-	archiveBatchSize := batchSize
+	return r.network.updateState(ctx, func(current *state) error {
+		current.Settings.RetentionBytes = r.RetentionBytes
+		return nil
+	})
+}
+
+// isPending reports whether the rollout has yet to restart the node, or to see it leave.
+func (r *rollout) isPending(status NodeStatus) bool {
+	switch {
+	case !status.IsPresent() || status.Unmanaged || status.Release == "" && !r.isSelected[status.Name]:
+		return false
+	case r.includesJoiners && status.Release != "" && status.Release != r.Release && r.Selector.matchesFilters(status):
+		return true
+	}
+	return r.isSelected[status.Name] && !r.isDone[status.Name] && status.State == inventory.Active && r.needsRestart(status)
+}
+
+func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err error) {
+	kind := reservation.Stop
 	if r.Resync {
-		archiveBatchSize = 1
+		kind = reservation.Delete
 	}
-	return slices.AppendSeq(slices.AppendSeq(batches, slices.Chunk(voters, batchSize)), slices.Chunk(archives, archiveBatchSize)), unreachable
+	var unverified []string
+	for isFirst := true; ; isFirst = false {
+		if err := r.waitForJoins(ctx); err != nil {
+			return restarted, err
+		}
+		var pendingCount, nodeCount int
+		batch, err := r.network.reserveNodes(ctx, kind, func(current inventory.Inventory) ([]string, error) {
+			pendingCount, nodeCount = len(current.Filter(r.isPending)), len(current.Filter(NodeStatus.IsPresent))
+			return r.chooseBatch(current)
+		})
+		if err != nil {
+			return restarted, r.explainRefusal(ctx, err)
+		} else if len(batch) == 0 {
+			return restarted, r.waitForDigestChecks(ctx, unverified)
+		}
+		r.network.ReportProgress("restarting %s; %d left", inventory.FormatNames(batch), pendingCount-len(batch))
+		done, err := r.restartBatch(ctx, batch)
+		r.network.releaseNodes(ctx, batch, kind)
+		if restarted = appendAllUnique(restarted, done); err != nil {
+			return restarted, err
+		}
+		if unverified = append(unverified, done...); isFirst || float64(len(unverified)+len(batch)) > maxUnverifiedShare*float64(nodeCount) {
+			if err := r.waitForDigestChecks(ctx, unverified); err != nil {
+				return restarted, err
+			}
+			unverified = nil
+		}
+	}
+}
+
+// waitForJoins waits until the nodes that other commands are creating on another release are in the inventory.
+func (r *rollout) waitForJoins(ctx context.Context) error {
+	if !r.includesJoiners {
+		return nil
+	}
+	return r.network.runExclusively(ctx, nil, func(table *reservation.Table, _ *reservation.Command) *reservation.Command {
+		return table.FindCommand(func(other *reservation.Command) bool { return cmp.Or(other.JoinRelease, r.Release) != r.Release })
+	}, func() error { return nil })
+}
+
+// chooseBatch is the rollout's decision. It returns no nodes when none is pending on a host that answers.
+func (r *rollout) chooseBatch(current inventory.Inventory) ([]string, error) {
+	pending := current.Filter(func(status NodeStatus) bool { return r.isPending(status) && !status.HostUnreachable })
+	batch := filterSlice(pending, func(status NodeStatus) bool { return status.Reserved == "" || r.Force })
+	if err := r.checkDivergence(current.Nodes); err != nil && !r.Force {
+		return nil, err
+	} else if len(batch) == 0 {
+		return nil, checkUnreserved(pending)
+	}
+	// Nodes that do not vote cost nothing, and may be able to serve only together. Archive nodes go
+	// last, because their history is the hardest to replace.
+	const idleRank, voterRank, archiveRank = 0, 1, 2
+	rankNode := func(status NodeStatus) int {
+		if status.Archive && (status.IsCastingVotes() || r.Resync) {
+			return archiveRank
+		} else if status.IsCastingVotes() {
+			return voterRank
+		}
+		return idleRank
+	}
+	rank := slices.Min(mapSlice(batch, rankNode))
+	names := inventory.ListNames(filterSlice(batch, func(status NodeStatus) bool { return rankNode(status) == rank }))
+	batchSize := cmp.Or(r.BatchSize, max(1, int(defaultBatchShare*float64(len(current.Filter(NodeStatus.IsPresent))))))
+	switch {
+	case rank == idleRank:
+		batchSize = len(names)
+	case rank == archiveRank && r.Resync:
+		batchSize = 1
+	case rank == archiveRank && !r.Force:
+		archiveCount := len(current.Filter(func(status NodeStatus) bool { return status.Archive && status.IsServing() }))
+		batchSize = min(batchSize, max(1, archiveCount/2))
+	}
+	switch names = names[:min(len(names), batchSize)]; {
+	case r.Force:
+		return names, nil
+	case r.Resync:
+		return names, current.CanDelete(names)
+	}
+	return names, current.CanStop(names)
+}
+
+// explainRefusal adds the operator's next step to a refusal of the policy.
+func (r *rollout) explainRefusal(ctx context.Context, err error) error {
+	switch {
+	case errors.Is(err, inventory.ErrQuorum):
+		statuses, _ := r.network.collectStatuses(ctx, nil, reportLimits)
+		return fmt.Errorf("%w. Start the others, or lower --batch%s", err, describeOutliers(statuses))
+	case errors.Is(err, inventory.ErrHistory):
+		return fmt.Errorf("%w. Run 'snownet add --archive' first, while that node runs", err)
+	}
+	return err
 }
 
 func (r *rollout) restartBatch(ctx context.Context, batch []string) ([]string, error) {
-	if !r.Force {
-		if err := r.waitUntilSafeToStop(ctx, batch); err != nil {
+	if r.Resync && !r.Force {
+		if err := r.network.checkChainsAreShared(ctx, batch); err != nil {
 			return nil, err
 		}
 	}
-	restarted, err := r.network.restartNodes(ctx, batch, r.Release, r.Resync)
-	r.watched = append(r.watched, restarted...)
+	if err := r.network.setRetention(ctx, batch, r.RetentionBytes); err != nil {
+		return nil, err
+	}
+	restarted, err := r.network.restartNodes(ctx, host.ActionRequest{Names: batch, Release: r.Release}, r.Resync)
+	for _, name := range restarted {
+		r.isDone[name] = true
+	}
 	switch {
 	case err != nil:
 		return restarted, err
 	case r.Force:
-		return restarted, r.network.waitForEach(ctx, "start", batch, func(status NodeStatus) bool { return status.Detail != nil })
+		return restarted, r.network.waitForEach(ctx, "start", batch, func(status NodeStatus) bool { return status.Detail != nil || !status.IsPresent() })
 	}
 	return restarted, r.waitUntilVoting(ctx, batch)
 }
@@ -157,67 +267,63 @@ func (r *rollout) waitUntilVoting(ctx context.Context, names []string) error {
 	return nil
 }
 
-// waitUntilSafeToStop waits for nodes that are catching up or unreachable, if the batch cannot be
-// spared without them. It fails if no such node is left.
-func (r *rollout) waitUntilSafeToStop(ctx context.Context, batch []string) error {
-	startedAt := time.Now()
-	return r.network.waitUntil(ctx, "recover before the next batch", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
-		if err := r.checkDivergence(statuses); err != nil {
-			return nil, err
-		}
-		refusal := r.checkSafeToStop(statuses, batch)
-		recovering := filterSlice(statuses, func(status NodeStatus) bool {
-			return status.State == Active && !status.IsVoter() && !hasFailed(status) && !status.Paused &&
-				!status.HostUnreachable && (status.Health != client.HealthStalled || time.Since(startedAt) < stallTimeout)
-		})
-		if refusal == nil || len(recovering) == 0 {
-			return nil, refusal
-		}
-		return recovering, nil
+// checkCompletion fails if a node is left that the rollout could not restart. If it restarted none,
+// an earlier call may have been interrupted, so it waits for the selected nodes to vote.
+func (r *rollout) checkCompletion(ctx context.Context) error {
+	current, err := r.network.GetInventory(ctx)
+	if err != nil {
+		return err
+	}
+	skipped := current.Filter(func(status NodeStatus) bool {
+		isLeftBehind := r.includesJoiners && status.Unmanaged && status.Release != r.Release && r.Selector.matchesFilters(status)
+		return isLeftBehind || status.HostUnreachable && r.isPending(status)
 	})
+	if len(skipped) > 0 {
+		return fmt.Errorf("skipped %s, which no host that answers controls: %s%s",
+			FormatNodeCount(len(skipped)), inventory.FormatNames(inventory.ListNames(skipped)), describeOutliers(skipped))
+	}
+	if len(r.isDone) > 0 || r.Force {
+		return nil
+	}
+	return r.waitUntilVoting(ctx, inventory.ListNames(current.Filter(func(status NodeStatus) bool {
+		return r.isSelected[status.Name] && status.State == inventory.Active
+	})))
 }
 
-func (r *rollout) checkSafeToStop(statuses []NodeStatus, batch []string) error {
-	isInBatch := buildSet(batch)
-	leaving := filterSlice(statuses, func(status NodeStatus) bool { return isInBatch[status.Name] })
-	staying := filterSlice(statuses, func(status NodeStatus) bool { return !isInBatch[status.Name] && status.IsVoter() })
-	rosterSize := buildReport(statuses).RosterSize
-	// A roster of one or two has no quorum without any of its nodes. It stalls during a restart.
-	isUnavoidable := len(batch) == 1 && len(staying)+1 >= rosterSize
-	isHarmless := !r.Resync && (isUnavoidable || !slices.ContainsFunc(leaving, NodeStatus.IsCastingVotes))
-	if !isHarmless && !isQuorum(len(staying), rosterSize, r.parameters.Theta) {
-		return fmt.Errorf("%w: without %s, %d of %d validators would vote, and more than %.0f%% must. Start the others, lower --batch, or pass --force%s",
-			ErrQuorum, FormatNames(batch), len(staying), rosterSize, 100*r.parameters.Theta, describeOutliers(statuses))
+// waitForDigestChecks waits until the named nodes have checked the digests of blocks that they executed
+// themselves. A block carries the digest of Depth blocks earlier, so a ledger bug shows no sooner.
+func (r *rollout) waitForDigestChecks(ctx context.Context, names []string) error {
+	if r.Release == "" || r.Force || len(names) == 0 {
+		return nil
 	}
-	archives := filterSlice(leaving, func(status NodeStatus) bool { return status.Archive })
-	if r.Resync && len(archives) > 0 && !holdsHistoryOf(staying, archives) {
-		return fmt.Errorf("no other node is known to hold the history of the archive node %s: run 'snownet add --archive' first, or pass --force",
-			FormatNames(listNames(archives)))
+	genesis, err := r.network.GetGenesis()
+	if err != nil {
+		return err
 	}
-	return nil
-}
-
-// waitForDigestChecks waits until batch has checked the digests of blocks that it executed itself.
-// A block carries the digest of Depth blocks earlier, so a ledger bug shows no sooner.
-func (r *rollout) waitForDigestChecks(ctx context.Context, batch []string) error {
 	startedAt, startHeight := time.Now(), uint64(0)
-	return r.network.waitUntil(ctx, "check their execution digests", r.watched, func(statuses []NodeStatus) ([]NodeStatus, error) {
-		height, elapsed := buildReport(statuses).AcceptedHeight, time.Since(startedAt)
+	return r.network.waitUntil(ctx, "check their execution digests", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
+		height, _ := inventory.Inventory{Nodes: statuses}.GetHead()
 		startHeight = cmp.Or(startHeight, height)
+		elapsed := time.Since(startedAt)
 		isIdle := elapsed >= idleCheckDelay && height <= startHeight+uint64(elapsed.Seconds())+1
 		awaited := filterSlice(statuses, func(status NodeStatus) bool {
-			return slices.Contains(batch, status.Name) && status.AcceptedHeight < startHeight+r.parameters.Depth+2 && !isIdle && elapsed < digestCheckTimeout
+			isChecking := status.IsPresent() && status.AcceptedHeight < startHeight+genesis.Parameters.Depth+2
+			return slices.Contains(names, status.Name) && isChecking && !isIdle && elapsed < digestCheckTimeout
 		})
 		return awaited, r.checkDivergence(statuses)
 	})
 }
 
+// checkDivergence fails if a node has diverged that the rollout has restarted, or that runs its
+// release and is not pending.
 func (r *rollout) checkDivergence(statuses []NodeStatus) error {
-	isWatched := buildSet(r.watched)
-	diverged := filterSlice(statuses, func(status NodeStatus) bool { return isWatched[status.Name] && status.Health == client.HealthDiverged })
+	diverged := filterSlice(statuses, func(status NodeStatus) bool {
+		isWatched := r.isDone[status.Name] || r.Release != "" && status.Release == r.Release && !r.isPending(status)
+		return isWatched && status.Health == client.HealthDiverged
+	})
 	if len(diverged) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w on release %s. Roll back with 'snownet restart --release %[2]s --to-release PREVIOUS --resync'%s",
+	return fmt.Errorf("%w on release %s. Roll back with 'snownet restart --release %[2]s --to-release PREVIOUS'%s",
 		ErrDiverged, diverged[0].Release, describeOutliers(diverged))
 }

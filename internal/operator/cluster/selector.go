@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/chain"
 )
 
 // ErrEmptySelection is the cause of the error for a selector that selects no node.
@@ -43,6 +42,12 @@ type Selector struct {
 // IsEmpty reports whether s has no filter and no draw.
 func (s Selector) IsEmpty() bool {
 	return len(s.Names) == 0 && !s.All && s.Site == "" && s.Host == "" && s.Health == "" && s.Release == "" && !s.isDraw()
+}
+
+// isNetworkWide reports whether s selects all nodes, or all of one release, and so would select those that join later.
+func (s Selector) isNetworkWide() bool {
+	s.All, s.Release = false, ""
+	return s.IsEmpty()
 }
 
 func (s Selector) isDraw() bool { return s.Fraction != 0 || s.Count != 0 }
@@ -178,33 +183,12 @@ func (n *Network) resolveSelector(ctx context.Context, selector Selector, classi
 	return selector.selectNodes(statuses, classify)
 }
 
-// changePlan is what Drain and Restart need to decide whether the network can spare some nodes.
-type changePlan struct {
-	selected []NodeStatus
-	// statuses covers the whole network.
-	statuses   []NodeStatus
-	parameters chain.Parameters
-}
-
-func (n *Network) planChange(ctx context.Context, selector Selector, classify func(NodeStatus) applicability) (plan changePlan, err error) {
-	if plan.selected, err = n.resolveSelector(ctx, selector, classify); err != nil {
-		return plan, err
-	}
-	genesis, err := n.GetGenesis()
-	if err != nil {
-		return plan, err
-	}
-	plan.parameters = genesis.Parameters
-	plan.statuses, err = n.collectStatuses(ctx, nil, decisionLimits)
-	return plan, err
-}
-
 // classifyMember returns a classifier that applies classify to the reachable nodes which have been
 // created and have not drained.
 func classifyMember(classify func(NodeStatus) applicability) func(NodeStatus) applicability {
 	return func(status NodeStatus) applicability {
 		switch {
-		case status.State == Creating || status.State == Drained:
+		case !status.IsPresent() || status.Unmanaged:
 			return inapplicable
 		case status.HostUnreachable:
 			return uncertain

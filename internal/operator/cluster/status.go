@@ -3,10 +3,10 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
@@ -34,6 +34,10 @@ type Report struct {
 	Outliers     []OutlierGroup `json:"outliers"`
 	// UnreachableHosts maps each host that did not answer to the cause.
 	UnreachableHosts map[string]string `json:"unreachable_hosts,omitempty"`
+	// MissingHeights are the accepted heights that no answering node holds.
+	MissingHeights inventory.Heights `json:"missing_heights,omitempty"`
+	// Findings are sentences about the network as a whole, such as the one on MissingHeights.
+	Findings []string `json:"findings,omitempty"`
 	// Advice is the operator's next step, if the network cannot resume by itself.
 	Advice string       `json:"advice,omitempty"`
 	Nodes  []NodeStatus `json:"nodes"`
@@ -55,24 +59,19 @@ func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, er
 		}
 	}
 	report := buildReport(statuses)
-	if selector.All = false; !selector.IsEmpty() || report.HealthCounts[client.HealthServing] > 0 {
+	if selector.All = false; !selector.IsEmpty() {
 		return report, nil
 	}
-	genesis, err := n.GetGenesis()
-	if err != nil {
-		return nil, err
-	}
-	report.Advice = adviseRecovery(report, genesis.Parameters.Theta)
-	return report, nil
+	theta, err := n.getTheta()
+	report.addDiagnosis(inventory.Inventory{Nodes: statuses, Theta: theta})
+	return report, err
 }
 
 func buildReport(statuses []NodeStatus) *Report {
 	report := &Report{Nodes: statuses, HealthCounts: map[string]int{}, Outliers: groupOutliers(statuses), UnreachableHosts: map[string]string{}}
+	report.AcceptedHeight, report.RosterSize = inventory.Inventory{Nodes: statuses}.GetHead()
 	for _, status := range statuses {
 		report.HealthCounts[status.Health]++
-		if status.Detail != nil && status.AcceptedHeight >= report.AcceptedHeight {
-			report.AcceptedHeight, report.RosterSize = status.AcceptedHeight, status.Detail.RosterSize
-		}
 		if status.HostUnreachable {
 			report.UnreachableHosts[status.Host] = status.Reason
 		}
@@ -82,6 +81,46 @@ func buildReport(statuses []NodeStatus) *Report {
 
 // collectStatuses returns the statuses of the named nodes that exist, or of all if names is empty.
 func (n *Network) collectStatuses(ctx context.Context, names []string, limits statusLimits) ([]NodeStatus, error) {
+	observed, err := n.observeNodes(ctx, names, limits)
+	return observed.Nodes, err
+}
+
+// observeNodes is collectStatuses, with what a decision needs. It fails if Down has canceled the command of ctx.
+func (n *Network) observeNodes(ctx context.Context, names []string, limits statusLimits) (observation, error) {
+	before, err := n.getReservations().Read()
+	if err != nil {
+		return observation{}, err
+	}
+	statuses, err := n.queryHosts(ctx, names, limits)
+	if err != nil {
+		return observation{}, err
+	}
+	theta, thetaErr := n.getTheta()
+	after, err := n.getReservations().Read()
+	if err := errors.Join(err, thetaErr); err != nil {
+		return observation{}, err
+	}
+	self, err := findSelf(ctx, after)
+	return observation{inventory.Inventory{Nodes: after.MarkNodes(statuses, before.Sequence, self), Theta: theta}, before.Sequence}, err
+}
+
+// getTheta saves decoding the genesis, which lists every first validator, for each observation.
+func (n *Network) getTheta() (float64, error) {
+	current, err := n.readState()
+	if err != nil {
+		return 0, err
+	}
+	genesis := n.lastGenesis.Load()
+	if genesis == nil || genesis.Hash != current.GenesisHash {
+		if genesis, err = n.GetGenesis(); err != nil {
+			return 0, err
+		}
+		n.lastGenesis.Store(genesis)
+	}
+	return genesis.Parameters.Theta, nil
+}
+
+func (n *Network) queryHosts(ctx context.Context, names []string, limits statusLimits) ([]NodeStatus, error) {
 	current, err := n.readState()
 	if err != nil {
 		return nil, err
@@ -129,12 +168,8 @@ func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 // GetInventory returns the state of every node. Its timeouts are long enough that a busy node is not
 // mistaken for a failed one.
 func (n *Network) GetInventory(ctx context.Context) (inventory.Inventory, error) {
-	genesis, err := n.GetGenesis()
-	if err != nil {
-		return inventory.Inventory{}, err
-	}
-	statuses, err := n.collectStatuses(ctx, nil, decisionLimits)
-	return inventory.Inventory{Nodes: statuses, Theta: genesis.Parameters.Theta}, err
+	observed, err := n.observeNodes(ctx, nil, decisionLimits)
+	return observed.Inventory, err
 }
 
 // ListRunningNodes returns the nodes that clients may be sent to: those that are present, without

@@ -3,10 +3,12 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"time"
 
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 const (
@@ -19,24 +21,59 @@ const (
 // Up creates the network if there is none, starts or resumes all its nodes, and returns when
 // options.MinReady of them serve. Nodes keep running if it fails.
 func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
+	if options.ToRelease != "" {
+		if err := n.CheckExists(); err != nil {
+			return nil, err
+		}
+	}
 	if err := n.Create(ctx, options); err != nil {
 		return nil, err
 	}
+	ctx, endCommand, err := n.beginCommand(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endCommand()
 	statuses, err := n.collectStatuses(ctx, nil, processLimits)
 	if err != nil {
 		return nil, err
 	}
-	starter := nodeStarter{network: n, attemptCounts: map[string]int{}}
+	if options.ToRelease != "" {
+		if statuses, err = n.stopOtherReleases(ctx, options.ToRelease, statuses); err != nil {
+			return nil, err
+		}
+	}
+	starter := nodeStarter{network: n, release: options.ToRelease, attemptCounts: map[string]int{}}
 	starter.startNodes(ctx, statuses)
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
 		return nil, err
 	}
-	return buildReport(statuses), n.RecordEvent(Event{Action: EventReady, Nodes: listNames(filterSlice(statuses, NodeStatus.IsServing))})
+	err = n.RecordEvent(Event{Action: EventReady, Nodes: listNames(filterSlice(statuses, NodeStatus.IsServing))})
+	failed := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active && hasFailed(status) })
+	if len(failed) > 0 && options.MinReady == 0 {
+		return nil, fmt.Errorf("%w\nThe other nodes serve; --min-ready accepts a share of failures", newNodeFailure("serve", failed))
+	}
+	return buildReport(statuses), err
+}
+
+// stopOtherReleases stops the nodes that run another release than release, and returns all statuses afterwards.
+func (n *Network) stopOtherReleases(ctx context.Context, release string, statuses []NodeStatus) ([]NodeStatus, error) {
+	managed := filterSlice(statuses, func(status NodeStatus) bool { return status.IsPresent() && !status.Unmanaged })
+	if err := n.checkReleaseIsPresent(ctx, release, managed); err != nil {
+		return nil, err
+	}
+	outdated := filterSlice(managed, func(status NodeStatus) bool { return status.PID != 0 && status.Release != release })
+	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(outdated)}); err != nil {
+		return nil, err
+	}
+	return n.collectStatuses(ctx, nil, processLimits)
 }
 
 // nodeStarter starts the nodes of one call of Up, those of a host that answers late included.
 type nodeStarter struct {
 	network *Network
+	// release, if set, replaces each node's own.
+	release string
 	// attemptCounts is maxStartAttempts for a node that has been seen running, or has been started.
 	attemptCounts map[string]int
 }
@@ -59,7 +96,7 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 		s.network.ReportProgress("starting %s", FormatNodeCount(len(stopped)))
 	}
 	for _, action := range []host.Action{host.Resume, host.Start} {
-		succeeded, err := s.network.applyAction(ctx, host.ActionRequest{Action: action, Names: namesByAction[action]})
+		succeeded, err := s.network.endFaults(ctx, host.ActionRequest{Action: action, Names: namesByAction[action], Release: s.release})
 		if err != nil {
 			s.network.ReportProgress("%v", err)
 		}

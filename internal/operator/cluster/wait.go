@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -14,30 +16,76 @@ const (
 	minPollInterval     = 100 * time.Millisecond
 	pollIntervalPerNode = 500 * time.Microsecond
 	progressInterval    = 2 * time.Second
+
+	// defaultProgressTimeout ends a wait without a deadline in which no node has advanced for that long.
+	// It exceeds the default eviction timeout, which a join may have to wait for.
+	defaultProgressTimeout = 3 * time.Minute
 )
 
 // waitUntil polls the named nodes, or all if names is empty, until check returns no nodes or an
 // error. check returns the nodes that are still awaited. goal completes "waiting for N nodes to".
+// Unless ctx has a deadline, the wait lasts for as long as those nodes make progress.
 func (n *Network) waitUntil(ctx context.Context, goal string, names []string, check func([]NodeStatus) ([]NodeStatus, error)) error {
+	return n.waitUntilObserved(ctx, goal, names, func(observed observation) ([]NodeStatus, error) { return check(observed.Nodes) })
+}
+
+func (n *Network) waitUntilObserved(ctx context.Context, goal string, names []string, check func(observation) ([]NodeStatus, error)) error {
 	var awaited []NodeStatus
-	for reportedAt := time.Now(); ; {
-		statuses, err := n.collectStatuses(ctx, names, decisionLimits)
-		if ctx.Err() != nil && len(awaited) == 0 {
-			return fmt.Errorf("%w while waiting for nodes to %s", context.Cause(ctx), goal)
-		} else if ctx.Err() != nil {
-			return fmt.Errorf("%w while waiting for %s to %s%s", context.Cause(ctx), FormatNodeCount(len(awaited)), goal, describeOutliers(awaited))
+	describeWait := func() string {
+		if len(awaited) == 0 {
+			return "waiting for nodes to " + goal
+		}
+		return fmt.Sprintf("waiting for %s to %s%s", FormatNodeCount(len(awaited)), goal, describeOutliers(awaited))
+	}
+	_, hasDeadline := ctx.Deadline()
+	progress := progressTracker{}
+	for reportedAt, advancedAt := time.Now(), time.Now(); ; {
+		observed, err := n.observeNodes(ctx, names, decisionLimits)
+		if ctx.Err() != nil {
+			return fmt.Errorf("%w while %s", context.Cause(ctx), describeWait())
 		} else if err != nil {
 			return err
 		}
-		if awaited, err = check(statuses); err != nil || len(awaited) == 0 {
+		if awaited, err = check(observed); err != nil || len(awaited) == 0 {
 			return err
 		}
+		if progress.recordStatuses(awaited) {
+			advancedAt = time.Now()
+		} else if !hasDeadline && time.Since(advancedAt) >= n.progressTimeout {
+			return fmt.Errorf("no progress for %s while %s", n.progressTimeout, describeWait())
+		}
 		if time.Since(reportedAt) >= progressInterval {
-			n.ReportProgress("waiting for %s to %s%s", FormatNodeCount(len(awaited)), goal, describeOutliers(awaited))
+			n.ReportProgress("%s", describeWait())
 			reportedAt = time.Now()
 		}
-		clock.Sleep(ctx, minPollInterval+time.Duration(len(statuses))*pollIntervalPerNode)
+		clock.Sleep(ctx, minPollInterval+time.Duration(len(observed.Nodes))*pollIntervalPerNode)
 	}
+}
+
+// progressStage is one stage of one node's way to a goal.
+type progressStage struct{ name, health, phase string }
+
+// progressTracker holds the least remaining work that each stage has reported.
+type progressTracker map[progressStage]client.SyncStatus
+
+// recordStatuses reports whether a node has entered a new stage, or has less work left in one than
+// ever before. A node that flaps or loses ground makes no progress. One that another command has
+// reserved does, because that command has its own timeout.
+func (p progressTracker) recordStatuses(statuses []NodeStatus) (hasAdvanced bool) {
+	for _, status := range statuses {
+		var remaining client.SyncStatus
+		if status.Detail != nil {
+			remaining = status.Detail.Sync
+		}
+		stage := progressStage{status.Name, status.Health, remaining.Phase}
+		least, isKnown := p[stage]
+		if !isKnown {
+			least = remaining
+		}
+		hasAdvanced = hasAdvanced || !isKnown || status.Reserved != "" || remaining.LagBlocks < least.LagBlocks
+		p[stage] = client.SyncStatus{LagBlocks: min(least.LagBlocks, remaining.LagBlocks)}
+	}
+	return hasAdvanced
 }
 
 // waitForEach waits until isDone holds for each named node. It fails if one stops or diverges first.
@@ -54,16 +102,22 @@ func (n *Network) waitForEach(ctx context.Context, goal string, names []string, 
 	})
 }
 
-// waitUntilVoting waits until each named node votes and serves, and records that.
+// waitUntilVoting waits until each named node votes and serves, or has left, and records that.
 func (n *Network) waitUntilVoting(ctx context.Context, names []string) error {
-	if err := n.waitForEach(ctx, "vote and serve", names, NodeStatus.IsVotingAndServing); err != nil {
+	hasLeft := map[string]bool{}
+	err := n.waitForEach(ctx, "vote and serve", names, func(status NodeStatus) bool {
+		hasLeft[status.Name] = status.State == inventory.Drained
+		return status.IsVotingAndServing() || hasLeft[status.Name]
+	})
+	if err != nil {
 		return err
 	}
-	return n.RecordEvent(Event{Action: EventReady, Nodes: names})
+	return n.RecordEvent(events.Event{Action: events.Ready, Nodes: filterSlice(names, func(name string) bool { return !hasLeft[name] })})
 }
 
+// hasFailed is false for a node that another command has stopped and will start again.
 func hasFailed(status NodeStatus) bool {
-	return status.Health == HealthStopped || status.Health == client.HealthDiverged
+	return status.Health == inventory.HealthStopped && status.Reserved == "" || status.Health == client.HealthDiverged
 }
 
 func newNodeFailure(goal string, failed []NodeStatus) error {

@@ -35,12 +35,9 @@ func (h Heights) subtractRanges(removed []client.HeightRange) (remaining Heights
 	return remaining
 }
 
-// Count returns the number of heights.
-func (h Heights) Count() (count uint64) {
-	for _, heights := range h {
-		count += heights.Last - heights.First + 1
-	}
-	return count
+// Contains reports whether height is in h.
+func (h Heights) Contains(height uint64) bool {
+	return slices.ContainsFunc(h, func(heights client.HeightRange) bool { return heights.First <= height && height <= heights.Last })
 }
 
 func (h Heights) String() string {

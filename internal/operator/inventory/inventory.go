@@ -11,6 +11,7 @@ package inventory
 import (
 	"slices"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
@@ -50,6 +51,28 @@ func (i Inventory) HasServingQuorum() bool {
 
 // Filter returns the nodes for which keep holds.
 func (i Inventory) Filter(keep func(NodeStatus) bool) []NodeStatus { return filterNodes(i.Nodes, keep) }
+
+// AssumeRecovered returns the inventory as it will be if each present node for which isRecovering holds
+// becomes an unreserved, serving voter, and an archive node among them gets every block.
+func (i Inventory) AssumeRecovered(isRecovering func(NodeStatus) bool) Inventory {
+	acceptedHeight, rosterSize := i.GetHead()
+	i.Nodes = slices.Clone(i.Nodes)
+	for index, status := range i.Nodes {
+		if !status.IsPresent() || !isRecovering(status) {
+			continue
+		}
+		detail := client.Status{
+			Health: client.HealthServing, AcceptedHeight: acceptedHeight, RosterSize: rosterSize,
+			Member: true, Voting: true, Archive: status.Archive, HistoryFromHeight: acceptedHeight,
+		}
+		if status.Archive {
+			detail.HistoryFromHeight = 1
+		}
+		i.Nodes[index].Reserved = ""
+		i.Nodes[index].SetDetail(&detail)
+	}
+	return i
+}
 
 // splitNodes returns the named nodes, and the other nodes that are present.
 func (i Inventory) splitNodes(names []string) (named, others []NodeStatus) {

@@ -63,6 +63,8 @@ const (
 	IntentStop Intent = "stop"
 	// IntentDelete also deletes the node's data.
 	IntentDelete Intent = "delete"
+	// IntentUnknown marks a node that a command changed during the observation, so that its status may be outdated.
+	IntentUnknown Intent = "unknown"
 )
 
 // NodeStatus is what is known about one node now.
@@ -106,6 +108,12 @@ func (s NodeStatus) IsVotingAndServing() bool { return s.IsServing() && s.Detail
 // IsVoter reports whether the node counts towards a quorum, and is not about to leave.
 func (s NodeStatus) IsVoter() bool {
 	return s.State == Active && s.Detail != nil && s.Detail.Voting && (s.IsServing() || s.Health == client.HealthLagging)
+}
+
+// IsAvailable reports whether the node counts towards a quorum, and no command is about to change
+// it. That includes a draining node until its history has been copied and it is told to leave.
+func (s NodeStatus) IsAvailable() bool {
+	return s.Reserved == "" && (s.IsVoter() || s.State == Draining && s.IsVotingAndServing())
 }
 
 // IsCastingVotes differs from IsVoter in that it includes stalled and draining nodes.

@@ -15,17 +15,15 @@ var (
 	ErrQuorum     = errors.New("refused, because it would cost the quorum")
 	ErrArchives   = errors.New("refused, because it would stop all archive nodes at once")
 	ErrHistory    = errors.New("refused, because it could lose the only copy of accepted blocks")
+	ErrFork       = errors.New("refused, because it would delete accepted blocks that are not in the network's chain")
 	ErrLiveQuorum = errors.New("refused, because a quorum may still be running")
 )
-
-// isAvailable reports whether the node is a voter that no command is about to change.
-func isAvailable(status NodeStatus) bool { return status.IsVoter() && status.Reserved == "" }
 
 // CanStop returns nil if the named nodes may be down together: the other voters are a quorum, and an
 // archive node keeps running if there are several. Reserved nodes count as down.
 func (i Inventory) CanStop(names []string) error {
 	stopping, others := i.splitNodes(names)
-	voterCount := len(filterNodes(others, isAvailable))
+	voterCount := len(filterNodes(others, NodeStatus.IsAvailable))
 	_, rosterSize := i.GetHead()
 	// A roster of one or two has no quorum without any of its nodes. It stalls during a restart.
 	isUnavoidable := len(names) == 1 && voterCount+1 >= rosterSize
@@ -47,7 +45,7 @@ func (i Inventory) CanStop(names []string) error {
 func (i Inventory) CanLeave(names []string) error {
 	leaving, others := i.splitNodes(names)
 	leaving = append(leaving, filterNodes(others, func(status NodeStatus) bool { return status.State == Draining })...)
-	voterCount := len(filterNodes(others, isAvailable))
+	voterCount := len(filterNodes(others, func(status NodeStatus) bool { return status.State == Active && status.IsAvailable() }))
 	_, rosterSize := i.GetHead()
 	rosterSize -= len(filterNodes(leaving, func(status NodeStatus) bool { return status.Detail != nil && status.Detail.Member }))
 	if rosterSize = max(rosterSize, voterCount); !i.IsQuorum(voterCount, rosterSize) {
@@ -60,7 +58,7 @@ func (i Inventory) CanLeave(names []string) error {
 // other voters are a quorum that can admit the new keys, and other nodes hold all their blocks.
 func (i Inventory) CanDelete(names []string) error {
 	_, others := i.splitNodes(names)
-	voterCount := len(filterNodes(others, isAvailable))
+	voterCount := len(filterNodes(others, NodeStatus.IsAvailable))
 	if _, rosterSize := i.GetHead(); !i.IsQuorum(voterCount, rosterSize) {
 		return i.newQuorumError(names, voterCount, rosterSize)
 	}
@@ -85,7 +83,8 @@ func (i Inventory) CheckHistoryIsCopied(names []string) error {
 func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights) {
 	leaving, others := i.splitNodes(names)
 	holders := filterNodes(others, func(status NodeStatus) bool {
-		return status.State == Active && status.Detail != nil && status.Health != client.HealthDiverged && status.Reserved != IntentDelete
+		return status.State == Active && status.Detail != nil && status.Health != client.HealthDiverged &&
+			status.Reserved != IntentDelete && status.Reserved != IntentUnknown
 	})
 	acceptedHeight, _ := i.GetHead()
 	for _, leaver := range leaving {
