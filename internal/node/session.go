@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/protocol/engine"
 )
@@ -61,6 +62,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	s.remoteHistory = statesync.NewRemoteHistory(s.syncClient)
 	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
+	s.backfiller.SetGenesisState(func() *execution.State { return execution.NewState(s.genesis, s.accounts) })
 	n.currentSession.Store(s)
 	s.applyControl()
 	statesync.ServeChain(network, n.storage, func() error {

@@ -11,7 +11,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/platform/clock"
 )
 
 const (
@@ -41,6 +40,9 @@ type Backfiller struct {
 	surveysWithoutHolder int
 	lostRanges           atomic.Pointer[[]store.Range]
 	progress             progressTracker
+	replay               genesisReplay
+	// uncheckedHeight is the highest block whose outcomes a node that is not an archive gave up checking.
+	uncheckedHeight uint64
 }
 
 // NewBackfiller returns a Backfiller that stores at most bytesPerSecond on an archive node.
@@ -86,8 +88,8 @@ type backfillRun struct {
 // FillGaps stores the missing blocks that peers hold. It returns nil once there is nothing more to
 // backfill, and can be called again after an error.
 //
-// The outcomes of a block without a result hash cannot be checked without the ledger of their height.
-// So it asks only peers that have compared them with the chain's digest, depth blocks later.
+// Every outcome is checked against its block's header or, under version 1, against a replay. Peers
+// that also hold the next depth blocks are asked.
 func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool) error {
 	defer b.progress.reset()
 	run := backfillRun{Backfiller: b, depth: depth, isArchive: isArchive, maxHeight: math.MaxUint64, isConclusive: true}
@@ -114,7 +116,10 @@ func (r *backfillRun) isRepair(gap store.Range) bool {
 func (r *backfillRun) findNextGap() (store.Range, bool) {
 	hasBudget := r.isArchive || r.storedBytes < recentHistoryBytes && r.surveysWithoutHolder < maxSurveysWithoutHolder
 	for _, gap := range r.history.ListBackfillRanges() {
-		if gap.First <= r.maxHeight && (hasBudget || r.isRepair(gap)) {
+		if !r.isArchive {
+			gap.First = max(gap.First, r.uncheckedHeight+1)
+		}
+		if gap.First <= min(gap.Last, r.maxHeight) && (hasBudget || r.isRepair(gap)) {
 			return store.Range{First: gap.First, Last: min(gap.Last, r.maxHeight)}, true
 		}
 	}
@@ -143,12 +148,7 @@ func (r *backfillRun) shortenGap(ctx context.Context, gap store.Range) error {
 	if err != nil {
 		return err
 	}
-	bytesPerSecond := r.bytesPerSecond
-	if !r.isArchive {
-		bytesPerSecond /= nonArchiveRateDivisor
-	}
-	clock.Sleep(ctx, time.Duration(float64(size)/bytesPerSecond*float64(time.Second))-time.Since(startedAt))
-	return ctx.Err()
+	return r.limitRate(ctx, startedAt, size)
 }
 
 // recordProgress gives the tracker the number of blocks stored, since it expects a rising height.
@@ -202,17 +202,18 @@ func (r *backfillRun) storeBlocks(ctx context.Context, holders []chain.Validator
 	}
 	blocks, err := askAny(ctx, r.client, holders, int(r.requestCount), func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
 		blocks, err := r.client.fetchBlocks(ctx, peer, rangeRequest{From: gap.Last, To: gap.First})
-		if err != nil {
+		if err == nil {
+			blocks, err = r.correctOutcomes(ctx, blocks)
+		}
+		if err != nil || len(blocks) == 0 {
 			return nil, err
 		}
 		return blocks, r.history.BackfillFrom(acceptedID, blocks)
 	})
-	if err != nil {
+	if err != nil || len(blocks) == 0 {
 		return 0, err
 	}
-	for _, block := range blocks {
-		size += int64(len(block.Bytes()))
-	}
+	size = sumBlockSizes(blocks)
 	r.storedBlocks, r.storedBytes, r.meanBlockSize = r.storedBlocks+uint64(len(blocks)), r.storedBytes+size, size/int64(len(blocks))
 	return size, nil
 }

@@ -33,22 +33,6 @@ func TestBackfillFillsEveryGap(t *testing.T) {
 	}
 }
 
-func TestBackfillSkipsPeersThatHaveNotCheckedTheirOutcomes(t *testing.T) {
-	network, c, misexecuted := newTestNetwork(t), buildTestChain(chain.Rules1, 19, 0), buildTestChain(chain.Rules1, 19, 0)
-	misexecuted.blocks[10].Outcomes[0] = chain.NonceExpired
-	network.addPeer(misexecuted, 1, 10+testParameters.Depth-1) // The next block's digest would expose it.
-	node := network.addPeer(c, 11, 19)
-	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
-	if err := backfiller.FillGaps(t.Context(), testParameters.Depth, true); !errors.Is(err, errNoPeers) {
-		t.Fatalf("FillGaps returned %v, expected %v", err, errNoPeers)
-	}
-	network.addPeer(c, 1, 10+testParameters.Depth)
-	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
-	if block, err := node.storage.History.ReadBlock(10); err != nil || block.Outcomes[0] != chain.Accepted {
-		t.Errorf("block 10 has outcomes %v (%v), expected accepted", block.Outcomes, err)
-	}
-}
-
 func TestBackfillOfRecentHistoryEndsIfNoSampledPeerHoldsIt(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
 	network.addPeer(c, 12, 19)

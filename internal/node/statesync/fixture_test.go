@@ -34,13 +34,9 @@ type testChain struct {
 
 // newTestChain returns a chain that enters epoch 1 at forkHeight, or never if that is 0.
 func newTestChain(height, forkHeight uint64) *testChain {
-	return buildTestChain(chain.Rules2, height, forkHeight)
-}
-
-func buildTestChain(rules chain.RuleVersion, height, forkHeight uint64) *testChain {
 	c := &testChain{blocks: []chain.ExecutedBlock{{Block: &chain.Block{ID: chain.Hash{1}}}}, snapshots: map[uint64][]byte{}}
 	for next := uint64(1); next <= height; next++ {
-		header := chain.Header{Rules: rules, Height: next, Parent: c.blocks[next-1].ID, OutcomesHash: chain.HashOutcomes([]chain.Outcome{chain.Accepted})}
+		header := chain.Header{Rules: chain.Rules2, Height: next, Parent: c.blocks[next-1].ID, OutcomesHash: chain.HashOutcomes([]chain.Outcome{chain.Accepted})}
 		if forkHeight > 0 && next >= forkHeight {
 			header.Epoch = 1
 		}

@@ -21,8 +21,8 @@ import (
 // The bugs of a bad release. The first credits one unit too few when the amount is a multiple of 7.
 var (
 	ledgerBug = plantedBug{
-		file: "ledger/ledger.go", correct: "return chain.Accepted",
-		wrong: "if payment.Amount > 0 && payment.Amount%7 == 0 { receiver.balance-- }; return chain.Accepted",
+		file: "payments/ledger/rules.go", correct: "return chain.Accepted",
+		wrong: "if payment.Amount > 0 && payment.Amount%7 == 0 { accounts.SetBalance(payment.To, accounts.GetBalance(payment.To)-1) }; return chain.Accepted",
 	}
 	slowdownBug = plantedBug{
 		file: "node/log_writer.go", correct: "return d.storage.Log.Commit(records)",
