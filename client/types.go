@@ -32,8 +32,9 @@ type BlockHeader struct {
 	ParentID       string `json:"parent_id" doc:"ID of the previous block, or the genesis hash at height 1."`
 	Height         uint64 `json:"height"`
 	Epoch          uint32 `json:"epoch" doc:"Number of operator recoveries before this block."`
+	RuleVersion    uint8  `json:"rule_version" doc:"Version of the rules under which the block was executed."`
 	Proposer       string `json:"proposer" doc:"The proposer's validator ID."`
-	Digest         string `json:"digest" doc:"Execution digest at height minus parameters.depth."`
+	Digest         string `json:"digest" doc:"Execution digest after this block. Under rule version 1, the one at height minus parameters.depth."`
 	SnapshotHash   string `json:"snapshot_hash,omitempty"`
 	AcceptedHeight uint64 `json:"accepted_height"`
 }
@@ -55,10 +56,11 @@ type BlockTransfer struct {
 
 // RosterChange is a block's request to change the roster. Execution ignores a stale one.
 type RosterChange struct {
-	Kind        string `json:"kind" enum:"join,leave,evict,survive"`
+	Kind        string `json:"kind" enum:"join,leave,evict,survive,announce,activate"`
 	Name        string `json:"name"`
 	Site        string `json:"site"`
 	ValidatorID string `json:"validator_id"`
+	RuleVersion uint8  `json:"rule_version,omitempty" doc:"For announce, the highest version that the validator runs. For activate, the requested one."`
 }
 
 // Network describes the network that a node belongs to.
@@ -123,6 +125,8 @@ type Status struct {
 	AcceptedBlockID string `json:"accepted_block_id"`
 	Digest          string `json:"digest" doc:"Execution digest at accepted_height."`
 	LagMs           int64  `json:"lag_ms" doc:"How long ago a peer first reported a height that this node lacks."`
+
+	Rules *RuleStatus `json:"rules,omitempty" doc:"Absent until the node has loaded its state."`
 
 	Member     bool     `json:"member" doc:"Whether the node is in the roster."`
 	Voting     bool     `json:"voting"`

@@ -40,6 +40,8 @@ type session struct {
 	syncError atomic.Pointer[error]
 	// controlMutex keeps an older Control from being applied after a newer one.
 	controlMutex sync.Mutex
+	// rules is nil until the first driver runs.
+	rules atomic.Pointer[ruleView]
 }
 
 // runSession joins the peer network and runs one driver after another. It never returns nil.

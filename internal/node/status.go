@@ -95,6 +95,9 @@ func (s *session) addSessionStatus(status *client.Status) {
 	if manifests := s.storage.Snapshots.ListScheduled(); len(manifests) > 0 {
 		status.SnapshotHeight, status.SnapshotHash = manifests[0].Height, manifests[0].ComputeHash().String()
 	}
+	if rules := s.rules.Load(); rules != nil {
+		status.Rules = rules.buildStatus()
+	}
 	skew := s.network.GetClockSkew()
 	if status.ClockSkewMs = skew.Milliseconds(); skew.Abs() > skewWarningThreshold {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the clock differs from the peers' median by %s", skew.Round(time.Second)))

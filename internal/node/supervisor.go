@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -29,6 +30,7 @@ func (d *driver) runSupervisor(ctx context.Context) error {
 	ticker := time.NewTicker(superviseInterval)
 	defer ticker.Stop()
 	stopRequested, isStopping, isDraining := d.stopRequested, false, false
+	rules := ruleSupervisor{driver: d}
 	for lastTick := time.Now(); ; {
 		now := time.Now()
 		if now.Sub(lastTick) > suspensionThreshold {
@@ -43,7 +45,7 @@ func (d *driver) runSupervisor(ctx context.Context) error {
 			return errRebuildEngine // An engine cannot cancel its drain.
 		}
 		status := d.getEngineStatus()
-		if err := d.checkErrorBound(status); err != nil {
+		if err := errors.Join(d.checkErrorBound(status), rules.superviseRules(status.ServesReads)); err != nil {
 			return err
 		}
 		d.reportEngineStatus(status, d.syncer.GetProgress())

@@ -14,7 +14,10 @@ import (
 // headersPerFlush is the number of headers, about 300 bytes each, that share one write deadline.
 const headersPerFlush = 1024
 
-var changeKindNames = map[chain.ChangeKind]string{chain.Join: "join", chain.Leave: "leave", chain.Evict: "evict", chain.Survive: "survive"}
+var changeKindNames = map[chain.ChangeKind]string{
+	chain.Join: "join", chain.Leave: "leave", chain.Evict: "evict", chain.Survive: "survive",
+	chain.Announce: "announce", chain.Activate: "activate",
+}
 
 type blockInput struct {
 	ReadParameters
@@ -46,6 +49,7 @@ func (s *Server) readBlock(height uint64) (client.Block, error) {
 	for _, change := range executed.Changes {
 		block.RosterChanges = append(block.RosterChanges, client.RosterChange{
 			Kind: changeKindNames[change.Kind], Name: change.Validator.Name, Site: change.Validator.Site, ValidatorID: change.Validator.ID.String(),
+			RuleVersion: uint8(change.Rules),
 		})
 	}
 	return block, nil
@@ -53,7 +57,7 @@ func (s *Server) readBlock(height uint64) (client.Block, error) {
 
 func (s *Server) describeHeader(header chain.Header, id chain.Hash) client.BlockHeader {
 	described := client.BlockHeader{
-		ID: id.String(), ParentID: header.Parent.String(), Height: header.Height, Epoch: header.Epoch,
+		ID: id.String(), ParentID: header.Parent.String(), Height: header.Height, Epoch: header.Epoch, RuleVersion: uint8(header.Rules),
 		Proposer: header.Proposer.String(), Digest: header.Digest.String(), AcceptedHeight: s.getState().AcceptedHeight,
 	}
 	if !header.SnapshotHash.IsZero() {

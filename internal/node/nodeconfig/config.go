@@ -169,4 +169,13 @@ type Control struct {
 	Drain bool `json:"drain,omitempty"`
 	// Archive promotes the node to an archive node.
 	Archive bool `json:"archive,omitempty"`
+	// RuleRequest is passed on to the chain, until a block has applied it or a later request.
+	RuleRequest RuleRequest `json:"rule_request,omitzero"`
+}
+
+// RuleRequest asks the chain to activate a rule version.
+type RuleRequest struct {
+	Version chain.RuleVersion `json:"version"`
+	// Height is the accepted height at the time of the request.
+	Height uint64 `json:"height"`
 }

@@ -84,6 +84,9 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		return current.Process.SendSignal(syscall.SIGCONT)
 	case Partition, Heal:
 		return current.changeCuts(request)
+	case RequestRules:
+		current.RuleRequest = request.RuleRequest
+		return current.publishControl()
 	case Promote:
 		current.Archive = true
 		return current.publishControl()

@@ -28,6 +28,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
 )
 
 // Host is one machine. An error means that the call as a whole failed, and possibly in part.
@@ -141,6 +142,8 @@ const (
 	Drain Action = "drain"
 	// Promote makes the node an archive node.
 	Promote Action = "promote"
+	// RequestRules makes the node pass ActionRequest.RuleRequest on to the chain.
+	RequestRules Action = "request_rules"
 	// Delete kills the node and deletes all its files.
 	Delete Action = "delete"
 )
@@ -158,6 +161,8 @@ type ActionRequest struct {
 	// Release, if set, replaces the release of a node that starts.
 	Release string `json:"release,omitempty"`
 	Cut     uint64 `json:"cut,omitempty"`
+	// RuleRequest is the argument of RequestRules.
+	RuleRequest nodeconfig.RuleRequest `json:"rule_request,omitzero"`
 }
 
 // Failure says why an action failed on one node.

@@ -38,9 +38,10 @@ type record struct {
 	Process process.Identity `json:"process,omitzero"`
 	// ProcessDirectory is the node's directory when Process started. A move keeps it, and a copy does
 	// not. The first release did not record it.
-	ProcessDirectory fileIdentity `json:"process_directory,omitzero"`
-	Cuts             []uint64     `json:"cuts,omitempty"`
-	Draining         bool         `json:"draining,omitempty"`
+	ProcessDirectory fileIdentity           `json:"process_directory,omitzero"`
+	Cuts             []uint64               `json:"cuts,omitempty"`
+	Draining         bool                   `json:"draining,omitempty"`
+	RuleRequest      nodeconfig.RuleRequest `json:"rule_request,omitzero"`
 
 	directory string
 }
@@ -169,7 +170,7 @@ func (r *record) hasDrained() bool { return statefile.Exists(r.getPath(nodeconfi
 // writeControl derives the control file from the record. Cut IDs are random, so two nodes have the
 // same sum only if they are in the same cuts.
 func (r *record) writeControl() error {
-	control := nodeconfig.Control{Drain: r.Draining, Archive: r.Archive}
+	control := nodeconfig.Control{Drain: r.Draining, Archive: r.Archive, RuleRequest: r.RuleRequest}
 	for _, cut := range r.Cuts {
 		control.PartitionSide += cut
 	}
