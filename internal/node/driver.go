@@ -64,7 +64,9 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	}
 	d.engine = engine.New(config, state)
 	if s.genesis.Parameters.IsSnapshotHeight(state.Height) {
-		d.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())
+		commitments := state.ComputeCommitments()
+		d.engine.ConfirmSnapshot(state.Height, commitments)
+		s.reportSnapshot(state, commitments)
 	}
 	return d, nil
 }

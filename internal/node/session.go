@@ -40,6 +40,8 @@ type session struct {
 	syncError atomic.Pointer[error]
 	// controlMutex keeps an older Control from being applied after a newer one.
 	controlMutex sync.Mutex
+	// newestSnapshot is nil until the node has loaded or reached a scheduled snapshot.
+	newestSnapshot atomic.Pointer[snapshotHash]
 	// rules is nil until the first driver runs.
 	rules atomic.Pointer[ruleView]
 }

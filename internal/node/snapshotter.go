@@ -78,10 +78,23 @@ func allowsCheckpoint(parameters chain.Parameters, height uint64) bool {
 	return height%parameters.SnapshotInterval > parameters.SnapshotDelay()
 }
 
+// snapshotHash is the hash that a block carries for the scheduled snapshot at height.
+type snapshotHash struct {
+	height uint64
+	hash   chain.Hash
+}
+
+// reportSnapshot gives the status the hash of a scheduled snapshot that is stored.
+func (s *session) reportSnapshot(state *execution.State, commitments execution.Commitments) {
+	s.newestSnapshot.Store(&snapshotHash{state.Height, commitments.Get(state.Schedule.InForce)})
+}
+
 func (d *driver) saveSnapshot(state *execution.State) error {
 	startedAt := time.Now()
-	if d.genesis.Parameters.IsSnapshotHeight(state.Height) {
-		commitments := state.ComputeCommitments()
+	var commitments execution.Commitments
+	isScheduled := d.genesis.Parameters.IsSnapshotHeight(state.Height)
+	if isScheduled {
+		commitments = state.ComputeCommitments()
 		d.stepEngine(func(time.Duration) { d.engine.ConfirmSnapshot(state.Height, commitments) })
 	}
 	data := state.Encode()
@@ -94,6 +107,9 @@ func (d *driver) saveSnapshot(state *execution.State) error {
 	case err != nil:
 		return fmt.Errorf("store the snapshot at height %d: %w", manifest.Height, err)
 	default:
+		if isScheduled {
+			d.reportSnapshot(state, commitments)
+		}
 		d.metrics.snapshotSeconds.Observe(time.Since(startedAt).Seconds())
 		d.logger.Info("stored snapshot", "height", manifest.Height, "bytes", len(data), "duration_ms", time.Since(startedAt).Milliseconds())
 	}

@@ -93,7 +93,10 @@ func (s *session) addSessionStatus(status *client.Status) {
 		status.HistoryFromHeight = newest.First
 	}
 	if manifests := s.storage.Snapshots.ListScheduled(); len(manifests) > 0 {
-		status.SnapshotHeight, status.SnapshotHash = manifests[0].Height, manifests[0].ComputeHash().String()
+		status.SnapshotHeight = manifests[0].Height
+	}
+	if newest := s.newestSnapshot.Load(); newest != nil {
+		status.SnapshotHeight, status.SnapshotHash = newest.height, newest.hash.String()
 	}
 	if rules := s.rules.Load(); rules != nil {
 		status.Rules = rules.buildStatus()

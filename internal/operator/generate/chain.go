@@ -117,29 +117,25 @@ type chainWriter struct {
 	target  *store.Store
 	genesis *chain.Genesis
 	state   *execution.State
-	// manifest and snapshot describe the state at the last snapshot height.
-	manifest store.Manifest
-	snapshot []byte
+	// manifest, snapshot and commitment describe the state at the last snapshot height.
+	manifest   store.Manifest
+	snapshot   []byte
+	commitment chain.Hash
 }
 
 func (w *chainWriter) appendBlock(transfers []chain.Transfer) (*chain.Block, error) {
 	height, validators := w.state.Height+1, w.genesis.Validators
-	header := chain.Header{
-		Height: height, Proposer: validators[height%uint64(len(validators))].ID,
-		Parent: w.state.BlockID, Digest: w.state.GetExpectedDigest(height),
-	}
+	header := chain.Header{Proposer: validators[height%uint64(len(validators))].ID}
 	if _, ok := w.genesis.Parameters.GetCommittedSnapshot(height); ok {
-		header.SnapshotHash = w.manifest.ComputeHash()
+		header.SnapshotHash = w.commitment
 	}
-	executed, err := w.state.Apply(chain.NewBlock(header, nil, transfers))
-	if err != nil {
-		return nil, err
-	}
+	block, result := w.state.Build(nil, header, nil, transfers)
+	w.state.Commit(result)
 	if w.genesis.Parameters.IsSnapshotHeight(height) {
-		w.snapshot = w.state.Encode()
-		w.manifest = store.NewManifest(height, executed.ID, w.snapshot)
+		w.snapshot, w.commitment = w.state.Encode(), w.state.ComputeCommitment(block.Rules)
+		w.manifest = store.NewManifest(height, block.ID, w.snapshot)
 	}
-	return executed.Block, w.target.History.Append(executed)
+	return block, w.target.History.Append(result.ExecutedBlock)
 }
 
 func (w *chainWriter) finishChain() error {

@@ -49,7 +49,7 @@ func TestChainAgreesWithReplayFromGenesis(t *testing.T) {
 		executed, err := state.Apply(stored.Block)
 		require.NoError(t, err)
 		if genesis.Parameters.IsSnapshotHeight(height) {
-			snapshotHashes[height+genesis.Parameters.SnapshotDelay()], _ = chain.HashSnapshot(state.Encode())
+			snapshotHashes[height+genesis.Parameters.SnapshotDelay()] = state.ComputeCommitment(chain.Rules2)
 		}
 		if !slices.Equal(executed.Outcomes, stored.Outcomes) || stored.SnapshotHash != snapshotHashes[height] {
 			t.Fatalf("block %d has wrong outcomes or a wrong snapshot hash", height)
@@ -65,9 +65,11 @@ func TestChainAgreesWithReplayFromGenesis(t *testing.T) {
 	if outcomeCounts[chain.Accepted]+outcomeCounts[chain.InsufficientFunds] != transferCount {
 		t.Fatalf("outcome counts are %v, expected %d transfers with unique nonces", outcomeCounts, transferCount)
 	}
-	if manifests := target.Snapshots.List(); len(manifests) != 1 || manifests[0].ComputeHash() != snapshotHashes[38] {
-		t.Fatalf("snapshots are %+v, expected the one that block 38 commits to", manifests)
-	}
+	require.Len(t, target.Snapshots.List(), 1)
+	snapshot, err := target.Snapshots.Read(30)
+	require.NoError(t, err)
+	_, err = execution.DecodeCommittedState(genesis, snapshot, &chain.Header{Rules: chain.Rules2, SnapshotHash: snapshotHashes[38]})
+	require.NoError(t, err)
 }
 
 func TestSeedDeterminesTheChain(t *testing.T) {

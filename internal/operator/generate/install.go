@@ -42,7 +42,11 @@ func installChain(ctx context.Context, network *cluster.Network, head encodedHea
 	if err != nil {
 		return nil, err
 	}
-	manifest, tail, err := head.decode(snapshot)
+	genesis, err := network.GetGenesis()
+	if err != nil {
+		return nil, err
+	}
+	manifest, tail, err := head.decode(genesis, snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +66,7 @@ func installChain(ctx context.Context, network *cluster.Network, head encodedHea
 	}
 
 	last := tail[len(tail)-1]
-	report := &Report{Height: last.Height, BlockID: last.ID, SnapshotHeight: manifest.Height, SnapshotHash: manifest.ComputeHash(), ArchiveNodes: []string{}}
+	report := &Report{Height: last.Height, BlockID: last.ID, SnapshotHeight: manifest.Height, SnapshotHash: last.SnapshotHash, ArchiveNodes: []string{}}
 	for _, node := range nodes {
 		if failures[node.Host] != nil {
 			report.SkippedNodes = append(report.SkippedNodes, node.Name)

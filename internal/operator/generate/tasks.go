@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -153,16 +154,16 @@ func (h encodedHead) readSnapshot(ctx context.Context, holder host.Host) ([]byte
 }
 
 // decode checks that the last block of the tail carries the hash of snapshot.
-func (h encodedHead) decode(snapshot []byte) (store.Manifest, []*chain.Block, error) {
+func (h encodedHead) decode(genesis *chain.Genesis, snapshot []byte) (store.Manifest, []*chain.Block, error) {
 	tail, err := chain.DecodeBlocks(h.Tail)
 	if err != nil || len(tail) == 0 {
 		return store.Manifest{}, nil, errors.Join(errors.New("the snapshot must be followed by valid blocks"), err)
 	}
-	manifest, last := store.NewManifest(tail[0].Height-1, tail[0].Parent, snapshot), tail[len(tail)-1]
-	if hash := manifest.ComputeHash(); hash != last.SnapshotHash {
-		return store.Manifest{}, nil, fmt.Errorf("the snapshot has hash %s, but block %d carries %s", hash, last.Height, last.SnapshotHash)
+	state, err := execution.DecodeCommittedState(genesis, snapshot, &tail[len(tail)-1].Header)
+	if err != nil {
+		return store.Manifest{}, nil, err
 	}
-	return manifest, tail, nil
+	return store.NewManifest(state.Height, state.BlockID, snapshot), tail, nil
 }
 
 // installHead can be repeated. It refuses a node that has another chain.
@@ -171,7 +172,11 @@ func installHead(ctx context.Context, local *host.Local, request installRequest)
 	if err != nil {
 		return struct{}{}, err
 	}
-	manifest, tail, err := request.Head.decode(snapshot)
+	genesis, err := local.ReadGenesis()
+	if err != nil {
+		return struct{}{}, err
+	}
+	manifest, tail, err := request.Head.decode(genesis, snapshot)
 	if err != nil {
 		return struct{}{}, err
 	}
