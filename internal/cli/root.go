@@ -42,6 +42,7 @@ var commandGroups = []struct {
 		newFaultCommand,
 		newChurnCommand,
 		newReleaseCommand,
+		newRulesCommand,
 		newSnapshotCommand,
 		newRecoverCommand,
 	}},

@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+)
+
+const reasonColumn = 9
+
+// findFreePortPair returns an even port that is free, like the next one. Its range lies between the
+// launcher's and the ephemeral one, so only another run of this test can compete for it.
+func findFreePortPair(t *testing.T, isTaken map[int]bool) int {
+	canBind := func(port int) bool {
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		return err == nil && listener.Close() == nil
+	}
+	for _, pair := range rand.Perm(380) {
+		if port := 32000 + 2*pair; !isTaken[port] && canBind(port) && canBind(port+1) {
+			isTaken[port] = true
+			return port
+		}
+	}
+	t.Fatal("no pair of ports is free from 32000 on")
+	return 0
+}
+
+// extractRelease1Network unpacks what scripts/store-release1-network.sh stored, and returns the rows
+// that its clients recorded. Only the ports change, since the stored ones may be in use.
+func (n *testNetwork) extractRelease1Network() (rows [][]string) {
+	root := filepath.Dir(n.directory)
+	output, err := exec.CommandContext(n.ctx, "tar", "-xzf", "testdata/release1.tar.gz", "-C", root).CombinedOutput()
+	require.NoError(n.t, err, "%s", output)
+	portPattern, newPorts, isTaken := regexp.MustCompile(`(127\.0\.0\.1:|"peer_port": )(\d+)`), map[int]int{}, map[int]bool{}
+	replacePort := func(text []byte) []byte {
+		match := portPattern.FindSubmatch(text)
+		port, _ := strconv.Atoi(string(match[2]))
+		if newPorts[port/2] == 0 {
+			newPorts[port/2] = findFreePortPair(n.t, isTaken)
+		}
+		return fmt.Appendf(nil, "%s%d", match[1], newPorts[port/2]+port%2)
+	}
+	require.NoError(n.t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if extension := filepath.Ext(path); err != nil || extension != ".json" && extension != ".csv" && filepath.Base(path) != "peers" {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		require.NoError(n.t, err)
+		if filepath.Ext(path) != ".csv" {
+			return os.WriteFile(path, portPattern.ReplaceAllFunc(data, replacePort), 0o600)
+		}
+		records, err := csv.NewReader(bytes.NewReader(data)).ReadAll()
+		require.NoError(n.t, err)
+		rows = append(rows, records[1:]...)
+		return nil
+	}))
+	return rows
+}
+
+// expectStoredAnswers checks that a node repeats every final answer of rows.
+func (n *testNetwork) expectStoredAnswers(name string, rows [][]string) {
+	n.t.Helper()
+	finalCount := 0
+	for _, row := range rows {
+		if row[statusColumn] != client.StatusPending {
+			result := n.waitForResult(name, row[idColumn])
+			require.Equal(n.t, []string{row[statusColumn], row[heightColumn], row[reasonColumn]}, []string{result.Status, fmt.Sprint(result.Height), result.Reason}, "%s, transfer %s", name, row[idColumn])
+			finalCount++
+		}
+	}
+	require.Greater(n.t, finalCount, 300)
+}
+
+func TestNetworkThatRelease1StoredOpensWholeAndGoesOn(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	rows := n.extractRelease1Network()
+	n.runCommand("release add next %s", binaryPath)
+	n.runCommand("up --to-release next")
+	n.waitForVoters(formatNames(0, 4))
+	for index := range 4 {
+		n.expectStoredAnswers(fmt.Sprint("n", index), rows)
+	}
+
+	// The chain passes snapshots, and a new archive node syncs from one and backfills release 1's blocks.
+	n.runReplay(100, "2s")
+	n.auditResults()
+	n.runCommand("add --archive")
+	status := n.waitForStatus("n4", "hold the whole chain", func(status client.Status) bool { return status.Voting && status.HistoryFromHeight == 1 })
+	n.expectStoredAnswers("n4", rows)
+	for height, expected := range map[uint64]uint8{1: 1, status.AcceptedHeight: 2} {
+		block, err := n.getClient("n4").GetBlock(n.ctx, height)
+		require.NoError(t, err)
+		require.Equal(t, expected, block.RuleVersion, "height %d", height)
+	}
+}
