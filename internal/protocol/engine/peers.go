@@ -116,7 +116,7 @@ func (e *Engine) updateLiveness() {
 	if peers.self != nil && e.canVote() && e.membership.mode != shuttingDown && e.isUpToDate() {
 		peers.table.Beat(e.now, peers.selfSlot)
 	}
-	peers.table.Refresh(e.now, e.poller.closedQueries, e.getBurstSize())
+	peers.table.Refresh(e.now, e.poller.closedQueries, e.poller.lastClosedAt, e.getBurstSize())
 	if e.observesSilence() {
 		peers.table.SuspectStale(e.now)
 	}

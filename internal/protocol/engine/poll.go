@@ -68,6 +68,7 @@ type poller struct {
 
 	// closedQueries counts the queries of the closed rounds.
 	closedQueries uint64
+	lastClosedAt  time.Duration
 	lastProbeAt   time.Duration
 	// roundTrip estimates the 98th percentile.
 	roundTrip time.Duration
@@ -214,7 +215,7 @@ func (e *Engine) closeRounds() {
 		}
 		e.tallyRound(r)
 		e.pacer.noteRound(e.now, r)
-		p.closedQueries += uint64(len(r.slots))
+		p.closedQueries, p.lastClosedAt = p.closedQueries+uint64(len(r.slots)), e.now
 		p.open, p.spare = slices.Delete(p.open, 0, 1), append(p.spare, r)
 	}
 }

@@ -49,11 +49,9 @@ type Table struct {
 	counters   []byte // Big-endian, so that a segment is one copy.
 	advancedAt []time.Duration
 	// A slot that has not advanced since cutoff is suspected.
-	cutoff time.Duration
-	marks  []queryMark // Oldest first, at most MaxTimeout old.
-	// lastQueryAt is when a query last closed. A counter can only be seen to stand still until then.
-	lastQueryAt time.Duration
-	nextSlot    int
+	cutoff   time.Duration
+	marks    []queryMark // Oldest first, at most MaxTimeout old.
+	nextSlot int
 }
 
 // ResetSlot gives slot to a new validator, which is trusted until it times out.
@@ -107,12 +105,9 @@ func (t *Table) Merge(now time.Duration, segment []byte) {
 }
 
 // Refresh updates the suspicions, given how many of the node's queries have been answered or have
-// timed out so far. The node and its peers send burstSize queries at a time, and in between gossip
+// timed out so far, the last of them at lastClosedAt. The node and its peers send burstSize queries at a time, and in between gossip
 // stands still, so a counter is given more than two bursts to advance.
-func (t *Table) Refresh(now time.Duration, queryCount uint64, burstSize int) {
-	if len(t.marks) == 0 || queryCount > t.marks[len(t.marks)-1].queryCount {
-		t.lastQueryAt = now
-	}
+func (t *Table) Refresh(now time.Duration, queryCount uint64, lastClosedAt time.Duration, burstSize int) {
 	t.marks = append(t.marks, queryMark{now, queryCount})
 	for t.marks[0].at < now-MaxTimeout {
 		t.marks = t.marks[1:]
@@ -121,7 +116,7 @@ func (t *Table) Refresh(now time.Duration, queryCount uint64, burstSize int) {
 	requiredQueries := uint64(min(3*slotCount, max(queriesPerSegment*max(4, slotCount/typicalSegmentSlots), 2*burstSize+1)))
 	t.cutoff = max(t.cutoff, now-MaxTimeout)
 	for _, mark := range t.marks {
-		if mark.at <= t.lastQueryAt-MinTimeout && queryCount-mark.queryCount >= requiredQueries {
+		if mark.at <= lastClosedAt-MinTimeout && queryCount-mark.queryCount >= requiredQueries {
 			t.cutoff = max(t.cutoff, mark.at)
 		}
 	}

@@ -25,7 +25,7 @@ func measureDetection(t *testing.T, queriesPerTick uint64) time.Duration {
 			origin.Beat(now, 1)
 		}
 		observer.Merge(now, origin.AppendSegment(nil, 1000))
-		if observer.Refresh(now, tick*queriesPerTick, 20); !observer.IsLive(1) {
+		if observer.Refresh(now, tick*queriesPerTick, now, 20); !observer.IsLive(1) {
 			return now - time.Second
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	TermLength = 64
 	// BlockInterval is the least time between a proposer's blocks.
 	BlockInterval = 100 * time.Millisecond
+	// RacingInterval is the block interval of a race, in which three blocks share the relay.
+	RacingInterval = 150 * time.Millisecond
 	// IdleInterval is the time between empty blocks.
 	IdleInterval = time.Second
 
