@@ -9,7 +9,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
-	"rowena.example/snownet/internal/protocol/snow"
 )
 
 const (
@@ -18,14 +17,17 @@ const (
 	stoppedDivisor  = 5
 	// recoveryTimeout is how long a healed network may take before the run counts as stalled.
 	recoveryTimeout = 60 * time.Second
-	chaosLoad       = 40
+	// lostQuorumTime is how long a run goes on after its keys have cost it the quorum.
+	lostQuorumTime    = 10 * time.Second
+	longestDiskFreeze = 2 * time.Second
+	chaosLoad         = 40
 )
 
 // ChaosOptions describe a family of runs. The seed picks the member.
 type ChaosOptions struct {
 	// The number of validators is drawn between these, evenly on a logarithmic scale.
 	MinNodes, MaxNodes int
-	// RosterChanges adds joins, drains, evictions, and wiped and old disks to the faults.
+	// RosterChanges adds joins, drains, evictions and the loss of any number of disks to the faults.
 	RosterChanges bool
 }
 
@@ -36,6 +38,8 @@ type chaos struct {
 	endAt time.Duration
 	// lastKeyLossAt is when a disk was last wiped or replaced by an old copy.
 	lastKeyLossAt time.Duration
+	// forgotten has an entry for each undetected restore.
+	forgotten []forgottenRange
 }
 
 // RunChaos runs one seed: random faults under load, then healing, after which every node must serve
@@ -54,13 +58,15 @@ func RunChaos(seed uint64, options ChaosOptions) error {
 		c.endAt *= 2
 	}
 	c.setLoad(chaosLoad)
+	c.repeat(forgeryInterval, c.sendForgery)
+	c.checker.onRosterChanged = func() { c.schedule(0, c.keepFaultyMinority) }
 	for c.runFor(c.drawDuration(0, time.Second)); c.now < c.endAt && c.checker.violation == nil; c.runFor(c.drawDuration(0, 600*time.Millisecond)) {
 		c.injectFault()
 	}
 	c.endFaults()
 	healedAt := c.now
 	c.runUntil(recoveryTimeout, func() error {
-		if c.needsRecover() && c.now-healedAt > recoveryTimeout/2 {
+		if c.needsRecover() && c.now-healedAt > lostQuorumTime {
 			return nil
 		}
 		return cmp.Or(c.findUnrecovered(healedAt), c.findOverdueEviction())
@@ -124,7 +130,7 @@ func (c *Cluster) lacksQuorumOfKeys(table *roster.Roster) bool {
 			keptCount++
 		}
 	}
-	return keptCount < snow.GetQuorumSize(c.genesis.Parameters.Theta, len(members))
+	return keptCount < c.checker.getQuorumSize(len(members))
 }
 
 // countStoppable returns how many more members may stop with 80% of the roster still up. A member
@@ -173,9 +179,12 @@ func (c *chaos) drawTargets() []*node {
 }
 
 func (c *chaos) injectFault() {
-	faults := []func(){c.partition, c.partition, c.flapPartition, c.degradeNetwork, c.crashNodes, c.crashNodes, c.pauseTargets, c.freezeDisks, c.slowDownMachines, c.heal}
+	faults := []func(){
+		c.partition, c.partition, c.flapPartition, c.degradeNetwork, c.heal, c.crashNodes, c.crashNodes, c.pauseTargets,
+		c.freezeDisks, c.slowDownMachines, c.rollBackDisks, c.rollOutFaultyRelease,
+	}
 	if c.RosterChanges {
-		faults = append(faults, c.addNode, c.addNode, c.drainNode, c.drainNode, c.wipeDisk, c.rollBackDisk)
+		faults = append(faults, c.addNode, c.addNode, c.drainNode, c.drainNode, c.loseDisks)
 	}
 	faults[c.random.IntN(len(faults))]()
 }
@@ -220,12 +229,6 @@ func (c *chaos) pauseTargets() {
 	}
 }
 
-func (c *chaos) freezeDisks() {
-	for _, n := range c.drawTargets() {
-		n.diskFrozenUntil = min(c.endAt, c.now+c.drawDuration(0, 2*time.Second))
-	}
-}
-
 func (c *chaos) slowDownMachines() {
 	for _, n := range c.drawTargets() {
 		n.machine.slowdown = 1 + 30*c.random.Float64()
@@ -247,56 +250,13 @@ func (c *chaos) drainNode() {
 	}
 }
 
-func (c *chaos) wipeDisk() {
-	for _, n := range c.drawNodes(1, c.canLose) {
-		n.crash()
-		*n.disk = disk{id: n.disk.id}
-		n.replaceKey()
-		c.lastKeyLossAt = c.now
-		c.undoLater(n.start)
-	}
-}
-
-// rollBackDisk copies a disk and later puts the copy back, where the roster is large enough for the slack.
-func (c *chaos) rollBackDisk() {
-	const minRosterSize = 12
-	n := c.nodes[c.random.IntN(len(c.nodes))]
-	copied := n.disk.clone()
-	c.undoLater(func() {
-		if len(c.checker.forgetful) == 0 && n.disk.id == copied.id && c.checker.getRoster().GetSize(c.checker.acknowledgedHeight+1) >= minRosterSize && c.canLose(n) {
-			n.crash()
-			n.disk, c.checker.forgetful[copied.id] = copied, true
-			c.lastKeyLossAt = c.now
-			n.start()
-		}
-	})
-}
-
-// canLose reports whether every known roster keeps a quorum of intact, staying keys without target's.
-// Past that point, only an operator's recover can restart the chain.
-func (c *chaos) canLose(target *node) bool {
-	members := c.checker.getRoster()
-	// Undecided blocks may hold changes too, so leave one member of margin.
-	for _, span := range members.ListSpans(c.checker.acknowledgedHeight + 1) {
-		intactCount := 0
-		for _, validator := range members.ListMembers(max(span.From, c.checker.acknowledgedHeight+1)) {
-			if n := c.nodesByID[validator.ID]; n != nil && n != target && !n.mustDrain && !c.checker.forgetful[validator.ID] {
-				intactCount++
-			}
-		}
-		if intactCount < snow.GetQuorumSize(c.genesis.Parameters.Theta, span.Size+1) {
-			return false
-		}
-	}
-	return !target.mustDrain
-}
-
 // endFaults heals everything. With a fixed roster, half of the runs then stop a fifth of the
 // validators for good, whatever they have locked.
 func (c *chaos) endFaults() {
 	c.heal()
 	for _, n := range c.nodes {
 		n.machine.slowdown = 1
+		n.rollBackRelease()
 		n.start()
 		n.resume()
 	}

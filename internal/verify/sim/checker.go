@@ -7,13 +7,8 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
-	"rowena.example/snownet/internal/protocol/engine"
-	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/snow"
 )
-
-// queryBurstRounds is how many rounds a node may be ahead of its query rate.
-const queryBurstRounds = 10
 
 // blockHistory is what the disks say about one block.
 type blockHistory struct {
@@ -44,20 +39,23 @@ type checker struct {
 
 	blocks map[chain.Hash]*blockHistory
 	voters map[voterKey]voterHistory
-	// forgetful holds the validators that were given an old disk.
-	forgetful map[chain.ValidatorID]bool
+	// forgetful holds the validators that were given an old disk without a new key.
+	forgetful            map[chain.ValidatorID]bool
+	hasSeenFaultyRelease bool
 
 	// accepted is the one chain, from height 1, and rosters the roster after each height, from 0.
 	accepted []*chain.Block
 	rosters  []*roster.Roster
 	// acknowledgedHeight is the greatest height that any node has executed.
 	acknowledgedHeight uint64
-	// reference is at height len(accepted), and outcomes has its results for each block of accepted.
+	// reference is at height len(accepted), and results has its result for each block of accepted.
 	reference referenceLedger
-	outcomes  [][]chain.Outcome
+	results   []referenceResult
 
 	// onExecuted, if set, is told of each block that a node executes.
 	onExecuted func(*blockHistory)
+	// onRosterChanged, if set, is told of each accepted block with roster changes.
+	onRosterChanged func()
 }
 
 func newChecker(c *Cluster) checker {
@@ -76,6 +74,27 @@ func (k *checker) fail(format string, arguments ...any) {
 }
 
 func (k *checker) getRoster() *roster.Roster { return k.rosters[len(k.rosters)-1] }
+
+// getRosterSize returns the size of the roster at height, as far as the accepted chain fixes it.
+func (k *checker) getRosterSize(height uint64) int {
+	return k.rosters[min(height-1, uint64(len(k.accepted)))].GetSize(height)
+}
+
+func (k *checker) getQuorumSize(rosterSize int) int {
+	return snow.GetQuorumSize(k.cluster.genesis.Parameters.Theta, rosterSize)
+}
+
+// noteReplacedDisk makes the node a holder of only the blocks on its new disk.
+func (k *checker) noteReplacedDisk(n *node) {
+	for _, history := range k.blocks {
+		delete(history.holders, n)
+	}
+	for _, record := range n.disk.records {
+		if record.Kind == chain.BlockRecord {
+			k.blocks[record.BlockID].holders[n] = true
+		}
+	}
+}
 
 func (k *checker) noteBlock(block *chain.Block) *blockHistory {
 	if k.blocks[block.ID] == nil {
@@ -148,9 +167,7 @@ func (k *checker) isLockableAbove(history *blockHistory, ballot uint32) bool {
 
 // hasQuorum reports whether backers are over θ of the block's roster, or the block is accepted.
 func (k *checker) hasQuorum(history *blockHistory, backers map[chain.ValidatorID]bool) bool {
-	height := history.block.Height
-	members := k.rosters[min(height-1, uint64(len(k.accepted)))]
-	return len(history.acceptors) > 0 || len(backers) >= snow.GetQuorumSize(k.cluster.genesis.Parameters.Theta, members.GetSize(height))
+	return len(history.acceptors) > 0 || len(backers) >= k.getQuorumSize(k.getRosterSize(history.block.Height))
 }
 
 func (k *checker) checkAcceptance(n *node, history *blockHistory) {
@@ -178,65 +195,22 @@ func (k *checker) checkAcceptance(n *node, history *blockHistory) {
 func (k *checker) extendChain(block *chain.Block) {
 	members, _ := k.getRoster().Apply(block.Height, block.Changes)
 	k.accepted, k.rosters = append(k.accepted, block), append(k.rosters, members)
-	outcomes := k.reference.applyBlock(block)
-	k.outcomes = append(k.outcomes, outcomes)
-	if index := slices.Index(outcomes, chain.NonceUsed); index >= 0 {
-		k.fail("block %d holds a transfer whose nonce %v is used", block.Height, block.Transfers[index].NonceKey())
+	result := referenceResult{outcomes: k.reference.applyBlock(block)}
+	if k.checksBalances() {
+		result.balances = slices.Clone(k.reference.balances)
 	}
-}
-
-// checkAnswers checks what a node tells its clients while its disk holds acceptedHeight. The outcomes
-// of an executed block are the answers to every later look-up.
-func (k *checker) checkAnswers(n *node, acceptedHeight uint64, executedBlocks []chain.ExecutedBlock, decisions []engine.Decision) {
-	for _, executed := range executedBlocks {
-		if executed.Height > min(acceptedHeight, uint64(len(k.accepted))) {
-			k.fail("P1: %s acknowledged height %d, but its disk holds only %d", n.name, executed.Height, acceptedHeight)
-			return
-		}
-		if expected := k.outcomes[executed.Height-1]; !slices.Equal(executed.Outcomes, expected) {
-			k.fail("wrong answer: %s executed block %d with the outcomes %v, expected %v", n.name, executed.Height, executed.Outcomes, expected)
-		}
-		k.acknowledgedHeight = max(k.acknowledgedHeight, executed.Height)
-		if k.onExecuted != nil {
-			k.onExecuted(k.blocks[executed.ID])
+	k.results = append(k.results, result)
+	for index := range block.Transfers {
+		if transfer := &block.Transfers[index]; isForged(transfer) {
+			k.fail("wrong answer: accepted block %d holds %+v with an invalid signature", block.Height, transfer.Payment)
+		} else if result.outcomes[index] == chain.NonceUsed {
+			k.fail("block %d holds a transfer whose nonce %v is used", block.Height, transfer.NonceKey())
 		}
 	}
-	for _, decision := range decisions {
-		if expected := k.reference.uses[decision.Payment.NonceKey()]; decision.Use != expected {
-			k.fail("wrong answer: %s answered %+v, expected %+v", n.name, decision.Use, expected)
-		}
+	if block.HasResult() && block.OutcomesHash != chain.HashOutcomes(result.outcomes) {
+		k.fail("wrong answer: accepted block %d commits to other outcomes than %v", block.Height, result.outcomes)
 	}
-}
-
-// checkSettled checks a node's claim that the nonce of payment was used at or below height.
-func (k *checker) checkSettled(n *node, height uint64, payment chain.Payment) {
-	if use, isUsed := k.reference.uses[payment.NonceKey()]; !isUsed || use.Height > height {
-		k.fail("wrong answer: at height %d, %s took the unused nonce of %+v for settled", height, n.name, payment)
-	}
-}
-
-func (k *checker) checkRestart(n *node) {
-	if height := n.engine.GetState().Height; height != n.disk.acceptedHeight {
-		k.fail("P1: %s restarted at height %d, but its disk holds %d", n.name, height, n.disk.acceptedHeight)
-	}
-}
-
-// checkStatus runs in the node's shard.
-func (k *checker) checkStatus(n *node) {
-	status, parameters := &n.status, &k.cluster.genesis.Parameters
-	queryCap := (n.statusAt-n.startedAt).Seconds()*n.clockRate*float64(parameters.QueryRate) + float64(queryBurstRounds*parameters.SampleSize)
-	switch {
-	case status.ServesReads && status.DurableHeight < n.readFloor:
-		n.fail("P5: %s serves reads at height %d, but %d was acknowledged before it started", n.name, status.DurableHeight, n.readFloor)
-	case status.Health == engine.Diverged:
-		n.fail("P2: %s diverged: %s", n.name, status.Reason)
-	case status.NeedsNewKey && !k.forgetful[n.disk.id]:
-		n.fail("%s took its intact disk for an old one", n.name)
-	case float64(status.Counters.Queries) > queryCap:
-		n.fail("%s sent %d queries, over its cap of %.0f", n.name, status.Counters.Queries, queryCap)
-	case status.UndecidedBlocks > engine.MaxUndecidedBlocks+2 || status.PendingTransfers > mempool.MaxPending || status.PooledTransfers > 2*mempool.MaxPooled:
-		n.fail("%s is over a cap: %d undecided blocks, %d pending and %d pooled transfers", n.name, status.UndecidedBlocks, status.PendingTransfers, status.PooledTransfers)
-	case status.Counters.MalformedPackets > 0 || status.Counters.InvalidBlocks > 0:
-		n.fail("%s counted %d malformed packets and %d invalid blocks", n.name, status.Counters.MalformedPackets, status.Counters.InvalidBlocks)
+	if len(block.Changes) > 0 && k.onRosterChanged != nil {
+		k.onRosterChanged()
 	}
 }

@@ -18,6 +18,8 @@ const (
 	zipfExponent                       = 1.1
 )
 
+var errInvalidSignature = errors.New("the signature is invalid")
+
 // request is one transfer from its client's side.
 type request struct {
 	chain.Transfer
@@ -126,7 +128,11 @@ func (n *node) admitSubmissions() {
 	m.chargeCost(messageCost, 1)
 	m.chargeCost(submissionCost, len(n.submissions))
 	for _, r := range n.submissions {
-		switch err := n.engine.Submit(n.readClock(), r.Transfer); {
+		err := errInvalidSignature
+		if n.release.acceptsSignature(&r.Transfer) {
+			err = n.engine.Submit(n.readClock(), r.Transfer)
+		}
+		switch {
 		case errors.Is(err, engine.ErrNonceSettled): // The driver answers from its index.
 			sentAt, height := m.getTime(), n.engine.GetState().Height
 			m.runSerially(func() {

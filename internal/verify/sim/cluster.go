@@ -92,7 +92,7 @@ func newCluster(config clusterConfig) (*Cluster, error) {
 // createNode adds a stopped node. Sites take turns, and each fills one machine after another.
 func (c *Cluster) createNode() *node {
 	index := len(c.nodes)
-	n := &node{cluster: c, name: fmt.Sprintf("n%d", index), site: index % siteCount}
+	n := &node{cluster: c, name: fmt.Sprintf("n%d", index), site: index % siteCount, release: correctRelease}
 	if index/siteCount%c.hardware.ValidatorsPerMachine == 0 {
 		n.machine = c.createMachine()
 	} else {

@@ -32,16 +32,16 @@ var unitCosts = [costKindCount]struct {
 	name     string
 	duration time.Duration
 }{
-	wakeUpCost:          {"wake-ups", 220 * time.Microsecond},
+	wakeUpCost:          {"wake-ups", 200 * time.Microsecond},
 	stepCost:            {"steps", 20 * time.Microsecond},
-	sendDatagramCost:    {"datagrams sent", 90 * time.Microsecond},
-	receiveDatagramCost: {"datagrams received", 60 * time.Microsecond},
+	sendDatagramCost:    {"datagrams sent", 80 * time.Microsecond},
+	receiveDatagramCost: {"datagrams received", 55 * time.Microsecond},
 	messageCost:         {"messages", 250 * time.Microsecond},
-	streamByteCost:      {"stream bytes", 6 * time.Nanosecond},
+	streamByteCost:      {"stream bytes", 10 * time.Nanosecond},
 	signatureCost:       {"signatures", 4 * time.Microsecond},
 	submissionCost:      {"submissions", 30 * time.Microsecond},
 	executionCost:       {"execution", time.Microsecond},
-	syncCost:            {"syncs", 1500 * time.Microsecond},
+	syncCost:            {"syncs", 1300 * time.Microsecond},
 	diskByteCost:        {"disk bytes", 4 * time.Nanosecond},
 }
 
@@ -50,6 +50,8 @@ const (
 	backgroundShare = 0.06
 	// idlePollTime is how long a virtual core polls before it halts. That counts as busy, but delays nothing.
 	idlePollTime = 40 * time.Microsecond
+	// contentionFactor multiplies the costs of a turn for which other processes wait, since they evict each other's caches.
+	contentionFactor = 1.35
 	// speedSpread is the speed of the fastest machine over that of the slowest.
 	speedSpread = 2
 	// signaturesPerTurn is about one time slice of verification.

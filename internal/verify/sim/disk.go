@@ -16,14 +16,23 @@ type disk struct {
 	// acceptedHeight is the greatest height of a durable AcceptRecord or snapshot.
 	acceptedHeight uint64
 
-	snapshot     *execution.State
-	snapshotHash chain.Hash
+	snapshot *execution.State
 }
 
 func (d *disk) clone() *disk {
 	copied := *d
 	copied.records = slices.Clone(d.records[:d.syncedCount])
 	return &copied
+}
+
+// truncate returns a copy of the disk whose log ends after recordCount records.
+func (d *disk) truncate(recordCount int) *disk {
+	truncated := &disk{id: d.id, records: slices.Clone(d.records[:recordCount]), snapshot: d.snapshot}
+	if d.snapshot != nil {
+		truncated.acceptedHeight = d.snapshot.Height
+	}
+	truncated.syncRecords(recordCount)
+	return truncated
 }
 
 // syncRecords makes the next count records durable, and returns them.
@@ -39,11 +48,11 @@ func (d *disk) syncRecords(count int) []chain.Record {
 }
 
 // storeSnapshot keeps snapshot and prunes the start of the log that it covers, but never the last record.
-func (d *disk) storeSnapshot(snapshot *execution.State, hash chain.Hash) {
+func (d *disk) storeSnapshot(snapshot *execution.State) {
 	if d.snapshot != nil && d.snapshot.Height >= snapshot.Height {
 		return
 	}
-	d.snapshot, d.snapshotHash, d.acceptedHeight = snapshot, hash, max(d.acceptedHeight, snapshot.Height)
+	d.snapshot, d.acceptedHeight = snapshot, max(d.acceptedHeight, snapshot.Height)
 	for d.syncedCount > 1 && d.records[0].Height <= snapshot.Height {
 		d.records, d.syncedCount = d.records[1:], d.syncedCount-1
 	}

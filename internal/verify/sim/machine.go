@@ -16,7 +16,9 @@ type machine struct {
 	runQueue  []*node
 	// isDispatching says that runTurns is running or scheduled.
 	isDispatching bool
-	usage         usage
+	// isContended says that other processes are waiting during the current turn.
+	isContended bool
+	usage       usage
 }
 
 // usage is what one or more machines have done so far.
@@ -50,7 +52,11 @@ func (m *machine) chargeCost(kind costKind, unitCount int) {
 	if m.now > m.busyUntil {
 		m.usage.pollTime += min(m.now-m.busyUntil, time.Duration(float64(idlePollTime)*m.costScale))
 	}
-	duration := time.Duration(float64(unitCosts[kind].duration) * float64(unitCount) * m.costScale * m.slowdown)
+	scale := m.costScale * m.slowdown
+	if m.isContended {
+		scale *= contentionFactor
+	}
+	duration := time.Duration(float64(unitCosts[kind].duration) * float64(unitCount) * scale)
 	m.usage.busyTimes[kind] += duration
 	m.busyUntil = m.getTime() + time.Duration(float64(duration)/(1-backgroundShare))
 }
@@ -82,6 +88,7 @@ func (m *machine) runTurns() {
 	for m.isDispatching = true; len(m.runQueue) > 0; {
 		n := m.runQueue[0]
 		m.runQueue = slices.Delete(m.runQueue, 0, 1)
+		m.isContended = len(m.runQueue) > 0
 		if n.isQueued = n.runTurn(); n.isQueued {
 			m.runQueue = append(m.runQueue, n)
 		}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/protocol/engine"
@@ -30,6 +29,8 @@ type conditions struct {
 	jitter time.Duration
 	// oneWay lets packets pass from a lower side to a higher one.
 	oneWay bool
+	// dropsMessages breaks every stream, while datagrams pass.
+	dropsMessages bool
 }
 
 func (n *node) canReach(to *node) bool {
@@ -83,7 +84,7 @@ func (n *node) sendMessage(message engine.Message) {
 		m.runSerially(func() { c.checker.noteBlock(message.Block) })
 	}
 	to, sender := c.nodesByID[message.To], n.disk.id
-	if to == nil || !n.canReach(to) {
+	if to == nil || !n.canReach(to) || c.network.dropsMessages {
 		return
 	}
 	m.chargeMessage(size)
@@ -99,11 +100,9 @@ func (n *node) sendMessage(message engine.Message) {
 	}
 	m.sendEvent(arrivalAt, event{node: to, engine: to.engine, action: func() {
 		to.machine.chargeMessage(size)
-		var payload []byte
 		if message.Block != nil {
-			payload = slices.Concat(message.Prefix, message.Block.Bytes())
+			to.engine.ReceiveBlock(to.readClock(), sender, message.Prefix, message.Block)
 		}
-		to.engine.ReceiveMessage(to.readClock(), sender, payload)
 		to.step()
 	}})
 }

@@ -28,6 +28,9 @@ type node struct {
 	// isQueued says that the node is in its machine's run queue, or has its turn.
 	isQueued bool
 
+	release             *release
+	hasRunFaultyRelease bool
+
 	disk *disk
 	// diskFrozenUntil delays every sync.
 	diskFrozenUntil time.Duration
@@ -68,6 +71,14 @@ func (n *node) replaceKey() {
 	c.nodesByID[n.disk.id] = n
 }
 
+// replaceDisk gives a stopped node another disk, with the key that is stored on it.
+func (n *node) replaceDisk(other *disk) {
+	c := n.cluster
+	delete(c.nodesByID, n.disk.id)
+	n.disk, c.nodesByID[other.id] = other, n
+	c.checker.noteReplacedDisk(n)
+}
+
 // start builds an engine from the disk, unless one is running.
 func (n *node) start() {
 	c := n.cluster
@@ -79,9 +90,11 @@ func (n *node) start() {
 	if n.disk.snapshot != nil {
 		state = n.disk.snapshot
 	}
+	state = state.Clone()
+	state.SetRuleTable(n.release.buildRuleTable())
 	random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	n.process = process{
-		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random}, state.Clone()),
+		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random}, state),
 		readFloor: c.checker.acknowledgedHeight, startedAt: n.machine.now, streamOpenAt: map[*node]time.Duration{},
 	}
 	if n.disk.snapshot != nil {
@@ -94,6 +107,7 @@ func (n *node) start() {
 			return
 		}
 		n.takeSnapshots(output)
+		n.queueVerification(output)
 	}
 	n.engine.Start(n.readClock())
 	if n.mustDrain {
@@ -165,7 +179,7 @@ func (n *node) syncFromPeer() {
 	}
 	if snapshot := peer.disk.snapshot; snapshot != nil && snapshot.Height > height+c.genesis.Parameters.Depth {
 		n.crash()
-		n.disk.storeSnapshot(snapshot, peer.disk.snapshotHash)
+		n.disk.storeSnapshot(snapshot)
 		n.start()
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -140,14 +139,7 @@ func (n *node) step() {
 	for _, message := range output.Messages {
 		n.sendMessage(message)
 	}
-	n.queueVerification(output.Verify)
-	if count := len(output.VerifyTransfers); count > 0 {
-		m.chargeCost(signatureCost, count)
-		n.scheduleTask(0, func() {
-			n.engine.ConfirmTransfers(n.readClock(), nil)
-			n.step()
-		})
-	}
+	n.queueVerification(output)
 	if len(output.Records) > 0 {
 		n.disk.records, n.lastBatch = append(n.disk.records, output.Records...), output.Batch
 		n.syncDisk()
@@ -173,11 +165,21 @@ func (n *node) publishAnswers(output *engine.Output) {
 	if len(output.Decided) > 0 {
 		m.chargeCost(messageCost, 1)
 	}
-	executed, decided, acceptedHeight, sentAt := slices.Clone(output.Executed), slices.Clone(output.Decided), n.disk.acceptedHeight, m.getTime()
+	given := answers{acceptedHeight: n.disk.acceptedHeight, executed: slices.Clone(output.Executed), decisions: slices.Clone(output.Decided)}
+	if c.checker.checksBalances() {
+		state := n.engine.GetState()
+		given.height = state.Height
+		for index := range given.balances {
+			given.balances[index] = state.Ledger.GetBalance(uint32(index))
+		}
+	}
+	sentAt := m.getTime()
 	m.runSerially(func() {
-		c.checker.checkAnswers(n, acceptedHeight, executed, decided)
-		for _, decision := range decided {
-			c.clients.byPayment[decision.Payment].close(sentAt)
+		c.checker.checkAnswers(n, &given)
+		for _, decision := range given.decisions {
+			if r := c.clients.byPayment[decision.Payment]; r != nil { // A forged transfer has no request.
+				r.close(sentAt)
+			}
 		}
 	})
 }
@@ -208,9 +210,8 @@ func (n *node) syncDisk() {
 func (n *node) takeSnapshots(output *engine.Output) {
 	for _, snapshot := range output.Snapshots {
 		n.scheduleTask(n.machine.drawDuration(10*time.Millisecond, 300*time.Millisecond), func() {
-			hash, _ := chain.HashSnapshot(snapshot.Encode())
 			n.engine.ConfirmSnapshot(snapshot.Height, snapshot.ComputeCommitments())
-			n.disk.storeSnapshot(snapshot, hash)
+			n.disk.storeSnapshot(snapshot)
 			n.step()
 		})
 	}

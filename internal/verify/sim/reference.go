@@ -12,6 +12,12 @@ type referenceLedger struct {
 	uses     map[chain.NonceKey]chain.NonceUse
 }
 
+// referenceResult has the outcomes of one block and, in a run with few accounts, the balances after it.
+type referenceResult struct {
+	outcomes []chain.Outcome
+	balances []uint64
+}
+
 func newReferenceLedger(accountCount int) referenceLedger {
 	return referenceLedger{slices.Repeat([]uint64{openingBalance}, accountCount), map[chain.NonceKey]chain.NonceUse{}}
 }

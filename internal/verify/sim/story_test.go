@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"reflect"
@@ -8,32 +9,37 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // These tests hold the waits of minutes and hours that would be too slow on real processes.
 
-func startCluster(t *testing.T, nodeCount int) *Cluster {
+var storySeedCount = flag.Uint64("story-seeds", 0, "seeds of each story, instead of its default")
+
+// runStory runs story on a serving network under load, once for each of seedCount seeds.
+func runStory(t *testing.T, seedCount uint64, nodeCount int, story func(*testing.T, *Cluster)) {
 	t.Helper()
-	return startClusterWithParameters(t, nodeCount, chain.DefaultParameters())
+	runStoryWithParameters(t, seedCount, nodeCount, chain.DefaultParameters(), story)
 }
 
-func startClusterWithParameters(t *testing.T, nodeCount int, parameters chain.Parameters) *Cluster {
+func runStoryWithParameters(t *testing.T, seedCount uint64, nodeCount int, parameters chain.Parameters, story func(*testing.T, *Cluster)) {
 	t.Helper()
 	t.Parallel()
-	c, err := NewCluster(1, nodeCount, parameters)
-	if err != nil {
-		t.Fatal(err)
+	for index := range cmp.Or(*storySeedCount, seedCount) {
+		t.Run(fmt.Sprintf("seed=%d", index+1), func(t *testing.T) {
+			t.Parallel()
+			c, err := NewCluster(index+1, nodeCount, parameters)
+			require.NoError(t, err)
+			defer func() { assert.NoError(t, c.checker.violation) }()
+			c.setLoad(chaosLoad)
+			c.runUntilRecovered(5 * time.Second)
+			story(t, c)
+		})
 	}
-	t.Cleanup(func() {
-		if c.checker.violation != nil {
-			t.Error(c.checker.violation)
-		}
-	})
-	c.setLoad(chaosLoad)
-	c.runUntilRecovered(5 * time.Second)
-	return c
 }
 
 func (c *Cluster) runUntilRecovered(timeout time.Duration) {
@@ -98,18 +104,19 @@ func TestRacingProposersAtMostDoubleTheTraffic(t *testing.T) {
 }
 
 func TestResumedNodeStaysSuspectedUntilItHasCaughtUp(t *testing.T) {
-	c := startCluster(t, 30)
-	target, observer := c.nodes[0], c.nodes[1]
-	target.paused = true
-	c.runFor(2 * time.Second)
-	missedHeight := observer.status.DurableHeight
-	target.resume()
-	for observer.engine.GetStatus(observer.readClock()).LiveCount < len(c.nodes) && c.now < time.Minute {
-		c.runFor(time.Millisecond)
-	}
-	if missed := c.checker.blocks[c.checker.accepted[missedHeight-1].ID]; !missed.holders[target] || c.now >= time.Minute {
-		t.Errorf("at %s the resumed node holds block %d: %t, expected it to count as live only after that", c.now, missedHeight, missed.holders[target])
-	}
+	runStory(t, 3, 30, func(t *testing.T, c *Cluster) {
+		target, observer := c.nodes[0], c.nodes[1]
+		target.paused = true
+		c.runFor(2 * time.Second)
+		missedHeight := observer.status.DurableHeight
+		target.resume()
+		for observer.engine.GetStatus(observer.readClock()).LiveCount < len(c.nodes) && c.now < time.Minute {
+			c.runFor(time.Millisecond)
+		}
+		if missed := c.checker.blocks[c.checker.accepted[missedHeight-1].ID]; !missed.holders[target] || c.now >= time.Minute {
+			t.Errorf("at %s the resumed node holds block %d: %t, expected it to count as live only after that", c.now, missedHeight, missed.holders[target])
+		}
+	})
 }
 
 // Above 110 validators, a burst of rounds cannot hear a quorum one by one.
@@ -118,37 +125,39 @@ func TestSampledEvidenceUnderChaos(t *testing.T) {
 }
 
 func TestCutOffNodeStaysUnderItsCapsIsEvictedAndRejoins(t *testing.T) {
-	c := startCluster(t, 5)
-	c.setLoad(1)
-	isolated := c.nodes[0]
-	isolated.side = 1
-	c.runFor(10 * time.Minute) // The checker enforces the query rate throughout.
-	if status := isolated.status; status.Health != engine.Stalled || status.OpenRounds > 64 || c.nodes[1].status.RosterSize != 4 {
-		t.Fatalf("the isolated node is %s with %d open rounds, and the roster has %d members", status.Health, status.OpenRounds, c.nodes[1].status.RosterSize)
-	}
-	c.heal()
-	c.runFor(time.Second)
-	c.runUntilRecovered(10 * time.Second)
+	runStory(t, 1, 5, func(t *testing.T, c *Cluster) {
+		c.setLoad(1)
+		isolated := c.nodes[0]
+		isolated.side = 1
+		c.runFor(10 * time.Minute) // The checker enforces the query rate throughout.
+		if status := isolated.status; status.Health != engine.Stalled || status.OpenRounds > 64 || c.nodes[1].status.RosterSize != 4 {
+			t.Fatalf("the isolated node is %s with %d open rounds, and the roster has %d members", status.Health, status.OpenRounds, c.nodes[1].status.RosterSize)
+		}
+		c.heal()
+		c.runFor(time.Second)
+		c.runUntilRecovered(10 * time.Second)
+	})
 }
 
 func TestNetworkResumesAfterAStallBeyondEveryTimeout(t *testing.T) {
-	c := startCluster(t, 6)
-	for i, n := range c.nodes {
-		n.side = i % 2
-	}
-	c.runFor(time.Second)
-	stalledHeight := c.checker.acknowledgedHeight
-	c.runFor(3 * time.Minute)
-	// The side without the proposer may lose its quorum before a backup proposes.
-	undecidedCount := max(c.nodes[0].status.UndecidedBlocks, c.nodes[1].status.UndecidedBlocks)
-	if c.checker.acknowledgedHeight != stalledHeight || undecidedCount == 0 {
-		t.Fatalf("the height moved from %d to %d, with %d blocks undecided", stalledHeight, c.checker.acknowledgedHeight, undecidedCount)
-	}
-	c.heal()
-	c.runUntilRecovered(3 * time.Second)
-	if size := c.checker.getRoster().GetSize(c.checker.acknowledgedHeight + 100); size != 6 {
-		t.Errorf("the roster has %d members after the stall, expected nobody evicted", size)
-	}
+	runStory(t, 1, 6, func(t *testing.T, c *Cluster) {
+		for i, n := range c.nodes {
+			n.side = i % 2
+		}
+		c.runFor(time.Second)
+		stalledHeight := c.checker.acknowledgedHeight
+		c.runFor(3 * time.Minute)
+		// The side without the proposer may lose its quorum before a backup proposes.
+		undecidedCount := max(c.nodes[0].status.UndecidedBlocks, c.nodes[1].status.UndecidedBlocks)
+		if c.checker.acknowledgedHeight != stalledHeight || undecidedCount == 0 {
+			t.Fatalf("the height moved from %d to %d, with %d blocks undecided", stalledHeight, c.checker.acknowledgedHeight, undecidedCount)
+		}
+		c.heal()
+		c.runUntilRecovered(3 * time.Second)
+		if size := c.checker.getRoster().GetSize(c.checker.acknowledgedHeight + 100); size != 6 {
+			t.Errorf("the roster has %d members after the stall, expected nobody evicted", size)
+		}
+	})
 }
 
 // Each site has its own child of the last accepted block, and every round after healing is a tie.
@@ -173,88 +182,106 @@ func TestThreeEqualSidesResumeSoonAfterHealing(t *testing.T) {
 	}
 }
 
-func TestNodesStayReadyThroughAnIdleHour(t *testing.T) {
-	c := startCluster(t, 4)
-	c.finishLoad(2 * time.Second)
+// requireReadiness fails the run as soon as a node does not serve or vote.
+func (c *Cluster) requireReadiness() {
 	c.repeat(superviseInterval, func() {
 		if err := c.findUnrecovered(-1); err != nil {
-			c.checker.fail("while idle: %w", err)
+			c.checker.fail("in a healthy network: %w", err)
 		}
 	})
-	c.runFor(time.Hour)
-	idleUntil := c.now
-	c.sendTransfer()
-	c.finishLoad(500 * time.Millisecond)
-	c.checkPromisedLatency(idleUntil)
+}
+
+func TestNodesStayReadyAfterTheirStart(t *testing.T) {
+	runStory(t, 100, 4, func(_ *testing.T, c *Cluster) {
+		c.finishLoad(2 * time.Second)
+		c.requireReadiness()
+		c.runFor(3 * time.Second)
+	})
+}
+
+func TestNodesStayReadyThroughAnIdleHour(t *testing.T) {
+	runStory(t, 1, 4, func(_ *testing.T, c *Cluster) {
+		c.finishLoad(2 * time.Second)
+		c.requireReadiness()
+		c.runFor(time.Hour)
+		idleUntil := c.now
+		c.sendTransfer()
+		c.finishLoad(500 * time.Millisecond)
+		c.checkPromisedLatency(idleUntil)
+	})
 }
 
 func TestOldDiskIsFoundInARosterWithoutSlack(t *testing.T) {
-	c := startCluster(t, 3)
-	target := c.nodes[0]
-	oldDisk := target.disk.clone()
-	oldID := oldDisk.id
-	c.runFor(time.Second)
-	target.crash()
-	target.disk, c.checker.forgetful[oldID] = oldDisk, true
-	target.start()
-	c.runUntilRecovered(15 * time.Second)
-	if target.disk.id == oldID {
-		t.Error("the node votes again under the key of its old disk")
-	}
+	runStory(t, 10, 3, func(t *testing.T, c *Cluster) {
+		target := c.nodes[0]
+		oldDisk := target.disk.clone()
+		oldID := oldDisk.id
+		c.runFor(time.Second)
+		target.crash()
+		target.restoreUndetected(oldDisk)
+		target.start()
+		c.runUntilRecovered(15 * time.Second)
+		if target.disk.id == oldID {
+			t.Error("the node votes again under the key of its old disk")
+		}
+	})
 }
 
 func TestGrowFromOneValidatorAndReplaceIt(t *testing.T) {
-	c := startCluster(t, 1)
-	for range 7 {
-		c.createNode().start()
-	}
-	c.runUntilRecovered(time.Minute)
-	for _, n := range c.nodes[:5] {
-		n.mustDrain = true
-		n.engine.BeginDrain(n.readClock())
-	}
-	c.runFor(superviseInterval)
-	c.runUntilRecovered(time.Minute)
-	c.finishLoad(2 * time.Second)
-	if c.checkPromisedLatency(0); c.nodes[7].status.RosterSize != 3 {
-		t.Errorf("the roster has %d members, expected 3", c.nodes[7].status.RosterSize)
-	}
+	runStory(t, 5, 1, func(t *testing.T, c *Cluster) {
+		for range 7 {
+			c.createNode().start()
+		}
+		c.runUntilRecovered(time.Minute)
+		for _, n := range c.nodes[:5] {
+			n.mustDrain = true
+			n.engine.BeginDrain(n.readClock())
+		}
+		c.runFor(superviseInterval)
+		c.runUntilRecovered(time.Minute)
+		c.finishLoad(2 * time.Second)
+		if c.checkPromisedLatency(0); c.nodes[7].status.RosterSize != 3 {
+			t.Errorf("the roster has %d members, expected 3", c.nodes[7].status.RosterSize)
+		}
+	})
 }
 
 func TestDrainOfAWipedNodeRemovesItsPreviousKey(t *testing.T) {
-	c := startCluster(t, 5)
-	wiped := c.nodes[0]
-	wiped.crash()
-	*wiped.disk = disk{id: wiped.disk.id}
-	wiped.replaceKey()
-	wiped.mustDrain = true
-	wiped.start()
-	c.runUntil(c.genesis.Parameters.EvictionTimeout()/2, func() error {
-		if size := c.nodes[1].status.RosterSize; !wiped.hasLeft || size != 4 {
-			return fmt.Errorf("the roster has %d members, and hasLeft is %t", size, wiped.hasLeft)
-		}
-		return nil
+	runStory(t, 5, 5, func(_ *testing.T, c *Cluster) {
+		wiped := c.nodes[0]
+		wiped.crash()
+		*wiped.disk = disk{id: wiped.disk.id}
+		wiped.replaceKey()
+		wiped.mustDrain = true
+		wiped.start()
+		c.runUntil(c.genesis.Parameters.EvictionTimeout()/2, func() error {
+			if size := c.nodes[1].status.RosterSize; !wiped.hasLeft || size != 4 {
+				return fmt.Errorf("the roster has %d members, and hasLeft is %t", size, wiped.hasLeft)
+			}
+			return nil
+		})
 	})
 }
 
 func TestBacklogOfAStallDoesNotDelayNewTransfers(t *testing.T) {
-	c := startCluster(t, 20)
-	for i, n := range c.nodes {
-		n.side = i % 2
-	}
-	c.runFor(superviseInterval)
-	for range 80_000 {
-		c.sendTransfer()
-	}
-	c.setLoad(0)
-	c.runFor(5 * time.Second)
-	c.heal()
-	c.runFor(500 * time.Millisecond)
-	healedAt := c.now
-	c.setLoad(1000)
-	c.runFor(2 * time.Second)
-	c.finishLoad(20 * time.Second)
-	c.checkPromisedLatency(healedAt)
+	runStory(t, 1, 20, func(_ *testing.T, c *Cluster) {
+		for i, n := range c.nodes {
+			n.side = i % 2
+		}
+		c.runFor(superviseInterval)
+		for range 80_000 {
+			c.sendTransfer()
+		}
+		c.setLoad(0)
+		c.runFor(5 * time.Second)
+		c.heal()
+		c.runFor(500 * time.Millisecond)
+		healedAt := c.now
+		c.setLoad(1000)
+		c.runFor(2 * time.Second)
+		c.finishLoad(20 * time.Second)
+		c.checkPromisedLatency(healedAt)
+	})
 }
 
 // measureDetection returns the share of false suspects at 1% loss under load, and then how long it
@@ -286,42 +313,46 @@ func measureDetection(c *Cluster) (falseShare float64, detectionTime time.Durati
 var detectionNodeCount = flag.Int("detection-nodes", 150, "validators in TestFailureDetection")
 
 func TestFailureDetection(t *testing.T) {
-	falseShare, detectionTime := measureDetection(startCluster(t, *detectionNodeCount))
-	t.Logf("%.3f%% false suspects; 90%% of the nodes knew after %s", 100*falseShare, detectionTime)
-	if falseShare >= 0.01 || detectionTime > 700*time.Millisecond {
-		t.Error("expected under 1% and at most 700ms")
-	}
+	runStory(t, 1, *detectionNodeCount, func(t *testing.T, c *Cluster) {
+		falseShare, detectionTime := measureDetection(c)
+		t.Logf("%.3f%% false suspects; 90%% of the nodes knew after %s", 100*falseShare, detectionTime)
+		if falseShare >= 0.01 || detectionTime > 700*time.Millisecond {
+			t.Error("expected under 1% and at most 700ms")
+		}
+	})
 }
 
 func TestP3AppliesAgainOnceLostMembersAreEvicted(t *testing.T) {
-	c := startCluster(t, 6)
-	c.setLoad(1)
-	for _, n := range c.nodes[:2] {
-		n.crash()
-	}
-	if c.countStoppable() != -1 || c.findOverdueEviction() == nil {
-		t.Fatalf("with 2 of 6 members stopped, %d more may stop and no eviction is overdue", c.countStoppable())
-	}
-	c.runUntil(2*c.genesis.Parameters.EvictionTimeout(), c.findOverdueEviction)
-	if count := c.countStoppable(); count != 0 {
-		t.Errorf("%d more members may stop after the evictions, expected 0", count)
-	}
+	runStory(t, 1, 6, func(t *testing.T, c *Cluster) {
+		c.setLoad(1)
+		for _, n := range c.nodes[:2] {
+			n.crash()
+		}
+		if c.countStoppable() != -1 || c.findOverdueEviction() == nil {
+			t.Fatalf("with 2 of 6 members stopped, %d more may stop and no eviction is overdue", c.countStoppable())
+		}
+		c.runUntil(2*c.genesis.Parameters.EvictionTimeout(), c.findOverdueEviction)
+		if count := c.countStoppable(); count != 0 {
+			t.Errorf("%d more members may stop after the evictions, expected 0", count)
+		}
+	})
 }
 
 // The blocks of one site arrive after their height is decided, so no other proposer sees their transfers.
 func TestLateRacingProposerDoesNotStarveItsSite(t *testing.T) {
 	parameters := chain.DefaultParameters()
 	parameters.Proposers = siteCount
-	c := startClusterWithParameters(t, 3*siteCount, parameters)
-	c.repeat(10*time.Millisecond, func() {
-		for _, n := range c.nodes {
-			if n.site == 0 {
-				n.linkFreeAt = c.now + 600*time.Millisecond
+	runStoryWithParameters(t, 3, 3*siteCount, parameters, func(_ *testing.T, c *Cluster) {
+		c.repeat(10*time.Millisecond, func() {
+			for _, n := range c.nodes {
+				if n.site == 0 {
+					n.linkFreeAt = c.now + 600*time.Millisecond
+				}
 			}
-		}
+		})
+		c.setLoad(300)
+		c.runFor(5 * time.Second)
+		c.finishLoad(20 * time.Second)
+		c.checkPromisedLatency(0)
 	})
-	c.setLoad(300)
-	c.runFor(5 * time.Second)
-	c.finishLoad(20 * time.Second)
-	c.checkPromisedLatency(0)
 }

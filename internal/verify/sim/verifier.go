@@ -3,13 +3,16 @@ package sim
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
-// A simulated signature is the index of its request.
+// A simulated signature is requestIndex(4) isForged(1).
+const forgedByteIndex = 4
 
 func signPayment(payment chain.Payment, requestIndex int) chain.Transfer {
 	transfer := chain.Transfer{Payment: payment}
@@ -17,54 +20,89 @@ func signPayment(payment chain.Payment, requestIndex int) chain.Transfer {
 	return transfer
 }
 
+func forgePayment(payment chain.Payment) chain.Transfer {
+	return chain.Transfer{Payment: payment, Signature: [64]byte{forgedByteIndex: 1}}
+}
+
+func isForged(transfer *chain.Transfer) bool { return transfer.Signature[forgedByteIndex] != 0 }
+
 func getRequestIndex(transfer *chain.Transfer) int {
 	return int(binary.BigEndian.Uint32(transfer.Signature[:]))
 }
 
-// verifier is the driver's worker that checks the signatures of blocks, lowest height first.
+// verification is the signatures of a block, or of forwarded transfers if block is nil.
+type verification struct {
+	block     *chain.Block
+	transfers []chain.Transfer
+}
+
+func (v verification) getHeight() uint64 {
+	if v.block == nil {
+		return math.MaxUint64
+	}
+	return v.block.Height
+}
+
+// verifier is the driver's worker that checks signatures: of blocks, lowest height first, and then of forwarded transfers.
 type verifier struct {
-	queue []*chain.Block
-	// checkedCount transfers of queue[0] are done.
-	checkedCount int
+	queue []verification
+	// checkedCount transfers of queue[0] are done, and those at invalidIndexes have failed.
+	checkedCount   int
+	invalidIndexes []int
 	// cache has one bit for each request whose signature the process has verified.
 	cache []uint64
 }
 
-func (n *node) queueVerification(blocks []*chain.Block) {
+func (n *node) queueVerification(output *engine.Output) {
 	v := &n.verifier
-	if len(blocks) == 0 {
+	if len(output.Verify) == 0 && len(output.VerifyTransfers) == 0 {
 		return
 	}
-	v.queue = append(v.queue, blocks...)
-	slices.SortStableFunc(v.queue[min(v.checkedCount, 1):], func(a, b *chain.Block) int { return cmp.Compare(a.Height, b.Height) })
+	for _, block := range output.Verify {
+		v.queue = append(v.queue, verification{block, block.Transfers})
+	}
+	if len(output.VerifyTransfers) > 0 {
+		v.queue = append(v.queue, verification{transfers: output.VerifyTransfers})
+	}
+	slices.SortStableFunc(v.queue[min(v.checkedCount, 1):], func(a, b verification) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
 	if !n.isQueued {
-		n.scheduleTask(0, func() {}) // Serial code has stepped the engine outside a turn.
+		n.scheduleTask(0, func() {}) // Serial code has stepped the engine outside a turn, and must wake the process.
 	}
 }
 
-// verifySignatures continues with the first queued block for up to one time slice.
+// verifySignatures continues with the first queued verification for up to one time slice.
 func (n *node) verifySignatures() {
 	v, m := &n.verifier, n.machine
 	if len(v.queue) == 0 {
 		return
 	}
-	block, signatureCount := v.queue[0], 0
-	for ; v.checkedCount < len(block.Transfers) && signatureCount < signaturesPerTurn; v.checkedCount++ {
-		if n.cluster.genesis.Parameters.Proposers == 1 || v.addToCache(getRequestIndex(&block.Transfers[v.checkedCount])) {
+	current, signatureCount := v.queue[0], 0
+	usesCache := current.block != nil && n.cluster.genesis.Parameters.Proposers > 1
+	for ; v.checkedCount < len(current.transfers) && signatureCount < signaturesPerTurn; v.checkedCount++ {
+		transfer := &current.transfers[v.checkedCount]
+		if !n.release.acceptsSignature(transfer) {
+			v.invalidIndexes = append(v.invalidIndexes, v.checkedCount)
+		}
+		if !usesCache || v.addToCache(getRequestIndex(transfer)) {
 			signatureCount++
 		}
 	}
-	if m.chargeCost(signatureCost, signatureCount); v.checkedCount < len(block.Transfers) {
+	if m.chargeCost(signatureCost, signatureCount); v.checkedCount < len(current.transfers) {
 		return
 	}
-	v.queue, v.checkedCount = slices.Delete(v.queue, 0, 1), 0
+	invalidIndexes := v.invalidIndexes
+	v.queue, v.checkedCount, v.invalidIndexes = slices.Delete(v.queue, 0, 1), 0, nil
 	confirm := func() {
-		n.engine.ConfirmVerified(n.readClock(), block.ID, true)
+		if current.block == nil {
+			n.engine.ConfirmTransfers(n.readClock(), invalidIndexes)
+		} else {
+			n.engine.ConfirmVerified(n.readClock(), current.block.ID, len(invalidIndexes) == 0)
+		}
 		n.step()
 	}
-	if m.costScale > 0 {
+	if m.costScale > 0 || current.block == nil {
 		confirm()
-	} else { // Without a delay, verification on an infinitely fast machine would never race with anything.
+	} else { // Without a delay, a block's verification on an infinitely fast machine would never race with anything.
 		n.scheduleTask(m.drawDuration(time.Millisecond, 10*time.Millisecond), confirm)
 	}
 }
