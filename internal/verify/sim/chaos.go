@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -85,7 +86,7 @@ func RunChaos(seed uint64, options ChaosOptions) error {
 		c.checkPromisedLatency(loadedAt)
 	}
 	if c.checker.violation != nil {
-		return fmt.Errorf("%d validators, depth %d, %d proposers: %w", nodeCount, parameters.Depth, parameters.Proposers, c.checker.violation)
+		return fmt.Errorf("%d validators, depth %d, %d proposers: %w\n%s", nodeCount, parameters.Depth, parameters.Proposers, c.checker.violation, c.describeState())
 	}
 	return nil
 }
@@ -173,9 +174,11 @@ func (c *chaos) undoLater(undo func()) {
 }
 
 // drawTargets picks one node, a minority, or any number up to all.
-func (c *chaos) drawTargets() []*node {
+func (c *chaos) drawTargets(faultName string) []*node {
 	limit := []int{1, 1 + len(c.nodes)/3, len(c.nodes)}[c.random.IntN(3)]
-	return c.drawNodes(1+c.random.IntN(limit), func(n *node) bool { return n.engine != nil })
+	targets := c.drawNodes(1+c.random.IntN(limit), func(n *node) bool { return n.engine != nil })
+	c.noteFault(faultName, targets...)
+	return targets
 }
 
 func (c *chaos) injectFault() {
@@ -200,6 +203,7 @@ func (c *chaos) partition() {
 			n.side = 1 + c.random.IntN(sideCount-1)
 		}
 	}
+	c.noteFault(fmt.Sprintf("partition, one-way %t, off side 0:", c.network.oneWay), slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.side == 0 })...)
 	c.undoLater(c.heal)
 }
 
@@ -212,25 +216,26 @@ func (c *chaos) flapPartition() {
 func (c *chaos) degradeNetwork() {
 	c.network.loss, c.network.duplication = 0.3*c.random.Float64(), 0.2*c.random.Float64()
 	c.network.jitter = c.drawDuration(0, 100*time.Millisecond)
+	c.noteFault(fmt.Sprintf("network conditions %+v", c.network))
 	c.undoLater(func() { c.network = conditions{} })
 }
 
 func (c *chaos) crashNodes() {
-	for _, n := range c.drawTargets() {
+	for _, n := range c.drawTargets("crash") {
 		n.crash()
 		c.undoLater(n.start)
 	}
 }
 
 func (c *chaos) pauseTargets() {
-	for _, n := range c.drawTargets() {
+	for _, n := range c.drawTargets("pause") {
 		n.paused = true
 		c.undoLater(n.resume)
 	}
 }
 
 func (c *chaos) slowDownMachines() {
-	for _, n := range c.drawTargets() {
+	for _, n := range c.drawTargets("slow down") {
 		n.machine.slowdown = 1 + 30*c.random.Float64()
 		c.undoLater(func() { n.machine.slowdown = 1 })
 	}
@@ -238,12 +243,14 @@ func (c *chaos) slowDownMachines() {
 
 func (c *chaos) addNode() {
 	n := c.createNode()
+	c.noteFault("add", n)
 	n.side = c.nodes[c.random.IntN(len(c.nodes))].side
 	n.start()
 }
 
 func (c *chaos) drainNode() {
 	for _, n := range c.drawNodes(1, func(n *node) bool { return n.isRunning() && c.canLose(n) }) {
+		c.noteFault("drain", n)
 		n.mustDrain = true
 		n.engine.BeginDrain(n.readClock())
 		n.step()
@@ -253,6 +260,7 @@ func (c *chaos) drainNode() {
 // endFaults heals everything. With a fixed roster, half of the runs then stop a fifth of the
 // validators for good, whatever they have locked.
 func (c *chaos) endFaults() {
+	c.noteFault("end of the faults")
 	c.heal()
 	for _, n := range c.nodes {
 		n.machine.slowdown = 1

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
@@ -17,7 +18,7 @@ type forgottenRange struct {
 }
 
 func (c *chaos) freezeDisks() {
-	for _, n := range c.drawTargets() {
+	for _, n := range c.drawTargets("freeze the disks of") {
 		n.diskFrozenUntil = min(c.endAt, c.now+c.drawDuration(0, longestDiskFreeze))
 	}
 }
@@ -26,7 +27,7 @@ func (c *chaos) freezeDisks() {
 // that costs the quorum, after which the chain may stall but must not fork.
 func (c *chaos) loseDisks() {
 	mayLoseQuorum := c.drawChance(0.1)
-	for _, n := range c.drawTargets() {
+	for _, n := range c.drawTargets("try to lose the disks of") {
 		if mayLoseQuorum || c.canLose(n) {
 			n.crash()
 			damaged := &disk{id: n.disk.id}
@@ -40,6 +41,7 @@ func (c *chaos) loseDisks() {
 }
 
 func (c *chaos) restoreDetected(n *node, old *disk) {
+	c.noteFault(fmt.Sprintf("detected restore of height %d on", old.acceptedHeight), n)
 	n.replaceDisk(old)
 	n.replaceKey()
 	c.lastKeyLossAt = c.now
@@ -60,6 +62,7 @@ func (c *chaos) rollBackDisks() {
 		size := c.checker.getRoster().GetSize(c.checker.acknowledgedHeight + 1)
 		absent = c.drawNodes(size-c.checker.getQuorumSize(size), func(n *node) bool { return !slices.Contains(targets, n) })
 	}
+	c.noteFault("copy disks, and crash", absent...)
 	for _, n := range absent {
 		n.crash()
 	}
@@ -100,6 +103,7 @@ func (c *chaos) restoreDisk(n *node, old *disk) {
 }
 
 func (n *node) restoreUndetected(old *disk) {
+	n.cluster.noteFault(fmt.Sprintf("undetected restore of height %d on", old.acceptedHeight), n)
 	n.replaceDisk(old)
 	n.cluster.checker.forgetful[old.id] = true
 }

@@ -11,7 +11,7 @@ const forgeryInterval = 150 * time.Millisecond
 // rollOutFaultyRelease restarts nodes on one faulty release, often the proposer among them, and
 // rolls each back at a time of its own.
 func (c *chaos) rollOutFaultyRelease() {
-	faulty, targets := faultyReleases[c.random.IntN(len(faultyReleases))], c.drawTargets()
+	faulty, targets := faultyReleases[c.random.IntN(len(faultyReleases))], c.drawTargets("try a faulty release on")
 	if c.drawChance(0.6) {
 		targets = slices.Insert(targets, 0, c.findProposer())
 	}

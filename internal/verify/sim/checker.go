@@ -200,12 +200,11 @@ func (k *checker) extendChain(block *chain.Block) {
 		result.balances = slices.Clone(k.reference.balances)
 	}
 	k.results = append(k.results, result)
-	for index := range block.Transfers {
-		if transfer := &block.Transfers[index]; isForged(transfer) {
-			k.fail("wrong answer: accepted block %d holds %+v with an invalid signature", block.Height, transfer.Payment)
-		} else if result.outcomes[index] == chain.NonceUsed {
-			k.fail("block %d holds a transfer whose nonce %v is used", block.Height, transfer.NonceKey())
-		}
+	if hasForgery(block) {
+		k.fail("wrong answer: accepted block %d holds a transfer with an invalid signature", block.Height)
+	}
+	if index := slices.Index(result.outcomes, chain.NonceUsed); index >= 0 {
+		k.fail("block %d holds a transfer whose nonce %v is used", block.Height, block.Transfers[index].NonceKey())
 	}
 	if block.HasResult() && block.OutcomesHash != chain.HashOutcomes(result.outcomes) {
 		k.fail("wrong answer: accepted block %d commits to other outcomes than %v", block.Height, result.outcomes)

@@ -57,7 +57,9 @@ func (k *checker) checkSettled(n *node, height uint64, payment chain.Payment) {
 }
 
 func (k *checker) checkRestart(n *node) {
-	if height := n.engine.GetState().Height; height != n.disk.acceptedHeight {
+	// A faulty release may fail to reproduce its own log, and then must say so.
+	isExcused := n.release != correctRelease && n.engine.GetStatus(n.readClock()).Health == engine.Diverged
+	if height := n.engine.GetState().Height; height != n.disk.acceptedHeight && !isExcused {
 		k.fail("P1: %s restarted at height %d, but its disk holds %d", n.name, height, n.disk.acceptedHeight)
 	}
 }

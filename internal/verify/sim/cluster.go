@@ -46,12 +46,13 @@ type Cluster struct {
 	genesis      *chain.Genesis
 	genesisState *execution.State
 
-	machines  []*machine
-	nodes     []*node
-	nodesByID map[chain.ValidatorID]*node
-	network   conditions
-	clients   clients
-	checker   checker
+	machines     []*machine
+	nodes        []*node
+	nodesByID    map[chain.ValidatorID]*node
+	network      conditions
+	clients      clients
+	checker      checker
+	faultHistory []string
 }
 
 // NewCluster starts nodeCount validators on infinitely fast machines, spread over three sites.

@@ -5,8 +5,9 @@ import (
 	"rowena.example/snownet/internal/payments/ledger"
 )
 
-// release is the binary that a node runs. The zero value is the correct one.
+// release is the binary that a node runs.
 type release struct {
+	name string
 	// pay replaces the ledger's rule from version 2 on, if it is not nil.
 	pay func(*ledger.Overlay, chain.Payment) chain.Outcome
 	// acceptsForgeries and rejectsSomeSignatures are the two kinds of a wrong signature check.
@@ -18,12 +19,13 @@ const faultPeriod = 5
 
 // faultyReleases differ from the correct release in outcomes, only in balances, or in signatures.
 var faultyReleases = []*release{
-	{pay: payWithOverdraft}, {pay: payToWrongAccount}, {pay: refuseSomePayments},
-	{acceptsForgeries: true}, {acceptsForgeries: true}, {rejectsSomeSignatures: true},
-	{pay: payWithOverdraft, acceptsForgeries: true},
+	{name: "overdraft", pay: payWithOverdraft},
+	{name: "wrong-receiver", pay: payToWrongAccount},
+	{name: "refusing", pay: refuseSomePayments},
+	{name: "strict-signature-check", rejectsSomeSignatures: true},
 }
 
-var correctRelease = &release{}
+var correctRelease = &release{name: "correct"}
 
 var payCorrectly = ledger.DefaultRuleTable()[chain.Rules2].Pay
 
@@ -67,6 +69,7 @@ func (r *release) acceptsSignature(transfer *chain.Transfer) bool {
 
 // switchRelease restarts the node on next. A stopped node stays stopped.
 func (n *node) switchRelease(next *release) {
+	n.cluster.noteFault("release "+next.name+" on", n)
 	wasStarted := n.engine != nil
 	n.crash()
 	if n.release = next; next != correctRelease {

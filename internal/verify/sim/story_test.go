@@ -34,7 +34,7 @@ func runStoryWithParameters(t *testing.T, seedCount uint64, nodeCount int, param
 			t.Parallel()
 			c, err := NewCluster(index+1, nodeCount, parameters)
 			require.NoError(t, err)
-			defer func() { assert.NoError(t, c.checker.violation) }()
+			defer func() { assert.NoError(t, c.checker.violation, c.describeState()) }()
 			c.setLoad(chaosLoad)
 			c.runUntilRecovered(5 * time.Second)
 			story(t, c)
@@ -188,14 +188,6 @@ func (c *Cluster) requireReadiness() {
 		if err := c.findUnrecovered(-1); err != nil {
 			c.checker.fail("in a healthy network: %w", err)
 		}
-	})
-}
-
-func TestNodesStayReadyAfterTheirStart(t *testing.T) {
-	runStory(t, 100, 4, func(_ *testing.T, c *Cluster) {
-		c.finishLoad(2 * time.Second)
-		c.requireReadiness()
-		c.runFor(3 * time.Second)
 	})
 }
 

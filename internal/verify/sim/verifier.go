@@ -26,6 +26,10 @@ func forgePayment(payment chain.Payment) chain.Transfer {
 
 func isForged(transfer *chain.Transfer) bool { return transfer.Signature[forgedByteIndex] != 0 }
 
+func hasForgery(block *chain.Block) bool {
+	return slices.ContainsFunc(block.Transfers, func(transfer chain.Transfer) bool { return isForged(&transfer) })
+}
+
 func getRequestIndex(transfer *chain.Transfer) int {
 	return int(binary.BigEndian.Uint32(transfer.Signature[:]))
 }

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+// maxDescribedItems caps the nodes and the blocks of a description.
+const maxDescribedItems = 12
+
+// noteFault adds a line to the history of faults that a failed run prints.
+func (c *Cluster) noteFault(name string, targets ...*node) {
+	c.faultHistory = append(c.faultHistory, fmt.Sprintf("%s: %s %s", c.now.Round(time.Millisecond), name, formatNodes(targets)))
+}
+
+func formatNodes(nodes []*node) string {
+	var names []string
+	for _, n := range nodes[:min(len(nodes), maxDescribedItems)] {
+		names = append(names, n.name)
+	}
+	if len(nodes) > len(names) {
+		names = append(names, fmt.Sprintf("and %d more", len(nodes)-len(names)))
+	}
+	return strings.Join(names, " ")
+}
+
+// describeState lists the faults so far, the first nodes, and what the disks say about the first undecided height.
+func (c *Cluster) describeState() string {
+	lines := slices.Clone(c.faultHistory)
+	for _, n := range c.nodes[:min(len(c.nodes), maxDescribedItems)] {
+		s := &n.status
+		lines = append(lines, fmt.Sprintf("%s: running %t, voting %t, height %d, %d of %d live, proposer %s, %s %s",
+			n.name, n.isRunning(), s.Voting, s.DurableHeight, s.LiveCount, s.RosterSize, s.Proposer, s.Health, s.Reason))
+	}
+	children := slices.DeleteFunc(slices.Collect(maps.Values(c.checker.blocks)), func(history *blockHistory) bool {
+		return history.block.Height != uint64(len(c.checker.accepted))+1
+	})
+	slices.SortFunc(children, func(a, b *blockHistory) int { return int(a.proposedAt - b.proposedAt) })
+	for _, history := range children[:min(len(children), maxDescribedItems)] {
+		block := history.block
+		lines = append(lines, fmt.Sprintf("block %d (%.8s) by %s at %s: forged %t, holders [%s], votes %s, locks %s",
+			block.Height, block.ID, c.formatKeys(map[chain.ValidatorID]bool{block.Proposer: true}), history.proposedAt.Round(time.Millisecond),
+			hasForgery(block), formatNodes(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !history.holders[n] })),
+			c.formatBackers(history.voters), c.formatBackers(history.lockers)))
+	}
+	return "    " + strings.Join(lines, "\n    ")
+}
+
+func (c *Cluster) formatKeys(ids map[chain.ValidatorID]bool) string {
+	return formatNodes(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !ids[n.disk.id] }))
+}
+
+// formatBackers lists the backers in the last few ballots.
+func (c *Cluster) formatBackers(backers map[uint32]map[chain.ValidatorID]bool) string {
+	const maxBallotCount = 3
+	ballots, parts := slices.Sorted(maps.Keys(backers)), []string{}
+	for _, ballot := range ballots[max(0, len(ballots)-maxBallotCount):] {
+		parts = append(parts, fmt.Sprintf("%d: %s", ballot, c.formatKeys(backers[ballot])))
+	}
+	return "[" + strings.Join(parts, "; ") + "]"
+}
