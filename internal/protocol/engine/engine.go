@@ -17,7 +17,17 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/fetch"
+	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/liveness"
+	"rowena.example/snownet/internal/protocol/membership"
+	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/poll"
+	"rowena.example/snownet/internal/protocol/propose"
+	"rowena.example/snownet/internal/protocol/readiness"
+	"rowena.example/snownet/internal/protocol/snow"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 // Config is what an Engine needs besides its state.
@@ -30,137 +40,144 @@ type Config struct {
 	ClockOrigin time.Time
 }
 
-// Engine is one validator.
+// Engine is one validator. It passes inputs to its parts, and the effects of one part to the others.
 type Engine struct {
-	Config
-	parameters *chain.Parameters
-	// state is the result of executing every durably accepted block.
-	state *execution.State
+	step       *step.Context
+	chain      *consensus.Chain
+	peers      *peers.View
+	gates      *readiness.Gates
+	fetcher    *fetch.Fetcher
+	poller     *poll.Poller
+	forwarder  *forward.Forwarder
+	membership *membership.Requests
+	proposer   *propose.Proposer
 
-	tree        tree
-	log         logState
-	peers       peerState
-	poller      poller
-	pacer       pacer
-	heldQueries []heldQuery
-	missing     []*missingBlock
-	transfers   transferState
-	proposal    proposalState
-	membership  membershipState
-	readiness   readinessState
-
-	now, nextTickAt time.Duration
-	counters        Counters
-	output          Output
-	// outputTaken says that the driver has seen output, so the next input starts a new one.
-	outputTaken bool
-	// payloads backs the datagrams of output.
-	payloads []byte
+	nextTickAt time.Duration
+	scratch    []snow.Stance
 }
 
 // New returns an engine that owns state. Call Restore for each log record, then Start.
 func New(config Config, state *execution.State) *Engine {
-	e := &Engine{Config: config, parameters: &config.Genesis.Parameters, state: state}
-	e.tree = newTree(state.Height, state.BlockID, e.parameters)
-	e.log.commitments, e.log.carriers = map[uint64]execution.Commitments{}, map[uint64]chain.Header{}
+	e := &Engine{step: &step.Context{
+		Genesis: config.Genesis, Parameters: &config.Genesis.Parameters, Self: config.Self, Random: config.Random, ClockOrigin: config.ClockOrigin,
+	}}
+	e.chain = consensus.New(e.step, state)
+	e.peers = peers.New(e.step, e.chain)
+	e.gates = readiness.New(e.step, e.chain, e.peers)
+	e.fetcher = fetch.New(e.step, e.chain, e.peers)
+	e.poller = poll.New(e.step, e.chain, e.peers, e.gates, e.fetcher)
+	e.forwarder = forward.New(e.step, e.chain, e.peers, e.poller)
+	e.membership = membership.New(e.step, e.chain, e.peers, e.gates, e.forwarder)
+	e.proposer = propose.New(e.step, e.chain, e.peers, e.gates, e.fetcher, e.poller, e.forwarder, e.membership)
 	return e
+}
+
+// Restore replays one log record. The driver handles Output.Executed and Output.Snapshots.
+func (e *Engine) Restore(record chain.Record) (*Output, error) {
+	e.step.BeginOutput()
+	err := e.chain.Restore(record)
+	e.applyChainChanges()
+	return e.step.TakeOutput(), err
 }
 
 // Start begins polling. The node neither votes nor serves reads until it has caught up.
 func (e *Engine) Start(now time.Duration) {
-	e.now = now
-	e.beginOutput()
-	e.tree.setArrivalTimes(now)
-	e.tree.updatePreferredChain()
-	e.log.published = e.captureView()
-	e.poller = newPoller(e.Random)
-	e.pacer = newPacer(now)
-	e.transfers.backlogCredit = e.Random.Float64() * transfersPerDatagram
+	e.step.Now = now
+	e.step.BeginOutput()
+	e.chain.Start()
+	e.poller.Start()
+	e.forwarder.Start()
 	e.adoptRoster()
 }
 
 // GetState returns the durable state, which the caller must not modify.
-func (e *Engine) GetState() *execution.State { return e.state }
+func (e *Engine) GetState() *execution.State { return e.chain.GetState() }
 
 // Step does the work that the inputs since the last Step, and the passing of time, have made due.
 func (e *Engine) Step(now time.Duration) *Output {
-	e.setTime(now)
-	e.output.Deadline = now + idleRoundInterval
-	if e.isHalted() {
-		e.commitBatch()
-	} else {
-		e.releaseHeldQueries()
-		e.closeRounds()
-		e.advanceConsensus()
-		e.refreshPeers()
-		e.updateReadiness()
-		e.forwardTransfers()
-		e.requestVerification()
-		e.proposeBlock()
-		e.fetchMissingBlocks()
-		e.commitBatch()
-		e.startRounds()
-		if e.hasWork() {
-			e.wakeAt(e.nextTickAt)
-		}
+	e.SetTime(now)
+	e.step.Output.Deadline = now + poll.IdleRoundInterval
+	if e.gates.IsHalted() {
+		e.chain.CommitBatch()
+		return e.step.TakeOutput()
 	}
-	e.outputTaken = true
-	return &e.output
+	e.poller.ReleaseHeldQueries()
+	e.poller.CloseRounds()
+	e.chain.AdvanceConsensus(func(height uint64) bool { return e.gates.CanVote() && e.peers.IsMember(height) })
+	e.applyChainChanges()
+	e.refreshView()
+	if e.gates.UpdateReadiness() {
+		e.membership.UpdateDeparture()
+	}
+	e.forwarder.ForwardTransfers()
+	e.forwarder.RequestVerification()
+	e.proposer.ProposeBlock()
+	e.fetcher.FetchMissingBlocks()
+	e.chain.CommitBatch()
+	e.poller.StartRounds(e.hasWork())
+	if e.hasWork() {
+		e.step.WakeAt(e.nextTickAt)
+	}
+	return e.step.TakeOutput()
 }
 
-// setTime begins every input. It runs the periodic work first, so that an answer carries a fresh heartbeat.
-func (e *Engine) setTime(now time.Duration) {
-	e.beginOutput()
-	e.readiness.noteGap(now, now-e.now)
-	e.now = max(e.now, now)
-	if e.now >= e.nextTickAt && !e.isHalted() {
-		e.nextTickAt = e.now + liveness.Interval
-		e.updateLiveness()
-		e.refreshPeers() // Resends must not go to a peer that has just become a suspect.
-		e.resendTransfers()
-		e.requestRosterChange()
+// SetTime begins every input. It runs the periodic work first, so that an answer carries a fresh heartbeat.
+func (e *Engine) SetTime(now time.Duration) {
+	e.step.BeginOutput()
+	e.gates.NoteTime(now)
+	e.step.Now = max(e.step.Now, now)
+	if e.step.Now >= e.nextTickAt && !e.gates.IsHalted() {
+		e.nextTickAt = e.step.Now + liveness.Interval
+		e.poller.UpdateLiveness(e.gates.CanVote() && !e.membership.IsShuttingDown() && e.gates.IsUpToDate())
+		e.refreshView() // Resends must not go to a peer that has just become a suspect.
+		e.forwarder.ResendTransfers()
+		e.membership.RequestRosterChange()
 	}
 }
 
-func (e *Engine) beginOutput() {
-	if !e.outputTaken {
+func (e *Engine) applyChainChanges() {
+	joined, hasFreedTransfers := e.chain.TakeChanges()
+	for _, node := range joined {
+		e.forwarder.MarkProposed(node)
+	}
+	if hasFreedTransfers {
+		e.forwarder.NoteWork()
+	}
+}
+
+func (e *Engine) adoptRoster() {
+	if e.peers.GetRoster() == e.chain.GetState().Roster {
 		return
 	}
-	previous := &e.output
-	e.output = Output{
-		Datagrams: previous.Datagrams[:0], Messages: truncate(previous.Messages), Verify: truncate(previous.Verify),
-		Records: truncate(previous.Records), Executed: truncate(previous.Executed), Snapshots: truncate(previous.Snapshots),
-		Decided: previous.Decided[:0], Stages: previous.Stages[:0],
+	isNewEpoch := e.peers.GetRoster() == nil || e.gates.GetEpoch() != e.chain.GetState().Epoch
+	if isNewEpoch {
+		e.poller.DropRounds()
+		e.gates.Start()
 	}
-	e.payloads, e.outputTaken = e.payloads[:0], false
+	for _, slot := range e.peers.AdoptRoster(isNewEpoch) {
+		e.gates.ForgetSlot(slot)
+	}
+	e.refreshView()
 }
 
-// truncate empties a slice for reuse, without keeping what its elements point to alive.
-func truncate[T any](slice []T) []T {
-	clear(slice)
-	return slice[:0]
-}
-
-// wakeAt asks for a Step no later than deadline.
-func (e *Engine) wakeAt(deadline time.Duration) { e.output.Deadline = min(e.output.Deadline, deadline) }
-
-// isDue reports whether deadline has come, and otherwise asks for a Step when it does.
-func (e *Engine) isDue(deadline time.Duration) bool {
-	if e.now < deadline {
-		e.wakeAt(deadline)
+func (e *Engine) refreshView() {
+	changes := e.peers.Refresh()
+	if changes.IsRebuilt {
+		e.poller.UpdateBurstRounds()
 	}
-	return e.now >= deadline
+	if changes.HasNewProposers {
+		e.proposer.RestartTimeout()
+	}
+	if changes.LostProposer {
+		e.forwarder.HandOverPool()
+	}
+	if changes.LostCollector {
+		e.forwarder.Reroute()
+	}
 }
 
 // hasWork reports whether anything waits on this node's polls.
 func (e *Engine) hasWork() bool {
-	return len(e.tree.undecided) > 0 || len(e.missing) > 0 || e.transfers.pending.Len() > 0 ||
-		!e.readiness.servesReads || !e.peers.hasQuorum || e.membership.mode != running
-}
-
-// getHorizon returns the greatest height whose roster and digest the durable state fixes.
-func (e *Engine) getHorizon() uint64 { return e.state.Height + e.parameters.Depth }
-
-func (e *Engine) recordStage(stage Stage, since time.Duration) {
-	e.output.Stages = append(e.output.Stages, StageTime{stage, e.now - since})
+	return len(e.chain.ListUndecided()) > 0 || e.fetcher.CountMissing() > 0 || e.forwarder.CountPending() > 0 ||
+		!e.gates.ServesReads() || !e.peers.HasQuorum() || e.membership.IsDraining() || e.membership.IsShuttingDown()
 }

@@ -6,30 +6,31 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
 func TestAnswerKeepsTheLowestHeightsThatFit(t *testing.T) {
-	var sent answer
+	var sent message.Answer
 	for i := range 64 {
 		choice := snow.Choice{Ballot: uint32(i), Child: chain.Hash{1, byte(i)}}
-		sent.stances = append(sent.stances, snow.Stance{Preferred: chain.Hash{2, byte(i)}, Vote: choice, Lock: choice, HighestLock: choice})
+		sent.Stances = append(sent.Stances, snow.Stance{Preferred: chain.Hash{2, byte(i)}, Vote: choice, Lock: choice, HighestLock: choice})
 	}
-	encoded := sent.appendEncoded(nil)
+	encoded := sent.AppendEncoded(nil)
 	reader := wire.NewReader(encoded)
-	received := readAnswer(&reader, nil)
+	received := message.ReadAnswer(&reader, nil)
 	if err := reader.Finish(); err != nil {
 		t.Fatal(err)
 	}
-	if count := len(received.stances); count == 0 || packetHeaderSize+len(encoded) > MaxDatagramSize || !slices.Equal(received.stances, sent.stances[:count]) {
+	if count := len(received.Stances); count == 0 || message.HeaderSize+len(encoded) > MaxDatagramSize || !slices.Equal(received.Stances, sent.Stances[:count]) {
 		t.Errorf("%d bytes hold %d stances, expected a nonempty prefix of those sent, within one datagram", len(encoded), count)
 	}
 }
 
 func TestMalformedInputIsCountedAndDropped(t *testing.T) {
 	s := newScript(t)
-	unknownAccount := chain.AppendTransfers([]byte{wireVersion, byte(poolPacket), 0, 0, 0, 0}, []chain.Transfer{{Payment: chain.Payment{From: 1}}})
-	payloads := [][]byte{{wireVersion}, {wireVersion + 1, byte(fetchPacket)}, {wireVersion, 99, 0, 0, 0, 0}, {wireVersion, byte(queryPacket), 0, 0, 0, 0, 1}, unknownAccount}
+	unknownAccount := chain.AppendTransfers([]byte{message.Version, byte(message.KindPool), 0, 0, 0, 0}, []chain.Transfer{{Payment: chain.Payment{From: 1}}})
+	payloads := [][]byte{{message.Version}, {message.Version + 1, byte(message.KindFetch)}, {message.Version, 99, 0, 0, 0, 0}, {message.Version, byte(message.KindQuery), 0, 0, 0, 0, 1}, unknownAccount}
 	for _, payload := range payloads {
 		s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, payload)
 		s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, payload)
@@ -44,10 +45,10 @@ func TestMalformedInputIsCountedAndDropped(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	for kind := queryPacket; kind <= changePacket; kind++ {
-		f.Add(append([]byte{wireVersion, byte(kind)}, make([]byte, 100)...))
+	for kind := message.KindQuery; kind <= message.KindChange; kind++ {
+		f.Add(append([]byte{message.Version, byte(kind)}, make([]byte, 100)...))
 	}
-	f.Add(append([]byte{wireVersion, 1, 0, 0, 255, 255}, chain.NewBlock(chain.Header{Height: 2}, nil, nil).Bytes()...))
+	f.Add(append([]byte{message.Version, 1, 0, 0, 255, 255}, chain.NewBlock(chain.Header{Height: 2}, nil, nil).Bytes()...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		s := newScript(t)
 		s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, payload)
@@ -65,9 +66,9 @@ func FuzzReceive(f *testing.F) {
 }
 
 func TestAnswerHoldsNoMoreHeightsThanTheErrorBoundAssumes(t *testing.T) {
-	shortest := answer{stances: make([]snow.Stance, 2*snow.MaxAnswerHeights)}
-	reader := wire.NewReader(shortest.appendEncoded(nil))
-	if count := len(readAnswer(&reader, nil).stances); count > snow.MaxAnswerHeights {
+	shortest := message.Answer{Stances: make([]snow.Stance, 2*snow.MaxAnswerHeights)}
+	reader := wire.NewReader(shortest.AppendEncoded(nil))
+	if count := len(message.ReadAnswer(&reader, nil).Stances); count > snow.MaxAnswerHeights {
 		t.Errorf("an answer holds %d heights, expected at most %d", count, snow.MaxAnswerHeights)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/proposer"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -55,7 +56,7 @@ type script struct {
 
 	engine           *Engine
 	now              time.Duration
-	lastQuery        query
+	lastQuery        message.Query
 	synced, unsynced []chain.Record
 	lastBatch        uint64
 	isDiskFrozen     bool
@@ -95,13 +96,13 @@ func (s *script) runCommand(data *datadriven.TestData) {
 			s.deliverBlock(data, fmt.Sprint("flood", i))
 		}
 		s.transcript.Reset()
-		fmt.Fprintln(&s.transcript, "undecided blocks:", len(s.engine.tree.undecided))
+		fmt.Fprintln(&s.transcript, "undecided blocks:", len(s.engine.chain.ListUndecided()))
 	case "verify":
 		s.engine.ConfirmVerified(s.now, s.blocks[data.CmdArgs[0].Key].ID, true)
 	case "round":
 		s.answerRound(data.Input)
 	case "answer":
-		for _, stance := range s.engine.buildAnswer(1).stances {
+		for _, stance := range s.engine.chain.BuildAnswer(1, true, nil).Stances {
 			fmt.Fprintln(&s.transcript, s.formatStance(stance))
 		}
 	case "disk":
@@ -127,7 +128,7 @@ func (s *script) restart() {
 		}
 	}
 	s.engine.Start(s.now)
-	if !s.engine.isHalted() {
+	if !s.engine.gates.IsHalted() {
 		s.answerRound("p1 p2 p3 p4:")
 	}
 }
@@ -137,8 +138,8 @@ func (s *script) step() {
 	for {
 		output := s.engine.Step(s.now)
 		for _, datagram := range output.Datagrams {
-			if reader := wire.NewReader(datagram.Payload[packetHeaderSize:]); packetKind(datagram.Payload[1]) == queryPacket {
-				s.lastQuery = readQuery(&reader)
+			if reader := wire.NewReader(datagram.Payload[message.HeaderSize:]); message.Kind(datagram.Payload[1]) == message.KindQuery {
+				s.lastQuery = message.ReadQuery(&reader)
 			}
 		}
 		for _, record := range output.Records {
@@ -201,16 +202,16 @@ func (s *script) deliverBlock(data *datadriven.TestData, name string) {
 		transfers = make([]chain.Transfer, 1)
 	}
 	block := s.defineBlock(name, header, changes, transfers)
-	s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, append([]byte{wireVersion, 0, 0, 0, 0, 0}, block.Bytes()...))
+	s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, append([]byte{message.Version, 0, 0, 0, 0, 0}, block.Bytes()...))
 	s.step()
 }
 
 // answerRound waits for a new round and answers it. Peers that input does not name answer with no stance.
 func (s *script) answerRound(input string) {
-	for previous := s.lastQuery.round; s.lastQuery.round == previous; s.now += time.Millisecond {
+	s.engine.poller.DropRounds() // Earlier rounds went unanswered.
+	for previous := s.lastQuery.Round; s.lastQuery.Round == previous; s.now += time.Millisecond {
 		s.step()
 	}
-	s.engine.poller.open = s.engine.poller.open[len(s.engine.poller.open)-1:] // Earlier rounds went unanswered.
 	stancesByPeer := map[string][]snow.Stance{}
 	for line := range strings.Lines(input) {
 		peerNames, stanceTexts, _ := strings.Cut(line, ":")
@@ -220,10 +221,10 @@ func (s *script) answerRound(input string) {
 			}
 		}
 	}
-	root := s.engine.tree.root
+	root := s.engine.chain.GetRoot()
 	for _, name := range []string{"p1", "p2", "p3", "p4"} {
-		a := answer{round: s.lastQuery.round, report: report{diskChecked: true}, fromHeight: root.height + 1, parent: root.id, stances: stancesByPeer[name]}
-		payload := append(a.appendEncoded([]byte{wireVersion, byte(answerPacket), 0, 0, 0, 0}), 0, 0)
+		a := message.Answer{Round: s.lastQuery.Round, Report: message.Report{DiskChecked: true}, FromHeight: root.Height + 1, Parent: root.ID, Stances: stancesByPeer[name]}
+		payload := append(a.AppendEncoded([]byte{message.Version, byte(message.KindAnswer), 0, 0, 0, 0}), 0, 0)
 		for range 5 {
 			payload = binary.BigEndian.AppendUint16(payload, uint16(s.now.Milliseconds()))
 		}

@@ -5,10 +5,69 @@ import (
 	"fmt"
 	"time"
 
-	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/readiness"
 	"rowena.example/snownet/internal/protocol/snow"
 )
+
+// Health is a node's verdict on itself.
+type Health string
+
+// A node is ready for clients only while it is Serving.
+const (
+	Serving    Health = "serving"
+	Lagging    Health = "lagging"
+	CatchingUp Health = "catching_up"
+	Stalled    Health = "stalled"
+	Draining   Health = "draining"
+	Diverged   Health = "diverged"
+)
+
+// Status is the engine's state as its driver and operators see it.
+type Status struct {
+	Health Health
+	Reason string
+	// ServesReads is false until the node has caught up. Reads and submissions are refused meanwhile.
+	ServesReads bool
+	// Member reports whether the node is in the roster of the next height.
+	Member bool
+	// Voting reports whether the node is a member and casts votes.
+	Voting bool
+	// NeedsSync asks the driver to fetch accepted blocks for ImportAccepted, or a newer snapshot.
+	NeedsSync bool
+	// NeedsNewKey reports that peers remember votes which the log lacks. The driver must replace
+	// the ValidatorID and start a new Engine.
+	NeedsNewKey bool
+	// CanExit reports that a BeginDrain or BeginShutdown has finished.
+	CanExit bool
+
+	// DurableHeight is the height that clients may hear of. DecidedHeight may be ahead of it.
+	DurableHeight, DecidedHeight uint64
+	// NetworkHeight is the greatest accepted height that a peer has reported.
+	NetworkHeight uint64
+	// Lag is how long ago a peer first reported a height that is not yet durable here.
+	Lag time.Duration
+
+	// Disagreement is set while the node is stalled at a block whose result it does not reproduce.
+	Disagreement *Disagreement
+
+	RosterSize, LiveCount int
+	// Proposer, Backup and Collectors are node names, as this node sees the roles now.
+	Proposer, Backup string
+	Collectors       []string
+
+	PendingTransfers, PooledTransfers, UndecidedBlocks, OpenRounds int
+	Counters                                                       Counters
+}
+
+// Disagreement describes a block whose proposer computed another result than this node.
+type Disagreement struct {
+	Height            uint64
+	BlockID           chain.Hash
+	Proposer          string
+	Claimed, Computed chain.Hash
+}
 
 const (
 	// maxLag is how far a serving node may trail its peers.
@@ -19,25 +78,23 @@ const (
 
 // GetStatus returns the one verdict that the API, the metrics and the commands all report.
 func (e *Engine) GetStatus(now time.Duration) Status {
-	r, peers := &e.readiness, &e.peers
+	span := e.peers.GetSpan()
 	status := Status{
-		ServesReads: r.servesReads && !e.isHalted() && now-e.now <= pauseThreshold,
-		Member:      e.isMember(e.state.Height + 1),
-		NeedsNewKey: r.needsNewKey, CanExit: e.canExit(now),
+		ServesReads: e.gates.ServesReads() && !e.gates.IsHalted() && now-e.step.Now <= readiness.PauseThreshold,
+		Member:      e.peers.IsMember(e.chain.GetState().Height + 1),
+		NeedsNewKey: e.gates.NeedsNewKey(), CanExit: e.membership.CanExit(now),
 
-		DurableHeight: e.state.Height, DecidedHeight: e.tree.root.height, NetworkHeight: max(r.networkHeight, e.state.Height),
-		RosterSize: peers.spans[0].Size, LiveCount: peers.spans[0].liveCount,
+		DurableHeight: e.chain.GetState().Height, DecidedHeight: e.chain.GetRoot().Height, NetworkHeight: max(e.gates.GetNetworkHeight(), e.chain.GetState().Height),
+		RosterSize: span.Size, LiveCount: span.LiveCount,
 
-		PendingTransfers: e.transfers.pending.Len(), PooledTransfers: e.transfers.pool.Len() + e.transfers.backlog.Len(),
-		UndecidedBlocks: len(e.tree.undecided), OpenRounds: len(e.poller.open), Counters: e.counters,
+		PendingTransfers: e.forwarder.CountPending(), PooledTransfers: e.forwarder.CountPooled(),
+		UndecidedBlocks: len(e.chain.ListUndecided()), OpenRounds: e.poller.CountOpenRounds(), Counters: e.step.Counters,
 	}
-	status.Voting = status.Member && e.canVote() && !e.isHalted()
-	if len(r.heightMarks) > 0 {
-		status.Lag = now - r.heightMarks[0].at
-	}
-	idleTime := now - r.lastProgressAt
-	status.NeedsSync = !e.isHalted() && (e.isFarBehind() || idleTime > stallTimeout || status.Lag > time.Second && idleTime > time.Second)
-	status.Proposer, status.Backup, status.Collectors = peers.proposerName, peers.backupName, peers.collectorNames
+	status.Voting = status.Member && e.gates.CanVote() && !e.gates.IsHalted()
+	status.Lag = e.gates.GetLag(now)
+	idleTime := now - e.gates.GetLastProgressAt()
+	status.NeedsSync = !e.gates.IsHalted() && (e.gates.IsFarBehind() || idleTime > stallTimeout || status.Lag > time.Second && idleTime > time.Second)
+	status.Proposer, status.Backup, status.Collectors = e.peers.GetRoleNames()
 	if idleTime > stallTimeout {
 		status.Disagreement = e.findDisagreement()
 	}
@@ -47,28 +104,27 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 
 // judgeHealth returns the most fundamental problem, so that a cause hides its symptoms.
 func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string) {
-	r := &e.readiness
-	switch idleTime, syncDelay := now-r.lastProgressAt, e.getSyncDelay(now); {
-	case r.divergence != nil:
-		return Diverged, r.divergence.Error()
-	case r.needsNewKey:
+	switch idleTime, syncDelay := now-e.gates.GetLastProgressAt(), e.chain.GetSyncDelay(now); {
+	case e.chain.GetDivergence() != nil:
+		return Diverged, e.chain.GetDivergence().Error()
+	case e.gates.NeedsNewKey():
 		return CatchingUp, "peers remember votes that this disk lacks; rejoining as a new validator"
-	case r.networkEpoch > e.state.Epoch:
-		return CatchingUp, fmt.Sprintf("the network was recovered into epoch %d, and this node is in epoch %d", r.networkEpoch, e.state.Epoch)
-	case e.membership.mode == draining:
+	case e.gates.GetNetworkEpoch() > e.chain.GetState().Epoch:
+		return CatchingUp, fmt.Sprintf("the network was recovered into epoch %d, and this node is in epoch %d", e.gates.GetNetworkEpoch(), e.chain.GetState().Epoch)
+	case e.membership.IsDraining():
 		return Draining, "leaving the roster"
-	case e.membership.mode == shuttingDown:
+	case e.membership.IsShuttingDown():
 		return Draining, "shutting down"
-	case syncDelay >= maxSyncDelay:
+	case syncDelay >= readiness.MaxSyncDelay:
 		return Lagging, fmt.Sprintf("a write has waited %s for the disk", syncDelay.Round(time.Second))
 	case !status.ServesReads && status.NetworkHeight > status.DurableHeight:
 		return CatchingUp, fmt.Sprintf("%d blocks behind its peers", status.NetworkHeight-status.DurableHeight)
 	case status.Disagreement != nil:
 		d := status.Disagreement
 		return Stalled, fmt.Sprintf("releases disagree at height %d: %s proposed result %s, and this node computed %s", d.Height, d.Proposer, d.Claimed, d.Computed)
-	case !e.peers.hasQuorum && (status.ServesReads || idleTime > stallTimeout):
+	case !e.peers.HasQuorum() && (status.ServesReads || idleTime > stallTimeout):
 		return Stalled, fmt.Sprintf("%d of %d validators are reachable, and a quorum is %d",
-			status.LiveCount, status.RosterSize, snow.GetQuorumSize(e.parameters.Theta, status.RosterSize))
+			status.LiveCount, status.RosterSize, snow.GetQuorumSize(e.step.Parameters.Theta, status.RosterSize))
 	case !status.ServesReads:
 		return CatchingUp, "confirming its height with a quorum"
 	case status.Lag > maxLag:
@@ -82,28 +138,14 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 
 // findDisagreement returns the lowest undecided block whose result this node does not reproduce, or nil.
 func (e *Engine) findDisagreement() *Disagreement {
-	for _, node := range e.tree.rejected {
-		if mismatch, found := errors.AsType[*execution.MismatchError](node.fault); found && mismatch.Height == node.height {
-			disagreement := &Disagreement{node.height, node.id, node.block.Proposer.String(), mismatch.Claimed, mismatch.Computed}
-			if slot, found := e.peers.roster.FindSlot(node.block.Proposer); found {
-				disagreement.Proposer = e.peers.roster.GetMember(slot).Name
+	for _, node := range e.chain.ListRejected() {
+		if mismatch, found := errors.AsType[*execution.MismatchError](node.GetFault()); found && mismatch.Height == node.Height {
+			disagreement := &Disagreement{node.Height, node.ID, node.Block.Proposer.String(), mismatch.Claimed, mismatch.Computed}
+			if slot, found := e.peers.GetRoster().FindSlot(node.Block.Proposer); found {
+				disagreement.Proposer = e.peers.GetRoster().GetMember(slot).Name
 			}
 			return disagreement
 		}
 	}
 	return nil
-}
-
-// nameRoles caches the names that Status reports, since drivers ask for it often.
-func (p *peerState) nameRoles() {
-	getFirstName := func(slots []roster.Slot) string {
-		if len(slots) == 0 {
-			return ""
-		}
-		return p.roster.GetMember(slots[0]).Name
-	}
-	p.proposerName, p.backupName, p.collectorNames = getFirstName(p.roles.Proposers), getFirstName(p.roles.Backups), nil
-	for _, slot := range p.roles.Collectors {
-		p.collectorNames = append(p.collectorNames, p.roster.GetMember(slot).Name)
-	}
 }

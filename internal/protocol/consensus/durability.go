@@ -1,4 +1,4 @@
-package engine
+package consensus
 
 import (
 	"fmt"
@@ -8,7 +8,9 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/snow"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 // view is what the node tells its peers. It is captured with a batch of records, and published only
@@ -18,7 +20,7 @@ type view struct {
 	acceptedID     chain.Hash
 	greatestHeight uint64
 	sequence       uint64
-	progress
+	message.Progress
 	// stances follow the preferred chain from acceptedHeight+1.
 	stances []snow.Stance
 }
@@ -49,17 +51,17 @@ type logState struct {
 	carriers    map[uint64]chain.Header
 }
 
-func (e *Engine) appendRecord(kind chain.RecordKind, node *treeNode, ballot uint32) {
-	record := chain.Record{Kind: kind, Height: node.height, Sequence: e.log.sequence, Ballot: ballot, BlockID: node.id}
+func (e *Chain) appendRecord(kind chain.RecordKind, node *Node, ballot uint32) {
+	record := chain.Record{Kind: kind, Height: node.Height, Sequence: e.log.sequence, Ballot: ballot, BlockID: node.ID}
 	switch kind {
 	case chain.BlockRecord:
-		record.Block = node.block
+		record.Block = node.Block
 	case chain.VoteRecord, chain.LockRecord:
 		record.Sequence++
 	case chain.AcceptRecord:
 	}
 	e.log.noteRecord(record)
-	e.output.Records = append(e.output.Records, record)
+	e.step.Output.Records = append(e.step.Output.Records, record)
 }
 
 func (l *logState) noteRecord(record chain.Record) {
@@ -69,35 +71,35 @@ func (l *logState) noteRecord(record chain.Record) {
 	}
 }
 
-func (e *Engine) captureView() view {
+func (e *Chain) captureView() view {
 	root := e.tree.root
 	captured := view{
-		acceptedHeight: root.height, acceptedID: root.id, sequence: e.log.sequence,
-		greatestHeight: max(root.height, e.log.greatestLockHeight), progress: progress{root.height, root.height},
+		acceptedHeight: root.Height, acceptedID: root.ID, sequence: e.log.sequence,
+		greatestHeight: max(root.Height, e.log.greatestLockHeight), Progress: message.Progress{VotedHeight: root.Height, LockedHeight: root.Height},
 		stances: make([]snow.Stance, len(e.tree.preferred)),
 	}
-	if e.parameters.Consensus == chain.Classic {
-		captured.greatestHeight = e.tree.getTip().height // It has no locks; a preference can finalize a block.
+	if e.step.Parameters.Consensus == chain.Classic {
+		captured.greatestHeight = e.tree.getTip().Height // It has no locks; a preference can finalize a block.
 	}
 	for i, parent := range e.tree.preferred {
 		captured.stances[i] = parent.decision.GetStance()
 		if captured.stances[i].Vote.IsSet() {
-			captured.votedHeight = parent.height + 1
+			captured.VotedHeight = parent.Height + 1
 		}
 		if captured.stances[i].Lock.IsSet() {
-			captured.lockedHeight = parent.height + 1
+			captured.LockedHeight = parent.Height + 1
 		}
 	}
 	return captured
 }
 
-// commitBatch numbers this Step's records, and ties the current view to the last unsynced batch.
-func (e *Engine) commitBatch() {
+// CommitBatch numbers this Step's records, and ties the current view to the last unsynced batch.
+func (e *Chain) CommitBatch() {
 	log := &e.log
-	if len(e.output.Records) > 0 {
+	if len(e.step.Output.Records) > 0 {
 		log.batchCount++
-		log.unsynced = append(log.unsynced, batch{number: log.batchCount, issuedAt: e.now})
-		e.output.Batch, log.viewIsStale = log.batchCount, true
+		log.unsynced = append(log.unsynced, batch{number: log.batchCount, issuedAt: e.step.Now})
+		e.step.Output.Batch, log.viewIsStale = log.batchCount, true
 	}
 	if !log.viewIsStale {
 		return
@@ -109,26 +111,8 @@ func (e *Engine) commitBatch() {
 	}
 }
 
-// ConfirmSynced reports that the records of batchNumber and of every earlier batch are on disk.
-func (e *Engine) ConfirmSynced(now time.Duration, batchNumber uint64) {
-	e.setTime(now)
-	e.log.unsynced = slices.DeleteFunc(e.log.unsynced, func(synced batch) bool {
-		if synced.number <= batchNumber {
-			e.log.published = synced.view
-		}
-		return synced.number <= batchNumber
-	})
-	if e.state.Height < e.log.published.acceptedHeight {
-		e.executeBlocks(e.log.published.acceptedHeight)
-		e.adoptRoster()
-		e.readiness.noteProgress(e.now, e.state.Height)
-	}
-	own := e.buildAnswer(e.tree.root.height + 1)
-	e.observeAnswer(e.Self.ID, &own)
-}
-
-// getSyncDelay returns how long the oldest unsynced batch has waited for the disk.
-func (e *Engine) getSyncDelay(now time.Duration) time.Duration {
+// GetSyncDelay returns how long the oldest unsynced batch has waited for the disk.
+func (e *Chain) GetSyncDelay(now time.Duration) time.Duration {
 	if len(e.log.unsynced) == 0 {
 		return 0
 	}
@@ -136,52 +120,52 @@ func (e *Engine) getSyncDelay(now time.Duration) time.Duration {
 }
 
 // executeBlocks is the only path to a client's answer. Its caller knows that durableHeight is on disk.
-func (e *Engine) executeBlocks(durableHeight uint64) {
-	for e.state.Height < durableHeight && e.readiness.divergence == nil {
+func (e *Chain) executeBlocks(durableHeight uint64) {
+	for e.state.Height < durableHeight && e.divergence == nil {
 		node := e.tree.findDecided(e.state.Height + 1)
-		if snapshotHeight, isCommitment := e.parameters.GetCommittedSnapshot(node.height); isCommitment {
-			e.log.carriers[snapshotHeight] = node.block.Header
-			if e.compareSnapshot(snapshotHeight); e.readiness.divergence != nil {
+		if snapshotHeight, isCommitment := e.step.Parameters.GetCommittedSnapshot(node.Height); isCommitment {
+			e.log.carriers[snapshotHeight] = node.Block.Header
+			if e.compareSnapshot(snapshotHeight); e.divergence != nil {
 				return
 			}
 		}
-		e.state.Commit(node.result)
-		executed := node.result.ExecutedBlock
-		e.output.Executed = append(e.output.Executed, executed)
-		if e.parameters.IsSnapshotHeight(node.height) {
-			e.output.Snapshots = append(e.output.Snapshots, e.state.Clone())
+		e.state.Commit(node.Result)
+		executed := node.Result.ExecutedBlock
+		e.step.Output.Executed = append(e.step.Output.Executed, executed)
+		if e.step.Parameters.IsSnapshotHeight(node.Height) {
+			e.step.Output.Snapshots = append(e.step.Output.Snapshots, e.state.Clone())
 		}
-		e.recordStage(StageSync, node.decidedAt)
-		e.settleTransfers(executed)
+		e.step.RecordStage(step.StageSync, node.decidedAt)
+		e.step.Epoch = e.state.Epoch
 	}
 	// A peer that is further behind than Depth catches up through its driver.
-	e.tree.trimDecided(e.state.Height - min(e.state.Height, e.parameters.Depth))
+	e.tree.trimDecided(e.state.Height - min(e.state.Height, e.step.Parameters.Depth))
 	e.tree.dirty = true // The horizon has moved.
 }
 
 // ConfirmSnapshot reports the hashes of the snapshot at height. The node diverges if an accepted
 // block carries another.
-func (e *Engine) ConfirmSnapshot(height uint64, commitments execution.Commitments) {
+func (e *Chain) ConfirmSnapshot(height uint64, commitments execution.Commitments) {
 	e.log.commitments[height], e.tree.dirty = commitments, true
 	e.compareSnapshot(height)
 }
 
-func (e *Engine) compareSnapshot(height uint64) {
+func (e *Chain) compareSnapshot(height uint64) {
 	commitments, isComputed := e.log.commitments[height]
 	if carrier, isAccepted := e.log.carriers[height]; isComputed && isAccepted && commitments.Get(carrier.Rules) != carrier.SnapshotHash {
 		e.diverge(fmt.Errorf("block %d commits to the state at height %d with hash %s, but this node computed %s",
 			carrier.Height, height, carrier.SnapshotHash, commitments.Get(carrier.Rules)))
 	}
 	const keptSnapshots = 64
-	isOld := func(other uint64) bool { return other+keptSnapshots*e.parameters.SnapshotInterval < height }
+	isOld := func(other uint64) bool { return other+keptSnapshots*e.step.Parameters.SnapshotInterval < height }
 	maps.DeleteFunc(e.log.commitments, func(other uint64, _ execution.Commitments) bool { return isOld(other) })
 	maps.DeleteFunc(e.log.carriers, func(other uint64, _ chain.Header) bool { return isOld(other) })
 }
 
-// getExpectedSnapshotHash returns the SnapshotHash of a block of version rules at blockHeight, or
+// GetExpectedSnapshotHash returns the SnapshotHash of a block of version rules at blockHeight, or
 // false while the driver is still computing it.
-func (e *Engine) getExpectedSnapshotHash(blockHeight uint64, rules chain.RuleVersion) (chain.Hash, bool) {
-	snapshotHeight, isCommitment := e.parameters.GetCommittedSnapshot(blockHeight)
+func (e *Chain) GetExpectedSnapshotHash(blockHeight uint64, rules chain.RuleVersion) (chain.Hash, bool) {
+	snapshotHeight, isCommitment := e.step.Parameters.GetCommittedSnapshot(blockHeight)
 	if !isCommitment {
 		return chain.Hash{}, true
 	}
@@ -190,36 +174,49 @@ func (e *Engine) getExpectedSnapshotHash(blockHeight uint64, rules chain.RuleVer
 }
 
 // Restore replays one log record. The driver handles Output.Executed and Output.Snapshots.
-func (e *Engine) Restore(record chain.Record) (*Output, error) {
-	e.beginOutput()
-	e.outputTaken = true
+func (e *Chain) Restore(record chain.Record) error {
 	e.log.noteRecord(record)
-	if record.Height <= e.tree.root.height || e.isHalted() {
-		return &e.output, nil
+	if record.Height <= e.tree.root.Height || e.divergence != nil {
+		return nil
 	}
 	// A record whose block or parent is absent belongs to an abandoned branch.
 	node := e.tree.nodes[record.BlockID]
 	switch choice := (snow.Choice{Ballot: record.Ballot, Child: record.BlockID}); {
 	case record.Kind == chain.AcceptRecord:
-		if node == nil || node.block.Parent != e.tree.root.id {
-			return nil, fmt.Errorf("the log accepts block %d (%s), but holds no such child of block %d", record.Height, record.BlockID, e.tree.root.height)
+		if node == nil || node.Block.Parent != e.tree.root.ID {
+			return fmt.Errorf("the log accepts block %d (%s), but holds no such child of block %d", record.Height, record.BlockID, e.tree.root.Height)
 		}
 		if node.status == invalid {
 			e.diverge(describeInvalidAcceptance(node))
 			break
 		}
 		e.decideBlock(node)
-		e.executeBlocks(node.height)
+		e.executeBlocks(node.Height)
 	case record.Kind == chain.BlockRecord:
 		// Another release may have logged a block that is invalid here. Votes on it still count.
 		if parent := e.tree.findAttached(record.Block.Parent); parent != nil && node == nil {
-			e.attachBlock(e.tree.insert(record.Block, e.now), parent)
+			e.attachBlock(e.tree.insert(record.Block, e.step.Now), parent)
 		}
 	case node == nil:
 	case record.Kind == chain.VoteRecord:
-		e.tree.nodes[node.block.Parent].decision.RestoreVote(choice)
+		e.tree.nodes[node.Block.Parent].decision.RestoreVote(choice)
 	case record.Kind == chain.LockRecord:
-		e.tree.nodes[node.block.Parent].decision.RestoreLock(choice)
+		e.tree.nodes[node.Block.Parent].decision.RestoreLock(choice)
 	}
-	return &e.output, nil
+	return nil
+}
+
+// ConfirmSynced publishes the view of batchNumber, and reports whether the durable height moved.
+func (e *Chain) ConfirmSynced(batchNumber uint64) bool {
+	e.log.unsynced = slices.DeleteFunc(e.log.unsynced, func(synced batch) bool {
+		if synced.number <= batchNumber {
+			e.log.published = synced.view
+		}
+		return synced.number <= batchNumber
+	})
+	if e.state.Height < e.log.published.acceptedHeight {
+		e.executeBlocks(e.log.published.acceptedHeight)
+		return true
+	}
+	return false
 }

@@ -1,4 +1,5 @@
-package engine
+// Package step holds what all parts of an engine share during one step: the time, the configuration and the output.
+package step
 
 import (
 	"time"
@@ -6,9 +7,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
 )
-
-// MaxDatagramSize bounds a Datagram's payload, leaving 64 of 1,400 bytes to the transport.
-const MaxDatagramSize = 1336
 
 // Datagram is a payload for one peer's ReceiveDatagram. It may be lost, duplicated or reordered.
 type Datagram struct {
@@ -77,64 +75,6 @@ const (
 type StageTime struct {
 	Stage    Stage
 	Duration time.Duration
-}
-
-// Health is a node's verdict on itself.
-type Health string
-
-// A node is ready for clients only while it is Serving.
-const (
-	Serving    Health = "serving"
-	Lagging    Health = "lagging"
-	CatchingUp Health = "catching_up"
-	Stalled    Health = "stalled"
-	Draining   Health = "draining"
-	Diverged   Health = "diverged"
-)
-
-// Status is the engine's state as its driver and operators see it.
-type Status struct {
-	Health Health
-	Reason string
-	// ServesReads is false until the node has caught up. Reads and submissions are refused meanwhile.
-	ServesReads bool
-	// Member reports whether the node is in the roster of the next height.
-	Member bool
-	// Voting reports whether the node is a member and casts votes.
-	Voting bool
-	// NeedsSync asks the driver to fetch accepted blocks for ImportAccepted, or a newer snapshot.
-	NeedsSync bool
-	// NeedsNewKey reports that peers remember votes which the log lacks. The driver must replace
-	// the ValidatorID and start a new Engine.
-	NeedsNewKey bool
-	// CanExit reports that a BeginDrain or BeginShutdown has finished.
-	CanExit bool
-
-	// DurableHeight is the height that clients may hear of. DecidedHeight may be ahead of it.
-	DurableHeight, DecidedHeight uint64
-	// NetworkHeight is the greatest accepted height that a peer has reported.
-	NetworkHeight uint64
-	// Lag is how long ago a peer first reported a height that is not yet durable here.
-	Lag time.Duration
-
-	// Disagreement is set while the node is stalled at a block whose result it does not reproduce.
-	Disagreement *Disagreement
-
-	RosterSize, LiveCount int
-	// Proposer, Backup and Collectors are node names, as this node sees the roles now.
-	Proposer, Backup string
-	Collectors       []string
-
-	PendingTransfers, PooledTransfers, UndecidedBlocks, OpenRounds int
-	Counters                                                       Counters
-}
-
-// Disagreement describes a block whose proposer computed another result than this node.
-type Disagreement struct {
-	Height            uint64
-	BlockID           chain.Hash
-	Proposer          string
-	Claimed, Computed chain.Hash
 }
 
 // Counters only grow during an Engine's life.
