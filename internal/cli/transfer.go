@@ -11,8 +11,8 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
 const accountCommandTimeout = 30 * time.Second
@@ -53,9 +53,19 @@ func newTransferCommand(app *application) *cobra.Command {
 		payment.From, payment.To = accounts[0], accounts[1]
 		ctx, cancel := app.applyTimeout(command, accountCommandTimeout)
 		defer cancel()
-		receipt, err := replay.SendTransfer(ctx, network, payment, hasNonce)
+		ledger, err := app.openLedger(network)
 		if err != nil {
 			return err
+		}
+		send := ledger.SendNewPayment
+		if hasNonce {
+			send = ledger.SendPayment
+		}
+		receipt, err := send(ctx, payment)
+		if receipt == nil {
+			return err
+		} else if err != nil {
+			app.reportProgress("warning: %v", err)
 		}
 		text := fmt.Sprintf("%s: %d from account %d to account %d, nonce %d, height %d\nid %s\n",
 			receipt.Status, receipt.Amount, receipt.From, receipt.To, receipt.Nonce, receipt.Height, receipt.ID)
@@ -67,7 +77,7 @@ func newTransferCommand(app *application) *cobra.Command {
 	return command
 }
 
-func checkReceipt(ctx context.Context, receipt *replay.Receipt) error {
+func checkReceipt(ctx context.Context, receipt *ledgerclient.Receipt) error {
 	switch {
 	case receipt.Status == client.StatusAccepted:
 		return nil
@@ -95,7 +105,11 @@ func newBalanceCommand(app *application) *cobra.Command {
 			}
 			ctx, cancel := app.applyTimeout(command, accountCommandTimeout)
 			defer cancel()
-			account, err := replay.ReadAccount(ctx, network, accounts[0])
+			ledger, err := app.openLedger(network)
+			if err != nil {
+				return err
+			}
+			account, err := ledger.ReadAccount(ctx, accounts[0])
 			if err != nil {
 				return err
 			}
@@ -103,6 +117,15 @@ func newBalanceCommand(app *application) *cobra.Command {
 				account.Index, account.Balance, account.NextNonce, account.AcceptedHeight))
 		},
 	}
+}
+
+// openLedger returns a client of network whose progress is reported on standard error.
+func (a *application) openLedger(network *cluster.Network) (*ledgerclient.Client, error) {
+	ledger, err := ledgerclient.New(network)
+	if err == nil {
+		ledger.ReportProgress = a.reportProgress
+	}
+	return ledger, err
 }
 
 // openAccounts opens the network and parses indexes of its accounts. No arguments select all accounts.

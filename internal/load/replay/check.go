@@ -1,7 +1,10 @@
 package replay
 
 import (
+	"fmt"
+
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
 )
 
@@ -19,17 +22,23 @@ func (t *tracker) checkAnswer(row *trackedRow) {
 		t.recordViolation(row, "%s answered with ID %s, expected %s", row.Node, row.ID, expectedID)
 	}
 	if t.isGenerated && row.Status == results.Rejected && row.Reason != expectedReasons[row.Kind] {
-		t.recordViolation(row, "a transfer of kind %s was rejected with %s by %s", row.Kind, row.Reason, row.Node)
+		t.recordUnexpected(row, fmt.Sprintf("a transfer of kind %s was rejected with %s by %s", row.Kind, row.Reason, row.Node))
 	}
 	group, winner := row.group, row.group.winner
 	if row.WinnerID != "" {
 		group.namedWinnerID = row.WinnerID
+		winner, _, err := chain.ParseID(row.WinnerID, t.genesisHash)
+		if t.isGenerated && err == nil && winner != group.first.Payment && !group.rivals[winner] {
+			t.foreignWinners[winner] = true
+		}
 	}
 	usesSharedNonce := row.Reason == client.ReasonInsufficientFunds && row.Kind == results.KindNonceConflict
 	switch {
 	case row.Status != results.Accepted && !usesSharedNonce:
 	case winner == nil:
 		group.winner = row
+	case winner.Nonce != row.Nonce:
+		t.recordUnexpected(row, fmt.Sprintf("it was accepted at height %d on %s, and so was the other side of its overdraft, row %d", row.Height, row.Node, winner.Index))
 	case winner.Payment != row.Payment:
 		t.recordViolation(row, "it won at height %d on %s, and so did its rival, row %d, at height %d on %s",
 			row.Height, row.Node, winner.Index, winner.Height, winner.Node)
@@ -42,9 +51,9 @@ func (t *tracker) checkAnswer(row *trackedRow) {
 // checkGroup checks a group whose rows have all ended.
 func (t *tracker) checkGroup(group *rowGroup) {
 	switch winner := group.winner; {
-	case winner != nil && group.namedWinnerID != "" && group.namedWinnerID != winner.ID:
+	case winner != nil && group.namedWinnerID != "" && group.namedWinnerID != winner.ID && group.kind != results.KindOverdraft:
 		t.recordViolation(winner, "it won on %s, but a rejection names %s as the winner of its nonce", winner.Node, group.namedWinnerID)
 	case winner == nil && t.isGenerated && group.id != 0 && !group.hasUnknownResult:
-		t.recordViolation(group.first, "conflict group %d has no winner", group.id)
+		t.recordUnexpected(group.first, fmt.Sprintf("conflict group %d has no winner", group.id))
 	}
 }

@@ -23,6 +23,9 @@ import (
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/payments/signature"
@@ -34,19 +37,22 @@ const fakeBlockInterval = 20 * time.Millisecond
 // fakeNetwork is real API servers over one real ledger, without consensus. Each block holds the
 // submitted transfers in a random order.
 type fakeNetwork struct {
-	tb        testing.TB
-	directory string
-	genesis   *chain.Genesis
-	accounts  chain.Accounts
-	seed      keys.Seed
-	hosts     []cluster.HostRecord
-	agents    map[string]*fakeAgent
+	tb             testing.TB
+	directory      string
+	genesis        *chain.Genesis
+	accounts       chain.Accounts
+	seed           keys.Seed
+	clientAccounts accountset.Set
+	hosts          []inventory.HostRecord
+	agents         map[string]*fakeAgent
 
 	mutex  sync.Mutex
 	nodes  []*fakeNode
 	ledger *ledger.Ledger
 	height uint64
 	pool   []chain.Transfer
+	// blocks is indexed by height.
+	blocks map[uint64]chain.ExecutedBlock
 	uses   map[chain.NonceKey]chain.NonceUse
 	// isStalled stops blocks, and acceptsRivals plants a bug that accepts every transfer.
 	isStalled, acceptsRivals bool
@@ -54,13 +60,13 @@ type fakeNetwork struct {
 
 type fakeNode struct {
 	*fakeNetwork
-	record cluster.Node
+	record inventory.Node
 	server *api.Server
 	stop   context.CancelFunc
 }
 
 func startFakeNetwork(tb testing.TB, nodeCount, accountCount int, balance uint64) *fakeNetwork {
-	n := &fakeNetwork{tb: tb, directory: tb.TempDir(), height: 1, uses: map[chain.NonceKey]chain.NonceUse{}, agents: map[string]*fakeAgent{}}
+	n := &fakeNetwork{tb: tb, directory: tb.TempDir(), height: 1, blocks: map[uint64]chain.ExecutedBlock{}, uses: map[chain.NonceKey]chain.NonceUse{}, agents: map[string]*fakeAgent{}}
 	n.accounts = n.seed.BuildAccounts(accountCount, func(uint32) uint64 { return balance })
 	var err error
 	n.genesis, err = chain.NewGenesis(chain.DefaultParameters(), n.accounts, []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
@@ -91,8 +97,8 @@ func (n *fakeNetwork) addNode() {
 	require.NoError(n.tb, err)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	node := &fakeNode{fakeNetwork: n, record: cluster.Node{
-		Name: fmt.Sprint("n", len(n.nodes)), Site: fmt.Sprint("site", len(n.nodes)%2), APIURL: "http://" + listener.Addr().String(), State: cluster.Active,
+	node := &fakeNode{fakeNetwork: n, record: inventory.Node{
+		Name: fmt.Sprint("n", len(n.nodes)), Site: fmt.Sprint("site", len(n.nodes)%2), APIURL: "http://" + listener.Addr().String(), State: inventory.Active,
 	}}
 	node.server = api.NewServer(api.Config{
 		Name: node.record.Name, Genesis: n.genesis, Accounts: n.accounts, Verifier: signature.NewVerifier(n.genesis.Hash, n.accounts), Backend: node,
@@ -119,6 +125,7 @@ func (n *fakeNetwork) executeBlock(random *rand.Rand) {
 	n.height++
 	random.Shuffle(len(block), func(i, j int) { block[i], block[j] = block[j], block[i] })
 	outcomes, _ := n.ledger.Apply(block)
+	n.blocks[n.height] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Height: n.height}, nil, block), Outcomes: outcomes}
 	uses := make([]chain.NonceUse, len(block))
 	for index, transfer := range block {
 		if outcomes[index].UsesNonce() {
@@ -151,10 +158,30 @@ func (n *fakeNetwork) waitUntil(condition func() bool) {
 	}
 }
 
-func (n *fakeNetwork) GetDirectory() string                     { return n.directory }
-func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error)      { return n.genesis, nil }
-func (n *fakeNetwork) GetAccountSeed() (keys.Seed, error)       { return n.seed, nil }
-func (n *fakeNetwork) ListHosts() ([]cluster.HostRecord, error) { return n.hosts, nil }
+func (n *fakeNetwork) GetDirectory() string                       { return n.directory }
+func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error)        { return n.genesis, nil }
+func (n *fakeNetwork) GetAccountSeed() (keys.Seed, error)         { return n.seed, nil }
+func (n *fakeNetwork) ListHosts() ([]inventory.HostRecord, error) { return n.hosts, nil }
+
+func (n *fakeNetwork) GetClientAccounts() (accountset.Set, error) { return n.clientAccounts, nil }
+
+func (n *fakeNetwork) ListRunningNodes(context.Context) ([]inventory.Node, error) {
+	return n.ListNodes()
+}
+
+// otherDirectory is a network as a second operator sees it.
+type otherDirectory struct {
+	*fakeNetwork
+	path string
+}
+
+func (o otherDirectory) GetDirectory() string { return o.path }
+
+func openLedger(tb testing.TB, network ledgerclient.Network) *ledgerclient.Client {
+	opened, err := ledgerclient.New(network)
+	require.NoError(tb, err)
+	return opened
+}
 
 func (n *fakeNetwork) ConnectHost(address string) (host.Host, error) { return n.agents[address], nil }
 
@@ -164,13 +191,13 @@ func (n *fakeNetwork) GetStatus(ctx context.Context, _ cluster.Selector) (*clust
 	report := &cluster.Report{HealthCounts: map[string]int{}}
 	for _, record := range records {
 		status, _ := client.New(record.APIURL).GetStatus(ctx)
-		report.HealthCounts[cmp.Or(status.Health, cluster.HealthStopped)]++
-		report.Nodes = append(report.Nodes, cluster.NodeStatus{Node: record})
+		report.HealthCounts[cmp.Or(status.Health, inventory.HealthStopped)]++
+		report.Nodes = append(report.Nodes, inventory.NodeStatus{Node: record, Detail: &status})
 	}
 	return report, err
 }
 
-func (n *fakeNetwork) ListNodes() (records []cluster.Node, err error) {
+func (n *fakeNetwork) ListNodes() (records []inventory.Node, err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, node := range n.nodes {
@@ -220,8 +247,10 @@ func (n *fakeNode) FindWaitingNonces(keys []chain.NonceKey) []bool { return make
 func (n *fakeNode) IsPending(chain.Payment) bool     { return false }
 func (n *fakeNode) ListEndpoints() []client.Endpoint { return nil }
 
-func (n *fakeNode) ReadBlock(uint64) (chain.ExecutedBlock, error) {
-	return chain.ExecutedBlock{}, api.ErrPruned
+func (n *fakeNode) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.blocks[height], nil
 }
 
 func (n *fakeNode) ReadHeader(uint64) (chain.Header, chain.Hash, error) {
@@ -231,20 +260,23 @@ func (n *fakeNode) ReadHeader(uint64) (chain.Header, chain.Hash, error) {
 // fakeAgent runs the generator task behind its JSON encoding.
 type fakeAgent struct {
 	host.Host
-	task      host.AnyTask
-	callCount int
+	task, leaseTask host.AnyTask
+	callCount       int
 	// outcomeCounts has the number of outcomes in each response.
 	outcomeCounts []int
 	// injectFault may fail a call after the task has run, or replace the task as a restart does.
 	injectFault func(*fakeAgent) error
 }
 
-func (n *fakeNetwork) addAgent(record cluster.HostRecord, injectFault func(*fakeAgent) error) {
+func (n *fakeNetwork) addAgent(record inventory.HostRecord, injectFault func(*fakeAgent) error) {
 	n.hosts = append(n.hosts, record)
-	n.agents[record.Address] = &fakeAgent{task: NewGeneratorTask(), injectFault: injectFault}
+	n.agents[record.Address] = &fakeAgent{task: NewGeneratorTask(), leaseTask: ledgerclient.NewLeaseTask(), injectFault: injectFault}
 }
 
-func (a *fakeAgent) RunTask(ctx context.Context, _ host.AnyTask, request json.RawMessage) (json.RawMessage, error) {
+func (a *fakeAgent) RunTask(ctx context.Context, task host.AnyTask, request json.RawMessage) (json.RawMessage, error) {
+	if task.GetName() == a.leaseTask.GetName() {
+		return new(host.Local).RunTask(ctx, a.leaseTask, request)
+	}
 	a.callCount++
 	response, err := new(host.Local).RunTask(ctx, a.task, request)
 	if err == nil {

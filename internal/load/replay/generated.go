@@ -2,7 +2,6 @@ package replay
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -12,6 +11,8 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/accountset"
 )
 
 const (
@@ -21,64 +22,79 @@ const (
 	balanceDivisor = 8
 	// maxOverdraftSlots covers a stall of 218 s at the reference load's 75 overdrafts a second.
 	maxOverdraftSlots = 1 << 14
-	// exhaustedNonce, in nextNonces, marks an account that cannot send.
-	exhaustedNonce = math.MaxUint64
+	minAccountCount   = 2
 )
+
+// overdraftSlot is two accounts that pay only each other, in ascending order.
+type overdraftSlot [2]uint32
 
 // generatedLoad draws Zipf-distributed transfers, with double-spends among them.
 //
-// The highest account indexes, at most half of all, form overdraft slots of two accounts each,
-// which ordinary transfers never touch. An overdraft makes a slot's richer account pay three
-// quarters of its balance to the other, twice. Exactly one payment succeeds, the money stays in
-// the slot, and the slot is idle again when both are answered.
+// Its highest accounts, at most half of all, form overdraft slots, which ordinary transfers never
+// touch. An overdraft makes a slot's richer account pay three quarters of its balance to the other,
+// twice. Exactly one payment succeeds, the money stays in the slot, and the slot is idle again when
+// both are answered.
 type generatedLoad struct {
-	// accountTable's balances are lower bounds: debited when a transfer is planned, and credited
-	// when it is accepted. They are exact for an idle slot.
-	accountTable
-	rate, doubleSpend float64
-	duration          time.Duration
-	random            *rand.Rand
-	zipf              *rand.Zipf
+	// The slices are indexed by account. balances are lower bounds: debited when a transfer is
+	// planned, and credited when it is accepted. They are exact for an idle slot.
+	balances, firstNonces, nextNonces []uint64
+	rate, doubleSpend                 float64
+	duration                          time.Duration
+	random                            *rand.Rand
+	zipf                              *rand.Zipf
 
-	ordinaryCount uint32
-	// idleSlots is a queue of the usable slots' lower account indexes.
-	idleSlots []uint32
-	// unansweredCounts is keyed like idleSlots, and has the other usable slots.
-	unansweredCounts map[uint32]int
+	// ordinaryAccounts is indexed by Zipf rank.
+	ordinaryAccounts []uint32
+	// idleSlots is a queue, and unansweredCounts has the other usable slots.
+	idleSlots        []overdraftSlot
+	unansweredCounts map[overdraftSlot]int
 	// substitutionCount counts the overdrafts replaced by nonce conflicts for lack of an idle slot.
 	substitutionCount uint64
 }
 
-// newGeneratedLoad takes ownership of accounts. Only one load at a time may use the overdraft slots.
-func newGeneratedLoad(options Options, accounts accountTable, lease *nonceLease, usesSlots bool) (*generatedLoad, error) {
-	accountCount := len(accounts.balances)
-	if accountCount < 2 {
-		return nil, fmt.Errorf("a generated load needs at least 2 accounts, and the network has %d", accountCount)
+// selectLoadAccounts returns the leased accounts that belong to no other client. It leaves out
+// those that were never used and have no funds, which are kept for new customers, unless the load
+// needs them.
+func selectLoadAccounts(leased accountset.Set, table ledgerclient.AccountTable, clientNonceFloor uint64) []uint32 {
+	accounts := slices.DeleteFunc(slices.Collect(leased.All()), func(account uint32) bool { return table.NextNonces[account] >= clientNonceFloor })
+	active := slices.DeleteFunc(slices.Clone(accounts), func(account uint32) bool { return table.Balances[account]|table.NextNonces[account] == 0 })
+	if len(active) >= minAccountCount {
+		return active
 	}
-	for index, nextNonce := range accounts.nextNonces {
+	return accounts
+}
+
+// newGeneratedLoad takes ownership of table, which must cover accounts.
+func newGeneratedLoad(options Options, table ledgerclient.AccountTable, accounts []uint32) (*generatedLoad, error) {
+	if len(accounts) < minAccountCount {
+		return nil, fmt.Errorf("a generated load needs at least %d accounts that belong to no other client, and the network has %d", minAccountCount, len(accounts))
+	}
+	for _, account := range accounts {
 		var err error
-		if accounts.nextNonces[index], err = lease.findFirstNonce(nextNonce); err != nil {
-			accounts.nextNonces[index] = exhaustedNonce
+		if table.NextNonces[account], err = ledgerclient.FindFirstNonce(table.NextNonces[account]); err != nil {
+			return nil, fmt.Errorf("account %d: %w", account, err)
 		}
 	}
+	ordinaryCount := len(accounts) - 2*min(len(accounts)/4, maxOverdraftSlots)
 	l := &generatedLoad{
-		accountTable: accounts, doubleSpend: options.DoubleSpend,
-		rate: cmp.Or(options.Rate, DefaultRate), duration: cmp.Or(options.Duration, DefaultDuration),
+		balances: table.Balances, firstNonces: slices.Clone(table.NextNonces), nextNonces: table.NextNonces,
+		rate: cmp.Or(options.Rate, DefaultRate), doubleSpend: options.DoubleSpend, duration: cmp.Or(options.Duration, DefaultDuration),
 		random:           rand.New(rand.NewPCG(options.Seed, 0)),
-		ordinaryCount:    uint32(accountCount - 2*min(accountCount/4, maxOverdraftSlots)),
-		unansweredCounts: map[uint32]int{},
+		ordinaryAccounts: accounts[:ordinaryCount], unansweredCounts: map[overdraftSlot]int{},
 	}
-	if slices.Min(l.nextNonces[:l.ordinaryCount]) == exhaustedNonce {
-		return nil, errors.New("every sender has used a nonce close to 2^64-1; create a new network")
-	}
-	l.zipf = rand.NewZipf(l.random, zipfExponent, 1, uint64(l.ordinaryCount-1))
-	for slot := l.ordinaryCount; usesSlots && int(slot) < accountCount; slot += 2 {
-		if max(l.balances[slot], l.balances[slot+1]) > 0 && max(l.nextNonces[slot], l.nextNonces[slot+1]) != exhaustedNonce {
-			l.idleSlots = append(l.idleSlots, slot)
+	l.zipf = rand.NewZipf(l.random, zipfExponent, 1, uint64(ordinaryCount-1))
+	for slot := range slices.Chunk(accounts[ordinaryCount:], 2) {
+		if max(l.balances[slot[0]], l.balances[slot[1]]) > 0 {
+			l.idleSlots = append(l.idleSlots, overdraftSlot(slot))
 		}
 	}
 	l.random.Shuffle(len(l.idleSlots), func(i, j int) { l.idleSlots[i], l.idleSlots[j] = l.idleSlots[j], l.idleSlots[i] })
 	return l, nil
+}
+
+// hasPlannedNonce reports whether a row of the load has this nonce.
+func (l *generatedLoad) hasPlannedNonce(key chain.NonceKey) bool {
+	return int(key.Account) < len(l.nextNonces) && key.Nonce >= l.firstNonces[key.Account] && key.Nonce < l.nextNonces[key.Account]
 }
 
 func (l *generatedLoad) getDuration() time.Duration { return l.duration }
@@ -121,10 +137,7 @@ func (l *generatedLoad) drawDoubleSpend(groupIndex uint64) (payments []chain.Pay
 }
 
 func (l *generatedLoad) drawPayment() chain.Payment {
-	from := uint32(l.zipf.Uint64())
-	for l.nextNonces[from] == exhaustedNonce {
-		from = (from + 1) % l.ordinaryCount
-	}
+	from := l.ordinaryAccounts[l.zipf.Uint64()]
 	amount := min(1+l.random.Uint64N(maxAmount), l.balances[from]/balanceDivisor)
 	l.balances[from] -= amount
 	return chain.Payment{From: from, To: l.drawReceiver(from), Amount: amount, Nonce: l.takeNonce(from)}
@@ -132,7 +145,7 @@ func (l *generatedLoad) drawPayment() chain.Payment {
 
 func (l *generatedLoad) drawReceiver(excluded uint32) uint32 {
 	for {
-		if account := uint32(l.zipf.Uint64()); account != excluded {
+		if account := l.ordinaryAccounts[l.zipf.Uint64()]; account != excluded {
 			return account
 		}
 	}
@@ -146,7 +159,7 @@ func (l *generatedLoad) takeNonce(account uint32) uint64 {
 func (l *generatedLoad) planOverdraft() []chain.Payment {
 	slot := l.idleSlots[0]
 	l.idleSlots, l.unansweredCounts[slot] = l.idleSlots[1:], 2
-	from, to := slot, slot+1
+	from, to := slot[0], slot[1]
 	if l.balances[to] > l.balances[from] {
 		from, to = to, from
 	}
@@ -162,10 +175,10 @@ func (l *generatedLoad) observeAnswer(row *results.Row) {
 	if row.Status == results.Accepted {
 		l.balances[row.To] += row.Amount
 	}
-	if row.From < l.ordinaryCount || row.Status == results.Pruned {
+	if row.Kind != results.KindOverdraft || row.Status == results.Pruned {
 		return // After a pruned answer the slot's balances are unknown, so it stays busy.
 	}
-	slot := min(row.From, row.To)
+	slot := overdraftSlot{min(row.From, row.To), max(row.From, row.To)}
 	if l.unansweredCounts[slot]--; l.unansweredCounts[slot] == 0 {
 		delete(l.unansweredCounts, slot)
 		l.idleSlots = append(l.idleSlots, slot)

@@ -23,6 +23,7 @@ const (
 	exchangeTimeout = 5 * time.Second
 	// silenceTimeout is how long a call may take before other generators take over the jobs.
 	silenceTimeout = 500 * time.Millisecond
+	retryInterval  = 200 * time.Millisecond
 	// signingChunkSize is the fewest signatures that are worth a goroutine.
 	signingChunkSize = 128
 )
@@ -32,7 +33,7 @@ var errGeneratorLost = errors.New("the agent has restarted or has dropped the se
 
 // link signs one generator's jobs and exchanges them for outcomes.
 type link struct {
-	// host is an agent's address or cluster.LocalHost. site is empty if no nodes are preferred.
+	// host is an agent's address or inventory.LocalHost. site is empty if no nodes are preferred.
 	host, site string
 	interval   time.Duration
 	exchange   func(context.Context, exchangeRequest) (exchangeResponse, error)

@@ -10,19 +10,22 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
 	"pgregory.net/rapid"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/ledger"
 )
 
-func buildAccountTable(count int, balance uint64) accountTable {
-	return accountTable{balances: slices.Repeat([]uint64{balance}, count), nextNonces: make([]uint64, count)}
+func buildAccountTable(count int, balance uint64) ledgerclient.AccountTable {
+	return ledgerclient.AccountTable{Balances: slices.Repeat([]uint64{balance}, count), NextNonces: make([]uint64, count)}
 }
+
+func listAccounts(count int) []uint32 { return slices.Collect(accountset.NewPrefix(count).All()) }
 
 // decideRows executes rows as one block and returns the answers that a node would give.
 func decideRows(state *ledger.Ledger, winners map[chain.NonceKey]string, rows []*trackedRow, height uint64) (answers delivery) {
@@ -46,12 +49,12 @@ func TestGeneratedLoadHasOnlyPlannedConflictsInAnyOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		accountCount := rapid.IntRange(2, 40).Draw(t, "account count")
 		table, accounts := buildAccountTable(accountCount, 0), make(chain.Accounts, accountCount*chain.AccountSize)
-		for index := range table.balances {
-			table.balances[index] = rapid.SampledFrom([]uint64{0, 1, 2, 50, 1000, 1 << 58}).Draw(t, "balance")
-			accounts.SetAccount(uint32(index), [32]byte{}, table.balances[index])
+		for index := range table.Balances {
+			table.Balances[index] = rapid.SampledFrom([]uint64{0, 1, 2, 50, 1000, 1 << 58}).Draw(t, "balance")
+			accounts.SetAccount(uint32(index), [32]byte{}, table.Balances[index])
 		}
 		options := Options{Rate: 500, Duration: time.Second, DoubleSpend: rapid.Float64Range(0, 0.5).Draw(t, "share"), Seed: rapid.Uint64().Draw(t, "seed")}
-		source, err := newGeneratedLoad(options, table, &nonceLease{}, true)
+		source, err := newGeneratedLoad(options, table, listAccounts(accountCount))
 		require.NoError(t, err)
 		state, winners, random := ledger.New(accounts), map[chain.NonceKey]string{}, rand.New(rand.NewPCG(options.Seed, 1))
 		tracked, blockInterval := newTracker(chain.Hash{}, source, 0, nil), rapid.IntRange(1, 200).Draw(t, "block interval")
@@ -69,6 +72,7 @@ func TestGeneratedLoadHasOnlyPlannedConflictsInAnyOrder(t *testing.T) {
 			}
 		}
 		decideSome(len(undecided))
+		tracked.convertSuspicions()
 		summary := tracked.buildSummary(time.Second)
 		require.NoError(t, summary.Check())
 		requireEqual(t, "submitted", summary.Submitted, 500)
@@ -83,7 +87,7 @@ func TestGeneratedLoadHasOnlyPlannedConflictsInAnyOrder(t *testing.T) {
 func TestReferenceLoadShape(t *testing.T) {
 	listPayments := func() (payments []chain.Payment, overdraftCount int) {
 		options := Options{Rate: 5000, Duration: 10 * time.Second, DoubleSpend: 0.03, Seed: 7}
-		source, err := newGeneratedLoad(options, buildAccountTable(1_000_000, 1e9), &nonceLease{}, true)
+		source, err := newGeneratedLoad(options, buildAccountTable(1_000_000, 1e9), listAccounts(1_000_000))
 		require.NoError(t, err)
 		for next, err := range source.listSteps() {
 			require.NoError(t, err)
@@ -123,7 +127,7 @@ func TestTraceSchedule(t *testing.T) {
 	} {
 		opened, err := trace.Open(t.Context(), writeTrace(t, test.contents), 2, nil)
 		require.NoError(t, err)
-		source, err := newRecordedLoad(test.options, opened, 2, []uint64{0}, &nonceLease{})
+		source, err := newRecordedLoad(test.options, opened, buildAccountTable(2, 0))
 		require.NoError(t, err)
 		var schedule []string
 		for next, err := range source.listSteps() {
@@ -139,19 +143,8 @@ func TestTraceSchedule(t *testing.T) {
 func TestNonceShiftRefusesOverflow(t *testing.T) {
 	opened, err := trace.Open(t.Context(), writeTrace(t, "from,to,amount,nonce\n0,1,1,0\n0,1,1,18446744073709551615\n"), 2, nil)
 	require.NoError(t, err)
-	_, err = newRecordedLoad(Options{}, opened, 2, []uint64{1}, &nonceLease{})
+	_, err = newRecordedLoad(Options{}, opened, ledgerclient.AccountTable{NextNonces: []uint64{1, 0}})
 	requireErrorContains(t, err, "--keep-nonces")
-}
-
-func TestFirstNonceIsUnusedAndInItsPartition(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		lease := &nonceLease{partition: rapid.Uint64Range(0, partitionCount-1).Draw(t, "partition")}
-		nextNonce := rapid.Uint64Range(0, maxFirstNonce).Draw(t, "next nonce")
-		first, err := lease.findFirstNonce(nextNonce)
-		require.NoError(t, err)
-		requireEqual(t, "at least the next nonce", first >= nextNonce, true)
-		requireEqual(t, "partition", first>>partitionShift%partitionCount, lease.partition)
-	})
 }
 
 func TestPendingRowsRankLast(t *testing.T) {
@@ -198,7 +191,7 @@ func TestWrongAnswersAreViolations(t *testing.T) {
 		"names other as the":       {[]chain.Payment{first, rival}, []client.Result{accepted, lost}},
 		"but the same transfer, r": {[]chain.Payment{first, first}, []client.Result{accepted, {Status: client.StatusAccepted, Height: 6}}},
 	} {
-		tracked := newTracker(chain.Hash{}, &generatedLoad{accountTable: buildAccountTable(3, 0), ordinaryCount: 3}, 0, nil)
+		tracked := newTracker(chain.Hash{}, &generatedLoad{balances: make([]uint64, 3)}, 0, nil)
 		var answers delivery
 		for index, payment := range test.payments {
 			tracked.addStep(step{rows: []plannedRow{{uint64(index), payment}}}, func(*trackedRow) {})
@@ -206,6 +199,7 @@ func TestWrongAnswersAreViolations(t *testing.T) {
 			answers.outcomes = append(answers.outcomes, outcome{JobID: uint64(index), Result: test.answers[index]})
 		}
 		tracked.endJobs(answers)
+		tracked.convertSuspicions()
 		requireErrorContains(t, tracked.buildSummary(0).Check(), expected)
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/accountset"
 )
 
 // maxDrawnSeed keeps a drawn seed short, and exact in every JSON parser.
@@ -20,24 +22,21 @@ const maxDrawnSeed = 1 << 40
 //
 // Canceling ctx interrupts the run: it sends what it has signed, waits briefly for the answers,
 // completes the results file and returns the Summary.
-func Run(ctx context.Context, network Network, options Options) (summary *Summary, err error) {
-	if err := options.Validate(); err != nil {
-		return nil, err
-	}
-	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(maxDrawnSeed))
-	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
-	options.MaxUnanswered = cmp.Or(options.MaxUnanswered, DefaultMaxUnanswered)
-	if options.ReportProgress == nil {
-		options.ReportProgress = func(string, ...any) {}
-	}
-	sender, err := openSender(network)
+func Run(ctx context.Context, network ledgerclient.Network, options Options) (summary *Summary, err error) {
+	r, err := newRun(network, options)
 	if err != nil {
 		return nil, err
 	}
-	defer sender.lease.unlock()
-	r := &run{sender: sender, options: options}
-	startHeight, err := r.prepareLoad(ctx)
-	if err != nil {
+	defer func() {
+		if r.lease != nil {
+			err = errors.Join(err, r.lease.Release())
+		}
+	}()
+	prepareLoad := r.prepareGeneratedLoad
+	if options.TracePath != "" {
+		prepareLoad = r.prepareRecordedLoad
+	}
+	if err := prepareLoad(ctx); err != nil {
 		return nil, err
 	}
 	var writer *results.Writer
@@ -49,45 +48,80 @@ func Run(ctx context.Context, network Network, options Options) (summary *Summar
 		defer func() { err = errors.Join(err, file.Close()) }()
 		writer = results.NewWriter(file)
 	}
-	r.tracker = newTracker(r.genesis.Hash, r.load, startHeight, writer)
-	if err := r.lease.markPending(); err != nil {
+	r.tracker = newTracker(r.ledger.Genesis.Hash, r.load, r.startHeight, writer)
+	if err := r.connectGenerators(ctx); err != nil {
 		return nil, err
 	}
-	if err = r.connectGenerators(ctx); err == nil {
-		summary, err = r.sendLoad(ctx)
-	}
-	return summary, errors.Join(err, r.lease.recordAnswers(r.tracker.answeredHeight, r.tracker.summary.Pending > 0))
+	return r.sendLoad(ctx)
 }
 
-// prepareLoad sets r.load, from the accounts as they are at startHeight or later.
-func (r *run) prepareLoad(ctx context.Context) (startHeight uint64, err error) {
-	genesis, lease := r.genesis, r.lease
-	var source *trace.Trace
-	senderCount := genesis.AccountCount
-	if r.options.TracePath != "" {
-		if source, err = trace.Open(ctx, r.options.TracePath, genesis.AccountCount, r.options.ReportProgress); err != nil {
-			return 0, err
-		}
-		senderCount = len(source.Senders)
+func newRun(network ledgerclient.Network, options Options) (*run, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
 	}
-	reader, err := newLedgerReader(ctx, r.network, genesis)
+	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(maxDrawnSeed))
+	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
+	options.MaxUnanswered = cmp.Or(options.MaxUnanswered, DefaultMaxUnanswered)
+	if options.ReportProgress == nil {
+		options.ReportProgress = func(string, ...any) {}
+	}
+	ledger, err := ledgerclient.New(network)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	accounts, err := reader.readAccounts(ctx, senderCount)
+	ledger.ReportProgress = options.ReportProgress
+	signer, err := ledger.NewSigner()
+	return &run{network: network, ledger: ledger, signer: signer, options: options}, err
+}
+
+// leaseAccounts leases one of candidates, and reads its accounts as they are at r.startHeight or later.
+func (r *run) leaseAccounts(ctx context.Context, candidates ...accountset.Set) (table ledgerclient.AccountTable, err error) {
+	if r.lease, err = r.ledger.Acquire(ctx, "replay", candidates...); err != nil {
+		return table, err
+	}
+	reader, err := r.ledger.OpenReader(ctx)
 	if err != nil {
-		return 0, err
+		return table, err
 	}
-	if source != nil {
-		r.load, err = newRecordedLoad(r.options, source, genesis.AccountCount, accounts.nextNonces, lease)
-		return reader.minHeight, err
+	r.startHeight = reader.MinHeight
+	return reader.ReadAccounts(ctx, r.lease.Accounts)
+}
+
+func (r *run) prepareGeneratedLoad(ctx context.Context) error {
+	blocks, err := r.ledger.ListAccountBlocks()
+	if err != nil {
+		return err
 	}
-	usesSlots := false
-	if r.options.DoubleSpend > 0 {
-		if usesSlots, err = lease.tryLock("overdraft"); err != nil {
-			return 0, err
+	table, err := r.leaseAccounts(ctx, blocks...)
+	if err != nil {
+		return err
+	}
+	if !r.lease.Accounts.Overlaps(blocks[0]) && len(blocks) > 1 {
+		r.addWarning("the load used only the accounts %s, because another command holds the others or left transfers pending in them", r.lease.Accounts)
+	}
+	r.load, err = newGeneratedLoad(r.options, table, selectLoadAccounts(r.lease.Accounts, table, r.ledger.GetClientNonceFloor()))
+	return err
+}
+
+func (r *run) prepareRecordedLoad(ctx context.Context) error {
+	source, err := trace.Open(ctx, r.options.TracePath, r.ledger.Genesis.AccountCount, r.options.ReportProgress)
+	if err != nil {
+		return err
+	}
+	clientAccounts, err := r.network.GetClientAccounts()
+	if err != nil {
+		return err
+	}
+	for account, sender := range source.Senders {
+		if clientAccounts.Contains(uint32(account)) && (sender.ImplicitCount > 0 || sender.HasNonces && !r.options.KeepNonces) {
+			return fmt.Errorf("%s: account %d is a client account, so its own client chooses its nonces; give each of its rows a nonce and pass --keep-nonces",
+				r.options.TracePath, account)
 		}
 	}
-	r.load, err = newGeneratedLoad(r.options, accounts, lease, usesSlots)
-	return reader.minHeight, err
+	table, err := r.leaseAccounts(ctx, source.ListAccounts())
+	if err != nil {
+		return err
+	}
+	r.load, err = newRecordedLoad(r.options, source, table)
+	return err
 }

@@ -7,10 +7,12 @@ import (
 	"iter"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
 // minUnixTime separates offsets from Unix times in time_ms: it is 3 years, or a date in 1973.
@@ -18,32 +20,36 @@ const minUnixTime = 1e11 * time.Millisecond
 
 // recordedLoad replays a trace.
 type recordedLoad struct {
-	trace        *trace.Trace
-	options      Options
-	accountCount int
+	trace   *trace.Trace
+	options Options
+	// accounts are the trace's senders and receivers. An injected rival pays one of them.
+	accounts []uint32
 	// shifts, indexed by account, are added to explicit nonces.
 	shifts []uint64
 	// nextNonces, indexed by account, are given to rows without a nonce. They lie above the shifted ones.
 	nextNonces []uint64
 }
 
-// newRecordedLoad takes ownership of nextNonces, which must cover source.Senders.
-func newRecordedLoad(options Options, source *trace.Trace, accountCount int, nextNonces []uint64, lease *nonceLease) (*recordedLoad, error) {
-	l := &recordedLoad{trace: source, options: options, accountCount: accountCount, nextNonces: nextNonces, shifts: make([]uint64, len(nextNonces))}
+// newRecordedLoad takes ownership of table, which must cover the trace's accounts.
+func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.AccountTable) (*recordedLoad, error) {
+	l := &recordedLoad{
+		trace: source, options: options, accounts: slices.Collect(source.ListAccounts().All()),
+		nextNonces: table.NextNonces, shifts: make([]uint64, len(source.Senders)),
+	}
 	for account, sender := range source.Senders {
-		if err := l.assignNonces(account, sender, lease); err != nil {
+		if err := l.assignNonces(account, sender); err != nil {
 			return nil, fmt.Errorf("%s: account %d: %w; give each of its rows a nonce and pass --keep-nonces", options.TracePath, account, err)
 		}
 	}
 	return l, nil
 }
 
-func (l *recordedLoad) assignNonces(account int, sender trace.Sender, lease *nonceLease) error {
+func (l *recordedLoad) assignNonces(account int, sender trace.Sender) error {
 	needsShift := sender.HasNonces && !l.options.KeepNonces
 	if !needsShift && sender.ImplicitCount == 0 {
 		return nil
 	}
-	next, err := lease.findFirstNonce(l.nextNonces[account])
+	next, err := ledgerclient.FindFirstNonce(l.nextNonces[account])
 	if err != nil {
 		return err
 	}
@@ -101,9 +107,10 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				l.nextNonces[row.From]++
 			}
 			next.rows = []plannedRow{{row.Index, row.Payment}}
-			if l.accountCount > 1 && isConflictDue(injectedCount, position+injectedCount+1, l.options.DoubleSpend) {
+			if len(l.accounts) > 1 && isConflictDue(injectedCount, position+injectedCount+1, l.options.DoubleSpend) {
 				rival := row.Payment
-				rival.To = uint32((int(row.To) + 1 + random.IntN(l.accountCount-1)) % l.accountCount)
+				receiverIndex, _ := slices.BinarySearch(l.accounts, row.To)
+				rival.To = l.accounts[(receiverIndex+1+random.IntN(len(l.accounts)-1))%len(l.accounts)]
 				next.rows = append(next.rows, plannedRow{l.trace.RowCount + injectedCount, rival})
 				injectedCount++
 			}

@@ -11,7 +11,11 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 const (
@@ -26,14 +30,24 @@ const (
 	// interruptedDrainTimeout replaces Options.DrainTimeout after an interruption.
 	interruptedDrainTimeout = 2 * time.Second
 	refreshInterval         = time.Second
+	discoveryInterval       = 15 * time.Second
 	progressInterval        = 5 * time.Second
+	// maxAnsweredPending bounds, roughly, the answered transfers that the lease still lists as
+	// pending. The next command sends them again if this one is killed.
+	maxAnsweredPending = 1 << 14
 	// maxSendLagMs is the p99 of the send lag above which the generator is reported as the bottleneck.
 	maxSendLagMs = 50
 )
 
 // run is the state of one call of Run. One goroutine uses it.
 type run struct {
-	*sender
+	network ledgerclient.Network
+	ledger  *ledgerclient.Client
+	signer  *keys.Signer
+	lease   *ledgerclient.Lease
+	// startHeight is the accepted height before the load's accounts were read.
+	startHeight uint64
+
 	options   Options
 	load      load
 	tracker   *tracker
@@ -62,7 +76,7 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	now, delay := time.Now(), localStartDelay
 	if !r.options.StartAt.IsZero() {
 		delay = r.options.StartAt.Sub(now)
-	} else if r.links[0].host != cluster.LocalHost {
+	} else if r.links[0].host != inventory.LocalHost {
 		delay = lookahead
 	}
 	r.tracker.timeZero = now.Add(delay)
@@ -84,6 +98,13 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	for _, active := range r.links {
 		links.Go(func() { active.runExchanges(linkCtx, r.signer, r.tracker.timeZero, deliveries) })
 	}
+	var discovery sync.WaitGroup
+	defer discovery.Wait()
+	discovery.Go(func() {
+		for clock.Sleep(linkCtx, discoveryInterval) {
+			_ = r.ledger.DiscoverNodes(linkCtx) // After a failure, the nodes of the last call stay.
+		}
+	})
 	go func() {
 		links.Wait()
 		close(deliveries)
@@ -93,7 +114,9 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	for delivered := range deliveries {
 		r.tracker.endJobs(delivered)
 	}
+	r.loadErr = errors.Join(r.loadErr, r.recordPending(ctx))
 	r.tracker.endUnanswered()
+	r.resolveSuspicions(ctx)
 	for !r.hasScheduleEnded && ctx.Err() == nil && r.peekStep() { // The network never made room for these rows.
 		r.tracker.addStep(*r.nextStep, func(*trackedRow) {})
 		r.tracker.endUnanswered()
@@ -124,7 +147,10 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
 		case <-planTicker.C:
 			r.planRows()
 		case <-refreshTicker.C:
-			r.refreshEndpoints()
+			r.refreshEndpoints(ctx)
+			if r.lease.GetPendingCount() > 2*len(r.tracker.unanswered)+maxAnsweredPending {
+				r.abortOnError(r.recordPending(ctx))
+			}
 			if r.tracker.flushRows(); r.tracker.writeErr != nil {
 				r.cutScheduleShort()
 			}
@@ -144,7 +170,7 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
 // for MaxUnanswered, that timeout runs from the load's scheduled end or from the last answer.
 func (r *run) isOver() bool {
 	if r.hasScheduleEnded {
-		return len(r.tracker.unanswered) == 0 || r.getElapsed() > r.scheduleEnd+r.options.DrainTimeout
+		return len(r.tracker.unanswered) == 0 || r.getElapsed() > max(r.scheduleEnd, r.tracker.lastDueAt)+r.options.DrainTimeout
 	}
 	return len(r.tracker.unanswered) >= r.options.MaxUnanswered && r.getElapsed() > max(r.load.getDuration(), r.tracker.lastAnswerAt)+r.options.DrainTimeout
 }
@@ -157,18 +183,54 @@ func (r *run) planRows() {
 		links = r.links
 	}
 	r.reassignRows(links)
-	for range maxStepsPerPlan {
-		if !r.peekStep() || r.nextStep.dueAt > horizon {
-			return
+	steps := r.takeSteps(horizon)
+	var payments []chain.Payment
+	for _, next := range steps {
+		for _, row := range next.rows {
+			payments = append(payments, row.payment)
 		}
-		if len(r.tracker.unanswered) >= r.options.MaxUnanswered {
-			r.wasBlocked = true
-			return
-		}
-		r.linkIndex++
-		r.tracker.addStep(*r.nextStep, links[r.linkIndex%len(links)].assignRow)
-		r.nextStep = nil
 	}
+	if len(payments) == 0 || r.abortOnError(r.lease.AddPending(payments)) {
+		return
+	}
+	for _, next := range steps {
+		r.linkIndex++
+		r.tracker.addStep(next, links[r.linkIndex%len(links)].assignRow)
+	}
+}
+
+// takeSteps returns the next steps that are due by horizon, as far as MaxUnanswered allows.
+func (r *run) takeSteps(horizon time.Duration) (steps []step) {
+	unansweredCount := len(r.tracker.unanswered)
+	for len(steps) < maxStepsPerPlan && r.peekStep() && r.nextStep.dueAt <= horizon {
+		if unansweredCount >= r.options.MaxUnanswered {
+			r.wasBlocked = true
+			break
+		}
+		steps, unansweredCount, r.nextStep = append(steps, *r.nextStep), unansweredCount+len(r.nextStep.rows), nil
+	}
+	return steps
+}
+
+// recordPending makes the lease list only the unanswered rows.
+func (r *run) recordPending(ctx context.Context) error {
+	if err := r.ledger.RecordHeight(ctx, r.tracker.answeredHeight); err != nil {
+		return err
+	}
+	payments := slices.Clone(r.tracker.undecided)
+	for _, row := range r.tracker.listUnanswered() {
+		payments = append(payments, row.Payment)
+	}
+	return r.lease.SetPending(payments)
+}
+
+// abortOnError ends the schedule unless err is nil, and reports whether it did.
+func (r *run) abortOnError(err error) bool {
+	if err != nil {
+		r.loadErr = cmp.Or(r.loadErr, err)
+		r.cutScheduleShort()
+	}
+	return err != nil
 }
 
 // reassignRows moves the unanswered rows of all other generators to targets. Sending a transfer
@@ -203,7 +265,7 @@ func (r *run) peekStep() bool {
 }
 
 func (r *run) endSchedule() {
-	r.hasScheduleEnded, r.scheduleEnd = true, max(r.tracker.lastDueAt, r.getElapsed())
+	r.hasScheduleEnded, r.scheduleEnd = true, r.getElapsed()
 }
 
 func (r *run) cutScheduleShort() {
@@ -215,8 +277,8 @@ func (r *run) cutScheduleShort() {
 
 // refreshEndpoints passes added and drained nodes to the generators. If the network's directory
 // cannot be read, they keep the nodes that they have.
-func (r *run) refreshEndpoints() {
-	if endpoints, err := listEndpoints(r.network); err == nil && !slices.Equal(endpoints, r.endpoints) {
+func (r *run) refreshEndpoints(ctx context.Context) {
+	if endpoints, err := r.ledger.ListEndpoints(ctx); err == nil && !slices.Equal(endpoints, r.endpoints) {
 		r.endpoints = endpoints
 		for _, active := range r.links {
 			active.setEndpoints(endpoints)
@@ -270,7 +332,7 @@ func (r *run) buildSummary(ctx context.Context) *Summary {
 		r.addWarning("the load generator, not the network, was a bottleneck: 1%% of transfers were sent over %.0f ms late; lower --rate, or check the CPU of its host", lag)
 	}
 	if generated, isGenerated := r.load.(*generatedLoad); isGenerated && generated.substitutionCount > 0 {
-		r.addWarning("%d overdrafts were replaced by nonce conflicts, because no funded account was idle; use more accounts, and one replay at a time",
+		r.addWarning("%d overdrafts were replaced by nonce conflicts, because no funded account was idle; use more accounts",
 			generated.substitutionCount)
 	}
 	summary.Warnings = r.warnings

@@ -15,6 +15,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
@@ -60,7 +62,7 @@ func TestConcurrentCommandsUseDisjointNonces(t *testing.T) {
 		})
 		commands.Go(func() {
 			network.waitUntilUsed(1)
-			receipt, err := SendTransfer(t.Context(), network, chain.Payment{From: 0, To: 1, Amount: 1000}, false)
+			receipt, err := openLedger(t, network).SendNewPayment(t.Context(), chain.Payment{From: 0, To: 1, Amount: 1000})
 			if err != nil || receipt.Status != client.StatusAccepted {
 				t.Errorf("transfer returned %+v, %v", receipt, err)
 			}
@@ -178,7 +180,7 @@ func TestTraceKeepsConflictsAndRetriesAcrossReplays(t *testing.T) {
 	summary, _ := network.runLoad(t.Context(), options)
 	require.NoError(t, summary.Check())
 	requireEqual(t, "already decided", summary.AlreadyDecided, 5)
-	account, err := ReadAccount(t.Context(), network, 3)
+	account, err := openLedger(t, network).ReadAccount(t.Context(), 3)
 	require.NoError(t, err)
 	requireEqual(t, "balance after three replays", account.Balance, 106)
 }
@@ -194,15 +196,15 @@ func TestBadTraceSendsNothing(t *testing.T) {
 func TestFromSitesSurvivesDeadHostsAndLostResponses(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 4, 1000, 1e6)
-	network.addAgent(cluster.HostRecord{Address: "dead", Site: "site0"}, func(*fakeAgent) error { return errors.New("connection refused") })
-	network.addAgent(cluster.HostRecord{Address: "lossy", Site: "site0"}, func(agent *fakeAgent) error {
+	network.addAgent(inventory.HostRecord{Address: "dead", Site: "site0"}, func(*fakeAgent) error { return errors.New("connection refused") })
+	network.addAgent(inventory.HostRecord{Address: "lossy", Site: "site0"}, func(agent *fakeAgent) error {
 		if agent.callCount == 2 || agent.callCount == 7 {
 			return errors.New("response lost")
 		}
 		return nil
 	})
-	network.addAgent(cluster.HostRecord{Address: "validators", Site: "site1"}, nil)
-	network.addAgent(cluster.HostRecord{Address: "load", Site: "site1", LoadOnly: true}, nil)
+	network.addAgent(inventory.HostRecord{Address: "validators", Site: "site1"}, nil)
+	network.addAgent(inventory.HostRecord{Address: "load", Site: "site1", LoadOnly: true}, nil)
 	options := referenceShape
 	options.FromSites = true
 	summary, rows := network.runLoad(t.Context(), options)
@@ -219,7 +221,7 @@ func TestBacklogOfOutcomesIsReturnedInGrowingBatches(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			network := startFakeNetwork(t, 2, 100, 1e9)
 			network.setStalled(true)
-			network.addAgent(cluster.HostRecord{Address: "agent", Site: "site0"}, nil)
+			network.addAgent(inventory.HostRecord{Address: "agent", Site: "site0"}, nil)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			network.runUntilCleanup(func(context.Context) {
@@ -244,13 +246,16 @@ func TestCommandsReportAStoppedNetwork(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 1, 3, 100)
 	network.nodes[0].stop()
-	clocktest.WaitUntil(t, readTimeout, "the node has stopped", func() bool { return isStopped(t.Context(), network) })
+	clocktest.WaitUntil(t, time.Minute, "the node has stopped", func() bool {
+		report, err := network.GetStatus(t.Context(), cluster.Selector{})
+		return err == nil && report.HealthCounts[inventory.HealthStopped] == 1
+	})
 	_, err := Run(t.Context(), network, referenceShape)
-	require.ErrorIs(t, err, errNetworkStopped)
-	_, err = ReadAccount(t.Context(), network, 1)
-	require.ErrorIs(t, err, errNetworkStopped)
-	_, err = SendTransfer(t.Context(), network, chain.Payment{From: 1, To: 2, Amount: 1}, false)
-	require.ErrorIs(t, err, errNetworkStopped)
+	require.ErrorIs(t, err, ledgerclient.ErrNetworkStopped)
+	_, err = openLedger(t, network).ReadAccount(t.Context(), 1)
+	require.ErrorIs(t, err, ledgerclient.ErrNetworkStopped)
+	_, err = openLedger(t, network).SendNewPayment(t.Context(), chain.Payment{From: 1, To: 2, Amount: 1})
+	require.ErrorIs(t, err, ledgerclient.ErrNetworkStopped)
 }
 
 func restartAgent(agent *fakeAgent) error {
@@ -263,8 +268,8 @@ func restartAgent(agent *fakeAgent) error {
 func TestOtherAgentsTakeOverFromARestartedOne(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 2, 100, 1e6)
-	network.addAgent(cluster.HostRecord{Address: "restarted", Site: "site0"}, restartAgent)
-	network.addAgent(cluster.HostRecord{Address: "healthy", Site: "site1"}, nil)
+	network.addAgent(inventory.HostRecord{Address: "restarted", Site: "site0"}, restartAgent)
+	network.addAgent(inventory.HostRecord{Address: "healthy", Site: "site1"}, nil)
 	summary, _ := network.runLoad(t.Context(), Options{Rate: 100, Duration: time.Second, FromSites: true})
 	requireEqual(t, "counts", summary.Counts, Counts{Submitted: 100, Accepted: 100})
 	requireErrorContains(t, errors.New(summary.Format()), "were moved away")
@@ -274,7 +279,7 @@ func TestRunEndsWhenItsOnlyAgentRestarts(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 2, 100, 1e6)
 	network.setStalled(true)
-	network.addAgent(cluster.HostRecord{Address: "restarted", Site: "site0"}, restartAgent)
+	network.addAgent(inventory.HostRecord{Address: "restarted", Site: "site0"}, restartAgent)
 	summary, _ := network.runLoad(t.Context(), Options{Rate: 100, Duration: 2 * time.Second, FromSites: true})
 	requireEqual(t, "counts", summary.Counts, Counts{Submitted: 200, Pending: 200})
 	requireErrorContains(t, errors.New(summary.Format()), "the agent has restarted")
@@ -293,11 +298,15 @@ func TestSendTransfer(t *testing.T) {
 		{chain.Payment{From: 1, To: 2, Amount: 60}, true, "accepted  0"},
 		{chain.Payment{From: 1, To: 0, Amount: 1}, true, "rejected nonce_conflict 0"},
 	} {
-		receipt, err := SendTransfer(t.Context(), network, test.payment, test.hasNonce)
+		send := openLedger(t, network).SendNewPayment
+		if test.hasNonce {
+			send = openLedger(t, network).SendPayment
+		}
+		receipt, err := send(t.Context(), test.payment)
 		require.NoError(t, err)
 		requireEqual(t, "receipt", fmt.Sprint(receipt.Status, " ", receipt.Reason, " ", receipt.Nonce), test.expected)
 	}
-	account, err := ReadAccount(t.Context(), network, 2)
+	account, err := openLedger(t, network).ReadAccount(t.Context(), 2)
 	require.NoError(t, err)
 	requireEqual(t, "balance", account.Balance, 160)
 }

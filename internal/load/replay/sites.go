@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 const (
@@ -97,7 +97,7 @@ func (t *sessionTable) openSession(request sessionRequest) (*session, error) {
 	return t.sessions[name], nil
 }
 
-func newRemoteLink(target host.Host, record cluster.HostRecord) *link {
+func newRemoteLink(target host.Host, record inventory.HostRecord) *link {
 	name := rand.Text()
 	return &link{
 		host: record.Address, site: record.Site, interval: remoteExchangeInterval,
@@ -114,8 +114,8 @@ func newRemoteLink(target host.Host, record cluster.HostRecord) *link {
 // listGeneratorCandidates returns, for each generator, the hosts that can run it. Every load-only
 // host gets a generator. A site without one gets a generator on one of its other hosts. A network
 // without agents gets one for each site, on this machine.
-func listGeneratorCandidates(hosts []cluster.HostRecord, endpoints []client.Endpoint) (candidates [][]cluster.HostRecord) {
-	bySite := map[string][]cluster.HostRecord{}
+func listGeneratorCandidates(hosts []inventory.HostRecord, endpoints []client.Endpoint) (candidates [][]inventory.HostRecord) {
+	bySite := map[string][]inventory.HostRecord{}
 	for _, record := range hosts {
 		if record.Site != "" {
 			bySite[record.Site] = append(bySite[record.Site], record)
@@ -123,14 +123,14 @@ func listGeneratorCandidates(hosts []cluster.HostRecord, endpoints []client.Endp
 	}
 	if len(hosts) == 0 {
 		for _, endpoint := range endpoints {
-			bySite[endpoint.Site] = []cluster.HostRecord{{Address: cluster.LocalHost, Site: endpoint.Site}}
+			bySite[endpoint.Site] = []inventory.HostRecord{{Address: inventory.LocalHost, Site: endpoint.Site}}
 		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
 		previousCount := len(candidates)
 		for _, record := range bySite[site] {
 			if record.LoadOnly {
-				candidates = append(candidates, []cluster.HostRecord{record})
+				candidates = append(candidates, []inventory.HostRecord{record})
 			}
 		}
 		if len(candidates) == previousCount {
@@ -143,10 +143,10 @@ func listGeneratorCandidates(hosts []cluster.HostRecord, endpoints []client.Endp
 // connectGenerators sets r.links to generators whose streams are open. A generator that no host
 // can run is a warning, unless all are.
 func (r *run) connectGenerators(ctx context.Context) (err error) {
-	if r.endpoints, err = listEndpoints(r.network); err != nil {
+	if r.endpoints, err = r.ledger.ListEndpoints(ctx); err != nil {
 		return err
 	}
-	candidates := [][]cluster.HostRecord{{{Address: cluster.LocalHost}}}
+	candidates := [][]inventory.HostRecord{{{Address: inventory.LocalHost}}}
 	if r.options.FromSites {
 		hosts, err := r.network.ListHosts()
 		if err != nil {
@@ -179,8 +179,8 @@ func (r *run) connectGenerators(ctx context.Context) (err error) {
 	return nil
 }
 
-func (r *run) connectGenerator(ctx context.Context, record cluster.HostRecord) (*link, error) {
-	if record.Address == cluster.LocalHost {
+func (r *run) connectGenerator(ctx context.Context, record inventory.HostRecord) (*link, error) {
+	if record.Address == inventory.LocalHost {
 		local, err := newGenerator(record.Site)
 		if err != nil {
 			return nil, err

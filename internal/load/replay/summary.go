@@ -87,6 +87,8 @@ type Summary struct {
 	Failovers uint64 `json:"failovers"`
 	Resent    uint64 `json:"resent"`
 
+	// Interfered counts the answers that differ from a generated load's plan because of another client.
+	Interfered uint64 `json:"interfered,omitempty"`
 	// Violations describes the first few of ViolationCount wrong answers.
 	ViolationCount uint64   `json:"violation_count"`
 	Violations     []string `json:"violations,omitempty"`

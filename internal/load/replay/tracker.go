@@ -36,6 +36,7 @@ type trackedRow struct {
 // conflict group, and has an id, once it holds two different payments.
 type rowGroup struct {
 	id              uint64
+	kind            results.Kind
 	first           *trackedRow
 	unansweredCount int
 	// rivals holds the payments other than first's.
@@ -67,6 +68,12 @@ type tracker struct {
 	unanswered            map[uint64]*trackedRow // by job ID
 	nonceGroups           map[chain.NonceKey]*rowGroup
 	buffered              []*trackedRow
+	// undecided has the payments that a generator had sent, without an answer, when it closed.
+	undecided []chain.Payment
+
+	// suspicions, by sender, and foreignWinners, which took nonces of the load, serve interference.go.
+	suspicions     map[uint32]*suspicion
+	foreignWinners map[chain.Payment]bool
 }
 
 func newTracker(genesisHash chain.Hash, source load, startHeight uint64, writer *results.Writer) *tracker {
@@ -75,6 +82,7 @@ func newTracker(genesisHash chain.Hash, source load, startHeight uint64, writer 
 		genesisHash: genesisHash, isGenerated: isGenerated, observeAnswer: source.observeAnswer, writer: writer,
 		startHeight: startHeight, answeredHeight: startHeight, statistics: newStatistics(),
 		unanswered: map[uint64]*trackedRow{}, nonceGroups: map[chain.NonceKey]*rowGroup{},
+		suspicions: map[uint32]*suspicion{}, foreignWinners: map[chain.Payment]bool{},
 	}
 }
 
@@ -113,7 +121,7 @@ func (t *tracker) classifyRow(row *trackedRow, group *rowGroup, kind results.Kin
 	}
 	if group.id == 0 {
 		t.groupCount++
-		group.id, group.rivals = t.groupCount, map[chain.Payment]bool{}
+		group.id, group.kind, group.rivals = t.groupCount, kind, map[chain.Payment]bool{}
 		if !group.first.hasEnded {
 			group.first.Kind, group.first.Group = kind, group.id
 		}
@@ -139,6 +147,8 @@ func (t *tracker) endJobs(delivered delivery) {
 			t.applyAnswer(row, result)
 		} else if result.Refusal != "" {
 			t.recordViolation(row, "%s refused it: %s", result.Node, result.Refusal)
+		} else {
+			t.undecided = append(t.undecided, row.Payment)
 		}
 		t.endRow(row)
 	}

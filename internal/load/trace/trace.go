@@ -20,6 +20,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/tabular"
+	"rowena.example/snownet/internal/payments/accountset"
 )
 
 // Row is one data row of a trace.
@@ -52,6 +53,8 @@ type Trace struct {
 
 	path         string
 	accountCount int
+	// isUsed is indexed by account.
+	isUsed []bool
 	// maxDisorder is the most by which a row's time precedes that of an earlier row.
 	maxDisorder time.Duration
 }
@@ -90,7 +93,7 @@ func (report ProgressFunc) reportRows(verb string, rowCount uint64) {
 // Open validates every row of the trace at path for a network of accountCount accounts.
 // reportProgress may be nil.
 func Open(ctx context.Context, path string, accountCount int, reportProgress ProgressFunc) (*Trace, error) {
-	trace := &Trace{path: path, accountCount: accountCount, EarliestTime: math.MaxInt64}
+	trace := &Trace{path: path, accountCount: accountCount, isUsed: make([]bool, accountCount), EarliestTime: math.MaxInt64}
 	err := trace.scanRows(ctx, func(row Row) error {
 		trace.summarizeRow(row)
 		reportProgress.reportRows("checked", trace.RowCount)
@@ -114,6 +117,7 @@ func Open(ctx context.Context, path string, accountCount int, reportProgress Pro
 
 func (t *Trace) summarizeRow(row Row) {
 	t.RowCount++
+	t.isUsed[row.From], t.isUsed[row.To] = true, true
 	t.EarliestTime, t.LatestTime = min(t.EarliestTime, row.Time), max(t.LatestTime, row.Time)
 	t.maxDisorder = max(t.maxDisorder, t.LatestTime-row.Time)
 	if missing := int(row.From) + 1 - len(t.Senders); missing > 0 {
@@ -129,11 +133,22 @@ func (t *Trace) summarizeRow(row Row) {
 	}
 }
 
+// ListAccounts returns the accounts that send or receive.
+func (t *Trace) ListAccounts() accountset.Set {
+	return accountset.Collect(func(yield func(uint32) bool) {
+		for account, isUsed := range t.isUsed {
+			if isUsed && !yield(uint32(account)) {
+				return
+			}
+		}
+	})
+}
+
 // ReadRows streams the rows in order of time, and in file order among equal times.
 func (t *Trace) ReadRows(ctx context.Context) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		sorter := rowSorter{maxDisorder: t.maxDisorder, emit: func(row Row) error {
-			if row.Index >= t.RowCount || int(row.From) >= len(t.Senders) {
+			if row.Index >= t.RowCount || int(row.From) >= len(t.Senders) || !t.isUsed[row.From] || !t.isUsed[row.To] {
 				return errors.New("the file was modified after it was validated")
 			}
 			if !yield(row, nil) {

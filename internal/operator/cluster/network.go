@@ -35,7 +35,7 @@ import (
 const (
 	// CredentialFileName is the file that every host needs.
 	CredentialFileName = "credential.pem"
-	// LeaseDirectoryName holds the nonce leases of package replay.
+	// LeaseDirectoryName holds the state of package ledgerclient.
 	LeaseDirectoryName = "leases"
 	// OperatorFileName is the file that Attach reads.
 	OperatorFileName = "operator.json"

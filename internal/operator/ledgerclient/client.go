@@ -1,0 +1,154 @@
+// Package ledgerclient is how the commands use a network's ledger: reads with failover, leases of
+// accounts, single transfers and the look-up of a transfer.
+//
+// A read reflects every answer that an earlier command in the network's directory got. A command
+// that signs transfers first leases their accounts, so that it alone chooses their nonces and can
+// continue from each next nonce without a gap. The state is in the directory's leases/:
+//
+//	height.json    the greatest height in any answer
+//	ID.lease       a holder and its accounts, locked while the holder runs
+//	ID.pending     the holder's transfers that may be undecided
+//
+// A Client is safe for concurrent use, and so is one directory by several processes.
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// Network is the part of a *cluster.Network that this package uses.
+type Network interface {
+	GetDirectory() string
+	GetGenesis() (*chain.Genesis, error)
+	GetAccountSeed() (keys.Seed, error)
+	GetClientAccounts() (accountset.Set, error)
+	ListNodes() ([]inventory.Node, error)
+	ListRunningNodes(ctx context.Context) ([]inventory.Node, error)
+	ListHosts() ([]inventory.HostRecord, error)
+	ConnectHost(address string) (host.Host, error)
+	GetStatus(ctx context.Context, selector cluster.Selector) (*cluster.Report, error)
+}
+
+// ErrNetworkStopped means that every host answers and runs no node.
+var ErrNetworkStopped = errors.New("the network is stopped; run `snownet up`")
+
+// Client uses the ledger of one network.
+type Client struct {
+	Genesis *chain.Genesis
+	// ReportProgress receives a line when a call has to wait. Set it before calling any method.
+	ReportProgress func(format string, arguments ...any)
+
+	network    Network
+	httpClient *http.Client
+	// discovered is nil until DiscoverNodes has succeeded.
+	discovered atomic.Pointer[[]inventory.Node]
+}
+
+// New returns a Client for network, without contacting it.
+func New(network Network) (*Client, error) {
+	genesis, err := network.GetGenesis()
+	if err != nil {
+		return nil, err
+	}
+	return &Client{Genesis: genesis, ReportProgress: func(string, ...any) {}, network: network, httpClient: inventory.NewHTTPClient(concurrentAccountPages)}, nil
+}
+
+// NewSigner returns a signer for all accounts.
+func (c *Client) NewSigner() (*keys.Signer, error) {
+	seed, err := c.network.GetAccountSeed()
+	if err != nil {
+		return nil, err
+	}
+	return keys.NewSigner(seed, c.Genesis.Hash), nil
+}
+
+// DiscoverNodes asks the hosts for the nodes that this directory has no record of, such as another
+// operator's, and makes ListEndpoints return them.
+func (c *Client) DiscoverNodes(ctx context.Context) error {
+	nodes, err := c.network.ListRunningNodes(ctx)
+	if err == nil {
+		c.discovered.Store(&nodes)
+	}
+	return err
+}
+
+// ListEndpoints returns the nodes that belong to the network, whether or not they run now. Only
+// its first call contacts a host.
+func (c *Client) ListEndpoints(ctx context.Context) (endpoints []client.Endpoint, err error) {
+	if c.discovered.Load() == nil {
+		if err := c.DiscoverNodes(ctx); err != nil {
+			return nil, err
+		}
+	}
+	recorded, err := c.network.ListNodes()
+	isListed := map[string]bool{}
+	for _, node := range slices.Concat(recorded, *c.discovered.Load()) {
+		if node.IsPresent() && !isListed[node.Name] {
+			endpoints = append(endpoints, client.Endpoint{Name: node.Name, Site: node.Site, URL: node.APIURL})
+		}
+		isListed[node.Name] = true
+	}
+	return endpoints, err
+}
+
+func (c *Client) connectNode(url string) *client.Client {
+	return client.New(url).WithHTTPClient(c.httpClient)
+}
+
+// openPool returns a pool of all nodes, which the caller must close.
+func (c *Client) openPool(ctx context.Context) (*client.Pool, error) {
+	endpoints, err := c.ListEndpoints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return client.NewPool(endpoints, client.PoolOptions{})
+}
+
+func (c *Client) isStopped(ctx context.Context) bool {
+	report, err := c.network.GetStatus(ctx, cluster.Selector{})
+	return err == nil && report.HealthCounts[inventory.HealthStopped] == len(report.Nodes)
+}
+
+func (c *Client) getLeaseDirectory() string {
+	return filepath.Join(c.network.GetDirectory(), cluster.LeaseDirectoryName)
+}
+
+func (c *Client) getLeasePath(name string) string { return filepath.Join(c.getLeaseDirectory(), name) }
+
+// listLeasePaths returns the files of the lease directory that have extension.
+func (c *Client) listLeasePaths(extension string) (paths []string) {
+	entries, _ := os.ReadDir(c.getLeaseDirectory()) // The directory is missing until the first lease.
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == extension {
+			paths = append(paths, c.getLeasePath(entry.Name()))
+		}
+	}
+	return paths
+}
+
+// runLocked calls run while it excludes other changes to the lease directory. An interrupted
+// command still records its effects, so the cancellation of ctx is ignored.
+func (c *Client) runLocked(ctx context.Context, run func() error) error {
+	if err := os.Mkdir(c.getLeaseDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
+	defer cancel()
+	return statefile.RunDirectoryLocked(ctx, c.getLeaseDirectory(), run)
+}

@@ -1,0 +1,204 @@
+package ledgerclient
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	mathrand "math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+const (
+	leaseVersion   = 2
+	leaseExtension = ".lease"
+	// leaseTimeout bounds the wait for accounts that another command holds.
+	leaseTimeout = 30 * time.Second
+)
+
+// leaseRecord describes a lease, in its file and to the agents.
+type leaseRecord struct {
+	Version     int            `json:"version"`
+	GenesisHash chain.Hash     `json:"genesis_hash"`
+	ID          string         `json:"id"`
+	Holder      string         `json:"holder"`
+	Accounts    accountset.Set `json:"accounts"`
+	// IsSingle marks the lease of a single transfer. Such leases exclude each other, and so do
+	// those of loads, but a single transfer may share its account with a load.
+	IsSingle bool `json:"is_single,omitempty"`
+}
+
+// conflicts is what the live leases mean for a requested one.
+type conflicts struct {
+	// Blocker is the holder of a lease that excludes the requested one, or "".
+	Blocker string `json:"blocker,omitempty"`
+	// IsShared is set if a lease of the other kind has one of the accounts.
+	IsShared bool `json:"is_shared,omitempty"`
+}
+
+func (c *conflicts) addLease(live, requested leaseRecord) {
+	switch {
+	case !live.overlaps(requested):
+	case live.IsSingle == requested.IsSingle:
+		c.Blocker = live.Holder
+	default:
+		c.IsShared = true
+	}
+}
+
+func (r leaseRecord) overlaps(other leaseRecord) bool {
+	return r.ID != other.ID && r.GenesisHash == other.GenesisHash && r.Accounts.Overlaps(other.Accounts)
+}
+
+// busyError means that other accounts, or a later attempt, may succeed.
+type busyError struct{ error }
+
+// Lease is the right to choose the nonces of some accounts and to spend their balances. Every
+// transfer of an earlier holder in this directory is decided. It is not safe for concurrent use.
+type Lease struct {
+	Accounts accountset.Set
+
+	client *Client
+	record leaseRecord
+	lock   *flock.Flock
+	conflicts
+	// pendingFile is nil until the first AddPending. It has pendingCount transfers.
+	pendingFile  *os.File
+	pendingCount int
+	// releaseOnHosts is nil until the agents have been asked.
+	releaseOnHosts func()
+}
+
+// Acquire leases the first of candidates that no other command holds, in this directory or in
+// another operator's. If all are held, it waits up to 30 s. The caller must call Release.
+func (c *Client) Acquire(ctx context.Context, commandName string, candidates ...accountset.Set) (*Lease, error) {
+	return c.acquireLease(ctx, commandName, false, candidates)
+}
+
+func (c *Client) acquireLease(ctx context.Context, commandName string, isSingle bool, candidates []accountset.Set) (*Lease, error) {
+	hostname, _ := os.Hostname() // It only helps a reader of the message.
+	holder := fmt.Sprintf("`snownet %s` (process %d on %s)", commandName, os.Getpid(), hostname)
+	for deadline, isFirst := time.Now().Add(leaseTimeout), true; ; isFirst = false {
+		var firstErr error
+		for _, accounts := range candidates {
+			lease := &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, isSingle}}
+			err := lease.tryAcquire(ctx)
+			if err == nil {
+				return lease, nil
+			}
+			if _, isBusy := errors.AsType[busyError](err); lease.Release() != nil || !isBusy {
+				return nil, err
+			}
+			firstErr = cmp.Or(firstErr, err)
+		}
+		if isFirst && !isSingle {
+			c.ReportProgress("waiting up to %s: %v", leaseTimeout, firstErr)
+		}
+		if time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval/2+mathrand.N(retryInterval)) {
+			return nil, fmt.Errorf("nothing was sent: %w", errors.Join(firstErr, context.Cause(ctx)))
+		}
+	}
+}
+
+// tryAcquire registers the lease, and takes over the overlapping ones whose holders have ended.
+func (l *Lease) tryAcquire(ctx context.Context) error {
+	var abandoned []*Lease
+	defer func() {
+		for _, other := range abandoned {
+			_ = other.lock.Close() // Closing releases the lock even if it reports an error.
+		}
+	}()
+	err := l.client.runLocked(ctx, func() (err error) {
+		if abandoned, err = l.inspectLeases(); err != nil || l.Blocker != "" {
+			return err
+		}
+		if err := statefile.WriteJSON(l.getPath(leaseExtension), l.record); err != nil {
+			return err
+		}
+		_, err = l.tryLock()
+		return err
+	})
+	if err == nil && l.Blocker == "" {
+		err = l.acquireOnHosts(ctx, abandoned)
+	}
+	if err == nil && l.Blocker != "" {
+		err = busyError{fmt.Errorf("%s uses some of the accounts %.60s", l.Blocker, l.Accounts)}
+	}
+	for _, other := range abandoned {
+		if err == nil {
+			err = other.settlePending(ctx)
+		}
+		if err == nil {
+			err = other.removeFiles()
+		}
+	}
+	return err
+}
+
+// inspectLeases sets l.conflicts from the live leases of the directory. It locks and returns the
+// overlapping ones that have no holder.
+func (l *Lease) inspectLeases() (abandoned []*Lease, err error) {
+	for _, path := range l.client.listLeasePaths(leaseExtension) {
+		record, err := statefile.ReadJSON[leaseRecord](path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			continue // Its holder has just released it.
+		case err != nil:
+			return abandoned, err
+		case record.Version != leaseVersion:
+			return abandoned, fmt.Errorf("%s has format version %d, expected %d", path, record.Version, leaseVersion)
+		case !record.overlaps(l.record):
+			continue
+		}
+		other := &Lease{client: l.client, record: record}
+		switch isLocked, err := other.tryLock(); {
+		case isLocked:
+			abandoned = append(abandoned, other)
+		case err == nil:
+			l.addLease(record, l.record)
+		case !errors.Is(err, fs.ErrNotExist):
+			return abandoned, err
+		}
+	}
+	return abandoned, nil
+}
+
+func (l *Lease) getPath(extension string) string {
+	return l.client.getLeasePath(l.record.ID + extension)
+}
+
+func (l *Lease) tryLock() (bool, error) {
+	l.lock = flock.New(l.getPath(leaseExtension), flock.SetFlag(os.O_RDONLY))
+	return l.lock.TryLock()
+}
+
+func (l *Lease) removeFiles() error {
+	return errors.Join(os.RemoveAll(l.getPath(pendingExtension)), os.RemoveAll(l.getPath(leaseExtension)))
+}
+
+// Release ends the lease. If it has pending transfers, its files stay for the next holder.
+func (l *Lease) Release() (err error) {
+	if l.releaseOnHosts != nil {
+		l.releaseOnHosts()
+	}
+	if l.pendingFile != nil {
+		err = l.pendingFile.Close()
+	}
+	if l.pendingCount == 0 {
+		err = errors.Join(err, l.removeFiles())
+	}
+	if l.lock != nil {
+		err = errors.Join(err, l.lock.Close())
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package ledgerclient
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+// Operators with different directories share only the hosts, so a few agents in each site keep the
+// live leases in memory. Any agent that answers can refuse a lease. One that does not answer is
+// left out, so that a load can start during a fault.
+const (
+	// leaseTaskName carries the version of leaseRequest and conflicts.
+	leaseTaskName     = "account-lease-v1"
+	leaseHostsPerSite = 2
+	leaseCallTimeout  = 1500 * time.Millisecond
+	// An agent forgets a lease after hostLeaseExpiry without a renewal, and a restarted agent
+	// learns of it at the next one.
+	hostLeaseRenewalInterval = 3 * time.Second
+	hostLeaseExpiry          = 15 * time.Second
+	// maxHostLeases bounds an agent's table. A further lease is refused.
+	maxHostLeases = 1024
+)
+
+type leaseRequest struct {
+	// ReleasedIDs are removed first.
+	ReleasedIDs []string `json:"released_ids,omitempty"`
+	// Lease, unless nil, is added or renewed if no other lease excludes it.
+	Lease *leaseRecord `json:"lease,omitempty"`
+}
+
+type leaseTask = host.Task[leaseRequest, conflicts]
+
+type hostLease struct {
+	leaseRecord
+	renewedAt time.Time
+}
+
+// NewLeaseTask returns the task with which an agent keeps the leases of all operators.
+func NewLeaseTask() host.AnyTask {
+	var mutex sync.Mutex
+	leases := map[string]hostLease{}
+	return leaseTask{Name: leaseTaskName, Run: func(_ context.Context, _ *host.Local, request leaseRequest) (found conflicts, _ error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		maps.DeleteFunc(leases, func(id string, lease hostLease) bool {
+			return time.Since(lease.renewedAt) > hostLeaseExpiry || slices.Contains(request.ReleasedIDs, id)
+		})
+		if request.Lease == nil {
+			return found, nil
+		}
+		for _, live := range leases {
+			if found.addLease(live.leaseRecord, *request.Lease); len(leases) >= maxHostLeases {
+				found.Blocker = live.Holder
+			}
+		}
+		if found.Blocker == "" {
+			leases[request.Lease.ID] = hostLease{*request.Lease, time.Now()}
+		}
+		return found, nil
+	}}
+}
+
+// selectLeaseHosts returns the same addresses for every operator. A one-machine network has none.
+func selectLeaseHosts(records []inventory.HostRecord) (addresses []string) {
+	countBySite := map[string]int{}
+	for _, record := range slices.SortedFunc(slices.Values(records), func(a, b inventory.HostRecord) int { return strings.Compare(a.Address, b.Address) }) {
+		if countBySite[record.Site]++; record.Site != "" && countBySite[record.Site] <= leaseHostsPerSite {
+			addresses = append(addresses, record.Address)
+		}
+	}
+	return addresses
+}
+
+// acquireOnHosts adds the agents' leases to l.conflicts, and renews l there until it is released.
+func (l *Lease) acquireOnHosts(ctx context.Context, abandoned []*Lease) error {
+	records, err := l.client.network.ListHosts()
+	addresses := selectLeaseHosts(records)
+	if len(addresses) == 0 {
+		return err
+	}
+	request := leaseRequest{Lease: &l.record}
+	for _, other := range abandoned {
+		request.ReleasedIDs = append(request.ReleasedIDs, other.record.ID)
+	}
+	ctx = context.WithoutCancel(ctx)
+	for _, found := range l.client.callLeaseHosts(ctx, addresses, request) {
+		l.Blocker, l.IsShared = cmp.Or(l.Blocker, found.Blocker), l.IsShared || found.IsShared
+	}
+	renewalCtx, stopRenewal := context.WithCancel(ctx)
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		for clock.Sleep(renewalCtx, hostLeaseRenewalInterval) {
+			l.client.callLeaseHosts(ctx, addresses, request)
+		}
+	})
+	l.releaseOnHosts = func() {
+		stopRenewal()
+		renewal.Wait()
+		l.client.callLeaseHosts(ctx, addresses, leaseRequest{ReleasedIDs: []string{l.record.ID}})
+	}
+	return nil
+}
+
+// callLeaseHosts returns one response for each address. That of a host which failed is empty.
+func (c *Client) callLeaseHosts(ctx context.Context, addresses []string, request leaseRequest) []conflicts {
+	ctx, cancel := context.WithTimeout(ctx, leaseCallTimeout)
+	defer cancel()
+	responses := make([]conflicts, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() {
+			if target, err := c.network.ConnectHost(address); err == nil {
+				responses[index], _ = leaseTask{Name: leaseTaskName}.Call(ctx, target, request)
+			}
+		})
+	}
+	calls.Wait()
+	return responses
+}

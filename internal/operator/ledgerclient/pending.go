@@ -1,0 +1,174 @@
+package ledgerclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/keys"
+)
+
+// An account's balance and next nonce ignore pending transfers, so the next holder of a lease first
+// sends them again and waits for their answers. That also fills the gaps that lost ones left.
+//
+// The file of pending transfers belongs to leaseVersion, and is a sequence of big-endian records:
+//
+//	from(4) to(4) amount(8) nonce(8)
+//
+// It is not synced, since it has to outlast only its process. If the machine loses it, the next
+// load sees the transfers as another client's.
+const (
+	pendingExtension = ".pending"
+	pendingSize      = 24
+	// settleTimeout is the longest wait for the next answer to an earlier holder's transfers.
+	settleTimeout = 5 * time.Second
+)
+
+func encodePayments(payments []chain.Payment) []byte {
+	data := make([]byte, 0, len(payments)*pendingSize)
+	for _, payment := range payments {
+		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, payment.From), payment.To)
+		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, payment.Amount), payment.Nonce)
+	}
+	return data
+}
+
+// AddPending must precede the first send of payments, so that it also covers a killed command.
+func (l *Lease) AddPending(payments []chain.Payment) error {
+	if l.pendingFile == nil {
+		return l.SetPending(payments)
+	}
+	l.pendingCount += len(payments)
+	_, err := l.pendingFile.Write(encodePayments(payments))
+	return err
+}
+
+// GetPendingCount returns the number of transfers that the next holder would send again.
+func (l *Lease) GetPendingCount() int { return l.pendingCount }
+
+// SetPending forgets every transfer but payments. The heights of their answers must be recorded.
+func (l *Lease) SetPending(payments []chain.Payment) error {
+	path := l.getPath(pendingExtension)
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(encodePayments(payments)); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err == nil {
+		file, l.pendingFile, l.pendingCount = l.pendingFile, file, len(payments)
+	}
+	if file != nil {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// readPending ignores a torn last record, which was never sent.
+func (l *Lease) readPending() ([]chain.Payment, error) {
+	data, err := os.ReadFile(l.getPath(pendingExtension))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	payments := make([]chain.Payment, len(data)/pendingSize)
+	return payments, binary.Read(bytes.NewReader(data), binary.BigEndian, payments)
+}
+
+// settlePending returns once every pending transfer of an abandoned lease is decided. After a
+// failure, the lease lists only those that are still unanswered.
+func (l *Lease) settlePending(ctx context.Context) error {
+	c := l.client
+	payments, err := l.readPending()
+	if err != nil || len(payments) == 0 {
+		return err
+	}
+	if _, err := c.OpenReader(ctx); err != nil {
+		return err
+	}
+	c.ReportProgress("sending %d transfers again that an earlier command left without an answer", len(payments))
+	unanswered, height, err := c.resendPayments(ctx, payments)
+	if err == nil {
+		err = c.RecordHeight(ctx, height)
+	}
+	if err != nil || len(unanswered) == 0 {
+		return err
+	}
+	if err := l.SetPending(unanswered); err != nil {
+		return err
+	}
+	return errors.Join(l.pendingFile.Close(), busyError{fmt.Errorf(
+		"%d transfers that %s left pending are still undecided; see `snownet status`, or delete %s to ignore them",
+		len(unanswered), l.record.Holder, l.getPath(pendingExtension))})
+}
+
+// resendPayments submits payments and waits until none has been answered for settleTimeout. It
+// returns those without an answer, and the greatest height in an answer.
+func (c *Client) resendPayments(ctx context.Context, payments []chain.Payment) (unanswered []chain.Payment, height uint64, err error) {
+	signer, err := c.NewSigner()
+	if err != nil {
+		return nil, 0, err
+	}
+	pool, err := c.openPool(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	var mutex sync.Mutex
+	isAnswered, answerCount, answered := make([]bool, len(payments)), 0, make(chan struct{}, 1)
+	for index, transfer := range signPayments(signer, payments) {
+		err = errors.Join(err, pool.Submit(transfer, "", func(answer client.Answer) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			isAnswered[index], height = !errors.Is(answer.Err, client.ErrPoolClosed), max(height, answer.Height)
+			if answerCount++; answerCount == len(payments) {
+				close(answered)
+			} else if len(answered) == 0 {
+				answered <- struct{}{}
+			}
+		}))
+	}
+	for isWaiting := true; isWaiting; {
+		select {
+		case _, isWaiting = <-answered:
+		case <-time.After(settleTimeout):
+			isWaiting = false
+		case <-ctx.Done():
+			isWaiting = false
+		}
+	}
+	pool.Close()
+	for index, payment := range payments {
+		if !isAnswered[index] {
+			unanswered = append(unanswered, payment)
+		}
+	}
+	return unanswered, height, err
+}
+
+// signPayments signs on all cores.
+func signPayments(signer *keys.Signer, payments []chain.Payment) []client.Transfer {
+	transfers := make([]client.Transfer, len(payments))
+	for index, payment := range payments {
+		transfers[index].Payment = client.Payment(payment)
+	}
+	var workers sync.WaitGroup
+	for chunk := range slices.Chunk(transfers, len(transfers)/runtime.GOMAXPROCS(0)+1) {
+		workers.Go(func() {
+			for index := range chunk {
+				chunk[index].Signature = signer.Sign(chain.Payment(chunk[index].Payment)).Signature
+			}
+		})
+	}
+	workers.Wait()
+	return transfers
+}

@@ -1,0 +1,217 @@
+package ledgerclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+const (
+	// probeCount nodes are asked for their status. After the first that serves, the others get
+	// probeGracePeriod, so that a paused node delays nothing for long.
+	probeCount       = 32
+	probeTimeout     = 2 * time.Second
+	probeGracePeriod = 150 * time.Millisecond
+	// readTimeout bounds the search for a node that serves a read.
+	readTimeout = 15 * time.Second
+	// attemptTimeout bounds one read from one node.
+	attemptTimeout = 5 * time.Second
+	retryInterval  = 200 * time.Millisecond
+
+	accountPageSize        = 50_000
+	concurrentAccountPages = 4
+)
+
+// Reader reads the ledger at MinHeight or above, with failover between nodes.
+type Reader struct {
+	MinHeight uint64
+	// nodes served reads when they were probed, highest first.
+	nodes []probedNode
+}
+
+type probedNode struct {
+	*client.Client
+	status client.Status
+	err    error
+}
+
+func (n probedNode) isServing() bool { return n.status.Health == client.HealthServing }
+
+// OpenReader waits for a node that has every block of which an earlier command in the network's
+// directory got an answer. It fails at once if the network is stopped.
+func (c *Client) OpenReader(ctx context.Context) (*Reader, error) { return c.openReader(ctx, false) }
+
+// openReader with needsServing also waits for a node that reaches a quorum. Any other may lack
+// the transfers of other clients.
+func (c *Client) openReader(ctx context.Context, needsServing bool) (*Reader, error) {
+	for deadline, isFirst := time.Now().Add(readTimeout), true; ; isFirst = false {
+		nodes, err := c.probeNodes(ctx)
+		if len(nodes) > 0 {
+			if err = c.checkCurrent(ctx, nodes[0]); err == nil && needsServing && !slices.ContainsFunc(nodes, probedNode.isServing) {
+				err = fmt.Errorf("%s is %s", nodes[0].status.Name, nodes[0].status.Health)
+			}
+			if err == nil {
+				return &Reader{MinHeight: nodes[0].status.AcceptedHeight, nodes: nodes}, nil
+			}
+		} else if isFirst && c.isStopped(ctx) {
+			return nil, ErrNetworkStopped
+		}
+		if time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
+			return nil, fmt.Errorf("no node serves current reads; see `snownet status`, or run `snownet up`: %w", errors.Join(context.Cause(ctx), err))
+		}
+	}
+}
+
+// checkCurrent returns an error if node lacks a block of which an earlier command got an answer.
+// Only a recovery removes such blocks, and it starts a new epoch.
+func (c *Client) checkCurrent(ctx context.Context, node probedNode) error {
+	record, height := c.readHeightRecord(), node.status.AcceptedHeight
+	if height >= record.AnsweredHeight {
+		return nil
+	}
+	if node.isServing() && height+c.Genesis.Parameters.Depth < record.AnsweredHeight {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		if block, err := node.GetBlock(ctx, height); err == nil && block.Epoch > record.Epoch {
+			return c.recordHeightInEpoch(ctx, block.Epoch, height)
+		}
+	}
+	return fmt.Errorf("the highest node that answers, %s, is %s at height %d, but an earlier command got an answer at height %d",
+		node.status.Name, node.status.Health, height, record.AnsweredHeight)
+}
+
+// probeNodes returns the nodes of a random sample that serve reads, and why one other does not.
+func (c *Client) probeNodes(ctx context.Context) (nodes []probedNode, cause error) {
+	endpoints, err := c.ListEndpoints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	sample := rand.Perm(len(endpoints))[:min(len(endpoints), probeCount)]
+	probes := make(chan probedNode, len(sample))
+	for _, index := range sample {
+		go func() { probes <- c.probeNode(ctx, endpoints[index]) }()
+	}
+	cause = errors.New("the network has no nodes")
+	var graceTimer *time.Timer
+	for range sample {
+		node := <-probes
+		if node.err != nil {
+			cause = node.err
+			continue
+		}
+		nodes = append(nodes, node)
+		if graceTimer == nil && node.isServing() {
+			graceTimer = time.AfterFunc(probeGracePeriod, cancel)
+			defer graceTimer.Stop()
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b probedNode) int { return cmp.Compare(b.status.AcceptedHeight, a.status.AcceptedHeight) })
+	return nodes, cause
+}
+
+func (c *Client) probeNode(ctx context.Context, endpoint client.Endpoint) probedNode {
+	node := probedNode{Client: c.connectNode(endpoint.URL)}
+	switch node.status, node.err = inventory.Probe(ctx, node.Client, endpoint.Name, c.Genesis.Hash); {
+	case node.err != nil:
+		node.err = fmt.Errorf("%s: %w", endpoint.Name, node.err)
+	case node.status.Health == client.HealthCatchingUp || node.status.Health == client.HealthDiverged:
+		node.err = fmt.Errorf("%s is %s", endpoint.Name, node.status.Health)
+	}
+	return node
+}
+
+// readWithFailover calls read on one node after another, starting at nodeIndex, until it succeeds.
+func readWithFailover[T any](ctx context.Context, r *Reader, nodeIndex int, read func(context.Context, *client.Client) (T, error)) (T, error) {
+	for deadline := time.Now().Add(readTimeout); ; nodeIndex++ {
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		value, err := read(attemptCtx, r.nodes[nodeIndex%len(r.nodes)].WithMinHeight(r.MinHeight))
+		cancel()
+		if err == nil {
+			return value, nil
+		}
+		if time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
+			return value, fmt.Errorf("read at height %d: %w", r.MinHeight, err)
+		}
+	}
+}
+
+// ReadAccount returns the account at index.
+func (r *Reader) ReadAccount(ctx context.Context, index uint32) (client.Account, error) {
+	return readWithFailover(ctx, r, 0, func(ctx context.Context, node *client.Client) (client.Account, error) {
+		return node.GetAccount(ctx, index)
+	})
+}
+
+// ReadAccount returns the account at index. No later read in this directory is older.
+func (c *Client) ReadAccount(ctx context.Context, index uint32) (client.Account, error) {
+	reader, err := c.OpenReader(ctx)
+	if err != nil {
+		return client.Account{}, err
+	}
+	account, err := reader.ReadAccount(ctx, index)
+	if err != nil {
+		return account, err
+	}
+	return account, c.RecordHeight(ctx, account.AcceptedHeight)
+}
+
+// AccountTable holds balances and next nonces, indexed by account.
+type AccountTable struct {
+	Balances, NextNonces []uint64
+	// MaxHeight is the greatest height at which a part of the table was read.
+	MaxHeight uint64
+}
+
+// ReadAccounts returns a table that ends at the highest of accounts, and is filled from the lowest.
+func (r *Reader) ReadAccounts(ctx context.Context, accounts accountset.Set) (AccountTable, error) {
+	count := accounts.GetEnd()
+	table := AccountTable{Balances: make([]uint64, count), NextNonces: make([]uint64, count)}
+	if count == 0 {
+		return table, nil
+	}
+	heights := make([]uint64, count/accountPageSize+1)
+	pages, ctx := errgroup.WithContext(ctx)
+	pages.SetLimit(concurrentAccountPages)
+	for from := int(accounts[0].First); from < count; from += accountPageSize {
+		to, pageIndex := min(from+accountPageSize, count), from/accountPageSize
+		pages.Go(func() error {
+			page, err := readWithFailover(ctx, r, pageIndex%concurrentAccountPages, func(ctx context.Context, node *client.Client) (client.AccountPage, error) {
+				return node.ListAccounts(ctx, uint32(from), to-from)
+			})
+			if err != nil {
+				return err
+			}
+			heights[pageIndex] = page.AcceptedHeight
+			return errors.Join(parseIntegers(table.Balances[from:to], page.Balances), parseIntegers(table.NextNonces[from:to], page.NextNonces))
+		})
+	}
+	err := pages.Wait()
+	table.MaxHeight = slices.Max(heights)
+	return table, err
+}
+
+func parseIntegers(values []uint64, texts []string) (err error) {
+	if len(texts) != len(values) {
+		return fmt.Errorf("the page has %d accounts, expected %d", len(texts), len(values))
+	}
+	for index, text := range texts {
+		if values[index], err = strconv.ParseUint(text, 10, 64); err != nil {
+			return err
+		}
+	}
+	return nil
+}

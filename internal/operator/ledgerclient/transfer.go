@@ -1,0 +1,103 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/accountset"
+)
+
+// maxNonceAttempts bounds the nonces that SendNewPayment tries while another client takes each first.
+const maxNonceAttempts = 5
+
+// Receipt is the answer to one transfer.
+type Receipt struct {
+	client.Result
+	client.Payment
+	// Node is the validator that gave the final answer.
+	Node string `json:"node,omitempty"`
+
+	attemptCount int
+}
+
+// SendPayment signs and submits payment with its nonce as it is, and waits for its answer. If ctx
+// ends first, the Receipt is pending.
+func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Receipt, error) {
+	if nodes, _ := c.probeNodes(ctx); len(nodes) == 0 && c.isStopped(ctx) {
+		return nil, ErrNetworkStopped
+	}
+	return c.submitPayment(ctx, payment)
+}
+
+// SendNewPayment is SendPayment with an unused nonce, so that an accepted Receipt means one more
+// payment. After an error without a Receipt, the payment will not take effect.
+func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (receipt *Receipt, err error) {
+	lease, err := c.acquireLease(ctx, "transfer", true, []accountset.Set{{{First: payment.From, Last: payment.From}}})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, lease.Release()) }()
+	for range maxNonceAttempts {
+		if payment.Nonce, err = lease.chooseNonce(ctx, payment.From); err != nil {
+			return nil, fmt.Errorf("nothing was sent: %w", err)
+		}
+		if err := lease.AddPending([]chain.Payment{payment}); err != nil {
+			return nil, err
+		}
+		receipt, err := c.submitPayment(ctx, payment)
+		if receipt != nil && receipt.Status == client.StatusPending {
+			return receipt, err
+		}
+		if err := errors.Join(err, lease.SetPending(nil)); err != nil || !receipt.hasLostNonce() {
+			return receipt, err
+		}
+	}
+	return nil, fmt.Errorf("nothing was paid: another client of account %d took each of %d nonces first; pass --nonce", payment.From, maxNonceAttempts)
+}
+
+// hasLostNonce reports whether another client used the nonce, for a different payment or for an
+// equal one. After a failover, the node may know the transfer from this command's first attempt.
+func (r *Receipt) hasLostNonce() bool {
+	return r.Reason == client.ReasonNonceConflict || r.AlreadyKnown && r.attemptCount == 1
+}
+
+func (l *Lease) chooseNonce(ctx context.Context, index uint32) (uint64, error) {
+	reader, err := l.client.openReader(ctx, true)
+	if err != nil {
+		return 0, err
+	}
+	account, err := reader.ReadAccount(ctx, index)
+	if err != nil {
+		return 0, err
+	}
+	if l.IsShared || account.NextNonce > maxFirstNonce {
+		if account.NextNonce, err = findNonceInRange(account.NextNonce, 1); err != nil {
+			return 0, fmt.Errorf("account %d: %w; pass --nonce", index, err)
+		}
+	}
+	return account.NextNonce, nil
+}
+
+func (c *Client) submitPayment(ctx context.Context, payment chain.Payment) (*Receipt, error) {
+	signer, err := c.NewSigner()
+	if err != nil {
+		return nil, err
+	}
+	pool, err := c.openPool(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer pool.Close()
+	transfer := signPayments(signer, []chain.Payment{payment})[0]
+	answer, err := pool.SubmitAndWait(ctx, transfer)
+	if answer.Err != nil {
+		return nil, answer.Err
+	} else if err != nil {
+		answer.Result = client.Result{ID: payment.FormatID(c.Genesis.Hash), Status: client.StatusPending, AcceptedHeight: c.readHeightRecord().AnsweredHeight}
+	}
+	receipt := &Receipt{Result: answer.Result, Payment: transfer.Payment, Node: answer.Node, attemptCount: answer.Attempts}
+	return receipt, c.RecordHeight(ctx, answer.AcceptedHeight)
+}
