@@ -22,7 +22,7 @@ import (
 
 // agentTasks lists all the tasks that an agent runs.
 var agentTasks = slices.Concat(recovery.ListTasks(), generate.ListTasks(),
-	[]host.AnyTask{audit.ReadHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask()})
+	[]host.AnyTask{audit.ReadHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), host.SetRetentionTask})
 
 func newAgentCommand(app *application) *cobra.Command {
 	var options host.Options

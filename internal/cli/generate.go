@@ -40,6 +40,9 @@ account seed and generates the chain, and archive nodes on other hosts backfill 
 		if err != nil {
 			return err
 		}
+		if err := createWithBalances(command.Context(), command, network, upOptions); err != nil {
+			return err
+		}
 		start, reportedAt := time.Now(), time.Now()
 		options.ReportProgress = func(transferCount int64) {
 			if time.Since(reportedAt) >= generateProgressInterval {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 )
 
 func newReplayCommand(app *application) *cobra.Command {
@@ -68,6 +70,11 @@ func runReplay(app *application, command *cobra.Command, options replay.Options)
 	}
 	return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
 		options.ReportProgress = app.reportProgress
+		options.Seed = cmp.Or(options.Seed, replay.DrawSeed())
+		network.Origin.Seed = &options.Seed
+		if err := network.RecordEvent(events.Event{Action: events.Command}); err != nil {
+			return err
+		}
 		summary, err := replay.Run(ctx, network, options)
 		if summary == nil {
 			return err

@@ -11,6 +11,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 )
@@ -28,8 +29,8 @@ func newTransferCommand(app *application) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	// The flags are strings because integer flags would read 010 as octal.
-	command.Flags().StringVar(&from, "from", "", "`index` of the paying account")
-	command.Flags().StringVar(&to, "to", "", "`index` of the receiving account")
+	command.Flags().StringVar(&from, "from", "", "the paying `account`: an index or a customer's name")
+	command.Flags().StringVar(&to, "to", "", "the receiving `account`: an index or a customer's name")
 	command.Flags().StringVar(&amount, "amount", "", "`integer` number of minor units")
 	command.Flags().StringVar(&nonce, "nonce", "", "single-use `integer` of the paying account (default: an unused one)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -96,7 +97,7 @@ func newBalanceCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:     "balance ACCOUNT",
 		Short:   "Print an account's balance and next nonce",
-		Example: "  snownet balance 2",
+		Example: "  snownet balance 2\n  snownet balance \"Müller GmbH\"",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			network, accounts, err := openAccounts(app, arguments)
@@ -113,10 +114,33 @@ func newBalanceCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return app.printResult(account, fmt.Sprintf("account %d: balance %d, next nonce %d, at height %d\n",
-				account.Index, account.Balance, account.NextNonce, account.AcceptedHeight))
+			mapping, err := customers.Read(network.GetDirectory())
+			if err != nil {
+				return err
+			}
+			result := balanceResult{account, mapping.GetName(account.Index), mapping.FormatAmount(account.Balance)}
+			return app.printResult(result, result.format())
 		},
 	}
+}
+
+// balanceResult is the document of the balance command.
+type balanceResult struct {
+	client.Account
+	Name string `json:"name,omitempty"`
+	// DecimalBalance is in major units, if an import has fixed them.
+	DecimalBalance string `json:"decimal_balance,omitempty"`
+}
+
+func (r balanceResult) format() string {
+	subject, balance := fmt.Sprint("account ", r.Index), fmt.Sprint(r.Balance)
+	if r.Name != "" {
+		subject += fmt.Sprintf(" (%q)", r.Name)
+	}
+	if r.DecimalBalance != "" {
+		balance += " (" + r.DecimalBalance + ")"
+	}
+	return fmt.Sprintf("%s: balance %s, next nonce %d, at height %d\n", subject, balance, r.NextNonce, r.AcceptedHeight)
 }
 
 // openLedger returns a client of network whose progress is reported on standard error.
@@ -128,7 +152,7 @@ func (a *application) openLedger(network *cluster.Network) (*ledgerclient.Client
 	return ledger, err
 }
 
-// openAccounts opens the network and parses indexes of its accounts. No arguments select all accounts.
+// openAccounts opens the network and finds its accounts by index or name. No arguments select all accounts.
 func openAccounts(app *application, arguments []string) (*cluster.Network, []uint32, error) {
 	network, err := app.openNetwork()
 	if err != nil {
@@ -138,9 +162,13 @@ func openAccounts(app *application, arguments []string) (*cluster.Network, []uin
 	if err != nil {
 		return nil, nil, err
 	}
+	mapping, err := customers.Read(network.GetDirectory())
+	if err != nil {
+		return nil, nil, err
+	}
 	var accounts []uint32
 	for _, argument := range arguments {
-		index, err := parseDecimalArgument("account", argument)
+		index, err := findAccount(mapping, argument)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -155,6 +183,25 @@ func openAccounts(app *application, arguments []string) (*cluster.Network, []uin
 		}
 	}
 	return network, accounts, nil
+}
+
+// findAccount reads argument as an index or a customer's name. The prefixes "index:" and "name:"
+// settle a number that is both.
+func findAccount(mapping *customers.Mapping, argument string) (uint64, error) {
+	if text, isIndex := strings.CutPrefix(argument, "index:"); isIndex {
+		return parseDecimalArgument("account", text)
+	}
+	account, isName := mapping.FindAccount(strings.TrimPrefix(argument, "name:"))
+	index, err := parseDecimalArgument("account", argument)
+	switch {
+	case isName && err == nil && index != uint64(account):
+		return 0, newUsageError("%q is an index, and also the name of the customer with account %d; write index:%[1]s or name:%[1]s", argument, account)
+	case isName:
+		return uint64(account), nil
+	case err != nil && len(mapping.Names) > 0:
+		return 0, newUsageError("account %q is neither an index nor a customer in %s; names are case-sensitive", argument, mapping.Path)
+	}
+	return index, err
 }
 
 func parseDecimalArgument(name, text string) (uint64, error) {

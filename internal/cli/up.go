@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 )
@@ -35,6 +34,9 @@ contradict an existing network are an error. The nodes keep running after the co
 		}
 		options.ToRelease = *toRelease
 		return app.runOnDirectory(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) error {
+			if err := createWithBalances(ctx, command, network, options); err != nil {
+				return err
+			}
 			report, err := network.Up(ctx, options)
 			if err != nil {
 				return err
@@ -56,7 +58,7 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 	flags.IntVar(&options.NodeCount, "nodes", 0, describe("number of validators", cluster.DefaultNodeCount))
 	flags.IntVar(&options.AccountCount, "accounts", 0, describe("number of accounts", cluster.DefaultAccountCount))
 	balance := flags.Uint64("balance", cluster.DefaultBalance, "opening balance of every account")
-	balancesPath := flags.String("balances", "", "CSV `file` with each account's opening balance")
+	flags.String("balances", "", "CSV `file` with the opening balances: account,balance in minor units, or name,balance in decimals")
 	flags.TextVar(&options.ClientAccounts, "client-accounts", options.ClientAccounts, "accounts `FIRST-LAST` that your own clients sign for; generated load never touches them")
 	flags.IntVar(&options.SiteCount, "sites", 0, describe("number of sites", 1))
 	flags.DurationSliceVar(&options.SiteRoundTrips, "site-rtt", nil, "emulated round trips between sites 0-1, 1-2 and 0-2, or one for all pairs")
@@ -93,11 +95,6 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 		}
 		if options.RetentionBytes, err = parseRetention(*retention); err != nil {
 			return options, err
-		}
-		if *balancesPath != "" {
-			if options.Balances, err = trace.ReadBalances(*balancesPath); err != nil {
-				return options, newUsageError("--balances: %w", err)
-			}
 		}
 		if *hostsPath != "" {
 			options.HostAddresses, err = cluster.ReadHostsFile(*hostsPath)

@@ -112,7 +112,7 @@ func (l *generatedLoad) listSteps() iter.Seq2[step, error] {
 				payments = []chain.Payment{l.drawPayment()}
 			}
 			for _, payment := range payments {
-				next.rows = append(next.rows, plannedRow{index, payment})
+				next.rows = append(next.rows, plannedRow{index: index, payment: payment})
 				index++
 			}
 			if !yield(next, nil) {

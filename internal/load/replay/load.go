@@ -31,6 +31,7 @@ type step struct {
 type plannedRow struct {
 	index   uint64
 	payment chain.Payment
+	labels  results.Labels
 }
 
 // getDueTime returns the time of the row at index in an evenly spaced schedule.

@@ -165,7 +165,7 @@ func TestPendingRowDoesNotBufferTheWholeRun(t *testing.T) {
 	var output bytes.Buffer
 	tracked := newTracker(chain.Hash{}, &recordedLoad{}, 0, results.NewWriter(&output))
 	for index := range uint64(maxBufferedRows + 10) {
-		tracked.addStep(step{rows: []plannedRow{{index, chain.Payment{Nonce: index}}}}, func(*trackedRow) {})
+		tracked.addStep(step{rows: []plannedRow{{index: index, payment: chain.Payment{Nonce: index}}}}, func(*trackedRow) {})
 		if index > 0 {
 			tracked.endJobs(delivery{outcomes: []outcome{{JobID: index}}})
 		}
@@ -194,7 +194,7 @@ func TestWrongAnswersAreViolations(t *testing.T) {
 		tracked := newTracker(chain.Hash{}, &generatedLoad{balances: make([]uint64, 3)}, 0, nil)
 		var answers delivery
 		for index, payment := range test.payments {
-			tracked.addStep(step{rows: []plannedRow{{uint64(index), payment}}}, func(*trackedRow) {})
+			tracked.addStep(step{rows: []plannedRow{{index: uint64(index), payment: payment}}}, func(*trackedRow) {})
 			test.answers[index].ID = payment.FormatID(chain.Hash{})
 			answers.outcomes = append(answers.outcomes, outcome{JobID: uint64(index), Result: test.answers[index]})
 		}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 
+	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/operator/ledgerclient"
@@ -16,6 +17,9 @@ import (
 
 // maxDrawnSeed keeps a drawn seed short, and exact in every JSON parser.
 const maxDrawnSeed = 1 << 40
+
+// DrawSeed returns a new value for Options.Seed.
+func DrawSeed() uint64 { return 1 + rand.Uint64N(maxDrawnSeed) }
 
 // Run sends the load and waits for its answers. An error without a Summary means that nothing was
 // sent. Whether the run passed is Summary.Check's to say.
@@ -59,7 +63,7 @@ func newRun(network ledgerclient.Network, options Options) (*run, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(maxDrawnSeed))
+	options.Seed = cmp.Or(options.Seed, DrawSeed())
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
 	options.MaxUnanswered = cmp.Or(options.MaxUnanswered, DefaultMaxUnanswered)
 	if options.ReportProgress == nil {
@@ -104,7 +108,11 @@ func (r *run) prepareGeneratedLoad(ctx context.Context) error {
 }
 
 func (r *run) prepareRecordedLoad(ctx context.Context) error {
-	source, err := trace.Open(ctx, r.options.TracePath, r.ledger.Genesis.AccountCount, r.options.ReportProgress)
+	mapping, err := customers.Read(r.network.GetDirectory())
+	if err != nil {
+		return err
+	}
+	source, err := trace.OpenWithNames(ctx, r.options.TracePath, r.ledger.Genesis.AccountCount, mapping, r.options.ReportProgress)
 	if err != nil {
 		return err
 	}

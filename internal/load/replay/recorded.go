@@ -24,7 +24,7 @@ type recordedLoad struct {
 	options Options
 	// accounts are the trace's senders and receivers. An injected rival pays one of them.
 	accounts []uint32
-	// shifts, indexed by account, are added to explicit nonces.
+	// shifts, indexed by account, are added to explicit nonces, so that the lowest is the next one and opens no gap.
 	shifts []uint64
 	// nextNonces, indexed by account, are given to rows without a nonce. They lie above the shifted ones.
 	nextNonces []uint64
@@ -54,10 +54,10 @@ func (l *recordedLoad) assignNonces(account int, sender trace.Sender) error {
 		return err
 	}
 	if needsShift {
-		l.shifts[account] = next - min(next, sender.LowestNonce)
+		l.shifts[account] = next - sender.LowestNonce // It wraps around for a shift downwards.
 	}
 	if sender.HasNonces {
-		highest, shiftCarry := bits.Add64(sender.HighestNonce, l.shifts[account], 0)
+		highest, shiftCarry := bits.Add64(sender.HighestNonce-sender.LowestNonce, sender.LowestNonce+l.shifts[account], 0)
 		if _, countCarry := bits.Add64(highest, sender.ImplicitCount, 0); shiftCarry|countCarry != 0 {
 			return fmt.Errorf("nonce %d leaves no room below 2^64 for unused nonces", sender.HighestNonce)
 		}
@@ -106,12 +106,12 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				row.Nonce = l.nextNonces[row.From]
 				l.nextNonces[row.From]++
 			}
-			next.rows = []plannedRow{{row.Index, row.Payment}}
+			next.rows = []plannedRow{{row.Index, row.Payment, row.Labels}}
 			if len(l.accounts) > 1 && isConflictDue(injectedCount, position+injectedCount+1, l.options.DoubleSpend) {
 				rival := row.Payment
 				receiverIndex, _ := slices.BinarySearch(l.accounts, row.To)
 				rival.To = l.accounts[(receiverIndex+1+random.IntN(len(l.accounts)-1))%len(l.accounts)]
-				next.rows = append(next.rows, plannedRow{l.trace.RowCount + injectedCount, rival})
+				next.rows = append(next.rows, plannedRow{index: l.trace.RowCount + injectedCount, payment: rival})
 				injectedCount++
 			}
 			if !yield(next, nil) {

@@ -164,7 +164,7 @@ func TestTraceKeepsConflictsAndRetriesAcrossReplays(t *testing.T) {
 	network := startFakeNetwork(t, 3, 4, 100)
 	options := Options{TracePath: writeTrace(t, conflictingTrace)}
 	expectedKinds := "[nonce_conflict nonce_conflict free retry free free overdraft]"
-	for _, expectedNonces := range []string{"[0 0 4 4 5 6 0]", "[1 1 7 7 8 9 1]"} {
+	for _, expectedNonces := range []string{"[0 0 0 0 1 2 0]", "[1 1 3 3 4 5 1]"} {
 		summary, rows := network.runLoad(t.Context(), options)
 		require.NoError(t, summary.Check())
 		requireEqual(t, "counts", summary.Counts, Counts{Submitted: 7, Accepted: 5, Rejected: 2})

@@ -91,7 +91,7 @@ func (t *tracker) addStep(next step, send func(*trackedRow)) {
 	var group *rowGroup
 	for _, planned := range next.rows {
 		row := &trackedRow{
-			Row:   results.Row{Index: planned.index, Payment: planned.payment, Status: results.Pending, Kind: results.KindFree},
+			Row:   results.Row{Index: planned.index, Payment: planned.payment, Status: results.Pending, Kind: results.KindFree, Labels: planned.labels},
 			jobID: t.nextJobID, dueAt: next.dueAt, knownHeight: t.answeredHeight,
 		}
 		kind := results.KindOverdraft

@@ -60,6 +60,7 @@ func (r *Reader) Read() (Row, error) {
 	row.Kind = parseEnum(r, columnKind, KindFree, KindNonceConflict, KindOverdraft, KindRetry, "")
 	row.Group = r.parseOptionalInteger(columnGroup)
 	row.WinnerID = r.getText(columnWinnerID)
+	row.Labels = Labels{r.getText(columnPaymentID), r.getText(columnFromName), r.getText(columnToName)}
 	return row, r.err
 }
 

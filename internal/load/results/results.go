@@ -2,7 +2,8 @@
 //
 // The file is CSV with one line for each transfer of the load:
 //
-//	row,status,height,latency_ms,id,from,to,amount,nonce,reason,node,sent_unix_ms,answered_unix_ms,kind,group,winner_id
+//	row,status,height,latency_ms,id,from,to,amount,nonce,reason,node,sent_unix_ms,answered_unix_ms,kind,group,winner_id,
+//	payment_id,from_name,to_name
 //
 // The header is the format's version: columns are found by name, and those after node are optional.
 // A value that does not exist, such as the height of a pending transfer, is an empty field. Readers
@@ -40,6 +41,13 @@ const (
 	KindRetry Kind = "retry"
 )
 
+// Labels are what an export calls a payment and its two customers. Each may be empty.
+type Labels struct {
+	PaymentID string `json:"payment_id,omitempty"`
+	FromName  string `json:"from_name,omitempty"`
+	ToName    string `json:"to_name,omitempty"`
+}
+
 // Row is one line of the file.
 type Row struct {
 	// Index counts the load's rows from 0.
@@ -63,6 +71,7 @@ type Row struct {
 	Group uint64
 	// WinnerID names the transfer that used the nonce, if Reason is nonce_conflict.
 	WinnerID string
+	Labels
 }
 
 const (
@@ -82,10 +91,13 @@ const (
 	columnKind
 	columnGroup
 	columnWinnerID
+	columnPaymentID
+	columnFromName
+	columnToName
 	columnCount
 )
 
 var columnNames = [columnCount]string{
 	"row", "status", "height", "latency_ms", "id", "from", "to", "amount", "nonce", "reason", "node",
-	"sent_unix_ms", "answered_unix_ms", "kind", "group", "winner_id",
+	"sent_unix_ms", "answered_unix_ms", "kind", "group", "winner_id", "payment_id", "from_name", "to_name",
 }

@@ -1,8 +1,10 @@
 package tabular
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 )
@@ -13,7 +15,7 @@ type headerCandidate struct {
 	fields     []string
 	positions  []int
 	matchCount int
-	missing    []string // canonical names of the required columns that the line lacks
+	missing    []Column // the required columns that the line lacks
 	ambiguity  error    // set if two fields name the same column
 }
 
@@ -27,20 +29,17 @@ func matchHeader(line string, lineNumber int, delimiter rune, columns []Column) 
 	}
 	candidate := headerCandidate{line: lineNumber, fields: trimEmptyFields(fields)}
 	for _, column := range columns {
-		positions := findFields(candidate.fields, column.Names[:1])
-		if len(positions) == 0 {
-			positions = findFields(candidate.fields, column.Names[1:])
-		}
+		positions := column.findPositions(candidate.fields)
 		if len(positions) == 0 {
 			candidate.positions = append(candidate.positions, -1)
 			if !column.Optional {
-				candidate.missing = append(candidate.missing, column.Names[0])
+				candidate.missing = append(candidate.missing, column)
 			}
 			continue
 		}
 		if len(positions) > 1 {
-			candidate.ambiguity = fmt.Errorf("line %d: columns %d (%.40q) and %d (%.40q) can both be %q; rename or remove one",
-				lineNumber, positions[0]+1, fields[positions[0]], positions[1]+1, fields[positions[1]], column.Names[0])
+			candidate.ambiguity = fmt.Errorf("line %d: columns %d (%.40q) and %d (%.40q) can both be %q; %s",
+				lineNumber, positions[0]+1, fields[positions[0]], positions[1]+1, fields[positions[1]], column.Names[0], column.adviseChoice())
 		}
 		candidate.positions = append(candidate.positions, positions[0])
 		candidate.matchCount++
@@ -48,13 +47,38 @@ func matchHeader(line string, lineNumber int, delimiter rune, columns []Column) 
 	return candidate
 }
 
-// findFields returns the indexes of the fields that equal one of names after normalization.
-func findFields(fields, names []string) (positions []int) {
+func (c Column) adviseChoice() string {
+	if c.Option == "" {
+		return "rename or remove one"
+	}
+	return "choose one with " + c.Option + " NAME, or NAME#2 for the second of one name"
+}
+
+// findPositions returns the indexes of the fields that can be this column. The canonical name wins over the others.
+func (c Column) findPositions(fields []string) (positions []int) {
+	for rank, name := range c.Names {
+		if positions = append(positions, findFields(fields, name)...); len(positions) > 0 && (rank == 0 || c.IsRanked) {
+			break
+		}
+	}
+	if slices.Sort(positions); c.IsRanked {
+		return positions[:min(1, len(positions))]
+	}
+	return positions
+}
+
+// findFields returns the indexes of the fields that equal name after normalization.
+func findFields(fields []string, name string) (positions []int) {
+	normalized := normalizeName(name)
 	for position, field := range fields {
-		normalized := normalizeName(field)
-		if slices.ContainsFunc(names, func(name string) bool { return normalizeName(name) == normalized }) {
+		if normalizeName(field) == normalized {
 			positions = append(positions, position)
 		}
+	}
+	base, suffix, _ := strings.Cut(name, "#")
+	if occurrence, err := strconv.Atoi(suffix); err == nil && occurrence > 0 && !slices.Contains(fields, name) {
+		positions = findFields(fields, base)
+		return positions[min(occurrence-1, len(positions)):min(occurrence, len(positions))]
 	}
 	return positions
 }
@@ -76,17 +100,33 @@ func trimEmptyFields(fields []string) []string {
 	return fields
 }
 
+// isCloserThan reports whether c names more of the columns than other. Among lines that name none,
+// the first with the most fields is the likeliest header.
+func (c headerCandidate) isCloserThan(other headerCandidate) bool {
+	return cmp.Or(c.matchCount-other.matchCount, len(c.fields)-len(other.fields)) > 0
+}
+
 // describeMismatch explains why c, the line closest to a header, is not one.
 func (c headerCandidate) describeMismatch(columns []Column) error {
-	var required []string
+	var required, missing, options []string
 	for _, column := range columns {
 		if !column.Optional {
 			required = append(required, column.Names[0])
 		}
 	}
-	if c.matchCount == 0 {
-		return fmt.Errorf("no header in the first %d lines; add a line that names the columns %s", maxTitleLines, strings.Join(required, ","))
+	for _, column := range c.missing {
+		if missing = append(missing, column.Names[0]); column.Option != "" {
+			options = append(options, column.Option)
+		}
 	}
-	return fmt.Errorf("line %d: the header %.200q lacks the column %s; the required columns are %s",
-		c.line, strings.Join(c.fields, ","), strings.Join(c.missing, " and "), strings.Join(required, ","))
+	advice := ""
+	if len(options) > 0 {
+		advice = ", or name the file's own with " + strings.Join(options, " and ")
+	}
+	if c.matchCount == 0 {
+		return fmt.Errorf("no header in the first %d lines, of which the closest is %.200q; add a line that names the columns %s%s",
+			maxTitleLines, strings.Join(c.fields, ","), strings.Join(required, ","), advice)
+	}
+	return fmt.Errorf("line %d: the header %.200q lacks the column %s; the required columns are %s%s",
+		c.line, strings.Join(c.fields, ","), strings.Join(missing, " and "), strings.Join(required, ","), advice)
 }

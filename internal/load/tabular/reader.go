@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -25,9 +26,10 @@ const (
 	// maxTitleLines bounds the search for the header.
 	maxTitleLines = 100
 	// maxRecordSize bounds one record, so that an unclosed quote cannot load a whole file.
-	maxRecordSize = 1 << 20
-	bufferSize    = 64 << 10
-	delimiters    = ",;\t|"
+	maxRecordSize        = 1 << 20
+	bufferSize           = 64 << 10
+	textFormatPrefixSize = 256
+	delimiters           = ",;\t|"
 )
 
 var errRecordTooLong = fmt.Errorf("a row is longer than %d bytes; look for an unclosed quote", maxRecordSize)
@@ -35,8 +37,13 @@ var errRecordTooLong = fmt.Errorf("a row is longer than %d bytes; look for an un
 // Column describes one column that a Reader looks for.
 type Column struct {
 	// Names are the accepted header names; the first is canonical. Case and punctuation are ignored.
+	// NAME#2 is the second field with that name. An optional column without Names is always absent.
 	Names    []string
 	Optional bool
+	// IsRanked takes the earliest of Names that the header has, where several would be ambiguous.
+	IsRanked bool
+	// Option is the flag with which a user names this column, if there is one.
+	Option string
 }
 
 // Reader is a cursor over the records of a table. Its methods identify a column by its index in
@@ -58,6 +65,10 @@ func NewReader(input io.Reader, columns []Column) (*Reader, error) {
 	if err := refuseBinaryFormat(lines); err != nil {
 		return nil, err
 	}
+	start, _ := lines.Peek(textFormatPrefixSize) // A read error recurs below.
+	if err := checkTextFormat(string(start)); err != nil {
+		return nil, err
+	}
 	closest := headerCandidate{}
 	for lineNumber := 1; lineNumber <= maxTitleLines; lineNumber++ {
 		line, err := lines.ReadString('\n')
@@ -76,7 +87,7 @@ func NewReader(input io.Reader, columns []Column) (*Reader, error) {
 				}
 				return reader, nil
 			}
-			if candidate.matchCount > closest.matchCount {
+			if candidate.isCloserThan(closest) {
 				closest = candidate
 			}
 		}
@@ -91,6 +102,7 @@ func NewReader(input io.Reader, columns []Column) (*Reader, error) {
 var binaryFormats = map[string]string{
 	"PK\x03\x04":       "an .xlsx or .ods workbook, or a ZIP archive; save the sheet as CSV, or extract the file",
 	"\xD0\xCF\x11\xE0": "an .xls workbook; save the sheet as CSV",
+	"PAR1":             "a Parquet file; convert it to CSV",
 	"\x1F\x8B":         "gzip data; decompress it",
 	"\x28\xB5\x2F\xFD": "zstd data; decompress it",
 }
@@ -104,6 +116,21 @@ func refuseBinaryFormat(lines *bufio.Reader) error {
 	for magic, description := range binaryFormats {
 		if strings.HasPrefix(string(start), magic) {
 			return fmt.Errorf("line 1: the file is not CSV but %s", description)
+		}
+	}
+	return nil
+}
+
+var textFormats = map[string]*regexp.Regexp{
+	"XML or HTML": regexp.MustCompile(`^\s*<[?!A-Za-z]`),
+	"JSON":        regexp.MustCompile(`^\s*(\{\s*["}]|\[\s*[\[{"\]])`),
+}
+
+// checkTextFormat returns an error if start is the beginning of a structured document.
+func checkTextFormat(start string) error {
+	for name, pattern := range textFormats {
+		if pattern.MatchString(start) {
+			return fmt.Errorf("line 1: the file is not CSV but %s; convert it to CSV, with a header line and one line for each record", name)
 		}
 	}
 	return nil
@@ -149,6 +176,17 @@ func (r *Reader) locateError(err error) error {
 		return fmt.Errorf("after line %d: %w", r.GetLine(), err)
 	}
 	return err
+}
+
+// AddColumns adds a column for each field of the header whose normalized name
+// matches, and returns their indexes.
+func (r *Reader) AddColumns(matches func(name string) bool) (columns []int) {
+	for position, name := range r.header {
+		if matches(normalizeName(name)) {
+			columns, r.positions = append(columns, len(r.positions)), append(r.positions, position)
+		}
+	}
+	return columns
 }
 
 // HasColumn reports whether the header names the column.

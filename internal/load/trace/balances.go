@@ -6,57 +6,155 @@ import (
 	"fmt"
 	"math/bits"
 
+	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/tabular"
 )
-
-// MaxAccountCount bounds the accounts of a balances file and of an export, and so their memory.
-const MaxAccountCount = 5_000_000
 
 const (
 	balancesColumnAccount = iota
 	balancesColumnBalance
+	balancesColumnName
 )
 
 var balancesColumns = []tabular.Column{
 	balancesColumnAccount: {Names: []string{"account", "index"}, Optional: true},
-	balancesColumnBalance: {Names: []string{"balance", "opening_balance"}},
+	balancesColumnBalance: {Names: []string{"balance", "opening_balance", "closing_balance"}},
+	balancesColumnName:    {Names: []string{"name", "customer", "customer_name", "account_name", "customer_id"}, Optional: true, IsRanked: true},
 }
 
-// ReadBalances returns the opening balances in the file at path, indexed by account. Without an
-// account column, rows are accounts 0, 1, and so on. An account that the file omits has balance 0.
+// Balance is one row of a balances file.
+type Balance struct {
+	Account    uint32
+	MinorUnits uint64
+}
+
+// ReadBalances is ReadOpeningBalances for a file that gives its accounts by index.
 func ReadBalances(path string) ([]uint64, error) {
-	var balances []uint64
+	mapping := &customers.Mapping{}
+	balances, err := ReadOpeningBalances(path, mapping)
+	if err == nil && mapping.Decimals != nil {
+		return nil, fmt.Errorf("%s: only `snownet up` takes balances by name; give account indexes and minor units, as `snownet ledger export` writes them", path)
+	}
+	return balances, err
+}
+
+// ReadOpeningBalances returns the balances in the file at path, indexed by account. An account
+// that the file omits has balance 0.
+func ReadOpeningBalances(path string, mapping *customers.Mapping) (balances []uint64, err error) {
+	err = ScanBalances(path, mapping, func(row Balance) {
+		balances = append(balances, make([]uint64, max(0, int(row.Account)+1-len(balances)))...)
+		balances[row.Account] = row.MinorUnits
+	})
+	return balances, err
+}
+
+// ScanBalances visits the rows of the file at path, and adds its names to mapping.
+//
+// A file with an account column gives indexes and minor units. One with only a name column gives
+// major units, and fixes the mapping's decimals if it has none. With neither column, the rows are
+// accounts 0, 1 and so on, in minor units.
+func ScanBalances(path string, mapping *customers.Mapping, visit func(Balance)) error {
+	reader := &balancesReader{input: inputFile{path: path}, mapping: mapping, amounts: amountParser{currency: mapping.CurrencySymbol}}
+	if err := reader.detectUnit(); err != nil {
+		return err
+	}
 	var lines []int // for each account, the line that set its balance, or 0
 	var supply, carry uint64
-	err := scanTable(context.Background(), path, balancesColumns, func(table *tabular.Reader) (err error) {
-		account := uint32(len(balances))
-		if table.HasColumn(balancesColumnAccount) {
-			if account, err = readAccount(table, balancesColumnAccount, MaxAccountCount); err != nil {
-				return err
-			}
-		} else if account == MaxAccountCount {
-			return table.WrapError(balancesColumnAccount, fmt.Errorf("more than %d accounts", MaxAccountCount))
-		}
-		for int(account) >= len(balances) {
-			balances, lines = append(balances, 0), append(lines, 0)
-		}
-		if lines[account] != 0 {
-			return table.WrapError(balancesColumnAccount, fmt.Errorf("line %d already gives this account's balance", lines[account]))
-		}
-		lines[account] = table.GetLine()
-		if balances[account], err = readInteger(table, balancesColumnBalance); err != nil {
+	err := reader.input.scanTable(context.Background(), balancesColumns, func(table *tabular.Reader) error {
+		row, err := reader.parseRow(table, uint32(len(lines)))
+		if err != nil {
 			return err
 		}
-		if supply, carry = bits.Add64(supply, balances[account], 0); carry != 0 {
+		if lines = append(lines, make([]int, max(0, int(row.Account)+1-len(lines)))...); lines[row.Account] != 0 {
+			return table.WrapError(balancesColumnAccount, fmt.Errorf("line %d already gives this account's balance", lines[row.Account]))
+		}
+		if supply, carry = bits.Add64(supply, row.MinorUnits, 0); carry != 0 {
 			return table.WrapError(balancesColumnBalance, errors.New("the balances add up to more than 2^64-1"))
+		}
+		lines[row.Account] = table.GetLine()
+		visit(row)
+		return nil
+	})
+	if err == nil && len(lines) == 0 {
+		return fmt.Errorf("%s: there are no rows below the header", path)
+	}
+	return err
+}
+
+type balancesReader struct {
+	input    inputFile
+	mapping  *customers.Mapping
+	isByName bool
+	amounts  amountParser
+}
+
+// detectUnit settles the decimal separator and the number of decimals of a file that is by name.
+func (r *balancesReader) detectUnit() error {
+	var ambiguity error
+	err := r.input.scanTable(context.Background(), balancesColumns, func(table *tabular.Reader) error {
+		if r.isByName = table.HasColumn(balancesColumnName) && !table.HasColumn(balancesColumnAccount); !r.isByName || r.amounts.separator != 0 {
+			return errStopScan
+		}
+		if err := r.amounts.observeAmount(table.GetField(balancesColumnBalance)); err != nil && ambiguity == nil {
+			ambiguity = table.WrapError(balancesColumnBalance, fmt.Errorf("%w; write one balance with two decimals", err))
 		}
 		return nil
 	})
+	switch {
+	case err != nil && !errors.Is(err, errStopScan):
+		return err
+	case r.amounts.separator == 0 && ambiguity != nil:
+		return fmt.Errorf("%s: %w", r.input.path, ambiguity)
+	case !r.isByName || r.mapping.Decimals != nil:
+		return nil
+	case len(r.mapping.Names) > 0:
+		return fmt.Errorf("%s does not say how many decimals its customers' balances have; import an export with --decimals first", r.mapping.Path)
+	}
+	r.mapping.Decimals = new(minDetectedDecimals)
+	return r.input.scanTable(context.Background(), balancesColumns, func(table *tabular.Reader) error {
+		amount, _ := r.amounts.parseAmount(table.GetField(balancesColumnBalance)) // parseRow reports the error.
+		*r.mapping.Decimals = min(max(*r.mapping.Decimals, len(amount.fraction)), maxDecimals)
+		return nil
+	})
+}
+
+// parseRow gives nextAccount to a row that has neither an index nor a name.
+func (r *balancesReader) parseRow(table *tabular.Reader, nextAccount uint32) (row Balance, err error) {
+	if r.isByName {
+		return r.parseNamedRow(table)
+	}
+	if row.Account = nextAccount; table.HasColumn(balancesColumnAccount) {
+		row.Account, err = readAccount(table, balancesColumnAccount, customers.MaxAccountCount)
+	} else if nextAccount == customers.MaxAccountCount {
+		err = table.WrapError(balancesColumnAccount, fmt.Errorf("more than %d accounts", customers.MaxAccountCount))
+	}
+	if err == nil {
+		row.MinorUnits, err = readInteger(table, balancesColumnBalance)
+	}
+	if errors.Is(err, errNotInteger) {
+		return row, fmt.Errorf("%w; for names and decimal amounts, use the header name,balance", err)
+	}
+	if name := tabular.UnescapeText(table.GetField(balancesColumnName)); err == nil && name != "" {
+		if err = r.mapping.AssignAccount(row.Account, name); err != nil {
+			err = table.WrapError(balancesColumnName, err)
+		}
+	}
+	return row, err
+}
+
+func (r *balancesReader) parseNamedRow(table *tabular.Reader) (row Balance, err error) {
+	if row.Account, err = r.mapping.AddCustomer(table.GetField(balancesColumnName)); err != nil {
+		return row, table.WrapError(balancesColumnName, err)
+	}
+	amount, err := r.amounts.parseAmount(table.GetField(balancesColumnBalance))
+	if err == nil {
+		if row.MinorUnits, err = amount.scale(*r.mapping.Decimals); err != nil {
+			err = fmt.Errorf("%w at the network's %d decimals", err, *r.mapping.Decimals)
+		}
+	}
 	if err != nil {
-		return nil, err
+		return row, table.WrapError(balancesColumnBalance, err)
 	}
-	if len(balances) == 0 {
-		return nil, fmt.Errorf("%s: there are no rows below the header", path)
-	}
-	return balances, nil
+	r.mapping.CurrencySymbol = r.amounts.currency
+	return row, nil
 }

@@ -19,6 +19,7 @@ var (
 	errAmbiguousSeparator = errors.New("the separator could mark decimals or thousands")
 	errExponent           = errors.New("scientific notation may have been rounded by a spreadsheet; write all the digits")
 	errInexact            = errors.New("it has too many decimals to convert without rounding")
+	errNotInteger         = errors.New("expected a non-negative integer")
 	errOverflow           = errors.New("it does not fit in 64 bits")
 )
 
@@ -95,6 +96,17 @@ func detectDecimal(text string) (value decimal, separator byte, err error) {
 	return withPoint, 0, nil
 }
 
+// shiftPoint returns d multiplied by 10^exponent.
+func (d decimal) shiftPoint(exponent int) decimal {
+	if exponent == 0 {
+		return d
+	}
+	digits, point := d.integer+d.fraction, len(d.integer)+exponent
+	digits = strings.Repeat("0", max(0, -point)) + digits + strings.Repeat("0", max(0, point-len(digits)))
+	point = max(0, point)
+	return decimal{digits[:point], strings.TrimRight(digits[point:], "0")}
+}
+
 // scale returns d multiplied by 10^decimals.
 func (d decimal) scale(decimals int) (uint64, error) {
 	if len(d.fraction) > decimals {
@@ -128,7 +140,7 @@ func parseInteger(text string) (uint64, error) {
 	case errors.Is(err, errAmbiguousSeparator):
 		return 0, fmt.Errorf("%w; write the digits alone, in minor units", err)
 	case errors.Is(err, errNotDecimal) || value.fraction != "":
-		return 0, errors.New("expected a non-negative integer; `snownet trace import` converts named accounts and decimal amounts")
+		return 0, errNotInteger
 	case err != nil:
 		return 0, err
 	}

@@ -8,64 +8,159 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
+	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/tabular"
 )
 
-const (
-	// columnCurrency follows the columns that an export shares with a trace.
-	columnCurrency = columnNonce + 1
-	// maxAccountNameSize and MaxAccountCount bound the table of account names.
-	maxAccountNameSize = 256
-)
-
-var exportColumns = []tabular.Column{
-	columnTime: {Optional: true, Names: []string{
-		"timestamp", "time", "time_ms", "timestamp_ms", "date", "datetime", "created", "created_at", "booked_at", "posted_at",
-	}},
-	columnFrom:     {Names: []string{"from", "sender", "payer", "source", "from_account", "source_account", "debit_account", "debtor"}},
-	columnTo:       {Names: []string{"to", "receiver", "recipient", "payee", "destination", "to_account", "destination_account", "credit_account", "creditor", "beneficiary"}},
-	columnAmount:   {Names: []string{"amount", "value", "sum"}},
-	columnNonce:    {Names: []string{"nonce"}, Optional: true},
-	columnCurrency: {Names: []string{"currency"}, Optional: true},
-}
-
 // exportRow is one payment of an export.
 type exportRow struct {
-	time     time.Duration // since the Unix epoch, or 0 in an export without times
-	from, to string
+	time time.Duration // since the Unix epoch, or 0 in an export without times
+	results.Labels
 	amount   decimal
 	nonce    uint64
 	hasNonce bool
 }
 
-// exportReader parses an export under one decimal separator and one date order.
-type exportReader struct {
-	path       string
-	columns    []tabular.Column
-	separator  byte
-	timestamps timestampParser
-	// currencySymbol and currencyCode are the first ones seen; every later one must equal them.
-	currencySymbol, currencyCode string
+// rowFilter matches the rows in which a column has, or lacks, a value.
+type rowFilter struct {
+	text, header, value string
+	isNegated           bool
+	// column is the filter's index among the export's columns.
+	column int
 }
 
-func newExportReader(options ImportOptions) *exportReader {
-	reader := &exportReader{
-		path: options.ExportPath, columns: slices.Clone(exportColumns),
-		timestamps: timestampParser{order: options.DateOrder, unit: timeUnits[options.TimeUnit], location: options.Location},
+// parseFilter parses COLUMN=VALUE or COLUMN!=VALUE.
+func parseFilter(text string) (rowFilter, error) {
+	header, value, hasOperator := strings.Cut(text, "=")
+	header, isNegated := strings.CutSuffix(header, "!")
+	if !hasOperator || strings.TrimSpace(header) == "" {
+		return rowFilter{}, fmt.Errorf("--where %q must be COLUMN=VALUE or COLUMN!=VALUE", text)
+	}
+	return rowFilter{text: text, header: header, value: strings.TrimSpace(value), isNegated: isNegated}, nil
+}
+
+func (f rowFilter) matches(table *tabular.Reader) bool {
+	return f.text != "" && table.HasColumn(f.column) && strings.EqualFold(table.GetField(f.column), f.value) != f.isNegated
+}
+
+// exportReader parses an export under one layout, one decimal separator and one date order.
+type exportReader struct {
+	options    ImportOptions
+	input      inputFile
+	layout     layout
+	columns    []tabular.Column
+	amounts    amountParser
+	timestamps timestampParser
+	// filters select the rows. reversed and failed are the layout's.
+	filters          []rowFilter
+	reversed, failed rowFilter
+	// currency is the value that every currency column must have: the option's, or else the first.
+	currency string
+	// skippedCounts has the rows that the last scan left out, by the option that did so.
+	skippedCounts map[string]uint64
+}
+
+// newExportReader needs valid options.
+func newExportReader(options ImportOptions, currency string) *exportReader {
+	input := inputFile{options.ExportPath, options.Encoding}
+	detected := detectLayout(input)
+	r := &exportReader{
+		options: options, input: input, layout: detected, columns: slices.Clone(exportColumns), currency: cmp.Or(options.Currency, currency),
+		amounts: amountParser{allowsSignedExponent: options.AllowExponents, scale: detected.scale},
+		timestamps: timestampParser{
+			order: options.DateOrder, unit: timeUnits[options.TimeUnit], location: options.Location, repeatedTime: options.RepeatedTime,
+		},
+	}
+	if options.TimeUnit == "" && options.TimeColumn == "" {
+		r.timestamps.unit = timeUnits[detected.timeUnit]
+	}
+	if options.Scale != nil {
+		r.amounts.scale = *options.Scale
 	}
 	if options.DecimalSeparator != "" {
-		reader.separator = options.DecimalSeparator[0]
+		r.amounts.separator = options.DecimalSeparator[0]
+	}
+	for column, names := range detected.columns {
+		r.columns[column].Names = names
 	}
 	for column, name := range []string{
-		columnTime: options.TimeColumn, columnFrom: options.FromColumn, columnTo: options.ToColumn, columnAmount: options.AmountColumn,
+		columnTime: options.TimeColumn, columnFrom: options.FromColumn, columnTo: options.ToColumn, columnAmount: options.AmountColumn, columnPaymentID: options.IDColumn,
 	} {
 		if name != "" {
-			reader.columns[column] = tabular.Column{Names: []string{name}}
+			r.columns[column] = tabular.Column{Names: []string{name}, Option: r.columns[column].Option}
 		}
 	}
-	return reader
+	if options.IgnoreTimes {
+		r.columns[columnTime] = tabular.Column{Optional: true}
+	}
+	for _, text := range options.Filters {
+		r.filters = append(r.filters, r.addFilter(text, false))
+	}
+	r.reversed, r.failed = r.addFilter(detected.reversed, true), r.addFilter(detected.failed, true)
+	return r
+}
+
+// addFilter adds the filter's column. For "" it returns a filter that matches nothing.
+func (r *exportReader) addFilter(text string, isOptional bool) rowFilter {
+	filter, err := parseFilter(text)
+	if err == nil {
+		filter.column, r.columns = len(r.columns), append(r.columns, tabular.Column{Names: []string{filter.header}, Optional: isOptional})
+	}
+	return filter
+}
+
+// scanSelected visits the records that the options select.
+func (r *exportReader) scanSelected(ctx context.Context, visit func(*tabular.Reader) error) error {
+	var currencyColumns []int
+	isFirst := true
+	r.skippedCounts = map[string]uint64{}
+	return r.input.scanTable(ctx, r.columns, func(table *tabular.Reader) error {
+		if isFirst {
+			isFirst, currencyColumns = false, table.AddColumns(isCurrencyHeader)
+			if r.options.Currency != "" && len(currencyColumns) == 0 {
+				return errors.New("--currency needs a currency column; select rows by another column with --where COLUMN=VALUE")
+			}
+		}
+		option, err := r.findExcludingOption(table, currencyColumns)
+		if err != nil {
+			return err
+		} else if option == "" {
+			return visit(table)
+		}
+		r.skippedCounts[option]++
+		return nil
+	})
+}
+
+// findExcludingOption returns the option that leaves the current record out, or "".
+func (r *exportReader) findExcludingOption(table *tabular.Reader, currencyColumns []int) (string, error) {
+	for _, filter := range r.filters {
+		if !filter.matches(table) {
+			return "--where " + filter.text, nil
+		}
+	}
+	for _, column := range currencyColumns {
+		currency := table.GetField(column)
+		if r.currency = cmp.Or(r.currency, strings.Clone(currency)); currency == "" || strings.EqualFold(currency, r.currency) {
+			continue
+		} else if r.options.Currency != "" {
+			return "--currency " + r.currency, nil
+		}
+		return "", table.WrapError(column, fmt.Errorf("%w; pass --currency %q to leave out the other rows", newCurrencyError(r.currency), r.currency))
+	}
+	if r.failed.matches(table) {
+		return "", table.WrapError(r.failed.column, fmt.Errorf("the payment failed and moved nothing; pass --where '%s!=%s'", r.failed.header, r.failed.value))
+	}
+	for _, column := range [...]int{columnFrom, columnTo, columnAmount} {
+		if table.GetField(column) != "" {
+			continue
+		} else if r.options.SkipIncomplete {
+			return "--skip-incomplete", nil
+		}
+		return "", table.WrapError(column, errors.New("expected an account name or an amount; pass --skip-incomplete to leave out such rows"))
+	}
+	return "", nil
 }
 
 // detectFormats settles the separator and the date order that no option gave, each from the first
@@ -73,14 +168,9 @@ func newExportReader(options ImportOptions) *exportReader {
 func (r *exportReader) detectFormats(ctx context.Context) error {
 	var amountAmbiguity, dateAmbiguity error
 	dates, needsOrder := newDateOrderDetector(), r.timestamps.order == ""
-	err := scanTable(ctx, r.path, r.columns, func(table *tabular.Reader) error {
-		if r.separator == 0 {
-			number, _ := splitCurrency(table.GetField(columnAmount))
-			if _, separator, err := detectDecimal(number); err == nil {
-				r.separator = separator
-			} else if errors.Is(err, errAmbiguousSeparator) && amountAmbiguity == nil {
-				amountAmbiguity = table.WrapError(columnAmount, fmt.Errorf("%w; pass --decimal-separator . or --decimal-separator ,", err))
-			}
+	err := r.scanSelected(ctx, func(table *tabular.Reader) error {
+		if err := r.amounts.observeAmount(table.GetField(columnAmount)); err != nil && amountAmbiguity == nil {
+			amountAmbiguity = table.WrapError(columnAmount, fmt.Errorf("%w; pass --decimal-separator . or --decimal-separator ,", err))
 		}
 		if needsOrder {
 			order, err := dates.detectOrder(table.GetField(columnTime))
@@ -89,7 +179,7 @@ func (r *exportReader) detectFormats(ctx context.Context) error {
 			}
 			r.timestamps.order, needsOrder = order, order == "" && dates.hasSeenOrderedLayout() && !errors.Is(err, errNotTimestamp)
 		}
-		if r.separator != 0 && !needsOrder {
+		if r.amounts.separator != 0 && !needsOrder {
 			return errStopScan
 		}
 		return nil
@@ -97,20 +187,19 @@ func (r *exportReader) detectFormats(ctx context.Context) error {
 	switch {
 	case err != nil && !errors.Is(err, errStopScan):
 		return err
-	case r.separator == 0 && amountAmbiguity != nil:
-		return fmt.Errorf("%s: %w", r.path, amountAmbiguity)
+	case r.amounts.separator == 0 && amountAmbiguity != nil:
+		return fmt.Errorf("%s: %w", r.input.path, amountAmbiguity)
 	case r.timestamps.order == "" && dateAmbiguity != nil:
-		return fmt.Errorf("%s: %w", r.path, dateAmbiguity)
+		return fmt.Errorf("%s: %w", r.input.path, dateAmbiguity)
 	case needsOrder:
 		r.timestamps.order = DayFirst // Every date reads the same in both orders.
 	}
-	r.separator = cmp.Or(r.separator, '.')
 	return nil
 }
 
 // scanRows visits the export's payments in file order.
 func (r *exportReader) scanRows(ctx context.Context, visit func(*tabular.Reader, exportRow) error) error {
-	return scanTable(ctx, r.path, r.columns, func(table *tabular.Reader) error {
+	return r.scanSelected(ctx, func(table *tabular.Reader) error {
 		row, err := r.parseRow(table)
 		if err != nil {
 			return err
@@ -128,23 +217,19 @@ func (r *exportReader) parseRow(table *tabular.Reader) (row exportRow, err error
 			return row, table.WrapError(columnTime, err)
 		}
 	}
-	for _, column := range []int{columnFrom, columnTo} {
-		if size := len(table.GetField(column)); size == 0 || size > maxAccountNameSize {
-			return row, table.WrapError(column, fmt.Errorf("expected an account name of 1 to %d bytes", maxAccountNameSize))
-		}
+	row.Labels = results.Labels{
+		PaymentID: table.GetField(columnPaymentID), FromName: r.readName(table, columnFromBank, columnFrom), ToName: r.readName(table, columnToBank, columnTo),
 	}
-	row.from, row.to = table.GetField(columnFrom), table.GetField(columnTo)
-	number, symbol := splitCurrency(table.GetField(columnAmount))
-	if row.amount, err = parseDecimal(number, r.separator); errors.Is(err, errNotDecimal) {
-		return row, table.WrapError(columnAmount, fmt.Errorf("%w with %q before its decimals (see --decimal-separator)", err, r.separator))
-	} else if err != nil {
+	if r.reversed.matches(table) {
+		row.FromName, row.ToName = row.ToName, row.FromName
+	}
+	switch row.amount, err = r.amounts.parseAmount(table.GetField(columnAmount)); {
+	case errors.Is(err, errNotDecimal):
+		return row, table.WrapError(columnAmount, fmt.Errorf("%w (see --decimal-separator, and --where to leave out rows)", err))
+	case errors.Is(err, errExponent):
+		return row, table.WrapError(columnAmount, fmt.Errorf("%w, or pass --allow-exponents", err))
+	case err != nil:
 		return row, table.WrapError(columnAmount, err)
-	}
-	if err := checkCurrency(&r.currencySymbol, symbol); err != nil {
-		return row, table.WrapError(columnAmount, err)
-	}
-	if err := checkCurrency(&r.currencyCode, table.GetField(columnCurrency)); err != nil {
-		return row, table.WrapError(columnCurrency, err)
 	}
 	if row.hasNonce = table.GetField(columnNonce) != ""; row.hasNonce {
 		row.nonce, err = readInteger(table, columnNonce)
@@ -152,26 +237,13 @@ func (r *exportReader) parseRow(table *tabular.Reader) (row exportRow, err error
 	return row, err
 }
 
-// splitCurrency separates a currency symbol or a three-letter code from either end of an amount.
-func splitCurrency(text string) (number, currency string) {
-	isCurrency := func(character rune) bool {
-		return character == '$' || (character >= 'A' && (character <= 'Z' || unicode.Is(unicode.Sc, character)))
+func (r *exportReader) readName(table *tabular.Reader, bankColumn, nameColumn int) string {
+	name := table.GetField(nameColumn)
+	if bank := table.GetField(bankColumn); bank != "" {
+		// The published files pad a bank's number with zeros in one column and not in the other.
+		return cmp.Or(strings.TrimLeft(bank, "0"), "0") + "/" + name
+	} else if r.layout.ignoresCase {
+		return strings.ToLower(name)
 	}
-	if number = strings.TrimLeftFunc(text, isCurrency); number != text {
-		currency = text[:len(text)-len(number)]
-	} else {
-		number = strings.TrimRightFunc(text, isCurrency)
-		currency = text[len(number):]
-	}
-	if len(currency) != 3 && strings.IndexFunc(currency, unicode.IsSymbol) < 0 {
-		return text, "" // A suffix such as K or CR changes the value, so it is not dropped.
-	}
-	return strings.TrimSpace(number), currency
-}
-
-func checkCurrency(first *string, currency string) error {
-	if *first = cmp.Or(*first, currency); currency != "" && !strings.EqualFold(currency, *first) {
-		return fmt.Errorf("earlier rows are in %.20q, and a network has one currency; import each currency separately", *first)
-	}
-	return nil
+	return name
 }

@@ -1,87 +1,38 @@
 package trace
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"math"
 	"math/bits"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 
-	"golang.org/x/text/unicode/norm"
-
+	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/tabular"
-	"rowena.example/snownet/internal/platform/statefile"
 )
 
-const (
-	// DetectDecimals, as ImportOptions.Decimals, selects the fewest decimals that hold every
-	// amount exactly, but at least minDetectedDecimals.
-	DetectDecimals = -1
-	// minDetectedDecimals keeps the minor unit the same when a spreadsheet drops trailing zeros.
-	minDetectedDecimals = 2
-)
-
-// ImportOptions configures Import. An empty format option is detected from the export.
-type ImportOptions struct {
-	ExportPath, TracePath, BalancesPath string
-	// TimeColumn, FromColumn, ToColumn and AmountColumn replace the usual header names.
-	TimeColumn, FromColumn, ToColumn, AmountColumn string
-	// Decimals is the number of decimal digits in a minor unit, or DetectDecimals.
-	Decimals int
-	// DecimalSeparator is "." or ",".
-	DecimalSeparator string
-	DateOrder        DateOrder
-	// TimeUnit is the unit of numeric timestamps: d, s, ms, us or ns.
-	TimeUnit string
-	// Location is the time zone of timestamps that name none.
-	Location *time.Location
-	// ReportProgress may be nil.
-	ReportProgress ProgressFunc
-}
-
-// Validate checks the options without reading the export.
-func (o ImportOptions) Validate() error {
-	switch {
-	case o.Decimals < DetectDecimals || o.Decimals > maxDecimals:
-		return fmt.Errorf("--decimals %d must be 0 to %d", o.Decimals, maxDecimals)
-	case o.DecimalSeparator != "" && o.DecimalSeparator != "." && o.DecimalSeparator != ",":
-		return fmt.Errorf(`--decimal-separator %q must be "." or ","`, o.DecimalSeparator)
-	case o.DateOrder != "" && o.DateOrder != DayFirst && o.DateOrder != MonthFirst:
-		return fmt.Errorf("--date-order %q must be %s or %s", o.DateOrder, DayFirst, MonthFirst)
-	case o.TimeUnit != "" && timeUnits[o.TimeUnit] == 0:
-		return fmt.Errorf("--time-unit %q must be d, s, ms, us or ns", o.TimeUnit)
-	case IsSameFile(o.ExportPath, o.TracePath) || IsSameFile(o.ExportPath, o.BalancesPath) || IsSameFile(o.TracePath, o.BalancesPath):
-		return fmt.Errorf("the export %s, the trace %s and the balances %s must be three different files", o.ExportPath, o.TracePath, o.BalancesPath)
-	}
-	return nil
-}
-
-// IsSameFile reports whether two paths name one file, which need not exist.
-func IsSameFile(firstPath, secondPath string) bool {
-	first, firstErr := os.Stat(firstPath)
-	second, secondErr := os.Stat(secondPath)
-	if firstErr == nil && secondErr == nil {
-		return os.SameFile(first, second)
-	}
-	firstPath, firstErr = filepath.Abs(firstPath)
-	secondPath, secondErr = filepath.Abs(secondPath)
-	return firstErr == nil && secondErr == nil && firstPath == secondPath
-}
+// minDetectedDecimals keeps the minor unit the same when a spreadsheet drops trailing zeros.
+const minDetectedDecimals = 2
 
 // ImportSummary describes what Import wrote.
 type ImportSummary struct {
 	TracePath    string `json:"trace"`
 	BalancesPath string `json:"balances"`
-	RowCount     uint64 `json:"rows"`
-	AccountCount int    `json:"accounts"`
-	Decimals     int    `json:"decimals"`
+	// Layout names the public data set that the header matches, and Note says how it was read.
+	Layout   string `json:"layout,omitempty"`
+	Note     string `json:"note,omitempty"`
+	RowCount uint64 `json:"rows"`
+	// SkippedCounts has the rows that were left out, by the option that did so.
+	SkippedCounts map[string]uint64 `json:"skipped,omitempty"`
+	// AccountCount counts the export's customers, and NewCustomerCount those that the mapping lacked.
+	AccountCount     int `json:"accounts"`
+	NewCustomerCount int `json:"new_customers"`
+	Decimals         int `json:"decimals"`
 	// TotalAmount, in minor units, is also the sum of the opening balances.
 	TotalAmount uint64 `json:"total_amount,string"`
 	// HasTimes is false if the export has no timestamp column.
@@ -90,95 +41,117 @@ type ImportSummary struct {
 }
 
 type importer struct {
-	reportProgress           ProgressFunc
+	options                  ImportOptions
+	mapping                  *customers.Mapping
 	export                   *exportReader
 	summary                  ImportSummary
 	earliestTime, latestTime time.Duration
-	accountIndexes           map[string]uint32
-	accountNames             []string
-	outflows                 []uint64
+	// accounts is indexed by account, and previousCount is its length in the mapping before the import.
+	accounts      []importedAccount
+	previousCount int
 }
 
-// Import converts an export to a trace and opening balances. Accounts are numbered in order of
-// first appearance. Each opens with the sum of what it sends, so that its payments succeed in any
-// order. After an error in the export, neither output file has changed.
-func Import(ctx context.Context, options ImportOptions) (ImportSummary, error) {
-	if err := options.Validate(); err != nil {
+type importedAccount struct {
+	isUsed  bool
+	outflow uint64
+}
+
+// Import converts an export to a trace and opening balances, and adds its new customers to mapping,
+// which it saves. Each account opens with the sum of what it sends, so that its payments succeed in
+// any order. After an error in the export, no file has changed.
+func Import(ctx context.Context, options ImportOptions, mapping *customers.Mapping) (ImportSummary, error) {
+	if err := cmp.Or(options.Validate(), checkUnit(options, mapping)); err != nil {
 		return ImportSummary{}, err
 	}
 	i := &importer{
-		reportProgress: options.ReportProgress,
-		export:         newExportReader(options), earliestTime: math.MaxInt64, accountIndexes: map[string]uint32{},
-		summary: ImportSummary{TracePath: options.TracePath, BalancesPath: options.BalancesPath, Decimals: options.Decimals},
+		options: options, mapping: mapping, export: newExportReader(options, mapping.Currency), earliestTime: math.MaxInt64,
+		summary: ImportSummary{TracePath: options.TracePath, BalancesPath: options.BalancesPath}, previousCount: len(mapping.Names),
 	}
+	i.export.amounts.currency = mapping.CurrencySymbol
 	if err := i.export.detectFormats(ctx); err != nil {
 		return ImportSummary{}, err
 	}
 	if err := i.measureExport(ctx); err != nil {
 		return ImportSummary{}, err
 	}
-	err := replaceFile(options.TracePath, func(output *bufio.Writer) error {
-		if err := i.writeTrace(ctx, output); err != nil {
+	err := tabular.ReplaceFile(options.TracePath, func(records *csv.Writer) error {
+		if err := i.writeTrace(ctx, records); err != nil {
 			return err
 		}
-		return replaceFile(options.BalancesPath, i.writeBalances)
+		return tabular.ReplaceFile(options.BalancesPath, func(records *csv.Writer) error {
+			i.writeBalances(records)
+			mapping.Decimals, mapping.Currency, mapping.CurrencySymbol = &i.summary.Decimals, i.export.currency, i.export.amounts.currency
+			return mapping.Save()
+		})
 	})
-	i.summary.AccountCount = len(i.accountNames)
+	i.summary.Layout, i.summary.Note, i.summary.SkippedCounts = i.export.layout.name, i.export.layout.note, i.export.skippedCounts
 	return i.summary, err
+}
+
+// checkUnit returns an error if options contradict the unit of the mapping's amounts, or if that is unknown.
+func checkUnit(options ImportOptions, mapping *customers.Mapping) error {
+	switch {
+	case mapping.Decimals == nil && options.Decimals == nil && len(mapping.Names) > 0:
+		return fmt.Errorf("%s does not say how many decimals its customers' balances have; pass --decimals as their import printed it", mapping.Path)
+	case mapping.Decimals != nil && options.Decimals != nil && *mapping.Decimals != *options.Decimals:
+		return fmt.Errorf("--decimals %d contradicts the %d decimals of the earlier amounts in %s; pass another --dir", *options.Decimals, *mapping.Decimals, mapping.Path)
+	case mapping.Currency != "" && options.Currency != "" && !strings.EqualFold(mapping.Currency, options.Currency):
+		return fmt.Errorf("--currency %q contradicts %s: %w; pass another --dir", options.Currency, mapping.Path, newCurrencyError(mapping.Currency))
+	}
+	return nil
 }
 
 // measureExport validates every row, and finds the time range and the number of decimals.
 func (i *importer) measureExport(ctx context.Context) error {
-	neededDecimals := minDetectedDecimals
+	neededDecimals, rowCount := minDetectedDecimals, uint64(0)
 	err := i.export.scanRows(ctx, func(table *tabular.Reader, row exportRow) error {
-		i.summary.RowCount++
-		i.reportProgress.reportRows("checked", i.summary.RowCount)
+		rowCount++
+		i.options.ReportProgress.reportRows("checked", rowCount)
 		i.summary.HasTimes = table.HasColumn(columnTime)
 		i.earliestTime, i.latestTime = min(i.earliestTime, row.time), max(i.latestTime, row.time)
 		neededDecimals = min(max(neededDecimals, len(row.amount.fraction)), maxDecimals)
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	if i.summary.RowCount == 0 {
-		return fmt.Errorf("%s: there are no rows below the header", i.export.path)
-	}
-	if i.summary.Decimals == DetectDecimals {
-		i.summary.Decimals = neededDecimals
-	}
+	i.summary.Decimals = *cmp.Or(i.mapping.Decimals, i.options.Decimals, &neededDecimals)
 	i.summary.DurationMs = (i.latestTime - i.earliestTime).Seconds() * 1000
-	return nil
+	return err
 }
 
-func (i *importer) writeTrace(ctx context.Context, output *bufio.Writer) error {
-	line := []byte("time_ms,from,to,amount,nonce\n")
-	var rowCount uint64
-	return i.export.scanRows(ctx, func(table *tabular.Reader, row exportRow) error {
-		rowCount++
-		i.reportProgress.reportRows("converted", rowCount)
+func (i *importer) writeTrace(ctx context.Context, records *csv.Writer) error {
+	_ = records.Write([]string{"time_ms", "from", "to", "amount", "nonce", "payment_id", "from_name", "to_name"}) // The next Write reports an error.
+	err := i.export.scanRows(ctx, func(table *tabular.Reader, row exportRow) error {
 		amount, err := i.convertAmount(row.amount)
-		if err != nil {
-			return table.WrapError(columnAmount, fmt.Errorf("%w at --decimals %d", err, i.summary.Decimals))
+		if errors.Is(err, errInexact) && i.options.SkipInexact {
+			i.export.skippedCounts["--skip-inexact"]++
+			return nil
+		} else if err != nil {
+			return table.WrapError(columnAmount, i.adviseDecimals(err))
 		}
-		from, to := i.internAccount(row.from), i.internAccount(row.to)
-		if len(i.accountNames) > MaxAccountCount {
-			return fmt.Errorf("line %d: the export has more than %d accounts", table.GetLine(), MaxAccountCount)
+		from, fromErr := i.addAccount(table, columnFrom, row.FromName)
+		to, toErr := i.addAccount(table, columnTo, row.ToName)
+		if err := cmp.Or(fromErr, toErr); err != nil {
+			return err
 		}
-		i.outflows[from] += amount
+		i.accounts[from].outflow += amount
+		i.summary.RowCount++
+		i.options.ReportProgress.reportRows("converted", i.summary.RowCount)
+		fields := [...]string{
+			columnFrom: strconv.Itoa(int(from)), columnTo: strconv.Itoa(int(to)), columnAmount: strconv.FormatUint(amount, 10),
+			columnPaymentID: tabular.EscapeText(row.PaymentID),
+			columnFromName:  tabular.EscapeText(i.mapping.Names[from]), columnToName: tabular.EscapeText(i.mapping.Names[to]),
+		}
 		if i.summary.HasTimes {
-			line = appendMilliseconds(line, row.time-i.earliestTime)
+			fields[columnTime] = formatMilliseconds(row.time - i.earliestTime)
 		}
-		for _, value := range [...]uint64{uint64(from), uint64(to), amount} {
-			line = strconv.AppendUint(append(line, ','), value, 10)
+		if row.hasNonce {
+			fields[columnNonce] = strconv.FormatUint(row.nonce, 10)
 		}
-		if line = append(line, ','); row.hasNonce {
-			line = strconv.AppendUint(line, row.nonce, 10)
-		}
-		_, err = output.Write(append(line, '\n'))
-		line = line[:0]
-		return err
+		return records.Write(fields[:])
 	})
+	if err == nil && i.summary.RowCount == 0 {
+		return fmt.Errorf("%s: there are no rows below the header, or the options leave out all of them", i.options.ExportPath)
+	}
+	return err
 }
 
 // convertAmount returns amount in minor units and adds it to the total, which bounds every outflow.
@@ -194,47 +167,49 @@ func (i *importer) convertAmount(amount decimal) (uint64, error) {
 	return minorUnits, nil
 }
 
-// internAccount numbers a name. Unicode compatibility forms, such as a no-break space, are the same
-// name. Letter case is significant, as it is in many account identifiers.
-func (i *importer) internAccount(name string) uint32 {
-	name = norm.NFKC.String(name)
-	index, exists := i.accountIndexes[name]
-	if !exists {
-		index, name = uint32(len(i.accountNames)), strings.Clone(name) // The field shares its row's memory.
-		i.accountIndexes[name] = index
-		i.accountNames, i.outflows = append(i.accountNames, name), append(i.outflows, 0)
+// adviseDecimals adds the remedy to an error of convertAmount.
+func (i *importer) adviseDecimals(cause error) error {
+	advice := "pass fewer --decimals with --skip-inexact, and --scale if the column is not in major units"
+	if errors.Is(cause, errInexact) {
+		advice = "pass more --decimals, or --skip-inexact to leave out such rows"
 	}
-	return index
+	if i.mapping.Decimals != nil {
+		return fmt.Errorf("%w at the %d decimals that %s fixes for this network; import into another --dir, or %s", cause, i.summary.Decimals, i.mapping.Path, advice)
+	}
+	return fmt.Errorf("%w at --decimals %d; %s", cause, i.summary.Decimals, advice)
 }
 
-func appendMilliseconds(line []byte, offset time.Duration) []byte {
-	line = strconv.AppendInt(line, offset.Milliseconds(), 10)
+func (i *importer) addAccount(table *tabular.Reader, column int, name string) (uint32, error) {
+	account, err := i.mapping.AddCustomer(name)
+	if errors.Is(err, customers.ErrEncoding) {
+		err = fmt.Errorf("%w; pass --encoding, such as --encoding windows-1252", err)
+	}
+	if err != nil {
+		return 0, table.WrapError(column, err)
+	}
+	i.accounts = append(i.accounts, make([]importedAccount, max(0, int(account)+1-len(i.accounts)))...)
+	i.accounts[account].isUsed = true
+	return account, nil
+}
+
+func formatMilliseconds(offset time.Duration) string {
+	text := strconv.FormatInt(offset.Milliseconds(), 10)
 	if nanoseconds := offset % time.Millisecond; nanoseconds != 0 {
-		line = append(line, strings.TrimRight(fmt.Sprintf(".%06d", nanoseconds), "0")...)
+		text += strings.TrimRight(fmt.Sprintf(".%06d", nanoseconds), "0")
 	}
-	return line
+	return text
 }
 
-func (i *importer) writeBalances(output *bufio.Writer) error {
-	records := csv.NewWriter(output)
-	_ = records.Write([]string{"account", "balance", "name"}) // Error reports any failed write.
-	for index, name := range i.accountNames {
-		_ = records.Write([]string{strconv.Itoa(index), strconv.FormatUint(i.outflows[index], 10), tabular.EscapeText(name)})
-	}
-	records.Flush()
-	return records.Error()
-}
-
-// replaceFile replaces the file at path with what write writes, unless write fails.
-func replaceFile(path string, write func(*bufio.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("the output %s is not a regular file", path)
-	}
-	return statefile.Replace(path, 0o644, func(file *os.File) error {
-		output := bufio.NewWriterSize(file, 256<<10)
-		if err := write(output); err != nil {
-			return err
+// writeBalances leaves any error in records.
+func (i *importer) writeBalances(records *csv.Writer) {
+	_ = records.Write([]string{"account", "balance", "name"})
+	for index, account := range i.accounts {
+		if !account.isUsed {
+			continue
 		}
-		return output.Flush()
-	})
+		if i.summary.AccountCount++; index >= i.previousCount {
+			i.summary.NewCustomerCount++
+		}
+		_ = records.Write([]string{strconv.Itoa(index), strconv.FormatUint(account.outflow, 10), tabular.EscapeText(i.mapping.Names[index])})
+	}
 }

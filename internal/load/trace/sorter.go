@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// maxReorderedRows caps rowSorter at about 100 MB. A trace that needs more is refused by Open.
+// maxReorderedRows caps rowSorter at about 200 MB, plus the names. A trace that needs more is refused by Open.
 const maxReorderedRows = 2_000_000
 
 var errTooDisordered = fmt.Errorf("more than %d rows are out of order; sort the file by time", maxReorderedRows)

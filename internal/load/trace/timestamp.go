@@ -17,9 +17,21 @@ const (
 	MonthFirst DateOrder = "mdy"
 )
 
+// RepeatedTime says which instant a local time names when the end of daylight saving repeats it.
+type RepeatedTime string
+
+// The values of --repeated-time.
+const (
+	Earlier RepeatedTime = "earlier"
+	Later   RepeatedTime = "later"
+)
+
+// TimeUnitNames lists the keys of timeUnits.
+const TimeUnitNames = "d, h, min, s, ms, us or ns"
+
 // timeUnits are the values of --time-unit. Spreadsheets store a date as a number of days.
 var timeUnits = map[string]time.Duration{
-	"d": 24 * time.Hour, "s": time.Second, "ms": time.Millisecond, "us": time.Microsecond, "ns": time.Nanosecond,
+	"d": 24 * time.Hour, "h": time.Hour, "min": time.Minute, "s": time.Second, "ms": time.Millisecond, "us": time.Microsecond, "ns": time.Nanosecond,
 }
 
 // unixTimeUnits maps the digit count of a Unix time between the years 2001 and 2262 to its unit.
@@ -69,10 +81,11 @@ var zoneNameReplacer = strings.NewReplacer(" UTC", "Z", " GMT", "Z")
 
 // timestampParser converts timestamps to the time since the Unix epoch.
 type timestampParser struct {
-	order    DateOrder      // "" accepts only layouts with one reading
-	unit     time.Duration  // 0 until the first number, if no option gave it
-	location *time.Location // nil reads a timestamp without a zone as UTC, unless others have one
-	layout   timeLayout     // the layout that fitted last, which is tried first
+	order        DateOrder      // "" accepts only layouts with one reading
+	unit         time.Duration  // 0 until the first number, if no option gave it
+	location     *time.Location // nil reads a timestamp without a zone as UTC, unless others have one
+	layout       timeLayout     // the layout that fitted last, which is tried first
+	repeatedTime RepeatedTime
 	// isUnixTime is set if unit was inferred, so that every number must look like a Unix time in that unit.
 	isUnixTime bool
 	// hasZoned and hasUnzoned record which forms have been seen.
@@ -91,6 +104,11 @@ func (p *timestampParser) parseTimestamp(text string) (time.Duration, error) {
 	if p.hasZoned && p.hasUnzoned && p.location == nil {
 		return 0, errors.New("some timestamps have a time zone and some do not; pass --time-zone, such as --time-zone UTC")
 	}
+	if p.location != nil && !p.layout.hasZone {
+		if instant, err = p.resolveLocalTime(instant); err != nil {
+			return 0, err
+		}
+	}
 	if instant.Year() < 1970 || instant.Year() > 2261 {
 		return 0, errors.New("the year must be 1970 to 2261")
 	}
@@ -101,20 +119,39 @@ func (p *timestampParser) convertNumber(number decimal) (time.Duration, error) {
 	if p.unit == 0 || p.isUnixTime {
 		unit := unixTimeUnits[len(number.integer)]
 		if unit == 0 || (p.isUnixTime && unit != p.unit) {
-			return 0, errors.New("the unit of this number is ambiguous; pass --time-unit d, s, ms, us or ns")
+			return 0, errors.New("the unit of this number is ambiguous; pass --time-unit " + TimeUnitNames)
 		}
 		p.unit, p.isUnixTime = unit, true
 	}
 	return number.toDuration(p.unit)
 }
 
-// parseDate parses text and leaves its layout in p.layout.
-func (p *timestampParser) parseDate(text string) (instant time.Time, err error) {
-	location := time.UTC
-	if p.location != nil {
-		location = p.location
+// resolveLocalTime returns the instant at which the clocks of p.location showed wall's date and time.
+func (p *timestampParser) resolveLocalTime(wall time.Time) (time.Time, error) {
+	applyOffsetAt := func(distance time.Duration) (instant time.Time, isValid bool) {
+		_, offset := wall.Add(distance).In(p.location).Zone()
+		instant = wall.Add(-time.Duration(offset) * time.Second)
+		_, actualOffset := instant.In(p.location).Zone()
+		return instant, actualOffset == offset
 	}
-	if instant, err = time.ParseInLocation(p.layout.text, text, location); err == nil && text != "" {
+	earlier, isEarlierValid := applyOffsetAt(-24 * time.Hour)
+	later, isLaterValid := applyOffsetAt(24 * time.Hour)
+	switch {
+	case isEarlierValid && (!isLaterValid || earlier.Equal(later) || p.repeatedTime == Earlier):
+		return earlier, nil
+	case isLaterValid && (!isEarlierValid || p.repeatedTime == Later):
+		return later, nil
+	case !strings.Contains(p.layout.text, ":"):
+		return earlier, nil // A date without a time names the first instant of its day.
+	case isLaterValid:
+		return wall, fmt.Errorf("the clocks of %s showed this time twice; add the UTC offset, or pass --repeated-time earlier or --repeated-time later", p.location)
+	}
+	return wall, fmt.Errorf("the clocks of %s skipped this time; check --time-zone", p.location)
+}
+
+// parseDate parses text, as UTC if it names no zone, and leaves its layout in p.layout.
+func (p *timestampParser) parseDate(text string) (instant time.Time, err error) {
+	if instant, err = time.ParseInLocation(p.layout.text, text, time.UTC); err == nil && text != "" {
 		return instant, nil
 	}
 	text = zoneNameReplacer.Replace(strings.ToUpper(strings.Join(strings.Fields(text), " ")))
@@ -122,7 +159,7 @@ func (p *timestampParser) parseDate(text string) (instant time.Time, err error) 
 		if layout.text == "" || (layout.order != "" && layout.order != p.order) {
 			return false
 		}
-		instant, err = time.ParseInLocation(layout.text, text, location)
+		instant, err = time.ParseInLocation(layout.text, text, time.UTC)
 		return err == nil
 	}
 	if fitsLayout(p.layout) {

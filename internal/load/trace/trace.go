@@ -1,7 +1,7 @@
 // Package trace reads traces and opening balances, and converts payment exports to both.
 //
-//	trace:     time_ms,from,to,amount,nonce    time_ms and nonce are optional
-//	balances:  account,balance,name            account and name are optional
+//	trace:     time_ms,from,to,amount,nonce,payment_id,from_name,to_name    from, to and amount are required
+//	balances:  account,balance,name                                         balance is required
 //
 // Files are streamed, once to validate and once to use, so memory depends on the number of
 // accounts and never on the number of rows. No value is rounded or guessed: an error names its
@@ -9,16 +9,17 @@
 package trace
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"math"
-	"os"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/customers"
+	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/tabular"
 	"rowena.example/snownet/internal/payments/accountset"
 )
@@ -31,6 +32,7 @@ type Row struct {
 	Time time.Duration
 	chain.Payment
 	HasNonce bool
+	results.Labels
 }
 
 // Sender summarizes the rows that one account sends.
@@ -53,6 +55,7 @@ type Trace struct {
 
 	path         string
 	accountCount int
+	mapping      *customers.Mapping
 	// isUsed is indexed by account.
 	isUsed []bool
 	// maxDisorder is the most by which a row's time precedes that of an earlier row.
@@ -65,6 +68,9 @@ const (
 	columnTo
 	columnAmount
 	columnNonce
+	columnPaymentID
+	columnFromName
+	columnToName
 	// columnUnknownTime catches a time column under another name, which would otherwise be ignored.
 	columnUnknownTime
 )
@@ -75,6 +81,9 @@ var traceColumns = []tabular.Column{
 	columnTo:          {Names: []string{"to"}},
 	columnAmount:      {Names: []string{"amount"}},
 	columnNonce:       {Names: []string{"nonce"}, Optional: true},
+	columnPaymentID:   {Names: []string{"payment_id"}, Optional: true},
+	columnFromName:    {Names: []string{"from_name"}, Optional: true},
+	columnToName:      {Names: []string{"to_name"}, Optional: true},
 	columnUnknownTime: {Names: []string{"time", "timestamp", "date"}, Optional: true},
 }
 
@@ -93,7 +102,12 @@ func (report ProgressFunc) reportRows(verb string, rowCount uint64) {
 // Open validates every row of the trace at path for a network of accountCount accounts.
 // reportProgress may be nil.
 func Open(ctx context.Context, path string, accountCount int, reportProgress ProgressFunc) (*Trace, error) {
-	trace := &Trace{path: path, accountCount: accountCount, isUsed: make([]bool, accountCount), EarliestTime: math.MaxInt64}
+	return OpenWithNames(ctx, path, accountCount, nil, reportProgress)
+}
+
+// OpenWithNames is Open, and also checks the trace's names against mapping, unless that is nil.
+func OpenWithNames(ctx context.Context, path string, accountCount int, mapping *customers.Mapping, reportProgress ProgressFunc) (*Trace, error) {
+	trace := &Trace{path: path, mapping: mapping, accountCount: accountCount, isUsed: make([]bool, accountCount), EarliestTime: math.MaxInt64}
 	err := trace.scanRows(ctx, func(row Row) error {
 		trace.summarizeRow(row)
 		reportProgress.reportRows("checked", trace.RowCount)
@@ -169,8 +183,10 @@ func (t *Trace) ReadRows(ctx context.Context) iter.Seq2[Row, error] {
 // scanRows visits the rows in file order.
 func (t *Trace) scanRows(ctx context.Context, visit func(Row) error) error {
 	var row Row
-	return scanTable(ctx, t.path, traceColumns, func(table *tabular.Reader) error {
-		if err := t.parseRow(table, &row); err != nil {
+	return inputFile{path: t.path}.scanTable(ctx, traceColumns, func(table *tabular.Reader) error {
+		if err := t.parseRow(table, &row); errors.Is(err, errNotInteger) {
+			return fmt.Errorf("%w; `snownet trace import` converts named accounts and decimal amounts", err)
+		} else if err != nil {
 			return err
 		}
 		err := visit(row)
@@ -203,11 +219,25 @@ func (t *Trace) parseRow(table *tabular.Reader, row *Row) (err error) {
 	if row.Amount, err = readInteger(table, columnAmount); err != nil {
 		return err
 	}
+	readText := func(column int) string { return tabular.UnescapeText(table.GetField(column)) }
+	row.Labels = results.Labels{PaymentID: readText(columnPaymentID), FromName: readText(columnFromName), ToName: readText(columnToName)}
+	if err := cmp.Or(t.checkName(table, columnFromName, row.From, row.FromName), t.checkName(table, columnToName, row.To, row.ToName)); err != nil {
+		return err
+	}
 	row.Nonce, row.HasNonce = 0, table.GetField(columnNonce) != ""
 	if row.HasNonce {
 		row.Nonce, err = readInteger(table, columnNonce)
 	}
 	return err
+}
+
+func (t *Trace) checkName(table *tabular.Reader, column int, account uint32, name string) error {
+	if t.mapping == nil || name == "" {
+		return nil
+	} else if err := t.mapping.CheckName(account, name); err != nil {
+		return table.WrapError(column, err)
+	}
+	return nil
 }
 
 func readInteger(table *tabular.Reader, column int) (uint64, error) {
@@ -224,32 +254,4 @@ func readAccount(table *tabular.Reader, column, accountCount int) (uint32, error
 		err = table.WrapError(column, fmt.Errorf("no such account; indexes run from 0 to %d", accountCount-1))
 	}
 	return uint32(index), err
-}
-
-// errStopScan ends scanTable early.
-var errStopScan = errors.New("scan stopped")
-
-// scanTable calls visit with the reader positioned at each record of the file at path.
-func scanTable(ctx context.Context, path string, columns []tabular.Column, visit func(*tabular.Reader) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file; the input is read more than once, so save it to a file first", path)
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	table, err := tabular.NewReader(file, columns)
-	for err == nil {
-		if err = table.Next(); err == nil {
-			err = visit(table)
-		}
-		if err == nil {
-			err = ctx.Err()
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return fmt.Errorf("%s: %w", path, err)
 }

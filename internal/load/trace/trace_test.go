@@ -48,7 +48,7 @@ func readTrace(tb testing.TB, path string, accountCount int) (rows []Row, err er
 
 func TestTraceRows(t *testing.T) {
 	rows, err := readTrace(t, writeFile(t, "Time_ms;From;To;Amount;Nonce\n1,5;0;1;1 000;7\n\n;1;0;20.0;\n3.125;1;1;18446744073709551615;0\n"), 2)
-	const expected = "[{0 1.5ms {0 1 1000 7} true} {1 1.5ms {1 0 20 0} false} {2 3.125ms {1 1 18446744073709551615 0} true}]"
+	const expected = "[{0 1.5ms {0 1 1000 7} true {  }} {1 1.5ms {1 0 20 0} false {  }} {2 3.125ms {1 1 18446744073709551615 0} true {  }}]"
 	if fmt.Sprint(rows) != expected || err != nil {
 		t.Errorf("got %v, %v; expected %s", rows, err, expected)
 	}
@@ -101,7 +101,7 @@ func TestReadBalances(t *testing.T) {
 		"account,balance,name\n2,7,x\n0,5,y\n": "[5 0 7] <nil>",
 		"Balance\n5\n6\n":                      "[5 6] <nil>",
 		"account,balance\n1,5\n1,6\n":          "line 2 already gives",
-		"account,balance\n5000000,1\n":         "0 to 4999999",
+		"account,balance\n20000000,1\n":        "0 to 19999999",
 		"balance\n18446744073709551615\n1\n":   "add up to more than",
 	} {
 		if actual := fmt.Sprint(ReadBalances(writeFile(t, contents))); !strings.Contains(actual, expected) {

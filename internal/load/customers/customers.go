@@ -1,0 +1,187 @@
+// Package customers keeps the one mapping from names to accounts of a network's directory, with the
+// unit of its amounts. Every import extends the mapping, and nothing renumbers it.
+//
+// The mapping is the file customers.json. It outlives `down --delete`, because the traces that
+// were numbered by it do.
+package customers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+const (
+	// FileName is the mapping's file in a network's directory.
+	FileName = "customers.json"
+	// MaxAccountCount and maxNameSize bound a mapping's memory.
+	MaxAccountCount = 20_000_000
+	maxNameSize     = 256
+
+	lockFileName  = "customers.lock"
+	formatVersion = 1
+)
+
+// ErrEncoding is the cause of the error for a name that is not UTF-8.
+var ErrEncoding = errors.New("the text is not UTF-8")
+
+// Mapping is not safe for concurrent use. The zero value is empty.
+type Mapping struct {
+	Version int `json:"version"`
+	// Decimals is the number of decimal digits in a minor unit, or nil until a file has fixed it.
+	Decimals *int `json:"decimals,omitempty"`
+	// Currency is the first value of a currency column, and CurrencySymbol the first one in an amount.
+	Currency       string `json:"currency,omitempty"`
+	CurrencySymbol string `json:"currency_symbol,omitempty"`
+	// Names is indexed by account. An account without a customer has "".
+	Names []string `json:"names"`
+
+	// AccountCount, unless 0, bounds the accounts of new customers, who also avoid ClientAccounts.
+	AccountCount   int            `json:"-"`
+	ClientAccounts accountset.Set `json:"-"`
+	// Path is the mapping's file, for messages.
+	Path string `json:"-"`
+
+	indexes map[string]uint32
+}
+
+// Read returns the mapping of directory, which is empty if there is none.
+func Read(directory string) (*Mapping, error) {
+	path := filepath.Join(directory, FileName)
+	mapping, err := statefile.ReadJSON[Mapping](path)
+	if err == nil && mapping.Version != formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d", path, mapping.Version, formatVersion)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	mapping.Version, mapping.Path = formatVersion, path
+	return &mapping, nil
+}
+
+// Update calls change with the mapping of directory, while it excludes other updates. Only Save
+// stores a change.
+func Update(ctx context.Context, directory string, change func(*Mapping) error) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return statefile.RunLocked(ctx, filepath.Join(directory, lockFileName), func() error {
+		mapping, err := Read(directory)
+		if err != nil {
+			return err
+		}
+		return change(mapping)
+	})
+}
+
+// Save stores a mapping that Update has read.
+func (m *Mapping) Save() error { return statefile.WriteJSON(m.Path, m) }
+
+// normalizeName makes Unicode compatibility forms, such as a no-break space, one name. Letter case
+// is significant, as it is in many account identifiers.
+func normalizeName(name string) (string, error) {
+	if !utf8.ValidString(name) {
+		return "", ErrEncoding
+	} else if name = strings.TrimSpace(norm.NFKC.String(name)); len(name) == 0 || len(name) > maxNameSize {
+		return "", fmt.Errorf("expected an account name of 1 to %d bytes", maxNameSize)
+	}
+	return name, nil
+}
+
+// FindAccount returns the account of the customer with name.
+func (m *Mapping) FindAccount(name string) (account uint32, exists bool) {
+	name, _ = normalizeName(name) // No customer has the name "".
+	return m.findNormalized(name)
+}
+
+func (m *Mapping) findNormalized(name string) (account uint32, exists bool) {
+	if m.indexes == nil {
+		m.indexes = make(map[string]uint32, len(m.Names))
+		for index, known := range m.Names {
+			m.indexes[known] = uint32(index)
+		}
+		delete(m.indexes, "")
+	}
+	account, exists = m.indexes[name]
+	return account, exists
+}
+
+// GetName returns the name of account's customer, or "".
+func (m *Mapping) GetName(account uint32) string {
+	if int(account) < len(m.Names) {
+		return m.Names[account]
+	}
+	return ""
+}
+
+// AddCustomer returns the account of name. A new customer takes the one above all others.
+func (m *Mapping) AddCustomer(name string) (uint32, error) {
+	name, err := normalizeName(name)
+	if account, exists := m.findNormalized(name); exists || err != nil {
+		return account, err
+	}
+	account := uint32(len(m.Names))
+	for m.ClientAccounts.Contains(account) {
+		account++
+	}
+	switch {
+	case m.AccountCount > 0 && int(account) >= m.AccountCount:
+		return 0, fmt.Errorf("the network's %d accounts have none left for this new customer; create it again with a higher --accounts", m.AccountCount)
+	case account >= MaxAccountCount:
+		return 0, fmt.Errorf("there are more than %d customers", MaxAccountCount)
+	}
+	m.setName(account, name)
+	return account, nil
+}
+
+func (m *Mapping) setName(account uint32, name string) {
+	name = strings.Clone(name) // A field shares its row's memory.
+	m.Names = append(m.Names, make([]string, max(0, int(account)+1-len(m.Names)))...)
+	m.Names[account], m.indexes[name] = name, account
+}
+
+// CheckName returns an error if the mapping gives account to another customer, or name another account.
+func (m *Mapping) CheckName(account uint32, name string) error {
+	known := m.GetName(account)
+	if known == name {
+		return nil
+	}
+	const advice = "the file was numbered for another --dir; import its export again, or delete that mapping"
+	if other, exists := m.FindAccount(name); exists && other != account {
+		return fmt.Errorf("this customer has account %d, not %d, in %s: %s", other, account, m.Path, advice)
+	} else if !exists && known != "" {
+		return fmt.Errorf("account %d belongs to %q in %s: %s", account, known, m.Path, advice)
+	}
+	return nil
+}
+
+// AssignAccount gives account to the customer with name, unless CheckName refuses.
+func (m *Mapping) AssignAccount(account uint32, name string) error {
+	name, err := normalizeName(name)
+	if err == nil {
+		err = m.CheckName(account, name)
+	}
+	if err == nil && m.GetName(account) == "" {
+		m.setName(account, name)
+	}
+	return err
+}
+
+// FormatAmount returns minorUnits in major units, such as "12.50", or "" if Decimals is nil.
+func (m *Mapping) FormatAmount(minorUnits uint64) string {
+	if m.Decimals == nil {
+		return ""
+	}
+	digits := fmt.Sprintf("%0*d", *m.Decimals+1, minorUnits)
+	point := len(digits) - *m.Decimals
+	return strings.TrimSuffix(digits[:point]+"."+digits[point:], ".")
+}
