@@ -196,3 +196,41 @@ func BenchmarkAuditOf2000Nodes(b *testing.B) {
 		}
 	}
 }
+
+func TestNoNonceExpiresUnderVersion2(t *testing.T) {
+	for version, expected := range map[uint8]finding.Verdict{1: finding.Pass, 2: finding.Fail} {
+		n := newFakeNetwork(t, 1)
+		n.ruleVersion = version
+		n.appendBlock(n.nodes, newTransfer(0, 1, 1, 9, ""), newTransfer(0, 1, 1, 5, client.ReasonNonceExpired))
+		checkVerdict(t, n.runAudit(), agreement, expected, "")
+	}
+}
+
+func TestUnknownRuleVersion(t *testing.T) {
+	newNetworkWithFee := func() *fakeNetwork {
+		n := newHealthyNetwork(t)
+		n.ruleVersion = 3
+		unaffordable, frozen := newTransfer(3, 0, openingBalance, 0, client.ReasonInsufficientFunds), newTransfer(3, 0, 1, 1, "account_frozen")
+		n.appendBlock(n.nodes, unaffordable, frozen)
+		n.addRow(4000, unaffordable, 4, results.KindOverdraft)
+		n.addRow(4000, frozen, 4, results.KindOverdraft)
+		for _, node := range n.nodes {
+			node.balanceOffset = 1
+		}
+		return n
+	}
+	report := newNetworkWithFee().runAudit()
+	if report.Verdict != finding.Pass || !strings.Contains(report.Format(), "omitted: funds, balances and the supply from height 4 on") {
+		t.Errorf("expected a pass that names its omission, got:\n%s", report.Format())
+	}
+
+	n := newNetworkWithFee()
+	n.appendBlock(n.nodes, newTransfer(0, 2, 1, 0, ""))
+	checkVerdict(t, n.runAudit(), agreement, finding.Fail, "already has a winner")
+	n = newNetworkWithFee()
+	n.rows[4].Status, n.rows[4].Reason = results.Accepted, ""
+	checkVerdict(t, n.runAudit(), durability, finding.Fail, "the chain has it rejected/insufficient_funds")
+	n = newNetworkWithFee()
+	forkNode(n).health = client.HealthLagging
+	checkVerdict(t, n.runAudit(), agreement, finding.Fail, "n4 has forked")
+}

@@ -56,7 +56,7 @@ type network interface {
 	GetAccounts() (chain.Accounts, error)
 	GetAccountSeed() (keys.Seed, error)
 	ReadEvents() (events.Timeline, error)
-	ReadStoredHead(ctx context.Context, node inventory.Node) (StoredHead, error)
+	ReadStoredHead(ctx context.Context, node inventory.Node) (cluster.StoredHead, error)
 }
 
 // auditor holds the state of one audit. One goroutine owns the reference chain and the list of nodes.
@@ -214,3 +214,8 @@ func (a *auditor) releaseResources() {
 	a.outages.closeFile()
 	a.probes.closeFile()
 }
+
+// clusterNetwork is the network of a real directory.
+type clusterNetwork struct{ *cluster.Network }
+
+func (n clusterNetwork) ReadEvents() (events.Timeline, error) { return n.GetEventLog().ReadAll() }

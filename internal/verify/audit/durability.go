@@ -103,7 +103,7 @@ func (c *durabilityCheck) checkAnswer(answer answer) {
 	if problem := c.findContradiction(answer, winner, isDecided); problem != "" {
 		c.findings.recordViolation(checkAnswerInChain, answer.getLocation(), "%s was answered %s at height %d by %s, but %s",
 			answer.formatLabel(), formatOutcome(string(answer.Status), answer.Reason), answer.Height, answer.Node, problem)
-		if isDecided && winner.Accepted && winner.Payment != answer.Payment && answer.Status == results.Accepted {
+		if isDecided && winner.Reason == "" && winner.Payment != answer.Payment && answer.Status == results.Accepted {
 			c.findings.recordViolation(checkDoubleSpend, answer.getLocation(), "%s and a transfer with the same nonce (%s) were both accepted", answer.formatLabel(), formatPayment(winner.Payment))
 		}
 		return
@@ -132,10 +132,10 @@ func (c *durabilityCheck) checkPrunedAnswer(answer answer, winner decision, isDe
 func (c *durabilityCheck) findContradiction(answer answer, winner decision, isDecided bool) string {
 	isWinner := isDecided && winner.Payment == answer.Payment
 	status, reason := results.Rejected, client.ReasonNonceConflict
-	if isWinner && winner.Accepted {
+	if isWinner && winner.Reason == "" {
 		status, reason = results.Accepted, ""
 	} else if isWinner {
-		reason = client.ReasonInsufficientFunds
+		reason = winner.Reason
 	}
 	switch expectedID := answer.FormatID(c.genesis.Hash); {
 	case answer.ID != expectedID:

@@ -21,6 +21,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/keys"
@@ -63,10 +64,12 @@ type fakeNetwork struct {
 	// baseUnixMs is an hour ago. Scripted events and rows are timed from it.
 	baseUnixMs int64
 
-	mutex  sync.Mutex
-	nodes  []*fakeNode
-	events events.Timeline
-	rows   []results.Row
+	mutex sync.Mutex
+	// ruleVersion is that of the blocks that are appended next.
+	ruleVersion uint8
+	nodes       []*fakeNode
+	events      events.Timeline
+	rows        []results.Row
 }
 
 func newFakeNetwork(t testing.TB, nodeCount int) *fakeNetwork {
@@ -121,7 +124,7 @@ func (n *fakeNetwork) getHeadID(node *fakeNode) string {
 // appendBlock appends a block to each of nodes, whose ID depends on its parent and its transfers.
 func (n *fakeNetwork) appendBlock(nodes []*fakeNode, transfers ...client.BlockTransfer) {
 	for _, node := range nodes {
-		header := client.BlockHeader{ParentID: n.getHeadID(node), Height: uint64(len(node.blocks)) + 1}
+		header := client.BlockHeader{RuleVersion: n.ruleVersion, ParentID: n.getHeadID(node), Height: uint64(len(node.blocks)) + 1}
 		header.ID = chain.ComputeHash(fmt.Append(nil, header.ParentID, transfers)).String()
 		node.blocks = append(slices.Clip(node.blocks), client.Block{BlockHeader: header, Transfers: transfers})
 	}
@@ -246,7 +249,7 @@ func (n *fakeNetwork) ReadEvents() (timeline events.Timeline, err error) {
 	return timeline, nil
 }
 
-func (n *fakeNetwork) ReadStoredHead(_ context.Context, record inventory.Node) (head StoredHead, err error) {
+func (n *fakeNetwork) ReadStoredHead(_ context.Context, record inventory.Node) (head cluster.StoredHead, err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	node := n.nodes[slices.IndexFunc(n.nodes, func(node *fakeNode) bool { return node.name == record.Name })]

@@ -8,6 +8,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
+// highestKnownRules is the last rule version whose ledger the model implements.
+const highestKnownRules = uint8(chain.Rules2)
+
 // modelAccount bounds a balance: low <= balance <= high. The bounds are equal from genesis on, or
 // after a read. Where history is missing they start at 0 and the supply, and each outcome narrows them.
 type modelAccount struct {
@@ -26,6 +29,8 @@ type model struct {
 	// knowsRules is false from the first block of an unknown rule version on. The model then checks
 	// only that each nonce is used once.
 	knowsRules bool
+	// allowsExpiry is true if the chain may have had a block of rule version 1, under which nonces expire.
+	allowsExpiry bool
 }
 
 func newModel(accounts chain.Accounts, supply uint64) *model {
@@ -75,6 +80,9 @@ func (m *model) applyTransfer(height uint64, transfer client.BlockTransfer) erro
 			return errors.New("its nonce is unused")
 		}
 	case transfer.Reason == client.ReasonNonceExpired:
+		if !m.allowsExpiry {
+			return errors.New("no nonce expires in a chain that began after rule version 1")
+		}
 		if m.complete && !m.usedNonces.containsAbove(transfer.From, transfer.Nonce) {
 			return errors.New("no higher nonce is used")
 		}

@@ -15,9 +15,10 @@ const maxBlockIDs = 1 << 21
 
 // decision records the winner of a nonce. Its fields are exported for encoding/gob.
 type decision struct {
-	Payment  chain.Payment
-	Height   uint64
-	Accepted bool
+	Payment chain.Payment
+	Height  uint64
+	// Reason is empty if the transfer was accepted.
+	Reason string
 }
 
 // referenceChain is the one chain that the audit reads, from any nodes, and compares all nodes
@@ -90,6 +91,12 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 		r.replayedFrom = block.Height
 	}
 	r.replayedHeight = block.Height
+	if block.RuleVersion > highestKnownRules && r.model.knowsRules {
+		r.model.knowsRules = false
+		r.findings.recordOmission(agreement, "funds, balances and the supply from height %d on, because this program does not know the ledger of rule version %d",
+			block.Height, block.RuleVersion)
+	}
+	r.model.allowsExpiry = block.RuleVersion <= uint8(chain.Rules1) || r.model.allowsExpiry || !r.model.complete
 	r.sampledBlocks.offerBlock(source, block)
 	decisions := make([]decision, 0, len(block.Transfers))
 	for index, transfer := range block.Transfers {
@@ -98,8 +105,8 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 			r.findings.recordViolation(checkOutcome, finding.Location{Node: source, Height: block.Height}, "%s shows transfer %d of height %d (%s) as %s, but %v",
 				source, index, block.Height, formatPayment(payment), formatOutcome(transfer.Status, transfer.Reason), err)
 		}
-		if usesNonce(transfer) {
-			decisions = append(decisions, decision{payment, block.Height, transfer.Status == client.StatusAccepted})
+		if transfer.Reason != client.ReasonNonceConflict && transfer.Reason != client.ReasonNonceExpired {
+			decisions = append(decisions, decision{payment, block.Height, transfer.Reason})
 		}
 	}
 	if len(decisions) > 0 {

@@ -24,6 +24,8 @@ type Promise struct {
 	// Violations and MissingEvidence are the messages of those two kinds of Findings.
 	Violations      []string `json:"violations,omitempty"`
 	MissingEvidence []string `json:"missing_evidence,omitempty"`
+	// Omissions names the checks beyond the promise's wording that this audit cannot make. They do not affect the verdict.
+	Omissions []string `json:"omissions,omitempty"`
 }
 
 // Coverage is the extent of the evidence.
@@ -65,6 +67,9 @@ func (r *Report) Format() string {
 			}
 			lines = append(lines, fmt.Sprintf("    %s: %s", label, found))
 		}
+		for _, omission := range promise.Omissions {
+			lines = append(lines, "    omitted: "+omission)
+		}
 		if omitted := promise.ViolationCount - len(promise.Violations); omitted > 0 {
 			lines = append(lines, fmt.Sprintf("    and %d more violations", omitted))
 		}
@@ -104,6 +109,12 @@ func (f *findings) recordMissingEvidence(check check, location finding.Location,
 		found := finding.New(check.name, finding.Unchecked, location, format, arguments...)
 		promise.Findings, promise.MissingEvidence = append(promise.Findings, found), append(promise.MissingEvidence, found.Message)
 	}
+}
+
+func (f *findings) recordOmission(index promiseIndex, format string, arguments ...any) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.promises[index].Omissions = append(f.promises[index].Omissions, fmt.Sprintf(format, arguments...))
 }
 
 // recordDetail sets a promise's Detail, and whether there is enough evidence for it to pass.

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/host"
 )
 
 func TestSmallNetworks(t *testing.T) {
@@ -98,16 +100,30 @@ func TestAuditFailsOnForkedDataDirectory(t *testing.T) {
 	n := startNetwork(t, 3)
 	nodes, backup, fork := n.listNodes(), t.TempDir(), t.TempDir()
 	n.runCommand("down")
-	for _, node := range nodes {
-		copyDirectory(t, node.DataDirectory, filepath.Join(backup, node.Name))
+	// Like a machine's image, a copy has the node's high-water mark, so that the node cannot detect the restore.
+	listDirectories := func(index int) []string {
+		return []string{nodes[index].DataDirectory, nodeconfig.FormatMarkDirectory(filepath.Join(n.directory, host.GenesisDirectoryName), nodes[index].Name)}
+	}
+	saveImage := func(index int, image string) {
+		for part, directory := range listDirectories(index) {
+			copyDirectory(t, directory, filepath.Join(image, fmt.Sprint(index, part)))
+		}
+	}
+	restoreImage := func(index int, image string) {
+		for part, directory := range listDirectories(index) {
+			copyDirectory(t, filepath.Join(image, fmt.Sprint(index, part)), directory)
+		}
+	}
+	for index := range nodes {
+		saveImage(index, backup)
 	}
 	n.runCommand("up")
 	n.runCommand("transfer --from 0 --to 1 --amount 1 --nonce 0")
 	forkHeight := n.waitForBlocks("n2", 1).AcceptedHeight
 	n.runCommand("down")
-	copyDirectory(t, nodes[2].DataDirectory, fork)
-	for _, node := range nodes {
-		copyDirectory(t, filepath.Join(backup, node.Name), node.DataDirectory)
+	saveImage(2, fork)
+	for index := range nodes {
+		restoreImage(index, backup)
 	}
 	n.runCommand("up")
 	n.runCommand("transfer --from 0 --to 2 --amount 1 --nonce 0")
@@ -115,7 +131,7 @@ func TestAuditFailsOnForkedDataDirectory(t *testing.T) {
 	checkAudit(n.startCommand("audit"), "P2")
 
 	n.runCommand("fault kill n2")
-	copyDirectory(t, fork, nodes[2].DataDirectory)
+	restoreImage(2, fork)
 	expectViolation(n.startCommand("audit"), 1)
 	n.runCommand("fault start n2")
 	n.waitForHealth("n2", client.HealthDiverged)
