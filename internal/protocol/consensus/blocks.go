@@ -94,7 +94,9 @@ func (e *Chain) attachBlocks() {
 		if node.Block.SnapshotHash != snapshotHash {
 			e.rejectBlock(node, &execution.MismatchError{Height: node.Height, Claimed: node.Block.SnapshotHash, Computed: snapshotHash})
 		} else if e.attachBlock(node, parent) {
-			e.appendRecord(chain.BlockRecord, node, 0)
+			if !node.isLogged {
+				e.appendRecord(chain.BlockRecord, node, 0)
+			}
 			e.step.RecordStage(step.StageVerify, node.ArrivedAt)
 		}
 	}
@@ -109,7 +111,9 @@ func (e *Chain) attachBlock(node, parent *Node) (isValid bool) {
 			return false
 		}
 	}
-	node.status, node.attachedAt, node.decision = attached, e.step.Now, snow.NewDecision(e.step.Parameters)
+	if node.status, node.attachedAt = attached, e.step.Now; node.decision == nil {
+		node.decision = snow.NewDecision(e.step.Parameters)
+	}
 	parent.decision.AddChild(node.ID, node.Block.Position)
 	if len(node.Block.Changes) > 0 {
 		e.eagerUntil = max(e.eagerUntil, node.Height+e.step.Parameters.Depth)

@@ -37,7 +37,9 @@ func New(context *step.Context, state *execution.State) *Chain {
 // Start publishes the restored state.
 func (e *Chain) Start() {
 	e.tree.setArrivalTimes(e.step.Now)
-	e.tree.updatePreferredChain()
+	for _, node := range e.tree.undecided {
+		e.step.Output.Verify = append(e.step.Output.Verify, node.Block)
+	}
 	e.log.published = e.captureView()
 }
 

@@ -186,16 +186,17 @@ func (e *Chain) Restore(record chain.Record) error {
 		if node == nil || node.Block.Parent != e.tree.root.ID {
 			return fmt.Errorf("the log accepts block %d (%s), but holds no such child of block %d", record.Height, record.BlockID, e.tree.root.Height)
 		}
-		if node.status == invalid {
+		if !e.attachBlock(node, e.tree.root) {
 			e.diverge(describeInvalidAcceptance(node))
 			break
 		}
 		e.decideBlock(node)
 		e.executeBlocks(node.Height)
 	case record.Kind == chain.BlockRecord:
-		// Another release may have logged a block that is invalid here. Votes on it still count.
-		if parent := e.tree.findAttached(record.Block.Parent); parent != nil && node == nil {
-			e.attachBlock(e.tree.insert(record.Block, e.step.Now), parent)
+		// Another release may have logged it, so Start checks it again. Votes on it count either way.
+		if e.tree.nodes[record.Block.Parent] != nil && node == nil {
+			node = e.tree.insert(record.Block, e.step.Now)
+			node.isLogged, node.decision = true, snow.NewDecision(e.step.Parameters)
 		}
 	case node == nil:
 	case record.Kind == chain.VoteRecord:

@@ -32,6 +32,8 @@ type Node struct {
 	status blockStatus
 	// result is set while status is attached, except in the root that New creates.
 	Result *execution.Result
+	// isLogged says that the block was restored from the log.
+	isLogged bool
 	// fault says why status is invalid.
 	fault error
 	// decision chooses among this block's children. It is set once the block is attached.

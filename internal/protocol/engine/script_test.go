@@ -128,6 +128,9 @@ func (s *script) restart() {
 		}
 	}
 	s.engine.Start(s.now)
+	for _, node := range s.engine.chain.ListUndecided() {
+		s.engine.ConfirmVerified(s.now, node.ID, true)
+	}
 	if !s.engine.gates.IsHalted() {
 		s.answerRound("p1 p2 p3 p4:")
 	}

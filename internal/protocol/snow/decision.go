@@ -57,14 +57,14 @@ type Decision struct {
 func NewDecision(parameters *chain.Parameters) *Decision { return &Decision{parameters: parameters} }
 
 // AddChild adds a child that the validator holds and has verified. No other child is ever backed.
-func (d *Decision) AddChild(id chain.Hash, position uint32) { d.snowball.addChild(id, position) }
-
-// RestoreVote reinstates a vote from the log.
-func (d *Decision) RestoreVote(vote Choice) {
-	if d.vote = vote; d.snowball.findChild(vote.Child) != nil {
-		d.snowball.preferred = vote.Child
+func (d *Decision) AddChild(id chain.Hash, position uint32) {
+	if d.snowball.addChild(id, position); id == d.vote.Child {
+		d.snowball.preferred = id
 	}
 }
+
+// RestoreVote reinstates a vote from the log, before its child is added.
+func (d *Decision) RestoreVote(vote Choice) { d.vote = vote }
 
 // RestoreLock reinstates a lock from the log.
 func (d *Decision) RestoreLock(lock Choice) { d.lock, d.highestLock = lock, lock }

@@ -22,7 +22,9 @@ var faultyReleases = []*release{
 	{name: "overdraft", pay: payWithOverdraft},
 	{name: "wrong-receiver", pay: payToWrongAccount},
 	{name: "refusing", pay: refuseSomePayments},
+	{name: "no-signature-check", acceptsForgeries: true},
 	{name: "strict-signature-check", rejectsSomeSignatures: true},
+	{name: "overdraft-and-no-signature-check", pay: payWithOverdraft, acceptsForgeries: true},
 }
 
 var correctRelease = &release{name: "correct"}

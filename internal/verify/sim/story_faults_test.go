@@ -141,7 +141,7 @@ func TestResumedNodeServesNoReadBelowAnAcknowledgedHeight(t *testing.T) {
 // Neither release has a quorum, so the chain stops at the first block on which they disagree.
 func TestRollbackResumesAChainThatHalfOfTheNodesDispute(t *testing.T) {
 	for name, faulty := range map[string]*release{
-		"outcomes": {pay: refuseSomePayments}, "balances": {pay: payToWrongAccount},
+		"outcomes": {pay: refuseSomePayments}, "balances": {pay: payToWrongAccount}, "signatures": {acceptsForgeries: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runStory(t, 5, 6, func(t *testing.T, c *Cluster) {

@@ -191,6 +191,14 @@ func (c *Cluster) requireReadiness() {
 	})
 }
 
+func TestNodesStayReadyAfterTheirStart(t *testing.T) {
+	runStory(t, 100, 4, func(_ *testing.T, c *Cluster) {
+		c.finishLoad(2 * time.Second)
+		c.requireReadiness()
+		c.runFor(3 * time.Second)
+	})
+}
+
 func TestNodesStayReadyThroughAnIdleHour(t *testing.T) {
 	runStory(t, 1, 4, func(_ *testing.T, c *Cluster) {
 		c.finishLoad(2 * time.Second)
