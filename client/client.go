@@ -27,9 +27,16 @@ type Client struct {
 	minHeight  uint64
 }
 
-// New returns a Client for the node at baseURL, such as "http://127.0.0.1:7001".
+// directHTTPClient is the default of Client and Pool. It ignores HTTP_PROXY: nodes are on a private
+// network, and a forward proxy buffers streams.
+var directHTTPClient = &http.Client{Transport: &http.Transport{
+	DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second,
+}}
+
+// New returns a Client for the node at baseURL, such as "http://127.0.0.1:7001". It uses no proxy;
+// WithHTTPClient can supply one.
 func New(baseURL string) *Client {
-	return &Client{baseURL: strings.TrimRight(baseURL, "/"), httpClient: http.DefaultClient}
+	return &Client{baseURL: strings.TrimRight(baseURL, "/"), httpClient: directHTTPClient}
 }
 
 // WithHTTPClient returns a copy of c that sends its requests through httpClient.
@@ -54,7 +61,7 @@ func (c *Client) Submit(ctx context.Context, transfer Transfer, wait time.Durati
 
 // SubmitBatch sends 1 to 1,000 transfers, waits up to wait for all to be decided, and returns their
 // results in order. If one is invalid, the node takes none, and Error.Index names it. If the node
-// takes only some, Error.Results says which.
+// takes only some, or stops waiting for them, Error.Results says which may still take effect.
 func (c *Client) SubmitBatch(ctx context.Context, transfers []Transfer, wait time.Duration) ([]Result, error) {
 	return postTransfers[[]Result](ctx, c, transfers, wait)
 }
@@ -75,7 +82,7 @@ func (c *Client) ListAccounts(ctx context.Context, from uint32, limit int) (Acco
 	return getJSON[AccountPage](ctx, c, "/v1/accounts", url.Values{"from": {fmt.Sprint(from)}, "limit": {strconv.Itoa(limit)}})
 }
 
-// GetSupply makes the node add up all balances at one height.
+// GetSupply returns the sum of all balances at one height.
 func (c *Client) GetSupply(ctx context.Context) (Supply, error) {
 	return getJSON[Supply](ctx, c, "/v1/supply", url.Values{})
 }

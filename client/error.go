@@ -33,7 +33,7 @@ type Error struct {
 	Code           string   `json:"code" doc:"Stable identifier of the cause."`
 	Message        string   `json:"message"`
 	Index          *int     `json:"index,omitempty" doc:"Index, from 0, of the first invalid member of a batch."`
-	Results        []Result `json:"results,omitempty" doc:"If the node refused only some members of a valid batch, one result for each member."`
+	Results        []Result `json:"results,omitempty" doc:"If the submission was valid, one result for each transfer. Those that are pending may still take effect. Without results, nothing was submitted."`
 	Health         string   `json:"health,omitempty" doc:"The node's health, if that is the cause."`
 	AcceptedHeight uint64   `json:"accepted_height"`
 }

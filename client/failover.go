@@ -383,6 +383,7 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Time) (callb
 func (p *Pool) receiveResult(s *stream, entry *submission, event *StreamEvent, now time.Time) (callback func(Answer), answer Answer) {
 	result := event.Result
 	answer = Answer{Result: *result, Node: s.node.Name, Attempts: entry.attempts}
+	answer.AlreadyKnown = result.AlreadyKnown && entry.attempts == 1
 	if statusCode := invalidTransferStatuses[result.Reason]; statusCode != 0 {
 		answer.Err = &Error{StatusCode: statusCode, Code: result.Reason, Message: result.Message, AcceptedHeight: result.AcceptedHeight}
 	} else if !result.IsFinal() && result.Status != StatusPruned {

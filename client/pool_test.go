@@ -144,8 +144,8 @@ func TestPoolBacksOffFromFullNode(t *testing.T) {
 		stats := pool.GetStats()
 		return stats.Resent > 0 && stats.Throttled > 0 && stats.Queued == transferCount
 	})
-	if stats := pool.GetStats(); stats.Resent > transferCount/2 || time.Since(startedAt) < time.Second {
-		t.Errorf("stats are %+v after %s, expected few resends after the node's delay of 1s", stats, time.Since(startedAt))
+	if stats := pool.GetStats(); stats.Resent > transferCount/2 || time.Since(startedAt) < 200*time.Millisecond {
+		t.Errorf("stats are %+v after %s, expected few resends after the node's delay of 200ms", stats, time.Since(startedAt))
 	}
 	network.Nodes[0].SetPoolCapacity(transferCount)
 	network.AcceptBlocksEvery(5 * time.Millisecond)

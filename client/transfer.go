@@ -27,6 +27,8 @@ type Payment struct {
 type Transfer struct {
 	Payment
 	Signature Signature `json:"signature" doc:"Ed25519 signature, as 128 hexadecimal digits."`
+	// AgeMs is not signed. A Pool adds the time for which it has held the transfer.
+	AgeMs uint64 `json:"age_ms,omitempty" doc:"Milliseconds for which the client has already waited for this transfer. Under overload, it sets the order of service."`
 }
 
 // Signature is an Ed25519 signature. Its text form is 128 hexadecimal digits.
@@ -127,6 +129,9 @@ type Result struct {
 // IsFinal reports whether the transfer is accepted or rejected.
 func (r Result) IsFinal() bool { return r.Status == StatusAccepted || r.Status == StatusRejected }
 
+// StreamVersion is the version of the transfer stream. Version 2 added age_ms. Version 1 has no number.
+const StreamVersion = 2
+
 // StreamEvent is one line of the response of POST /v1/transfers/stream: an answer or a heartbeat.
 type StreamEvent struct {
 	Index          uint64  `json:"index,omitempty" doc:"In an answer, the number of its transfer in the request, counted from 1."`
@@ -134,5 +139,6 @@ type StreamEvent struct {
 	RetryAfterMs   int64   `json:"retry_after_ms,omitempty" doc:"In a refusal for lack of capacity, how long to send nothing to this node."`
 	Health         string  `json:"health,omitempty" doc:"Present in a heartbeat."`
 	Node           string  `json:"node,omitempty" doc:"The node's name. Present in the first heartbeat."`
+	Version        int     `json:"version,omitempty" doc:"The version of the stream's format. Present in the first heartbeat."`
 	AcceptedHeight uint64  `json:"accepted_height"`
 }

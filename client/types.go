@@ -19,7 +19,7 @@ type AccountPage struct {
 
 // Supply is the sum of all balances at AcceptedHeight.
 type Supply struct {
-	Total          string `json:"total" doc:"Sum of all balances, as a decimal string, computed for this request without overflow."`
+	Total          string `json:"total" doc:"Sum of all balances, as a decimal string, without overflow."`
 	GenesisTotal   string `json:"genesis_total" doc:"Sum of the opening balances, as a decimal string."`
 	AccountCount   int    `json:"account_count"`
 	AcceptedHeight uint64 `json:"accepted_height"`

@@ -41,19 +41,20 @@ func (n *Node) getServingDriver() (*driver, error) {
 }
 
 // Submit implements api.Backend.
-func (n *Node) Submit(transfers []chain.Transfer) []error {
+func (n *Node) Submit(submissions []api.Submission) []error {
 	d, err := n.getServingDriver()
 	if fault := n.describeDiskFault(); err == nil && fault != "" {
 		err = fmt.Errorf("%w: %s", api.ErrUnavailable, fault)
 	}
 	if err != nil {
-		return slices.Repeat([]error{err}, len(transfers))
+		return slices.Repeat([]error{err}, len(submissions))
 	}
-	results := make([]error, 0, len(transfers))
-	for batch := range slices.Chunk(transfers, submitBatchSize) {
+	results := make([]error, 0, len(submissions))
+	for batch := range slices.Chunk(submissions, submitBatchSize) {
 		isRunning := d.stepEngine(func(now time.Duration) {
-			for _, transfer := range batch {
-				results = append(results, convertSubmitError(d.engine.Submit(now, transfer)))
+			for _, submission := range batch {
+				wasPending := d.engine.IsPending(submission.Transfer.Payment)
+				results = append(results, convertSubmitError(d.engine.Submit(now, submission.Transfer), wasPending))
 			}
 		})
 		if !isRunning {
@@ -63,8 +64,10 @@ func (n *Node) Submit(transfers []chain.Transfer) []error {
 	return results
 }
 
-func convertSubmitError(err error) error {
+func convertSubmitError(err error, wasPending bool) error {
 	switch {
+	case err == nil && wasPending:
+		return api.ErrAlreadyPending
 	case err == nil:
 		return nil
 	case errors.Is(err, engine.ErrPoolFull):
@@ -75,29 +78,32 @@ func convertSubmitError(err error) error {
 	return fmt.Errorf("%w: %w", api.ErrUnavailable, err)
 }
 
-// IsPending implements api.Backend.
-func (n *Node) IsPending(payment chain.Payment) (isPending bool) {
-	if d, err := n.getServingDriver(); err == nil {
-		d.inspectEngine(func(time.Duration) { isPending = d.engine.IsPending(payment) })
-	}
-	return isPending
-}
-
-// FindWaitingNonces implements api.Backend.
-func (n *Node) FindWaitingNonces(keys []chain.NonceKey) []bool {
-	isWaiting := make([]bool, 0, len(keys))
+// DescribePending implements api.Backend.
+func (n *Node) DescribePending(payments []chain.Payment) []api.PendingState {
 	d, err := n.getServingDriver()
 	if err != nil {
-		return isWaiting[:len(keys)]
+		return make([]api.PendingState, len(payments))
 	}
-	for batch := range slices.Chunk(keys, submitBatchSize) {
+	states := make([]api.PendingState, 0, len(payments))
+	for batch := range slices.Chunk(payments, submitBatchSize) {
 		d.inspectEngine(func(time.Duration) {
-			for _, key := range batch {
-				isWaiting = append(isWaiting, d.engine.GetState().GetNonceState(nil, key) == ledger.NonceWaiting)
+			for _, payment := range batch {
+				states = append(states, d.describePayment(payment))
 			}
 		})
 	}
-	return isWaiting
+	return states
+}
+
+// describePayment requires the mutex.
+func (d *driver) describePayment(payment chain.Payment) api.PendingState {
+	switch {
+	case !d.engine.IsPending(payment):
+		return api.NotPending
+	case d.engine.GetState().GetNonceState(nil, payment.NonceKey()) == ledger.NonceWaiting:
+		return api.AwaitingNonces
+	}
+	return api.Pending
 }
 
 // ReadLedger implements api.Backend.

@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
@@ -52,9 +53,11 @@ func (d *driver) runPublisher(ctx context.Context) error {
 			d.archives.ApplyBlocks(next.executed, next.members)
 			d.publishHead(next.head)
 			d.published.advance(next.head)
-			for _, decision := range next.decided {
-				d.server.PublishDecision(decision.Payment, decision.Use)
+			decisions := make([]api.Decision, len(next.decided))
+			for i, decision := range next.decided {
+				decisions[i] = api.Decision{Payment: decision.Payment, Use: decision.Use}
 			}
+			d.server.PublishDecisions(decisions)
 			d.metrics.countExecuted(next.executed)
 			d.metrics.countRejections(next.decided)
 		}

@@ -140,7 +140,7 @@ func (n *fakeNetwork) executeBlock(random *rand.Rand) {
 	for _, node := range nodes {
 		node.server.PublishState(state)
 		for index, transfer := range block {
-			node.server.PublishDecision(transfer.Payment, uses[index])
+			node.server.PublishDecisions([]api.Decision{{Payment: transfer.Payment, Use: uses[index]}})
 		}
 	}
 }
@@ -206,12 +206,12 @@ func (n *fakeNetwork) ListNodes() (records []inventory.Node, err error) {
 	return records, nil
 }
 
-func (n *fakeNode) Submit(transfers []chain.Transfer) []error {
+func (n *fakeNode) Submit(submissions []api.Submission) []error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	failures := make([]error, len(transfers))
-	for index, transfer := range transfers {
-		if n.ledger.GetNonceState(transfer.NonceKey()) != ledger.NonceUnused {
+	failures := make([]error, len(submissions))
+	for index, submission := range submissions {
+		if transfer := submission.Transfer; n.ledger.GetNonceState(transfer.NonceKey()) != ledger.NonceUnused {
 			failures[index] = api.ErrNonceSettled
 		} else {
 			n.pool = append(n.pool, transfer)
@@ -242,9 +242,10 @@ func (n *fakeNode) GetStatus() client.Status {
 	return client.Status{Name: n.record.Name, GenesisHash: n.genesis.Hash.String(), Health: client.HealthServing, AcceptedHeight: n.height}
 }
 
-func (n *fakeNode) FindWaitingNonces(keys []chain.NonceKey) []bool { return make([]bool, len(keys)) }
+func (n *fakeNode) DescribePending(payments []chain.Payment) []api.PendingState {
+	return make([]api.PendingState, len(payments))
+}
 
-func (n *fakeNode) IsPending(chain.Payment) bool     { return false }
 func (n *fakeNode) ListEndpoints() []client.Endpoint { return nil }
 
 func (n *fakeNode) ReadBlock(height uint64) (chain.ExecutedBlock, error) {

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
@@ -18,7 +19,7 @@ import (
 
 // submitAsOtherClient puts payment into the next block, without a lease.
 func (n *fakeNetwork) submitAsOtherClient(payment chain.Payment) {
-	n.nodes[0].Submit([]chain.Transfer{keys.NewSigner(n.seed, n.genesis.Hash).Sign(payment)})
+	n.nodes[0].Submit([]api.Submission{{Transfer: keys.NewSigner(n.seed, n.genesis.Hash).Sign(payment)}})
 }
 
 // requireNoGaps checks that each account has used exactly the nonces below its next one.

@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"errors"
+	"math/big"
+	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -12,12 +14,15 @@ import (
 var (
 	// ErrPoolFull means that Submit did not take a transfer, which the client may send again later.
 	ErrPoolFull = errors.New("the transfer pool is full")
+	// ErrAlreadyPending means that the node held the transfer before this call of Submit.
+	ErrAlreadyPending = errors.New("the transfer is already pending")
 	// ErrNonceSettled means that the ledger has used or expired the nonce of a submitted transfer.
 	// The Server then calls FindNonceUse.
 	ErrNonceSettled = errors.New("the nonce is used or expired")
 	// ErrNonceUnused means that the ledger has neither used nor expired a nonce.
 	ErrNonceUnused = errors.New("the nonce is unused")
-	// ErrPruned means that the requested history exists but is no longer stored.
+	// ErrPruned means that no node stores the requested history any more. A node that cannot tell
+	// returns ErrUnavailable.
 	ErrPruned = errors.New("the history is pruned")
 	// ErrUnavailable means that the node cannot answer now, and that another node may.
 	ErrUnavailable = errors.New("the node is unavailable")
@@ -27,22 +32,20 @@ var (
 // state only. Only GetStatus and ListEndpoints are called before State.ServesReads is first true.
 // The Server holds no lock during a call, so a method may wait for a goroutine that is publishing.
 type Backend interface {
-	// Submit adds transfers to the pool, and returns one error for each: nil, ErrPoolFull,
-	// ErrNonceSettled or ErrUnavailable. Account indexes and signatures are already checked. Submit
-	// is idempotent, and does not keep the slice. For each nil error, the node later calls
-	// Server.PublishDecision, or publishes a State without ServesReads.
-	Submit(transfers []chain.Transfer) []error
-	// IsPending reports whether payment was submitted here and is undecided.
-	IsPending(payment chain.Payment) bool
-	// FindWaitingNonces reports for each key whether its account's nonce window holds it back.
-	FindWaitingNonces(keys []chain.NonceKey) []bool
+	// Submit adds transfers to the pool, and returns one error for each: nil, ErrAlreadyPending,
+	// ErrNonceSettled, ErrPoolFull or ErrUnavailable. It does not keep the slice. After the first two,
+	// the node later calls Server.PublishDecisions, or publishes a State without ServesReads. After
+	// any other, the submission must have no effect.
+	Submit(submissions []Submission) []error
+	// DescribePending returns one state for each payment.
+	DescribePending(payments []chain.Payment) []PendingState
 	// FindNonceUse returns the use that decides every transfer with key, and may ask peers for it.
 	// For an expired nonce, the Outcome is chain.NonceExpired and the Payment is ignored. The errors
 	// are ErrNonceUnused, ErrPruned and ErrUnavailable. It finds every use that the ledger has.
 	FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.NonceUse, error)
 
 	// ReadLedger calls read once with the ledger and its height. The ledger does not change during
-	// the call, which takes at most one pass over the balances.
+	// the call, which reads at most one page of accounts.
 	ReadLedger(read func(ledger Ledger, height uint64)) error
 	// ReadBlock returns the block at a height from 1 to the published accepted height, or ErrPruned.
 	ReadBlock(height uint64) (chain.ExecutedBlock, error)
@@ -55,10 +58,37 @@ type Backend interface {
 	ListEndpoints() []client.Endpoint
 }
 
+// Submission is a transfer whose account indexes and signature are checked.
+type Submission struct {
+	Transfer chain.Transfer
+	// Age is how long the transfer has waited for an answer, by its client's word plus its time in
+	// the Server. It is at most a little over maxAge.
+	Age time.Duration
+}
+
+// PendingState says whether a node holds an undecided transfer.
+type PendingState uint8
+
+// The values of PendingState.
+const (
+	NotPending PendingState = iota
+	Pending
+	// AwaitingNonces means that the transfer is pending, and can enter no block until its account has
+	// used more of the lower nonces.
+	AwaitingNonces
+)
+
+// Decision is the durable use of the nonce of a pending payment, by that payment or by a rival.
+type Decision struct {
+	Payment chain.Payment
+	Use     chain.NonceUse
+}
+
 // Ledger is the read-only part of a *ledger.Ledger.
 type Ledger interface {
 	GetBalance(index uint32) uint64
 	GetNextNonce(index uint32) uint64
+	GetSupply() *big.Int
 }
 
 // State is the part of a node's status that every request consults.

@@ -2,48 +2,110 @@ package api
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 )
 
-const jsonWhitespace = " \t\r\n"
+const (
+	jsonWhitespace = " \t\r\n"
+	// byteOrderMark starts the files that some editors save. RFC 8259 lets a parser ignore it.
+	byteOrderMark = "\ufeff"
+)
 
-// decodeTransfer decodes one transfer. It requires all five fields and allows no others, so that a
-// misspelled field cannot turn into a zero. The error is an *apiError.
-func decodeTransfer(data []byte, accountCount int) (chain.Transfer, error) {
-	var fields struct{ From, To, Amount, Nonce, Signature json.RawMessage }
-	if !bytes.HasPrefix(bytes.TrimLeft(data, jsonWhitespace), []byte("{")) {
-		return chain.Transfer{}, newMalformedError("a transfer must be a JSON object, got %.40q", data)
-	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&fields); err != nil {
-		return chain.Transfer{}, newMalformedError("invalid transfer: %.200v", err)
-	}
-	if rest := bytes.TrimLeft(data[decoder.InputOffset():], jsonWhitespace); len(rest) > 0 {
-		return chain.Transfer{}, newMalformedError("unexpected %.40q after the transfer; a batch is a JSON array", rest)
-	}
+// The indexes of a transfer's fields in fieldNames.
+const (
+	fieldFrom = iota
+	fieldTo
+	fieldAmount
+	fieldNonce
+	fieldSignature
+	fieldAge
+)
+
+var fieldNames = [...]string{"from", "to", "amount", "nonce", "signature", "age_ms"}
+
+// jsonReader reads the tokens of a byte slice. Unlike encoding/json it compares no names, and it
+// refuses invalid UTF-8. Its values alias the slice.
+type jsonReader struct {
+	jsontext.Decoder
+	input bytes.Buffer
+}
+
+var jsonReaderPool = sync.Pool{New: func() any { return new(jsonReader) }}
+
+func newJSONReader(data []byte) *jsonReader {
+	reader := jsonReaderPool.Get().(*jsonReader)
+	reader.input = *bytes.NewBuffer(data)
+	// readFields finds repeated names itself, so that the error can name a member of a batch.
+	reader.Reset(&reader.input, jsontext.AllowDuplicateNames(true))
+	return reader
+}
+
+// decodeTransfer decodes one transfer. Every other JSON parser must read the same values from data,
+// so a missing, unknown, repeated or differently capitalized field is an error, of type *apiError.
+func decodeTransfer(data []byte, accountCount int) (Submission, error) {
 	parser := fieldParser{accountCount: accountCount}
-	transfer := chain.Transfer{
-		Payment: chain.Payment{
-			From: parser.parseAccount("from", fields.From), To: parser.parseAccount("to", fields.To),
-			Amount: parser.parseDecimal("amount", fields.Amount), Nonce: parser.parseDecimal("nonce", fields.Nonce),
-		},
-		Signature: parser.parseSignature(fields.Signature),
+	if err := parser.readFields(data); err != nil {
+		return Submission{}, err
 	}
-	return transfer, parser.err
+	payment := chain.Payment{
+		From: parser.parseAccount(fieldFrom), To: parser.parseAccount(fieldTo),
+		Amount: parser.parseDecimal(fieldAmount), Nonce: parser.parseDecimal(fieldNonce),
+	}
+	return Submission{Transfer: chain.Transfer{Payment: payment, Signature: parser.parseSignature()}, Age: parser.parseAge()}, parser.err
 }
 
 // fieldParser parses the JSON values of a transfer's fields, and keeps the first error.
 type fieldParser struct {
 	accountCount int
+	values       [len(fieldNames)][]byte
 	err          error
+}
+
+func (p *fieldParser) readFields(data []byte) error {
+	if !bytes.HasPrefix(bytes.TrimLeft(data, jsonWhitespace), []byte("{")) {
+		return newMalformedError("a transfer must be a JSON object, got %.40q", data)
+	}
+	reader := newJSONReader(data)
+	defer jsonReaderPool.Put(reader)
+	_, err := reader.ReadToken()
+	for err == nil && reader.PeekKind() != '}' {
+		var name []byte
+		if name, err = reader.ReadValue(); err != nil {
+			break
+		}
+		name = unquoteString(name)
+		field := slices.IndexFunc(fieldNames[:], func(known string) bool { return known == string(name) })
+		if field < 0 {
+			return newMalformedError("field %.40q is unknown; the fields are from, to, amount, nonce, signature and age_ms, in lower case", name)
+		} else if p.values[field] != nil {
+			return newMalformedError("field %q is repeated", name)
+		}
+		var value []byte
+		value, err = reader.ReadValue()
+		end := int(reader.InputOffset())
+		p.values[field] = data[end-len(value) : end]
+	}
+	if err == nil {
+		_, err = reader.ReadToken()
+	}
+	if err != nil {
+		return newMalformedError("invalid transfer: %.200v", err)
+	}
+	if rest := bytes.TrimLeft(data[reader.InputOffset():], jsonWhitespace); len(rest) > 0 {
+		return newMalformedError("unexpected %.40q after the transfer; a batch is a JSON array", rest)
+	}
+	return nil
 }
 
 func (p *fieldParser) setError(err error) {
@@ -52,71 +114,98 @@ func (p *fieldParser) setError(err error) {
 	}
 }
 
-func (p *fieldParser) setFormatError(name, expected string, value []byte) {
-	if value == nil {
-		p.setError(newMalformedError("field %q is missing; expected %s", name, expected))
+func (p *fieldParser) setFormatError(field int, expected string) {
+	if p.values[field] == nil {
+		p.setError(newMalformedError("field %q is missing; expected %s", fieldNames[field], expected))
 		return
 	}
-	p.setError(newMalformedError("field %q is %.40s; expected %s", name, value, expected))
+	p.setError(newMalformedError("field %q is %.40s; expected %s", fieldNames[field], p.values[field], expected))
 }
 
-func (p *fieldParser) parseAccount(name string, value []byte) uint32 {
-	index, err := strconv.ParseUint(string(value), 10, 32)
+func (p *fieldParser) parseAccount(field int) uint32 {
+	index, err := parseDigits(p.values[field])
 	if errors.Is(err, strconv.ErrSyntax) {
-		p.setFormatError(name, "an account index as a JSON integer", value)
+		p.setFormatError(field, "an account index as a JSON integer")
 	} else if err != nil || index >= uint64(p.accountCount) {
 		p.setError(newError(http.StatusUnprocessableEntity, client.CodeUnknownAccount,
-			"field %q is %.40s, but the accounts are 0 to %d", name, value, p.accountCount-1))
+			"field %q is %.40s, but the accounts are 0 to %d", fieldNames[field], p.values[field], p.accountCount-1))
 	}
 	return uint32(index)
 }
 
-func (p *fieldParser) parseDecimal(name string, value []byte) uint64 {
-	number, err := strconv.ParseUint(string(unquoteString(value)), 10, 64)
+func (p *fieldParser) parseDecimal(field int) uint64 {
+	number, err := parseDigits(unquoteString(p.values[field]))
 	if errors.Is(err, strconv.ErrRange) {
-		p.setError(newError(http.StatusBadRequest, client.CodeOverflow, "field %q is %.40s, which exceeds 2^64-1", name, value))
+		p.setError(newError(http.StatusBadRequest, client.CodeOverflow, "field %q is %.40s, which exceeds 2^64-1", fieldNames[field], p.values[field]))
 	} else if err != nil {
-		p.setFormatError(name, `a string of decimal digits, such as "10"`, value)
+		p.setFormatError(field, `a string of decimal digits, such as "10"`)
 	}
 	return number
 }
 
-func (p *fieldParser) parseSignature(value []byte) (signature client.Signature) {
-	if signature.UnmarshalText(unquoteString(value)) != nil {
-		p.setFormatError("signature", "a string of 128 hexadecimal digits", value)
+func (p *fieldParser) parseSignature() (signature client.Signature) {
+	if signature.UnmarshalText(unquoteString(p.values[fieldSignature])) != nil {
+		p.setFormatError(fieldSignature, "a string of 128 hexadecimal digits")
 	}
 	return signature
 }
 
-// unquoteString returns the bytes between the quotes of a JSON string, or nil for any other value.
+// parseAge returns the optional age, which is at most maxAge.
+func (p *fieldParser) parseAge() time.Duration {
+	if p.values[fieldAge] == nil {
+		return 0
+	}
+	milliseconds, err := parseDigits(p.values[fieldAge])
+	if errors.Is(err, strconv.ErrSyntax) {
+		p.setFormatError(fieldAge, "milliseconds as a JSON integer that is not negative")
+	}
+	return time.Duration(min(milliseconds, uint64(maxAge.Milliseconds()))) * time.Millisecond
+}
+
+// parseDigits is strconv.ParseUint, which by itself reports an overflow before a later syntax error.
+func parseDigits(text []byte) (uint64, error) {
+	if slices.ContainsFunc(text, func(character byte) bool { return character < '0' || character > '9' }) {
+		return 0, strconv.ErrSyntax
+	}
+	return strconv.ParseUint(string(text), 10, 64)
+}
+
+// unquoteString returns the text of a valid JSON string, or nil for any other value.
 func unquoteString(value []byte) []byte {
 	if len(value) < 2 || value[0] != '"' {
 		return nil
 	}
-	return value[1 : len(value)-1]
+	if bytes.IndexByte(value, '\\') < 0 {
+		return value[1 : len(value)-1]
+	}
+	text, _ := jsontext.AppendUnquote(nil, value) // The jsonReader has validated value.
+	return text
 }
 
 // splitBody returns the members of a batch, or body itself if it is not a JSON array.
-func splitBody(body []byte) (members []json.RawMessage, isBatch bool, err error) {
+func splitBody(body []byte) (members [][]byte, isBatch bool, err error) {
+	body = bytes.TrimPrefix(body, []byte(byteOrderMark))
 	if !bytes.HasPrefix(bytes.TrimLeft(body, jsonWhitespace), []byte("[")) {
-		return []json.RawMessage{body}, false, nil
+		return [][]byte{body}, false, nil
 	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	for _, err = decoder.Token(); err == nil && decoder.More(); {
-		if len(members) == maxBatchSize {
+	reader := newJSONReader(body)
+	defer jsonReaderPool.Put(reader)
+	for _, err = reader.ReadToken(); err == nil && reader.PeekKind() != ']'; {
+		var member []byte
+		if member, err = reader.ReadValue(); err == nil && len(members) == maxBatchSize {
 			return nil, true, newError(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
 				"the batch exceeds the limit of %d transfers; split it", maxBatchSize)
 		}
-		members = append(members, nil)
-		err = decoder.Decode(&members[len(members)-1])
+		end := int(reader.InputOffset())
+		members = append(members, body[end-len(member):end])
 	}
 	if err == nil {
-		_, err = decoder.Token()
+		_, err = reader.ReadToken()
 	}
 	if err != nil {
-		return nil, true, newMalformedError("the batch is not valid JSON at byte %d: %v", decoder.InputOffset(), err)
+		return nil, true, newMalformedError("the batch is not valid JSON at byte %d: %.200v", reader.InputOffset(), err)
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+	if _, err := reader.ReadToken(); !errors.Is(err, io.EOF) {
 		return nil, true, newMalformedError("unexpected data after the batch")
 	}
 	if len(members) == 0 {

@@ -60,7 +60,7 @@ func (s *Server) convertError(err error) *apiError {
 	case errors.Is(err, ErrPoolFull):
 		return newError(http.StatusTooManyRequests, client.CodePoolFull, "%v; send the transfer again later", err)
 	case errors.Is(err, ErrPruned):
-		return newError(http.StatusGone, client.CodePruned, "%v; ask an archive node", err)
+		return newError(http.StatusGone, client.CodePruned, "%v; no node stores it any more", err)
 	case errors.Is(err, ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return newError(http.StatusServiceUnavailable, client.CodeUnavailable, "%v; use another node or retry later", err)
 	}

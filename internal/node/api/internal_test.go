@@ -1,16 +1,21 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
-	"pgregory.net/rapid"
+	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 )
 
@@ -20,10 +25,48 @@ func requireClientError(t *testing.T, err error) {
 	}
 }
 
-// FuzzDecodeBody checks the decoder against encoding/json's decoding of the SDK's type.
+// decodeReference decodes a transfer with encoding/json's tokens. It returns false for any input
+// that the documentation does not allow.
+func decodeReference(data []byte, accountCount uint64) (Submission, bool) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	if opening, _ := decoder.Token(); !json.Valid(data) || opening != json.Delim('{') {
+		return Submission{}, false
+	}
+	texts := map[any]string{}
+	for decoder.More() {
+		name, _ := decoder.Token()
+		value, _ := decoder.Token()
+		_, isNumber := value.(json.Number)
+		_, isString := value.(string)
+		if _, isRepeated := texts[name]; isRepeated ||
+			!(isNumber && (name == "from" || name == "to" || name == "age_ms") || isString && (name == "amount" || name == "nonce" || name == "signature")) {
+			return Submission{}, false
+		}
+		texts[name] = fmt.Sprint(value)
+	}
+	from, fromErr := strconv.ParseUint(texts["from"], 10, 32)
+	to, toErr := strconv.ParseUint(texts["to"], 10, 32)
+	amount, amountErr := strconv.ParseUint(texts["amount"], 10, 64)
+	nonce, nonceErr := strconv.ParseUint(texts["nonce"], 10, 64)
+	signature, signatureErr := hex.DecodeString(texts["signature"])
+	ageText := cmp.Or(texts["age_ms"], "0")
+	if errors.Join(fromErr, toErr, amountErr, nonceErr, signatureErr) != nil || len(signature) != 64 ||
+		max(from, to) >= accountCount || strings.Trim(ageText, "0123456789") != "" {
+		return Submission{}, false
+	}
+	ageMs, _ := strconv.ParseFloat(ageText, 64)
+	payment := chain.Payment{From: uint32(from), To: uint32(to), Amount: amount, Nonce: nonce}
+	return Submission{chain.Transfer{Payment: payment, Signature: [64]byte(signature)}, time.Duration(min(ageMs, 3.6e6)) * time.Millisecond}, true
+}
+
+// FuzzDecodeBody checks that the decoder takes exactly the bodies that decodeReference takes.
 func FuzzDecodeBody(f *testing.F) {
 	valid := `{"from":1,"to":2,"amount":"10","nonce":"0","signature":"` + strings.Repeat("ab", 64) + `"}`
-	for _, seed := range []string{valid, "[" + valid + "," + valid + "]", "[", "[1,]", `{"from":"1"}`, `{"amount":"99999999999999999999"}`} {
+	for _, seed := range []string{
+		valid, "[" + valid + " , " + valid + "]", "[", "[1,]", `{"from":"1"}`, `{"amount":"99999999999999999999"}`, byteOrderMark + valid,
+		`{"age_ms" : 7, ` + valid[1:], `{"\u0074o":3,` + valid[1:], `{"To":3,` + valid[1:], strings.Replace(valid, `"10"`, `"\u00310"`, 1),
+	} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -32,20 +75,20 @@ func FuzzDecodeBody(f *testing.F) {
 			requireClientError(t, err)
 			return
 		}
-		if isBatch && !json.Valid(body) {
-			t.Fatalf("the batch %q is not JSON", body)
+		var expectedMembers []json.RawMessage
+		if isBatch {
+			require.NoError(t, json.Unmarshal(bytes.TrimPrefix(body, []byte(byteOrderMark)), &expectedMembers))
+			require.Len(t, members, len(expectedMembers))
 		}
-		for _, member := range members {
-			transfer, err := decodeTransfer(member, 100)
-			if err != nil {
-				requireClientError(t, err)
-				continue
+		for i, member := range members {
+			if isBatch {
+				require.Equal(t, string(expectedMembers[i]), string(member))
 			}
-			// encoding/json also checks the overridden values of a repeated field, so it may fail.
-			var expected client.Transfer
-			isComparable := json.Unmarshal(member, &expected) == nil
-			if max(transfer.From, transfer.To) >= 100 || isComparable && expected != (client.Transfer{Payment: client.Payment(transfer.Payment), Signature: transfer.Signature}) {
-				t.Fatalf("%q decodes to %+v, expected %+v", member, transfer, expected)
+			submission, err := decodeTransfer(member, 100)
+			if expected, isValid := decodeReference(member, 100); !isValid {
+				requireClientError(t, err)
+			} else if err != nil || submission != expected {
+				t.Fatalf("%q decodes to %+v, %v; expected %+v", member, submission, err, expected)
 			}
 		}
 	})
@@ -60,61 +103,8 @@ func FuzzParseQuery(f *testing.F) {
 		} else if blocks.from == 0 || blocks.to != 0 && blocks.to < blocks.from {
 			t.Fatalf("%q gives the invalid range %+v", text, blocks)
 		}
-		if wait, err := parseWait(query.Get("wait")); err == nil && (wait < 0 || wait > maxWait) {
+		if wait, err := parseDuration(query, "wait", 0, 0, maxWait); err == nil && (wait < 0 || wait > maxWait) {
 			t.Fatalf("%q gives the invalid wait %s", text, wait)
-		}
-	})
-}
-
-// TestWaiterTable checks that every waiter is answered exactly once, and that the count is exact.
-func TestWaiterTable(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		const capacity = 6
-		table, targets := newWaiterTable(capacity), []*subscriber{newSubscriber(), newSubscriber()}
-		due := []map[uint64]chain.Payment{{}, {}}
-		var lastIndex uint64
-		drawPayment := func() chain.Payment { return chain.Payment{Nonce: rapid.Uint64Max(2).Draw(t, "nonce")} }
-		drawTarget := func() int { return rapid.IntRange(0, 1).Draw(t, "target") }
-		takeAnswers := func(target int) {
-			answers, moreDue := table.takeAnswers(targets[target])
-			for _, reply := range answers {
-				if payment, isDue := due[target][reply.index]; !isDue || payment != reply.payment {
-					t.Fatalf("unexpected answer %+v", reply)
-				}
-				delete(due[target], reply.index)
-			}
-			if moreDue != (len(due[target]) > 0) {
-				t.Fatalf("moreDue is %t with %d answers due", moreDue, len(due[target]))
-			}
-		}
-		t.Repeat(map[string]func(*rapid.T){
-			"add": func(*rapid.T) {
-				lastIndex++
-				if target, payment := drawTarget(), drawPayment(); table.addWaiters(targets[target], []submission{{lastIndex, chain.Transfer{Payment: payment}}}) == 1 {
-					due[target][lastIndex] = payment
-				}
-			},
-			"decide": func(*rapid.T) { table.answerPayment(drawPayment(), chain.NonceUse{}) },
-			"answer one": func(t *rapid.T) {
-				table.answerWaiter(targets[drawTarget()], answer{index: rapid.Uint64Max(lastIndex).Draw(t, "index"), payment: drawPayment()})
-			},
-			"take": func(*rapid.T) { takeAnswers(drawTarget()) },
-			"remove": func(*rapid.T) {
-				target := drawTarget()
-				table.removeSubscriber(targets[target])
-				clear(due[target])
-			},
-			"": func(t *rapid.T) {
-				if expected := len(due[0]) + len(due[1]); table.count != expected || expected > capacity {
-					t.Fatalf("count is %d, expected %d and at most %d", table.count, expected, capacity)
-				}
-			},
-		})
-		table.answerAll(ErrUnavailable)
-		takeAnswers(0)
-		takeAnswers(1)
-		if table.count != 0 || len(table.subscribers) != 0 {
-			t.Fatalf("%d waiters and %d payments remain", table.count, len(table.subscribers))
 		}
 	})
 }

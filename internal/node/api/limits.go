@@ -21,25 +21,31 @@ const (
 	maxWait        = 30 * time.Second
 	maxEndpoints   = 32
 	smallBodyBytes = 4 << 10
+	// maxAge replaces any greater age of a transfer.
+	maxAge = time.Hour
 )
 
-// Limits on all requests together. Past maxConnections, a connection waits in the listen backlog.
-// Past any other, the answer is client.CodeOverloaded.
+// Limits on all requests together. Past the descriptors.Budget, a new connection replaces an idle one or
+// waits in the listen backlog. Past any other, the answer is client.CodeOverloaded.
 const (
-	maxConnections = 4096
-	// maxWaiters bounds the submissions whose answer is not yet handed to a connection: about 30 MB.
+	// maxWaiters bounds the submissions whose answer is not yet handed to a connection: about 35 MB.
 	maxWaiters = 1 << 17
-	// maxQueuedLookups bounds the settled nonces that wait for one of lookupWorkerCount workers.
-	maxQueuedLookups  = 1 << 14
-	lookupWorkerCount = 32
+	// maxLookups bounds the concurrent look-ups of settled nonces, of which one request gets a part.
+	maxLookups           = 64
+	maxLookupsPerRequest = 16
 
+	// maxTransferStreams is halved with a low limit on connections. A stream that has had no valid
+	// transfer to answer for minStreamIdleTime makes way for a new one.
 	maxTransferStreams = 256
+	// maxStreamBacklog is the number of a stream's unwritten answers and queued look-ups at which
+	// the node stops reading that stream.
+	maxStreamBacklog = 1024
 	// A block stream, a block read and a body over smallBodyBytes each hold about 1 MB at most.
 	maxBlockStreams = 64
 	maxBlockReads   = 32
 	maxLargeBodies  = 32
-	// maxLedgerScans bounds the account pages (about 7 MB each) and the sums of all balances.
-	maxLedgerScans = 4
+	// An account page holds about 7 MB.
+	maxAccountPages = 4
 )
 
 // Timeouts. A connection that exceeds one of the first four is closed.
@@ -50,13 +56,20 @@ const (
 	// idleTimeout applies between requests, and between the lines of a transfer stream.
 	idleTimeout     = 60 * time.Second
 	shutdownTimeout = 500 * time.Millisecond
-	// queueTimeout bounds the wait for a concurrencyLimit, for min_height and for a nonce look-up.
+	// queueTimeout bounds the wait for a concurrencyLimit and for min_height.
 	queueTimeout = 2 * time.Second
+	// lookupTimeout bounds the time from a request to the end of its nonce look-up.
+	lookupTimeout = 4 * time.Second
+	// A connection or a transfer stream may be evicted after it has been idle for this long.
+	minConnectionIdleTime = 250 * time.Millisecond
+	minStreamIdleTime     = 5 * time.Second
 
-	// retryAfter is the delay that a 429 or 503 asks for.
-	retryAfter = time.Second
+	// retryAfter is the delay that a 429 or 503 asks for. Its header has only whole seconds. A stream
+	// asks for about the time in which the next blocks free room.
+	retryAfter       = time.Second
+	streamRetryAfter = 200 * time.Millisecond
 	// A transfer stream is silent for at most busyHeartbeatInterval while it owes an answer, and
-	// idleHeartbeatInterval otherwise. client.Pool's failure detection relies on both.
+	// by default idleHeartbeatInterval otherwise. client.Pool's failure detection relies on the first.
 	busyHeartbeatInterval = 100 * time.Millisecond
 	idleHeartbeatInterval = time.Second
 )
@@ -80,9 +93,13 @@ func (l *concurrencyLimit) acquire(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
 	if l.slots.Acquire(ctx, 1) != nil {
-		return newError(http.StatusTooManyRequests, client.CodeOverloaded, "the node is at its limit of %d concurrent %s", l.capacity, l.kind)
+		return newLimitError(l.kind, int(l.capacity))
 	}
 	return nil
 }
 
 func (l *concurrencyLimit) release() { l.slots.Release(1) }
+
+func newLimitError(kind string, capacity int) *apiError {
+	return newError(http.StatusTooManyRequests, client.CodeOverloaded, "the node is at its limit of %d concurrent %s", capacity, kind)
+}

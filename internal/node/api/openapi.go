@@ -68,7 +68,8 @@ func describePostTransfers(schemas huma.Registry) *huma.Operation {
 	return &huma.Operation{
 		Method: http.MethodPost, Path: "/v1/transfers", OperationID: "submitTransfers", Summary: "Submit one transfer or a batch.",
 		Description: "If one member of a batch is invalid, none is submitted, and the error has its index. " +
-			"If the node refuses some members, the 429 or 503 error has one result for each member. Resubmission is always safe.",
+			"If the node refuses or abandons some members, the 429 or 503 error has one result for each, and those that are pending may still take effect. " +
+			"Resubmission is always safe.",
 		Parameters:  []*huma.Param{describeQuery("wait", huma.TypeString, "How long to wait for the decisions, such as 2s or 500ms. At most 30s; the default is 0s.")},
 		RequestBody: &huma.RequestBody{Required: true, Content: describeContent(jsonType, describeOneOrBatch(getSchema[client.Transfer](schemas)))},
 		Responses:   describeResponses(schemas, "One result, or one for each member of the batch, in order.", jsonType, describeOneOrBatch(getSchema[client.Result](schemas))),
@@ -79,7 +80,8 @@ func describeStreamTransfers(schemas huma.Registry) *huma.Operation {
 	return &huma.Operation{
 		Method: http.MethodPost, Path: "/v1/transfers/stream", OperationID: "streamTransfers", Summary: "Submit transfers on a full-duplex stream.",
 		Description: "The request has one transfer a line, and a blank line asks for a heartbeat. Each transfer gets one answer, as soon as it is decided or refused. " +
-			"The response is never silent for more than 100 ms while an answer is due, or 1 s otherwise.",
+			"The response is never silent for more than 100 ms while an answer is due, or idle_heartbeat otherwise. If it ends, the unanswered transfers may still take effect.",
+		Parameters:  []*huma.Param{describeQuery("idle_heartbeat", huma.TypeString, "Time between heartbeats while no answer is due, from 1s (the default) to 60s.")},
 		RequestBody: &huma.RequestBody{Required: true, Content: describeContent(ndjsonType, getSchema[client.Transfer](schemas))},
 		Responses:   describeResponses(schemas, "One event a line.", ndjsonType, getSchema[client.StreamEvent](schemas)),
 	}

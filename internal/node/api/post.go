@@ -1,11 +1,12 @@
 package api
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -14,27 +15,28 @@ import (
 )
 
 // postTransfers serves POST /v1/transfers. Validation is atomic: if one member of a batch is
-// invalid, none is submitted. Admission is not: the 429 or 503 for a batch lists every result.
+// invalid, none is submitted. Admission is not: an error after it lists every result.
 func (s *Server) postTransfers(writer http.ResponseWriter, request *http.Request) error {
-	wait, err := parseWait(request.URL.Query().Get("wait"))
+	wait, err := parseDuration(request.URL.Query(), "wait", 0, 0, maxWait)
 	if err != nil {
 		return err
 	}
 	if err := s.admitSubmission(); err != nil {
 		return err
 	}
-	submissions, isBatch, err := s.readSubmissions(writer, request)
+	u := s.newSubmitter(request)
+	defer u.close()
+	waiters, isBatch, err := u.readWaiters(writer, request)
 	if err != nil {
 		return err
 	}
-	results, failure := s.collectResults(request.Context(), submissions, wait)
+	u.submitTransfers(waiters)
+	results, failure := u.collectResults(waiters, wait)
 	switch {
 	case failure != nil:
 		// One error may be shared between requests, so the response is a copy.
 		response := *failure
-		if isBatch {
-			response.Results = results
-		}
+		response.Results = results
 		return &response
 	case isBatch:
 		writeJSON(writer, http.StatusOK, results)
@@ -44,27 +46,29 @@ func (s *Server) postTransfers(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
-func parseWait(text string) (time.Duration, error) {
+// parseDuration returns the query parameter name, or fallback if it is absent.
+func parseDuration(query url.Values, name string, fallback, minimum, maximum time.Duration) (time.Duration, error) {
+	text := query.Get(name)
 	if text == "" {
-		return 0, nil
+		return fallback, nil
 	}
-	wait, err := time.ParseDuration(text)
-	if err != nil || wait < 0 || wait > maxWait {
-		return 0, newMalformedError("wait is %.40q; expected a duration from 0s to %s, such as 2s or 500ms", text, maxWait)
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < minimum || duration > maximum {
+		return 0, newMalformedError("%s is %.40q; expected a duration from %s to %gs, such as 2s or 1500ms", name, text, minimum, maximum.Seconds())
 	}
-	return wait, nil
+	return duration, nil
 }
 
-// readSubmissions reads, decodes and verifies the body of request.
-func (s *Server) readSubmissions(writer http.ResponseWriter, request *http.Request) (submissions []submission, isBatch bool, err error) {
+// readWaiters reads, decodes and verifies the body of request. It stops at the first invalid member.
+func (u *submitter) readWaiters(writer http.ResponseWriter, request *http.Request) (waiters []*waiter, isBatch bool, err error) {
 	if request.ContentLength > maxBodyBytes {
 		return nil, false, newBodyTooLargeError()
 	}
 	if request.ContentLength < 0 || request.ContentLength > smallBodyBytes {
-		if err := s.largeBodies.acquire(request.Context()); err != nil {
+		if err := u.server.largeBodies.acquire(u.ctx); err != nil {
 			return nil, false, err
 		}
-		defer s.largeBodies.release()
+		defer u.server.largeBodies.release()
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
@@ -72,79 +76,92 @@ func (s *Server) readSubmissions(writer http.ResponseWriter, request *http.Reque
 	} else if err != nil {
 		return nil, false, newMalformedError("the request body was incomplete after %d bytes; it must arrive within %s", len(body), readTimeout)
 	}
-	members, isBatch, err := splitBody(body)
-	if err != nil {
+	receivedAt := time.Now()
+	var members [][]byte
+	var splitErr error
+	if err := cmp.Or(u.server.budget.runTurn(u.ctx, func() { members, isBatch, splitErr = splitBody(body) }), splitErr); err != nil {
 		return nil, isBatch, err
 	}
-	transfers := make([]chain.Transfer, len(members))
-	for i, member := range members {
-		if transfers[i], err = decodeTransfer(member, s.genesis.AccountCount); err != nil {
-			return nil, isBatch, s.reportInvalidMember(err, i, isBatch)
+	for len(waiters) < len(members) {
+		checked, err := u.runCheck(func() []*waiter { return u.checkMembers(members, len(waiters), receivedAt) })
+		if err != nil {
+			return nil, isBatch, err
 		}
-		submissions = append(submissions, submission{index: uint64(i), transfer: transfers[i]})
+		if position := slices.IndexFunc(checked, func(w *waiter) bool { return w.err != nil }); position >= 0 {
+			return nil, isBatch, u.server.describeInvalidMember(checked[position], isBatch)
+		}
+		waiters = append(waiters, checked...)
 	}
-	if invalid := s.verifier.FindInvalid(transfers); len(invalid) > 0 {
-		return nil, isBatch, s.reportInvalidMember(newBadSignatureError(transfers[invalid[0]].Payment), invalid[0], isBatch)
+	return waiters, isBatch, nil
+}
+
+// checkMembers decodes and verifies as many members as fit in one turn, from firstIndex on.
+func (u *submitter) checkMembers(members [][]byte, firstIndex int, receivedAt time.Time) []*waiter {
+	waiters := make([]*waiter, min(len(members)-firstIndex, u.connection.turnSize))
+	for i := range waiters {
+		waiters[i] = &waiter{index: uint64(firstIndex + i), receivedAt: receivedAt}
+		waiters[i].Submission, waiters[i].err = decodeTransfer(members[firstIndex+i], u.server.genesis.AccountCount)
 	}
-	return submissions, isBatch, nil
+	u.checkSignatures(waiters)
+	return waiters
 }
 
 func newBodyTooLargeError() *apiError {
 	return newError(http.StatusRequestEntityTooLarge, client.CodeTooLarge, "the request body exceeds the limit of %d bytes; split the batch", maxBodyBytes)
 }
 
-func (s *Server) reportInvalidMember(err error, index int, isBatch bool) error {
-	s.counters.invalid.Add(1)
-	failure := s.convertError(err)
+func (s *Server) describeInvalidMember(invalid *waiter, isBatch bool) error {
+	failure := s.convertError(invalid.err)
 	if isBatch {
-		failure.Index = &index
-		failure.Message = fmt.Sprintf("no transfer was submitted, because the one at index %d is invalid: %s", index, failure.Message)
+		failure.Index = new(int(invalid.index))
+		failure.Message = fmt.Sprintf("no transfer was submitted, because the one at index %d is invalid: %s", invalid.index, failure.Message)
 	}
 	return failure
 }
 
-// collectResults submits the transfers, and returns when all are decided, one is refused, or wait
-// has passed. It always waits for look-ups, so that a resubmission gets its original outcome.
-// failure is the cause of the first refusal.
-func (s *Server) collectResults(ctx context.Context, submissions []submission, wait time.Duration) (results []client.Result, failure *apiError) {
-	target := newSubscriber()
-	defer s.waiters.removeSubscriber(target)
-	answers, prompt := s.submitTransfers(target, submissions)
-	results = make([]client.Result, len(submissions))
+// collectResults returns when all waiters are decided, one has failed, or wait has passed. It always
+// waits for look-ups, so that a resubmission gets its original outcome. failure is the first cause.
+func (u *submitter) collectResults(waiters []*waiter, wait time.Duration) (results []client.Result, failure *apiError) {
+	s := u.server
+	results = make([]client.Result, len(waiters))
+	isLookupDue := func(w *waiter) bool { return w.wasSettled && results[w.index].Status == "" }
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
-	for expired := false; ; {
-		taken, moreDue := s.waiters.takeAnswers(target)
-		for _, reply := range append(answers, taken...) {
+	for isExpired := wait == 0; ; {
+		answers, moreDue := s.waiters.takeAnswers(u.target)
+		for _, w := range answers {
 			var cause *apiError
-			if results[reply.index], cause = s.buildResult(reply); failure == nil {
-				failure = cause
-			}
+			results[w.index], cause = s.buildResult(w)
+			failure = cmp.Or(failure, cause)
 		}
-		answers = nil
-		prompt = slices.DeleteFunc(prompt, func(index uint64) bool { return results[index].Status != "" })
-		if !moreDue || len(prompt) == 0 && (expired || failure != nil) {
-			break
+		if !moreDue || (isExpired || failure != nil) && !slices.ContainsFunc(waiters, isLookupDue) {
+			s.addPendingResults(waiters, results)
+			return results, failure
 		}
 		select {
-		case <-target.signal:
+		case <-u.target.signal:
 		case <-timer.C:
-			expired = true
-		case <-ctx.Done():
-			// The client has gone or the node is stopping. In both cases nothing more is promised.
-			for i := range submissions {
-				s.waiters.answerWaiter(target, submissions[i].buildRefusal(ErrUnavailable))
-			}
+			isExpired = true
+		case <-u.ctx.Done():
+			// The client has gone or the node is stopping.
+			s.waiters.abandonSubscriber(u.target, ErrUnavailable)
 		}
 	}
-	var pending []*client.Result
-	var pendingKeys []chain.NonceKey
-	for i := range results {
-		if results[i].Status == "" {
-			results[i] = s.buildPendingResult(submissions[i].transfer.Payment)
-			pending, pendingKeys = append(pending, &results[i]), append(pendingKeys, submissions[i].transfer.NonceKey())
-		}
+}
+
+// addPendingResults fills in the results of the waiters that have no answer yet.
+func (s *Server) addPendingResults(waiters []*waiter, results []client.Result) {
+	var payments []chain.Payment
+	waiters = slices.DeleteFunc(slices.Clone(waiters), func(w *waiter) bool { return results[w.index].Status != "" })
+	for _, w := range waiters {
+		payments = append(payments, w.Transfer.Payment)
 	}
-	s.explainWaits(pending, pendingKeys)
-	return results, failure
+	if len(payments) == 0 {
+		return
+	}
+	for i, state := range s.backend.DescribePending(payments) {
+		w := waiters[i]
+		results[w.index] = s.buildPendingResult(payments[i], state)
+		results[w.index].AlreadyKnown = w.wasPending
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/api/apitest"
 )
 
@@ -73,11 +74,12 @@ func TestTransferLifecycle(t *testing.T) {
 	if found, err := nodeClient.GetTransfer(t.Context(), pending.ID); err != nil || found != expected {
 		t.Errorf("look-up: %+v, %v; expected %+v", found, err, expected)
 	}
+	expected.AlreadyKnown = true
 	if retry, err := nodeClient.Submit(t.Context(), transfer, 0); err != nil || retry != expected {
 		t.Errorf("resubmission: %+v, %v; expected %+v", retry, err, expected)
 	}
 	loser, err := nodeClient.Submit(t.Context(), network.Sign(1, 3, 10, 0), 0)
-	if err != nil || loser.Status != client.StatusRejected || loser.Reason != client.ReasonNonceConflict || loser.WinnerID != pending.ID || loser.Height != 1 {
+	if err != nil || loser.Status != client.StatusRejected || loser.Reason != client.ReasonNonceConflict || loser.WinnerID != pending.ID || loser.Height != 1 || loser.AlreadyKnown {
 		t.Errorf("double-spend: %+v, %v; expected nonce_conflict at height 1 with winner %s", loser, err, pending.ID)
 	}
 
@@ -158,6 +160,13 @@ func TestInvalidSubmissions(t *testing.T) {
 		{"", valid + valid, 400, "malformed", "JSON array"},
 		{"", replace(`"nonce":"0",`, ""), 400, "malformed", `"nonce" is missing`},
 		{"", replace(`"nonce"`, `"nounce"`), 400, "malformed", "nounce"},
+		{"", replace(`"amount"`, `"amount":"1","amount"`), 400, "malformed", `"amount" is repeated`},
+		{"", replace(`"amount"`, `"\u0061mount":"1","amount"`), 400, "malformed", `"amount" is repeated`},
+		{"", replace(`"amount"`, `"amount":"1","AMOUNT"`), 400, "malformed", `"AMOUNT" is unknown`},
+		{"", replace(`"signature"`, `"ſignature"`), 400, "malformed", "is unknown"},
+		{"", replace(`"to"`, `"age_ms":-1,"to"`), 400, "malformed", "age_ms"},
+		{"?wait=1s&wait=2s", valid, 400, "malformed", `"wait" is repeated`},
+		{"?wait=1s;x=2", valid, 400, "malformed", "semicolon"},
 		{"", replace(`"10"`, `10`), 400, "malformed", "string of decimal digits"},
 		{"", replace(`"10"`, `"-10"`), 400, "malformed", "amount"},
 		{"", replace(`"10"`, `"1.5"`), 400, "malformed", "amount"},
@@ -198,7 +207,8 @@ func TestWaitingRequestEndsWithTheNode(t *testing.T) {
 			}()
 			node.WaitForPending(t, 1)
 			interrupt(node)
-			_ = requireError(t, <-failures, http.StatusServiceUnavailable, client.CodeUnavailable)
+			failure := requireError(t, <-failures, http.StatusServiceUnavailable, client.CodeUnavailable)
+			require.Equal(t, []string{"pending unavailable"}, listStatuses(failure.Results), "the transfer may still take effect")
 		})
 	}
 }
@@ -210,5 +220,52 @@ func TestIncompleteBodyTimesOut(t *testing.T) {
 	statusCode, _, document := sendRequest(t, http.MethodPost, node.URL+"/v1/transfers", io.MultiReader(strings.NewReader("["), body))
 	if statusCode != http.StatusBadRequest || !strings.Contains(fmt.Sprint(document["message"]), "within 10s") {
 		t.Errorf("got %d %v, expected 400 with the read timeout", statusCode, document)
+	}
+}
+
+func TestEscapesAndByteOrderMarkReadLikePlainJSON(t *testing.T) {
+	network, node, _ := startNode(t)
+	transfer := network.Sign(1, 2, 10, 0)
+	body := strings.Replace(encodeJSON(t, transfer), `"amount":"10"`, `"\u0061mount":"\u00310", "age_ms": 60000`, 1)
+	statusCode, _, document := sendRequest(t, http.MethodPost, node.URL+"/v1/transfers", strings.NewReader("\ufeff"+body+"\r\n"))
+	require.Equal(t, []any{http.StatusOK, client.StatusPending}, []any{statusCode, document["status"]})
+	require.GreaterOrEqual(t, node.GetAge(transfer.Payment), time.Minute)
+}
+
+func TestRepeatedTransferIsAlreadyKnown(t *testing.T) {
+	network, node, nodeClient := startNode(t)
+	first, second := network.Sign(1, 2, 10, 0), network.Sign(1, 2, 10, 1)
+	submitBatch := func(wait time.Duration, transfers ...client.Transfer) (flags []bool) {
+		results, _ := nodeClient.SubmitBatch(t.Context(), transfers, wait) // An error leaves flags empty.
+		for _, result := range results {
+			flags = append(flags, result.AlreadyKnown)
+		}
+		return flags
+	}
+	require.Equal(t, []bool{false, true}, submitBatch(0, first, first))
+	decided := make(chan []bool)
+	go func() { decided <- submitBatch(20*time.Second, first, second) }()
+	node.WaitForPending(t, 2)
+	network.AcceptBlock()
+	require.Equal(t, []bool{true, false}, <-decided)
+	require.Equal(t, []bool{true, false}, submitBatch(0, second, network.Sign(1, 3, 10, 1)))
+}
+
+func TestUnreachableHistoryIsNotPruned(t *testing.T) {
+	network, node, nodeClient := startNode(t)
+	transfer := network.Sign(1, 2, 10, 0)
+	pending, err := nodeClient.Submit(t.Context(), transfer, 0)
+	require.NoError(t, err)
+	network.AcceptBlock()
+	node.SetLookupError(api.ErrUnavailable)
+	_, submitErr := nodeClient.Submit(t.Context(), transfer, 0)
+	_, lookupErr := nodeClient.GetTransfer(t.Context(), pending.ID)
+	_, blockErr := nodeClient.GetBlock(t.Context(), 1)
+	failures := []error{submitErr, lookupErr, blockErr}
+	for _, err := range nodeClient.StreamBlocks(t.Context(), 1, 1) {
+		failures = append(failures, err)
+	}
+	for _, err := range failures {
+		require.Positive(t, requireError(t, err, http.StatusServiceUnavailable, client.CodeUnavailable).RetryAfter)
 	}
 }

@@ -4,11 +4,10 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"math/big"
-	"math/bits"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -35,19 +34,16 @@ func (s *Server) getTransfer(ctx context.Context, _ State, input *transferInput)
 		return client.Result{}, newError(http.StatusNotFound, client.CodeNotFound, "transfer %s does not belong to this network", input.ID)
 	}
 	// The pool is checked before the history, so a transfer that is decided in between is found.
-	if result := s.buildPendingResult(payment); s.backend.IsPending(payment) {
-		s.explainWaits([]*client.Result{&result}, []chain.NonceKey{payment.NonceKey()})
-		return result, nil
+	if state := s.backend.DescribePending([]chain.Payment{payment})[0]; state != NotPending {
+		return s.buildPendingResult(payment, state), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	use, err := s.backend.FindNonceUse(ctx, payment.NonceKey())
+	use, err := s.findNonceUse(ctx, payment.NonceKey(), time.Now())
 	if errors.Is(err, ErrNonceUnused) {
 		return client.Result{}, newError(http.StatusNotFound, client.CodeNotFound, "transfer %s is unknown here; it is safe to submit it again", input.ID)
 	} else if err != nil && !errors.Is(err, ErrPruned) {
 		return client.Result{}, err
 	}
-	result, _ := s.buildResult(answer{payment: payment, use: use, err: err})
+	result, _ := s.buildResult(&waiter{Submission: Submission{Transfer: chain.Transfer{Payment: payment}}, use: use, err: err})
 	return result, nil
 }
 
@@ -109,18 +105,9 @@ func formatDecimals(values []uint64) []string {
 
 func (s *Server) getSupply(_ context.Context, _ State, _ *ReadParameters) (client.Supply, error) {
 	supply := client.Supply{GenesisTotal: strconv.FormatUint(s.genesis.Supply, 10), AccountCount: s.genesis.AccountCount}
-	// The sum has 128 bits, so that a balance that has wrapped below zero changes it.
-	var high, low uint64
 	err := s.backend.ReadLedger(func(ledger Ledger, height uint64) {
-		supply.AcceptedHeight = height
-		for index := range uint32(supply.AccountCount) {
-			var carry uint64
-			low, carry = bits.Add64(low, ledger.GetBalance(index), 0)
-			high += carry
-		}
+		supply.Total, supply.AcceptedHeight = ledger.GetSupply().String(), height
 	})
-	total := new(big.Int).SetUint64(high)
-	supply.Total = total.Lsh(total, 64).Add(total, new(big.Int).SetUint64(low)).String()
 	return supply, err
 }
 
@@ -152,7 +139,7 @@ func (s *Server) checkAlive(context.Context, *struct{}) (*response[client.Readin
 
 func (s *Server) checkReady(context.Context, *struct{}) (*response[client.Readiness], error) {
 	state := s.getState().State
-	if state.Health != client.HealthServing || !state.ServesReads {
+	if !client.IsServing(state.Health) || !state.ServesReads {
 		return nil, newUnavailableError(state)
 	}
 	return s.describeReadiness(state), nil

@@ -20,9 +20,9 @@ func (s *Server) registerRoutes(metrics http.Handler) {
 	registerRead(s, api, nil, s.getTransfer, describeGet("/v1/transfers/{id}", "getTransfer",
 		"Look up a transfer. 404 means that it is unknown here and safe to submit again."))
 	registerRead(s, api, nil, s.getAccount, describeGet("/v1/accounts/{index}", "getAccount", "Read one account."))
-	registerRead(s, api, s.ledgerScans, s.listAccounts, describeGet("/v1/accounts", "listAccounts", "Read consecutive accounts at one height."))
-	registerRead(s, api, s.ledgerScans, s.getSupply, describeGet("/v1/supply", "getSupply", "Add up all balances at one height."))
-	registerRead(s, api, s.blockReads, s.getBlock, describeGet("/v1/blocks/{height}", "getBlock", "Read an accepted block. 410 means that it is pruned here."))
+	registerRead(s, api, s.accountPages, s.listAccounts, describeGet("/v1/accounts", "listAccounts", "Read consecutive accounts at one height."))
+	registerRead(s, api, nil, s.getSupply, describeGet("/v1/supply", "getSupply", "Read the sum of all balances at one height."))
+	registerRead(s, api, s.blockReads, s.getBlock, describeGet("/v1/blocks/{height}", "getBlock", "Read an accepted block. 410 means that no node stores it any more, and 503 that it is out of reach now."))
 	registerRead(s, api, nil, s.getNetwork, describeGet("/v1/network", "getNetwork", "Read the genesis hash, the parameters and some live endpoints."))
 	huma.Register(api, describeGet("/v1/status", "getStatus", "Read the node's report on itself, in any state of health."), s.getStatus)
 	huma.Register(api, describeGet("/readyz", "checkReady", "200 if the node is serving, 503 otherwise."), s.checkReady)

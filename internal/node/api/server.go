@@ -1,20 +1,22 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/net/netutil"
-
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/httpserver"
 )
 
@@ -29,6 +31,8 @@ type Config struct {
 	Backend  Backend
 	// Metrics serves /metrics. If it is nil, that path is not found.
 	Metrics http.Handler
+	// MaxConnections bounds the clients' connections. The default is their part of the descriptors.Budget.
+	MaxConnections int
 	// Logger receives internal errors. The default discards them.
 	Logger *slog.Logger
 }
@@ -47,34 +51,39 @@ type Server struct {
 	publishMutex sync.Mutex
 	state        atomic.Pointer[publishedState]
 	waiters      *waiterTable
-	lookups      chan lookup
+	budget       *checkBudget
 	counters     struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
-	transferStreams, blockStreams, blockReads, largeBodies, ledgerScans *concurrencyLimit
+	connections, transferStreams                                 *slotTable
+	lookups, blockStreams, blockReads, largeBodies, accountPages *concurrencyLimit
 }
 
-// publishedState is a State, and a channel that is closed when another State replaces it.
+// publishedState is a State, and channels that are closed when any other State, and one with another
+// Health, replaces it.
 type publishedState struct {
 	State
-	replaced chan struct{}
+	replaced, healthChanged chan struct{}
 }
 
 // NewServer returns a Server that reports client.HealthCatchingUp until the first PublishState.
 func NewServer(config Config) *Server {
+	connectionLimit := cmp.Or(config.MaxConnections, descriptors.GetBudget().ClientConnections)
 	s := &Server{
 		name: config.Name, backend: config.Backend, logger: config.Logger, router: http.NewServeMux(),
-		waiters: newWaiterTable(maxWaiters), lookups: make(chan lookup, maxQueuedLookups),
-		transferStreams: newConcurrencyLimit("transfer streams", maxTransferStreams),
+		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)),
+		transferStreams: newSlotTable(min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
+		connections:     newSlotTable(connectionLimit, minConnectionIdleTime),
+		lookups:         newConcurrencyLimit("look-ups of settled nonces", maxLookups),
 		blockStreams:    newConcurrencyLimit("block streams", maxBlockStreams),
 		blockReads:      newConcurrencyLimit("block reads", maxBlockReads),
 		largeBodies:     newConcurrencyLimit("batch uploads", maxLargeBodies),
-		ledgerScans:     newConcurrencyLimit("ledger scans", maxLedgerScans),
+		accountPages:    newConcurrencyLimit("account pages", maxAccountPages),
 	}
 	if s.logger == nil {
 		s.logger = slog.New(slog.DiscardHandler)
 	}
 	s.SetGenesis(config.Genesis, config.Accounts, config.Verifier)
-	s.state.Store(&publishedState{State{Health: client.HealthCatchingUp, Reason: "starting"}, make(chan struct{})})
+	s.state.Store(&publishedState{State{Health: client.HealthCatchingUp, Reason: "starting"}, make(chan struct{}), make(chan struct{})})
 	s.registerRoutes(config.Metrics)
 	return s
 }
@@ -93,18 +102,21 @@ func (s *Server) PublishState(state State) {
 	if previous.State == state {
 		return
 	}
-	s.state.Store(&publishedState{state, make(chan struct{})})
+	next := &publishedState{state, make(chan struct{}), previous.healthChanged}
+	if state.Health != previous.Health {
+		next.healthChanged = make(chan struct{})
+		defer close(previous.healthChanged)
+	}
+	s.state.Store(next)
 	close(previous.replaced)
 	if previous.ServesReads && !state.ServesReads {
 		// The node may lose its pool while it catches up, so clients must resend.
-		s.waiters.answerAll(newUnavailableError(state))
+		s.waiters.abandonAll(newUnavailableError(state))
 	}
 }
 
-// PublishDecision answers every request that waits for payment. use must be durable.
-func (s *Server) PublishDecision(payment chain.Payment, use chain.NonceUse) {
-	s.waiters.answerPayment(payment, use)
-}
+// PublishDecisions answers every request that waits for one of decisions, which must be durable.
+func (s *Server) PublishDecisions(decisions []Decision) { s.waiters.answerDecisions(decisions) }
 
 // GetCounters returns totals since NewServer, by name.
 func (s *Server) GetCounters() map[string]uint64 {
@@ -120,19 +132,14 @@ func (s *Server) GetCounters() map[string]uint64 {
 // Serve answers requests on listener until ctx ends. It then ends the waiting requests, closes the
 // listener and all connections, and returns nil.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	ctx, cancel := context.WithCancel(ctx)
 	server := &http.Server{
 		Handler:     http.HandlerFunc(s.serveRequest),
 		ReadTimeout: readTimeout, WriteTimeout: maxWait + writeTimeout, IdleTimeout: idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	defer cancel()
-	for range lookupWorkerCount {
-		workers.Go(func() { s.runLookups(ctx) })
-	}
-	if err := httpserver.Serve(ctx, server, netutil.LimitListener(listener, maxConnections), shutdownTimeout); err != nil {
+	limited := &limitedListener{Listener: listener, ctx: ctx, slots: s.connections}
+	limited.attachTo(server)
+	if err := httpserver.Serve(ctx, server, limited, shutdownTimeout); err != nil {
 		return fmt.Errorf("serve the HTTP API on %s: %w", listener.Addr(), err)
 	}
 	return nil
@@ -142,7 +149,27 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	s.counters.requests.Add(1)
 	writer.Header().Set("Accepted-Height", strconv.FormatUint(s.getState().AcceptedHeight, 10))
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	if err := checkQuery(request.URL.RawQuery); err != nil {
+		// A transfer stream's body has no end for net/http to wait for.
+		writer.Header().Set("Connection", "close")
+		s.writeError(writer, err)
+		return
+	}
 	s.router.ServeHTTP(writer, request)
+}
+
+// checkQuery refuses a query of which net/url would ignore a part, such as a second min_height.
+func checkQuery(text string) error {
+	query, err := url.ParseQuery(text)
+	if err != nil {
+		return newMalformedError("invalid query: %.200v", err)
+	}
+	for name, values := range query {
+		if len(values) > 1 {
+			return newMalformedError("query parameter %.40q is repeated", name)
+		}
+	}
+	return nil
 }
 
 func (s *Server) getState() *publishedState { return s.state.Load() }

@@ -7,24 +7,33 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/client"
 )
 
-// transferStream serves one POST /v1/transfers/stream. One goroutine reads and submits transfers;
-// the handler's goroutine writes their answers and the heartbeats. Refusals that hold no waiter are
-// written by the reading goroutine, so a client that does not read cannot make the node buffer them.
+// transferStream serves one POST /v1/transfers/stream. One goroutine reads and submits transfers,
+// and the handler's goroutine writes their answers and the heartbeats. The first stops reading
+// while the second is maxStreamBacklog answers behind, so a slow client delays only itself.
 type transferStream struct {
-	server *Server
-	target *subscriber
+	*submitter
+	slot   *slot
+	output *lineWriter
+	// idleInterval is the time between heartbeats while no answer is due.
+	idleInterval time.Duration
 
-	// mutex guards the fields below.
-	mutex          sync.Mutex
-	output         *lineWriter
-	lastWrite      time.Time
+	// heartbeatTimer wakes the writer. The reader shortens it when it sets isBusy, so that a
+	// submission costs no wake-up of its own.
+	heartbeatTimer *time.Timer
+	isBusy         atomic.Bool
+	// isProbed says that a blank line has asked for a heartbeat.
+	isProbed atomic.Bool
+	// written gets a value after each write.
+	written chan struct{}
+
+	// lineCount belongs to the reader, and reportedHealth to the writer.
+	lineCount      uint64
 	reportedHealth string
 }
 
@@ -37,169 +46,188 @@ func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Reque
 	writer.Header().Set("Connection", "close")
 	interruptRead := func() { _ = controller.SetReadDeadline(time.Now()) }
 	defer interruptRead()
+	idleInterval, err := parseDuration(request.URL.Query(), "idle_heartbeat", idleHeartbeatInterval, idleHeartbeatInterval, idleTimeout)
+	if err != nil {
+		return err
+	}
 	if err := s.admitSubmission(); err != nil {
 		return err
 	}
-	if err := s.transferStreams.acquire(request.Context()); err != nil {
-		return err
+	t := &transferStream{submitter: s.newSubmitter(request), idleInterval: idleInterval, written: make(chan struct{}, 1)}
+	defer t.close()
+	if t.slot = s.acquireStreamSlot(t.ctx, t.connection); t.slot == nil {
+		return newLimitError("transfer streams", s.transferStreams.capacity)
 	}
-	defer s.transferStreams.release()
+	defer s.transferStreams.release(t.slot)
 	if request.Header.Get("Expect") != "" {
 		writer.WriteHeader(http.StatusContinue)
 	}
 
-	stream := &transferStream{server: s, target: newSubscriber(), output: newLineWriter(writer)}
-	defer s.waiters.removeSubscriber(stream.target)
-	ctx, cancel := context.WithCancel(request.Context())
-	stream.writeAnswers(nil, true)
+	t.output, t.heartbeatTimer = newLineWriter(writer), time.NewTimer(idleInterval)
+	defer t.heartbeatTimer.Stop()
+	t.writeAnswers(nil, true)
 	inputDone := make(chan struct{})
 	go func() {
 		defer close(inputDone)
-		if !stream.readInput(ctx, request.Body) {
-			cancel()
+		if !t.readInput(request.Body) {
+			t.cancel()
 		}
 	}()
-	stream.writeOutput(ctx, inputDone)
-	cancel()
+	t.writeOutput(inputDone)
+	t.cancel()
 	interruptRead()
 	<-inputDone
 	return nil
 }
 
+func (s *Server) acquireStreamSlot(ctx context.Context, holder *connection) *slot {
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	return s.transferStreams.acquire(ctx, holder.slot.evict)
+}
+
 // readInput submits the lines of body, and reports whether their answers should still be written.
-func (t *transferStream) readInput(ctx context.Context, body io.Reader) bool {
+func (t *transferStream) readInput(body io.Reader) bool {
 	reader := bufio.NewReaderSize(body, maxLineBytes)
-	var lineCount uint64
-	for {
-		// ctx is checked after the deadline is set, so that an interruption cannot be overwritten.
-		if t.output.controller.SetReadDeadline(time.Now().Add(idleTimeout)) != nil || ctx.Err() != nil {
+	for t.waitForBacklog() {
+		// The context is checked after the deadline is set, so that an interruption cannot be overwritten.
+		if t.output.controller.SetReadDeadline(time.Now().Add(idleTimeout)) != nil || t.ctx.Err() != nil {
 			return false
 		}
-		batch, err := t.readBatch(reader, &lineCount)
-		if !t.submitBatch(batch) {
+		line, readErr := reader.ReadSlice('\n')
+		if errors.Is(readErr, bufio.ErrBufferFull) {
+			t.submitTransfers([]*waiter{{index: t.lineCount + 1, err: newError(http.StatusRequestEntityTooLarge,
+				client.CodeTooLarge, "the line exceeds the limit of %d bytes; no further input is read", maxLineBytes)}})
+			return true
+		} else if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return false
 		}
+		receivedAt := time.Now()
+		waiters, err := t.runCheck(func() []*waiter { return t.checkLines(line, reader, receivedAt) })
 		if err != nil {
-			return errors.Is(err, io.EOF) || errors.Is(err, bufio.ErrBufferFull)
+			return false
+		}
+		t.submitTransfers(waiters)
+		t.scheduleHeartbeat(waiters)
+		if readErr != nil {
+			return true
 		}
 	}
+	return false
 }
 
-// lineBatch is the content of the lines that arrived together.
-type lineBatch struct {
-	submissions []submission
-	// malformed holds the answers to lines that are not transfers.
-	malformed []answer
-	// hasProbe is set by a blank line, which asks for a heartbeat.
-	hasProbe bool
+// waitForBacklog waits until the stream may read more, and reports false if it has ended first.
+func (t *transferStream) waitForBacklog() bool {
+	for t.countBacklog() >= maxStreamBacklog {
+		select {
+		case <-t.written:
+		case <-t.ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
-// readBatch waits for one line, and adds every further line that is already in reader's buffer.
-func (t *transferStream) readBatch(reader *bufio.Reader, lineCount *uint64) (batch lineBatch, err error) {
-	for {
-		line, err := reader.ReadSlice('\n')
-		switch {
-		case errors.Is(err, bufio.ErrBufferFull):
-			batch.malformed = append(batch.malformed, answer{index: *lineCount + 1, err: newError(http.StatusRequestEntityTooLarge,
-				client.CodeTooLarge, "the line exceeds the limit of %d bytes; no further input is read", maxLineBytes)})
-		case err != nil && !errors.Is(err, io.EOF):
-		case len(bytes.TrimLeft(line, jsonWhitespace)) == 0:
-			batch.hasProbe = batch.hasProbe || err == nil
-		default:
-			*lineCount++
-			if transfer, err := decodeTransfer(line, t.server.genesis.AccountCount); err != nil {
-				batch.malformed = append(batch.malformed, answer{index: *lineCount, err: err})
-			} else {
-				batch.submissions = append(batch.submissions, submission{index: *lineCount, transfer: transfer})
-			}
+// checkLines decodes and verifies line, and the further lines in reader's buffer that fit in one turn.
+func (t *transferStream) checkLines(line []byte, reader *bufio.Reader, receivedAt time.Time) (waiters []*waiter) {
+	for lineCount := 1; ; lineCount++ {
+		if t.lineCount == 0 {
+			line = bytes.TrimPrefix(line, []byte(byteOrderMark))
+		}
+		if len(bytes.TrimLeft(line, jsonWhitespace)) > 0 {
+			t.lineCount++
+			w := &waiter{index: t.lineCount, receivedAt: receivedAt}
+			w.Submission, w.err = decodeTransfer(line, t.server.genesis.AccountCount)
+			waiters = append(waiters, w)
+		} else if len(line) > 0 && !t.isProbed.Swap(true) {
+			sendSignal(t.target.signal)
 		}
 		buffered, _ := reader.Peek(reader.Buffered()) // Peek cannot fail for buffered bytes.
-		if err != nil || bytes.IndexByte(buffered, '\n') < 0 || len(batch.malformed) == maxBatchSize {
-			return batch, err
+		if lineCount >= t.connection.turnSize || bytes.IndexByte(buffered, '\n') < 0 {
+			t.checkSignatures(waiters)
+			return waiters
 		}
+		line, _ = reader.ReadSlice('\n') // The whole line is buffered.
 	}
 }
 
-// submitBatch verifies and submits batch, and reports whether the response is still writable.
-func (t *transferStream) submitBatch(batch lineBatch) bool {
-	refusals := batch.malformed
-	if len(batch.submissions) > 0 {
-		for _, position := range slices.Backward(t.server.verifier.FindInvalid(listTransfers(batch.submissions))) {
-			invalid := &batch.submissions[position]
-			refusals = append(refusals, invalid.buildRefusal(newBadSignatureError(invalid.transfer.Payment)))
-			batch.submissions = slices.Delete(batch.submissions, position, position+1)
-		}
+// scheduleHeartbeat starts the heartbeats of a busy stream, if one of the submitted waiters was valid.
+func (t *transferStream) scheduleHeartbeat(waiters []*waiter) {
+	if len(waiters) == 0 || !t.server.waiters.hasWaiters(t.target) {
+		return
 	}
-	t.server.counters.invalid.Add(uint64(len(refusals)))
-	if len(batch.submissions) > 0 {
-		overflow, _ := t.server.submitTransfers(t.target, batch.submissions)
-		refusals = append(refusals, overflow...)
+	t.slot.setIdle(false)
+	if !t.isBusy.Swap(true) {
+		t.heartbeatTimer.Reset(busyHeartbeatInterval)
 	}
-	return len(refusals) == 0 && !batch.hasProbe || t.writeAnswers(refusals, batch.hasProbe)
 }
 
 // writeOutput writes answers and heartbeats until the input has ended and nothing more is due.
-func (t *transferStream) writeOutput(ctx context.Context, inputDone <-chan struct{}) {
-	timer := time.NewTimer(idleHeartbeatInterval)
-	defer timer.Stop()
+func (t *transferStream) writeOutput(inputDone <-chan struct{}) {
 	for {
-		select {
-		case <-t.target.signal:
-		case <-timer.C:
-		case <-inputDone:
-			inputDone = nil
-		case <-ctx.Done():
+		state, isHeartbeatDue := t.server.getState(), false
+		if state.Health == t.reportedHealth {
+			select {
+			case <-t.target.signal:
+			case <-state.healthChanged:
+			case <-t.heartbeatTimer.C:
+				isHeartbeatDue = true
+			case <-inputDone:
+				inputDone = nil
+			case <-t.ctx.Done():
+			}
 		}
 		answers, moreDue := t.server.waiters.takeAnswers(t.target)
-		interval := idleHeartbeatInterval
-		if moreDue {
-			interval = busyHeartbeatInterval
-		}
-		silence := t.measureSilence()
-		if len(answers) > 0 || silence >= interval {
-			if !t.writeAnswers(answers, len(answers) == 0) {
-				return
-			}
-			silence = 0
-		}
-		if ctx.Err() != nil || inputDone == nil && !moreDue {
+		if !t.writeAnswers(answers, t.isProbed.Swap(false) || isHeartbeatDue && len(answers) == 0) || t.ctx.Err() != nil || inputDone == nil && !moreDue {
 			return
 		}
-		timer.Reset(interval - silence)
+		sendSignal(t.written)
 	}
 }
 
-func (t *transferStream) measureSilence() time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return time.Since(t.lastWrite)
+// resetHeartbeatTimer follows each write. It clears isBusy before it looks for waiters, so that
+// either it or scheduleHeartbeat sees a new one.
+func (t *transferStream) resetHeartbeatTimer() {
+	t.heartbeatTimer.Reset(t.idleInterval)
+	t.slot.setIdle(true)
+	t.isBusy.Store(false)
+	if t.server.waiters.hasWaiters(t.target) {
+		t.slot.setIdle(false)
+		t.isBusy.Store(true)
+		t.heartbeatTimer.Reset(busyHeartbeatInterval)
+	}
 }
 
 // writeAnswers sends answers, after a heartbeat if one is requested or the health has changed. It
-// reports whether the response is still writable.
-func (t *transferStream) writeAnswers(answers []answer, withHeartbeat bool) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// reports whether the stream can go on. It cannot once the node has abandoned a transfer: that one
+// may still take effect, which only the end of the stream tells a client.
+func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) bool {
 	if state := t.server.getState(); withHeartbeat || state.Health != t.reportedHealth {
 		heartbeat := client.StreamEvent{Health: state.Health, AcceptedHeight: state.AcceptedHeight}
-		if t.lastWrite.IsZero() {
-			heartbeat.Node = t.server.name
+		if t.reportedHealth == "" {
+			heartbeat.Node, heartbeat.Version = t.server.name, client.StreamVersion
 		}
 		t.output.writeLine(&heartbeat)
 		t.reportedHealth = state.Health
+	} else if len(answers) == 0 {
+		return true
 	}
-	for _, reply := range answers {
-		result, failure := t.server.buildResult(reply)
-		event := client.StreamEvent{Index: reply.index, Result: &result, AcceptedHeight: result.AcceptedHeight}
+	isAnyAbandoned := false
+	for _, w := range answers {
+		result, failure := t.server.buildResult(w)
+		event := client.StreamEvent{Index: w.index, Result: &result, AcceptedHeight: result.AcceptedHeight}
 		switch {
 		case failure == nil:
+		case w.isAbandoned:
+			isAnyAbandoned = true
+			continue
 		case failure.StatusCode == http.StatusTooManyRequests:
-			event.RetryAfterMs = retryAfter.Milliseconds()
+			event.RetryAfterMs = streamRetryAfter.Milliseconds()
 		case failure.StatusCode < http.StatusInternalServerError:
 			result.ID = "" // The line is not a valid transfer.
 		}
 		t.output.writeLine(&event)
 	}
-	t.lastWrite = time.Now()
-	return t.output.flush()
+	t.resetHeartbeatTimer()
+	return t.output.flush() && !isAnyAbandoned
 }

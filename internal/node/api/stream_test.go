@@ -20,6 +20,7 @@ type testStream struct {
 	t       *testing.T
 	input   *io.PipeWriter
 	decoder *json.Decoder
+	body    io.Reader
 }
 
 func openStream(t *testing.T, node *apitest.Node) *testStream {
@@ -27,7 +28,7 @@ func openStream(t *testing.T, node *apitest.Node) *testStream {
 	response, err := http.Post(node.URL+"/v1/transfers/stream", "application/x-ndjson", reader)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, errors.Join(writer.Close(), response.Body.Close())) })
-	stream := &testStream{t: t, input: writer, decoder: json.NewDecoder(response.Body)}
+	stream := &testStream{t: t, input: writer, body: response.Body, decoder: json.NewDecoder(response.Body)}
 	if first := stream.readEvent(); first.Node != node.Name || first.Health != client.HealthServing {
 		t.Fatalf("the first event is %+v, expected a heartbeat with the node's name", first)
 	}
@@ -51,7 +52,7 @@ func (s *testStream) expectAnswers(expected map[uint64]string) {
 	for len(statuses) < len(expected) {
 		if event := s.readEvent(); event.Result != nil {
 			statuses[event.Index] = listStatuses([]client.Result{*event.Result})[0]
-			if (event.RetryAfterMs == 1000) != (event.Result.Reason == client.CodePoolFull) {
+			if (event.RetryAfterMs > 0) != (event.Result.Reason == client.CodePoolFull) {
 				s.t.Errorf("%s has retry_after_ms %d", statuses[event.Index], event.RetryAfterMs)
 			}
 		}
@@ -110,15 +111,16 @@ func TestStreamAnswerDoesNotWaitForSlowLookup(t *testing.T) {
 	stream.expectAnswers(map[uint64]string{1: "accepted"})
 }
 
-func TestStreamReturnsTransfersWhenTheNodeFallsBehind(t *testing.T) {
+func TestStreamRefusesOnlyTransfersThatCannotTakeEffect(t *testing.T) {
 	network, node, _ := startNode(t)
-	stream := openStream(t, node)
-	stream.writeLines(encodeJSON(t, network.Sign(1, 2, 10, 0)))
+	busyStream, idleStream := openStream(t, node), openStream(t, node)
+	busyStream.writeLines(encodeJSON(t, network.Sign(1, 2, 10, 0)))
 	node.WaitForPending(t, 1)
 	node.SetHealth(client.HealthCatchingUp)
-	stream.expectAnswers(map[uint64]string{1: "refused unavailable"})
-	stream.writeLines(encodeJSON(t, network.Sign(1, 2, 10, 1)))
-	stream.expectAnswers(map[uint64]string{2: "refused unavailable"})
+	busyStream.expectEnd()
+	idleStream.writeLines(encodeJSON(t, network.Sign(1, 2, 10, 1)))
+	idleStream.expectAnswers(map[uint64]string{1: "refused unavailable"})
+	require.Equal(t, 1, node.GetStatus().PendingTransfers)
 }
 
 func TestStreamEndsAtOversizedLine(t *testing.T) {

@@ -3,153 +3,142 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 )
 
-// submission is one transfer and its position in its request.
-type submission struct {
-	index    uint64
-	transfer chain.Transfer
+// submitter takes the transfers of one request to the Backend, and looks up those that are settled.
+type submitter struct {
+	server     *Server
+	connection *connection
+	target     *subscriber
+	ctx        context.Context
+	cancel     context.CancelFunc
+	workers    sync.WaitGroup
+
+	// mutex guards the fields below.
+	mutex       sync.Mutex
+	lookups     []*waiter
+	workerCount int
 }
 
-func (s *submission) buildRefusal(err error) answer {
-	return answer{index: s.index, payment: s.transfer.Payment, err: err}
+// newSubmitter returns a submitter for request. The caller must call close.
+func (s *Server) newSubmitter(request *http.Request) *submitter {
+	ctx, cancel := context.WithCancel(request.Context())
+	return &submitter{server: s, connection: getConnection(request), target: newSubscriber(), ctx: ctx, cancel: cancel}
 }
 
-// lookup is a submission whose nonce is settled, waiting for Backend.FindNonceUse.
-type lookup struct {
-	target   *subscriber
-	reply    answer
-	deadline time.Time
+func (u *submitter) close() {
+	u.cancel()
+	u.workers.Wait()
+	u.server.waiters.removeSubscriber(u.target)
 }
 
-func listTransfers(submissions []submission) []chain.Transfer {
-	transfers := make([]chain.Transfer, len(submissions))
-	for i := range submissions {
-		transfers[i] = submissions[i].transfer
+// checkSignatures sets the error of each waiter that has none yet and whose signature is invalid.
+func (u *submitter) checkSignatures(waiters []*waiter) {
+	transfers, positions := make([]chain.Transfer, 0, len(waiters)), make([]int, 0, len(waiters))
+	for position, w := range waiters {
+		if w.err == nil {
+			transfers, positions = append(transfers, w.Transfer), append(positions, position)
+		}
 	}
-	return transfers
+	if len(transfers) == 0 {
+		return
+	}
+	for _, invalid := range u.server.verifier.FindInvalid(transfers) {
+		waiters[positions[invalid]].err = newError(http.StatusUnprocessableEntity, client.CodeBadSignature,
+			"the signature is not valid for account %d on this network; check the key and the genesis hash", transfers[invalid].From)
+	}
 }
 
-func newBadSignatureError(payment chain.Payment) *apiError {
-	return newError(http.StatusUnprocessableEntity, client.CodeBadSignature,
-		"the signature is not valid for account %d on this network; check the key and the genesis hash", payment.From)
-}
-
-// submitTransfers hands verified transfers to the Backend. Each submission is either in refusals,
-// or gets one answer through target. prompt lists the indexes whose answer needs no new block.
-func (s *Server) submitTransfers(target *subscriber, submissions []submission) (refusals []answer, prompt []uint64) {
+// submitTransfers hands the waiters without an error to the Backend. Every waiter gets one answer
+// through u.target.
+func (u *submitter) submitTransfers(waiters []*waiter) {
+	s := u.server
 	// The waiters are registered first, so that no decision or change of State can be missed.
-	addedCount := s.waiters.addWaiters(target, submissions)
-	for i := addedCount; i < len(submissions); i++ {
-		refusals = append(refusals, submissions[i].buildRefusal(newError(http.StatusTooManyRequests, client.CodeOverloaded,
-			"the node is at its limit of %d unanswered submissions; send the transfer again later", s.waiters.capacity)))
+	if waiters = s.waiters.addWaiters(u.target, waiters); len(waiters) == 0 {
+		return
 	}
-	if submissions = submissions[:addedCount]; addedCount == 0 {
-		return refusals, nil
+	s.counters.submitted.Add(uint64(len(waiters)))
+	failures := s.callSubmit(waiters)
+	u.connection.recordAdmission(failures)
+	if settled := s.waiters.confirmWaiters(waiters, failures); len(settled) > 0 {
+		u.startLookups(settled)
 	}
-	s.counters.submitted.Add(uint64(addedCount))
-	for i, err := range s.callSubmit(submissions) {
-		if err == nil {
-			continue
+}
+
+func (s *Server) callSubmit(waiters []*waiter) []error {
+	if err := s.admitSubmission(); err != nil {
+		return slices.Repeat([]error{err}, len(waiters))
+	}
+	submissions, now := make([]Submission, len(waiters)), time.Now()
+	for i, w := range waiters {
+		submissions[i] = Submission{Transfer: w.Transfer, Age: w.Age + now.Sub(w.receivedAt)}
+	}
+	return s.backend.Submit(submissions)
+}
+
+func classifySubmitError(err error) (wasPending, wasSettled bool) {
+	return errors.Is(err, ErrAlreadyPending), errors.Is(err, ErrNonceSettled)
+}
+
+// startLookups defers the look-ups to workers, because they may wait for a disk or a peer. Each
+// request has its own queue, and the queues take turns at the Server's slots.
+func (u *submitter) startLookups(settled []*waiter) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.lookups = append(u.lookups, settled...)
+	for range min(len(settled), maxLookupsPerRequest-u.workerCount) {
+		u.workerCount++
+		u.workers.Go(u.runLookups)
+	}
+}
+
+func (u *submitter) runLookups() {
+	for w := u.takeLookup(); w != nil; w = u.takeLookup() {
+		use, err := u.server.findNonceUse(u.ctx, w.Transfer.NonceKey(), w.receivedAt)
+		if errors.Is(err, ErrNonceUnused) {
+			err = ErrUnavailable // The node has replaced its ledger since Submit.
 		}
-		prompt = append(prompt, submissions[i].index)
-		if reply := submissions[i].buildRefusal(err); errors.Is(err, ErrNonceSettled) {
-			s.enqueueLookup(target, reply)
-		} else {
-			s.waiters.answerWaiter(target, reply)
-		}
-	}
-	return refusals, prompt
-}
-
-func (s *Server) callSubmit(submissions []submission) []error {
-	err := s.admitSubmission()
-	if err == nil {
-		return s.backend.Submit(listTransfers(submissions))
-	}
-	failures := make([]error, len(submissions))
-	for i := range failures {
-		failures[i] = err
-	}
-	return failures
-}
-
-// enqueueLookup defers a look-up to the workers, because it may wait for a disk or a peer.
-func (s *Server) enqueueLookup(target *subscriber, reply answer) {
-	select {
-	case s.lookups <- lookup{target: target, reply: reply, deadline: time.Now().Add(queueTimeout)}:
-	default:
-		reply.err = newError(http.StatusTooManyRequests, client.CodeOverloaded,
-			"the node is at its limit of %d queued history look-ups; send the transfer again later", maxQueuedLookups)
-		s.waiters.answerWaiter(target, reply)
+		u.server.waiters.answerLookup(w, use, err)
 	}
 }
 
-func (s *Server) runLookups(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case job := <-s.lookups:
-			lookupCtx, cancel := context.WithDeadline(ctx, job.deadline)
-			job.reply.use, job.reply.err = s.backend.FindNonceUse(lookupCtx, job.reply.payment.NonceKey())
-			cancel()
-			if errors.Is(job.reply.err, ErrNonceUnused) {
-				// The node has replaced its ledger since Submit.
-				job.reply.err = ErrUnavailable
-			}
-			s.waiters.answerWaiter(job.target, job.reply)
-		}
+// takeLookup returns the oldest queued look-up. If there is none, the calling worker must end.
+func (u *submitter) takeLookup() (first *waiter) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if len(u.lookups) == 0 {
+		u.lookups = nil
+		u.workerCount--
+		return nil
 	}
+	first, u.lookups = u.lookups[0], u.lookups[1:]
+	return first
 }
 
-// buildResult returns the client's view of reply. failure is set if the status is "refused".
-func (s *Server) buildResult(reply answer) (result client.Result, failure *apiError) {
-	result = s.buildPendingResult(reply.payment)
-	switch {
-	case errors.Is(reply.err, ErrPruned):
-		result.Status = client.StatusPruned
-		return result, nil
-	case reply.err != nil:
-		failure = s.convertError(reply.err)
-		if failure.isRetryable() {
-			s.counters.refused.Add(1)
-		}
-		result.Status, result.Reason, result.Message = client.StatusRefused, failure.Code, failure.Message
-		return result, failure
-	}
-	outcome := reply.use.Outcome
-	if outcome.UsesNonce() && reply.use.Payment != reply.payment {
-		outcome, result.WinnerID = chain.NonceUsed, reply.use.Payment.FormatID(s.genesis.Hash)
-	}
-	result.Status, result.Reason = describeOutcome(outcome)
-	result.Height, result.AcceptedHeight = reply.use.Height, max(result.AcceptedHeight, reply.use.Height)
-	if outcome == chain.NonceExpired {
-		result.Height = 0 // No block records an expiry, and a final answer must never change.
-	}
-	return result, nil
+// countBacklog returns the number of submissions that wait for a look-up or for the client to read.
+func (u *submitter) countBacklog() int {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return len(u.lookups) + u.server.waiters.countAnswers(u.target)
 }
 
-func (s *Server) buildPendingResult(payment chain.Payment) client.Result {
-	return client.Result{ID: payment.FormatID(s.genesis.Hash), Status: client.StatusPending, AcceptedHeight: s.getState().AcceptedHeight}
-}
-
-func describeOutcome(outcome chain.Outcome) (status, reason string) {
-	switch outcome {
-	case chain.Accepted:
-		return client.StatusAccepted, ""
-	case chain.InsufficientFunds:
-		return client.StatusRejected, client.ReasonInsufficientFunds
-	case chain.NonceUsed:
-		return client.StatusRejected, client.ReasonNonceConflict
-	case chain.NonceExpired:
-		return client.StatusRejected, client.ReasonNonceExpired
+// findNonceUse is Backend.FindNonceUse within the limit on look-ups, for a request of receivedAt.
+func (s *Server) findNonceUse(ctx context.Context, key chain.NonceKey, receivedAt time.Time) (chain.NonceUse, error) {
+	ctx, cancel := context.WithDeadline(ctx, receivedAt.Add(lookupTimeout))
+	defer cancel()
+	if err := ctx.Err(); err != nil {
+		return chain.NonceUse{}, err
 	}
-	panic(fmt.Sprintf("the backend reported the unknown outcome %d", outcome))
+	if err := s.lookups.acquire(ctx); err != nil {
+		return chain.NonceUse{}, err
+	}
+	defer s.lookups.release()
+	return s.backend.FindNonceUse(ctx, key)
 }

@@ -11,6 +11,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/payments/ledger"
@@ -126,7 +127,7 @@ func (n *Network) AcceptBlock() {
 	defer n.mutex.Unlock()
 	var transfers []chain.Transfer
 	for _, node := range n.Nodes {
-		if node.health == client.HealthServing && !node.isFrozen {
+		if client.IsServing(node.health) && !node.isFrozen && !node.isCutOff {
 			transfers = append(transfers, node.pool...)
 		}
 	}
@@ -138,12 +139,15 @@ func (n *Network) AcceptBlock() {
 	}
 	for _, node := range n.Nodes {
 		node.publishState()
+		var decisions []api.Decision
 		node.pool = slices.DeleteFunc(node.pool, func(transfer chain.Transfer) bool {
 			use, isDecided := n.uses[transfer.NonceKey()]
 			if isDecided {
-				node.Server.PublishDecision(transfer.Payment, use)
+				decisions = append(decisions, api.Decision{Payment: transfer.Payment, Use: use})
+				delete(node.ages, transfer.Payment)
 			}
 			return isDecided
 		})
+		node.Server.PublishDecisions(decisions)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,9 +26,13 @@ type Node struct {
 	stopped  chan struct{}
 	isPaused atomic.Bool
 
-	health       string
-	isFrozen     bool
-	pool         []chain.Transfer
+	health   string
+	isFrozen bool
+	pool     []chain.Transfer
+	// ages has one entry for each transfer of pool.
+	ages         map[chain.Payment]time.Duration
+	isCutOff     bool
+	lookupError  error
 	poolCapacity int
 }
 
@@ -41,7 +44,7 @@ func startNode(network *Network, name string) *Node {
 	ctx, cancel := context.WithCancel(context.Background())
 	node := &Node{
 		Name: name, URL: "http://" + listener.Addr().String(), network: network, cancel: cancel,
-		stopped: make(chan struct{}), health: client.HealthServing, poolCapacity: 1 << 16,
+		stopped: make(chan struct{}), health: client.HealthServing, poolCapacity: 1 << 16, ages: map[chain.Payment]time.Duration{},
 	}
 	node.Server = api.NewServer(api.Config{
 		Name: name, Genesis: network.Genesis, Accounts: network.accounts, Verifier: network.verifier, Backend: node,
@@ -84,7 +87,10 @@ func (n *Node) Stop() {
 	n.isPaused.Store(false)
 	n.cancel()
 	<-n.stopped
-	n.update(func() { n.pool = nil })
+	n.update(func() {
+		n.pool = nil
+		clear(n.ages)
+	})
 }
 
 // SetPaused makes the node silent, as SIGSTOP does: it writes nothing and its pool enters no block.
@@ -100,6 +106,12 @@ func (n *Node) SetHealth(health string) {
 		n.publishState()
 	})
 }
+
+// SetCutOff keeps the node's pool out of blocks, without a change of its health.
+func (n *Node) SetCutOff(isCutOff bool) { n.update(func() { n.isCutOff = isCutOff }) }
+
+// SetLookupError makes FindNonceUse, ReadBlock and ReadHeader fail with err, unless it is nil.
+func (n *Node) SetLookupError(err error) { n.update(func() { n.lookupError = err }) }
 
 // SetPoolCapacity sets the number of pending transfers at which Submit refuses.
 func (n *Node) SetPoolCapacity(capacity int) { n.update(func() { n.poolCapacity = capacity }) }
@@ -118,38 +130,44 @@ func (n *Node) publishState() {
 }
 
 // Submit implements api.Backend.
-func (n *Node) Submit(transfers []chain.Transfer) []error {
-	failures := make([]error, len(transfers))
+func (n *Node) Submit(submissions []api.Submission) []error {
+	failures := make([]error, len(submissions))
 	n.update(func() {
-		for i, transfer := range transfers {
+		for i, submission := range submissions {
+			transfer := submission.Transfer
 			if _, isSettled := n.network.uses[transfer.NonceKey()]; isSettled {
 				failures[i] = api.ErrNonceSettled
+			} else if _, isPending := n.ages[transfer.Payment]; isPending {
+				failures[i] = api.ErrAlreadyPending
 			} else if len(n.pool) >= n.poolCapacity {
 				failures[i] = api.ErrPoolFull
 			} else {
-				n.pool = append(n.pool, transfer)
+				n.pool, n.ages[transfer.Payment] = append(n.pool, transfer), submission.Age
 			}
 		}
 	})
 	return failures
 }
 
-// IsPending implements api.Backend.
-func (n *Node) IsPending(payment chain.Payment) (isPending bool) {
-	n.update(func() {
-		isPending = slices.ContainsFunc(n.pool, func(transfer chain.Transfer) bool { return transfer.Payment == payment })
-	})
-	return isPending
+// GetAge returns the age with which a pending payment was submitted.
+func (n *Node) GetAge(payment client.Payment) (age time.Duration) {
+	n.update(func() { age = n.ages[chain.Payment(payment)] })
+	return age
 }
 
-// FindWaitingNonces implements api.Backend.
-func (n *Node) FindWaitingNonces(keys []chain.NonceKey) (isWaiting []bool) {
+// DescribePending implements api.Backend.
+func (n *Node) DescribePending(payments []chain.Payment) []api.PendingState {
+	states := make([]api.PendingState, len(payments))
 	n.update(func() {
-		for _, key := range keys {
-			isWaiting = append(isWaiting, n.network.state.GetNonceState(nil, key) == ledger.NonceWaiting)
+		for i, payment := range payments {
+			if _, isPending := n.ages[payment]; isPending && n.network.state.GetNonceState(nil, payment.NonceKey()) == ledger.NonceWaiting {
+				states[i] = api.AwaitingNonces
+			} else if isPending {
+				states[i] = api.Pending
+			}
 		}
 	})
-	return isWaiting
+	return states
 }
 
 // FindNonceUse implements api.Backend.
@@ -160,6 +178,8 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (use chain.
 	n.update(func() {
 		if use = n.network.uses[key]; use.Height == 0 {
 			err = api.ErrNonceUnused
+		} else if n.lookupError != nil {
+			use, err = chain.NonceUse{}, n.lookupError
 		} else if use.Height <= n.network.prunedHeight {
 			use, err = chain.NonceUse{}, api.ErrPruned
 		}
@@ -176,6 +196,9 @@ func (n *Node) ReadLedger(read func(api.Ledger, uint64)) error {
 // ReadBlock implements api.Backend.
 func (n *Node) ReadBlock(height uint64) (block chain.ExecutedBlock, err error) {
 	n.update(func() {
+		if err = n.lookupError; err != nil {
+			return
+		}
 		if block = n.network.blocks[height-1]; height <= n.network.prunedHeight {
 			block, err = chain.ExecutedBlock{}, api.ErrPruned
 		}
@@ -195,7 +218,10 @@ func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 // GetStatus implements api.Backend.
 func (n *Node) GetStatus() (status client.Status) {
 	n.update(func() {
-		status = client.Status{Name: n.Name, Health: n.health, AcceptedHeight: uint64(len(n.network.blocks)), PendingTransfers: len(n.pool)}
+		status = client.Status{
+			Name: n.Name, GenesisHash: n.network.Genesis.Hash.String(), Health: n.health,
+			AcceptedHeight: uint64(len(n.network.blocks)), PendingTransfers: len(n.pool),
+		}
 	})
 	return status
 }

@@ -1,0 +1,108 @@
+package api
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+const (
+	// checkBurst is how long checks may run before the budget applies, and the most that one turn is
+	// charged, in case the process was paused during it.
+	checkBurst = 20 * time.Millisecond
+	// A turn checks minTurnSize to maxTurnSize transfers, which takes about 0.2 to 3 ms.
+	minTurnSize = 4
+	maxTurnSize = 64
+	// invalidTransferDelay limits all connections together to 1,000 invalid transfers a second.
+	invalidTransferDelay = time.Millisecond
+)
+
+// checkBudget shares out the CPU time for decoding submissions and checking their signatures.
+// Connections take turns in order of arrival, on at most half of the process's threads and time, so
+// that consensus always has the other half. Time is measured on the wall clock: on a busy machine a
+// turn takes longer, and the checks yield more.
+type checkBudget struct {
+	threads *semaphore.Weighted
+	// cpuTime has one token for each nanosecond.
+	cpuTime *rate.Limiter
+	// delayedCount is the number of connections that are in delayForInvalid.
+	delayedCount atomic.Int64
+}
+
+func newCheckBudget(threadCount int) *checkBudget {
+	return &checkBudget{
+		threads: semaphore.NewWeighted(int64(threadCount+1) / 2),
+		cpuTime: rate.NewLimiter(rate.Limit(threadCount)*rate.Limit(time.Second)/2, int(checkBurst)),
+	}
+}
+
+// runTurn waits for the caller's turn and calls check. It fails only if ctx ends first.
+func (b *checkBudget) runTurn(ctx context.Context, check func()) error {
+	if err := b.threads.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer b.threads.Release(1)
+	startedAt := time.Now()
+	if debt := -b.cpuTime.TokensAt(startedAt); debt > 0 {
+		clock.Sleep(ctx, time.Duration(debt/float64(b.cpuTime.Limit())*float64(time.Second)))
+		startedAt = time.Now()
+	}
+	check()
+	now := time.Now()
+	b.cpuTime.ReserveN(now, int(min(now.Sub(startedAt), checkBurst)))
+	return nil
+}
+
+// delayForInvalid delays the connection that sent invalidCount invalid transfers. The delay grows
+// with the number of delayed connections, so more connections buy no more checks.
+func (b *checkBudget) delayForInvalid(ctx context.Context, invalidCount int) {
+	defer b.delayedCount.Add(-1)
+	clock.Sleep(ctx, time.Duration(b.delayedCount.Add(1))*time.Duration(invalidCount)*invalidTransferDelay)
+}
+
+// runCheck calls check in one of the connection's turns. check returns the waiters that it checked,
+// which should be at most connection.turnSize.
+func (u *submitter) runCheck(check func() []*waiter) (checked []*waiter, err error) {
+	if err := u.server.budget.runTurn(u.ctx, func() { checked = check() }); err != nil {
+		return nil, err
+	}
+	invalidCount := 0
+	for _, w := range checked {
+		if w.err != nil {
+			invalidCount++
+		}
+	}
+	if invalidCount == 0 {
+		u.connection.setTurnSize(u.connection.turnSize + len(checked))
+	} else {
+		u.server.counters.invalid.Add(uint64(invalidCount))
+		u.connection.setTurnSize(u.connection.turnSize / 2)
+		u.server.budget.delayForInvalid(u.ctx, invalidCount)
+	}
+	if len(checked) > minTurnSize {
+		runtime.Gosched() // Consensus goes first if it became runnable during the turn.
+	}
+	return checked, nil
+}
+
+// recordAdmission applies the errors of Backend.Submit to the connection's share of the budget: its
+// turns shrink while most of its transfers are repeats or refused.
+func (c *connection) recordAdmission(failures []error) {
+	wastedCount := 0
+	for _, err := range failures {
+		if err != nil {
+			wastedCount++
+		}
+	}
+	if 2*wastedCount > len(failures) {
+		c.setTurnSize(c.turnSize / 4)
+	}
+}
+
+func (c *connection) setTurnSize(size int) { c.turnSize = min(max(size, minTurnSize), maxTurnSize) }

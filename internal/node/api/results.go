@@ -1,0 +1,65 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+)
+
+// buildResult returns the client's view of an answered waiter. failure is set if there is no outcome.
+func (s *Server) buildResult(w *waiter) (result client.Result, failure *apiError) {
+	payment := w.Transfer.Payment
+	result = s.buildPendingResult(payment, Pending)
+	switch {
+	case errors.Is(w.err, ErrPruned):
+		result.Status = client.StatusPruned
+	case w.isAbandoned:
+		failure = s.convertError(w.err)
+		result.Reason, result.AlreadyKnown = failure.Code, w.wasPending
+		result.Message = "the transfer may still take effect, but this node may have dropped it; send the same transfer again"
+	case w.err != nil:
+		if failure = s.convertError(w.err); failure.isRetryable() {
+			s.counters.refused.Add(1)
+		}
+		result.Status, result.Reason, result.Message = client.StatusRefused, failure.Code, failure.Message
+	default:
+		outcome := w.use.Outcome
+		if outcome.UsesNonce() && w.use.Payment != payment {
+			outcome, result.WinnerID = chain.NonceUsed, w.use.Payment.FormatID(s.genesis.Hash)
+		}
+		result.Status, result.Reason = describeOutcome(outcome)
+		result.Height, result.AcceptedHeight = w.use.Height, max(result.AcceptedHeight, w.use.Height)
+		if outcome == chain.NonceExpired {
+			result.Height = 0 // No block records an expiry, and a final answer must never change.
+		}
+		result.AlreadyKnown = w.wasPending || w.wasSettled && outcome.UsesNonce()
+	}
+	return result, failure
+}
+
+func (s *Server) buildPendingResult(payment chain.Payment, state PendingState) client.Result {
+	result := client.Result{ID: payment.FormatID(s.genesis.Hash), Status: client.StatusPending, AcceptedHeight: s.getState().AcceptedHeight}
+	if state == AwaitingNonces {
+		result.Reason = client.ReasonAwaitingNonces
+		result.Message = fmt.Sprintf("nonce %d would open another gap in the nonces of account %d, which has its %d guaranteed gaps and can borrow no more; "+
+			"the transfer goes ahead once nonce %d is used or one of the gaps is filled", payment.Nonce, payment.From, ledger.GuaranteedGaps, payment.Nonce-1)
+	}
+	return result
+}
+
+func describeOutcome(outcome chain.Outcome) (status, reason string) {
+	switch outcome {
+	case chain.Accepted:
+		return client.StatusAccepted, ""
+	case chain.InsufficientFunds:
+		return client.StatusRejected, client.ReasonInsufficientFunds
+	case chain.NonceUsed:
+		return client.StatusRejected, client.ReasonNonceConflict
+	case chain.NonceExpired:
+		return client.StatusRejected, client.ReasonNonceExpired
+	}
+	panic(fmt.Sprintf("the backend reported the unknown outcome %d", outcome))
+}
