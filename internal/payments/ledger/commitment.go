@@ -28,10 +28,9 @@ func (l *Ledger) ComputeCommitment() chain.Hash {
 		account := l.accounts.getValue(index)
 		writeRecord(account.balance, account.nextNonce)
 	}
-	l.ranges.ranges.Scan(func(current nonceRange) bool {
+	for current := range l.ranges.ranges.iterateFrom(nonceRange{}) {
 		writeRecord(uint64(current.account), uint64(current.state), current.first, current.last)
-		return true
-	})
+	}
 	_ = writer.Flush()
 	return chain.Hash(hasher.Sum(nil))
 }

@@ -25,7 +25,7 @@ func (l *Ledger) AppendEncoded(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, account.balance), account.nextNonce)
 	}
 	var previous nonceRange
-	l.ranges.ranges.Scan(func(current nonceRange) bool {
+	for current := range l.ranges.ranges.iterateFrom(nonceRange{}) {
 		if current.account != previous.account {
 			previous.last = 0
 		}
@@ -34,8 +34,7 @@ func (l *Ledger) AppendEncoded(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, current.first-previous.last)
 		buffer = binary.AppendUvarint(buffer, current.last-current.first)
 		previous = current
-		return true
-	})
+	}
 	binary.BigEndian.PutUint32(buffer[bodyOffset-4:], uint32(len(buffer)-bodyOffset))
 	return buffer
 }
@@ -75,12 +74,13 @@ func decodeBody(body []byte, accountCount int) (*Ledger, error) {
 func (l *Ledger) readRanges(varints *varintReader) error {
 	table := &l.ranges
 	var previous nonceRange
-	for len(varints.data) > 0 {
+	chunk := make([]nonceRange, 0, maxChunkLength)
+	for index := 0; len(varints.data) > 0; index++ {
 		accountDelta, state := varints.readVarint(), varints.readVarint()
 		if accountDelta >= uint64(l.accounts.length)-uint64(previous.account) || state > uint64(NonceExpired) {
-			return fmt.Errorf("nonce range %d has an invalid account delta %d or state %d", table.ranges.Len(), accountDelta, state)
+			return fmt.Errorf("nonce range %d has an invalid account delta %d or state %d", index, accountDelta, state)
 		}
-		isLowest := accountDelta > 0 || table.ranges.Len() == 0
+		isLowest := accountDelta > 0 || index == 0
 		if isLowest {
 			previous.last = 0
 		}
@@ -92,7 +92,10 @@ func (l *Ledger) readRanges(varints *varintReader) error {
 		if !isLowest && !isSeparate || !l.isRangeValid(current) {
 			return fmt.Errorf("account %d cannot have nonces %d to %d in state %d", current.account, current.first, current.last, state)
 		}
-		table.ranges.Load(current)
+		if chunk = append(chunk, current); len(chunk) == maxChunkLength || len(varints.data) == 0 {
+			table.ranges.appendChunk(chunk)
+			chunk = chunk[:0]
+		}
 		if current.state == NonceUnused {
 			table.addToGapCount(current.account, 1)
 		}

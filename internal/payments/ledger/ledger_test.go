@@ -65,12 +65,27 @@ func (a *modelAccount) getNextNonce() (nextNonce uint64) {
 type model struct {
 	accounts                     []*modelAccount
 	maxAccountGaps, maxTotalGaps int
+	version                      chain.RuleVersion
+}
+
+// mustWait tries a nonce under version 2, and reports whether that opens a gap over a cap.
+func (m *model) mustWait(sender *modelAccount, nonce uint64) bool {
+	borrowedCount, gapCount := 0, len(sender.listGapEnds())
+	for _, account := range m.accounts {
+		borrowedCount += max(0, len(account.listGapEnds())-GuaranteedGaps)
+	}
+	sender.usedNonces[nonce] = true
+	defer delete(sender.usedNonces, nonce)
+	return len(sender.listGapEnds()) > max(gapCount, GuaranteedGaps) && (gapCount >= m.maxAccountGaps || borrowedCount >= m.maxTotalGaps)
 }
 
 func (m *model) applyPayment(payment chain.Payment) chain.Outcome {
 	sender := m.accounts[payment.From]
 	if state := sender.getNonceState(payment.Nonce); state != NonceUnused {
 		return map[NonceState]chain.Outcome{NonceUsed: chain.NonceUsed, NonceExpired: chain.NonceExpired}[state]
+	}
+	if m.version == chain.Rules2 && m.mustWait(sender, payment.Nonce) {
+		return chain.NonceWaiting
 	}
 	sender.usedNonces[payment.Nonce] = true
 	largest, totalGapCount := m.accounts[0], 0
@@ -80,7 +95,7 @@ func (m *model) applyPayment(payment chain.Payment) chain.Outcome {
 			largest = account
 		}
 	}
-	if gapEnds := largest.listGapEnds(); len(gapEnds) > m.maxAccountGaps || totalGapCount > m.maxTotalGaps {
+	if gapEnds := largest.listGapEnds(); m.version == chain.Rules1 && (len(gapEnds) > m.maxAccountGaps || totalGapCount > m.maxTotalGaps) {
 		largest.expiredBelow = gapEnds[0]
 	}
 	if sender.balance < payment.Amount {
@@ -110,7 +125,8 @@ func (m *model) checkLedger(t *rapid.T, ledger *Ledger) {
 }
 
 // Between blocks the ledger is replaced by its clone or its decoded copy, and what was replaced
-// must not change afterwards. The caps are lowered so that gaps expire.
+// must not change afterwards. The caps are lowered so that gaps expire under version 1, and
+// transfers wait under version 2.
 func TestLedgerMatchesModel(t *testing.T) {
 	balances := []uint64{0, 50, 100, math.MaxUint64 - 150}
 	generateTransfer := rapid.Custom(func(t *rapid.T) chain.Transfer {
@@ -124,8 +140,12 @@ func TestLedgerMatchesModel(t *testing.T) {
 			expected.accounts = append(expected.accounts, &modelAccount{balance: balance, usedNonces: map[uint64]bool{}})
 		}
 		ledger, replaced := buildLedger(balances...), map[*Ledger][]byte{}
-		for _, block := range rapid.SliceOfN(rapid.SliceOfN(generateTransfer, 10, 40), 1, 10).Draw(t, "blocks") {
-			rules := DefaultRuleTable()[chain.Rules1]
+		rules1BlockCount := rapid.IntRange(0, 10).Draw(t, "rules1BlockCount")
+		for blockIndex, block := range rapid.SliceOfN(rapid.SliceOfN(generateTransfer, 10, 40), 1, 10).Draw(t, "blocks") {
+			if expected.version = chain.Rules1; blockIndex >= rules1BlockCount {
+				expected.version = chain.Rules2
+			}
+			rules := DefaultRuleTable()[expected.version]
 			rules.MaxAccountGaps, rules.MaxSharedGaps = expected.maxAccountGaps, expected.maxTotalGaps
 			overlay := ledger.NewOverlay(nil, rules, len(block))
 			outcomes := overlay.ApplyAll(block)

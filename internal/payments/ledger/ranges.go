@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"github.com/tidwall/btree"
+	"cmp"
 
 	"rowena.example/snownet/internal/chain"
 )
@@ -26,8 +26,8 @@ type nonceRange struct {
 	state       NonceState
 }
 
-func isRangeBefore(a, b nonceRange) bool {
-	return a.account < b.account || a.account == b.account && a.first < b.first
+func compareRanges(a, b nonceRange) int {
+	return cmp.Or(cmp.Compare(a.account, b.account), cmp.Compare(a.first, b.first))
 }
 
 // rangeTable holds the nonces whose state does not follow from their account's next nonce. For
@@ -35,67 +35,61 @@ func isRangeBefore(a, b nonceRange) bool {
 // as NonceUnused ranges; and maxNonce as a NonceUsed range, if it is used. Every operation takes
 // logarithmic time, whichever nonces clients choose.
 type rangeTable struct {
-	ranges    *btree.BTreeG[nonceRange]
+	ranges    rangeSet
 	gapCounts gapCounts
 	totals    gapTotals
 }
 
 func newRangeTable(accountCount int) rangeTable {
-	return rangeTable{ranges: btree.NewBTreeG(isRangeBefore), gapCounts: newGapCounts(accountCount)}
+	return rangeTable{ranges: newRangeSet(), gapCounts: newGapCounts(accountCount)}
 }
 
 func (t *rangeTable) clone() rangeTable {
 	clone := *t
-	clone.ranges, clone.gapCounts = t.ranges.Copy(), gapCounts{t.gapCounts.nodes.clone()}
+	clone.ranges, clone.gapCounts = t.ranges.clone(), gapCounts{t.gapCounts.nodes.clone()}
 	return clone
 }
 
 // findRange returns the stored range that contains key, if there is one.
 func (t *rangeTable) findRange(key chain.NonceKey) (result nonceRange, found bool) {
-	t.ranges.Descend(nonceRange{account: key.Account, first: key.Nonce}, func(candidate nonceRange) bool {
-		result, found = candidate, candidate.account == key.Account && key.Nonce <= candidate.last
-		return false
-	})
-	return result, found
+	result, found = t.ranges.findFloor(nonceRange{account: key.Account, first: key.Nonce})
+	return result, found && result.account == key.Account && key.Nonce <= result.last
 }
 
+func (t *rangeTable) insertRange(added nonceRange) { t.ranges.replace(added, added) }
+
 func (t *rangeTable) markMaxNonceUsed(account uint32) {
-	t.ranges.Set(nonceRange{account: account, state: NonceUsed, first: maxNonce, last: maxNonce})
+	t.insertRange(nonceRange{account: account, state: NonceUsed, first: maxNonce, last: maxNonce})
 }
 
 func (t *rangeTable) openGap(account uint32, first, last uint64) {
-	t.ranges.Set(nonceRange{account: account, state: NonceUnused, first: first, last: last})
+	t.insertRange(nonceRange{account: account, state: NonceUnused, first: first, last: last})
 	t.addToGapCount(account, 1)
 }
 
 // splitGap removes nonce from gap, which leaves up to two smaller gaps.
 func (t *rangeTable) splitGap(gap nonceRange, nonce uint64) {
-	lower, upper := gap, gap
-	lower.last, upper.first = nonce-1, nonce+1
-	switch {
-	case gap.first == gap.last:
-		t.ranges.Delete(gap)
-		t.addToGapCount(gap.account, -1)
-	case nonce == gap.first:
-		t.ranges.Delete(gap)
-		t.ranges.Set(upper)
-	case nonce == gap.last:
-		t.ranges.Set(lower)
-	default:
-		t.ranges.Set(lower)
-		t.openGap(gap.account, upper.first, upper.last)
+	remaining := make([]nonceRange, 0, 2)
+	if nonce > gap.first {
+		remaining = append(remaining, nonceRange{account: gap.account, first: gap.first, last: nonce - 1})
 	}
+	if nonce < gap.last {
+		remaining = append(remaining, nonceRange{account: gap.account, first: nonce + 1, last: gap.last})
+	}
+	t.ranges.replace(gap, remaining...)
+	t.addToGapCount(gap.account, len(remaining)-1)
 }
 
 // expireLowestGap extends the account's expired range to the end of its lowest gap.
 func (t *rangeTable) expireLowestGap(account uint32) {
 	var lowest nonceRange
-	t.ranges.Ascend(nonceRange{account: account}, func(candidate nonceRange) bool {
-		lowest = candidate
-		return candidate.state == NonceExpired
-	})
-	t.ranges.Delete(lowest)
-	t.ranges.Set(nonceRange{account: account, state: NonceExpired, last: lowest.last})
+	for lowest = range t.ranges.iterateFrom(nonceRange{account: account}) {
+		if lowest.state != NonceExpired {
+			break
+		}
+	}
+	t.ranges.replace(lowest)
+	t.insertRange(nonceRange{account: account, state: NonceExpired, last: lowest.last})
 	t.addToGapCount(account, -1)
 }
 
