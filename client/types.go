@@ -121,6 +121,8 @@ type Status struct {
 	Health      string `json:"health" enum:"serving,lagging,catching_up,stalled,draining,diverged"`
 	Reason      string `json:"reason" doc:"Why the node is not serving."`
 
+	Disagreement *Disagreement `json:"disagreement,omitempty" doc:"Present while the node is stalled at a block whose result it does not reproduce."`
+
 	AcceptedHeight  uint64 `json:"accepted_height"`
 	AcceptedBlockID string `json:"accepted_block_id"`
 	Digest          string `json:"digest" doc:"Execution digest at accepted_height."`
@@ -161,6 +163,15 @@ type Status struct {
 	RetentionBytes      int64             `json:"retention_bytes,omitempty" doc:"The size limit of the history. Absent on an archive node."`
 	Counters            map[string]uint64 `json:"counters,omitempty"`
 	Traffic             Traffic           `json:"traffic,omitzero"`
+}
+
+// Disagreement describes an undecided block whose proposer computed another result than the reporting node.
+type Disagreement struct {
+	Height         uint64 `json:"height"`
+	BlockID        string `json:"block_id"`
+	Proposer       string `json:"proposer" doc:"The proposer's name."`
+	ClaimedResult  string `json:"claimed_result" doc:"The result in the block's header."`
+	ComputedResult string `json:"computed_result" doc:"The result that this node computed."`
 }
 
 // HeightRange is the block heights from First to Last, both included.

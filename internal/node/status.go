@@ -37,6 +37,12 @@ func (n *Node) GetStatus() client.Status {
 		CPUSeconds: readCPUTime().Seconds(),
 		Counters:   listEngineCounters(report.engine.Counters), Traffic: n.metrics.readTraffic(n.config.GenesisHash),
 	}
+	if found := report.engine.Disagreement; found != nil {
+		status.Disagreement = &client.Disagreement{
+			Height: found.Height, BlockID: found.BlockID.String(), Proposer: found.Proposer,
+			ClaimedResult: found.Claimed.String(), ComputedResult: found.Computed.String(),
+		}
+	}
 	status.MemoryBytes, status.PeakMemoryBytes = readResidentBytes()
 	if !report.head.BlockID.IsZero() {
 		status.AcceptedBlockID, status.Digest = report.head.BlockID.String(), report.head.digest.String()

@@ -4,16 +4,24 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
 )
+
+// maxForecastSeconds, ten years, keeps a forecast within a time.Duration.
+const maxForecastSeconds = 10 * 365 * 24 * 3600
 
 // addDiagnosis adds what only a view of the whole network shows.
 func (r *Report) addDiagnosis(current inventory.Inventory) {
 	if r.MissingHeights = current.ListMissingHeights(); len(r.MissingHeights) > 0 {
 		r.Findings = append(r.Findings, describeMissingHeights(current, r.MissingHeights))
 	}
+	r.Findings = slices.Concat(r.Findings, describeDisagreement(current), describeDiskForecast(current))
 	if r.HealthCounts[client.HealthServing] == 0 {
 		r.Advice = adviseRecovery(current)
 	}
@@ -28,6 +36,40 @@ func describeMissingHeights(current inventory.Inventory, missing inventory.Heigh
 		return fmt.Sprintf("no node holds heights %s, because the network has no archive node", missing)
 	}
 	return fmt.Sprintf("no node holds heights %s: their blocks and answers are lost", missing)
+}
+
+// describeDisagreement names the lowest height at which releases compute different results, the two
+// results, and the releases on each side.
+func describeDisagreement(current inventory.Inventory) []string {
+	dissenters := current.Filter(func(status NodeStatus) bool { return status.Detail != nil && status.Detail.Disagreement != nil })
+	if len(dissenters) == 0 {
+		return nil
+	}
+	first := *slices.MinFunc(dissenters, func(a, b NodeStatus) int {
+		return cmp.Compare(a.Detail.Disagreement.Height, b.Detail.Disagreement.Height)
+	}).Detail.Disagreement
+	dissenters = filterSlice(dissenters, func(status NodeStatus) bool { return *status.Detail.Disagreement == first })
+	proposerRelease := "unknown"
+	for _, proposer := range current.Filter(func(status NodeStatus) bool { return status.Name == first.Proposer }) {
+		proposerRelease = cmp.Or(proposer.Release, proposerRelease)
+	}
+	releases := slices.Compact(slices.Sorted(slices.Values(mapSlice(dissenters, func(status NodeStatus) string { return status.Release }))))
+	return []string{fmt.Sprintf("releases disagree at height %d: %s on release %s proposed result %s, but %s on release %s computed %s. "+
+		"Move one side to the other's release with 'snownet restart --release FAULTY --to-release CORRECT'",
+		first.Height, first.Proposer, proposerRelease, first.ClaimedResult,
+		inventory.FormatNames(inventory.ListNames(dissenters)), strings.Join(releases, ", "), first.ComputedResult)}
+}
+
+// describeDiskForecast names the archive node whose disk will be full first.
+func describeDiskForecast(current inventory.Inventory) []string {
+	filling := current.Filter(func(status NodeStatus) bool { return status.Detail != nil && status.Detail.DiskFullInSeconds > 0 })
+	if len(filling) == 0 {
+		return nil
+	}
+	first := slices.MinFunc(filling, func(a, b NodeStatus) int { return cmp.Compare(a.Detail.DiskFullInSeconds, b.Detail.DiskFullInSeconds) })
+	seconds := min(first.Detail.DiskFullInSeconds, maxForecastSeconds)
+	timeLeft := strings.TrimSpace(humanize.RelTime(time.Time{}, time.Time{}.Add(time.Duration(seconds)*time.Second), "", ""))
+	return []string{fmt.Sprintf("at the present rate, the disk of the archive node %s is full in %s; it has %s", first.Name, timeLeft, humanize.IBytes(first.Detail.DiskBytes))}
 }
 
 // adviseRecovery returns the advice to run recover if too few nodes can still have the key of a

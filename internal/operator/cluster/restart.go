@@ -194,10 +194,11 @@ func (r *rollout) chooseBatch(current inventory.Inventory) ([]string, error) {
 	// Nodes that do not vote cost nothing, and may be able to serve only together. Archive nodes go
 	// last, because their history is the hardest to replace.
 	const idleRank, voterRank, archiveRank = 0, 1, 2
+	isHalted := current.IsHaltedByDisagreement()
 	rankNode := func(status NodeStatus) int {
-		if status.Archive && (status.IsCastingVotes() || r.Resync) {
+		if isNeeded := status.IsCastingVotes() && !isHalted; status.Archive && (isNeeded || r.Resync) {
 			return archiveRank
-		} else if status.IsCastingVotes() {
+		} else if isNeeded {
 			return voterRank
 		}
 		return idleRank

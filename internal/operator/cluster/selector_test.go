@@ -37,7 +37,6 @@ func TestDrawIsSeededAndTakesOnlyApplicableNodes(t *testing.T) {
 		statuses := buildStatuses(rapid.IntRange(2, 200).Draw(t, "nodeCount"))
 		percent := rapid.IntRange(1, 100).Draw(t, "percent")
 		selector := Selector{Fraction: float64(percent) / 100, Seed: rapid.Uint64().Draw(t, "seed")}
-		isRunning := func(status NodeStatus) bool { return status.PID != 0 }
 		expectedCount := max(1, percent*len(filterSlice(statuses, isRunning))/100)
 		first, firstErr := selector.selectNodes(statuses, classifyStop)
 		second, secondErr := selector.selectNodes(statuses, classifyStop)

@@ -49,6 +49,12 @@ func (i Inventory) HasServingQuorum() bool {
 	return i.IsQuorum(len(i.Filter(NodeStatus.IsVotingAndServing)), rosterSize)
 }
 
+// IsHaltedByDisagreement reports whether releases compute different results and neither side is a
+// quorum. No node is needed then, and a rollback resumes the chain only once enough have been moved.
+func (i Inventory) IsHaltedByDisagreement() bool {
+	return !i.HasServingQuorum() && slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool { return status.Detail != nil && status.Detail.Disagreement != nil })
+}
+
 // Filter returns the nodes for which keep holds.
 func (i Inventory) Filter(keep func(NodeStatus) bool) []NodeStatus { return filterNodes(i.Nodes, keep) }
 

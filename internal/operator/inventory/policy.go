@@ -27,7 +27,8 @@ func (i Inventory) CanStop(names []string) error {
 	_, rosterSize := i.GetHead()
 	// A roster of one or two has no quorum without any of its nodes. It stalls during a restart.
 	isUnavoidable := len(names) == 1 && voterCount+1 >= rosterSize
-	if slices.ContainsFunc(stopping, NodeStatus.IsCastingVotes) && !isUnavoidable && !i.IsQuorum(voterCount, rosterSize) {
+	costsVotes := slices.ContainsFunc(stopping, NodeStatus.IsCastingVotes) && !i.IsHaltedByDisagreement()
+	if costsVotes && !isUnavoidable && !i.IsQuorum(voterCount, rosterSize) {
 		return i.newQuorumError(names, voterCount, rosterSize)
 	}
 	isLiveArchive := func(status NodeStatus) bool { return status.Archive && status.IsServing() }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/operator/process"
@@ -86,7 +87,7 @@ func (f File) overwrite(encoded []byte, storedBytes int) error {
 // decodeTable leaves out the commands whose process has exited.
 func decodeTable(stored []byte) (*Table, error) {
 	table := &Table{}
-	if json.Unmarshal(bytes.TrimRight(stored, " "), table) != nil || table.Version == 0 {
+	if json.Unmarshal(bytes.TrimRight(stored, " "), table) != nil || table.Version == 0 || slices.Contains(table.Commands, nil) {
 		table = &Table{Version: formatVersion}
 	}
 	if table.Version != formatVersion {
