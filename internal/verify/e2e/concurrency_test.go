@@ -122,7 +122,7 @@ func (n *testNetwork) runCommandRound(seed uint64) {
 	for range 2 + random.IntN(2) {
 		round.commands = append(round.commands, drawCommand(random, nodes, round.release))
 	}
-	load := n.startCommand("replay --rate 100 --duration %s --seed %d --drain-timeout 1m --results %s", commandTimeout, seed, n.getResultsPath())
+	load := n.startCommand("replay --rate 100 --duration %s --seed %d --drain-timeout 1m --results %s", commandTimeout, seed+1, n.getResultsPath())
 	n.waitForStatus(nodes[0].Name, "accept a transfer of the load", func(status client.Status) bool {
 		return status.Traffic.AcceptedTransfers > nodes[0].Detail.Traffic.AcceptedTransfers
 	})
@@ -193,7 +193,8 @@ func (r *commandRound) runCommands(random *rand.Rand, seed uint64) {
 	}
 	var outcomes []string
 	for _, drawn := range r.commands {
-		outcomes = append(outcomes, fmt.Sprintf("%s: %d", drawn.line, drawn.run.waitForExit()))
+		exitStatus := drawn.run.waitForExit()
+		outcomes = append(outcomes, fmt.Sprintf("%s: %d %.200s", drawn.line, exitStatus, decodeOutput[struct{ Error string }](drawn.run).Error))
 	}
 	r.t.Logf("seed %d: %s", seed, strings.Join(outcomes, "; "))
 	r.timeline, r.after = r.readTimeline(), map[string]inventory.NodeStatus{}
