@@ -43,7 +43,7 @@ func (n *Node) getServingDriver() (*driver, error) {
 // Submit implements api.Backend.
 func (n *Node) Submit(submissions []api.Submission) []error {
 	d, err := n.getServingDriver()
-	if fault := n.describeDiskFault(); err == nil && fault != "" {
+	if fault := n.health.describeDiskFault(); err == nil && fault != "" {
 		err = fmt.Errorf("%w: %s", api.ErrUnavailable, fault)
 	}
 	if err != nil {
@@ -51,10 +51,10 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 	}
 	results := make([]error, 0, len(submissions))
 	for batch := range slices.Chunk(submissions, submitBatchSize) {
-		isRunning := d.stepEngine(func(now time.Duration) {
+		isRunning := d.runner.step(func(e *engine.Engine, now time.Duration) {
 			for _, submission := range batch {
-				wasPending := d.engine.IsPending(submission.Transfer.Payment)
-				results = append(results, convertSubmitError(d.engine.Submit(now, submission.Transfer), wasPending))
+				wasPending := e.IsPending(submission.Transfer.Payment)
+				results = append(results, convertSubmitError(e.Submit(now, submission.Transfer), wasPending))
 			}
 		})
 		if !isRunning {
@@ -86,21 +86,20 @@ func (n *Node) DescribePending(payments []chain.Payment) []api.PendingState {
 	}
 	states := make([]api.PendingState, 0, len(payments))
 	for batch := range slices.Chunk(payments, submitBatchSize) {
-		d.inspectEngine(func(time.Duration) {
+		d.runner.inspect(func(e *engine.Engine, _ time.Duration) {
 			for _, payment := range batch {
-				states = append(states, d.describePayment(payment))
+				states = append(states, describePayment(e, payment))
 			}
 		})
 	}
 	return states
 }
 
-// describePayment requires the mutex.
-func (d *driver) describePayment(payment chain.Payment) api.PendingState {
+func describePayment(e *engine.Engine, payment chain.Payment) api.PendingState {
 	switch {
-	case !d.engine.IsPending(payment):
+	case !e.IsPending(payment):
 		return api.NotPending
-	case d.engine.GetState().GetNonceState(nil, payment.NonceKey()) == ledger.NonceWaiting:
+	case e.GetState().GetNonceState(nil, payment.NonceKey()) == ledger.NonceWaiting:
 		return api.AwaitingNonces
 	}
 	return api.Pending
@@ -119,11 +118,11 @@ func (n *Node) ReadLedger(read func(ledger api.Ledger, height uint64)) error {
 func (d *driver) readLedger(read func(ledger *ledger.Ledger, height uint64)) error {
 	var height uint64
 	var isCaughtUp bool
-	d.inspectEngine(func(now time.Duration) {
+	d.runner.inspect(func(e *engine.Engine, now time.Duration) {
 		// After a pause of the process, the engine knows before the next health verdict does.
-		if isCaughtUp = d.engine.GetStatus(now).ServesReads; isCaughtUp {
-			height = d.engine.GetState().Height
-			read(d.engine.GetState().Ledger, height)
+		if isCaughtUp = e.GetStatus(now).ServesReads; isCaughtUp {
+			height = e.GetState().Height
+			read(e.GetState().Ledger, height)
 		}
 	})
 	if !isCaughtUp {
@@ -160,24 +159,24 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 	}
 
 	// searchedFrom is the lowest height from which every block up to height was searched.
-	searchedFrom := d.findFirstStoredHeight(height)
-	use, err := d.storage.History.FindNonceUse(key)
+	searchedFrom := n.findFirstStoredHeight(height)
+	use, err := n.storage.History.FindNonceUse(key)
 	if err == nil {
 		return use, nil
 	}
 	// doubt is why a use that the search did not find may still be stored somewhere.
 	var doubt error
-	if searchedFrom = max(searchedFrom, d.findFirstStoredHeight(height)); !errors.Is(err, store.ErrNotStored) {
+	if searchedFrom = max(searchedFrom, n.findFirstStoredHeight(height)); !errors.Is(err, store.ErrNotStored) {
 		searchedFrom, doubt = height+1, err
 	}
 	if searchedFrom > 1 {
 		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 		defer cancel()
-		report, err := d.syncClient.FindNonceUse(ctx, d.GetHead().Epoch, key)
+		report, err := d.session.syncClient.FindNonceUse(ctx, d.published.getHead().Epoch, key)
 		if report.Use != nil {
 			return *report.Use, nil
 		}
-		if doubt = cmp.Or(doubt, err, d.checkBackfillIsDone()); report.CompleteHeight+1 >= searchedFrom {
+		if doubt = cmp.Or(doubt, err, d.session.checkBackfillIsDone()); report.CompleteHeight+1 >= searchedFrom {
 			searchedFrom = 1
 		}
 	}

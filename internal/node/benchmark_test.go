@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
 )
@@ -68,10 +69,11 @@ func BenchmarkRestart(b *testing.B) {
 		storage, err := store.Open(directory, store.Options{})
 		endStep("open", err)
 		endStep("accounts", genesis.VerifyAccounts(accounts))
-		d, err := newDriver(b.Context(), &session{Node: &Node{storage: storage, genesis: genesis, accounts: accounts}, self: self})
+		n := &Node{storage: storage, genesis: genesis, accounts: accounts, archives: new(statesync.ArchiveRegistry), health: new(healthMonitor)}
+		d, err := newDriver(b.Context(), &session{node: n, self: self, loader: &stateLoader{genesis: genesis, accounts: accounts, storage: storage}})
 		endStep("snapshot", err)
 		endStep("replay", d.restoreLog(b.Context()))
-		require.Equal(b, 2*genesis.Parameters.SnapshotInterval-1, d.GetHead().Height)
+		require.Equal(b, 2*genesis.Parameters.SnapshotInterval-1, d.published.getHead().Height)
 		require.NoError(b, storage.Close())
 	}
 	for name, duration := range durations {

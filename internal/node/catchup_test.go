@@ -8,14 +8,14 @@ import (
 )
 
 func TestOnlyAHigherPeerInterruptsTheSyncBackoff(t *testing.T) {
-	d := &driver{syncWakeup: make(chan engine.Status)}
+	worker := &catchUp{wakeup: make(chan engine.Status)}
 	stalled := engine.Status{NeedsSync: true, DecidedHeight: 98, NetworkHeight: 98}
 	healed := engine.Status{NeedsSync: true, DecidedHeight: 98, NetworkHeight: 700}
 
-	isBehind := d.runUntilBehind(t.Context(), func(ctx context.Context) {
+	isBehind := worker.runUntilBehind(t.Context(), func(ctx context.Context) {
 		// The second send completes only after the first status has been handled.
-		d.syncWakeup <- stalled
-		d.syncWakeup <- stalled
+		worker.wakeup <- stalled
+		worker.wakeup <- stalled
 		if ctx.Err() != nil {
 			t.Error("the wait was canceled although no peer is ahead")
 		}
@@ -24,8 +24,8 @@ func TestOnlyAHigherPeerInterruptsTheSyncBackoff(t *testing.T) {
 		t.Error("runUntilBehind returned true although no peer is ahead")
 	}
 
-	isBehind = d.runUntilBehind(t.Context(), func(ctx context.Context) {
-		d.syncWakeup <- healed
+	isBehind = worker.runUntilBehind(t.Context(), func(ctx context.Context) {
+		worker.wakeup <- healed
 		<-ctx.Done()
 	})
 	if !isBehind {

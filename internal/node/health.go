@@ -1,17 +1,16 @@
 package node
 
 import (
-	"context"
-	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -26,10 +25,6 @@ const (
 const (
 	// slowWriteTimeout is how long one disk write may take before the node reports itself not ready.
 	slowWriteTimeout = 2 * time.Second
-	// lowDiskBytes is the free space below which the node warns and pauses its backfill. At the
-	// reference load, the log and the history fill it in about five minutes.
-	lowDiskBytes      = 256 << 20
-	diskUsageInterval = 2 * time.Second
 	// maxDamageWarnings bounds the damage reports in the status. The oldest is dropped.
 	maxDamageWarnings = 4
 )
@@ -48,67 +43,84 @@ type healthReport struct {
 	progress statesync.Progress
 }
 
-// healthState holds the current report and the observations that outlast a driver.
-type healthState struct {
+// healthMonitor holds the current report and the observations that outlast a driver.
+type healthMonitor struct {
+	dataDirectory string
+	server        *api.Server
+	metrics       *metricSet
+	logger        *slog.Logger
+
+	// logWrite and historyWrite belong to the log writer and to the publisher.
+	logWrite, historyWrite requiredWrite
+	// syncError is the failure of the last sync step, or nil.
+	syncError      atomic.Pointer[error]
+	lastSuspension atomic.Pointer[suspension]
+	// newestSnapshot is nil until the node has loaded or reached a scheduled snapshot.
+	newestSnapshot atomic.Pointer[snapshotHash]
+	// rules is nil until the first driver runs.
+	rules atomic.Pointer[ruleView]
+	// firstServedAtUnixMs is 0 until the process serves reads, and constant afterwards.
+	firstServedAtUnixMs atomic.Int64
+
 	mutex  sync.Mutex
 	report healthReport
 	// forkReason is set, until the process ends, once peers turn out to follow another chain, or the
 	// history to hold another release's outcomes.
 	forkReason     string
 	oldDiskWarning string
-	usage          *store.Usage
+	usage          *diskUsage
 	damages        []string
 }
 
-func (h *healthState) getReport() healthReport {
+func (h *healthMonitor) getReport() healthReport {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.report
 }
 
-func (h *healthState) isDiskLow() bool {
+func (h *healthMonitor) isDiskLow() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.usage != nil && h.usage.FreeBytes < lowDiskBytes
 }
 
-// updateHealth applies change to the report and publishes the result to the API.
-func (n *Node) updateHealth(change func(*healthReport)) {
-	n.health.mutex.Lock()
-	previous, report := n.health.report.health, &n.health.report
+// updateReport applies change to the report and publishes the result to the API.
+func (h *healthMonitor) updateReport(change func(*healthReport)) {
+	h.mutex.Lock()
+	previous, report := h.report.health, &h.report
 	change(report)
-	if n.health.forkReason != "" {
-		report.health, report.reason, report.servesReads = engine.Diverged, n.health.forkReason, false
+	if h.forkReason != "" {
+		report.health, report.reason, report.servesReads = engine.Diverged, h.forkReason, false
 	}
 	if report.engine.Member {
-		n.health.oldDiskWarning = ""
+		h.oldDiskWarning = ""
 	}
 	if report.servesReads {
-		n.firstServedAtUnixMs.CompareAndSwap(0, time.Now().UnixMilli())
+		h.firstServedAtUnixMs.CompareAndSwap(0, time.Now().UnixMilli())
 	}
 	state := api.State{AcceptedHeight: report.head.Height, Health: string(report.health), Reason: report.reason, ServesReads: report.servesReads}
-	n.server.PublishState(state)
-	n.health.mutex.Unlock()
+	h.server.PublishState(state)
+	h.mutex.Unlock()
 	if state.Health != string(previous) {
-		n.logger.Info("health changed", "health", state.Health, "reason", state.Reason, "height", state.AcceptedHeight)
+		h.logger.Info("health changed", "health", state.Health, "reason", state.Reason, "height", state.AcceptedHeight)
 	}
 }
 
-func (n *Node) publishHead(head chainHead) {
-	n.updateHealth(func(report *healthReport) { report.head = head })
+func (h *healthMonitor) reportHead(head chainHead) {
+	h.updateReport(func(report *healthReport) { report.head = head })
 }
 
 // reportStarting sets the verdict of a node without a running engine.
-func (n *Node) reportStarting(phase statesync.Phase, reason string) {
-	n.updateHealth(func(report *healthReport) {
+func (h *healthMonitor) reportStarting(phase statesync.Phase, reason string) {
+	h.updateReport(func(report *healthReport) {
 		*report = healthReport{health: engine.CatchingUp, reason: reason, head: report.head, progress: statesync.Progress{Phase: phase}}
 	})
 }
 
 // reportEngineStatus sets the verdict of a node with a running engine.
-func (n *Node) reportEngineStatus(status engine.Status, progress statesync.Progress) {
-	diskFault := n.describeDiskFault()
-	n.updateHealth(func(report *healthReport) { *report = decideHealth(*report, status, progress, diskFault) })
+func (h *healthMonitor) reportEngineStatus(status engine.Status, progress statesync.Progress) {
+	diskFault := h.describeDiskFault()
+	h.updateReport(func(report *healthReport) { *report = decideHealth(*report, status, progress, diskFault) })
 }
 
 // decideHealth returns the report that follows previous.
@@ -140,59 +152,46 @@ func decideHealth(previous healthReport, status engine.Status, progress statesyn
 }
 
 // describeDiskFault says why the node cannot write, or returns "".
-func (n *Node) describeDiskFault() string {
-	if n.logWrite.isDiskFull.Load() || n.historyWrite.isDiskFull.Load() {
-		return fmt.Sprintf("the disk of %s is full; the node resumes by itself once space is freed", n.config.DataDirectory)
+func (h *healthMonitor) describeDiskFault() string {
+	if h.logWrite.isDiskFull.Load() || h.historyWrite.isDiskFull.Load() {
+		return fmt.Sprintf("the disk of %s is full; the node resumes by itself once space is freed", h.dataDirectory)
 	}
-	if duration := max(n.logWrite.getDuration(), n.historyWrite.getDuration()); duration > slowWriteTimeout {
-		return fmt.Sprintf("a write to %s has not finished after %s", n.config.DataDirectory, duration.Truncate(time.Second))
+	if duration := max(h.logWrite.getDuration(), h.historyWrite.getDuration()); duration > slowWriteTimeout {
+		return fmt.Sprintf("a write to %s has not finished after %s", h.dataDirectory, duration.Truncate(time.Second))
 	}
 	return ""
 }
 
-func (n *Node) reportFork(cause error) {
-	n.updateHealth(func(*healthReport) {
-		n.health.forkReason = fmt.Sprintf("%v; %s", cause, forkAdvice)
+func (h *healthMonitor) reportFork(cause error) {
+	h.updateReport(func(*healthReport) {
+		h.forkReason = fmt.Sprintf("%v; %s", cause, forkAdvice)
 	})
 }
 
 // reportOldDisk records why the node has a new key. The status shows it until that key is a member.
-func (n *Node) reportOldDisk(retiredID chain.ValidatorID, evidence string) {
-	n.logger.Warn("the disk may lack votes of this validator; continuing with a new key", "old_validator_id", retiredID, "evidence", evidence)
-	n.health.mutex.Lock()
-	defer n.health.mutex.Unlock()
-	n.health.oldDiskWarning = fmt.Sprintf("the disk is older than the node's last votes (%s), so the node has a new key and keeps its data; "+
+func (h *healthMonitor) reportOldDisk(retiredID chain.ValidatorID, evidence string) {
+	h.logger.Warn("the disk may lack votes of this validator; continuing with a new key", "old_validator_id", retiredID, "evidence", evidence)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.oldDiskWarning = fmt.Sprintf("the disk is older than the node's last votes (%s), so the node has a new key and keeps its data; "+
 		"it votes again once a quorum of the other validators admits it, or after `snownet recover` if too few are left", evidence)
 }
 
-func (n *Node) reportDamage(damage *store.DamageError) {
-	n.logger.Error("moved a damaged file to quarantine; peers will replace what was damaged", "path", damage.Path, "offset", damage.Offset, "reason", damage.Reason)
-	n.metrics.damagedFiles.Inc()
-	n.health.mutex.Lock()
-	defer n.health.mutex.Unlock()
-	n.health.damages = append(n.health.damages, fmt.Sprintf("%v; the file was moved to quarantine", damage))
-	n.health.damages = n.health.damages[max(0, len(n.health.damages)-maxDamageWarnings):]
+func (h *healthMonitor) reportDamage(damage *store.DamageError) {
+	h.logger.Error("moved a damaged file to quarantine; peers will replace what was damaged", "path", damage.Path, "offset", damage.Offset, "reason", damage.Reason)
+	h.metrics.damagedFiles.Inc()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.damages = append(h.damages, fmt.Sprintf("%v; the file was moved to quarantine", damage))
+	h.damages = h.damages[max(0, len(h.damages)-maxDamageWarnings):]
 }
 
-// watchDisk does the periodic disk work in the background, so that a frozen disk does not block the
-// status. It ends the session if files that a restart needs are gone.
-func (s *session) watchDisk(ctx context.Context) error {
-	for ; ctx.Err() == nil; clock.Sleep(ctx, diskUsageInterval) {
-		if err := s.storage.CheckFiles(); errors.Is(err, store.ErrFileRemoved) {
-			return err
-		}
-		_ = s.archives.Refresh(s.network.ListPeers(), time.Now()) // The next call repeats a failed write.
-		usage, err := s.storage.GetUsage()
-		if err != nil {
-			continue // A file was removed during the listing.
-		}
-		s.metrics.diskFreeBytes.Set(float64(usage.FreeBytes))
-		if usage.FreeBytes < lowDiskBytes && !s.health.isDiskLow() {
-			s.logger.Warn("the disk is nearly full", "free_bytes", usage.FreeBytes, "used_bytes", usage.UsedBytes)
-		}
-		s.health.mutex.Lock()
-		s.health.usage = &usage
-		s.health.mutex.Unlock()
+func (h *healthMonitor) reportDiskUsage(usage diskUsage) {
+	h.metrics.diskFreeBytes.Set(float64(usage.FreeBytes))
+	if usage.FreeBytes < lowDiskBytes && !h.isDiskLow() {
+		h.logger.Warn("the disk is nearly full", "free_bytes", usage.FreeBytes, "used_bytes", usage.UsedBytes)
 	}
-	return nil
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.usage = &usage
 }

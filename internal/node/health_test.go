@@ -14,19 +14,19 @@ import (
 )
 
 func TestFirstServedTimeIsSetOnce(t *testing.T) {
-	n := &Node{logger: slog.New(slog.DiscardHandler)}
-	n.server = api.NewServer(api.Config{Backend: n, Logger: n.logger, Metrics: http.NotFoundHandler()})
+	h := &healthMonitor{logger: slog.New(slog.DiscardHandler)}
+	h.server = api.NewServer(api.Config{Logger: h.logger, Metrics: http.NotFoundHandler()})
 	serving := engine.Status{Health: engine.Serving, ServesReads: true}
-	n.reportStarting(phaseRestore, "replaying the log")
-	require.Zero(t, n.firstServedAtUnixMs.Load())
-	n.reportEngineStatus(serving, statesync.Progress{})
-	require.Positive(t, n.firstServedAtUnixMs.Load())
+	h.reportStarting(phaseRestore, "replaying the log")
+	require.Zero(t, h.firstServedAtUnixMs.Load())
+	h.reportEngineStatus(serving, statesync.Progress{})
+	require.Positive(t, h.firstServedAtUnixMs.Load())
 
 	const earlierUnixMs int64 = 1
-	n.firstServedAtUnixMs.Store(earlierUnixMs)
-	n.reportStarting(phaseRestore, "replaying the log")
-	n.reportEngineStatus(serving, statesync.Progress{})
-	require.Equal(t, earlierUnixMs, n.firstServedAtUnixMs.Load())
+	h.firstServedAtUnixMs.Store(earlierUnixMs)
+	h.reportStarting(phaseRestore, "replaying the log")
+	h.reportEngineStatus(serving, statesync.Progress{})
+	require.Equal(t, earlierUnixMs, h.firstServedAtUnixMs.Load())
 }
 
 func TestDecideHealth(t *testing.T) {

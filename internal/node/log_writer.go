@@ -31,11 +31,21 @@ func newLogBatch(output *engine.Output) logBatch {
 	return logBatch{slices.Clone(output.Records), output.Batch}
 }
 
-// runLogWriter commits everything that was queued during the previous commit with one fsync.
+// logWriter stores the engine's records.
+type logWriter struct {
+	queue     *workQueue[logBatch]
+	log       *store.Log
+	write     *requiredWrite
+	runner    *engineRunner
+	published *publishedHead
+	metrics   *metricSet
+}
+
+// run commits everything that was queued during the previous commit with one fsync.
 // Nothing else calls ConfirmSynced, so this is the only path to an acknowledgement.
-func (d *driver) runLogWriter(ctx context.Context) error {
+func (w *logWriter) run(ctx context.Context) error {
 	for {
-		batches := d.logQueue.waitForItems(ctx)
+		batches := w.queue.waitForItems(ctx)
 		if batches == nil {
 			return nil
 		}
@@ -44,17 +54,17 @@ func (d *driver) runLogWriter(ctx context.Context) error {
 			records = append(records, batch.records...)
 		}
 		startedAt := time.Now()
-		if err := d.logWrite.run(ctx, func() error { return d.storage.Log.Commit(records) }); err != nil {
+		if err := w.write.run(ctx, func() error { return w.log.Commit(records) }); err != nil {
 			return fmt.Errorf("commit %d records to the log: %w", len(records), err)
 		}
-		d.metrics.logCommitSeconds.Observe(time.Since(startedAt).Seconds())
+		w.metrics.logCommitSeconds.Observe(time.Since(startedAt).Seconds())
 
 		var height uint64
-		d.stepEngine(func(now time.Duration) {
-			d.engine.ConfirmSynced(now, batches[len(batches)-1].number)
-			height = d.engine.GetState().Height
+		w.runner.step(func(e *engine.Engine, now time.Duration) {
+			e.ConfirmSynced(now, batches[len(batches)-1].number)
+			height = e.GetState().Height
 		})
-		if err := d.published.waitForHeight(ctx, height-min(height, maxUnpublishedBlocks)); err != nil {
+		if err := w.published.waitForHeight(ctx, height-min(height, maxUnpublishedBlocks)); err != nil {
 			return err
 		}
 	}

@@ -138,6 +138,7 @@ func (getStatus statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"sync_lag_blocks", "Blocks left to catch up or backfill.", float64(status.Sync.LagBlocks)},
 		{"clock_skew_seconds", "Wall clock minus the median of the peers' clocks.", float64(status.ClockSkewMs) / 1000},
 		{"disk_used_bytes", "Size of the data directory.", float64(status.DiskBytes)},
+		{"disk_full_in_seconds", "Forecast of the time until the disk of an archive node is full, or 0 if there is none.", float64(status.DiskFullInSeconds)},
 		{"warnings", "Warnings in the node's status.", float64(len(status.Warnings))},
 	} {
 		send(prometheus.GaugeValue, gauge.name, gauge.help, gauge.value, nil)

@@ -7,6 +7,8 @@
 //	session  one validator key: the peer network and state sync
 //	driver   one engine, until a snapshot from peers replaces its state
 //
+// These three only assemble workers, each of which holds just what it uses.
+//
 // A decision reaches a client by one path only. The log writer syncs the acceptance and confirms it
 // to the engine, the engine executes the block, and the publisher appends it to the history and
 // then releases the API's waiters.
@@ -76,12 +78,7 @@ type Node struct {
 
 	currentSession atomic.Pointer[session]
 	currentDriver  atomic.Pointer[driver]
-	health         healthState
-	lastSuspension atomic.Pointer[suspension]
-	// firstServedAtUnixMs is 0 until the process serves reads, and constant afterwards.
-	firstServedAtUnixMs atomic.Int64
-	// logWrite and historyWrite belong to the log writer and to the publisher.
-	logWrite, historyWrite requiredWrite
+	health         *healthMonitor
 }
 
 // New checks config, and reads the credential and the control file.
@@ -96,6 +93,7 @@ func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential}
 	n.metrics = newMetricSet(n.GetStatus)
 	n.server = api.NewServer(api.Config{Name: config.Name, Backend: n, Metrics: n.metrics.newHandler(), Logger: logger})
+	n.health = &healthMonitor{dataDirectory: config.DataDirectory, server: n.server, metrics: n.metrics, logger: logger}
 	return n, n.ReloadControl()
 }
 
@@ -128,7 +126,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.apiURL = "http://" + n.config.FormatAdvertisedAddress(listener.Addr().String())
 	n.stopRequested = ctx.Done()
-	n.reportStarting(phaseStarting, "opening the data directory")
+	n.health.reportStarting(phaseStarting, "opening the data directory")
 
 	// The API outlives the validator, so that the last decisions reach their clients.
 	group, workContext := errgroup.WithContext(context.WithoutCancel(ctx))
@@ -174,10 +172,10 @@ func (n *Node) enforceShutdownTimeout(ctx context.Context) error {
 
 // runValidator opens the store and runs one session for each key. It never returns nil.
 func (n *Node) runValidator(ctx context.Context) error {
-	err := n.logWrite.run(ctx, n.openStorage)
+	err := n.health.logWrite.run(ctx, n.openStorage)
 	for err == nil {
 		if err = n.runSession(ctx); errors.Is(err, errReplaceKey) {
-			n.reportOldDisk(n.storage.GetIdentity(), errReplaceKey.Error())
+			n.health.reportOldDisk(n.storage.GetIdentity(), errReplaceKey.Error())
 			_, err = n.storage.ReplaceIdentity()
 		}
 	}
@@ -188,7 +186,7 @@ func (n *Node) openStorage() (err error) {
 	options := store.Options{
 		Files: cmp.Or[vfs.FileSystem](n.files, vfs.OS{}), LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
 		MinBackfillHeight: n.config.MinBackfillHeight, MarkDirectory: n.config.MarkDirectory,
-		RepairLog: true, ReportDamage: n.reportDamage, ReportOldDisk: n.reportOldDisk,
+		RepairLog: true, ReportDamage: n.health.reportDamage, ReportOldDisk: n.health.reportOldDisk,
 	}
 	if options.MarkDirectory == "" {
 		options.MarkDirectory = nodeconfig.FormatMarkDirectory(n.config.GenesisDirectory, n.config.Name)

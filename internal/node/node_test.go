@@ -18,6 +18,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 var (
@@ -87,8 +88,8 @@ func TestDivergedNodeReportsAndServesNothing(t *testing.T) {
 	network := startTestNetwork(t, 4)
 	faulty, healthy := network.nodes[0], network.nodes[1]
 	d := faulty.node.currentDriver.Load()
-	d.inspectEngine(func(time.Duration) { // As a release with a ledger bug would.
-		d.engine.GetState().Ledger.Apply([]chain.Transfer{{Payment: chain.Payment{From: loadAccount, To: 0, Amount: 1}}})
+	d.runner.inspect(func(e *engine.Engine, _ time.Duration) { // As a release with a ledger bug would.
+		e.GetState().Ledger.Apply([]chain.Transfer{{Payment: chain.Payment{From: loadAccount, To: 0, Amount: 1}}})
 	})
 	healthy.startLoad()
 	faulty.waitForStatus("it diverges", func(status client.Status) bool { return status.Health == client.HealthDiverged })

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/activation"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // ruleChangeInterval is the pause before a node repeats an announcement or a request.
@@ -22,7 +25,10 @@ type ruleView struct {
 
 // ruleSupervisor keeps the chain informed of the versions that this node runs, and of the operator's request.
 type ruleSupervisor struct {
-	*driver
+	self        chain.Validator
+	runner      *engineRunner
+	control     *atomic.Pointer[nodeconfig.Control]
+	health      *healthMonitor
 	submittedAt time.Time
 }
 
@@ -30,16 +36,16 @@ type ruleSupervisor struct {
 func (s *ruleSupervisor) superviseRules(servesReads bool) (err error) {
 	var changes []chain.RosterChange
 	request := s.control.Load().RuleRequest
-	s.inspectEngine(func(time.Duration) {
-		state := s.engine.GetState()
-		s.rules.Store(&ruleView{state.Schedule, state.Roster, state.Height, state.GetHighestRules()})
+	s.runner.inspect(func(e *engine.Engine, _ time.Duration) {
+		state := e.GetState()
+		s.health.rules.Store(&ruleView{state.Schedule, state.Roster, state.Height, state.GetHighestRules()})
 		changes, err = state.ListRuleChanges(s.self, request.Version, request.Height), state.CheckNextRules()
 	})
 	if len(changes) > 0 && servesReads && time.Since(s.submittedAt) >= ruleChangeInterval {
 		s.submittedAt = time.Now()
-		s.stepEngine(func(now time.Duration) {
+		s.runner.step(func(e *engine.Engine, now time.Duration) {
 			for _, change := range changes {
-				s.engine.SubmitChange(now, change)
+				e.SubmitChange(now, change)
 			}
 		})
 	}

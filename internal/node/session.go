@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,22 +27,16 @@ const (
 
 // session is the node's life under one validator key.
 type session struct {
-	*Node
+	node          *Node
 	self          chain.Validator
 	network       *p2p.Network
 	syncClient    *statesync.Client
 	backfiller    *statesync.Backfiller
 	remoteHistory *statesync.RemoteHistory
-	// syncer is set before the first driver.
-	syncer *statesync.Syncer
-	// syncError is the failure of the last sync step, or nil.
-	syncError atomic.Pointer[error]
+	// loader is set before the first driver.
+	loader *stateLoader
 	// controlMutex keeps an older Control from being applied after a newer one.
 	controlMutex sync.Mutex
-	// newestSnapshot is nil until the node has loaded or reached a scheduled snapshot.
-	newestSnapshot atomic.Pointer[snapshotHash]
-	// rules is nil until the first driver runs.
-	rules atomic.Pointer[ruleView]
 }
 
 // runSession joins the peer network and runs one driver after another. It never returns nil.
@@ -62,11 +55,11 @@ func (n *Node) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &session{Node: n, self: self, network: network, syncClient: statesync.NewClient(network, n.archives)}
+	s := &session{node: n, self: self, network: network, syncClient: statesync.NewClient(network, n.archives)}
 	s.remoteHistory = statesync.NewRemoteHistory(s.syncClient)
 	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
-	s.backfiller.SetGenesisState(func() *execution.State { return execution.NewState(s.genesis, s.accounts) })
+	s.backfiller.SetGenesisState(func() *execution.State { return execution.NewState(n.genesis, n.accounts) })
 	n.currentSession.Store(s)
 	s.applyControl()
 	statesync.ServeChain(network, n.storage, func() error {
@@ -80,21 +73,22 @@ func (n *Node) runSession(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return network.Run(ctx, n.newHandlers()) })
-	group.Go(func() error { return s.watchDisk(ctx) })
+	watcher := &diskWatcher{storage: n.storage, archives: n.archives, listPeers: network.ListPeers, health: n.health}
+	group.Go(func() error { return watcher.run(ctx) })
 	group.Go(func() error { return s.runDrivers(ctx) })
 	return group.Wait()
 }
 
 // checkBackfillIsDone returns an error if the node is an archive that may still obtain blocks that it lacks.
 func (s *session) checkBackfillIsDone() error {
-	if s.isArchive() && !s.config.DisableBackfill && s.backfiller.HasOpenGaps() {
+	if s.node.isArchive() && !s.node.config.DisableBackfill && s.backfiller.HasOpenGaps() {
 		return errors.New("it is still backfilling")
 	}
 	return nil
 }
 
 func (s *session) getCoverage() statesync.Coverage {
-	return statesync.Coverage{Name: s.self.Name, Archives: s.archives.ListNames(), IsBackfilling: s.checkBackfillIsDone() != nil}
+	return statesync.Coverage{Name: s.self.Name, Archives: s.node.archives.ListNames(), IsBackfilling: s.checkBackfillIsDone() != nil}
 }
 
 // newHandlers passes peer traffic to the current driver, and drops it while there is none.
@@ -102,17 +96,17 @@ func (n *Node) newHandlers() p2p.Handlers {
 	return p2p.Handlers{
 		ReceiveDatagrams: func(datagrams []p2p.Datagram) {
 			if d := n.currentDriver.Load(); d != nil {
-				d.receiveDatagrams(datagrams)
+				d.runner.receiveDatagrams(datagrams)
 			}
 		},
 		HandleAlarm: func() {
 			if d := n.currentDriver.Load(); d != nil {
-				d.stepEngine(func(time.Duration) {})
+				d.runner.step(func(*engine.Engine, time.Duration) {})
 			}
 		},
 		ReceiveMessage: func(from chain.ValidatorID, payload []byte) {
 			if d := n.currentDriver.Load(); d != nil {
-				d.receiveMessage(from, payload)
+				d.runner.receiveMessage(from, payload)
 			}
 		},
 	}
@@ -120,20 +114,23 @@ func (n *Node) newHandlers() p2p.Handlers {
 
 // applyControl applies all of the Control but Drain, which the driver's supervisor watches.
 func (s *session) applyControl() {
+	n := s.node
 	s.controlMutex.Lock()
 	defer s.controlMutex.Unlock()
-	s.network.SetPartitionSide(s.control.Load().PartitionSide)
-	s.storage.History.SetArchive(s.isArchive())
-	s.network.SetArchive(s.isArchive())
+	s.network.SetPartitionSide(n.control.Load().PartitionSide)
+	n.storage.History.SetArchive(n.isArchive())
+	s.network.SetArchive(n.isArchive())
 }
 
 func (s *session) runDrivers(ctx context.Context) error {
+	n := s.node
 	if err := s.prepareGenesis(ctx); err != nil {
 		return err
 	}
-	statesync.ServeGenesis(s.network, s.genesis, s.accounts)
-	s.syncer = statesync.NewSyncer(s.syncClient, s.storage, s.genesis.Parameters, s.checkSnapshot, s.logger)
-	if err := s.importSnapshotFile(ctx); err != nil {
+	statesync.ServeGenesis(s.network, n.genesis, n.accounts)
+	s.loader = &stateLoader{genesis: n.genesis, accounts: n.accounts, storage: n.storage, remoteHistory: s.remoteHistory, health: n.health, logger: n.logger}
+	s.loader.syncer = statesync.NewSyncer(s.syncClient, n.storage, n.genesis.Parameters, s.loader.checkSnapshot, n.logger)
+	if err := s.loader.importSnapshotFile(ctx, n.config.SnapshotFile); err != nil {
 		return err
 	}
 	for {
@@ -145,29 +142,31 @@ func (s *session) runDrivers(ctx context.Context) error {
 
 // prepareGenesis loads the genesis, once for the process, after downloading it if necessary.
 func (s *session) prepareGenesis(ctx context.Context) (err error) {
-	if s.genesis != nil {
+	n := s.node
+	if n.genesis != nil {
 		return nil
 	}
-	s.reportStarting(statesync.PhaseGenesis, "loading the genesis")
-	err = s.syncClient.EnsureGenesis(ctx, s.config.GenesisDirectory, s.config.GenesisHash, func(err error) {
-		s.reportStarting(statesync.PhaseGenesis, fmt.Sprintf("downloading the genesis; the last attempt failed: %v", err))
+	n.health.reportStarting(statesync.PhaseGenesis, "loading the genesis")
+	err = s.syncClient.EnsureGenesis(ctx, n.config.GenesisDirectory, n.config.GenesisHash, func(err error) {
+		n.health.reportStarting(statesync.PhaseGenesis, fmt.Sprintf("downloading the genesis; the last attempt failed: %v", err))
 	})
 	if err != nil {
-		return fmt.Errorf("download the genesis to %s: %w", s.config.GenesisDirectory, err)
+		return fmt.Errorf("download the genesis to %s: %w", n.config.GenesisDirectory, err)
 	}
-	if s.genesis, s.accounts, err = loadGenesis(s.config.GenesisDirectory, s.config.GenesisHash); err != nil {
+	if n.genesis, n.accounts, err = loadGenesis(n.config.GenesisDirectory, n.config.GenesisHash); err != nil {
 		return err
 	}
-	s.storage.Snapshots.SetSchedule(s.genesis.Parameters)
-	limitMemory(s.genesis.AccountCount)
-	s.verifier = signature.NewVerifier(s.genesis.Hash, s.accounts)
-	s.server.SetGenesis(s.genesis, s.accounts, s.verifier)
+	n.storage.SetSchedule(n.genesis.Parameters)
+	limitMemory(n.genesis.AccountCount)
+	n.verifier = signature.NewVerifier(n.genesis.Hash, n.accounts)
+	n.server.SetGenesis(n.genesis, n.accounts, n.verifier)
 	return nil
 }
 
 // runDriver builds an engine from the data directory and runs it. It never returns nil.
 func (s *session) runDriver(ctx context.Context) error {
-	s.reportStarting(phaseRestore, "loading the snapshot and replaying the log")
+	n := s.node
+	n.health.reportStarting(phaseRestore, "loading the snapshot and replaying the log")
 	startedAt := time.Now()
 	d, err := newDriver(ctx, s)
 	if err != nil {
@@ -176,11 +175,11 @@ func (s *session) runDriver(ctx context.Context) error {
 	if err := d.restoreLog(ctx); err != nil {
 		return err
 	}
-	s.publishHead(d.published.getHead())
-	s.logger.Info("restored state", "height", d.published.getHead().Height, "duration_ms", time.Since(startedAt).Milliseconds())
+	n.health.reportHead(d.published.getHead())
+	n.logger.Info("restored state", "height", d.published.getHead().Height, "duration_ms", time.Since(startedAt).Milliseconds())
 
-	s.currentDriver.Store(d)
-	defer s.currentDriver.Store(nil)
-	defer s.reportStarting(phaseRestore, "the engine has stopped")
+	n.currentDriver.Store(d)
+	defer n.currentDriver.Store(nil)
+	defer n.health.reportStarting(phaseRestore, "the engine has stopped")
 	return cmp.Or(d.run(ctx), ctx.Err())
 }

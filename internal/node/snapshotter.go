@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -10,22 +11,28 @@ import (
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // checkpointInterval is the pause between checks of the log's length.
 const checkpointInterval = time.Second
 
-func (d *driver) queueSnapshots(states []*execution.State) {
-	if len(states) > 0 {
-		d.snapshotQueue.takeAll()
-		d.snapshotQueue.push(states[len(states)-1])
-	}
+// snapshotter stores the scheduled snapshots, and checkpoints between them.
+type snapshotter struct {
+	queue      *workQueue[*execution.State]
+	parameters chain.Parameters
+	storage    *store.Store
+	runner     *engineRunner
+	published  *publishedHead
+	health     *healthMonitor
+	metrics    *metricSet
+	logger     *slog.Logger
 }
 
-// runSnapshotter encodes, hashes and stores each snapshot. Storing one prunes the log.
-func (d *driver) runSnapshotter(ctx context.Context) error {
+// runSnapshots encodes, hashes and stores each snapshot. Storing one prunes the log.
+func (s *snapshotter) runSnapshots(ctx context.Context) error {
 	for {
-		states := d.snapshotQueue.waitForItems(ctx)
+		states := s.queue.waitForItems(ctx)
 		if states == nil {
 			return nil
 		}
@@ -33,28 +40,28 @@ func (d *driver) runSnapshotter(ctx context.Context) error {
 		// Every validator reaches a snapshot height at the same moment, and many share a machine. The
 		// random delay spreads their work. It ends before the first height, Depth later, from which the
 		// block that carries the hash can be proposed, and after the history has the snapshot's block.
-		delayBlocks := rand.Uint64N(d.genesis.Parameters.Depth)
-		if err := d.published.waitForHeight(ctx, state.Height+delayBlocks); err != nil {
+		delayBlocks := rand.Uint64N(s.parameters.Depth)
+		if err := s.published.waitForHeight(ctx, state.Height+delayBlocks); err != nil {
 			return err
 		}
-		if err := d.saveSnapshot(state); err != nil {
+		if err := s.saveSnapshot(state); err != nil {
 			return err
 		}
 	}
 }
 
-// runCheckpointer bounds the log in bytes. While it is too long, as with full or rival blocks, the
+// runCheckpoints bounds the log in bytes. While it is too long, as with full or rival blocks, the
 // node stores snapshots between the scheduled ones. A snapshot holds only durably accepted heights,
 // and prunes only records at or below them.
-func (d *driver) runCheckpointer(ctx context.Context) error {
+func (s *snapshotter) runCheckpoints(ctx context.Context) error {
 	var checkpointHeight uint64
 	for clock.Sleep(ctx, checkpointInterval) {
-		if !d.storage.Log.NeedsCheckpoint() {
+		if !s.storage.Log.NeedsCheckpoint() {
 			continue
 		}
 		var state *execution.State
-		d.inspectEngine(func(time.Duration) {
-			if current := d.engine.GetState(); current.Height > checkpointHeight && allowsCheckpoint(d.genesis.Parameters, current.Height) {
+		s.runner.inspect(func(e *engine.Engine, _ time.Duration) {
+			if current := e.GetState(); current.Height > checkpointHeight && allowsCheckpoint(s.parameters, current.Height) {
 				state = current.Clone()
 			}
 		})
@@ -62,10 +69,10 @@ func (d *driver) runCheckpointer(ctx context.Context) error {
 			continue
 		}
 		checkpointHeight = state.Height
-		if err := d.published.waitForHeight(ctx, state.Height); err != nil {
+		if err := s.published.waitForHeight(ctx, state.Height); err != nil {
 			return err
 		}
-		if err := d.saveSnapshot(state); err != nil {
+		if err := s.saveSnapshot(state); err != nil {
 			return err
 		}
 	}
@@ -85,33 +92,33 @@ type snapshotHash struct {
 }
 
 // reportSnapshot gives the status the hash of a scheduled snapshot that is stored.
-func (s *session) reportSnapshot(state *execution.State, commitments execution.Commitments) {
-	s.newestSnapshot.Store(&snapshotHash{state.Height, commitments.Get(state.Schedule.InForce)})
+func (h *healthMonitor) reportSnapshot(state *execution.State, commitments execution.Commitments) {
+	h.newestSnapshot.Store(&snapshotHash{state.Height, commitments.Get(state.Schedule.InForce)})
 }
 
-func (d *driver) saveSnapshot(state *execution.State) error {
+func (s *snapshotter) saveSnapshot(state *execution.State) error {
 	startedAt := time.Now()
 	var commitments execution.Commitments
-	isScheduled := d.genesis.Parameters.IsSnapshotHeight(state.Height)
+	isScheduled := s.parameters.IsSnapshotHeight(state.Height)
 	if isScheduled {
 		commitments = state.ComputeCommitments()
-		d.stepEngine(func(time.Duration) { d.engine.ConfirmSnapshot(state.Height, commitments) })
+		s.runner.step(func(e *engine.Engine, _ time.Duration) { e.ConfirmSnapshot(state.Height, commitments) })
 	}
 	data := state.Encode()
 	manifest := store.NewManifest(state.Height, state.BlockID, data)
 
-	switch err := d.storage.SaveSnapshot(manifest, data); {
+	switch err := s.storage.SaveSnapshot(manifest, data); {
 	case store.IsDiskFull(err):
 		// The log still holds everything, so the node carries on and tries the next snapshot.
-		d.logger.Warn("snapshot not stored, the disk is full", "height", manifest.Height, "error", err)
+		s.logger.Warn("snapshot not stored, the disk is full", "height", manifest.Height, "error", err)
 	case err != nil:
 		return fmt.Errorf("store the snapshot at height %d: %w", manifest.Height, err)
 	default:
 		if isScheduled {
-			d.reportSnapshot(state, commitments)
+			s.health.reportSnapshot(state, commitments)
 		}
-		d.metrics.snapshotSeconds.Observe(time.Since(startedAt).Seconds())
-		d.logger.Info("stored snapshot", "height", manifest.Height, "bytes", len(data), "duration_ms", time.Since(startedAt).Milliseconds())
+		s.metrics.snapshotSeconds.Observe(time.Since(startedAt).Seconds())
+		s.logger.Info("stored snapshot", "height", manifest.Height, "bytes", len(data), "duration_ms", time.Since(startedAt).Milliseconds())
 	}
 	return nil
 }

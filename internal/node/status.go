@@ -33,7 +33,7 @@ func (n *Node) GetStatus() client.Status {
 		Proposer: report.engine.Proposer, Backup: report.engine.Backup, Collectors: report.engine.Collectors,
 		HistoryFromHeight: report.head.Height + 1,
 		PendingTransfers:  report.engine.PendingTransfers, PooledTransfers: report.engine.PooledTransfers, UndecidedBlocks: report.engine.UndecidedBlocks,
-		PID: os.Getpid(), StartedAtUnixMs: n.startedAt.UnixMilli(), FirstServedAtUnixMs: n.firstServedAtUnixMs.Load(),
+		PID: os.Getpid(), StartedAtUnixMs: n.startedAt.UnixMilli(), FirstServedAtUnixMs: n.health.firstServedAtUnixMs.Load(),
 		CPUSeconds: readCPUTime().Seconds(),
 		Counters:   listEngineCounters(report.engine.Counters), Traffic: n.metrics.readTraffic(n.config.GenesisHash),
 	}
@@ -48,11 +48,11 @@ func (n *Node) GetStatus() client.Status {
 		status.AcceptedBlockID, status.Digest = report.head.BlockID.String(), report.head.digest.String()
 	}
 	maps.Copy(status.Counters, n.server.GetCounters())
-	if last := n.lastSuspension.Load(); last != nil {
+	if last := n.health.lastSuspension.Load(); last != nil {
 		status.Counters["last_suspension_begin_unix_ms"] = uint64(last.begin.UnixMilli())
 		status.Counters["last_suspension_end_unix_ms"] = uint64(last.end.UnixMilli())
 	}
-	n.addDiskStatus(&status)
+	n.health.addDiskStatus(&status)
 	if s := n.currentSession.Load(); s != nil {
 		s.addSessionStatus(&status)
 		if report.progress.Phase == "" {
@@ -67,51 +67,57 @@ func newSyncStatus(progress statesync.Progress) client.SyncStatus {
 	return client.SyncStatus{Phase: string(progress.Phase), LagBlocks: progress.LagBlocks, BlocksPerSecond: progress.BlocksPerSecond, EtaMs: progress.TimeLeft.Milliseconds()}
 }
 
-func (n *Node) addDiskStatus(status *client.Status) {
-	if fault := n.describeDiskFault(); fault != "" && fault != status.Reason {
+func (h *healthMonitor) addDiskStatus(status *client.Status) {
+	if fault := h.describeDiskFault(); fault != "" && fault != status.Reason {
 		status.Warnings = append(status.Warnings, fault)
 	}
-	n.health.mutex.Lock()
-	defer n.health.mutex.Unlock()
-	status.Warnings = slices.Concat(status.Warnings, n.health.damages)
-	if n.health.oldDiskWarning != "" {
-		status.Warnings = append(status.Warnings, n.health.oldDiskWarning)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	status.Warnings = slices.Concat(status.Warnings, h.damages)
+	if h.oldDiskWarning != "" {
+		status.Warnings = append(status.Warnings, h.oldDiskWarning)
 	}
-	if usage := n.health.usage; usage != nil {
-		if status.DiskBytes = uint64(usage.UsedBytes); usage.FreeBytes < lowDiskBytes {
-			status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s has %d MiB left; free space or lower retention_bytes", n.config.DataDirectory, usage.FreeBytes>>20))
+	if usage := h.usage; usage != nil {
+		status.DiskBytes, status.DiskFullInSeconds = uint64(usage.UsedBytes), uint64(usage.timeUntilFull.Seconds())
+		if usage.timeUntilFull > 0 && usage.timeUntilFull < diskFullWarningTime {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("at the recent rate, the archive's disk at %s is full in %s; enlarge it, or add an archive node with more space",
+				h.dataDirectory, usage.timeUntilFull.Round(time.Minute)))
+		}
+		if usage.FreeBytes < lowDiskBytes {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s has %d MiB left; free space or lower retention_bytes", h.dataDirectory, usage.FreeBytes>>20))
 		}
 	}
 }
 
 func (s *session) addSessionStatus(status *client.Status) {
+	n := s.node
 	status.ValidatorID = s.self.ID.String()
-	status.HistoryRanges = convertRanges(s.storage.History.ListRanges())
+	status.HistoryRanges = convertRanges(n.storage.History.ListRanges())
 	status.LostRanges = convertRanges(s.backfiller.ListLostRanges())
 	if lost := status.LostRanges; len(lost) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("history is lost: this archive node lacks the blocks at heights %d to %d, and no peer holds them (lost ranges in all: %d)",
 			lost[0].First, lost[0].Last, len(lost)))
 	}
 	if !status.Archive {
-		status.RetentionBytes = cmp.Or(s.config.RetentionBytes, store.DefaultRetentionBytes)
+		status.RetentionBytes = cmp.Or(n.config.RetentionBytes, store.DefaultRetentionBytes)
 	}
-	if newest := s.storage.History.GetNewestRange(); newest.Last >= max(status.AcceptedHeight, 1) {
+	if newest := n.storage.History.GetNewestRange(); newest.Last >= max(status.AcceptedHeight, 1) {
 		status.HistoryFromHeight = newest.First
 	}
-	if manifests := s.storage.Snapshots.ListScheduled(); len(manifests) > 0 {
+	if manifests := n.storage.Snapshots.ListScheduled(); len(manifests) > 0 {
 		status.SnapshotHeight = manifests[0].Height
 	}
-	if newest := s.newestSnapshot.Load(); newest != nil {
+	if newest := n.health.newestSnapshot.Load(); newest != nil {
 		status.SnapshotHeight, status.SnapshotHash = newest.height, newest.hash.String()
 	}
-	if rules := s.rules.Load(); rules != nil {
+	if rules := n.health.rules.Load(); rules != nil {
 		status.Rules = rules.buildStatus()
 	}
 	skew := s.network.GetClockSkew()
 	if status.ClockSkewMs = skew.Milliseconds(); skew.Abs() > skewWarningThreshold {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the clock differs from the peers' median by %s", skew.Round(time.Second)))
 	}
-	if err := s.syncError.Load(); err != nil {
+	if err := n.health.syncError.Load(); err != nil {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the last sync step failed: %v", *err))
 	}
 	for name, value := range s.network.GetCounters() {

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"sync/atomic"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -24,56 +28,71 @@ const (
 // that an audit can tell a paused node from a slow network.
 type suspension struct{ begin, end time.Time }
 
-// runSupervisor turns the engine's status into the health verdict, passes the operator's
+// supervisor stands between the engine and the operator.
+type supervisor struct {
+	genesis   *chain.Genesis
+	runner    *engineRunner
+	published *publishedHead
+	catchUp   *catchUp
+	rules     *ruleSupervisor
+	health    *healthMonitor
+	control   *atomic.Pointer[nodeconfig.Control]
+	// stopRequested is closed when a graceful shutdown begins.
+	stopRequested <-chan struct{}
+	logger        *slog.Logger
+	// checkedRosterSize is the greatest size that has passed checkErrorBound.
+	checkedRosterSize int
+}
+
+// run turns the engine's status into the health verdict, passes the operator's
 // instructions to the engine, and ends the driver when the engine asks for that.
-func (d *driver) runSupervisor(ctx context.Context) error {
+func (s *supervisor) run(ctx context.Context) error {
 	ticker := time.NewTicker(superviseInterval)
 	defer ticker.Stop()
-	stopRequested, isStopping, isDraining := d.stopRequested, false, false
-	rules := ruleSupervisor{driver: d}
+	stopRequested, isStopping, isDraining := s.stopRequested, false, false
 	for lastTick := time.Now(); ; {
 		now := time.Now()
 		if now.Sub(lastTick) > suspensionThreshold {
-			d.lastSuspension.Store(&suspension{lastTick, now})
-			d.logger.Warn("the process did not run", "duration_ms", now.Sub(lastTick).Milliseconds())
+			s.health.lastSuspension.Store(&suspension{lastTick, now})
+			s.logger.Warn("the process did not run", "duration_ms", now.Sub(lastTick).Milliseconds())
 		}
 		lastTick = now
-		switch drain := d.control.Load().Drain; {
+		switch drain := s.control.Load().Drain; {
 		case drain && !isDraining && !isStopping:
-			isDraining = d.stepEngine(d.engine.BeginDrain)
+			isDraining = s.runner.step((*engine.Engine).BeginDrain)
 		case !drain && isDraining && !isStopping:
 			return errRebuildEngine // An engine cannot cancel its drain.
 		}
-		status := d.getEngineStatus()
-		if err := errors.Join(d.checkErrorBound(status), rules.superviseRules(status.ServesReads)); err != nil {
+		status := s.runner.getStatus()
+		if err := errors.Join(s.checkErrorBound(status), s.rules.superviseRules(status.ServesReads)); err != nil {
 			return err
 		}
-		d.reportEngineStatus(status, d.syncer.GetProgress())
+		s.health.reportEngineStatus(status, s.catchUp.syncer.GetProgress())
 		switch {
 		case status.NeedsNewKey:
 			return errReplaceKey
 		case status.CanExit:
-			if err := d.published.waitForHeight(ctx, status.DurableHeight); err != nil {
+			if err := s.published.waitForHeight(ctx, status.DurableHeight); err != nil {
 				return err
 			}
 			if isStopping {
 				return errStopped
 			}
 			return errDrained
-		case d.mayNeedSync(status):
+		case s.mayNeedSync(status):
 			select {
-			case d.syncWakeup <- status:
+			case s.catchUp.wakeup <- status:
 			default: // A sync step or its back-off is under way.
 			}
 		case status.ServesReads:
-			d.syncer.ResetProgress()
-			d.syncError.Store(nil)
+			s.catchUp.syncer.ResetProgress()
+			s.health.syncError.Store(nil)
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-stopRequested:
-			stopRequested, isStopping = nil, d.stepEngine(d.engine.BeginShutdown)
+			stopRequested, isStopping = nil, s.runner.step((*engine.Engine).BeginShutdown)
 		case <-ticker.C:
 		}
 	}
@@ -81,22 +100,22 @@ func (d *driver) runSupervisor(ctx context.Context) error {
 
 // checkErrorBound keeps a node from joining a roster that has outgrown the genesis parameters. The
 // launcher makes the same check, but does not know of nodes that were started by hand.
-func (d *driver) checkErrorBound(status engine.Status) error {
-	if status.Member || d.control.Load().Drain || status.RosterSize <= max(d.checkedRosterSize, len(d.genesis.Validators)) {
+func (s *supervisor) checkErrorBound(status engine.Status) error {
+	if status.Member || s.control.Load().Drain || status.RosterSize <= max(s.checkedRosterSize, len(s.genesis.Validators)) {
 		return nil
 	}
-	if err := snow.CheckSafety(d.genesis.Parameters, status.RosterSize); err != nil {
+	if err := snow.CheckSafety(s.genesis.Parameters, status.RosterSize); err != nil {
 		return fmt.Errorf("cannot join the roster: %w. Both are fixed at genesis, so drain a node or create a new network", err)
 	}
-	d.checkedRosterSize = status.RosterSize
+	s.checkedRosterSize = status.RosterSize
 	return nil
 }
 
 func isNewValidator(status engine.Status) bool { return status.DurableHeight == 0 && !status.Member }
 
-func (d *driver) mayNeedSync(status engine.Status) bool {
-	if d.health.getReport().health == engine.Diverged {
+func (s *supervisor) mayNeedSync(status engine.Status) bool {
+	if s.health.getReport().health == engine.Diverged {
 		return false
 	}
-	return status.NeedsSync || !status.ServesReads && (isNewValidator(status) || time.Since(d.startedAt) > startTimeout)
+	return status.NeedsSync || !status.ServesReads && (isNewValidator(status) || time.Since(s.runner.startedAt) > startTimeout)
 }

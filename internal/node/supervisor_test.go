@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,9 +12,9 @@ import (
 )
 
 func TestOnlyANonMemberIsStoppedByTheErrorBound(t *testing.T) {
-	d := &driver{session: &session{Node: &Node{genesis: &chain.Genesis{Parameters: chain.DefaultParameters()}}}}
-	d.control.Store(&nodeconfig.Control{})
-	require.NoError(t, d.checkErrorBound(engine.Status{RosterSize: 2000}))
-	require.NoError(t, d.checkErrorBound(engine.Status{RosterSize: 3000, Member: true}))
-	require.ErrorContains(t, d.checkErrorBound(engine.Status{RosterSize: 3000}), "error bound per network-year at 3000 validators")
+	s := &supervisor{genesis: &chain.Genesis{Parameters: chain.DefaultParameters()}, control: new(atomic.Pointer[nodeconfig.Control])}
+	s.control.Store(&nodeconfig.Control{})
+	require.NoError(t, s.checkErrorBound(engine.Status{RosterSize: 2000}))
+	require.NoError(t, s.checkErrorBound(engine.Status{RosterSize: 3000, Member: true}))
+	require.ErrorContains(t, s.checkErrorBound(engine.Status{RosterSize: 3000}), "error bound per network-year at 3000 validators")
 }

@@ -38,25 +38,32 @@ func listVerifications(output *engine.Output) (verifications []verification) {
 	return verifications
 }
 
-// runVerifier checks the signatures of blocks, lowest height first, since a block gets no vote
+// verifier checks signatures for the engine.
+type verifier struct {
+	queue     *workQueue[verification]
+	checker   blockChecker
+	runner    *engineRunner
+	published *publishedHead
+}
+
+// run checks the signatures of blocks, lowest height first, since a block gets no vote
 // before its ancestors. Forwarded transfers come last.
-func (d *driver) runVerifier(ctx context.Context) error {
-	checker := blockChecker{verifier: d.verifier, cachesTransfers: d.genesis.Parameters.Proposers > 1}
+func (w *verifier) run(ctx context.Context) error {
 	var waiting []verification
 	for ctx.Err() == nil {
-		if waiting = append(waiting, d.verifyQueue.takeAll()...); len(waiting) == 0 {
-			waiting = d.verifyQueue.waitForItems(ctx)
+		if waiting = append(waiting, w.queue.takeAll()...); len(waiting) == 0 {
+			waiting = w.queue.waitForItems(ctx)
 			continue
 		}
 		slices.SortStableFunc(waiting, func(a, b verification) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
 		next := waiting[0]
 		waiting = slices.Delete(waiting, 0, 1)
 		if next.block == nil {
-			invalidIndexes := d.verifier.FindInvalid(next.transfers)
-			d.stepEngine(func(now time.Duration) { d.engine.ConfirmTransfers(now, invalidIndexes) })
-		} else if next.block.Height > d.published.getHead().Height {
-			isValid := checker.checkSignatures(next.block.Transfers)
-			d.stepEngine(func(now time.Duration) { d.engine.ConfirmVerified(now, next.block.ID, isValid) })
+			invalidIndexes := w.checker.verifier.FindInvalid(next.transfers)
+			w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmTransfers(now, invalidIndexes) })
+		} else if next.block.Height > w.published.getHead().Height {
+			isValid := w.checker.checkSignatures(next.block.Transfers)
+			w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmVerified(now, next.block.ID, isValid) })
 		}
 	}
 	return nil

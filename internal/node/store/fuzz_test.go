@@ -40,13 +40,15 @@ func FuzzReadManifest(f *testing.F) {
 // FuzzOpen overwrites part of one file, or cuts it. Open must succeed, and no read may be wrong.
 func FuzzOpen(f *testing.F) {
 	blocks, intact := buildChain(10), vfs.NewMemory()
-	useStore(f, newTestOptions(intact), func(store *Store) {
+	options := newTestOptions(intact)
+	options.MarkDirectory, options.RepairLog = testDirectory+"/marks", true
+	useStore(f, options, func(store *Store) {
 		commitBlocks(f, store, blocks[1:])
 		appendBlocks(f, store, blocks[1:])
 		require.NoError(f, store.SaveSnapshot(NewManifest(5, blocks[5].ID, []byte("state")), []byte("state")))
 	})
 	var paths []string
-	for _, name := range subdirectoryNames {
+	for _, name := range append([]string{"", "marks"}, subdirectoryNames...) {
 		paths = append(paths, listPaths(f, intact, name, "")...)
 	}
 	for index := range paths {
@@ -61,8 +63,8 @@ func FuzzOpen(f *testing.F) {
 			data = data[:end]
 		}
 		writeFile(t, files, path, data)
-		options := newTestOptions(files)
-		options.RepairLog = true
+		options := options
+		options.Files = files
 		useStore(t, options, func(store *Store) {
 			replayRange(t, store, blocks)
 			readEverything(store.History, blocks)

@@ -31,6 +31,8 @@ type History struct {
 	// Backfill stops above it.
 	prunedHeight atomic.Uint64
 
+	appendedBytes atomic.Int64
+
 	// segments is sorted by height. Writers replace the slice, so readers take no lock.
 	segments atomic.Pointer[[]*segment]
 
@@ -245,6 +247,9 @@ func (h *History) sumSizesAbove(height uint64) (size int64) {
 // SetArchive switches between keeping all history and keeping Options.RetentionBytes of it.
 func (h *History) SetArchive(isArchive bool) { h.isArchive.Store(isArchive) }
 
+// GetAppendedBytes returns the space, index included, that Append has used since Open.
+func (h *History) GetAppendedBytes() int64 { return h.appendedBytes.Load() }
+
 // IsArchive reports whether all history is kept.
 func (h *History) IsArchive() bool { return h.isArchive.Load() }
 
@@ -285,6 +290,9 @@ func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unseale
 	}
 	if err == nil {
 		h.lastID, h.lastHeight = block.ID, block.Height
+	}
+	if err == nil && order == ascending {
+		h.appendedBytes.Add(int64(len(h.buffer) + len(block.Transfers)*bucketSize/meanBucketLoad))
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,7 +93,7 @@ func TestPruningHoldsRetentionAndArchiveBackfillsAll(t *testing.T) {
 	blocks, options := buildChain(1200), newTestOptions(vfs.NewMemory())
 	options.Archive, options.RetentionBytes = false, 1<<20
 	useStore(t, options, func(store *Store) {
-		store.Snapshots.SetSchedule(chain.Parameters{SnapshotInterval: 50, Depth: 4})
+		store.SetSchedule(chain.Parameters{SnapshotInterval: 50, Depth: 4})
 		for batch := range slices.Chunk(blocks[1:], 50) {
 			appendBlocks(t, store, batch)
 			require.NoError(t, store.SaveSnapshot(NewManifest(batch[49].Height, batch[49].ID, nil), nil))
@@ -116,7 +117,7 @@ func TestNoRetentionPrunesBlocksAboveTheCommittedSnapshot(t *testing.T) {
 	blocks, options := buildChain(108), newTestOptions(vfs.NewMemory())
 	options.Archive, options.RetentionBytes = false, 1
 	useStore(t, options, func(store *Store) {
-		store.Snapshots.SetSchedule(chain.Parameters{SnapshotInterval: 50, Depth: 4})
+		store.SetSchedule(chain.Parameters{SnapshotInterval: 50, Depth: 4})
 		for _, block := range blocks[1:] {
 			require.NoError(t, store.History.Append(block))
 			if block.Height%25 == 0 { // Every second one is a checkpoint, which peers cannot use.
@@ -126,6 +127,19 @@ func TestNoRetentionPrunesBlocksAboveTheCommittedSnapshot(t *testing.T) {
 			committedHeight := (max(block.Height, 8) - 8) / 50 * 50
 			requireRanges(t, store.History, Range{committedHeight + 1, block.Height})
 		}
+	})
+}
+
+func TestLowerRetentionTakesEffectWithoutNewBlocks(t *testing.T) {
+	blocks, options := buildChain(108), newTestOptions(vfs.NewMemory())
+	useStore(t, options, func(store *Store) {
+		appendBlocks(t, store, blocks[1:])
+		require.NoError(t, store.SaveSnapshot(NewManifest(100, blocks[100].ID, nil), nil))
+	})
+	options.Archive, options.RetentionBytes = false, 1
+	useStore(t, options, func(store *Store) {
+		store.SetSchedule(chain.Parameters{SnapshotInterval: 50, Depth: 4})
+		require.Eventually(t, func() bool { return store.History.GetNewestRange().First > 90 }, time.Minute, time.Millisecond)
 	})
 }
 

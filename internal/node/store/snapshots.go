@@ -33,7 +33,7 @@ type Snapshots struct {
 	changeMutex sync.Mutex
 	mutex       sync.Mutex
 	manifests   []Manifest // Newest first.
-	// parameters is nil until SetSchedule.
+	// parameters is nil until Store.SetSchedule.
 	parameters *chain.Parameters
 }
 
@@ -115,9 +115,7 @@ func (s *Snapshots) List() []Manifest {
 	return slices.Clone(s.manifests)
 }
 
-// SetSchedule sets the heights of the chain's snapshots and of their commitments. Until then every
-// snapshot counts as scheduled, and no history is pruned.
-func (s *Snapshots) SetSchedule(parameters chain.Parameters) {
+func (s *Snapshots) setSchedule(parameters chain.Parameters) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.parameters = &parameters

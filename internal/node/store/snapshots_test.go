@@ -34,7 +34,7 @@ func requireSnapshotHeights(t *testing.T, store *Store, expected ...uint64) {
 
 func TestCheckpointReplacesNoScheduledSnapshot(t *testing.T) {
 	useStore(t, newTestOptions(vfs.NewMemory()), func(store *Store) {
-		store.Snapshots.SetSchedule(chain.Parameters{SnapshotInterval: 10})
+		store.SetSchedule(chain.Parameters{SnapshotInterval: 10})
 		saveSnapshots := func(heights ...uint64) {
 			for _, height := range heights {
 				manifest, data, _ := buildSnapshot(height)

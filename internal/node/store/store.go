@@ -188,6 +188,13 @@ func (s *Store) openLog() error {
 	return s.adoptIdentity(stored)
 }
 
+// SetSchedule sets the heights of the chain's snapshots and of their commitments. Until then every
+// snapshot counts as scheduled, and no history is pruned.
+func (s *Store) SetSchedule(parameters chain.Parameters) {
+	s.Snapshots.setSchedule(parameters)
+	s.History.requestMaintenance() // The retention may be lower than at the last start.
+}
+
 // SaveSnapshot durably stores an encoded state, whose Manifest comes from NewManifest, and prunes
 // the log up to it. A restart replays nothing at or below the snapshot, so append those blocks to
 // the History first; SaveSnapshot syncs them.

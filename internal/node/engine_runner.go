@@ -1,0 +1,151 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/engine"
+)
+
+// engineRunner runs one engine.Engine. There is no engine goroutine: whichever goroutine has an input
+// takes the mutex, feeds the engine, steps it and dispatches the output. Under the mutex there is
+// no I/O and no signature work, only appends to the workers' queues.
+type engineRunner struct {
+	network   *p2p.Network
+	metrics   *metricSet
+	queues    *workQueues
+	startedAt time.Time
+
+	mutex  sync.Mutex
+	engine *engine.Engine
+	// isRunning is false before start and after stop. Inputs are then dropped.
+	isRunning bool
+	// stepDueAt is the deadline that the engine's last step asked for, or 0 before the first step.
+	stepDueAt time.Duration
+}
+
+// workQueues carry the engine's output to the workers.
+type workQueues struct {
+	// log is bounded by the engine, which adds few records until earlier ones are synced.
+	log *workQueue[logBatch]
+	// verifications is bounded by the engine's cap on undecided blocks.
+	verifications *workQueue[verification]
+	// publications is bounded by the log writer, which waits while maxUnpublishedBlocks are queued.
+	publications *workQueue[publication]
+	// snapshots holds one state. A newer one replaces it: the chain has passed the older one's commitment.
+	snapshots *workQueue[*execution.State]
+}
+
+func newWorkQueues() *workQueues {
+	return &workQueues{newWorkQueue[logBatch](), newWorkQueue[verification](), newWorkQueue[publication](), newWorkQueue[*execution.State]()}
+}
+
+func (q *workQueues) pushSnapshots(states []*execution.State) {
+	if len(states) > 0 {
+		q.snapshots.takeAll()
+		q.snapshots.push(states[len(states)-1])
+	}
+}
+
+func (r *engineRunner) start() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isRunning = true
+	r.engine.Start(time.Since(r.startedAt))
+	r.network.SetAlarm(0)
+}
+
+func (r *engineRunner) stop() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isRunning = false
+}
+
+// outbox holds copies of one step's datagrams, so that they are sent after the mutex is released.
+type outbox struct {
+	datagrams []p2p.Datagram
+	payloads  []byte
+}
+
+var outboxPool = sync.Pool{New: func() any { return new(outbox) }}
+
+// step calls feed, which passes inputs to the engine, and dispatches the resulting output. It
+// returns false, without calling feed, if the engine is not running.
+func (r *engineRunner) step(feed func(e *engine.Engine, now time.Duration)) bool {
+	r.mutex.Lock()
+	if !r.isRunning {
+		r.mutex.Unlock()
+		return false
+	}
+	now := time.Since(r.startedAt)
+	feed(r.engine, now)
+	output := r.engine.Step(now)
+	if r.stepDueAt != 0 && now >= r.stepDueAt {
+		r.metrics.stepDelaySeconds.Observe((now - r.stepDueAt).Seconds())
+	}
+	r.stepDueAt = max(output.Deadline, now)
+	r.queueWork(output)
+	r.network.SetAlarm(output.Deadline - time.Since(r.startedAt))
+	box := outboxPool.Get().(*outbox)
+	for _, datagram := range output.Datagrams {
+		start := len(box.payloads)
+		box.payloads = append(box.payloads, datagram.Payload...)
+		box.datagrams = append(box.datagrams, p2p.Datagram{Peer: datagram.To, Payload: box.payloads[start:]})
+	}
+	r.mutex.Unlock()
+
+	if len(box.datagrams) > 0 {
+		r.network.SendDatagrams(box.datagrams)
+	}
+	box.datagrams, box.payloads = box.datagrams[:0], box.payloads[:0]
+	outboxPool.Put(box)
+	return true
+}
+
+// queueWork passes all of output but its datagrams to queues. Doing so under the mutex keeps the
+// engine's order.
+func (r *engineRunner) queueWork(output *engine.Output) {
+	for _, message := range output.Messages {
+		if message.Block == nil {
+			r.network.SendMessage(message.To, message.Prefix)
+		} else {
+			r.network.SendMessage(message.To, message.Prefix, message.Block.Bytes())
+		}
+	}
+	if len(output.Records) > 0 {
+		r.queues.log.push(newLogBatch(output))
+	}
+	if len(output.Executed) > 0 || len(output.Decided) > 0 {
+		r.queues.publications.push(newPublication(output, r.engine.GetState()))
+	}
+	r.queues.verifications.push(listVerifications(output)...)
+	r.queues.pushSnapshots(output.Snapshots)
+	r.metrics.observeStages(output.Stages)
+}
+
+// inspect calls read, which only reads the engine, under the mutex.
+func (r *engineRunner) inspect(read func(e *engine.Engine, now time.Duration)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	read(r.engine, time.Since(r.startedAt))
+}
+
+func (r *engineRunner) getStatus() (status engine.Status) {
+	r.inspect(func(e *engine.Engine, now time.Duration) { status = e.GetStatus(now) })
+	return status
+}
+
+func (r *engineRunner) receiveDatagrams(datagrams []p2p.Datagram) {
+	r.step(func(e *engine.Engine, now time.Duration) {
+		for _, datagram := range datagrams {
+			e.ReceiveDatagram(now, datagram.Peer, datagram.Payload)
+		}
+	})
+}
+
+func (r *engineRunner) receiveMessage(from chain.ValidatorID, payload []byte) {
+	r.step(func(e *engine.Engine, now time.Duration) { e.ReceiveMessage(now, from, payload) })
+}
