@@ -17,12 +17,11 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/operator/recovery"
-	"rowena.example/snownet/internal/verify/audit"
 )
 
 // agentTasks lists all the tasks that an agent runs.
 var agentTasks = slices.Concat(recovery.ListTasks(), generate.ListTasks(),
-	[]host.AnyTask{audit.ReadHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), host.SetRetentionTask})
+	[]host.AnyTask{cluster.ReadHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), host.SetRetentionTask})
 
 func newAgentCommand(app *application) *cobra.Command {
 	var options host.Options

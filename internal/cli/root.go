@@ -48,6 +48,7 @@ var commandGroups = []struct {
 	}},
 	{"Rehearse and analyze:", []func(*application) *cobra.Command{
 		newDashboardCommand,
+		newCheckCommand,
 		newRunCommand,
 		newCompareCommand,
 		newGenerateCommand,

@@ -29,6 +29,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -55,6 +56,7 @@ type network interface {
 	GetGenesis() (*chain.Genesis, error)
 	GetAccounts() (chain.Accounts, error)
 	GetAccountSeed() (keys.Seed, error)
+	GetProbeAccount() (uint32, error)
 	ReadEvents() (events.Timeline, error)
 	ReadStoredHead(ctx context.Context, node inventory.Node) (cluster.StoredHead, error)
 }
@@ -219,3 +221,18 @@ func (a *auditor) releaseResources() {
 type clusterNetwork struct{ *cluster.Network }
 
 func (n clusterNetwork) ReadEvents() (events.Timeline, error) { return n.GetEventLog().ReadAll() }
+
+// GetProbeAccount returns the highest account that is not a client account.
+func (n clusterNetwork) GetProbeAccount() (uint32, error) {
+	ledger, err := ledgerclient.New(n.Network)
+	if err != nil {
+		return 0, err
+	}
+	blocks, err := ledger.ListAccountBlocks()
+	if err != nil {
+		return 0, err
+	} else if len(blocks[0]) == 0 {
+		return 0, errors.New("probes need an account that is not a client account: pass --probe-rate 0")
+	}
+	return uint32(blocks[len(blocks)-1].GetEnd() - 1), nil
+}

@@ -31,7 +31,7 @@ const (
 	probeTimeout = 2 * latencyLimit
 )
 
-// prober sends transfers of amount 0 from the last account to itself. They move no money and have
+// prober sends transfers of amount 0 from one account to itself. They move no money and have
 // no conflict, and give P1, P3 and P4 evidence that is timed on the audit's own clock.
 type prober struct {
 	*auditor
@@ -44,7 +44,8 @@ func (a *auditor) newProber() (*prober, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &prober{a, keys.NewSigner(seed, a.genesis.Hash), uint32(a.genesis.AccountCount - 1)}, nil
+	account, err := a.network.GetProbeAccount()
+	return &prober{a, keys.NewSigner(seed, a.genesis.Hash), account}, err
 }
 
 // sendProbes sends probes, open loop, until ctx ends.

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/verify/conformance"
+	"rowena.example/snownet/internal/verify/finding"
+)
+
+const (
+	defaultCheckTimeout = 10 * time.Minute
+	checkCleanupTimeout = 10 * time.Second
+)
+
+func newCheckCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check [SELECTOR]",
+		Short: "Run the conformance checks of the ledger and the API against live nodes",
+		Long: `Sends valid and invalid requests, at the boundaries of what the API documents, to one node of each
+release, or to every selected node. It takes about 3 s a node, and moves money only between spare
+accounts, whose balances it restores. The exit status is 1 if an answer is wrong, and 3 if a node
+stopped serving during the checks.`,
+		Example: `  snownet check
+  snownet check --release candidate --count 3`,
+	}
+	setSelectorRun(command, func(selector cluster.Selector) error {
+		network, err := app.openNetwork()
+		if err != nil {
+			return newUncheckedError("%w", err)
+		}
+		ctx, cancel := app.applyTimeout(command, defaultCheckTimeout)
+		defer cancel()
+		return runConformanceChecks(ctx, app, network, selector)
+	})
+	return command
+}
+
+func runConformanceChecks(ctx context.Context, app *application, network *cluster.Network, selector cluster.Selector) error {
+	statuses, err := network.GetStatus(ctx, selector)
+	if err != nil {
+		return err
+	}
+	nodes := slices.DeleteFunc(statuses.Nodes, func(status inventory.NodeStatus) bool { return !status.IsPresent() })
+	if selector.IsEmpty() {
+		nodes = conformance.SelectByRelease(nodes)
+	}
+	if len(nodes) == 0 {
+		return newUncheckedError("no node answers: run 'snownet up'")
+	}
+	suite, err := conformance.Open(ctx, network, nil)
+	if err != nil {
+		return newUncheckedError("%w", err)
+	}
+	report := suite.CheckNodes(ctx, nodes)
+	cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkCleanupTimeout)
+	defer cancel()
+	if err := suite.Close(cleanupCtx); err != nil {
+		app.reportProgress("%v; the next command that uses the account completes them", err)
+	}
+	if err := app.printResult(report, report.Format()); err != nil {
+		return err
+	}
+	if report.Verdict == finding.Unchecked {
+		return getVerdictError(report.Verdict, "some checks got no answer")
+	}
+	return getVerdictError(report.Verdict, "a node gave a wrong answer")
+}
