@@ -22,19 +22,31 @@ func newRecoverCommand(app *application) *cobra.Command {
 	var options recovery.Options
 	var isConfirmed bool
 	command := &cobra.Command{
-		Use:   "recover",
+		Use:   "recover [--destroyed HOST...]",
 		Short: "Restart a chain that has lost the disks of a quorum",
 		Long: `Stops every node, extends the longest surviving chain by the survivors' highest locks, begins a new
 epoch whose roster is the survivors, and starts the network. Transfers that only the lost disks knew
 are gone, even if clients were told "accepted", so the command asks first.
 
+The command refuses while the nodes that it cannot stop may be a quorum, since two chains would then
+run. --destroyed declares that their hosts never run again.
+
 If a quorum's disks are intact, the network is only restarted. If a quorum is serving, nothing changes.`,
-		Example: "  snownet recover\n  snownet recover --yes",
-		Args:    cobra.NoArgs,
+		Example: "  snownet recover\n  snownet recover --yes --destroyed 10.0.3.7 10.0.3.8 --release v1",
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(options.Destroyed) > 0 {
+				return nil
+			}
+			return cobra.NoArgs(command, arguments)
+		},
 	}
+	command.AddCommand(newRecoveryTipCommand(app))
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "accept the loss without a prompt")
 	command.Flags().BoolVar(&options.Force, "force", false, "begin a new epoch even if a quorum's disks are intact")
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	command.Flags().StringSliceVar(&options.Destroyed, "destroyed", nil, "`hosts` that do not answer and never run again")
+	command.Flags().StringVar(&options.Release, "release", "", "the correct `release`, which verifies the undecided blocks (default: the only one in use)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options.Destroyed = append(options.Destroyed, arguments...)
 		return app.runOnNetwork(command, recoverTimeout, func(ctx context.Context, network *cluster.Network) error {
 			options.Confirm = func(report *recovery.Report) error {
 				app.reportProgress("%s", formatRecoveryPlan(report))
@@ -53,6 +65,14 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 	return command
 }
 
+// newRecoveryTipCommand returns the command with which recover makes the named release verify a chain.
+func newRecoveryTipCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use: recovery.TipCommandName, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return recovery.ServeTip(app.directory, app.stdin, app.stdout) },
+	}
+}
+
 func formatRecoveryResult(report *recovery.Report) string {
 	switch {
 	case report.Plan == nil:
@@ -68,13 +88,16 @@ func formatRecoveryPlan(report *recovery.Report) string {
 		fmt.Sprintf("%d of %d validators have their disks.", report.IntactCount, report.RosterSize),
 		fmt.Sprintf("The longest chain, on %s, ends at height %d, and %d locked blocks extend it.", report.Source, report.SurvivingHeight, report.LockedBlockCount),
 	}
+	if report.InvalidReason != "" {
+		lines = append(lines, fmt.Sprintf("Release %s finds the next locked block invalid, so it is left out: %s.", report.Release, report.InvalidReason))
+	}
 	for _, group := range []struct {
 		title string
 		names []string
 	}{
 		{fmt.Sprintf("Roster of epoch %d", report.Epoch), report.Survivors},
 		{"Empty or far behind, will rejoin", report.Rejoining},
-		{"On another chain, need 'snownet restart --resync'", report.Forked},
+		{"On another chain, which may be the only copy of acknowledged transfers; they stay out and keep it", report.Forked},
 		{"Unreadable, counted as lost", slices.Sorted(maps.Keys(report.Unreadable))},
 	} {
 		if len(group.names) > 0 {

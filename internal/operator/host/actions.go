@@ -77,7 +77,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 			return err
 		}
 		releasePorts(current.directory, current.PeerPort)
-		return os.RemoveAll(current.directory)
+		return errors.Join(os.RemoveAll(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), current.Name)), os.RemoveAll(current.directory))
 	case Pause:
 		return current.Process.SendSignal(syscall.SIGSTOP)
 	case Resume:

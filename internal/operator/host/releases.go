@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"slices"
 	"time"
 
@@ -164,6 +166,35 @@ func (l *Local) RemoveRelease(ctx context.Context, name string) error {
 
 // RemoveReleases deletes all releases.
 func (l *Local) RemoveReleases() error { return os.RemoveAll(l.getPath(releasesDirectoryName)) }
+
+// CallRelease runs a command of a release on this host's directory, with request and response as
+// JSON on its standard input and output. arguments must not come from a caller of the agent.
+func (l *Local) CallRelease(ctx context.Context, name string, arguments []string, request, response any) error {
+	binaryPath, releaseErr := l.findRelease(name)
+	input, encodingErr := json.Marshal(request)
+	if err := errors.Join(releaseErr, encodingErr); err != nil {
+		return err
+	}
+	var stderr bytes.Buffer
+	command := exec.CommandContext(ctx, binaryPath, slices.Concat(arguments, []string{"--dir", l.options.RootDirectory})...)
+	command.Stdin, command.Stderr = bytes.NewReader(input), &stderr
+	output, err := command.Output()
+	if err != nil {
+		return fmt.Errorf("release %q failed (%w): %.*s", name, err, maxReasonLength, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return json.Unmarshal(output, response)
+}
+
+// SetRelease selects the release of a node's next starts.
+func (l *Local) SetRelease(ctx context.Context, nodeName, release string) error {
+	if _, err := l.findRelease(release); err != nil {
+		return err
+	}
+	return l.runNodeLocked(ctx, nodeName, func(current *record) error {
+		current.Release = release
+		return current.write()
+	})
+}
 
 // findRelease returns the path of a release's binary.
 func (l *Local) findRelease(name string) (string, error) {

@@ -122,7 +122,7 @@ func (d *Disk) TakeSurvey() (Survey, error) {
 	if len(d.accepted) > 0 {
 		survey.Epoch = d.accepted[len(d.accepted)-1].Epoch
 	} else if d.base.Height > 0 {
-		state, err := d.decodeSnapshot()
+		state, err := d.decodeSnapshot(d.base.Height)
 		if err != nil {
 			return Survey{}, err
 		}
@@ -131,88 +131,24 @@ func (d *Disk) TakeSurvey() (Survey, error) {
 	return survey, nil
 }
 
-func (d *Disk) decodeSnapshot() (*execution.State, error) {
-	data, err := d.store.Snapshots.Read(d.base.Height)
+func (d *Disk) decodeSnapshot(height uint64) (*execution.State, error) {
+	data, err := d.store.Snapshots.Read(height)
 	if err != nil {
 		return nil, err
 	}
 	return execution.DecodeState(d.genesis, data)
 }
 
-// GetLockedBlock returns the block of one of the Survey's locks.
-func (d *Disk) GetLockedBlock(id chain.Hash) (*chain.Block, error) {
+// GetLockedBlock returns the encoded block of one of the Survey's locks.
+func (d *Disk) GetLockedBlock(id chain.Hash) ([]byte, error) {
 	if d.blocks[id] == nil {
 		return nil, fmt.Errorf("the log holds no block %s", id)
 	}
-	return d.blocks[id], nil
+	return d.blocks[id].Bytes(), nil
 }
 
-// Tip is what the first block of a new epoch needs to know about the chain that it extends.
-type Tip struct {
-	// Header is that block's header, without its proposer.
-	Header chain.Header `json:"header"`
-	// Rosters holds each roster that the accepted chain has fixed for its next heights.
-	Rosters [][]chain.ValidatorID `json:"rosters"`
-	// RecentBlocks holds the encodings of the newest accepted blocks, oldest first.
-	RecentBlocks [][]byte `json:"recent_blocks"`
-}
-
-// ComputeTip executes the accepted chain and then extension, which checks their digests. It writes
-// nothing. The Tip includes the accepted blocks from recentHeight on, as far as the disk has them.
-func (d *Disk) ComputeTip(accounts chain.Accounts, extension []*chain.Block, recentHeight uint64) (tip Tip, err error) {
-	state := execution.NewState(d.genesis, accounts)
-	if d.base.Height > 0 {
-		if state, err = d.decodeSnapshot(); err != nil {
-			return Tip{}, err
-		}
-	}
-	parameters, acceptedHeight := d.genesis.Parameters, d.base.Height+uint64(len(d.accepted))
-	nextHeight := acceptedHeight + uint64(len(extension)) + 1
-	snapshotHeight, carriesSnapshot := parameters.GetCommittedSnapshot(nextHeight)
-	var snapshotHash chain.Hash
-	for _, manifest := range d.store.Snapshots.List() {
-		if carriesSnapshot && manifest.Height == snapshotHeight {
-			snapshotHash = manifest.ComputeHash()
-		}
-	}
-	applyBlocks := func(blocks []*chain.Block) error {
-		for _, block := range blocks {
-			if _, err := state.Apply(block); err != nil {
-				return err
-			}
-			if carriesSnapshot && block.Height == snapshotHeight {
-				snapshotHash, _ = chain.HashSnapshot(state.Encode())
-			}
-		}
-		return nil
-	}
-	if err := applyBlocks(d.accepted); err != nil {
-		return Tip{}, err
-	}
-	tip.Rosters = listRosters(state)
-	if err := applyBlocks(extension); err != nil {
-		return Tip{}, err
-	}
-	tip.Header = chain.Header{
-		Height: nextHeight, Epoch: state.Epoch + 1, Parent: state.BlockID,
-		Digest: state.GetExpectedDigest(nextHeight), SnapshotHash: snapshotHash,
-	}
-	tip.RecentBlocks, err = d.listRecentBlocks(recentHeight)
-	return tip, err
-}
-
-func listRosters(state *execution.State) (rosters [][]chain.ValidatorID) {
-	for _, span := range state.Roster.ListSpans(state.Height + 1) {
-		var keys []chain.ValidatorID
-		for _, member := range state.Roster.ListMembers(max(span.From, state.Height+1)) {
-			keys = append(keys, member.ID)
-		}
-		rosters = append(rosters, keys)
-	}
-	return rosters
-}
-
-func (d *Disk) listRecentBlocks(fromHeight uint64) (encodings [][]byte, err error) {
+// ListRecentBlocks returns the encodings of the accepted blocks from fromHeight on, as far as the disk has them.
+func (d *Disk) ListRecentBlocks(fromHeight uint64) (encodings [][]byte, err error) {
 	for height, _ := d.getHead(); height >= max(fromHeight, 1); height-- {
 		var block *chain.Block
 		if height > d.base.Height {

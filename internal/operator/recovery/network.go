@@ -9,8 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
-	"rowena.example/snownet/internal/protocol/snow"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // maxOpenDisks bounds the disks that are read at once. Each holds its log in memory.
@@ -20,6 +23,10 @@ const maxOpenDisks = 16
 type Options struct {
 	// Force starts an epoch even if a quorum's disks are intact.
 	Force bool
+	// Destroyed names the hosts that do not answer and never run again.
+	Destroyed []string
+	// Release verifies the undecided blocks. It may be empty if the nodes can be running only one.
+	Release string
 	// Confirm is called before a new epoch is written. An error cancels the recovery.
 	Confirm func(*Report) error
 }
@@ -28,6 +35,8 @@ type Options struct {
 type Report struct {
 	// Plan is nil if a quorum was serving, so that no node was stopped.
 	*Plan
+	// Release is the one that verified the locked blocks.
+	Release string `json:"release,omitempty"`
 	// Unreadable maps each node whose disk counts as lost, because it could not be read, to the cause.
 	Unreadable map[string]string `json:"unreadable,omitempty"`
 }
@@ -41,19 +50,36 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 	if err != nil {
 		return nil, err
 	}
-	status, err := network.GetStatus(ctx, cluster.Selector{})
+	guard, err := newQuorumGuard(ctx, network, genesis.Hash, options.Destroyed)
 	if err != nil {
 		return nil, err
 	}
-	if hasServingQuorum(status, genesis.Parameters.Theta) && !options.Force {
+	if guard.HasServingQuorum() && !options.Force {
 		return &Report{}, nil
 	}
+	if err := guard.checkBeforeStopping(); err != nil {
+		return nil, err
+	}
+	releases, err := network.ListReleases(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hasUnknownNodes := slices.ContainsFunc(guard.Nodes, func(node inventory.NodeStatus) bool { return node.IsPresent() && node.Release == "" })
+	release, err := chooseRelease(options.Release, releases, hasUnknownNodes)
+	if err != nil {
+		return nil, err
+	}
+
 	network.ReportProgress("stopping all nodes")
 	if _, err := network.Down(ctx, cluster.DownOptions{}); err != nil {
-		network.ReportProgress("%v", err) // A node that was not stopped cannot be surveyed either.
+		network.ReportProgress("%v", err) // The guard decides whether the nodes that were not stopped matter.
 	}
-	report, disks := &Report{}, hostDisks{}
-	nodes, err := surveyNodes(ctx, network, disks, report)
+	if guard, err = newQuorumGuard(ctx, network, genesis.Hash, options.Destroyed); err != nil {
+		return nil, fmt.Errorf("%w; the other nodes stay stopped", err)
+	}
+	members := guard.Filter(func(node inventory.NodeStatus) bool { return node.IsPresent() && !node.Unmanaged })
+	report, disks := &Report{Release: release.Name}, hostDisks{map[string]host.Host{}, release.Name}
+	nodes, err := surveyNodes(ctx, network, members, disks, report)
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +91,9 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 		return nil, fmt.Errorf("%w; %d disks could not be read, and the nodes stay stopped", err, len(report.Unreadable))
 	}
 	if report.StartsEpoch {
+		if err := guard.checkPlan(report.Plan); err != nil {
+			return nil, fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
+		}
 		if err := options.Confirm(report); err != nil {
 			return nil, err
 		}
@@ -75,9 +104,13 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 			return nil, fmt.Errorf("%w; run 'snownet recover' again", err)
 		}
 	}
+	reachable := slices.DeleteFunc(members, func(node inventory.NodeStatus) bool { return node.HostUnreachable })
+	if err := upgradeNodes(ctx, disks, reachable, releases, release); err != nil {
+		return nil, fmt.Errorf("%w; run 'snownet recover' again", err)
+	}
 	applyErrors := runForEach(report.Survivors, func(_ int, name string) error { return report.Apply(ctx, disks, name) })
 	if report.StartsEpoch {
-		event := cluster.Event{BeginUnixMs: beganAt.UnixMilli(), Action: cluster.EventRecover, Nodes: report.Survivors}
+		event := events.Event{BeginUnixMs: beganAt.UnixMilli(), Action: events.Recover, Nodes: report.Survivors}
 		applyErrors = append(applyErrors, network.RecordEvent(event))
 	}
 	if err := errors.Join(applyErrors...); err != nil {
@@ -88,27 +121,29 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 	return report, err
 }
 
-func hasServingQuorum(status *cluster.Report, theta float64) bool {
-	voters := slices.DeleteFunc(slices.Clone(status.Nodes), func(node cluster.NodeStatus) bool { return !node.IsVotingAndServing() })
-	return len(voters) >= snow.GetQuorumSize(theta, status.RosterSize)
+func newQuorumGuard(ctx context.Context, network *cluster.Network, genesisHash chain.Hash, destroyed []string) (guard quorumGuard, err error) {
+	if guard.Inventory, err = network.GetInventory(ctx); err != nil {
+		return guard, err
+	}
+	probeUnreachableNodes(ctx, guard.Nodes, genesisHash)
+	guard.destroyedNodes, err = listDestroyedNodes(guard.Nodes, destroyed)
+	return guard, err
 }
 
 // surveyNodes returns the readable nodes, and fills disks and report.Unreadable.
-func surveyNodes(ctx context.Context, network *cluster.Network, disks hostDisks, report *Report) (nodes []Node, err error) {
-	members, err := network.ListNodes()
-	if err != nil {
-		return nil, err
-	}
-	members = slices.DeleteFunc(members, func(member cluster.Node) bool { return member.State == cluster.Drained })
+func surveyNodes(ctx context.Context, network *cluster.Network, members []inventory.NodeStatus, disks hostDisks, report *Report) (nodes []Node, err error) {
 	for _, member := range members {
-		if disks[member.Name], err = network.ConnectHost(member.Host); err != nil {
+		if disks.hosts[member.Name], err = network.ConnectHost(member.Host); err != nil {
 			return nil, err
 		}
 	}
 	network.ReportProgress("reading %d disks", len(members))
 	surveys := make([]Survey, len(members))
-	surveyErrors := runForEach(members, func(index int, member cluster.Node) (err error) {
-		surveys[index], err = surveyTask.Call(ctx, disks[member.Name], diskRequest{Name: member.Name})
+	surveyErrors := runForEach(members, func(index int, member inventory.NodeStatus) (err error) {
+		if member.HostUnreachable {
+			return errors.New("the host does not answer")
+		}
+		surveys[index], err = surveyTask.Call(ctx, disks.hosts[member.Name], diskRequest{Name: member.Name})
 		return err
 	})
 	report.Unreadable = map[string]string{}

@@ -2,7 +2,9 @@
 //
 // With every node stopped, it takes the longest surviving chain, extends it by the survivors'
 // highest lock at each further height, and appends the first block of a new epoch, whose roster
-// is the survivors. What only the lost disks knew is gone.
+// is the survivors. What only the lost disks knew is gone. A release that the operator trusts does
+// all execution and verification, in a process of its own. No epoch starts while the nodes that
+// could not be stopped may be a quorum.
 //
 // BuildPlan changes no chain. Apply makes one atomic commit to each survivor's log. After an
 // interruption the next Plan finds the new epoch as the longest chain, with its quorum intact, and
@@ -16,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/snow"
@@ -36,8 +39,9 @@ type Node struct {
 
 // Disks reaches the Disk of a node by its name. Each method is that of Disk.
 type Disks interface {
-	GetLockedBlock(ctx context.Context, name string, id chain.Hash) (*chain.Block, error)
-	ComputeTip(ctx context.Context, name string, extension []*chain.Block, recentHeight uint64) (Tip, error)
+	GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error)
+	ListRecentBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error)
+	ComputeTip(ctx context.Context, name string, request TipRequest) (Tip, error)
 	AcceptBlocks(ctx context.Context, name string, blocks []*chain.Block) error
 }
 
@@ -53,6 +57,8 @@ type Plan struct {
 	SurvivingHeight uint64 `json:"surviving_height"`
 	// LockedBlockCount is the number of locked blocks that become accepted.
 	LockedBlockCount int `json:"locked_block_count"`
+	// InvalidReason says why the locked blocks after those are left out, if there are any.
+	InvalidReason string `json:"invalid_reason,omitempty"`
 	// IntactCount of the RosterSize validators still have their key and log.
 	IntactCount int `json:"intact_count"`
 	RosterSize  int `json:"roster_size"`
@@ -61,11 +67,16 @@ type Plan struct {
 	Survivors []string `json:"survivors"`
 	// Rejoining nodes are empty or far behind. They catch up and join by themselves.
 	Rejoining []string `json:"rejoining"`
-	// Forked nodes have accepted a block that the chain lacks. They stay out until they are resynced.
+	// Forked nodes have accepted a block that the chain lacks. They stay out and keep their data,
+	// which may be the only copy of acknowledged transfers.
 	Forked []string `json:"forked"`
 
 	// blocks is the end of the chain. It begins right after the lowest survivor's head.
 	blocks []*chain.Block
+	// rosters are those that the longest chain has fixed for its next heights.
+	rosters [][]chain.Validator
+	// intactKeys are those on the readable disks, except the Forked ones.
+	intactKeys []chain.ValidatorID
 }
 
 // BuildPlan decides how to continue from nodes. It starts an epoch only if some roster lacks a
@@ -78,45 +89,49 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	source := slices.MaxFunc(nodes, func(a, b Node) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Height, b.Height), cmp.Compare(len(a.Locks), len(b.Locks)))
 	})
-	extension, err := collectLockedBlocks(ctx, disks, nodes, source)
+	recentBlocks, err := disks.ListRecentBlocks(ctx, source.Name, findRecentHeight(nodes, source))
 	if err != nil {
+		return nil, fmt.Errorf("read the chain of %s: %w", source.Name, err)
+	}
+	plan := &Plan{Epoch: source.Epoch, Height: source.Height, Source: source.Name, SurvivingHeight: source.Height}
+	if plan.blocks, err = chain.DecodeBlocks(recentBlocks); err != nil {
 		return nil, err
 	}
-	tip, err := disks.ComputeTip(ctx, source.Name, extension, findRecentHeight(nodes, source))
+	request := TipRequest{Survivors: plan.classifyNodes(nodes, source), ReservedEpoch: reservedEpoch, TimeMs: time.Now().UnixMilli()}
+	for _, node := range nodes {
+		request.ReservedEpoch = max(request.ReservedEpoch, node.ReservedEpoch)
+	}
+	if request.Extension, err = collectLockedBlocks(ctx, disks, nodes, source); err != nil {
+		return nil, err
+	}
+	tip, err := disks.ComputeTip(ctx, source.Name, request)
 	if err != nil {
 		return nil, fmt.Errorf("execute the chain of %s: %w", source.Name, err)
 	}
-	for _, node := range nodes {
-		reservedEpoch = max(reservedEpoch, node.ReservedEpoch)
-	}
-	plan := &Plan{Epoch: source.Epoch, Height: source.Height, Source: source.Name, SurvivingHeight: source.Height}
-	if plan.blocks, err = chain.DecodeBlocks(tip.RecentBlocks); err != nil {
-		return nil, err
-	}
-	survivors := plan.classifyNodes(nodes, source)
-	if hasQuorum := plan.countIntactDisks(nodes, tip.Rosters, parameters.Theta); hasQuorum && source.Epoch >= reservedEpoch && !force {
+	plan.rosters = tip.Rosters
+	if hasQuorum := plan.countIntactDisks(nodes, parameters.Theta); hasQuorum && source.Epoch >= request.ReservedEpoch && !force {
 		return plan, nil
 	}
-	if len(survivors) == 0 {
+	if tip.EpochBlock == nil {
 		return nil, ErrNoSurvivors
 	}
-	if _, carriesSnapshot := parameters.GetCommittedSnapshot(tip.Header.Height); carriesSnapshot && tip.Header.SnapshotHash.IsZero() {
-		return nil, fmt.Errorf("%s lacks the snapshot whose hash block %d must carry", source.Name, tip.Header.Height)
+	var encodings [][]byte
+	for _, locked := range request.Extension[:tip.ValidCount] {
+		encodings = append(encodings, locked.Encoded)
 	}
-	var changes []chain.RosterChange
-	for _, survivor := range survivors {
-		changes = append(changes, chain.RosterChange{Kind: chain.Survive, RequestHeight: source.Height, Validator: survivor})
+	added, err := chain.DecodeBlocks(append(encodings, tip.EpochBlock))
+	if err != nil {
+		return nil, err
 	}
-	tip.Header.Proposer, tip.Header.Epoch = source.Key, max(tip.Header.Epoch, reservedEpoch+1)
-	plan.blocks = append(append(plan.blocks, extension...), chain.NewBlock(tip.Header, changes, nil))
-	plan.StartsEpoch, plan.Epoch, plan.Height, plan.LockedBlockCount = true, tip.Header.Epoch, tip.Header.Height, len(extension)
+	plan.blocks, plan.LockedBlockCount, plan.InvalidReason = append(plan.blocks, added...), tip.ValidCount, tip.InvalidReason
+	plan.StartsEpoch, plan.Epoch, plan.Height = true, added[tip.ValidCount].Epoch, added[tip.ValidCount].Height
 	return plan, nil
 }
 
 // collectLockedBlocks follows the highest lock on a child of source's head, then on a child of that
 // block, and so on. If a lost node accepted such a child, any surviving lock of a later ballot
 // names the same one.
-func collectLockedBlocks(ctx context.Context, disks Disks, nodes []Node, source Node) (extension []*chain.Block, err error) {
+func collectLockedBlocks(ctx context.Context, disks Disks, nodes []Node, source Node) (extension []LockedBlock, err error) {
 	for parent := source.BlockID; ; {
 		var highest Lock
 		var holder string
@@ -130,11 +145,11 @@ func collectLockedBlocks(ctx context.Context, disks Disks, nodes []Node, source 
 		if holder == "" {
 			return extension, nil
 		}
-		block, err := disks.GetLockedBlock(ctx, holder, highest.BlockID)
+		encoded, err := disks.GetLockedBlock(ctx, holder, highest.BlockID)
 		if err != nil {
 			return nil, fmt.Errorf("read the block that %s locked: %w", holder, err)
 		}
-		extension, parent = append(extension, block), block.ID
+		extension, parent = append(extension, LockedBlock{highest.Ballot, encoded}), highest.BlockID
 	}
 }
 
@@ -174,13 +189,14 @@ func (p *Plan) classifyNodes(nodes []Node, source Node) (survivors []chain.Valid
 
 // countIntactDisks records the counts of the roster with the lowest share of intact disks, and
 // reports whether that share is a quorum.
-func (p *Plan) countIntactDisks(nodes []Node, rosters [][]chain.ValidatorID, theta float64) bool {
-	isIntact := map[chain.ValidatorID]bool{}
+func (p *Plan) countIntactDisks(nodes []Node, theta float64) bool {
 	for _, node := range nodes {
-		isIntact[node.Key] = !slices.Contains(p.Forked, node.Name)
+		if !slices.Contains(p.Forked, node.Name) {
+			p.intactKeys = append(p.intactKeys, node.Key)
+		}
 	}
-	for index, roster := range rosters {
-		intactCount := len(slices.DeleteFunc(slices.Clone(roster), func(key chain.ValidatorID) bool { return !isIntact[key] }))
+	for index, roster := range p.rosters {
+		intactCount := len(slices.DeleteFunc(slices.Clone(roster), func(member chain.Validator) bool { return !slices.Contains(p.intactKeys, member.ID) }))
 		if index == 0 || intactCount*p.RosterSize < p.IntactCount*len(roster) {
 			p.IntactCount, p.RosterSize = intactCount, len(roster)
 		}

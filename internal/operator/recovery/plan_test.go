@@ -28,6 +28,7 @@ type testNetwork struct {
 	t        *testing.T
 	genesis  *chain.Genesis
 	accounts chain.Accounts
+	signer   *keys.Signer
 	// blocks and states are indexed by height.
 	blocks []chain.ExecutedBlock
 	states []*execution.State
@@ -49,6 +50,7 @@ func newTestNetwork(t *testing.T, lastHeight int) *testNetwork {
 	var err error
 	n.genesis, err = chain.NewGenesis(parameters, n.accounts, validators)
 	require.NoError(n.t, err)
+	n.signer = keys.NewSigner(keys.Seed{1}, n.genesis.Hash)
 	n.blocks, n.states = make([]chain.ExecutedBlock, 1), []*execution.State{execution.NewState(n.genesis, n.accounts)}
 	for height := range uint64(lastHeight) {
 		state := n.states[height].Clone()
@@ -61,12 +63,16 @@ func newTestNetwork(t *testing.T, lastHeight int) *testNetwork {
 
 // buildBlock returns a valid child of the chain's block below height. The chain's own has amount 1.
 func (n *testNetwork) buildBlock(height, amount uint64) *chain.Block {
-	parent := n.states[height-1]
-	header := chain.Header{Height: height, Proposer: 1, Parent: parent.BlockID, Digest: parent.GetExpectedDigest(height)}
+	return n.buildBlockWith(height, n.signer.Sign(chain.Payment{To: 1, Amount: amount, Nonce: height}))
+}
+
+func (n *testNetwork) buildBlockWith(height uint64, transfer chain.Transfer) *chain.Block {
+	header := chain.Header{Proposer: 1}
 	if snapshotHeight, ok := n.genesis.Parameters.GetCommittedSnapshot(height); ok {
-		header.SnapshotHash, _ = chain.HashSnapshot(n.states[snapshotHeight].Encode())
+		header.SnapshotHash = n.states[snapshotHeight].ComputeCommitment(chain.Rules2)
 	}
-	return chain.NewBlock(header, nil, []chain.Transfer{{Payment: chain.Payment{To: 1, Amount: amount, Nonce: height}}})
+	block, _ := n.states[height-1].Build(nil, header, nil, []chain.Transfer{transfer})
+	return block
 }
 
 func (n *testNetwork) useStore(index int, use func(*store.Store) error) {
@@ -101,13 +107,18 @@ func (n *testNetwork) useDisk(name string, use func(*Disk) error) error {
 	return useDisk(testDirectory, store.Options{Files: n.files[name]}, n.genesis, use)
 }
 
-func (n *testNetwork) GetLockedBlock(_ context.Context, name string, id chain.Hash) (block *chain.Block, err error) {
+func (n *testNetwork) GetLockedBlock(_ context.Context, name string, id chain.Hash) (block []byte, err error) {
 	err = n.useDisk(name, func(disk *Disk) error { block, err = disk.GetLockedBlock(id); return err })
 	return block, err
 }
 
-func (n *testNetwork) ComputeTip(_ context.Context, name string, extension []*chain.Block, recentHeight uint64) (tip Tip, err error) {
-	err = n.useDisk(name, func(disk *Disk) error { tip, err = disk.ComputeTip(n.accounts, extension, recentHeight); return err })
+func (n *testNetwork) ListRecentBlocks(_ context.Context, name string, fromHeight uint64) (blocks [][]byte, err error) {
+	err = n.useDisk(name, func(disk *Disk) error { blocks, err = disk.ListRecentBlocks(fromHeight); return err })
+	return blocks, err
+}
+
+func (n *testNetwork) ComputeTip(_ context.Context, name string, request TipRequest) (tip Tip, err error) {
+	err = n.useDisk(name, func(disk *Disk) error { tip, err = disk.ComputeTip(n.accounts, request); return err })
 	return tip, err
 }
 
@@ -141,7 +152,7 @@ func (n *testNetwork) recoverChain(force bool) *Plan {
 func (n *testNetwork) restoreNode(name string) (state *execution.State, executed []*chain.Block) {
 	require.NoError(n.t, n.useDisk(name, func(disk *Disk) (err error) {
 		if state = n.states[0].Clone(); disk.base.Height > 0 {
-			state, err = disk.decodeSnapshot()
+			state, err = disk.decodeSnapshot(disk.base.Height)
 			require.NoError(n.t, err)
 		}
 		self := chain.Validator{ID: disk.store.GetIdentity(), Name: name, Site: "site0"}

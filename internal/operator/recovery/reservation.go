@@ -58,7 +58,7 @@ func reserveEpoch(ctx context.Context, local *host.Local, epoch uint32) (struct{
 // reserveOnHosts records epoch on the host of each named node.
 func reserveOnHosts(ctx context.Context, disks hostDisks, names []string, epoch uint32) error {
 	return errors.Join(runForEach(names, func(_ int, name string) error {
-		if _, err := reserveTask.Call(ctx, disks[name], epoch); err != nil {
+		if _, err := reserveTask.Call(ctx, disks.hosts[name], epoch); err != nil {
 			return fmt.Errorf("reserve epoch %d on the host of %s: %w", epoch, name, err)
 		}
 		return nil

@@ -2,8 +2,10 @@ package recovery
 
 import (
 	"context"
+	"errors"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 )
@@ -25,22 +27,10 @@ var (
 		return survey, err
 	})
 	lockedBlockTask = newDiskTask("recovery-locked-block", func(disk *Disk, _ *host.Local, request diskRequest) ([]byte, error) {
-		block, err := disk.GetLockedBlock(request.BlockID)
-		if err != nil {
-			return nil, err
-		}
-		return block.Bytes(), nil
+		return disk.GetLockedBlock(request.BlockID)
 	})
-	tipTask = newDiskTask("recovery-tip", func(disk *Disk, local *host.Local, request diskRequest) (Tip, error) {
-		extension, err := chain.DecodeBlocks(request.Blocks)
-		if err != nil {
-			return Tip{}, err
-		}
-		accounts, err := local.ReadAccounts(disk.genesis)
-		if err != nil {
-			return Tip{}, err
-		}
-		return disk.ComputeTip(accounts, extension, request.RecentHeight)
+	recentBlocksTask = newDiskTask("recovery-recent-blocks", func(disk *Disk, _ *host.Local, request diskRequest) ([][]byte, error) {
+		return disk.ListRecentBlocks(request.RecentHeight)
 	})
 	acceptTask = newDiskTask("recovery-accept", func(disk *Disk, _ *host.Local, request diskRequest) (struct{}, error) {
 		blocks, err := chain.DecodeBlocks(request.Blocks)
@@ -53,24 +43,30 @@ var (
 
 // ListTasks returns the tasks that an agent must run for Recover.
 func ListTasks() []host.AnyTask {
-	return []host.AnyTask{surveyTask, lockedBlockTask, tipTask, reserveTask, acceptTask}
+	return []host.AnyTask{surveyTask, lockedBlockTask, recentBlocksTask, tipTask, reserveTask, setReleaseTask, acceptTask}
 }
 
 // newDiskTask returns a task that calls run with the Disk of a node, which cannot start meanwhile.
 func newDiskTask[Response any](name string, run func(*Disk, *host.Local, diskRequest) (Response, error)) host.Task[diskRequest, Response] {
 	return host.Task[diskRequest, Response]{Name: name, Run: func(ctx context.Context, local *host.Local, request diskRequest) (response Response, err error) {
-		genesis, err := local.ReadGenesis()
-		if err != nil {
-			return response, err
-		}
-		err = local.RunWhileStopped(ctx, request.Name, func(dataDirectory string) error {
-			return useDisk(dataDirectory, store.Options{}, genesis, func(disk *Disk) (err error) {
+		err = local.RunWhileStopped(ctx, request.Name, func(string) error {
+			return useNodeDisk(local, request.Name, func(disk *Disk) (err error) {
 				response, err = run(disk, local, request)
 				return err
 			})
 		})
 		return response, err
 	}}
+}
+
+// useNodeDisk calls use with the Disk of a stopped node. An old disk gets a new key, as it would at a start.
+func useNodeDisk(local *host.Local, name string, use func(*Disk) error) error {
+	genesis, genesisErr := local.ReadGenesis()
+	dataDirectory, directoryErr := local.GetDataDirectory(name)
+	if err := errors.Join(genesisErr, directoryErr); err != nil {
+		return err
+	}
+	return useDisk(dataDirectory, store.Options{MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name)}, genesis, use)
 }
 
 // useDisk opens a data directory as its node would, except that it prunes no history.
@@ -85,22 +81,27 @@ func useDisk(dataDirectory string, options store.Options, genesis *chain.Genesis
 	})
 }
 
-// hostDisks implements Disks with the Host of each node name.
-type hostDisks map[string]host.Host
-
-func (h hostDisks) GetLockedBlock(ctx context.Context, name string, id chain.Hash) (*chain.Block, error) {
-	encoded, err := lockedBlockTask.Call(ctx, h[name], diskRequest{Name: name, BlockID: id})
-	if err != nil {
-		return nil, err
-	}
-	return chain.DecodeBlock(encoded)
+// hostDisks implements Disks.
+type hostDisks struct {
+	// hosts is indexed by a node's name.
+	hosts map[string]host.Host
+	// release runs ComputeTip.
+	release string
 }
 
-func (h hostDisks) ComputeTip(ctx context.Context, name string, extension []*chain.Block, recentHeight uint64) (Tip, error) {
-	return tipTask.Call(ctx, h[name], diskRequest{Name: name, Blocks: encodeBlocks(extension), RecentHeight: recentHeight})
+func (h hostDisks) GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error) {
+	return lockedBlockTask.Call(ctx, h.hosts[name], diskRequest{Name: name, BlockID: id})
+}
+
+func (h hostDisks) ListRecentBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error) {
+	return recentBlocksTask.Call(ctx, h.hosts[name], diskRequest{Name: name, RecentHeight: fromHeight})
+}
+
+func (h hostDisks) ComputeTip(ctx context.Context, name string, request TipRequest) (Tip, error) {
+	return tipTask.Call(ctx, h.hosts[name], releaseRequest{Version: releaseRequestVersion, Name: name, Release: h.release, Tip: request})
 }
 
 func (h hostDisks) AcceptBlocks(ctx context.Context, name string, blocks []*chain.Block) error {
-	_, err := acceptTask.Call(ctx, h[name], diskRequest{Name: name, Blocks: encodeBlocks(blocks)})
+	_, err := acceptTask.Call(ctx, h.hosts[name], diskRequest{Name: name, Blocks: encodeBlocks(blocks)})
 	return err
 }

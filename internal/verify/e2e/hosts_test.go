@@ -7,41 +7,60 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/host"
 )
 
-// startAgents starts an agent on loopback for each site, and returns the path of their hosts file.
-func (n *testNetwork) startAgents(sites ...string) string {
+// testAgent is an agent on loopback.
+type testAgent struct {
+	*command
+	directory, address string
+}
+
+// start runs the agent until stop or the end of the test. It outlives an interrupt, since stopNetwork needs it.
+func (a *testAgent) start(n *testNetwork, flags ...string) {
+	a.command = startCommand(context.Background(), n.t, append([]string{"agent", "--json", "--listen", a.address, "--dir", a.directory}, flags...)...)
+	var listening struct{ Address string }
+	n.waitUntil(func() error { return json.Unmarshal([]byte(a.stdout.String()), &listening) })
+	a.address = listening.Address
+}
+
+func (a *testAgent) stop() { a.sendSignal(syscall.SIGKILL).waitForExit() }
+
+// startAgents starts an agent for each site, and returns the path of their hosts file.
+func (n *testNetwork) startAgents(sites ...string) (hostsPath string, agents []*testAgent) {
 	n.runCommand("init")
 	credential, err := os.ReadFile(filepath.Join(n.directory, "credential.pem"))
 	require.NoError(n.t, err)
 	var addresses []string
 	for _, site := range sites {
-		directory := n.t.TempDir()
-		require.NoError(n.t, os.WriteFile(filepath.Join(directory, "credential.pem"), credential, 0o600))
-		// The agent outlives an interrupt, since stopNetwork needs it.
-		agent := startCommand(context.Background(), n.t, "agent", "--json", "--listen", "127.0.0.1:0", "--site", site, "--dir", directory)
-		var listening struct{ Address string }
-		n.waitUntil(func() error { return json.Unmarshal([]byte(agent.stdout.String()), &listening) })
-		addresses = append(addresses, listening.Address)
+		agent := &testAgent{directory: n.t.TempDir(), address: "127.0.0.1:0"}
+		require.NoError(n.t, os.WriteFile(filepath.Join(agent.directory, "credential.pem"), credential, 0o600))
+		agent.start(n, "--site", site)
+		agents, addresses = append(agents, agent), append(addresses, agent.address)
 	}
 	n.t.Cleanup(func() { // It runs before the agents are killed.
 		n.stopNetwork()
-		n.runCommand("down --delete")
+		n.startCommand("down --delete --force").waitForExit()
+		for _, agent := range agents {
+			// This ends the nodes of an agent that the test has stopped.
+			require.NoError(n.t, host.NewLocal(host.Options{RootDirectory: agent.directory}).Uninstall(context.Background()))
+		}
 	})
-	path := filepath.Join(n.t.TempDir(), "hosts.txt")
-	require.NoError(n.t, os.WriteFile(path, []byte(strings.Join(addresses, "\n")), 0o600))
-	return path
+	hostsPath = filepath.Join(n.t.TempDir(), "hosts.txt")
+	require.NoError(n.t, os.WriteFile(hostsPath, []byte(strings.Join(addresses, "\n")), 0o600))
+	return hostsPath, agents
 }
 
 func TestGeneratedChainContinuesOnHosts(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	hostsPath := n.startAgents("east", "west")
+	hostsPath, _ := n.startAgents("east", "west")
 	const format = "generate --hosts %s --nodes 4 --accounts %d --transfers 3000 --block-transfers 50 %s"
 	generated := decodeOutput[struct {
 		Height         uint64

@@ -1,0 +1,87 @@
+package recovery
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+// buildSituation has one letter for each node: intact and stopped (i), wiped (w), on a host that does
+// not answer (u), the same but serving (s), or the same but outside the known roster (j).
+func buildSituation(letters string) (guard quorumGuard, plan *Plan) {
+	guard.Theta, plan = chain.DefaultParameters().Theta, &Plan{rosters: make([][]chain.Validator, 1)}
+	for index, letter := range letters {
+		validator := chain.Validator{ID: chain.ValidatorID(index + 1), Name: fmt.Sprint("n", index)}
+		node := inventory.NodeStatus{Node: inventory.Node{Name: validator.Name, Host: "near:7400", State: inventory.Active}, Health: inventory.HealthStopped}
+		if letter != 'j' {
+			plan.rosters[0] = append(plan.rosters[0], validator)
+		}
+		if letter == 'i' {
+			plan.intactKeys = append(plan.intactKeys, validator.ID)
+		} else if letter != 'w' {
+			node.Host, node.Health, node.HostUnreachable = "far:7400", inventory.HealthUnreachable, true
+		}
+		if letter == 's' {
+			node.SetDetail(&client.Status{Health: client.HealthServing, Voting: true})
+		}
+		guard.Nodes = append(guard.Nodes, node)
+	}
+	return guard, plan
+}
+
+func TestNoEpochStartsWhileAQuorumMayRun(t *testing.T) {
+	for letters, isRefused := range map[string]bool{
+		"iiuuuu": true, "iiwuuu": true, "iiwwuujj": true, "iiwwws": true,
+		"iiiuuu": false, "iiwwuu": false, "iiwwww": false,
+	} {
+		guard, plan := buildSituation(letters)
+		if err := guard.checkPlan(plan); isRefused {
+			require.ErrorIs(t, err, inventory.ErrLiveQuorum, letters)
+		} else {
+			require.NoError(t, err, letters)
+		}
+	}
+}
+
+func TestDestroyedHostsCountAsStoppedUnlessTheyAnswer(t *testing.T) {
+	guard, plan := buildSituation("iiuuuu")
+	require.ErrorContains(t, guard.checkBeforeStopping(), "far:7400")
+	for _, name := range []string{"far", "far:7400"} {
+		var err error
+		guard.destroyedNodes, err = listDestroyedNodes(guard.Nodes, []string{name})
+		require.NoError(t, err)
+		require.NoError(t, guard.checkBeforeStopping())
+		require.NoError(t, guard.checkPlan(plan))
+	}
+	_, err := listDestroyedNodes(guard.Nodes, []string{"near"})
+	require.ErrorContains(t, err, "not destroyed")
+	guard, _ = buildSituation("iiuuus")
+	_, err = listDestroyedNodes(guard.Nodes, []string{"far"})
+	require.ErrorContains(t, err, "n5 or its host answers")
+}
+
+func TestOperatorNamesTheReleaseUnlessOnlyOneCanBeRunning(t *testing.T) {
+	newRelease := func(name string, peerProtocol, nodeCount int) cluster.ReleaseSummary {
+		return cluster.ReleaseSummary{Release: host.Release{Name: name, PeerProtocol: peerProtocol}, NodeCount: nodeCount}
+	}
+	releases := []cluster.ReleaseSummary{newRelease("first", 1, 0), newRelease("good", 2, 0), newRelease("new", 2, 3)}
+	for name, expected := range map[string]string{"": "new", "good": "good"} {
+		chosen, err := chooseRelease(name, releases, false)
+		require.NoError(t, err)
+		require.Equal(t, expected, chosen.Name)
+	}
+	for name, expected := range map[string]string{"": "pass --release", "first": "too old", "missing": "no host"} {
+		_, err := chooseRelease(name, releases, true)
+		require.ErrorContains(t, err, expected)
+	}
+	releases[1].NodeCount++
+	_, err := chooseRelease("", releases, false)
+	require.ErrorContains(t, err, "(good new)")
+}

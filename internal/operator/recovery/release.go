@@ -1,0 +1,109 @@
+package recovery
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+const (
+	// TipCommandName is the hidden subcommand of 'snownet recover' with which a release runs ServeTip.
+	TipCommandName = "compute-tip"
+
+	releaseRequestVersion = 1
+	// firstPeerProtocol is that of the first release, which lacks TipCommandName.
+	firstPeerProtocol = 1
+)
+
+// releaseRequest names a node and a release. It is also the input of ServeTip, so it passes between releases.
+type releaseRequest struct {
+	Version int        `json:"version"`
+	Name    string     `json:"name"`
+	Release string     `json:"release"`
+	Tip     TipRequest `json:"tip,omitzero"`
+}
+
+var (
+	// The agent's own binary may be the faulty release, so it executes no block.
+	tipTask = host.Task[releaseRequest, Tip]{Name: "recovery-tip-v2", Run: func(ctx context.Context, local *host.Local, request releaseRequest) (tip Tip, err error) {
+		err = local.RunWhileStopped(ctx, request.Name, func(string) error {
+			return local.CallRelease(ctx, request.Release, []string{"recover", TipCommandName}, request, &tip)
+		})
+		return tip, err
+	}}
+	setReleaseTask = host.Task[releaseRequest, struct{}]{Name: "recovery-set-release", Run: func(ctx context.Context, local *host.Local, request releaseRequest) (struct{}, error) {
+		return struct{}{}, local.SetRelease(ctx, request.Name, request.Release)
+	}}
+)
+
+// ServeTip reads one request, and writes the result of Disk.ComputeTip for a node under
+// rootDirectory. The calling process keeps that node stopped.
+func ServeTip(rootDirectory string, input io.Reader, output io.Writer) error {
+	var request releaseRequest
+	if err := json.NewDecoder(input).Decode(&request); err != nil {
+		return fmt.Errorf("decode the request: %w", err)
+	}
+	if request.Version != releaseRequestVersion {
+		return fmt.Errorf("the request has format version %d, expected %d", request.Version, releaseRequestVersion)
+	}
+	local := host.NewLocal(host.Options{RootDirectory: rootDirectory})
+	return useNodeDisk(local, request.Name, func(disk *Disk) error {
+		accounts, err := local.ReadAccounts(disk.genesis)
+		if err != nil {
+			return err
+		}
+		tip, err := disk.ComputeTip(accounts, request.Tip)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(output).Encode(tip)
+	})
+}
+
+// chooseRelease returns the named release. Without a name, it returns the only one that the nodes
+// can be running: if they run several, the survivors may all be on a faulty one.
+func chooseRelease(name string, releases []cluster.ReleaseSummary, hasUnknownNodes bool) (host.Release, error) {
+	candidates := slices.DeleteFunc(slices.Clone(releases), func(release cluster.ReleaseSummary) bool {
+		return name != "" && release.Name != name || name == "" && release.NodeCount == 0 && !hasUnknownNodes
+	})
+	if len(candidates) == 0 {
+		return host.Release{}, fmt.Errorf("no host that answers has release %q: see 'snownet release list'", name)
+	}
+	if len(candidates) > 1 {
+		var names []string
+		for _, release := range candidates {
+			names = append(names, release.Name)
+		}
+		return host.Release{}, fmt.Errorf("the nodes may run several releases (%s): pass --release with a correct one, which will verify the undecided blocks", inventory.FormatNames(names))
+	}
+	switch chosen := candidates[0]; {
+	case chosen.PeerProtocol <= firstPeerProtocol:
+		return host.Release{}, fmt.Errorf("release %q is too old to verify undecided blocks: add this version with 'snownet release add', and pass its name as --release", chosen.Name)
+	case len(chosen.DifferingHosts) > 0:
+		return host.Release{}, fmt.Errorf("host %s has another binary as release %q: see 'snownet release list'", inventory.FormatNames(chosen.DifferingHosts), chosen.Name)
+	default:
+		return chosen.Release, nil
+	}
+}
+
+// upgradeNodes moves the nodes whose release has another peer protocol to trusted. They could not
+// read the blocks that it builds.
+func upgradeNodes(ctx context.Context, disks hostDisks, nodes []inventory.NodeStatus, releases []cluster.ReleaseSummary, trusted host.Release) error {
+	return errors.Join(runForEach(nodes, func(_ int, node inventory.NodeStatus) error {
+		index := slices.IndexFunc(releases, func(release cluster.ReleaseSummary) bool { return release.Name == node.Release })
+		if index < 0 || releases[index].PeerProtocol == trusted.PeerProtocol {
+			return nil
+		}
+		if _, err := setReleaseTask.Call(ctx, disks.hosts[node.Name], releaseRequest{Name: node.Name, Release: trusted.Name}); err != nil {
+			return fmt.Errorf("move %s to release %q: %w", node.Name, trusted.Name, err)
+		}
+		return nil
+	})...)
+}

@@ -1,0 +1,155 @@
+package recovery
+
+import (
+	"fmt"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/signature"
+)
+
+// LockedBlock is an undecided block with the ballot of the highest surviving lock on it.
+type LockedBlock struct {
+	Ballot  uint32 `json:"ballot"`
+	Encoded []byte `json:"encoded"`
+}
+
+// TipRequest is the argument of Disk.ComputeTip.
+type TipRequest struct {
+	// Extension holds consecutive blocks after the disk's accepted head.
+	Extension []LockedBlock `json:"extension"`
+	// Survivors are the new epoch's roster.
+	Survivors []chain.Validator `json:"survivors"`
+	// ReservedEpoch is the greatest number that the new epoch cannot have.
+	ReservedEpoch uint32 `json:"reserved_epoch"`
+	TimeMs        int64  `json:"time_ms"`
+}
+
+// Tip is the end of a chain, as one release executes it.
+type Tip struct {
+	// Rosters holds each roster that the accepted chain has fixed for its next heights.
+	Rosters [][]chain.Validator `json:"rosters"`
+	// ValidCount is the length of the extension's valid prefix. InvalidReason says why it ends early.
+	ValidCount    int    `json:"valid_count"`
+	InvalidReason string `json:"invalid_reason,omitempty"`
+	// EpochBlock encodes the first block of a new epoch, on top of that prefix. It is nil without survivors.
+	EpochBlock []byte `json:"epoch_block"`
+}
+
+// tipBuilder executes the blocks after a Disk's snapshot.
+type tipBuilder struct {
+	disk  *Disk
+	state *execution.State
+	// commitments has an entry for each snapshot height that the state has passed.
+	commitments map[uint64]execution.Commitments
+}
+
+// ComputeTip executes the accepted chain, verifies the extension and builds the first block of a new
+// epoch. It writes nothing.
+//
+// One faulty proposer is enough for a ballot-0 lock, so the extension ends before an invalid block
+// with such a lock. A quorum has verified a block with a higher lock, so if this release finds it
+// invalid, the release is the faulty one.
+func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip, err error) {
+	builder := tipBuilder{d, execution.NewState(d.genesis, accounts), map[uint64]execution.Commitments{}}
+	if d.base.Height > 0 {
+		if builder.state, err = d.decodeSnapshot(d.base.Height); err != nil {
+			return Tip{}, err
+		}
+	}
+	for _, block := range d.accepted {
+		if err := builder.applyBlock(block); err != nil {
+			return Tip{}, err
+		}
+	}
+	tip.Rosters = listRosters(builder.state)
+	verifier := signature.NewVerifier(d.genesis.Hash, accounts)
+	for _, locked := range request.Extension {
+		block, err := chain.DecodeBlock(locked.Encoded)
+		if err != nil {
+			return Tip{}, err
+		}
+		commitment, err := builder.getNextCommitment(block.Rules)
+		if err != nil {
+			return Tip{}, err
+		}
+		if err := builder.applyLockedBlock(block, commitment, verifier); err != nil && locked.Ballot > 0 {
+			return Tip{}, fmt.Errorf("a quorum has verified block %d, but this release finds it invalid: %w", block.Height, err)
+		} else if err != nil {
+			tip.InvalidReason = err.Error()
+			break
+		}
+		tip.ValidCount++
+	}
+	if len(request.Survivors) > 0 {
+		tip.EpochBlock, err = builder.buildEpochBlock(request)
+	}
+	return tip, err
+}
+
+func (b *tipBuilder) applyBlock(block *chain.Block) error {
+	_, err := b.state.Apply(block)
+	if err == nil && b.disk.genesis.Parameters.IsSnapshotHeight(block.Height) {
+		b.commitments[block.Height] = b.state.ComputeCommitments()
+	}
+	return err
+}
+
+// applyLockedBlock leaves the state unchanged if block is invalid.
+func (b *tipBuilder) applyLockedBlock(block *chain.Block, commitment chain.Hash, verifier *signature.Verifier) error {
+	if err := b.state.CheckAccounts(block.Transfers); err != nil {
+		return fmt.Errorf("block %d: %w", block.Height, err)
+	}
+	if !verifier.VerifyAll(block.Transfers) {
+		return fmt.Errorf("block %d holds a transfer with an invalid signature", block.Height)
+	}
+	if block.SnapshotHash != commitment {
+		return fmt.Errorf("block %d carries snapshot hash %s, expected %s", block.Height, block.SnapshotHash, commitment)
+	}
+	return b.applyBlock(block)
+}
+
+// getNextCommitment returns the SnapshotHash of the next block, which has version rules.
+func (b *tipBuilder) getNextCommitment(rules chain.RuleVersion) (chain.Hash, error) {
+	snapshotHeight, carriesSnapshot := b.disk.genesis.Parameters.GetCommittedSnapshot(b.state.Height + 1)
+	if !carriesSnapshot {
+		return chain.Hash{}, nil
+	}
+	if commitments, found := b.commitments[snapshotHeight]; found {
+		return commitments.Get(rules), nil
+	}
+	state, err := b.disk.decodeSnapshot(snapshotHeight)
+	if err != nil {
+		return chain.Hash{}, fmt.Errorf("read the snapshot whose hash block %d must carry: %w", b.state.Height+1, err)
+	}
+	return state.ComputeCommitment(rules), nil
+}
+
+func (b *tipBuilder) buildEpochBlock(request TipRequest) ([]byte, error) {
+	if err := b.state.CheckNextRules(); err != nil {
+		return nil, err
+	}
+	commitment, err := b.getNextCommitment(b.state.Schedule.InForce)
+	if err != nil {
+		return nil, err
+	}
+	acceptedHeight, _ := b.disk.getHead()
+	var changes []chain.RosterChange
+	for _, survivor := range request.Survivors {
+		changes = append(changes, chain.RosterChange{Kind: chain.Survive, RequestHeight: acceptedHeight, Validator: survivor})
+	}
+	block, _ := b.state.Build(nil, chain.Header{
+		Epoch: max(b.state.Epoch, request.ReservedEpoch) + 1, Proposer: b.disk.store.GetIdentity(), SnapshotHash: commitment, TimeMs: request.TimeMs,
+	}, changes, nil)
+	if block == nil {
+		return nil, fmt.Errorf("no block can start an epoch at height %d with %d survivors", b.state.Height+1, len(changes))
+	}
+	return block.Bytes(), nil
+}
+
+func listRosters(state *execution.State) (rosters [][]chain.Validator) {
+	for _, span := range state.Roster.ListSpans(state.Height + 1) {
+		rosters = append(rosters, state.Roster.ListMembers(max(span.From, state.Height+1)))
+	}
+	return rosters
+}
