@@ -18,8 +18,8 @@ func newGenerateCommand(app *application) *cobra.Command {
 		Short: "Create a network with a long chain of signed, executed transfers",
 		Long: `Creates a network as 'up' would, and gives it a chain without running consensus.
 Archive nodes hold every block, and the others start from the last snapshot. 'up' then starts it.
-A transfer takes 97 bytes of disk. With --hosts, the host of the first archive node receives the
-account seed and generates the chain, and archive nodes on other hosts backfill it after 'up'.`,
+A transfer takes 97 bytes of disk. With --hosts, this machine signs the transfers, the host of the
+first archive node stores the chain, and archive nodes on other hosts backfill it after 'up'.`,
 		Example: `  snownet generate --transfers 50000000 --accounts 1000000 --nodes 12 --sites 3
   snownet up`,
 		Args: cobra.NoArgs,

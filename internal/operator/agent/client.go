@@ -135,6 +135,16 @@ func (c *Client) RunTask(ctx context.Context, task host.AnyTask, request json.Ra
 	return postJSON[json.RawMessage](ctx, c, "tasks/"+url.PathEscape(task.GetName()), request)
 }
 
+// RunInputTask implements host.Host.
+func (c *Client) RunInputTask(ctx context.Context, task host.AnyTask, request json.RawMessage, input io.Reader) (json.RawMessage, error) {
+	body, err := c.sendRequest(ctx, http.MethodPost, "input-tasks/"+url.PathEscape(task.GetName()), io.MultiReader(bytes.NewReader(request), strings.NewReader("\n"), input))
+	if err != nil {
+		return nil, err
+	}
+	response, err := io.ReadAll(body)
+	return response, errors.Join(err, body.Close())
+}
+
 func formatFilePath(file host.File) string {
 	return "files/" + url.PathEscape(string(file.Kind)) + "/" + file.Hash.String()
 }

@@ -5,6 +5,7 @@
 //
 //	POST /v1/calls/NAME         one method of host.Host, with JSON bodies
 //	POST /v1/tasks/NAME         one host.Task that is compiled into the agent
+//	POST /v1/input-tasks/NAME   one host.InputTask: a line of JSON, then the input
 //	GET  /v1/files/KIND/HASH    host.Host.ReadFile
 //	PUT  /v1/files/KIND/HASH    host.Host.WriteFile
 //
@@ -14,6 +15,8 @@
 package agent
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -26,6 +29,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -43,6 +47,8 @@ const (
 	// Larger bodies are refused. The largest call carries the genesis of chain.MaxRosterSize validators.
 	maxCallSize = 16 << 20
 	maxTaskSize = 1 << 30
+	// inputBufferSize also bounds the request of an input task.
+	inputBufferSize = 64 << 10
 
 	// handshakeTimeout limits the set-up of a connection from a caller, or to the source of a file.
 	handshakeTimeout  = 30 * time.Second
@@ -149,6 +155,7 @@ func (s *Server) buildHandler() http.Handler {
 		mux.Handle("POST /v1/tasks/"+task.GetName(), newJSONHandler(maxTaskSize, func(ctx context.Context, request json.RawMessage) (json.RawMessage, error) {
 			return s.local.RunTask(ctx, task, request)
 		}))
+		mux.Handle("POST /v1/input-tasks/"+task.GetName(), s.newInputTaskHandler(task))
 	}
 	mux.Handle("GET /v1/files/{kind}/{hash}", newFileHandler(s.sendFile))
 	mux.Handle("PUT /v1/files/{kind}/{hash}", newFileHandler(func(_ http.ResponseWriter, request *http.Request, file host.File) error {
@@ -239,6 +246,24 @@ func newJSONHandler[Request, Response any](maxSize int64, call func(context.Cont
 		}
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(response)
+	}
+}
+
+func (s *Server) newInputTaskHandler(task host.AnyTask) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		input := bufio.NewReaderSize(request.Body, inputBufferSize)
+		line, err := input.ReadSlice('\n')
+		var response json.RawMessage
+		if err == nil {
+			response, err = s.local.RunInputTask(request.Context(), task, bytes.Clone(line), input)
+		}
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+			return
+		}
+		// With a known length, the caller gets the whole response even if the rest of its input is refused.
+		writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
+		_, _ = writer.Write(response)
 	}
 }
 

@@ -6,17 +6,14 @@
 package generate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
+	"io"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
-	"rowena.example/snownet/internal/payments/keys"
 )
 
 const (
@@ -34,7 +31,7 @@ type Options struct {
 	TransferCount  int64  `json:"transfer_count"`
 	BlockTransfers int    `json:"block_transfers"`
 	Seed           uint64 `json:"seed"`
-	// ReportProgress, if set, receives the number of transfers stored so far after each block.
+	// ReportProgress, if set, receives the number of transfers signed so far after each block.
 	ReportProgress func(transferCount int64) `json:"-"`
 }
 
@@ -52,64 +49,24 @@ func (o Options) Validate() error {
 // WriteChain fills an empty archive Store with all history, the last snapshot, and a log of the
 // blocks after it. Empty blocks follow the transfers until a block has committed to a snapshot that
 // covers them all, so that new nodes can sync at once. The log is written last.
-func WriteChain(ctx context.Context, target *store.Store, genesis *chain.Genesis, accounts chain.Accounts, seed keys.Seed, options Options) error {
+//
+// input is a transfer stream of openTransferStream, with the same options.
+func WriteChain(ctx context.Context, target *store.Store, genesis *chain.Genesis, accounts chain.Accounts, input io.Reader, options Options) error {
 	if err := options.Validate(); err != nil {
 		return err
 	}
 	writer := &chainWriter{target: target, genesis: genesis, state: execution.NewState(genesis, accounts)}
-	group, ctx := errgroup.WithContext(ctx)
-	// Each element delivers one block's transfers. The capacity bounds the signing goroutines.
-	batches := make(chan chan []chain.Transfer, 2*runtime.GOMAXPROCS(0))
-	group.Go(func() error {
-		defer close(batches)
-		return signBatches(ctx, group, batches, keys.NewSigner(seed, genesis.Hash), accounts.Count(), options)
-	})
-	group.Go(func() error {
-		var transferCount int64
-		for batch := range batches {
-			block, err := writer.appendBlock(<-batch)
-			if err != nil {
-				return err
-			}
-			if transferCount += int64(len(block.Transfers)); options.ReportProgress != nil {
-				options.ReportProgress(transferCount)
-			}
+	for transferCount := int64(0); transferCount < options.TransferCount; {
+		transfers, err := readBatch(input)
+		if err := cmp.Or(context.Cause(ctx), err); err != nil {
+			return err
 		}
-		return nil
-	})
-	if err := group.Wait(); err != nil {
-		return err
+		if _, err := writer.appendBlock(transfers); err != nil {
+			return err
+		}
+		transferCount += int64(len(transfers))
 	}
 	return writer.finishChain()
-}
-
-// signBatches draws the payments in order, and signs each block's on a goroutine of group.
-func signBatches(ctx context.Context, group *errgroup.Group, batches chan<- chan []chain.Transfer, signer *keys.Signer, accountCount int, options Options) error {
-	random := rand.New(rand.NewPCG(options.Seed, 0))
-	zipf := rand.NewZipf(random, zipfExponent, 1, uint64(accountCount-1))
-	nextNonces := make([]uint64, accountCount)
-	for remaining := options.TransferCount; remaining > 0; remaining -= int64(options.BlockTransfers) {
-		transfers := make([]chain.Transfer, min(remaining, int64(options.BlockTransfers)))
-		for index := range transfers {
-			from := uint32(zipf.Uint64())
-			transfers[index].Payment = chain.Payment{From: from, To: uint32(zipf.Uint64()), Amount: 1 + random.Uint64N(maxAmount), Nonce: nextNonces[from]}
-			nextNonces[from]++
-		}
-		signed := make(chan []chain.Transfer, 1)
-		select {
-		case batches <- signed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		group.Go(func() error {
-			for index := range transfers {
-				transfers[index] = signer.Sign(transfers[index].Payment)
-			}
-			signed <- transfers
-			return nil
-		})
-	}
-	return context.Cause(ctx)
 }
 
 // chainWriter does the sequential part of a validator's work.

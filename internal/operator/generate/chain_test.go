@@ -32,7 +32,9 @@ func writeTestChain(ctx context.Context, t *testing.T, options Options) (*store.
 	target, err := store.Open("/data", store.Options{Files: vfs.NewMemory(), Archive: true})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, target.Close()) })
-	return target, genesis, accounts, WriteChain(ctx, target, genesis, accounts, testSeed, options)
+	transfers, closeStream := openTransferStream(ctx, genesis, testSeed, options)
+	defer closeStream()
+	return target, genesis, accounts, WriteChain(ctx, target, genesis, accounts, transfers, options)
 }
 
 func TestChainAgreesWithReplayFromGenesis(t *testing.T) {

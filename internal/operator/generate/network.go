@@ -27,7 +27,8 @@ type Report struct {
 }
 
 // CreateNetwork creates a network whose nodes, once started, continue a generated chain. The host of
-// the first archive node generates it. CreateNetwork also accepts a network that has never started,
+// the first archive node builds it from transfers that this machine signs.
+// CreateNetwork also accepts a network that has never started,
 // and finishes an interrupted call.
 func CreateNetwork(ctx context.Context, network *cluster.Network, upOptions cluster.UpOptions, options Options) (*Report, error) {
 	if err := options.Validate(); err != nil {
@@ -53,11 +54,14 @@ func fillNetwork(ctx context.Context, network *cluster.Network, options Options)
 	source := nodes[max(0, slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.Archive }))]
 	sourceHost, hostErr := network.ConnectHost(source.Host)
 	seed, seedErr := network.GetAccountSeed()
-	if err := errors.Join(hostErr, seedErr); err != nil {
+	genesis, genesisErr := network.GetGenesis()
+	if err := errors.Join(hostErr, seedErr, genesisErr); err != nil {
 		return nil, err
 	}
 	network.ReportProgress("generating the chain on host %s", source.Host)
-	staged, err := newStageTask(options.ReportProgress).Call(ctx, sourceHost, stageRequest{source.Name, seed, options})
+	transfers, closeStream := openTransferStream(ctx, genesis, seed, options)
+	staged, err := stageTask.Call(ctx, sourceHost, stageRequest{source.Name, options}, transfers)
+	closeStream()
 	if err != nil {
 		return nil, fmt.Errorf("host %s: %w", source.Host, err)
 	}

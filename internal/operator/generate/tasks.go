@@ -15,7 +15,6 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/execution"
-	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -31,9 +30,8 @@ type encodedHead struct {
 
 type stageRequest struct {
 	// SourceName is the node that gets the chain first.
-	SourceName  string    `json:"source_name"`
-	AccountSeed keys.Seed `json:"account_seed"`
-	Options     Options   `json:"options"`
+	SourceName string  `json:"source_name"`
+	Options    Options `json:"options"`
 }
 
 type stageResponse struct {
@@ -52,13 +50,14 @@ type installRequest struct {
 }
 
 var (
+	stageTask         = host.InputTask[stageRequest, stageResponse]{Name: "generate-stage-v2", Run: stageOrResume}
 	installTask       = host.Task[installRequest, struct{}]{Name: "generate-install", Run: installHead}
 	removeStagingTask = host.Task[struct{}, struct{}]{Name: "generate-remove-staging", Run: removeStaging}
 )
 
 // ListTasks returns the tasks that an agent must run for CreateNetwork.
 func ListTasks() []host.AnyTask {
-	return []host.AnyTask{newStageTask(nil), installTask, removeStagingTask}
+	return []host.AnyTask{stageTask, installTask, removeStagingTask}
 }
 
 // getStagingPath returns the directory that holds the chain until every node has it, so that an
@@ -71,33 +70,30 @@ func removeStaging(_ context.Context, local *host.Local, _ struct{}) (struct{}, 
 	return struct{}{}, os.RemoveAll(getStagingPath(local))
 }
 
-// newStageTask returns the task that generates the chain. An agent does not call reportProgress.
-func newStageTask(reportProgress func(transferCount int64)) host.Task[stageRequest, stageResponse] {
-	return host.Task[stageRequest, stageResponse]{Name: "generate-stage", Run: func(ctx context.Context, local *host.Local, request stageRequest) (response stageResponse, err error) {
-		staging := getStagingPath(local)
-		request.Options.ReportProgress = reportProgress
-		// The node's lock also serializes this call with a canceled one that has not returned yet.
-		err = local.RunWhileStopped(ctx, request.SourceName, func(dataDirectory string) error {
-			height, _, err := store.ReadHead(dataDirectory)
-			// Once a node has received the staged chain, the others must get the same one.
-			switch response.IsResumed = height > 0; {
-			case err != nil:
-				return err
-			case !response.IsResumed:
-				if err := stageChain(ctx, local, request); err != nil {
-					return errors.Join(err, os.RemoveAll(staging))
-				}
-			case !statefile.Exists(staging):
-				return fmt.Errorf("%s already holds a generated chain: run 'snownet up', or 'snownet down --delete' first", request.SourceName)
-			}
-			response.Head, err = shareStagedHead(ctx, local)
+// stageOrResume builds the chain from a transfer stream, unless an interrupted command has done so.
+func stageOrResume(ctx context.Context, local *host.Local, request stageRequest, transfers io.Reader) (response stageResponse, err error) {
+	staging := getStagingPath(local)
+	// The node's lock also serializes this call with a canceled one that has not returned yet.
+	err = local.RunWhileStopped(ctx, request.SourceName, func(dataDirectory string) error {
+		height, _, err := store.ReadHead(dataDirectory)
+		// Once a node has received the staged chain, the others must get the same one.
+		switch response.IsResumed = height > 0; {
+		case err != nil:
 			return err
-		})
-		return response, err
-	}}
+		case !response.IsResumed:
+			if err := stageChain(ctx, local, request, transfers); err != nil {
+				return errors.Join(err, os.RemoveAll(staging))
+			}
+		case !statefile.Exists(staging):
+			return fmt.Errorf("%s already holds a generated chain: run 'snownet up', or 'snownet down --delete' first", request.SourceName)
+		}
+		response.Head, err = shareStagedHead(ctx, local)
+		return err
+	})
+	return response, err
 }
 
-func stageChain(ctx context.Context, local *host.Local, request stageRequest) error {
+func stageChain(ctx context.Context, local *host.Local, request stageRequest, transfers io.Reader) error {
 	staging, options := getStagingPath(local), request.Options
 	genesis, err := local.ReadGenesis()
 	if err := errors.Join(err, options.Validate(), os.RemoveAll(staging)); err != nil {
@@ -115,7 +111,7 @@ func stageChain(ctx context.Context, local *host.Local, request stageRequest) er
 		return fmt.Errorf("%d transfers need about %d MiB, and %s has %d MiB free", options.TransferCount, neededBytes>>20, filepath.Dir(staging), freeBytes>>20)
 	}
 	return store.Use(staging, store.Options{Archive: true}, func(staged *store.Store) error {
-		return WriteChain(ctx, staged, genesis, accounts, request.AccountSeed, options)
+		return WriteChain(ctx, staged, genesis, accounts, transfers, options)
 	})
 }
 

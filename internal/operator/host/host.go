@@ -55,6 +55,8 @@ type Host interface {
 	RemoveRelease(ctx context.Context, name string) error
 	// RunTask runs a Task. Use Task.Call.
 	RunTask(ctx context.Context, task AnyTask, request json.RawMessage) (json.RawMessage, error)
+	// RunInputTask runs an InputTask. Use InputTask.Call.
+	RunInputTask(ctx context.Context, task AnyTask, request json.RawMessage, input io.Reader) (json.RawMessage, error)
 }
 
 // Description is the result of Host.Describe.
