@@ -113,6 +113,11 @@ func (s *session) addSessionStatus(status *client.Status) {
 	if rules := n.health.rules.Load(); rules != nil {
 		status.Rules = rules.buildStatus()
 	}
+	if conflict := s.network.GetVersionConflict(); conflict != "" {
+		status.Warnings = append(status.Warnings, conflict)
+	} else if cause := s.network.GetIsolationCause(); cause != "" && status.Health != client.HealthServing {
+		status.Warnings = append(status.Warnings, cause)
+	}
 	skew := s.network.GetClockSkew()
 	if status.ClockSkewMs = skew.Milliseconds(); skew.Abs() > skewWarningThreshold {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the clock differs from the peers' median by %s", skew.Round(time.Second)))

@@ -81,11 +81,16 @@ func (b *addressBook) findRoute(now time.Duration, id chain.ValidatorID) route {
 	return found.route
 }
 
-// observeSource notes an authenticated datagram from a peer. Its source address becomes the route,
-// unless a later record version is known.
+// observeSource notes an authenticated datagram from a peer. source, which may be the zero value,
+// becomes the route unless that of the same or a later record version is known.
 func (b *addressBook) observeSource(now time.Duration, id chain.ValidatorID, source route) {
-	sender := b.getOrCreateEntry(now, id)
-	if source.version >= sender.route.version {
+	sender := b.byID[id]
+	if sender == nil && !source.address.IsValid() {
+		return
+	} else if sender == nil {
+		sender = b.getOrCreateEntry(now, id)
+	}
+	if source.version > sender.route.version {
 		sender.route = source
 	}
 	b.markHeard(now, sender, now)

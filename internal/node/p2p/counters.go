@@ -25,6 +25,7 @@ const (
 	streamsOpened
 	streamsRefused
 	streamsEvicted
+	handshakesEvicted
 	dialFailures
 	callsMade
 	callsFailed
@@ -54,6 +55,7 @@ var counterNames = [counterCount]string{
 	streamsOpened:            "streams_opened",
 	streamsRefused:           "streams_refused",
 	streamsEvicted:           "streams_evicted",
+	handshakesEvicted:        "handshakes_evicted",
 	dialFailures:             "dial_failures",
 	callsMade:                "calls_made",
 	callsFailed:              "calls_failed",

@@ -19,10 +19,13 @@ type Datagram struct {
 
 // datagramSender holds the buffers for outgoing datagrams. Its mutex is taken before gossipMutex.
 type datagramSender struct {
-	mutex  sync.Mutex
-	codec  *packetCodec
-	routed []packet
-	batch  []rawPacket
+	mutex sync.Mutex
+	codec *packetCodec
+	// addressTag belongs to taggedRecord.
+	addressTag   uint32
+	taggedRecord *record
+	routed       []packet
+	batch        []rawPacket
 }
 
 // SendDatagrams passes datagrams to the kernel without blocking, and keeps no reference to them.
@@ -49,7 +52,11 @@ func (n *Network) SendDatagrams(datagrams []Datagram) {
 }
 
 func (n *Network) sendPacketsLocked(packets []packet) {
-	header := packetHeader{sender: n.id, side: n.side.Load(), recordVersion: n.getOwnRecord().Version, siteTag: n.siteTag}
+	self := n.getOwnRecord()
+	if self != n.sender.taggedRecord {
+		n.sender.taggedRecord, n.sender.addressTag = self, n.sender.codec.computeAddressTag(netip.MustParseAddrPort(self.Address))
+	}
+	header := packetHeader{sender: n.id, side: n.side.Load(), recordVersion: self.Version, siteTag: n.siteTag, addressTag: n.sender.addressTag}
 	for chunk := range slices.Chunk(packets, batchSize) {
 		batch := n.sender.batch[:len(chunk)]
 		for index, outgoing := range chunk {
@@ -101,6 +108,9 @@ func (r *datagramReceiver) handleBatch(batch []rawPacket, queueTime time.Duratio
 			r.counters.add(datagramsUnauthenticated, 1)
 		case err != nil:
 			r.counters.add(datagramsMalformed, 1)
+			if version := readOtherVersion(raw.data, r.id); version != 0 {
+				r.reportVersionConflict(raw.address, version)
+			}
 		case header.sender == r.id: // The node's own address is among its bootstrap addresses.
 		case header.receiver != r.id && (header.receiver != 0 || header.kind != kindGossipRequest):
 			r.counters.add(datagramsMisaddressed, 1)
@@ -132,6 +142,24 @@ func (n *Network) SetAlarm(delay time.Duration) {
 	n.socket.wakeBy(n.startedAt.Add(alarmAt))
 }
 
+// confirmRoute returns the route to a datagram's sender if the datagram shows a new one, and otherwise
+// the zero value. Anybody can send a recorded datagram again, so its source counts only if it is the
+// address that the sender publishes. The caller holds gossipMutex.
+func (r *datagramReceiver) confirmRoute(incoming incomingPacket) route {
+	var known route
+	if sender := r.gossip.book.byID[incoming.header.sender]; sender != nil {
+		known = sender.route
+	}
+	if incoming.header.recordVersion > known.version {
+		for _, address := range [...]netip.AddrPort{incoming.source, known.address} {
+			if address.IsValid() && r.codec.computeAddressTag(address) == incoming.header.addressTag {
+				return route{address, incoming.header.recordVersion}
+			}
+		}
+	}
+	return route{}
+}
+
 func (r *datagramReceiver) dispatchReady(now time.Duration) {
 	if len(r.ready) == 0 {
 		return
@@ -140,7 +168,7 @@ func (r *datagramReceiver) dispatchReady(now time.Duration) {
 	r.datagrams = r.datagrams[:0]
 	r.gossipMutex.Lock()
 	for _, incoming := range r.ready {
-		r.gossip.observeSource(now, incoming.header.sender, route{incoming.source, incoming.header.recordVersion})
+		r.gossip.observeSource(now, incoming.header.sender, r.confirmRoute(incoming))
 		if incoming.header.kind == kindPayload {
 			r.datagrams = append(r.datagrams, Datagram{incoming.header.sender, incoming.body})
 		}

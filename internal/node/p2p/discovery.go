@@ -1,6 +1,8 @@
 package p2p
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -36,9 +38,7 @@ func (n *Network) SetArchive(isArchive bool) {
 	n.updateGossip(func(now time.Duration) {
 		if self := *n.gossip.book.self.record; self.Archive != isArchive {
 			self.Archive = isArchive
-			self.Version++
-			n.gossip.book.replaceSelf(self)
-			n.gossip.addUpdate(now, n.gossip.book.self)
+			n.gossip.publishSelf(now, self)
 		}
 	})
 }
@@ -122,25 +122,53 @@ func (n *Network) runGossip() {
 	}
 }
 
-// resolveBootstrapAddresses looks up the bootstrap hosts at start, and again while the node is
-// isolated, because a host may be registered late or move.
-func (n *Network) resolveBootstrapAddresses() {
-	for isFirst := true; ; isFirst = false {
-		var addresses []netip.AddrPort
-		for _, text := range n.config.BootstrapAddresses {
-			address, err := resolveAddress(n.ctx, text)
-			if err == nil {
-				addresses = append(addresses, address)
-			} else if isFirst {
-				n.config.Logger.Warn("cannot resolve bootstrap address; retrying while no peer answers", "address", text, "error", err)
+func (n *Network) isIsolated() bool {
+	n.gossipMutex.Lock()
+	defer n.gossipMutex.Unlock()
+	return n.gossip.isIsolated(n.getTime())
+}
+
+// maintainAddresses looks up the bootstrap hosts and the node's own at the start, and again while
+// the node is isolated, because a host may be registered late or move. It also finds out why
+// peers are silent.
+func (n *Network) maintainAddresses() {
+	bootstrap := n.resolveBootstrapAddresses()
+	n.refreshOwnAddress(bootstrap)
+	for isFirst := true; clock.Sleep(n.ctx, resolveInterval); isFirst = false {
+		switch {
+		case n.isIsolated():
+			bootstrap = n.resolveBootstrapAddresses()
+			contacts := slices.Clone(bootstrap)
+			if records := n.listRecords(); len(records) > 0 {
+				contacts = append(contacts, netip.MustParseAddrPort(records[rand.IntN(len(records))].Address))
 			}
-		}
-		n.updateGossip(func(now time.Duration) { n.gossip.setBootstrapAddresses(now, addresses) })
-		for isIsolated := false; !isIsolated; {
-			if !clock.Sleep(n.ctx, resolveInterval) {
-				return
-			}
-			n.updateGossip(func(now time.Duration) { isIsolated = n.gossip.isIsolated(now) })
+			n.refreshOwnAddress(contacts)
+			n.diagnoseSilence(contacts)
+		case isFirst || n.GetVersionConflict() != "":
+			// Several nodes of one version hear each other, and may be unknown to those of another.
+			peers := n.ListPeers()
+			n.diagnoseSilence(slices.DeleteFunc(slices.Clone(bootstrap), func(address netip.AddrPort) bool {
+				text := address.String()
+				return slices.ContainsFunc(peers, func(peer Peer) bool { return peer.Address == text })
+			}))
 		}
 	}
+}
+
+// resolveBootstrapAddresses passes the addresses that it can resolve to the gossiper, and returns them.
+func (n *Network) resolveBootstrapAddresses() (addresses []netip.AddrPort) {
+	for _, text := range n.config.BootstrapAddresses {
+		address, err := resolveAddress(n.ctx, text)
+		if err == nil {
+			addresses = append(addresses, address)
+			continue
+		}
+		cause := fmt.Sprintf("cannot resolve the bootstrap address %s: %v", text, err)
+		if n.isolationCause.getText(n.getTime()) == "" {
+			n.config.Logger.Warn(cause)
+		}
+		n.isolationCause.setText(n.getTime(), cause)
+	}
+	n.updateGossip(func(now time.Duration) { n.gossip.setBootstrapAddresses(now, addresses) })
+	return addresses
 }

@@ -11,7 +11,7 @@
 //
 // Formats, with sizes in bytes; integers are big-endian and strings have a one-byte length:
 //
-//	datagram  version(1) kind(1) sender(8) receiver(8) side(8) recordVersion(8) siteTag(4) body mac(16)
+//	datagram  version(1) kind(1) sender(8) receiver(8) side(8) recordVersion(8) siteTag(4) addressTag(4) body mac(12)
 //	  kind 1  payload
 //	  kind 2  sentAt(8) digest(512) record...     gossip request
 //	  kind 3  sentAt(8) wallClock(8) record...    gossip reply
@@ -24,6 +24,9 @@
 //	  message   payload
 //	  request   timeoutMs(4) method payload
 //	  response  status(1) payload                 status 1: the payload is an error message
+//
+// Later versions keep a datagram's fields up to receiver and a hello's up to genesisHash, and answer
+// any hello with their own, so that a node can name the version of a peer that it cannot talk to.
 package p2p
 
 // ProtocolVersion is the first byte of every datagram and of every hello. It also covers the

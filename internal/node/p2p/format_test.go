@@ -84,7 +84,7 @@ func FuzzDecodePacket(f *testing.F) {
 			t.Fatal("accepted a datagram without a MAC")
 		}
 		payload = payload[:min(len(payload), MaxDatagramSize)]
-		expected := packetHeader{kindPayload, 2, 3, 4, 5, 6}
+		expected := packetHeader{kindPayload, 2, 3, 4, 5, 6, 7}
 		data := codec.encodePacket(nil, expected, payload)
 		header, body, err := codec.decodePacket(data)
 		require.NoError(t, err)
@@ -117,7 +117,7 @@ func FuzzReceiveGossip(f *testing.F) {
 }
 
 func FuzzReadStream(f *testing.F) {
-	valid := hello{genesisHash: testGenesis, purpose: purposeCall, receiver: 1, sender: newTestRecord(2, "n2", 5, 2)}
+	valid := hello{version: ProtocolVersion, genesisHash: testGenesis, purpose: purposeCall, receiver: 1, sender: newTestRecord(2, "n2", 5, 2)}
 	for _, body := range [][]byte{valid.encode(), []byte("\x00\x00\x10\x00\x04echorequest")} {
 		var buffer bytes.Buffer
 		require.NoError(f, writeFrame(&buffer, 3, [][]byte{body}))

@@ -63,6 +63,7 @@ const (
 
 // hello introduces one end of a stream.
 type hello struct {
+	version     uint8
 	genesisHash chain.Hash
 	purpose     streamPurpose
 	receiver    chain.ValidatorID
@@ -70,19 +71,19 @@ type hello struct {
 }
 
 func (h *hello) encode() []byte {
-	buffer := append(append([]byte{ProtocolVersion}, h.genesisHash[:]...), byte(h.purpose))
+	buffer := append(append([]byte{h.version}, h.genesisHash[:]...), byte(h.purpose))
 	return h.sender.appendEncoded(binary.BigEndian.AppendUint64(buffer, uint64(h.receiver)), 0)
 }
 
+// parseHello reads only version and genesisHash from a hello of another version.
 func parseHello(body []byte) (*hello, error) {
 	reader := wire.NewReader(body)
-	if version := reader.ReadUint8(); version != ProtocolVersion {
-		reader.Fail("peer has protocol version %d, expected %d", version, ProtocolVersion)
+	h := &hello{version: reader.ReadUint8(), genesisHash: reader.ReadHash()}
+	if h.version != ProtocolVersion {
+		reader.ReadRest()
+		return h, reader.Finish()
 	}
-	h := &hello{
-		genesisHash: reader.ReadHash(), purpose: streamPurpose(reader.ReadUint8()),
-		receiver: chain.ValidatorID(reader.ReadUint64()), sender: readRecord(&reader).record,
-	}
+	h.purpose, h.receiver, h.sender = streamPurpose(reader.ReadUint8()), chain.ValidatorID(reader.ReadUint64()), readRecord(&reader).record
 	if h.purpose != purposeRelay && h.purpose != purposeCall {
 		reader.Fail("unknown stream purpose %d", h.purpose)
 	}

@@ -126,6 +126,13 @@ func (g *gossiper) addUpdate(now time.Duration, changed *entry) {
 	g.updates = append(g.updates, update{changed.id, now})
 }
 
+// publishSelf makes self, a modified copy of the node's record, its next version.
+func (g *gossiper) publishSelf(now time.Duration, self record) {
+	self.Version++
+	g.book.replaceSelf(self)
+	g.addUpdate(now, g.book.self)
+}
+
 func (g *gossiper) mergeRecord(now time.Duration, received agedRecord) {
 	if changed := g.book.mergeRecord(now, received); changed != nil {
 		g.addUpdate(now, changed)
@@ -218,7 +225,9 @@ func (g *gossiper) receiveGossip(now time.Duration, wallClock time.Time, receive
 	case kind == kindGossipReply:
 		g.skew.addSample(now, sender, now-message.sentAt, message.wallClock)
 	case kind == kindGossipRequest && len(message.records) > 0:
-		return g.buildReply(now, wallClock, message, packet{kind: kindGossipReply, receiver: sender, address: received.source}), nil
+		// The first record is the requester's own. Its address is authenticated, and the source is not.
+		address := netip.MustParseAddrPort(message.records[0].Address)
+		return g.buildReply(now, wallClock, message, packet{kind: kindGossipReply, receiver: sender, address: address}), nil
 	}
 	return nil, nil
 }

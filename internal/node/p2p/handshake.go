@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -101,8 +102,7 @@ func (n *Network) connectToPeer(ctx context.Context, peer chain.ValidatorID, tar
 }
 
 func (n *Network) acceptStreams() {
-	// Connections beyond the cap on handshakes wait in the kernel's accept queue.
-	slots := make(chan struct{}, descriptors.GetBudget().PeerHandshakes)
+	pending := newHandshakeTable(descriptors.GetBudget().PeerHandshakes)
 	for n.ctx.Err() == nil {
 		connection, err := n.listener.AcceptTCP()
 		if err != nil {
@@ -112,11 +112,11 @@ func (n *Network) acceptStreams() {
 			continue
 		}
 		s := n.newStream(connection, tls.Server, n.serverTLS)
-		slots <- struct{}{}
+		n.counters.add(handshakesEvicted, pending.admitStream(n.ctx, s))
 		n.startTask(func() {
 			defer n.streams.closeStream(s)
 			err := n.acceptHandshake(s)
-			<-slots
+			pending.removeStream(s)
 			switch {
 			case err != nil:
 				n.counters.add(streamsRefused, 1)
@@ -138,7 +138,7 @@ func (n *Network) acceptHandshake(s *stream) error {
 	if received == nil {
 		return helloErr
 	}
-	s.peer, s.purpose = received.sender.ID, received.purpose
+	s.peer, s.purpose = received.sender.ID, cmp.Or(received.purpose, purposeCall) // Another version's hello has neither.
 	// A refused dialer gets a hello too, from which it can tell the cause.
 	err := errors.Join(helloErr, n.sendHello(s), s.tcp.SetDeadline(time.Time{}),
 		setAcknowledgementTimeout(s.tcp.TCPConn, acknowledgementTimeouts[s.purpose]))
@@ -157,7 +157,7 @@ func (n *Network) registerStream(s *stream) {
 }
 
 func (n *Network) sendHello(s *stream) error {
-	own := hello{genesisHash: n.config.GenesisHash, purpose: s.purpose, receiver: s.peer, sender: *n.getOwnRecord()}
+	own := hello{version: ProtocolVersion, genesisHash: n.config.GenesisHash, purpose: s.purpose, receiver: s.peer, sender: *n.getOwnRecord()}
 	return n.sendFrame(s, handshakeTimeout, own.encode())
 }
 
@@ -173,6 +173,8 @@ func (n *Network) receiveHello(s *stream) (*hello, error) {
 		return nil, err
 	case received.genesisHash != n.config.GenesisHash:
 		return received, fmt.Errorf("peer belongs to another network: genesis %s, expected %s", received.genesisHash, n.config.GenesisHash)
+	case received.version != ProtocolVersion:
+		return received, fmt.Errorf("peer has protocol version %d, expected %d", received.version, ProtocolVersion)
 	case received.receiver != n.id:
 		return received, fmt.Errorf("stream is for validator %s, but this is %s", received.receiver, n.id)
 	case s.peer != 0 && received.sender.ID != s.peer:

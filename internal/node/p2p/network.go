@@ -78,6 +78,9 @@ type Network struct {
 	gossip      *gossiper
 	// gossipWakeup signals that the gossiper's deadline has moved forward.
 	gossipWakeup chan struct{}
+	// advertiser belongs to maintainAddresses.
+	advertiser                      *advertiser
+	versionConflict, isolationCause finding
 	// firstSaveInterval is the delay of the first write of the peer file.
 	firstSaveInterval time.Duration
 
@@ -124,11 +127,17 @@ func Listen(config Config) (*Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid peer address: %w", err)
 	}
-	listener, connection, err := bindPort(listenAddress)
+	advertiser := &advertiser{configured: cmp.Or(config.Self.Address, listenAddress.String()), resolve: resolveAddress, isLocal: isLocalIP, findOutboundIP: findOutboundIP}
+	advertised, err := advertiser.chooseAddress(context.Background(), nil)
+	if err != nil {
+		return nil, err
+	}
+	listener, connection, err := bindPort(chooseListenAddress(listenAddress, advertised))
 	if err != nil {
 		return nil, fmt.Errorf("cannot bind peer port %d (it must be free for both TCP and UDP): %w", listenAddress.Port(), err)
 	}
-	self, err := buildOwnRecord(config, getBoundAddress(listener))
+	advertiser.bound = getBoundAddress(listener)
+	self, err := buildOwnRecord(config, advertised, advertiser.bound)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), connection.Close())
 	}
@@ -141,8 +150,8 @@ func Listen(config Config) (*Network, error) {
 		config: config, id: self.ID, siteTag: computeSiteTag(self.Site), delays: delays, startedAt: time.Now(),
 		socket: socket, sender: datagramSender{codec: newPacketCodec(config.Credential, config.GenesisHash), batch: newPacketBatch()},
 		gossip:       newGossiper(newAddressBook(self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))),
-		gossipWakeup: make(chan struct{}, 1),
-		listener:     listener, serverTLS: config.Credential.ServerTLSConfig(), clientTLS: config.Credential.ClientTLSConfig(),
+		gossipWakeup: make(chan struct{}, 1), advertiser: advertiser,
+		listener: listener, serverTLS: config.Credential.ServerTLSConfig(), clientTLS: config.Credential.ClientTLSConfig(),
 		streams: streamTable{byPeer: map[chain.ValidatorID][]*stream{}, capacity: descriptors.GetBudget().PeerStreams},
 		relay:   relayQueues{byPeer: map[chain.ValidatorID]*relayQueue{}},
 		calls:   callServer{slots: make(chan struct{}, maxServedCalls)},
@@ -155,11 +164,7 @@ func Listen(config Config) (*Network, error) {
 
 // buildOwnRecord returns the first record of this process. The wall clock is only a guess at a
 // version above those of earlier processes: addressBook.mergeRecord corrects a low one.
-func buildOwnRecord(config Config, bound netip.AddrPort) (record, error) {
-	advertised, err := resolveAddress(context.Background(), cmp.Or(config.Self.Address, bound.String()))
-	if err != nil {
-		return record{}, fmt.Errorf("invalid advertised peer address: %w", err)
-	}
+func buildOwnRecord(config Config, advertised, bound netip.AddrPort) (record, error) {
 	if advertised.Addr().IsUnspecified() {
 		return record{}, fmt.Errorf("peers cannot reach address %s: listen on one interface, or set the host to advertise", advertised)
 	}
@@ -177,7 +182,7 @@ func (n *Network) Run(ctx context.Context, handlers Handlers) error {
 	n.startTask(func() { n.cancel(fmt.Errorf("receive datagrams: %w", n.receiveDatagrams())) })
 	n.startTask(n.acceptStreams)
 	n.startTask(n.closeIdleStreams)
-	n.startTask(n.resolveBootstrapAddresses)
+	n.startTask(n.maintainAddresses)
 	n.startTask(n.runGossip)
 	n.startTask(n.maintainPeerFile)
 	select {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
+	"net/netip"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
@@ -16,8 +17,8 @@ const (
 	// MaxDatagramSize bounds the payload of a Datagram.
 	MaxDatagramSize = 1336
 
-	headerSize    = 38
-	macSize       = 16
+	headerSize    = 42
+	macSize       = 12
 	maxPacketSize = headerSize + MaxDatagramSize + macSize
 )
 
@@ -41,6 +42,8 @@ type packetHeader struct {
 	side             uint64
 	recordVersion    uint64
 	siteTag          uint32
+	// addressTag is computeAddressTag of the address in the sender's record.
+	addressTag uint32
 }
 
 // packetCodec encodes and authenticates datagrams without allocating. The key binds a MAC to the
@@ -52,7 +55,7 @@ type packetCodec struct {
 }
 
 func newPacketCodec(credential *Credential, genesisHash chain.Hash) *packetCodec {
-	key := requireValue(hkdf.Key(sha256.New, credential.secret, genesisHash[:], "snownet datagram MAC v1", sha256.Size))
+	key := requireValue(hkdf.Key(sha256.New, credential.secret, genesisHash[:], "snownet datagram MAC v2", sha256.Size))
 	return &packetCodec{mac: hmac.New(sha256.New, key)}
 }
 
@@ -62,13 +65,20 @@ func (c *packetCodec) computeMAC(data []byte) []byte {
 	return c.mac.Sum(c.sum[:0])[:macSize]
 }
 
+// computeAddressTag returns a keyed hash of address. Its input is shorter than any datagram's.
+func (c *packetCodec) computeAddressTag(address netip.AddrPort) uint32 {
+	ip := address.Addr().As16()
+	return binary.BigEndian.Uint32(c.computeMAC(binary.BigEndian.AppendUint16(ip[:], address.Port())))
+}
+
 // encodePacket overwrites buffer with the datagram and returns it.
 func (c *packetCodec) encodePacket(buffer []byte, header packetHeader, body []byte) []byte {
 	buffer = append(buffer[:0], ProtocolVersion, byte(header.kind))
 	for _, field := range [...]uint64{uint64(header.sender), uint64(header.receiver), header.side, header.recordVersion} {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
 	}
-	buffer = append(binary.BigEndian.AppendUint32(buffer, header.siteTag), body...)
+	buffer = binary.BigEndian.AppendUint32(buffer, header.siteTag)
+	buffer = append(binary.BigEndian.AppendUint32(buffer, header.addressTag), body...)
 	return append(buffer, c.computeMAC(buffer)...)
 }
 
@@ -85,10 +95,21 @@ func (c *packetCodec) decodePacket(data []byte) (packetHeader, []byte, error) {
 	header := packetHeader{
 		kind:   packetKind(reader.ReadUint8()),
 		sender: chain.ValidatorID(reader.ReadUint64()), receiver: chain.ValidatorID(reader.ReadUint64()),
-		side: reader.ReadUint64(), recordVersion: reader.ReadUint64(), siteTag: reader.ReadUint32(),
+		side: reader.ReadUint64(), recordVersion: reader.ReadUint64(), siteTag: reader.ReadUint32(), addressTag: reader.ReadUint32(),
 	}
 	if header.sender == 0 {
 		return packetHeader{}, nil, errMalformed
 	}
 	return header, reader.ReadRest(), nil
+}
+
+// readOtherVersion returns the protocol version of a datagram that another version sent to receiver,
+// or 0. Every version keeps the fields up to receiver. The datagram cannot be authenticated.
+func readOtherVersion(data []byte, receiver chain.ValidatorID) uint8 {
+	reader := wire.NewReader(data)
+	version, _, _ := reader.ReadUint8(), reader.ReadUint8(), reader.ReadUint64()
+	if chain.ValidatorID(reader.ReadUint64()) != receiver || version == ProtocolVersion {
+		return 0
+	}
+	return version
 }

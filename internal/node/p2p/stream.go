@@ -31,6 +31,16 @@ type batchingConn struct {
 	// mutex is needed because TLS also writes from Read, to send alerts.
 	mutex  sync.Mutex
 	buffer *bufio.Writer
+	// hasReceived is set once Read has returned data.
+	hasReceived atomic.Bool
+}
+
+func (c *batchingConn) Read(data []byte) (int, error) {
+	length, err := c.TCPConn.Read(data)
+	if length > 0 {
+		c.hasReceived.Store(true)
+	}
+	return length, err
 }
 
 func (c *batchingConn) Write(data []byte) (int, error) {

@@ -1,0 +1,107 @@
+package p2p
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// A dialer sends its first bytes right behind the end of the TCP handshake, so silentGrace needs no
+	// allowance for a round trip. handshakeGrace covers two round trips on a busy machine.
+	silentGrace    = 50 * time.Millisecond
+	handshakeGrace = time.Second
+)
+
+type pendingHandshake struct {
+	*stream
+	source     netip.Addr
+	acceptedAt time.Time
+}
+
+// isSilent reports whether the dialer has sent nothing, even if this process is too busy to read.
+func (p pendingHandshake) isSilent() bool {
+	isUnread := false
+	if raw, err := p.tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // It fails only for a closed connection.
+			length, _, _ := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+			isUnread = length > 0
+		})
+	}
+	return !isUnread && !p.tcp.hasReceived.Load()
+}
+
+// handshakeTable bounds the accepted connections that have not authenticated yet. While it is full,
+// a new connection replaces one that has had its grace period, so idle connections cannot keep peers
+// out. A burst of real peers waits in the kernel's accept queue instead.
+type handshakeTable struct {
+	capacity int
+	// removed signals that pending has become shorter.
+	removed chan struct{}
+
+	mutex sync.Mutex
+	// pending is in order of arrival.
+	pending []pendingHandshake
+}
+
+func newHandshakeTable(capacity int) *handshakeTable {
+	return &handshakeTable{capacity: capacity, removed: make(chan struct{}, 1)}
+}
+
+// admitStream adds s once there is room, unless ctx ends first. One goroutine may call it.
+func (t *handshakeTable) admitStream(ctx context.Context, s *stream) (evictedCount int) {
+	for ctx.Err() == nil {
+		t.mutex.Lock()
+		if len(t.pending) >= t.capacity {
+			if index := t.findEvictable(); index >= 0 {
+				t.pending[index].close()
+				t.pending, evictedCount = slices.Delete(t.pending, index, index+1), 1
+			}
+		}
+		hasRoom := len(t.pending) < t.capacity
+		if hasRoom {
+			t.pending = append(t.pending, pendingHandshake{s, s.tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), time.Now()})
+		}
+		t.mutex.Unlock()
+		if hasRoom {
+			break
+		}
+		select {
+		case <-t.removed:
+		case <-time.After(silentGrace / 2):
+		}
+	}
+	return evictedCount
+}
+
+// findEvictable returns the index of the oldest silent connection, or else of the oldest one from the
+// source that has the most, or -1.
+func (t *handshakeTable) findEvictable() int {
+	now, counts := time.Now(), map[netip.Addr]int{}
+	var busiest netip.Addr
+	for index, candidate := range t.pending {
+		if now.Sub(candidate.acceptedAt) >= silentGrace && !candidate.tcp.hasReceived.Load() && candidate.isSilent() {
+			return index
+		}
+		if counts[candidate.source]++; counts[candidate.source] > counts[busiest] {
+			busiest = candidate.source
+		}
+	}
+	return slices.IndexFunc(t.pending, func(candidate pendingHandshake) bool {
+		return candidate.source == busiest && now.Sub(candidate.acceptedAt) >= handshakeGrace
+	})
+}
+
+func (t *handshakeTable) removeStream(s *stream) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pending = slices.DeleteFunc(t.pending, func(candidate pendingHandshake) bool { return candidate.stream == s })
+	select {
+	case t.removed <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,118 @@
+package p2p
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// probeVersion is the version of a probe's hello. The first release answers no other.
+	probeVersion = 1
+	probeTimeout = 2 * time.Second
+	// findingExpiry outlasts the interval between two probes.
+	findingExpiry = 10 * time.Second
+)
+
+// finding is a message for the operator that expires unless it is repeated.
+type finding struct{ latest atomic.Pointer[timedText] }
+
+type timedText struct {
+	text    string
+	foundAt time.Duration
+}
+
+func (f *finding) setText(now time.Duration, text string) { f.latest.Store(&timedText{text, now}) }
+
+func (f *finding) getText(now time.Duration) string {
+	if latest := f.latest.Load(); latest != nil && now-latest.foundAt < findingExpiry {
+		return latest.text
+	}
+	return ""
+}
+
+// GetVersionConflict names a peer of this network with another ProtocolVersion, or returns "".
+func (n *Network) GetVersionConflict() string { return n.versionConflict.getText(n.getTime()) }
+
+// GetIsolationCause says why the node hears from no peer. It returns "" if the node hears from one, or
+// if the cause is unknown.
+func (n *Network) GetIsolationCause() string {
+	if !n.isIsolated() {
+		return ""
+	}
+	return n.isolationCause.getText(n.getTime())
+}
+
+func (n *Network) reportVersionConflict(address netip.AddrPort, version uint8) {
+	text := fmt.Sprintf("the peer at %s has protocol version %d and this node has version %d, which cannot run together: "+
+		"run 'snownet down', then 'snownet up --to-release' with one release", address, version, ProtocolVersion)
+	if n.GetVersionConflict() == "" {
+		n.config.Logger.Warn(text)
+	}
+	n.versionConflict.setText(n.getTime(), text)
+}
+
+// diagnoseSilence probes one of addresses, from which no datagram has come. Datagrams that a peer
+// cannot authenticate get no answer, but a stream shows the cause.
+func (n *Network) diagnoseSilence(addresses []netip.AddrPort) {
+	if len(addresses) == 0 {
+		return
+	}
+	address := addresses[rand.IntN(len(addresses))]
+	self := netip.MustParseAddrPort(n.GetSelf().Address)
+	answer, side, err := n.probeAddress(address)
+	_, isOtherCredential := errors.AsType[*tls.CertificateVerificationError](err)
+	var cause string
+	switch {
+	case address.Addr().Is4() != self.Addr().Is4():
+		cause = fmt.Sprintf("the peer address %s and this node's address %s are of different IP versions", address, self)
+	case isOtherCredential:
+		cause = fmt.Sprintf("the peer at %s has another credential", address)
+	case err != nil:
+		cause = fmt.Sprintf("no peer answers, such as %s: %v", address, err)
+	case answer.genesisHash != n.config.GenesisHash:
+		cause = fmt.Sprintf("the peer at %s has genesis %.16s, and this node has %.16s", address, answer.genesisHash, n.config.GenesisHash)
+	case answer.version != ProtocolVersion:
+		n.reportVersionConflict(address, answer.version)
+	case side != n.side.Load() || answer.sender.ID == n.id:
+	case self.Addr().IsLoopback() && !address.Addr().IsLoopback():
+		cause = fmt.Sprintf("this node publishes the loopback address %s, which the peer at %s cannot reach: set the host to advertise", self, address)
+	default:
+		cause = fmt.Sprintf("the peer at %s answers over TCP but not over UDP: firewalls must pass both, and peers must reach this node at %s", address, self)
+	}
+	n.isolationCause.setText(n.getTime(), cause)
+}
+
+// probeAddress returns the hello and the partition side of the node at address. That node refuses the
+// stream, since it is for no validator.
+func (n *Network) probeAddress(address netip.AddrPort) (answer *hello, side uint64, err error) {
+	ctx, cancel := context.WithTimeout(n.ctx, probeTimeout)
+	defer cancel()
+	connection, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, address)
+	if err != nil {
+		return nil, 0, err
+	}
+	s := n.newStream(connection, tls.Client, n.clientTLS)
+	defer s.close()
+	defer context.AfterFunc(ctx, s.close)()
+	probe := hello{version: probeVersion, genesisHash: n.config.GenesisHash, purpose: purposeCall, sender: *n.getOwnRecord()}
+	var first frame
+	if err = s.tls.HandshakeContext(ctx); err == nil {
+		err = n.sendFrame(s, probeTimeout, probe.encode())
+	}
+	if err == nil {
+		first, err = readFrame(s.tls, maxHelloSize)
+	}
+	if err != nil {
+		return nil, 0, cmp.Or(ctx.Err(), err)
+	}
+	answer, err = parseHello(first.body)
+	return answer, first.side, err
+}
