@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/api/apitest"
@@ -34,7 +35,7 @@ type serverReport struct {
 func TestMain(m *testing.M) {
 	nodeCount, err := strconv.Atoi(os.Getenv(nodeCountVariable))
 	if err != nil {
-		os.Exit(m.Run())
+		goleak.VerifyTestMain(m)
 	}
 	network := apitest.Start(nodeCount)
 	defer network.Close()

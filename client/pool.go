@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
+	"slices"
 	"sync"
 	"time"
 )
@@ -19,42 +19,57 @@ var (
 	ErrTooManyOutstanding = errors.New("the pool has reached its limit of outstanding transfers")
 )
 
+const (
+	defaultMaxOutstanding = 4_000_000
+	defaultSilenceTimeout = 250 * time.Millisecond
+	// The Pool sends at multiples of writeInterval. That adds 2 ms to the mean latency, and saves
+	// packets, which cost more than anything else that a Pool does.
+	writeInterval = 4 * time.Millisecond
+	// The Pool examines its streams every checkInterval, or every idleCheckInterval without transfers.
+	checkInterval     = 20 * time.Millisecond
+	idleCheckInterval = time.Second
+)
+
 // PoolOptions configure a Pool. The zero value of each field selects its default.
 type PoolOptions struct {
 	// MaxOutstanding bounds the transfers without an answer. The default is 4,000,000.
 	MaxOutstanding int
-	// SilenceTimeout is how long a node that holds transfers may be silent before they are resent.
-	// It must exceed the 100 ms between heartbeats plus the round trip. The default is 250 ms.
+	// SilenceTimeout is the least time for which a node that holds transfers may be silent before
+	// they are resent, and half of the Pool's least timeout. It must exceed the 100 ms between
+	// heartbeats plus the round trip. The default is 250 ms.
 	SilenceTimeout time.Duration
-	// PreferredSite limits the Pool's choice for a new transfer to the nodes with this Endpoint.Site,
-	// while at least two of them are usable. Resends prefer that site too.
+	// PreferredSite makes the Pool prefer the nodes with this Endpoint.Site.
 	PreferredSite string
+	// FixedEndpoints keeps the Pool from learning further nodes from GET /v1/network.
+	FixedEndpoints bool
 	// HTTPClient carries the streams, so it must have no Timeout. The default uses no proxy.
 	HTTPClient *http.Client
 }
 
 // Answer is the end of one submission to a Pool.
 type Answer struct {
-	// Result has StatusAccepted, StatusRejected or StatusPruned, unless Err is set.
+	// Result has StatusAccepted, StatusRejected or StatusPruned, unless Err is set. AlreadyKnown is
+	// true only if the transfer was known before Submit, and never because of the Pool's own resends.
 	Result
 	// Node is the name of the endpoint that answered.
 	Node string
 	// Attempts is the number of times that the transfer was sent.
 	Attempts int
-	// Err is ErrPoolClosed, or an *Error for a transfer that the node found invalid.
+	// Err is ErrPoolClosed, or an *Error for an invalid transfer. A second node confirms that, if
+	// the Pool has one.
 	Err error
 }
 
 // PoolStats is a snapshot of a Pool's state and its counters.
 type PoolStats struct {
-	// Endpoints counts all nodes, Connected those with an open stream, and Serving those of them
-	// that are healthy and not silent.
+	// Endpoints counts all nodes, Connected the open streams, and Serving those of them whose node
+	// is healthy and not silent.
 	Endpoints, Connected, Serving int
-	// Outstanding counts the transfers without an answer, and Queued those that wait for a node.
+	// Outstanding counts the transfers without an answer, and Queued those that no node holds.
 	Outstanding, Queued int
 	// Resent counts the sends of a transfer after its first.
 	Resent uint64
-	// Failovers counts the times that a failed node's transfers were taken from it.
+	// Failovers counts the times that a node failed while it held transfers.
 	Failovers uint64
 	// Throttled counts the refusals for lack of capacity (HTTP 429).
 	Throttled uint64
@@ -62,152 +77,118 @@ type PoolStats struct {
 
 // Pool submits transfers to a changing set of nodes, over one full-duplex stream for each.
 //
-// A transfer stays with its node until that node answers or fails. A node has failed if its
-// connection breaks, if it is silent for SilenceTimeout, if it is not serving while another node
-// is, or if it lacks a block that most nodes had SilenceTimeout minus 100 ms ago. Its transfers are
-// then resent through nodes that have been heard from since, and the first final answer from any
-// node counts. Transfers older than 2 s stay with a node that only lacks a block.
-// A node that refuses for lack of capacity gets nothing for the delay that it names,
-// and then a slowly growing share. The Pool never gives up on a transfer: only Close ends the wait.
+// A transfer without an answer after its timeout is sent through another node, and the first final
+// answer counts. The timeout is twice the recent median latency, and doubles with each resend. It
+// ends early if the node goes silent or reports that it is not serving. Resends have a budget, so a
+// slow network does not get more work. The Pool never gives up: only Close ends the wait.
+//
+// Its clock is the time since its creation. dispatch.go chooses a node for each transfer,
+// timeouts.go decides the resends, and endpoints.go follows the network's membership.
 type Pool struct {
 	options   PoolOptions
 	createdAt time.Time
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
+	// refreshSignal asks runRefresh to look for further nodes.
+	refreshSignal chan struct{}
 
 	// mutex guards the fields below, and those of every node, stream and submission.
-	mutex sync.Mutex
-	nodes map[string]*node
-	// streams lists the open streams. usable lists those that took transfers at the last check,
-	// and candidates those of them that get new transfers.
-	streams, usable, candidates []*stream
-	cursor, candidateIndex      int
-	// Until pairWriteTime, new transfers alternate between the streams of pair.
-	pairWriteTime time.Time
-	pair          [2]*stream
-	pairIndex     int
-	lastChoice    *stream
-	heights       heightHistory
-	// hasCurrentNode is true if, at the last check, some node was serving and neither silent nor
-	// behind. After a stall of all nodes, it stays false until recoveredAt.
-	hasCurrentNode bool
-	recoveredAt    time.Time
-	// queue holds the submissions that no stream holds, oldest first. Some may be answered.
-	queue []*submission
-	// backlog holds those that are older than backlogAge. Streams hold backlogInFlight more.
-	backlog         []*submission
-	backlogInFlight int
-	// isCongested is true if the last check could not empty the queue. New transfers then join it.
-	isCongested bool
-	lastCheck   time.Time
-	stats       PoolStats
+	mutex   sync.Mutex
+	nodes   map[string]*node
+	streams []*stream
+	// Each outstanding submission is in one heap: urgent and backlog by creation while it waits for a
+	// node, and timers by the end of its timeout.
+	urgent, backlog, timers submissionHeap
+	dispatchState
+	timeoutState
+	// highestHeight is the highest accepted height that a node has reported.
+	highestHeight uint64
+
+	// stepTimer calls step at stepAt, which also examines the streams if checkAt has passed.
+	stepTimer       *time.Timer
+	stepAt, checkAt time.Duration
+	stats           PoolStats
 }
 
-// submission is one call of Submit.
-type submission struct {
-	transfer Transfer
-	// callback is nil once the submission is answered.
-	callback func(Answer)
-	// holder is the stream that is responsible for the submission, or nil while it is queued.
-	holder   *stream
-	attempts int
-	// submittedAt counts from the Pool's creation.
-	submittedAt time.Duration
-	isBacklog   bool
-}
-
-// NewPool returns a Pool, and starts to connect to endpoints. The caller must call Close.
+// NewPool returns a Pool, and starts to connect to endpoints. Unless options.FixedEndpoints is set,
+// one live endpoint is enough to find the others. The caller must call Close.
 func NewPool(endpoints []Endpoint, options PoolOptions) (*Pool, error) {
-	options.MaxOutstanding = cmp.Or(options.MaxOutstanding, defaultMaxOutstanding)
-	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
-	options.HTTPClient = cmp.Or(options.HTTPClient, &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}})
-	if options.MaxOutstanding < 0 || options.SilenceTimeout <= busyHeartbeatInterval {
-		return nil, fmt.Errorf("MaxOutstanding %d must be positive, and SilenceTimeout %s must exceed %s",
-			options.MaxOutstanding, options.SilenceTimeout, busyHeartbeatInterval)
+	p, err := newIdlePool(options)
+	if err != nil {
+		return nil, err
 	}
-	p := &Pool{options: options, createdAt: time.Now(), nodes: map[string]*node{}, lastCheck: time.Now()}
-	p.ctx, p.cancel = context.WithCancel(context.Background())
-	if err := p.SetEndpoints(endpoints); err != nil {
+	if err := p.replaceEndpoints(endpoints, options.FixedEndpoints); err != nil {
 		p.cancel()
 		return nil, err
 	}
-	p.workers.Go(p.runChecks)
+	p.workers.Go(p.runSteps)
+	p.workers.Go(p.runRefresh)
 	return p, nil
 }
 
-// SetEndpoints replaces the set of nodes. It keeps the streams to unchanged endpoints, and resends
-// the transfers of removed ones. An endpoint without a Name is named by its URL.
-func (p *Pool) SetEndpoints(endpoints []Endpoint) error {
-	byName := make(map[string]Endpoint, len(endpoints))
-	for _, endpoint := range endpoints {
-		name := cmp.Or(endpoint.Name, endpoint.URL)
-		if parsed, err := url.Parse(endpoint.URL); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-			return fmt.Errorf("endpoint %q has URL %q, expected http://HOST:PORT", name, endpoint.URL)
-		}
-		if _, isRepeated := byName[name]; isRepeated {
-			return fmt.Errorf("endpoint name %q is repeated", name)
-		}
-		endpoint.Name = name
-		byName[name] = endpoint
+// newIdlePool returns a Pool without endpoints and goroutines.
+func newIdlePool(options PoolOptions) (*Pool, error) {
+	options.MaxOutstanding = cmp.Or(options.MaxOutstanding, defaultMaxOutstanding)
+	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
+	// Each request has a connection of its own, so that a load balancer chooses a node for it.
+	options.HTTPClient = cmp.Or(options.HTTPClient, &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}})
+	if options.MaxOutstanding < 0 || options.SilenceTimeout <= heartbeatInterval {
+		return nil, fmt.Errorf("MaxOutstanding %d must be positive, and SilenceTimeout %s must exceed %s",
+			options.MaxOutstanding, options.SilenceTimeout, heartbeatInterval)
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.ctx.Err() != nil {
-		return ErrPoolClosed
-	}
-	for name, existing := range p.nodes {
-		if byName[name] != existing.Endpoint {
-			existing.cancel()
-			delete(p.nodes, name)
-		}
-	}
-	for name, endpoint := range byName {
-		if p.nodes[name] == nil {
-			ctx, cancel := context.WithCancel(p.ctx)
-			added := &node{Endpoint: endpoint, cancel: cancel}
-			p.nodes[name] = added
-			p.workers.Go(func() { p.runNode(ctx, added) })
-		}
-	}
-	return nil
+	p := &Pool{options: options, createdAt: time.Now(), nodes: map[string]*node{}, refreshSignal: make(chan struct{}, 1), stepTimer: time.NewTimer(0)}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.timeout, p.resendTokens = 2*options.SilenceTimeout, minResendRate*resendTokenLifetime.Seconds()
+	return p, nil
 }
 
-// WaitReady returns once some node is connected, and every other is connected or has failed to
-// connect. Calling it first keeps connection setup out of the first transfers' latency.
-func (p *Pool) WaitReady(ctx context.Context) error {
-	ticker := time.NewTicker(checkInterval)
-	defer ticker.Stop()
+func (p *Pool) getTime() time.Duration { return time.Since(p.createdAt) }
+
+func (p *Pool) runSteps() {
+	defer p.stepTimer.Stop()
 	for {
-		err := p.checkReady()
-		if err == nil {
-			return nil
-		}
 		select {
-		case <-ticker.C:
 		case <-p.ctx.Done():
-			return ErrPoolClosed
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ctx.Err(), err)
+			return
+		case <-p.stepTimer.C:
+			p.mutex.Lock()
+			p.step(p.getTime())
+			p.mutex.Unlock()
 		}
 	}
 }
 
-func (p *Pool) checkReady() error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	cause := errors.New("the pool has no endpoint that takes transfers")
-	for _, target := range p.nodes {
-		if target.stream == nil && target.lastError == nil {
-			return fmt.Errorf("node %s has not answered at %s", target.Name, target.URL)
-		} else if target.stream == nil {
-			cause = target.lastError
-		}
+// step does all work that is due. Its caller holds the mutex, as do those of the functions it calls.
+func (p *Pool) step(now time.Duration) {
+	if now-p.stepAt > heartbeatInterval {
+		p.resumedAt = now
 	}
-	if len(p.usable) == 0 {
-		return cause
+	if now >= p.checkAt {
+		p.checkAt = now + checkInterval
+		p.checkStreams(now)
+		p.rankStreams(now)
+		p.expireTimers(now)
 	}
-	return nil
+	p.sendQueues(now)
+	if p.stepAt = p.checkAt; p.stats.Outstanding == 0 {
+		p.stepAt = now + idleCheckInterval
+	}
+	p.stepTimer.Reset(p.stepAt - now)
+}
+
+// requestStep schedules a step for the end of the current write interval.
+func (p *Pool) requestStep(now time.Duration) {
+	if stepAt := now.Truncate(writeInterval) + writeInterval; stepAt < p.stepAt {
+		p.stepAt = stepAt
+		p.stepTimer.Reset(stepAt - now)
+	}
+}
+
+// requestCheck is requestStep after a change of a stream's state.
+func (p *Pool) requestCheck(now time.Duration) {
+	p.checkAt = 0
+	p.requestStep(now)
 }
 
 // Submit sends transfer through the node named preferredNode, or through any node if that name is
@@ -219,8 +200,6 @@ func (p *Pool) Submit(transfer Transfer, preferredNode string, callback func(Ans
 	if callback == nil {
 		return errors.New("callback must not be nil")
 	}
-	now := time.Now()
-	entry := &submission{transfer: transfer, callback: callback, submittedAt: now.Sub(p.createdAt)}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.ctx.Err() != nil {
@@ -229,13 +208,15 @@ func (p *Pool) Submit(transfer Transfer, preferredNode string, callback func(Ans
 	if p.stats.Outstanding >= p.options.MaxOutstanding {
 		return ErrTooManyOutstanding
 	}
-	p.stats.Outstanding++
-	if target := p.chooseStream(preferredNode, now); target != nil {
-		p.sendSubmission(target, entry, now)
-	} else {
-		p.queue = append(p.queue, entry)
-	}
+	p.addSubmission(&submission{transfer: transfer, callback: callback, preferred: p.nodes[preferredNode]}, p.getTime())
 	return nil
+}
+
+func (p *Pool) addSubmission(entry *submission, now time.Duration) {
+	entry.createdAt = now - time.Duration(min(entry.transfer.AgeMs, maxAgeMs))*time.Millisecond
+	p.stats.Outstanding++
+	p.urgent.insert(entry, entry.createdAt)
+	p.requestStep(now)
 }
 
 // SubmitAndWait submits transfer through any node, and returns its answer and Answer.Err. If ctx
@@ -261,6 +242,9 @@ func (p *Pool) GetStats() PoolStats {
 	stats.Endpoints, stats.Connected, stats.Queued = len(p.nodes), len(p.streams), stats.Outstanding
 	for _, open := range p.streams {
 		stats.Queued -= open.heldCount
+		if open.isHealthy() {
+			stats.Serving++
+		}
 	}
 	return stats
 }
@@ -273,12 +257,10 @@ func (p *Pool) Close() {
 	p.workers.Wait()
 
 	p.mutex.Lock()
-	queue := append(p.backlog, p.queue...)
-	p.backlog, p.queue, p.stats.Outstanding = nil, nil, 0
+	outstanding := slices.Concat(p.backlog, p.urgent, p.timers)
+	p.backlog, p.urgent, p.timers, p.stats.Outstanding = nil, nil, nil, 0
 	p.mutex.Unlock()
-	for _, entry := range queue {
-		if entry.callback != nil {
-			entry.callback(Answer{Attempts: entry.attempts, Err: ErrPoolClosed})
-		}
+	for _, entry := range outstanding {
+		entry.callback(Answer{Attempts: entry.attempts, Err: ErrPoolClosed})
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // longSilence keeps a slow test machine from causing failovers in tests that are not about silence.
-var longSilence = client.PoolOptions{SilenceTimeout: time.Minute}
+var longSilence = client.PoolOptions{SilenceTimeout: time.Minute, FixedEndpoints: true}
 
 func openPool(t testing.TB, endpoints []client.Endpoint, options client.PoolOptions) *client.Pool {
 	t.Helper()
@@ -67,7 +67,10 @@ func TestPoolFailsOver(t *testing.T) {
 	}
 	t.Run("stopped", func(t *testing.T) { checkFailover(t, longSilence, (*apitest.Node).Stop) })
 	t.Run("paused", func(t *testing.T) {
-		checkFailover(t, client.PoolOptions{}, func(node *apitest.Node) { node.SetPaused(true) })
+		checkFailover(t, client.PoolOptions{FixedEndpoints: true}, func(node *apitest.Node) { node.SetPaused(true) })
+	})
+	t.Run("cut off", func(t *testing.T) {
+		checkFailover(t, client.PoolOptions{FixedEndpoints: true}, func(node *apitest.Node) { node.SetCutOff(true) })
 	})
 }
 
@@ -89,20 +92,6 @@ func checkFailover(t *testing.T, options client.PoolOptions, fail func(*apitest.
 	expectAccepted(t, answers, "n1")
 	if stats := pool.GetStats(); stats.Resent == 0 || stats.Outstanding != 0 || stats.Queued != 0 {
 		t.Errorf("stats are %+v, expected a resend and nothing outstanding", stats)
-	}
-}
-
-func TestPoolResendsOnlyThroughNodesHeardSince(t *testing.T) {
-	t.Parallel()
-	network := apitest.StartForTest(t, 10)
-	pool := openPool(t, network.ListEndpoints(), client.PoolOptions{})
-	for _, node := range network.Nodes[:9] {
-		node.SetPaused(true)
-	}
-	answers := submitTransfer(t, pool, network.Sign(1, 2, 10, 0), "n0")
-	network.AcceptBlocksEvery(5 * time.Millisecond)
-	if answer := expectAccepted(t, answers, "n9"); answer.Attempts > 2 {
-		t.Errorf("the transfer was sent %d times, expected at most 2", answer.Attempts)
 	}
 }
 
@@ -150,24 +139,6 @@ func TestPoolBacksOffFromFullNode(t *testing.T) {
 	network.Nodes[0].SetPoolCapacity(transferCount)
 	network.AcceptBlocksEvery(5 * time.Millisecond)
 	clocktest.WaitUntil(t, apitest.WaitTimeout, "all transfers are accepted", func() bool { return acceptedCount.Load() == transferCount })
-}
-
-func TestPoolDrainsQueueWithoutOverfillingNodeAgain(t *testing.T) {
-	t.Parallel()
-	const poolCapacity, transferCount = 1200, 6000
-	network := apitest.StartForTest(t, 1)
-	network.Nodes[0].SetPoolCapacity(poolCapacity)
-	pool := openPool(t, network.ListEndpoints(), longSilence)
-	for nonce := range uint64(transferCount) {
-		submitTransfer(t, pool, network.Sign(1, 2, 0, nonce), "")
-	}
-	clocktest.WaitUntil(t, apitest.WaitTimeout, "the node has refused the excess", func() bool { return pool.GetStats().Queued == transferCount-poolCapacity })
-	throttledCount := pool.GetStats().Throttled
-	network.AcceptBlocksEvery(50 * time.Millisecond)
-	clocktest.WaitUntil(t, apitest.WaitTimeout, "all transfers are answered", func() bool { return pool.GetStats().Outstanding == 0 })
-	if stats := pool.GetStats(); stats.Throttled != throttledCount {
-		t.Errorf("%d transfers were refused after the node had shown its capacity, expected 0", stats.Throttled-throttledCount)
-	}
 }
 
 func TestPoolResendsForRemovedEndpoint(t *testing.T) {

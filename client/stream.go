@@ -2,44 +2,30 @@ package client
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
-
-	"rowena.example/snownet/internal/platform/clock"
 )
 
-const (
-	// connectTimeout bounds the time from dialing to the first heartbeat.
-	connectTimeout = 3 * time.Second
-	// The delay before a new connection doubles from minReconnectDelay to maxReconnectDelay.
-	minReconnectDelay = 50 * time.Millisecond
-	maxReconnectDelay = time.Second
-	// All streams write at multiples of writeInterval. It adds 2 ms to the mean latency, and saves
-	// packets, which cost more than anything else that a Pool does.
-	writeInterval = 4 * time.Millisecond
-	// maxTransfersPerWrite bounds a stream's write buffer at about 32 KB.
-	maxTransfersPerWrite = 128
-)
+// connectTimeout bounds the time from dialing to the first heartbeat.
+const connectTimeout = 3 * time.Second
 
 var errConnectTimeout = fmt.Errorf("no heartbeat within %s of connecting", connectTimeout)
 
-// node is one endpoint of a Pool.
-type node struct {
-	Endpoint
-	cancel context.CancelFunc
-	// stream is nil while the node is not connected. lastError is why the last stream ended.
-	stream    *stream
-	lastError error
+// send is one line of a stream's request.
+type send struct {
+	entry     *submission
+	sentAt    time.Duration
+	isBacklog bool
 }
 
 // stream is one POST /v1/transfers/stream, and the io.Reader of its request body.
@@ -49,93 +35,71 @@ type stream struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	writeSignal chan struct{}
-	// encoded belongs to the goroutine that calls Read.
-	encoded bytes.Buffer
+	// encoded[readOffset:] is the unread part of the body. Both belong to the goroutine that calls Read.
+	encoded    []byte
+	readOffset int
 
-	// unanswered maps a line's index to its submission. heldCount of them have this stream as their
-	// holder; the others were resent elsewhere.
-	unanswered map[uint64]*submission
-	heldCount  int
-	lastIndex  uint64
-	unwritten  []*Transfer
-	needsProbe bool
+	// The first heartbeat sets nodeName and version. Behind a load balancer, nodeName is not node.Name.
+	nodeName, health string
+	version          int
+	isClosed         bool
 
-	health string
-	// height is the node's last reported accepted height. isBehind says that it was below
-	// heightHistory.delayedMedian at that time.
-	height              uint64
-	isBehind            bool
-	lastHeard, lastSent time.Time
-	// The node is silent if it has written nothing by deadline.
-	deadline time.Time
-	isSilent bool
-	// resumeAt is the end of the delay that the node's last refusal asked for.
-	resumeAt        time.Time
-	sentSinceResume int
-	// window limits len(unanswered) until windowEnd.
-	window    int
-	windowEnd time.Time
+	// unanswered maps a line's index to its send. heldCount of them have this stream as their holder,
+	// and backlogCount were old when they were sent.
+	unanswered              map[uint64]send
+	heldCount, backlogCount int
+	// lastIndex is that of the last line sent, and lastDecidedIndex the highest that the node got decided.
+	lastIndex, lastDecidedIndex uint64
+	unwritten                   []Transfer
+	needsProbe                  bool
+
+	lastHeard, lastSent, lastDecidedAt time.Duration
+	// If isLineDue, the node has owed a heartbeat or an answer since lineDueSince.
+	lineDueSince        time.Duration
+	isLineDue, isSilent bool
+	suspendedUntil      time.Duration
+	suspensionCount     int
+	// resumeAt is the end of the delay that the node's last 429 asked for, and window what it held then.
+	resumeAt time.Duration
+	window   int
 }
 
-// runNode keeps one stream to target open until ctx ends.
-func (p *Pool) runNode(ctx context.Context, target *node) {
-	for delay := minReconnectDelay; ctx.Err() == nil; delay = min(2*delay, maxReconnectDelay) {
-		s := &stream{pool: p, node: target, writeSignal: make(chan struct{}, 1), unanswered: map[uint64]*submission{}}
-		s.ctx, s.cancel = context.WithCancelCause(ctx)
-		openedAt := time.Now()
-		err := s.readEvents()
-		s.cancel(err)
-		if s.health != "" && time.Since(openedAt) > maxReconnectDelay {
-			delay = minReconnectDelay
-		}
-		retryAfter := p.removeStream(s, err)
-		clock.Sleep(ctx, max(retryAfter, delay/2+rand.N(delay/2)))
-	}
+func (p *Pool) newStream(ctx context.Context, target *node) *stream {
+	s := &stream{pool: p, node: target, writeSignal: make(chan struct{}, 1), unanswered: map[uint64]send{}, window: maxUnanswered}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	return s
 }
 
-// removeStream queues the transfers of an ended stream, and returns the delay that err asks for.
-func (p *Pool) removeStream(s *stream, err error) (retryAfter time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.releaseSubmissions(s, 0)
-	s.node.lastError = fmt.Errorf("node %s: %w", s.node.Name, err)
-	if s.node.stream != nil {
-		s.node.stream = nil
-		p.streams = slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
-	}
-	apiError, ok := errors.AsType[*Error](err)
-	if !ok {
-		return 0
-	}
-	if apiError.StatusCode == http.StatusTooManyRequests {
-		p.stats.Throttled++
-	}
-	return apiError.RetryAfter
-}
+func (s *stream) isHealthy() bool { return !s.isSilent && IsServing(s.health) }
 
-// readEvents opens the stream and handles its lines. It returns the error that ended the stream.
-func (s *stream) readEvents() error {
+// run opens the stream and handles its lines. It returns the error that ended the stream.
+func (s *stream) run() (err error) {
 	p := s.pool
+	defer func() {
+		s.cancel(err)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.removeStream(s, p.getTime())
+	}()
 	connectTimer := time.AfterFunc(connectTimeout, func() { s.cancel(errConnectTimeout) })
 	defer connectTimer.Stop()
-	response, err := New(s.node.URL).WithHTTPClient(p.options.HTTPClient).sendRequest(s.ctx, http.MethodPost, streamPath, url.Values{}, s)
+	// The Pool's own probes show often enough that an idle node is alive.
+	response, err := p.newClient(s.node.URL).sendRequest(s.ctx, http.MethodPost, streamPath, url.Values{"idle_heartbeat": {"60s"}}, s)
 	if err != nil {
 		return err
 	}
 	defer closeBody(response)
-	for lines := bufio.NewScanner(response.Body); ; {
-		if !lines.Scan() {
-			return cmp.Or(lines.Err(), io.EOF)
-		}
+	lines := bufio.NewScanner(response.Body)
+	for isFirst := true; lines.Scan(); isFirst = false {
 		var event StreamEvent
 		if err := json.Unmarshal(lines.Bytes(), &event); err != nil {
 			return fmt.Errorf("decode stream event: %w", err)
 		}
-		now := time.Now()
 		p.mutex.Lock()
-		if s.node.stream == nil {
+		now := p.getTime()
+		if isFirst {
 			connectTimer.Stop()
-			s.node.stream, s.lastSent, p.streams = s, now.Add(-time.Nanosecond), append(p.streams, s)
+			p.addStream(s, &event, now)
 		}
 		callback, answer := p.receiveEvent(s, &event, now)
 		p.mutex.Unlock()
@@ -143,48 +107,106 @@ func (s *stream) readEvents() error {
 			callback(answer)
 		}
 	}
+	return cmp.Or(lines.Err(), io.EOF)
+}
+
+func (p *Pool) newClient(nodeURL string) *Client {
+	return New(nodeURL).WithHTTPClient(p.options.HTTPClient)
+}
+
+// addStream puts s into use, unless its endpoint has a stream to the same node already.
+func (p *Pool) addStream(s *stream, first *StreamEvent, now time.Duration) {
+	if s.node.stream == nil {
+		s.node.stream = s
+	} else if slices.ContainsFunc(p.streams, func(other *stream) bool { return other.nodeName == first.Node }) {
+		s.cancel(nil)
+		return
+	}
+	// The random offset spreads the probes of streams that were opened together.
+	s.nodeName, s.version, s.lastSent = first.Node, first.Version, now-rand.N(keepAliveInterval/2)
+	if p.streams = append(p.streams, s); len(p.streams) == 1 {
+		sendSignal(p.refreshSignal)
+	}
+}
+
+// removeStream queues the transfers of an ended stream. No node is known to hold them any more, so
+// they need no budget.
+func (p *Pool) removeStream(s *stream, now time.Duration) {
+	if s.isClosed = true; s.node.stream == s {
+		s.node.stream = nil
+	}
+	index := slices.Index(p.streams, s)
+	if index < 0 {
+		return
+	}
+	p.streams = slices.Delete(p.streams, index, index+1)
+	p.expireStream(s, now)
+	for _, sent := range s.unanswered {
+		if sent.entry.holder == s {
+			sent.entry.releaseHolder()
+			p.urgent.insert(sent.entry, sent.entry.createdAt)
+		}
+	}
+	sendSignal(p.refreshSignal)
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// startWrite wakes the writer of s, which runs once the caller has released the Pool's mutex.
+func (s *stream) startWrite(now time.Duration) {
+	if s.lastSent = now; !s.isLineDue {
+		s.isLineDue, s.lineDueSince = true, now
+	}
+	sendSignal(s.writeSignal)
 }
 
 // Read waits for transfers or a probe, and returns their lines.
 func (s *stream) Read(buffer []byte) (int, error) {
-	for s.encoded.Len() == 0 {
+	for s.readOffset == len(s.encoded) {
+		select {
+		case <-s.writeSignal:
+		case <-s.ctx.Done():
+			return 0, context.Cause(s.ctx)
+		}
 		transfers, needsProbe := s.takeUnwritten()
-		encoder := json.NewEncoder(&s.encoded)
-		for _, transfer := range transfers {
-			if err := encoder.Encode(transfer); err != nil {
-				return 0, err
-			}
+		s.encoded, s.readOffset = s.encoded[:0], 0
+		for i := range transfers {
+			s.encoded = appendTransferLine(s.encoded, &transfers[i])
 		}
 		if needsProbe {
-			s.encoded.WriteByte('\n')
-		}
-		if s.encoded.Len() == 0 {
-			select {
-			case <-s.writeSignal:
-				time.Sleep(time.Until(s.pool.getWriteTime(time.Now())))
-			case <-s.ctx.Done():
-				return 0, context.Cause(s.ctx)
-			}
+			s.encoded = append(s.encoded, '\n')
 		}
 	}
-	return s.encoded.Read(buffer)
+	count := copy(buffer, s.encoded[s.readOffset:])
+	s.readOffset += count
+	return count, nil
 }
 
-// getWriteTime returns the end of the write interval that contains now.
-func (p *Pool) getWriteTime(now time.Time) time.Time {
-	return p.createdAt.Add(now.Sub(p.createdAt).Truncate(writeInterval) + writeInterval)
-}
-
-func (s *stream) takeUnwritten() (transfers []*Transfer, needsProbe bool) {
+func (s *stream) takeUnwritten() (transfers []Transfer, needsProbe bool) {
 	s.pool.mutex.Lock()
 	defer s.pool.mutex.Unlock()
-	if transfers, s.unwritten = s.unwritten, nil; len(transfers) > maxTransfersPerWrite {
-		transfers, s.unwritten = transfers[:maxTransfersPerWrite], transfers[maxTransfersPerWrite:]
+	if transfers, s.unwritten = s.unwritten, nil; len(transfers) > sendsPerPair {
+		transfers, s.unwritten = transfers[:sendsPerPair], transfers[sendsPerPair:]
+		sendSignal(s.writeSignal)
 	}
 	needsProbe, s.needsProbe = s.needsProbe, false
-	select {
-	case <-s.writeSignal:
-	default:
-	}
 	return transfers, needsProbe
+}
+
+// appendTransferLine appends what a json.Encoder writes for transfer, without allocating.
+func appendTransferLine(line []byte, transfer *Transfer) []byte {
+	line = strconv.AppendUint(append(line, `{"from":`...), uint64(transfer.From), 10)
+	line = strconv.AppendUint(append(line, `,"to":`...), uint64(transfer.To), 10)
+	line = strconv.AppendUint(append(line, `,"amount":"`...), transfer.Amount, 10)
+	line = strconv.AppendUint(append(line, `","nonce":"`...), transfer.Nonce, 10)
+	line = append(hex.AppendEncode(append(line, `","signature":"`...), transfer.Signature[:]), '"')
+	if transfer.AgeMs > 0 {
+		line = strconv.AppendUint(append(line, `,"age_ms":`...), transfer.AgeMs, 10)
+	}
+	return append(line, "}\n"...)
 }

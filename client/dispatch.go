@@ -1,0 +1,208 @@
+package client
+
+import (
+	"cmp"
+	"time"
+)
+
+// This file decides which transfer is sent next, and to which node.
+
+const (
+	// promisedLatency is the time within which the network answers a transfer. One that is younger
+	// than urgentAge can still make it, and goes before the backlog of older ones.
+	promisedLatency = 2 * time.Second
+	urgentAge       = promisedLatency / 2
+	// One send in backlogShareDivisor is reserved for the backlog, so that no transfer starves.
+	backlogShareDivisor = 8
+	// maxUnanswered bounds a stream's transfers, and the sends of one step. maxUnansweredBacklog
+	// bounds its old ones, which an urgent one may have to wait behind: under 100 ms of a node's work.
+	maxUnanswered        = 1 << 13
+	maxUnansweredBacklog = 1 << 10
+	// sendsPerPair is the most transfers of one step that share two nodes.
+	sendsPerPair = 128
+	// After the delay of a 429, a node gets as many transfers as it held then, plus probeCount. The
+	// second term doubles every heartbeatInterval, which exceeds a round trip, until the next 429.
+	probeCount = 4
+)
+
+// rank orders streams by preference.
+type rank int
+
+const (
+	rankLocal rank = iota
+	rankRemote
+	// rankSuspended is a healthy node that has been late. The ranks above it count as working.
+	rankSuspended
+	// rankUnhealthy is a node that takes transfers, but is stalled or lagging.
+	rankUnhealthy
+	rankUnusable
+)
+
+// rotation hands out streams in turn.
+type rotation struct {
+	streams []*stream
+	cursor  int
+}
+
+// takeNext returns the next stream that matches, or nil.
+func (r *rotation) takeNext(matches func(*stream) bool) *stream {
+	for range r.streams {
+		if r.cursor = (r.cursor + 1) % len(r.streams); matches(r.streams[r.cursor]) {
+			return r.streams[r.cursor]
+		}
+	}
+	return nil
+}
+
+type dispatchState struct {
+	// ranked has the streams of each rank as of the last check. Of the working ones, responsive has
+	// those just heard from, which cannot have stopped together with a silent one, and productive
+	// those that last got a transfer decided, which cannot be cut off together with a stuck one.
+	ranked                 [rankUnusable]rotation
+	responsive, productive rotation
+	sendCount              int
+	lastChoice             *stream
+}
+
+func (p *Pool) getRank(s *stream, now time.Duration) rank {
+	switch {
+	case s.isClosed || s.isSilent || !s.isHealthy() && s.health != HealthStalled && s.health != HealthLagging:
+		return rankUnusable
+	case !s.isHealthy():
+		return rankUnhealthy
+	case now < s.suspendedUntil:
+		return rankSuspended
+	case p.options.PreferredSite != "" && s.node.Site != p.options.PreferredSite:
+		return rankRemote
+	}
+	return rankLocal
+}
+
+func (p *Pool) rankStreams(now time.Duration) {
+	recentInterval := p.options.SilenceTimeout - heartbeatInterval
+	p.responsive.streams, p.productive.streams = p.responsive.streams[:0], p.productive.streams[:0]
+	for index := range p.ranked {
+		p.ranked[index].streams = p.ranked[index].streams[:0]
+	}
+	for _, open := range p.streams {
+		streamRank := p.getRank(open, now)
+		if streamRank < rankUnusable {
+			p.ranked[streamRank].streams = append(p.ranked[streamRank].streams, open)
+		}
+		if streamRank < rankSuspended && now-open.lastHeard < recentInterval {
+			p.responsive.streams = append(p.responsive.streams, open)
+		}
+		if streamRank < rankSuspended && p.lastDecidedAt-open.lastDecidedAt < recentInterval {
+			p.productive.streams = append(p.productive.streams, open)
+		}
+	}
+	if p.countWorking() == 0 {
+		sendSignal(p.refreshSignal)
+	}
+}
+
+// countWorking returns the number of streams that were local or remote at the last check.
+func (p *Pool) countWorking() int {
+	return len(p.ranked[rankLocal].streams) + len(p.ranked[rankRemote].streams)
+}
+
+// getFallbackRank returns the worst rank that may get a transfer that no working node can take.
+func (p *Pool) getFallbackRank() rank {
+	if p.countWorking()+len(p.ranked[rankSuspended].streams) > 0 {
+		return rankSuspended
+	}
+	return rankUnhealthy
+}
+
+// canSend reports whether s has at least worstRank, and room for entry.
+func (p *Pool) canSend(s *stream, entry *submission, worstRank rank, now time.Duration) bool {
+	if s == nil || now < s.resumeAt || p.getRank(s, now) > worstRank || entry.isBacklog(now) && s.backlogCount >= maxUnansweredBacklog {
+		return false
+	}
+	doublingCount := min((now-s.resumeAt)/heartbeatInterval, 16)
+	return len(s.unanswered) < min(s.window+probeCount<<doublingCount, maxUnanswered)
+}
+
+func (s *submission) isBacklog(now time.Duration) bool { return now-s.createdAt >= urgentAge }
+
+// findStream returns the best stream for entry other than excluded, or nil.
+func (p *Pool) findStream(entry *submission, excluded *stream, worstRank rank, now time.Duration) *stream {
+	for streamRank := range worstRank + 1 {
+		if found := p.ranked[streamRank].takeNext(func(s *stream) bool { return s != excluded && p.canSend(s, entry, streamRank, now) }); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// sendQueues sends waiting transfers while nodes have room: the urgent ones, and then the backlog,
+// each from the oldest on. They alternate between two nodes, so that they share two writes and two
+// signature batches, and consecutive ones still go to different nodes.
+func (p *Pool) sendQueues(now time.Duration) {
+	for p.urgent.peekUpTo(now-urgentAge) != nil {
+		p.backlog.insert(p.urgent[0], p.urgent[0].createdAt)
+	}
+	var pair [2]*stream
+	for count := range maxUnanswered {
+		if count%sendsPerPair == 0 {
+			pair = [2]*stream{}
+		}
+		first, second := p.urgent, p.backlog
+		if p.sendCount%backlogShareDivisor == 0 {
+			first, second = second, first
+		}
+		if !p.sendFirst(first, &pair[count%2], now) && !p.sendFirst(second, &pair[count%2], now) {
+			return
+		}
+		p.sendCount++
+	}
+}
+
+// sendFirst sends the first entry of queue through *choice, which it replaces if that has no room.
+func (p *Pool) sendFirst(queue submissionHeap, choice **stream, now time.Duration) (isSent bool) {
+	if len(queue) == 0 {
+		return false
+	}
+	entry := queue[0]
+	for _, worstRank := range []rank{rankRemote, p.getFallbackRank()} {
+		if entry.preferred != nil && p.canSend(entry.preferred.stream, entry, worstRank, now) {
+			p.sendSubmission(entry.preferred.stream, entry, now)
+			return true
+		}
+		if !p.canSend(*choice, entry, rankUnhealthy, now) {
+			if found := cmp.Or(p.findStream(entry, p.lastChoice, worstRank, now), p.lastChoice); p.canSend(found, entry, worstRank, now) {
+				*choice = found
+			} else {
+				continue
+			}
+		}
+		p.lastChoice = *choice
+		p.sendSubmission(*choice, entry, now)
+		return true
+	}
+	return false
+}
+
+func (p *Pool) sendSubmission(s *stream, entry *submission, now time.Duration) {
+	if entry.attempts++; entry.attempts > 1 {
+		p.stats.Resent++
+	} else {
+		entry.priorHeight = p.highestHeight
+	}
+	entry.releaseHolder()
+	s.lastIndex++
+	s.heldCount++
+	entry.holder, entry.sendIndex, entry.isOverdue, entry.preferred = s, s.lastIndex, false, nil
+	sent := send{entry: entry, sentAt: now, isBacklog: entry.isBacklog(now)}
+	if s.unanswered[s.lastIndex] = sent; sent.isBacklog {
+		s.backlogCount++
+	}
+	p.startTimer(entry, now)
+
+	transfer := entry.transfer
+	if transfer.AgeMs = uint64((now - entry.createdAt).Milliseconds()); s.version < StreamVersion {
+		transfer.AgeMs = 0
+	}
+	s.unwritten = append(s.unwritten, transfer)
+	s.startWrite(now)
+}

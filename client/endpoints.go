@@ -1,0 +1,245 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+const (
+	// The delay before a new connection doubles from minReconnectDelay to maxReconnectDelay.
+	minReconnectDelay = 50 * time.Millisecond
+	maxReconnectDelay = time.Second
+	// The Pool looks for further nodes every maxRefreshInterval, and after it loses one, but at most
+	// every minRefreshInterval. It adds nodes while fewer than targetNodeCount are working.
+	minRefreshInterval = 250 * time.Millisecond
+	maxRefreshInterval = 10 * time.Second
+	targetNodeCount    = 32
+)
+
+// node is one endpoint of a Pool.
+type node struct {
+	Endpoint
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isLearned says that the network named the endpoint, and not the Pool's user.
+	isLearned bool
+	// stream is nil while the node is not connected. lastError is why the last stream ended.
+	stream    *stream
+	lastError error
+}
+
+// SetEndpoints replaces the set of nodes, and from then on the Pool uses no others. It keeps the
+// streams to unchanged endpoints, and resends the transfers of removed ones. An endpoint without a
+// Name is named by its URL.
+func (p *Pool) SetEndpoints(endpoints []Endpoint) error { return p.replaceEndpoints(endpoints, true) }
+
+func (p *Pool) replaceEndpoints(endpoints []Endpoint, isFixed bool) error {
+	byName := make(map[string]Endpoint, len(endpoints))
+	for _, endpoint := range endpoints {
+		endpoint.Name = cmp.Or(endpoint.Name, endpoint.URL)
+		if scheme := parseScheme(endpoint.URL); scheme != "http" && scheme != "https" {
+			return fmt.Errorf("endpoint %q has URL %q, expected http://HOST:PORT", endpoint.Name, endpoint.URL)
+		}
+		if _, isRepeated := byName[endpoint.Name]; isRepeated {
+			return fmt.Errorf("endpoint name %q is repeated", endpoint.Name)
+		}
+		byName[endpoint.Name] = endpoint
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.ctx.Err() != nil {
+		return ErrPoolClosed
+	}
+	p.options.FixedEndpoints = isFixed
+	for name, existing := range p.nodes {
+		if existing.isLearned = false; byName[name] != existing.Endpoint {
+			p.removeNode(existing)
+		}
+	}
+	for name, endpoint := range byName {
+		if p.nodes[name] == nil {
+			p.addNode(&node{Endpoint: endpoint})
+		}
+	}
+	return nil
+}
+
+// parseScheme returns the scheme of a URL with a host, and otherwise "".
+func parseScheme(text string) string {
+	if parsed, err := url.Parse(text); err == nil && parsed.Host != "" {
+		return parsed.Scheme
+	}
+	return ""
+}
+
+func (p *Pool) addNode(added *node) {
+	added.ctx, added.cancel = context.WithCancel(p.ctx)
+	p.nodes[added.Name] = added
+	p.workers.Go(func() { p.runNode(added) })
+}
+
+func (p *Pool) removeNode(removed *node) {
+	if removed.cancel(); p.nodes[removed.Name] == removed {
+		delete(p.nodes, removed.Name)
+	}
+}
+
+// runNode keeps one stream to target open until it is removed.
+func (p *Pool) runNode(target *node) {
+	for delay := minReconnectDelay; target.ctx.Err() == nil; delay = min(2*delay, maxReconnectDelay) {
+		s, openedAt := p.newStream(target.ctx, target), time.Now()
+		err := s.run()
+		if s.health != "" && time.Since(openedAt) > maxReconnectDelay {
+			delay = minReconnectDelay
+		}
+		clock.Sleep(target.ctx, max(p.recordFailure(target, err), delay/2+rand.N(delay/2)))
+	}
+}
+
+// recordFailure notes why a stream to target ended, and returns the delay that err asks for. A
+// learned node is forgotten, unless the Pool has no stream through which to learn it again.
+func (p *Pool) recordFailure(target *node, err error) (retryAfter time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target.lastError = fmt.Errorf("node %s: %w", target.Name, err)
+	apiError, isAPIError := errors.AsType[*Error](err)
+	if !isAPIError {
+		if target.isLearned && len(p.streams) > 0 {
+			p.removeNode(target)
+		}
+		return 0
+	}
+	if apiError.StatusCode == http.StatusTooManyRequests {
+		p.stats.Throttled++
+	}
+	return apiError.RetryAfter
+}
+
+// runRefresh looks for further nodes, behind load balancers and in the nodes' lists of endpoints.
+func (p *Pool) runRefresh() {
+	var genesisHash string
+	for ; p.ctx.Err() == nil; clock.Sleep(p.ctx, minRefreshInterval) {
+		select {
+		case <-p.refreshSignal:
+		case <-time.After(maxRefreshInterval):
+		case <-p.ctx.Done():
+		}
+		p.redialLoadBalancers()
+		sourceURL := p.chooseSource()
+		if sourceURL == "" {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(p.ctx, maxTimeout)
+		network, err := p.newClient(sourceURL).GetNetwork(ctx)
+		cancel()
+		if err != nil {
+			sendSignal(p.refreshSignal)
+		} else if genesisHash = cmp.Or(genesisHash, network.GenesisHash); network.GenesisHash == genesisHash {
+			p.learnEndpoints(network.Endpoints, parseScheme(sourceURL))
+		}
+	}
+}
+
+// redialLoadBalancers opens a further stream to each endpoint that may stand for several nodes, if no
+// node is working. The old stream stays open, so nothing is resent if the same node answers.
+func (p *Pool) redialLoadBalancers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.countWorking() > 0 {
+		return
+	}
+	for _, target := range p.nodes {
+		if target.isLearned || target.stream == nil || target.stream.nodeName == target.Name {
+			continue
+		}
+		// The endpoint's first stream reports its errors.
+		p.workers.Go(func() { _ = p.newStream(target.ctx, target).run() })
+	}
+}
+
+// chooseSource returns the URL of a random node to ask for endpoints, or "" if none are needed.
+func (p *Pool) chooseSource() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.options.FixedEndpoints || len(p.nodes) == 0 || p.countWorking() >= targetNodeCount {
+		return ""
+	}
+	// A node that refuses streams because it is draining still names the others.
+	sources := slices.Collect(maps.Values(p.nodes))
+	if connected := slices.DeleteFunc(slices.Clone(sources), func(n *node) bool { return n.stream == nil || n.stream.isSilent }); len(connected) > 0 {
+		sources = connected
+	}
+	return sources[rand.N(len(sources))].URL
+}
+
+// learnEndpoints adds unknown endpoints. It skips those with another scheme than their source, so
+// that a Pool that was given HTTPS sends nothing in plain text.
+func (p *Pool) learnEndpoints(endpoints []Endpoint, scheme string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isKnown, learnedCount := map[string]bool{}, 0
+	for _, known := range p.nodes {
+		if isKnown[known.URL] = true; known.isLearned {
+			learnedCount++
+		}
+	}
+	for _, open := range p.streams {
+		isKnown[open.nodeName] = true
+	}
+	room := min(targetNodeCount-p.countWorking(), 2*targetNodeCount-learnedCount)
+	for _, endpoint := range endpoints {
+		if room <= 0 || p.options.FixedEndpoints || isKnown[endpoint.URL] || isKnown[endpoint.Name] || parseScheme(endpoint.URL) != scheme {
+			continue
+		}
+		if p.nodes[endpoint.Name] != nil {
+			endpoint.Name = endpoint.URL // The node has moved to a new address.
+		}
+		isKnown[endpoint.URL] = true
+		p.addNode(&node{Endpoint: endpoint, isLearned: true})
+		room--
+	}
+}
+
+// WaitReady returns once some node is connected, and every other that the caller named is connected
+// or has failed to connect. Calling it first keeps connection setup out of the first transfers' latency.
+func (p *Pool) WaitReady(ctx context.Context) error {
+	for {
+		err := p.checkReady()
+		switch {
+		case p.ctx.Err() != nil:
+			return ErrPoolClosed
+		case err == nil:
+			return nil
+		case !clock.Sleep(ctx, checkInterval):
+			return fmt.Errorf("%w: %w", ctx.Err(), err)
+		}
+	}
+}
+
+func (p *Pool) checkReady() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	cause := errors.New("the pool has no endpoint that takes transfers")
+	for _, target := range p.nodes {
+		if target.stream != nil || target.isLearned {
+			continue
+		}
+		if cause = target.lastError; cause == nil {
+			return fmt.Errorf("node %s has not answered at %s", target.Name, target.URL)
+		}
+	}
+	if p.countWorking()+len(p.ranked[p.getFallbackRank()].streams) == 0 {
+		return cause
+	}
+	return nil
+}

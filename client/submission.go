@@ -1,0 +1,89 @@
+package client
+
+import (
+	"container/heap"
+	"time"
+)
+
+// maxAgeMs is one hour, the greatest age that a node distinguishes.
+const maxAgeMs = 3_600_000
+
+// submission is one call of Pool.Submit.
+type submission struct {
+	transfer Transfer
+	// callback is nil once the submission is answered.
+	callback  func(Answer)
+	preferred *node
+	// createdAt is the time of Submit minus the age that the transfer had then.
+	createdAt time.Duration
+
+	// holder is the stream of the latest send, unless that one is refused or lost, and sendIndex the
+	// number of its line. isOverdue says that its timeout has ended.
+	holder    *stream
+	sendIndex uint64
+	isOverdue bool
+	// attempts counts the sends, refusalCount those that were refused, and timeoutCount those that
+	// followed a timeout.
+	attempts, refusalCount, timeoutCount int
+	// isSuspect says that one node has called the transfer invalid.
+	isSuspect bool
+	// priorHeight is a height that was accepted before the first send.
+	priorHeight uint64
+
+	// The submission is at heapIndex in heap, which orders it by heapKey.
+	heap      *submissionHeap
+	heapIndex int
+	heapKey   time.Duration
+}
+
+// submissionHeap is a min-heap. A submission is in at most one.
+type submissionHeap []*submission
+
+// insert moves entry from its current heap, if any, to h.
+func (h *submissionHeap) insert(entry *submission, key time.Duration) {
+	entry.leaveHeap()
+	entry.heap, entry.heapKey = h, key
+	heap.Push(h, entry)
+}
+
+// peekUpTo returns the first entry if its key is at most limit, and otherwise nil.
+func (h submissionHeap) peekUpTo(limit time.Duration) *submission {
+	if len(h) == 0 || h[0].heapKey > limit {
+		return nil
+	}
+	return h[0]
+}
+
+func (s *submission) leaveHeap() {
+	if s.heap != nil {
+		heap.Remove(s.heap, s.heapIndex)
+		s.heap = nil
+	}
+}
+
+func (s *submission) releaseHolder() {
+	if s.holder != nil {
+		s.holder.heldCount--
+		s.holder = nil
+	}
+}
+
+func (h submissionHeap) Len() int           { return len(h) }
+func (h submissionHeap) Less(i, j int) bool { return h[i].heapKey < h[j].heapKey }
+
+func (h submissionHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *submissionHeap) Push(value any) {
+	entry := value.(*submission)
+	entry.heapIndex, *h = len(*h), append(*h, entry)
+}
+
+func (h *submissionHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
+	return last
+}

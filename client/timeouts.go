@@ -1,0 +1,181 @@
+package client
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+)
+
+// This file decides when a transfer is sent again. journal/client-timeout.md explains the rule.
+
+const (
+	// A node writes at least every heartbeatInterval while it owes an answer.
+	heartbeatInterval = 100 * time.Millisecond
+	// keepAliveInterval is a third of the time after which a node closes a stream without input.
+	keepAliveInterval = 20 * time.Second
+	// disconnectTimeout is how long a stream may be silent. A power loss closes no connection.
+	disconnectTimeout = 2 * time.Second
+
+	// maxTimeout leaves a resend time to make promisedLatency.
+	maxTimeout = promisedLatency / 2
+	// maxDoublings bounds the growth of a transfer's timeout, and of a node's suspension.
+	maxDoublings       = 4
+	latencySampleCount = 128
+
+	// The budget for resends is resendRatio for each answer plus minResendRate a second. Tokens
+	// decay, so a network that answers nothing soon gets only that minimum.
+	resendRatio         = 1.0 / 8
+	minResendRate       = 16
+	resendTokenLifetime = time.Second
+)
+
+var errSilent = errors.New("the node stopped sending heartbeats")
+
+type timeoutState struct {
+	// timeout is twice the median of latencies, a ring that has had sampleCount samples.
+	timeout     time.Duration
+	latencies   [latencySampleCount]time.Duration
+	sampleCount int
+	// lastDecidedSend is the time of the latest send that a node got decided, and lastDecidedAt
+	// that of the latest such answer.
+	lastDecidedSend, lastDecidedAt time.Duration
+	resendTokens                   float64
+	lastCheck                      time.Duration
+	// resumedAt is the end of this process's last pause, whose heartbeats were still in the sockets.
+	resumedAt time.Duration
+}
+
+func (p *Pool) startTimer(entry *submission, now time.Duration) {
+	p.timers.insert(entry, now+p.timeout<<min(entry.timeoutCount, maxDoublings))
+}
+
+// recordDecision notes that the node of s got the line at index decided.
+func (p *Pool) recordDecision(s *stream, index uint64, sentAt, now time.Duration) {
+	p.resendTokens += resendRatio
+	p.lastDecidedSend, p.lastDecidedAt, s.lastDecidedAt = max(p.lastDecidedSend, sentAt), now, now
+	if index < s.lastDecidedIndex {
+		return // An overtaken transfer, as of a backlog, says nothing about the latency of new ones.
+	}
+	s.lastDecidedIndex = index
+	p.latencies[p.sampleCount%latencySampleCount] = now - sentAt
+	p.sampleCount++
+	if now-sentAt <= p.timeout {
+		s.suspendedUntil, s.suspensionCount = 0, 0
+	}
+}
+
+// checkStreams updates the timeout and the budget, and finds the nodes that have gone silent.
+func (p *Pool) checkStreams(now time.Duration) {
+	if latencies, count := p.latencies, min(p.sampleCount, latencySampleCount); count > 0 {
+		slices.Sort(latencies[:count])
+		p.timeout = max(min(2*latencies[count/2], maxTimeout), 2*p.options.SilenceTimeout)
+	}
+	minTokens := minResendRate * resendTokenLifetime.Seconds()
+	p.resendTokens = minTokens + (p.resendTokens-minTokens)*math.Exp(-float64(now-p.lastCheck)/float64(resendTokenLifetime))
+	p.lastCheck = now
+
+	silenceTimeout := max(p.options.SilenceTimeout, p.timeout/3)
+	for _, open := range p.streams {
+		if now-open.lastSent > keepAliveInterval {
+			open.needsProbe = true
+			open.startWrite(now)
+		}
+		if !open.isLineDue {
+			continue
+		}
+		silence := now - max(open.lineDueSince, p.resumedAt)
+		if silence > silenceTimeout && !open.isSilent {
+			open.isSilent = true
+			p.expireStream(open, now)
+		}
+		if silence > silenceTimeout+disconnectTimeout {
+			open.cancel(errSilent)
+		}
+	}
+}
+
+// expireStream ends the timeouts of the transfers that s holds, because its node has failed.
+func (p *Pool) expireStream(s *stream, now time.Duration) {
+	if s.heldCount > 0 && p.ctx.Err() == nil {
+		p.stats.Failovers++
+	}
+	for _, sent := range s.unanswered {
+		if sent.entry.holder == s {
+			p.timers.insert(sent.entry, now)
+		}
+	}
+	p.requestCheck(now)
+}
+
+func (p *Pool) expireTimers(now time.Duration) {
+	for range maxUnanswered {
+		entry := p.timers.peekUpTo(now)
+		switch {
+		case entry == nil:
+			return
+		case entry.holder == nil:
+			// Its last send was refused, so the next one duplicates nothing.
+			entry.timeoutCount++
+			p.urgent.insert(entry, entry.createdAt)
+		case !p.resendOverdue(entry, now):
+			p.timers.insert(entry, now+max((now-entry.createdAt)/4, checkInterval))
+		}
+	}
+}
+
+// resendOverdue sends entry through another node, if one is working and the budget allows it.
+//
+// One resend is exempt from the budget: the first, while it can still make promisedLatency, if the
+// fault is evidently the node's. So a failed node's transfers all move at once, and a network that
+// is late as a whole gets hardly any more work.
+func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent bool) {
+	holder := entry.holder
+	isStuck := holder.lastDecidedIndex < entry.sendIndex
+	if isStuck && !entry.isOverdue {
+		p.suspendStream(holder, now)
+	}
+	entry.isOverdue = true
+	isNodeFault := !holder.isHealthy() || isStuck && p.lastDecidedSend >= holder.unanswered[entry.sendIndex].sentAt
+	isExempt := isNodeFault && entry.timeoutCount == 0 && now-entry.createdAt < promisedLatency
+	if !isExempt && p.resendTokens < 1 {
+		return false
+	}
+	target := p.findOtherStream(entry, holder, now)
+	if target == nil {
+		return false
+	}
+	if !isExempt {
+		p.resendTokens--
+	}
+	entry.timeoutCount++
+	p.sendSubmission(target, entry, now)
+	return true
+}
+
+// findOtherStream returns a working stream for entry other than excluded, or nil. If excluded is
+// unusable, a stream of the fallback rank will do.
+func (p *Pool) findOtherStream(entry *submission, excluded *stream, now time.Duration) *stream {
+	proven := &p.productive
+	if excluded.isSilent {
+		proven = &p.responsive
+	}
+	if found := proven.takeNext(func(s *stream) bool { return s != excluded && p.canSend(s, entry, rankRemote, now) }); found != nil {
+		return found
+	}
+	if p.getRank(excluded, now) == rankUnusable {
+		return p.findStream(entry, excluded, p.getFallbackRank(), now)
+	}
+	return p.findStream(entry, excluded, rankRemote, now)
+}
+
+// suspendStream makes other nodes preferable to that of s for one timeout. The period doubles each
+// time that the node, tried again, is late again.
+func (p *Pool) suspendStream(s *stream, now time.Duration) {
+	if now >= s.suspendedUntil {
+		if s.suspensionCount++; s.isHealthy() {
+			p.stats.Failovers++
+		}
+	}
+	s.suspendedUntil = now + p.timeout<<min(s.suspensionCount-1, maxDoublings)
+}

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// runAtEachSize runs test with few busy nodes, many mostly idle ones, and hardly any load.
+func runAtEachSize(t *testing.T, test func(*testing.T, *script)) {
+	for _, size := range []struct{ nodeCount, rate int }{{5, 2000}, {600, 2000}, {5, 5}} {
+		t.Run(fmt.Sprintf("%d nodes at %d per second", size.nodeCount, size.rate), func(t *testing.T) { test(t, newScript(t, size.nodeCount, size.rate)) })
+	}
+}
+
+func (s *script) failFifth(fail func(*scriptedNode)) {
+	for index := 0; index < len(s.peers); index += 5 {
+		fail(s.peers[index])
+	}
+}
+
+func TestHealthyNetworkGetsNoResends(t *testing.T) {
+	runAtEachSize(t, func(t *testing.T, s *script) {
+		s.advance(3 * time.Second)
+		require.Less(t, s.finish(0), 520*time.Millisecond)
+		require.Zero(t, s.stats.Resent)
+	})
+}
+
+func TestTransfersLeavePausedNodesWithinASecond(t *testing.T) {
+	runAtEachSize(t, func(t *testing.T, s *script) {
+		s.failFifth(func(peer *scriptedNode) { peer.isPaused = true })
+		s.advance(3 * time.Second)
+		require.Less(t, s.finish(0), 1300*time.Millisecond, "a transfer that was nearly decided starts again")
+		require.Less(t, s.finish(2*time.Second), time.Second)
+	})
+}
+
+func TestTransfersLeaveNodesThatCannotForward(t *testing.T) {
+	runAtEachSize(t, func(t *testing.T, s *script) {
+		s.failFifth(func(peer *scriptedNode) { peer.isCutOff = true })
+		s.advance(20 * time.Second)
+		require.Less(t, s.finish(0), 1500*time.Millisecond)
+		require.Less(t, s.countDuplicates(), len(s.records)/10, "the nodes get ever fewer new transfers")
+	})
+}
+
+func TestSuspendedNodeIsUsedAgain(t *testing.T) {
+	s := newScript(t, 5, 500)
+	s.peers[0].isCutOff = true
+	s.advance(2 * time.Second)
+	s.peers[0].isCutOff = false
+	s.advance(5 * time.Second)
+	readCount := s.peers[0].readCount
+	s.advance(time.Second)
+	require.InDelta(t, 100, s.peers[0].readCount-readCount, 20)
+}
+
+func TestTransferThatANodeLosesIsResent(t *testing.T) {
+	s := newScript(t, 5, 500)
+	for range 20 {
+		s.peers[0].held = s.peers[0].held[:len(s.peers[0].held)-1]
+		s.advance(100 * time.Millisecond)
+	}
+	require.Less(t, s.finish(0), 1500*time.Millisecond)
+}
+
+func TestStallCausesFewResends(t *testing.T) {
+	for _, duration := range []time.Duration{700 * time.Millisecond, 5 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			runAtEachSize(t, func(t *testing.T, s *script) {
+				rate := s.rate
+				s.isStalled = true
+				s.advance(duration)
+				s.isStalled = false
+				s.advance(time.Second)
+				require.Less(t, s.finish(0), duration+time.Second)
+				require.Less(t, float64(s.countDuplicates()), float64(rate)*(duration.Seconds()+1)/5+minResendRate*duration.Seconds())
+			})
+		})
+	}
+}
+
+func TestTimeoutFollowsTheLatency(t *testing.T) {
+	s := newScript(t, 5, 1000)
+	require.InDelta(t, 2*(scriptMinLatency+scriptBlockInterval), s.timeout, float64(2*scriptAnswerSpread))
+}
+
+func TestOverloadKeepsItsGoodput(t *testing.T) {
+	const capacity, duration = 1000, 10 * time.Second
+	s := newScript(t, 5, 0)
+	for _, peer := range s.peers {
+		peer.capacity = 500
+	}
+	s.rate, s.capacity = 5*capacity, capacity
+	s.advance(duration)
+	answeredCount := len(s.records) - s.stats.Outstanding
+	t.Logf("%d answered, %+v", answeredCount, s.stats)
+	require.Greater(t, float64(answeredCount), 0.85*capacity*duration.Seconds())
+	require.Less(t, s.stats.Throttled, uint64(answeredCount/2), "a full node gets only probes")
+	require.True(t, slices.ContainsFunc(s.records, func(r *record) bool { return r.latency > 5*time.Second && r.latency < time.Hour }), "the backlog has its share")
+}
+
+func TestNewTransfersOvertakeTheBacklogAfterAHeal(t *testing.T) {
+	runAtEachSize(t, func(t *testing.T, s *script) {
+		s.isStalled, s.capacity = true, 6000
+		for _, peer := range s.peers {
+			peer.reportedHealth, peer.capacity = HealthStalled, 1500
+		}
+		s.advance(15 * time.Second)
+		healedAt := s.now
+		s.isStalled = false
+		for _, peer := range s.peers {
+			peer.reportedHealth = HealthServing
+			s.advance(500 * time.Millisecond / time.Duration(len(s.peers)))
+		}
+		s.advance(6 * time.Second)
+		require.Less(t, s.finish(healedAt), promisedLatency)
+		require.Less(t, s.now-healedAt, 10*time.Second)
+		require.Less(t, s.countDuplicates(), len(s.records)/5+minResendRate)
+	})
+}
+
+func TestStalledNodesGetNoOverflow(t *testing.T) {
+	s := newScript(t, 3, 0)
+	s.peers[0].reportedHealth = HealthStalled
+	s.peers[1].capacity, s.peers[2].capacity, s.rate = 10, 10, 1000
+	s.advance(scriptBlockInterval)
+	readCount := s.peers[0].readCount
+	s.advance(2 * time.Second)
+	require.Equal(t, readCount, s.peers[0].readCount)
+}
+
+func TestOldTransfersEnterAStreamGradually(t *testing.T) {
+	s := newScript(t, 1, 0)
+	for range 3 * maxUnansweredBacklog {
+		s.addSubmission(&submission{transfer: Transfer{AgeMs: 5000}, callback: func(Answer) {}}, s.now)
+	}
+	s.submit(nil)
+	s.advance(scriptBlockInterval)
+	require.Equal(t, maxUnansweredBacklog+1, s.peers[0].readCount)
+	require.Equal(t, s.now-scriptBlockInterval-5*time.Second, s.peers[0].held[0].createdAt)
+}
+
+func TestStuckTransferIsResentEverMoreRarely(t *testing.T) {
+	s := newScript(t, 5, 0)
+	s.isStalled = true
+	s.submit(nil)
+	s.advance(30 * time.Second)
+	require.InDelta(t, 6, s.stats.Resent, 1)
+}
+
+func TestPauseOfThePoolIsNotSilenceOfTheNodes(t *testing.T) {
+	s := newScript(t, 5, 1000)
+	s.now += 400 * time.Millisecond
+	s.step(s.now)
+	require.False(t, slices.ContainsFunc(s.streams, func(open *stream) bool { return open.isSilent }))
+}
+
+func TestIdleStreamIsProbedAndClosedIfSilent(t *testing.T) {
+	s := newScript(t, 2, 0)
+	s.peers[0].isPaused = true
+	s.advance(keepAliveInterval + disconnectTimeout + 2*idleCheckInterval)
+	require.Error(t, s.peers[0].ctx.Err())
+	require.NoError(t, s.peers[1].ctx.Err())
+}
+
+func TestInvalidTransferNeedsASecondOpinion(t *testing.T) {
+	refusal := &Result{Status: StatusRefused, Reason: CodeBadSignature}
+	for refusalCount := 1; refusalCount <= 2; refusalCount++ {
+		t.Run(fmt.Sprint(refusalCount), func(t *testing.T) {
+			s := newScript(t, 2, 0)
+			submitted := s.submit(s.peers[0].node)
+			for _, peer := range s.peers[:refusalCount] {
+				s.advance(2 * writeInterval)
+				peer.held = nil
+				s.writeEvent(peer, StreamEvent{Index: 1, Result: refusal})
+			}
+			s.finish(0)
+			require.Equal(t, refusalCount == 2, HasCode(submitted.answer.Err, CodeBadSignature))
+			require.Equal(t, refusalCount == 1, submitted.answer.IsFinal())
+		})
+	}
+}
+
+func TestOwnResendIsNotAlreadyKnown(t *testing.T) {
+	for height, expected := range map[uint64]bool{7: true, 8: false} {
+		t.Run(fmt.Sprint(height), func(t *testing.T) {
+			s := newScript(t, 2, 0)
+			s.writeEvent(s.peers[1], StreamEvent{Health: HealthServing, AcceptedHeight: 7})
+			s.peers[0].isPaused = true
+			submitted := s.submit(s.peers[0].node)
+			s.advance(defaultSilenceTimeout + 3*checkInterval)
+			s.writeEvent(s.peers[1], StreamEvent{Index: 1, Result: &Result{Status: StatusAccepted, Height: height, AlreadyKnown: true}})
+			require.Equal(t, []any{2, expected}, []any{submitted.answer.Attempts, submitted.answer.AlreadyKnown})
+		})
+	}
+}
+
+func TestTransferLineIsTheTransfersJSON(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		transfer := rapid.Make[Transfer]().Draw(t, "transfer")
+		expected, err := json.Marshal(transfer)
+		require.NoError(t, err)
+		require.Equal(t, string(expected)+"\n", string(appendTransferLine(nil, &transfer)))
+	})
+}
