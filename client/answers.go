@@ -50,7 +50,7 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 // receiveResult applies the answer to an outstanding submission. It returns a callback if that ends it.
 func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.Duration) (Answer, func(Answer)) {
 	entry, result := sent.entry, event.Result
-	answer := Answer{Result: *result, Node: s.node.Name, Attempts: entry.attempts}
+	answer := Answer{Result: *result, Node: s.node.Name, Attempts: entry.attempts, FirstNode: entry.firstNode.Name, LastSentAt: p.createdAt.Add(entry.lastSentAt)}
 	if result.IsFinal() || result.Status == StatusPruned {
 		// A node also answers a repeat, and a conflict's loser, without having forwarded anything.
 		if result.IsFinal() && !result.AlreadyKnown && result.WinnerID == "" {

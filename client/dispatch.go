@@ -187,12 +187,12 @@ func (p *Pool) sendSubmission(s *stream, entry *submission, now time.Duration) {
 	if entry.attempts++; entry.attempts > 1 {
 		p.stats.Resent++
 	} else {
-		entry.priorHeight = p.highestHeight
+		entry.firstNode, entry.priorHeight = s.node, p.highestHeight
 	}
 	entry.releaseHolder()
 	s.lastIndex++
 	s.heldCount++
-	entry.holder, entry.sendIndex, entry.isOverdue, entry.preferred = s, s.lastIndex, false, nil
+	entry.holder, entry.sendIndex, entry.lastSentAt, entry.isOverdue, entry.preferred = s, s.lastIndex, now, false, nil
 	sent := send{entry: entry, sentAt: now, isBacklog: entry.isBacklog(now)}
 	if s.unanswered[s.lastIndex] = sent; sent.isBacklog {
 		s.backlogCount++

@@ -55,6 +55,9 @@ type Answer struct {
 	Node string
 	// Attempts is the number of times that the transfer was sent.
 	Attempts int
+	// FirstNode is the name of the endpoint of the first send, and LastSentAt the time of the latest.
+	FirstNode  string
+	LastSentAt time.Time
 	// Err is ErrPoolClosed, or an *Error for an invalid transfer. A second node confirms that, if
 	// the Pool has one.
 	Err error
@@ -165,10 +168,10 @@ func (p *Pool) step(now time.Duration) {
 		p.resumedAt = now
 	}
 	if now >= p.checkAt {
-		p.checkAt = now + checkInterval
 		p.checkStreams(now)
 		p.rankStreams(now)
 		p.expireTimers(now)
+		p.checkAt = now + checkInterval
 	}
 	p.sendQueues(now)
 	if p.stepAt = p.checkAt; p.stats.Outstanding == 0 {

@@ -80,6 +80,7 @@ func checkFailover(t *testing.T, options client.PoolOptions, fail func(*apitest.
 	pool := openPool(t, network.ListEndpoints()[:1], options)
 	answers := submitTransfer(t, pool, network.Sign(1, 2, 10, 0), "n0")
 	network.Nodes[0].WaitForPending(t, 1)
+	firstReceivedAt := time.Now()
 	if err := pool.SetEndpoints(network.ListEndpoints()); err != nil {
 		t.Fatal(err)
 	}
@@ -89,7 +90,9 @@ func checkFailover(t *testing.T, options client.PoolOptions, fail func(*apitest.
 	// Both nodes may answer. n0 is silenced so that the expected node is certain.
 	network.Nodes[0].SetPaused(true)
 	network.AcceptBlock()
-	expectAccepted(t, answers, "n1")
+	if answer := expectAccepted(t, answers, "n1"); answer.FirstNode != "n0" || answer.LastSentAt.Before(firstReceivedAt) {
+		t.Errorf("answer is %+v, expected a first send to n0 and a last one after %s", answer, firstReceivedAt)
+	}
 	if stats := pool.GetStats(); stats.Resent == 0 || stats.Outstanding != 0 || stats.Queued != 0 {
 		t.Errorf("stats are %+v, expected a resend and nothing outstanding", stats)
 	}

@@ -27,8 +27,10 @@ type submission struct {
 	attempts, refusalCount, timeoutCount int
 	// isSuspect says that one node has called the transfer invalid.
 	isSuspect bool
-	// priorHeight is a height that was accepted before the first send.
+	// firstNode got the first send, before which priorHeight was accepted.
+	firstNode   *node
 	priorHeight uint64
+	lastSentAt  time.Duration
 
 	// The submission is at heapIndex in heap, which orders it by heapKey.
 	heap      *submissionHeap

@@ -136,7 +136,7 @@ func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent boo
 		p.suspendStream(holder, now)
 	}
 	entry.isOverdue = true
-	isNodeFault := !holder.isHealthy() || isStuck && p.lastDecidedSend >= holder.unanswered[entry.sendIndex].sentAt
+	isNodeFault := !holder.isHealthy() || isStuck && p.lastDecidedSend >= entry.lastSentAt
 	isExempt := isNodeFault && entry.timeoutCount == 0 && now-entry.createdAt < promisedLatency
 	if !isExempt && p.resendTokens < 1 {
 		return false

@@ -36,8 +36,7 @@ func TestTransfersLeavePausedNodesWithinASecond(t *testing.T) {
 	runAtEachSize(t, func(t *testing.T, s *script) {
 		s.failFifth(func(peer *scriptedNode) { peer.isPaused = true })
 		s.advance(3 * time.Second)
-		require.Less(t, s.finish(0), 1300*time.Millisecond, "a transfer that was nearly decided starts again")
-		require.Less(t, s.finish(2*time.Second), time.Second)
+		require.Less(t, s.finish(0), time.Second)
 	})
 }
 

@@ -39,8 +39,8 @@ func decodeReference(data []byte, accountCount uint64) (Submission, bool) {
 		value, _ := decoder.Token()
 		_, isNumber := value.(json.Number)
 		_, isString := value.(string)
-		if _, isRepeated := texts[name]; isRepeated ||
-			!(isNumber && (name == "from" || name == "to" || name == "age_ms") || isString && (name == "amount" || name == "nonce" || name == "signature")) {
+		hasExpectedType := isNumber && (name == "from" || name == "to" || name == "age_ms") || isString && (name == "amount" || name == "nonce" || name == "signature")
+		if _, isRepeated := texts[name]; isRepeated || !hasExpectedType {
 			return Submission{}, false
 		}
 		texts[name] = fmt.Sprint(value)
