@@ -57,6 +57,13 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 		if entries, _ := os.ReadDir(current.DataDirectory); len(entries) == 0 && status.WasStarted {
 			status.DataLost = true
 		}
+		if probeTimeout > 0 && !status.Drained {
+			// The record is read again, since a process that has just been started is not another node.
+			_, err := l.requestStatus(ctx, current, probeTimeout)
+			if latest, _ := l.readRecord(current.Name); errors.Is(err, inventory.ErrOtherNode) && latest != nil && latest.Process == current.Process {
+				status.Reason = err.Error()
+			}
+		}
 	case process.Paused:
 		status.PID, status.Paused, status.Reason = current.Process.PID, true, "paused"
 	case process.Running:

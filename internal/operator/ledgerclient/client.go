@@ -20,7 +20,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -45,6 +47,9 @@ type Network interface {
 	GetStatus(ctx context.Context, selector cluster.Selector) (*cluster.Report, error)
 }
 
+// displacementTimeout bounds the probe of a stopped node's address. A free port refuses it at once.
+const displacementTimeout = 2 * time.Second
+
 // ErrNetworkStopped means that every host answers and runs no node.
 var ErrNetworkStopped = errors.New("the network is stopped; run `snownet up`")
 
@@ -57,7 +62,15 @@ type Client struct {
 	network    Network
 	httpClient *http.Client
 	// discovered is nil until DiscoverNodes has succeeded.
-	discovered atomic.Pointer[[]inventory.Node]
+	discovered atomic.Pointer[discovery]
+}
+
+// discovery is what the hosts report.
+type discovery struct {
+	running []inventory.Node
+	// displaced names the stopped nodes at whose address another process answers, such as the same
+	// node of a copy of the directory.
+	displaced []string
 }
 
 // New returns a Client for network, without contacting it.
@@ -81,11 +94,53 @@ func (c *Client) NewSigner() (*keys.Signer, error) {
 // DiscoverNodes asks the hosts for the nodes that this directory has no record of, such as another
 // operator's, and makes ListEndpoints return them.
 func (c *Client) DiscoverNodes(ctx context.Context) error {
-	nodes, err := c.network.ListRunningNodes(ctx)
-	if err == nil {
-		c.discovered.Store(&nodes)
+	running, runningErr := c.network.ListRunningNodes(ctx)
+	recorded, recordedErr := c.network.ListNodes()
+	if err := errors.Join(runningErr, recordedErr); err != nil {
+		return err
 	}
-	return err
+	answering := c.filterAnswering(ctx, excludeNodes(recorded, running))
+	if len(answering) > 0 {
+		// They may have been started meanwhile.
+		if running, runningErr = c.network.ListRunningNodes(ctx); runningErr != nil {
+			return runningErr
+		}
+	}
+	found := &discovery{running: running}
+	for _, node := range excludeNodes(answering, running) {
+		found.displaced = append(found.displaced, node.Name)
+	}
+	if len(running) == 0 && len(found.displaced) > 0 {
+		return ErrNetworkStopped
+	}
+	c.discovered.Store(found)
+	return nil
+}
+
+// excludeNodes returns the present nodes that are not among excluded.
+func excludeNodes(nodes, excluded []inventory.Node) []inventory.Node {
+	isExcluded := map[string]bool{}
+	for _, node := range excluded {
+		isExcluded[node.Name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), func(node inventory.Node) bool { return !node.IsPresent() || isExcluded[node.Name] })
+}
+
+// filterAnswering returns the nodes at whose address any validator answers.
+func (c *Client) filterAnswering(ctx context.Context, nodes []inventory.Node) []inventory.Node {
+	ctx, cancel := context.WithTimeout(ctx, displacementTimeout)
+	defer cancel()
+	answering := make([]inventory.Node, len(nodes))
+	var probes sync.WaitGroup
+	for index, node := range nodes {
+		probes.Go(func() {
+			if _, err := c.connectNode(node.APIURL).GetStatus(ctx); err == nil {
+				answering[index] = node
+			}
+		})
+	}
+	probes.Wait()
+	return excludeNodes(answering, nil)
 }
 
 // ListEndpoints returns the nodes that belong to the network, whether or not they run now. Only
@@ -98,7 +153,11 @@ func (c *Client) ListEndpoints(ctx context.Context) (endpoints []client.Endpoint
 	}
 	recorded, err := c.network.ListNodes()
 	isListed := map[string]bool{}
-	for _, node := range slices.Concat(recorded, *c.discovered.Load()) {
+	discovered := c.discovered.Load()
+	for _, name := range discovered.displaced {
+		isListed[name] = true
+	}
+	for _, node := range slices.Concat(recorded, discovered.running) {
 		if node.IsPresent() && !isListed[node.Name] {
 			endpoints = append(endpoints, client.Endpoint{Name: node.Name, Site: node.Site, URL: node.APIURL})
 		}
