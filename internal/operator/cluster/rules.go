@@ -27,7 +27,7 @@ type RuleReport struct {
 // listRuleSources returns the nodes that know the chain's rules, the most advanced first.
 func listRuleSources(statuses []NodeStatus) []NodeStatus {
 	sources := filterSlice(statuses, func(status NodeStatus) bool {
-		return status.Detail != nil && status.Detail.Rules != nil && status.Health != client.HealthDiverged
+		return status.Detail != nil && status.Detail.Rules != nil && status.Health != client.HealthDiverged && status.Health != client.HealthCatchingUp
 	})
 	slices.SortStableFunc(sources, func(a, b NodeStatus) int { return cmp.Compare(b.AcceptedHeight, a.AcceptedHeight) })
 	return sources
@@ -35,7 +35,7 @@ func listRuleSources(statuses []NodeStatus) []NodeStatus {
 
 func buildRuleReport(sources []NodeStatus) (*RuleReport, error) {
 	if len(sources) == 0 {
-		return nil, errors.New("no node reports its rule versions; see 'snownet status'")
+		return nil, errors.New("no node that has caught up reports its rule versions, and nodes of release 1 run only version 1; see 'snownet status'")
 	}
 	report := &RuleReport{*sources[0].Detail.Rules, sources[0].AcceptedHeight, map[uint8][]string{}}
 	for _, source := range sources {
@@ -73,6 +73,9 @@ func (n *Network) ActivateRules(ctx context.Context, version chain.RuleVersion) 
 	target := uint8(version)
 	err := n.waitUntil(ctx, fmt.Sprintf("run rule version %d", version), nil, func(statuses []NodeStatus) (awaited []NodeStatus, err error) {
 		sources := listRuleSources(statuses)
+		if len(sources) == 0 && report != nil { // The nodes are restarting.
+			return statuses, nil
+		}
 		if report, err = buildRuleReport(sources); err != nil {
 			return nil, err
 		}
