@@ -12,6 +12,8 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [failover](failover.md) | What happens in the second after a fifth of the validators stop |
 | | [racing-proposers](racing-proposers.md) | A leader and challengers |
 | Validator | [ledger](ledger.md) | Unordered nonces and their caps |
+| | [nonce-window](nonce-window.md) | Guaranteed and borrowed gaps, in place of expiry |
+| | [rule-versions](rule-versions.md) | Results in the header, speculative execution, snapshot commitments and activation |
 | | [storage](storage.md) | The log, the history index and recovery |
 | | [old-disks](old-disks.md) | The high-water mark, the salvage of damaged history, and when data counts as pruned |
 | | [state-sync](state-sync.md) | Snapshots, catching up and backfill |

@@ -1,5 +1,7 @@
 # Ledger
 
+These are the rules of version 1. [nonce-window](nonce-window.md) replaced the caps and the tree of gaps.
+
 ## Problem
 
 The ledger, the log and the index together have 3 µs a transfer, with 1,000,000 accounts. Nonces are
