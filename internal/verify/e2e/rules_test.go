@@ -81,5 +81,8 @@ func TestFeeExampleRollsOutUnderLoad(t *testing.T) {
 	})
 	n.runCommand("restart n9 --to-release fee")
 	require.EqualValues(t, 1, n.measureFee("n9", 2))
+	n.startCommand("restart n9 --to-release default").expectExit(1, "this release is too old")
+	n.runCommand("restart n9 --to-release fee")
+	n.waitForVoters("n9")
 	load.finishLoad()
 }

@@ -1,0 +1,57 @@
+# The nonce window
+
+## Problem
+
+Version 1 capped the gaps of all accounts together at 2^21, and expired one when the table was full. 2,150,000 senders that each
+skipped nonce 0 filled it. After that, 9% of the conflict-free transfers of well-behaved senders were rejected with `nonce_expired`,
+and others stayed pending. The victim of an expiry is the account with the most gaps, and with a full table of single gaps that is
+any busy account whose transfers are reordered for a moment. The [first design](ledger.md) reasoned that filling the table takes
+many accounts' keys. It missed that our own `replay` opened a gap for every sender.
+
+The answer for an expired nonce also took the height of the look-up, so a final answer changed each time it was read.
+
+## Options
+
+None of the rejected ones was built.
+
+| Option | Why not |
+| --- | --- |
+| A larger table | The same failure, later |
+| Nonces in strict order | One lost transfer blocks its account, and workers must coordinate on every transfer |
+| A bitmap of 64 nonces above the lowest unused one | 8 bytes an account, but an account that skips one nonce stops after 64 transfers, and stored networks have many such accounts |
+| Guaranteed gaps only | A busy account has far more than a few gaps in flight after a failover |
+| **Guaranteed gaps, a shared pool, and waiting** | Chosen |
+
+A transfer that cannot open its gap waits, because waiting can be undone and a rejection cannot. The transfers that it waits for
+never wait themselves: the next nonce and both ends of a gap open no gap. A proposer sorts each account's transfers by nonce, so
+reordering within one block opens none.
+
+Each account is guaranteed 4 gaps. The pool has 2^19, and one account may hold 2^14, so emptying the pool takes 33 accounts.
+Nothing expires, so those accounts can keep it empty. Everybody then still has 4 gaps. A stored network may begin with an overdrawn
+pool. It keeps every gap and every expired range, and lends again once enough gaps have closed.
+
+A waiting transfer could have been an outcome in the block. That would have put an answer that is not final into the history, the
+index and the API, so such a block is invalid instead.
+
+## Memory
+
+The bound is 4,524,288 gaps at 1,000,000 accounts. I first kept version 1's B-tree with one 24-byte item a gap, and that did not fit
+beside everything else in a validator's 192 MiB. Lowering the guarantee to 2 would have left about 90 MiB. The tree now holds
+immutable chunks of 8 to 32 ranges, as varints. `BenchmarkFullWindows`, one run each on a busy machine:
+
+| Full windows | One item a gap | Chunks |
+| --- | --- | --- |
+| Gaps of one nonce | 164 MiB | 31 MiB |
+| Gaps of up to 2^61 nonces | 164 MiB | 66 MiB |
+| Time to open a gap, random accounts | 2.3 and 3.0 µs | 3.0 and 3.4 µs |
+
+A transfer with its account's next nonce touches no chunk.
+
+## Result
+
+The same 2,150,000 senders, then 10 s at 5,000 transfers/s on three validators: none of 47,000 conflict-free transfers was rejected
+or stayed pending, and each of 20 skipped nonces was still usable. `TestLedgerMatchesModel` compares both versions, and the step from
+one to the other, with a model that keeps every used nonce. `TestTransfersBeyondTheWindowWaitAndDelayNobody` fills one account's
+window on real validators.
+
+No block records when a nonce expired, so a `nonce_expired` answer now has no height at all.
