@@ -32,17 +32,17 @@ var unitCosts = [costKindCount]struct {
 	name     string
 	duration time.Duration
 }{
-	wakeUpCost:          {"wake-ups", 200 * time.Microsecond},
+	wakeUpCost:          {"wake-ups", 150 * time.Microsecond},
 	stepCost:            {"steps", 20 * time.Microsecond},
-	sendDatagramCost:    {"datagrams sent", 80 * time.Microsecond},
-	receiveDatagramCost: {"datagrams received", 55 * time.Microsecond},
-	messageCost:         {"messages", 250 * time.Microsecond},
+	sendDatagramCost:    {"datagrams sent", 85 * time.Microsecond},
+	receiveDatagramCost: {"datagrams received", 60 * time.Microsecond},
+	messageCost:         {"messages", 200 * time.Microsecond},
 	streamByteCost:      {"stream bytes", 10 * time.Nanosecond},
 	signatureCost:       {"signatures", 4 * time.Microsecond},
 	submissionCost:      {"submissions", 30 * time.Microsecond},
 	executionCost:       {"execution", time.Microsecond},
-	syncCost:            {"syncs", 1300 * time.Microsecond},
-	diskByteCost:        {"disk bytes", 4 * time.Nanosecond},
+	syncCost:            {"syncs", 1100 * time.Microsecond},
+	diskByteCost:        {"disk bytes", 3 * time.Nanosecond},
 }
 
 const (
