@@ -36,16 +36,20 @@ func newSimCommand(app *application) *cobra.Command {
   snownet sim measure --nodes 2000`,
 		Args: cobra.NoArgs,
 	}
-	var options sim.ChaosOptions
+	var options sim.SeedOptions
 	flags := command.Flags()
 	firstSeed := flags.Uint64("seed", 1, "the first seed")
 	seedCount := flags.Int("seeds", 100, "how many seeds to run")
+	flags.StringVar(&options.Family, "family", sim.DefaultFamily, "the kind of run: "+strings.Join(sim.ListFamilies(), ", "))
 	flags.IntVar(&options.MinNodes, "min-nodes", 3, "the fewest validators of a run")
 	flags.IntVar(&options.MaxNodes, "max-nodes", 50, "the most validators of a run")
-	flags.BoolVar(&options.RosterChanges, "roster-changes", false, "add joins, drains, evictions, and wiped and old disks")
+	flags.BoolVar(&options.RosterChanges, "roster-changes", false, "add joins, drains, evictions and lost disks to the family chaos")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *seedCount < 1 || options.MinNodes < 1 || options.MinNodes > options.MaxNodes || options.MaxNodes > maxSimulatedNodes {
 			return newUsageError("expected --seeds >= 1 and 1 <= --min-nodes <= --max-nodes <= %d", maxSimulatedNodes)
+		}
+		if !slices.Contains(sim.ListFamilies(), options.Family) {
+			return newUsageError("--family %q is unknown, expected one of %s", options.Family, strings.Join(sim.ListFamilies(), ", "))
 		}
 		ctx, cancel := app.applyTimeout(command, 0)
 		defer cancel()

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,18 +23,10 @@ const (
 	chaosLoad         = 40
 )
 
-// ChaosOptions describe a family of runs. The seed picks the member.
-type ChaosOptions struct {
-	// The number of validators is drawn between these, evenly on a logarithmic scale.
-	MinNodes, MaxNodes int
-	// RosterChanges adds joins, drains, evictions and the loss of any number of disks to the faults.
-	RosterChanges bool
-}
-
 // chaos is one run under random faults.
 type chaos struct {
 	*Cluster
-	ChaosOptions
+	SeedOptions
 	endAt time.Duration
 	// lastKeyLossAt is when a disk was last wiped or replaced by an old copy.
 	lastKeyLossAt time.Duration
@@ -43,18 +34,10 @@ type chaos struct {
 	forgotten []forgottenRange
 }
 
-// RunChaos runs one seed: random faults under load, then healing, after which every node must serve
-// and every transfer get its answer, then P3's limit with a fifth of the validators stopped.
-// It returns the first violation or stall.
-func RunChaos(seed uint64, options ChaosOptions) error {
-	random := rand.New(rand.NewPCG(seed, 0))
-	nodeCount := int(float64(options.MinNodes) * math.Pow(float64(options.MaxNodes+1)/float64(options.MinNodes), random.Float64()))
-	parameters := drawParameters(random, options)
-	cluster, err := newCluster(clusterConfig{seed: seed, nodeCount: nodeCount, parameters: parameters, hardware: drawHardware(random)})
-	if err != nil {
-		return err
-	}
-	c := &chaos{Cluster: cluster, ChaosOptions: options, endAt: cluster.drawDuration(2*time.Second, 5*time.Second)}
+// runChaos runs random faults under load, then healing, after which every node must serve and every
+// transfer get its answer, then P3's limit with a fifth of the validators stopped.
+func runChaos(cluster *Cluster, options SeedOptions) {
+	c := &chaos{Cluster: cluster, SeedOptions: options, endAt: cluster.drawDuration(2*time.Second, 5*time.Second)}
 	if options.RosterChanges {
 		c.endAt *= 2
 	}
@@ -72,8 +55,8 @@ func RunChaos(seed uint64, options ChaosOptions) error {
 		}
 		return cmp.Or(c.findUnrecovered(healedAt), c.findOverdueEviction())
 	})
-	if c.needsRecover() && c.checker.violation == nil {
-		return nil
+	if c.needsRecover() {
+		return
 	}
 
 	// P3 is promised for the default depth and one proposer, with 80% of the roster up. Other settings need only finish.
@@ -82,30 +65,21 @@ func RunChaos(seed uint64, options ChaosOptions) error {
 	c.pauseNodes(c.countStoppable())
 	c.runFor(500 * time.Millisecond)
 	c.finishLoad(recoveryTimeout)
-	if defaults := chain.DefaultParameters(); isPromised && parameters.Depth == defaults.Depth && parameters.Proposers == defaults.Proposers {
+	if parameters := &c.genesis.Parameters; isPromised && parameters.Depth == chain.DefaultParameters().Depth && parameters.Proposers == 1 {
 		c.checkPromisedLatency(loadedAt)
 	}
-	if c.checker.violation != nil {
-		return fmt.Errorf("%d validators, depth %d, %d proposers: %w\n%s", nodeCount, parameters.Depth, parameters.Proposers, c.checker.violation, c.describeState())
-	}
-	return nil
 }
 
-// drawParameters shrinks the intervals, so that a run of seconds meets snapshots, evictions and a full chain.
-func drawParameters(random *rand.Rand, options ChaosOptions) chain.Parameters {
-	parameters := chain.DefaultParameters()
+// configureChaos shrinks the intervals, so that a run of seconds meets snapshots, evictions and a full
+// chain. Infinitely fast machines meet other interleavings than real ones.
+func configureChaos(config *clusterConfig, random *rand.Rand, options SeedOptions) {
+	parameters := &config.parameters
 	parameters.Depth = []uint64{6, 12, parameters.Depth, parameters.Depth}[random.IntN(4)]
-	parameters.Proposers = []int{1, 1, 3}[random.IntN(3)]
 	parameters.SnapshotInterval = parameters.SnapshotDelay() + 1
 	if options.RosterChanges {
 		parameters.EvictionTimeoutMs = 3000
 	}
-	return parameters
-}
-
-// drawHardware returns machines that carry the load of a run. Infinitely fast ones meet other interleavings.
-func drawHardware(random *rand.Rand) Hardware {
-	return Hardware{
+	config.hardware = Hardware{
 		ValidatorsPerMachine: 1 + random.IntN(2), CostScale: []float64{0, 0.25, 1}[random.IntN(3)],
 		ReceiveInterval: []time.Duration{1, 5, 10, 10}[random.IntN(4)] * time.Millisecond,
 	}
@@ -184,7 +158,7 @@ func (c *chaos) drawTargets(faultName string) []*node {
 func (c *chaos) injectFault() {
 	faults := []func(){
 		c.partition, c.partition, c.flapPartition, c.degradeNetwork, c.heal, c.crashNodes, c.crashNodes, c.pauseTargets,
-		c.freezeDisks, c.slowDownMachines, c.rollBackDisks, c.rollOutFaultyRelease,
+		c.freezeDisks, c.slowDownMachines, c.rollBackDisks, c.rollOutFaultyRelease, c.cutLinks,
 	}
 	if c.RosterChanges {
 		faults = append(faults, c.addNode, c.addNode, c.drainNode, c.drainNode, c.loseDisks)
@@ -192,8 +166,13 @@ func (c *chaos) injectFault() {
 	faults[c.random.IntN(len(faults))]()
 }
 
-// partition splits the nodes by site or at random, sometimes in one direction only.
 func (c *chaos) partition() {
+	c.drawPartition()
+	c.undoLater(c.heal)
+}
+
+// drawPartition splits the nodes by site or at random, sometimes in one direction only.
+func (c *Cluster) drawPartition() {
 	bySite, sideCount, share := c.drawChance(0.3), 2+c.random.IntN(2), c.random.Float64()
 	c.network.oneWay = c.drawChance(0.3)
 	for _, n := range c.nodes {
@@ -204,7 +183,6 @@ func (c *chaos) partition() {
 		}
 	}
 	c.noteFault(fmt.Sprintf("partition, one-way %t, off side 0:", c.network.oneWay), slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.side == 0 })...)
-	c.undoLater(c.heal)
 }
 
 func (c *chaos) flapPartition() {
@@ -241,6 +219,13 @@ func (c *chaos) slowDownMachines() {
 	}
 }
 
+func (c *chaos) cutLinks() {
+	for _, n := range c.drawTargets("cut some links of") {
+		c.cutFromPeers(n, func(*node) bool { return c.drawChance(0.5) })
+		c.undoLater(func() { n.sickness = sickness{} })
+	}
+}
+
 func (c *chaos) addNode() {
 	n := c.createNode()
 	c.noteFault("add", n)
@@ -263,10 +248,7 @@ func (c *chaos) endFaults() {
 	c.noteFault("end of the faults")
 	c.heal()
 	for _, n := range c.nodes {
-		n.machine.slowdown = 1
-		n.rollBackRelease()
-		n.start()
-		n.resume()
+		n.endSickness()
 	}
 	if !c.RosterChanges && c.drawChance(0.5) {
 		c.pauseNodes(c.countStoppable())

@@ -9,7 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-func runSeeds(t *testing.T, seedCount int, options ChaosOptions) {
+func runSeeds(t *testing.T, seedCount int, options SeedOptions) {
 	t.Helper()
 	failures, err := RunSeeds(t.Context(), 1, seedCount, options, func(int, int) {})
 	if err != nil {
@@ -51,9 +51,9 @@ func TestNeedsRecover(t *testing.T) {
 }
 
 func TestChaosWithFixedRoster(t *testing.T) {
-	runSeeds(t, 200, ChaosOptions{MinNodes: 1, MaxNodes: 30})
+	runSeeds(t, 200, SeedOptions{Family: DefaultFamily, MinNodes: 1, MaxNodes: 30})
 }
 
 func TestChaosWithRosterChanges(t *testing.T) {
-	runSeeds(t, 100, ChaosOptions{MinNodes: 1, MaxNodes: 30, RosterChanges: true})
+	runSeeds(t, 100, SeedOptions{Family: DefaultFamily, MinNodes: 1, MaxNodes: 30, RosterChanges: true})
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // loadFault starts a fault, and returns the function that ends it.
@@ -38,6 +39,26 @@ var loadFaults = map[string]loadFault{
 	"burst": func(c *Cluster, options *LoadOptions) func() {
 		c.setLoad(options.Rate + options.BurstRate)
 		return func() { c.setLoad(options.Rate) }
+	},
+	"slow-machines": func(c *Cluster, _ *LoadOptions) func() {
+		for _, m := range c.machines {
+			m.slowdown = 1 + 7*c.random.Float64()
+		}
+		return c.endSicknesses
+	},
+	"sick-proposer": func(c *Cluster, _ *LoadOptions) func() {
+		c.findProposer().sickness.omittedPercent = 10
+		return c.endSicknesses
+	},
+	// A tenth of the validators omit transfers, the proposer among them, and a twentieth have slow links.
+	"sick-nodes": func(c *Cluster, _ *LoadOptions) func() {
+		for _, n := range append(c.drawNodes(len(c.nodes)/10-1, (*node).isRunning), c.findProposer()) {
+			n.sickness.omittedPercent = 10
+		}
+		for _, n := range c.drawNodes(len(c.nodes)/20, func(n *node) bool { return n.sickness.omittedPercent == 0 }) {
+			n.sickness.delay = 400 * time.Millisecond
+		}
+		return c.endSicknesses
 	},
 	"join": func(c *Cluster, _ *LoadOptions) func() {
 		const joinerCount = 20
@@ -80,6 +101,12 @@ func (c *Cluster) resumeNodes() {
 		if n.paused {
 			n.resume()
 		}
+	}
+}
+
+func (c *Cluster) endSicknesses() {
+	for _, n := range c.nodes {
+		n.endSickness()
 	}
 }
 

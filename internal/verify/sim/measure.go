@@ -88,9 +88,7 @@ func Measure(seed uint64, measured Case, nodeCount int, transferRate float64, pa
 	if err != nil {
 		return Measurement{}, err
 	}
-	c.runUntil(recoveryTimeout, func() error { return c.findUnrecovered(-1) })
-	c.setLoad(transferRate)
-	c.runFor(warmUpTime)
+	c.startLoad(transferRate, warmUpTime)
 	measured.prepare(c)
 
 	startedAt := c.now

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"time"
 
 	"rowena.example/snownet/internal/protocol/engine"
@@ -18,8 +19,8 @@ const (
 	streamByteTime = 8 * time.Nanosecond
 	// handshakeFlights is the number of one-way trips that TCP and TLS 1.3 take to open a stream.
 	handshakeFlights = 4
-	// retransmissionTimeout is what a lost packet costs a stream message.
-	retransmissionTimeout = 200 * time.Millisecond
+	// retransmissionTimeout is what a lost packet costs a stream message. It doubles with each further loss.
+	retransmissionTimeout, maxRetransmissionTimeout = 200 * time.Millisecond, 5 * time.Second
 )
 
 // conditions are the faults of the whole network. Each node also has a side.
@@ -34,12 +35,16 @@ type conditions struct {
 }
 
 func (n *node) canReach(to *node) bool {
-	return n.side == to.side || n.cluster.network.oneWay && n.side < to.side
+	return (n.side == to.side || n.cluster.network.oneWay && n.side < to.side) && !n.sickness.cannotSendTo[to] && !to.sickness.cannotHear[n]
+}
+
+func (n *node) drawLoss(to *node) bool {
+	return n.machine.drawChance(n.cluster.network.loss) || n.machine.drawChance(n.sickness.loss) || n.machine.drawChance(to.sickness.loss)
 }
 
 func (n *node) drawDelay(to *node) time.Duration {
 	jitter := time.Duration(n.machine.random.ExpFloat64() * (float64(baseJitter+n.cluster.network.jitter) + float64(tunnelJitter)*n.machine.costScale))
-	return max(minLinkDelay, roundTripMs[n.site][to.site]*time.Millisecond/2+jitter)
+	return max(minLinkDelay, roundTripMs[n.site][to.site]*time.Millisecond/2+jitter+n.sickness.delay+to.sickness.delay)
 }
 
 func (n *node) sendDatagram(sent engine.Datagram) {
@@ -50,7 +55,7 @@ func (n *node) sendDatagram(sent engine.Datagram) {
 		n.fail("%s sent a datagram of %d bytes", n.name, len(sent.Payload))
 	}
 	to := c.nodesByID[sent.To]
-	if to == nil || !n.canReach(to) || m.drawChance(c.network.loss) {
+	if to == nil || !n.canReach(to) || n.drawLoss(to) || n.sickness.dropsTransfers && bytes.Contains(sent.Payload, []byte(signatureMarker)) {
 		return
 	}
 	for isDuplicated := true; isDuplicated; isDuplicated = m.drawChance(c.network.duplication) {
@@ -84,19 +89,19 @@ func (n *node) sendMessage(message engine.Message) {
 		m.runSerially(func() { c.checker.noteBlock(message.Block) })
 	}
 	to, sender := c.nodesByID[message.To], n.disk.id
-	if to == nil || !n.canReach(to) || c.network.dropsMessages {
+	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.sickness.dropsMessages {
 		return
 	}
 	m.chargeMessage(size)
 	m.usage.sentMessageCount++
 	m.usage.sentByteCount += uint64(size)
-	n.linkFreeAt = max(n.linkFreeAt, m.getTime()) + time.Duration(size)*streamByteTime
+	n.linkFreeAt = max(n.linkFreeAt, m.getTime()) + time.Duration(size)*(streamByteTime+n.sickness.byteTime)
 	if _, isDialed := n.streamOpenAt[to]; !isDialed {
 		n.streamOpenAt[to] = m.getTime() + handshakeFlights*n.drawDelay(to)
 	}
-	arrivalAt := max(n.linkFreeAt, n.streamOpenAt[to]) + n.drawDelay(to)
-	if m.drawChance(c.network.loss) {
-		arrivalAt += retransmissionTimeout
+	arrivalAt := max(n.linkFreeAt, n.streamOpenAt[to]) + n.drawDelay(to) + time.Duration(size)*to.sickness.byteTime
+	for timeout := retransmissionTimeout; timeout < maxRetransmissionTimeout && n.drawLoss(to); timeout *= 2 {
+		arrivalAt += timeout
 	}
 	m.sendEvent(arrivalAt, event{node: to, engine: to.engine, action: func() {
 		to.machine.chargeMessage(size)

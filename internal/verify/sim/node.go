@@ -28,6 +28,7 @@ type node struct {
 	// isQueued says that the node is in its machine's run queue, or has its turn.
 	isQueued bool
 
+	sickness            sickness
 	release             *release
 	hasRunFaultyRelease bool
 

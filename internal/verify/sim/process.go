@@ -197,7 +197,7 @@ func (n *node) syncDisk() {
 			m.chargeCost(diskByteCost, 2*len(record.Block.Bytes())) // The log fills its space with zeros first.
 		}
 	}
-	n.scheduleTask(max(n.diskFrozenUntil-m.now, 0)+m.drawDuration(time.Millisecond, 6*time.Millisecond), func() {
+	n.scheduleTask(max(n.diskFrozenUntil-m.now, 0)+n.sickness.syncDelay+m.drawDuration(time.Millisecond, 6*time.Millisecond), func() {
 		synced := n.disk.syncRecords(len(unsynced))
 		m.runSerially(func() { n.cluster.checker.checkSynced(n, synced) })
 		n.engine.ConfirmSynced(n.readClock(), batch)

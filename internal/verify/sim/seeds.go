@@ -20,9 +20,9 @@ type Failure struct {
 	Command string `json:"command"`
 }
 
-// RunSeeds runs seedCount seeds of RunChaos on all cores, and returns the failures in seed order.
+// RunSeeds runs seedCount seeds of RunSeed on all cores, and returns the failures in seed order.
 // It calls reportProgress, one call at a time, after each run.
-func RunSeeds(ctx context.Context, firstSeed uint64, seedCount int, options ChaosOptions, reportProgress func(doneCount, failureCount int)) ([]Failure, error) {
+func RunSeeds(ctx context.Context, firstSeed uint64, seedCount int, options SeedOptions, reportProgress func(doneCount, failureCount int)) ([]Failure, error) {
 	var (
 		group     errgroup.Group
 		mutex     sync.Mutex
@@ -32,7 +32,7 @@ func RunSeeds(ctx context.Context, firstSeed uint64, seedCount int, options Chao
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := firstSeed; seed < firstSeed+uint64(seedCount) && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
-			err := runChaosCatchingPanic(seed, options)
+			err := runSeedCatchingPanic(seed, options)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -48,16 +48,16 @@ func RunSeeds(ctx context.Context, firstSeed uint64, seedCount int, options Chao
 	return failures, err
 }
 
-func runChaosCatchingPanic(seed uint64, options ChaosOptions) (err error) {
+func runSeedCatchingPanic(seed uint64, options SeedOptions) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	return RunChaos(seed, options)
+	return RunSeed(seed, options)
 }
 
-func formatCommand(seed uint64, options ChaosOptions) string {
-	return fmt.Sprintf("snownet sim --seed %d --seeds 1 --min-nodes %d --max-nodes %d --roster-changes=%t",
-		seed, options.MinNodes, options.MaxNodes, options.RosterChanges)
+func formatCommand(seed uint64, options SeedOptions) string {
+	return fmt.Sprintf("snownet sim --family %s --seed %d --seeds 1 --min-nodes %d --max-nodes %d --roster-changes=%t",
+		options.Family, seed, options.MinNodes, options.MaxNodes, options.RosterChanges)
 }

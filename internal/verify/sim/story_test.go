@@ -42,11 +42,6 @@ func runStoryWithParameters(t *testing.T, seedCount uint64, nodeCount int, param
 	}
 }
 
-func (c *Cluster) runUntilRecovered(timeout time.Duration) {
-	since := c.now
-	c.runUntil(timeout, func() error { return c.findUnrecovered(since) })
-}
-
 func findCase(name string) Case {
 	cases := ListCases()
 	return cases[slices.IndexFunc(cases, func(candidate Case) bool { return candidate.Name == name })]
@@ -121,7 +116,7 @@ func TestResumedNodeStaysSuspectedUntilItHasCaughtUp(t *testing.T) {
 
 // Above 110 validators, a burst of rounds cannot hear a quorum one by one.
 func TestSampledEvidenceUnderChaos(t *testing.T) {
-	runSeeds(t, 4, ChaosOptions{MinNodes: 150, MaxNodes: 200})
+	runSeeds(t, 4, SeedOptions{Family: DefaultFamily, MinNodes: 150, MaxNodes: 200})
 }
 
 func TestCutOffNodeStaysUnderItsCapsIsEvictedAndRejoins(t *testing.T) {

@@ -11,17 +11,20 @@ import (
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
-// A simulated signature is requestIndex(4) isForged(1).
-const forgedByteIndex = 4
+// A simulated signature is requestIndex(4) isForged(1) signatureMarker. The marker reveals transfers in a datagram.
+const forgedByteIndex, signatureMarker = 4, "simulated signature"
 
 func signPayment(payment chain.Payment, requestIndex int) chain.Transfer {
 	transfer := chain.Transfer{Payment: payment}
 	binary.BigEndian.PutUint32(transfer.Signature[:], uint32(requestIndex))
+	copy(transfer.Signature[forgedByteIndex+1:], signatureMarker)
 	return transfer
 }
 
 func forgePayment(payment chain.Payment) chain.Transfer {
-	return chain.Transfer{Payment: payment, Signature: [64]byte{forgedByteIndex: 1}}
+	transfer := signPayment(payment, 0)
+	transfer.Signature[forgedByteIndex] = 1
+	return transfer
 }
 
 func isForged(transfer *chain.Transfer) bool { return transfer.Signature[forgedByteIndex] != 0 }
@@ -84,7 +87,7 @@ func (n *node) verifySignatures() {
 	usesCache := current.block != nil && n.cluster.genesis.Parameters.Proposers > 1
 	for ; v.checkedCount < len(current.transfers) && signatureCount < signaturesPerTurn; v.checkedCount++ {
 		transfer := &current.transfers[v.checkedCount]
-		if !n.release.acceptsSignature(transfer) {
+		if !n.release.acceptsSignature(transfer) || current.block == nil && getRequestIndex(transfer)*37%100 < n.sickness.omittedPercent {
 			v.invalidIndexes = append(v.invalidIndexes, v.checkedCount)
 		}
 		if !usesCache || v.addToCache(getRequestIndex(transfer)) {
