@@ -34,6 +34,24 @@ type request struct {
 	latency      time.Duration
 }
 
+// throttle limits what the clients send to a node that has refused a transfer. After one
+// clientCheckInterval without any, the allowance starts at minAllowance and doubles in each.
+type throttle struct {
+	isActive             bool
+	allowance, sentCount int
+}
+
+func (t *throttle) takeToken() bool {
+	t.sentCount++
+	return !t.isActive || t.sentCount <= t.allowance
+}
+
+func (t *throttle) startInterval() {
+	const minAllowance, maxAllowance = 4, 4096
+	t.allowance, t.sentCount = min(max(2*t.allowance, minAllowance), maxAllowance), 0
+	t.isActive = t.isActive && t.allowance < maxAllowance
+}
+
 type clients struct {
 	// rate is in transfers a second. loadID tells a superseded load to stop.
 	rate        float64
@@ -107,11 +125,14 @@ func (c *Cluster) openRequest(payment chain.Payment) *request {
 	return r
 }
 
-// submitRequest gives r to a random node for which isUsable holds, if a few draws find one.
+// submitRequest gives r to another node, at random, for which isUsable holds, if a few draws find one.
 func (c *Cluster) submitRequest(r *request, isUsable func(*node) bool) {
 	const maxDraws = 16
+	if r.holder != nil && r.holder.engine != r.holderEngine {
+		r.holder = nil
+	}
 	for range maxDraws {
-		if n := c.nodes[c.random.IntN(len(c.nodes))]; isUsable(n) {
+		if n := c.nodes[c.random.IntN(len(c.nodes))]; n != r.holder && isUsable(n) && n.throttle.takeToken() {
 			r.holder, r.holderEngine, r.heardAt = n, n.engine, c.now
 			n.machine.events.push(c.now, event{node: n, engine: n.engine, action: func() { n.submissions = append(n.submissions, r) }})
 			return
@@ -119,15 +140,16 @@ func (c *Cluster) submitRequest(r *request, isUsable func(*node) bool) {
 	}
 }
 
-// admitSubmissions is the node's API. It reads the transfers that have arrived as one batch.
+// admitSubmissions is the node's API. It reads the transfers that have arrived, for up to one time slice.
 func (n *node) admitSubmissions() {
 	c, m := n.cluster, n.machine
 	if len(n.submissions) == 0 {
 		return
 	}
 	m.chargeCost(messageCost, 1)
-	m.chargeCost(submissionCost, len(n.submissions))
-	for _, r := range n.submissions {
+	batch := n.submissions[:min(len(n.submissions), submissionsPerTurn)]
+	m.chargeCost(submissionCost, len(batch))
+	for _, r := range batch {
 		err := errInvalidSignature
 		if n.release.acceptsSignature(&r.Transfer) {
 			err = n.engine.Submit(n.readClock(), r.Transfer)
@@ -142,11 +164,11 @@ func (n *node) admitSubmissions() {
 		case err != nil:
 			m.runSerially(func() {
 				c.clients.throttledCount++
-				r.holder = nil
+				r.holder, n.throttle = nil, throttle{isActive: true}
 			})
 		}
 	}
-	n.submissions = n.submissions[:0]
+	n.submissions = n.submissions[len(batch):]
 	n.step()
 }
 
@@ -159,6 +181,9 @@ func (r *request) close(answeredAt time.Duration) {
 
 func (c *Cluster) failOverTransfers() {
 	c.clients.open = slices.DeleteFunc(c.clients.open, func(r *request) bool { return r.isAnswered })
+	for _, n := range c.nodes {
+		n.throttle.startInterval()
+	}
 	for _, r := range c.clients.open {
 		switch isHeld := r.holder != nil && r.holder.engine == r.holderEngine; {
 		case isHeld && r.holder.isServing():

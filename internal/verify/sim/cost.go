@@ -54,8 +54,8 @@ const (
 	contentionFactor = 1.35
 	// speedSpread is the speed of the fastest machine over that of the slowest.
 	speedSpread = 2
-	// signaturesPerTurn is about one time slice of verification.
-	signaturesPerTurn = 512
+	// signaturesPerTurn and submissionsPerTurn are each about one time slice.
+	signaturesPerTurn, submissionsPerTurn = 512, 64
 	// socketCapacity is the number of datagrams that fit in a socket's buffer at Linux's default limit.
 	socketCapacity = 192
 	// maxInterruptBacklog is how far the core may be behind before the network card drops datagrams.

@@ -87,7 +87,7 @@ func (n *node) setReaderTimer(at time.Duration) {
 	}
 }
 
-// runTurn does the work that waits for the process, and one time slice of verification. It reports
+// runTurn does the work that waits for the process, and one time slice each of submissions and of verification. It reports
 // whether the process is still runnable.
 func (n *node) runTurn() bool {
 	if !n.isRunning() {
@@ -104,7 +104,7 @@ func (n *node) runTurn() bool {
 	}
 	n.admitSubmissions()
 	n.verifySignatures()
-	return len(n.verifier.queue) > 0
+	return len(n.verifier.queue) > 0 || len(n.submissions) > 0
 }
 
 func (n *node) readSocket() {
