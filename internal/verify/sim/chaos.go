@@ -251,7 +251,9 @@ func (c *chaos) endFaults() {
 		n.endSickness()
 	}
 	if !c.RosterChanges && c.drawChance(0.5) {
-		c.pauseNodes(c.countStoppable())
+		// Peers have yet to hear of a restored node, and may then expose it, which costs its key.
+		restored := c.drawNodes(len(c.nodes), func(n *node) bool { return c.checker.forgetful[n.disk.id] })
+		c.pauseNodes(c.countStoppable() - len(restored))
 	}
 }
 
