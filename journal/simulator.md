@@ -63,3 +63,18 @@ Three differences are expected. The engine suspects paused peers after half a se
 proposers split the vote evenly only when their blocks happen to arrive together, so the split rows depend on the seed (the last column's is not a gain from
 bursts, which racing does not use). And the classic rule with a fifth paused takes 3 s, not 14 s, most likely because it shares the engine's catch-up: once one
 lucky validator has finalized a block, those a second behind import it. We did not confirm that by turning catch-up off.
+
+## Faulty releases and old disks
+
+The first simulator ran one release and restored at most one disk, in rosters of 12 or more. So it missed the forks and wrong answers that real processes showed.
+It now draws both to the limits of the fault model. Two of those limits depend on rosters that change during a run:
+
+- A roster change can turn a faulty minority into a majority. The harness rolls every faulty release back when such a change is accepted, which is `Depth` heights before it applies.
+- An undetected restore is allowed only if every roster from the old disk's height to `Depth` above the accepted one has slack for it, counting the earlier restores at those heights.
+
+Restores at random times rarely meet the order that forks. So half of them stop the nodes that a quorum can do without, and later start exactly those with the old disk.
+
+| Seed, with 3 to 20 validators | Finding | Fix |
+| --- | --- | --- |
+| 359; 89 with roster changes | After a rollback from a release that checks no signatures, nodes restored a forged block from their log as verified, kept voting for it, and stalled the chain | The engine verifies restored undecided blocks again |
+| 1723, 1783 | The harness paused one of five, and then peers exposed a restored disk, which left three keys for a quorum of four | The harness counts a restored node among the stopped fifth |

@@ -57,3 +57,7 @@ func TestChaosWithFixedRoster(t *testing.T) {
 func TestChaosWithRosterChanges(t *testing.T) {
 	runSeeds(t, 100, SeedOptions{Family: DefaultFamily, MinNodes: 1, MaxNodes: 30, RosterChanges: true})
 }
+
+func TestP3HoldsFromTheInstantOfAHeal(t *testing.T) {
+	runSeeds(t, 30, SeedOptions{Family: "heal", MinNodes: 3, MaxNodes: 20})
+}

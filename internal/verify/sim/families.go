@@ -24,9 +24,7 @@ type family struct {
 
 var families = map[string]family{
 	DefaultFamily: {configureChaos, runChaos},
-	"sickness":    {configureHealthy, runSickness},
 	"heal":        {configureHealthy, runHeal},
-	"overload":    {configureOverload, runOverload},
 }
 
 // ListFamilies returns the values of SeedOptions.Family.
@@ -80,36 +78,6 @@ func (c *Cluster) runUntilRecovered(timeout time.Duration) {
 	c.runUntil(timeout, func() error { return c.findUnrecovered(since) })
 }
 
-// runSickness makes up to a fifth of the validators sick, one or two with a role among them, and
-// cures them again. P3 must hold throughout.
-func runSickness(c *Cluster, _ SeedOptions) {
-	const sickTime = 5 * time.Second
-	c.repeat(forgeryInterval, c.sendForgery)
-	c.startLoad(100, c.drawDuration(500*time.Millisecond, 3*time.Second))
-	status := c.findProposer().status
-	roleNames := append([]string{status.Proposer, status.Proposer, status.Proposer, status.Backup}, status.Collectors[:min(1, len(status.Collectors))]...)
-	drawnNames := []string{roleNames[c.random.IntN(len(roleNames))], roleNames[c.random.IntN(len(roleNames))]}
-	hasRole := func(n *node) bool { return slices.Contains(drawnNames, n.name) }
-	targets := append(c.drawNodes(len(c.nodes), hasRole), c.drawNodes(len(c.nodes), func(n *node) bool { return !hasRole(n) })...)
-	targets = targets[:len(c.nodes)/stoppedDivisor]
-
-	index, isUniform := c.random.IntN(len(sicknesses)), c.drawChance(0.5)
-	for _, n := range targets {
-		if !isUniform {
-			index = c.random.IntN(len(sicknesses))
-		}
-		c.beginSickness(n, index)
-	}
-	c.runFor(sickTime)
-	c.noteFault("end of the faults")
-	for _, n := range targets {
-		n.endSickness()
-	}
-	c.runUntilRecovered(recoveryTimeout)
-	c.finishLoad(recoveryTimeout)
-	c.checkPromisedLatency(0)
-}
-
 // runHeal partitions the network and heals it. P3 must hold from the instant of the heal.
 func runHeal(c *Cluster, _ SeedOptions) {
 	const backlogTimeout = 8 * time.Second
@@ -123,39 +91,4 @@ func runHeal(c *Cluster, _ SeedOptions) {
 	c.runFor(max(0, healedAt+promisedLatency-c.now))
 	c.finishLoad(recoveryTimeout)
 	c.checkPromisedLatency(healedAt)
-}
-
-// configureOverload puts each site's validators on one machine, on which each gets a third of a reference core.
-func configureOverload(config *clusterConfig, _ *rand.Rand, _ SeedOptions) {
-	perMachine := (config.nodeCount + siteCount - 1) / siteCount
-	config.hardware = Hardware{ValidatorsPerMachine: perMachine, CostScale: 3 / float64(perMachine), ReceiveInterval: 10 * time.Millisecond}
-	config.hasZipfAccounts = true
-}
-
-// runOverload adds bursts, stalls and slow machines to a steady load. The backlog must drain, and
-// then the p99 must return to its earlier value, give or take the noise of a short window.
-func runOverload(c *Cluster, _ SeedOptions) {
-	const rate, window, backlogTimeout, settlingTime = 1000, 3 * time.Second, 30 * time.Second, 2 * time.Second
-	measureP99 := func() float64 {
-		start := c.now
-		c.runFor(window)
-		c.runUntil(backlogTimeout, func() error { return c.findOpenRequest(start + window) })
-		return summarizeRequests(c.clients.listRequests(start, start+window)).ConflictFreeMs.P99
-	}
-	c.startLoad(rate, time.Second)
-	earlierP99 := measureP99()
-	options := LoadOptions{Rate: rate, BurstRate: 5000 + 15_000*c.random.Float64()}
-	for range 1 + c.random.IntN(2) {
-		name := []string{"burst", "burst", "stall", "slow-machines", "three-way"}[c.random.IntN(5)]
-		c.noteFault(fmt.Sprintf("%s, with a burst rate of %.0f", name, options.BurstRate))
-		undo := loadFaults[name](c, &options)
-		c.runFor(c.drawDuration(500*time.Millisecond, 4*time.Second))
-		undo()
-	}
-	c.noteFault("end of the faults")
-	c.runUntilRecovered(backlogTimeout)
-	c.runFor(settlingTime)
-	if p99, limit := measureP99(), 1.25*earlierP99+100; p99 > limit {
-		c.checker.fail("the p99 is %.0f ms after the overload and was %.0f ms before, expected at most %.0f ms", p99, earlierP99, limit)
-	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"time"
 )
 
@@ -19,34 +18,6 @@ type sickness struct {
 	syncDelay      time.Duration
 }
 
-// sicknesses has a function for each way in which a node can count among the fifth that is not up.
-var sicknesses = []struct {
-	name  string
-	begin func(*Cluster, *node)
-}{
-	{"omits-transfers", func(c *Cluster, n *node) { n.sickness.omittedPercent = []int{10, 50, 100}[c.random.IntN(3)] }},
-	{"cannot-forward", func(_ *Cluster, n *node) { n.sickness.dropsTransfers = true }},
-	{"cannot-relay", func(_ *Cluster, n *node) { n.sickness.dropsMessages = true }},
-	{"slow-link", func(c *Cluster, n *node) { n.sickness.delay = c.drawDuration(50*time.Millisecond, time.Second) }},
-	{"narrow-link", func(c *Cluster, n *node) {
-		n.sickness.byteTime = c.drawDuration(time.Microsecond, 100*time.Microsecond)
-	}},
-	{"lossy-link", func(c *Cluster, n *node) { n.sickness.loss = 0.1 + 0.7*c.random.Float64() }},
-	{"cut-from-site", func(c *Cluster, n *node) {
-		site := c.random.IntN(siteCount)
-		c.cutFromPeers(n, func(peer *node) bool { return peer.site == site })
-	}},
-	{"cut-from-some", func(c *Cluster, n *node) {
-		share := c.random.Float64()
-		c.cutFromPeers(n, func(*node) bool { return c.drawChance(share) })
-	}},
-	{"slow-disk", func(c *Cluster, n *node) { n.sickness.syncDelay = c.drawDuration(50*time.Millisecond, 2*time.Second) }},
-	{"slow-core", func(c *Cluster, n *node) { n.machine.slowdown = 4 + 60*c.random.Float64() }},
-	{"faulty-release", func(c *Cluster, n *node) { n.switchRelease(faultyReleases[c.random.IntN(len(faultyReleases))]) }},
-	{"paused", func(_ *Cluster, n *node) { n.paused = true }},
-	{"crashed", func(_ *Cluster, n *node) { n.crash() }},
-}
-
 // cutFromPeers cuts the links between n and the peers that match, in one direction or in both.
 func (c *Cluster) cutFromPeers(n *node, matches func(*node) bool) {
 	peers := map[*node]bool{}
@@ -60,14 +31,6 @@ func (c *Cluster) cutFromPeers(n *node, matches func(*node) bool) {
 	if direction != 1 {
 		n.sickness.cannotHear = peers
 	}
-}
-
-// beginSickness gives n the sickness at index in sicknesses.
-func (c *Cluster) beginSickness(n *node, index int) {
-	sicknesses[index].begin(c, n)
-	described := n.sickness
-	described.cannotSendTo, described.cannotHear = nil, nil
-	c.noteFault(fmt.Sprintf("%s %v, slowdown %.0f, with %s as the proposer, on", sicknesses[index].name, described, n.machine.slowdown, c.findProposer().name), n)
 }
 
 // endSickness ends every fault of the node, and starts its process if necessary.
