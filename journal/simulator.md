@@ -78,3 +78,41 @@ Restores at random times rarely meet the order that forks. So half of them stop 
 | --- | --- | --- |
 | 359; 89 with roster changes | After a rollback from a release that checks no signatures, nodes restored a forged block from their log as verified, kept voting for it, and stalled the chain | The engine verifies restored undecided blocks again |
 | 1723, 1783 | The harness paused one of five, and then peers exposed a restored disk, which left three keys for a quorum of four | The harness counts a restored node among the stopped fifth |
+
+## Release 1 at 2,000 validators, on infinitely fast machines
+
+`snownet sim measure --nodes 2000 --rate 1000`, and `--consensus classic --rate 100`, one seed, in milliseconds. A block is timed from its
+proposal to each validator's durable acceptance. Rivals are two racing proposers. The classic column predates commit `8ff818c`.
+
+| Case | Block, median / worst | Transfer, p50 / p99 | Classic: block, median / worst |
+| --- | --- | --- | --- |
+| Healthy | 256 / 286 | 364 / 471 | 1,075 / 1,141 |
+| Rivals | 431 / 491 | 543 / 675 | 1,070 / 1,139 |
+| 20% paused, not yet suspected | 645 / 845 | 620 / 870 | 3,075 / 4,496 |
+| The same, the proposer among them | 462 / 635 | 577 / 849 | |
+| The same, with rivals | 1,118 / 1,323 | 861 / 1,457 | |
+| 20% paused and suspected | 453 / 514 | 606 / 765 | |
+| The same, with rivals | 688 / 800 | 765 / 897 | |
+| One site lost | 959 / 1,043 | 1,197 / 1,466 | |
+| After a 10 s three-way partition, from healing | 1,567 / 1,656 | 893 / 1,588 | |
+
+At 1% packet loss no validator is wrongly suspected, and 90% of them know of all 400 paused ones after 650 ms
+(`go test ./internal/sim -run Detection -v -detection-nodes 2000`).
+
+## Parameter sweep of release 1
+
+`snownet sim measure --nodes 500 --rate 500` with one flag changed. Each cell is a transfer's p99 in milliseconds, from one seed; the rival and paused
+columns vary by several hundred with who proposes.
+
+| Flag | Healthy | Rivals | 20% paused | Site lost |
+| --- | --- | --- | --- | --- |
+| Defaults | 466 | 915 | 907 | 1,624 |
+| `--sample-size 10` | 456 | 722 | 830 | 1,355 |
+| `--sample-size 40` | 546 | 727 | 923 | 1,373 |
+| `--theta 0.6` | 567 | 756 | 964 | 2,454 |
+| `--theta 0.65` | 657 | 879 | 1,281 | 6,228 |
+| `--query-rate 200` | 756 | 960 | 1,368 | 3,142 |
+| `--query-rate 800` | 357 | 531 | 719 | 788 |
+
+k=10 is as fast as 20, but closes twice as many rounds, which raises the error bound. θ is as low as the slack allows. 800 queries a second is
+faster, but polls at 400 already take most of a half core on real machines.
