@@ -28,5 +28,6 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [client-failover](client-failover.md), [load-generation](load-generation.md) | The transfer stream, failover and open-loop load |
 | | [rehearsals](rehearsals.md), [dashboard](dashboard.md) | Scenarios, verdicts and the live page |
 | Checking | [simulator](simulator.md), [history-checker](history-checker.md) | The deterministic simulator and the audit |
+| | [simulator-cost-model](simulator-cost-model.md) | Simulated machines with a CPU, and their calibration |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | Findings from reading the code, and from checking each promise from outside |
 | | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md) | Every run on real processes, failures included |
