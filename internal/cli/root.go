@@ -60,6 +60,7 @@ var commandGroups = []struct {
 		newInitCommand,
 		newAgentCommand,
 		newAttachCommand,
+		newHostCommand,
 	}},
 }
 

@@ -75,6 +75,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	group.Go(func() error { return network.Run(ctx, n.newHandlers()) })
 	watcher := &diskWatcher{storage: n.storage, archives: n.archives, listPeers: network.ListPeers, health: n.health}
 	group.Go(func() error { return watcher.run(ctx) })
+	group.Go(func() error { return s.watchNamesakes(ctx) })
 	group.Go(func() error { return s.runDrivers(ctx) })
 	return group.Wait()
 }

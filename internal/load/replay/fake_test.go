@@ -248,6 +248,10 @@ func (n *fakeNode) DescribePending(payments []chain.Payment) []api.PendingState 
 
 func (n *fakeNode) ListEndpoints() []client.Endpoint { return nil }
 
+func (n *fakeNode) ListMembers() ([]client.Member, uint64, error) { return nil, 0, api.ErrUnavailable }
+
+func (n *fakeNode) BeginDrain(string) error { return api.ErrForbidden }
+
 func (n *fakeNode) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

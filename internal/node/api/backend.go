@@ -56,6 +56,10 @@ type Backend interface {
 	GetStatus() client.Status
 	// ListEndpoints returns the live nodes that this node knows. The Server shows a sample of them.
 	ListEndpoints() []client.Endpoint
+	// ListMembers returns the roster after the accepted block at height.
+	ListMembers() (members []client.Member, height uint64, err error)
+	// BeginDrain makes the node leave the roster, or returns ErrForbidden. It may be called in any state.
+	BeginDrain(token string) error
 }
 
 // Submission is a transfer whose account indexes and signature are checked.

@@ -28,6 +28,8 @@ func (s *Server) registerRoutes(metrics http.Handler) {
 	huma.Register(api, describeGet("/readyz", "checkReady", "200 if the node is serving, 503 otherwise."), s.checkReady)
 	huma.Register(api, describeGet("/healthz", "checkAlive", "200 while the process is alive."), s.checkAlive)
 
+	s.registerMemberRoutes(api)
+
 	document := api.OpenAPI()
 	schemas := document.Components.Schemas
 	s.registerHandler(document, describePostTransfers(schemas), s.postTransfers)

@@ -60,6 +60,8 @@ type addressBook struct {
 	random  *rand.Rand
 	// revision increases whenever the set of records changes.
 	revision uint64
+	// namesake is the last received Peer with the node's own name and another address.
+	namesake Peer
 }
 
 func newAddressBook(self record, random *rand.Rand) *addressBook {
@@ -99,6 +101,9 @@ func (b *addressBook) observeSource(now time.Duration, id chain.ValidatorID, sou
 // mergeRecord adds what is new in received. It returns the entry if that changed the digest.
 func (b *addressBook) mergeRecord(now time.Duration, received agedRecord) *entry {
 	if self := *b.self.record; received.ID == self.ID || received.Name == self.Name {
+		if received.Address != self.Address {
+			b.namesake = received.Peer
+		}
 		// An earlier process of this node chose a version at least as high. Supersede it.
 		if received.Version < self.Version || received.record == self {
 			return nil

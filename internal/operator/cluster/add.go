@@ -165,7 +165,7 @@ func (n *Network) allocateNodes(ctx context.Context, options AddOptions, minNode
 			return err
 		}
 		current.Settings.NextNodeIndex = max(current.Settings.NextNodeIndex, minNodeIndex)
-		placer := newPlacer(locations, current.Nodes)
+		placer := newPlacer(current.excludeRetiringHosts(locations), current.Nodes)
 		for len(names) < options.Count {
 			chosen, found := placer.placeNode(options.Site)
 			if !found {

@@ -32,7 +32,7 @@ func describeMissingHeights(current inventory.Inventory, missing inventory.Heigh
 	if len(silent) > 0 {
 		return fmt.Sprintf("no node that answers holds heights %s; %s may", missing, inventory.FormatNames(inventory.ListNames(silent)))
 	}
-	if !slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool { return status.IsPresent() && status.Archive }) {
+	if !hasArchive(current) {
 		return fmt.Sprintf("no node holds heights %s, because the network has no archive node", missing)
 	}
 	return fmt.Sprintf("no node holds heights %s: their blocks and answers are lost", missing)

@@ -14,10 +14,12 @@ import (
 
 // handOverHistory returns when the nodes that stay hold every block of leavers, and leavers are
 // reserved to leave. They are reserved when it is called. A copy can take hours, in which they keep
-// voting, so it releases them meanwhile and decides again afterwards.
-func (n *Network) handOverHistory(ctx context.Context, leavers []string) error {
+// voting, so it releases them meanwhile and decides again afterwards. It returns the last statuses
+// of those that are present.
+func (n *Network) handOverHistory(ctx context.Context, leavers []string) (statuses []NodeStatus, err error) {
 	isReserved := true
-	return n.waitUntilObserved(ctx, "copy the archived history", nil, func(observed observation) ([]NodeStatus, error) {
+	err = n.waitUntilObserved(ctx, "copy the archived history", nil, n.progressTimeout, func(observed observation) ([]NodeStatus, error) {
+		statuses = observed.Filter(func(status NodeStatus) bool { return slices.Contains(leavers, status.Name) && status.IsPresent() })
 		successors := chooseArchiveSuccessors(observed.Inventory, leavers)
 		if err := n.promoteNodes(ctx, successors); err != nil {
 			return nil, err
@@ -37,9 +39,7 @@ func (n *Network) handOverHistory(ctx context.Context, leavers []string) error {
 			isReserved = false
 		}
 		// A stopped node neither says which blocks it has nor serves them.
-		stopped := observed.Filter(func(status NodeStatus) bool {
-			return slices.Contains(leavers, status.Name) && status.IsPresent() && status.Health == inventory.HealthStopped && status.Reserved == ""
-		})
+		stopped := filterSlice(statuses, func(status NodeStatus) bool { return status.Health == inventory.HealthStopped && status.Reserved == "" })
 		if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: inventory.ListNames(stopped)}); err != nil {
 			return nil, fmt.Errorf("start the nodes whose blocks must be copied: %w", err)
 		}
@@ -47,18 +47,20 @@ func (n *Network) handOverHistory(ctx context.Context, leavers []string) error {
 			return slices.Contains(leavers, status.Name) || status.State == inventory.Active && (status.Archive || isBackfilling(status))
 		}), nil
 	})
+	return statuses, err
 }
 
 // checkHandOver is Inventory.CheckHistoryIsCopied. But a network without archive nodes keeps only what
 // each node's retention allows, so it waits only for the nodes that are still backfilling.
 func checkHandOver(current inventory.Inventory, leavers []string) error {
-	keepsHistory := slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool {
-		return status.IsPresent() && status.Archive || status.State == inventory.Active && isBackfilling(status)
-	})
-	if !keepsHistory {
+	if !hasArchive(current) && !slices.ContainsFunc(current.Nodes, isBackfilling) {
 		return nil
 	}
 	return current.CheckHistoryIsCopied(leavers)
+}
+
+func hasArchive(current inventory.Inventory) bool {
+	return slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool { return status.IsPresent() && status.Archive })
 }
 
 func isBackfilling(status NodeStatus) bool {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
@@ -70,7 +69,7 @@ func (n *Network) checkBlockIsShared(ctx context.Context, current inventory.Inve
 	err := fmt.Errorf("no serving node holds height %d", height)
 	for _, holder := range current.Filter(func(status NodeStatus) bool { return status.IsServing() && status.ListHeldHeights().Contains(height) }) {
 		readCtx, cancel := context.WithTimeout(ctx, queryTimeout)
-		block, readErr := client.New(holder.APIURL).WithHTTPClient(n.nodeClient).GetBlock(readCtx, height)
+		block, readErr := n.newNodeClient(holder.APIURL).GetBlock(readCtx, height)
 		cancel()
 		switch {
 		case readErr != nil:

@@ -48,7 +48,7 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	if err := n.waitForCanceledCommands(commandCtx); err != nil {
 		return nil, err
 	}
-	statuses, err := n.queryHosts(ctx, nil, processLimits)
+	statuses, _, err := n.queryNodes(ctx, nil, processLimits)
 	if err != nil {
 		return nil, err
 	}

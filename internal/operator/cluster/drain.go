@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -28,9 +32,7 @@ func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error
 		return nil, err
 	}
 	names := inventory.ListNames(selected)
-	if _, err := n.reserveNodes(ctx, reservation.Delete, decideDrain(names)); errors.Is(err, inventory.ErrQuorum) {
-		return nil, fmt.Errorf("%w. Start or add nodes first", err)
-	} else if err != nil {
+	if err := n.reserveLeavers(ctx, names); err != nil {
 		return nil, err
 	}
 	return names, n.drainReservedNodes(ctx, names)
@@ -38,8 +40,10 @@ func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error
 
 func classifyDrain(status NodeStatus) applicability {
 	switch {
-	case status.State == inventory.Creating || status.Paused && status.Reserved == "" || status.HostUnreachable:
+	case status.State == inventory.Creating || status.Paused && status.Reserved == "":
 		return inapplicable
+	case status.HostUnreachable:
+		return uncertain
 	case status.State != inventory.Active && status.Orphaned:
 		return interrupted
 	case status.State == inventory.Draining || status.State == inventory.Active && (status.Health == inventory.HealthStopped || status.Reserved != ""):
@@ -49,15 +53,34 @@ func classifyDrain(status NodeStatus) applicability {
 	return applyIf(status.State == inventory.Active)
 }
 
+func (n *Network) reserveLeavers(ctx context.Context, names []string) error {
+	_, err := n.reserveNodes(ctx, reservation.Delete, decideDrain(names))
+	if errors.Is(err, inventory.ErrQuorum) {
+		return fmt.Errorf("%w. Start or add nodes first", err)
+	}
+	return err
+}
+
 func decideDrain(names []string) decision {
 	return func(current inventory.Inventory) ([]string, error) {
 		leaving := current.Filter(func(status NodeStatus) bool { return slices.Contains(names, status.Name) && status.IsPresent() })
 		if err := checkUnreserved(leaving); err != nil || len(leaving) == 0 {
 			return nil, err
 		}
-		return names, current.CanLeave(names)
+		if err := current.CanLeave(names); err != nil {
+			return nil, err
+		}
+		// The blocks of a node that cannot be reached cannot be copied either.
+		absent := filterSlice(leaving, func(status NodeStatus) bool { return isUncontrolled(status) && status.Detail == nil })
+		if missing := current.ListMissingHeights(); len(absent) > 0 && len(missing) > 0 && hasArchive(current) {
+			return nil, fmt.Errorf("%w: no node that answers holds heights %s, and %s may", inventory.ErrHistory, missing, inventory.FormatNames(inventory.ListNames(absent)))
+		}
+		return names, nil
 	}
 }
+
+// isUncontrolled reports whether no host can be asked to start or stop the node.
+func isUncontrolled(status NodeStatus) bool { return status.Unmanaged || status.HostUnreachable }
 
 // drainReservedNodes drains nodes that decideDrain has admitted.
 func (n *Network) drainReservedNodes(ctx context.Context, names []string) error {
@@ -70,16 +93,53 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 		return err
 	}
 	n.ReportProgress("draining %s", inventory.FormatNames(names))
-	if err := n.handOverHistory(ctx, names); err != nil {
+	leavers, err := n.handOverHistory(ctx, names)
+	if err != nil {
 		return err
 	}
-	asked, err := n.applyAction(ctx, host.ActionRequest{Action: host.Drain, Names: names})
+	controlled := filterSlice(leavers, func(status NodeStatus) bool { return !isUncontrolled(status) })
+	asked, err := n.applyAction(ctx, host.ActionRequest{Action: host.Drain, Names: inventory.ListNames(controlled)})
 	hasLeft := func(status NodeStatus) bool { return status.State == inventory.Drained }
-	if err := errors.Join(err, n.waitForEach(ctx, "leave the roster", asked, hasLeft)); err != nil {
+	err = errors.Join(err, n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForEach(ctx, "leave the roster", asked, hasLeft))
+	if err != nil {
 		return err
 	}
 	err = n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.State, entry.Owner = inventory.Drained, process.Identity{} })
 	return errors.Join(err, n.RecordEvent(events.Event{Action: events.Leave, Nodes: names}))
+}
+
+// drainUncontrolledNodes asks nodes through their API to leave, and waits until the roster no longer
+// has them. The network evicts those that do not answer.
+func (n *Network) drainUncontrolledNodes(ctx context.Context, nodes []NodeStatus) error {
+	if len(nodes) == 0 {
+		return nil
+	}
+	genesis, genesisErr := n.GetGenesis()
+	credential, err := p2p.ReadCredential(n.getPath(CredentialFileName))
+	if err := errors.Join(genesisErr, err, n.RecordEvent(events.Event{Action: events.Drain, Nodes: inventory.ListNames(nodes)})); err != nil {
+		return err
+	}
+	askToLeave := func(node NodeStatus) error {
+		ctx, cancel := context.WithTimeout(ctx, decisionLimits.probeTimeout)
+		defer cancel()
+		api := n.newNodeClient(node.APIURL)
+		status, err := inventory.Probe(ctx, api, node.Name, genesis.Hash)
+		if err == nil && status.Health != client.HealthDraining {
+			_, err = api.Drain(ctx, client.DrainRequest{Token: credential.ComputeDrainToken(status.ValidatorID)})
+		}
+		if client.HasCode(err, client.CodeForbidden) || client.HasCode(err, client.CodeNotFound) {
+			return fmt.Errorf("ask %s to leave: %w", node.Name, err)
+		}
+		return nil
+	}
+	progressTimeout := n.progressTimeout + genesis.Parameters.EvictionTimeout()
+	return n.waitUntilObserved(ctx, "leave the roster, or be evicted", nil, progressTimeout, func(observed observation) ([]NodeStatus, error) {
+		var requests errgroup.Group
+		for _, node := range nodes {
+			requests.Go(func() error { return askToLeave(node) })
+		}
+		return filterSlice(nodes, func(node NodeStatus) bool { return observed.isMember == nil || observed.isMember[node.Name] }), requests.Wait()
+	})
 }
 
 // deleteDrainedNodes deletes the files and the records of drained nodes. Their names stay used.

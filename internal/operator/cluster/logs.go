@@ -22,7 +22,7 @@ type LogOptions struct {
 // ReadLogs calls visit with the log lines of each selected node, in the nodes' order. Hosts that
 // do not answer are an error, or are skipped when following.
 func (n *Network) ReadLogs(ctx context.Context, options LogOptions, visit func(name, line string) error) error {
-	selected, err := n.resolveSelector(ctx, options.Selector, matchAnyNode)
+	selected, err := n.resolveSelector(ctx, options.Selector, classifyManaged)
 	if err != nil {
 		return err
 	}
@@ -55,4 +55,11 @@ func (n *Network) ReadLogs(ctx context.Context, options LogOptions, visit func(n
 		clock.Sleep(ctx, logPollInterval)
 	}
 	return nil
+}
+
+func classifyManaged(status NodeStatus) applicability {
+	if status.Unmanaged {
+		return inapplicable
+	}
+	return applicable
 }

@@ -40,7 +40,7 @@ func explainOutlier(status NodeStatus) string {
 	if !status.IsServing() {
 		causes = append(causes, cmp.Or(status.Reason, "no reason given"))
 	} else if !status.Detail.Voting {
-		causes = append(causes, "not voting yet")
+		causes = append(causes, cmp.Or(status.Reason, "not voting yet"))
 	}
 	if status.ReservedBy != "" && len(causes) > 0 {
 		causes = append(causes, "reserved by "+status.ReservedBy)

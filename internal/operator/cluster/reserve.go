@@ -23,12 +23,6 @@ const (
 // errReserved is the cause of a refusal that lasts only while another command has reserved a node.
 var errReserved = errors.New("reserved")
 
-// observation is an inventory, with the reservation.Table.Sequence at which its collection began.
-type observation struct {
-	inventory.Inventory
-	sequence uint64
-}
-
 // decision chooses nodes to reserve from an inventory, or refuses. It must be a pure function.
 type decision func(inventory.Inventory) (names []string, err error)
 
@@ -50,7 +44,7 @@ func (n *Network) tryReserve(ctx context.Context, observed observation, kind res
 func (n *Network) reserveNodes(ctx context.Context, kind reservation.Kind, decide decision) (names []string, err error) {
 	startedAt := time.Now()
 	var refusal error
-	err = n.waitUntilObserved(ctx, "be ready for the next step", nil, func(observed observation) (awaited []NodeStatus, err error) {
+	err = n.waitUntilObserved(ctx, "be ready for the next step", nil, n.progressTimeout, func(observed observation) (awaited []NodeStatus, err error) {
 		isRecovering := func(status NodeStatus) bool { return isRecovering(status, time.Since(startedAt) < stallTimeout) }
 		names, refusal = n.tryReserve(ctx, observed, kind, func(current inventory.Inventory) ([]string, error) {
 			names, err := decide(current)

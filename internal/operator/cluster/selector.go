@@ -19,7 +19,7 @@ var ErrEmptySelection = errors.New("the selection is empty")
 
 // HealthValues lists every value of NodeStatus.Health, best first.
 var HealthValues = []string{
-	client.HealthServing, client.HealthLagging, client.HealthCatchingUp, client.HealthStalled,
+	client.HealthServing, client.HealthJoining, client.HealthLagging, client.HealthCatchingUp, client.HealthStalled,
 	client.HealthDraining, client.HealthDiverged, HealthUnreachable, HealthStopped,
 }
 
@@ -113,6 +113,9 @@ func (s Selector) selectNodes(statuses []NodeStatus, classify func(NodeStatus) a
 	case s.isDraw():
 		return s.drawNodes(filterAtLeast(applicable), classify)
 	case len(s.Names) > 0:
+		if index := slices.IndexFunc(matching, func(status NodeStatus) bool { return status.Unmanaged && classify(status) == inapplicable }); index >= 0 {
+			return nil, fmt.Errorf("the action does not apply to %s, which was started by hand: no host of this network controls its process", matching[index].Name)
+		}
 		if refused := filterSlice(matching, func(status NodeStatus) bool { return classify(status) == inapplicable }); len(refused) > 0 {
 			return nil, fmt.Errorf("the action does not apply to %s:%s", FormatNames(listNames(refused)), describeOutliers(refused))
 		}
@@ -143,14 +146,16 @@ func (s Selector) drawNodes(candidates []NodeStatus, classify func(NodeStatus) a
 }
 
 // collectCandidates returns the statuses that selector.selectNodes needs. It contacts no host that
-// the selector's names, site or hosts rule out.
+// the selector's names rule out, or, unless it probes the nodes, its site or hosts.
 func (n *Network) collectCandidates(ctx context.Context, selector Selector, limits statusLimits) ([]NodeStatus, error) {
 	current, err := n.readState()
 	if err != nil {
 		return nil, err
 	}
 	names := selector.Names
-	if len(names) == 0 {
+	if len(names) == 0 && (selector.Site == "" && selector.Host == "" || limits.probeTimeout > 0) {
+		return n.collectStatuses(ctx, nil, limits)
+	} else if len(names) == 0 {
 		names = mapSlice(filterSlice(current.listNodes(), selector.matchesLocation), func(node Node) string { return node.Name })
 	}
 	if len(names) == 0 {

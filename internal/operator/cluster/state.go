@@ -167,6 +167,12 @@ func (n *Network) GetClientAccounts() (accountset.Set, error) {
 
 // parseNodeIndex returns 17 for "n17".
 func parseNodeIndex(name string) int {
-	index, _ := strconv.Atoi(strings.TrimPrefix(name, "n"))
+	index, _ := parseLauncherName(name)
 	return index
+}
+
+// parseLauncherName reports whether name has the form of those that appendNode gives.
+func parseLauncherName(name string) (index int, isLauncherName bool) {
+	index, err := strconv.Atoi(strings.TrimPrefix(name, "n"))
+	return index, err == nil && index >= 0 && name == "n"+strconv.Itoa(index)
 }

@@ -49,7 +49,7 @@ func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
 		return nil, err
 	}
 	err = n.RecordEvent(Event{Action: EventReady, Nodes: listNames(filterSlice(statuses, NodeStatus.IsServing))})
-	failed := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active && hasFailed(status) })
+	failed := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active && !status.Unmanaged && hasFailed(status) })
 	if len(failed) > 0 && options.MinReady == 0 {
 		return nil, fmt.Errorf("%w\nThe other nodes serve; --min-ready accepts a share of failures", newNodeFailure("serve", failed))
 	}
@@ -114,7 +114,7 @@ func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64)
 	var enoughSince time.Time
 	err = s.network.waitUntil(ctx, "serve", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
 		latest = statuses
-		active := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active })
+		active := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active && !status.Unmanaged })
 		awaited := filterSlice(active, func(status NodeStatus) bool { return !status.IsServing() })
 		if s.startNodes(ctx, active) {
 			return awaited, nil

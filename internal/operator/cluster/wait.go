@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -18,7 +19,6 @@ const (
 	progressInterval    = 2 * time.Second
 
 	// defaultProgressTimeout ends a wait without a deadline in which no node has advanced for that long.
-	// It exceeds the default eviction timeout, which a join may have to wait for.
 	defaultProgressTimeout = 3 * time.Minute
 )
 
@@ -26,10 +26,10 @@ const (
 // error. check returns the nodes that are still awaited. goal completes "waiting for N nodes to".
 // Unless ctx has a deadline, the wait lasts for as long as those nodes make progress.
 func (n *Network) waitUntil(ctx context.Context, goal string, names []string, check func([]NodeStatus) ([]NodeStatus, error)) error {
-	return n.waitUntilObserved(ctx, goal, names, func(observed observation) ([]NodeStatus, error) { return check(observed.Nodes) })
+	return n.waitUntilObserved(ctx, goal, names, n.progressTimeout, func(observed observation) ([]NodeStatus, error) { return check(observed.Nodes) })
 }
 
-func (n *Network) waitUntilObserved(ctx context.Context, goal string, names []string, check func(observation) ([]NodeStatus, error)) error {
+func (n *Network) waitUntilObserved(ctx context.Context, goal string, names []string, progressTimeout time.Duration, check func(observation) ([]NodeStatus, error)) error {
 	var awaited []NodeStatus
 	describeWait := func() string {
 		if len(awaited) == 0 {
@@ -38,7 +38,7 @@ func (n *Network) waitUntilObserved(ctx context.Context, goal string, names []st
 		return fmt.Sprintf("waiting for %s to %s%s", FormatNodeCount(len(awaited)), goal, describeOutliers(awaited))
 	}
 	_, hasDeadline := ctx.Deadline()
-	progress := progressTracker{}
+	progress := progressTracker{math.MaxInt, map[progressStage]uint64{}}
 	for reportedAt, advancedAt := time.Now(), time.Now(); ; {
 		observed, err := n.observeNodes(ctx, names, decisionLimits)
 		if ctx.Err() != nil {
@@ -51,8 +51,8 @@ func (n *Network) waitUntilObserved(ctx context.Context, goal string, names []st
 		}
 		if progress.recordStatuses(awaited) {
 			advancedAt = time.Now()
-		} else if !hasDeadline && time.Since(advancedAt) >= n.progressTimeout {
-			return fmt.Errorf("no progress for %s while %s", n.progressTimeout, describeWait())
+		} else if !hasDeadline && time.Since(advancedAt) >= progressTimeout {
+			return fmt.Errorf("no progress for %s while %s", progressTimeout, describeWait())
 		}
 		if time.Since(reportedAt) >= progressInterval {
 			n.ReportProgress("%s", describeWait())
@@ -65,25 +65,29 @@ func (n *Network) waitUntilObserved(ctx context.Context, goal string, names []st
 // progressStage is one stage of one node's way to a goal.
 type progressStage struct{ name, health, phase string }
 
-// progressTracker holds the least remaining work that each stage has reported.
-type progressTracker map[progressStage]client.SyncStatus
+// progressTracker holds the least work that has remained in a wait.
+type progressTracker struct {
+	leastNodeCount int
+	leastLagBlocks map[progressStage]uint64
+}
 
-// recordStatuses reports whether a node has entered a new stage, or has less work left in one than
-// ever before. A node that flaps or loses ground makes no progress. One that another command has
-// reserved does, because that command has its own timeout.
-func (p progressTracker) recordStatuses(statuses []NodeStatus) (hasAdvanced bool) {
-	for _, status := range statuses {
+// recordStatuses reports whether fewer nodes are awaited than ever, or one has entered a new stage or
+// has less work left in it than ever. A node that flaps or loses ground makes no progress. One that
+// another command has reserved does, because that command has its own timeout.
+func (p *progressTracker) recordStatuses(awaited []NodeStatus) (hasAdvanced bool) {
+	if len(awaited) < p.leastNodeCount {
+		p.leastNodeCount, hasAdvanced = len(awaited), true
+	}
+	for _, status := range awaited {
 		var remaining client.SyncStatus
 		if status.Detail != nil {
 			remaining = status.Detail.Sync
 		}
 		stage := progressStage{status.Name, status.Health, remaining.Phase}
-		least, isKnown := p[stage]
-		if !isKnown {
-			least = remaining
+		if least, isKnown := p.leastLagBlocks[stage]; !isKnown || remaining.LagBlocks < least {
+			p.leastLagBlocks[stage], hasAdvanced = remaining.LagBlocks, true
 		}
-		hasAdvanced = hasAdvanced || !isKnown || status.Reserved != "" || remaining.LagBlocks < least.LagBlocks
-		p[stage] = client.SyncStatus{LagBlocks: min(least.LagBlocks, remaining.LagBlocks)}
+		hasAdvanced = hasAdvanced || status.Reserved != ""
 	}
 	return hasAdvanced
 }

@@ -20,6 +20,8 @@ type HostRecord struct {
 	Site string `json:"site"`
 	// LoadOnly hosts send load and hold no validators.
 	LoadOnly bool `json:"load_only,omitempty"`
+	// Retiring hosts are being removed, and take no new node.
+	Retiring bool `json:"retiring,omitempty"`
 }
 
 // NodeState is a node's stage in its life. Whether its process runs is in NodeStatus.
@@ -100,7 +102,7 @@ func (s *NodeStatus) SetDetail(detail *client.Status) {
 }
 
 // IsServing reports whether the node is ready for clients.
-func (s NodeStatus) IsServing() bool { return s.Health == client.HealthServing }
+func (s NodeStatus) IsServing() bool { return client.IsServing(s.Health) }
 
 // IsVotingAndServing reports whether the node is a full validator.
 func (s NodeStatus) IsVotingAndServing() bool { return s.IsServing() && s.Detail.Voting }

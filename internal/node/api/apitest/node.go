@@ -226,5 +226,16 @@ func (n *Node) GetStatus() (status client.Status) {
 	return status
 }
 
+// ListMembers implements api.Backend. Every node of the network is a member.
+func (n *Node) ListMembers() (members []client.Member, height uint64, err error) {
+	for _, endpoint := range n.ListEndpoints() {
+		members = append(members, client.Member{Name: endpoint.Name, Site: endpoint.Site, APIURL: endpoint.URL})
+	}
+	return members, n.GetStatus().AcceptedHeight, nil
+}
+
+// BeginDrain implements api.Backend. No token is valid.
+func (n *Node) BeginDrain(string) error { return api.ErrForbidden }
+
 // ListEndpoints implements api.Backend.
 func (n *Node) ListEndpoints() []client.Endpoint { return n.network.ListEndpoints() }

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"rowena.example/snownet/client"
+)
+
+const maxDrainRequestBytes = 1 << 10
+
+// ErrForbidden is the error of Backend.BeginDrain for a wrong token.
+var ErrForbidden = errors.New("the token does not match this node's credential and validator ID")
+
+func (s *Server) registerMemberRoutes(api huma.API) {
+	registerRead(s, api, s.accountPages, s.getRoster, describeGet("/v1/roster", "getRoster", "List every validator of the roster, with its addresses."))
+	drain := describeGet("/v1/drain", "drain", "Make the node leave the roster and exit. Only the operator has the token.")
+	drain.Method, drain.MaxBodyBytes = http.MethodPost, maxDrainRequestBytes
+	huma.Register(api, drain, s.postDrain)
+}
+
+func (s *Server) getRoster(_ context.Context, _ State, _ *ReadParameters) (client.Roster, error) {
+	members, height, err := s.backend.ListMembers()
+	return client.Roster{GenesisHash: s.genesis.Hash.String(), Members: members, AcceptedHeight: height}, err
+}
+
+func (s *Server) postDrain(_ context.Context, input *struct{ Body client.DrainRequest }) (*response[client.Readiness], error) {
+	if err := s.backend.BeginDrain(input.Body.Token); errors.Is(err, ErrForbidden) {
+		return nil, newError(http.StatusForbidden, client.CodeForbidden, "%v", err)
+	} else if err != nil {
+		return nil, s.convertError(err)
+	}
+	return s.describeReadiness(s.getState().State), nil
+}

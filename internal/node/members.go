@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"crypto/hmac"
+	"fmt"
+	"net/http"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/protocol/engine"
+)
+
+const (
+	// namesakeInterval is far below the time that a second process needs to replace the first in the roster.
+	namesakeInterval     = 200 * time.Millisecond
+	namesakeProbeTimeout = 2 * time.Second
+)
+
+// ListMembers implements api.Backend.
+func (n *Node) ListMembers() (members []client.Member, height uint64, err error) {
+	d, err := n.getServingDriver()
+	if err != nil {
+		return nil, 0, err
+	}
+	var validators []chain.Validator
+	d.runner.inspect(func(e *engine.Engine, _ time.Duration) {
+		state := e.GetState()
+		validators, height = state.Roster.ListMembers(state.Height+1), state.Height
+	})
+	peers, network := map[string]p2p.Peer{}, n.currentSession.Load().network
+	for _, peer := range append(network.ListPeers(), network.GetSelf()) {
+		peers[peer.Name] = peer
+	}
+	for _, validator := range validators {
+		peer := peers[validator.Name]
+		members = append(members, client.Member{
+			Name: validator.Name, Site: validator.Site, ValidatorID: validator.ID.String(), APIURL: peer.APIURL, PeerAddress: peer.Address,
+		})
+	}
+	return members, min(height, d.published.getHead().Height), nil
+}
+
+// BeginDrain implements api.Backend. With a control file, the drain continues after a restart.
+func (n *Node) BeginDrain(token string) error {
+	s := n.currentSession.Load()
+	if s == nil {
+		return api.ErrUnavailable
+	}
+	if !hmac.Equal([]byte(token), []byte(n.credential.ComputeDrainToken(s.self.ID.String()))) {
+		return api.ErrForbidden
+	}
+	control := *n.control.Load()
+	control.Drain = true
+	if n.config.ControlFile != "" {
+		if err := statefile.WriteJSON(n.config.ControlFile, control); err != nil {
+			return fmt.Errorf("write control file: %w", err)
+		}
+	}
+	n.logger.Info("the operator has requested a drain")
+	n.control.Store(&control)
+	return nil
+}
+
+// watchNamesakes fails if another process with this node's name runs, and started first. The two would
+// otherwise replace each other in the roster without end. Both compare the same two start times, so
+// exactly one exits, whatever their clocks.
+func (s *session) watchNamesakes(ctx context.Context) error {
+	// The transport uses no proxy, and keeps no connection.
+	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: namesakeProbeTimeout}
+	for clock.Sleep(ctx, namesakeInterval) {
+		namesake, found := s.network.TakeNamesake()
+		if !found {
+			continue
+		}
+		other, err := client.New(namesake.APIURL).WithHTTPClient(httpClient).GetStatus(ctx)
+		switch startedAtUnixMs := s.node.startedAt.UnixMilli(); {
+		case err != nil || other.Name != s.self.Name || other.GenesisHash != s.node.config.GenesisHash.String() || other.Health == client.HealthDraining:
+			// The record is that of an earlier process.
+		case other.StartedAtUnixMs < startedAtUnixMs:
+			return fmt.Errorf("duplicate node: another process named %s already runs at %s; stop it, or give this one its own name and an empty data directory", other.Name, namesake.APIURL)
+		case other.StartedAtUnixMs > startedAtUnixMs:
+			s.node.logger.Warn("duplicate node: a later process has this node's name, and is expected to exit", "api_url", namesake.APIURL)
+		}
+	}
+	return nil
+}

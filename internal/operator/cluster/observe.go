@@ -1,0 +1,179 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/process"
+)
+
+// statusLimits bounds one collection of statuses. A timeout of 0 skips its step.
+type statusLimits struct{ probeTimeout, hostTimeout, discoveryTimeout time.Duration }
+
+var (
+	// reportLimits keep GetStatus under 2 s, whatever is dead.
+	reportLimits = statusLimits{probeTimeout: time.Second, hostTimeout: 1700 * time.Millisecond, discoveryTimeout: 700 * time.Millisecond}
+	// decisionLimits are longer, so that a busy node is not mistaken for a failed one.
+	decisionLimits = statusLimits{probeTimeout: 2 * time.Second, hostTimeout: queryTimeout, discoveryTimeout: 2 * time.Second}
+	// processLimits skip the nodes' APIs.
+	processLimits = statusLimits{hostTimeout: queryTimeout}
+)
+
+// observation is an inventory, with the reservation.Table.Sequence at which its collection began.
+type observation struct {
+	inventory.Inventory
+	sequence uint64
+	// isMember holds the names in the roster. It is nil if no node listed them.
+	isMember map[string]bool
+}
+
+// collectStatuses returns the statuses of the named nodes that exist, or of all if names is empty.
+func (n *Network) collectStatuses(ctx context.Context, names []string, limits statusLimits) ([]NodeStatus, error) {
+	observed, err := n.observeNodes(ctx, names, limits)
+	return observed.Nodes, err
+}
+
+// observeNodes is collectStatuses, with what a decision needs. It fails if Down has canceled the command of ctx.
+func (n *Network) observeNodes(ctx context.Context, names []string, limits statusLimits) (observation, error) {
+	before, err := n.getReservations().Read()
+	if err != nil {
+		return observation{}, err
+	}
+	statuses, isMember, err := n.queryNodes(ctx, names, limits)
+	if err != nil {
+		return observation{}, err
+	}
+	theta, thetaErr := n.getTheta()
+	after, err := n.getReservations().Read()
+	if err := errors.Join(err, thetaErr); err != nil {
+		return observation{}, err
+	}
+	self, err := findSelf(ctx, after)
+	return observation{inventory.Inventory{Nodes: after.MarkNodes(statuses, before.Sequence, self), Theta: theta}, before.Sequence, isMember}, err
+}
+
+// getTheta saves decoding the genesis, which lists every first validator, for each observation.
+func (n *Network) getTheta() (float64, error) {
+	current, err := n.readState()
+	if err != nil {
+		return 0, err
+	}
+	genesis := n.lastGenesis.Load()
+	if genesis == nil || genesis.Hash != current.GenesisHash {
+		if genesis, err = n.GetGenesis(); err != nil {
+			return 0, err
+		}
+		n.lastGenesis.Store(genesis)
+	}
+	return genesis.Parameters.Theta, nil
+}
+
+// queryNodes looks for the members that network.json does not list if names is empty or has such a name.
+func (n *Network) queryNodes(ctx context.Context, names []string, limits statusLimits) (statuses []NodeStatus, isMember map[string]bool, err error) {
+	current, err := n.readState()
+	if err != nil {
+		return nil, nil, err
+	}
+	isNamed := buildSet(names)
+	entries := filterSlice(current.Nodes, func(entry nodeEntry) bool { return len(names) == 0 || isNamed[entry.Name] })
+	search := n.startDiscovery(ctx, current, limits)
+	visit := func([]host.NodeStatus) {}
+	if limits.discoveryTimeout > 0 && (len(names) == 0 || len(entries) < len(isNamed)) {
+		entries, visit = current.Nodes, func(reports []host.NodeStatus) { search.offerSources(reports, limits.probeTimeout > 0) }
+	}
+	reports, failures := n.queryHosts(ctx, current, entries, limits, visit)
+	found, isMember := search.finish()
+	if ctx.Err() != nil {
+		return nil, nil, context.Cause(ctx)
+	}
+	if err := n.adoptNodes(ctx, found); err != nil {
+		n.ReportProgress("record the nodes that another operator has added: %v", err)
+	}
+	statuses = append(mergeHostReports(entries, reports, failures), found...)
+	return filterSlice(statuses, func(status NodeStatus) bool { return len(names) == 0 || isNamed[status.Name] }), isMember, nil
+}
+
+func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus, failures map[string]error) []NodeStatus {
+	return mapSlice(entries, func(entry nodeEntry) NodeStatus {
+		status := NodeStatus{Node: entry.Node, Owned: entry.Owner.GetState() != process.Exited, Orphaned: entry.isOrphaned()}
+		status.Health, status.Reason = HealthStopped, "the host has no files for this node"
+		index := slices.IndexFunc(reports[entry.Host], func(report host.NodeStatus) bool { return report.Name == entry.Name })
+		switch err := failures[entry.Host]; {
+		case err != nil && entry.State == Drained:
+			status.Reason = string(Drained)
+		case err != nil:
+			status.Health, status.HostUnreachable, status.Reason = HealthUnreachable, true, "the host does not answer: "+err.Error()
+		case index >= 0:
+			mergeHostReport(&status, reports[entry.Host][index])
+		}
+		return status
+	})
+}
+
+func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
+	s.PID, s.Reason, s.Release, s.Paused, s.Cuts, s.Detail = report.PID, report.Reason, report.Release, report.Paused, report.Cuts, report.Detail
+	s.APIURL, s.PeerAddress = cmp.Or(report.APIURL, s.APIURL), cmp.Or(report.PeerAddress, s.PeerAddress)
+	s.DataDirectory, s.DataLost = cmp.Or(report.DataDirectory, s.DataDirectory), report.DataLost
+	switch {
+	case report.Drained:
+		s.State = Drained
+	case s.State == Drained && report.PID != 0:
+		// It was drained while its host was away, and has been started again.
+		s.State, s.Orphaned, s.Health, s.Reason = Draining, true, client.HealthDraining, "it runs again after its drain: run 'snownet drain' on it"
+	case report.Detail != nil:
+		s.SetDetail(report.Detail)
+	case report.PID != 0:
+		s.Health = HealthUnreachable
+	}
+}
+
+// queryHosts returns the hosts' reports on entries, and passes each one to visit as it arrives.
+//
+// On a large network this machine needs a while to connect to all hosts, so a fixed timeout is either
+// too short for them or too long for a dead one. The wait therefore ends once limits.hostTimeout has
+// passed and the answers have stopped arriving. Hosts that timed out last time get only the latter.
+func (n *Network) queryHosts(ctx context.Context, current *state, entries []nodeEntry, limits statusLimits, visit func([]host.NodeStatus)) (map[string][]host.NodeStatus, map[string]error) {
+	group, namesByHost := n.groupByHost(current, mapSlice(entries, func(entry nodeEntry) Node { return entry.Node }))
+	wasSilent := map[string]bool{}
+	for _, address := range group.addresses {
+		if _, hasTimedOut := n.timedOutHosts.Load(address); hasTimedOut {
+			wasSilent[address] = true
+		}
+	}
+	callCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	startedAt, awaitedCount := time.Now(), len(group.addresses)-len(wasSilent)
+	var mutex sync.Mutex
+	cutoff := time.AfterFunc(math.MaxInt64, func() { cancel(fmt.Errorf("no answer within %s", time.Since(startedAt).Round(100*time.Millisecond))) })
+	defer cutoff.Stop()
+	reports, failures := callHosts(callCtx, group, limits.hostTimeout, func(ctx context.Context, address string, target host.Host) ([]host.NodeStatus, error) {
+		reports, err := target.GetStatus(ctx, host.StatusRequest{Names: namesByHost[address], ProbeTimeoutMs: limits.probeTimeout.Milliseconds()})
+		visit(reports)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !wasSilent[address] {
+			awaitedCount--
+		}
+		if quietPeriod := limits.hostTimeout / 4; err == nil && awaitedCount == 0 {
+			cutoff.Reset(quietPeriod)
+		} else if err == nil {
+			cutoff.Reset(max(quietPeriod, limits.hostTimeout-time.Since(startedAt)))
+		}
+		return reports, err
+	})
+	for address, err := range failures {
+		if ctx.Err() == nil && callCtx.Err() != nil && errors.Is(err, context.Cause(callCtx)) {
+			n.timedOutHosts.Store(address, struct{}{})
+		}
+	}
+	return reports, failures
+}
