@@ -122,7 +122,7 @@ func BenchmarkSubmit(b *testing.B) {
 	for _, load := range []struct {
 		transport       string
 		nodeCount, rate int
-	}{{"request", 40, 10_000}, {"stream", 40, 10_000}, {"stream", 1, 30_000}, {"stream", 2000, 10_000}, {"stream", 2000, 30_000}} {
+	}{{"request", 40, 10_000}, {"stream", 40, 10_000}, {"stream", 1, 20_000}, {"stream", 6, 5000}, {"stream", 2000, 5000}} {
 		b.Run(fmt.Sprintf("%s/nodes=%d/rate=%d", load.transport, load.nodeCount, load.rate), func(b *testing.B) {
 			transfers, setHealth := signTransfers(b, b.N), startServers(b, load.nodeCount)
 			endpoints := setHealth(client.HealthServing).Endpoints
@@ -145,6 +145,17 @@ func BenchmarkSubmit(b *testing.B) {
 			b.ReportMetric(float64((setHealth(client.HealthServing).CPUTime-serverStart).Microseconds())/float64(b.N), "server-µs/op")
 		})
 	}
+}
+
+// BenchmarkIdle keeps 2,000 streams open for b.N seconds. Run it with -benchtime 20x.
+func BenchmarkIdle(b *testing.B) {
+	const streamCount = 2000
+	setHealth := startServers(b, streamCount)
+	openPool(b, setHealth(client.HealthServing).Endpoints, client.PoolOptions{})
+	serverStart, clientStart := setHealth(client.HealthServing).CPUTime, measureCPUTime()
+	time.Sleep(time.Duration(b.N) * time.Second)
+	b.ReportMetric(float64((measureCPUTime()-clientStart).Microseconds())/float64(b.N*streamCount), "client-µs/stream-s")
+	b.ReportMetric(float64((setHealth(client.HealthServing).CPUTime-serverStart).Microseconds())/float64(b.N*streamCount), "server-µs/stream-s")
 }
 
 // BenchmarkStall holds b.N transfers through a stall of 20 nodes, and times their answers after it.

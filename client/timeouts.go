@@ -34,9 +34,9 @@ var errSilent = errors.New("the node stopped sending heartbeats")
 
 type timeoutState struct {
 	// timeout is twice the median of latencies, a ring that has had sampleCount samples.
-	timeout     time.Duration
-	latencies   [latencySampleCount]time.Duration
-	sampleCount int
+	timeout                time.Duration
+	latencies              [latencySampleCount]time.Duration
+	sampleCount, skipCount int
 	// lastDecidedSend is the time of the latest send that a node got decided, and lastDecidedAt
 	// that of the latest such answer.
 	lastDecidedSend, lastDecidedAt time.Duration
@@ -58,8 +58,11 @@ func (p *Pool) recordDecision(s *stream, index uint64, sentAt, now time.Duration
 		return // An overtaken transfer, as of a backlog, says nothing about the latency of new ones.
 	}
 	s.lastDecidedIndex = index
-	p.latencies[p.sampleCount%latencySampleCount] = now - sentAt
-	p.sampleCount++
+	// The samples are thinned to span about one latency, and not only the end of the last block.
+	if p.skipCount--; p.skipCount < 0 {
+		p.latencies[p.sampleCount%latencySampleCount] = now - sentAt
+		p.sampleCount, p.skipCount = p.sampleCount+1, len(p.timers)/latencySampleCount
+	}
 	if now-sentAt <= p.timeout {
 		s.suspendedUntil, s.suspensionCount = 0, 0
 	}

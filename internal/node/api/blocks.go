@@ -104,10 +104,11 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 	if _, err := s.admitRead(ctx, blocks.minHeight); err != nil {
 		return err
 	}
-	if err := s.blockStreams.acquire(ctx); err != nil {
+	held, err := s.blockStreams.acquire(ctx)
+	if err != nil {
 		return err
 	}
-	defer s.blockStreams.release()
+	defer held.release()
 
 	output, hasBegun := newLineWriter(writer), false
 	for height := blocks.from; blocks.to == 0 || height <= blocks.to; height++ {
@@ -116,7 +117,9 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 				return nil
 			}
 		}
+		held.setIdle(false)
 		line, err := s.readBlockLine(ctx, height, blocks.headersOnly)
+		held.setIdle(true)
 		if err != nil && !hasBegun {
 			return err
 		} else if err != nil {

@@ -6,5 +6,5 @@
 // or returned by the Backend.
 //
 // Clients are untrusted. limits.go lists the cap and the overflow rule of everything they can grow.
-// waiterTable, checkBudget and slotTable share the caps out, so that no client can exhaust one.
+// waiterTable, checkBudget and concurrencyLimit share the caps out, so that no client can exhaust one.
 package api

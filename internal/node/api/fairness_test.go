@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -134,4 +135,27 @@ func TestIdleStreamMakesWayForANewOne(t *testing.T) {
 	})
 	_, err := io.Copy(io.Discard, first.body)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestSlowUploadsMakeWayForABatch(t *testing.T) {
+	network, node, nodeClient := startNode(t)
+	requestCount := node.Server.GetCounters()["api_requests"]
+	for range 32 {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(node.URL, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, connection.Close()) })
+		_, err = fmt.Fprint(connection, "POST /v1/transfers HTTP/1.1\r\nHost: node\r\nContent-Length: 100000\r\n\r\n[")
+		require.NoError(t, err)
+	}
+	clocktest.WaitUntil(t, apitest.WaitTimeout, "all uploads have begun", func() bool { return node.Server.GetCounters()["api_requests"] == requestCount+32 })
+	var batch []client.Transfer
+	for nonce := range uint64(100) {
+		batch = append(batch, network.Sign(1, 2, 1, nonce))
+	}
+	// The uploads reach their read timeout only after five times the batch's wait for a slot.
+	_, err := nodeClient.SubmitBatch(t.Context(), batch, 0)
+	if client.HasCode(err, client.CodeOverloaded) {
+		_, err = nodeClient.SubmitBatch(t.Context(), batch, 0)
+	}
+	require.NoError(t, err)
 }

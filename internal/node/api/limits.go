@@ -1,14 +1,6 @@
 package api
 
-import (
-	"context"
-	"net/http"
-	"time"
-
-	"golang.org/x/sync/semaphore"
-
-	"rowena.example/snownet/client"
-)
+import "time"
 
 // Limits on one request. Input past them gets a 4xx status.
 const (
@@ -60,9 +52,11 @@ const (
 	queueTimeout = 2 * time.Second
 	// lookupTimeout bounds the time from a request to the end of its nonce look-up.
 	lookupTimeout = 4 * time.Second
-	// A connection or a transfer stream may be evicted after it has been idle for this long.
+	// A full concurrencyLimit evicts a connection, a transfer stream or another request once it has
+	// waited this long for its client.
 	minConnectionIdleTime = 250 * time.Millisecond
 	minStreamIdleTime     = 5 * time.Second
+	minRequestIdleTime    = time.Second
 
 	// retryAfter is the delay that a 429 or 503 asks for. Its header has only whole seconds. A stream
 	// asks for about the time in which the next blocks free room.
@@ -73,33 +67,3 @@ const (
 	busyHeartbeatInterval = 100 * time.Millisecond
 	idleHeartbeatInterval = time.Second
 )
-
-// concurrencyLimit bounds the number of requests of one kind that run at once.
-type concurrencyLimit struct {
-	kind     string
-	capacity int64
-	slots    *semaphore.Weighted
-}
-
-func newConcurrencyLimit(kind string, capacity int64) *concurrencyLimit {
-	return &concurrencyLimit{kind: kind, capacity: capacity, slots: semaphore.NewWeighted(capacity)}
-}
-
-// acquire waits up to queueTimeout for a slot. After a nil result, the caller must call release.
-func (l *concurrencyLimit) acquire(ctx context.Context) error {
-	if l.slots.TryAcquire(1) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	if l.slots.Acquire(ctx, 1) != nil {
-		return newLimitError(l.kind, int(l.capacity))
-	}
-	return nil
-}
-
-func (l *concurrencyLimit) release() { l.slots.Release(1) }
-
-func newLimitError(kind string, capacity int) *apiError {
-	return newError(http.StatusTooManyRequests, client.CodeOverloaded, "the node is at its limit of %d concurrent %s", capacity, kind)
-}

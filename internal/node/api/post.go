@@ -64,13 +64,16 @@ func (u *submitter) readWaiters(writer http.ResponseWriter, request *http.Reques
 	if request.ContentLength > maxBodyBytes {
 		return nil, false, newBodyTooLargeError()
 	}
+	upload := u.connection.slot
 	if request.ContentLength < 0 || request.ContentLength > smallBodyBytes {
-		if err := u.server.largeBodies.acquire(u.ctx); err != nil {
+		if upload, err = u.server.largeBodies.acquire(u.ctx); err != nil {
 			return nil, false, err
 		}
-		defer u.server.largeBodies.release()
+		defer upload.release()
 	}
+	upload.setIdle(true)
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
+	upload.setIdle(false)
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, false, newBodyTooLargeError()
 	} else if err != nil {

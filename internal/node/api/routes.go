@@ -75,10 +75,12 @@ func registerRead[I, O any, P readInput[I]](s *Server, api huma.API, limit *conc
 			return nil, err
 		}
 		if limit != nil {
-			if err := limit.acquire(ctx); err != nil {
+			held, err := limit.acquire(ctx)
+			if err != nil {
 				return nil, err
 			}
-			context.AfterFunc(ctx, limit.release) // ctx ends with the request.
+			context.AfterFunc(ctx, held.release) // ctx ends with the request.
+			defer held.setIdle(true)             // The rest is the client's reading.
 		}
 		body, err := read(ctx, state, input)
 		if err != nil {

@@ -54,8 +54,7 @@ type Server struct {
 	budget       *checkBudget
 	counters     struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
-	connections, transferStreams                                 *slotTable
-	lookups, blockStreams, blockReads, largeBodies, accountPages *concurrencyLimit
+	connections, transferStreams, lookups, blockStreams, blockReads, largeBodies, accountPages *concurrencyLimit
 }
 
 // publishedState is a State, and channels that are closed when any other State, and one with another
@@ -71,13 +70,13 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		name: config.Name, backend: config.Backend, logger: config.Logger, router: http.NewServeMux(),
 		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)),
-		transferStreams: newSlotTable(min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
-		connections:     newSlotTable(connectionLimit, minConnectionIdleTime),
-		lookups:         newConcurrencyLimit("look-ups of settled nonces", maxLookups),
-		blockStreams:    newConcurrencyLimit("block streams", maxBlockStreams),
-		blockReads:      newConcurrencyLimit("block reads", maxBlockReads),
-		largeBodies:     newConcurrencyLimit("batch uploads", maxLargeBodies),
-		accountPages:    newConcurrencyLimit("account pages", maxAccountPages),
+		transferStreams: newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
+		connections:     newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),
+		lookups:         newConcurrencyLimit("look-ups of settled nonces", maxLookups, minRequestIdleTime),
+		blockStreams:    newConcurrencyLimit("block streams", maxBlockStreams, minRequestIdleTime),
+		blockReads:      newConcurrencyLimit("block reads", maxBlockReads, minRequestIdleTime),
+		largeBodies:     newConcurrencyLimit("batch uploads", maxLargeBodies, minRequestIdleTime),
+		accountPages:    newConcurrencyLimit("account pages", maxAccountPages, minRequestIdleTime),
 	}
 	if s.logger == nil {
 		s.logger = slog.New(slog.DiscardHandler)

@@ -3,7 +3,6 @@ package api
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -55,10 +54,10 @@ func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Reque
 	}
 	t := &transferStream{submitter: s.newSubmitter(request), idleInterval: idleInterval, written: make(chan struct{}, 1)}
 	defer t.close()
-	if t.slot = s.acquireStreamSlot(t.ctx, t.connection); t.slot == nil {
-		return newLimitError("transfer streams", s.transferStreams.capacity)
+	if t.slot, err = s.transferStreams.acquire(t.ctx); err != nil {
+		return err
 	}
-	defer s.transferStreams.release(t.slot)
+	defer t.slot.release()
 	if request.Header.Get("Expect") != "" {
 		writer.WriteHeader(http.StatusContinue)
 	}
@@ -78,12 +77,6 @@ func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Reque
 	interruptRead()
 	<-inputDone
 	return nil
-}
-
-func (s *Server) acquireStreamSlot(ctx context.Context, holder *connection) *slot {
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	return s.transferStreams.acquire(ctx, holder.slot.evict)
 }
 
 // readInput submits the lines of body, and reports whether their answers should still be written.

@@ -30,7 +30,7 @@ type submitter struct {
 // newSubmitter returns a submitter for request. The caller must call close.
 func (s *Server) newSubmitter(request *http.Request) *submitter {
 	ctx, cancel := context.WithCancel(request.Context())
-	return &submitter{server: s, connection: getConnection(request), target: newSubscriber(), ctx: ctx, cancel: cancel}
+	return &submitter{server: s, connection: getConnection(ctx), target: newSubscriber(), ctx: ctx, cancel: cancel}
 }
 
 func (u *submitter) close() {
@@ -136,9 +136,10 @@ func (s *Server) findNonceUse(ctx context.Context, key chain.NonceKey, receivedA
 	if err := ctx.Err(); err != nil {
 		return chain.NonceUse{}, err
 	}
-	if err := s.lookups.acquire(ctx); err != nil {
+	held, err := s.lookups.acquire(ctx)
+	if err != nil {
 		return chain.NonceUse{}, err
 	}
-	defer s.lookups.release()
+	defer held.release()
 	return s.backend.FindNonceUse(ctx, key)
 }
