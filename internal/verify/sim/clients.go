@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// A client checks its validator every clientCheckInterval, and resends after clientSilence.
-	clientCheckInterval, clientSilence = 100 * time.Millisecond, 250 * time.Millisecond
-	doubleSpendShare                   = 0.03
-	zipfExponent                       = 1.1
+	doubleSpendShare = 0.03
+	zipfExponent     = 1.1
 )
 
 var errInvalidSignature = errors.New("the signature is invalid")
@@ -26,30 +24,13 @@ type request struct {
 	// rival is the other side of a double-spend.
 	rival  *request
 	sentAt time.Duration
-	// holder has the transfer in the process holderEngine, and was last seen healthy at heardAt.
+	// holder got the transfer at lastSentAt, in the process holderEngine.
 	holder       *node
 	holderEngine *engine.Engine
-	heardAt      time.Duration
+	lastSentAt   time.Duration
+	resendCount  int
 	isAnswered   bool
 	latency      time.Duration
-}
-
-// throttle limits what the clients send to a node that has refused a transfer. After one
-// clientCheckInterval without any, the allowance starts at minAllowance and doubles in each.
-type throttle struct {
-	isActive             bool
-	allowance, sentCount int
-}
-
-func (t *throttle) takeToken() bool {
-	t.sentCount++
-	return !t.isActive || t.sentCount <= t.allowance
-}
-
-func (t *throttle) startInterval() {
-	const minAllowance, maxAllowance = 4, 4096
-	t.allowance, t.sentCount = min(max(2*t.allowance, minAllowance), maxAllowance), 0
-	t.isActive = t.isActive && t.allowance < maxAllowance
 }
 
 type clients struct {
@@ -62,6 +43,7 @@ type clients struct {
 	requests, open []*request
 	byPayment      map[chain.Payment]*request
 
+	failover                      failoverState
 	throttledCount, failoverCount int
 }
 
@@ -116,28 +98,10 @@ func (c *clients) drawPayment(from uint32, amount uint64) chain.Payment {
 }
 
 func (c *Cluster) openRequest(payment chain.Payment) *request {
-	r := &request{Transfer: signPayment(payment, len(c.clients.requests)), sentAt: c.now, heardAt: c.now}
+	r := &request{Transfer: signPayment(payment, len(c.clients.requests)), sentAt: c.now}
 	c.clients.requests, c.clients.open, c.clients.byPayment[payment] = append(c.clients.requests, r), append(c.clients.open, r), r
-	// The client does not know yet that a validator has just been paused.
-	c.submitRequest(r, func(n *node) bool {
-		return n.engine != nil && n.status.Health == engine.Serving && c.now-n.statusAt < clientCheckInterval+clientSilence
-	})
+	c.submitRequest(r)
 	return r
-}
-
-// submitRequest gives r to another node, at random, for which isUsable holds, if a few draws find one.
-func (c *Cluster) submitRequest(r *request, isUsable func(*node) bool) {
-	const maxDraws = 16
-	if r.holder != nil && r.holder.engine != r.holderEngine {
-		r.holder = nil
-	}
-	for range maxDraws {
-		if n := c.nodes[c.random.IntN(len(c.nodes))]; n != r.holder && isUsable(n) && n.throttle.takeToken() {
-			r.holder, r.holderEngine, r.heardAt = n, n.engine, c.now
-			n.machine.events.push(c.now, event{node: n, engine: n.engine, action: func() { n.submissions = append(n.submissions, r) }})
-			return
-		}
-	}
 }
 
 // admitSubmissions is the node's API. It reads the transfers that have arrived, for up to one time slice.
@@ -159,42 +123,14 @@ func (n *node) admitSubmissions() {
 			sentAt, height := m.getTime(), n.engine.GetState().Height
 			m.runSerially(func() {
 				c.checker.checkSettled(n, height, r.Payment)
-				r.close(sentAt)
+				c.noteAnswer(n, r, sentAt)
 			})
 		case err != nil:
-			m.runSerially(func() {
-				c.clients.throttledCount++
-				r.holder, n.throttle = nil, throttle{isActive: true}
-			})
+			m.runSerially(func() { c.noteRefusal(n, r) })
 		}
 	}
 	n.submissions = n.submissions[len(batch):]
 	n.step()
-}
-
-// close records the first answer.
-func (r *request) close(answeredAt time.Duration) {
-	if !r.isAnswered {
-		r.isAnswered, r.latency = true, answeredAt-r.sentAt
-	}
-}
-
-func (c *Cluster) failOverTransfers() {
-	c.clients.open = slices.DeleteFunc(c.clients.open, func(r *request) bool { return r.isAnswered })
-	for _, n := range c.nodes {
-		n.throttle.startInterval()
-	}
-	for _, r := range c.clients.open {
-		switch isHeld := r.holder != nil && r.holder.engine == r.holderEngine; {
-		case isHeld && r.holder.isServing():
-			r.heardAt = c.now
-		case !isHeld || !r.holder.paused || c.now-r.heardAt >= clientSilence:
-			previous := r.holder
-			if c.submitRequest(r, (*node).isServing); previous != nil && r.holder != previous {
-				c.clients.failoverCount++
-			}
-		}
-	}
 }
 
 // findOpenRequest describes a transfer sent before sentBefore that has no answer, if there is one.

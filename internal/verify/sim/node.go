@@ -39,7 +39,7 @@ type node struct {
 	clockOrigin time.Duration
 	clockRate   float64
 
-	throttle throttle
+	endpoint endpoint
 	// mustDrain is the operator's standing order, and hasLeft its result.
 	mustDrain, hasLeft bool
 	process

@@ -178,7 +178,7 @@ func (n *node) publishAnswers(output *engine.Output) {
 		c.checker.checkAnswers(n, &given)
 		for _, decision := range given.decisions {
 			if r := c.clients.byPayment[decision.Payment]; r != nil { // A forged transfer has no request.
-				r.close(sentAt)
+				c.noteAnswer(n, r, sentAt)
 			}
 		}
 	})

@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/protocol/engine"
+)
+
+// This file follows the rules of client.Pool, which docs/api.md describes, on the simulated clock.
+
+const (
+	clientCheckInterval = 50 * time.Millisecond
+	// silenceTimeout is how long a paused node can pass for a running one.
+	silenceTimeout = 250 * time.Millisecond
+	// A transfer's timeout is twice the median of the last latencySampleCount latencies, within these bounds.
+	minClientTimeout, maxClientTimeout = 2 * silenceTimeout, promisedLatency / 2
+	latencySampleCount, maxDoublings   = 128, 4
+	// Resends earn resendRatio tokens for each answer, and minResendRate a second.
+	resendRatio, minResendRate = 1.0 / 8, 16
+	// A node holds at most maxHeldCount transfers, and maxHeldBacklog that were older than urgentAge when sent.
+	maxHeldCount, maxHeldBacklog, urgentAge = 8192, 1024, promisedLatency / 2
+	// After a refusal a node gets as many transfers as it held, plus probeCount, which doubles every probeInterval.
+	probeCount, probeInterval = 4, 100 * time.Millisecond
+)
+
+// endpoint is what the clients know about one node.
+type endpoint struct {
+	heldCount, backlogCount int
+	// The node held window transfers at its last refusal, and gets more from resumeAt on, if that is not 0.
+	window   int
+	resumeAt time.Duration
+	// lastDecidedSend is the time of the latest send that the node has got decided.
+	lastDecidedSend time.Duration
+	suspendedUntil  time.Duration
+	suspensionCount int
+}
+
+// failoverState is what the clients know about the network.
+type failoverState struct {
+	timeout         time.Duration
+	latencies       []time.Duration
+	lastDecidedSend time.Duration
+	resendTokens    float64
+}
+
+func (e *endpoint) hasRoom(now time.Duration, isBacklog bool) bool {
+	if e.resumeAt > 0 && (now < e.resumeAt || e.heldCount >= e.window+probeCount<<min((now-e.resumeAt)/probeInterval, 16)) {
+		return false
+	}
+	return e.heldCount < maxHeldCount && (!isBacklog || e.backlogCount < maxHeldBacklog)
+}
+
+// isHeard reports whether the node's heartbeats, which follow its status, reach the clients.
+func (n *node) isHeard() bool {
+	return n.engine != nil && n.cluster.now-n.statusAt < superviseInterval+silenceTimeout
+}
+
+func (n *node) seemsServing() bool { return n.isHeard() && n.status.Health == engine.Serving }
+
+// drawEntryNode returns a node for r other than its holder: if a few draws find one, a serving node
+// that is not suspended, or else a suspended one. A node that does not serve gets only a new transfer.
+func (c *Cluster) drawEntryNode(r *request) (best *node) {
+	const maxDraws = 16
+	for range maxDraws {
+		switch n := c.nodes[c.random.IntN(len(c.nodes))]; {
+		case n == r.holder || !n.isHeard() || !n.endpoint.hasRoom(c.now, c.now-r.sentAt >= urgentAge):
+		case n.seemsServing() && c.now >= n.endpoint.suspendedUntil:
+			return n
+		case n.seemsServing() || best == nil && r.sentAt == c.now && (n.status.Health == engine.Stalled || n.status.Health == engine.Lagging):
+			best = n
+		}
+	}
+	return best
+}
+
+// submitRequest sends r to another node, and reports whether it found one.
+func (c *Cluster) submitRequest(r *request) bool {
+	n := c.drawEntryNode(r)
+	if n == nil {
+		return false
+	}
+	r.releaseHolder()
+	r.holder, r.holderEngine, r.lastSentAt = n, n.engine, c.now
+	r.countAsHeld(1)
+	n.machine.events.push(c.now, event{node: n, engine: n.engine, action: func() { n.submissions = append(n.submissions, r) }})
+	return true
+}
+
+func (r *request) countAsHeld(change int) {
+	if r.holder.endpoint.heldCount += change; r.lastSentAt-r.sentAt >= urgentAge {
+		r.holder.endpoint.backlogCount += change
+	}
+}
+
+func (r *request) releaseHolder() {
+	if r.holder != nil {
+		r.countAsHeld(-1)
+		r.holder = nil
+	}
+}
+
+// noteRefusal throttles n, and makes r wait for another node.
+func (c *Cluster) noteRefusal(n *node, r *request) {
+	if c.clients.throttledCount++; r.holder == n {
+		r.releaseHolder()
+	}
+	n.endpoint.window, n.endpoint.resumeAt = n.endpoint.heldCount, c.now+probeInterval
+}
+
+// noteAnswer takes the answer that n gave at answeredAt. The first one counts.
+func (c *Cluster) noteAnswer(n *node, r *request, answeredAt time.Duration) {
+	if r.isAnswered {
+		return
+	}
+	f, e := &c.clients.failover, &n.endpoint
+	f.resendTokens += resendRatio
+	if r.holder == n && r.lastSentAt >= e.lastDecidedSend {
+		e.lastDecidedSend, f.lastDecidedSend = r.lastSentAt, max(f.lastDecidedSend, r.lastSentAt)
+		if f.latencies = append(f.latencies, answeredAt-r.lastSentAt); answeredAt-r.lastSentAt <= f.timeout {
+			e.suspendedUntil, e.suspensionCount = 0, 0
+		}
+	}
+	r.releaseHolder()
+	r.isAnswered, r.latency = true, answeredAt-r.sentAt
+}
+
+// failOverTransfers sends the transfers that no node holds, and those whose timeout has ended. The newest go first.
+func (c *Cluster) failOverTransfers() {
+	// maxMissCount searches in a row that find no node end the check.
+	const maxMissCount = 16
+	f := &c.clients.failover
+	f.latencies = f.latencies[max(0, len(f.latencies)-latencySampleCount):]
+	if f.timeout = maxClientTimeout; len(f.latencies) > 0 {
+		f.timeout = min(max(2*slices.Sorted(slices.Values(f.latencies))[len(f.latencies)/2], minClientTimeout), maxClientTimeout)
+	}
+	f.resendTokens += (minResendRate - f.resendTokens) * clientCheckInterval.Seconds()
+	c.clients.open = slices.DeleteFunc(c.clients.open, func(r *request) bool { return r.isAnswered })
+	missCount := 0
+	for _, r := range slices.Backward(c.clients.open) {
+		if r.holder != nil && r.holder.engine != r.holderEngine {
+			r.releaseHolder() // The stream has ended.
+		}
+		if r.holder != nil {
+			c.resendIfOverdue(r)
+		} else if missCount < maxMissCount {
+			if missCount++; c.submitRequest(r) {
+				missCount = 0
+			}
+		}
+	}
+}
+
+func (c *Cluster) resendIfOverdue(r *request) {
+	f, e, hasFailed := &c.clients.failover, &r.holder.endpoint, !r.holder.seemsServing()
+	if !hasFailed && c.now-r.lastSentAt < f.timeout<<min(r.resendCount, maxDoublings) {
+		return
+	}
+	isStuck := e.lastDecidedSend < r.lastSentAt
+	if isStuck && c.now >= e.suspendedUntil {
+		e.suspendedUntil, e.suspensionCount = c.now+f.timeout<<min(e.suspensionCount, maxDoublings), e.suspensionCount+1
+	}
+	isExempt := r.resendCount == 0 && c.now-r.sentAt < promisedLatency && (hasFailed || isStuck && f.lastDecidedSend > r.lastSentAt)
+	if (isExempt || f.resendTokens >= 1) && c.submitRequest(r) {
+		r.resendCount++
+		if c.clients.failoverCount++; !isExempt {
+			f.resendTokens--
+		}
+	}
+}
