@@ -34,6 +34,8 @@ type BlockHeader struct {
 	Epoch          uint32 `json:"epoch" doc:"Number of operator recoveries before this block."`
 	RuleVersion    uint8  `json:"rule_version" doc:"Version of the rules under which the block was executed."`
 	Proposer       string `json:"proposer" doc:"The proposer's validator ID."`
+	ProposerName   string `json:"proposer_name,omitempty" doc:"The proposer's name. Absent once a validator that joined after the genesis has left the roster."`
+	TimeUnixMs     int64  `json:"time_unix_ms,omitempty" doc:"When the block was proposed, on the proposer's clock. Absent under rule version 1."`
 	Digest         string `json:"digest" doc:"Execution digest after this block. Under rule version 1, the one at height minus parameters.depth."`
 	SnapshotHash   string `json:"snapshot_hash,omitempty"`
 	AcceptedHeight uint64 `json:"accepted_height"`

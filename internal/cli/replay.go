@@ -37,6 +37,7 @@ The exit status is 1 if a transfer stays pending, an answer is wrong or --max-p9
 	flags.IntVar(&options.MaxUnanswered, "max-unanswered", replay.DefaultMaxUnanswered, "transfers in flight at once, about 1.1 KB each; later ones wait")
 	flags.DurationVar(&options.MaxP99, "max-p99", 0, "fail if the p99 of conflict-free transfers or of conflict groups exceeds this")
 	flags.BoolVar(&options.KeepNonces, "keep-nonces", false, "send a trace's nonces as they are, instead of shifting them to unused ones")
+	flags.BoolVar(&options.Ordered, "ordered", false, "hold each row of a trace until the earlier rows that fund it are answered")
 	flags.BoolVar(&options.FromSites, "from-sites", false, "send from an agent in every site")
 	flags.Int64Var(&startUnixMs, "start-at", 0, "time zero, in Unix milliseconds")
 

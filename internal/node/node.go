@@ -92,7 +92,7 @@ func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 	}
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential}
 	n.metrics = newMetricSet(n.GetStatus)
-	n.server = api.NewServer(api.Config{Name: config.Name, Backend: n, Metrics: n.metrics.newHandler(), Logger: logger})
+	n.server = api.NewServer(api.Config{Name: config.Name, Backend: n, FindValidatorName: n.findValidatorName, Metrics: n.metrics.newHandler(), Logger: logger})
 	n.health = &healthMonitor{dataDirectory: config.DataDirectory, server: n.server, metrics: n.metrics, logger: logger}
 	return n, n.ReloadControl()
 }

@@ -23,6 +23,16 @@ type ruleView struct {
 	highest  chain.RuleVersion
 }
 
+// findValidatorName returns the name of a member of the roster, or "".
+func (n *Node) findValidatorName(id chain.ValidatorID) string {
+	if view := n.health.rules.Load(); view != nil {
+		if slot, isMember := view.members.FindSlot(id); isMember {
+			return view.members.GetMember(slot).Name
+		}
+	}
+	return ""
+}
+
 // ruleSupervisor keeps the chain informed of the versions that this node runs, and of the operator's request.
 type ruleSupervisor struct {
 	self        chain.Validator

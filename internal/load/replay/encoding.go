@@ -14,13 +14,13 @@ import (
 // formats. Sizes are in bytes, and a string has a one-byte length:
 //
 //	jobs      count(4) transfer... (id(8) dueAt(8))...
-//	outcomes  count(4) (jobID(8) sentAt(8) answeredAt(8) height(8) id status reason winnerID node refusal)...
+//	outcomes  count(4) (jobID(8) sentAt(8) answeredAt(8) height(8) attempts(8) resentAt(8) id status reason winnerID node firstNode refusal)...
 type (
 	jobList     []job
 	outcomeList []outcome
 )
 
-const minOutcomeSize = 4*8 + 6
+const minOutcomeSize = 6*8 + 7
 
 // MarshalText implements encoding.TextMarshaler.
 func (jobs jobList) MarshalText() ([]byte, error) {
@@ -51,7 +51,7 @@ func (outcomes outcomeList) MarshalText() ([]byte, error) {
 	data := binary.BigEndian.AppendUint32(nil, uint32(len(outcomes)))
 	for index := range outcomes {
 		encoded := &outcomes[index]
-		data = appendIntegers(data, encoded.JobID, uint64(encoded.SentAt), uint64(encoded.AnsweredAt), encoded.Result.Height)
+		data = appendIntegers(data, encoded.JobID, uint64(encoded.SentAt), uint64(encoded.AnsweredAt), encoded.Result.Height, encoded.AttemptCount, uint64(encoded.ResentAt))
 		for _, text := range encoded.listStrings() {
 			data = wire.AppendString(data, (*text)[:min(len(*text), wire.MaxStringLength)])
 		}
@@ -66,7 +66,7 @@ func (outcomes *outcomeList) UnmarshalText(text []byte) error {
 	for index := range *outcomes {
 		decoded := &(*outcomes)[index]
 		decoded.JobID, decoded.SentAt, decoded.AnsweredAt = reader.ReadUint64(), time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64())
-		decoded.Result.Height = reader.ReadUint64()
+		decoded.Result.Height, decoded.AttemptCount, decoded.ResentAt = reader.ReadUint64(), reader.ReadUint64(), time.Duration(reader.ReadUint64())
 		for _, text := range decoded.listStrings() {
 			*text = reader.ReadString()
 		}
@@ -75,8 +75,8 @@ func (outcomes *outcomeList) UnmarshalText(text []byte) error {
 }
 
 // listStrings returns the string fields that are encoded, in order.
-func (o *outcome) listStrings() [6]*string {
-	return [...]*string{&o.Result.ID, &o.Result.Status, &o.Result.Reason, &o.Result.WinnerID, &o.Node, &o.Refusal}
+func (o *outcome) listStrings() [7]*string {
+	return [...]*string{&o.Result.ID, &o.Result.Status, &o.Result.Reason, &o.Result.WinnerID, &o.Node, &o.FirstNode, &o.Refusal}
 }
 
 func appendIntegers(data []byte, values ...uint64) []byte {

@@ -25,7 +25,7 @@ func TestListsSurviveEncoding(t *testing.T) {
 	jobs := jobList{{}, {ID: 1, DueAt: time.Second, Transfer: chain.Transfer{Payment: chain.Payment{From: 2, To: 3, Amount: 4, Nonce: 5}, Signature: [64]byte{63: 6}}}}
 	require.Equal(t, jobs, decodeEncoded(t, jobs))
 	outcomes := outcomeList{{}, {
-		JobID: 1, SentAt: -2, AnsweredAt: 3, Node: "n4", Refusal: "refusal",
+		JobID: 1, SentAt: -2, AnsweredAt: 3, Node: "n4", AttemptCount: 2, FirstNode: "n6", ResentAt: 7, Refusal: "refusal",
 		Result: client.Result{ID: "id", Status: client.StatusRejected, Height: 5, Reason: client.ReasonNonceConflict, WinnerID: "winner"},
 	}}
 	require.Equal(t, outcomes, decodeEncoded(t, outcomes))

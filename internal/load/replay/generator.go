@@ -46,6 +46,10 @@ type outcome struct {
 	AnsweredAt time.Duration
 	Result     client.Result
 	Node       string
+	// AttemptCount counts the sends. If there were several, FirstNode got the first, and the last was at ResentAt.
+	AttemptCount uint64
+	FirstNode    string
+	ResentAt     time.Duration
 	// Refusal is the message of a node that found the transfer invalid.
 	Refusal string
 }
@@ -198,6 +202,7 @@ func (g *generator) submitNextJob() (wait time.Duration) {
 	jobID := next.ID
 	recordAnswer := func(answer client.Answer) { g.recordOutcome(jobID, now, answer) }
 	transfer := client.Transfer{Payment: client.Payment(next.Transfer.Payment), Signature: next.Transfer.Signature}
+	transfer.AgeMs = uint64((now - next.DueAt).Milliseconds())
 	if err := g.pool.Submit(transfer, "", recordAnswer); err != nil {
 		recordAnswer(client.Answer{Err: err})
 	}
@@ -214,5 +219,8 @@ func (g *generator) recordOutcome(jobID uint64, sentAt time.Duration, answer cli
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	result.AnsweredAt = time.Since(g.timeZero)
+	if result.AttemptCount = uint64(answer.Attempts); answer.Attempts > 1 && answer.Err == nil {
+		result.FirstNode, result.ResentAt = answer.FirstNode, answer.LastSentAt.Sub(g.timeZero)
+	}
 	g.outcomes = append(g.outcomes, result)
 }

@@ -90,7 +90,7 @@ func (l *link) assignRow(row *trackedRow) {
 	row.link, l.hasAssignedRows = l, true
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.jobs = append(l.jobs, job{ID: row.jobID, DueAt: row.dueAt, Transfer: chain.Transfer{Payment: row.Payment}})
+	l.jobs = append(l.jobs, job{ID: row.jobID, DueAt: row.getSendTime(), Transfer: chain.Transfer{Payment: row.Payment}})
 }
 
 func (l *link) setEndpoints(endpoints []client.Endpoint) {

@@ -29,9 +29,10 @@ type step struct {
 }
 
 type plannedRow struct {
-	index   uint64
-	payment chain.Payment
-	labels  results.Labels
+	index    uint64
+	payment  chain.Payment
+	labels   results.Labels
+	expected results.Expectation
 }
 
 // getDueTime returns the time of the row at index in an evenly spaced schedule.

@@ -56,6 +56,8 @@ type Options struct {
 	Seed uint64
 	// KeepNonces sends a trace's nonces as they are.
 	KeepNonces bool
+	// Ordered holds each row of a trace until the earlier rows that its outcome depends on are answered.
+	Ordered bool
 	// FromSites sends from an agent in every site instead of from this process.
 	FromSites bool
 	// StartAt is time zero. The zero value starts as soon as possible.
@@ -96,6 +98,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--max-p99 %s must be above 0", o.MaxP99)
 	case o.KeepNonces && o.TracePath == "":
 		return errors.New("--keep-nonces needs a trace")
+	case o.Ordered && (o.TracePath == "" || o.DoubleSpend > 0):
+		return errors.New("--ordered needs a trace, and excludes --double-spend")
 	case !o.StartAt.IsZero() && (time.Since(o.StartAt) > maxStartLateness || time.Until(o.StartAt) > MaxDuration):
 		return fmt.Errorf("--start-at %d is %s; expected Unix time in milliseconds, in the future",
 			o.StartAt.UnixMilli(), o.StartAt.UTC().Format(time.RFC3339))

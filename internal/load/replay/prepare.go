@@ -53,6 +53,9 @@ func Run(ctx context.Context, network ledgerclient.Network, options Options) (su
 		writer = results.NewWriter(file)
 	}
 	r.tracker = newTracker(r.ledger.Genesis.Hash, r.load, r.startHeight, writer)
+	if options.Ordered {
+		r.tracker.gate = newDependencyGate(r.load.(*recordedLoad).model.openingBalances, r.sendGatedRow)
+	}
 	if err := r.connectGenerators(ctx); err != nil {
 		return nil, err
 	}

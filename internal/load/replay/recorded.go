@@ -28,6 +28,7 @@ type recordedLoad struct {
 	shifts []uint64
 	// nextNonces, indexed by account, are given to rows without a nonce. They lie above the shifted ones.
 	nextNonces []uint64
+	model      *sequentialModel
 }
 
 // newRecordedLoad takes ownership of table, which must cover the trace's accounts.
@@ -35,6 +36,7 @@ func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.Ac
 	l := &recordedLoad{
 		trace: source, options: options, accounts: slices.Collect(source.ListAccounts().All()),
 		nextNonces: table.NextNonces, shifts: make([]uint64, len(source.Senders)),
+		model: newSequentialModel(table.Balances, table.NextNonces),
 	}
 	for account, sender := range source.Senders {
 		if err := l.assignNonces(account, sender); err != nil {
@@ -52,6 +54,9 @@ func (l *recordedLoad) assignNonces(account int, sender trace.Sender) error {
 	next, err := ledgerclient.FindFirstNonce(l.nextNonces[account])
 	if err != nil {
 		return err
+	}
+	if needsShift || !sender.HasNonces {
+		l.model.nextNonces[account] = next
 	}
 	if needsShift {
 		l.shifts[account] = next - sender.LowestNonce // It wraps around for a shift downwards.
@@ -106,12 +111,12 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				row.Nonce = l.nextNonces[row.From]
 				l.nextNonces[row.From]++
 			}
-			next.rows = []plannedRow{{row.Index, row.Payment, row.Labels}}
+			next.rows = []plannedRow{{row.Index, row.Payment, row.Labels, l.model.executePayment(row.Payment)}}
 			if len(l.accounts) > 1 && isConflictDue(injectedCount, position+injectedCount+1, l.options.DoubleSpend) {
 				rival := row.Payment
 				receiverIndex, _ := slices.BinarySearch(l.accounts, row.To)
 				rival.To = l.accounts[(receiverIndex+1+random.IntN(len(l.accounts)-1))%len(l.accounts)]
-				next.rows = append(next.rows, plannedRow{index: l.trace.RowCount + injectedCount, payment: rival})
+				next.rows = append(next.rows, plannedRow{index: l.trace.RowCount + injectedCount, payment: rival, expected: l.model.executePayment(rival)})
 				injectedCount++
 			}
 			if !yield(next, nil) {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/keys"
@@ -48,12 +47,13 @@ type run struct {
 	// startHeight is the accepted height before the load's accounts were read.
 	startHeight uint64
 
-	options   Options
-	load      load
-	tracker   *tracker
-	links     []*link
-	endpoints []client.Endpoint
-	warnings  []string
+	options Options
+	load    load
+	tracker *tracker
+	// targets are the links that were responsive at the last planning.
+	links, targets []*link
+	endpoints      []client.Endpoint
+	warnings       []string
 
 	pullStep func() (step, error, bool)
 	// nextStep has been pulled from the load, and is not due for planning yet.
@@ -64,6 +64,8 @@ type run struct {
 	// hasScheduleEnded is set once no more rows will be planned, which was at scheduleEnd.
 	hasScheduleEnded bool
 	scheduleEnd      time.Duration
+	// lastSendAt is the latest scheduled time of a row that the gate has released.
+	lastSendAt time.Duration
 	// wasCutShort is set if the schedule ended before the load did.
 	wasCutShort bool
 	// wasBlocked is set once MaxUnanswered has delayed a row.
@@ -111,6 +113,7 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	}()
 	r.followSchedule(ctx, deliveries)
 	closeLinks()
+	r.tracker.gate = nil
 	for delivered := range deliveries {
 		r.tracker.endJobs(delivered)
 	}
@@ -161,6 +164,7 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
 			r.cutScheduleShort()
 		case <-interrupted:
 			interrupted, r.options.DrainTimeout = nil, min(r.options.DrainTimeout, interruptedDrainTimeout)
+			r.tracker.gate = nil
 			r.cutScheduleShort()
 		}
 	}
@@ -170,109 +174,9 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
 // for MaxUnanswered, that timeout runs from the load's scheduled end or from the last answer.
 func (r *run) isOver() bool {
 	if r.hasScheduleEnded {
-		return len(r.tracker.unanswered) == 0 || r.getElapsed() > max(r.scheduleEnd, r.tracker.lastDueAt)+r.options.DrainTimeout
+		return len(r.tracker.unanswered) == 0 || r.getElapsed() > max(r.scheduleEnd, r.tracker.lastDueAt, r.lastSendAt)+r.options.DrainTimeout
 	}
 	return len(r.tracker.unanswered) >= r.options.MaxUnanswered && r.getElapsed() > max(r.load.getDuration(), r.tracker.lastAnswerAt)+r.options.DrainTimeout
-}
-
-// planRows hands the steps that are due within lookahead to the generators, in turn.
-func (r *run) planRows() {
-	horizon := r.getElapsed() + lookahead
-	links := slices.DeleteFunc(slices.Clone(r.links), func(candidate *link) bool { return !candidate.isResponsive() })
-	if len(links) == 0 {
-		links = r.links
-	}
-	r.reassignRows(links)
-	steps := r.takeSteps(horizon)
-	var payments []chain.Payment
-	for _, next := range steps {
-		for _, row := range next.rows {
-			payments = append(payments, row.payment)
-		}
-	}
-	if len(payments) == 0 || r.abortOnError(r.lease.AddPending(payments)) {
-		return
-	}
-	for _, next := range steps {
-		r.linkIndex++
-		r.tracker.addStep(next, links[r.linkIndex%len(links)].assignRow)
-	}
-}
-
-// takeSteps returns the next steps that are due by horizon, as far as MaxUnanswered allows.
-func (r *run) takeSteps(horizon time.Duration) (steps []step) {
-	unansweredCount := len(r.tracker.unanswered)
-	for len(steps) < maxStepsPerPlan && r.peekStep() && r.nextStep.dueAt <= horizon {
-		if unansweredCount >= r.options.MaxUnanswered {
-			r.wasBlocked = true
-			break
-		}
-		steps, unansweredCount, r.nextStep = append(steps, *r.nextStep), unansweredCount+len(r.nextStep.rows), nil
-	}
-	return steps
-}
-
-// recordPending makes the lease list only the unanswered rows.
-func (r *run) recordPending(ctx context.Context) error {
-	if err := r.ledger.RecordHeight(ctx, r.tracker.answeredHeight); err != nil {
-		return err
-	}
-	payments := slices.Clone(r.tracker.undecided)
-	for _, row := range r.tracker.listUnanswered() {
-		payments = append(payments, row.Payment)
-	}
-	return r.lease.SetPending(payments)
-}
-
-// abortOnError ends the schedule unless err is nil, and reports whether it did.
-func (r *run) abortOnError(err error) bool {
-	if err != nil {
-		r.loadErr = cmp.Or(r.loadErr, err)
-		r.cutScheduleShort()
-	}
-	return err != nil
-}
-
-// reassignRows moves the unanswered rows of all other generators to targets. Sending a transfer
-// twice is harmless, and the first answer counts.
-func (r *run) reassignRows(targets []*link) {
-	for _, silent := range r.links {
-		if !silent.hasAssignedRows || slices.Contains(targets, silent) {
-			continue
-		}
-		silent.hasAssignedRows = false
-		for _, row := range r.tracker.listUnanswered() {
-			if row.link == silent {
-				row.wasReassigned = true
-				targets[r.reassignedCount%len(targets)].assignRow(row)
-				r.reassignedCount++
-			}
-		}
-	}
-}
-
-// peekStep sets r.nextStep, or returns false at the end of the schedule.
-func (r *run) peekStep() bool {
-	if r.nextStep == nil && !r.hasScheduleEnded {
-		if next, err, exists := r.pullStep(); exists && err == nil {
-			r.nextStep = &next
-		} else {
-			r.loadErr = err
-			r.endSchedule()
-		}
-	}
-	return !r.hasScheduleEnded
-}
-
-func (r *run) endSchedule() {
-	r.hasScheduleEnded, r.scheduleEnd = true, r.getElapsed()
-}
-
-func (r *run) cutScheduleShort() {
-	if !r.hasScheduleEnded {
-		r.wasCutShort = true
-		r.endSchedule()
-	}
 }
 
 // refreshEndpoints passes added and drained nodes to the generators. If the network's directory
@@ -334,6 +238,9 @@ func (r *run) buildSummary(ctx context.Context) *Summary {
 	if generated, isGenerated := r.load.(*generatedLoad); isGenerated && generated.substitutionCount > 0 {
 		r.addWarning("%d overdrafts were replaced by nonce conflicts, because no funded account was idle; use more accounts",
 			generated.substitutionCount)
+	}
+	if summary.Reordered > 0 && !r.options.Ordered {
+		r.addWarning("%d payments were rejected only because they overtook the rows that fund them; pass --ordered to hold such rows", summary.Reordered)
 	}
 	summary.Warnings = r.warnings
 	return summary

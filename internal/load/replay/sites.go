@@ -17,7 +17,7 @@ import (
 
 const (
 	// generatorTaskName carries the version of sessionRequest and sessionResponse.
-	generatorTaskName = "replay-generator-v2"
+	generatorTaskName = "replay-generator-v3"
 	// maxSessions bounds one agent's generators. A further one is refused.
 	maxSessions = 8
 	// sessionTimeout closes a generator whose replay has stopped calling.

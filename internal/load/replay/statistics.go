@@ -9,6 +9,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/results"
 )
 
@@ -77,8 +78,8 @@ type openSecond struct {
 
 // statistics accumulates a Summary.
 type statistics struct {
-	summary                                Summary
-	freeLatencies, conflictLatencies, lags latencyHistogram
+	summary                                       Summary
+	freeLatencies, conflictLatencies, lags, holds latencyHistogram
 	// newlyAcceptedCount leaves out retries and earlier decisions.
 	newlyAcceptedCount      uint64
 	lastDueAt, lastAnswerAt time.Duration
@@ -88,7 +89,7 @@ type statistics struct {
 func newStatistics() *statistics {
 	return &statistics{
 		freeLatencies: newLatencyHistogram(), conflictLatencies: newLatencyHistogram(), lags: newLatencyHistogram(),
-		openSeconds: map[int64]*openSecond{},
+		holds: newLatencyHistogram(), openSeconds: map[int64]*openSecond{},
 	}
 }
 
@@ -129,8 +130,16 @@ func (s *statistics) recordRow(row *trackedRow, wasDecided bool) {
 		} else {
 			second.latencies = append(second.latencies, row.Latency)
 		}
+	case row.Group == 0 && row.Kind == results.KindOverdraft:
+		s.summary.Unfunded++
 	case row.Group == 0:
 		s.conflictLatencies.record(row.Latency, isPending)
+	}
+	if row.Expected.Outcome == results.ExpectAccepted && row.Reason == client.ReasonInsufficientFunds && !wasDecided {
+		s.summary.Reordered++
+	}
+	if row.Held > 0 {
+		s.holds.record(row.Held, false)
 	}
 	if row.Status == results.Accepted && !wasDecided && row.Kind != results.KindRetry {
 		s.newlyAcceptedCount++
@@ -163,7 +172,7 @@ func (s *statistics) buildSummary(scheduleDuration time.Duration) *Summary {
 	summary := s.summary
 	slices.SortFunc(summary.Series, func(a, b Second) int { return cmp.Compare(a.Second, b.Second) })
 	summary.LatencyMs, summary.ConflictLatencyMs = s.freeLatencies.summarize(), s.conflictLatencies.summarize()
-	summary.SendLagMs = s.lags.summarize()
+	summary.SendLagMs, summary.HeldMs = s.lags.summarize(), s.holds.summarize()
 	if elapsed := max(scheduleDuration, s.lastAnswerAt); elapsed > 0 {
 		summary.DurationMs = elapsed.Milliseconds()
 		summary.AcceptedPerSecond = math.Round(10*float64(s.newlyAcceptedCount)/elapsed.Seconds()) / 10

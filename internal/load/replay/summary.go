@@ -77,6 +77,13 @@ type Summary struct {
 	LatencyMs         Latency `json:"latency_ms"`
 	ConflictLatencyMs Latency `json:"conflict_latency_ms"`
 
+	// Unfunded counts a trace's rows that were rejected for insufficient funds. They are in no
+	// latency. Reordered counts the rejections for funds that the trace's own order would not have had.
+	Unfunded  uint64 `json:"unfunded"`
+	Reordered uint64 `json:"reordered"`
+	// HeldMs covers the rows whose scheduled time Options.Ordered moved.
+	HeldMs Latency `json:"held_ms"`
+
 	// SendLagMs is the time from a row's scheduled time to its submission. It is part of the latency.
 	SendLagMs Latency `json:"send_lag_ms"`
 	// GeneratorBottleneck is set if the sender, and not the network, made transfers late.
@@ -142,6 +149,12 @@ func (s *Summary) Format() string {
 	appendLine("throughput", "%.1f accepted/s over %.1f s", s.AcceptedPerSecond, float64(s.DurationMs)/1000)
 	appendLine("conflict-free", "%s", s.LatencyMs)
 	appendLine("conflict groups", "%s", s.ConflictLatencyMs)
+	if s.Unfunded > 0 {
+		appendLine("without funds", "%d rejected, %d of them only because of the order of execution", s.Unfunded, s.Reordered)
+	}
+	if s.HeldMs.Count > 0 {
+		appendLine("held for order", "%s", s.HeldMs)
+	}
 	appendLine("client", "%d failovers, %d resent, %d throttled (429), send lag p99 %s, seed %d",
 		s.Failovers, s.Resent, s.Throttled, formatPercentile(s.SendLagMs.P99), s.Seed)
 	if len(s.Generators) > 0 {

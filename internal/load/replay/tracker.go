@@ -32,6 +32,9 @@ type trackedRow struct {
 	isSkipped   bool
 }
 
+// getSendTime returns the row's scheduled time, after any hold.
+func (r *trackedRow) getSendTime() time.Duration { return r.dueAt + r.Held }
+
 // rowGroup is the rows in flight that share a nonce, or the two sides of an overdraft. It is a
 // conflict group, and has an id, once it holds two different payments.
 type rowGroup struct {
@@ -59,6 +62,8 @@ type tracker struct {
 	// startHeight is the accepted height before the run, and answeredHeight the greatest since.
 	startHeight, answeredHeight uint64
 	observeAnswer               func(*results.Row)
+	// gate is nil unless the replay is ordered and its generators run.
+	gate *dependencyGate
 	// writer is nil without a results file. After writeErr, nothing more is written.
 	writer   *results.Writer
 	writeErr error
@@ -91,7 +96,7 @@ func (t *tracker) addStep(next step, send func(*trackedRow)) {
 	var group *rowGroup
 	for _, planned := range next.rows {
 		row := &trackedRow{
-			Row:   results.Row{Index: planned.index, Payment: planned.payment, Status: results.Pending, Kind: results.KindFree, Labels: planned.labels},
+			Row:   results.Row{Index: planned.index, Payment: planned.payment, Status: results.Pending, Kind: results.KindFree, Labels: planned.labels, Expected: planned.expected},
 			jobID: t.nextJobID, dueAt: next.dueAt, knownHeight: t.answeredHeight,
 		}
 		kind := results.KindOverdraft
@@ -139,9 +144,12 @@ func (t *tracker) endJobs(delivered delivery) {
 		// The recorded interval contains the true one, whatever the generator's clock offset is.
 		row.SentUnixMilli = t.timeZero.Add(result.SentAt).UnixMilli()
 		if row.wasReassigned {
-			row.SentUnixMilli = t.timeZero.Add(row.dueAt).UnixMilli()
+			row.SentUnixMilli = t.timeZero.Add(row.getSendTime()).UnixMilli()
 		}
-		t.recordSendLag(result.SentAt - row.dueAt)
+		if row.AttemptCount, row.FirstNode = result.AttemptCount, result.FirstNode; row.FirstNode != "" {
+			row.ResentUnixMilli = t.timeZero.Add(result.ResentAt).UnixMilli()
+		}
+		t.recordSendLag(result.SentAt - row.getSendTime())
 		if result.Result.Status != "" {
 			row.AnsweredUnixMilli = t.timeZero.Add(result.AnsweredAt + delivered.maxClockOffset).UnixMilli()
 			t.applyAnswer(row, result)
@@ -150,7 +158,9 @@ func (t *tracker) endJobs(delivered delivery) {
 		} else {
 			t.undecided = append(t.undecided, row.Payment)
 		}
-		t.endRow(row)
+		if t.endRow(row); t.gate != nil {
+			t.gate.endRow(row)
+		}
 	}
 	t.writeEndedRows()
 }
@@ -171,7 +181,7 @@ func (t *tracker) listUnanswered() []*trackedRow {
 func (t *tracker) applyAnswer(row *trackedRow, result outcome) {
 	answer := result.Result
 	row.Status, row.Height, row.Reason, row.WinnerID = results.Status(answer.Status), answer.Height, answer.Reason, answer.WinnerID
-	row.ID, row.Node, row.Latency = answer.ID, result.Node, result.AnsweredAt-row.dueAt
+	row.ID, row.Node, row.Latency = answer.ID, result.Node, result.AnsweredAt-row.getSendTime()
 	t.answeredHeight = max(t.answeredHeight, answer.Height)
 	t.lastAnswerAt = max(t.lastAnswerAt, result.AnsweredAt)
 	if !t.isGenerated && row.Kind == results.KindFree {

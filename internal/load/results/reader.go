@@ -47,7 +47,7 @@ func (r *Reader) Read() (Row, error) {
 	row.Index = r.parseInteger(columnRow, 64)
 	row.Status = parseEnum(r, columnStatus, Accepted, Rejected, Pending, Pruned)
 	row.Height = r.parseOptionalInteger(columnHeight)
-	row.Latency = r.parseLatency()
+	row.Latency = r.parseDuration(columnLatency)
 	row.ID = r.getText(columnID)
 	row.From = uint32(r.parseInteger(columnFrom, 32))
 	row.To = uint32(r.parseInteger(columnTo, 32))
@@ -61,6 +61,13 @@ func (r *Reader) Read() (Row, error) {
 	row.Group = r.parseOptionalInteger(columnGroup)
 	row.WinnerID = r.getText(columnWinnerID)
 	row.Labels = Labels{r.getText(columnPaymentID), r.getText(columnFromName), r.getText(columnToName)}
+	if outcome := parseEnum(r, columnExpected, ExpectAccepted, ExpectInsufficientFunds, ExpectUsedNonce, ""); outcome != "" {
+		row.Expected = Expectation{outcome, r.parseInteger(columnFromOpening, 64), r.parseInteger(columnToOpening, 64)}
+	}
+	row.Held = r.parseDuration(columnHeld)
+	row.FirstNode = r.getText(columnFirstNode)
+	row.AttemptCount = r.parseOptionalInteger(columnAttempts)
+	row.ResentUnixMilli = int64(r.parseOptionalInteger(columnResent))
 	return row, r.err
 }
 
@@ -85,10 +92,10 @@ func (r *Reader) parseOptionalInteger(column int) uint64 {
 	return r.parseInteger(column, 63)
 }
 
-func (r *Reader) parseLatency() time.Duration {
-	milliseconds, err := strconv.ParseFloat(cmp.Or(r.table.GetField(columnLatency), "0"), 64)
+func (r *Reader) parseDuration(column int) time.Duration {
+	milliseconds, err := strconv.ParseFloat(cmp.Or(r.table.GetField(column), "0"), 64)
 	if err != nil || math.IsNaN(milliseconds) || milliseconds < 0 || milliseconds > maxLatencyMilliseconds {
-		r.recordError(columnLatency, errors.New("expected a non-negative number of milliseconds"))
+		r.recordError(column, errors.New("expected a non-negative number of milliseconds"))
 		return 0
 	}
 	return time.Duration(math.Round(milliseconds*1000)) * time.Microsecond

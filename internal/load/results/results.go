@@ -3,7 +3,7 @@
 // The file is CSV with one line for each transfer of the load:
 //
 //	row,status,height,latency_ms,id,from,to,amount,nonce,reason,node,sent_unix_ms,answered_unix_ms,kind,group,winner_id,
-//	payment_id,from_name,to_name
+//	payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms
 //
 // The header is the format's version: columns are found by name, and those after node are optional.
 // A value that does not exist, such as the height of a pending transfer, is an empty field. Readers
@@ -11,6 +11,8 @@
 package results
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -48,6 +50,38 @@ type Labels struct {
 	ToName    string `json:"to_name,omitempty"`
 }
 
+// Format returns the labels in parentheses after a space, or "" if there are none.
+func (l Labels) Format() string {
+	var parts []string
+	if l.PaymentID != "" {
+		parts = append(parts, fmt.Sprintf("payment %q", l.PaymentID))
+	}
+	if l.FromName+l.ToName != "" {
+		parts = append(parts, fmt.Sprintf("%q to %q", l.FromName, l.ToName))
+	}
+	if len(parts) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(parts, ", ") + ")"
+}
+
+// ExpectedOutcome is a row's outcome if its trace is executed one row at a time.
+type ExpectedOutcome string
+
+// ExpectUsedNonce is a retry or the loser of a conflict. Neither moves money.
+const (
+	ExpectAccepted          ExpectedOutcome = "accepted"
+	ExpectInsufficientFunds ExpectedOutcome = "insufficient_funds"
+	ExpectUsedNonce         ExpectedOutcome = "used_nonce"
+)
+
+// Expectation is zero for a generated row.
+type Expectation struct {
+	Outcome ExpectedOutcome
+	// FromOpening and ToOpening are the balances of the row's accounts before the replay.
+	FromOpening, ToOpening uint64
+}
+
 // Row is one line of the file.
 type Row struct {
 	// Index counts the load's rows from 0.
@@ -72,6 +106,14 @@ type Row struct {
 	// WinnerID names the transfer that used the nonce, if Reason is nonce_conflict.
 	WinnerID string
 	Labels
+	Expected Expectation
+	// Held is by how much an ordered replay moved the scheduled time, to wait for earlier rows.
+	Held time.Duration
+	// AttemptCount counts the sends, or is 0 if unknown. If there were several, FirstNode got the
+	// first, and ResentUnixMilli is the time of the last.
+	AttemptCount    uint64
+	FirstNode       string
+	ResentUnixMilli int64
 }
 
 const (
@@ -94,10 +136,18 @@ const (
 	columnPaymentID
 	columnFromName
 	columnToName
+	columnExpected
+	columnFromOpening
+	columnToOpening
+	columnHeld
+	columnFirstNode
+	columnAttempts
+	columnResent
 	columnCount
 )
 
 var columnNames = [columnCount]string{
 	"row", "status", "height", "latency_ms", "id", "from", "to", "amount", "nonce", "reason", "node",
 	"sent_unix_ms", "answered_unix_ms", "kind", "group", "winner_id", "payment_id", "from_name", "to_name",
+	"expected", "from_opening", "to_opening", "held_ms", "first_node", "attempts", "resent_unix_ms",
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"io"
 	"strconv"
+	"time"
 
 	"rowena.example/snownet/internal/load/tabular"
 )
@@ -44,9 +45,19 @@ func (w *Writer) Write(row Row) error {
 		columnPaymentID: tabular.EscapeText(row.PaymentID),
 		columnFromName:  tabular.EscapeText(row.FromName),
 		columnToName:    tabular.EscapeText(row.ToName),
+		columnFirstNode: tabular.EscapeText(row.FirstNode),
+		columnAttempts:  formatOptional(row.AttemptCount),
+		columnResent:    formatOptional(uint64(row.ResentUnixMilli)),
+	}
+	if expected := row.Expected; expected.Outcome != "" {
+		fields[columnExpected] = string(expected.Outcome)
+		fields[columnFromOpening], fields[columnToOpening] = strconv.FormatUint(expected.FromOpening, 10), strconv.FormatUint(expected.ToOpening, 10)
+	}
+	if row.Held > 0 {
+		fields[columnHeld] = formatMilliseconds(row.Held)
 	}
 	if row.Status != Pending {
-		fields[columnLatency] = strconv.FormatFloat(float64(row.Latency.Microseconds())/1000, 'f', 3, 64)
+		fields[columnLatency] = formatMilliseconds(row.Latency)
 	}
 	return w.records.Write(fields[:])
 }
@@ -55,6 +66,10 @@ func (w *Writer) Write(row Row) error {
 func (w *Writer) Flush() error {
 	w.records.Flush()
 	return w.records.Error()
+}
+
+func formatMilliseconds(duration time.Duration) string {
+	return strconv.FormatFloat(float64(duration.Microseconds())/1000, 'f', 3, 64)
 }
 
 func formatOptional(value uint64) string {

@@ -59,11 +59,25 @@ func (s *Server) describeHeader(header chain.Header, id chain.Hash) client.Block
 	described := client.BlockHeader{
 		ID: id.String(), ParentID: header.Parent.String(), Height: header.Height, Epoch: header.Epoch, RuleVersion: uint8(header.Rules),
 		Proposer: header.Proposer.String(), Digest: header.Digest.String(), AcceptedHeight: s.getState().AcceptedHeight,
+		ProposerName: s.findProposerName(header.Proposer), TimeUnixMs: header.TimeMs,
 	}
 	if !header.SnapshotHash.IsZero() {
 		described.SnapshotHash = header.SnapshotHash.String()
 	}
 	return described
+}
+
+// findProposerName returns "" for a validator that is neither in the roster nor in the genesis.
+func (s *Server) findProposerName(id chain.ValidatorID) (name string) {
+	if s.findValidatorName != nil {
+		name = s.findValidatorName(id)
+	}
+	for index := 0; name == "" && index < len(s.genesis.Validators); index++ {
+		if validator := &s.genesis.Validators[index]; validator.ID == id {
+			name = validator.Name
+		}
+	}
+	return name
 }
 
 // blockRange is the query of GET /v1/blocks. If to is 0, the range has no end.

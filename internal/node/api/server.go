@@ -29,6 +29,8 @@ type Config struct {
 	Accounts chain.Accounts
 	Verifier *signature.Verifier
 	Backend  Backend
+	// FindValidatorName, unless nil, returns the name of a member of the roster, or "".
+	FindValidatorName func(chain.ValidatorID) string
 	// Metrics serves /metrics. If it is nil, that path is not found.
 	Metrics http.Handler
 	// MaxConnections bounds the clients' connections. The default is their part of the descriptors.Budget.
@@ -44,9 +46,10 @@ type Server struct {
 	logger  *slog.Logger
 	router  *http.ServeMux
 
-	genesis  *chain.Genesis
-	accounts chain.Accounts
-	verifier *signature.Verifier
+	genesis           *chain.Genesis
+	findValidatorName func(chain.ValidatorID) string
+	accounts          chain.Accounts
+	verifier          *signature.Verifier
 
 	publishMutex sync.Mutex
 	state        atomic.Pointer[publishedState]
@@ -68,7 +71,7 @@ type publishedState struct {
 func NewServer(config Config) *Server {
 	connectionLimit := cmp.Or(config.MaxConnections, descriptors.GetBudget().ClientConnections)
 	s := &Server{
-		name: config.Name, backend: config.Backend, logger: config.Logger, router: http.NewServeMux(),
+		name: config.Name, backend: config.Backend, findValidatorName: config.FindValidatorName, logger: config.Logger, router: http.NewServeMux(),
 		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)),
 		transferStreams: newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
 		connections:     newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),

@@ -28,8 +28,9 @@ import (
 )
 
 const (
-	requestTimeout  = 10 * time.Second
-	responseTimeout = 30 * time.Second
+	maxConcurrentLookups = 4
+	requestTimeout       = 10 * time.Second
+	responseTimeout      = 30 * time.Second
 )
 
 // Source is the read-only part of a *cluster.Network.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/platform/webassets"
 )
 
@@ -90,7 +91,7 @@ func (d *Dashboard) serveNode(writer http.ResponseWriter, request *http.Request)
 
 func (d *Dashboard) serveTransfer(writer http.ResponseWriter, request *http.Request) {
 	latest := d.latest.Load()
-	query, err := parseTransferQuery(request.URL.Query().Get("query"), latest.genesisHash)
+	query, err := ledgerclient.ParseTransferQuery(request.URL.Query().Get("query"), latest.genesisHash)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
@@ -98,7 +99,7 @@ func (d *Dashboard) serveTransfer(writer http.ResponseWriter, request *http.Requ
 	select {
 	case d.lookupSlots <- struct{}{}:
 		defer func() { <-d.lookupSlots }()
-		writeJSON(writer, lookUpTransfer(request.Context(), latest, query))
+		writeJSON(writer, ledgerclient.LookUpTransfer(request.Context(), latest.report.Nodes, latest.genesisHash, query))
 	default:
 		http.Error(writer, fmt.Sprintf("%d look-ups are in progress; try again", maxConcurrentLookups), http.StatusTooManyRequests)
 	}

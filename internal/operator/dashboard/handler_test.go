@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
 func TestRequestsFromOtherSitesAndWritesAreRefused(t *testing.T) {
@@ -77,12 +78,12 @@ func TestLookupsOverTheLimitAreRefused(t *testing.T) {
 	for range maxConcurrentLookups {
 		dashboard.lookupSlots <- struct{}{}
 	}
-	if _, status := fetchJSON[transferReport](t, url); status != http.StatusTooManyRequests {
+	if _, status := fetchJSON[ledgerclient.TransferReport](t, url); status != http.StatusTooManyRequests {
 		t.Errorf("got status %d, expected 429", status)
 	}
 	<-dashboard.lookupSlots
 	for range 2 {
-		if _, status := fetchJSON[transferReport](t, url); status != http.StatusOK {
+		if _, status := fetchJSON[ledgerclient.TransferReport](t, url); status != http.StatusOK {
 			t.Errorf("got status %d with one free slot, expected 200", status)
 		}
 	}

@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"testing"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api/apitest"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
 func TestLookupExplainsEveryOutcome(t *testing.T) {
@@ -19,7 +19,7 @@ func TestLookupExplainsEveryOutcome(t *testing.T) {
 	network.Nodes[2].Stop()
 	url := startDashboard(t, New(source, pollOnceOptions)) + "api/transfer?query="
 
-	describe := func(outcome *transferOutcome) string {
+	describe := func(outcome *ledgerclient.TransferOutcome) string {
 		if outcome == nil {
 			return ""
 		}
@@ -39,11 +39,11 @@ func TestLookupExplainsEveryOutcome(t *testing.T) {
 		unknownID:   {unknownID + " unknown  0", "", false},
 		"1:8":       {"", "", false},
 	} {
-		report, status := fetchJSON[transferReport](t, url+query)
+		report, status := fetchJSON[ledgerclient.TransferReport](t, url+query)
 		if status != http.StatusOK || describe(report.Subject) != expected.subject || describe(report.Winner) != expected.winner || (report.Block != nil) != expected.hasBlock {
 			t.Fatalf("%s: got status %d, subject %q, winner %q and block %v, expected %+v", query, status, describe(report.Subject), describe(report.Winner), report.Block, expected)
 		}
-		if report.HasDisagreement || report.Answers[2].Status != statusFailed {
+		if report.HasDisagreement || report.Answers[2].Status != ledgerclient.StatusUnavailable {
 			t.Errorf("%s: got answers %+v, expected agreement and a failure at the stopped node", query, report.Answers)
 		}
 	}
@@ -55,40 +55,8 @@ func TestLookupReportsDisagreement(t *testing.T) {
 	submitTransfer(t, fork, fork.Sign(1, 9, 1, 7))
 	fork.AcceptBlock()
 	source.report.Nodes[1].APIURL = fork.Nodes[0].URL
-	report, _ := fetchJSON[transferReport](t, startDashboard(t, New(source, pollOnceOptions))+"api/transfer?query="+winnerID)
+	report, _ := fetchJSON[ledgerclient.TransferReport](t, startDashboard(t, New(source, pollOnceOptions))+"api/transfer?query="+winnerID)
 	if !report.HasDisagreement {
 		t.Errorf("answers %+v were not reported as a disagreement", report.Answers)
 	}
-}
-
-func TestQueriedNodesCoverAllSitesAndPreferPendingTransfers(t *testing.T) {
-	nodes := newFakeSource(300, 100).report.Nodes
-	nodes[0].Detail, nodes[299].Detail = nil, &client.Status{PendingTransfers: 1}
-	selected, countBySite := selectQueriedNodes(nodes), map[string]int{}
-	for _, node := range selected {
-		countBySite[node.Site]++
-	}
-	if fmt.Sprint(countBySite) != "map[site0:4 site1:4 site2:4]" || selected[0].Name != "n299" || selected[1].Name != "n1" {
-		t.Errorf("selected %v, starting with %s and %s; expected 4 in each site, starting with n299 and n1", countBySite, selected[0].Name, selected[1].Name)
-	}
-}
-
-func FuzzParseTransferQuery(f *testing.F) {
-	genesisHash := chain.Hash{1}
-	for _, seed := range []string{"", " 17:4 ", "4294967296:1", "1:2:3", "-1:0", chain.Payment{From: 1, Nonce: 2}.FormatID(genesisHash), chain.Hash{}.String()} {
-		f.Add(seed)
-	}
-	f.Fuzz(func(t *testing.T, text string) {
-		query, err := parseTransferQuery(text, genesisHash)
-		if err != nil {
-			return
-		}
-		canonical := query.payment.FormatID(genesisHash)
-		if query.isNonceOnly {
-			canonical = fmt.Sprintf("%d:%d", query.payment.From, query.payment.Nonce)
-		}
-		if reparsed, err := parseTransferQuery(canonical, genesisHash); err != nil || reparsed != query {
-			t.Errorf("%q gave %+v, but %q gave %+v (%v)", text, query, canonical, reparsed, err)
-		}
-	})
 }

@@ -172,8 +172,8 @@ func (c *Client) ReadAccount(ctx context.Context, index uint32) (client.Account,
 // AccountTable holds balances and next nonces, indexed by account.
 type AccountTable struct {
 	Balances, NextNonces []uint64
-	// MaxHeight is the greatest height at which a part of the table was read.
-	MaxHeight uint64
+	// pageHeights has the height at which each accountPageSize accounts were read.
+	pageHeights []uint64
 }
 
 // ReadAccounts returns a table that ends at the highest of accounts, and is filled from the lowest.
@@ -183,11 +183,11 @@ func (r *Reader) ReadAccounts(ctx context.Context, accounts accountset.Set) (Acc
 	if count == 0 {
 		return table, nil
 	}
-	heights := make([]uint64, count/accountPageSize+1)
+	table.pageHeights = make([]uint64, count/accountPageSize+1)
 	pages, ctx := errgroup.WithContext(ctx)
 	pages.SetLimit(concurrentAccountPages)
-	for from := int(accounts[0].First); from < count; from += accountPageSize {
-		to, pageIndex := min(from+accountPageSize, count), from/accountPageSize
+	for pageIndex := int(accounts[0].First) / accountPageSize; pageIndex*accountPageSize < count; pageIndex++ {
+		from, to := max(pageIndex*accountPageSize, int(accounts[0].First)), min((pageIndex+1)*accountPageSize, count)
 		pages.Go(func() error {
 			page, err := readWithFailover(ctx, r, pageIndex%concurrentAccountPages, func(ctx context.Context, node *client.Client) (client.AccountPage, error) {
 				return node.ListAccounts(ctx, uint32(from), to-from)
@@ -195,13 +195,44 @@ func (r *Reader) ReadAccounts(ctx context.Context, accounts accountset.Set) (Acc
 			if err != nil {
 				return err
 			}
-			heights[pageIndex] = page.AcceptedHeight
+			table.pageHeights[pageIndex] = page.AcceptedHeight
 			return errors.Join(parseIntegers(table.Balances[from:to], page.Balances), parseIntegers(table.NextNonces[from:to], page.NextNonces))
 		})
 	}
-	err := pages.Wait()
-	table.MaxHeight = slices.Max(heights)
-	return table, err
+	return table, pages.Wait()
+}
+
+// ReadBalancesAt returns the balances of accounts at one height, indexed by account, and that height:
+// the given one, or the accepted height if that is 0. It undoes the later blocks, which a node must store.
+func (c *Client) ReadBalancesAt(ctx context.Context, accounts accountset.Set, height uint64) ([]uint64, uint64, error) {
+	reader, err := c.OpenReader(ctx)
+	if err != nil {
+		return nil, 0, err
+	} else if height > reader.MinHeight {
+		return nil, 0, fmt.Errorf("height %d is above the accepted height, %d", height, reader.MinHeight)
+	}
+	height = cmp.Or(height, reader.MinHeight)
+	table, err := reader.ReadAccounts(ctx, accounts)
+	if err != nil {
+		return nil, 0, err
+	}
+	for block, err := range c.StreamBlocks(ctx, height+1, slices.Max(append(table.pageHeights, height))) {
+		if err != nil {
+			return nil, 0, err
+		}
+		addAmount := func(account uint32, amount uint64) {
+			if accounts.Contains(account) && block.Height <= table.pageHeights[account/accountPageSize] {
+				table.Balances[account] += amount
+			}
+		}
+		for _, transfer := range block.Transfers {
+			if transfer.Status == client.StatusAccepted {
+				addAmount(transfer.From, transfer.Amount)
+				addAmount(transfer.To, -transfer.Amount) // The sum is exact modulo 2^64, in any order.
+			}
+		}
+	}
+	return table.Balances, height, nil
 }
 
 func parseIntegers(values []uint64, texts []string) (err error) {

@@ -60,7 +60,9 @@ func parseDocument(data []byte) (ast.Node, error) {
 	} else if err != nil {
 		return nil, &LineError{1, fmt.Errorf("invalid YAML: %w", err)}
 	}
-	documents := slices.DeleteFunc(file.Docs, func(document *ast.DocumentNode) bool { return document.Body == nil })
+	documents := slices.DeleteFunc(file.Docs, func(document *ast.DocumentNode) bool {
+		return document.Body == nil || document.Body.Type() == ast.DirectiveType // The parser makes `%YAML 1.2` a document of its own.
+	})
 	switch len(documents) {
 	case 0:
 		return nil, &LineError{1, errors.New("the file is empty")}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rowena.example/snownet/internal/load/explain"
+	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/operator/cluster"
+)
+
+func newExplainCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "explain [ID]",
+		Short: "Show where one transfer's time went",
+		Long: `Shows when a transfer was sent and to whom, its failovers, its block and proposer, each stage's time,
+and the faults and roster changes at that moment. With --results alone, it explains the slowest row.
+ID is a transfer's ID. With --results it may be the export's payment ID, and without, ACCOUNT:NONCE.`,
+		Example: `  snownet explain --results results.csv
+  snownet explain --results results.csv --row 1207
+  snownet explain 17:4`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	resultsPath := command.Flags().String("results", "", "results `file` with the client's times")
+	rowIndex := command.Flags().Uint64("row", 0, "the row of --results, counted from 0")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		hasRow := command.Flags().Changed("row")
+		if *resultsPath == "" && (hasRow || len(arguments) == 0) || hasRow && len(arguments) > 0 {
+			return newUsageError("give an ID, or --results with an ID, with --row or alone")
+		}
+		return app.runOnNetwork(command, 5*time.Minute, func(ctx context.Context, network *cluster.Network) error {
+			explainer, err := explain.New(ctx, network)
+			if err != nil {
+				return err
+			}
+			var row results.Row
+			var explanation *explain.Explanation
+			if *resultsPath == "" {
+				explanation, err = explainer.ExplainID(ctx, arguments[0])
+			} else if row, err = findResultsRow(*resultsPath, arguments, hasRow, *rowIndex); err == nil {
+				explanation, err = explainer.ExplainRow(ctx, row)
+			}
+			if err != nil {
+				return err
+			}
+			return app.printResult(explanation, explanation.Format())
+		})
+	}
+	return command
+}
+
+// findResultsRow returns the slowest of the rows that have the ID in ids, if any, or rowIndex.
+func findResultsRow(path string, ids []string, hasRow bool, rowIndex uint64) (results.Row, error) {
+	rows, err := explain.FindSlowestRows(path, 1, func(row results.Row) bool {
+		return (!hasRow || row.Index == rowIndex) && (len(ids) == 0 || ids[0] == row.ID || ids[0] == row.PaymentID)
+	})
+	if err != nil {
+		return results.Row{}, err
+	} else if len(rows) == 0 {
+		return results.Row{}, fmt.Errorf("%s has no such row", path)
+	}
+	return rows[0], nil
+}

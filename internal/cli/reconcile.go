@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"rowena.example/snownet/internal/load/customers"
+	"rowena.example/snownet/internal/load/reconcile"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+)
+
+// runOnLedger is runOnNetwork for a command that reads the ledger and names its customers.
+func (a *application) runOnLedger(command *cobra.Command, run func(context.Context, *ledgerclient.Client, *customers.Mapping) error) error {
+	return a.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+		ledger, err := a.openLedger(network)
+		if err != nil {
+			return err
+		}
+		mapping, err := customers.Read(network.GetDirectory())
+		if err != nil {
+			return err
+		}
+		return run(ctx, ledger, mapping)
+	})
+}
+
+func newReconcileCommand(app *application) *cobra.Command {
+	var options reconcile.Options
+	command := &cobra.Command{
+		Use:   "reconcile --results FILE",
+		Short: "Compare a trace's expected outcomes and balances with the chain",
+		Long: `Lists the rows and balances in which the chain differs from executing the replayed traces one row
+at a time. The exit status is 1 if there is a difference, and 3 if the chain could not be read.`,
+		Example: `  snownet reconcile --results day1.results.csv --results day2.results.csv
+  snownet reconcile --results results.csv --balances closing.csv`,
+		Args: cobra.NoArgs,
+	}
+	command.Flags().StringArrayVar(&options.ResultsPaths, "results", nil, "results `file` of a trace; may be repeated")
+	command.Flags().StringVar(&options.BalancesPath, "balances", "", "`file` with closing balances to compare as well, in the format of up --balances")
+	command.Flags().Uint64Var(&options.Height, "height", 0, "compare at this height (default: the accepted height)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if len(options.ResultsPaths) == 0 && options.BalancesPath == "" {
+			return newUsageError("--results or --balances is required")
+		} else if err := refuseZeroFlags(command, "height"); err != nil {
+			return err
+		}
+		return app.runOnLedger(command, func(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Mapping) error {
+			report, err := reconcile.Run(ctx, ledger, mapping, options)
+			if err != nil {
+				return newUncheckedError("%w", err)
+			}
+			if err := app.printResult(report, report.Format()); err != nil || report.DifferenceCount == 0 {
+				return err
+			}
+			return fmt.Errorf("the chain differs from the expectation in %d outcomes and balances", report.DifferenceCount)
+		})
+	}
+	return command
+}
+
+func newLedgerCommand(app *application) *cobra.Command {
+	export := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write the balances, or the transfers, as CSV",
+		Example: `  snownet ledger export balances.csv
+  snownet ledger export transfers.csv --transfers --from-height 1200`,
+		Args: cobra.ExactArgs(1),
+	}
+	listsTransfers := export.Flags().Bool("transfers", false, "write every block's transfers instead of the balances")
+	fromHeight := export.Flags().Uint64("from-height", 1, "first block of --transfers")
+	height := export.Flags().Uint64("height", 0, "height of the balances, or last block of --transfers (default: the accepted height)")
+	export.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := refuseZeroFlags(command, "height", "from-height"); err != nil {
+			return err
+		} else if command.Flags().Changed("from-height") && (!*listsTransfers || *height != 0 && *height < *fromHeight) {
+			return newUsageError("--from-height needs --transfers, and must not exceed --height")
+		}
+		return app.runOnLedger(command, func(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Mapping) (err error) {
+			var summary reconcile.ExportSummary
+			if *listsTransfers {
+				summary, err = reconcile.ExportTransfers(ctx, ledger, mapping, arguments[0], *fromHeight, *height)
+			} else {
+				summary, err = reconcile.ExportBalances(ctx, ledger, mapping, arguments[0], *height)
+			}
+			if errors.Is(err, ledgerclient.ErrPruned) {
+				return fmt.Errorf("%w; start an archive node, or choose later heights", err)
+			} else if err != nil {
+				return err
+			}
+			return app.printResult(summary, fmt.Sprintf("wrote %d rows to %s, at height %d\n", summary.RowCount, summary.Path, summary.Height))
+		})
+	}
+	command := &cobra.Command{Use: "ledger", Short: "Export the balances or the transfers"}
+	command.AddCommand(export)
+	return command
+}

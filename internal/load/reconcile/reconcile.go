@@ -1,0 +1,213 @@
+// Package reconcile compares what a trace should have done with the chain, and exports the ledger.
+//
+// The expectation is in the results file: each row's outcome if the trace is executed one row at a
+// time, and its accounts' balances before the replay. The evidence is the chain's blocks and
+// balances, never the answers that the replay recorded.
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/big"
+	"slices"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/customers"
+	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/accountset"
+)
+
+// Options configure Run.
+type Options struct {
+	// ResultsPaths are the results files of traces, in any order.
+	ResultsPaths []string
+	// BalancesPath, unless empty, has further balances that the chain must have.
+	BalancesPath string
+	// Height is the height to compare at. 0 means the accepted height.
+	Height uint64
+}
+
+// paymentState is a payment's expected outcome and the chain's.
+type paymentState struct {
+	expected results.ExpectedOutcome
+	// status is "" while no block has used the nonce for this payment.
+	status   results.ExpectedOutcome
+	height   uint64
+	isListed bool
+}
+
+// accountState is what the results say about one account, and what else the chain did to it.
+type accountState struct {
+	// opening is the balance before the earliest replay that names the account, whose first answer is at openingHeight.
+	opening, openingHeight uint64
+	// change is the net of the expected payments.
+	change big.Int
+	// otherCount counts the accepted transfers that are in no results file, from firstOtherHeight on.
+	otherCount, firstOtherHeight uint64
+}
+
+type reconciler struct {
+	mapping  *customers.Mapping
+	report   Report
+	payments map[chain.Payment]paymentState
+	accounts map[uint32]*accountState
+	// firstHeight is the lowest height in an answer.
+	firstHeight uint64
+}
+
+// Run returns the differences. Its memory grows with the number of rows, by about 150 bytes each.
+func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Mapping, options Options) (*Report, error) {
+	r := &reconciler{mapping: mapping, payments: map[chain.Payment]paymentState{}, accounts: map[uint32]*accountState{}, firstHeight: math.MaxUint64}
+	for _, path := range options.ResultsPaths {
+		if err := r.readExpectations(path, ledger.Genesis); err != nil {
+			return nil, err
+		}
+	}
+	closing, err := readClosingBalances(options.BalancesPath, mapping, ledger.Genesis.AccountCount)
+	if err != nil {
+		return nil, err
+	}
+	accounts := slices.AppendSeq(slices.Collect(maps.Keys(r.accounts)), maps.Keys(closing))
+	slices.Sort(accounts)
+	accounts = slices.Compact(accounts)
+	balances, height, err := ledger.ReadBalancesAt(ctx, accountset.Collect(slices.Values(accounts)), options.Height)
+	if err != nil {
+		return nil, err
+	}
+	for block, err := range ledger.StreamBlocks(ctx, r.firstHeight, height) {
+		if err != nil {
+			return nil, err
+		}
+		r.applyBlock(block)
+	}
+	r.report.Height, r.report.AccountCount = height, len(accounts)
+	for _, path := range options.ResultsPaths {
+		if err := results.ScanFile(path, func(row results.Row) error { r.compareRow(path, row); return nil }); err != nil {
+			return nil, err
+		}
+	}
+	for _, account := range accounts {
+		if state := r.accounts[account]; state != nil {
+			r.compareBalance(KindBalance, account, state.change.Add(&state.change, new(big.Int).SetUint64(state.opening)), balances[account])
+		}
+		if expected, isGiven := closing[account]; isGiven {
+			r.compareBalance(KindClosingBalance, account, new(big.Int).SetUint64(expected), balances[account])
+		}
+	}
+	return &r.report, nil
+}
+
+func readClosingBalances(path string, mapping *customers.Mapping, accountCount int) (map[uint32]uint64, error) {
+	balances, customerCount := map[uint32]uint64{}, len(mapping.Names)
+	if path == "" {
+		return balances, nil
+	}
+	err := trace.ScanBalances(path, mapping, func(row trace.Balance) { balances[row.Account] = row.MinorUnits })
+	if err == nil && len(mapping.Names) > customerCount {
+		return nil, fmt.Errorf("%s: %q is not a customer in %s", path, mapping.Names[len(mapping.Names)-1], mapping.Path)
+	}
+	for account := range balances {
+		if int(account) >= accountCount {
+			return nil, fmt.Errorf("%s: account %d does not exist; indexes run from 0 to %d", path, account, accountCount-1)
+		}
+	}
+	return balances, err
+}
+
+func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error {
+	firstHeight, openings := uint64(math.MaxUint64), map[uint32]uint64{}
+	err := results.ScanFile(path, func(row results.Row) error {
+		switch _, isSameNetwork, _ := chain.ParseID(row.ID, genesis.Hash); {
+		case row.Expected.Outcome == "":
+			return fmt.Errorf("row %d has no expected outcome; replay a trace with this release, or check a generated load with `snownet audit --results`", row.Index)
+		case !isSameNetwork || int(max(row.From, row.To)) >= genesis.AccountCount:
+			return fmt.Errorf("row %d belongs to another network than that of --dir", row.Index)
+		}
+		r.report.RowCount++
+		r.report.LastAnswerHeight = max(r.report.LastAnswerHeight, row.Height)
+		openings[row.From], openings[row.To] = row.Expected.FromOpening, row.Expected.ToOpening
+		if row.Height > 0 && row.Expected.Outcome != results.ExpectUsedNonce {
+			firstHeight = min(firstHeight, row.Height)
+		}
+		r.addExpectation(row)
+		return nil
+	})
+	for account, opening := range openings {
+		if state := r.getAccount(account); state.openingHeight == 0 || firstHeight < state.openingHeight {
+			state.opening, state.openingHeight = opening, firstHeight
+		}
+	}
+	if firstHeight == math.MaxUint64 {
+		firstHeight = 1 // Without an answer, nothing bounds the heights at which the rows were decided.
+	}
+	r.firstHeight = min(r.firstHeight, firstHeight)
+	return err
+}
+
+func (r *reconciler) getAccount(account uint32) *accountState {
+	if r.accounts[account] == nil {
+		r.accounts[account] = &accountState{}
+	}
+	return r.accounts[account]
+}
+
+// addExpectation counts a payment once, however many rows repeat it.
+func (r *reconciler) addExpectation(row results.Row) {
+	if known := r.payments[row.Payment].expected; known != "" && known != results.ExpectUsedNonce {
+		return
+	}
+	r.payments[row.Payment] = paymentState{expected: row.Expected.Outcome}
+	if row.Expected.Outcome == results.ExpectAccepted {
+		from, to, amount := r.getAccount(row.From), r.getAccount(row.To), new(big.Int).SetUint64(row.Amount)
+		from.change.Sub(&from.change, amount)
+		to.change.Add(&to.change, amount)
+	}
+}
+
+func (r *reconciler) applyBlock(block client.Block) {
+	for _, transfer := range block.Transfers {
+		payment, isAccepted := chain.Payment(transfer.Payment), transfer.Status == client.StatusAccepted
+		state, isExpected := r.payments[payment]
+		switch {
+		case isExpected && (isAccepted || transfer.Reason == client.ReasonInsufficientFunds):
+			state.status, state.height = results.ExpectedOutcome(cmp.Or(transfer.Reason, transfer.Status)), block.Height
+			r.payments[payment] = state
+		case isAccepted && payment.Amount > 0 && payment.From != payment.To:
+			for _, account := range []uint32{payment.From, payment.To} {
+				if touched := r.accounts[account]; touched != nil {
+					touched.otherCount, touched.firstOtherHeight = touched.otherCount+1, cmp.Or(touched.firstOtherHeight, block.Height)
+				}
+			}
+		}
+	}
+}
+
+func (r *reconciler) compareRow(path string, row results.Row) {
+	state := r.payments[row.Payment]
+	if state.isListed || state.expected != row.Expected.Outcome || state.status == state.expected || state.status == "" && state.expected == results.ExpectUsedNonce {
+		return
+	}
+	state.isListed = true
+	r.payments[row.Payment] = state
+	r.report.addDifference(Difference{
+		Kind: KindOutcome, File: path, Row: &row.Index, ID: row.ID, Labels: row.Labels, Account: row.From,
+		Expected: string(state.expected), Actual: cmp.Or(string(state.status), outcomeAbsent), Height: state.height,
+	})
+}
+
+func (r *reconciler) compareBalance(kind Kind, account uint32, expected *big.Int, actual uint64) {
+	if expected.IsUint64() && expected.Uint64() == actual {
+		return
+	}
+	difference := Difference{Kind: kind, Account: account, Name: r.mapping.GetName(account), Expected: expected.String(), Actual: fmt.Sprint(actual)}
+	if state := r.accounts[account]; state != nil {
+		difference.OtherTransferCount, difference.Height = state.otherCount, state.firstOtherHeight
+	}
+	r.report.addDifference(difference)
+}

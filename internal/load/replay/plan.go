@@ -1,0 +1,134 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+// planRows hands the steps that are due within lookahead to the generators, in turn.
+func (r *run) planRows() {
+	horizon := r.getElapsed() + lookahead
+	r.targets = slices.DeleteFunc(slices.Clone(r.links), func(candidate *link) bool { return !candidate.isResponsive() })
+	if len(r.targets) == 0 {
+		r.targets = r.links
+	}
+	r.reassignRows(r.targets)
+	steps := r.takeSteps(horizon)
+	var payments []chain.Payment
+	for _, next := range steps {
+		for _, row := range next.rows {
+			payments = append(payments, row.payment)
+		}
+	}
+	gate := r.tracker.gate
+	if len(payments) == 0 || gate == nil && r.abortOnError(r.lease.AddPending(payments)) {
+		return
+	}
+	for _, next := range steps {
+		if gate != nil {
+			r.tracker.addStep(next, gate.addRow)
+		} else {
+			r.tracker.addStep(next, r.takeTarget().assignRow)
+		}
+	}
+}
+
+// takeTarget returns the responsive generators in turn.
+func (r *run) takeTarget() *link {
+	r.linkIndex++
+	return r.targets[r.linkIndex%len(r.targets)]
+}
+
+// sendGatedRow sends a row that the gate has released. One that was held beyond its scheduled time is due now.
+func (r *run) sendGatedRow(row *trackedRow) {
+	if r.abortOnError(r.lease.AddPending([]chain.Payment{row.Payment})) {
+		return
+	}
+	if row.jobID < r.tracker.nextJobID { // The row is not being planned, so it has waited for an answer.
+		row.Held = max(0, r.getElapsed()-row.dueAt).Truncate(time.Microsecond)
+	}
+	r.lastSendAt = max(r.lastSendAt, row.getSendTime())
+	r.takeTarget().assignRow(row)
+}
+
+// takeSteps returns the next steps that are due by horizon, as far as MaxUnanswered allows.
+func (r *run) takeSteps(horizon time.Duration) (steps []step) {
+	unansweredCount := len(r.tracker.unanswered)
+	for len(steps) < maxStepsPerPlan && r.peekStep() && r.nextStep.dueAt <= horizon {
+		if unansweredCount >= r.options.MaxUnanswered {
+			r.wasBlocked = true
+			break
+		}
+		steps, unansweredCount, r.nextStep = append(steps, *r.nextStep), unansweredCount+len(r.nextStep.rows), nil
+	}
+	return steps
+}
+
+// recordPending makes the lease list only the unanswered rows.
+func (r *run) recordPending(ctx context.Context) error {
+	if err := r.ledger.RecordHeight(ctx, r.tracker.answeredHeight); err != nil {
+		return err
+	}
+	payments := slices.Clone(r.tracker.undecided)
+	for _, row := range r.tracker.listUnanswered() {
+		if row.link != nil { // A held row has not been signed.
+			payments = append(payments, row.Payment)
+		}
+	}
+	return r.lease.SetPending(payments)
+}
+
+// abortOnError ends the schedule unless err is nil, and reports whether it did.
+func (r *run) abortOnError(err error) bool {
+	if err != nil {
+		r.loadErr = cmp.Or(r.loadErr, err)
+		r.cutScheduleShort()
+	}
+	return err != nil
+}
+
+// reassignRows moves the unanswered rows of all other generators to targets. Sending a transfer
+// twice is harmless, and the first answer counts.
+func (r *run) reassignRows(targets []*link) {
+	for _, silent := range r.links {
+		if !silent.hasAssignedRows || slices.Contains(targets, silent) {
+			continue
+		}
+		silent.hasAssignedRows = false
+		for _, row := range r.tracker.listUnanswered() {
+			if row.link == silent {
+				row.wasReassigned = true
+				targets[r.reassignedCount%len(targets)].assignRow(row)
+				r.reassignedCount++
+			}
+		}
+	}
+}
+
+// peekStep sets r.nextStep, or returns false at the end of the schedule.
+func (r *run) peekStep() bool {
+	if r.nextStep == nil && !r.hasScheduleEnded {
+		if next, err, exists := r.pullStep(); exists && err == nil {
+			r.nextStep = &next
+		} else {
+			r.loadErr = err
+			r.endSchedule()
+		}
+	}
+	return !r.hasScheduleEnded
+}
+
+func (r *run) endSchedule() {
+	r.hasScheduleEnded, r.scheduleEnd = true, r.getElapsed()
+}
+
+func (r *run) cutScheduleShort() {
+	if !r.hasScheduleEnded {
+		r.wasCutShort = true
+		r.endSchedule()
+	}
+}
