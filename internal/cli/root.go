@@ -30,9 +30,12 @@ var commandGroups = []struct {
 	{"Send and check transfers:", []func(*application) *cobra.Command{
 		newReplayCommand,
 		newAuditCommand,
+		newReconcileCommand,
+		newExplainCommand,
 		newTransferCommand,
 		newBalanceCommand,
 		newTraceCommand,
+		newLedgerCommand,
 		newKeysCommand,
 	}},
 	{"Change a network:", []func(*application) *cobra.Command{

@@ -87,14 +87,20 @@ func (e *Explainer) ExplainRow(ctx context.Context, row results.Row) (*Explanati
 }
 
 func (e *Explainer) explainRow(ctx context.Context, row results.Row) *Explanation {
+	blocks, err := e.readBlocksSince(ctx, row.Height, row.SentUnixMilli)
+	explanation := e.buildExplanation(row, blocks)
+	if err != nil {
+		explanation.Notes = append(explanation.Notes, fmt.Sprintf("the blocks could not be read: %v", err))
+	}
+	return explanation
+}
+
+// buildExplanation takes the blocks of readBlocksSince.
+func (e *Explainer) buildExplanation(row results.Row, blocks []Block) *Explanation {
 	x := &Explanation{
 		ID: row.ID, Payment: client.Payment(row.Payment), Labels: row.Labels, Status: row.Status, Reason: row.Reason, Height: row.Height,
 		SentUnixMs: row.SentUnixMilli, AnsweredUnixMs: row.AnsweredUnixMilli, LatencyMs: convertToMs(row.Latency),
 		FirstNode: cmp.Or(row.FirstNode, row.Node), Node: row.Node, AttemptCount: row.AttemptCount,
-	}
-	blocks, err := e.readBlocksSince(ctx, row.Height, row.SentUnixMilli)
-	if err != nil {
-		x.Notes = append(x.Notes, fmt.Sprintf("the blocks could not be read: %v", err))
 	}
 	// The interval runs from the send, or else from the previous block, to the answer or the transfer's block.
 	begin, end := row.SentUnixMilli, row.AnsweredUnixMilli
