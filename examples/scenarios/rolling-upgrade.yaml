@@ -1,11 +1,20 @@
 # To rehearse a real release:
 #   snownet run rolling-upgrade.yaml --release default=./snownet-v1 --release candidate=./snownet-v2
 name: Rolling upgrade
-description: Every validator is upgraded under load, one batch at a time, and rolled back. No conflict-free transfer may take over 2 s.
+description: >-
+  Every validator is upgraded under load, and rolled back. In between, the candidate writes and restores snapshots,
+  crashes, syncs new nodes, prunes, and changes the roster. No conflict-free transfer may take over 2 s.
 
 network:
   nodes: 6
   site_rtt: [30ms, 50ms, 70ms]
+  balance: 10_000_000_000_000 # amounts need more than 32 bits
+  generate: 60_000 # more history than a node retains
+  retention: 4MiB
+  # These make snapshots, joins and evictions take seconds instead of minutes.
+  depth: 16
+  snapshot_interval: 40
+  eviction_timeout: 8s
 
 releases:
   candidate: self # the running binary
@@ -14,16 +23,32 @@ load:
   rate: 500
 
 timeline:
-  - name: baseline
-    wait: 10s
-  - name: upgrade
-    restart: {all: true, to_release: candidate}
-  - name: on the candidate
-    wait: 10s
-  - name: rollback
-    restart: {all: true, to_release: default}
-  - name: rolled back
-    wait: 5s
+  - {name: baseline, wait_for: snapshot, timeout: 30s}
+  - {name: upgrade one site, restart: {site: site1, to_release: candidate}, timeout: 2m}
+  - {name: both releases, wait_for: snapshot, timeout: 30s}
+  - {name: upgrade, restart: {all: true, to_release: candidate}, timeout: 5m}
+  - {name: on the candidate, wait_for: snapshot, timeout: 30s}
+
+  - {name: crash of an archive, kill: {nodes: n0}, for: 2s}
+  - {name: recovery from the crash, wait_for: roster, timeout: 30s}
+  - {name: new archive, add: {archive: true}, timeout: 30s}
+  - {name: backfill, wait_for: history, timeout: 30s}
+  - {name: long crash, kill: {nodes: n4}}
+  - {name: eviction, wait_for: roster, timeout: 30s}
+  - {name: return, start: {nodes: n4}}
+  - {name: rejoining, wait_for: roster, timeout: 30s}
+  - {name: empty disk, restart: {nodes: n3, resync: true}, timeout: 30s}
+  - {name: one node cut off, partition: {count: 1}, for: 3s}
+  - {name: healing, wait_for: roster, timeout: 30s}
+  - {name: drain of an archive, drain: {nodes: n1}, timeout: 30s}
+  - {name: smaller roster, wait_for: roster, timeout: 30s}
+
+  - {name: rollback, restart: {all: true, to_release: default}, timeout: 5m}
+  - {name: rolled back, wait: 3s}
+
+require:
+  candidate: all
+  default: restore_other_release_snapshot
 
 limits:
   max: 2s

@@ -18,7 +18,8 @@ func newCompareCommand(app *application) *cobra.Command {
 		Short: "Show two rehearsals side by side, and flag where the second is worse",
 		Long: `Each run is an output directory of 'snownet run', or its run.json. A is the baseline and B the
 candidate. The exit status is 1 if a check fails only in B, or if B's latency, CPU or memory is
-persistently higher in some phase. It is 3 if the runs had different networks or loads.`,
+persistently higher in some phase. It is 3 if the runs differ in more than their binaries and seeds,
+or if one was cut short.`,
 		Example: `  snownet compare runs/v1 runs/v2
   snownet compare runs/v1 runs/v2 --threshold 0.1 --html comparison.html`,
 		Args: cobra.ExactArgs(2),
@@ -39,7 +40,9 @@ persistently higher in some phase. It is 3 if the runs had different networks or
 		}
 		comparison := report.Compare(runA, runB, *threshold)
 		if *htmlPath != "" {
-			if err := comparison.WriteHTMLFile(*htmlPath); err != nil {
+			if err := comparison.WriteHTMLFile(*htmlPath); errors.Is(err, report.ErrRunReport) {
+				return newUsageError("--html %w", err)
+			} else if err != nil {
 				return err
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 	"rowena.example/snownet/internal/verify/scenario"
 )
@@ -30,9 +31,9 @@ func newRunCommand(app *application) *cobra.Command {
 		Use:   "run SCENARIO.yaml",
 		Short: "Rehearse a scenario on a fresh network, and write a verdict and a report",
 		Long: `Creates a network, sends a load, runs the scenario's timeline of faults, churn and upgrades while an
-audit follows, and deletes the network. The output directory receives report.html, junit.xml,
-run.json and results.csv. The exit status is 1 if a promise or a limit is violated, a step fails, or
-a node diverges or crashes; 2 for a mistake in the file; and 3 if something could not be checked.`,
+audit and the conformance checks follow, and deletes the network. The output directory receives
+report.html, junit.xml, run.json and results.csv. The exit status is 1 if any check fails, 2 for a
+mistake in the file, and 3 if something could not be checked.`,
 		Example: `  snownet run examples/scenarios/steady-load.yaml
   snownet run examples/scenarios/rolling-upgrade.yaml --release candidate=./snownet-v2 --output runs/v2
   snownet run examples/scenarios/site-partition.yaml --hosts hosts.txt --nodes 300 --rate 5000`,
@@ -57,7 +58,7 @@ a node diverges or crashes; 2 for a mistake in the file; and 3 if something coul
 		if overrides.Releases, err = parseReleaseFlags(*releases); err != nil {
 			return err
 		}
-		options := scenario.Options{OutputDirectory: *outputDirectory}
+		options := scenario.Options{OutputDirectory: *outputDirectory, Origin: app.origin}
 		if *hostsPath != "" {
 			if len(*releases) > 0 {
 				return newUsageError("--release does not apply with --hosts: run 'snownet release add' on each host")
@@ -89,14 +90,14 @@ func parseReleaseFlags(values []string) (map[string]string, error) {
 func runScenario(app *application, command *cobra.Command, path string, overrides scenario.Overrides, options scenario.Options) error {
 	parsed, err := scenario.ReadFile(path, overrides)
 	if err != nil {
-		return newUsageError("%s", report.EscapeControls(err.Error()))
+		return newUsageError("%s", finding.EscapeControls(err.Error()))
 	}
 	if options.OutputDirectory == "" {
 		stem := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
 		options.OutputDirectory = filepath.Join("runs", stem+time.Now().Format("-20060102-150405"))
 	}
 	options.ReportProgress = func(format string, arguments ...any) {
-		app.reportProgress("%s", report.EscapeControls(fmt.Sprintf(format, arguments...)))
+		app.reportProgress("%s", finding.EscapeControls(fmt.Sprintf(format, arguments...)))
 	}
 	ctx, cancel := app.applyTimeout(command, 0)
 	defer cancel()
@@ -122,7 +123,7 @@ func runScenario(app *application, command *cobra.Command, path string, override
 		return err
 	}
 	var names []string
-	for _, problem := range run.ListProblems() {
+	for _, problem := range run.SummarizeProblems() {
 		names = append(names, fmt.Sprintf("%s %q", problem.Verdict, problem.Name))
 	}
 	return getVerdictError(run.Verdict, strings.Join(names, ", "))

@@ -56,7 +56,7 @@ func (r *Report) Format() string {
 			}
 			fmt.Fprintf(&text, "  %-9s %-22s %s\n", label, result.Check, result.Title)
 			if result.Message != "" {
-				fmt.Fprintf(&text, "      %s\n", finding.EscapeControls(result.Finding.String()))
+				fmt.Fprintf(&text, "      %s\n", finding.EscapeControls(result.String()))
 			}
 		}
 	}

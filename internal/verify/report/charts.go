@@ -67,6 +67,20 @@ func (r *Run) buildLatencyLine(label string, metric Metric) line {
 	return newLine(label, points)
 }
 
+// buildPendingLine shows an outage, in which no percentile has a value. Each second with a pending
+// transfer gets the time for which that transfer had waited when the run ended.
+func (r *Run) buildPendingLine() line {
+	var points []point
+	for _, second := range r.Replay.Series {
+		middle := point{Seconds: float64(second.Second) + 0.5}
+		if second.Pending > 0 {
+			middle.Value = new(1000 * max(0, r.Total.EndSeconds-middle.Seconds))
+		}
+		points = append(points, middle)
+	}
+	return newLine("pending", points)
+}
+
 // buildThroughputLines omits the last second of the schedule and all later ones, which are partial.
 func (r *Run) buildThroughputLines() []line {
 	var accepted, sent []point
@@ -140,7 +154,7 @@ func (r *Run) buildCharts() chartData {
 	})
 	data.Charts = []chart{
 		{Title: "Latency of conflict-free transfers, by scheduled second", Unit: "ms", IsWide: true,
-			Lines: []line{r.buildLatencyLine("p50", P50), r.buildLatencyLine("p99", P99), r.buildLatencyLine("max", MaxLatency)}},
+			Lines: []line{r.buildLatencyLine("p50", P50), r.buildLatencyLine("p99", P99), r.buildLatencyLine("max", MaxLatency), r.buildPendingLine()}},
 		{Title: "Transfers a second", Lines: r.buildThroughputLines()},
 		{Title: "Accepted height of the nodes that answer", Lines: r.buildSpreadLines("", getHeight)},
 		{Title: "Nodes by health", IsStepped: true, Lines: r.buildCountLines(cluster.HealthValues, func(sample Sample) map[string]int { return sample.HealthCounts })},

@@ -25,13 +25,15 @@ const (
 	minSlowSecondCount = 3
 )
 
-// Finding is the judgment on one row of a Comparison. It is empty for a change within the noise.
-type Finding string
+// Judgment is the conclusion on one row of a Comparison. It is empty for a change within the noise.
+type Judgment string
 
-// The findings about B, relative to A.
+// The judgments on B, relative to A.
 const (
-	Regression  Finding = "regression"
-	Improvement Finding = "improvement"
+	Regression  Judgment = "regression"
+	Improvement Judgment = "improvement"
+	// Inconclusive is a large rise that the rules do not count. A note says why.
+	Inconclusive Judgment = "inconclusive"
 )
 
 // Comparison sets a candidate run B beside a baseline run A.
@@ -58,7 +60,7 @@ type ComparisonRow struct {
 	ValueB  *float64 `json:"b"`
 	TextA   string   `json:"-"`
 	TextB   string   `json:"-"`
-	Finding Finding  `json:"finding,omitempty"`
+	Finding Judgment `json:"finding,omitempty"`
 }
 
 // comparisonRule says when a metric counts as worse. A rule without listValues only displays it.
@@ -117,7 +119,7 @@ func listMedians(getSpread func(Sample) *Spread) func(*Run, Phase) []float64 {
 
 // Compare judges runB against runA, phase by phase. Phases are matched by name.
 func Compare(runA, runB *Run, threshold float64) *Comparison {
-	c := &Comparison{Threshold: threshold, Regressions: []string{}, Differences: listSetupDifferences(runA.Setup, runB.Setup), runA: runA, runB: runB}
+	c := &Comparison{Threshold: threshold, Regressions: []string{}, Differences: listDifferences(runA, runB), runA: runA, runB: runB}
 	c.compareChecks()
 	isJudged := runA.Replay != nil && runB.Replay != nil && c.comparePhases()
 	if !isJudged && len(c.Regressions) == 0 {
@@ -134,29 +136,17 @@ func Compare(runA, runB *Run, threshold float64) *Comparison {
 	return c
 }
 
-func listSetupDifferences(a, b Setup) []string {
-	differences := []string{}
-	compareSetting := func(name string, valueA, valueB any) {
-		if fmt.Sprint(valueA) != fmt.Sprint(valueB) {
-			differences = append(differences, fmt.Sprintf("%s is %v in A and %v in B", name, valueA, valueB))
-		}
-	}
-	compareSetting("the node count", a.NodeCount, b.NodeCount)
-	compareSetting("the account count", a.AccountCount, b.AccountCount)
-	compareSetting("the host count", a.HostCount, b.HostCount)
-	compareSetting("the emulated round trip", a.SiteRoundTrips, b.SiteRoundTrips)
-	compareSetting("the rate", a.Rate, b.Rate)
-	compareSetting("the double-spend share", a.DoubleSpend, b.DoubleSpend)
-	return differences
-}
-
 func (c *Comparison) compareChecks() {
-	for _, check := range c.runB.Checks {
-		failsInA := slices.ContainsFunc(c.runA.Checks, func(other Check) bool { return other.Name == check.Name && other.Verdict == finding.Fail })
-		if check.Verdict == finding.Fail && failsInA {
-			c.Notes = append(c.Notes, fmt.Sprintf("%q fails in both runs", check.Name))
-		} else if check.Verdict == finding.Fail {
-			c.Regressions = append(c.Regressions, fmt.Sprintf("%q fails only in B: %s", check.Name, check.Detail))
+	for _, problem := range c.runB.SummarizeProblems() {
+		index := slices.IndexFunc(c.runA.Checks, func(other Check) bool { return other.Name == problem.Name })
+		switch {
+		case problem.Verdict != finding.Fail:
+		case index >= 0 && c.runA.Checks[index].Verdict == finding.Fail:
+			c.Notes = append(c.Notes, fmt.Sprintf("%q fails in both runs", problem.Name))
+		case index < 0 && (problem.Group == LimitGroup || problem.Group == StepGroup) || c.runB.IsInterrupted:
+			c.Notes = append(c.Notes, fmt.Sprintf("%q fails in B, under other conditions than A had", problem.Name))
+		default:
+			c.Regressions = append(c.Regressions, fmt.Sprintf("%q fails only in B: %s", problem.Name, c.runB.FormatFinding(problem.First)))
 		}
 	}
 	if a, b := c.runA.Setup, c.runB.Setup; a.Platform != b.Platform || a.CoreCount != b.CoreCount {
@@ -193,21 +183,24 @@ func (c *Comparison) comparePhase(phaseA, phaseB Phase) (isJudged bool) {
 			Phase: phaseA.Name, Metric: rule.metric.Name, ValueA: getFinite(valueA), ValueB: getFinite(valueB),
 			TextA: rule.metric.FormatValue(valueA), TextB: rule.metric.FormatValue(valueB),
 		}
+		var explanation string
 		if rule.listValues != nil {
 			secondsA, secondsB := rule.listValues(c.runA, phaseA), rule.listValues(c.runB, phaseB)
-			if min(len(secondsA), len(secondsB)) >= minSecondCount {
-				row.Finding, isJudged = rule.judgeChange(valueA, valueB, secondsA, secondsB, c.Threshold), true
-			}
+			row.Finding, explanation = rule.judgeChange(valueA, valueB, secondsA, secondsB, c.Threshold)
+			isJudged = isJudged || min(len(secondsA), len(secondsB)) >= minSecondCount
 		}
-		if row.Finding == Regression {
-			c.Regressions = append(c.Regressions, fmt.Sprintf("%s in %q rose from %s to %s", row.Metric, row.Phase, row.TextA, row.TextB))
+		switch rise := fmt.Sprintf("%s in %q rose from %s to %s", row.Metric, row.Phase, row.TextA, row.TextB); row.Finding {
+		case Regression:
+			c.Regressions = append(c.Regressions, rise)
+		case Inconclusive:
+			c.Notes = append(c.Notes, fmt.Sprintf("%s, but %s; rehearse B again to tell it from a busy machine", rise, explanation))
 		}
 		c.Rows = append(c.Rows, row)
 	}
 	return isJudged
 }
 
-func (r comparisonRule) judgeChange(valueA, valueB float64, secondsA, secondsB []float64, threshold float64) Finding {
+func (r comparisonRule) judgeChange(valueA, valueB float64, secondsA, secondsB []float64, threshold float64) (judgment Judgment, explanation string) {
 	slices.Sort(secondsA)
 	slices.Sort(secondsB)
 	if min(len(secondsA), len(secondsB)) < longPhaseSecondCount {
@@ -216,13 +209,20 @@ func (r comparisonRule) judgeChange(valueA, valueB float64, secondsA, secondsB [
 	isMuchWorse := func(better, worse float64) bool {
 		return worse > better+max(r.minIncrease, better*threshold*r.thresholdFactor)
 	}
+	isLong := min(len(secondsA), len(secondsB)) >= minSecondCount
 	switch {
+	case isMuchWorse(valueA, valueB) && !isLong:
+		return Inconclusive, fmt.Sprintf("the phase has under %d s of measurements", minSecondCount)
 	case isMuchWorse(valueA, valueB) && r.isPersistent(secondsA, secondsB, isMuchWorse):
-		return Regression
-	case isMuchWorse(valueB, valueA) && r.isPersistent(secondsB, secondsA, isMuchWorse):
-		return Improvement
+		return Regression, ""
+	case isMuchWorse(valueA, valueB):
+		worstA := secondsA[len(secondsA)-1]
+		worse := slices.DeleteFunc(slices.Clone(secondsB), func(value float64) bool { return !isMuchWorse(worstA, value) })
+		return Inconclusive, fmt.Sprintf("only %d of B's %d seconds are much worse than A's worst, which has %s", len(worse), len(secondsB), r.metric.FormatValue(worstA))
+	case isMuchWorse(valueB, valueA) && isLong && r.isPersistent(secondsB, secondsA, isMuchWorse):
+		return Improvement, ""
 	}
-	return ""
+	return "", ""
 }
 
 func getFinite(value float64) *float64 {
@@ -247,6 +247,9 @@ func (c *Comparison) GetConclusion() string {
 		return "B is worse than A"
 	case finding.Unchecked:
 		return "the runs are not comparable"
+	}
+	if slices.ContainsFunc(c.Rows, func(row ComparisonRow) bool { return row.Finding == Inconclusive }) {
+		return "B shows no lasting regression against A, and the notes explain its brief rises"
 	}
 	return "B shows no regression against A"
 }

@@ -1,9 +1,13 @@
 package report
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"rowena.example/snownet/internal/verify/finding"
@@ -28,7 +32,7 @@ func TestCompareFlagsOnlyPersistentChanges(t *testing.T) {
 		"too short":        {newRun(900, 900), finding.Unchecked},
 		"another rate":     {modifyRun(func(run *Run) { run.Setup.Rate = 5 }), finding.Unchecked},
 		"failed check":     {modifyRun(func(run *Run) { run.Checks[0].Verdict = finding.Fail }), finding.Fail},
-		"failed to start":  {&Run{Checks: []Check{{Name: "The network starts", Verdict: finding.Fail}}}, finding.Fail},
+		"failed to start":  {&Run{Verdict: finding.Fail, Setup: newRun(steady...).Setup, Checks: []Check{{Name: "The network starts", Verdict: finding.Fail}}}, finding.Fail},
 	} {
 		if comparison := Compare(newRun(steady...), testCase.candidate, DefaultThreshold); comparison.Verdict != testCase.expected {
 			t.Errorf("%s: expected %s, got\n%s", name, testCase.expected, comparison.Format())
@@ -62,7 +66,7 @@ func TestCompareFlagsResourceGrowth(t *testing.T) {
 }
 
 func TestCompareIsAntisymmetric(t *testing.T) {
-	opposites := map[Finding]Finding{Regression: Improvement, Improvement: Regression}
+	opposites := map[Judgment]Judgment{Regression: Improvement, Improvement: Regression}
 	rapid.Check(t, func(t *rapid.T) {
 		latencies := rapid.SliceOfN(rapid.Float64Range(1, 3000), minSecondCount, 30)
 		a, b := newRun(latencies.Draw(t, "a")...), newRun(latencies.Draw(t, "b")...)
@@ -70,8 +74,58 @@ func TestCompareIsAntisymmetric(t *testing.T) {
 			t.Fatalf("a run differs from itself:\n%s", comparison.Format())
 		}
 		forward, backward := Compare(a, b, DefaultThreshold), Compare(b, a, DefaultThreshold)
-		if !slices.EqualFunc(forward.Rows, backward.Rows, func(x, y ComparisonRow) bool { return opposites[x.Finding] == y.Finding }) {
+		if !slices.EqualFunc(forward.Rows, backward.Rows, func(x, y ComparisonRow) bool { return opposites[x.Finding] == opposites[opposites[y.Finding]] }) {
 			t.Fatalf("the findings are not opposite:\n%s\n%s", forward.Format(), backward.Format())
 		}
 	})
+}
+
+func TestCompareJudgesOnlyLikeWithLike(t *testing.T) {
+	newSteadyRun := func() *Run { return newRun(100, 100, 100, 100, 100) }
+	for name, test := range map[string]struct {
+		change   func(a, b *Run)
+		expected string
+	}{
+		"another step":  {func(_, b *Run) { b.Setup.Settings["step 1"] = "kill" }, "step 1 is wait in A and kill in B"},
+		"one more step": {func(_, b *Run) { b.Setup.Settings["step 2"] = "kill" }, "step 2 is absent in A"},
+		"another trace": {func(a, b *Run) { a.Setup.Settings["load.trace"], b.Setup.Settings["load.trace"] = "1f", "2e" }, "load.trace is 1f"},
+		"other proposers": {func(a, b *Run) {
+			a.Setup.Settings["network.proposers"], b.Setup.Settings["network.proposers"] = "1", "3"
+		}, "network.proposers is 1"},
+		"interrupted A":     {func(a, _ *Run) { a.IsInterrupted = true }, "A was interrupted"},
+		"skipped step in A": {func(a, _ *Run) { a.Checks = append(a.Checks, Check{Group: StepGroup}) }, "A did not finish"},
+		"unchecked B":       {func(_, b *Run) { b.Verdict = finding.Unchecked }, "B lacks evidence"},
+		"A of release 1":    {func(a, _ *Run) { a.Setup.Settings = nil }, "A does not record its scenario"},
+		"interrupted B": {func(_, b *Run) {
+			b.IsInterrupted, b.Checks = true, append(b.Checks, Check{Group: RunGroup, Name: "end", Verdict: finding.Fail})
+		}, "B was interrupted"},
+		"stricter limit": {func(a, b *Run) {
+			a.Setup.Settings["limit"], b.Setup.Settings["limit"] = "2 s", "1 ms"
+			b.Checks = append(b.Checks, Check{Group: LimitGroup, Name: "max at most 1 ms", Verdict: finding.Fail})
+		}, "limit is 2 s in A and 1 ms in B"},
+	} {
+		a, b := newSteadyRun(), newSteadyRun()
+		test.change(a, b)
+		comparison := Compare(a, b, DefaultThreshold)
+		if comparison.Verdict != finding.Unchecked || len(comparison.Regressions) > 0 || !strings.Contains(comparison.Format(), "not comparable: "+test.expected) {
+			t.Errorf("%s: expected no regression and the difference %q, got\n%s", name, test.expected, comparison.Format())
+		}
+	}
+}
+
+func TestBriefRiseIsExplained(t *testing.T) {
+	comparison := Compare(newRun(100, 100, 100, 100, 100, 100), newRun(100, 278, 100, 100, 100, 100), DefaultThreshold)
+	require.Equal(t, finding.Pass, comparison.Verdict)
+	require.Contains(t, comparison.Format(), `p99 in "phase" rose from 200 ms to 556 ms, but only 1 of B's 6 seconds are much worse than A's worst`)
+	require.Regexp(t, `\+178% +INCONCLUSIVE`, comparison.Format())
+}
+
+func TestComparisonNeverReplacesAReport(t *testing.T) {
+	run := newRun(100)
+	directory, link := writeRun(t, run), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(directory, link))
+	before, comparison := readFile(t, directory, HTMLFileName), Compare(run, run, DefaultThreshold)
+	require.ErrorIs(t, comparison.WriteHTMLFile(filepath.Join(link, HTMLFileName)), ErrRunReport)
+	require.Equal(t, before, readFile(t, directory, HTMLFileName))
+	require.NoError(t, comparison.WriteHTMLFile(filepath.Join(t.TempDir(), HTMLFileName)))
 }

@@ -4,14 +4,18 @@ import (
 	"crypto/sha256"
 	"embed"
 	"encoding/base64"
+	"errors"
+	"fmt"
 	"html/template"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/webassets"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -32,12 +36,17 @@ var (
 		"formatCount":   func(count int64) string { return formatNumber(float64(count)) },
 		"formatNumber":  formatNumber,
 		"formatPercent": func(share float64) string { return humanize.FtoaWithDigits(100*share, 2) + "%" },
+		"shortenName":   shortenName,
+		"formatSeconds": func(seconds *float64) string { return fmt.Sprintf("%.0f s", *seconds) },
 		"join":          strings.Join,
 		"getVerdictClass": func(verdict finding.Verdict) string {
 			return map[finding.Verdict]string{finding.Pass: "good", finding.Fail: "bad", finding.Unchecked: "warning"}[verdict]
 		},
 	}).ParseFS(templateFiles, "page/*.html"))
 )
+
+// ErrRunReport is the cause of the error for a comparison that would replace the report of a run.
+var ErrRunReport = errors.New("is the report of a run, and would be overwritten")
 
 // page holds what the templates of both pages share.
 type page struct {
@@ -67,8 +76,8 @@ type checkSection struct {
 }
 
 func (r *Run) listCheckSections() (sections []checkSection) {
-	titles := map[Group]string{PromiseGroup: "Promises", LimitGroup: "Limits", StepGroup: "Steps", RunGroup: "Network and load"}
-	for _, group := range []Group{PromiseGroup, LimitGroup, StepGroup, RunGroup} {
+	titles := map[Group]string{PromiseGroup: "Promises", ConformanceGroup: "Releases", LimitGroup: "Limits", StepGroup: "Steps", RunGroup: "Network and load"}
+	for _, group := range []Group{PromiseGroup, ConformanceGroup, LimitGroup, StepGroup, RunGroup} {
 		if checks := slices.DeleteFunc(slices.Clone(r.Checks), func(check Check) bool { return check.Group != group }); len(checks) > 0 {
 			sections = append(sections, checkSection{titles[group], checks})
 		}
@@ -81,17 +90,22 @@ func (r *Run) writeHTML(output io.Writer) error {
 		page
 		Run                           *Run
 		Sections                      []checkSection
+		Releases                      []releaseExercises
 		Events                        []Event
 		HeadlineMetrics, PhaseMetrics []Metric
 	}{
-		newPage(r.Name, r.buildCharts()), r, r.listCheckSections(), r.Events[:min(len(r.Events), maxListedEventCount)],
+		newPage(r.Name, r.buildCharts()), r, r.listCheckSections(), r.listExercisesByRelease(), r.Events[:min(len(r.Events), maxListedEventCount)],
 		[]Metric{P50, P99, MaxLatency, ConflictP99, Throughput}, phaseMetrics,
 	})
 }
 
-// WriteHTMLFile writes the comparison as one self-contained page.
+// WriteHTMLFile writes the comparison as one self-contained page. It never replaces the report of a run.
 func (c *Comparison) WriteHTMLFile(path string) error {
-	return writeFile(path, func(output io.Writer) error {
+	resolved, err := filepath.EvalSymlinks(path)
+	if err == nil && strings.EqualFold(filepath.Base(resolved), HTMLFileName) && statefile.Exists(filepath.Join(filepath.Dir(resolved), JSONFileName)) {
+		return fmt.Errorf("%s %w", path, ErrRunReport)
+	}
+	return writeMarkup(path, func(output io.Writer) error {
 		return templates.ExecuteTemplate(output, "comparison.html", struct {
 			page
 			Comparison *Comparison

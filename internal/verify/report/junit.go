@@ -44,7 +44,12 @@ func (r *Run) writeJUnit(output io.Writer) error {
 	suite := junitSuite{Name: r.Name, TestCount: len(r.Checks), Seconds: r.Total.EndSeconds, Timestamp: r.StartedAt.Format("2006-01-02T15:04:05")}
 	for _, check := range r.Checks {
 		testCase := junitCase{Name: check.Name, ClassName: r.Name + "." + string(check.Group)}
-		switch outcome := (&junitOutcome{check.Detail, strings.Join(check.Evidence, "\n")}); {
+		lines := []string{check.Detail}
+		for _, found := range check.Findings {
+			lines = append(lines, r.FormatFinding(found))
+		}
+		// Some viewers show only the message, and others only the body.
+		switch outcome := (&junitOutcome{lines[min(1, len(lines)-1)], strings.Join(lines, "\n")}); {
 		case check.Verdict == finding.Fail:
 			testCase.Failure = outcome
 			suite.FailureCount++

@@ -35,7 +35,7 @@ func newRun(p50Ms ...float64) *Run {
 	}
 	sorted := slices.Sorted(slices.Values(p50Ms))
 	run := &Run{
-		Version: FormatVersion, Name: "test", Verdict: finding.Pass, Replay: &replay.Summary{},
+		Version: FormatVersion, Name: "test", Verdict: finding.Pass, Replay: &replay.Summary{}, Setup: Setup{Settings: map[string]string{"step 1": "wait"}},
 		Checks: []Check{{Group: PromiseGroup, Name: "P1", Verdict: finding.Pass}},
 		Total:  Phase{Name: "whole run", EndSeconds: float64(len(p50Ms)), LatencyMs: newLatency(sorted[len(sorted)/2], 2*slices.Max(sorted))},
 	}
@@ -53,10 +53,11 @@ func newHostileRun(text string) *Run {
 	run.Name, run.Description, run.Notes, run.Verdict = text, text, []string{text}, finding.Fail
 	run.Setup = Setup{Release: text, Trace: text, BinaryHashes: map[string]chain.Hash{text: {}}}
 	run.Phases[0].Name, run.Phases[0].Action, run.Phases[0].Detail = text, text, text
+	run.Logs, run.Exercises = []string{text}, []Exercise{{text, text, new(1.0), text}, {text, "other", nil, ""}}
 	run.Events = []Event{{1, text, []string{text}}}
 	run.Samples[0].HealthCounts, run.Samples[0].ReleaseCounts = map[string]int{text: 1}, map[string]int{text: 1, "__proto__": 1}
 	run.Checks = append(run.Checks,
-		Check{Group: RunGroup, Name: text, Verdict: finding.Fail, Detail: text, Evidence: []string{text}},
+		Check{Group: RunGroup, Name: text, Verdict: finding.Fail, Detail: text, Findings: []finding.Finding{{Check: text, Verdict: finding.Fail, Message: text, Location: finding.Location{Log: "javascript:" + text}}}},
 		Check{Group: LimitGroup, Name: "missing", Verdict: finding.Unchecked, IsEvidenceMissing: true},
 		Check{Group: StepGroup, Name: "skipped", Verdict: finding.Unchecked})
 	return run
@@ -90,7 +91,7 @@ func checkPage(t *testing.T, source string) (countsByTag map[string]int, hostile
 			hostileTextCount++
 		}
 		for _, attribute := range node.Attr {
-			if attribute.Key == "src" || attribute.Key == "href" || strings.HasPrefix(attribute.Key, "on") {
+			if attribute.Key == "src" || attribute.Key == "href" && !strings.HasPrefix(attribute.Val, "./") || strings.HasPrefix(attribute.Key, "on") {
 				t.Errorf("element %s has the attribute %s=%q", node.Data, attribute.Key, attribute.Val)
 			}
 		}
@@ -108,6 +109,9 @@ func TestHostileTextStaysText(t *testing.T) {
 	require.NoError(t, comparison.WriteHTMLFile(filepath.Join(directory, "comparison.html")))
 	checkPage(t, readFile(t, directory, HTMLFileName))
 	checkPage(t, readFile(t, directory, "comparison.html"))
+	for _, name := range []string{HTMLFileName, JUnitFileName, "comparison.html"} {
+		require.NotContains(t, readFile(t, directory, name), "\u202e", name)
+	}
 	for _, text := range []string{run.Format(), comparison.Format()} {
 		if strings.ContainsAny(text, "\x1b\u202e") || strings.Contains(text, "\nPASS") {
 			t.Errorf("a control character reached the terminal in %q", text)
@@ -171,4 +175,43 @@ func TestLongLinesKeepTheirExtremes(t *testing.T) {
 	if len(kept) > maxPointCount || !slices.Contains(kept, points[123]) || !slices.Contains(kept, points[45_678]) || !slices.Contains(kept, points[80_000]) {
 		t.Errorf("kept %d points, expected at most %d with the minimum, the maximum and the pending second", len(kept), maxPointCount)
 	}
+}
+
+func TestJUnitFailureHasABody(t *testing.T) {
+	run := newRun(100)
+	run.Checks[0].Verdict, run.Checks[0].Detail = finding.Fail, "measured 3 s"
+	require.Contains(t, readFile(t, writeRun(t, run), JUnitFileName), `<failure message="measured 3 s">measured 3 s</failure>`)
+}
+
+func TestOutageIsDrawn(t *testing.T) {
+	run := newRun(100, 100)
+	for index := range run.Replay.Series {
+		run.Replay.Series[index].Pending, run.Replay.Series[index].LatencyMs = 100, replay.Latency{Count: 100}
+	}
+	require.Contains(t, run.buildCharts().Charts[0].Lines, line{"pending", []point{{0.5, new(1500.0)}, {1.5, new(500.0)}}})
+}
+
+func TestLongNameLeavesTheFiguresInView(t *testing.T) {
+	run := newRun(100, 100, 100, 100, 100)
+	run.Phases[0].Name = strings.Repeat("long", 200)
+	for _, text := range []string{run.Format(), Compare(run, run, DefaultThreshold).Format()} {
+		require.Less(t, strings.Index(strings.Split(text, "\n")[1], "100 ms"), 80, text)
+		require.NotContains(t, text, run.Phases[0].Name)
+		require.Contains(t, text, "longlon…")
+	}
+}
+
+func TestSummaryBeginsWithTheEarliestFailure(t *testing.T) {
+	run := newRun(100, 100, 900, 100)
+	run.TimeZero, run.Verdict = time.UnixMilli(1_000_000), finding.Fail
+	newCheck := func(name string, verdict finding.Verdict, seconds float64) Check {
+		found := finding.New("check", verdict, finding.Location{Time: run.ConvertSeconds(seconds)}, "message")
+		return Check{Name: name, Verdict: verdict, IsEvidenceMissing: verdict == finding.Unchecked, Findings: []finding.Finding{found}}
+	}
+	slowSecond := run.FindFirstSecond(run.Total, P50, func(value float64) bool { return value > 500 })
+	run.Checks = []Check{newCheck("missing", finding.Unchecked, 1), newCheck("effect", finding.Fail, 3), newCheck("cause", finding.Fail, slowSecond)}
+	require.Contains(t, run.Format(), `FAIL: test
+fail "cause": at 2.0 s, in "phase", check: message
+fail "effect": at 3.0 s, in "phase", check: message
+unchecked "missing": at 1.0 s`)
 }

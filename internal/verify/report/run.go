@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -43,8 +44,14 @@ type Run struct {
 	Description string          `json:"description,omitempty"`
 	Verdict     finding.Verdict `json:"verdict"`
 	StartedAt   time.Time       `json:"started_at"`
-	Setup       Setup           `json:"setup"`
-	Checks      []Check         `json:"checks"`
+	// TimeZero is the start of the load, if it started.
+	TimeZero      time.Time  `json:"time_zero,omitzero"`
+	IsInterrupted bool       `json:"interrupted,omitempty"`
+	Setup         Setup      `json:"setup"`
+	Checks        []Check    `json:"checks"`
+	Exercises     []Exercise `json:"exercises,omitempty"`
+	// Logs has the paths of the saved logs of nodes, relative to the output directory.
+	Logs []string `json:"logs,omitempty"`
 	// Notes qualify the result without changing the verdict.
 	Notes []string `json:"notes,omitempty"`
 
@@ -77,6 +84,17 @@ type Setup struct {
 	BinaryHashes map[string]chain.Hash `json:"binary_hashes,omitempty"`
 	Platform     string                `json:"platform"`
 	CoreCount    int                   `json:"core_count"`
+	// Settings has the rest of what must be equal in comparable runs. Release 1 did not record it.
+	Settings map[string]string `json:"settings,omitempty"`
+}
+
+// Exercise says whether a release did one of the things that a release can break.
+type Exercise struct {
+	Release string `json:"release"`
+	Name    string `json:"name"`
+	// Seconds is when it first did, or nil if it never did. Node is the node that did, if that is known.
+	Seconds *float64 `json:"seconds"`
+	Node    string   `json:"node,omitempty"`
 }
 
 // Group classifies checks.
@@ -84,19 +102,20 @@ type Group string
 
 // The groups, in the order of the reports.
 const (
-	PromiseGroup Group = "promise"
-	LimitGroup   Group = "limit"
-	StepGroup    Group = "step"
-	RunGroup     Group = "run"
+	PromiseGroup     Group = "promise"
+	ConformanceGroup Group = "release"
+	LimitGroup       Group = "limit"
+	StepGroup        Group = "step"
+	RunGroup         Group = "run"
 )
 
 // Check is the verdict on one promise, limit, step or condition of the run.
 type Check struct {
-	Group    Group           `json:"group"`
-	Name     string          `json:"name"`
-	Verdict  finding.Verdict `json:"verdict"`
-	Detail   string          `json:"detail"`
-	Evidence []string        `json:"evidence,omitempty"`
+	Group    Group             `json:"group"`
+	Name     string            `json:"name"`
+	Verdict  finding.Verdict   `json:"verdict"`
+	Detail   string            `json:"detail"`
+	Findings []finding.Finding `json:"findings,omitempty"`
 	// IsEvidenceMissing distinguishes "could not be checked" from "did not apply to this run".
 	IsEvidenceMissing bool `json:"evidence_missing,omitempty"`
 }
@@ -159,20 +178,15 @@ func NewSpread(values []float64) *Spread {
 // RoundSeconds converts duration to seconds with three decimals.
 func RoundSeconds(duration time.Duration) float64 { return float64(duration.Milliseconds()) / 1000 }
 
-// CombineVerdicts returns Fail if a check failed, else Unchecked if one lacks evidence, else Pass.
+// CombineVerdicts combines the verdicts of the checks that applied to a run.
 func CombineVerdicts(checks []Check) finding.Verdict {
-	switch {
-	case slices.ContainsFunc(checks, func(check Check) bool { return check.Verdict == finding.Fail }):
-		return finding.Fail
-	case slices.ContainsFunc(checks, func(check Check) bool { return check.IsEvidenceMissing }):
-		return finding.Unchecked
+	var verdicts []finding.Verdict
+	for _, check := range checks {
+		if check.Verdict != finding.Unchecked || check.IsEvidenceMissing {
+			verdicts = append(verdicts, check.Verdict)
+		}
 	}
-	return finding.Pass
-}
-
-// ListProblems returns the checks that failed or lack evidence.
-func (r *Run) ListProblems() []Check {
-	return slices.DeleteFunc(slices.Clone(r.Checks), func(check Check) bool { return check.Verdict != finding.Fail && !check.IsEvidenceMissing })
+	return finding.Combine(verdicts...)
 }
 
 // ListAllPhases returns Phases, followed by Total.
@@ -182,8 +196,20 @@ func (r *Run) ListAllPhases() []Phase { return append(slices.Clone(r.Phases), r.
 func (r *Run) WriteFiles(directory string) error {
 	return errors.Join(
 		writeFile(filepath.Join(directory, JSONFileName), func(output io.Writer) error { return json.NewEncoder(output).Encode(r) }),
-		writeFile(filepath.Join(directory, JUnitFileName), r.writeJUnit),
-		writeFile(filepath.Join(directory, HTMLFileName), r.writeHTML))
+		writeMarkup(filepath.Join(directory, JUnitFileName), r.writeJUnit),
+		writeMarkup(filepath.Join(directory, HTMLFileName), r.writeHTML))
+}
+
+// writeMarkup writes HTML or XML in which no text can change the direction of other text.
+func writeMarkup(path string, write func(io.Writer) error) error {
+	var markup strings.Builder
+	if err := write(&markup); err != nil {
+		return fmt.Errorf("render %s: %w", path, err)
+	}
+	return writeFile(path, func(output io.Writer) error {
+		_, err := io.WriteString(output, finding.EscapeDirections(markup.String()))
+		return err
+	})
 }
 
 func writeFile(path string, write func(io.Writer) error) error {

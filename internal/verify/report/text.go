@@ -1,28 +1,20 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"text/tabwriter"
-	"unicode"
+
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // textTable accumulates aligned rows for a terminal.
 type textTable struct{ rows []string }
 
-// EscapeControls makes text safe for one line of a terminal. Runs of white space become one space.
-func EscapeControls(text string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.IsControl(character) || unicode.Is(unicode.Bidi_Control, character) {
-			return unicode.ReplacementChar
-		}
-		return character
-	}, strings.Join(strings.Fields(text), " "))
-}
-
 func (t *textTable) appendRow(cells ...string) {
 	for index, cell := range cells {
-		cells[index] = EscapeControls(cell)
+		cells[index] = finding.EscapeControls(cell)
 	}
 	t.rows = append(t.rows, strings.Join(cells, "\t")+"\n")
 }
@@ -46,7 +38,7 @@ func (r *Run) Format() string {
 		}
 		table.appendRow(header...)
 		for _, phase := range r.ListAllPhases() {
-			cells := []string{phase.Name, phase.FormatInterval(), formatNumber(float64(phase.LatencyMs.Count))}
+			cells := []string{shortenName(phase.Name), phase.FormatInterval(), formatNumber(float64(phase.LatencyMs.Count))}
 			for _, metric := range phaseMetrics {
 				cells = append(cells, metric.FormatPhase(phase))
 			}
@@ -55,17 +47,51 @@ func (r *Run) Format() string {
 		table.appendRow()
 	}
 	for _, check := range r.Checks {
-		table.appendRow(string(check.Verdict), string(check.Group), check.Name+": "+check.Detail)
-		for _, evidence := range check.Evidence {
-			table.appendRow("", "", "- "+evidence)
+		table.appendRow(check.Verdict.String(), string(check.Group), check.Name+": "+check.Detail)
+		for _, found := range check.Findings {
+			table.appendRow("", "", "- "+r.FormatFinding(found))
 		}
+	}
+	for _, release := range r.listExercisesByRelease() {
+		done, omitted := release.listNames(true), release.listNames(false)
+		table.appendRow("exercised", release.Name, cmp.Or(done, "nothing")+"; not exercised: "+cmp.Or(omitted, "nothing"))
 	}
 	for _, note := range r.Notes {
 		table.appendRow("note", "", note)
 	}
 	table.appendRow()
-	table.appendRow(strings.ToUpper(string(r.Verdict)) + ": " + r.Name)
+	table.appendRow(strings.ToUpper(r.Verdict.String()) + ": " + r.Name)
+	for _, problem := range r.SummarizeProblems() {
+		table.appendRow(fmt.Sprintf("%s \"%s\": %s", problem.Verdict, problem.Name, r.FormatFinding(problem.First)))
+	}
 	return table.String()
+}
+
+// releaseExercises has the exercises of one release.
+type releaseExercises struct {
+	Name      string
+	Exercises []Exercise
+}
+
+func (r *Run) listExercisesByRelease() (releases []releaseExercises) {
+	for _, exercise := range r.Exercises {
+		if len(releases) == 0 || releases[len(releases)-1].Name != exercise.Release {
+			releases = append(releases, releaseExercises{Name: exercise.Release})
+		}
+		last := &releases[len(releases)-1]
+		last.Exercises = append(last.Exercises, exercise)
+	}
+	return releases
+}
+
+func (e releaseExercises) listNames(isDone bool) string {
+	var names []string
+	for _, exercise := range e.Exercises {
+		if (exercise.Seconds != nil) == isDone {
+			names = append(names, exercise.Name)
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // FormatInterval returns the phase's start and end.
@@ -78,7 +104,7 @@ func (c *Comparison) Format() string {
 	var table textTable
 	table.appendRow("PHASE", "METRIC", "A", "B", "CHANGE", "")
 	for _, row := range c.Rows {
-		table.appendRow(row.Phase, row.Metric, row.TextA, row.TextB, row.FormatChange(), strings.ToUpper(string(row.Finding)))
+		table.appendRow(shortenName(row.Phase), row.Metric, row.TextA, row.TextB, row.FormatChange(), strings.ToUpper(string(row.Finding)))
 	}
 	table.appendRow()
 	for _, regression := range c.Regressions {
@@ -90,6 +116,6 @@ func (c *Comparison) Format() string {
 	for _, note := range c.Notes {
 		table.appendRow("note: " + note)
 	}
-	table.appendRow(strings.ToUpper(string(c.Verdict)) + ": " + c.GetConclusion())
+	table.appendRow(strings.ToUpper(c.Verdict.String()) + ": " + c.GetConclusion())
 	return table.String()
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/payments/accountset"
 )
 
 // formatVersion is the only value of the optional key "version".
@@ -33,6 +35,8 @@ type fileDecoder struct {
 	directory string
 	// deferredChecks depend on several sections, which may come in any order.
 	deferredChecks []func() error
+	// requirementChecks run after those, because they need referencedReleases.
+	requirementChecks []func() error
 	// referencedReleases holds the releases that the network or a step names.
 	referencedReleases []string
 }
@@ -63,6 +67,7 @@ func decodeScenario(data []byte, directory string, overrides Overrides) (*Scenar
 	}
 	d := &fileDecoder{overrides: overrides, directory: directory}
 	d.Releases, d.Load.DoubleSpend = map[string]string{host.DefaultRelease: selfPath}, replay.DefaultDoubleSpend
+	d.Requirements = map[string][]exercise{}
 	networkNode := root
 	err = decodeFields(fields{
 		"version": decodeScalar(new(int), fmt.Sprint(formatVersion), func(text string) (int, bool) { return formatVersion, text == fmt.Sprint(formatVersion) }),
@@ -72,10 +77,14 @@ func decodeScenario(data []byte, directory string, overrides Overrides) (*Scenar
 			return d.decodeNetwork(node)
 		},
 		"releases": decodeEntries(d.decodeRelease), "load": d.decodeLoad, "timeline": decodeSequence(d.decodeStep),
-		"limits": decodeLimits(&d.Limits, wholeRun),
+		"limits": decodeLimits(&d.Limits, wholeRun), "require": decodeRequirements(d),
+		"conformance": decodeAndStore(decodeBool, func(isEnabled bool) { d.SkipsConformance = !isEnabled }),
 	}, nil)(root)
 	if err != nil {
 		return nil, attachLine(root, "the scenario", err)
+	}
+	if err := d.checkSavedNetwork(); err != nil {
+		return nil, attachLine(networkNode, "network", err)
 	}
 	if err := d.applyOverrides(); err != nil {
 		return nil, err
@@ -83,7 +92,7 @@ func decodeScenario(data []byte, directory string, overrides Overrides) (*Scenar
 	if err := cmp.Or(d.Network.Validate(), d.Network.ValidateForCreation()); err != nil {
 		return nil, attachLine(networkNode, "network", err)
 	}
-	for _, check := range d.deferredChecks {
+	for _, check := range slices.Concat(d.deferredChecks, d.requirementChecks) {
 		if err := check(); err != nil {
 			return nil, err
 		}
@@ -146,7 +155,12 @@ func (d *fileDecoder) decodeNetwork(node ast.Node) error {
 	return decodeFields(fields{
 		"nodes": decodeInteger(&network.NodeCount, 1), "accounts": decodeInteger(&network.AccountCount, 1),
 		"sites": decodeInteger(&network.SiteCount, 1), "retention": decodeSize(&network.RetentionBytes),
-		"release": d.decodeReleaseName("release", &network.Release),
+		"release": d.decodeReleaseName("release", &network.Release), "generate": decodeInteger(&d.GeneratedTransferCount, 1),
+		"from": decodeAndStore(decodeText, func(path string) { d.SavedDirectory = d.resolvePath(path) }),
+		"client_accounts": decodeScalar(&network.ClientAccounts, "a range of accounts such as 0-99", func(text string) (accountset.Set, bool) {
+			accounts, err := accountset.Parse(text)
+			return accounts, err == nil
+		}),
 		"site_rtt": decodeSequence(decodeAndStore(decodeDurationOrZero, func(roundTrip time.Duration) {
 			network.SiteRoundTrips = append(network.SiteRoundTrips, roundTrip)
 		})),
@@ -174,6 +188,20 @@ func (d *fileDecoder) decodeNetwork(node ast.Node) error {
 		"snapshot_interval": decodeInteger(&parameters.SnapshotInterval, 1),
 		"eviction_timeout":  decodeAndStore(decodeDuration, func(timeout time.Duration) { parameters.EvictionTimeoutMs = int(timeout.Milliseconds()) }),
 	}, func() error { return network.Validate() })(node)
+}
+
+// checkSavedNetwork requires that the key "from" names a network, which fixes all else but the release.
+func (d *fileDecoder) checkSavedNetwork() error {
+	switch {
+	case d.SavedDirectory == "":
+		return nil
+	case d.isOnHosts() || d.overrides.NodeCount != 0:
+		return errors.New("from copies a one-machine network, so --hosts and --nodes do not apply")
+	case d.GeneratedTransferCount != 0 || !reflect.DeepEqual(d.Network, cluster.UpOptions{Release: d.Network.Release}):
+		return errors.New("the network in from has its own settings; expected no other key than release")
+	}
+	_, err := cluster.Open(d.SavedDirectory)
+	return err
 }
 
 func (d *fileDecoder) decodeRelease(name string, node ast.Node) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
 )
 
 const completeScenario = `version: 1
@@ -47,13 +48,14 @@ func TestDecodeCompleteScenario(t *testing.T) {
 			t.Fatal(err)
 		}
 		expectedTimeline := []Step{
-			{Name: "wait", Line: 5, Action: Wait, Duration: 5 * time.Second, Timeout: defaultStepTimeout},
-			{Name: "upgrade", Line: 6, Action: Restart, Timeout: time.Minute, Selector: cluster.Selector{Site: "site2"}, Restart: cluster.RestartOptions{Release: "v2", BatchSize: 2}},
-			{Name: "pause", Line: 9, Action: "pause", At: new(2 * time.Second), Duration: time.Second, Timeout: defaultStepTimeout,
-				Selector: cluster.Selector{Names: []string{"n1", "n7"}}, Limits: []Limit{{"max", 2000}}},
-			{Name: "add", Line: 14, Action: Add, Timeout: defaultStepTimeout, Add: cluster.AddOptions{Count: 2}},
-			{Name: "wait 2", Line: 15, Action: Wait, Duration: 500 * time.Millisecond, Timeout: defaultStepTimeout},
-			{Name: "heal", Line: 16, Action: "heal", Timeout: defaultStepTimeout},
+			{Name: "wait", Line: 5, Key: "wait", Action: &WaitAction{}, Duration: 5 * time.Second, Timeout: defaultStepTimeout},
+			{Name: "upgrade", Index: 1, Line: 6, Key: "restart", Timeout: time.Minute, releases: []string{"v2"}, sites: []string{"site2"},
+				Action: &RestartAction{cluster.RestartOptions{Selector: cluster.Selector{Site: "site2"}, Release: "v2", BatchSize: 2}}},
+			{Name: "pause", Index: 2, Line: 9, Key: "pause", At: new(2 * time.Second), Duration: time.Second, Timeout: defaultStepTimeout, Limits: []Limit{{"max", 2000}},
+				Action: &FaultAction{cluster.FaultOptions{Action: host.Pause, Selector: cluster.Selector{Names: []string{"n1", "n7"}}}}},
+			{Name: "add", Index: 3, Line: 14, Key: "add", Timeout: defaultStepTimeout, Action: &AddAction{cluster.AddOptions{Count: 2}}},
+			{Name: "wait 2", Index: 4, Line: 15, Key: "wait", Action: &WaitAction{}, Duration: 500 * time.Millisecond, Timeout: defaultStepTimeout},
+			{Name: "heal", Index: 5, Line: 16, Key: "heal", Action: &FaultAction{cluster.FaultOptions{Action: host.Heal}}, Timeout: defaultStepTimeout},
 		}
 		if !reflect.DeepEqual(scenario.Timeline, expectedTimeline) {
 			t.Errorf("timeline\n%+v, expected\n%+v", scenario.Timeline, expectedTimeline)
@@ -77,7 +79,7 @@ func TestMistakesAreReportedWithTheirLine(t *testing.T) {
 		{"- a list\n", 1, "expected a mapping"},
 		{"name: no length\n", 1, "length is unknown"},
 		{timeline + "version: 2\n", 3, "expected 1"},
-		{timeline + "netwrk: {}\n", 3, "unknown key; expected one of description"},
+		{timeline + "netwrk: {}\n", 3, "unknown key; expected one of conformance, description"},
 		{timeline + "name: a\nname: b\n", 4, "already defined"},
 		{timeline + "name: [unclosed\n", 3, "invalid YAML"},
 		{timeline + "---\nname: second\n", 4, "second YAML document"},
@@ -105,14 +107,21 @@ func TestMistakesAreReportedWithTheirLine(t *testing.T) {
 		{timeline + "  - wait: 1s\n    limits: {conflict_p99: 1s}\n", 4, "unknown key"},
 		{timeline + "  - kill: {}\n", 3, "selector is required"},
 		{timeline + "  - kill:\n      all: true\n      fraction: 20\n", 5, "at most 1"},
-		{timeline + "  - kill:\n      nodes: [n5]\n", 4, "expected n0 to n4"},
-		{timeline + "  - kill:\n      count: 6\n", 4, "5 nodes"},
+		{timeline + "  - kill:\n      nodes: [n6]\n", 4, "expected n0 to n5"},
+		{timeline + "  - kill:\n      count: 7\n", 4, "6 nodes"},
 		{timeline + "  - kill:\n      site: site1\n", 4, "expected site0 to site0"},
 		{timeline + "  - drain: {count: 1}\n    for: 1s\n", 3, "does not apply"},
 		{timeline + "  - churn: {rate: 1}\n", 3, "requires the key for"},
 		{timeline + "  - for: 1s\n    churn: {max_down: 0.9}\n", 4, "quorum"},
 		{timeline + "  - restart:\n      all: true\n      to_release: v2\n", 5, "not declared"},
 		{timeline + strings.Repeat("  - wait: 1s\n", maxStepCount), maxStepCount + 2, "exceeds 200 steps"},
+		{timeline + "  - wait_for: rain\n", 3, "one of history, roster, snapshot"},
+		{timeline + "  - activate: 256\n", 3, "a rule version from 2 to 255"},
+		{timeline + "  - command: true\n    for: 1s\n", 3, "does not apply"},
+		{timeline + "require:\n  default: [write_snapshot, fly]\n", 4, "one of all, run_beside"},
+		{timeline + "require:\n  v9: all\n", 4, "never runs"},
+		{timeline + "network:\n  from: absent\n", 4, "no network"},
+		{timeline + "network:\n  from: absent\n  nodes: 3\n", 4, "no other key than release"},
 		{strings.Repeat("[", maxTokenCount+1), 1, "YAML tokens"},
 		{strings.Repeat("#", maxFileBytes+1), 1, "bytes"},
 	} {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/goccy/go-yaml/ast"
 
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 )
@@ -27,36 +27,41 @@ func (d *fileDecoder) decodeStep(node ast.Node) error {
 	if len(d.Timeline) == maxStepCount {
 		return fmt.Errorf("the timeline exceeds %d steps", maxStepCount)
 	}
-	step := &Step{Line: getLine(node), Timeout: defaultStepTimeout}
-	var faultDuration time.Duration
+	step := &Step{Index: len(d.Timeline), Line: getLine(node), Timeout: defaultStepTimeout}
+	var duration time.Duration
 	known := fields{
-		"name": decodeText(&step.Name), "for": d.decodeScaledDuration(&faultDuration),
+		"name": decodeText(&step.Name), "for": d.decodeScaledDuration(&duration),
 		"at":      decodeAndStore(decodeDurationOrZero, func(at time.Duration) { step.At = new(d.scaleDuration(at)) }),
 		"timeout": decodeDuration(&step.Timeout), "limits": decodeLimits(&step.Limits, onePhase),
 	}
-	actions := d.buildActionFields(step)
-	for key, decode := range actions {
+	for key, newAction := range actionConstructors {
 		known[key] = func(node ast.Node) error {
-			if step.Action != "" {
-				return fmt.Errorf("the step already has the action %s; begin another step with a dash", step.Action)
+			if step.Action != nil {
+				return fmt.Errorf("the step already has the action %s; begin another step with a dash", step.Key)
 			}
-			step.Action = Action(key)
-			return decode(node)
+			step.Key, step.Action = key, newAction()
+			return step.Action.newDecoder(d, step)(node)
 		}
 	}
 	if err := decodeFields(known, nil)(node); err != nil {
 		return err
 	}
-	switch {
-	case step.Action == "":
-		return fmt.Errorf("the step has no action; expected one of %s", strings.Join(slices.Sorted(maps.Keys(actions)), ", "))
-	case step.Action == Churn && faultDuration == 0:
-		return errors.New("churn requires the key for, with its duration")
-	case faultDuration > 0 && step.Action != Churn && !cluster.CanUndoFault(host.Action(step.Action)):
-		return fmt.Errorf("the key for does not apply to %s; follow it with a wait step", step.Action)
+	if step.Action == nil {
+		return fmt.Errorf("the step has no action; expected one of %s", strings.Join(slices.Sorted(maps.Keys(actionConstructors)), ", "))
 	}
-	step.Duration = cmp.Or(faultDuration, step.Duration)
+	if timed, isTimed := step.Action.(timedAction); isTimed {
+		step.Duration = duration
+		if err := timed.validateDuration(*step); err != nil {
+			return err
+		}
+	} else if duration > 0 {
+		return newDurationError(*step)
+	}
 	return d.appendStep(*step)
+}
+
+func newDurationError(step Step) error {
+	return fmt.Errorf("the key for does not apply to %s; follow it with a wait step", step.Key)
 }
 
 // appendStep gives step a unique name, if it has none, and appends it to the timeline.
@@ -67,49 +72,31 @@ func (d *fileDecoder) appendStep(step Step) error {
 	if isNameUsed(step.Name) {
 		return fmt.Errorf("another step has the name %q", step.Name)
 	}
-	for candidate, number := string(step.Action), 2; step.Name == ""; number++ {
+	for candidate, number := step.Key, 2; step.Name == ""; number++ {
 		if !isNameUsed(candidate) {
 			step.Name = candidate
 		}
-		candidate = fmt.Sprintf("%s %d", step.Action, number)
+		candidate = fmt.Sprintf("%s %d", step.Key, number)
 	}
 	d.Timeline = append(d.Timeline, step)
 	return nil
 }
 
-func (d *fileDecoder) buildActionFields(step *Step) fields {
-	actions := fields{
-		string(Wait):  d.decodeScaledDuration(&step.Duration),
-		string(Drain): d.decodeSelector(step, nil),
-		string(Restart): d.decodeSelector(step, fields{
-			"to_release": d.decodeReleaseName("to_release", &step.Restart.Release), "batch": decodeInteger(&step.Restart.BatchSize, 1),
-			"force": decodeBool(&step.Restart.Force), "resync": decodeBool(&step.Restart.Resync),
-		}),
-		string(Add): decodeFields(fields{
-			"count": decodeInteger(&step.Add.Count, 1), "site": d.decodeSiteName(&step.Add.Site),
-			"archive": decodeBool(&step.Add.Archive), "release": d.decodeReleaseName("release", &step.Add.Release),
-		}, func() error {
-			if step.Add.Count > chain.MaxRosterSize {
-				return fmt.Errorf("%d exceeds the largest roster, %d", step.Add.Count, chain.MaxRosterSize)
-			}
-			return nil
-		}),
-		string(Churn): decodeFields(fields{
-			"rate": decodePositiveNumber(&step.Churn.Rate), "max_down": decodePositiveNumber(&step.Churn.MaxDown),
-		}, func() error { return step.Churn.Validate() }),
+// decodeStepRelease stores the name of a release, and records that step needs it.
+func (d *fileDecoder) decodeStepRelease(step *Step, key string, target *string) decoder {
+	decode := d.decodeReleaseName(key, target)
+	return func(node ast.Node) error {
+		err := decode(node)
+		step.releases = append(step.releases, *target)
+		return err
 	}
-	for _, fault := range faultActions {
-		actions[string(fault)] = d.decodeSelector(step, nil)
-	}
-	return actions
 }
 
 // decodeSelector decodes a mapping with the keys of a selector and those of options.
-func (d *fileDecoder) decodeSelector(step *Step, options fields) decoder {
-	selector := &step.Selector
+func (d *fileDecoder) decodeSelector(step *Step, selector *cluster.Selector, isRequired bool, options fields) decoder {
 	known := fields{
 		"all": decodeBool(&selector.All), "site": d.decodeSiteName(&selector.Site), "host": decodeText(&selector.Host),
-		"health": decodeText(&selector.Health), "release": d.decodeReleaseName("release", &selector.Release),
+		"health": decodeText(&selector.Health), "release": d.decodeStepRelease(step, "release", &selector.Release),
 		"fraction": decodePositiveNumber(&selector.Fraction),
 		"count": d.deferCheck("count", decodeInteger(&selector.Count, 1), func() error {
 			if limit := d.countCreatedNodes(); selector.Count > limit {
@@ -129,7 +116,10 @@ func (d *fileDecoder) decodeSelector(step *Step, options fields) decoder {
 	maps.Copy(known, options)
 	return func(node ast.Node) error {
 		err := decodeFields(known, func() error { return selector.Validate() })(node)
-		if err == nil && selector.IsEmpty() && step.Action != Action(host.Heal) {
+		if selector.Site != "" {
+			step.sites = append(step.sites, selector.Site)
+		}
+		if err == nil && selector.IsEmpty() && isRequired {
 			return errors.New("a selector is required: nodes, all, site, host, health, release, fraction or count")
 		}
 		return err
@@ -139,7 +129,7 @@ func (d *fileDecoder) decodeSelector(step *Step, options fields) decoder {
 // decodeSiteName stores the name of a site. On hosts the agents name the sites, which Run checks.
 func (d *fileDecoder) decodeSiteName(target *string) decoder {
 	return d.deferCheck("site", decodeText(target), func() error {
-		if d.isOnHosts() {
+		if d.isOnHosts() || d.SavedDirectory != "" {
 			return host.ValidateLabel("site", *target)
 		}
 		return checkIndexedName(*target, "site", d.Network.GetSiteCount())
@@ -148,13 +138,18 @@ func (d *fileDecoder) decodeSiteName(target *string) decoder {
 
 // countCreatedNodes returns an upper bound on the number of nodes that the scenario creates.
 func (d *fileDecoder) countCreatedNodes() int {
+	if d.SavedDirectory != "" {
+		return math.MaxInt
+	}
 	nodeCount := d.Network.NodeCount
 	for _, step := range d.Timeline {
-		switch step.Action {
-		case Add:
-			nodeCount += cmp.Or(step.Add.Count, 1)
-		case Churn:
-			nodeCount += 1 + int(cmp.Or(step.Churn.Rate, cluster.DefaultChurnRate)*step.Duration.Seconds())
+		switch action := step.Action.(type) {
+		case *AddAction:
+			nodeCount += cmp.Or(action.Count, 1)
+		case *CommandAction:
+			return math.MaxInt
+		case *ChurnAction:
+			nodeCount += 1 + int(cmp.Or(action.Rate, cluster.DefaultChurnRate)*step.Duration.Seconds())
 		}
 	}
 	return nodeCount

@@ -61,23 +61,46 @@ func decodeLimits(target *[]Limit, scope limitScope) decoder {
 	return decodeFields(known, nil)
 }
 
-// checkLimits returns one check for each limit. A metric without a measurement is unchecked.
-func checkLimits(limits []Limit, phase report.Phase) (checks []report.Check) {
+// newLimitCheck returns the check of limit, without a verdict.
+func newLimitCheck(limit Limit, phaseName string) report.Check {
+	rule, relation := limitRules[limit.Key], "at most"
+	if rule.isMinimum {
+		relation = "at least"
+	}
+	return report.Check{Group: report.LimitGroup, Name: fmt.Sprintf("%s: %s %s %s", phaseName, rule.metric.Name, relation, rule.metric.FormatValue(limit.Bound))}
+}
+
+// listSkippedLimits returns the checks of limits whose phase never began.
+func listSkippedLimits(limits []Limit, phaseName string) (checks []report.Check) {
 	for _, limit := range limits {
-		rule := limitRules[limit.Key]
-		value, isMeasured := rule.metric.Measure(phase)
-		relation, holds := "at most", value <= limit.Bound
-		if rule.isMinimum {
-			relation, holds = "at least", value >= limit.Bound
-		}
-		check := report.Check{
-			Group: report.LimitGroup, Verdict: finding.Pass, Detail: "measured " + rule.metric.FormatValue(value),
-			Name: fmt.Sprintf("%s: %s %s %s", phase.Name, rule.metric.Name, relation, rule.metric.FormatValue(limit.Bound)),
-		}
-		if !isMeasured {
-			check.Verdict, check.Detail, check.IsEvidenceMissing = finding.Unchecked, "no measurement falls in this phase", true
-		} else if !holds {
-			check.Verdict = finding.Fail
+		check := newLimitCheck(limit, phaseName)
+		check.Detail = "skipped"
+		checks = append(checks, check)
+	}
+	return checks
+}
+
+func (l Limit) isMetBy(value float64) bool {
+	if limitRules[l.Key].isMinimum {
+		return value >= l.Bound
+	}
+	return value <= l.Bound
+}
+
+// checkLimits returns one check for each limit. A metric without a measurement is unchecked.
+func checkLimits(limits []Limit, phase report.Phase, run *report.Run) (checks []report.Check) {
+	for _, limit := range limits {
+		metric, check := limitRules[limit.Key].metric, newLimitCheck(limit, phase.Name)
+		value, isMeasured := metric.Measure(phase)
+		switch check.Detail = "measured " + metric.FormatValue(value); {
+		case !isMeasured:
+			check.Detail, check.IsEvidenceMissing = "no measurement falls in this phase", true
+		case limit.isMetBy(value):
+			check.Verdict = finding.Pass
+		default:
+			seconds := run.FindFirstSecond(phase, metric, func(value float64) bool { return !limit.isMetBy(value) })
+			check.Verdict, check.Findings = finding.Fail, []finding.Finding{finding.New(limit.Key, finding.Fail, finding.Location{Time: run.ConvertSeconds(seconds)},
+				"%s in %q is %s", metric.Name, phase.Name, metric.FormatValue(value))}
 		}
 		checks = append(checks, check)
 	}

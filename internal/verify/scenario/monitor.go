@@ -1,14 +1,20 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"maps"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/verify/conformance"
+	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
 
@@ -31,28 +37,60 @@ type observation struct {
 	// cpuSeconds was reported by the process pid at reportedAt, unless that is zero.
 	cpuSeconds float64
 	reportedAt time.Time
+	// loaded is the node's last status in which it had loaded its state, from any of its processes.
+	loaded *client.Status
+	// loadedAt is when that status was requested.
+	loadedAt time.Time
 }
 
-// processExit is the end of a node's process, at some time between after and before.
-type processExit struct {
+// nodeChange is something that happened to a node at some time between after and before.
+type nodeChange struct {
 	node, release string
 	after, before time.Time
 }
 
-// monitor samples the status of every node. One goroutine uses it at a time.
+// monitor samples the status of every node. One goroutine uses it at a time, but any may call
+// listLatestStatuses.
 type monitor struct {
 	timeZero time.Time
 	samples  []report.Sample
-	latest   *cluster.Report
+	latest   atomic.Pointer[cluster.Report]
 	// observations has an entry for each node that has not drained.
 	observations map[string]observation
 	// divergences describes the first divergence of each node.
-	divergences map[string]string
-	exits       []processExit
+	divergences                  map[string]finding.Finding
+	exits, keyChanges, evictions []nodeChange
+	exercises                    exerciseLog
 }
 
 func newMonitor(timeZero time.Time) *monitor {
-	return &monitor{timeZero: timeZero, observations: map[string]observation{}, divergences: map[string]string{}}
+	return &monitor{timeZero: timeZero, observations: map[string]observation{}, divergences: map[string]finding.Finding{}, exercises: exerciseLog{}}
+}
+
+func (m *monitor) listLatestStatuses() []inventory.NodeStatus {
+	return cmp.Or(m.latest.Load(), &cluster.Report{}).Nodes
+}
+
+// listReleases returns the releases that some node ran, in alphabetical order.
+func (m *monitor) listReleases() []string {
+	counts := map[string]int{}
+	for _, sample := range m.samples {
+		maps.Copy(counts, sample.ReleaseCounts)
+	}
+	return slices.Sorted(maps.Keys(counts))
+}
+
+// findOnlyRelease returns the release that every node ran in the last sample before at, or "".
+func (m *monitor) findOnlyRelease(at time.Time) string {
+	for _, sample := range slices.Backward(m.samples) {
+		if releases := slices.Collect(maps.Keys(sample.ReleaseCounts)); sample.Seconds <= at.Sub(m.timeZero).Seconds() {
+			if len(releases) == 1 {
+				return releases[0]
+			}
+			break
+		}
+	}
+	return ""
 }
 
 // sampleUntilDone takes samples until ctx ends.
@@ -111,8 +149,16 @@ func (m *monitor) recordStatuses(statuses *cluster.Report, requestedAt, answered
 	}
 	sample.Height, sample.CPUCores = report.NewSpread(heights), report.NewSpread(cpuCores)
 	sample.MemoryBytes, sample.DiskBytes = report.NewSpread(memoryBytes), report.NewSpread(diskBytes)
-	m.samples, m.observations, m.latest = append(m.samples, sample), observations, statuses
+	m.samples, m.observations = append(m.samples, sample), observations
+	m.latest.Store(statuses)
+	if voters := conformance.SelectByRelease(slices.DeleteFunc(slices.Clone(statuses.Nodes), isNotVoting)); len(voters) > 1 {
+		for _, voter := range voters {
+			m.exercises.recordExercise(voter.Release, runBesideOther, voter.Name, requestedAt)
+		}
+	}
 }
+
+func isNotVoting(status inventory.NodeStatus) bool { return !status.IsVotingAndServing() }
 
 // observeNode records a node's divergence or exit, and returns its new observation.
 func (m *monitor) observeNode(status cluster.NodeStatus, previous observation, requestedAt, answeredAt time.Time) observation {
@@ -120,58 +166,79 @@ func (m *monitor) observeNode(status cluster.NodeStatus, previous observation, r
 		return previous
 	}
 	if _, isKnown := m.divergences[status.Name]; status.Health == client.HealthDiverged && !isKnown {
-		m.divergences[status.Name] = fmt.Sprintf("%s (%s, release %s) was diverged at %.0f s: %s",
-			status.Name, status.Site, status.Release, answeredAt.Sub(m.timeZero).Seconds(), status.Reason)
+		m.divergences[status.Name] = finding.New("divergence", finding.Fail, finding.Location{Time: answeredAt, Node: status.Name, Height: status.AcceptedHeight},
+			"%s (%s, release %s) has diverged: %s", status.Name, status.Site, status.Release, status.Reason)
 	}
 	current := previous
 	if status.PID != previous.pid {
 		if previous.pid != 0 && status.State == cluster.Active {
-			m.exits = append(m.exits, processExit{status.Name, status.Release, previous.requestedAt, answeredAt})
+			m.exits = append(m.exits, nodeChange{status.Name, status.Release, previous.requestedAt, answeredAt})
 		}
-		current = observation{pid: status.PID}
+		current = observation{pid: status.PID, loaded: previous.loaded, loadedAt: previous.loadedAt}
 	}
 	current.requestedAt = requestedAt
 	if status.Detail != nil {
 		current.cpuSeconds, current.reportedAt = status.Detail.CPUSeconds, requestedAt
 	}
+	if status.IsServing() {
+		m.compareLoadedStatuses(status, previous, answeredAt)
+		current.loaded, current.loadedAt = status.Detail, requestedAt
+	}
 	return current
 }
 
-// findCrashes describes the first exit of each node that no event explains.
-func (m *monitor) findCrashes(events []cluster.Event) map[string]string {
-	stopsByNode := map[string][]cluster.Event{}
-	for _, event := range events {
-		switch event.Action {
-		case cluster.EventStop, cluster.EventKill, cluster.EventWipe, cluster.EventDrain, cluster.EventLeave:
-			for _, name := range event.Nodes {
-				stopsByNode[name] = append(stopsByNode[name], event)
-			}
+// compareLoadedStatuses records what a serving node has done since it last served.
+func (m *monitor) compareLoadedStatuses(status inventory.NodeStatus, previous observation, answeredAt time.Time) {
+	current, last := status.Detail, previous.loaded
+	recordIf := func(hasHappened bool, done exercise) {
+		if hasHappened {
+			m.exercises.recordExercise(status.Release, done, status.Name, answeredAt)
 		}
 	}
-	crashes := map[string]string{}
-	for _, exit := range slices.Backward(m.exits) {
-		isExplained := slices.ContainsFunc(stopsByNode[exit.node], func(event cluster.Event) bool {
-			return event.BeginUnixMs <= exit.before.UnixMilli() && event.EndUnixMs >= exit.after.Add(-exitMargin).UnixMilli()
-		})
-		if !isExplained {
-			crashes[exit.node] = fmt.Sprintf("%s (release %s) exited by itself before %.0f s", exit.node, exit.release, exit.before.Sub(m.timeZero).Seconds())
+	recordIf(current.Counters["proposed_blocks"] > 0, proposeBlocks)
+	isNew := last == nil && len(m.samples) > 0 && time.UnixMilli(current.StartedAtUnixMs).After(m.timeZero)
+	recordIf(current.Voting && (isNew || last != nil && (!last.Voting || last.ValidatorID != current.ValidatorID)), joinRoster)
+	recordIf(isNew && current.HistoryFromHeight == 1 && current.SnapshotHeight > 0, backfillHistory)
+	if last == nil {
+		return
+	}
+	change := nodeChange{status.Name, status.Release, previous.loadedAt, answeredAt}
+	if last.ValidatorID != current.ValidatorID {
+		m.keyChanges = append(m.keyChanges, change)
+	} else if last.StartedAtUnixMs == current.StartedAtUnixMs {
+		recordIf(current.HistoryFromHeight < last.HistoryFromHeight, backfillHistory)
+		recordIf(len(current.HistoryRanges) > 0 && getLowestHeight(current) > getLowestHeight(last), pruneHistory)
+		if last.Member && !current.Member && status.State == inventory.Active {
+			m.evictions = append(m.evictions, change)
 		}
 	}
-	return crashes
 }
 
-// findUnrecovered describes the nodes that run and do not serve, diverged ones excepted. hasFault
-// reports whether some node is still paused, partitioned or stopped, which may be the cause.
-func (m *monitor) findUnrecovered() (unrecovered map[string]string, hasFault bool) {
-	unrecovered = map[string]string{}
-	for _, status := range m.latest.Nodes {
+// getLowestHeight returns the lowest height that a node stores, or else the highest possible one.
+func getLowestHeight(status *client.Status) uint64 {
+	if len(status.HistoryRanges) == 0 {
+		return math.MaxUint64
+	}
+	return status.HistoryRanges[0].First
+}
+
+// hasFault reports whether a node is paused, partitioned or stopped.
+func hasFault(status inventory.NodeStatus) bool {
+	return status.Paused || len(status.Cuts) > 0 || status.Health == inventory.HealthStopped
+}
+
+// findUnrecovered describes the nodes that run and do not serve, diverged ones excepted.
+// isExcused reports whether some node still has a fault, which may be the cause.
+func (m *monitor) findUnrecovered() (unrecovered []finding.Finding, isExcused bool) {
+	for _, status := range m.listLatestStatuses() {
 		switch {
-		case status.State != cluster.Active || status.IsServing() && len(status.Cuts) == 0 || status.Health == client.HealthDiverged:
-		case status.Paused || len(status.Cuts) > 0 || status.Health == cluster.HealthStopped:
-			hasFault = true
-		default:
-			unrecovered[status.Name] = fmt.Sprintf("%s (%s, release %s) is %s: %s", status.Name, status.Site, status.Release, status.Health, status.Reason)
+		case status.State != inventory.Active || status.Health == client.HealthDiverged:
+		case hasFault(status):
+			isExcused = true
+		case !status.IsServing():
+			unrecovered = append(unrecovered, finding.New("recovery", finding.Fail, finding.Location{Node: status.Name, Height: status.AcceptedHeight},
+				"%s (%s, release %s) is %s: %s", status.Name, status.Site, status.Release, status.Health, status.Reason))
 		}
 	}
-	return unrecovered, hasFault
+	return unrecovered, isExcused
 }

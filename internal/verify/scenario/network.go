@@ -1,30 +1,31 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/generate"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/verify/conformance"
 )
 
 const (
 	startTimeout   = 10 * time.Minute
 	cleanupTimeout = 3 * time.Minute
 
-	// logDirectoryName, in the output directory, receives the last savedLogLineCount lines of up to
-	// maxSavedLogCount nodes that diverged, crashed or did not serve.
-	logDirectoryName  = "logs"
-	savedLogLineCount = 500
-	maxSavedLogCount  = 20
+	savedReleasesDirectoryName = "releases"
 )
 
 // startNetwork creates the network with its releases, and returns when its nodes serve.
@@ -32,19 +33,105 @@ func (r *rehearsal) startNetwork(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the network did not start within %s", startTimeout))
 	defer cancel()
 	r.network.ReportProgress("rehearsing %q with seed %d in %s", r.Name, r.Seed, r.network.GetDirectory())
-	if !r.isOnHosts() {
-		if err := r.addReleases(ctx); err != nil {
-			return err
-		}
-	}
-	if err := r.network.Create(ctx, r.Network); err != nil {
+	options, err := r.createNetwork(ctx)
+	if err != nil {
 		return err
 	}
+	genesis, err := r.network.GetGenesis()
+	if err != nil {
+		return err
+	}
+	r.parameters = &genesis.Parameters
 	if err := r.checkStepsAgainstNetwork(ctx); err != nil {
 		return err
 	}
-	_, err := r.network.Up(ctx, r.Network)
+	_, err = r.network.Up(ctx, options)
 	return err
+}
+
+// createNetwork returns the options with which the network starts.
+func (r *rehearsal) createNetwork(ctx context.Context) (options cluster.UpOptions, err error) {
+	if r.SavedDirectory != "" {
+		if err := r.copySavedNetwork(ctx); err != nil {
+			return options, fmt.Errorf("copy the network in %s: %w", r.SavedDirectory, err)
+		}
+		return cluster.UpOptions{ToRelease: r.Network.Release}, r.addReleases(ctx)
+	}
+	if !r.isOnHosts() {
+		if err := r.addReleases(ctx); err != nil {
+			return options, err
+		}
+	}
+	if options = r.Network; !r.SkipsConformance {
+		options, r.conformanceAccounts = appendConformanceAccounts(options)
+	}
+	if r.GeneratedTransferCount == 0 {
+		return options, r.network.Create(ctx, options)
+	}
+	_, err = generate.CreateNetwork(ctx, r.network, options, generate.Options{
+		TransferCount: int64(r.GeneratedTransferCount), BlockTransfers: generate.DefaultBlockTransfers, Seed: r.Seed,
+	})
+	return options, err
+}
+
+// appendConformanceAccounts adds client accounts above those of the scenario, so that neither a
+// generated load nor a trace shares any with the conformance checks.
+func appendConformanceAccounts(options cluster.UpOptions) (cluster.UpOptions, accountset.Set) {
+	firstIndex := options.GetAccountCount()
+	options.AccountCount = firstIndex + conformance.AccountCount
+	added := accountset.NewPrefix(options.AccountCount).Subtract(accountset.NewPrefix(firstIndex))
+	options.ClientAccounts = accountset.Collect(slices.Values(slices.AppendSeq(slices.Collect(options.ClientAccounts.All()), added.All())))
+	if len(options.Balances) > 0 {
+		options.Balances = slices.Concat(options.Balances, make([]uint64, firstIndex-len(options.Balances)), slices.Repeat([]uint64{cluster.DefaultBalance}, conformance.AccountCount))
+	}
+	return options, added
+}
+
+// copySavedNetwork copies everything but the saved network's binaries, which the scenario replaces.
+func (r *rehearsal) copySavedNetwork(ctx context.Context) error {
+	saved, err := cluster.Open(r.SavedDirectory)
+	if err != nil {
+		return err
+	}
+	statuses, statusErr := saved.GetStatus(ctx, cluster.Selector{})
+	genesis, genesisErr := saved.GetGenesis()
+	if err := errors.Join(statusErr, genesisErr); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(statuses.Nodes, func(node inventory.NodeStatus) bool { return node.PID != 0 || node.Host != inventory.LocalHost }) {
+		return errors.New("it must be a one-machine network that is stopped")
+	}
+	r.Network.NodeCount = len(slices.DeleteFunc(statuses.Nodes, func(node inventory.NodeStatus) bool { return !node.IsPresent() }))
+	r.Network.AccountCount, r.inputHashes["network.from"] = genesis.AccountCount, genesis.Hash.String()
+	return fs.WalkDir(os.DirFS(r.SavedDirectory), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		} else if path == savedReleasesDirectoryName {
+			return fs.SkipDir
+		}
+		return copyEntry(filepath.Join(r.SavedDirectory, path), filepath.Join(r.network.GetDirectory(), path))
+	})
+}
+
+// copyEntry copies a file or creates a directory, with its permissions: keys must stay private.
+func copyEntry(sourcePath, targetPath string) error {
+	info, err := os.Stat(sourcePath)
+	if err != nil {
+		return err
+	} else if info.IsDir() {
+		return os.MkdirAll(targetPath, info.Mode().Perm())
+	}
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = source.Close() }()
+	target, err := os.OpenFile(targetPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, info.Mode().Perm())
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Close())
 }
 
 func (r *rehearsal) isOnHosts() bool { return len(r.Network.HostAddresses) > 0 }
@@ -75,66 +162,21 @@ func (r *rehearsal) checkStepsAgainstNetwork(ctx context.Context) error {
 		return err
 	}
 	for _, step := range r.Timeline {
-		for _, name := range []string{step.Restart.Release, step.Add.Release, step.Selector.Release} {
+		for _, name := range step.releases {
 			isComplete := func(release cluster.ReleaseSummary) bool {
 				return release.Name == name && len(release.MissingHosts) == 0
 			}
-			if name != "" && !slices.ContainsFunc(releases, isComplete) {
+			if !slices.ContainsFunc(releases, isComplete) {
 				return &LineError{step.Line, fmt.Errorf("release %q is not on every host: run 'snownet release add %[1]s BINARY --dir AGENT_DIRECTORY' on each", name)}
 			}
 		}
-		site := step.Selector.Site
-		if site != "" && r.isOnHosts() && !slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Site == site }) {
-			return &LineError{step.Line, fmt.Errorf("no node is in site %q", site)}
+		for _, site := range step.sites {
+			if !slices.ContainsFunc(nodes, func(node inventory.Node) bool { return node.Site == site }) && (r.isOnHosts() || r.SavedDirectory != "") {
+				return &LineError{step.Line, fmt.Errorf("no node is in site %q", site)}
+			}
 		}
 	}
 	return nil
-}
-
-// saveLogs copies the ends of the logs that explain a failure, before the network is deleted.
-func (r *rehearsal) saveLogs(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
-	defer cancel()
-	names := r.listSuspectNodes(ctx)
-	if len(names) == 0 {
-		return
-	}
-	linesByNode := map[string][]string{}
-	options := cluster.LogOptions{Selector: cluster.Selector{Names: names[:min(len(names), maxSavedLogCount)]}, LineCount: savedLogLineCount}
-	readErr := r.network.ReadLogs(ctx, options, func(name, line string) error {
-		linesByNode[name] = append(linesByNode[name], line)
-		return nil
-	})
-	directory := filepath.Join(r.outputDirectory, logDirectoryName)
-	err := errors.Join(readErr, os.MkdirAll(directory, 0o755))
-	for name, lines := range linesByNode {
-		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name+".log"), []byte(strings.Join(lines, "\n")+"\n"), 0o644))
-	}
-	if err != nil {
-		r.network.ReportProgress("save the logs in %s: %v", directory, err)
-	}
-}
-
-// listSuspectNodes returns the existing nodes that diverged or crashed, then those that do not serve.
-func (r *rehearsal) listSuspectNodes(ctx context.Context) (names []string) {
-	statuses, err := r.network.GetStatus(ctx, cluster.Selector{})
-	if err != nil {
-		return nil // The network was not created.
-	}
-	failed := map[string]string{}
-	if r.monitor != nil {
-		failed = r.monitor.findCrashes(r.events)
-		maps.Copy(failed, r.monitor.divergences)
-	}
-	var notServing []string
-	for _, status := range statuses.Nodes {
-		if _, hasFailed := failed[status.Name]; hasFailed {
-			names = append(names, status.Name)
-		} else if status.State == cluster.Active && !status.IsServing() {
-			notServing = append(notServing, status.Name)
-		}
-	}
-	return append(names, notServing...)
 }
 
 // deleteNetwork stops every node and deletes the network's files, and its directory if that is new.

@@ -11,58 +11,60 @@ import (
 
 const (
 	wholeRunName = "whole run"
-	// minGapDuration is the shortest time without a step that is a phase of its own. It exceeds the
-	// second for which a stopped load continues.
-	minGapDuration = 2 * time.Second
+	// minGapDuration is the shortest time without a step that is a phase of its own. A shorter one
+	// belongs to a neighboring phase.
+	minGapDuration = 500 * time.Millisecond
 )
 
 // phaseWindow is a phase before it is measured.
 type phaseWindow struct {
 	replay.Window
-	name   string
-	action Action
-	detail string
-	limits []Limit
+	name string
+	// actionKey is empty for a phase that does not change the network.
+	actionKey string
+	detail    string
+	limits    []Limit
 }
 
 // listPhaseWindows returns, in order of time, the steps that started and the gaps between them
-// within the first loadDuration.
-func listPhaseWindows(steps []Step, results []stepResult, loadDuration time.Duration) []phaseWindow {
+// up to end. Together they cover all that time.
+func listPhaseWindows(steps []Step, results []stepResult, end time.Duration) []phaseWindow {
 	var started, phases []phaseWindow
 	for index, result := range results {
 		if step := steps[index]; result.hasStarted {
-			started = append(started, phaseWindow{result.window, step.Name, step.Action, result.detail, step.Limits})
+			phase := phaseWindow{Window: result.window, name: step.Name, detail: result.detail, limits: step.Limits}
+			if changesNetwork(step.Action) {
+				phase.actionKey = step.Key
+			}
+			started = append(started, phase)
 		}
 	}
 	slices.SortStableFunc(started, func(a, b phaseWindow) int { return cmp.Compare(a.Begin, b.Begin) })
-	gap := phaseWindow{name: "start", action: Wait}
-	appendGap := func(end time.Duration) {
-		if gap.End = end; gap.End-gap.Begin >= minGapDuration {
-			phases = append(phases, gap)
-		}
-	}
+	// The phases so far cover the time up to coveredEnd, at which phases[lastIndex] ends.
+	coveredEnd, lastIndex, gapName := time.Duration(0), 0, "start"
 	for _, phase := range started {
-		appendGap(phase.Begin)
-		phases = append(phases, phase)
-		if phase.End >= gap.Begin {
-			gap.Begin, gap.name = phase.End, "after "+phase.name
+		if phase.Begin-coveredEnd >= minGapDuration {
+			phases = append(phases, phaseWindow{Window: replay.Window{Begin: coveredEnd, End: phase.Begin}, name: gapName})
+		} else {
+			phase.Begin = min(phase.Begin, coveredEnd)
+		}
+		if phases = append(phases, phase); phase.End >= coveredEnd {
+			coveredEnd, lastIndex, gapName = phase.End, len(phases)-1, "after "+phase.name
 		}
 	}
-	if len(started) > 0 {
-		appendGap(loadDuration)
+	if len(started) > 0 && end-coveredEnd >= minGapDuration {
+		phases = append(phases, phaseWindow{Window: replay.Window{Begin: coveredEnd, End: end}, name: gapName})
+	} else if len(started) > 0 {
+		phases[lastIndex].End = max(coveredEnd, end)
 	}
 	return phases
 }
 
 // measurePhases fills in run's whole-run figures and phases, and returns the checks of the limits.
 func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
-	var loadDuration time.Duration
-	if series := r.summary.Series; len(series) > 0 {
-		loadDuration = time.Duration(series[len(series)-1].Second) * time.Second
-	}
-	phases := listPhaseWindows(r.Timeline, r.stepResults, loadDuration)
-	var windows []replay.Window
 	end := time.Duration(r.summary.DurationMs) * time.Millisecond
+	phases := listPhaseWindows(r.Timeline, r.stepResults, end)
+	var windows []replay.Window
 	for _, phase := range phases {
 		windows, end = append(windows, phase.Window), max(end, phase.End)
 	}
@@ -76,18 +78,15 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 		LatencyMs: r.summary.LatencyMs, ConflictLatencyMs: r.summary.ConflictLatencyMs,
 	}
 	run.Total.SummarizeResources(run.Samples)
-	checks := checkLimits(r.Limits, run.Total)
+	checks := checkLimits(r.Limits, run.Total, run)
 	for index, phase := range phases {
 		measured := report.Phase{
-			Name: phase.name, Detail: phase.detail, LatencyMs: summaries[index].LatencyMs,
+			Name: phase.name, Action: phase.actionKey, Detail: phase.detail, LatencyMs: summaries[index].LatencyMs,
 			BeginSeconds: report.RoundSeconds(phase.Begin), EndSeconds: report.RoundSeconds(phase.End),
 			AcceptedPerSecond: float64(summaries[index].AcceptedCount) / max(phase.End-phase.Begin, time.Millisecond).Seconds(),
 		}
-		if phase.action != Wait {
-			measured.Action = string(phase.action)
-		}
 		measured.SummarizeResources(run.Samples)
-		run.Phases, checks = append(run.Phases, measured), append(checks, checkLimits(phase.limits, measured)...)
+		run.Phases, checks = append(run.Phases, measured), append(checks, checkLimits(phase.limits, measured, run)...)
 	}
 	return checks, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -16,9 +17,13 @@ import (
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/conformance"
 	"rowena.example/snownet/internal/verify/report"
 )
 
@@ -43,6 +48,8 @@ type Options struct {
 	OutputDirectory string
 	// NetworkDirectory must not hold a network. The default is a subdirectory of OutputDirectory.
 	NetworkDirectory string
+	// Origin is recorded with the events.
+	Origin events.Origin
 	// ReportProgress receives lines of text, from several goroutines.
 	ReportProgress func(format string, arguments ...any)
 }
@@ -50,8 +57,15 @@ type Options struct {
 // rehearsal is the state of one call of Run.
 type rehearsal struct {
 	Scenario
-	network         *cluster.Network
-	outputDirectory string
+	network            *cluster.Network
+	outputDirectory    string
+	startedAt, endedAt time.Time
+	// parameters is nil until the network has been created.
+	parameters *chain.Parameters
+	// conformanceAccounts is empty for a saved network, which lends spare accounts instead.
+	conformanceAccounts accountset.Set
+	// inputHashes identifies the trace and the saved network, by their keys in the file.
+	inputHashes map[string]string
 	// binaryHashes identifies each release of a one-machine network.
 	binaryHashes map[string]chain.Hash
 
@@ -61,7 +75,12 @@ type rehearsal struct {
 	stepResults []stepResult
 	summary     *replay.Summary
 	auditReport *audit.Report
-	events      []cluster.Event
+	events      events.Timeline
+	// conformance is nil if the scenario turns those checks off.
+	conformance *conformanceRunner
+	// logs has the log of each of loggedNodes, which begins with the most telling.
+	loggedNodes []string
+	logs        map[string][]logRecord
 
 	startErr, loadErr, auditErr, interruptErr, cleanupErr error
 }
@@ -79,10 +98,9 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (*report.Run,
 	if _, err := cluster.Open(directory); !errors.Is(err, cluster.ErrNoNetwork) {
 		return nil, errors.Join(fmt.Errorf("%s already holds a network: pass another --dir, or run 'snownet down --delete'", directory), err)
 	}
-	if path := scenario.Load.TracePath; path != "" {
-		if _, err := trace.Open(ctx, path, scenario.Network.GetAccountCount(), options.ReportProgress); err != nil {
-			return nil, err
-		}
+	inputHashes, err := checkTrace(ctx, scenario, options.ReportProgress)
+	if err != nil {
+		return nil, err
 	}
 	network, err := cluster.New(directory)
 	if err != nil {
@@ -91,13 +109,31 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (*report.Run,
 	if err := os.MkdirAll(options.OutputDirectory, 0o755); err != nil {
 		return nil, err
 	}
-	network.ReportProgress = options.ReportProgress
-	r := &rehearsal{Scenario: *scenario, network: network, outputDirectory: options.OutputDirectory}
+	network.ReportProgress, network.Origin = options.ReportProgress, options.Origin
+	r := &rehearsal{Scenario: *scenario, network: network, outputDirectory: options.OutputDirectory, inputHashes: inputHashes, startedAt: time.Now()}
 	r.Seed = cmp.Or(r.Seed, 1+rand.Uint64N(maxDrawnSeed))
-	startedAt := time.Now()
+	if network.Origin.Seed = &r.Seed; !r.SkipsConformance {
+		r.conformance = &conformanceRunner{}
+	}
 	r.useNetwork(ctx)
-	run := r.buildRun(startedAt)
-	return run, run.WriteFiles(options.OutputDirectory)
+	run := r.buildRun()
+	return run, errors.Join(r.saveLogs(run), run.WriteFiles(options.OutputDirectory))
+}
+
+// checkTrace validates the scenario's trace, if it has one, and returns the first of rehearsal.inputHashes.
+func checkTrace(ctx context.Context, scenario *Scenario, reportProgress func(string, ...any)) (map[string]string, error) {
+	path, accountCount := scenario.Load.TracePath, scenario.Network.GetAccountCount()
+	if path == "" {
+		return map[string]string{}, nil
+	}
+	if scenario.SavedDirectory != "" {
+		accountCount = math.MaxUint32 // The replay checks the trace against the saved accounts.
+	}
+	if _, err := trace.Open(ctx, path, accountCount, reportProgress); err != nil {
+		return nil, err
+	}
+	hash, err := host.HashFile(path)
+	return map[string]string{"load.trace": hash.String()}, err
 }
 
 // useNetwork covers the network's whole life.
@@ -107,8 +143,8 @@ func (r *rehearsal) useNetwork(ctx context.Context) {
 	if r.startErr = r.startNetwork(ctx); r.startErr == nil {
 		r.runAudited(ctx)
 	}
-	r.interruptErr = context.Cause(ctx)
-	r.saveLogs(context.WithoutCancel(ctx))
+	r.interruptErr, r.endedAt = context.Cause(ctx), time.Now()
+	r.readLogs(context.WithoutCancel(ctx))
 }
 
 // runAudited runs the load and the timeline while an audit follows the network.
@@ -135,7 +171,7 @@ func (r *rehearsal) runAudited(ctx context.Context) {
 		r.monitor.takeSample(ctx, r.network)
 	}
 	var err error
-	r.events, err = r.network.ReadEvents()
+	r.events, err = r.network.GetEventLog().ReadAll()
 	r.auditErr = errors.Join(r.auditErr, err)
 }
 
@@ -167,6 +203,11 @@ func (r *rehearsal) runLoaded(ctx context.Context) {
 	monitorCtx, stopMonitor := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
 	sampler.Go(func() { r.monitor.sampleUntilDone(monitorCtx, r.network) })
+	if r.conformance != nil {
+		sampler.Go(func() {
+			r.conformance.runUntilDone(monitorCtx, r.network, r.conformanceAccounts, r.monitor.listLatestStatuses)
+		})
+	}
 
 	r.stepResults = r.runTimeline(timelineCtx)
 	if slices.ContainsFunc(r.stepResults, func(result stepResult) bool { return result.err != nil }) {
@@ -177,6 +218,11 @@ func (r *rehearsal) runLoaded(ctx context.Context) {
 		close(stopLoad)
 	}
 	<-loadEnd
+	for _, node := range conformance.SelectByRelease(r.monitor.listLatestStatuses()) {
+		if node.IsServing() {
+			r.conformance.waitForRelease(ctx, node.Release)
+		}
+	}
 	stopMonitor()
 	sampler.Wait()
 	r.waitForRecovery(ctx)
@@ -186,9 +232,9 @@ func (r *rehearsal) runLoaded(ctx context.Context) {
 func (r *rehearsal) waitForRecovery(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	for r.monitor.takeSample(ctx, r.network); ctx.Err() == nil && r.monitor.latest != nil; r.monitor.takeSample(ctx, r.network) {
-		unrecovered, hasFault := r.monitor.findUnrecovered()
-		if len(unrecovered) == 0 || hasFault {
+	for r.monitor.takeSample(ctx, r.network); ctx.Err() == nil && r.monitor.latest.Load() != nil; r.monitor.takeSample(ctx, r.network) {
+		unrecovered, isExcused := r.monitor.findUnrecovered()
+		if len(unrecovered) == 0 || isExcused {
 			return
 		}
 		r.network.ReportProgress("waiting for %d nodes to serve", len(unrecovered))

@@ -134,7 +134,7 @@ func TestExamples(t *testing.T) {
 		"site-partition.yaml":    {"3", "0.3", []string{"partition", "heal"}},
 		"power-loss.yaml":        {"3", "0.2", []string{"kill", "start"}},
 		"all-day-churn.yaml":     {"5", "0.08", []string{"start"}},
-		"rolling-upgrade.yaml":   {"3", "0.1", []string{"stop", "start"}},
+		"rolling-upgrade.yaml":   {"6", "0.1", []string{"stop", "start", "kill", "wipe", "leave"}},
 	}
 	paths, err := filepath.Glob("../../../examples/scenarios/*")
 	if err != nil || len(paths) != len(examples) {
@@ -229,6 +229,36 @@ func TestFailedAuditFailsTheRun(t *testing.T) {
 	run := test.runScenario(t.Context(), test.writeFile(smallNetwork+"timeline: [{wait: 1s}]"))
 	test.expectProblems(run, "P1 final answers are durable")
 	require.Equal(t, finding.Fail, run.Verdict)
+}
+
+func TestSavedNetworkAndCommandSteps(t *testing.T) {
+	test := newRehearsalTest(t)
+	saved := t.TempDir()
+	for _, line := range []string{"up --nodes 1 --accounts 1000", "transfer --from 1 --to 2 --amount 5", "down"} {
+		var stderr bytes.Buffer
+		require.Zero(t, cli.Execute(t.Context(), append(strings.Fields(line), "--dir", saved), nil, io.Discard, &stderr), &stderr)
+	}
+	run := test.runScenario(t.Context(), test.writeFile("network: {from: '"+saved+`'}
+load: {rate: 50}
+timeline:
+  - {name: passes, command: 'test -n "$SNOWNET_API_URLS" -a -f "$SNOWNET_NETWORK_DIRECTORY/network.json" -a -x "$SNOWNET"'}
+  - {name: fails, command: "echo the output; exit 7"}
+`))
+	test.expectProblems(run, "fails")
+	found := run.ListProblems()[len(run.ListProblems())-1].Findings[0]
+	output, err := os.ReadFile(filepath.Join(test.outputDirectory, found.Log))
+	require.NoError(t, err)
+	require.Equal(t, []string{"the command ended with exit status 7", "the output\n"}, []string{found.Message, string(output)})
+	require.Equal(t, 1, run.Setup.NodeCount)
+	require.Greater(t, run.Audit.Coverage.TransferCount, uint64(0))
+	require.FileExists(t, filepath.Join(saved, "network.json"))
+}
+
+func TestUnmetConditionFailsItsStep(t *testing.T) {
+	test := newRehearsalTest(t)
+	run := test.runScenario(t.Context(), test.writeFile(smallNetwork+"conformance: false\ntimeline: [{wait_for: snapshot, timeout: 2s}, {activate: 2}]"))
+	test.expectProblems(run, "wait_for")
+	require.Contains(t, run.Format(), "has its newest snapshot at height 0")
 }
 
 func TestInterruptReportsAndStopsPausedNodes(t *testing.T) {

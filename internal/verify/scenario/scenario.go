@@ -1,6 +1,6 @@
 // Package scenario reads a scenario file and rehearses it: it creates a network, sends a load, runs
-// a timeline of faults and membership changes under a following audit, checks the limits, writes
-// the reports and deletes the network.
+// a timeline of faults and membership changes under a following audit and the conformance
+// checks, checks the limits, writes the reports and deletes the network.
 //
 //	name: Pause              releases:                 timeline:
 //	network:                   v2: ./snownet-v2          - wait: 10s
@@ -17,7 +17,6 @@ import (
 
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/cluster"
-	"rowena.example/snownet/internal/operator/host"
 )
 
 // selfPath, as the path of a release, means the running binary.
@@ -29,12 +28,18 @@ type Scenario struct {
 	// Seed selects the load and the nodes that selectors draw. 0 draws a new seed.
 	Seed    uint64
 	Network cluster.UpOptions
+	// The chain begins with GeneratedTransferCount transfers, or is a copy of the stopped network in SavedDirectory.
+	GeneratedTransferCount int
+	SavedDirectory         string
 	// Releases maps a release's name to its binary. It always has host.DefaultRelease.
 	Releases map[string]string
 	// Load.Duration is the minimum length of a generated load, which lasts until the timeline ends.
 	Load     replay.Options
 	Timeline []Step
 	Limits   []Limit
+	// Requirements maps a release to the exercises without which the run fails.
+	Requirements     map[string][]exercise
+	SkipsConformance bool
 }
 
 // Overrides adapt a scenario file to one run. A zero field changes nothing.
@@ -50,38 +55,23 @@ type Overrides struct {
 	HostAddresses []string
 }
 
-// Action is the key that says what a Step does: one of the constants below, or a fault.
-type Action string
-
-// The actions other than faults.
-const (
-	Wait    Action = "wait"
-	Add     Action = "add"
-	Drain   Action = "drain"
-	Restart Action = "restart"
-	Churn   Action = "churn"
-)
-
-// faultActions lists the actions that cluster.Network.Fault performs.
-var faultActions = []host.Action{host.Pause, host.Resume, host.Stop, host.Kill, host.Start, host.Wipe, host.Partition, host.Heal}
-
 // Step is one entry of the timeline, and one phase of the report.
 type Step struct {
 	// Name is unique in the timeline.
-	Name   string
-	Line   int
+	Name string
+	// Index is the step's index in the timeline, and Line its line in the file.
+	Index, Line int
+	// Key is the key of the Action, such as "restart".
+	Key    string
 	Action Action
 	// At, unless nil, is the start time. Otherwise the step starts when the previous one ends.
 	At *time.Duration
-	// Duration is the length of a Wait, of a Churn, or of a fault that is then undone.
+	// Duration is the length of a wait, of churn, or of a fault that is then undone.
 	Duration time.Duration
 	// Timeout limits the time that the step may take beyond Duration.
 	Timeout time.Duration
 	Limits  []Limit
 
-	// Selector applies to faults, Drain and Restart.
-	Selector cluster.Selector
-	Add      cluster.AddOptions
-	Restart  cluster.RestartOptions
-	Churn    cluster.ChurnOptions
+	// releases and sites are those that the step names, which must exist on the hosts.
+	releases, sites []string
 }

@@ -5,12 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"rowena.example/snownet/internal/load/replay"
-	"rowena.example/snownet/internal/operator/cluster"
-	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -63,7 +62,7 @@ func (r *rehearsal) runStep(ctx context.Context, step Step, seed uint64) stepRes
 	r.network.ReportProgress("%.0f s: step %q begins", result.window.Begin.Seconds(), step.Name)
 	stepCtx, cancel := context.WithTimeoutCause(ctx, step.Duration+step.Timeout, fmt.Errorf("the step's timeout of %s expired", step.Timeout))
 	defer cancel()
-	result.detail, result.err = applyStep(stepCtx, r.network, step, seed)
+	result.detail, result.err = step.Action.applyAction(stepCtx, r, step, seed)
 	result.window.End = time.Since(r.timeZero)
 	if ctx.Err() != nil {
 		result.err, result.isCanceled = context.Cause(ctx), true
@@ -73,36 +72,17 @@ func (r *rehearsal) runStep(ctx context.Context, step Step, seed uint64) stepRes
 	return result
 }
 
-func applyStep(ctx context.Context, network *cluster.Network, step Step, seed uint64) (detail string, err error) {
-	step.Selector.Seed = seed
-	var names []string
-	switch step.Action {
-	case Wait:
-		clock.Sleep(ctx, step.Duration)
-		return "", context.Cause(ctx)
-	case Churn:
-		step.Churn.Duration, step.Churn.Seed = step.Duration, seed
-		return applyChurn(ctx, network, step.Churn)
-	case Add:
-		names, err = network.Add(ctx, step.Add)
-	case Drain:
-		names, err = network.Drain(ctx, step.Selector)
-	case Restart:
-		step.Restart.Selector = step.Selector
-		names, err = network.Restart(ctx, step.Restart)
-	default:
-		names, err = network.Fault(ctx, cluster.FaultOptions{Action: host.Action(step.Action), Selector: step.Selector, Duration: step.Duration})
+// getStepResult returns the zero result for a step of a timeline that never began.
+func (r *rehearsal) getStepResult(step Step) (result stepResult) {
+	if step.Index < len(r.stepResults) {
+		result = r.stepResults[step.Index]
 	}
-	if len(names) == 0 {
-		return "no node", err
-	}
-	return fmt.Sprintf("%s: %s", cluster.FormatNodeCount(len(names)), cluster.FormatNames(names)), err
+	return result
 }
 
-func applyChurn(ctx context.Context, network *cluster.Network, options cluster.ChurnOptions) (detail string, err error) {
-	churned, err := network.Churn(ctx, options)
-	if churned == nil {
-		return "", err
-	}
-	return churned.FormatCompleted(), cmp.Or(err, context.Cause(ctx))
+func (r *rehearsal) hasFinishedTimeline() bool {
+	return r.monitor != nil && !slices.ContainsFunc(r.Timeline, func(step Step) bool {
+		result := r.getStepResult(step)
+		return !result.hasStarted || result.err != nil
+	})
 }

@@ -5,96 +5,119 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"runtime"
+	"regexp"
 	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
-	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
 
-// maxEvidenceCount bounds the nodes that a check describes. Its detail counts all.
-const maxEvidenceCount = 20
+// maxFindingCount bounds the findings of a check. Its detail counts all.
+const maxFindingCount = 20
 
 const pageCacheNote = "A kill is a SIGKILL. The kernel keeps its page cache, so writes that were never synced survive. " +
 	"This run tests recovery from crashes, and not the loss of unsynced writes in a real power cut."
 
+// advicePattern matches from the clause of a message that names a snownet command, to the end of its line.
+var advicePattern = regexp.MustCompile("(?m)(?:[:;.] |\n)[^:;.\n]*['`]snownet [a-z].*$")
+
 // buildRun turns everything that the rehearsal recorded into the report.
-func (r *rehearsal) buildRun(startedAt time.Time) *report.Run {
+func (r *rehearsal) buildRun() *report.Run {
 	run := &report.Run{
-		Version: report.FormatVersion, Name: r.Name, Description: r.Description, StartedAt: startedAt.UTC().Truncate(time.Second),
-		Setup: r.describeSetup(), Replay: r.summary, Audit: r.auditReport, Total: report.Phase{Name: wholeRunName},
+		Version: report.FormatVersion, Name: r.Name, Description: r.Description, StartedAt: r.startedAt.UTC().Truncate(time.Second),
+		TimeZero: r.timeZero.UTC().Truncate(time.Millisecond), Setup: r.describeSetup(), Replay: r.summary, Audit: r.auditReport,
+		Total: report.Phase{Name: wholeRunName}, IsInterrupted: r.interruptErr != nil,
 	}
-	run.Checks = []report.Check{newErrorCheck(report.RunGroup, "The network starts", fmt.Sprintf("%d validators", r.Network.NodeCount), r.startErr)}
-	if r.interruptErr != nil {
-		run.Checks = append(run.Checks, newErrorCheck(report.RunGroup, "The rehearsal runs to its end", "", fmt.Errorf("interrupted: %w", r.interruptErr)))
-	}
-	var limitChecks []report.Check
 	if r.summary != nil {
-		run.Samples, run.Events, run.Notes = r.monitor.samples, r.listReportEvents(), slices.Clone(r.summary.Warnings)
-		var err error
-		limitChecks, err = r.measurePhases(run)
-		r.loadErr = errors.Join(r.loadErr, err)
-		run.Checks = append(run.Checks, r.checkNodes()...)
+		run.Samples, run.Events, run.Exercises, run.Notes = r.monitor.samples, r.listReportEvents(), r.listExercises(), slices.Clone(r.summary.Warnings)
 	}
+	run.Checks = r.listChecks(run)
 	if r.startErr == nil {
-		run.Checks = append(run.Checks, r.checkLoad())
+		removeAdvice(run.Checks)
 	}
-	run.Checks = append(run.Checks, newErrorCheck(report.RunGroup, "The network is deleted", "no process or file is left", r.cleanupErr))
-	run.Checks = slices.Concat(r.checkPromises(), limitChecks, r.checkSteps(), run.Checks)
-	if slices.ContainsFunc(r.Timeline, func(step Step) bool { return step.Action == Action(host.Kill) }) {
+	run.Checks = append(run.Checks, r.newErrorCheck("The network is deleted", "no process or file is left", r.cleanupErr))
+	if slices.ContainsFunc(r.Timeline, func(step Step) bool { return step.Key == string(events.Kill) }) {
 		run.Notes = append(run.Notes, pageCacheNote)
 	}
 	run.Verdict = report.CombineVerdicts(run.Checks)
 	return run
 }
 
-func (r *rehearsal) describeSetup() report.Setup {
-	setup := report.Setup{
-		NodeCount: r.Network.NodeCount, AccountCount: r.Network.GetAccountCount(),
-		HostCount: len(r.Network.HostAddresses), Rate: r.Load.Rate, DoubleSpend: r.Load.DoubleSpend, Trace: r.Load.TracePath,
-		Seed: r.Seed, Release: r.Network.Release, Platform: runtime.GOOS + "/" + runtime.GOARCH, CoreCount: runtime.NumCPU(),
-		BinaryHashes: r.binaryHashes,
+// listChecks fills in run's phases, and returns every check but that of the cleanup.
+func (r *rehearsal) listChecks(run *report.Run) []report.Check {
+	runChecks := []report.Check{r.newErrorCheck("The network starts", fmt.Sprintf("%d validators", r.Network.NodeCount), r.startErr)}
+	if r.interruptErr != nil {
+		runChecks = append(runChecks, r.newErrorCheck("The rehearsal runs to its end", "", fmt.Errorf("interrupted: %w", r.interruptErr)))
 	}
-	if setup.Trace == "" {
-		setup.Rate = cmp.Or(setup.Rate, replay.DefaultRate)
+	var measureErr error
+	var releaseChecks []report.Check
+	limitChecks := listSkippedLimits(r.Limits, wholeRunName)
+	if r.summary != nil {
+		limitChecks, measureErr = r.measurePhases(run)
+		releaseChecks, runChecks = r.conformance.listChecks(r.monitor.listReleases()), append(runChecks, r.checkNodes()...)
 	}
-	for _, roundTrip := range r.Network.SiteRoundTrips {
-		setup.SiteRoundTrips = append(setup.SiteRoundTrips, roundTrip.String())
+	for _, step := range r.Timeline {
+		if r.summary == nil || !r.getStepResult(step).hasStarted {
+			limitChecks = append(limitChecks, listSkippedLimits(step.Limits, step.Name)...)
+		}
 	}
-	return setup
+	if r.startErr == nil {
+		runChecks = append(runChecks, r.checkLoad(run, measureErr))
+	}
+	return slices.Concat(r.checkPromises(), releaseChecks, r.checkRequirements(), limitChecks, r.checkSteps(), runChecks)
+}
+
+// removeAdvice drops the commands that messages suggest, because their network has been deleted.
+func removeAdvice(checks []report.Check) {
+	for index := range checks {
+		check := &checks[index]
+		check.Detail = advicePattern.ReplaceAllString(check.Detail, "")
+		for index, found := range check.Findings {
+			check.Findings[index].Message = advicePattern.ReplaceAllString(found.Message, "")
+		}
+	}
 }
 
 // listReportEvents returns the faults and membership changes from time zero on.
-func (r *rehearsal) listReportEvents() (events []report.Event) {
+func (r *rehearsal) listReportEvents() (listed []report.Event) {
 	for _, event := range r.events {
 		offset := time.UnixMilli(event.BeginUnixMs).Sub(r.timeZero.Truncate(time.Millisecond))
-		if offset >= 0 && event.Action != cluster.EventReady && len(event.Nodes) > 0 {
-			events = append(events, report.Event{Seconds: report.RoundSeconds(offset), Action: string(event.Action), Nodes: event.Nodes})
+		if offset >= 0 && event.Action != events.Ready && len(event.Nodes) > 0 {
+			listed = append(listed, report.Event{Seconds: report.RoundSeconds(offset), Action: string(event.Action), Nodes: event.Nodes})
 		}
 	}
-	slices.SortStableFunc(events, func(a, b report.Event) int { return cmp.Compare(a.Seconds, b.Seconds) })
-	return events
+	slices.SortStableFunc(listed, func(a, b report.Event) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	return listed
 }
 
-// newErrorCheck returns a check that fails with err, or passes with detail if err is nil.
-func newErrorCheck(group report.Group, name, detail string, err error) report.Check {
-	if err != nil {
-		return report.Check{Group: group, Name: name, Verdict: finding.Fail, Detail: err.Error()}
+// newFindingsCheck returns a check that fails if there are violations, and otherwise passes.
+func newFindingsCheck(group report.Group, name, detail string, violations []finding.Finding) report.Check {
+	if len(violations) == 0 {
+		return report.Check{Group: group, Name: name, Verdict: finding.Pass, Detail: detail}
 	}
-	return report.Check{Group: group, Name: name, Verdict: finding.Pass, Detail: detail}
+	slices.SortStableFunc(violations, func(x, y finding.Finding) int { return x.Time.Compare(y.Time) })
+	return report.Check{Group: group, Name: name, Verdict: finding.Fail, Detail: detail, Findings: violations[:min(len(violations), maxFindingCount)]}
+}
+
+// newErrorCheck returns a check of the run that fails with err, or passes with detail if err is nil.
+func (r *rehearsal) newErrorCheck(name, detail string, err error) report.Check {
+	if err == nil {
+		return newFindingsCheck(report.RunGroup, name, detail, nil)
+	}
+	return newFindingsCheck(report.RunGroup, name, "failed", []finding.Finding{finding.New("run", finding.Fail, finding.Location{Time: r.endedAt}, "%v", err)})
 }
 
 func (r *rehearsal) checkPromises() (checks []report.Check) {
 	if r.auditErr != nil || r.auditReport == nil {
 		cause := cmp.Or(r.auditErr, errors.New("the network did not start"))
-		checks = append(checks, report.Check{Group: report.PromiseGroup, Name: "The audit finishes", Verdict: finding.Unchecked, Detail: cause.Error(), IsEvidenceMissing: true})
+		checks = append(checks, report.Check{Group: report.PromiseGroup, Name: "The audit finishes", Detail: cause.Error(), IsEvidenceMissing: true})
 	}
 	if r.auditReport == nil {
 		return checks
@@ -102,72 +125,124 @@ func (r *rehearsal) checkPromises() (checks []report.Check) {
 	for _, promise := range r.auditReport.Promises {
 		check := report.Check{
 			Group: report.PromiseGroup, Name: promise.ID + " " + promise.Title, Verdict: promise.Verdict, Detail: promise.Detail,
-			Evidence: slices.Concat(promise.Violations, promise.MissingEvidence), IsEvidenceMissing: len(promise.MissingEvidence) > 0,
+			Findings: slices.Clone(promise.Findings), IsEvidenceMissing: len(promise.MissingEvidence) > 0,
 		}
 		if promise.ViolationCount > 0 {
 			check.Detail = english.Plural(promise.ViolationCount, "violation", "") + "; " + promise.Detail
+		}
+		for _, omission := range promise.Omissions {
+			check.Detail += "; omitted: " + omission
 		}
 		checks = append(checks, check)
 	}
 	return checks
 }
 
-func (r *rehearsal) checkLoad() report.Check {
+func (r *rehearsal) checkLoad(run *report.Run, measureErr error) report.Check {
 	const name = "Every transfer gets a correct final answer"
 	if r.summary == nil {
-		return newErrorCheck(report.RunGroup, name, "", r.loadErr)
+		return r.newErrorCheck(name, "", cmp.Or(r.loadErr, errors.New("the load gave no summary")))
 	}
 	summary := *r.summary
 	summary.Interruption = "" // It has a check of its own, or is in loadErr.
-	detail := fmt.Sprintf("%d transfers: %d accepted, %d rejected", summary.Submitted, summary.Accepted, summary.Rejected)
-	check := newErrorCheck(report.RunGroup, name, detail, errors.Join(r.loadErr, summary.Check()))
-	check.Evidence = summary.Violations
+	check := r.newErrorCheck(name, "", errors.Join(r.loadErr, measureErr, summary.Check()))
+	check.Detail = fmt.Sprintf("%d transfers: %d accepted, %d rejected, %d pending", summary.Submitted, summary.Accepted, summary.Rejected, summary.Pending)
+	for _, second := range summary.Series {
+		if second.Pending > 0 && check.Verdict == finding.Fail {
+			check.Findings[0].Time = run.ConvertSeconds(float64(second.Second))
+			break
+		}
+	}
 	return check
 }
 
-func (r *rehearsal) checkNodes() []report.Check {
-	newNodeCheck := func(name, failure string, descriptions map[string]string) report.Check {
-		if len(descriptions) == 0 {
-			return newErrorCheck(report.RunGroup, name, fmt.Sprintf("%d samples of every node's status", len(r.monitor.samples)), nil)
+// listUnexplained returns a finding for the first change of each node during which, or in the margin
+// before which, the node had no event with one of actions.
+func (r *rehearsal) listUnexplained(changes []nodeChange, check, description string, margin time.Duration, actions ...events.Action) []finding.Finding {
+	byNode := map[string]finding.Finding{}
+	for _, change := range slices.Backward(changes) {
+		if !r.hasEvent(change.node, change.after.Add(-margin), change.before, actions...) {
+			byNode[change.node] = finding.New(check, finding.Fail, finding.Location{Time: change.before, Node: change.node}, "%s (release %s) %s", change.node, change.release, description)
 		}
-		check := newErrorCheck(report.RunGroup, name, "", fmt.Errorf("%s %s", cluster.FormatNodeCount(len(descriptions)), failure))
-		check.Evidence = slices.Sorted(maps.Values(descriptions))[:min(len(descriptions), maxEvidenceCount)]
-		return check
+	}
+	return slices.Collect(maps.Values(byNode))
+}
+
+// findWrongEvictions allows an eviction after any fault but an ordinary restart, on any node: a
+// partition has two sides, and a silent node is evicted only once there is a quorum again.
+func (r *rehearsal) findWrongEvictions() []finding.Finding {
+	margin := time.Duration(cmp.Or(r.parameters, &chain.Parameters{}).EvictionTimeoutMs)*time.Millisecond + recoveryTimeout
+	evictions := slices.DeleteFunc(slices.Clone(r.monitor.evictions), func(change nodeChange) bool {
+		return slices.ContainsFunc(r.events, func(event events.Event) bool {
+			isFault := event.Cut != 0 || !slices.Contains(harmlessActions, event.Action) && slices.Contains(event.Nodes, change.node)
+			return isFault && event.BeginUnixMs <= change.before.UnixMilli() && event.EndUnixMs >= change.after.Add(-margin).UnixMilli()
+		})
+	})
+	return r.listUnexplained(evictions, "eviction", "left the roster while it served", 0)
+}
+
+// harmlessActions are no reason for an eviction.
+var harmlessActions = []events.Action{events.Create, events.Start, events.Ready}
+
+func (r *rehearsal) checkNodes() []report.Check {
+	newNodeCheck := func(name, failure string, violations []finding.Finding) report.Check {
+		detail := fmt.Sprintf("%d samples of every node's status", len(r.monitor.samples))
+		if len(violations) > 0 {
+			detail = cluster.FormatNodeCount(len(violations)) + " " + failure
+		}
+		return newFindingsCheck(report.RunGroup, name, detail, violations)
+	}
+	logCheck := newNodeCheck("No node logs an error", "logged an error", r.findLoggedErrors())
+	if logCheck.Verdict == finding.Pass {
+		logCheck.Detail = "the logs of " + cluster.FormatNodeCount(len(r.logs))
+	}
+	if len(r.logs) == 0 {
+		logCheck.Verdict, logCheck.IsEvidenceMissing = finding.Unchecked, true
 	}
 	checks := []report.Check{
-		newNodeCheck("No node diverges", "diverged", r.monitor.divergences),
-		newNodeCheck("No node crashes by itself", "crashed", r.monitor.findCrashes(r.events)),
+		newNodeCheck("No node diverges", "diverged", slices.Collect(maps.Values(r.monitor.divergences))),
+		newNodeCheck("No node crashes by itself", "crashed",
+			r.listUnexplained(r.monitor.exits, "crash", "exited by itself", exitMargin, events.Stop, events.Kill, events.Wipe, events.Drain, events.Leave)),
+		newNodeCheck("No intact node loses its key or its membership", "did", append(r.findWrongEvictions(),
+			r.listUnexplained(r.monitor.keyChanges, "key_change", "replaced its key, as after a damaged or restored disk", exitMargin, events.Wipe, events.Recover)...)),
+		logCheck,
 	}
-	recovery := report.Check{Group: report.RunGroup, Name: "The other nodes serve at the end", Verdict: finding.Unchecked, Detail: "the rehearsal ended early"}
-	if r.interruptErr == nil && r.monitor.latest != nil {
-		if unrecovered, hasFault := r.monitor.findUnrecovered(); hasFault && len(unrecovered) > 0 {
+	recovery := report.Check{Group: report.RunGroup, Name: "The other nodes serve at the end", Detail: "the rehearsal ended early"}
+	if latest := r.monitor.latest.Load(); r.interruptErr == nil && latest != nil {
+		if unrecovered, isExcused := r.monitor.findUnrecovered(); isExcused && len(unrecovered) > 0 {
 			recovery.Detail = "some nodes are still paused, partitioned or stopped"
 		} else if recovery = newNodeCheck(recovery.Name, fmt.Sprintf("did not serve within %s", recoveryTimeout), unrecovered); len(unrecovered) == 0 {
-			recovery.Detail = fmt.Sprintf("%d nodes serve", r.monitor.latest.HealthCounts[client.HealthServing])
+			recovery.Detail = fmt.Sprintf("%d nodes serve", latest.HealthCounts[client.HealthServing])
 		}
 	}
 	return append(checks, recovery)
 }
 
-// checkSteps returns a check for each step that changes the network.
+// checkSteps returns a check for each step but a plain wait that ran to its end.
 func (r *rehearsal) checkSteps() (checks []report.Check) {
-	for index, step := range r.Timeline {
-		var result stepResult
-		if index < len(r.stepResults) {
-			result = r.stepResults[index]
-		}
-		check := newErrorCheck(report.StepGroup, step.Name, result.detail, result.err)
-		switch {
+	for _, step := range r.Timeline {
+		result := r.getStepResult(step)
+		check := report.Check{Group: report.StepGroup, Name: step.Name, Detail: result.detail}
+		switch _, isWait := step.Action.(*WaitAction); {
 		case !result.hasStarted:
-			check.Verdict, check.Detail = finding.Unchecked, "skipped"
+			check.Detail = "skipped"
 		case result.isCanceled:
-			check.Verdict, check.Detail = finding.Unchecked, "canceled: "+check.Detail
+			check.Detail = fmt.Sprintf("canceled: %v", result.err)
 		case result.err != nil:
-			check.Detail = fmt.Sprintf("line %d: %s", step.Line, check.Detail)
+			location := finding.Location{Time: r.timeZero.Add(result.window.End), Node: nodeNamePattern.FindString(result.err.Error())}
+			if _, isCommand := step.Action.(*CommandAction); isCommand {
+				location.Log = getCommandLogPath(step)
+			}
+			check = newFindingsCheck(check.Group, check.Name, fmt.Sprintf("line %d", step.Line), []finding.Finding{finding.New(step.Key, finding.Fail, location, "%v", result.err)})
+		case isWait:
+			continue
+		default:
+			check.Verdict = finding.Pass
 		}
-		if step.Action != Wait {
-			checks = append(checks, check)
-		}
+		checks = append(checks, check)
 	}
 	return checks
 }
+
+// nodeNamePattern finds the first node that an error names, whose log is the one to read.
+var nodeNamePattern = regexp.MustCompile(`\bn[0-9]+\b`)

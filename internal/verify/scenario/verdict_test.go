@@ -3,9 +3,11 @@ package scenario
 import (
 	"bytes"
 	"errors"
-	"maps"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,8 +17,10 @@ import (
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/conformance"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
@@ -28,118 +32,176 @@ func TestCheckLimits(t *testing.T) {
 		{"max", 1e9}:    finding.Fail, // The slowest transfer is pending.
 		{"memory", 1e9}: finding.Unchecked,
 	} {
-		if verdict := report.CombineVerdicts(checkLimits([]Limit{limit}, phase)); verdict != expected {
+		if verdict := report.CombineVerdicts(checkLimits([]Limit{limit}, phase, &report.Run{})); verdict != expected {
 			t.Errorf("limit %v: verdict %s, expected %s", limit, verdict, expected)
 		}
 	}
 }
 
-func TestGapsBetweenStepsArePhases(t *testing.T) {
-	newResult := func(begin, end time.Duration) stepResult {
-		return stepResult{hasStarted: true, window: replay.Window{Begin: begin, End: end}}
+func TestPhasesCoverEverySecond(t *testing.T) {
+	newResult := func(beginMs, endMs int64) stepResult {
+		return stepResult{hasStarted: true, window: replay.Window{Begin: time.Duration(beginMs) * time.Millisecond, End: time.Duration(endMs) * time.Millisecond}}
 	}
-	steps := []Step{{Name: "late"}, {Name: "long"}, {Name: "nested"}, {Name: "skipped"}}
-	var names []string
-	for _, phase := range listPhaseWindows(steps, []stepResult{newResult(30*time.Second, 39*time.Second), newResult(5*time.Second, 20*time.Second), newResult(8*time.Second, 10*time.Second), {}}, 40*time.Second) {
-		names = append(names, phase.name+" "+phase.Begin.String())
+	steps := []Step{{Name: "late"}, {Name: "long"}, {Name: "nested"}, {Name: "skipped"}, {Name: "next"}}
+	stepResults := []stepResult{newResult(21_000, 30_000), newResult(5000, 20_000), newResult(8000, 10_000), {}, newResult(30_400, 39_600)}
+	var phases []string
+	for _, phase := range listPhaseWindows(steps, stepResults, 40*time.Second) {
+		phases = append(phases, fmt.Sprint(phase.name, " ", phase.Begin, "-", phase.End))
 	}
-	if expected := []string{"start 0s", "long 5s", "nested 8s", "after long 20s", "late 30s"}; !slices.Equal(names, expected) {
-		t.Errorf("phases %q, expected %q", names, expected)
-	}
+	require.Equal(t, []string{"start 0s-5s", "long 5s-20s", "nested 8s-10s", "after long 20s-21s", "late 21s-30s", "next 30s-40s"}, phases)
 }
 
-func TestMonitorDistinguishesCrashesFromFaults(t *testing.T) {
-	timeZero := time.UnixMilli(1_000_000)
-	observer := newMonitor(timeZero)
-	names := []string{"steady", "killed", "crashed", "respawned", "diverged"}
-	for index, pids := range [][]int{{1, 2, 3, 4, 5}, {1, 0, 0, 14, 5}, {1, 12, 0, 14, 5}} {
-		var statuses cluster.Report
-		for nodeIndex, name := range names {
-			status := cluster.NodeStatus{Node: cluster.Node{Name: name, State: cluster.Active}, PID: pids[nodeIndex], Health: cluster.HealthStopped}
-			if status.PID != 0 {
-				status.Health, status.Detail = client.HealthServing, &client.Status{CPUSeconds: float64(index)}
-			}
-			if name == "diverged" && index == 1 {
-				status.Health = client.HealthDiverged
-			}
-			statuses.Nodes = append(statuses.Nodes, status)
-		}
-		now := timeZero.Add(time.Duration(index) * 10 * time.Second)
-		observer.recordStatuses(&statuses, now, now)
-	}
-	events := []cluster.Event{
-		{Action: cluster.EventKill, Nodes: []string{"killed"}, BeginUnixMs: 1_005_000, EndUnixMs: 1_005_010},
-		{Action: cluster.EventKill, Nodes: []string{"crashed"}, BeginUnixMs: 1_015_000, EndUnixMs: 1_015_010},
-	}
-	if crashed := slices.Sorted(maps.Keys(observer.findCrashes(events))); !slices.Equal(crashed, []string{"crashed", "respawned"}) {
-		t.Errorf("crashed nodes %q, expected those whose exit no event explains", crashed)
-	}
-	if len(observer.divergences) != 1 || observer.divergences["diverged"] == "" {
-		t.Errorf("divergences %v, expected the node that diverged in one sample", observer.divergences)
-	}
-	if cpu := observer.samples[1].CPUCores; *cpu != (report.Spread{Min: 0.1, Median: 0.1, Max: 0.1}) {
-		t.Errorf("CPU %+v, expected 1 s in 10 s for each process that both samples saw", *cpu)
-	}
-}
-
-// newPassingRehearsal returns the record of a rehearsal of one step in which nothing went wrong.
+// newPassingRehearsal returns the record of a rehearsal of one step and one node, in which nothing went wrong.
 func newPassingRehearsal(t *testing.T) *rehearsal {
-	r := &rehearsal{outputDirectory: t.TempDir(), timeZero: time.Now(), summary: &replay.Summary{DurationMs: 10_000}}
-	writer := bytes.Buffer{}
-	require.NoError(t, results.NewWriter(&writer).Flush())
-	require.NoError(t, os.WriteFile(r.getResultsPath(), writer.Bytes(), 0o600))
-	r.Timeline, r.stepResults = []Step{{Name: "step", Action: Drain}}, []stepResult{{hasStarted: true}}
+	timeZero := time.UnixMilli(1_000_000)
+	r := &rehearsal{outputDirectory: t.TempDir(), timeZero: timeZero, endedAt: timeZero.Add(time.Minute), summary: &replay.Summary{DurationMs: 10_000}}
+	var header bytes.Buffer
+	require.NoError(t, results.NewWriter(&header).Flush())
+	require.NoError(t, os.WriteFile(r.getResultsPath(), header.Bytes(), 0o600))
+	r.Timeline = []Step{{Name: "step", Key: "drain", Action: &DrainAction{}}}
+	r.stepResults = []stepResult{{hasStarted: true, window: replay.Window{Begin: 8 * time.Second, End: 10 * time.Second}}}
 	r.auditReport = &audit.Report{Verdict: finding.Pass, Promises: []audit.Promise{{ID: "P1", Verdict: finding.Pass}, {ID: "P4"}}}
-	r.monitor = newMonitor(r.timeZero)
-	r.monitor.latest = &cluster.Report{}
+	r.monitor, r.conformance, r.logs = newMonitor(timeZero), &conformanceRunner{}, map[string][]logRecord{"n0": {{line: "a line"}}}
+	recordSample(r, func(*inventory.NodeStatus) {})
+	recordConformance(r, "v1", finding.Pass)
 	return r
 }
 
+// recordSample records a sample of the one node, a second after the previous sample.
+func recordSample(r *rehearsal, change func(*inventory.NodeStatus)) {
+	status := inventory.NodeStatus{Node: inventory.Node{Name: "n0", State: inventory.Active}, PID: 1, Release: "v1"}
+	status.SetDetail(&client.Status{Health: client.HealthServing, Member: true, Voting: true, ValidatorID: "key", CPUSeconds: 0.1 * float64(len(r.monitor.samples))})
+	change(&status)
+	now := r.timeZero.Add(time.Duration(len(r.monitor.samples)) * time.Second)
+	r.monitor.recordStatuses(&cluster.Report{Nodes: []inventory.NodeStatus{status}}, now, now)
+}
+
+func recordConformance(r *rehearsal, release string, verdict finding.Verdict) {
+	result := conformance.Result{Finding: finding.New("exact_balance", verdict, finding.Location{Time: r.timeZero, Node: "n0"}, "the message")}
+	r.conformance.recordReport(conformance.NodeReport{Node: "n0", Release: release, Verdict: verdict, Results: []conformance.Result{result}}, func(string, ...any) {})
+}
+
+func recordEvent(r *rehearsal, offset time.Duration, action events.Action) {
+	unixMs := r.timeZero.Add(offset).UnixMilli()
+	r.events = append(r.events, events.Event{Action: action, Nodes: []string{"n0"}, BeginUnixMs: unixMs, EndUnixMs: unixMs})
+}
+
+func changeProcess(status *inventory.NodeStatus) { status.PID++ }
+func changeKey(status *inventory.NodeStatus)     { status.Detail.ValidatorID = "another key" }
+func evictNode(status *inventory.NodeStatus)     { status.Detail.Member = false }
+
 func TestEveryProblemDecidesTheVerdict(t *testing.T) {
-	require.Equal(t, finding.Pass, newPassingRehearsal(t).buildRun(time.Now()).Verdict)
+	require.Equal(t, finding.Pass, newPassingRehearsal(t).buildRun().Verdict)
 	failure := errors.New("the cause")
+	setHealth := func(health string) func(*rehearsal) {
+		return func(r *rehearsal) { recordSample(r, func(status *inventory.NodeStatus) { status.Health = health }) }
+	}
 	for name, test := range map[string]struct {
 		change        func(*rehearsal)
 		expected      finding.Verdict
 		expectedCheck string
 	}{
 		"audit fails": {func(r *rehearsal) {
-			r.auditReport.Promises[0].Verdict, r.auditReport.Promises[0].ViolationCount = finding.Fail, 1
+			r.auditReport.Promises[0] = audit.Promise{ID: "P1", Verdict: finding.Fail, Findings: []finding.Finding{finding.New("history", finding.Fail, finding.Location{}, "lost")}}
 		}, finding.Fail, "P1"},
-		"audit lacks evidence":       {func(r *rehearsal) { r.auditReport.Promises[1].MissingEvidence = []string{"heights"} }, finding.Unchecked, "P4"},
-		"audit does not finish":      {func(r *rehearsal) { r.auditErr = failure }, finding.Unchecked, "The audit finishes"},
-		"no audit":                   {func(r *rehearsal) { r.auditReport = nil }, finding.Unchecked, "The audit finishes"},
-		"wrong answer":               {func(r *rehearsal) { r.summary.ViolationCount, r.summary.Violations = 1, []string{"row 3"} }, finding.Fail, "Every transfer"},
-		"pending transfer":           {func(r *rehearsal) { r.summary.Pending = 1 }, finding.Fail, "Every transfer"},
-		"load fails":                 {func(r *rehearsal) { r.loadErr = failure }, finding.Fail, "Every transfer"},
-		"no load":                    {func(r *rehearsal) { r.summary, r.loadErr = nil, failure }, finding.Fail, "Every transfer"},
-		"no results":                 {func(r *rehearsal) { r.outputDirectory = t.TempDir() }, finding.Fail, "Every transfer"},
-		"start fails":                {func(r *rehearsal) { r.startErr = failure }, finding.Fail, "The network starts"},
-		"interrupt":                  {func(r *rehearsal) { r.interruptErr = failure }, finding.Fail, "The rehearsal runs to its end"},
-		"cleanup fails":              {func(r *rehearsal) { r.cleanupErr = failure }, finding.Fail, "The network is deleted"},
-		"step fails":                 {func(r *rehearsal) { r.stepResults[0].err = failure }, finding.Fail, "step"},
-		"limit exceeded":             {func(r *rehearsal) { r.Limits = []Limit{{"min_throughput", 1}} }, finding.Fail, "whole run: throughput"},
-		"step's limit lacks samples": {func(r *rehearsal) { r.Timeline[0].Limits = []Limit{{"memory", 1}} }, finding.Unchecked, "step: memory"},
-		"divergence":                 {func(r *rehearsal) { recordNode(r, 1, client.HealthDiverged) }, finding.Fail, "No node diverges"},
-		"crash": {func(r *rehearsal) {
-			recordNode(r, 1, client.HealthServing)
-			recordNode(r, 2, client.HealthServing)
-		}, finding.Fail, "No node crashes"},
-		"no recovery": {func(r *rehearsal) { recordNode(r, 1, client.HealthCatchingUp) }, finding.Fail, "The other nodes serve"},
+		"audit lacks evidence":  {func(r *rehearsal) { r.auditReport.Promises[1].MissingEvidence = []string{"heights"} }, finding.Unchecked, "P4"},
+		"audit does not finish": {func(r *rehearsal) { r.auditErr = failure }, finding.Unchecked, "The audit finishes"},
+		"no audit":              {func(r *rehearsal) { r.auditReport = nil }, finding.Unchecked, "The audit finishes"},
+		"wrong answer":          {func(r *rehearsal) { r.summary.ViolationCount, r.summary.Violations = 1, []string{"row 3"} }, finding.Fail, "Every transfer"},
+		"pending transfer":      {func(r *rehearsal) { r.summary.Pending = 1 }, finding.Fail, "Every transfer"},
+		"load fails":            {func(r *rehearsal) { r.loadErr = failure }, finding.Fail, "Every transfer"},
+		"no load":               {func(r *rehearsal) { r.summary = nil }, finding.Fail, "Every transfer"},
+		"no results":            {func(r *rehearsal) { r.outputDirectory = t.TempDir() }, finding.Fail, "Every transfer"},
+		"start fails":           {func(r *rehearsal) { r.startErr = failure }, finding.Fail, "The network starts"},
+		"interrupt":             {func(r *rehearsal) { r.interruptErr = failure }, finding.Fail, "The rehearsal runs to its end"},
+		"cleanup fails":         {func(r *rehearsal) { r.cleanupErr = failure }, finding.Fail, "The network is deleted"},
+		"step fails":            {func(r *rehearsal) { r.stepResults[0].err = failure }, finding.Fail, "step"},
+		"limit exceeded":        {func(r *rehearsal) { r.Limits = []Limit{{"min_throughput", 1}} }, finding.Fail, "whole run: throughput"},
+		"limit lacks samples":   {func(r *rehearsal) { r.Timeline[0].Limits = []Limit{{"memory", 1}} }, finding.Unchecked, "step: memory"},
+		"divergence":            {setHealth(client.HealthDiverged), finding.Fail, "No node diverges"},
+		"no recovery":           {setHealth(client.HealthCatchingUp), finding.Fail, "The other nodes serve"},
+		"crash":                 {func(r *rehearsal) { recordSample(r, changeProcess) }, finding.Fail, "No node crashes"},
+		"crash before a kill":   {func(r *rehearsal) { recordSample(r, changeProcess); recordEvent(r, 2*time.Second, events.Kill) }, finding.Fail, "No node crashes"},
+		"new key after a kill":  {func(r *rehearsal) { recordSample(r, changeKey); recordEvent(r, time.Second, events.Kill) }, finding.Fail, "No intact node"},
+		"eviction":              {func(r *rehearsal) { recordSample(r, evictNode); recordEvent(r, 0, events.Start) }, finding.Fail, "No intact node"},
+		"logged error":          {func(r *rehearsal) { r.logs["n0"][0].Level, r.logs["n0"][0].Time = "ERROR", r.timeZero }, finding.Fail, "No node logs"},
+		"no logs":               {func(r *rehearsal) { r.logs = nil }, finding.Unchecked, "No node logs"},
+		"conformance fails once": {func(r *rehearsal) {
+			recordConformance(r, "v1", finding.Fail)
+			recordConformance(r, "v1", finding.Pass)
+		}, finding.Fail, "Release v1 conforms"},
+		"release never checked": {func(r *rehearsal) { recordSample(r, func(status *inventory.NodeStatus) { status.Release = "v2" }) }, finding.Unchecked, "Release v2 conforms"},
+		"release checked in part": {func(r *rehearsal) {
+			recordSample(r, func(status *inventory.NodeStatus) { status.Release = "v2" })
+			recordConformance(r, "v2", finding.Unchecked)
+		}, finding.Unchecked, "Release v2 conforms"},
+		"missing exercise": {func(r *rehearsal) { r.Requirements = map[string][]exercise{"v1": {useStateSync}} }, finding.Fail, "Release v1 does what"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newPassingRehearsal(t)
 			test.change(r)
-			run := r.buildRun(time.Now())
+			run := r.buildRun()
+			problems := run.SummarizeProblems()
 			require.Equal(t, test.expected, run.Verdict, run.Format())
-			require.Len(t, run.ListProblems(), 1, run.Format())
-			require.Contains(t, run.ListProblems()[0].Name, test.expectedCheck)
+			require.Len(t, problems, 1, run.Format())
+			require.Contains(t, problems[0].Name, test.expectedCheck)
+			if first := problems[0].First; test.expected == finding.Fail && (first.Time.IsZero() || first.Check == "" || first.Message == "") {
+				t.Errorf("the finding %+v lacks its time, its check or its message", first)
+			}
 		})
 	}
 }
 
-// recordNode records a sample of a network with one node.
-func recordNode(r *rehearsal, pid int, health string) {
-	status := inventory.NodeStatus{Node: inventory.Node{Name: "n0", State: inventory.Active}, PID: pid, Health: health}
-	r.monitor.recordStatuses(&cluster.Report{Nodes: []inventory.NodeStatus{status}}, time.Now(), time.Now())
+func TestEventsExplainChanges(t *testing.T) {
+	for action, change := range map[events.Action]func(*inventory.NodeStatus){events.Kill: changeProcess, events.Wipe: changeKey, events.Pause: evictNode} {
+		r := newPassingRehearsal(t)
+		recordEvent(r, 500*time.Millisecond, action)
+		recordSample(r, change)
+		recordConformance(r, "v1", finding.Unchecked)
+		run := r.buildRun()
+		require.Equal(t, finding.Pass, run.Verdict, run.Format())
+	}
+}
+
+func TestMonitorMeasuresCPUWithinOneProcess(t *testing.T) {
+	r := newPassingRehearsal(t)
+	recordSample(r, func(*inventory.NodeStatus) {})
+	recordSample(r, changeProcess)
+	require.Equal(t, &report.Spread{Min: 0.1, Median: 0.1, Max: 0.1}, r.monitor.samples[1].CPUCores)
+	require.Nil(t, r.monitor.samples[2].CPUCores)
+}
+
+func TestFailedReportSaysWhenWhyAndWhere(t *testing.T) {
+	r := newPassingRehearsal(t)
+	r.stepResults[0].err = errors.New("n0 is stalled; see `snownet status`, or raise --timeout\nRun 'snownet recover'")
+	r.Timeline = append(r.Timeline, Step{Name: "later wait", Index: 1, Action: &WaitAction{}, Limits: []Limit{{"p99", 1}}})
+	run := r.buildRun()
+	require.NoError(t, errors.Join(r.saveLogs(run), run.WriteFiles(r.outputDirectory)))
+	text := run.Format()
+	require.Contains(t, text, `fail "step": at 10.0 s, in "step", drain: n0 is stalled (see logs/n0.log)`)
+	require.NotContains(t, text, "snownet")
+	for _, name := range []string{"later wait", "later wait: p99 at most 1 ms"} {
+		require.True(t, slices.ContainsFunc(run.Checks, func(check report.Check) bool { return check.Name == name && check.Detail == "skipped" }), text)
+	}
+	page, err := os.ReadFile(filepath.Join(r.outputDirectory, report.HTMLFileName))
+	require.NoError(t, err)
+	require.Contains(t, string(page), `<a href="./logs/n0.log">`)
+	require.FileExists(t, filepath.Join(r.outputDirectory, "logs", "n0.log"))
+}
+
+// TestSettingsIdentifyTheScenario changes one line of a scenario at a time.
+func TestSettingsIdentifyTheScenario(t *testing.T) {
+	listSettings := func(text string) map[string]string {
+		scenario, err := decodeScenario([]byte(text), ".", Overrides{})
+		require.NoError(t, err)
+		return (&rehearsal{Scenario: *scenario, parameters: &scenario.Network.Parameters}).listSettings()
+	}
+	base := listSettings(completeScenario)
+	require.Equal(t, base, listSettings(strings.Replace(completeScenario, "seed: 7", "seed: 8", 1)))
+	for old, changed := range map[string]string{
+		"nodes: 6": "nodes: 6\n  proposers: 3", "[n1, n7]": "[n1, n2]", "wait: 10s": "wait: 11s", "at: 4s": "at: 5s",
+		"batch: 2": "batch: 3", "{max: 2s}": "{max: 1s}", "memory: 1KiB": "memory: 2KiB", "pause:": "kill:",
+	} {
+		require.NotEqual(t, base, listSettings(strings.Replace(completeScenario, old, changed, 1)), changed)
+	}
 }

@@ -7,7 +7,7 @@ const events = data.events ?? [];
 const labelHeight = 20;
 const maxLabelRowCount = 4;
 const lineColors = ["--series-1", "--series-2", "--series-3", "--series-4", "--muted", "--bad", "--warning", "--text"];
-const colorsByLabel = { diverged: "--bad", sent: "--muted" };
+const colorsByLabel = { diverged: "--bad", pending: "--bad", sent: "--muted" };
 const restoringActions = new Set(["start", "resume", "heal"]);
 
 const formattersByUnit = {
@@ -98,7 +98,7 @@ function buildOptions(chart) {
     label: line.label,
     stroke: () => getColor(Object.hasOwn(colorsByLabel, line.label) ? colorsByLabel[line.label] : lineColors[index % lineColors.length]),
     width: index === 0 ? 2 : 1.25,
-    points: { show: false },
+    points: { show: line.label === "pending", size: 5 },
     value: (_, value) => (value == null ? "" : formatValue(value)),
     ...(chart.isStepped && { paths: uPlot.paths.stepped({ align: 1 }) }),
   });
@@ -139,7 +139,7 @@ function drawChart(chart, card) {
     appendElement(key, "span", "bad", "▼");
     key.append(" stop, kill, pause, partition or drain. ");
     appendElement(key, "span", "good", "▼");
-    key.append(" start, resume or heal. A gap in a line is a percentile that stayed pending. Drag to zoom; double-click to reset.");
+    key.append(" start, resume or heal. Pending: transfers of that second had no answer at the end, after waiting this long. Drag to zoom; double-click to reset.");
   }
   const resizePlot = () => plot.setSize({ width: container.clientWidth, height: options.height });
   new ResizeObserver(() => requestAnimationFrame(resizePlot)).observe(container);

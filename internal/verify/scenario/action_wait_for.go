@@ -1,0 +1,89 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+const conditionPollInterval = 500 * time.Millisecond
+
+// condition returns why a running node does not meet it yet, or "". first is the network at the
+// beginning of the step, and runningCount the number of nodes without a fault.
+type condition func(node inventory.NodeStatus, first *cluster.Report, runningCount int) (obstacle string)
+
+var conditions = map[string]condition{"snapshot": awaitSnapshot, "roster": awaitRoster, "history": awaitHistory}
+
+func awaitSnapshot(node inventory.NodeStatus, first *cluster.Report, _ int) string {
+	if node.Detail.SnapshotHeight <= first.AcceptedHeight {
+		return fmt.Sprintf("has its newest snapshot at height %d, expected one above %d", node.Detail.SnapshotHeight, first.AcceptedHeight)
+	}
+	return ""
+}
+
+func awaitRoster(node inventory.NodeStatus, _ *cluster.Report, runningCount int) string {
+	switch {
+	case !node.IsVotingAndServing():
+		return fmt.Sprintf("is %s, and voting is %t", node.Health, node.Detail.Voting)
+	case node.Detail.RosterSize != runningCount:
+		return fmt.Sprintf("has a roster of %d, and %d nodes run", node.Detail.RosterSize, runningCount)
+	}
+	return ""
+}
+
+func awaitHistory(node inventory.NodeStatus, _ *cluster.Report, _ int) string {
+	if node.Detail.Archive && node.Detail.HistoryFromHeight > 1 {
+		return fmt.Sprintf("is an archive node, and stores the blocks from height %d only", node.Detail.HistoryFromHeight)
+	}
+	return ""
+}
+
+// WaitForAction waits until every running node meets a condition.
+type WaitForAction struct{ Condition string }
+
+func (a *WaitForAction) newDecoder(*fileDecoder, *Step) decoder {
+	return decodeScalar(&a.Condition, "one of "+strings.Join(slices.Sorted(maps.Keys(conditions)), ", "), func(text string) (string, bool) {
+		return text, conditions[text] != nil
+	})
+}
+
+func (a *WaitForAction) applyAction(ctx context.Context, r *rehearsal, _ Step, _ uint64) (string, error) {
+	var first *cluster.Report
+	obstacle := "no status was received"
+	for {
+		if current, err := r.network.GetStatus(ctx, cluster.Selector{}); err == nil && ctx.Err() == nil {
+			first = cmp.Or(first, current)
+			if obstacle = a.findObstacle(current, first); obstacle == "" {
+				return fmt.Sprintf("met at height %d", current.AcceptedHeight), nil
+			}
+		}
+		if !clock.Sleep(ctx, conditionPollInterval) {
+			return "", fmt.Errorf("%w: %s", context.Cause(ctx), obstacle)
+		}
+	}
+}
+
+func (a *WaitForAction) findObstacle(current, first *cluster.Report) string {
+	running := slices.DeleteFunc(slices.Clone(current.Nodes), func(node inventory.NodeStatus) bool { return node.State != inventory.Active || hasFault(node) })
+	if len(running) == 0 {
+		return "no node runs"
+	}
+	for _, node := range running {
+		if node.Detail == nil || node.Health == client.HealthDiverged {
+			return fmt.Sprintf("%s is %s: %s", node.Name, node.Health, node.Reason)
+		}
+		if obstacle := conditions[a.Condition](node, first, len(running)); obstacle != "" {
+			return node.Name + " " + obstacle
+		}
+	}
+	return ""
+}

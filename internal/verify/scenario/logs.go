@@ -1,0 +1,127 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/verify/finding"
+	"rowena.example/snownet/internal/verify/report"
+)
+
+const (
+	// The last readLogLineCount lines of up to maxReadLogCount nodes are searched for errors and exercises.
+	readLogLineCount = 2000
+	maxReadLogCount  = 64
+	// logDirectoryName, in the output directory, receives up to maxSavedLogCount of those logs.
+	logDirectoryName = "logs"
+	maxSavedLogCount = 20
+)
+
+// logRecord is the part of a node's log line that a rehearsal reads.
+type logRecord struct {
+	Time        time.Time `json:"time"`
+	Level       string    `json:"level"`
+	Message     string    `json:"msg"`
+	Release     string    `json:"release"`
+	ValidatorID string    `json:"validator_id"`
+	line        string
+}
+
+// readLogs keeps the ends of the most telling logs in memory, because the network is deleted next.
+func (r *rehearsal) readLogs(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
+	defer cancel()
+	statuses, err := r.network.GetStatus(ctx, cluster.Selector{})
+	if err != nil {
+		return // The network was not created.
+	}
+	nodes := slices.DeleteFunc(statuses.Nodes, func(node inventory.NodeStatus) bool { return node.Unmanaged || node.State == inventory.Creating })
+	slices.Reverse(nodes)
+	suspects := map[string]bool{}
+	for _, check := range r.listChecks(&report.Run{}) {
+		for _, found := range check.Findings {
+			suspects[found.Node] = true
+		}
+	}
+	getRank := func(node inventory.NodeStatus) int {
+		switch {
+		case suspects[node.Name]:
+			return 0
+		case !node.IsServing():
+			return 1
+		case r.hasEvent(node.Name, r.startedAt, time.Now(), events.Kill, events.Wipe):
+			return 2
+		}
+		return 3
+	}
+	slices.SortStableFunc(nodes, func(x, y inventory.NodeStatus) int { return cmp.Compare(getRank(x), getRank(y)) })
+	r.loggedNodes, r.logs = inventory.ListNames(nodes[:min(len(nodes), maxReadLogCount)]), map[string][]logRecord{}
+	options := cluster.LogOptions{Selector: cluster.Selector{Names: r.loggedNodes}, LineCount: readLogLineCount}
+	err = r.network.ReadLogs(ctx, options, func(name, line string) error {
+		record := logRecord{line: line}
+		_ = json.Unmarshal([]byte(line), &record) // A panic is not JSON, and is only saved.
+		r.logs[name] = append(r.logs[name], record)
+		return nil
+	})
+	if err != nil {
+		r.network.ReportProgress("read the nodes' logs: %v", err)
+	}
+	for name, records := range r.logs {
+		if r.monitor != nil {
+			r.recordLoggedExercises(name, records)
+		}
+	}
+}
+
+// findLoggedErrors returns the first error that each node has logged during the rehearsal.
+func (r *rehearsal) findLoggedErrors() (findings []finding.Finding) {
+	for name, records := range r.logs {
+		if index := slices.IndexFunc(records, func(record logRecord) bool { return record.Level == "ERROR" && !record.Time.Before(r.startedAt) }); index >= 0 {
+			findings = append(findings, finding.New("logged_error", finding.Fail, finding.Location{Time: records[index].Time, Node: name}, "%s logged %.600s", name, records[index].line))
+		}
+	}
+	return findings
+}
+
+// saveLogs writes the logs that may explain a run that did not pass, and links its findings to them.
+func (r *rehearsal) saveLogs(run *report.Run) (err error) {
+	if run.Verdict == finding.Pass {
+		return nil
+	}
+	var names []string
+	for _, problem := range run.ListProblems() {
+		for _, found := range problem.Findings {
+			names = append(names, found.Node)
+		}
+	}
+	pathsByNode := map[string]string{}
+	for _, name := range append(names, r.loggedNodes...) {
+		if len(r.logs[name]) == 0 || pathsByNode[name] != "" || len(pathsByNode) == maxSavedLogCount {
+			continue
+		}
+		var text strings.Builder
+		for _, record := range r.logs[name] {
+			text.WriteString(record.line + "\n")
+		}
+		path := filepath.Join(logDirectoryName, name+".log")
+		err = errors.Join(err, os.MkdirAll(filepath.Join(r.outputDirectory, logDirectoryName), 0o755), os.WriteFile(filepath.Join(r.outputDirectory, path), []byte(text.String()), 0o644))
+		pathsByNode[name], run.Logs = path, append(run.Logs, path)
+	}
+	slices.Sort(run.Logs)
+	for _, check := range run.Checks {
+		for index, found := range check.Findings {
+			check.Findings[index].Log = cmp.Or(found.Log, pathsByNode[found.Node])
+		}
+	}
+	return err
+}
