@@ -38,8 +38,8 @@ progress. The exit status is 1 if an action failed.`,
 				return err
 			}
 			return errors.Join(err, app.printResult(report, fmt.Sprintf(
-				"%s (%.2f actions/s); %d skipped to stay within --max-down; %d failed\n",
-				report.FormatCompleted(), report.ActionsPerSecond, report.Skipped, len(report.Failures))))
+				"%s (%.2f actions/s); %d skipped to stay within --max-down; %d abandoned on dead hosts; %d failed\n",
+				report.FormatCompleted(), report.ActionsPerSecond, report.Skipped, report.Abandoned, len(report.Failures))))
 		})
 	}
 	return command

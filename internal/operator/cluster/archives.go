@@ -17,10 +17,14 @@ import (
 // voting, so it releases them meanwhile and decides again afterwards. It returns the last statuses
 // of those that are present.
 func (n *Network) handOverHistory(ctx context.Context, leavers []string) (statuses []NodeStatus, err error) {
+	current, err := n.readState()
+	if err != nil {
+		return nil, err
+	}
 	isReserved := true
 	err = n.waitUntilObserved(ctx, "copy the archived history", nil, n.progressTimeout, func(observed observation) ([]NodeStatus, error) {
 		statuses = observed.Filter(func(status NodeStatus) bool { return slices.Contains(leavers, status.Name) && status.IsPresent() })
-		successors := chooseArchiveSuccessors(observed.Inventory, leavers)
+		successors := chooseArchiveSuccessors(observed.Inventory, leavers, current.Settings.ArchiveCount)
 		if err := n.promoteNodes(ctx, successors); err != nil {
 			return nil, err
 		}
@@ -68,23 +72,32 @@ func isBackfilling(status NodeStatus) bool {
 }
 
 // chooseArchiveSuccessors returns a successor for each archive node among leavers: another archive
-// node of its site, or else a voter of that site, or else any archive node or voter.
-func chooseArchiveSuccessors(current inventory.Inventory, leavers []string) (successors []NodeStatus) {
+// node of its site, or else a voter of that site, or else any archive node or voter. While fewer than
+// archiveCount archive nodes would remain, it prefers a voter.
+func chooseArchiveSuccessors(current inventory.Inventory, leavers []string, archiveCount int) (successors []NodeStatus) {
 	candidates := current.Filter(func(status NodeStatus) bool {
 		// An archive node that is restarting keeps the role, or every restart would create another.
 		willVote := status.Archive && status.Health != client.HealthDiverged && isRecovering(status, true)
-		return status.State == inventory.Active && !status.Unmanaged && (status.IsVoter() && status.Reserved != inventory.IntentDelete || willVote)
+		return status.State == inventory.Active && !status.Unmanaged && !slices.Contains(leavers, status.Name) &&
+			(status.IsVoter() && status.Reserved != inventory.IntentDelete || willVote)
 	})
 	for _, leaver := range current.Nodes {
 		if !leaver.Archive || !leaver.IsPresent() || !slices.Contains(leavers, leaver.Name) || len(candidates) == 0 {
 			continue
 		}
 		isChosen := buildSet(inventory.ListNames(successors))
+		isArchive := func(candidate NodeStatus) bool { return candidate.Archive || isChosen[candidate.Name] }
+		needsAnother := archiveCount > len(current.Filter(func(status NodeStatus) bool {
+			return status.State == inventory.Active && !slices.Contains(leavers, status.Name) && isArchive(status)
+		}))
 		rankCandidate := func(candidate NodeStatus) (rank int) {
+			if needsAnother && !isArchive(candidate) {
+				rank += 4
+			}
 			if candidate.Site == leaver.Site {
 				rank += 2
 			}
-			if candidate.Archive || isChosen[candidate.Name] {
+			if isArchive(candidate) {
 				rank++
 			}
 			return rank

@@ -41,11 +41,7 @@ func (n *Network) ReadStoredHead(ctx context.Context, node inventory.Node) (Stor
 // checkChainsAreShared fails with inventory.ErrFork unless the last accepted block of each named
 // node is in a serving node's chain. Heights alone cannot show that: after a fork, or when the others
 // have lost their newest blocks, they hold other blocks at the same heights.
-func (n *Network) checkChainsAreShared(ctx context.Context, names []string) error {
-	current, err := n.GetInventory(ctx)
-	if err != nil {
-		return err
-	}
+func (n *Network) checkChainsAreShared(ctx context.Context, current inventory.Inventory, names []string) error {
 	for _, status := range current.Filter(func(status NodeStatus) bool { return slices.Contains(names, status.Name) && !status.IsServing() }) {
 		var height uint64
 		var blockID string

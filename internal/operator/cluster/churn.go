@@ -73,7 +73,9 @@ func (o ChurnOptions) Validate() error {
 type ChurnReport struct {
 	Completed map[ChurnAction]int `json:"completed"`
 	// Skipped counts the turns when no action was possible within ChurnOptions.MaxDown, or that came too late.
-	Skipped          int      `json:"skipped"`
+	Skipped int `json:"skipped"`
+	// Abandoned counts the actions whose node's host stopped answering.
+	Abandoned        int      `json:"abandoned"`
 	ActionsPerSecond float64  `json:"actions_per_second"`
 	Failures         []string `json:"failures"`
 }
@@ -284,6 +286,7 @@ func canChurnDrain(current inventory.Inventory, chosen NodeStatus) bool {
 func (c *churner) runTurn(turn *churnTurn, reportProgress func(string, ...any)) {
 	startedAt := time.Now()
 	names, err := c.applyAction(turn.ctx, turn.action, turn.names)
+	isAbandoned := err != nil && c.hasLostHost(turn.ctx, names)
 	turn.endCommand()
 
 	c.mutex.Lock()
@@ -295,6 +298,9 @@ func (c *churner) runTurn(turn *churnTurn, reportProgress func(string, ...any)) 
 	switch {
 	case errors.Is(err, ErrNetworkStopped):
 		reportProgress("%s: %v", description, err)
+	case isAbandoned:
+		c.report.Abandoned++
+		reportProgress("%s was abandoned: %v", description, err)
 	case err != nil:
 		c.report.Failures = append(c.report.Failures, fmt.Sprintf("%s: %v", description, err))
 		reportProgress("%s failed: %v", description, err)
@@ -302,6 +308,16 @@ func (c *churner) runTurn(turn *churnTurn, reportProgress func(string, ...any)) 
 		c.report.Completed[turn.action]++
 		reportProgress("%s took %.1f s", description, time.Since(startedAt).Seconds())
 	}
+}
+
+// hasLostHost reports whether the host of a named node does not answer. Hosts die on a large network,
+// which is no failure of the action that happened to use one.
+func (c *churner) hasLostHost(ctx context.Context, names []string) bool {
+	if len(names) == 0 {
+		return false
+	}
+	statuses, _ := c.network.collectStatuses(ctx, names, processLimits)
+	return slices.ContainsFunc(statuses, func(status NodeStatus) bool { return status.HostUnreachable })
 }
 
 func (c *churner) applyAction(ctx context.Context, action ChurnAction, names []string) ([]string, error) {

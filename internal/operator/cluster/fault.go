@@ -76,7 +76,7 @@ type FaultOptions struct {
 // the nodes' APIs answer; they may still be catching up.
 //
 // A node keeps a fault until the last command that applied it has ended. Only an explicit resume,
-// start, heal or Up ends it sooner, and the commands that were cut short then fail.
+// start or heal ends it sooner, and the commands that were cut short then fail.
 func (n *Network) Fault(ctx context.Context, options FaultOptions) ([]string, error) {
 	rule, exists := faultRules[options.Action]
 	switch {

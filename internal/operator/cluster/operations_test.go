@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,10 +16,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 func TestPartitionsCombine(t *testing.T) {
@@ -209,4 +215,54 @@ func TestUpToReleaseMovesEveryNode(t *testing.T) {
 	require.NoError(t, err)
 	_, err = network.Add(t.Context(), AddOptions{})
 	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.Detail.Release == "v2" }), err, "n0", "n1", "n2")
+}
+
+func TestDrainKeepsTheNumberOfArchives(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 4, ArchiveCount: new(2)})
+	_, err := network.Drain(t.Context(), selectNames("n0"))
+	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.IsPresent() && status.Archive }), err, "n1", "n2")
+}
+
+func TestRestartChangesTheRetention(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, RetentionBytes: 1})
+	require.ErrorAs(t, err, &OptionError{})
+	_, err = network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, RetentionBytes: 8 << 20})
+	require.NoError(t, err)
+	_, err = network.Add(t.Context(), AddOptions{})
+	require.NoError(t, err)
+	for _, name := range []string{"n0", "n1", "n2"} {
+		config, err := statefile.ReadJSON[nodeconfig.Config](network.getPath("nodes", name, "node.json"))
+		require.NoError(t, err)
+		require.EqualValues(t, 8<<20, config.RetentionBytes, name)
+	}
+}
+
+func TestUpFailsIfOneOfManyNodesCannotStart(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 50, AccountCount: 10}))
+	require.NoError(t, os.Remove(network.getPath("nodes", "n7", "node.json")))
+	_, err := network.Up(t.Context(), UpOptions{})
+	requireErrorText(t, err, "1 node cannot serve; see 'snownet logs n7'")
+	_, err = network.Up(t.Context(), UpOptions{MinReady: DefaultMinReady})
+	require.NoError(t, err)
+}
+
+func TestResyncKeepsAChainThatNoOtherNodeHas(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte(`{"id": "aa"}`)) }))
+	defer server.Close()
+	holder := NodeStatus{Node: Node{Name: "n0", APIURL: server.URL}}
+	holder.SetDetail(&client.Status{Health: client.HealthServing, AcceptedHeight: 9, HistoryFromHeight: 1})
+	checkHead := func(height uint64, blockID string) error {
+		resynced := NodeStatus{Node: Node{Name: "n1"}}
+		resynced.SetDetail(&client.Status{Health: client.HealthDiverged, AcceptedHeight: height, AcceptedBlockID: blockID})
+		return newNetwork(t).checkChainsAreShared(t.Context(), inventory.Inventory{Nodes: []NodeStatus{holder, resynced}}, []string{"n1"})
+	}
+	require.NoError(t, checkHead(5, "aa"))
+	require.ErrorIs(t, checkHead(5, "bb"), inventory.ErrFork)
+	require.ErrorIs(t, checkHead(10, "aa"), inventory.ErrFork)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// stallTimeout is how long a decision waits for stalled nodes, which an earlier step may have revived.
+	// stallTimeout is how long a decision waits for a stall to end once no other command can be its cause.
 	stallTimeout = 5 * time.Second
 	// lockPollInterval is how often a command looks whether another's call to a node has ended.
 	lockPollInterval = 20 * time.Millisecond
@@ -40,12 +40,17 @@ func (n *Network) tryReserve(ctx context.Context, observed observation, kind res
 }
 
 // reserveNodes repeats tryReserve for as long as decide would succeed once the other commands have
-// finished and the nodes that are starting or backfilling are done. Otherwise it returns the refusal.
+// finished and the nodes that are starting or backfilling are done. Otherwise it returns the refusal
+// that would remain.
 func (n *Network) reserveNodes(ctx context.Context, kind reservation.Kind, decide decision) (names []string, err error) {
-	startedAt := time.Now()
+	stalledSince := time.Now()
 	var refusal error
 	err = n.waitUntilObserved(ctx, "be ready for the next step", nil, n.progressTimeout, func(observed observation) (awaited []NodeStatus, err error) {
-		isRecovering := func(status NodeStatus) bool { return isRecovering(status, time.Since(startedAt) < stallTimeout) }
+		isStalled := slices.ContainsFunc(observed.Nodes, func(status NodeStatus) bool { return status.Health == client.HealthStalled })
+		if !isStalled || checkUnreserved(observed.Nodes) != nil {
+			stalledSince = time.Now()
+		}
+		isRecovering := func(status NodeStatus) bool { return isRecovering(status, time.Since(stalledSince) < stallTimeout) }
 		names, refusal = n.tryReserve(ctx, observed, kind, func(current inventory.Inventory) ([]string, error) {
 			names, err := decide(current)
 			if err == nil {
@@ -53,7 +58,7 @@ func (n *Network) reserveNodes(ctx context.Context, kind reservation.Kind, decid
 			}
 			if _, laterErr := decide(current.AssumeRecovered(isRecovering)); laterErr == nil {
 				awaited = current.Filter(isRecovering)
-			} else if errors.Is(err, errReserved) {
+			} else {
 				err = laterErr
 			}
 			return nil, err

@@ -238,7 +238,11 @@ func (r *rollout) explainRefusal(ctx context.Context, err error) error {
 
 func (r *rollout) restartBatch(ctx context.Context, batch []string) ([]string, error) {
 	if r.Resync && !r.Force {
-		if err := r.network.checkChainsAreShared(ctx, batch); err != nil {
+		current, err := r.network.GetInventory(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := r.network.checkChainsAreShared(ctx, current, batch); err != nil {
 			return nil, err
 		}
 	}

@@ -1,12 +1,21 @@
 package cluster
 
 import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // BenchmarkLauncherAtReferenceSize times the launcher alone: 250 agents in this process, on
@@ -38,5 +47,77 @@ func BenchmarkLauncherAtReferenceSize(b *testing.B) {
 		})
 		measureStep("down-s", func() error { _, err := network.Down(b.Context(), DownOptions{}); return err })
 		measureStep("delete-s", func() error { _, err := network.Down(b.Context(), DownOptions{Delete: true}); return err })
+	}
+}
+
+// newSimulatedFleet returns a network of hostCount agents that have four nodes each and no process.
+// Every twentieth host accepts no connection, as if its packets were lost.
+func newSimulatedFleet(t testing.TB, hostCount int) *Network {
+	network := newNetwork(t)
+	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 1, AccountCount: 10}))
+	credential, err := p2p.ReadCredential(network.getPath(CredentialFileName))
+	require.NoError(t, err)
+	original, err := network.readState()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, statefile.WriteJSON(network.getPath(stateFileName), original)) })
+
+	fleet, roster := original.clone(), client.Roster{GenesisHash: original.GenesisHash.String()}
+	fleet.Nodes = nil
+	api := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(&roster) }))
+	t.Cleanup(api.Close)
+	// A validator's status has about 50 counters and 30 latency buckets.
+	detail := client.Status{Health: client.HealthServing, Voting: true, RosterSize: 4 * hostCount, Counters: map[string]uint64{}}
+	detail.Traffic.LatencyBoundsMs, detail.Traffic.LatencyCounts = make([]float64, 30), make([]uint64, 31)
+	for index := range 50 {
+		detail.Counters[fmt.Sprint("p2p_counter_number_", index)] = 1_000_000
+	}
+	for hostIndex := range hostCount {
+		var reports []host.NodeStatus
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(reports) }))
+		t.Cleanup(server.Close)
+		address := server.Listener.Addr().String()
+		fleet.Hosts = append(fleet.Hosts, inventory.HostRecord{Address: address})
+		for range 4 {
+			name := fmt.Sprint("n", len(fleet.Nodes))
+			fleet.Nodes = append(fleet.Nodes, nodeEntry{Node: Node{Name: name, Host: address, State: inventory.Active}})
+			roster.Members = append(roster.Members, client.Member{Name: name, APIURL: api.URL, PeerAddress: address})
+			reports = append(reports, host.NodeStatus{NodeInfo: host.NodeInfo{Name: name, APIURL: api.URL}, PID: 1, Detail: &detail})
+		}
+		if server.TLS = credential.ServerTLSConfig(); hostIndex%20 != 0 {
+			server.StartTLS()
+		}
+	}
+	require.NoError(t, statefile.WriteJSON(network.getPath(stateFileName), fleet))
+	return network
+}
+
+func TestStatusWaitsForADeadHostOnlyWhileOthersAnswer(t *testing.T) {
+	t.Parallel()
+	network := newSimulatedFleet(t, 2)
+	// Hosts without nodes are not asked, but they raise the longest wait to its limit.
+	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
+		current.Hosts = append(current.Hosts, make([]inventory.HostRecord, maxExtraTimeout/extraTimeoutPerHost)...)
+		return nil
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), maxExtraTimeout)
+	defer cancel()
+	report, err := network.GetStatus(ctx, Selector{})
+	require.NoError(t, err)
+	require.Equal(t, map[string]int{client.HealthServing: 4, inventory.HealthUnreachable: 4}, report.HealthCounts)
+}
+
+// BenchmarkStatusWithDeadHosts times `status --json` of 2,000 validators on 500 hosts, of which 25 are
+// dead. The hosts' side of the 475 TLS handshakes runs in this process too.
+func BenchmarkStatusWithDeadHosts(b *testing.B) {
+	directory := newSimulatedFleet(b, 500).directory
+	for b.Loop() {
+		// A new handle has no open connections, like a new command.
+		network, err := Open(directory)
+		require.NoError(b, err)
+		report, err := network.GetStatus(b.Context(), Selector{})
+		require.NoError(b, err)
+		require.Equal(b, 1900, report.HealthCounts[client.HealthServing])
+		_, err = json.MarshalIndent(report, "", "  ")
+		require.NoError(b, err)
 	}
 }

@@ -19,7 +19,8 @@ const (
 )
 
 // Up creates the network if there is none, starts or resumes all its nodes, and returns when
-// options.MinReady of them serve. Nodes keep running if it fails.
+// options.MinReady of them serve. It waits for the nodes that other commands have reserved, and leaves
+// them alone. Nodes keep running if it fails.
 func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
 	if options.ToRelease != "" {
 		if err := n.CheckExists(); err != nil {
@@ -48,7 +49,7 @@ func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
 		return nil, err
 	}
-	err = n.RecordEvent(Event{Action: EventReady, Nodes: listNames(filterSlice(statuses, NodeStatus.IsServing))})
+	err = n.RecordEvent(Event{Action: EventReady, Nodes: listNames(filterSlice(statuses, func(status NodeStatus) bool { return status.IsServing() && status.Reserved == "" }))})
 	failed := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active && !status.Unmanaged && hasFailed(status) })
 	if len(failed) > 0 && options.MinReady == 0 {
 		return nil, fmt.Errorf("%w\nThe other nodes serve; --min-ready accepts a share of failures", newNodeFailure("serve", failed))
@@ -83,7 +84,7 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 	namesByAction := map[host.Action][]string{}
 	for _, status := range statuses {
 		switch {
-		case s.attemptCounts[status.Name] >= maxStartAttempts:
+		case s.attemptCounts[status.Name] >= maxStartAttempts || status.Reserved != "":
 		case status.Paused:
 			namesByAction[host.Resume] = append(namesByAction[host.Resume], status.Name)
 		case classifyMember(classifyStart)(status) == applicable:
@@ -96,7 +97,7 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 		s.network.ReportProgress("starting %s", FormatNodeCount(len(stopped)))
 	}
 	for _, action := range []host.Action{host.Resume, host.Start} {
-		succeeded, err := s.network.endFaults(ctx, host.ActionRequest{Action: action, Names: namesByAction[action], Release: s.release})
+		succeeded, err := s.network.applyAction(ctx, host.ActionRequest{Action: action, Names: namesByAction[action], Release: s.release})
 		if err != nil {
 			s.network.ReportProgress("%v", err)
 		}
@@ -112,10 +113,15 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 
 func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64) (latest []NodeStatus, err error) {
 	var enoughSince time.Time
+	// Under churn, all nodes may never serve at the same time.
+	hasServed := map[string]bool{}
 	err = s.network.waitUntil(ctx, "serve", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
 		latest = statuses
 		active := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active && !status.Unmanaged })
-		awaited := filterSlice(active, func(status NodeStatus) bool { return !status.IsServing() })
+		awaited := filterSlice(active, func(status NodeStatus) bool {
+			hasServed[status.Name] = status.IsServing() || status.Reserved != "" && (hasServed[status.Name] || status.Owned)
+			return !hasServed[status.Name]
+		})
 		if s.startNodes(ctx, active) {
 			return awaited, nil
 		}

@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -20,7 +22,11 @@ const (
 
 	// defaultProgressTimeout ends a wait without a deadline in which no node has advanced for that long.
 	defaultProgressTimeout = 3 * time.Minute
+	// hostLossTimeout outlasts the restart of an agent.
+	hostLossTimeout = 20 * time.Second
 )
+
+var errHostLost = errors.New("the host has stopped answering")
 
 // waitUntil polls the named nodes, or all if names is empty, until check returns no nodes or an
 // error. check returns the nodes that are still awaited. goal completes "waiting for N nodes to".
@@ -92,13 +98,20 @@ func (p *progressTracker) recordStatuses(awaited []NodeStatus) (hasAdvanced bool
 	return hasAdvanced
 }
 
-// waitForEach waits until isDone holds for each named node. It fails if one stops or diverges first.
+// waitForEach waits until isDone holds for each named node. It fails if one stops or diverges first,
+// or with errHostLost if its host stops answering.
 func (n *Network) waitForEach(ctx context.Context, goal string, names []string, isDone func(NodeStatus) bool) error {
 	if len(names) == 0 {
 		return nil
 	}
+	hostsAnsweredAt := time.Now()
 	return n.waitUntil(ctx, goal, names, func(statuses []NodeStatus) ([]NodeStatus, error) {
 		awaited := filterSlice(statuses, func(status NodeStatus) bool { return !isDone(status) })
+		if slices.ContainsFunc(awaited, func(status NodeStatus) bool { return !status.HostUnreachable }) {
+			hostsAnsweredAt = time.Now()
+		} else if len(awaited) > 0 && time.Since(hostsAnsweredAt) >= min(hostLossTimeout, n.progressTimeout) {
+			return nil, fmt.Errorf("%s cannot %s: %w%s", FormatNodeCount(len(awaited)), goal, errHostLost, describeOutliers(awaited))
+		}
 		if failed := filterSlice(awaited, hasFailed); len(failed) > 0 {
 			return nil, newNodeFailure(goal, failed)
 		}
