@@ -21,7 +21,9 @@ type Block struct {
 
 // NewBlock encodes a block and computes its ID. It keeps changes and transfers.
 func NewBlock(header Header, changes []RosterChange, transfers []Transfer) *Block {
-	header.Rules = max(header.Rules, Rules1)
+	if header.Rules == 0 {
+		panic("chain: the header of a new block has no rule version")
+	}
 	encoded := make([]byte, header.Size(), header.Size()+8+len(transfers)*TransferSize)
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(len(changes)))
 	for _, change := range changes {

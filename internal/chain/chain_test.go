@@ -9,14 +9,25 @@ import (
 	"testing"
 )
 
-func buildTestBlock() *Block {
+func buildTestBlock(rules RuleVersion) *Block {
 	change := RosterChange{Kind: Join, RequestHeight: 3, Validator: Validator{ID: 9, Name: "n9", Site: "site0"}}
 	transfer := Transfer{Payment{From: 1, To: 2, Amount: 10, Nonce: math.MaxUint64}, [64]byte{7}}
-	return NewBlock(Header{Height: 5, Epoch: 1, Proposer: 2, Position: 3, Parent: Hash{4}, Digest: Hash{5}}, []RosterChange{change}, []Transfer{transfer})
+	header, changes := Header{Rules: rules, Height: 5, Epoch: 1, Proposer: 2, Position: 3, Parent: Hash{4}, Digest: Hash{5}}, []RosterChange{change}
+	if header.HasResult() {
+		header.OutcomesHash, header.TimeMs, header.Flags, header.Process = Hash{6}, -7, 8, 9
+		header.Successor, header.SuccessorProcess, header.IntervalMs, header.Admission = 10, 11, 12, 13
+		changes = append(changes, RosterChange{Kind: Announce, Validator: change.Validator, Rules: 14})
+	}
+	return NewBlock(header, changes, []Transfer{transfer})
 }
 
 func TestBlockSurvivesEncodingAndNoDamage(t *testing.T) {
-	block := buildTestBlock()
+	for _, rules := range []RuleVersion{Rules1, Rules2, math.MaxUint8} {
+		checkBlockEncoding(t, buildTestBlock(rules))
+	}
+}
+
+func checkBlockEncoding(t *testing.T, block *Block) {
 	if decoded, err := DecodeBlock(block.Bytes()); err != nil || !reflect.DeepEqual(decoded, block) {
 		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, block)
 	}
@@ -71,7 +82,7 @@ func TestInvalidGenesisNamesTheCause(t *testing.T) {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	block := buildTestBlock()
+	block := buildTestBlock(Rules2)
 	f.Add(Record{Kind: BlockRecord, Height: block.Height, BlockID: block.ID, Block: block}.AppendEncoded(nil))
 	f.Add(Record{Kind: LockRecord, Height: 1, Sequence: 2, Ballot: 3}.AppendEncoded(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -82,9 +93,9 @@ func FuzzDecodeRecord(f *testing.F) {
 }
 
 func FuzzDecodeBlockBody(f *testing.F) {
-	f.Add(buildTestBlock().Bytes()[rules1HeaderSize:])
+	f.Add(buildTestBlock(Rules2).Bytes()[MaxHeaderSize:])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		header := Header{BodyHash: ComputeHash(body)}
+		header := Header{Rules: Rules2, BodyHash: ComputeHash(body)}
 		block, err := DecodeBlock(append(header.AppendEncoded(nil), body...))
 		if err == nil && NewBlock(block.Header, block.Changes, block.Transfers).ID != block.ID {
 			t.Error("the decoded block encodes to another ID")

@@ -79,7 +79,7 @@ func (h *Header) Size() int {
 
 // AppendEncoded appends the Size bytes of h.
 func (h *Header) AppendEncoded(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(max(h.Rules, Rules1))), h.Height)
+	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(h.Rules)), h.Height)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Epoch)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.Proposer))
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Position)

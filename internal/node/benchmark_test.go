@@ -19,7 +19,7 @@ func writeLongestLog(b *testing.B, directory string, genesis *chain.Genesis, acc
 	const blockTransferCount = 800
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, uint64(accounts.Count()-1))
 	state, nextNonces := execution.NewState(genesis, accounts), make([]uint64, accounts.Count())
-	var manifest store.Manifest
+	var commitment chain.Hash
 	require.NoError(b, store.Use(directory, store.Options{}, func(target *store.Store) error {
 		for height := uint64(1); height < 2*genesis.Parameters.SnapshotInterval; height++ {
 			transfers := make([]chain.Transfer, blockTransferCount)
@@ -28,18 +28,18 @@ func writeLongestLog(b *testing.B, directory string, genesis *chain.Genesis, acc
 				transfers[index].Payment = chain.Payment{From: from, To: uint32(zipf.Uint64()), Amount: 1, Nonce: nextNonces[from]}
 				nextNonces[from]++
 			}
-			header := chain.Header{Height: height, Parent: state.BlockID, Digest: state.GetExpectedDigest(height)}
+			var header chain.Header
 			if _, ok := genesis.Parameters.GetCommittedSnapshot(height); ok {
-				header.SnapshotHash = manifest.ComputeHash()
+				header.SnapshotHash = commitment
 			}
-			executed, err := state.Apply(chain.NewBlock(header, nil, transfers))
-			require.NoError(b, err)
-			require.NoError(b, target.Log.CommitAccepted([]*chain.Block{executed.Block}, 0))
-			require.NoError(b, target.History.Append(executed))
+			block, result := state.Build(nil, header, nil, transfers)
+			state.Commit(result)
+			require.NoError(b, target.Log.CommitAccepted([]*chain.Block{block}, 0))
+			require.NoError(b, target.History.Append(result.ExecutedBlock))
 			if genesis.Parameters.IsSnapshotHeight(height) {
 				data := state.Encode()
-				manifest = store.NewManifest(height, state.BlockID, data)
-				require.NoError(b, target.SaveSnapshot(manifest, data))
+				commitment = state.ComputeCommitment(block.Rules)
+				require.NoError(b, target.SaveSnapshot(store.NewManifest(height, state.BlockID, data), data))
 			}
 		}
 		return nil

@@ -109,7 +109,7 @@ func TestDivergedNodeReportsAndServesNothing(t *testing.T) {
 func TestWrongOutcomeInTheHistoryIsNotServed(t *testing.T) {
 	network := newTestNetwork(t, 1)
 	node, genesisHash := network.nodes[0], network.genesis.Hash
-	block := chain.NewBlock(chain.Header{Height: 1, Parent: genesisHash, Digest: genesisHash}, nil, []chain.Transfer{network.signer.Sign(firstPayment)})
+	block := chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1, Parent: genesisHash, Digest: genesisHash}, nil, []chain.Transfer{network.signer.Sign(firstPayment)})
 	require.NoError(t, store.Use(node.config.DataDirectory, store.Options{}, func(opened *store.Store) error {
 		require.NoError(t, opened.Log.CommitAccepted([]*chain.Block{block}, 0))
 		return opened.History.Append(chain.ExecutedBlock{Block: block, Outcomes: []chain.Outcome{chain.InsufficientFunds}})

@@ -125,7 +125,7 @@ func (n *fakeNetwork) executeBlock(random *rand.Rand) {
 	n.height++
 	random.Shuffle(len(block), func(i, j int) { block[i], block[j] = block[j], block[i] })
 	outcomes, _ := n.ledger.Apply(block)
-	n.blocks[n.height] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Height: n.height}, nil, block), Outcomes: outcomes}
+	n.blocks[n.height] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: n.height}, nil, block), Outcomes: outcomes}
 	uses := make([]chain.NonceUse, len(block))
 	for index, transfer := range block {
 		if outcomes[index].UsesNonce() {

@@ -77,7 +77,7 @@ func TestHistoryIsGoneOnlyIfEveryPossibleHolderSaysSo(t *testing.T) {
 	node.expectAbsence("the archive node n4 does not answer")
 	newNode.expectAbsence("the archive node n4 does not answer")
 
-	leave := chain.NewBlock(chain.Header{}, []chain.RosterChange{{Kind: chain.Leave, Validator: archive.Validator}}, nil)
+	leave := chain.NewBlock(chain.Header{Rules: chain.Rules2}, []chain.RosterChange{{Kind: chain.Leave, Validator: archive.Validator}}, nil)
 	node.archives.ApplyBlocks([]chain.ExecutedBlock{{Block: leave}}, network.buildRoster())
 	node.expectAbsence("")
 }

@@ -111,7 +111,7 @@ func TestDisagreeingPeersConfirmNothing(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(10, 0)
 	network.addPeer(c, 1, 10)
 	other := network.addPeer(c, 1, 9)
-	require.NoError(t, other.storage.History.Append(chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Height: 10, Parent: c.blocks[9].ID}, nil, nil)}))
+	require.NoError(t, other.storage.History.Append(chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 10, Parent: c.blocks[9].ID}, nil, nil)}))
 	fresh := network.addPeer(c, 1, 0)
 	if _, err := fresh.syncer.Sync(t.Context(), fresh); err == nil || !strings.Contains(err.Error(), "disagree at height 10") || fresh.head.Height != 0 {
 		t.Errorf("Sync returned %v at height %d, expected a disagreement at height 0", err, fresh.head.Height)

@@ -54,7 +54,7 @@ func buildBlock(random *rand.Rand, height uint64, parent chain.Hash, transferCou
 		transfers[index].Payment = chain.Payment{From: random.Uint32N(1000), Amount: random.Uint64(), Nonce: height*chain.MaxBlockTransfers + uint64(index)}
 		outcomes[index] = chain.Accepted + chain.Outcome(random.IntN(4))
 	}
-	return chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Height: height, Parent: parent}, nil, transfers), Outcomes: outcomes}
+	return chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: height, Parent: parent}, nil, transfers), Outcomes: outcomes}
 }
 
 // buildChain returns blocks indexed by height, from 0 to lastHeight.

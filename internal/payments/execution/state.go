@@ -54,15 +54,6 @@ func (s *State) GetDigest(height uint64) chain.Hash { return s.digests[height%ui
 // GetExpectedDigest returns the Digest of a version-1 block at one of the next Depth heights.
 func (s *State) GetExpectedDigest(blockHeight uint64) chain.Hash { return s.GetDigest(blockHeight) }
 
-// CheckBlock checks the digest and the account indexes of a version-1 block at one of the next
-// Depth heights.
-func (s *State) CheckBlock(block *chain.Block) error {
-	if expected := s.GetExpectedDigest(block.Height); block.Digest != expected {
-		return fmt.Errorf("block %d carries execution digest %s, but this node computed %s", block.Height, block.Digest, expected)
-	}
-	return s.CheckAccounts(block.Transfers)
-}
-
 // CheckAccounts checks that transfers name only accounts that exist.
 func (s *State) CheckAccounts(transfers []chain.Transfer) error {
 	for i := range transfers {

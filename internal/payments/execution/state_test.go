@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/internal/chain"
 )
 
@@ -23,7 +25,7 @@ func newTestState(t testing.TB, validators ...chain.Validator) *State {
 }
 
 func buildHeader(s *State) chain.Header {
-	return chain.Header{Height: s.Height + 1, Epoch: s.Epoch, Parent: s.BlockID, Digest: s.GetExpectedDigest(s.Height + 1)}
+	return chain.Header{Rules: chain.Rules1, Height: s.Height + 1, Epoch: s.Epoch, Parent: s.BlockID, Digest: s.GetExpectedDigest(s.Height + 1)}
 }
 
 func TestSnapshotAndTailEqualReplayFromGenesis(t *testing.T) {
@@ -81,4 +83,21 @@ func FuzzDecodeState(f *testing.F) {
 			t.Errorf("a decoded state does not decode again: %v", err)
 		}
 	})
+}
+
+// Stored chains depend on these hashes. If this test fails, add a rule version instead of editing it.
+func TestReleasedVersionsKeepTheirHashes(t *testing.T) {
+	accounts := make(chain.Accounts, 4*chain.AccountSize)
+	accounts.SetAccount(0, [32]byte{}, 100)
+	validator := chain.Validator{ID: 1, Name: "n0", Site: "site0"}
+	state := NewState(&chain.Genesis{Hash: chain.Hash{1}, Parameters: chain.Parameters{Depth: 4}, AccountCount: 4, Validators: []chain.Validator{validator}}, accounts)
+	transfers := []chain.Transfer{buildTransfer(0, 7, 3), buildTransfer(0, 94, 0), buildTransfer(0, 1, 9)}
+	_, err := state.Apply(chain.NewBlock(buildHeader(state), nil, transfers[:2]))
+	require.NoError(t, err)
+	require.Equal(t, "cb7a30f18dc6cf3bfbcacfba1c741a79718157e4ea622bf4e8b2640b1bc0d66d", state.ComputeCommitment(chain.Rules1).String())
+
+	block, result := state.Build(nil, chain.Header{}, []chain.RosterChange{{Kind: chain.Announce, Validator: validator, Rules: nextRules}}, transfers)
+	state.Commit(result)
+	require.Equal(t, "deee92095467752041fe6c6d54a911f13ebe532ed816534ad9d266c104f57184", block.ID.String())
+	require.Equal(t, "f2d3767957f98160d037f0b0afad340c0b6a8151ea8fc2844098c93f6d33e2ee", state.ComputeCommitment(chain.Rules2).String())
 }

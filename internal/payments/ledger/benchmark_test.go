@@ -66,7 +66,7 @@ func BenchmarkApply(b *testing.B) {
 	} {
 		b.Run(pattern.name, func(b *testing.B) {
 			w := newWorkload()
-			for range rules1TotalGaps/benchmarkBlockSize + 1 {
+			for range (GuaranteedGaps*benchmarkAccountCount+MaxBorrowedGaps)/benchmarkBlockSize + 1 {
 				w.ledger.Apply(w.buildBlock(pattern.drawNonce, pattern.isShuffled))
 			}
 			for b.Loop() {

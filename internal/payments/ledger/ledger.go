@@ -74,10 +74,10 @@ func (l *Ledger) GetSupply() *big.Int {
 	return supply.Lsh(supply, 64).Add(supply, new(big.Int).SetUint64(l.supplyLow))
 }
 
-// Apply executes transfers in order under version 1's rules. It returns their outcomes and the
+// Apply executes transfers in order under version 2's rules, outside any chain. It returns their outcomes and the
 // hash of their effects.
 func (l *Ledger) Apply(transfers []chain.Transfer) (outcomes []chain.Outcome, effects chain.Hash) {
-	overlay := l.NewOverlay(nil, DefaultRuleTable()[chain.Rules1], len(transfers))
+	overlay := l.NewOverlay(nil, DefaultRuleTable()[chain.Rules2], len(transfers))
 	outcomes = overlay.ApplyAll(transfers)
 	effects = overlay.Seal()
 	l.Commit(overlay)

@@ -218,8 +218,29 @@ func TestLowestGapExpiresPastTheAccountCap(t *testing.T) {
 	if state := ledger.GetNonceState(chain.NonceKey{}); state != NonceUnused {
 		t.Fatalf("at the cap, nonce 0 has state %d, expected NonceUnused", state)
 	}
-	outcomes, _ := ledger.Apply([]chain.Transfer{buildTransfer(0, 0, 0, 2*rules1AccountGaps+1), buildTransfer(0, 0, 0, 0), buildTransfer(0, 0, 0, 2)})
+	outcomes := ledger.NewOverlay(nil, DefaultRuleTable()[chain.Rules1], 0).ApplyAll([]chain.Transfer{buildTransfer(0, 0, 0, 2*rules1AccountGaps+1), buildTransfer(0, 0, 0, 0), buildTransfer(0, 0, 0, 2)})
 	if expected := []chain.Outcome{chain.Accepted, chain.NonceExpired, chain.Accepted}; !slices.Equal(outcomes, expected) {
 		t.Errorf("the outcomes are %v, expected %v", outcomes, expected)
+	}
+}
+
+// A stored network may have more gaps than version 2 would lend.
+func TestOverdrawnLedgerOfVersion1LoadsWholeAndKeepsEveryGuarantee(t *testing.T) {
+	stored := buildLedger(0, 0, 0)
+	for gap := range uint64(MaxBorrowedGaps + 100) {
+		stored.useNonce(chain.NonceKey{Nonce: 2*gap + 1})
+	}
+	stored.ranges.expireLowestGap(0)
+	ledger, err := decodeLedger(stored.AppendEncoded(nil), 3)
+	if err != nil || ledger.ComputeCommitment() != stored.ComputeCommitment() {
+		t.Fatalf("the decoded ledger differs (%v)", err)
+	}
+	transfers := []chain.Transfer{buildTransfer(0, 0, 0, 0), buildTransfer(0, 0, 0, 2), buildTransfer(0, 0, 0, maxNonce)}
+	expected := []chain.Outcome{chain.NonceExpired, chain.Accepted, chain.NonceWaiting}
+	for gap := range uint64(GuaranteedGaps) {
+		transfers, expected = append(transfers, buildTransfer(1, 0, 0, 2*gap+1)), append(expected, chain.Accepted)
+	}
+	if outcomes, _ := ledger.Apply(append(transfers, buildTransfer(1, 0, 0, 99))); !slices.Equal(outcomes, append(expected, chain.NonceWaiting)) {
+		t.Errorf("the outcomes are %v, expected %v and a waiting one", outcomes, expected)
 	}
 }

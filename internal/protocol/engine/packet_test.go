@@ -48,7 +48,7 @@ func FuzzReceive(f *testing.F) {
 	for kind := message.KindQuery; kind <= message.KindChange; kind++ {
 		f.Add(append([]byte{message.Version, byte(kind)}, make([]byte, 100)...))
 	}
-	f.Add(append([]byte{message.Version, 1, 0, 0, 255, 255}, chain.NewBlock(chain.Header{Height: 2}, nil, nil).Bytes()...))
+	f.Add(append([]byte{message.Version, 1, 0, 0, 255, 255}, chain.NewBlock(chain.Header{Rules: chain.Rules2, Height: 2}, nil, nil).Bytes()...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		s := newScript(t)
 		s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, payload)
