@@ -119,6 +119,7 @@ func (s *session) applyControl() {
 	s.controlMutex.Lock()
 	defer s.controlMutex.Unlock()
 	s.network.SetPartitionSide(n.control.Load().PartitionSide)
+	s.network.SetLinkFaults(n.control.Load().LinkFaults)
 	n.storage.History.SetArchive(n.isArchive())
 	s.network.SetArchive(n.isArchive())
 }

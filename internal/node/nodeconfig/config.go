@@ -165,6 +165,8 @@ const DrainedFileName = "drained"
 type Control struct {
 	// PartitionSide emulates a partition: nodes exchange peer traffic only if their values are equal.
 	PartitionSide uint64 `json:"partition_side,omitempty"`
+	// LinkFaults all apply at once.
+	LinkFaults []LinkFault `json:"link_faults,omitempty"`
 	// Drain makes the node finish its transfers, leave the roster and exit with status 0.
 	Drain bool `json:"drain,omitempty"`
 	// Archive promotes the node to an archive node.

@@ -118,7 +118,7 @@ func (n *Network) exchangeFrames(ctx context.Context, s *stream, method string, 
 	if err == nil {
 		body, err = n.receiveFrame(s, 1+MaxResponseSize)
 	}
-	delay := s.delay
+	delay := s.delay + n.getLinkRoundTrip()
 	if stopWatching() && err == nil {
 		n.streams.releaseStream(s)
 	} else {
@@ -153,7 +153,7 @@ func (n *Network) serveCalls(s *stream) {
 		}
 		call.Wait()
 		call.Go(func() {
-			if emulateDelay(ctx, s.delay-timerSlack) != nil || n.serveCall(ctx, s, request) != nil {
+			if emulateDelay(ctx, s.delay+n.getLinkRoundTrip()-timerSlack) != nil || n.serveCall(ctx, s, request) != nil {
 				s.close()
 			}
 		})

@@ -17,6 +17,7 @@ const (
 	datagramsOverflowed
 	gossipPacketsSent
 	partitionDrops
+	linkFaultDrops
 	messagesSent
 	messagesReceived
 	messagesDropped
@@ -47,6 +48,7 @@ var counterNames = [counterCount]string{
 	datagramsOverflowed:      "datagrams_overflowed",
 	gossipPacketsSent:        "gossip_packets_sent",
 	partitionDrops:           "partition_drops",
+	linkFaultDrops:           "link_fault_drops",
 	messagesSent:             "messages_sent",
 	messagesReceived:         "messages_received",
 	messagesDropped:          "messages_dropped",

@@ -26,6 +26,8 @@ type datagramSender struct {
 	taggedRecord *record
 	routed       []packet
 	batch        []rawPacket
+	// held is created for the first datagram that crosses an emulated link.
+	held chan heldDatagram
 }
 
 // SendDatagrams passes datagrams to the kernel without blocking, and keeps no reference to them.
@@ -64,10 +66,20 @@ func (n *Network) sendPacketsLocked(packets []packet) {
 			batch[index] = rawPacket{outgoing.address, n.sender.codec.encodePacket(batch[index].data, header, outgoing.body)}
 			n.counters.add(datagramBytesSent, len(batch[index].data))
 		}
-		sentCount := n.socket.sendBatch(batch)
-		n.counters.add(datagramsSent, sentCount)
-		n.counters.add(datagramsUnsent, len(batch)-sentCount)
+		if link := n.outboundLink.Load(); link != nil {
+			for index, raw := range batch {
+				n.holdDatagram(link, chunk[index].receiver, raw)
+			}
+		} else {
+			n.sendBatchLocked(batch)
+		}
 	}
+}
+
+func (n *Network) sendBatchLocked(batch []rawPacket) {
+	sentCount := n.socket.sendBatch(batch)
+	n.counters.add(datagramsSent, sentCount)
+	n.counters.add(datagramsUnsent, len(batch)-sentCount)
 }
 
 // incomingPacket is an authenticated datagram.
@@ -90,7 +102,7 @@ type datagramReceiver struct {
 
 func (n *Network) receiveDatagrams() error {
 	receiver := &datagramReceiver{
-		Network: n, codec: newPacketCodec(n.config.Credential, n.config.GenesisHash), delayLine: newDelayLine(n.delays),
+		Network: n, codec: newPacketCodec(n.config.Credential, n.config.GenesisHash), delayLine: &delayLine{},
 	}
 	return n.socket.receiveBatches(n.config.ReceiveInterval, receiver.handleBatch)
 }
@@ -116,10 +128,8 @@ func (r *datagramReceiver) handleBatch(batch []rawPacket, queueTime time.Duratio
 			r.counters.add(datagramsMisaddressed, 1)
 		case header.side != r.side.Load():
 			r.counters.add(partitionDrops, 1)
-		case r.delays[header.siteTag] == 0:
-			r.ready = append(r.ready, incoming)
-		case !r.delayLine.addPacket(now-queueTime, incoming):
-			r.counters.add(datagramsOverflowed, 1)
+		default:
+			r.admitPacket(now-queueTime, incoming, len(raw.data))
 		}
 	}
 	r.dispatchReady(now)
@@ -130,6 +140,21 @@ func (r *datagramReceiver) handleBatch(batch []rawPacket, queueTime time.Duratio
 		if deadline != 0 {
 			r.socket.wakeBy(r.startedAt.Add(deadline))
 		}
+	}
+}
+
+// admitPacket makes a datagram ready, unless an emulated distance or link holds or drops it.
+func (r *datagramReceiver) admitPacket(arrivedAt time.Duration, incoming incomingPacket, size int) {
+	dueAt, passes := arrivedAt, true
+	if link := r.inboundLink.Load(); link != nil {
+		dueAt, passes = r.passDatagram(link, arrivedAt, incoming.header.sender, size)
+	}
+	switch dueAt += r.delays[incoming.header.siteTag]; {
+	case !passes:
+	case dueAt == arrivedAt:
+		r.ready = append(r.ready, incoming)
+	case !r.delayLine.addPacket(dueAt, incoming):
+		r.counters.add(datagramsOverflowed, 1)
 	}
 }
 

@@ -62,7 +62,7 @@ func (n *Network) reportVersionConflict(address netip.AddrPort, version uint8) {
 // diagnoseSilence probes one of addresses, from which no datagram has come. Datagrams that a peer
 // cannot authenticate get no answer, but a stream shows the cause.
 func (n *Network) diagnoseSilence(addresses []netip.AddrPort) {
-	if len(addresses) == 0 {
+	if len(addresses) == 0 || n.inboundLink.Load() != nil || n.outboundLink.Load() != nil {
 		return
 	}
 	address := addresses[rand.IntN(len(addresses))]
@@ -105,7 +105,7 @@ func (n *Network) probeAddress(address netip.AddrPort) (answer *hello, side uint
 	probe := hello{version: probeVersion, genesisHash: n.config.GenesisHash, purpose: purposeCall, sender: *n.getOwnRecord()}
 	var first frame
 	if err = s.tls.HandshakeContext(ctx); err == nil {
-		err = n.sendFrame(s, probeTimeout, probe.encode())
+		err = n.writeToStream(s, probeTimeout, probe.encode())
 	}
 	if err == nil {
 		first, err = readFrame(s.tls, maxHelloSize)

@@ -41,10 +41,9 @@ type delayedPacket struct {
 	dueAt time.Duration
 }
 
-// delayQueue holds the datagrams of one site. They share a delay, so arrival order is due order.
+// delayQueue holds the datagrams of one site. They share a path, so they leave in order of arrival.
 type delayQueue struct {
 	siteTag uint32
-	delay   time.Duration
 	packets []delayedPacket
 }
 
@@ -55,17 +54,13 @@ type delayLine struct {
 	freeBuffers, lentBuffers [][]byte
 }
 
-func newDelayLine(delays siteDelays) *delayLine {
-	line := &delayLine{}
-	for siteTag, delay := range delays {
-		line.queues = append(line.queues, delayQueue{siteTag: siteTag, delay: delay})
+// addPacket copies a datagram to its site's queue. It returns false if the queue is full.
+func (l *delayLine) addPacket(dueAt time.Duration, incoming incomingPacket) bool {
+	index := slices.IndexFunc(l.queues, func(q delayQueue) bool { return q.siteTag == incoming.header.siteTag })
+	if index < 0 {
+		index, l.queues = len(l.queues), append(l.queues, delayQueue{siteTag: incoming.header.siteTag})
 	}
-	return line
-}
-
-// addPacket copies a datagram from a site with a delay. It returns false if the queue is full.
-func (l *delayLine) addPacket(now time.Duration, incoming incomingPacket) bool {
-	queue := &l.queues[slices.IndexFunc(l.queues, func(q delayQueue) bool { return q.siteTag == incoming.header.siteTag })]
+	queue := &l.queues[index]
 	if len(queue.packets) >= maxDelayedPackets {
 		return false
 	}
@@ -74,7 +69,7 @@ func (l *delayLine) addPacket(now time.Duration, incoming incomingPacket) bool {
 		buffer, l.freeBuffers = l.freeBuffers[last], l.freeBuffers[:last]
 	}
 	incoming.body = append(buffer[:0], incoming.body...)
-	queue.packets = append(queue.packets, delayedPacket{incoming, now + queue.delay})
+	queue.packets = append(queue.packets, delayedPacket{incoming, dueAt})
 	return true
 }
 

@@ -158,7 +158,7 @@ func (n *Network) registerStream(s *stream) {
 
 func (n *Network) sendHello(s *stream) error {
 	own := hello{version: ProtocolVersion, genesisHash: n.config.GenesisHash, purpose: s.purpose, receiver: s.peer, sender: *n.getOwnRecord()}
-	return n.sendFrame(s, handshakeTimeout, own.encode())
+	return n.writeToStream(s, handshakeTimeout, own.encode())
 }
 
 // receiveHello reads and checks the peer's hello. It also returns a well-formed hello that it refuses.

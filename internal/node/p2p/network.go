@@ -68,6 +68,8 @@ type Network struct {
 	startedAt time.Time
 	side      atomic.Uint64
 	counters  counterSet
+	// These are nil without an emulated fault.
+	inboundLink, outboundLink atomic.Pointer[faultyLink]
 
 	socket *packetSocket
 	sender datagramSender

@@ -101,6 +101,9 @@ func (n *Network) drainQueue(peer chain.ValidatorID) {
 	var nextDialAt time.Duration
 	for message := n.getNextMessage(peer, nil); message != nil; {
 		var sent *queuedMessage
+		if delay := n.outboundLink.Load().getDelay(); delay > 0 {
+			clock.Sleep(n.ctx, message.queuedAt+delay-n.getTime())
+		}
 		s := n.streams.acquireStream(peer, purposeRelay, n.findRoute(peer).version)
 		switch {
 		case s == nil && n.getTime() < nextDialAt:
@@ -143,7 +146,8 @@ func (n *Network) receiveMessages(s *stream) {
 		if err != nil {
 			return
 		}
-		if s.delay == 0 {
+		delay := s.delay + n.inboundLink.Load().getDelay()
+		if delay == 0 {
 			n.deliverMessage(s.peer, payload)
 			continue
 		}
@@ -154,7 +158,7 @@ func (n *Network) receiveMessages(s *stream) {
 				return
 			}
 		}
-		delayed <- delayedMessage{payload, n.getTime() + s.delay}
+		delayed <- delayedMessage{payload, n.getTime() + delay}
 	}
 }
 

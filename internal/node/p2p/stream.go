@@ -71,6 +71,8 @@ func (c *batchingConn) batchWrites(write func() error) error {
 type stream struct {
 	tcp *batchingConn
 	tls *tls.Conn
+	// ctx ends when the stream is closed.
+	ctx context.Context
 	// close closes the connection without blocking, as does the end of the Network's context.
 	close   context.CancelFunc
 	peer    chain.ValidatorID
@@ -89,7 +91,7 @@ type stream struct {
 func (n *Network) newStream(connection *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *stream {
 	ctx, cancel := context.WithCancel(n.ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	s := &stream{tcp: &batchingConn{TCPConn: connection}, close: cancel}
+	s := &stream{tcp: &batchingConn{TCPConn: connection}, ctx: ctx, close: cancel}
 	s.tls = wrap(s.tcp, config)
 	s.usedAt.Store(int64(n.getTime()))
 	return s
@@ -97,6 +99,14 @@ func (n *Network) newStream(connection *net.TCPConn, wrap func(net.Conn, *tls.Co
 
 // sendFrame writes one frame within timeout. After an error the stream is unusable.
 func (n *Network) sendFrame(s *stream, timeout time.Duration, parts ...[]byte) error {
+	if passes, err := n.passFrame(s.ctx, n.outboundLink.Load(), s.peer, sumLengths(parts)); !passes {
+		return err
+	}
+	return n.writeToStream(s, timeout, parts...)
+}
+
+// writeToStream is sendFrame without the emulated link. A stream would be corrupt without its hello.
+func (n *Network) writeToStream(s *stream, timeout time.Duration, parts ...[]byte) error {
 	s.usedAt.Store(int64(n.getTime()))
 	if err := s.tcp.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
 		return err
@@ -123,10 +133,11 @@ func (n *Network) receiveFrame(s *stream, maxLength int) ([]byte, error) {
 		}
 		s.usedAt.Store(int64(n.getTime()))
 		n.counters.add(streamBytesReceived, frameHeaderSize+len(received.body))
-		if received.side == n.side.Load() {
-			return received.body, nil
+		if received.side != n.side.Load() {
+			n.counters.add(partitionDrops, 1)
+		} else if passes, err := n.passFrame(s.ctx, n.inboundLink.Load(), s.peer, len(received.body)); passes || err != nil {
+			return received.body, err
 		}
-		n.counters.add(partitionDrops, 1)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 )
 
@@ -18,7 +19,7 @@ const bootstrapAddressCount = 8
 var eventsByAction = map[host.Action]EventAction{
 	host.Start: EventStart, host.Stop: EventStop, host.Kill: EventKill, host.Wipe: EventWipe,
 	host.Pause: EventPause, host.Resume: EventResume, host.Drain: EventDrain,
-	host.Partition: EventPartition, host.Heal: EventHeal,
+	host.Partition: EventPartition, host.Degrade: events.Degrade, host.Heal: EventHeal,
 }
 
 // applyAction is callHostsWithAction for the command of ctx. It waits for other commands' calls about

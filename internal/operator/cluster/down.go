@@ -59,7 +59,7 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	// Stopped nodes are included, so that no agent starts one that has crashed.
 	present := filterSlice(statuses, NodeStatus.IsPresent)
 	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(present)})
-	partitioned := filterSlice(present, func(status NodeStatus) bool { return len(status.Cuts) > 0 })
+	partitioned := filterSlice(present, NodeStatus.HasNetworkFault)
 	_, healErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Heal, Names: inventory.ListNames(partitioned)})
 	return running, errors.Join(stopErr, healErr)
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/reservation"
@@ -45,7 +46,8 @@ var faultRules = map[host.Action]faultRule{
 	host.Start:     {kind: reservation.Kill, classify: classifyStart},
 	host.Wipe:      {undo: host.Start, kind: reservation.Kill, classify: matchAnyNode},
 	host.Partition: {undo: host.Heal, kind: reservation.Partition, classify: matchAnyNode},
-	host.Heal:      {kind: reservation.Partition, classify: func(status NodeStatus) applicability { return applyIf(len(status.Cuts) > 0) }},
+	host.Degrade:   {undo: host.Heal, kind: reservation.Partition, classify: matchAnyNode},
+	host.Heal:      {kind: reservation.Partition, classify: func(status NodeStatus) applicability { return applyIf(status.HasNetworkFault()) }},
 }
 
 // CanUndoFault reports whether action takes a FaultOptions.Duration.
@@ -64,8 +66,10 @@ func applyIf(changesNode bool) applicability {
 
 // FaultOptions describe one fault, or the end of one.
 type FaultOptions struct {
-	// Action is host.Pause, Resume, Stop, Kill, Start, Wipe, Partition or Heal.
+	// Action is host.Pause, Resume, Stop, Kill, Start, Wipe, Partition, Degrade or Heal.
 	Action host.Action
+	// LinkFault is that of host.Degrade. A cut without peers and sites includes all nodes but the selected ones.
+	LinkFault nodeconfig.LinkFault
 	// Selector may be empty for host.Heal, which then ends all partitions.
 	Selector Selector
 	// Duration, if set, makes Fault wait that long and then undo the fault. It does so early if ctx ends.
@@ -86,6 +90,10 @@ func (n *Network) Fault(ctx context.Context, options FaultOptions) ([]string, er
 		return nil, newOptionError("duration %s must not be negative", options.Duration)
 	case options.Duration > 0 && rule.undo == "":
 		return nil, newOptionError("%s ends a fault, and takes no duration", options.Action)
+	case options.Action == host.Degrade:
+		if err := n.validateLinkFault(ctx, options.LinkFault); err != nil {
+			return nil, err
+		}
 	case options.Action == host.Heal && options.Selector.IsEmpty():
 		options.Selector.All = true
 	}
@@ -101,8 +109,11 @@ func (n *Network) Fault(ctx context.Context, options FaultOptions) ([]string, er
 	// A node that runs gets no start, which would be recorded as an event.
 	targets := filterSlice(selected, func(status NodeStatus) bool { return options.Action != host.Start || status.PID == 0 })
 	request := host.ActionRequest{Action: options.Action, Names: inventory.ListNames(targets)}
-	if options.Action == host.Partition {
-		request.Cut = 1 + rand.Uint64N(maxCutID)
+	if rule.undo == host.Heal {
+		request.Cut, request.LinkFault = 1+rand.Uint64N(maxCutID), options.LinkFault
+	}
+	if fault := &request.LinkFault; fault.IsCut && len(fault.Peers)+len(fault.Sites) == 0 {
+		fault.ExceptPeers = request.Names
 	}
 	switch {
 	case rule.undo == "":
@@ -123,6 +134,26 @@ func (n *Network) Fault(ctx context.Context, options FaultOptions) ([]string, er
 	undoCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*(actionTimeout+maxExtraTimeout))
 	defer cancel()
 	return affected, errors.Join(err, sleepErr, n.undoTimedFault(undoCtx, host.ActionRequest{Action: rule.undo, Names: affected, Cut: request.Cut}))
+}
+
+// validateLinkFault also refuses a peer or a site that the network lacks, since that cut would do nothing.
+func (n *Network) validateLinkFault(ctx context.Context, fault nodeconfig.LinkFault) error {
+	if err := fault.Validate(); err != nil {
+		return OptionError{err}
+	}
+	if len(fault.Peers)+len(fault.Sites) == 0 {
+		return nil
+	}
+	statuses, err := n.collectStatuses(ctx, nil, statusLimits{hostTimeout: reportLimits.hostTimeout})
+	if err != nil {
+		return err
+	}
+	isNode, isSite := buildSet(inventory.ListNames(statuses)), buildSet(mapSlice(statuses, func(status NodeStatus) string { return status.Site }))
+	unknown := append(filterSlice(fault.Peers, func(name string) bool { return !isNode[name] }), filterSlice(fault.Sites, func(site string) bool { return !isSite[site] })...)
+	if len(unknown) > 0 {
+		return newOptionError("the network has no node or site %s", inventory.FormatNames(unknown))
+	}
+	return nil
 }
 
 // endFaults applies a resume, a start or a heal, which also ends other commands' faults of that kind.

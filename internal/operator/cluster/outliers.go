@@ -48,6 +48,9 @@ func explainOutlier(status NodeStatus) string {
 	if len(status.Cuts) > 0 {
 		causes = append(causes, "partitioned by an operator")
 	}
+	for _, fault := range status.LinkFaults {
+		causes = append(causes, "degraded by an operator: "+fault)
+	}
 	if status.Detail != nil {
 		if progress := status.Detail.Sync; progress.Phase != "" && (progress.LagBlocks > 0 || progress.EtaMs > 0) {
 			causes = append(causes, fmt.Sprintf("%s: %d blocks left at %.0f blocks/s, about %.0f s",

@@ -79,7 +79,7 @@ func isRecovering(status NodeStatus, includesStalled bool) bool {
 	switch {
 	case status.Reserved != "":
 		return true
-	case !status.IsPresent() || hasFailed(status) || status.Paused || status.HostUnreachable || len(status.Cuts) > 0:
+	case !status.IsPresent() || hasFailed(status) || status.Paused || status.HostUnreachable || status.HasNetworkFault():
 		return false
 	case status.Health == client.HealthStalled:
 		return includesStalled

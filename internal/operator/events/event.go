@@ -34,7 +34,9 @@ const (
 	Leave Action = "leave"
 	// Partition cuts the nodes off from all others.
 	Partition Action = "partition"
-	// Heal ends one partition of the nodes, or all of them.
+	// Degrade makes the nodes' peer links slow, or cuts them in one direction or from some peers only.
+	Degrade Action = "degrade"
+	// Heal ends one partition or Degrade of the nodes, or all of them.
 	Heal Action = "heal"
 	// Recover starts a new epoch whose roster is the nodes.
 	Recover Action = "recover"
@@ -73,7 +75,7 @@ type Event struct {
 	EndUnixMs   int64    `json:"end_unix_ms"`
 	Action      Action   `json:"action"`
 	Nodes       []string `json:"nodes"`
-	// Cut identifies a partition. Two nodes are connected if they are in the same set of cuts. A
+	// Cut identifies a partition or a Degrade. Two nodes are connected if they are in the same set of partitions. A
 	// Heal without a Cut removes its nodes from all cuts.
 	Cut uint64 `json:"cut,omitempty"`
 	// Heights holds each reachable node's accepted height just after a partition or before a heal.

@@ -19,6 +19,8 @@ type NodeState struct {
 	// OutageCount and RejoinCount are the numbers of such spans that have begun and not ended.
 	OutageCount, RejoinCount int
 	Cuts                     []uint64
+	// LinkFaults holds the Cut of each Degrade that has not been healed.
+	LinkFaults []uint64
 	// Side is equal for the nodes that are connected.
 	Side string
 }
@@ -98,14 +100,18 @@ func (t Timeline) buildCheckpoint(unixMs int64) (checkpoint []Event) {
 	appendEvent(Ready, 0, func(state *NodeState) bool { return state.Ready && state.Member })
 	appendEvent(Pause, 0, func(state *NodeState) bool { return state.Paused })
 	appendEvent(Drain, 0, func(state *NodeState) bool { return state.Draining })
-	var cuts []uint64
-	for _, state := range states {
-		cuts = append(cuts, state.Cuts...)
+	appendCuts := func(action Action, getCuts func(*NodeState) []uint64) {
+		var cuts []uint64
+		for _, state := range states {
+			cuts = append(cuts, getCuts(state)...)
+		}
+		slices.Sort(cuts)
+		for _, cut := range slices.Compact(cuts) {
+			appendEvent(action, cut, func(state *NodeState) bool { return slices.Contains(getCuts(state), cut) })
+		}
 	}
-	slices.Sort(cuts)
-	for _, cut := range slices.Compact(cuts) {
-		appendEvent(Partition, cut, func(state *NodeState) bool { return slices.Contains(state.Cuts, cut) })
-	}
+	appendCuts(Partition, func(state *NodeState) []uint64 { return state.Cuts })
+	appendCuts(Degrade, func(state *NodeState) []uint64 { return state.LinkFaults })
 	return checkpoint
 }
 
@@ -145,8 +151,14 @@ func (n *NodeState) applyEvent(event Event) {
 		n.Member, n.Running, n.Ready, n.Left = false, false, false, true
 	case Partition:
 		n.setCuts(append(n.Cuts, event.Cut))
+	case Degrade:
+		n.LinkFaults = append(n.LinkFaults, event.Cut)
 	case Heal:
-		n.setCuts(slices.DeleteFunc(n.Cuts, func(cut uint64) bool { return event.Cut == 0 || cut == event.Cut }))
+		isHealed := func(cut uint64) bool { return event.Cut == 0 || cut == event.Cut }
+		n.setCuts(slices.DeleteFunc(n.Cuts, isHealed))
+		if n.LinkFaults = slices.DeleteFunc(n.LinkFaults, isHealed); len(n.LinkFaults) == 0 {
+			n.LinkFaults = nil
+		}
 	case OutageBegin:
 		n.OutageCount++
 	case OutageEnd:

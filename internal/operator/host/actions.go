@@ -25,7 +25,7 @@ const (
 	stopTimeout = 10 * time.Second
 	// killTimeout is the wait after SIGKILL, which only a hung disk delays.
 	killTimeout = 15 * time.Second
-	// maxCutCount bounds the partitions that one node is in. A further one is refused.
+	// maxCutCount bounds one node's partitions and link faults. A further one is refused.
 	maxCutCount = 64
 )
 
@@ -82,7 +82,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		return current.Process.SendSignal(syscall.SIGSTOP)
 	case Resume:
 		return current.Process.SendSignal(syscall.SIGCONT)
-	case Partition, Heal:
+	case Partition, Degrade, Heal:
 		return current.changeCuts(request)
 	case RequestRules:
 		current.RuleRequest = request.RuleRequest
@@ -195,12 +195,21 @@ func (r *record) deleteData() error {
 }
 
 func (r *record) changeCuts(request ActionRequest) error {
-	r.Cuts = slices.DeleteFunc(r.Cuts, func(cut uint64) bool { return cut == request.Cut || request.Action == Heal && request.Cut == 0 })
-	if request.Action == Partition {
-		if len(r.Cuts) >= maxCutCount {
-			return fmt.Errorf("the node is already in %d partitions: run 'snownet fault heal'", len(r.Cuts))
-		}
+	isReplaced := func(id uint64) bool { return id == request.Cut || request.Action == Heal && request.Cut == 0 }
+	r.Cuts = slices.DeleteFunc(r.Cuts, isReplaced)
+	r.LinkFaults = slices.DeleteFunc(r.LinkFaults, func(fault nodeconfig.LinkFault) bool { return isReplaced(fault.ID) })
+	switch {
+	case request.Action == Heal:
+	case len(r.Cuts)+len(r.LinkFaults) >= maxCutCount:
+		return fmt.Errorf("the node already has %d partitions and link faults: run 'snownet fault heal'", maxCutCount)
+	case request.Action == Partition:
 		r.Cuts = append(r.Cuts, request.Cut)
+	default:
+		if err := request.LinkFault.Validate(); err != nil {
+			return err
+		}
+		request.LinkFault.ID = request.Cut
+		r.LinkFaults = append(r.LinkFaults, request.LinkFault)
 	}
 	return r.publishControl()
 }

@@ -138,7 +138,9 @@ const (
 	Resume Action = "resume"
 	// Partition adds the node to ActionRequest.Cut.
 	Partition Action = "partition"
-	// Heal removes the node from ActionRequest.Cut, or from all cuts if that is 0.
+	// Degrade gives the node ActionRequest.LinkFault, with ActionRequest.Cut as its ID.
+	Degrade Action = "degrade"
+	// Heal ends the node's partition or link fault ActionRequest.Cut, or all of them if that is 0.
 	Heal Action = "heal"
 	// Drain tells the node to leave the roster and exit, and starts it if it is stopped.
 	Drain Action = "drain"
@@ -161,8 +163,9 @@ type ActionRequest struct {
 	// it if the host no longer has the node's previous address.
 	AdvertiseHost string `json:"advertise_host,omitempty"`
 	// Release, if set, replaces the release of a node that starts.
-	Release string `json:"release,omitempty"`
-	Cut     uint64 `json:"cut,omitempty"`
+	Release   string               `json:"release,omitempty"`
+	Cut       uint64               `json:"cut,omitempty"`
+	LinkFault nodeconfig.LinkFault `json:"link_fault,omitzero"`
 	// RuleRequest is the argument of RequestRules.
 	RuleRequest nodeconfig.RuleRequest `json:"rule_request,omitzero"`
 }
@@ -194,6 +197,8 @@ type NodeStatus struct {
 	Draining bool     `json:"draining,omitempty"`
 	Drained  bool     `json:"drained,omitempty"`
 	Cuts     []uint64 `json:"cuts,omitempty"`
+	// LinkFaults describes each link fault.
+	LinkFaults []string `json:"link_faults,omitempty"`
 	// Detail is the node's own report. If it is nil, Reason says why.
 	Detail *client.Status `json:"detail,omitempty"`
 	Reason string         `json:"reason,omitempty"`

@@ -49,6 +49,9 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 
 func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout time.Duration) NodeStatus {
 	status := NodeStatus{NodeInfo: current.NodeInfo, WasStarted: current.Process.PID != 0, Draining: current.Draining, Cuts: current.Cuts}
+	for _, fault := range current.LinkFaults {
+		status.LinkFaults = append(status.LinkFaults, fault.String())
+	}
 	switch state, err := current.Process.Inspect(); state {
 	case process.Unknown:
 		status.PID, status.Reason = current.Process.PID, err.Error()

@@ -81,7 +81,9 @@ type NodeStatus struct {
 	Release        string `json:"release"`
 	Paused         bool   `json:"paused"`
 	// Cuts identifies the partitions that the node is in.
-	Cuts            []uint64 `json:"cuts,omitempty"`
+	Cuts []uint64 `json:"cuts,omitempty"`
+	// LinkFaults describes each slow link, one-way cut and partial cut that an operator has given the node.
+	LinkFaults      []string `json:"link_faults,omitempty"`
 	HostUnreachable bool     `json:"host_unreachable,omitempty"`
 	// DataLost means that the node has run, is stopped, and has an empty data directory.
 	DataLost bool `json:"data_lost,omitempty"`
@@ -100,6 +102,9 @@ type NodeStatus struct {
 func (s *NodeStatus) SetDetail(detail *client.Status) {
 	s.Detail, s.Health, s.Reason, s.AcceptedHeight, s.LagMs = detail, detail.Health, detail.Reason, detail.AcceptedHeight, detail.LagMs
 }
+
+// HasNetworkFault reports whether a heal would change the node.
+func (s NodeStatus) HasNetworkFault() bool { return len(s.Cuts)+len(s.LinkFaults) > 0 }
 
 // IsServing reports whether the node is ready for clients.
 func (s NodeStatus) IsServing() bool { return client.IsServing(s.Health) }

@@ -93,7 +93,7 @@ func listSpanEvents(spans []outage, beginAction, endAction events.Action) (timel
 func hasAvailableSide(current events.Phase) bool {
 	memberCount, upCounts := 0, map[string]int{}
 	for _, node := range current.Nodes {
-		isUp := node.Ready && !node.Paused && node.OutageCount == 0
+		isUp := node.Ready && !node.Paused && node.OutageCount == 0 && len(node.LinkFaults) == 0
 		if !node.Member || node.Left || isUp && node.RejoinCount > 0 {
 			continue
 		}
