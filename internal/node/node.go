@@ -23,6 +23,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"reflect"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -106,7 +107,7 @@ func (n *Node) ReloadControl() error {
 			return fmt.Errorf("read control file: %w", err)
 		}
 	}
-	if previous := n.control.Swap(&control); previous != nil && *previous != control {
+	if previous := n.control.Swap(&control); previous != nil && !reflect.DeepEqual(*previous, control) {
 		n.logger.Info("control changed", "partition_side", control.PartitionSide, "drain", control.Drain, "archive", control.Archive)
 	}
 	if s := n.currentSession.Load(); s != nil {

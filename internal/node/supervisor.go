@@ -10,6 +10,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -50,13 +51,14 @@ func (s *supervisor) run(ctx context.Context) error {
 	ticker := time.NewTicker(superviseInterval)
 	defer ticker.Stop()
 	stopRequested, isStopping, isDraining := s.stopRequested, false, false
-	for lastTick := time.Now(); ; {
-		now := time.Now()
-		if now.Sub(lastTick) > suspensionThreshold {
-			s.health.lastSuspension.Store(&suspension{lastTick, now})
-			s.logger.Warn("the process did not run", "duration_ms", now.Sub(lastTick).Milliseconds())
+	for lastTick := clock.ReadBootTime(); ; {
+		tick := clock.ReadBootTime()
+		if gap := tick - lastTick; gap > suspensionThreshold {
+			now := time.Now()
+			s.health.lastSuspension.Store(&suspension{now.Add(-gap), now})
+			s.logger.Warn("the process did not run", "duration_ms", gap.Milliseconds())
 		}
-		lastTick = now
+		lastTick = tick
 		switch drain := s.control.Load().Drain; {
 		case drain && !isDraining && !isStopping:
 			isDraining = s.runner.step((*engine.Engine).BeginDrain)

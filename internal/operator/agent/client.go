@@ -30,6 +30,9 @@ func ParseAddress(text string) (string, error) {
 	hostName, port, err := net.SplitHostPort(text)
 	if err != nil {
 		hostName, port = text, DefaultPort
+		if unbracketed, _, err := net.SplitHostPort(text + ":" + DefaultPort); err == nil {
+			hostName = unbracketed
+		}
 	}
 	portNumber, portErr := strconv.ParseUint(port, 10, 16)
 	if !host.IsHostName(hostName) || portErr != nil || portNumber == 0 {
@@ -102,7 +105,7 @@ func (c *Client) CreateNodes(ctx context.Context, request host.CreateRequest) ([
 
 // ApplyAction implements host.Host.
 func (c *Client) ApplyAction(ctx context.Context, request host.ActionRequest) ([]host.Failure, error) {
-	if request.Action == host.Start || request.Action == host.Drain {
+	if request.Action == host.Start || request.Action == host.Readdress || request.Action == host.Drain {
 		request.AdvertiseHost, _, _ = net.SplitHostPort(c.address)
 	}
 	return postJSON[[]host.Failure](ctx, c, "calls/"+callApplyAction, request)

@@ -42,6 +42,9 @@ func (n *Network) Attach(ctx context.Context, path string, hostAddresses []strin
 		if err != nil {
 			return err
 		}
+		if err := n.checkAccountSeed(); err != nil {
+			return err
+		}
 		return errors.Join(n.writeOperatorFile(addresses), statefile.RunLocked(ctx, n.getPath(stateLockName), func() error {
 			return statefile.WriteJSON(n.getPath(stateFileName), current)
 		}))
@@ -74,7 +77,7 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 		if hostSettings := decodeSettings(description); hostSettings.NextNodeIndex > current.Settings.NextNodeIndex {
 			current.Settings = hostSettings
 		}
-		record := HostRecord{Address: address, Site: description.Site, LoadOnly: description.LoadOnly}
+		record := HostRecord{ID: description.ID, Address: address, Site: description.Site, LoadOnly: description.LoadOnly}
 		for _, report := range reports[address] {
 			record.Site = cmp.Or(record.Site, report.Site)
 			// A node that moved during creation also has a copy that never ran.

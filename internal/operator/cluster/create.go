@@ -31,16 +31,23 @@ func (n *Network) Create(ctx context.Context, options UpOptions) error {
 		}
 	}
 	return n.runCreationLocked(ctx, func() error {
-		current, err := n.readState()
+		err := n.moveHosts(ctx, options.HostAddresses)
 		if errors.Is(err, ErrNoNetwork) {
 			return n.createNetwork(ctx, options)
 		} else if err != nil {
+			return err
+		}
+		current, err := n.readState()
+		if err != nil {
 			return err
 		}
 		if err := n.checkAgreement(ctx, current, options); err != nil {
 			return err
 		}
 		if err := n.addHosts(ctx, options.HostAddresses); err != nil {
+			return err
+		}
+		if err := n.replaceMissingNodes(ctx, options.ToRelease); err != nil {
 			return err
 		}
 		return n.resumeCreation(ctx)
@@ -178,24 +185,6 @@ func (n *Network) resumeCreation(ctx context.Context) error {
 	locations, failures := n.surveyHosts(ctx, current, current.Settings.FirstRelease)
 	n.reportHostFailures(failures)
 	return n.provisionNodes(ctx, mapSlice(unfinished, func(entry nodeEntry) string { return entry.Name }), locations, provisioning{})
-}
-
-// addHosts adds the addresses that the network lacks, and learns the sites of those that answer.
-func (n *Network) addHosts(ctx context.Context, addresses []string) error {
-	if len(addresses) == 0 {
-		return nil
-	}
-	surveyed, err := n.readState()
-	if err != nil {
-		return err
-	}
-	surveyed.appendHosts(addresses)
-	n.surveyHosts(ctx, surveyed, surveyed.Settings.FirstRelease)
-	err = n.updateState(ctx, func(current *state) error {
-		current.Hosts = surveyed.Hosts
-		return nil
-	})
-	return errors.Join(err, n.writeOperatorFile(addresses))
 }
 
 func (s *state) appendHosts(addresses []string) {

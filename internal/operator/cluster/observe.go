@@ -105,7 +105,7 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus, failures map[string]error) []NodeStatus {
 	return mapSlice(entries, func(entry nodeEntry) NodeStatus {
 		status := NodeStatus{Node: entry.Node, Owned: entry.Owner.GetState() != process.Exited, Orphaned: entry.isOrphaned()}
-		status.Health, status.Reason = HealthStopped, "the host has no files for this node"
+		status.Health, status.Reason = HealthStopped, missingFilesReason
 		index := slices.IndexFunc(reports[entry.Host], func(report host.NodeStatus) bool { return report.Name == entry.Name })
 		switch err := failures[entry.Host]; {
 		case err != nil && entry.State == Drained:

@@ -40,6 +40,7 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 		record := &current.Hosts[index]
 		if description, answered := descriptions[record.Address]; answered {
 			unnamedSite := current.Settings.Sites[index%len(current.Settings.Sites)]
+			record.ID = description.ID
 			record.Site, record.LoadOnly = cmp.Or(description.Site, record.Site, unnamedSite), description.LoadOnly
 			if description.GenesisHash == current.GenesisHash {
 				current.Settings.NextNodeIndex = max(current.Settings.NextNodeIndex, decodeSettings(description).NextNodeIndex)

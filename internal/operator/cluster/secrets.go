@@ -43,6 +43,21 @@ func (n *Network) Init() error {
 	return n.writeOperatorFile(nil)
 }
 
+// checkAccountSeed fails if the seed does not belong to the genesis. Hosts keep
+// their credential from one network to the next, so an old operator file still reaches them.
+func (n *Network) checkAccountSeed() error {
+	seed, seedErr := n.GetAccountSeed()
+	accounts, accountsErr := n.GetAccounts()
+	if err := errors.Join(seedErr, accountsErr); err != nil {
+		return err
+	}
+	derived := seed.BuildAccounts(1, func(uint32) uint64 { return 0 })
+	if *derived.GetPublicKey(0) == *accounts.GetPublicKey(0) {
+		return nil
+	}
+	return fmt.Errorf("the account seed in %s belongs to an earlier network of these hosts: attach another --dir with the current %s", n.directory, OperatorFileName)
+}
+
 func (n *Network) writeOperatorFile(hostAddresses []string) error {
 	credential, credentialErr := os.ReadFile(n.getPath(CredentialFileName))
 	seed, seedErr := os.ReadFile(n.getPath(accountSeedFileName))

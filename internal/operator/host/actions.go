@@ -65,6 +65,14 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	case Start:
 		current.Release = cmp.Or(request.Release, current.Release)
 		return l.startNode(ctx, current, request)
+	case Readdress:
+		if hasMoved, err := l.hasLostAddress(*current, request.AdvertiseHost); err != nil || !hasMoved || !current.isAlive() {
+			return err
+		}
+		if err := current.endProcess(ctx, syscall.SIGTERM); err != nil {
+			return err
+		}
+		return l.startNode(ctx, current, request)
 	case Stop:
 		return current.stopProcess(ctx, syscall.SIGTERM)
 	case Kill:

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // assignAddresses sets the addresses in current and config to those that the host has now.
@@ -16,6 +17,14 @@ func (l *Local) assignAddresses(current *record, config *nodeconfig.Config, call
 	config.AdvertiseHost = advertiseHost
 	config.PeerAddress, config.APIAddress = formatAddress(l.options.BindHost, current.PeerPort), formatAddress(l.options.BindHost, current.PeerPort+1)
 	current.PeerAddress, current.APIURL = formatAddress(advertiseHost, current.PeerPort), "http://"+formatAddress(advertiseHost, current.PeerPort+1)
+}
+
+// hasLostAddress reports whether assignAddresses would change the node's address.
+func (l *Local) hasLostAddress(current record, callerHost string) (bool, error) {
+	config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
+	previous := current.PeerAddress
+	l.assignAddresses(&current, &config, callerHost)
+	return current.PeerAddress != previous, err
 }
 
 // chooseAdvertiseHost keeps the host of the previous configuration while it leads to this machine,

@@ -126,6 +126,8 @@ type Action string
 const (
 	// Start starts a node that is stopped and not drained.
 	Start Action = "start"
+	// Readdress restarts a running node if it advertises an address that the host has lost.
+	Readdress Action = "readdress"
 	// Stop sends SIGTERM, and SIGKILL after stopTimeout.
 	Stop Action = "stop"
 	// Kill sends SIGKILL.

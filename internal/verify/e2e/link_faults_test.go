@@ -3,6 +3,8 @@ package e2e
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/client"
 )
 
@@ -18,7 +20,7 @@ func TestLinkFaultsDegradeANodeUntilHealed(t *testing.T) {
 
 	n.runCommand("fault partition n3 --one-way inbound")
 	n.waitForHealth("n3", client.HealthStalled)
-	n.startCommand("status").expectExit(0, "receives nothing from the other nodes")
+	require.Contains(t, n.runCommand("status").stdout.String(), "receives nothing from the other nodes")
 	n.submitUntilFinal("n0", wallet.signTransfer(1, 2, 10, 0))
 	n.runCommand("fault heal")
 	n.waitForVoters("n3")

@@ -1,0 +1,174 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+
+	"rowena.example/snownet/internal/operator/agent"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+const missingFilesReason = "the host has no files for this node: 'snownet up' creates it again, with a new key"
+
+// addHosts adds the addresses that the network lacks, and learns the sites of those that answer.
+func (n *Network) addHosts(ctx context.Context, addresses []string) error {
+	if len(addresses) == 0 {
+		return nil
+	}
+	surveyed, err := n.readState()
+	if err != nil {
+		return err
+	}
+	surveyed.appendHosts(addresses)
+	n.surveyHosts(ctx, surveyed, surveyed.Settings.FirstRelease)
+	err = n.updateState(ctx, func(current *state) error {
+		current.Hosts = surveyed.Hosts
+		return nil
+	})
+	return errors.Join(err, n.writeOperatorFile(mapSlice(surveyed.Hosts, func(record inventory.HostRecord) string { return record.Address })))
+}
+
+// moveHosts records the new address of each known host that answers at one of addresses, and restarts
+// those of its nodes that advertise an address which it has lost.
+func (n *Network) moveHosts(ctx context.Context, addresses []string) error {
+	current, err := n.readState()
+	if err != nil || len(addresses) == 0 || len(current.Hosts) == 0 {
+		return err
+	}
+	known := mapSlice(current.Hosts, func(record inventory.HostRecord) string { return record.Address })
+	answers, _ := callHosts(ctx, n.newHostGroup(current, appendAllUnique(known, addresses)), queryTimeout, func(ctx context.Context, _ string, target host.Host) (answer hostAnswer, err error) {
+		if answer.Description, err = target.Describe(ctx); err == nil {
+			answer.nodes, err = target.GetStatus(ctx, host.StatusRequest{})
+		}
+		return answer, err
+	})
+	moves, err := current.findMoves(answers)
+	if err != nil || len(moves) == 0 {
+		return err
+	}
+	err = n.updateState(ctx, func(latest *state) error {
+		latest.applyMoves(moves)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var running []string
+	for _, previous := range slices.Sorted(maps.Keys(moves)) {
+		n.ReportProgress("host %s is now at %s", previous, moves[previous])
+		for _, node := range answers[moves[previous]].nodes {
+			if node.PID != 0 {
+				running = append(running, node.Name)
+			}
+		}
+	}
+	_, err = n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Readdress, Names: running})
+	return err
+}
+
+type hostAnswer struct {
+	host.Description
+	nodes []host.NodeStatus
+}
+
+// findMoves maps the recorded address of each host that answers at another one to that address.
+func (s *state) findMoves(answers map[string]hostAnswer) (map[string]string, error) {
+	addressesByID, hostsByNode := map[string]string{}, map[string]string{}
+	for _, record := range s.Hosts {
+		addressesByID[record.ID] = record.Address
+	}
+	for _, entry := range s.Nodes {
+		hostsByNode[entry.Name] = entry.Host
+	}
+	moves, answeredAt := map[string]string{}, map[string]string{}
+	for _, address := range slices.Sorted(maps.Keys(answers)) {
+		answer, previous := answers[address], ""
+		if other := answeredAt[answer.ID]; other != "" && answer.ID != "" {
+			return nil, newOptionError("%s and %s have the same host ID: list a host once, and delete host-id.json from an agent's directory that was cloned", other, address)
+		} else if answer.ID != "" {
+			answeredAt[answer.ID], previous = address, addressesByID[answer.ID]
+		}
+		// The first release recorded no IDs. A node that has run exists on one host only.
+		if index := slices.IndexFunc(answer.nodes, func(node host.NodeStatus) bool { return node.WasStarted && hostsByNode[node.Name] != "" }); index >= 0 {
+			previous = hostsByNode[answer.nodes[index].Name]
+		}
+		if previous != "" && previous != address {
+			moves[previous] = address
+		}
+	}
+	return moves, nil
+}
+
+// applyMoves changes the addresses at once, since two hosts may have swapped theirs. A silent host
+// whose address another one has taken keeps its nodes under an address that nothing answers at.
+func (s *state) applyMoves(moves map[string]string) {
+	moves = maps.Clone(moves)
+	taken := buildSet(slices.Collect(maps.Values(moves)))
+	for index, record := range s.Hosts {
+		if moves[record.Address] == "" && taken[record.Address] {
+			moves[record.Address] = net.JoinHostPort(strings.ToLower(cmp.Or(record.ID, fmt.Sprint("host", index)))+".invalid", agent.DefaultPort)
+		}
+		s.Hosts[index].Address = cmp.Or(moves[record.Address], record.Address)
+	}
+	for index, entry := range s.Nodes {
+		address, hasMoved := moves[entry.Host]
+		if !hasMoved {
+			continue
+		}
+		// These are the agent's defaults. Its reports override them.
+		previousName, _, _ := net.SplitHostPort(entry.Host)
+		name, _, _ := net.SplitHostPort(address)
+		replacer := strings.NewReplacer(net.JoinHostPort(previousName, ""), net.JoinHostPort(name, ""))
+		s.Nodes[index].Host, s.Nodes[index].APIURL, s.Nodes[index].PeerAddress = address, replacer.Replace(entry.APIURL), replacer.Replace(entry.PeerAddress)
+	}
+}
+
+// replaceMissingNodes creates the nodes again whose files are gone from a host that answers, as if they
+// had been wiped. release may be empty.
+func (n *Network) replaceMissingNodes(ctx context.Context, release string) error {
+	statuses, err := n.collectStatuses(ctx, nil, processLimits)
+	if err != nil {
+		return err
+	}
+	missing := filterSlice(statuses, func(status NodeStatus) bool {
+		return status.State == inventory.Active && status.Reason == missingFilesReason
+	})
+	if len(missing) == 0 {
+		return nil
+	}
+	current, err := n.readState()
+	if err != nil {
+		return err
+	}
+	for _, node := range missing {
+		probeCtx, cancel := context.WithTimeout(ctx, decisionLimits.probeTimeout)
+		_, err := inventory.Probe(probeCtx, n.newNodeClient(node.APIURL), node.Name, current.GenesisHash)
+		if cancel(); err == nil {
+			return fmt.Errorf("host %s has no files for %s, which still runs at %s: start the agent with its previous --dir, or stop that process", node.Host, node.Name, node.APIURL)
+		}
+	}
+	release = cmp.Or(release, findMostCommonRelease(statuses, current.Settings.FirstRelease))
+	_, failures := n.surveyHosts(ctx, current, release)
+	n.reportHostFailures(failures)
+	names := inventory.ListNames(filterSlice(missing, func(status NodeStatus) bool { return failures[status.Host] == nil }))
+	if len(names) == 0 {
+		return nil
+	}
+	n.ReportProgress("creating %s again with new keys, because their files are gone", inventory.FormatNames(names))
+	entries := mapSlice(current.findEntries(names), func(entry *nodeEntry) nodeEntry {
+		entry.FirstRelease = release
+		return *entry
+	})
+	// The entries stay active throughout, so that an interrupted call is repeated by the next one.
+	created, failures, err := n.createOnHosts(ctx, current, entries, provisioning{})
+	n.reportHostFailures(failures)
+	return errors.Join(err, n.activateNodes(ctx, created), n.RecordEvent(events.Event{Action: events.Wipe, Nodes: names}))
+}

@@ -1,0 +1,109 @@
+package cluster
+
+import (
+	"context"
+	"net"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+func TestHostIsTakenBackAtANewAddress(t *testing.T) {
+	t.Parallel()
+	const newIP = "127.0.0.4"
+	probe, err := net.Listen("tcp", newIP+":0")
+	if err != nil {
+		t.Skipf("the machine has one loopback address: %v", err)
+	}
+	require.NoError(t, probe.Close())
+	network := newNetwork(t)
+	first, moved, movedWithoutNodes := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, first, moved, movedWithoutNodes)
+	for _, restarted := range []*testAgent{moved, movedWithoutNodes} {
+		restarted.stop()
+		restarted.address, restarted.options.BindHost = newIP+":0", newIP
+		restarted.serve(t)
+	}
+	addresses := []string{first.address, moved.address, movedWithoutNodes.address}
+	_, err = network.Up(t.Context(), UpOptions{HostAddresses: addresses})
+	require.NoError(t, err)
+
+	hosts, err := network.ListHosts()
+	require.NoError(t, err)
+	require.Equal(t, addresses, mapSlice(hosts, func(record inventory.HostRecord) string { return record.Address }))
+	nodes, err := network.ListNodes()
+	require.NoError(t, err)
+	status := getStatuses(t, network)[1]
+	require.True(t, status.IsServing() && strings.HasPrefix(status.PeerAddress, newIP), "%+v", status)
+	require.Equal(t, status.Node, nodes[1])
+
+	_, port, _ := net.SplitHostPort(first.address)
+	_, err = network.Up(t.Context(), UpOptions{HostAddresses: []string{"localhost:" + port}})
+	requireErrorText(t, err, "the same host ID")
+}
+
+func TestHostsThatSwapAddressesKeepTheirNodes(t *testing.T) {
+	current := &state{
+		Hosts: []inventory.HostRecord{{ID: "A", Address: "a:1"}, {ID: "B", Address: "b:1"}, {Address: "c:1"}, {ID: "D", Address: "d:1"}},
+		Nodes: []nodeEntry{{Node: Node{Name: "n0", Host: "a:1"}}, {Node: Node{Name: "n1", Host: "c:1"}}, {Node: Node{Name: "n2", Host: "d:1"}}},
+	}
+	moves, err := current.findMoves(map[string]hostAnswer{
+		"a:1": {Description: host.Description{ID: "B"}}, "b:1": {Description: host.Description{ID: "A"}},
+		"d:1": {host.Description{ID: "C"}, []host.NodeStatus{{NodeInfo: host.NodeInfo{Name: "n1"}, WasStarted: true}}},
+	})
+	require.NoError(t, err)
+	current.applyMoves(moves)
+	require.Equal(t, []string{"b:1", "d:1", "d.invalid:7400"}, mapSlice(current.Nodes, func(entry nodeEntry) string { return entry.Host }))
+}
+
+func TestHostThatReturnsEmptyIsTakenBack(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	first, emptied := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, first, emptied)
+	emptied.stop()
+	previous := host.NewLocal(emptied.options)
+	emptied.options.RootDirectory = t.TempDir()
+	emptied.serve(t)
+	t.Cleanup(func() { require.NoError(t, host.NewLocal(emptied.options).Uninstall(context.Background())) })
+	_, err := network.Up(t.Context(), UpOptions{})
+	requireErrorText(t, err, "n1, which still runs")
+
+	require.NoError(t, previous.Uninstall(t.Context()))
+	_, err = network.Up(t.Context(), UpOptions{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"n0", "n1"}, findNames(t, network, NodeStatus.IsServing))
+}
+
+func TestOperatorFileOfAnEarlierNetworkIsRefused(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	started := startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 1, started)
+	earlierPath := t.TempDir() + "/" + OperatorFileName
+	require.NoError(t, os.Rename(network.getPath(OperatorFileName), earlierPath))
+	_, err := network.Down(t.Context(), DownOptions{Delete: true})
+	require.NoError(t, err)
+	startOnAgents(t, network, 1, started)
+	requireErrorText(t, newNetwork(t).Attach(t.Context(), earlierPath, nil), "an earlier network")
+}
+
+func TestHostsFileIsReadAsPeopleSaveIt(t *testing.T) {
+	const text = "\"a.example\",,\r[::1]\u00A0\r\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	require.NoError(t, err)
+	for _, input := range []string{text, utf16} {
+		addresses, err := parseHosts(strings.NewReader(input))
+		requireNames(t, addresses, err, "a.example:7400", "[::1]:7400")
+	}
+	for input, expected := range map[string]string{utf16[2:]: "save it as UTF-8", "a\nA": "repeats", "a,b": "line 1"} {
+		_, err := parseHosts(strings.NewReader(input))
+		requireErrorText(t, err, expected)
+	}
+}
