@@ -13,14 +13,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
@@ -94,7 +94,7 @@ func newFaultySource(nodesPerHost int) *fakeSource {
 		node, healthIndex := &source.report.Nodes[index], 0
 		switch {
 		case index >= 400 && index < 480:
-			healthIndex = slices.Index(cluster.HealthValues, cluster.HealthUnreachable)
+			healthIndex = slices.Index(cluster.HealthValues, inventory.HealthUnreachable)
 		case index%37 == 0:
 			healthIndex = index % len(groups)
 		case index%53 == 0:
@@ -116,7 +116,7 @@ func TestPageFollowsTwoThousandNodes(t *testing.T) {
 	b.waitForCount("#grid .site", 3)
 	b.waitForCount("#grid .host", 250)
 	b.saveScreenshot()
-	if count := evaluateScript[int](b, `new Set([...document.querySelectorAll("#grid .cell")].map(c => getComputedStyle(c, "::before").content)).size`); count != 9 {
+	if count := evaluateScript[int](b, `new Set([...document.querySelectorAll("#grid .cell")].map(c => getComputedStyle(c, "::before").content)).size`); count != len(cluster.HealthValues)+1 {
 		t.Errorf("the cells have %d distinct symbols, expected one for each health and one for lag", count)
 	}
 

@@ -25,6 +25,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 )
 
 const (
@@ -38,7 +39,7 @@ type Source interface {
 	GetDirectory() string
 	GetGenesis() (*chain.Genesis, error)
 	GetStatus(context.Context, cluster.Selector) (*cluster.Report, error)
-	ReadEvents() ([]cluster.Event, error)
+	ReadEvents() ([]events.Event, error)
 }
 
 // Options configures a Dashboard.

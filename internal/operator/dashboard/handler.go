@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/platform/webassets"
 )
@@ -81,7 +81,7 @@ func (d *Dashboard) checkOrigin(request *http.Request) error {
 
 func (d *Dashboard) serveNode(writer http.ResponseWriter, request *http.Request) {
 	name, nodes := request.URL.Query().Get("name"), d.latest.Load().report.Nodes
-	index := slices.IndexFunc(nodes, func(node cluster.NodeStatus) bool { return node.Name == name })
+	index := slices.IndexFunc(nodes, func(node inventory.NodeStatus) bool { return node.Name == name })
 	if index < 0 {
 		http.Error(writer, fmt.Sprintf("the network has no node %q", name), http.StatusNotFound)
 		return

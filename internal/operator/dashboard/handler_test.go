@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
@@ -58,7 +59,7 @@ func TestBrowsersShareOnePoll(t *testing.T) {
 		if document, _ := fetchJSON[overview](t, url+"api/overview"); len(document.Nodes) != 5 {
 			t.Fatalf("the overview has %d nodes, expected 5", len(document.Nodes))
 		}
-		if node, _ := fetchJSON[cluster.NodeStatus](t, url+"api/node?name=n4"); node.Host != "host4:7000" {
+		if node, _ := fetchJSON[inventory.NodeStatus](t, url+"api/node?name=n4"); node.Host != "host4:7000" {
 			t.Fatalf("got node %+v, expected n4", node)
 		}
 		if targets, _ := fetchJSON[[]cluster.PrometheusTarget](t, url+"prometheus-targets"); len(targets) != 5 {

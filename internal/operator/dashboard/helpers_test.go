@@ -17,6 +17,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // fakeSource is a Source whose contents a test sets, with update once it is shared.
@@ -25,7 +27,7 @@ type fakeSource struct {
 	directory string
 	genesis   *chain.Genesis
 	report    cluster.Report
-	events    []cluster.Event
+	events    []events.Event
 	err       error
 	pollCount int
 }
@@ -35,8 +37,8 @@ func newFakeSource(nodeCount, nodesPerHost int) *fakeSource {
 	source := &fakeSource{directory: "/network", genesis: &chain.Genesis{Hash: chain.Hash{1}}}
 	for index := range nodeCount {
 		hostIndex := index / nodesPerHost
-		source.report.Nodes = append(source.report.Nodes, cluster.NodeStatus{
-			Node:   cluster.Node{Name: fmt.Sprint("n", index), Site: fmt.Sprint("site", hostIndex%3), Host: fmt.Sprintf("host%d:7000", hostIndex), State: cluster.Active},
+		source.report.Nodes = append(source.report.Nodes, inventory.NodeStatus{
+			Node:   inventory.Node{Name: fmt.Sprint("n", index), Site: fmt.Sprint("site", hostIndex%3), Host: fmt.Sprintf("host%d:7000", hostIndex), State: inventory.Active},
 			Health: client.HealthServing, Release: "v1", Detail: &client.Status{Health: client.HealthServing},
 		})
 	}
@@ -69,9 +71,9 @@ func (s *fakeSource) update(change func()) {
 	change()
 }
 
-func (s *fakeSource) GetDirectory() string                 { return s.directory }
-func (s *fakeSource) GetGenesis() (*chain.Genesis, error)  { return s.genesis, nil }
-func (s *fakeSource) ReadEvents() ([]cluster.Event, error) { return s.events, nil }
+func (s *fakeSource) GetDirectory() string                { return s.directory }
+func (s *fakeSource) GetGenesis() (*chain.Genesis, error) { return s.genesis, nil }
+func (s *fakeSource) ReadEvents() ([]events.Event, error) { return s.events, nil }
 
 func (s *fakeSource) GetStatus(context.Context, cluster.Selector) (report *cluster.Report, err error) {
 	s.update(func() {

@@ -3,12 +3,15 @@ package dashboard
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // Each list keeps its newest elements.
@@ -21,6 +24,12 @@ const (
 // eventReadInterval limits how often the event file is read, which grows all day under churn.
 const eventReadInterval = 3 * time.Second
 
+// recoveryTime is how long after it serves again an isolated node may still answer its old transfers.
+const recoveryTime = 2 * time.Second
+
+// healthStopping is the dashboard's own health value for a node in a graceful stop.
+const healthStopping = "stopping"
+
 // overview is the document that the page redraws itself from.
 type overview struct {
 	Directory      string `json:"directory"`
@@ -28,8 +37,12 @@ type overview struct {
 	// PolledAtUnixMs is the time of the latest successful poll, which the fields below describe.
 	PolledAtUnixMs int64 `json:"polled_at_unix_ms"`
 	// Error is the cause if a later poll failed.
-	Error            string                 `json:"error,omitempty"`
-	AcceptedHeight   uint64                 `json:"accepted_height"`
+	Error string `json:"error,omitempty"`
+	// AcceptedHeight is nil until a node has reported one. IsHeightStale means that no node reports it now.
+	AcceptedHeight *uint64 `json:"accepted_height"`
+	IsHeightStale  bool    `json:"is_height_stale"`
+	// Advice has what `status` prints about the network as a whole, the next step last.
+	Advice           []string               `json:"advice"`
 	RosterSize       int                    `json:"roster_size"`
 	Proposer         string                 `json:"proposer"`
 	PendingTransfers int                    `json:"pending_transfers"`
@@ -43,20 +56,22 @@ type overview struct {
 
 // nodeSummary is what one cell of the grid needs.
 type nodeSummary struct {
-	Name        string `json:"name"`
-	Site        string `json:"site"`
-	Host        string `json:"host"`
-	Release     string `json:"release"`
-	Health      string `json:"health"`
-	LagMs       int64  `json:"lag_ms"`
+	Name    string `json:"name"`
+	Site    string `json:"site"`
+	Host    string `json:"host"`
+	Release string `json:"release"`
+	Health  string `json:"health"`
+	LagMs   int64  `json:"lag_ms"`
+	// LagBlocks counts the blocks that a reporting node lacks. A node that is cut off has no LagMs.
+	LagBlocks   uint64 `json:"lag_blocks"`
 	Partitioned bool   `json:"partitioned,omitempty"`
 }
 
 // eventSummary is one marker on the charts.
 type eventSummary struct {
-	UnixMs    int64               `json:"unix_ms"`
-	Action    cluster.EventAction `json:"action"`
-	NodeCount int                 `json:"node_count"`
+	UnixMs    int64         `json:"unix_ms"`
+	Action    events.Action `json:"action"`
+	NodeCount int           `json:"node_count"`
 }
 
 // pollResult is immutable, and shared by all requests until the next poll.
@@ -77,6 +92,8 @@ type poller struct {
 	report       cluster.Report
 	details      map[string]*client.Status // by node name, from the latest successful poll
 	eventsReadAt time.Time
+	// isolatedAt has, by name, the last poll at which a node was not serving while most others were.
+	isolatedAt map[string]time.Time
 }
 
 // pollNetwork reads the network's state, which it attributes to now. After a failure, the result
@@ -101,7 +118,9 @@ func (p *poller) updateOverview(ctx context.Context, now time.Time) error {
 	}
 	if genesis.Hash != p.genesisHash { // The first poll, or the directory now holds another network.
 		p.genesisHash, p.details, p.overview.Samples, p.overview.ConflictIDs = genesis.Hash, nil, nil, nil
+		p.overview.AcceptedHeight = nil
 	}
+	renameStoppingNodes(report)
 	p.report = *report
 	p.recordTraffic(report.Nodes, now)
 	p.summarizeNodes(report)
@@ -113,9 +132,10 @@ func (p *poller) updateOverview(ctx context.Context, now time.Time) error {
 }
 
 // recordTraffic appends what changed since the previous poll to the samples and the conflicts.
-func (p *poller) recordTraffic(nodes []cluster.NodeStatus, now time.Time) {
+func (p *poller) recordTraffic(nodes []inventory.NodeStatus, now time.Time) {
 	details := make(map[string]*client.Status, len(nodes))
 	var changes []statusChange
+	p.recordIsolation(nodes, now)
 	for _, node := range nodes {
 		if node.Detail == nil {
 			continue
@@ -123,7 +143,7 @@ func (p *poller) recordTraffic(nodes []cluster.NodeStatus, now time.Time) {
 		previous := p.details[node.Name]
 		details[node.Name] = node.Detail
 		if previous != nil && previous.StartedAtUnixMs == node.Detail.StartedAtUnixMs { // A restart resets the totals.
-			changes = append(changes, statusChange{previous, node.Detail})
+			changes = append(changes, statusChange{previous, node.Detail, !p.isolatedAt[node.Name].IsZero()})
 		}
 		id := node.Detail.Traffic.LastConflictID
 		if id != "" && (previous == nil || previous.Traffic.LastConflictID != id) && !slices.Contains(p.overview.ConflictIDs, id) {
@@ -136,18 +156,60 @@ func (p *poller) recordTraffic(nodes []cluster.NodeStatus, now time.Time) {
 	p.overview.Samples = keepNewest(append(p.overview.Samples, next), maxSamples)
 }
 
+// recordIsolation updates p.isolatedAt, and forgets the nodes that have served for recoveryTime since.
+func (p *poller) recordIsolation(nodes []inventory.NodeStatus, now time.Time) {
+	present := slices.DeleteFunc(slices.Clone(nodes), func(node inventory.NodeStatus) bool { return node.State == inventory.Drained })
+	isolated := slices.DeleteFunc(slices.Clone(present), func(node inventory.NodeStatus) bool { return node.IsServing() })
+	if p.isolatedAt == nil || 2*len(isolated) >= len(present) { // In a stall, clients wait at their nodes.
+		p.isolatedAt = map[string]time.Time{}
+		return
+	}
+	maps.DeleteFunc(p.isolatedAt, func(_ string, at time.Time) bool { return now.Sub(at) > 2*p.interval+recoveryTime })
+	for _, node := range isolated {
+		p.isolatedAt[node.Name] = now
+	}
+}
+
+// renameStoppingNodes gives healthStopping to the nodes that report draining without leaving the
+// roster, which a node does during any graceful stop, such as a restart.
+func renameStoppingNodes(report *cluster.Report) {
+	isStopping := map[string]bool{}
+	for index, node := range report.Nodes {
+		if node.Health == client.HealthDraining && node.State == inventory.Active && !node.Unmanaged {
+			report.Nodes[index].Health, isStopping[node.Name] = healthStopping, true
+		}
+	}
+	report.Outliers = slices.Clone(report.Outliers)
+	for index, group := range report.Outliers {
+		if len(group.Nodes) > 0 && isStopping[group.Nodes[0]] {
+			report.Outliers[index].Health = healthStopping
+		}
+	}
+}
+
 // summarizeNodes omits drained nodes, which never return and would fill the grid under churn.
 func (p *poller) summarizeNodes(report *cluster.Report) {
 	o := &p.overview
-	o.AcceptedHeight, o.RosterSize, o.Proposer, o.PendingTransfers, o.Nodes = report.AcceptedHeight, report.RosterSize, "", 0, nil
+	o.RosterSize, o.Proposer, o.PendingTransfers, o.Nodes, o.Advice = report.RosterSize, "", 0, nil, slices.Clone(report.Findings)
+	if report.Advice != "" {
+		o.Advice = append(o.Advice, report.Advice)
+	}
+	// Only a serving node lowers the height, as after a recovery. Any other may just be behind.
+	hasHeight := slices.ContainsFunc(report.Nodes, func(node inventory.NodeStatus) bool {
+		return node.IsServing() || node.AcceptedHeight > 0 && (o.AcceptedHeight == nil || node.AcceptedHeight >= *o.AcceptedHeight)
+	})
+	if o.IsHeightStale = !hasHeight; hasHeight {
+		o.AcceptedHeight = &report.AcceptedHeight
+	}
 	isDrained := map[string]bool{}
 	for _, node := range report.Nodes {
-		if node.State == cluster.Drained {
+		if node.State == inventory.Drained {
 			isDrained[node.Name] = true
 			continue
 		}
-		o.Nodes = append(o.Nodes, nodeSummary{node.Name, node.Site, node.Host, node.Release, node.Health, node.LagMs, len(node.Cuts) > 0})
+		o.Nodes = append(o.Nodes, nodeSummary{node.Name, node.Site, node.Host, node.Release, node.Health, node.LagMs, 0, len(node.Cuts) > 0})
 		if node.Detail != nil {
+			o.Nodes[len(o.Nodes)-1].LagBlocks = report.AcceptedHeight - min(report.AcceptedHeight, node.AcceptedHeight)
 			o.PendingTransfers += node.Detail.PendingTransfers
 		}
 		if node.IsServing() && node.AcceptedHeight == report.AcceptedHeight {
@@ -160,16 +222,17 @@ func (p *poller) summarizeNodes(report *cluster.Report) {
 }
 
 func (p *poller) readEvents(now time.Time) error {
-	events, err := p.source.ReadEvents()
+	recorded, err := p.source.ReadEvents()
 	if err != nil {
 		return err
 	}
-	p.eventsReadAt, p.overview.Events = now, nil
-	for _, event := range keepNewest(events, maxEvents) {
-		if event.Action != cluster.EventReady { // It marks the end of a command, and changes nothing.
-			p.overview.Events = append(p.overview.Events, eventSummary{event.BeginUnixMs, event.Action, len(event.Nodes)})
+	var markers []eventSummary
+	for _, event := range recorded {
+		if event.Action != events.Ready && event.Action != events.Command && !event.Checkpoint { // These change no node.
+			markers = append(markers, eventSummary{event.BeginUnixMs, event.Action, len(event.Nodes)})
 		}
 	}
+	p.eventsReadAt, p.overview.Events = now, keepNewest(markers, maxEvents)
 	return nil
 }
 

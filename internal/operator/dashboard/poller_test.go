@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
 	"pgregory.net/rapid"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 func pollAtSecond(t *testing.T, p *poller, second int64) (document overview) {
@@ -68,7 +69,7 @@ func TestSamplesDescribeTheWholeNetwork(t *testing.T) {
 		pollAtSecond(t, p, 100)
 		for index, status := range test.current {
 			if source.report.Nodes[index].Detail = status; status == nil {
-				source.report.Nodes[index].Health = cluster.HealthUnreachable
+				source.report.Nodes[index].Health = inventory.HealthUnreachable
 			}
 		}
 		encoded, err := json.Marshal(pollAtSecond(t, p, 102).Samples[1])
@@ -96,7 +97,7 @@ func TestQuantileIsInTheBucketOfTheExactValue(t *testing.T) {
 
 func TestHistoryIsBoundedAndEndsWithItsNetwork(t *testing.T) {
 	source := newFakeSource(1, 1)
-	source.events = make([]cluster.Event, 2*maxEvents)
+	source.events = make([]events.Event, 2*maxEvents)
 	p := &poller{source: source}
 	for second := range int64(maxSamples + 10) {
 		source.report.Nodes[0].Detail = &client.Status{Traffic: client.Traffic{LastConflictID: fmt.Sprint(second)}}
@@ -120,10 +121,32 @@ func TestHistoryIsBoundedAndEndsWithItsNetwork(t *testing.T) {
 
 func TestDrainedNodesAreOmitted(t *testing.T) {
 	source := newFakeSource(3, 1)
-	source.report.Nodes[0].State = cluster.Drained
+	source.report.Nodes[0].State = inventory.Drained
 	source.report.Outliers = []cluster.OutlierGroup{{Reason: "drained", Nodes: []string{"n0"}}, {Reason: "paused", Nodes: []string{"n1"}}}
 	document := pollAtSecond(t, &poller{source: source}, 1)
 	if len(document.Nodes) != 2 || len(document.Outliers) != 1 || document.Outliers[0].Reason != "paused" {
 		t.Errorf("got nodes %v and outliers %v, expected none for n0", document.Nodes, document.Outliers)
+	}
+}
+
+func TestLateAnswersCountOnlyAfterAStallOfTheNetwork(t *testing.T) {
+	for stalledCount, expectedP99Ms := range map[int]float64{1: 99, 3: 200} {
+		source := newFakeSource(3, 1)
+		p := &poller{source: source, interval: time.Second}
+		var document overview
+		// The stalled nodes serve from second 1 on, and give their late answers in second 2.
+		for second := range uint64(3) {
+			for index := range source.report.Nodes {
+				node := &source.report.Nodes[index]
+				node.Health, node.Detail = client.HealthServing, newTrafficStatus(client.HealthServing, 0, 0, 100*second, 0, 0)
+				if index < stalledCount && second == 0 {
+					node.Health, node.Detail.Health = client.HealthStalled, client.HealthStalled
+				} else if index < stalledCount && second == 2 {
+					node.Detail.Traffic.LatencyCounts[2] = 50
+				}
+			}
+			document = pollAtSecond(t, p, 100+int64(second))
+		}
+		require.Equal(t, expectedP99Ms, *document.Samples[2].P99Ms, "%d stalled nodes", stalledCount)
 	}
 }

@@ -21,7 +21,12 @@ type sample struct {
 }
 
 // statusChange is two consecutive reports of one process.
-type statusChange struct{ previous, current *client.Status }
+type statusChange struct {
+	previous, current *client.Status
+	// wasIsolated means that the node has recently been out of service while most others served.
+	// Its clients got their answers elsewhere, so its own late answers are nobody's latency.
+	wasIsolated bool
+}
 
 // measureTraffic derives the network's rates and latencies from changes that took elapsed.
 //
@@ -44,8 +49,10 @@ func measureTraffic(changes []statusChange, elapsed time.Duration) (result sampl
 		} else if change.current.Health == client.HealthStalled && current.AcceptedTransfers == previous.AcceptedTransfers {
 			stalledCount++
 		}
-		rejectedCount += current.RejectedAnswers - previous.RejectedAnswers
-		latencies.addDifference(previous, current)
+		if !change.wasIsolated {
+			rejectedCount += current.RejectedAnswers - previous.RejectedAnswers
+			latencies.addDifference(previous, current)
+		}
 	}
 	if reportingCount == 0 || elapsed <= 0 {
 		return result

@@ -1,7 +1,6 @@
 package ledgerclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,8 +67,9 @@ type NodeAnswer struct {
 
 type BlockSummary struct {
 	ID string `json:"id"`
-	// Proposer is a node's name, or else its validator ID.
+	// Proposer is a name, or "" if the node no longer knows that of ProposerID.
 	Proposer      string `json:"proposer"`
+	ProposerID    string `json:"proposer_id"`
 	TransferCount int    `json:"transfer_count"`
 }
 
@@ -182,5 +182,5 @@ func readBlockSummary(ctx context.Context, nodes []inventory.NodeStatus, height 
 	if err != nil {
 		return nil
 	}
-	return &BlockSummary{ID: block.ID, Proposer: cmp.Or(block.ProposerName, block.Proposer), TransferCount: len(block.Transfers)}
+	return &BlockSummary{ID: block.ID, Proposer: block.ProposerName, ProposerID: block.Proposer, TransferCount: len(block.Transfers)}
 }

@@ -15,18 +15,41 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+/** @param {Element} parent @param {Element | null} element @returns {HTMLElement | undefined} The link or button in parent that does what element does. */
+export function findEquivalent(parent, element) {
+  if (!(element instanceof HTMLElement)) return undefined;
+  if (element.isConnected) return element;
+  const { panel, value, tag } = element.dataset;
+  return [.../** @type {NodeListOf<HTMLElement>} */ (parent.querySelectorAll("[data-panel], [data-tag]"))]
+    .find(({ dataset }) => dataset.panel === panel && dataset.value === value && dataset.tag === tag);
+}
+
 /**
- * Replaces the children of parent, keeping those that are unchanged, so that they keep their focus
- * and text selection across polls.
- * @param {Element} parent @param {HTMLElement[]} children
+ * Calls change. If that removes the focused element, the focus moves to its replacement, or else to parent.
+ * @param {HTMLElement} parent @param {() => void} change
+ */
+export function preserveFocus(parent, change) {
+  const focused = document.activeElement;
+  change();
+  if (!focused || focused.isConnected) return;
+  parent.tabIndex = -1;
+  (findEquivalent(parent, focused) ?? parent).focus({ preventScroll: true });
+}
+
+/**
+ * Replaces the children of parent, keeping those that are unchanged, so that they keep their text
+ * selection across polls.
+ * @param {HTMLElement} parent @param {HTMLElement[]} children
  */
 export function updateChildren(parent, children) {
-  children.forEach((child, index) => {
-    const current = parent.children[index];
-    if (!current) parent.append(child);
-    else if (!current.isEqualNode(child)) current.replaceWith(child);
+  preserveFocus(parent, () => {
+    children.forEach((child, index) => {
+      const current = parent.children[index];
+      if (!current) parent.append(child);
+      else if (!current.isEqualNode(child)) current.replaceWith(child);
+    });
+    while (parent.children.length > children.length) parent.lastElementChild?.remove();
   });
-  while (parent.children.length > children.length) parent.lastElementChild?.remove();
 }
 
 /**
@@ -50,6 +73,15 @@ export function formatNumber(value) {
 /** @param {number} count @param {string} noun @returns {string} */
 export function formatCount(count, noun) {
   return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/**
+ * A node measures its lag from a peer's report, so one that is cut off or has just started has none.
+ * @param {number} lagBlocks @param {number} lagMs @returns {string}
+ */
+export function formatLag(lagBlocks, lagMs) {
+  if (lagBlocks === 0) return `lag ${formatNumber(lagMs)} ms`;
+  return `${formatCount(lagBlocks, "block")} behind${lagMs > 0 ? `, lag ${formatNumber(lagMs)} ms` : ""}`;
 }
 
 /** @param {number} unixMs @returns {string} The local time, as HH:MM:SS. */

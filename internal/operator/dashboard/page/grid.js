@@ -1,6 +1,6 @@
 // The grid of nodes by site and host, and its legend. A poll updates only the cells that changed.
 
-import { createElement, formatCount, formatNumber, getElement, updateChildren } from "./dom.js";
+import { createElement, formatCount, formatLag, formatNumber, getElement, preserveFocus, updateChildren } from "./dom.js";
 
 /** A serving node that lags this much is marked. At 1,500 ms it reports itself as lagging. */
 const MARKED_LAG_MS = 500;
@@ -16,9 +16,11 @@ const MAX_LABELED_NODES = 150;
 const CELL_STATES = {
   serving: { symbol: "", label: "serving" },
   behind: { symbol: "•", label: `serving, lag ≥ ${MARKED_LAG_MS} ms` },
+  joining: { symbol: "J", label: "joining" },
   lagging: { symbol: "L", label: "lagging" },
   catching_up: { symbol: "C", label: "catching up" },
   stalled: { symbol: "S", label: "stalled" },
+  stopping: { symbol: "R", label: "restarting or stopping" },
   draining: { symbol: "D", label: "draining" },
   diverged: { symbol: "!", label: "diverged" },
   unreachable: { symbol: "?", label: "unreachable" },
@@ -115,8 +117,10 @@ export function drawGrid(nodes, filter, selectedName) {
   const nextLayoutKey = JSON.stringify(nodes.map((node) => [node.name, node.site, node.host]));
   if (nextLayoutKey !== layoutKey) {
     layoutKey = nextLayoutKey;
-    layOutGrid(nodes);
+    preserveFocus(getElement("grid"), () => layOutGrid(nodes));
   }
+  // The legend has no entry for a release that no node runs, so nothing else could clear its filter.
+  if (filter.tag.startsWith("release:") && !nodes.some((node) => listTags(node).includes(filter.tag))) filter.tag = "";
   // The grid is one tab stop, and the arrow keys move inside it.
   const tabStop = cells.get(selectedName ?? "") ?? cells.values().next().value;
   const text = filter.text.trim().toLowerCase();
@@ -127,7 +131,8 @@ export function drawGrid(nodes, filter, selectedName) {
     const isMatch = (!filter.tag || listTags(node).includes(filter.tag)) &&
       [node.name, node.site, node.host, node.release].some((value) => value.toLowerCase().includes(text));
     matchCount += Number(isMatch);
-    const description = `${node.name}: ${node.health}${node.partitioned ? ", partitioned" : ""}, lag ${node.lag_ms} ms\n` +
+    const lag = state === "stopped" || state === "unreachable" ? "" : `, ${formatLag(node.lag_blocks, node.lag_ms)}`;
+    const description = `${node.name}: ${node.health}${node.partitioned ? ", partitioned" : ""}${lag}\n` +
       `site ${node.site}, host ${node.host}, release ${node.release || "unknown"}`;
     updateAttributes(cell, {
       class: `cell${node.partitioned ? " partitioned" : ""}${isMatch ? "" : " dimmed"}`,

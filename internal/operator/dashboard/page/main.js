@@ -2,22 +2,27 @@
 // #node=NAME&transfer=ID, so a view can be bookmarked or sent.
 
 import { drawCharts } from "./charts.js";
-import { createElement, formatTime, getElement, updateChildren } from "./dom.js";
+import { createElement, findEquivalent, formatTime, getElement, updateChildren } from "./dom.js";
 import { drawGrid, moveGridFocus } from "./grid.js";
 import { createNodeDetail } from "./node.js";
 import { drawSummary } from "./summary.js";
-import { createTransferReport } from "./transfer.js";
+import { createTransferReport, isFinal } from "./transfer.js";
 
 const FETCH_TIMEOUT_MS = 10_000;
 const MAX_REFRESH_INTERVAL_MS = 1000;
+/** After a final answer, only the list of the nodes' answers can change. */
+const FINAL_REFRESH_INTERVAL_MS = 10_000;
 
 const filterInput = /** @type {HTMLInputElement} */ (getElement("filter"));
 const queryInput = /** @type {HTMLInputElement} */ (getElement("transfer-query"));
 const filter = { tag: "", text: "" };
 /** @type {Overview | undefined} */
 let overview;
-/** @type {TransferReport | undefined} */
-let transferReport;
+/** @type {{query: string, report: TransferReport, unixMs: number} | undefined} The look-up that the panel shows. */
+let lookup;
+let pendingLookupCount = 0;
+/** @type {Map<string, Element | null>} The element that opened each panel, which gets the focus back. */
+const openers = new Map();
 
 /** @param {string} path @param {Record<string, string>} [query] @returns {Promise<any>} */
 async function fetchJSON(path, query) {
@@ -42,8 +47,29 @@ function setPanel(panel, value) {
   if (value) panels.set(panel, value);
   else panels.delete(panel);
   history.pushState(null, "", `#${panels}`);
-  void (panel === "node" ? refreshNode() : refreshTransfer()).then(() => getElement(panel).scrollIntoView({ block: "nearest" }));
+  const opener = document.activeElement;
+  void (panel === "node" ? refreshNode() : refreshTransfer()).then(() => scrollToPanel(panel));
   redrawGrid();
+  if (!value) {
+    (findEquivalent(document.body, openers.get(panel) ?? null) ?? (panel === "node" ? filterInput : queryInput)).focus();
+    return;
+  }
+  if (!getElement(panel).contains(opener)) openers.set(panel, opener === document.body ? null : opener);
+  // A cell or an input keeps the focus, so that the next node or query is one key away.
+  if (opener instanceof HTMLAnchorElement) getElement(panel).focus({ preventScroll: true });
+}
+
+/** @param {string} panel */
+function scrollToPanel(panel) {
+  if (!getElement(panel).hidden) getElement(panel).scrollIntoView({ block: "nearest" });
+}
+
+/** Shows the panels that the URL names. */
+async function followURL() {
+  redrawGrid();
+  await Promise.all([refreshNode(), refreshTransfer()]);
+  scrollToPanel("node");
+  scrollToPanel("transfer");
 }
 
 /**
@@ -69,11 +95,20 @@ function refreshNode() {
 }
 
 function refreshTransfer() {
-  transferReport = undefined;
   return refreshPanel("transfer", getElement("transfer-report"), async (query) => {
-    const report = await fetchJSON("api/transfer", { query });
-    transferReport = report;
-    return createTransferReport(report);
+    if (lookup?.query !== query) lookup = undefined;
+    pendingLookupCount++;
+    try {
+      /** @type {TransferReport} */
+      const report = await fetchJSON("api/transfer", { query });
+      // A final answer stays true while the network is down.
+      const current = lookup?.query === query && isFinal(lookup.report) && report.is_unavailable ? lookup : { query, report, unixMs: Date.now() };
+      if (query === getOpenPanels().get("transfer")) lookup = current;
+      return createTransferReport(current.report);
+    } finally {
+      pendingLookupCount--;
+      getElement("transfer-time").textContent = lookup ? `as of ${formatTime(lookup.unixMs)}` : "";
+    }
   });
 }
 
@@ -99,18 +134,20 @@ async function refreshOverview() {
     drawCharts(latest);
     redrawGrid();
     void refreshNode();
-    if (transferReport?.subject?.status === "pending") void refreshTransfer();
+    const isCurrent = lookup && isFinal(lookup.report) && lookup.query === getOpenPanels().get("transfer") && Date.now() - lookup.unixMs < FINAL_REFRESH_INTERVAL_MS;
+    if (pendingLookupCount === 0 && !isCurrent) void refreshTransfer();
   } catch (error) {
     drawConnection(`snownet dashboard does not answer (${getMessage(error)}). Retrying.`);
   }
 }
 
 async function refreshContinuously() {
+  await refreshOverview();
+  void followURL(); // The grid now has its height, so the panels stay where they are scrolled to.
   for (;;) {
     const intervalMs = Math.min(overview?.poll_interval_ms ?? Infinity, MAX_REFRESH_INTERVAL_MS);
-    const interval = new Promise((resolve) => setTimeout(resolve, intervalMs));
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
     if (!document.hidden || !overview) await refreshOverview();
-    await interval;
   }
 }
 
@@ -138,11 +175,6 @@ getElement("transfer-form").addEventListener("submit", (event) => {
 getElement("grid").addEventListener("keydown", moveGridFocus);
 getElement("close-node").addEventListener("click", () => setPanel("node", ""));
 getElement("close-transfer").addEventListener("click", () => setPanel("transfer", ""));
-window.addEventListener("popstate", () => {
-  void refreshNode();
-  void refreshTransfer();
-  redrawGrid();
-});
+window.addEventListener("popstate", () => void followURL());
 
-void refreshTransfer();
 void refreshContinuously();

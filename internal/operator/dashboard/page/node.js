@@ -1,6 +1,6 @@
 // The panel with one node's detail.
 
-import { createElement, formatCount, formatNumber, formatTime } from "./dom.js";
+import { createElement, formatCount, formatLag, formatNumber, formatTime } from "./dom.js";
 import { createSwatch } from "./grid.js";
 
 /** @param {number} bytes @returns {string} */
@@ -17,7 +17,7 @@ function listReportedFields({ name, lag_ms, detail }, networkHeight) {
     proposer: detail.proposer === name, backup: detail.backup === name, collector: detail.collectors?.includes(name),
   };
   return [
-    ["Height", `${formatNumber(detail.accepted_height)} of ${formatNumber(Math.max(networkHeight, detail.accepted_height))}, lag ${formatNumber(lag_ms)} ms`],
+    ["Height", `${formatNumber(detail.accepted_height)} of ${formatNumber(Math.max(networkHeight, detail.accepted_height))}, ${formatLag(Math.max(0, networkHeight - detail.accepted_height), lag_ms)}`],
     ["Sync", sync?.phase && `${sync.phase}: ${formatCount(sync.lag_blocks, "block")} left, about ${formatNumber(sync.eta_ms / 1000)} s`],
     ["Roles", Object.entries(roles).filter(([, hasRole]) => hasRole).map(([role]) => role).join(", ")],
     ["Live peers", `${formatNumber(detail.live_count)} of ${formatNumber(detail.roster_size)}`],

@@ -5,6 +5,11 @@ import { createSwatch } from "./grid.js";
 
 const MAX_OUTLIER_GROUPS = 8;
 const MAX_LISTED_NAMES = 6;
+const POINTER_PAUSE_MS = 1500;
+
+/** The time until which the conflicts stay as they are, because the pointer has moved over them. */
+let conflictsPausedUntil = 0;
+getElement("conflicts").addEventListener("pointermove", () => { conflictsPausedUntil = performance.now() + POINTER_PAUSE_MS; });
 
 /** @param {string} label @param {string} value @param {string} note @param {string} [className] */
 function createStatistic(label, value, note, className = "") {
@@ -20,10 +25,11 @@ function drawStatistics(overview) {
   updateChildren(getElement("statistics"), [
     createStatistic("Nodes serving", formatNumber(servingCount), `of ${formatNumber(nodes.length)}`,
       servingCount === nodes.length ? "good" : servingCount >= 0.8 * nodes.length ? "warning" : "bad"),
-    createStatistic("Accepted height", formatNumber(overview.accepted_height), overview.proposer && `proposer ${overview.proposer}`),
+    createStatistic("Accepted height", formatNumber(overview.accepted_height),
+      overview.is_height_stale ? "no node reports it now" : overview.proposer && `proposer ${overview.proposer}`),
     createStatistic("Accepted transfers", formatNumber(sample?.accepted_per_second), "a second"),
     createStatistic("Latency p50 / p99", `${formatNumber(sample?.p50_ms)} / ${p99}`, "ms"),
-    createStatistic("Pending transfers", formatNumber(overview.pending_transfers), ""),
+    createStatistic("Pending transfers", formatNumber(overview.is_height_stale ? null : overview.pending_transfers), ""),
   ]);
 }
 
@@ -56,7 +62,7 @@ function drawOutliers(groups) {
 function drawConflicts(ids) {
   const list = getElement("conflicts");
   // Under load the list changes at every poll, which would move a link away from the pointer.
-  if (list.matches(":hover, :focus-within")) return;
+  if (performance.now() < conflictsPausedUntil || list.matches(":has(:focus-visible)")) return;
   const entries = ids.filter((id) => /^[0-9a-f]{64}$/.test(id)).reverse().map((id) =>
     createElement("div", "", createPanelLink("transfer", id, `account ${BigInt(`0x${id.slice(16, 24)}`)}, nonce ${BigInt(`0x${id.slice(48)}`)}`)));
   updateChildren(list, entries.length > 0 ? entries : [createElement("div", "muted", "No node reports a nonce conflict.")]);
@@ -64,6 +70,9 @@ function drawConflicts(ids) {
 
 /** @param {Overview} overview */
 export function drawSummary(overview) {
+  const advice = overview.advice ?? [];
+  getElement("advice").hidden = advice.length === 0;
+  updateChildren(getElement("advice"), advice.map((sentence) => createElement("p", "", sentence)));
   drawStatistics(overview);
   drawOutliers(overview.outliers ?? []);
   drawConflicts(overview.conflict_ids ?? []);

@@ -11,7 +11,7 @@ const EXPLANATIONS = {
   pending: "A node holds it and keeps forwarding it, and no accepted block has used its nonce yet.",
   pruned: "Its nonce is settled, but no reachable node still stores which transfer used it.",
   unknown: "Its nonce is unused at the queried nodes. It was never submitted, or it is pending at another node.",
-  failed: "No node answered.",
+  unavailable: "No node can tell now. The transfer may have been accepted, or may still be.",
 };
 
 /** @type {Record<string, string>} */
@@ -31,7 +31,7 @@ function createStep(title, ...content) {
 function createTransferStep(title, transfer) {
   return createStep(title, createStatusBadge(transfer),
     createElement("p", "", `Account ${transfer.from} pays `, createElement("b", "", formatNumber(BigInt(transfer.amount))), ` to account ${transfer.to} with nonce ${transfer.nonce}.`),
-    createElement("p", "muted", EXPLANATIONS[transfer.reason ?? transfer.status] ?? ""),
+    createElement("p", "muted", EXPLANATIONS[transfer.reason ?? ""] ?? EXPLANATIONS[transfer.status] ?? ""),
     createElement("code", "", createPanelLink("transfer", transfer.id)));
 }
 
@@ -40,7 +40,7 @@ function createBlockStep(height, block) {
   const title = `Decided by block ${formatNumber(height)}`;
   if (!block) return createStep(title, createElement("p", "muted", "The block could not be read from a serving node."));
   return createStep(title,
-    createElement("p", "", "Proposed by ", createPanelLink("node", block.proposer), `, with ${formatCount(block.transfer_count, "transfer")}.`),
+    createElement("p", "", "Proposed by ", block.proposer ? createPanelLink("node", block.proposer) : `validator ${block.proposer_id}`, `, with ${formatCount(block.transfer_count, "transfer")}.`),
     createElement("code", "muted", block.id));
 }
 
@@ -55,12 +55,18 @@ function createAnswersStep({ answers, has_disagreement }) {
       createElement("div", "muted", group[0].message ?? [...new Set(group.map((answer) => answer.site))].sort().join(", ")))));
 }
 
+/** @param {TransferReport | undefined} report @returns {boolean} */
+export function isFinal(report) {
+  return ["accepted", "rejected"].includes(report?.subject?.status ?? "");
+}
+
 /** @param {TransferReport} report @returns {HTMLElement[]} */
 export function createTransferReport(report) {
   const { subject, winner, block } = report;
   const steps = [subject
     ? createTransferStep(winner ? "Loser of the conflict" : "Payment", subject)
-    : createStep(`Account ${report.account}, nonce ${report.nonce}`, createElement("p", "muted", "No queried node knows a transfer that used this nonce."))];
+    : createStep(`Account ${report.account}, nonce ${report.nonce}`, createElement("p", "muted",
+      report.is_unavailable ? "No node can tell now whether a transfer used this nonce." : "No queried node knows a transfer that used this nonce."))];
   if (winner) steps.push(createTransferStep("Winner of the nonce", winner));
   if (subject?.height && subject.reason !== "nonce_expired") steps.push(createBlockStep(subject.height, block));
   return [...steps, createAnswersStep(report)];

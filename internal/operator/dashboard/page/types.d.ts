@@ -8,7 +8,9 @@ interface Overview {
   poll_interval_ms: number;
   polled_at_unix_ms: number;
   error?: string;
-  accepted_height: number;
+  accepted_height: number | null;
+  is_height_stale: boolean;
+  advice: string[] | null;
   roster_size: number;
   proposer: string;
   pending_transfers: number;
@@ -19,14 +21,14 @@ interface Overview {
   conflict_ids: string[] | null;
 }
 
-interface NodeSummary { name: string; site: string; host: string; release: string; health: string; lag_ms: number; partitioned?: boolean }
+interface NodeSummary { name: string; site: string; host: string; release: string; health: string; lag_ms: number; lag_blocks: number; partitioned?: boolean }
 interface OutlierGroup { health: string; reason: string; nodes: string[]; hosts: string[]; sites: string[] }
 interface EventSummary { unix_ms: number; action: string; node_count: number }
 
 type SeriesKey = "accepted_per_second" | "rejected_per_second" | "p50_ms" | "p99_ms";
 type Sample = Record<SeriesKey, number | null> & { unix_ms: number; is_p99_capped?: boolean };
 
-interface NodeStatus extends NodeSummary {
+interface NodeStatus extends Omit<NodeSummary, "lag_blocks"> {
   reason: string;
   pid: number;
   api_url: string;
@@ -65,7 +67,8 @@ interface TransferReport {
   nonce: string;
   subject: TransferOutcome | null;
   winner: TransferOutcome | null;
-  block: { id: string; proposer: string; transfer_count: number } | null;
+  block: { id: string; proposer: string; proposer_id: string; transfer_count: number } | null;
   answers: NodeAnswer[];
   has_disagreement: boolean;
+  is_unavailable: boolean;
 }
