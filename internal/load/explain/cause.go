@@ -1,10 +1,10 @@
 package explain
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/events"
@@ -13,6 +13,10 @@ import (
 
 // maxListedEvents bounds Explanation.Events. The latest are kept.
 const maxListedEvents = 20
+
+// aftermathMs is how long after its fault has ended a node may still delay a transfer, as when it
+// takes back the proposer's role before it has caught up.
+const aftermathMs = 1000
 
 // faultSet is what the event log says about one interval.
 type faultSet struct {
@@ -35,6 +39,8 @@ func describeFault(node *events.NodeState, largestSide string) string {
 		return "starting"
 	case node.Side != largestSide:
 		return "cut off"
+	case len(node.LinkFaults) > 0:
+		return "on a degraded link"
 	}
 	return ""
 }
@@ -66,20 +72,26 @@ func (e *Explainer) findFaults(beginUnixMs, endUnixMs int64) faultSet {
 		for _, name := range cause.Nodes {
 			lastEventIndexes[name] = len(visited)
 		}
-		isListed[len(visited)] = phase.BeginUnixMs >= beginUnixMs && len(cause.Nodes) > 0
+		isListed[len(visited)] = phase.BeginUnixMs > beginUnixMs-aftermathMs && len(cause.Nodes) > 0
 		visited = append(visited, Event{phase.BeginUnixMs, cause.Action, cause.Nodes, cause.Command})
-		if phase.EndUnixMs <= beginUnixMs {
+		if phase.EndUnixMs <= beginUnixMs-aftermathMs {
 			return
 		}
 		side, voterCount, rosterSize := findLargestSide(phase.Nodes)
 		if rosterSize > 0 && !(inventory.Inventory{Theta: e.ledger.Genesis.Parameters.Theta}).IsQuorum(voterCount, rosterSize) {
-			faults.quorumLossMs += min(phase.EndUnixMs, endUnixMs) - max(phase.BeginUnixMs, beginUnixMs)
+			faults.quorumLossMs += max(0, min(phase.EndUnixMs, endUnixMs)-max(phase.BeginUnixMs, beginUnixMs))
 		}
 		for name, node := range phase.Nodes {
-			if fault := describeFault(node, side); fault != "" && (node.Member || phase.BeginUnixMs >= beginUnixMs && lastEventIndexes[name] == len(visited)-1) {
-				faults.byNode[name] = cmp.Or(faults.byNode[name], fault)
-				isListed[lastEventIndexes[name]] = isListed[lastEventIndexes[name]] || fault != "starting"
+			fault := describeFault(node, side)
+			if fault == "" || !node.Member {
+				continue
+			} else if phase.EndUnixMs <= beginUnixMs {
+				fault += " until just before"
 			}
+			if earlier := faults.byNode[name]; earlier == "" || strings.HasPrefix(earlier, fault) {
+				faults.byNode[name] = fault
+			}
+			isListed[lastEventIndexes[name]] = true
 		}
 	})
 	for index, event := range visited {
@@ -99,7 +111,7 @@ func findCause(x *Explanation, blocks []Block, faults faultSet) Cause {
 			longest = stage
 		}
 	}
-	proposer, gapMs := findReplacedProposer(blocks, faults)
+	proposer, gapMs := findFaultyProposer(blocks, faults)
 	switch entryFault := faults.byNode[x.FirstNode]; {
 	case longest.Name == StageSend:
 		return Cause{CauseClient, "", fmt.Sprintf("the client sent it %.0f ms late", longest.DurationMs)}
@@ -117,12 +129,13 @@ func findCause(x *Explanation, blocks []Block, faults faultSet) Cause {
 	return Cause{CauseUnknown, "", fmt.Sprintf("no recorded fault explains a delay; the longest stage was %q", stageDescriptions[longest.Name])}
 }
 
-// findReplacedProposer returns the faulty proposer after whose block the chain paused longest, and that pause.
-func findReplacedProposer(blocks []Block, faults faultSet) (name string, gapMs int64) {
+// findFaultyProposer returns the faulty proposer before or after whose block the chain paused longest, and that pause.
+func findFaultyProposer(blocks []Block, faults faultSet) (name string, gapMs int64) {
 	for index := 1; index < len(blocks); index++ {
-		previous := blocks[index-1]
-		if gap := blocks[index].TimeUnixMs - previous.TimeUnixMs; faults.byNode[previous.Proposer] != "" && previous.TimeUnixMs != 0 && gap > gapMs {
-			name, gapMs = previous.Proposer, gap
+		for _, block := range blocks[index-1 : index+1] {
+			if gap := blocks[index].TimeUnixMs - blocks[index-1].TimeUnixMs; faults.byNode[block.Proposer] != "" && blocks[index-1].TimeUnixMs != 0 && gap > gapMs {
+				name, gapMs = block.Proposer, gap
+			}
 		}
 	}
 	return name, gapMs

@@ -34,6 +34,7 @@ func TestCauseIsTheFaultThatExplainsTheLongestStage(t *testing.T) {
 		"cut-off proposer": {faults: events.Timeline{newEvent(10_010, events.Partition, "n1")}, blocks: gap, expected: "proposer n1 [partition]"},
 		"paused bystander": {faults: events.Timeline{newEvent(5000, events.Pause, "n4")}, blocks: gap, expected: "unknown  [pause]"},
 		"fault that ended": {faults: events.Timeline{newEvent(5000, events.Pause, "n1"), newEvent(6000, events.Resume, "n1")}, blocks: gap, expected: "unknown  []"},
+		"resumed proposer": {faults: events.Timeline{newEvent(5000, events.Pause, "n2"), newEvent(9900, events.Resume, "n2")}, blocks: gap, expected: "proposer n2 [pause resume]"},
 		"later fault":      {faults: events.Timeline{newEvent(11_001, events.Pause, "n1")}, blocks: gap, expected: "unknown  []"},
 		"killed entry":     {faults: events.Timeline{newEvent(10_005, events.Kill, "n4")}, blocks: steady, firstNode: "n4", expected: "entry_node n4 [kill]"},
 		"late client":      {faults: events.Timeline{newEvent(9990, events.Pause, "n1")}, blocks: gap, lateness: 5 * time.Second, expected: "client  [pause]"},

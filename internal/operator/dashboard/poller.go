@@ -160,9 +160,11 @@ func (p *poller) recordTraffic(nodes []inventory.NodeStatus, now time.Time) {
 func (p *poller) recordIsolation(nodes []inventory.NodeStatus, now time.Time) {
 	present := slices.DeleteFunc(slices.Clone(nodes), func(node inventory.NodeStatus) bool { return node.State == inventory.Drained })
 	isolated := slices.DeleteFunc(slices.Clone(present), func(node inventory.NodeStatus) bool { return node.IsServing() })
-	if p.isolatedAt == nil || 2*len(isolated) >= len(present) { // In a stall, clients wait at their nodes.
-		p.isolatedAt = map[string]time.Time{}
+	if 2*len(isolated) >= len(present) { // In a stall, clients wait at their nodes.
+		p.isolatedAt = nil
 		return
+	} else if p.isolatedAt == nil {
+		p.isolatedAt = map[string]time.Time{}
 	}
 	maps.DeleteFunc(p.isolatedAt, func(_ string, at time.Time) bool { return now.Sub(at) > 2*p.interval+recoveryTime })
 	for _, node := range isolated {
@@ -207,7 +209,7 @@ func (p *poller) summarizeNodes(report *cluster.Report) {
 			isDrained[node.Name] = true
 			continue
 		}
-		o.Nodes = append(o.Nodes, nodeSummary{node.Name, node.Site, node.Host, node.Release, node.Health, node.LagMs, 0, len(node.Cuts) > 0})
+		o.Nodes = append(o.Nodes, nodeSummary{node.Name, node.Site, node.Host, node.Release, node.Health, node.LagMs, 0, node.HasNetworkFault()})
 		if node.Detail != nil {
 			o.Nodes[len(o.Nodes)-1].LagBlocks = report.AcceptedHeight - min(report.AcceptedHeight, node.AcceptedHeight)
 			o.PendingTransfers += node.Detail.PendingTransfers

@@ -97,7 +97,7 @@ function drawLegend(nodes, selectedTag) {
   const releases = groupNodes(nodes, "release").map(([release]) => release).filter(Boolean);
   updateChildren(getElement("legend"), [
     ...Object.entries(CELL_STATES).map(([state, { label }]) => createEntry(`state:${state}`, createSwatch(state), label)),
-    createEntry("partitioned", createElement("span", "cell partitioned"), "partitioned"),
+    createEntry("partitioned", createElement("span", "cell partitioned"), "partitioned or slowed"),
     ...releases.map((release) => createEntry(`release:${release}`, `release ${release}`)),
   ]);
 }
@@ -132,7 +132,7 @@ export function drawGrid(nodes, filter, selectedName) {
       [node.name, node.site, node.host, node.release].some((value) => value.toLowerCase().includes(text));
     matchCount += Number(isMatch);
     const lag = state === "stopped" || state === "unreachable" ? "" : `, ${formatLag(node.lag_blocks, node.lag_ms)}`;
-    const description = `${node.name}: ${node.health}${node.partitioned ? ", partitioned" : ""}${lag}\n` +
+    const description = `${node.name}: ${node.health}${node.partitioned ? ", partitioned or slowed" : ""}${lag}\n` +
       `site ${node.site}, host ${node.host}, release ${node.release || "unknown"}`;
     updateAttributes(cell, {
       class: `cell${node.partitioned ? " partitioned" : ""}${isMatch ? "" : " dimmed"}`,

@@ -35,7 +35,7 @@ export function createNodeDetail(node, networkHeight) {
     ["Site", node.site], ["Host", node.host], ["Release", node.release], ...listReportedFields(node, networkHeight),
     ["PID", node.pid ? String(node.pid) : ""], ["API", node.api_url], ["Data", node.data_directory],
   ];
-  const warnings = [...(node.cuts ? ["partitioned by an operator"] : []), ...(node.detail?.warnings ?? [])];
+  const warnings = [...(node.cuts || node.link_faults ? ["partitioned or slowed by an operator"] : []), ...(node.detail?.warnings ?? [])];
   return [
     createElement("div", "verdict", createSwatch(node.health), " ", createElement("b", "", node.health.replace("_", " ")), node.reason && `: ${node.reason}`),
     ...warnings.map((warning) => createElement("div", "warning", warning)),

@@ -34,6 +34,7 @@ interface NodeStatus extends Omit<NodeSummary, "lag_blocks"> {
   api_url: string;
   data_directory: string;
   cuts?: number[];
+  link_faults?: unknown[];
   detail?: {
     accepted_height: number;
     member: boolean;
