@@ -24,3 +24,14 @@
   node's own site. Requests now go to all racers.
 - **Twenty joins at once take two steps.** The limit of a quarter of the roster in 32 blocks makes 20 joins to 40 validators take twice as long to
   vote as one. They serve reads as early as a single node does.
+
+## Evicted nodes that return
+
+After evictions had shrunk a roster from 15 to 6, the limit of a quarter readmitted one node in each 32 blocks at first, and the
+whole return took five windows. Pausing three of the six members meanwhile stalled a network of which 12 of 15 nodes were up. From rule
+version 2, the join of a name that has a departed entry counts against no limit. Safety does not rest on the limit, since each height's
+quorum is taken from that height's roster, and a proposer still holds back joins that could cost the quorum.
+
+The entry does not say whether its node was evicted or drained, and adding that would change bytes that version-1 digests cover. So both are
+exempt. Leaves stay limited, so a node cannot flap. A wiped node takes its own former slot, or it could erase the entry of another that
+is about to return.

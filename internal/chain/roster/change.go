@@ -11,7 +11,7 @@ const MinSizeAfterEviction = 3
 
 const (
 	// In any depth consecutive blocks, joins and leaves change at most a quarter of the roster and
-	// evictions at most a twentieth. One of each is always allowed.
+	// evictions at most a twentieth. One of each is always allowed, and a returning node is exempt.
 	requestDivisor, evictionDivisor = 4, 20
 	// A leave may shrink the roster to one member.
 	minSizeAfterLeave = 1
@@ -22,7 +22,15 @@ const (
 
 // Apply executes the changes of the block at height. It returns the next roster, which is r itself
 // if nothing changed, and the changes that took effect. The others were stale or over a limit.
+//
+// The join of a departed name that still has its entry counts against no limit: after evictions, the
+// roster is small exactly when most of its nodes need to return.
 func (r *Roster) Apply(height uint64, changes []chain.RosterChange) (*Roster, []chain.RosterChange) {
+	return r.ApplyUnder(chain.Rules2, height, changes)
+}
+
+// ApplyUnder is Apply for a block of any version. Under chain.Rules1, every join is limited.
+func (r *Roster) ApplyUnder(rules chain.RuleVersion, height uint64, changes []chain.RosterChange) (*Roster, []chain.RosterChange) {
 	if len(changes) == 0 {
 		return r, nil
 	}
@@ -40,15 +48,31 @@ func (r *Roster) Apply(height uint64, changes []chain.RosterChange) (*Roster, []
 		if change.Kind == chain.Evict {
 			recent, divisor = &next.evicted, evictionDivisor
 		}
-		if len(*recent) < max(1, size/divisor) && !next.isStale(height, change) && next.applyChange(height, change) {
+		formerSlot := -1
+		if change.Kind == chain.Join && rules >= chain.Rules2 {
+			formerSlot = next.findFormerSlot(height, change.Validator.Name)
+		}
+		isLimited := formerSlot < 0
+		if isLimited && len(*recent) >= max(1, size/divisor) || next.isStale(height, change) || !next.applyChange(height, change, formerSlot) {
+			continue
+		}
+		if applied = append(applied, change); isLimited {
 			*recent = append(*recent, height)
-			applied = append(applied, change)
 		}
 	}
 	if len(applied) == 0 {
 		return r, nil
 	}
 	return next.buildIndex(), applied
+}
+
+// findFormerSlot returns a slot that name has departed from, or -1 if it has none or is a member at
+// height or later.
+func (r *Roster) findFormerSlot(height uint64, name string) int {
+	if slices.ContainsFunc(r.members, func(member Member) bool { return member.Name == name && member.Until > height }) {
+		return -1
+	}
+	return slices.IndexFunc(r.members, func(member Member) bool { return member.Name == name })
 }
 
 func (r *Roster) isStale(height uint64, change chain.RosterChange) bool {
@@ -60,11 +84,11 @@ func (r *Roster) isStale(height uint64, change chain.RosterChange) bool {
 	})
 }
 
-func (r *Roster) applyChange(height uint64, change chain.RosterChange) bool {
+func (r *Roster) applyChange(height uint64, change chain.RosterChange, formerSlot int) bool {
 	slot := slices.IndexFunc(r.members, func(member Member) bool { return member.ID == change.Validator.ID })
 	switch change.Kind {
 	case chain.Join:
-		return r.join(height, slot, change.Validator)
+		return r.join(height, slot, formerSlot, change.Validator)
 	case chain.Leave:
 		return r.remove(height, slot, minSizeAfterLeave)
 	case chain.Evict:
@@ -74,15 +98,19 @@ func (r *Roster) applyChange(height uint64, change chain.RosterChange) bool {
 	}
 }
 
-// join adds validator, whose previous slot is slot, or -1 if it has none.
-func (r *Roster) join(height uint64, slot int, validator chain.Validator) bool {
+// join adds validator, whose previous slot is slot, or -1 if it has none. With a new key, a returning
+// node prefers formerSlot, so that it does not erase the entry of another that may return.
+func (r *Roster) join(height uint64, slot, formerSlot int, validator chain.Validator) bool {
 	if slot >= 0 && r.members[slot].Until > height {
 		return false // Still a member, and one entry holds only one range of heights.
 	}
-	if slot < 0 {
-		slot = slices.IndexFunc(r.members, func(member Member) bool {
-			return member.Until < height && height-member.Until >= lifetimeDepths*r.depth
-		})
+	isReusable := func(member Member) bool {
+		return member.Until < height && height-member.Until >= lifetimeDepths*r.depth
+	}
+	if slot < 0 && formerSlot >= 0 && isReusable(r.members[formerSlot]) {
+		slot = formerSlot
+	} else if slot < 0 && formerSlot < 0 {
+		slot = slices.IndexFunc(r.members, isReusable)
 	}
 	if slot < 0 {
 		if len(r.members) == chain.MaxRosterSize {

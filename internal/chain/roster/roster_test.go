@@ -48,9 +48,35 @@ func TestJoinRetiresTheOldKeyOfItsName(t *testing.T) {
 	}
 }
 
+func TestEvictedNodesReturnInOneBlock(t *testing.T) {
+	for name, keyIndex := range map[string]int{"same key": 0, "wiped": 1} {
+		t.Run(name, func(t *testing.T) {
+			r, height := buildRoster(15), uint64(1)
+			for index := 6; index < 15; index, height = index+1, height+testDepth {
+				r, _ = r.Apply(height, []chain.RosterChange{{Kind: chain.Evict, RequestHeight: height - 1, Validator: buildValidator(index, 0)}})
+			}
+			var joins []chain.RosterChange
+			for _, index := range []int{14, 13, 12, 11, 10, 9, 8, 7, 6, 15, 16} { // The last two are new.
+				joins = append(joins, chain.RosterChange{Kind: chain.Join, RequestHeight: height - 1, Validator: buildValidator(index, keyIndex)})
+			}
+			for rules, expected := range map[chain.RuleVersion]int{chain.Rules1: 6 + 1, chain.Rules2: 15 + 1} {
+				if next, _ := r.ApplyUnder(rules, height, joins); r.GetSize(height) != 6 || next.GetSize(height+testDepth) != expected {
+					t.Errorf("under version %d, the roster grows from %d to %d, expected 6 to %d", rules, r.GetSize(height), next.GetSize(height+testDepth), expected)
+				}
+			}
+		})
+	}
+}
+
+func hasDeparted(r *Roster, height uint64, name string) bool {
+	hasName := func(validator chain.Validator) bool { return validator.Name == name }
+	return slices.ContainsFunc(r.members, func(member Member) bool { return hasName(member.Validator) }) && !slices.ContainsFunc(r.ListMembers(height), hasName)
+}
+
 func TestRandomChangesKeepTheInvariants(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := buildRoster(rapid.IntRange(1, 24).Draw(t, "size"))
+		rules := chain.RuleVersion(rapid.IntRange(1, 2).Draw(t, "rules"))
 		changeCounts := map[bool][]int{}
 		for height := uint64(1); height < 60; height++ {
 			changes := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) chain.RosterChange {
@@ -59,13 +85,16 @@ func TestRandomChangesKeepTheInvariants(t *testing.T) {
 					Validator: buildValidator(rapid.IntRange(0, 30).Draw(t, "name"), rapid.IntRange(0, 1).Draw(t, "key")),
 				}
 			}), 0, 6).Draw(t, "changes")
-			next, applied := r.Apply(height, changes)
+			next, applied := r.ApplyUnder(rules, height, changes)
 			for fixed := height + 1; fixed < height+testDepth; fixed++ {
 				if !slices.Equal(r.ListMembers(fixed), next.ListMembers(fixed)) {
 					t.Fatalf("block %d changed the members of height %d", height, fixed)
 				}
 			}
 			for _, change := range applied {
+				if rules == chain.Rules2 && change.Kind == chain.Join && hasDeparted(r, height, change.Validator.Name) {
+					continue
+				}
 				isEviction := change.Kind == chain.Evict
 				changeCounts[isEviction] = append(changeCounts[isEviction], int(height))
 				recent := slices.DeleteFunc(slices.Clone(changeCounts[isEviction]), func(at int) bool { return at+testDepth <= int(height) })

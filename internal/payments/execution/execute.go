@@ -157,7 +157,7 @@ func (s *State) applyChanges(base *tip, header *chain.Header, changes []chain.Ro
 // applyRosterChanges returns the roster after a child of base, and the changes that took effect.
 func (s *State) applyRosterChanges(base *tip, header *chain.Header, changes []chain.RosterChange) (*roster.Roster, []chain.RosterChange, error) {
 	if header.Epoch == base.epoch {
-		next, applied := base.roster.Apply(header.Height, changes)
+		next, applied := base.roster.ApplyUnder(header.Rules, header.Height, changes)
 		return next, applied, nil
 	}
 	var survivors []chain.Validator
