@@ -243,10 +243,11 @@ func (d *fileDecoder) decodeReleaseName(key string, target *string) decoder {
 }
 
 func (d *fileDecoder) decodeLoad(node ast.Node) error {
-	load, hasDoubleSpend := &d.Load, false
+	load, hasDoubleSpend, isOrdered := &d.Load, false, false
 	err := decodeFields(fields{
 		"rate": decodePositiveNumber(&load.Rate), "duration": d.decodeScaledDuration(&load.Duration),
 		"trace": d.decodePath(&load.TracePath), "drain_timeout": decodeDuration(&load.DrainTimeout),
+		"ordered": decodeBool(&isOrdered),
 		"double_spend": decodeScalar(&load.DoubleSpend, "a number from 0 to 0.5", func(text string) (float64, bool) {
 			hasDoubleSpend = true
 			return parseFiniteNumber(text)
@@ -261,7 +262,8 @@ func (d *fileDecoder) decodeLoad(node ast.Node) error {
 	if load.TracePath != "" && !hasDoubleSpend {
 		load.DoubleSpend = 0
 	}
-	return err
+	load.Ordered = isOrdered // It is valid only together with the other keys.
+	return cmp.Or(err, load.Validate())
 }
 
 func (d *fileDecoder) scaleDuration(duration time.Duration) time.Duration {

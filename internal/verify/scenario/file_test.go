@@ -98,6 +98,7 @@ func TestMistakesAreReportedWithTheirLine(t *testing.T) {
 		{timeline + "load:\n  rate: 10\n  double_spend: 3\n", 5, "0 to 0.5"},
 		{timeline + "load:\n  trace: missing.csv\n", 4, "no such file"},
 		{timeline + "load:\n  from_sites: true\n", 4, "--hosts"},
+		{timeline + "load:\n  ordered: true\n", 3, "--ordered"},
 		{timeline + "limits:\n  p99: 1000\n", 4, "a duration"},
 		{timeline + "  - name: idle\n", 3, "no action"},
 		{timeline + "  - pause\n", 3, "expected a mapping"},

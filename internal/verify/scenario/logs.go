@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"rowena.example/snownet/internal/load/explain"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -25,6 +27,8 @@ const (
 	// logDirectoryName, in the output directory, receives up to maxSavedLogCount of those logs.
 	logDirectoryName = "logs"
 	maxSavedLogCount = 20
+
+	explainTimeout = 20 * time.Second
 )
 
 // logRecord is the part of a node's log line that a rehearsal reads.
@@ -80,6 +84,26 @@ func (r *rehearsal) readLogs(ctx context.Context) {
 		if r.monitor != nil {
 			r.recordLoggedExercises(name, records)
 		}
+	}
+}
+
+// explainSlowestRow asks the network, while it still runs, where the slowest transfer's time went.
+func (r *rehearsal) explainSlowestRow(ctx context.Context) {
+	isLatencyProblem := func(check report.Check) bool {
+		return check.Group == report.LimitGroup || strings.HasPrefix(check.Name, "P3")
+	}
+	if !slices.ContainsFunc((&report.Run{Checks: r.listChecks(&report.Run{})}).ListProblems(), isLatencyProblem) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, explainTimeout)
+	defer cancel()
+	rows, rowsErr := explain.FindSlowestRows(r.getResultsPath(), 1, nil)
+	explainer, explainerErr := explain.New(ctx, r.network)
+	if errors.Join(rowsErr, explainerErr) != nil || len(rows) == 0 {
+		return // The checks report a load or a network that failed.
+	}
+	if explanation, err := explainer.ExplainRow(ctx, rows[0]); err == nil {
+		r.slowestRowNote = fmt.Sprintf("The slowest transfer is row %d of %s: %s", rows[0].Index, ResultsFileName, explanation.Cause.Message)
 	}
 }
 

@@ -78,6 +78,8 @@ type rehearsal struct {
 	events      events.Timeline
 	// conformance is nil if the scenario turns those checks off.
 	conformance *conformanceRunner
+	// slowestRowNote is the cause of the highest latency, if a latency check has a problem.
+	slowestRowNote string
 	// logs has the log of each of loggedNodes, which begins with the most telling.
 	loggedNodes []string
 	logs        map[string][]logRecord
@@ -144,6 +146,7 @@ func (r *rehearsal) useNetwork(ctx context.Context) {
 		r.runAudited(ctx)
 	}
 	r.interruptErr, r.endedAt = context.Cause(ctx), time.Now()
+	r.explainSlowestRow(ctx)
 	r.readLogs(context.WithoutCancel(ctx))
 }
 

@@ -179,6 +179,7 @@ timeline:
   - {at: 0s, pause: {nodes: n0}, for: 1h}
 `))
 	test.expectProblems(run, "whole run: memory at most 1.0 KiB", "drain")
+	require.Contains(t, run.Format(), "The slowest transfer is row")
 	if slices.ContainsFunc(run.Events, func(event report.Event) bool { return event.Action == "kill" }) {
 		t.Error("the step after the failed one ran")
 	}

@@ -37,7 +37,7 @@ func (r *rehearsal) listSettings() map[string]string {
 		"network.sites": fmt.Sprint(network.GetSiteCount()), "network.archive": encodeSetting(network.ArchiveCount),
 		"network.retention": fmt.Sprint(network.RetentionBytes), "network.balance": encodeSetting(network.Balance),
 		"network.client_accounts": network.ClientAccounts.String(), "network.generate": fmt.Sprint(r.GeneratedTransferCount),
-		"load.duration": r.Load.Duration.String(), "load.from_sites": fmt.Sprint(r.Load.FromSites),
+		"load.ordered": fmt.Sprint(r.Load.Ordered), "load.duration": r.Load.Duration.String(), "load.from_sites": fmt.Sprint(r.Load.FromSites),
 		"load.drain_timeout": cmp.Or(r.Load.DrainTimeout, replay.DefaultDrainTimeout).String(),
 		"conformance":        fmt.Sprint(!r.SkipsConformance), "require": encodeSetting(r.Requirements),
 	}

@@ -46,6 +46,9 @@ func (r *rehearsal) buildRun() *report.Run {
 	if slices.ContainsFunc(r.Timeline, func(step Step) bool { return step.Key == string(events.Kill) }) {
 		run.Notes = append(run.Notes, pageCacheNote)
 	}
+	if r.slowestRowNote != "" {
+		run.Notes = append(run.Notes, r.slowestRowNote)
+	}
 	run.Verdict = report.CombineVerdicts(run.Checks)
 	return run
 }
