@@ -18,7 +18,7 @@ const (
 	// bounds its old ones, which an urgent one may have to wait behind: under 100 ms of a node's work.
 	maxUnanswered        = 1 << 13
 	maxUnansweredBacklog = 1 << 10
-	// sendsPerPair is the most transfers of one step that share two nodes.
+	// sendsPerPair is the most transfers that share two nodes. The pair also changes at each check.
 	sendsPerPair = 128
 	// After the delay of a 429, a node gets as many transfers as it held then, plus probeCount. The
 	// second term doubles every heartbeatInterval, which exceeds a round trip, until the next 429.
@@ -61,6 +61,7 @@ type dispatchState struct {
 	ranked                 [rankUnusable]rotation
 	responsive, productive rotation
 	sendCount              int
+	pair                   [2]*stream
 	lastChoice             *stream
 }
 
@@ -81,6 +82,7 @@ func (p *Pool) getRank(s *stream, now time.Duration) rank {
 func (p *Pool) rankStreams(now time.Duration) {
 	recentInterval := p.options.SilenceTimeout - heartbeatInterval
 	p.responsive.streams, p.productive.streams = p.responsive.streams[:0], p.productive.streams[:0]
+	p.pair = [2]*stream{}
 	for index := range p.ranked {
 		p.ranked[index].streams = p.ranked[index].streams[:0]
 	}
@@ -136,25 +138,23 @@ func (p *Pool) findStream(entry *submission, excluded *stream, worstRank rank, n
 }
 
 // sendQueues sends waiting transfers while nodes have room: the urgent ones, and then the backlog,
-// each from the oldest on. They alternate between two nodes, so that they share two writes and two
-// signature batches, and consecutive ones still go to different nodes.
+// each from the oldest on. They alternate between two nodes, so that they share writes, signature
+// batches and heartbeats, and consecutive ones still go to different nodes.
 func (p *Pool) sendQueues(now time.Duration) {
 	for p.urgent.peekUpTo(now-urgentAge) != nil {
 		p.backlog.insert(p.urgent[0], p.urgent[0].createdAt)
 	}
-	var pair [2]*stream
-	for count := range maxUnanswered {
-		if count%sendsPerPair == 0 {
-			pair = [2]*stream{}
-		}
+	for range maxUnanswered {
 		first, second := p.urgent, p.backlog
 		if p.sendCount%backlogShareDivisor == 0 {
 			first, second = second, first
 		}
-		if !p.sendFirst(first, &pair[count%2], now) && !p.sendFirst(second, &pair[count%2], now) {
+		if choice := &p.pair[p.sendCount%2]; !p.sendFirst(first, choice, now) && !p.sendFirst(second, choice, now) {
 			return
 		}
-		p.sendCount++
+		if p.sendCount++; p.sendCount%sendsPerPair == 0 {
+			p.pair = [2]*stream{}
+		}
 	}
 }
 
@@ -169,7 +169,7 @@ func (p *Pool) sendFirst(queue submissionHeap, choice **stream, now time.Duratio
 			p.sendSubmission(entry.preferred.stream, entry, now)
 			return true
 		}
-		if !p.canSend(*choice, entry, rankUnhealthy, now) {
+		if *choice == p.lastChoice || !p.canSend(*choice, entry, rankUnhealthy, now) {
 			if found := cmp.Or(p.findStream(entry, p.lastChoice, worstRank, now), p.lastChoice); p.canSend(found, entry, worstRank, now) {
 				*choice = found
 			} else {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	// maxDoublings bounds the growth of a transfer's timeout, and of a node's suspension.
 	maxDoublings       = 4
 	latencySampleCount = 128
+	// suspensionTimeouts makes a suspension outlast a rotation through the 667 nodes of a large site.
+	suspensionTimeouts = 16
 
 	// The budget for resends is resendRatio for each answer plus minResendRate a second. Tokens
 	// decay, so a network that answers nothing soon gets only that minimum.
@@ -127,11 +130,11 @@ func (p *Pool) expireTimers(now time.Duration) {
 	}
 }
 
-// resendOverdue sends entry through another node, if one is working and the budget allows it.
+// resendOverdue sends entry through another node, if one is healthy and the budget allows it.
 //
 // One resend is exempt from the budget: the first, while it can still make promisedLatency, if the
-// fault is evidently the node's. So a failed node's transfers all move at once, and a network that
-// is late as a whole gets hardly any more work.
+// fault is evidently the node's and another node is working. So a failed node's transfers all move at
+// once, and a network that is late as a whole gets hardly any more work.
 func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent bool) {
 	holder := entry.holder
 	isStuck := holder.lastDecidedIndex < entry.sendIndex
@@ -141,15 +144,17 @@ func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent boo
 	entry.isOverdue = true
 	isNodeFault := !holder.isHealthy() || isStuck && p.lastDecidedSend >= entry.lastSentAt
 	isExempt := isNodeFault && entry.timeoutCount == 0 && now-entry.createdAt < promisedLatency
-	if !isExempt && p.resendTokens < 1 {
-		return false
+	var target *stream
+	if isExempt {
+		target = p.findOtherStream(entry, holder, now)
 	}
-	target := p.findOtherStream(entry, holder, now)
+	if target == nil && p.resendTokens >= 1 {
+		if target = cmp.Or(p.findOtherStream(entry, holder, now), p.findStream(entry, holder, rankSuspended, now)); target != nil {
+			p.resendTokens--
+		}
+	}
 	if target == nil {
 		return false
-	}
-	if !isExempt {
-		p.resendTokens--
 	}
 	entry.timeoutCount++
 	p.sendSubmission(target, entry, now)
@@ -172,13 +177,13 @@ func (p *Pool) findOtherStream(entry *submission, excluded *stream, now time.Dur
 	return p.findStream(entry, excluded, rankRemote, now)
 }
 
-// suspendStream makes other nodes preferable to that of s for one timeout. The period doubles each
-// time that the node, tried again, is late again.
+// suspendStream makes other nodes preferable to that of s until it gets a transfer decided in time, or
+// for suspensionTimeouts. The period doubles each time that the node, tried again, is late again.
 func (p *Pool) suspendStream(s *stream, now time.Duration) {
 	if now >= s.suspendedUntil {
 		if s.suspensionCount++; s.isHealthy() {
 			p.stats.Failovers++
 		}
 	}
-	s.suspendedUntil = now + p.timeout<<min(s.suspensionCount-1, maxDoublings)
+	s.suspendedUntil = now + suspensionTimeouts*p.timeout<<min(s.suspensionCount-1, maxDoublings)
 }

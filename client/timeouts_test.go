@@ -54,10 +54,18 @@ func TestSuspendedNodeIsUsedAgain(t *testing.T) {
 	s.peers[0].isCutOff = true
 	s.advance(2 * time.Second)
 	s.peers[0].isCutOff = false
-	s.advance(5 * time.Second)
+	s.advance(suspensionTimeouts * maxTimeout)
 	readCount := s.peers[0].readCount
 	s.advance(time.Second)
 	require.InDelta(t, 100, s.peers[0].readCount-readCount, 20)
+}
+
+func TestSuspendedNodesTakeResendsIfNoOtherIsWorking(t *testing.T) {
+	s := newScript(t, 2, 0)
+	s.suspendStream(s.peers[1].stream, s.now)
+	s.peers[0].isCutOff = true
+	s.submit(nil)
+	require.Less(t, s.finish(0), 1500*time.Millisecond)
 }
 
 func TestTransferThatANodeLosesIsResent(t *testing.T) {
