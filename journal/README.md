@@ -25,6 +25,8 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [small-machines](small-machines.md) | The proposer's and the relay's load on one core |
 | | [cpu](cpu.md) | What each change to a validator's CPU time gained |
 | Tools | [launcher](launcher.md) | Processes, ports and agents, from one host to 1,000 |
+| | [concurrent-commands](concurrent-commands.md) | The inventory, reservations, overlapping faults and the event log |
+| | [changing-fleet](changing-fleet.md) | Finding every validator, removing hosts, and timeouts that follow progress |
 | | [client-failover](client-failover.md), [load-generation](load-generation.md) | The transfer stream, failover and open-loop load |
 | | [rehearsals](rehearsals.md), [dashboard](dashboard.md) | Scenarios, verdicts and the live page |
 | Checking | [simulator](simulator.md), [history-checker](history-checker.md) | The deterministic simulator and the audit |
