@@ -13,8 +13,8 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// maxForecastSeconds, ten years, keeps a forecast within a time.Duration.
-const maxForecastSeconds = 10 * 365 * 24 * 3600
+// maxForecastSeconds, 30 days, leaves out the forecast of an idle network.
+const maxForecastSeconds = 30 * 24 * 3600
 
 // addDiagnosis adds what only a view of the whole network shows.
 func (r *Report) addDiagnosis(current inventory.Inventory) {
@@ -62,13 +62,14 @@ func describeDisagreement(current inventory.Inventory) []string {
 
 // describeDiskForecast names the archive node whose disk will be full first.
 func describeDiskForecast(current inventory.Inventory) []string {
-	filling := current.Filter(func(status NodeStatus) bool { return status.Detail != nil && status.Detail.DiskFullInSeconds > 0 })
+	filling := current.Filter(func(status NodeStatus) bool {
+		return status.Detail != nil && status.Detail.DiskFullInSeconds > 0 && status.Detail.DiskFullInSeconds <= maxForecastSeconds
+	})
 	if len(filling) == 0 {
 		return nil
 	}
 	first := slices.MinFunc(filling, func(a, b NodeStatus) int { return cmp.Compare(a.Detail.DiskFullInSeconds, b.Detail.DiskFullInSeconds) })
-	seconds := min(first.Detail.DiskFullInSeconds, maxForecastSeconds)
-	timeLeft := strings.TrimSpace(humanize.RelTime(time.Time{}, time.Time{}.Add(time.Duration(seconds)*time.Second), "", ""))
+	timeLeft := strings.TrimSpace(humanize.RelTime(time.Time{}, time.Time{}.Add(time.Duration(first.Detail.DiskFullInSeconds)*time.Second), "", ""))
 	return []string{fmt.Sprintf("at the present rate, the disk of the archive node %s is full in %s; it has %s", first.Name, timeLeft, humanize.IBytes(first.Detail.DiskBytes))}
 }
 
