@@ -48,6 +48,8 @@ func TestLatencyLimit(t *testing.T) {
 		"40% cut off":           {[]timedEvent{{99_000, events.Partition, "n3 n4"}}, finding.Unchecked},
 		"40% killed in flight":  {[]timedEvent{{101_900, events.Kill, "n3 n4"}}, finding.Unchecked},
 		"40% killed after 2 s":  {[]timedEvent{{102_100, events.Kill, "n3 n4"}}, finding.Fail},
+		"40% slow":              {[]timedEvent{{99_000, events.Degrade, "n3 n4"}}, finding.Unchecked},
+		"20% slow":              {[]timedEvent{{99_000, events.Degrade, "n4"}}, finding.Fail},
 		"40% drained":           {[]timedEvent{{50_000, events.Leave, "n3 n4"}}, finding.Fail},
 		"healed 4 s before":     {[]timedEvent{{50_000, events.Partition, "n3 n4"}, {96_000, events.Heal, "n3 n4"}}, finding.Fail},
 		"evicted, just back":    {[]timedEvent{{10_000, events.Pause, "n3 n4"}, {90_000, events.Resume, "n3 n4"}}, finding.Fail},

@@ -18,7 +18,7 @@ import (
 const conditionPollInterval = 500 * time.Millisecond
 
 // condition returns why a running node does not meet it yet, or "". first is the network at the
-// beginning of the step, and runningCount the number of nodes without a fault.
+// beginning of the step, and runningCount the number of nodes that are not absent.
 type condition func(node inventory.NodeStatus, first *cluster.Report, runningCount int) (obstacle string)
 
 var conditions = map[string]condition{"snapshot": awaitSnapshot, "roster": awaitRoster, "history": awaitHistory}
@@ -73,7 +73,7 @@ func (a *WaitForAction) applyAction(ctx context.Context, r *rehearsal, _ Step, _
 }
 
 func (a *WaitForAction) findObstacle(current, first *cluster.Report) string {
-	running := slices.DeleteFunc(slices.Clone(current.Nodes), func(node inventory.NodeStatus) bool { return node.State != inventory.Active || hasFault(node) })
+	running := slices.DeleteFunc(slices.Clone(current.Nodes), func(node inventory.NodeStatus) bool { return node.State != inventory.Active || isAbsent(node) })
 	if len(running) == 0 {
 		return "no node runs"
 	}

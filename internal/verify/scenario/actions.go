@@ -8,7 +8,10 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/goccy/go-yaml/ast"
+
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/clock"
@@ -34,16 +37,18 @@ var actionConstructors = buildActionConstructors()
 
 func buildActionConstructors() map[string]func() Action {
 	constructors := map[string]func() Action{
-		"wait":     func() Action { return &WaitAction{} },
-		"wait_for": func() Action { return &WaitForAction{} },
-		"add":      func() Action { return &AddAction{} },
-		"drain":    func() Action { return &DrainAction{} },
-		"restart":  func() Action { return &RestartAction{} },
-		"churn":    func() Action { return &ChurnAction{} },
-		"activate": func() Action { return &ActivateAction{} },
-		"command":  func() Action { return &CommandAction{} },
+		"wait":      func() Action { return &WaitAction{} },
+		"wait_for":  func() Action { return &WaitForAction{} },
+		"slow":      func() Action { return &SlowAction{FaultAction{cluster.FaultOptions{Action: host.Degrade}}} },
+		"partition": func() Action { return &PartitionAction{FaultAction{cluster.FaultOptions{Action: host.Partition}}} },
+		"add":       func() Action { return &AddAction{} },
+		"drain":     func() Action { return &DrainAction{} },
+		"restart":   func() Action { return &RestartAction{} },
+		"churn":     func() Action { return &ChurnAction{} },
+		"activate":  func() Action { return &ActivateAction{} },
+		"command":   func() Action { return &CommandAction{} },
 	}
-	for _, fault := range []host.Action{host.Pause, host.Resume, host.Stop, host.Kill, host.Start, host.Wipe, host.Partition, host.Heal} {
+	for _, fault := range []host.Action{host.Pause, host.Resume, host.Stop, host.Kill, host.Start, host.Wipe, host.Heal} {
 		constructors[string(fault)] = func() Action { return &FaultAction{cluster.FaultOptions{Action: fault}} }
 	}
 	return constructors
@@ -96,6 +101,39 @@ func (a *FaultAction) applyAction(ctx context.Context, r *rehearsal, step Step, 
 	options.Selector.Seed, options.Duration = seed, step.Duration
 	names, err := r.network.Fault(ctx, options)
 	return describeNodes(names), err
+}
+
+// PartitionAction cuts nodes off from all others, from some, or in one direction.
+type PartitionAction struct{ FaultAction }
+
+func (a *PartitionAction) newDecoder(d *fileDecoder, step *Step) decoder {
+	cut := nodeconfig.LinkFault{IsCut: true}
+	decode := d.decodeSelector(step, &a.Selector, true, fields{
+		"from": d.decodeNodeNames("from", &cut.Peers), "one_way": decodeText(&cut.Direction),
+		"from_site": decodeSequence(func(node ast.Node) error {
+			site := new(string)
+			err := d.decodeSiteName(site)(node)
+			cut.Sites, step.sites = append(cut.Sites, *site), append(step.sites, *site)
+			return err
+		}),
+	})
+	return func(node ast.Node) error {
+		if err := decode(node); err != nil || len(cut.Peers)+len(cut.Sites) == 0 && cut.Direction == "" {
+			return err
+		}
+		a.Action, a.LinkFault = host.Degrade, cut
+		return cut.Validate()
+	}
+}
+
+// SlowAction delays, drops or throttles the peer traffic of nodes.
+type SlowAction struct{ FaultAction }
+
+func (a *SlowAction) newDecoder(d *fileDecoder, step *Step) decoder {
+	decode := d.decodeSelector(step, &a.Selector, true, fields{
+		"delay": decodeMilliseconds(&a.LinkFault.DelayMs), "loss": decodePositiveNumber(&a.LinkFault.Loss), "rate": decodePositiveNumber(&a.LinkFault.RateMbit),
+	})
+	return func(node ast.Node) error { return cmp.Or(decode(node), a.LinkFault.Validate()) }
 }
 
 // AddAction adds nodes.

@@ -104,14 +104,7 @@ func (d *fileDecoder) decodeSelector(step *Step, selector *cluster.Selector, isR
 			}
 			return nil
 		}),
-		"nodes": d.deferCheck("nodes", decodeSequence(decodeAndStore(decodeText, func(name string) { selector.Names = append(selector.Names, name) })), func() error {
-			for _, name := range selector.Names {
-				if err := checkIndexedName(name, "n", d.countCreatedNodes()); err != nil {
-					return err
-				}
-			}
-			return nil
-		}),
+		"nodes": d.decodeNodeNames("nodes", &selector.Names),
 	}
 	maps.Copy(known, options)
 	return func(node ast.Node) error {
@@ -124,6 +117,18 @@ func (d *fileDecoder) decodeSelector(step *Step, selector *cluster.Selector, isR
 		}
 		return err
 	}
+}
+
+// decodeNodeNames appends the names of nodes that the scenario may create.
+func (d *fileDecoder) decodeNodeNames(key string, names *[]string) decoder {
+	return d.deferCheck(key, decodeSequence(decodeAndStore(decodeText, func(name string) { *names = append(*names, name) })), func() error {
+		for _, name := range *names {
+			if err := checkIndexedName(name, "n", d.countCreatedNodes()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // decodeSiteName stores the name of a site. On hosts the agents name the sites, which Run checks.

@@ -222,10 +222,12 @@ func getLowestHeight(status *client.Status) uint64 {
 	return status.HistoryRanges[0].First
 }
 
-// hasFault reports whether a node is paused, partitioned or stopped.
-func hasFault(status inventory.NodeStatus) bool {
+// isAbsent reports whether a node is paused, stopped or cut off from all others.
+func isAbsent(status inventory.NodeStatus) bool {
 	return status.Paused || len(status.Cuts) > 0 || status.Health == inventory.HealthStopped
 }
+
+func hasFault(status inventory.NodeStatus) bool { return isAbsent(status) || status.HasNetworkFault() }
 
 // findUnrecovered describes the nodes that run and do not serve, diverged ones excepted.
 // isExcused reports whether some node still has a fault, which may be the cause.

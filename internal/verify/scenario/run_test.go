@@ -21,6 +21,7 @@ import (
 
 	"rowena.example/snownet/internal/cli"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/verify/finding"
@@ -253,6 +254,19 @@ timeline:
 	require.Equal(t, 1, run.Setup.NodeCount)
 	require.Greater(t, run.Audit.Coverage.TransferCount, uint64(0))
 	require.FileExists(t, filepath.Join(saved, "network.json"))
+}
+
+func TestLinkFaultSteps(t *testing.T) {
+	test := newRehearsalTest(t)
+	run := test.runScenario(t.Context(), test.writeFile(smallNetwork+`timeline:
+  - {slow: {nodes: n1, delay: 20ms, loss: 0.01}, for: 1s}
+  - partition: {nodes: n2, from: n1, one_way: outbound}
+  - heal:
+`))
+	test.expectProblems(run)
+	degraded := slices.DeleteFunc(run.Events, func(event report.Event) bool { return event.Action != string(events.Degrade) })
+	require.Len(t, degraded, 2)
+	require.Equal(t, []string{"n1", "n2"}, slices.Concat(degraded[0].Nodes, degraded[1].Nodes))
 }
 
 func TestUnmetConditionFailsItsStep(t *testing.T) {

@@ -137,7 +137,7 @@ function drawChart(chart, card) {
   if (chart.isWide && events.length > 0) {
     const key = appendElement(card, "p", "muted", "Shaded: a step acts on the network. ");
     appendElement(key, "span", "bad", "▼");
-    key.append(" stop, kill, pause, partition or drain. ");
+    key.append(" stop, kill, pause, partition, slow link or drain. ");
     appendElement(key, "span", "good", "▼");
     key.append(" start, resume or heal. Pending: transfers of that second had no answer at the end, after waiting this long. Drag to zoom; double-click to reset.");
   }
