@@ -29,7 +29,7 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [changing-fleet](changing-fleet.md) | Finding every validator, removing hosts, and timeouts that follow progress |
 | | [client-failover](client-failover.md), [load-generation](load-generation.md) | The transfer stream, failover and open-loop load |
 | | [rehearsals](rehearsals.md), [dashboard](dashboard.md) | Scenarios, verdicts and the live page |
-| Checking | [simulator](simulator.md), [history-checker](history-checker.md) | The deterministic simulator and the audit |
+| Checking | [simulator](simulator.md), [history-checker](history-checker.md), [missing-evidence](missing-evidence.md) | The deterministic simulator, the audit, and why it has a third verdict |
 | | [simulator-cost-model](simulator-cost-model.md) | Simulated machines with a CPU, and their calibration |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | Findings from reading the code, and from checking each promise from outside |
 | | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md) | Every run on real processes, failures included |
