@@ -46,7 +46,7 @@ func (n *Network) Attach(ctx context.Context, path string, hostAddresses []strin
 			return err
 		}
 		return errors.Join(n.writeOperatorFile(addresses), statefile.RunLocked(ctx, n.getPath(stateLockName), func() error {
-			return statefile.WriteJSON(n.getPath(stateFileName), current)
+			return statefile.WriteJSONReserved(n.getPath(stateFileName), current)
 		}))
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // checkAgreement returns an OptionError if options contradict the existing network.
@@ -42,11 +44,11 @@ func (n *Network) checkAgreement(ctx context.Context, current *state, options Up
 	require(options.RetentionBytes == 0 || options.RetentionBytes == existing.RetentionBytes, "retention bytes", options.RetentionBytes, existing.RetentionBytes)
 	intervalMs := convertToMs(options.ReceiveInterval)
 	require(intervalMs == 0 || intervalMs == existing.ReceiveIntervalMs, "receive interval (ms)", intervalMs, existing.ReceiveIntervalMs)
-	if len(options.HostAddresses) > 0 {
-		for _, address := range n.groupAllHosts(current).addresses {
-			require(slices.Contains(options.HostAddresses, address), "hosts without", address, "that host")
-		}
+	omitted := filterSlice(n.groupAllHosts(current).addresses, func(address string) bool { return !slices.Contains(options.HostAddresses, address) })
+	if len(options.HostAddresses) > 0 && len(current.Hosts) > 0 && len(omitted) > 0 {
+		return newOptionError("the hosts file lacks host %s of the network: list it again, or run 'snownet host remove' on it", inventory.FormatNames(omitted))
 	}
+	require(len(options.HostAddresses) == 0 || len(current.Hosts) > 0, "hosts", "on other machines", "only this one")
 	if options.Release != "" && options.Release != existing.FirstRelease {
 		statuses, err := n.collectStatuses(ctx, nil, processLimits)
 		if err != nil {

@@ -94,7 +94,7 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions) error {
 	if err := n.writeOperatorFile(options.HostAddresses); err != nil {
 		return err
 	}
-	if err := statefile.WriteJSON(n.getPath(stateFileName), current); err != nil {
+	if err := statefile.WriteJSONReserved(n.getPath(stateFileName), current); err != nil {
 		return err
 	}
 	return errors.Join(n.RecordEvent(Event{Action: EventCreate, Nodes: names}), n.provisionNodes(ctx, names, locations, provisioning{}))

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // DownOptions modify Down.
@@ -105,7 +106,7 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 			err = n.local.RemoveReleases()
 		}
 		err = errors.Join(err, n.GetEventLog().Delete())
-		for _, name := range append(names, stateFileName, stateLockName, reservationsFileName, creationLockName) {
+		for _, name := range append(names, statefile.GetSparePath(stateFileName), stateFileName, stateLockName, reservationsFileName, creationLockName) {
 			err = errors.Join(err, os.RemoveAll(n.getPath(name)))
 		}
 		return err

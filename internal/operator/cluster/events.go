@@ -1,6 +1,11 @@
 package cluster
 
-import "rowena.example/snownet/internal/operator/events"
+import (
+	"slices"
+
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/platform/statefile"
+)
 
 // GetEventLog returns the log of the faults and membership changes that commands have caused.
 func (n *Network) GetEventLog() events.Log { return events.NewLog(n.directory) }
@@ -12,7 +17,13 @@ func (n *Network) RecordEvent(event events.Event) error {
 		return nil
 	}
 	event.Origin = n.Origin
-	return n.GetEventLog().Append(event)
+	err := n.GetEventLog().Append(event)
+	// The commands that free space must work on a full disk.
+	if statefile.IsDiskFull(err) && slices.Contains([]events.Action{events.Stop, events.Heal, events.Drain, events.Leave}, event.Action) {
+		n.ReportProgress("the event log lacks the %s of %s: %v", event.Action, FormatNodeCount(len(event.Nodes)), err)
+		return nil
+	}
+	return err
 }
 
 // ReadEvents returns every event that the log still has, in the order of writing.

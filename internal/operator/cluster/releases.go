@@ -41,6 +41,19 @@ func (n *Network) AddRelease(ctx context.Context, name, binaryPath string) error
 	return n.local.AddRelease(name, binaryPath)
 }
 
+// RegisterRelease is AddRelease, and also reports whether the directory's releases changed.
+func (n *Network) RegisterRelease(ctx context.Context, name, binaryPath string) (isChanged bool, err error) {
+	before, err := n.local.ListReleases()
+	if err != nil {
+		return false, err
+	}
+	if err := n.AddRelease(ctx, name, binaryPath); err != nil {
+		return false, err
+	}
+	after, err := n.local.ListReleases()
+	return !slices.Equal(before, after), err
+}
+
 // surveyReleases returns the hosts of the network with their descriptions, and the nodes that have
 // not drained. A directory without a network counts as one host without nodes.
 func (n *Network) surveyReleases(ctx context.Context) (hostGroup, map[string]host.Description, []NodeStatus, error) {

@@ -118,7 +118,7 @@ func (n *Network) updateState(ctx context.Context, change func(*state) error) er
 		if err := change(current); err != nil {
 			return err
 		}
-		return statefile.WriteJSON(n.getPath(stateFileName), current)
+		return statefile.WriteJSONReserved(n.getPath(stateFileName), current)
 	})
 }
 

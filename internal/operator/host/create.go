@@ -108,5 +108,5 @@ func (l *Local) writeConfig(current *record, config nodeconfig.Config) error {
 	config.DataDirectory, config.GenesisDirectory = current.DataDirectory, l.getPath(GenesisDirectoryName)
 	config.CredentialFile = l.options.CredentialFile
 	config.ControlFile, config.LogFile = current.getPath(controlFileName), current.getPath(logFileName)
-	return statefile.WriteJSON(current.getPath(configFileName), config)
+	return statefile.WriteJSONReserved(current.getPath(configFileName), config)
 }

@@ -160,7 +160,7 @@ func (l *Local) SetMinBackfillHeight(ctx context.Context, name string, height ui
 
 func (r *record) getPath(name string) string { return filepath.Join(r.directory, name) }
 
-func (r *record) write() error { return statefile.WriteJSON(r.getPath(recordFileName), r) }
+func (r *record) write() error { return statefile.WriteJSONReserved(r.getPath(recordFileName), r) }
 
 // isAlive is also true if the process's state is unknown.
 func (r *record) isAlive() bool { return r.Process.GetState() != process.Exited }
@@ -175,5 +175,5 @@ func (r *record) writeControl() error {
 	for _, cut := range r.Cuts {
 		control.PartitionSide += cut
 	}
-	return statefile.WriteJSON(r.getPath(controlFileName), control)
+	return statefile.WriteJSONReserved(r.getPath(controlFileName), control)
 }

@@ -34,11 +34,19 @@ func ReadJSON[T any](path string) (T, error) {
 
 // WriteJSON replaces the file at path with the encoding of value.
 func WriteJSON(path string, value any) error {
+	data, err := encodeJSON(path, value)
+	if err != nil {
+		return err
+	}
+	return Write(path, data)
+}
+
+func encodeJSON(path string, value any) ([]byte, error) {
 	data, err := json.MarshalIndent(value, "", " ")
 	if err != nil {
-		return fmt.Errorf("encode %s: %w", path, err)
+		return nil, fmt.Errorf("encode %s: %w", path, err)
 	}
-	return Write(path, append(data, '\n'))
+	return append(data, '\n'), nil
 }
 
 // Write replaces the file at path with data.

@@ -1,0 +1,69 @@
+package statefile
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// spareSlack lets a file grow on a full disk.
+const spareSlack = 2048
+
+// IsDiskFull reports whether err is caused by a full disk or an exhausted quota.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// GetSparePath returns the file in which WriteJSONReserved keeps space for path.
+func GetSparePath(path string) string {
+	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".spare")
+}
+
+// WriteJSONReserved is WriteJSON for a file that must be replaceable on a full disk, because a
+// command that frees space needs it. It keeps a spare file beside it, which needs no new blocks
+// unless the file system copies on write. The caller excludes other writers of path.
+func WriteJSONReserved(path string, value any) error {
+	data, err := encodeJSON(path, value)
+	if err != nil {
+		return err
+	}
+	if err := Write(path, data); IsDiskFull(err) && swapWithSpare(path, data) == nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if spare, err := os.Stat(GetSparePath(path)); err != nil || spare.Size() < int64(len(data))+spareSlack/2 {
+		// Without the spare, only a later write to a full disk fails. Its contents are never read.
+		_ = os.WriteFile(GetSparePath(path), make([]byte, len(data)+spareSlack), 0o600)
+	}
+	return nil
+}
+
+// swapWithSpare makes the spare file, filled with data, the file at path. The previous file at path
+// becomes the spare. Trailing spaces keep the spare's blocks allocated.
+func swapWithSpare(path string, data []byte) error {
+	sparePath := GetSparePath(path)
+	spare, err := os.OpenFile(sparePath, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	info, err := spare.Stat()
+	if err == nil {
+		_, err = spare.Write(append(data, bytes.Repeat([]byte{' '}, max(0, int(info.Size())-len(data)))...))
+	}
+	if err := errors.Join(err, spare.Sync(), spare.Close()); err != nil {
+		return err
+	}
+	previousPath := sparePath + ".next"
+	_ = os.Remove(previousPath) // An interrupted swap leaves it behind.
+	isLinked := os.Link(path, previousPath) == nil
+	if err := os.Rename(sparePath, path); err != nil {
+		return err
+	}
+	if err := syncDirectory(filepath.Dir(path)); err != nil || !isLinked {
+		return err
+	}
+	return os.Rename(previousPath, sparePath)
+}
