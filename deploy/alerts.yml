@@ -1,9 +1,15 @@
-# Example Prometheus alert rules for one snownet network, scraped as job "snownet" with
-# the target labels of snownet's discovery.
-# docs/metrics.md describes the metrics. Check changes with: promtool check rules deploy/alerts.yml
+# Example Prometheus alert rules for one snownet network, scraped as in prometheus.yml.
+# docs/metrics.md describes the metrics. Check changes with: promtool test rules deploy/alerts_test.yml
 groups:
   - name: snownet-network
     rules:
+      - alert: SnownetNetworkDown
+        # The other network alerts need a node's metrics.
+        expr: absent(up{job="snownet"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers scrapes, or none is listed. Run snownet status.
       - alert: SnownetChainStalled
         # An idle network still accepts a block every second.
         expr: max(snownet_accepted_height) <= max(snownet_accepted_height offset 30s)

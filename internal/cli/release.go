@@ -35,10 +35,11 @@ this command on each host, with the agent's --dir.`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return app.runOnDirectory(command, time.Minute, func(ctx context.Context, network *cluster.Network) error {
 				name, binaryPath := arguments[0], arguments[1]
-				if err := network.AddRelease(ctx, name, binaryPath); err != nil {
+				isChanged, err := network.RegisterRelease(ctx, name, binaryPath)
+				if err != nil {
 					return err
 				}
-				return app.printResult(map[string]string{"release": name}, fmt.Sprintf("added release %s\n", name))
+				return app.printResult(map[string]any{"release": name, "changed": isChanged}, fmt.Sprintf("added release %s\n", name))
 			})
 		},
 	}
