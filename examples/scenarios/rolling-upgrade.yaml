@@ -38,8 +38,11 @@ timeline:
   - {name: return, start: {nodes: n4}}
   - {name: rejoining, wait_for: roster, timeout: 30s}
   - {name: empty disk, restart: {nodes: n3, resync: true}, timeout: 30s}
-  - {name: one node cut off, partition: {count: 1}, for: 3s}
-  - {name: healing, wait_for: roster, timeout: 30s}
+  - {name: one node cut off, partition: {count: 1}}
+  - {name: its stall, wait_for: stall, timeout: 10s}
+  - {name: still cut off, wait: 2s}
+  - heal:
+  - {name: catching up, wait_for: roster, timeout: 30s}
   - {name: drain of an archive, drain: {nodes: n1}, timeout: 30s}
   - {name: smaller roster, wait_for: roster, timeout: 30s}
 

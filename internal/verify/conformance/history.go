@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 
 	"rowena.example/snownet/client"
 )
@@ -26,6 +27,8 @@ type history struct {
 	answers []rememberedAnswer
 	// gap has the unused nonces of the open gap, in ascending order.
 	gap []client.Payment
+	// oldBlocks were accepted before the first run, and were readable then. It is nil until that run.
+	oldBlocks []client.Block
 }
 
 type rememberedAnswer struct {
@@ -76,6 +79,7 @@ func checkHistory(s *session) {
 	for index, payment := range payments {
 		h.rememberAnswer(rememberedAnswer{payment, results[index], s.node.Name})
 	}
+	s.recallOldBlocks()
 	s.recallAnswer(h.answers[0])
 	s.recallAnswer(h.answers[len(h.answers)-1])
 	for range recalledAnswerCount {
@@ -83,12 +87,42 @@ func checkHistory(s *session) {
 	}
 }
 
-// recallAnswer asks for an earlier answer in each way that the API has. Whether the network has
-// rightly pruned it is for the audit to judge.
+// recallOldBlocks reads a few blocks that most nodes have pruned or never had, and looks up one
+// transfer of each.
+func (s *session) recallOldBlocks() {
+	h := &s.history
+	if h.oldBlocks == nil {
+		readable := []client.Block{}
+		for _, height := range []uint64{1, max(1, s.pair.height/4), max(1, s.pair.height/2)} {
+			if s.get("/v1/blocks/%d", height).statusCode != http.StatusGone {
+				readable = append(readable, s.readBlock(height))
+			}
+		}
+		if s.err == nil {
+			h.oldBlocks = readable
+		}
+	}
+	for _, earlier := range h.oldBlocks {
+		if !s.hasArchive && s.get("/v1/blocks/%d", earlier.Height).statusCode == http.StatusGone {
+			continue
+		}
+		block := s.readBlock(earlier.Height)
+		s.expect(block.ID == earlier.ID && slices.Equal(block.Transfers, earlier.Transfers), "block %d differs from what an earlier read returned", earlier.Height)
+		if len(earlier.Transfers) == 0 || !s.hasArchive {
+			continue
+		}
+		if transfer := earlier.Transfers[rand.IntN(len(earlier.Transfers))]; transfer.Status == client.StatusAccepted || transfer.Reason == client.ReasonInsufficientFunds {
+			expected := client.Result{Status: transfer.Status, Reason: transfer.Reason, Height: earlier.Height}
+			s.expectSameOutcome(fmt.Sprintf("the look-up of a transfer of block %d", earlier.Height), s.lookUp(transfer.Payment), expected)
+		}
+	}
+}
+
+// recallAnswer asks for an earlier answer in each way that the API has.
 func (s *session) recallAnswer(earlier rememberedAnswer) {
 	description := fmt.Sprintf("the transfer that %s answered at height %d", earlier.node, earlier.result.Height)
 	result := s.lookUp(earlier.payment)
-	if result.Status == client.StatusPruned {
+	if result.Status == client.StatusPruned && !s.hasArchive {
 		s.get("/v1/blocks/%d", earlier.result.Height).expectError("the block of a pruned transfer", http.StatusGone, client.CodePruned)
 		return
 	}

@@ -61,13 +61,16 @@ type Suite struct {
 	// The history check has the first pair to itself, and the other checks share the rest.
 	pairs   []*accountPair
 	history history
+	// hasArchive means that nothing which was readable once may be pruned.
+	hasArchive bool
 }
 
 // Open leases accounts, or else spare ones if that set is empty. The caller must call Close.
 func Open(ctx context.Context, network *cluster.Network, accounts accountset.Set) (*Suite, error) {
 	ledger, ledgerErr := ledgerclient.New(network)
 	seed, seedErr := network.GetAccountSeed()
-	if err := errors.Join(ledgerErr, seedErr); err != nil {
+	nodes, nodesErr := network.ListNodes()
+	if err := errors.Join(ledgerErr, seedErr, nodesErr); err != nil {
 		return nil, err
 	}
 	ledger.ReportProgress = network.ReportProgress
@@ -78,6 +81,7 @@ func Open(ctx context.Context, network *cluster.Network, accounts accountset.Set
 	suite := &Suite{
 		ledger: ledger, genesis: ledger.Genesis, seed: seed, signer: keys.NewSigner(seed, ledger.Genesis.Hash),
 		httpClient: inventory.NewHTTPClient(AccountCount), lease: lease,
+		hasArchive: slices.ContainsFunc(nodes, func(node inventory.Node) bool { return node.Archive && node.IsPresent() }),
 	}
 	for index := 0; index+1 < len(leased); index += 2 {
 		suite.pairs = append(suite.pairs, &accountPair{accounts: [2]uint32(leased[index:])})

@@ -21,7 +21,10 @@ const conditionPollInterval = 500 * time.Millisecond
 // beginning of the step, and runningCount the number of nodes that are not absent.
 type condition func(node inventory.NodeStatus, first *cluster.Report, runningCount int) (obstacle string)
 
-var conditions = map[string]condition{"snapshot": awaitSnapshot, "roster": awaitRoster, "history": awaitHistory}
+// stallCondition applies to the nodes that are cut off, and the others to the nodes that are not absent.
+const stallCondition = "stall"
+
+var conditions = map[string]condition{"snapshot": awaitSnapshot, "roster": awaitRoster, "history": awaitHistory, stallCondition: awaitStall}
 
 func awaitSnapshot(node inventory.NodeStatus, first *cluster.Report, _ int) string {
 	if node.Detail.SnapshotHeight <= first.AcceptedHeight {
@@ -43,6 +46,13 @@ func awaitRoster(node inventory.NodeStatus, _ *cluster.Report, runningCount int)
 func awaitHistory(node inventory.NodeStatus, _ *cluster.Report, _ int) string {
 	if node.Detail.Archive && node.Detail.HistoryFromHeight > 1 {
 		return fmt.Sprintf("is an archive node, and stores the blocks from height %d only", node.Detail.HistoryFromHeight)
+	}
+	return ""
+}
+
+func awaitStall(node inventory.NodeStatus, _ *cluster.Report, _ int) string {
+	if node.Health != client.HealthStalled {
+		return fmt.Sprintf("is cut off, and is %s instead of %s", node.Health, client.HealthStalled)
 	}
 	return ""
 }
@@ -73,9 +83,14 @@ func (a *WaitForAction) applyAction(ctx context.Context, r *rehearsal, _ Step, _
 }
 
 func (a *WaitForAction) findObstacle(current, first *cluster.Report) string {
-	running := slices.DeleteFunc(slices.Clone(current.Nodes), func(node inventory.NodeStatus) bool { return node.State != inventory.Active || isAbsent(node) })
+	running := slices.DeleteFunc(slices.Clone(current.Nodes), func(node inventory.NodeStatus) bool {
+		if a.Condition == stallCondition {
+			return node.State != inventory.Active || len(node.Cuts) == 0 || node.Paused || node.PID == 0
+		}
+		return node.State != inventory.Active || isAbsent(node)
+	})
 	if len(running) == 0 {
-		return "no node runs"
+		return "the condition applies to no node"
 	}
 	for _, node := range running {
 		if node.Detail == nil || node.Health == client.HealthDiverged {

@@ -81,21 +81,25 @@ func (r *rehearsal) recordLoggedExercises(node string, records []logRecord) {
 	var process logRecord
 	// snapshotRelease wrote or downloaded the node's newest snapshot.
 	var snapshotRelease string
-	isAfterCrash := false
+	// isRestoring holds from a start until the node has loaded its disk, or has resorted to a download.
+	isRestoring, isAfterCrash := false, false
 	for _, record := range records {
 		recordExercise := func(done exercise) { r.monitor.exercises.recordExercise(process.Release, done, node, record.Time) }
 		switch record.Message {
-		case "node started":
+		case logStarted:
 			if record.ValidatorID != process.ValidatorID {
 				snapshotRelease = "" // The data directory is new.
 			}
 			isAfterCrash = record.ValidatorID == process.ValidatorID && r.hasEvent(node, process.Time, record.Time, events.Kill)
-			process = record
-		case "stored snapshot":
+			process, isRestoring = record, true
+		case logStored:
 			snapshotRelease = process.Release
 			recordExercise(writeSnapshot)
-		case "restored state":
-			if snapshotRelease == process.Release {
+		case logRestored:
+			if !isRestoring {
+				continue
+			}
+			if isRestoring = false; snapshotRelease == process.Release {
 				recordExercise(restoreSnapshot)
 			} else if snapshotRelease != "" {
 				recordExercise(restoreForeignSnapshot)
@@ -103,11 +107,11 @@ func (r *rehearsal) recordLoggedExercises(node string, records []logRecord) {
 			if isAfterCrash {
 				recordExercise(recoverFromCrash)
 			}
-		case "downloaded snapshot":
-			snapshotRelease = r.monitor.findOnlyRelease(record.Time)
+		case logDownloaded:
+			snapshotRelease, isRestoring = r.monitor.findOnlyRelease(record.Time), false
 			recordExercise(useStateSync)
 			r.monitor.exercises.recordExercise(snapshotRelease, serveStateSync, "", record.Time)
-		case "left the roster":
+		case logLeft:
 			recordExercise(leaveRoster)
 		}
 	}

@@ -116,7 +116,7 @@ func TestMistakesAreReportedWithTheirLine(t *testing.T) {
 		{timeline + "  - for: 1s\n    churn: {max_down: 0.9}\n", 4, "quorum"},
 		{timeline + "  - restart:\n      all: true\n      to_release: v2\n", 5, "not declared"},
 		{timeline + strings.Repeat("  - wait: 1s\n", maxStepCount), maxStepCount + 2, "exceeds 200 steps"},
-		{timeline + "  - wait_for: rain\n", 3, "one of history, roster, snapshot"},
+		{timeline + "  - wait_for: rain\n", 3, "one of history, roster, snapshot, stall"},
 		{timeline + "  - slow: {count: 1}\n", 3, "needs a delay, a loss or a rate"},
 		{timeline + "  - slow: {count: 1, loss: 10}\n", 3, "fraction from 0 to 1"},
 		{timeline + "  - partition: {count: 1, one_way: up}\n", 3, "inbound or outbound"},

@@ -31,6 +31,15 @@ const (
 	explainTimeout = 20 * time.Second
 )
 
+// The messages of a node's log that show what it has done. TestExamples fails if one changes.
+const (
+	logStarted    = "node started"
+	logRestored   = "restored state"
+	logStored     = "stored snapshot"
+	logDownloaded = "downloaded snapshot"
+	logLeft       = "left the roster"
+)
+
 // logRecord is the part of a node's log line that a rehearsal reads.
 type logRecord struct {
 	Time        time.Time `json:"time"`
@@ -38,6 +47,7 @@ type logRecord struct {
 	Message     string    `json:"msg"`
 	Release     string    `json:"release"`
 	ValidatorID string    `json:"validator_id"`
+	Height      uint64    `json:"height"`
 	line        string
 }
 

@@ -31,7 +31,9 @@ const (
 
 // observation is the latest status of a node whose host answered.
 type observation struct {
-	pid int
+	pid     int
+	release string
+	height  uint64
 	// requestedAt precedes the moment at which the node had pid.
 	requestedAt time.Time
 	// cpuSeconds was reported by the process pid at reportedAt, unless that is zero.
@@ -47,6 +49,8 @@ type observation struct {
 type nodeChange struct {
 	node, release string
 	after, before time.Time
+	// height is the node's accepted height at after.
+	height uint64
 }
 
 // monitor samples the status of every node. One goroutine uses it at a time, but any may call
@@ -59,12 +63,13 @@ type monitor struct {
 	observations map[string]observation
 	// divergences describes the first divergence of each node.
 	divergences                  map[string]finding.Finding
+	storageViolations            map[string]finding.Finding
 	exits, keyChanges, evictions []nodeChange
 	exercises                    exerciseLog
 }
 
 func newMonitor(timeZero time.Time) *monitor {
-	return &monitor{timeZero: timeZero, observations: map[string]observation{}, divergences: map[string]finding.Finding{}, exercises: exerciseLog{}}
+	return &monitor{timeZero: timeZero, observations: map[string]observation{}, divergences: map[string]finding.Finding{}, storageViolations: map[string]finding.Finding{}, exercises: exerciseLog{}}
 }
 
 func (m *monitor) listLatestStatuses() []inventory.NodeStatus {
@@ -172,15 +177,16 @@ func (m *monitor) observeNode(status cluster.NodeStatus, previous observation, r
 	current := previous
 	if status.PID != previous.pid {
 		if previous.pid != 0 && status.State == cluster.Active {
-			m.exits = append(m.exits, nodeChange{status.Name, status.Release, previous.requestedAt, answeredAt})
+			m.exits = append(m.exits, nodeChange{status.Name, previous.release, previous.requestedAt, answeredAt, previous.height})
 		}
 		current = observation{pid: status.PID, loaded: previous.loaded, loadedAt: previous.loadedAt}
 	}
-	current.requestedAt = requestedAt
+	current.requestedAt, current.release, current.height = requestedAt, status.Release, max(current.height, status.AcceptedHeight)
 	if status.Detail != nil {
 		current.cpuSeconds, current.reportedAt = status.Detail.CPUSeconds, requestedAt
 	}
 	if status.IsServing() {
+		m.checkStorage(status, previous.loaded, answeredAt)
 		m.compareLoadedStatuses(status, previous, answeredAt)
 		current.loaded, current.loadedAt = status.Detail, requestedAt
 	}
@@ -202,7 +208,7 @@ func (m *monitor) compareLoadedStatuses(status inventory.NodeStatus, previous ob
 	if last == nil {
 		return
 	}
-	change := nodeChange{status.Name, status.Release, previous.loadedAt, answeredAt}
+	change := nodeChange{status.Name, status.Release, previous.loadedAt, answeredAt, last.AcceptedHeight}
 	if last.ValidatorID != current.ValidatorID {
 		m.keyChanges = append(m.keyChanges, change)
 	} else if last.StartedAtUnixMs == current.StartedAtUnixMs {

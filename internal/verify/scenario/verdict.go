@@ -208,6 +208,7 @@ func (r *rehearsal) checkNodes() []report.Check {
 			r.listUnexplained(r.monitor.exits, "crash", "exited by itself", exitMargin, events.Stop, events.Kill, events.Wipe, events.Drain, events.Leave)),
 		newNodeCheck("No intact node loses its key or its membership", "did", append(r.findWrongEvictions(),
 			r.listUnexplained(r.monitor.keyChanges, "key_change", "replaced its key, as after a damaged or restored disk", exitMargin, events.Wipe, events.Recover)...)),
+		newNodeCheck("Every disk keeps what it should", "did not", slices.AppendSeq(r.findLostHeights(), maps.Values(r.monitor.storageViolations))),
 		logCheck,
 	}
 	recovery := report.Check{Group: report.RunGroup, Name: "The other nodes serve at the end", Detail: "the rehearsal ended early"}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -124,8 +125,32 @@ func TestEveryProblemDecidesTheVerdict(t *testing.T) {
 		"crash before a kill":   {func(r *rehearsal) { recordSample(r, changeProcess); recordEvent(r, 2*time.Second, events.Kill) }, finding.Fail, "No node crashes"},
 		"new key after a kill":  {func(r *rehearsal) { recordSample(r, changeKey); recordEvent(r, time.Second, events.Kill) }, finding.Fail, "No intact node"},
 		"eviction":              {func(r *rehearsal) { recordSample(r, evictNode); recordEvent(r, 0, events.Start) }, finding.Fail, "No intact node"},
-		"logged error":          {func(r *rehearsal) { r.logs["n0"][0].Level, r.logs["n0"][0].Time = "ERROR", r.timeZero }, finding.Fail, "No node logs"},
-		"no logs":               {func(r *rehearsal) { r.logs = nil }, finding.Unchecked, "No node logs"},
+		"archive prunes": {func(r *rehearsal) {
+			for first := range uint64(2) {
+				recordSample(r, func(status *inventory.NodeStatus) {
+					status.Detail.Archive, status.Detail.HistoryRanges = true, []client.HeightRange{{First: 1 + first, Last: 9}}
+				})
+			}
+		}, finding.Fail, "Every disk"},
+		"snapshots pile up": {func(r *rehearsal) {
+			files := fstest.MapFS{}
+			for height := range maxSnapshotCount + 1 {
+				files[fmt.Sprintf("snapshots/%d.snapshot", height)] = &fstest.MapFile{}
+			}
+			require.NoError(t, os.CopyFS(r.outputDirectory, files))
+			recordSample(r, func(status *inventory.NodeStatus) {
+				status.Host, status.DataDirectory = inventory.LocalHost, r.outputDirectory
+			})
+		}, finding.Fail, "Every disk"},
+		"height lost in a crash": {func(r *rehearsal) {
+			recordSample(r, func(status *inventory.NodeStatus) { status.AcceptedHeight = 9 })
+			recordEvent(r, 1500*time.Millisecond, events.Kill)
+			recordSample(r, changeProcess)
+			restartedAt := r.timeZero.Add(2 * time.Second)
+			r.logs["n0"] = []logRecord{{Time: restartedAt, Message: logStarted, Release: "v1"}, {Time: restartedAt, Message: logRestored, Height: 8}}
+		}, finding.Fail, "Every disk"},
+		"logged error": {func(r *rehearsal) { r.logs["n0"][0].Level, r.logs["n0"][0].Time = "ERROR", r.timeZero }, finding.Fail, "No node logs"},
+		"no logs":      {func(r *rehearsal) { r.logs = nil }, finding.Unchecked, "No node logs"},
 		"conformance fails once": {func(r *rehearsal) {
 			recordConformance(r, "v1", finding.Fail)
 			recordConformance(r, "v1", finding.Pass)
