@@ -31,7 +31,7 @@ that nodes report, and a table test covers them without a process. Three details
 | One lock for a whole command | A rollout takes minutes and churn never ends, so nothing could run beside them |
 | One lock for observing and deciding | An observation takes up to 5 s with a dead host, and churn begins up to 50 actions a second |
 | Reservations in `network.json` | Each would rewrite and sync a file that lists every node, and would fail on a full disk, where `down` and `drain` are needed most |
-| Leases in each host's records | The only option that covers two operators' directories. It needs expiry by a clock, and a second protocol for a reservation that spans hosts. Not built |
+| Leases in each host's records | The only option that covers two operators' directories. It needs expiry by a clock, and a second observation for every decision. Used for deletions only; see below |
 | **Observe without a lock, then decide and reserve in a small table** | Chosen |
 
 None of these was measured; the reasons are from the timeouts and file sizes in the code.
@@ -46,6 +46,10 @@ otherwise it fails at once with the second refusal.
 
 The table is rewritten in place and never synced. It means nothing after a power loss, and an overwrite needs no free block on ext4 or XFS.
 On a copy-on-write file system it may, and `down` then goes on without canceling the others.
+
+Two attached directories share no file. There a race between restarts costs seconds, but one between resyncs costs history. So a resync, or the drain of an
+archive, is announced on the node's host and then checked again on a fresh observation. Each side writes before it reads, so at least one sees the other,
+withdraws, and tries again after a random delay. An announcement has to last only until the deletion is visible, and so needs no renewal.
 
 ## Faults, rollouts and down
 

@@ -21,7 +21,8 @@ import (
 
 // agentTasks lists all the tasks that an agent runs.
 var agentTasks = slices.Concat(recovery.ListTasks(), generate.ListTasks(),
-	[]host.AnyTask{cluster.ReadHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), host.SetRetentionTask})
+	[]host.AnyTask{cluster.ReadHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask()},
+	[]host.AnyTask{host.SetRetentionTask, host.AnnounceDeletionTask})
 
 func newAgentCommand(app *application) *cobra.Command {
 	var options host.Options

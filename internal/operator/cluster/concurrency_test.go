@@ -231,3 +231,19 @@ func TestStatusNamesMissingHeightsDisagreementsAndFullDisks(t *testing.T) {
 	require.Contains(t, report.Findings[1], "height 91: n1 on release v2 proposed result aa, but n0 on release v1 computed bb")
 	require.Contains(t, report.Findings[2], "n1 is full in 3 hours")
 }
+
+func TestOperatorsWithTwoDirectoriesKeepAnArchive(t *testing.T) {
+	t.Parallel()
+	first, second := newNetwork(t), newNetwork(t)
+	address := startAgent(t, first, host.Options{}).address
+	_, err := first.Up(t.Context(), UpOptions{NodeCount: 6, AccountCount: 10, ArchiveCount: new(2), HostAddresses: []string{address}})
+	require.NoError(t, errors.Join(err, second.Attach(t.Context(), first.getPath(OperatorFileName), nil)))
+	checkHistory := func(name string) func(inventory.Inventory) error {
+		return func(current inventory.Inventory) error { return current.CheckHistoryIsCopied([]string{name}) }
+	}
+	deleteSecondArchive := func() error {
+		return second.runAnnounced(t.Context(), []string{"n1"}, checkHistory("n1"), func() error { return nil })
+	}
+	require.ErrorIs(t, first.runAnnounced(t.Context(), []string{"n0"}, checkHistory("n0"), deleteSecondArchive), inventory.ErrHistory)
+	require.NoError(t, deleteSecondArchive())
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 // Drain makes the selected nodes finish their transfers, leave the roster and exit, and returns
@@ -93,12 +95,10 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 		return err
 	}
 	n.ReportProgress("draining %s", inventory.FormatNames(names))
-	leavers, err := n.handOverHistory(ctx, names)
-	if err != nil {
+	leavers, asked, err := n.handOverAndAskToLeave(ctx, names)
+	if err != nil && len(asked) == 0 {
 		return err
 	}
-	controlled := filterSlice(leavers, func(status NodeStatus) bool { return !isUncontrolled(status) })
-	asked, err := n.applyAction(ctx, host.ActionRequest{Action: host.Drain, Names: inventory.ListNames(controlled)})
 	hasLeft := func(status NodeStatus) bool { return status.State == inventory.Drained }
 	err = errors.Join(err, n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForEach(ctx, "leave the roster", asked, hasLeft))
 	if err != nil {
@@ -106,6 +106,30 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 	}
 	err = n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.State, entry.Owner = inventory.Drained, process.Identity{} })
 	return errors.Join(err, n.RecordEvent(events.Event{Action: events.Leave, Nodes: names}))
+}
+
+// handOverAndAskToLeave returns the results of handOverHistory, and of the drain action on those
+// leavers that a host controls.
+func (n *Network) handOverAndAskToLeave(ctx context.Context, names []string) (leavers []NodeStatus, asked []string, err error) {
+	for {
+		if leavers, err = n.handOverHistory(ctx, names); err != nil {
+			return nil, nil, err
+		}
+		controlled := filterSlice(leavers, func(status NodeStatus) bool { return !isUncontrolled(status) })
+		askToLeave := func() (err error) {
+			asked, err = n.applyAction(ctx, host.ActionRequest{Action: host.Drain, Names: inventory.ListNames(controlled)})
+			return err
+		}
+		if !slices.ContainsFunc(controlled, func(status NodeStatus) bool { return status.Archive }) {
+			err = askToLeave()
+			return leavers, asked, err
+		}
+		checkHistory := func(current inventory.Inventory) error { return current.CheckHistoryIsCopied(names) }
+		if err = n.runAnnounced(ctx, inventory.ListNames(controlled), checkHistory, askToLeave); !errors.Is(err, inventory.ErrHistory) {
+			return leavers, asked, err
+		}
+		clock.Sleep(ctx, rand.N(maxRetryDelay))
+	}
 }
 
 // drainUncontrolledNodes asks nodes through their API to leave, and waits until the roster no longer

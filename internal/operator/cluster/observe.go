@@ -121,7 +121,11 @@ func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus,
 
 func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 	s.PID, s.Reason, s.Release, s.Paused, s.Cuts, s.Detail = report.PID, report.Reason, report.Release, report.Paused, report.Cuts, report.Detail
-	s.LinkFaults = report.LinkFaults
+	s.LinkFaults, s.DeletionAnnounced = report.LinkFaults, report.DeletionAnnounced
+	// An operator with another directory may have promoted or drained the node.
+	if s.Archive = s.Archive || report.Archive; report.Draining && s.State == Active {
+		s.State = Draining
+	}
 	s.APIURL, s.PeerAddress = cmp.Or(report.APIURL, s.APIURL), cmp.Or(report.PeerAddress, s.PeerAddress)
 	s.DataDirectory, s.DataLost = cmp.Or(report.DataDirectory, s.DataDirectory), report.DataLost
 	switch {

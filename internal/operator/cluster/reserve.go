@@ -77,7 +77,7 @@ func (n *Network) reserveNodes(ctx context.Context, kind reservation.Kind, decid
 // isRecovering reports whether the node will vote, and hold the history that it should, without any further command.
 func isRecovering(status NodeStatus, includesStalled bool) bool {
 	switch {
-	case status.Reserved != "":
+	case status.Reserved != "" || status.DeletionAnnounced:
 		return true
 	case !status.IsPresent() || hasFailed(status) || status.Paused || status.HostUnreachable || status.HasNetworkFault():
 		return false

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 const (
@@ -160,7 +162,11 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 		r.network.ReportProgress("restarting %s; %d left", inventory.FormatNames(batch), pendingCount-len(batch))
 		done, err := r.restartBatch(ctx, batch)
 		r.network.releaseNodes(ctx, batch, kind)
-		if restarted = appendAllUnique(restarted, done); err != nil {
+		if restarted = appendAllUnique(restarted, done); errors.Is(err, inventory.ErrHistory) {
+			// Another command has changed a holder since the decision, which is therefore made again.
+			clock.Sleep(ctx, rand.N(maxRetryDelay))
+			continue
+		} else if err != nil {
 			return restarted, err
 		}
 		if unverified = append(unverified, done...); isFirst || float64(len(unverified)+len(batch)) > maxUnverifiedShare*float64(nodeCount) {
@@ -236,20 +242,21 @@ func (r *rollout) explainRefusal(ctx context.Context, err error) error {
 	return err
 }
 
-func (r *rollout) restartBatch(ctx context.Context, batch []string) ([]string, error) {
-	if r.Resync && !r.Force {
-		current, err := r.network.GetInventory(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if err := r.network.checkChainsAreShared(ctx, current, batch); err != nil {
-			return nil, err
-		}
-	}
+func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted []string, err error) {
 	if err := r.network.setRetention(ctx, batch, r.RetentionBytes); err != nil {
 		return nil, err
 	}
-	restarted, err := r.network.restartNodes(ctx, host.ActionRequest{Names: batch, Release: r.Release}, r.Resync)
+	restart := func() (err error) {
+		restarted, err = r.network.restartNodes(ctx, host.ActionRequest{Names: batch, Release: r.Release}, r.Resync)
+		return err
+	}
+	if r.Resync && !r.Force {
+		err = r.network.runAnnounced(ctx, batch, func(current inventory.Inventory) error {
+			return cmp.Or(current.CheckHistoryIsCopied(batch), r.network.checkChainsAreShared(ctx, current, batch))
+		}, restart)
+	} else {
+		err = restart()
+	}
 	for _, name := range restarted {
 		r.isDone[name] = true
 	}

@@ -199,6 +199,8 @@ type NodeStatus struct {
 	Draining bool     `json:"draining,omitempty"`
 	Drained  bool     `json:"drained,omitempty"`
 	Cuts     []uint64 `json:"cuts,omitempty"`
+	// DeletionAnnounced is set by AnnounceDeletionTask.
+	DeletionAnnounced bool `json:"deletion_announced,omitempty"`
 	// LinkFaults describes each link fault.
 	LinkFaults []string `json:"link_faults,omitempty"`
 	// Detail is the node's own report. If it is nil, Reason says why.

@@ -74,7 +74,7 @@ func (i Inventory) AssumeRecovered(isRecovering func(NodeStatus) bool) Inventory
 		if status.Archive {
 			detail.HistoryFromHeight = 1
 		}
-		i.Nodes[index].Reserved = ""
+		i.Nodes[index].Reserved, i.Nodes[index].DeletionAnnounced = "", false
 		i.Nodes[index].SetDetail(&detail)
 	}
 	return i

@@ -90,6 +90,8 @@ type NodeStatus struct {
 	// Reserved is set while a command may change the node, and ReservedBy describes that command.
 	Reserved   Intent `json:"reserved,omitempty"`
 	ReservedBy string `json:"reserved_by,omitempty"`
+	// DeletionAnnounced means that a command, possibly in another directory, is about to delete the node's data.
+	DeletionAnnounced bool `json:"-"`
 	// Detail is the node's own report, or nil if it gave none.
 	Detail *client.Status `json:"detail,omitempty"`
 

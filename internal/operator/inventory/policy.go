@@ -85,7 +85,7 @@ func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights
 	leaving, others := i.splitNodes(names)
 	holders := filterNodes(others, func(status NodeStatus) bool {
 		return status.State == Active && status.Detail != nil && status.Health != client.HealthDiverged &&
-			status.Reserved != IntentDelete && status.Reserved != IntentUnknown
+			status.Reserved != IntentDelete && status.Reserved != IntentUnknown && !status.DeletionAnnounced
 	})
 	acceptedHeight, _ := i.GetHead()
 	for _, leaver := range leaving {
