@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // completionTimeout bounds the time for which a shell waits on hosts.
@@ -28,8 +29,8 @@ func registerCompletions(app *application, command *cobra.Command) {
 		"dir":        cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 		"health":     cobra.FixedCompletions(cluster.HealthValues, cobra.ShellCompDirectiveNoFileComp),
 		"consensus":  cobra.FixedCompletions([]string{string(chain.Locking), string(chain.Classic)}, cobra.ShellCompDirectiveNoFileComp),
-		"site":       app.completeNodeField(func(node cluster.Node) string { return node.Site }),
-		"host":       app.completeNodeField(func(node cluster.Node) string { return node.Host }),
+		"site":       app.completeNodeField(func(node inventory.Node) string { return node.Site }),
+		"host":       app.completeNodeField(func(node inventory.Node) string { return node.Host }),
 		"release":    completeReleases,
 		"to-release": completeReleases,
 	} {
@@ -37,14 +38,14 @@ func registerCompletions(app *application, command *cobra.Command) {
 		_ = command.RegisterFlagCompletionFunc(name, complete)
 	}
 	if takesSelector := command.Flags().Lookup("health") != nil; takesSelector {
-		command.ValidArgsFunction = app.completeNodeField(func(node cluster.Node) string { return node.Name })
+		command.ValidArgsFunction = app.completeNodeField(func(node inventory.Node) string { return node.Name })
 	}
 	for _, subcommand := range command.Commands() {
 		registerCompletions(app, subcommand)
 	}
 }
 
-func (a *application) completeNodeField(getField func(cluster.Node) string) cobra.CompletionFunc {
+func (a *application) completeNodeField(getField func(inventory.Node) string) cobra.CompletionFunc {
 	return a.completeFromNetwork(func(_ context.Context, network *cluster.Network) (values []string) {
 		nodes, _ := network.ListNodes()
 		for _, node := range nodes {

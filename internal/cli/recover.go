@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/recovery"
 )
 
@@ -79,7 +80,7 @@ func formatRecoveryResult(report *recovery.Report) string {
 	case report.Plan == nil:
 		return "a quorum is serving, so there is nothing to recover\n"
 	case report.StartsEpoch:
-		return fmt.Sprintf("recovered into epoch %d at height %d with %s\n", report.Epoch, report.Height, cluster.FormatNames(report.Survivors))
+		return fmt.Sprintf("recovered into epoch %d at height %d with %s\n", report.Epoch, report.Height, inventory.FormatNames(report.Survivors))
 	}
 	return fmt.Sprintf("%d of %d validators have their disks, which is a quorum; restarted the network in epoch %d\n", report.IntactCount, report.RosterSize, report.Epoch)
 }
@@ -102,7 +103,7 @@ func formatRecoveryPlan(report *recovery.Report) string {
 		{"Unreadable, counted as lost", slices.Sorted(maps.Keys(report.Unreadable))},
 	} {
 		if len(group.names) > 0 {
-			lines = append(lines, fmt.Sprintf("%s: %s", group.title, cluster.FormatNames(group.names)))
+			lines = append(lines, fmt.Sprintf("%s: %s", group.title, inventory.FormatNames(group.names)))
 		}
 	}
 	lines = append(lines, fmt.Sprintf("Any transfer above height %d that only the lost disks knew is gone, even if it was reported accepted.", report.Height-1))

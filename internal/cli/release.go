@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 func newReleaseCommand(app *application) *cobra.Command {
@@ -61,7 +62,7 @@ func newReleaseListCommand(app *application) *cobra.Command {
 				for _, release := range releases {
 					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%s\t%s", release.Name, release.NodeCount, humanize.IBytes(uint64(release.SizeBytes)),
 						release.AddedAt.Format(time.DateTime), release.SHA256, release.PeerProtocol,
-						cluster.FormatNames(release.MissingHosts), cluster.FormatNames(release.DifferingHosts)))
+						inventory.FormatNames(release.MissingHosts), inventory.FormatNames(release.DifferingHosts)))
 				}
 				return app.printResult(map[string]any{"releases": releases}, alignColumns(rows))
 			})

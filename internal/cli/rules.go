@@ -13,6 +13,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 const rulesTimeout = time.Minute
@@ -72,7 +73,7 @@ func formatRules(report *cluster.RuleReport) string {
 	}
 	for _, highest := range slices.Sorted(maps.Keys(report.NodesByHighest)) {
 		if highest < report.Highest {
-			fmt.Fprintf(&text, "\nstill on a release that ends at version %d: %s", highest, cluster.FormatNames(report.NodesByHighest[highest]))
+			fmt.Fprintf(&text, "\nstill on a release that ends at version %d: %s", highest, inventory.FormatNames(report.NodesByHighest[highest]))
 		}
 	}
 	return text.String() + "\n"

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 const watchInterval = time.Second
@@ -111,10 +112,10 @@ func formatReport(report *cluster.Report, listNodes bool) string {
 }
 
 // formatReleaseCounts returns "" unless the nodes run different releases.
-func formatReleaseCounts(nodes []cluster.NodeStatus) string {
+func formatReleaseCounts(nodes []inventory.NodeStatus) string {
 	counts := map[string]int{}
 	for _, node := range nodes {
-		if node.Release != "" && node.State != cluster.Drained {
+		if node.Release != "" && node.State != inventory.Drained {
 			counts[node.Release]++
 		}
 	}

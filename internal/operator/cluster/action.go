@@ -10,16 +10,17 @@ import (
 
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // Each host gets its own random bootstrap addresses, so that no node is contacted by all others.
 const bootstrapAddressCount = 8
 
 // eventsByAction has the event that records each action, if any.
-var eventsByAction = map[host.Action]EventAction{
-	host.Start: EventStart, host.Stop: EventStop, host.Kill: EventKill, host.Wipe: EventWipe,
-	host.Pause: EventPause, host.Resume: EventResume, host.Drain: EventDrain,
-	host.Partition: EventPartition, host.Degrade: events.Degrade, host.Heal: EventHeal,
+var eventsByAction = map[host.Action]events.Action{
+	host.Start: events.Start, host.Stop: events.Stop, host.Kill: events.Kill, host.Wipe: events.Wipe,
+	host.Pause: events.Pause, host.Resume: events.Resume, host.Drain: events.Drain,
+	host.Partition: events.Partition, host.Degrade: events.Degrade, host.Heal: events.Heal,
 }
 
 // applyAction is callHostsWithAction for the command of ctx. It waits for other commands' calls about
@@ -54,13 +55,13 @@ func (n *Network) callHostsWithAction(ctx context.Context, request host.ActionRe
 	}
 	candidates := request.BootstrapAddresses
 	if len(candidates) == 0 {
-		active := filterSlice(current.listNodes(), func(node Node) bool { return node.State == Active })
+		active := filterSlice(current.listNodes(), func(node Node) bool { return node.State == inventory.Active })
 		candidates = mapSlice(active, func(node Node) string { return node.PeerAddress })
 	}
 	nodes := mapSlice(current.findEntries(request.Names), func(entry *nodeEntry) Node { return entry.Node })
 	group, namesByHost := n.groupByHost(current, nodes)
 
-	event := Event{Action: eventsByAction[request.Action], Cut: request.Cut}
+	event := events.Event{Action: eventsByAction[request.Action], Cut: request.Cut}
 	if request.Action == host.Heal {
 		event.Heights = n.collectHeights(ctx)
 	}

@@ -50,7 +50,7 @@ func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error)
 		return nil, err
 	}
 	if options.Site != "" && !slices.Contains(current.listSites(), options.Site) {
-		return nil, newOptionError("there is no site %q: the network has %s", options.Site, FormatNames(current.listSites()))
+		return nil, newOptionError("there is no site %q: the network has %s", options.Site, inventory.FormatNames(current.listSites()))
 	}
 	statuses, err := n.collectStatuses(ctx, nil, processLimits)
 	if err != nil {
@@ -61,7 +61,7 @@ func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error)
 		return nil, err
 	}
 	contacts := filterSlice(statuses, func(status NodeStatus) bool {
-		return status.State == Active && status.PID != 0 && !status.Paused && slices.Equal(status.Cuts, inputs.cuts)
+		return status.State == inventory.Active && status.PID != 0 && !status.Paused && slices.Equal(status.Cuts, inputs.cuts)
 	})
 	if len(contacts) == 0 {
 		return nil, errors.New("no running node is reachable for a new one: run 'snownet up' or 'snownet fault heal', or pass --partition-of")
@@ -155,7 +155,7 @@ func (n *Network) allocateNodes(ctx context.Context, options AddOptions, minNode
 	err = n.updateState(ctx, func(current *state) error {
 		for index := range current.Nodes {
 			entry := &current.Nodes[index]
-			isMatch := (entry.State == Creating || entry.State == Active) && entry.Archive == options.Archive &&
+			isMatch := (entry.State == inventory.Creating || entry.State == inventory.Active) && entry.Archive == options.Archive &&
 				entry.FirstRelease == options.Release && cmp.Or(options.Site, entry.Site) == entry.Site
 			if len(names) < options.Count && isMatch && entry.isOrphaned() {
 				entry.Owner, names = owner, append(names, entry.Name)
@@ -182,7 +182,7 @@ func (n *Network) allocateNodes(ctx context.Context, options AddOptions, minNode
 
 // checkGrowth refuses addedCount more nodes if the genesis parameters are unsafe at the resulting size.
 func (s *state) checkGrowth(genesis *chain.Genesis, addedCount int) error {
-	nodeCount := addedCount + len(filterSlice(s.Nodes, func(entry nodeEntry) bool { return entry.State != Drained }))
+	nodeCount := addedCount + len(filterSlice(s.Nodes, func(entry nodeEntry) bool { return entry.State != inventory.Drained }))
 	if nodeCount <= len(genesis.Validators) { // Create has checked that size.
 		return nil
 	}
@@ -207,7 +207,7 @@ func (s *state) listSites() []string {
 func findMostCommonRelease(statuses []NodeStatus, fallback string) string {
 	counts := map[string]int{fallback: 0}
 	for _, status := range statuses {
-		if status.State == Active && status.Release != "" {
+		if status.State == inventory.Active && status.Release != "" {
 			counts[status.Release]++
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestRecoveryIsAdvisedOnlyWithoutAQuorumOfDisks(t *testing.T) {
-	active := Node{State: Active}
+	active := Node{State: inventory.Active}
 	member := NodeStatus{Node: active, AcceptedHeight: 9, Detail: &client.Status{RosterSize: 5, Member: true}}
 	adviseWith := func(otherCount int, other NodeStatus) string {
 		statuses := append(slices.Repeat([]NodeStatus{member}, 5-otherCount), slices.Repeat([]NodeStatus{other}, otherCount)...)

@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
@@ -115,7 +116,7 @@ func TestNodesOutliveTheirAgent(t *testing.T) {
 	pid := getStatuses(t, network)[1].PID
 	second.stop()
 	report := buildReport(getStatuses(t, network))
-	if !report.Nodes[0].IsServing() || report.Nodes[1].Health != HealthUnreachable || report.UnreachableHosts[second.address] == "" {
+	if !report.Nodes[0].IsServing() || report.Nodes[1].Health != inventory.HealthUnreachable || report.UnreachableHosts[second.address] == "" {
 		t.Fatalf("report %+v, expected only the second host to be unreachable", report)
 	}
 	_, err := network.Down(t.Context(), DownOptions{})

@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -77,7 +78,7 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 		if hostSettings := decodeSettings(description); hostSettings.NextNodeIndex > current.Settings.NextNodeIndex {
 			current.Settings = hostSettings
 		}
-		record := HostRecord{ID: description.ID, Address: address, Site: description.Site, LoadOnly: description.LoadOnly}
+		record := inventory.HostRecord{ID: description.ID, Address: address, Site: description.Site, LoadOnly: description.LoadOnly}
 		for _, report := range reports[address] {
 			record.Site = cmp.Or(record.Site, report.Site)
 			// A node that moved during creation also has a copy that never ran.
@@ -99,12 +100,12 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 func buildEntry(address string, report host.NodeStatus) nodeEntry {
 	node := Node{
 		Name: report.Name, Site: report.Site, Host: address, APIURL: report.APIURL, PeerAddress: report.PeerAddress,
-		DataDirectory: report.DataDirectory, Archive: report.Archive, State: Active,
+		DataDirectory: report.DataDirectory, Archive: report.Archive, State: inventory.Active,
 	}
 	if report.Drained {
-		node.State = Drained
+		node.State = inventory.Drained
 	} else if report.Draining {
-		node.State = Draining
+		node.State = inventory.Draining
 	}
 	return nodeEntry{Node: node}
 }

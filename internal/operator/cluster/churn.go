@@ -169,7 +169,7 @@ func (n *Network) newChurner(options ChurnOptions) (*churner, error) {
 		return nil, err
 	}
 	quietNetwork.Origin, quietNetwork.progressTimeout = n.Origin, n.progressTimeout
-	size := len(filterSlice(nodes, func(node Node) bool { return node.State == Active }))
+	size := len(filterSlice(nodes, func(node Node) bool { return node.State == inventory.Active }))
 	return &churner{
 		network: quietNetwork, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		targetSize: size, downLimit: max(1, int(options.MaxDown*float64(size))),

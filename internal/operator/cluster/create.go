@@ -12,7 +12,9 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -97,7 +99,7 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions) error {
 	if err := statefile.WriteJSONReserved(n.getPath(stateFileName), current); err != nil {
 		return err
 	}
-	return errors.Join(n.RecordEvent(Event{Action: EventCreate, Nodes: names}), n.provisionNodes(ctx, names, locations, provisioning{}))
+	return errors.Join(n.RecordEvent(events.Event{Action: events.Create, Nodes: names}), n.provisionNodes(ctx, names, locations, provisioning{}))
 }
 
 // prepareDirectory writes the secrets and the first release of a one-machine network. Agents must
@@ -135,7 +137,7 @@ func (s *state) placeGenesisNodes(locations []location, options UpOptions) error
 		s.Settings.Sites = appendUnique(s.Settings.Sites, candidate.site)
 	}
 	if options.SiteCount != 0 && options.SiteCount != len(s.Settings.Sites) {
-		return newOptionError("site count %d contradicts the usable hosts, which are in %s", options.SiteCount, FormatNames(s.Settings.Sites))
+		return newOptionError("site count %d contradicts the usable hosts, which are in %s", options.SiteCount, inventory.FormatNames(s.Settings.Sites))
 	}
 	placer := newPlacer(locations, nil)
 	for range cmp.Or(options.NodeCount, DefaultNodeCount) {
@@ -189,8 +191,8 @@ func (n *Network) resumeCreation(ctx context.Context) error {
 
 func (s *state) appendHosts(addresses []string) {
 	for _, address := range addresses {
-		if !slices.ContainsFunc(s.Hosts, func(record HostRecord) bool { return record.Address == address }) {
-			s.Hosts = append(s.Hosts, HostRecord{Address: address})
+		if !slices.ContainsFunc(s.Hosts, func(record inventory.HostRecord) bool { return record.Address == address }) {
+			s.Hosts = append(s.Hosts, inventory.HostRecord{Address: address})
 		}
 	}
 }

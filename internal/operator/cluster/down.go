@@ -96,7 +96,7 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 		})
 		n.reportHostFailures(failures)
 		for _, entry := range current.Nodes {
-			if err := failures[entry.Host]; err != nil && entry.State != Drained && (!force || entry.Host == LocalHost) {
+			if err := failures[entry.Host]; err != nil && entry.State != inventory.Drained && (!force || entry.Host == inventory.LocalHost) {
 				return fmt.Errorf("host %s may still run %s, so the network is kept: run the command again, or pass --force", entry.Host, entry.Name)
 			}
 		}

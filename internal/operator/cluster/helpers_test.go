@@ -13,6 +13,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 func TestMain(m *testing.M) { hosttest.RunTestsOrMock(m) }
@@ -62,7 +63,7 @@ func getStatuses(t *testing.T, network *Network) []NodeStatus {
 
 func findNames(t *testing.T, network *Network, isMatch func(NodeStatus) bool) []string {
 	t.Helper()
-	return listNames(filterSlice(getStatuses(t, network), isMatch))
+	return inventory.ListNames(filterSlice(getStatuses(t, network), isMatch))
 }
 
 func selectNames(names ...string) Selector { return Selector{Names: names} }

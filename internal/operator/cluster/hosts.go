@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // Every call to an agent has its own timeout, so that a dead or slow host delays no other.
@@ -51,7 +52,7 @@ func (n *Network) ConnectHost(address string) (host.Host, error) {
 }
 
 func (g hostGroup) connectHost(address string) (host.Host, error) {
-	if address == LocalHost {
+	if address == inventory.LocalHost {
 		return g.network.local, nil
 	}
 	return g.connectAgent(address)
@@ -87,7 +88,7 @@ func (g hostGroup) callHost(ctx context.Context, address string, timeout time.Du
 	if err != nil {
 		return err
 	}
-	if address == LocalHost {
+	if address == inventory.LocalHost {
 		return call(ctx, target)
 	}
 	timeout = g.extendTimeout(address, timeout)
@@ -140,9 +141,9 @@ func (n *Network) groupByHost(current *state, nodes []Node) (hostGroup, map[stri
 // groupAllHosts returns every host of the network, those without nodes included.
 func (n *Network) groupAllHosts(current *state) hostGroup {
 	if len(current.Hosts) == 0 {
-		return n.newHostGroup(current, []string{LocalHost})
+		return n.newHostGroup(current, []string{inventory.LocalHost})
 	}
-	return n.newHostGroup(current, mapSlice(current.Hosts, func(record HostRecord) string { return record.Address }))
+	return n.newHostGroup(current, mapSlice(current.Hosts, func(record inventory.HostRecord) string { return record.Address }))
 }
 
 func describeHosts(ctx context.Context, group hostGroup) (map[string]host.Description, map[string]error) {

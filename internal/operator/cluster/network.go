@@ -119,11 +119,11 @@ func (n *Network) ListNodes() ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return filterSlice(current.listNodes(), func(node Node) bool { return node.State != Creating }), nil
+	return filterSlice(current.listNodes(), func(node Node) bool { return node.State != inventory.Creating }), nil
 }
 
 // ListHosts returns the hosts that run an agent. A one-machine network has none.
-func (n *Network) ListHosts() ([]HostRecord, error) {
+func (n *Network) ListHosts() ([]inventory.HostRecord, error) {
 	current, err := n.readState()
 	if err != nil {
 		return nil, err

@@ -105,13 +105,13 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus, failures map[string]error) []NodeStatus {
 	return mapSlice(entries, func(entry nodeEntry) NodeStatus {
 		status := NodeStatus{Node: entry.Node, Owned: entry.Owner.GetState() != process.Exited, Orphaned: entry.isOrphaned()}
-		status.Health, status.Reason = HealthStopped, missingFilesReason
+		status.Health, status.Reason = inventory.HealthStopped, missingFilesReason
 		index := slices.IndexFunc(reports[entry.Host], func(report host.NodeStatus) bool { return report.Name == entry.Name })
 		switch err := failures[entry.Host]; {
-		case err != nil && entry.State == Drained:
-			status.Reason = string(Drained)
+		case err != nil && entry.State == inventory.Drained:
+			status.Reason = string(inventory.Drained)
 		case err != nil:
-			status.Health, status.HostUnreachable, status.Reason = HealthUnreachable, true, "the host does not answer: "+err.Error()
+			status.Health, status.HostUnreachable, status.Reason = inventory.HealthUnreachable, true, "the host does not answer: "+err.Error()
 		case index >= 0:
 			mergeHostReport(&status, reports[entry.Host][index])
 		}
@@ -123,21 +123,21 @@ func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 	s.PID, s.Reason, s.Release, s.Paused, s.Cuts, s.Detail = report.PID, report.Reason, report.Release, report.Paused, report.Cuts, report.Detail
 	s.LinkFaults, s.DeletionAnnounced = report.LinkFaults, report.DeletionAnnounced
 	// An operator with another directory may have promoted or drained the node.
-	if s.Archive = s.Archive || report.Archive; report.Draining && s.State == Active {
-		s.State = Draining
+	if s.Archive = s.Archive || report.Archive; report.Draining && s.State == inventory.Active {
+		s.State = inventory.Draining
 	}
 	s.APIURL, s.PeerAddress = cmp.Or(report.APIURL, s.APIURL), cmp.Or(report.PeerAddress, s.PeerAddress)
 	s.DataDirectory, s.DataLost = cmp.Or(report.DataDirectory, s.DataDirectory), report.DataLost
 	switch {
 	case report.Drained:
-		s.State = Drained
-	case s.State == Drained && report.PID != 0:
+		s.State = inventory.Drained
+	case s.State == inventory.Drained && report.PID != 0:
 		// It was drained while its host was away, and has been started again.
-		s.State, s.Orphaned, s.Health, s.Reason = Draining, true, client.HealthDraining, "it runs again after its drain: run 'snownet drain' on it"
+		s.State, s.Orphaned, s.Health, s.Reason = inventory.Draining, true, client.HealthDraining, "it runs again after its drain: run 'snownet drain' on it"
 	case report.Detail != nil:
 		s.SetDetail(report.Detail)
 	case report.PID != 0:
-		s.Health = HealthUnreachable
+		s.Health = inventory.HealthUnreachable
 	}
 }
 

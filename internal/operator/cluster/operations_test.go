@@ -18,6 +18,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -56,8 +57,8 @@ func TestInterruptedFaultIsUndoneAndRecorded(t *testing.T) {
 		t.Fatalf("error %v, expected context.Canceled", err)
 	}
 	requireNames(t, findNames(t, network, NodeStatus.IsServing), nil, "n0", "n1")
-	events, err := network.ReadEvents()
-	requireNames(t, mapSlice(events, func(event Event) string { return string(event.Action) }), err, "create", "start", "ready", "kill", "start")
+	timeline, err := network.ReadEvents()
+	requireNames(t, mapSlice(timeline, func(event events.Event) string { return string(event.Action) }), err, "create", "start", "ready", "kill", "start")
 }
 
 func TestWipeDeletesOnlyTheSelectedData(t *testing.T) {
@@ -76,7 +77,7 @@ func TestAddTakesOverOrphansAndReusesNoName(t *testing.T) {
 	network := startNetwork(t, UpOptions{NodeCount: 2})
 	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
 		exited := process.Identity{PID: os.Getpid(), StartTime: "an earlier start time"}
-		current.appendNode(nodeEntry{Node: Node{Site: "site0", Host: LocalHost}, FirstRelease: host.DefaultRelease, Owner: exited})
+		current.appendNode(nodeEntry{Node: Node{Site: "site0", Host: inventory.LocalHost}, FirstRelease: host.DefaultRelease, Owner: exited})
 		return nil
 	}))
 	names, err := network.Add(t.Context(), AddOptions{Count: 2})
@@ -92,7 +93,7 @@ func TestDrainRefusesToCostTheQuorum(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 5})
 	applyFault(t, network, host.Kill, "n3", "n4")
-	if _, err := network.Drain(t.Context(), selectNames("n2")); !errors.Is(err, ErrQuorum) {
+	if _, err := network.Drain(t.Context(), selectNames("n2")); !errors.Is(err, inventory.ErrQuorum) {
 		t.Fatalf("error %v, expected ErrQuorum", err)
 	}
 	requireNames(t, findNames(t, network, NodeStatus.IsVoter), nil, "n0", "n1", "n2")
@@ -105,7 +106,7 @@ func TestConcurrentDrainsLeaveAValidator(t *testing.T) {
 	var workers sync.WaitGroup
 	for _, name := range []string{"n0", "n1"} {
 		workers.Go(func() {
-			if _, err := network.Drain(t.Context(), selectNames(name)); errors.Is(err, ErrQuorum) {
+			if _, err := network.Drain(t.Context(), selectNames(name)); errors.Is(err, inventory.ErrQuorum) {
 				refusalCount.Add(1)
 			}
 		})
@@ -137,7 +138,7 @@ func TestDrainWaitsForTheArchivesSuccessor(t *testing.T) {
 		requireNames(t, names, err, "n0")
 	}
 	report, err := network.Up(t.Context(), UpOptions{})
-	requireNames(t, listNames(filterSlice(report.Nodes, func(status NodeStatus) bool { return status.IsServing() && status.Detail.Archive })), err, "n2")
+	requireNames(t, inventory.ListNames(filterSlice(report.Nodes, func(status NodeStatus) bool { return status.IsServing() && status.Detail.Archive })), err, "n2")
 }
 
 func TestRolloutStopsOnDivergenceAndRollsBack(t *testing.T) {
@@ -175,7 +176,7 @@ func TestRestartIsGatedUnlessForced(t *testing.T) {
 	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Resync: true})
 	requireErrorText(t, err, "no other node is known to keep heights")
 	applyFault(t, network, host.Kill, "n3")
-	if _, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1")}); !errors.Is(err, ErrQuorum) {
+	if _, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1")}); !errors.Is(err, inventory.ErrQuorum) {
 		t.Fatalf("error %v, expected ErrQuorum", err)
 	}
 	names, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1"), Force: true})

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
+
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // numberPattern matches the parts in which two reasons with the same cause differ.
@@ -24,11 +26,11 @@ type OutlierGroup struct {
 }
 
 func (g OutlierGroup) String() string {
-	location := "site " + FormatNames(g.Sites)
-	if g.Hosts[0] != LocalHost {
-		location += "; host " + FormatNames(g.Hosts)
+	location := "site " + inventory.FormatNames(g.Sites)
+	if g.Hosts[0] != inventory.LocalHost {
+		location += "; host " + inventory.FormatNames(g.Hosts)
 	}
-	return fmt.Sprintf("%d %s (%s): %s [%s]", len(g.Nodes), g.Health, g.Reason, FormatNames(g.Nodes), location)
+	return fmt.Sprintf("%d %s (%s): %s [%s]", len(g.Nodes), g.Health, g.Reason, inventory.FormatNames(g.Nodes), location)
 }
 
 // FormatNodeCount returns "1 node" or "2 nodes".

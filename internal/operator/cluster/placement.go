@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // location is where a node can be created. A one-machine network has one in each site.
@@ -25,7 +26,7 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 		switch {
 		case !answered || description.LoadOnly:
 			return false
-		case address != LocalHost && !description.GenesisHash.IsZero() && description.GenesisHash != current.GenesisHash:
+		case address != inventory.LocalHost && !description.GenesisHash.IsZero() && description.GenesisHash != current.GenesisHash:
 			failures[address] = host.NewOtherNetworkError(description.GenesisHash)
 		case releaseFailures[address] != nil:
 			failures[address] = releaseFailures[address]
@@ -33,8 +34,8 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 		return failures[address] == nil
 	}
 	var locations []location
-	if len(current.Hosts) == 0 && canRun(LocalHost) {
-		locations = mapSlice(current.Settings.Sites, func(site string) location { return location{LocalHost, site} })
+	if len(current.Hosts) == 0 && canRun(inventory.LocalHost) {
+		locations = mapSlice(current.Settings.Sites, func(site string) location { return location{inventory.LocalHost, site} })
 	}
 	for index := range current.Hosts {
 		record := &current.Hosts[index]
@@ -78,7 +79,7 @@ type placer struct {
 func newPlacer(locations []location, entries []nodeEntry) *placer {
 	placer := &placer{locations: locations, countsByHost: map[string]int{}, countsBySite: map[string]int{}}
 	for _, entry := range entries {
-		if entry.State == Creating || entry.State == Active {
+		if entry.State == inventory.Creating || entry.State == inventory.Active {
 			placer.countsByHost[entry.Host]++
 			placer.countsBySite[entry.Site]++
 		}

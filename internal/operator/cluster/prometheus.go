@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"strings"
+
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // PrometheusTarget is one entry of a Prometheus file_sd or http_sd document.
@@ -12,7 +14,9 @@ type PrometheusTarget struct {
 
 // ListPrometheusTargets returns the scrape targets of the report's nodes, without drained ones.
 func (r *Report) ListPrometheusTargets() []PrometheusTarget {
-	scraped := filterSlice(r.Nodes, func(status NodeStatus) bool { return status.State == Active || status.State == Draining })
+	scraped := filterSlice(r.Nodes, func(status NodeStatus) bool {
+		return status.State == inventory.Active || status.State == inventory.Draining
+	})
 	return mapSlice(scraped, func(status NodeStatus) PrometheusTarget {
 		return PrometheusTarget{
 			Targets: []string{strings.TrimPrefix(status.APIURL, "http://")},

@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // provisioning holds the optional inputs of new nodes.
@@ -52,7 +53,7 @@ func (s *state) relocateNodes(names []string, locations []location, failures map
 	placer := newPlacer(locations, s.Nodes)
 	var pending []nodeEntry
 	for _, entry := range s.findEntries(names) {
-		if entry.State != Creating {
+		if entry.State != inventory.Creating {
 			continue
 		}
 		if !slices.Contains(locations, location{entry.Host, entry.Site}) {
@@ -124,7 +125,7 @@ func (n *Network) activateNodes(ctx context.Context, createdByHost map[string][]
 	}
 	return n.updateNodes(ctx, slices.Collect(maps.Keys(created)), func(entry *nodeEntry) {
 		info := created[entry.Name]
-		entry.State, entry.GenesisID = Active, 0
+		entry.State, entry.GenesisID = inventory.Active, 0
 		entry.APIURL, entry.PeerAddress, entry.DataDirectory = info.APIURL, info.PeerAddress, info.DataDirectory
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // ReleaseSummary describes one release across the network.
@@ -70,7 +71,7 @@ func (n *Network) surveyReleases(ctx context.Context) (hostGroup, map[string]hos
 	group := n.groupAllHosts(current)
 	descriptions, failures := describeHosts(ctx, group)
 	n.reportHostFailures(failures)
-	return group, descriptions, filterSlice(statuses, func(status NodeStatus) bool { return status.State != Drained }), nil
+	return group, descriptions, filterSlice(statuses, func(status NodeStatus) bool { return status.State != inventory.Drained }), nil
 }
 
 // ListReleases returns the releases on the network's hosts, or in the directory if it holds no network.
@@ -113,8 +114,8 @@ func (n *Network) RemoveRelease(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if users := listNames(filterByRelease(nodes, name)); len(users) > 0 {
-		return fmt.Errorf("release %q is in use by %s: restart them with --to-release, or drain them", name, FormatNames(users))
+	if users := inventory.ListNames(filterByRelease(nodes, name)); len(users) > 0 {
+		return fmt.Errorf("release %q is in use by %s: restart them with --to-release, or drain them", name, inventory.FormatNames(users))
 	}
 	holders := filterSlice(group.addresses, func(address string) bool {
 		description, answered := descriptions[address]

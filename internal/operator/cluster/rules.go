@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // ruleRequestNodeCount is the number of nodes that pass a request on. One is enough if it stays up.
@@ -107,7 +108,7 @@ func (n *Network) ActivateRules(ctx context.Context, version chain.RuleVersion) 
 // sendRuleRequest gives request to serving nodes, unless one of those already asked still serves. It
 // returns the nodes that hold the request.
 func (n *Network) sendRuleRequest(ctx context.Context, sources []NodeStatus, asked []string, request nodeconfig.RuleRequest) ([]string, error) {
-	names := listNames(filterSlice(sources, func(status NodeStatus) bool { return status.IsServing() && !status.Unmanaged }))
+	names := inventory.ListNames(filterSlice(sources, func(status NodeStatus) bool { return status.IsServing() && !status.Unmanaged }))
 	if len(names) == 0 {
 		return nil, errors.New("no node of this operator is serving, so none can pass the request on; see 'snownet status'")
 	}

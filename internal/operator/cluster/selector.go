@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // ErrEmptySelection is the cause of the error for a selector that selects no node.
@@ -20,7 +21,7 @@ var ErrEmptySelection = errors.New("the selection is empty")
 // HealthValues lists every value of NodeStatus.Health, best first.
 var HealthValues = []string{
 	client.HealthServing, client.HealthJoining, client.HealthLagging, client.HealthCatchingUp, client.HealthStalled,
-	client.HealthDraining, client.HealthDiverged, HealthUnreachable, HealthStopped,
+	client.HealthDraining, client.HealthDiverged, inventory.HealthUnreachable, inventory.HealthStopped,
 }
 
 // Selector chooses nodes. Its filters intersect. Fraction or Count then draws among the nodes that
@@ -97,7 +98,7 @@ func matchAnyNode(NodeStatus) applicability { return applicable }
 
 // selectNodes returns the chosen statuses in order of creation.
 func (s Selector) selectNodes(statuses []NodeStatus, classify func(NodeStatus) applicability) ([]NodeStatus, error) {
-	exists := buildSet(listNames(statuses))
+	exists := buildSet(inventory.ListNames(statuses))
 	for _, name := range s.Names {
 		if !exists[name] {
 			return nil, newOptionError("there is no node %q: 'snownet status --all' lists them", name)
@@ -117,7 +118,7 @@ func (s Selector) selectNodes(statuses []NodeStatus, classify func(NodeStatus) a
 			return nil, fmt.Errorf("the action does not apply to %s, which was started by hand: no host of this network controls its process", matching[index].Name)
 		}
 		if refused := filterSlice(matching, func(status NodeStatus) bool { return classify(status) == inapplicable }); len(refused) > 0 {
-			return nil, fmt.Errorf("the action does not apply to %s:%s", FormatNames(listNames(refused)), describeOutliers(refused))
+			return nil, fmt.Errorf("the action does not apply to %s:%s", inventory.FormatNames(inventory.ListNames(refused)), describeOutliers(refused))
 		}
 		return matching, nil
 	}
@@ -183,7 +184,7 @@ func (n *Network) resolveSelector(ctx context.Context, selector Selector, classi
 		return nil, err
 	}
 	if silentHosts := buildReport(statuses).UnreachableHosts; len(silentHosts) > 0 {
-		n.ReportProgress("hosts that do not answer: %s", FormatNames(slices.Sorted(maps.Keys(silentHosts))))
+		n.ReportProgress("hosts that do not answer: %s", inventory.FormatNames(slices.Sorted(maps.Keys(silentHosts))))
 	}
 	return selector.selectNodes(statuses, classify)
 }

@@ -8,14 +8,16 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 func buildStatuses(count int) []NodeStatus {
 	statuses := make([]NodeStatus, count)
 	for index := range statuses {
 		statuses[index] = NodeStatus{
-			Node:   Node{Name: fmt.Sprintf("n%d", index), Site: formatSiteName(index % 3), Host: fmt.Sprintf("h%d:7400", index%2), State: Active},
-			Health: HealthStopped, Reason: fmt.Sprintf("port %d is taken", index), PID: index % 4,
+			Node:   Node{Name: fmt.Sprintf("n%d", index), Site: formatSiteName(index % 3), Host: fmt.Sprintf("h%d:7400", index%2), State: inventory.Active},
+			Health: inventory.HealthStopped, Reason: fmt.Sprintf("port %d is taken", index), PID: index % 4,
 		}
 	}
 	return statuses
@@ -24,7 +26,7 @@ func buildStatuses(count int) []NodeStatus {
 func TestFiltersIntersect(t *testing.T) {
 	statuses := buildStatuses(12)
 	selected, err := Selector{Site: "site0", Host: "h1"}.selectNodes(statuses, matchAnyNode)
-	requireNames(t, listNames(selected), err, "n3", "n9")
+	requireNames(t, inventory.ListNames(selected), err, "n3", "n9")
 	if _, err := (Selector{Names: []string{"n1"}, Site: "site0"}).selectNodes(statuses, matchAnyNode); !errors.Is(err, ErrEmptySelection) {
 		t.Errorf("error %v, expected ErrEmptySelection", err)
 	}
@@ -40,9 +42,9 @@ func TestDrawIsSeededAndTakesOnlyApplicableNodes(t *testing.T) {
 		expectedCount := max(1, percent*len(filterSlice(statuses, isRunning))/100)
 		first, firstErr := selector.selectNodes(statuses, classifyStop)
 		second, secondErr := selector.selectNodes(statuses, classifyStop)
-		if errors.Join(firstErr, secondErr) != nil || len(buildSet(listNames(filterSlice(first, isRunning)))) != expectedCount ||
-			len(first) != expectedCount || !slices.Equal(listNames(first), listNames(second)) {
-			t.Fatalf("drew %v and %v, expected the same %d running nodes", listNames(first), listNames(second), expectedCount)
+		if errors.Join(firstErr, secondErr) != nil || len(buildSet(inventory.ListNames(filterSlice(first, isRunning)))) != expectedCount ||
+			len(first) != expectedCount || !slices.Equal(inventory.ListNames(first), inventory.ListNames(second)) {
+			t.Fatalf("drew %v and %v, expected the same %d running nodes", inventory.ListNames(first), inventory.ListNames(second), expectedCount)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/execution"
 )
 
@@ -81,7 +82,7 @@ func (n *Network) SaveSnapshot(ctx context.Context, path string) (*SavedSnapshot
 		return nil, err
 	}
 	sources := filterSlice(report.Nodes, func(status NodeStatus) bool {
-		return status.State == Active && !status.HostUnreachable && !status.Unmanaged && status.Health != client.HealthDiverged
+		return status.State == inventory.Active && !status.HostUnreachable && !status.Unmanaged && status.Health != client.HealthDiverged
 	})
 	slices.SortStableFunc(sources, func(a, b NodeStatus) int { return cmp.Compare(b.AcceptedHeight, a.AcceptedHeight) })
 	failures := []error{errors.New("no node has a readable snapshot")}

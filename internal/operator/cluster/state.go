@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -63,7 +64,7 @@ type state struct {
 	// ReservedEpoch is the greatest epoch that a recovery may have written to a disk.
 	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
 	// Hosts is empty for a one-machine network.
-	Hosts []HostRecord `json:"hosts,omitempty"`
+	Hosts []inventory.HostRecord `json:"hosts,omitempty"`
 	// Nodes is in order of creation.
 	Nodes []nodeEntry `json:"nodes"`
 }
@@ -150,7 +151,7 @@ func (s *state) listNodes() []Node {
 
 // appendNode gives entry the next unused name, and returns that name.
 func (s *state) appendNode(entry nodeEntry) string {
-	entry.Name, entry.State = "n"+strconv.Itoa(s.Settings.NextNodeIndex), Creating
+	entry.Name, entry.State = "n"+strconv.Itoa(s.Settings.NextNodeIndex), inventory.Creating
 	s.Settings.NextNodeIndex++
 	s.Nodes = append(s.Nodes, entry)
 	return entry.Name

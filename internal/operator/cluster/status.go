@@ -72,6 +72,6 @@ func (n *Network) GetInventory(ctx context.Context) (inventory.Inventory, error)
 // those that their host reports as not running, whose ports another process may have taken.
 func (n *Network) ListRunningNodes(ctx context.Context) ([]Node, error) {
 	statuses, err := n.collectStatuses(ctx, nil, statusLimits{hostTimeout: reportLimits.hostTimeout, discoveryTimeout: reportLimits.discoveryTimeout})
-	running := filterSlice(statuses, func(status NodeStatus) bool { return status.IsPresent() && status.Health != HealthStopped })
+	running := filterSlice(statuses, func(status NodeStatus) bool { return status.IsPresent() && status.Health != inventory.HealthStopped })
 	return mapSlice(running, func(status NodeStatus) Node { return status.Node }), err
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -49,8 +50,10 @@ func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
 		return nil, err
 	}
-	err = n.RecordEvent(Event{Action: EventReady, Nodes: listNames(filterSlice(statuses, func(status NodeStatus) bool { return status.IsServing() && status.Reserved == "" }))})
-	failed := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active && !status.Unmanaged && hasFailed(status) })
+	err = n.RecordEvent(events.Event{Action: events.Ready, Nodes: inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.IsServing() && status.Reserved == "" }))})
+	failed := filterSlice(statuses, func(status NodeStatus) bool {
+		return status.State == inventory.Active && !status.Unmanaged && hasFailed(status)
+	})
 	if len(failed) > 0 && options.MinReady == 0 {
 		return nil, fmt.Errorf("%w\nThe other nodes serve; --min-ready accepts a share of failures", newNodeFailure("serve", failed))
 	}
@@ -117,7 +120,7 @@ func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64)
 	hasServed := map[string]bool{}
 	err = s.network.waitUntil(ctx, "serve", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
 		latest = statuses
-		active := filterSlice(statuses, func(status NodeStatus) bool { return status.State == Active && !status.Unmanaged })
+		active := filterSlice(statuses, func(status NodeStatus) bool { return status.State == inventory.Active && !status.Unmanaged })
 		awaited := filterSlice(active, func(status NodeStatus) bool {
 			hasServed[status.Name] = status.IsServing() || status.Reserved != "" && (hasServed[status.Name] || status.Owned)
 			return !hasServed[status.Name]

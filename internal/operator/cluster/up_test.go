@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -29,7 +30,7 @@ func TestUpRestoresTheSameNodesAfterAllAreKilled(t *testing.T) {
 	for _, status := range before {
 		require.NoError(t, syscall.Kill(status.PID, syscall.SIGKILL))
 	}
-	clocktest.WaitUntil(t, hosttest.WaitTimeout, "all nodes are stopped", func() bool { return buildReport(getStatuses(t, network)).HealthCounts[HealthStopped] == 4 })
+	clocktest.WaitUntil(t, hosttest.WaitTimeout, "all nodes are stopped", func() bool { return buildReport(getStatuses(t, network)).HealthCounts[inventory.HealthStopped] == 4 })
 	for range 2 {
 		stopped, err := network.Down(t.Context(), DownOptions{})
 		requireNames(t, stopped, err)
@@ -69,7 +70,7 @@ func TestUpFinishesAnInterruptedCreation(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(network.getPath("nodes", "n1", "record.json")))
 	require.NoError(t, network.updateNodes(t.Context(), []string{"n1"}, func(entry *nodeEntry) {
-		entry.State, entry.GenesisID = Creating, genesis.Validators[1].ID
+		entry.State, entry.GenesisID = inventory.Creating, genesis.Validators[1].ID
 	}))
 	report, err := network.Up(t.Context(), UpOptions{})
 	require.NoError(t, err)

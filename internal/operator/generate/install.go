@@ -15,6 +15,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 const (
@@ -32,11 +33,11 @@ type installer struct {
 	network *cluster.Network
 	head    encodedHead
 	// source is the node whose host has staged the chain.
-	source cluster.Node
+	source inventory.Node
 }
 
 // installChain gives head to source first, which makes a repeated command keep the staged chain.
-func installChain(ctx context.Context, network *cluster.Network, head encodedHead, source cluster.Node, nodes []cluster.Node) (*Report, error) {
+func installChain(ctx context.Context, network *cluster.Network, head encodedHead, source inventory.Node, nodes []inventory.Node) (*Report, error) {
 	i := installer{network, head, source}
 	snapshot, err := i.downloadSnapshot(ctx)
 	if err != nil {
@@ -50,7 +51,7 @@ func installChain(ctx context.Context, network *cluster.Network, head encodedHea
 	if err != nil {
 		return nil, err
 	}
-	nodesByHost := map[string][]cluster.Node{source.Host: {source}}
+	nodesByHost := map[string][]inventory.Node{source.Host: {source}}
 	for _, node := range nodes {
 		if node.Name != source.Name {
 			nodesByHost[node.Host] = append(nodesByHost[node.Host], node)
@@ -95,7 +96,7 @@ func (i installer) downloadSnapshot(ctx context.Context) ([]byte, error) {
 
 // installOnOtherHosts lets the hosts copy the snapshot from each other, and returns the error of
 // each host that failed.
-func (i installer) installOnOtherHosts(ctx context.Context, snapshot []byte, nodesByHost map[string][]cluster.Node) (map[string]error, error) {
+func (i installer) installOnOtherHosts(ctx context.Context, snapshot []byte, nodesByHost map[string][]inventory.Node) (map[string]error, error) {
 	// A host whose copy from another host fails gets an upload of this file.
 	path := filepath.Join(i.network.GetDirectory(), host.GenesisDirectoryName, "generate.snapshot.tmp")
 	if err := os.WriteFile(path, snapshot, 0o600); err != nil {
@@ -105,7 +106,7 @@ func (i installer) installOnOtherHosts(ctx context.Context, snapshot []byte, nod
 	if err := errors.Join(err, os.Remove(path)); err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(nodesByHost, func(address string, _ []cluster.Node) bool { return failures[address] != nil })
+	maps.DeleteFunc(nodesByHost, func(address string, _ []inventory.Node) bool { return failures[address] != nil })
 
 	var mutex sync.Mutex
 	var group errgroup.Group
@@ -124,7 +125,7 @@ func (i installer) installOnOtherHosts(ctx context.Context, snapshot []byte, nod
 }
 
 // installOnHost needs the snapshot file on the host. Each node extends its timeout.
-func (i installer) installOnHost(ctx context.Context, address string, nodes []cluster.Node) error {
+func (i installer) installOnHost(ctx context.Context, address string, nodes []inventory.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, installTimeout+time.Duration(len(nodes))*time.Second)
 	defer cancel()
 	target, err := i.network.ConnectHost(address)
@@ -132,7 +133,7 @@ func (i installer) installOnHost(ctx context.Context, address string, nodes []cl
 		return err
 	}
 	_, err = installTask.Call(ctx, target, installRequest{
-		Head: i.head, Nodes: nodes, LinksHistory: address == i.source.Host, LimitsBackfill: address != cluster.LocalHost,
+		Head: i.head, Nodes: nodes, LinksHistory: address == i.source.Host, LimitsBackfill: address != inventory.LocalHost,
 	})
 	return err
 }

@@ -10,7 +10,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // Report describes a generated chain.
@@ -51,7 +53,7 @@ func fillNetwork(ctx context.Context, network *cluster.Network, options Options)
 	if err != nil {
 		return nil, err
 	}
-	source := nodes[max(0, slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.Archive }))]
+	source := nodes[max(0, slices.IndexFunc(nodes, func(node inventory.Node) bool { return node.Archive }))]
 	sourceHost, hostErr := network.ConnectHost(source.Host)
 	seed, seedErr := network.GetAccountSeed()
 	genesis, genesisErr := network.GetGenesis()
@@ -85,12 +87,12 @@ func fillNetwork(ctx context.Context, network *cluster.Network, options Options)
 	return report, nil
 }
 
-func listUnstartedNodes(network *cluster.Network) ([]cluster.Node, error) {
-	events, err := network.ReadEvents()
+func listUnstartedNodes(network *cluster.Network) ([]inventory.Node, error) {
+	timeline, err := network.ReadEvents()
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(events, func(event cluster.Event) bool { return event.Action != cluster.EventCreate }) {
+	if slices.ContainsFunc(timeline, func(event events.Event) bool { return event.Action != events.Create }) {
 		return nil, fmt.Errorf("the network in %s has already run: pass another --dir, or run 'snownet down --delete' first", network.GetDirectory())
 	}
 	return network.ListNodes()

@@ -10,6 +10,8 @@ import (
 
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 var testOptions = Options{TransferCount: 200, BlockTransfers: 20}
@@ -56,7 +58,7 @@ func TestInterruptedInstallationIsFinished(t *testing.T) {
 	require.NoError(t, network.Create(t.Context(), upOptions))
 	nodes, err := network.ListNodes()
 	require.NoError(t, err)
-	local, err := network.ConnectHost(cluster.LocalHost)
+	local, err := network.ConnectHost(inventory.LocalHost)
 	require.NoError(t, err)
 	seed, err := network.GetAccountSeed()
 	require.NoError(t, err)
@@ -76,7 +78,7 @@ func TestInterruptedInstallationIsFinished(t *testing.T) {
 func TestNetworkThatHasRunIsRefused(t *testing.T) {
 	network, upOptions := newTestNetwork(t)
 	require.NoError(t, network.Create(t.Context(), upOptions))
-	require.NoError(t, network.RecordEvent(cluster.Event{Action: cluster.EventStart, Nodes: []string{"n0"}}))
+	require.NoError(t, network.RecordEvent(events.Event{Action: events.Start, Nodes: []string{"n0"}}))
 	if _, err := CreateNetwork(t.Context(), network, upOptions, testOptions); err == nil || !strings.Contains(err.Error(), "already run") {
 		t.Fatalf("error is %v, expected a refusal", err)
 	}

@@ -12,8 +12,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/store/vfs"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -41,8 +41,8 @@ type stageResponse struct {
 }
 
 type installRequest struct {
-	Head  encodedHead    `json:"head"`
-	Nodes []cluster.Node `json:"nodes"`
+	Head  encodedHead      `json:"head"`
+	Nodes []inventory.Node `json:"nodes"`
 	// LinksHistory gives the archive nodes the history that this host has staged.
 	LinksHistory bool `json:"links_history"`
 	// LimitsBackfill keeps the other nodes from downloading the generated history.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/webassets"
 	"rowena.example/snownet/internal/verify/finding"
@@ -32,7 +32,7 @@ var (
 	pageStylesheet string
 
 	templates = template.Must(template.New("").Funcs(template.FuncMap{
-		"formatNames":   cluster.FormatNames,
+		"formatNames":   inventory.FormatNames,
 		"formatCount":   func(count int64) string { return formatNumber(float64(count)) },
 		"formatNumber":  formatNumber,
 		"formatPercent": func(share float64) string { return humanize.FtoaWithDigits(100*share, 2) + "%" },

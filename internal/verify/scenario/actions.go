@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -67,7 +68,7 @@ func describeNodes(names []string) string {
 	if len(names) == 0 {
 		return "no node"
 	}
-	return fmt.Sprintf("%s: %s", cluster.FormatNodeCount(len(names)), cluster.FormatNames(names))
+	return fmt.Sprintf("%s: %s", cluster.FormatNodeCount(len(names)), inventory.FormatNames(names))
 }
 
 // WaitAction lets the step's Duration pass.
