@@ -75,9 +75,13 @@ func finishFrame(encoded []byte, kind frameKind, at position, syncedLength int64
 	return encoded
 }
 
-// writeMarker writes an empty frame which states that everything before it is durable.
+// encodeMarker returns an empty frame which states that everything before it is durable.
+func encodeMarker(kind frameKind, at position) []byte {
+	return finishFrame(beginFrame(nil), kind, at, at.offset)
+}
+
 func writeMarker(file vfs.File, kind frameKind, at position) error {
-	_, err := file.WriteAt(finishFrame(beginFrame(nil), kind, at, at.offset), at.offset)
+	_, err := file.WriteAt(encodeMarker(kind, at), at.offset)
 	return err
 }
 

@@ -18,6 +18,11 @@ import (
 
 const (
 	logNameFormat = "%010d-%016d.log"
+	// A pruned segment is renamed to a spare, which a later segment overwrites. That saves allocating and
+	// zeroing its blocks. Its old frames are invalid there, since their checksums cover the segment's number.
+	spareNameFormat = "%010d.spare"
+	// maxSpareCount covers what a snapshot prunes at the reference load. Further segments are deleted.
+	maxSpareCount = 8
 	// MaxCommitBytes bounds the encoded records of one Commit.
 	MaxCommitBytes = 1 << 30
 	// maxRetainedBufferBytes bounds the encoding buffer that a Log keeps between commits.
@@ -26,10 +31,6 @@ const (
 	// logs at the reference load. See journal/storage.md.
 	checkpointSegmentCount = 16
 )
-
-// zeroFill is written ahead of the log's end, so that most commits overwrite allocated blocks and
-// their fdatasync needs no journal commit. See journal/storage.md.
-var zeroFill [256 << 10]byte
 
 // Log is the durable record of a validator's blocks, votes, locks and acceptances.
 type Log struct {
@@ -46,10 +47,10 @@ type Log struct {
 
 	mutex sync.Mutex
 	// segments is never empty. Only the last one is open, as file.
-	segments []logSegment
-	file     vfs.File
-	fileSize int64
-	buffer   []byte
+	segments   []logSegment
+	file       *logFile
+	sparePaths []string
+	buffer     []byte
 	// mark is nil without Options.MarkDirectory.
 	mark *markFile
 	// failure is ErrSyncFailed or ErrFileRemoved, which fail every later Commit.
@@ -70,7 +71,7 @@ func (l *Log) formatPath(segment logSegment) string {
 	return filepath.Join(l.directory, fmt.Sprintf(logNameFormat, segment.number, segment.baseHeight))
 }
 
-// Commit appends records with one write and one fdatasync, and returns once they are durable.
+// Commit appends records with one synchronous write, and returns once they are durable.
 // After an error that IsDiskFull, none of them is acknowledged: pass them again, first, to a
 // later Commit. After ErrSyncFailed or ErrFileRemoved every Commit fails.
 func (l *Log) Commit(records []chain.Record) error {
@@ -120,24 +121,15 @@ func (l *Log) writeBatch(records []chain.Record) error {
 	if cap(batch) <= maxRetainedBufferBytes {
 		l.buffer = batch
 	}
-	if _, err := l.file.WriteAt(finishFrame(batch, dataFrame, active.getEnd(), active.length), active.length); err != nil {
-		return err
-	}
-	length := active.length + int64(len(batch))
-	if length+frameHeaderSize > l.fileSize {
-		// The zeros only make later commits faster, so a full disk does not fail this one.
-		count, _ := l.file.WriteAt(zeroFill[:min(int64(len(zeroFill)), l.segmentBytes)], length)
-		l.fileSize = length + int64(count)
-	}
-	if err := l.file.Sync(); err != nil {
+	if err := l.file.write(finishFrame(batch, dataFrame, active.getEnd(), active.length)); err != nil {
 		return err
 	}
 	// An fsync also succeeds on a deleted file.
 	if err := l.checkSegmentFile(*active); err != nil {
 		return err
 	}
-	active.length, active.maxHeight = length, maxHeight
-	markSynced(l.file, active.getEnd())
+	l.file.advance(batch)
+	active.length, active.maxHeight = l.file.end, maxHeight
 	if l.mark == nil {
 		return nil
 	}
@@ -191,20 +183,23 @@ func (l *Log) rotateSegment() error {
 	if err != nil {
 		return err
 	}
-	if err = writeMarker(l.file, continuedFrame, active.getEnd()); err == nil {
-		err = l.file.Sync()
-	}
-	if err != nil {
+	if err := l.file.write(encodeMarker(continuedFrame, active.getEnd())); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	previous := l.file
-	l.segments, l.file, l.fileSize = append(l.segments, next), file, 0
+	l.segments, l.file, file.pages = append(l.segments, next), file, previous.pages
 	return previous.Close()
 }
 
-// createSegment creates the file of segment, and sets its fileID.
-func (l *Log) createSegment(segment *logSegment) (vfs.File, error) {
-	file, err := l.files.Open(l.formatPath(*segment), vfs.Create)
+// createSegment creates the file of segment, from a spare if there is one, and sets its fileID.
+func (l *Log) createSegment(segment *logSegment) (*logFile, error) {
+	if len(l.sparePaths) > 0 {
+		if err := l.files.Rename(l.sparePaths[0], l.formatPath(*segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		l.sparePaths = l.sparePaths[1:]
+	}
+	file, err := openLogFile(l.files, l.formatPath(*segment), nil, l.segmentBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -295,22 +290,45 @@ func (l *Log) prune(height uint64) error {
 	}
 	defer l.removalMutex.Unlock()
 	for segments := l.listSegments(); len(segments) > 1 && segments[1].length > 0 && segments[0].maxHeight <= height; segments = segments[1:] {
-		if err := vfs.RemoveDurably(l.files, l.formatPath(segments[0])); err != nil {
+		if err := l.retireOldestSegment(segments[0]); err != nil {
 			return err
 		}
-		l.mutex.Lock()
-		l.segments = l.segments[1:]
-		l.mutex.Unlock()
 	}
 	return nil
 }
 
-// close syncs the last syncedFrame, makes the mark final and closes both files.
+// retireOldestSegment makes the file a spare, or deletes it if there are enough.
+func (l *Log) retireOldestSegment(oldest logSegment) (err error) {
+	l.mutex.Lock()
+	isKept := len(l.sparePaths) < maxSpareCount
+	l.mutex.Unlock()
+	sparePath := filepath.Join(l.directory, fmt.Sprintf(spareNameFormat, oldest.number))
+	if isKept {
+		err = vfs.RenameDurably(l.files, l.formatPath(oldest), sparePath)
+	} else {
+		err = vfs.RemoveDurably(l.files, l.formatPath(oldest))
+	}
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.segments = l.segments[1:]; isKept {
+		l.sparePaths = append(l.sparePaths, sparePath)
+	}
+	return nil
+}
+
+// close records that the last commit is synced, makes the mark final and closes both files.
 func (l *Log) close() (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.failure == nil {
-		if err = l.file.Sync(); err == nil && l.mark != nil {
+		// The marker only improves the detection of damage, so a full disk is no error.
+		if err = l.file.write(encodeMarker(syncedFrame, l.getActive().getEnd())); IsDiskFull(err) {
+			err = nil
+		}
+		if err == nil && l.mark != nil {
 			err = l.syncMark(true)
 		}
 	}

@@ -3,12 +3,15 @@ package store
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store/vfs"
 )
 
 // findSegments returns the segments that the names in the log's directory describe, oldest first.
+// It sets sparePaths.
 func (l *Log) findSegments() ([]logSegment, error) {
 	entries, err := l.files.ListFiles(l.directory)
 	var segments []logSegment
@@ -18,6 +21,8 @@ func (l *Log) findSegments() ([]logSegment, error) {
 		if entry.Name == fmt.Sprintf(logNameFormat, segment.number, segment.baseHeight) {
 			segment.maxHeight, segment.length = segment.baseHeight, entry.Size
 			segments = append(segments, segment)
+		} else if filepath.Ext(entry.Name) == filepath.Ext(spareNameFormat) {
+			l.sparePaths = append(l.sparePaths, filepath.Join(l.directory, entry.Name))
 		}
 	}
 	return segments, err
@@ -25,6 +30,12 @@ func (l *Log) findSegments() ([]logSegment, error) {
 
 // create starts an empty log.
 func (l *Log) create() (err error) {
+	// The numbers start again, so a spare of an earlier log could hold frames that are valid in this one.
+	for ; len(l.sparePaths) > 0; l.sparePaths = l.sparePaths[1:] {
+		if err := vfs.RemoveDurably(l.files, l.sparePaths[0]); err != nil {
+			return err
+		}
+	}
 	l.segments = []logSegment{{number: 1}}
 	l.file, err = l.createSegment(&l.segments[0])
 	return err
@@ -63,17 +74,28 @@ func (l *Log) load(segments []logSegment) error {
 			}
 			continue
 		}
-		if len(later) > 1 || len(later) == 1 && later[0].length > 0 {
-			return &DamageError{path, segment.length, "the segment has a successor but no end marker"}
-		}
-		if len(later) == 1 { // A crash interrupted rotateSegment.
-			if err := vfs.RemoveDurably(l.files, l.formatPath(later[0])); err != nil {
-				return err
-			}
+		if err := l.removeUnusedSuccessor(segment, later); err != nil {
+			return err
 		}
 		break
 	}
 	return l.openActive()
+}
+
+// removeUnusedSuccessor removes the file that a crash in rotateSegment leaves after the last segment.
+// Any other segment in later means that the end marker of last is damaged.
+func (l *Log) removeUnusedSuccessor(last logSegment, later []logSegment) error {
+	if len(later) == 0 {
+		return nil
+	}
+	data, err := vfs.ReadFile(l.files, l.formatPath(later[0]))
+	if err != nil {
+		return err
+	}
+	if len(later) > 1 || len(slices.Collect(findValidFrames(data, position{later[0].number, 0}))) > 0 {
+		return &DamageError{l.formatPath(last), last.length, "the segment has a successor but no end marker"}
+	}
+	return vfs.RemoveDurably(l.files, l.formatPath(later[0]))
 }
 
 func (l *Log) openActive() error {
@@ -96,11 +118,11 @@ func (l *Log) openActive() error {
 	if err != nil {
 		return err
 	}
-	if err := trimTail(file, data, active.getEnd()); err != nil {
-		return errors.Join(err, file.Close())
+	if err := errors.Join(trimTail(file, data, active.getEnd()), file.Close()); err != nil {
+		return err
 	}
-	l.file, l.fileSize = file, active.length
-	return nil
+	l.file, err = openLogFile(l.files, l.formatPath(*active), data[:active.length], l.segmentBytes)
+	return err
 }
 
 // linkageChecker checks that a log's records extend a snapshot without a gap. The log skips the

@@ -228,7 +228,7 @@ func TestCheckFilesNoticesEachDeletedFile(t *testing.T) {
 		manifest, data, _ := buildSnapshot(5)
 		require.NoError(t, store.SaveSnapshot(manifest, data))
 		require.NoError(t, store.CheckFiles())
-		for _, path := range append(listPaths(t, files, logDirectoryName, ""), listPaths(t, files, snapshotDirectoryName, "")...) {
+		for _, path := range append(append(listPaths(t, files, logDirectoryName, ".log"), store.getIdentityPath()), listPaths(t, files, snapshotDirectoryName, "")...) {
 			require.NoError(t, files.Rename(path, "/elsewhere"))
 			require.ErrorIs(t, store.CheckFiles(), ErrFileRemoved, path)
 			require.NoError(t, files.Rename("/elsewhere", path))

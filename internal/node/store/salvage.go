@@ -9,9 +9,6 @@ import (
 	"rowena.example/snownet/internal/node/store/vfs"
 )
 
-// pageSize is the unit in which a disk fails reads.
-const pageSize = 4096
-
 // salvageDamaged replaces each segment in which a read found damage by segments of its intact blocks.
 func (h *History) salvageDamaged() (err error) {
 	for _, segment := range h.listSegments() {
@@ -63,8 +60,8 @@ func readAroundErrors(file vfs.File) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, size)
-	for offset := int64(0); offset < size; offset += pageSize {
-		page := data[offset:min(offset+pageSize, size)]
+	for offset := int64(0); offset < size; offset += vfs.PageSize {
+		page := data[offset:min(offset+vfs.PageSize, size)]
 		if _, err := file.ReadAt(page, offset); isUnreadable(err) {
 			clear(page)
 		} else if err != nil {

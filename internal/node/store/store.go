@@ -3,7 +3,8 @@
 //	lock                                   held by the one open Store
 //	origin                                 its own file ID, by which a copy of the directory is recognized
 //	log/identity                           the ValidatorID; valid only beside log segments
-//	log/NUMBER-BASEHEIGHT.log              one frame for each Commit, then an empty marker frame
+//	log/NUMBER-BASEHEIGHT.log              one frame for each Commit, and an empty marker frame once it is closed
+//	log/NUMBER.spare                       a pruned segment, which a later one overwrites
 //	snapshots/HEIGHT.snapshot, .partial    a manifest frame, then the encoded state
 //	history/HEIGHT.DIRECTION.open          one frame for each accepted block, from HEIGHT up or down
 //	history/HEIGHT.DIRECTION.sealed        the same, then a table frame, the nonce index, length(8)

@@ -182,7 +182,7 @@ func (m *Memory) changeName(change nameChange) error {
 
 // Open implements FileSystem.
 func (m *Memory) Open(path string, mode OpenMode) (File, error) {
-	if mode == Create {
+	if mode == Create || mode == CreateDirect {
 		err := m.mutate(CreateOperation, path, func() error {
 			if m.names[path] != nil {
 				return nil
@@ -198,7 +198,7 @@ func (m *Memory) Open(path string, mode OpenMode) (File, error) {
 	if m.names[path] == nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist}
 	}
-	return &memoryFile{m, path, m.names[path]}, nil
+	return &memoryFile{m, path, mode == CreateDirect, m.names[path]}, nil
 }
 
 // MakeDirectory implements FileSystem.
@@ -294,8 +294,9 @@ func (m *Memory) countFreeBytes() int64 {
 }
 
 type memoryFile struct {
-	memory *Memory
-	path   string
+	memory   *Memory
+	path     string
+	isDirect bool
 	*inode
 }
 
@@ -311,6 +312,9 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (f *memoryFile) WriteAt(buffer []byte, offset int64) (count int, err error) {
 	err = f.memory.mutate(WriteOperation, f.path, func() error {
+		if f.isDirect && (offset%PageSize != 0 || len(buffer)%PageSize != 0) {
+			return syscall.EINVAL
+		}
 		if growth := offset + int64(len(buffer)-len(f.data)); growth > 0 {
 			f.data = resizeBytes(f.data, len(f.data)+int(min(growth, f.memory.countFreeBytes())))
 		}

@@ -16,9 +16,32 @@ type OS struct{}
 
 type osFile struct{ *os.File }
 
+// directFile is open with directFlags.
+type directFile struct{ osFile }
+
+// Sync has nothing to do, since each write was durable when it returned.
+func (directFile) Sync() error { return nil }
+
+// WriteAt reports any failure but a full disk as that of the sync, which is part of the same system call.
+func (f directFile) WriteAt(pages []byte, offset int64) (int, error) {
+	count, err := f.osFile.WriteAt(pages, offset)
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		return count, err
+	}
+	return count, wrapSyncError(err)
+}
+
 // Open implements FileSystem.
 func (OS) Open(path string, mode OpenMode) (File, error) {
-	flags := [...]int{ReadOnly: os.O_RDONLY, ReadWrite: os.O_RDWR, Create: os.O_RDWR | os.O_CREATE}
+	if mode == CreateDirect && directFlags != 0 {
+		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|directFlags, 0o600)
+		if err == nil {
+			return directFile{osFile{file}}, nil
+		} else if !errors.Is(err, unix.EINVAL) { // The file system has no direct I/O.
+			return nil, err
+		}
+	}
+	flags := [...]int{ReadOnly: os.O_RDONLY, ReadWrite: os.O_RDWR, Create: os.O_RDWR | os.O_CREATE, CreateDirect: os.O_RDWR | os.O_CREATE}
 	file, err := os.OpenFile(path, flags[mode], 0o600)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"unsafe"
 )
 
 // TemporarySuffix ends the name of a file that WriteAtomically has not finished.
@@ -21,12 +22,23 @@ var ErrLocked = errors.New("in use by another process")
 // OpenMode selects what FileSystem.Open allows.
 type OpenMode int
 
-// Create opens for reading and writing, and keeps the contents of an existing file.
+// Create opens for reading and writing, and keeps the contents of an existing file. CreateDirect is
+// Create for a file that is only written, in whole pages from AllocatePages, and synced after each write.
 const (
 	ReadOnly OpenMode = iota
 	ReadWrite
 	Create
+	CreateDirect
 )
+
+// PageSize is a multiple of every common sector size.
+const PageSize = 4096
+
+// AllocatePages returns length zero bytes whose address is a multiple of PageSize.
+func AllocatePages(length int64) []byte {
+	buffer := make([]byte, length+PageSize)
+	return buffer[-uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))%PageSize:][:length]
+}
 
 // Entry describes one file of a directory.
 type Entry struct {
