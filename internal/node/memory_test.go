@@ -1,23 +1,29 @@
 package node
 
 import (
-	"math"
+	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
-func TestLimitMemory(t *testing.T) {
-	previousLimit := debug.SetMemoryLimit(math.MaxInt64)
-	t.Cleanup(func() { debug.SetMemoryLimit(previousLimit) })
-
-	t.Setenv("GOMEMLIMIT", "off")
-	limitMemory(1_000_000)
-	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
-		t.Errorf("the limit is %d with GOMEMLIMIT=off, expected none", limit)
+func TestMemoryLimitStaysAboveTheLiveHeap(t *testing.T) {
+	waitForLimit := func(holds func(limitMiB int64) bool) {
+		t.Helper()
+		require.Eventually(t, func() bool { runtime.GC(); return holds(debug.SetMemoryLimit(-1) >> 20) }, testTimeout, time.Millisecond)
 	}
 	t.Setenv("GOMEMLIMIT", "")
 	limitMemory(1_000_000)
-	if limitMiB := debug.SetMemoryLimit(-1) >> 20; limitMiB != 396 {
-		t.Errorf("the limit for 1,000,000 accounts is %d MiB, expected 396", limitMiB)
-	}
+	waitForLimit(func(limitMiB int64) bool { return limitMiB == 125 })
+
+	live := make([]byte, 200<<20)
+	waitForLimit(func(limitMiB int64) bool { return limitMiB > 300 })
+	runtime.KeepAlive(live)
+	waitForLimit(func(limitMiB int64) bool { return limitMiB == 125 })
+
+	t.Setenv("GOMEMLIMIT", "off")
+	limitMemory(10_000_000)
+	require.EqualValues(t, 125, memoryTargetBytes.Load()>>20, "GOMEMLIMIT takes precedence")
 }
