@@ -8,7 +8,6 @@ import (
 
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -23,6 +22,7 @@ type backfillWorker struct {
 	backfiller *statesync.Backfiller
 	depth      uint64
 	isArchive  func() bool
+	timer      coarseTimer
 	health     *healthMonitor
 	logger     *slog.Logger
 }
@@ -30,7 +30,7 @@ type backfillWorker struct {
 // run fills the history's gaps while the node is serving, so that it delays no catch-up.
 func (w *backfillWorker) run(ctx context.Context) error {
 	for interval := backfillInterval; ctx.Err() == nil; {
-		clock.Sleep(ctx, interval)
+		w.timer.Sleep(ctx, interval)
 		if w.health.getReport().health != engine.Serving || w.health.isDiskLow() {
 			continue
 		}

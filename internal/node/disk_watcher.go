@@ -8,7 +8,6 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/platform/clock"
 )
 
 const (
@@ -35,13 +34,14 @@ type diskWatcher struct {
 	storage   *store.Store
 	archives  *statesync.ArchiveRegistry
 	listPeers func() []p2p.Peer
+	timer     coarseTimer
 	health    *healthMonitor
 	forecast  diskForecast
 }
 
 // run returns an error once files that a restart needs are gone.
 func (w *diskWatcher) run(ctx context.Context) error {
-	for ; ctx.Err() == nil; clock.Sleep(ctx, diskUsageInterval) {
+	for ; ctx.Err() == nil; w.timer.Sleep(ctx, diskUsageInterval) {
 		if err := w.storage.CheckFiles(); errors.Is(err, store.ErrFileRemoved) {
 			return err
 		}

@@ -14,6 +14,12 @@ import (
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
+// coarseTimer is the part of p2p.Network that times periodic work without wake-ups of its own.
+type coarseTimer interface {
+	After(delay time.Duration) <-chan struct{}
+	Sleep(ctx context.Context, delay time.Duration) bool
+}
+
 // driver is one engine and its workers. It ends when the node stores a newer snapshot from its
 // peers, or replaces its key.
 type driver struct {
@@ -88,11 +94,11 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 	}
 	snapshotter := &snapshotter{
 		queue: runner.queues.snapshots, parameters: parameters, storage: n.storage, runner: runner, published: published,
-		health: n.health, metrics: n.metrics, logger: n.logger,
+		timer: s.network, health: n.health, metrics: n.metrics, logger: n.logger,
 	}
 	catchUp := &catchUp{wakeup: make(chan engine.Status), syncer: s.loader.syncer, runner: runner, published: published, health: n.health, logger: n.logger}
 	supervisor := &supervisor{
-		genesis: n.genesis, runner: runner, published: published, catchUp: catchUp, health: n.health,
+		genesis: n.genesis, runner: runner, published: published, catchUp: catchUp, timer: s.network, health: n.health,
 		rules:   &ruleSupervisor{self: s.self, runner: runner, control: &n.control, health: n.health},
 		control: &n.control, stopRequested: n.stopRequested, logger: n.logger,
 	}
@@ -100,7 +106,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run,
 	}
 	if !n.config.DisableBackfill {
-		backfill := &backfillWorker{backfiller: s.backfiller, depth: parameters.Depth, isArchive: n.isArchive, health: n.health, logger: n.logger}
+		backfill := &backfillWorker{backfiller: s.backfiller, depth: parameters.Depth, isArchive: n.isArchive, timer: s.network, health: n.health, logger: n.logger}
 		workers = append(workers, backfill.run)
 	}
 	return workers

@@ -11,7 +11,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/p2p"
-	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/protocol/engine"
 )
@@ -73,7 +72,7 @@ func (n *Node) BeginDrain(token string) error {
 func (s *session) watchNamesakes(ctx context.Context) error {
 	// The transport uses no proxy, and keeps no connection.
 	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: namesakeProbeTimeout}
-	for clock.Sleep(ctx, namesakeInterval) {
+	for s.network.Sleep(ctx, namesakeInterval) {
 		namesake, found := s.network.TakeNamesake()
 		if !found {
 			continue

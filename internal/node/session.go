@@ -73,7 +73,7 @@ func (n *Node) runSession(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return network.Run(ctx, n.newHandlers()) })
-	watcher := &diskWatcher{storage: n.storage, archives: n.archives, listPeers: network.ListPeers, health: n.health}
+	watcher := &diskWatcher{storage: n.storage, archives: n.archives, listPeers: network.ListPeers, timer: network, health: n.health}
 	group.Go(func() error { return watcher.run(ctx) })
 	group.Go(func() error { return s.watchNamesakes(ctx) })
 	group.Go(func() error { return s.runDrivers(ctx) })

@@ -10,7 +10,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
-	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -24,6 +23,7 @@ type snapshotter struct {
 	storage    *store.Store
 	runner     *engineRunner
 	published  *publishedHead
+	timer      coarseTimer
 	health     *healthMonitor
 	metrics    *metricSet
 	logger     *slog.Logger
@@ -55,7 +55,7 @@ func (s *snapshotter) runSnapshots(ctx context.Context) error {
 // and prunes only records at or below them.
 func (s *snapshotter) runCheckpoints(ctx context.Context) error {
 	var checkpointHeight uint64
-	for clock.Sleep(ctx, checkpointInterval) {
+	for s.timer.Sleep(ctx, checkpointInterval) {
 		if !s.storage.Log.NeedsCheckpoint() {
 			continue
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// superviseInterval is the greatest age of the health verdict.
+	// superviseInterval is the pause between health verdicts.
 	superviseInterval = 100 * time.Millisecond
 	// startTimeout is how long a starting engine may fail to catch up by itself before peers from the
 	// address book are asked. An engine whose whole roster has left never hears that it is behind.
@@ -35,6 +35,7 @@ type supervisor struct {
 	runner    *engineRunner
 	published *publishedHead
 	catchUp   *catchUp
+	timer     coarseTimer
 	rules     *ruleSupervisor
 	health    *healthMonitor
 	control   *atomic.Pointer[nodeconfig.Control]
@@ -48,8 +49,6 @@ type supervisor struct {
 // run turns the engine's status into the health verdict, passes the operator's
 // instructions to the engine, and ends the driver when the engine asks for that.
 func (s *supervisor) run(ctx context.Context) error {
-	ticker := time.NewTicker(superviseInterval)
-	defer ticker.Stop()
 	stopRequested, isStopping, isDraining := s.stopRequested, false, false
 	for lastTick := clock.ReadBootTime(); ; {
 		tick := clock.ReadBootTime()
@@ -95,7 +94,7 @@ func (s *supervisor) run(ctx context.Context) error {
 			return nil
 		case <-stopRequested:
 			stopRequested, isStopping = nil, s.runner.step((*engine.Engine).BeginShutdown)
-		case <-ticker.C:
+		case <-s.timer.After(superviseInterval):
 		}
 	}
 }

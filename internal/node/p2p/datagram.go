@@ -136,7 +136,7 @@ func (r *datagramReceiver) handleBatch(batch []rawPacket, queueTime time.Duratio
 	if alarmAt := r.alarmAt.Load(); alarmAt != 0 && alarmAt <= int64(now) && r.alarmAt.CompareAndSwap(alarmAt, 0) && r.handlers.HandleAlarm != nil {
 		r.handlers.HandleAlarm()
 	}
-	for _, deadline := range [...]time.Duration{r.delayLine.getDeadline(), time.Duration(r.alarmAt.Load())} {
+	for _, deadline := range [...]time.Duration{r.delayLine.getDeadline(), time.Duration(r.alarmAt.Load()), r.timers.fireDue(now)} {
 		if deadline != 0 {
 			r.socket.wakeBy(r.startedAt.Add(deadline))
 		}

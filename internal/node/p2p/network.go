@@ -75,6 +75,7 @@ type Network struct {
 	sender datagramSender
 	// alarmAt is the getTime of the alarm, or 0 if none is set.
 	alarmAt atomic.Int64
+	timers  coarseTimers
 
 	gossipMutex sync.Mutex
 	gossip      *gossiper
