@@ -24,7 +24,8 @@ const (
 // ServeChain answers peers' requests for blocks, snapshots and outcomes from storage. While
 // checkServable returns an error, every request gets that error.
 func ServeChain(network Network, storage *store.Store, checkServable func() error, getCoverage func() Coverage) {
-	s := server{network, checkServable}
+	s := server{network: network, checkServable: checkServable}
+	bulk := server{network, checkServable, newPacer(maxServedBytesPerSecond)}
 	handleJSON(s, methodSummary, func(chain.ValidatorID, struct{}) (summary, error) { return buildSummary(storage, getCoverage()) })
 	handleJSON(s, methodNonce, func(_ chain.ValidatorID, key chain.NonceKey) (NonceReport, error) {
 		return findStoredUse(storage, key, getCoverage())
@@ -37,13 +38,13 @@ func ServeChain(network Network, storage *store.Store, checkServable func() erro
 		}
 		return nil, fmt.Errorf("snapshot at height %d: %w", height, store.ErrNotStored)
 	})
-	handleBytes(s, methodSnapshotChunk, func(_ chain.ValidatorID, request chunkRequest) ([]byte, error) {
+	handleBytes(bulk, methodSnapshotChunk, func(_ chain.ValidatorID, request chunkRequest) ([]byte, error) {
 		return storage.Snapshots.ReadChunk(request.Height, request.Index)
 	})
 	handleBytes(s, methodHeaders, func(_ chain.ValidatorID, request rangeRequest) ([]byte, error) {
 		return readHeaders(storage.History, request)
 	})
-	handleBytes(s, methodBlocks, func(_ chain.ValidatorID, request rangeRequest) ([]byte, error) {
+	handleBytes(bulk, methodBlocks, func(_ chain.ValidatorID, request rangeRequest) ([]byte, error) {
 		return storage.History.ReadEncoded(request.From, request.To, maxBlocksReplySize)
 	})
 }
@@ -65,14 +66,11 @@ func readHeaders(history *store.History, request rangeRequest) (reply []byte, er
 	if request.To < request.From || request.To-request.From >= maxHeaders {
 		return nil, fmt.Errorf("heights %d to %d must be a range of 1 to %d headers", request.From, request.To, maxHeaders)
 	}
-	for offset := range request.To - request.From + 1 {
-		header, _, err := history.ReadHeader(request.From + offset)
-		if err != nil {
-			return nil, err
-		}
+	headers, err := history.ReadHeaders(store.Range{First: request.From, Last: request.To})
+	for _, header := range headers {
 		reply = header.AppendEncoded(reply)
 	}
-	return reply, nil
+	return reply, err
 }
 
 func findStoredUse(storage *store.Store, key chain.NonceKey, coverage Coverage) (report NonceReport, err error) {
@@ -95,7 +93,7 @@ func findStoredUse(storage *store.Store, key chain.NonceKey, coverage Coverage) 
 // ServeGenesis answers peers' requests for the genesis files.
 func ServeGenesis(network Network, genesis *chain.Genesis, accounts chain.Accounts) {
 	leases := &leaseTable{expiries: map[chain.ValidatorID]time.Time{}}
-	s := server{network, func() error { return nil }}
+	s := server{network: network, checkServable: func() error { return nil }}
 	handleBytes(s, methodGenesis, func(from chain.ValidatorID, _ struct{}) ([]byte, error) {
 		return genesis.Bytes(), leases.renewLease(from, time.Now())
 	})
@@ -131,17 +129,22 @@ func (t *leaseTable) renewLease(peer chain.ValidatorID, now time.Time) error {
 type server struct {
 	network       Network
 	checkServable func() error
+	// pacer is nil for methods with cheap replies.
+	pacer *pacer
 }
 
 // handleBytes registers a method with a JSON request and a binary reply.
 func handleBytes[Request any](s server, method string, handle func(chain.ValidatorID, Request) ([]byte, error)) {
-	s.network.Handle(method, func(_ context.Context, from chain.ValidatorID, data []byte) ([]byte, error) {
+	s.network.Handle(method, func(ctx context.Context, from chain.ValidatorID, data []byte) ([]byte, error) {
 		if err := s.checkServable(); err != nil {
 			return nil, err
 		}
 		var request Request
 		if err := json.Unmarshal(data, &request); err != nil {
 			return nil, fmt.Errorf("decode %s request: %w", method, err)
+		}
+		if s.pacer != nil {
+			return s.pacer.buildReply(ctx, func() ([]byte, error) { return handle(from, request) })
 		}
 		return handle(from, request)
 	})

@@ -8,6 +8,8 @@ import (
 	"rowena.example/snownet/internal/chain/wire"
 )
 
+const blockLengthSize = 4
+
 // appendExecuted appends blockLength(4) block outcomeCount(4) and one byte for each outcome.
 func appendExecuted(buffer []byte, block chain.ExecutedBlock) []byte {
 	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(len(block.Bytes()))), block.Bytes()...)

@@ -134,7 +134,27 @@ func (h *History) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 	if err != nil {
 		return chain.Header{}, chain.Hash{}, err
 	}
-	return chain.DecodeHeader(payload[min(len(payload), 4):]) // After blockLength(4).
+	return chain.DecodeHeader(payload[min(len(payload), blockLengthSize):])
+}
+
+// ReadHeaders returns the headers of consecutive blocks. It reads only the last block whole. Of each
+// other it reads the header, which the hash in its child checks.
+func (h *History) ReadHeaders(heights Range) ([]chain.Header, error) {
+	headers := make([]chain.Header, heights.Last-heights.First+1)
+	for index := range slices.Backward(headers) {
+		height := heights.First + uint64(index)
+		var id chain.Hash
+		if holder := h.findSegment(height); holder != nil && height < heights.Last {
+			headers[index], id = holder.readUncheckedHeader(holder.getOrdinal(height))
+		}
+		if id.IsZero() || id != headers[index+1].Parent {
+			var err error
+			if headers[index], _, err = h.ReadHeader(height); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return headers, nil
 }
 
 // ReadEncoded returns the blocks from height from to height to, for DecodeBlocks. They descend if

@@ -236,3 +236,24 @@ func readBlockRange(history *History, from, to uint64, maxBytes int) ([]chain.Ex
 	}
 	return DecodeBlocks(encoded)
 }
+
+func TestReadHeadersSkipsBodiesButNoticesADamagedHeader(t *testing.T) {
+	blocks, files := buildChain(14), vfs.NewMemory()
+	useStore(t, newTestOptions(files), func(store *Store) {
+		appendBlocks(t, store, blocks[1:])
+		require.NoError(t, store.History.Sync())
+		first := store.History.findSegment(1)
+		flipBit(t, files, first.getPath(), int64(first.offsets[1])-1) // In the last outcome of block 1.
+		headers, err := store.History.ReadHeaders(Range{1, 14})
+		require.NoError(t, err)
+		for index, header := range headers {
+			require.Equal(t, blocks[index+1].Header, header)
+		}
+		_, err = store.History.ReadHeaders(Range{14, 15})
+		require.ErrorIs(t, err, ErrNotStored)
+
+		flipBit(t, files, first.getPath(), frameHeaderSize+blockLengthSize+40)
+		_, err = store.History.ReadHeaders(Range{1, 14})
+		require.True(t, isDamage(err), "got %v", err)
+	})
+}

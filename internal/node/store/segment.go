@@ -172,6 +172,17 @@ func (s *segment) hasFrame(ordinal int, unfinishedFrame []byte) bool {
 	return err == nil && describesPayload(header, at, unfinishedFrame[frameHeaderSize:])
 }
 
+// readUncheckedHeader reads a block's header without the frame's checksum. After a failure the ID is zero.
+func (s *segment) readUncheckedHeader(ordinal int) (chain.Header, chain.Hash) {
+	s.mutex.RLock()
+	offset := int64(s.offsets[ordinal]) + frameHeaderSize + blockLengthSize
+	s.mutex.RUnlock()
+	var data [chain.MaxHeaderSize]byte
+	count, _ := s.file.ReadAt(data[:], offset) // A short header may end near the end of the file.
+	header, id, _ := chain.DecodeHeader(data[:count])
+	return header, id
+}
+
 func (s *segment) readBlock(ordinal int) (chain.ExecutedBlock, error) {
 	payload, offset, err := s.readPayload(ordinal)
 	if err != nil {

@@ -1,0 +1,43 @@
+package statesync
+
+import (
+	"context"
+	"time"
+
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+// maxServedBytesPerSecond keeps the bulk replies of one node to about an eighth of a core. A new node
+// needs at most 60 MB at the reference load, and gets them from several peers.
+const maxServedBytesPerSecond = 64 << 20
+
+// pacer builds one bulk reply at a time, with a pause after each. Consensus thus waits behind one reply
+// at most, however many peers catch up at once. The network's cap on served calls bounds the waiters.
+type pacer struct {
+	// nextAt holds the earliest time for the next reply. Whoever has taken the value may build one.
+	nextAt         chan time.Time
+	bytesPerSecond float64
+}
+
+func newPacer(bytesPerSecond float64) *pacer {
+	p := &pacer{make(chan time.Time, 1), bytesPerSecond}
+	p.nextAt <- time.Time{}
+	return p
+}
+
+func (p *pacer) buildReply(ctx context.Context, build func() ([]byte, error)) (reply []byte, err error) {
+	var nextAt time.Time
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case nextAt = <-p.nextAt:
+	}
+	defer func() { p.nextAt <- nextAt }()
+	if delay := time.Until(nextAt); delay > 0 && !clock.Sleep(ctx, delay) {
+		return nil, ctx.Err()
+	}
+	startedAt := time.Now()
+	reply, err = build()
+	nextAt = startedAt.Add(time.Duration(float64(len(reply)) / p.bytesPerSecond * float64(time.Second)))
+	return reply, err
+}
