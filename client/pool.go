@@ -34,7 +34,7 @@ const (
 type PoolOptions struct {
 	// MaxOutstanding bounds the transfers without an answer. The default is 4,000,000.
 	MaxOutstanding int
-	// SilenceTimeout is the least time for which a node that holds transfers may be silent before
+	// SilenceTimeout is how long a node that holds transfers may be silent before
 	// they are resent, and half of the Pool's least timeout. It must exceed the 100 ms between
 	// heartbeats plus the round trip. The default is 250 ms.
 	SilenceTimeout time.Duration

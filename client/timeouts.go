@@ -57,10 +57,7 @@ func (p *Pool) startTimer(entry *submission, now time.Duration) {
 func (p *Pool) recordDecision(s *stream, index uint64, sentAt, now time.Duration) {
 	p.resendTokens += resendRatio
 	p.lastDecidedSend, p.lastDecidedAt, s.lastDecidedAt = max(p.lastDecidedSend, sentAt), now, now
-	if index < s.lastDecidedIndex {
-		return // An overtaken transfer, as of a backlog, says nothing about the latency of new ones.
-	}
-	s.lastDecidedIndex = index
+	s.lastDecidedIndex = max(s.lastDecidedIndex, index)
 	// The samples are thinned to span about one latency, and not only the end of the last block.
 	if p.skipCount--; p.skipCount < 0 {
 		p.latencies[p.sampleCount%latencySampleCount] = now - sentAt
@@ -81,7 +78,6 @@ func (p *Pool) checkStreams(now time.Duration) {
 	p.resendTokens = minTokens + (p.resendTokens-minTokens)*math.Exp(-float64(now-p.lastCheck)/float64(resendTokenLifetime))
 	p.lastCheck = now
 
-	silenceTimeout := max(p.options.SilenceTimeout, p.timeout/3)
 	for _, open := range p.streams {
 		if now-open.lastSent > keepAliveInterval {
 			open.needsProbe = true
@@ -91,11 +87,11 @@ func (p *Pool) checkStreams(now time.Duration) {
 			continue
 		}
 		silence := now - max(open.lineDueSince, p.resumedAt)
-		if silence > silenceTimeout && !open.isSilent {
+		if silence > p.options.SilenceTimeout && !open.isSilent {
 			open.isSilent = true
 			p.expireStream(open, now)
 		}
-		if silence > silenceTimeout+disconnectTimeout {
+		if silence > p.options.SilenceTimeout+disconnectTimeout {
 			open.cancel(errSilent)
 		}
 	}

@@ -93,9 +93,83 @@ func TestStallCausesFewResends(t *testing.T) {
 	}
 }
 
-func TestTimeoutFollowsTheLatency(t *testing.T) {
-	s := newScript(t, 5, 1000)
-	require.InDelta(t, 2*(scriptMinLatency+scriptBlockInterval), s.timeout, float64(2*scriptAnswerSpread))
+func TestTimeoutFollowsTheLatencyUpToItsCap(t *testing.T) {
+	// A block then has more answers than there are samples, and its last ones are the youngest.
+	s := newScript(t, 1, 10_000)
+	for range 10 {
+		s.advance(scriptBlockInterval)
+		require.InDelta(t, 2*(scriptMinLatency+scriptBlockInterval), s.timeout, float64(scriptAnswerSpread))
+	}
+	s.rate, s.isStalled = 0, true
+	s.advance(3 * time.Second)
+	s.isStalled = false
+	s.finish(0)
+	s.advance(idleCheckInterval)
+	require.Equal(t, maxTimeout, s.timeout)
+}
+
+func TestResendBudgetFollowsRecentAnswers(t *testing.T) {
+	s := newScript(t, 5, 2000)
+	s.advance(3 * time.Second)
+	require.InEpsilon(t, 2000*resendRatio+minResendRate, s.resendTokens, 0.2)
+	s.finish(0)
+	s.advance(10 * resendTokenLifetime)
+	require.InDelta(t, minResendRate, s.resendTokens, 1)
+}
+
+func TestOnlyTheFirstResendIsExempt(t *testing.T) {
+	s := newScript(t, 3, 0)
+	s.peers[0].isPaused = true
+	s.submit(s.peers[0].node)
+	s.advance(defaultSilenceTimeout + 3*checkInterval)
+	require.EqualValues(t, 1, s.stats.Resent)
+	entry := s.timers[0]
+	entry.holder.isSilent, s.resendTokens = true, 0
+	require.False(t, s.resendOverdue(entry, s.now))
+}
+
+func TestSuspensionDoublesUntilATimelyAnswer(t *testing.T) {
+	s := newScript(t, 2, 0)
+	late := s.peers[0]
+	late.isCutOff = true
+	for _, factor := range []time.Duration{1, 2} {
+		s.advance(max(0, late.suspendedUntil-s.now) + idleCheckInterval)
+		timeout := s.timeout
+		s.submit(late.node)
+		s.finish(0)
+		require.InEpsilon(t, factor*suspensionTimeouts*timeout, late.suspendedUntil-s.now, 0.1)
+	}
+	late.isCutOff, s.peers[1].reportedHealth = false, HealthDraining
+	s.advance(scriptBlockInterval)
+	s.submit(nil)
+	s.finish(0)
+	require.Equal(t, rankLocal, s.getRank(late.stream, s.now))
+}
+
+func TestAnswersWithoutForwardingDoNotClearANode(t *testing.T) {
+	for name, result := range map[string]Result{
+		"repeat": {Status: StatusAccepted, AlreadyKnown: true}, "loser": {Status: StatusRejected, WinnerID: "rival"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 2, 0)
+			s.peers[0].isCutOff = true
+			s.submit(s.peers[0].node)
+			s.submit(s.peers[0].node)
+			s.advance(scriptBlockInterval)
+			s.writeEvent(s.peers[0], StreamEvent{Index: 2, Result: &result})
+			s.finish(0)
+			require.Equal(t, rankSuspended, s.getRank(s.peers[0].stream, s.now))
+		})
+	}
+}
+
+func TestNodeGetsItsFullShareAgainAfterA429(t *testing.T) {
+	s := newScript(t, 1, 0)
+	s.peers[0].capacity, s.rate = 1, 1000
+	s.advance(scriptBlockInterval)
+	s.peers[0].capacity = maxUnanswered
+	s.advance(3 * time.Second)
+	require.Less(t, s.finish(s.now-time.Second), 520*time.Millisecond)
 }
 
 func TestOverloadKeepsItsGoodput(t *testing.T) {
