@@ -41,7 +41,7 @@ at the reference load, no overdraft had to be replaced.
 `next_nonce` ignores pending transfers, so two commands at once, or a run after one that left transfers pending, would collide and
 report false violations. A random offset for every run (not built) avoids that, but opens a gap in every account that it touches, and
 the ledger stores each gap and caps them. Commands instead lease one of 256 partitions of the nonce space through a file lock. The
-usual lone command gets partition 0, which opens no gap.
+usual lone command gets partition 0, which opens no gap. [account-leases](account-leases.md) replaced this.
 
 ## Choosing the validator
 

@@ -30,7 +30,7 @@ func TestPageFollowsRealValidators(t *testing.T) {
 		require.NoError(t, err, "%s", output)
 	}
 	t.Cleanup(func() { runCommand("down --delete") })
-	runCommand("up --nodes %d --sites 3 --accounts 10 --min-ready 1 --query-rate %d", *validatorCount, max(30, 3000 / *validatorCount))
+	runCommand("up --nodes %d --sites 3 --accounts 10 --min-ready 1 --receive-interval 20ms", *validatorCount)
 	runCommand("transfer --from 1 --to 2 --amount 5")
 	network, err := cluster.Open(directory)
 	require.NoError(t, err)
