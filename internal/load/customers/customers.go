@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
@@ -91,11 +92,13 @@ func (m *Mapping) Save() error { return statefile.WriteJSON(m.Path, m) }
 func normalizeName(name string) (string, error) {
 	if !utf8.ValidString(name) {
 		return "", ErrEncoding
-	} else if name = strings.TrimSpace(norm.NFKC.String(name)); len(name) == 0 || len(name) > maxNameSize {
+	} else if name = strings.TrimFunc(norm.NFKC.String(name), isPadding); len(name) == 0 || len(name) > maxNameSize {
 		return "", fmt.Errorf("expected an account name of 1 to %d bytes", maxNameSize)
 	}
 	return name, nil
 }
+
+func isPadding(character rune) bool { return character == 0 || unicode.IsSpace(character) }
 
 // FindAccount returns the account of the customer with name.
 func (m *Mapping) FindAccount(name string) (account uint32, exists bool) {

@@ -57,7 +57,10 @@ func (c Column) adviseChoice() string {
 // findPositions returns the indexes of the fields that can be this column. The canonical name wins over the others.
 func (c Column) findPositions(fields []string) (positions []int) {
 	for rank, name := range c.Names {
-		if positions = append(positions, findFields(fields, name)...); len(positions) > 0 && (rank == 0 || c.IsRanked) {
+		found := slices.DeleteFunc(findFields(fields, name), func(position int) bool {
+			return c.After != "" && (position == 0 || normalizeName(fields[position-1]) != normalizeName(c.After))
+		})
+		if positions = append(positions, found...); len(positions) > 0 && (rank == 0 || c.IsRanked) {
 			break
 		}
 	}

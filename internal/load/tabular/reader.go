@@ -42,6 +42,8 @@ type Column struct {
 	Optional bool
 	// IsRanked takes the earliest of Names that the header has, where several would be ambiguous.
 	IsRanked bool
+	// After, unless empty, is the header name that must directly precede the column's.
+	After string
 	// Option is the flag with which a user names this column, if there is one.
 	Option string
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"regexp"
 
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/tabular"
@@ -21,6 +22,9 @@ var balancesColumns = []tabular.Column{
 	balancesColumnBalance: {Names: []string{"balance", "opening_balance", "closing_balance"}},
 	balancesColumnName:    {Names: []string{"name", "customer", "customer_name", "account_name", "customer_id"}, Optional: true, IsRanked: true},
 }
+
+// totalPattern matches the label that a spreadsheet gives to a row of sums.
+var totalPattern = regexp.MustCompile(`^(?i:(grand |sub-?)?totals?|sum|summe|gesamt(summe|ergebnis)?):?$`)
 
 // Balance is one row of a balances file.
 type Balance struct {
@@ -67,6 +71,9 @@ func ScanBalances(path string, mapping *customers.Mapping, visit func(Balance)) 
 		}
 		if lines = append(lines, make([]int, max(0, int(row.Account)+1-len(lines)))...); lines[row.Account] != 0 {
 			return table.WrapError(balancesColumnAccount, fmt.Errorf("line %d already gives this account's balance", lines[row.Account]))
+		}
+		if reader.isByName && supply > 0 && totalPattern.MatchString(table.GetField(balancesColumnName)) {
+			return table.WrapError(balancesColumnName, errors.New("this looks like the sum of the rows above; remove the row, or rename the customer"))
 		}
 		if supply, carry = bits.Add64(supply, row.MinorUnits, 0); carry != 0 {
 			return table.WrapError(balancesColumnBalance, errors.New("the balances add up to more than 2^64-1"))

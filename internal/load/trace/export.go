@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/tabular"
 )
@@ -41,7 +43,12 @@ func parseFilter(text string) (rowFilter, error) {
 }
 
 func (f rowFilter) matches(table *tabular.Reader) bool {
-	return f.text != "" && table.HasColumn(f.column) && strings.EqualFold(table.GetField(f.column), f.value) != f.isNegated
+	return f.text != "" && table.HasColumn(f.column) && isSameText(table.GetField(f.column), f.value) != f.isNegated
+}
+
+// isSameText ignores letter case and Unicode compatibility forms, such as a no-break space.
+func isSameText(first, second string) bool {
+	return first == second || strings.EqualFold(norm.NFKC.String(first), norm.NFKC.String(second))
 }
 
 // exportReader parses an export under one layout, one decimal separator and one date order.
@@ -81,8 +88,8 @@ func newExportReader(options ImportOptions, currency string) *exportReader {
 	if options.DecimalSeparator != "" {
 		r.amounts.separator = options.DecimalSeparator[0]
 	}
-	for column, names := range detected.columns {
-		r.columns[column].Names = names
+	for column, replacement := range detected.columns {
+		r.columns[column].Names, r.columns[column].After = replacement.Names, replacement.After
 	}
 	for column, name := range []string{
 		columnTime: options.TimeColumn, columnFrom: options.FromColumn, columnTo: options.ToColumn, columnAmount: options.AmountColumn, columnPaymentID: options.IDColumn,
@@ -142,7 +149,10 @@ func (r *exportReader) findExcludingOption(table *tabular.Reader, currencyColumn
 	}
 	for _, column := range currencyColumns {
 		currency := table.GetField(column)
-		if r.currency = cmp.Or(r.currency, strings.Clone(currency)); currency == "" || strings.EqualFold(currency, r.currency) {
+		if r.currency == "" {
+			r.currency = strings.Clone(currency)
+		}
+		if currency == "" || isSameText(currency, r.currency) {
 			continue
 		} else if r.options.Currency != "" {
 			return "--currency " + r.currency, nil
@@ -152,13 +162,20 @@ func (r *exportReader) findExcludingOption(table *tabular.Reader, currencyColumn
 	if r.failed.matches(table) {
 		return "", table.WrapError(r.failed.column, fmt.Errorf("the payment failed and moved nothing; pass --where '%s!=%s'", r.failed.header, r.failed.value))
 	}
-	for _, column := range [...]int{columnFrom, columnTo, columnAmount} {
+	required := append(make([]int, 0, 8), columnFrom, columnTo, columnAmount)
+	if r.options.Currency != "" {
+		required = append(required, currencyColumns...)
+	}
+	if r.reversed.text != "" {
+		required = append(required, r.reversed.column)
+	}
+	for _, column := range required {
 		if table.GetField(column) != "" {
 			continue
 		} else if r.options.SkipIncomplete {
 			return "--skip-incomplete", nil
 		}
-		return "", table.WrapError(column, errors.New("expected an account name or an amount; pass --skip-incomplete to leave out such rows"))
+		return "", table.WrapError(column, errors.New("expected an account name, an amount or another value; pass --skip-incomplete to leave out such rows"))
 	}
 	return "", nil
 }

@@ -95,7 +95,7 @@ func checkUnit(options ImportOptions, mapping *customers.Mapping) error {
 		return fmt.Errorf("%s does not say how many decimals its customers' balances have; pass --decimals as their import printed it", mapping.Path)
 	case mapping.Decimals != nil && options.Decimals != nil && *mapping.Decimals != *options.Decimals:
 		return fmt.Errorf("--decimals %d contradicts the %d decimals of the earlier amounts in %s; pass another --dir", *options.Decimals, *mapping.Decimals, mapping.Path)
-	case mapping.Currency != "" && options.Currency != "" && !strings.EqualFold(mapping.Currency, options.Currency):
+	case mapping.Currency != "" && options.Currency != "" && !isSameText(mapping.Currency, options.Currency):
 		return fmt.Errorf("--currency %q contradicts %s: %w; pass another --dir", options.Currency, mapping.Path, newCurrencyError(mapping.Currency))
 	}
 	return nil

@@ -48,12 +48,12 @@ func TestExportsGiveTheSameTrace(t *testing.T) {
 		"offsets":         {contents: "time_ms,from,to,amount\n5,alice,=bob,1234\n86400005,=bob,alice,0.5\n"},
 		"date order":      {"date,from,to,amount\n01/02/2024,alice,=bob,1234\n02/02/2024,=bob,alice,0.5\n", ImportOptions{DateOrder: DayFirst}},
 		"serial days":     {"date,from,to,amount\n45000.25,alice,=bob,1234\n45001.25,=bob,alice,0.5\n", ImportOptions{TimeUnit: "d"}},
-		"exponents":       {contents: "step,nameOrig,nameDest,amount\n1,alice,=bob,1.234E3\n25,=bob,alice,0.5\n"},
+		"exponents":       {contents: "step,type,nameOrig,nameDest,amount\n1,DEBIT,alice,=bob,1.234E3\n25,CASH_IN,alice,=bob,0.5\n"},
 		"cents":           {"date,from,to,amount\n2024-01-12,alice,=bob,1.234e+05\n2024-01-13,=bob,alice,50\n", ImportOptions{Scale: new(2), AllowExponents: true}},
 		"repeated header": {"date,party,party,amount\n2024-01-12,alice,=bob,1234\n2024-01-13,=bob,alice,0.5\n", ImportOptions{FromColumn: "party#1", ToColumn: "party#2"}},
 		"filters": {
 			"date,from,to,amount,ccy,state\n2024-01-12,alice,=bob,1234,EUR,ok\n2024-01-12,x,y,1,USD,ok\n2024-01-12,x,y,-1,EUR,void\n" +
-				"2024-01-12,x,,1,EUR,ok\n2024-01-12,x,y,0.001,EUR,ok\n2024-01-13,=bob,alice,0.5,eur,ok\n",
+				"2024-01-12,x,,1,EUR,ok\n2024-01-12,x,y,0.001,EUR,ok\n2024-01-13,=bob,alice,0.5,\uFF45ur,ok\n",
 			ImportOptions{Currency: "EUR", Filters: []string{"State!=void"}, SkipIncomplete: true, SkipInexact: true, Decimals: new(2)},
 		},
 		"column name":     {"date,from,to,Betrag\n2024-01-12,alice,=bob,1234\n2024-01-13,=bob,alice,0.5\n", ImportOptions{AmountColumn: "betrag"}},
@@ -186,10 +186,12 @@ func TestPublicLayouts(t *testing.T) {
 
 func TestHeaderErrorsNameTheRemedy(t *testing.T) {
 	for contents, expected := range map[string]string{
-		"TXN_ID,ACCOUNT_ID,COUNTER_PARTY,TXN_AMOUNT\n1,10,20,12.50\n": "--from-column and --to-column and --amount-column",
-		"sender,payer,to,amount\na,b,c,1\n":                           "choose one with --from-column",
-		"<?xml version=\"1.0\"?>\n<Document/>\n":                      "not CSV but XML",
-		"[\n {\"from\": \"a\"}]":                                      "not CSV but JSON",
+		"TXN_ID,ACCOUNT_ID,COUNTER_PARTY,TXN_AMOUNT\n1,10,20,12.50\n":                                            "--from-column and --to-column and --amount-column",
+		"sender,payer,to,amount\na,b,c,1\n":                                                                      "choose one with --from-column",
+		"Receiving Currency,Payment Currency,Amount Paid,Account,To Bank,Account,From Bank\nYen,Yen,1,a,1,b,2\n": "--from-column",
+		"step,type,amount,nameOrig,nameDest\n1,,5,a,b\n":                                                         "column 2 (type)",
+		"<?xml version=\"1.0\"?>\n<Document/>\n":                                                                 "not CSV but XML",
+		"[\n {\"from\": \"a\"}]":                                                                                 "not CSV but JSON",
 	} {
 		_, _, err := importExport(t, contents, ImportOptions{})
 		checkErrorContains(t, err, expected)

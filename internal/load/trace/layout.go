@@ -13,7 +13,7 @@ const (
 	columnToBank
 )
 
-// exportColumns has the usual header names. "Account#2" is the second column with the name Account.
+// exportColumns has the usual header names.
 var exportColumns = []tabular.Column{
 	columnTime: {Optional: true, Option: "--time-column", Names: []string{
 		"timestamp", "time", "time_ms", "timestamp_ms", "date", "datetime", "created", "created_at", "booked_at", "posted_at", "block_timestamp",
@@ -39,8 +39,8 @@ type layout struct {
 	name string
 	// signature is the header names that identify the layout.
 	signature []string
-	// columns replaces the header names of some columns. An empty list leaves the column out.
-	columns  map[int][]string
+	// columns replaces Names and After of some columns. One without Names is left out.
+	columns  map[int]tabular.Column
 	timeUnit string
 	scale    int
 	// ignoresCase is set if names that differ only in letter case are one account.
@@ -55,15 +55,18 @@ type layout struct {
 
 var layouts = []layout{
 	{
-		name: "PaySim", signature: []string{"step", "nameOrig", "nameDest"},
-		columns: map[int][]string{columnTime: {"step"}}, timeUnit: "h", reversed: "type=CASH_IN",
+		name: "PaySim", signature: []string{"step", "type", "nameOrig", "nameDest"},
+		columns: map[int]tabular.Column{columnTime: {Names: []string{"step"}}}, timeUnit: "h", reversed: "type=CASH_IN",
 		note: "a step is an hour, and a CASH_IN row pays nameOrig",
 	},
 	{
-		name: "IBM AML", signature: []string{"From Bank", "To Bank", "Amount Paid", "Payment Currency"},
-		columns: map[int][]string{
-			columnFrom: {"From Account", "Account#1"}, columnTo: {"To Account", "Account#2", "Account.1"}, columnAmount: {"Amount Paid"},
-			columnFromBank: {"From Bank"}, columnToBank: {"To Bank"},
+		name: "IBM AML", signature: []string{"From Bank", "To Bank", "Amount Paid", "Payment Currency", "Receiving Currency"},
+		columns: map[int]tabular.Column{
+			columnFrom:     {Names: []string{"Account", "From Account"}, After: "From Bank"},
+			columnTo:       {Names: []string{"Account", "Account.1", "To Account"}, After: "To Bank"},
+			columnAmount:   {Names: []string{"Amount Paid"}},
+			columnFromBank: {Names: []string{"From Bank"}},
+			columnToBank:   {Names: []string{"To Bank"}},
 		},
 		note: "a customer's name is BANK/ACCOUNT, and the amount is Amount Paid",
 	},
@@ -73,7 +76,7 @@ var layouts = []layout{
 	},
 	{
 		name: "Ethereum ETL transactions", signature: []string{"from_address", "to_address", "value", "gas_price"},
-		columns: map[int][]string{columnNonce: nil}, scale: 18, ignoresCase: true, failed: "receipt_status=0",
+		columns: map[int]tabular.Column{columnNonce: {}}, scale: 18, ignoresCase: true, failed: "receipt_status=0",
 		note: "amounts are in ether, without gas fees, and each transaction gets a new nonce",
 	},
 }

@@ -99,6 +99,7 @@ func TestSorterIsBounded(t *testing.T) {
 func TestReadBalances(t *testing.T) {
 	for contents, expected := range map[string]string{
 		"account,balance,name\n2,7,x\n0,5,y\n": "[5 0 7] <nil>",
+		"name,balance\nAl,5.50\nTotal,5.50\n":  "the sum of the rows above",
 		"Balance\n5\n6\n":                      "[5 6] <nil>",
 		"account,balance\n1,5\n1,6\n":          "line 2 already gives",
 		"account,balance\n20000000,1\n":        "0 to 19999999",
