@@ -90,3 +90,18 @@ A throwaway Node.js client, written from `docs/api.md` and `/openapi.json` befor
 vector on its first run, had a transfer accepted in 130 ms, and followed 9 blocks. It needed knowledge that the page lacked, which
 is now there: the PKCS #8 prefix for a raw seed, the output of `keys export`, that a rejection has HTTP status 200, that a block's
 transfers have no `id`, that idle blocks are empty, and that an ID never submitted is `rejected` once its nonce is used.
+
+## What misled during faults
+
+Seen in a browser, and each now has a browser test or a test of the poller.
+
+| Symptom | Cause | Choice |
+| --- | --- | --- |
+| A p99 over 10 s after one node was healed | The node answers the transfers that it still holds, long after their clients failed over | Leave out a node's answers until 2 s and two polls after it was last out of service, unless half of the nodes were, when clients do wait. The axis is logarithmic, so a real stall flattens nothing |
+| A payment "failed", or no node knew it | A look-up that no node could answer was shown as an outcome, and only `pending` was refreshed | `unavailable`, a refresh in every state, and a final answer that outlasts an outage |
+| Height 0 after `down` | No node reports one | Keep the last height, and say that it is old |
+| "lag 0 ms" at 100 blocks behind | A node learns its lag from peers, which a cut-off node does not hear | Also show the difference in height |
+| Markers without labels | A label needed its whole width left of the line | Labels run along the line, and close lines share one |
+| Lost focus | Redrawing replaced the focused element | One function moves the focus to the replacement |
+
+With 160 real validators on three cores, the test that pauses the proposer, wipes half of the nodes and stops the network took 22 s.

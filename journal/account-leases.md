@@ -1,0 +1,55 @@
+# Leases of accounts
+
+## Problem
+
+Release 1 gave each command a partition of the nonce space and left the balances shared. Scripts against real processes showed five faults.
+
+| Fault | Figure in release 1 |
+| --- | --- |
+| Two replays on one directory spent each other's balances | 93 wrong answers reported on a correct chain |
+| A replay started while an earlier one's transfers were pending | Hundreds of wrong answers reported |
+| Any partition but the first opened a gap for every sender | Gaps no longer expire, so each one would be permanent |
+| A replay continued from `next_nonce` into a service's own range | The service's payouts lost nonce conflicts |
+| Only a stale node answered, and the recorded height was ignored as "probably a recovery" | `transfer` exited 0 without paying, and `balance` went back |
+
+## Options
+
+None of the rejected options was built. The reasons are arguments, not measurements.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| How to divide the accounts | The first load takes all, and the second is refused | No: a burst on top of a base load is an ordinary test |
+| | Equal shares | No: a lone load would use a fraction of the reference load's accounts |
+| | One large block and four spare ones of at most 8,192 | Chosen. At 1,000,000 accounts a lone load loses about 0.1% of its Zipf mass |
+| Where a second operator sees a lease | On the chain, with a nonce as compare-and-swap | No: it cannot be taken during a stall, and its renewals would be transfers in the users' ledger |
+| | In the memory of two agents a site, renewed every 3 s | Chosen. A silent agent is left out, so exclusion is not certain during a partition between operators |
+| Pending transfers of an earlier command | Avoid their accounts for an hour | No: the next measurement would run on a spare block, and a trace has no other accounts |
+| | Start above their nonces | No: if they were lost, every sender keeps a gap |
+| | Cancel them with transfers of amount 0 | No: it would defeat a user who repeats them with `--keep-nonces` |
+| | Record them before sending, and let the next holder send them again | Chosen. It costs one unsynced write for each planning tick, and makes the balances exact |
+| A client that no lease binds | Report its effects as wrong answers | That was the fault |
+| | Stop predicting answers | No: `replay` would miss a ledger that rejects valid payments |
+| | Search the run's blocks for a foreign transfer on that account | Chosen. It runs only after an unexpected answer |
+| A recorded height above the nodes' | Ignore it if it is over `depth` higher | That was the fault |
+| | Ignore it only if a serving node is in a later epoch | Chosen |
+
+A service that declared no accounts is recognized by a next nonce of 2^32 or more, which no load reaches by counting. Recording the accounts
+of `keys export` was the alternative, but it misses a service that exported all keys. Release 1's own partitions also produced such nonces, so the
+limit is 2^48 in a directory that has its file for partition 1.
+
+## Results
+
+The scripts pass, and a Go test checks that concurrent and consecutive runs leave no gap. After a stall that left 20,981 transfers pending, the next replay sent them again, and then reported 0 wrong answers in 12,000.
+A trace that started together with a generated load waited for it, and both reported 0.
+
+## Mistakes
+
+- The first version recorded the pending transfers after the generators had closed, which ends every row, so the record was always empty. The test
+  for transfers lost in a restart passed anyway, because a run that ignores them also leaves no gap. The variant in which the nodes still hold them
+  failed with 44 unexpected answers. Both variants now count the nonces of both runs.
+- A trace's nonces were shifted only upwards, so a trace that starts at nonce 41 opened a gap. They are now shifted in both directions.
+
+## What remains
+
+A `transfer` without `--nonce` cannot tell another client's equal payment from its own first attempt after a failover. That needs the same four fields
+from two signers of one account within about a second. The record of pending transfers is local, so a second operator relies on the search of the blocks.
