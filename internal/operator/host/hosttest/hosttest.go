@@ -124,6 +124,7 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 	}
 	if config.Release == DivergingRelease {
 		status.Health, status.Reason, status.Voting = client.HealthDiverged, "the digest differs", false
+		status.AcceptedHeight = prunedHistoryHeight // A diverged node accepts no more blocks.
 	}
 	return status
 }
