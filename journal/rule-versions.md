@@ -26,7 +26,7 @@ Validators now execute blocks whose ancestors are undecided, on several branches
 
 The overlay stores no gaps. Whether a nonce opens or closes one follows from the states of its two neighbors, so it keeps only a count
 for each account, and a commit replays the used nonces on the ledger. `BenchmarkExecute`: execution and commit of blocks of 500
-transfers among 1,000,000 accounts, three runs on one core of a busy machine.
+transfers among 1,000,000 accounts, three runs on one core of a busy machine, with warm caches and before the changes below.
 
 | Uncommitted ancestors | ns a transfer |
 | --- | --- |
@@ -40,6 +40,25 @@ filter to skip ancestors.
 Version 1's expiry picks the account with the most gaps, which an overlay cannot know. When a cap is exceeded, the overlay flattens
 itself and its ancestors into a clone. Random nonces at version 1's total cap then cost 25 µs a transfer, against 5 µs in place. Only
 the replay of such a stored chain pays that.
+
+### With cold caches
+
+A profile of one of eight real validators at the reference load gave 1.1 µs a transfer for execution and commit, more than twice
+the benchmark, and 2.6 µs for a block's signatures. Other processes evict the caches between blocks. The benchmark now does that too, and
+includes decoding. Each row adds one change to the row before. Four ancestors, five alternating runs at a load average of 21.
+
+| Change | ns a transfer, median (range) |
+| --- | --- |
+| None | 1,261 (970 to 1,321) |
+| Load all of a block's accounts in one loop first, so that the misses overlap | 1,046 (830 to 1,255) |
+| The same before the commit. **Dropped**: the lines are still cached | 1,029 (888 to 1,208) |
+| A table with linear probing instead of Go's map | 919 (766 to 1,341) |
+| One search of the ancestors for a receiver instead of two, and transfers decoded in place | 854 (776 to 1,167) |
+
+The ranges overlap, so only the total is firm: the last row beat the first in all five runs. It is worth 0.8% of a core that runs four
+validators. Signatures are the larger part. Zipf batches of 12, 50 and 500 take 8.6, 4.1 and 2.3 µs a signature, about
+[twice their limit](signature-verification.md#roofline), and I changed nothing there. A third of that time is point decompression, which a proposer
+could spare the others by sending each point's x coordinate. That would save about 0.8 µs and make a relayed block half as large again. It was not built.
 
 ## Snapshots
 

@@ -91,7 +91,8 @@ func ReadTransfers(reader *wire.Reader) []Transfer {
 	transfers := make([]Transfer, reader.ReadCount(TransferSize))
 	for i := range transfers {
 		data := reader.ReadBytes(TransferSize)
-		transfers[i] = Transfer{decodePayment(data), [64]byte(data[paymentSize:])}
+		transfers[i].Payment = decodePayment(data)
+		copy(transfers[i].Signature[:], data[paymentSize:])
 	}
 	return transfers
 }

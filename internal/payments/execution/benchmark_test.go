@@ -22,8 +22,10 @@ func newReferenceState(b *testing.B) *State {
 	return NewState(genesis, accounts)
 }
 
-// BenchmarkExecute times a validator's Execute and Commit at the reference load.
+// BenchmarkExecute times a validator's decoding, execution and commit at the reference load. Before
+// each block it evicts the caches, as other validators on the same core do.
 func BenchmarkExecute(b *testing.B) {
+	otherMemory := make([]byte, 96<<20)
 	for _, ancestorCount := range []int{0, 4, 63} {
 		b.Run(fmt.Sprint("ancestors=", ancestorCount), func(b *testing.B) {
 			proposer, validator := newReferenceState(b), newReferenceState(b)
@@ -46,8 +48,14 @@ func BenchmarkExecute(b *testing.B) {
 			b.ReportAllocs()
 			b.ResetTimer()
 			for _, block := range blocks {
-				var err error
-				tip, err = validator.Execute(tip, block)
+				b.StopTimer()
+				for offset := 0; offset < len(otherMemory); offset += 64 {
+					otherMemory[offset]++
+				}
+				b.StartTimer()
+				decoded, err := chain.DecodeBlock(block.Bytes())
+				require.NoError(b, err)
+				tip, err = validator.Execute(tip, decoded)
 				require.NoError(b, err)
 				if uncommitted = append(uncommitted, tip); len(uncommitted) > ancestorCount {
 					validator.Commit(uncommitted[0])

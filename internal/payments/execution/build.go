@@ -35,12 +35,17 @@ func (s *State) Build(parent *Result, header chain.Header, changes []chain.Roste
 	result.overlay = s.Ledger.NewOverlay(base.overlay, rules, capacity)
 	transfers := make([]chain.Transfer, 0, capacity)
 	result.Outcomes = make([]chain.Outcome, 0, capacity)
+	isInvalid := func(candidate chain.Transfer) bool { return s.CheckAccounts([]chain.Transfer{candidate}) != nil }
+	if slices.ContainsFunc(candidates, isInvalid) {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), isInvalid)
+	}
+	result.overlay.Prefetch(candidates)
 	for _, index := range orderByNonce(candidates) {
 		if len(transfers) == capacity {
 			break
 		}
 		candidate := &candidates[index]
-		if s.CheckAccounts(candidates[index:index+1]) == nil && result.overlay.GetNonceState(candidate.NonceKey()) == ledger.NonceUnused {
+		if result.overlay.GetNonceState(candidate.NonceKey()) == ledger.NonceUnused {
 			transfers, result.Outcomes = append(transfers, *candidate), append(result.Outcomes, result.overlay.Apply(candidate.Payment))
 		}
 	}

@@ -21,7 +21,7 @@ type Overlay struct {
 
 	// changes holds the accounts that this block changed, and indexes their positions in it.
 	changes []changedAccount
-	indexes map[uint32]int32
+	indexes positionTable
 	// usedKeys lists the nonces that this block used, in order. scatteredKeys is the set of those
 	// that lie outside their account's run.
 	usedKeys      []chain.NonceKey
@@ -30,6 +30,8 @@ type Overlay struct {
 	// flattened, if set, replaces base and every ancestor. See flatten.
 	flattened *Ledger
 
+	// prefetchSum keeps the compiler from removing the loads of a prefetch.
+	prefetchSum uint64
 	current chain.Payment
 	effects []byte
 }
@@ -49,7 +51,7 @@ const unknownGapCount = -1
 // It reserves room for transferCount transfers.
 func (l *Ledger) NewOverlay(parent *Overlay, rules Rules, transferCount int) *Overlay {
 	view := l.buildView(parent, rules)
-	view.changes, view.indexes = make([]changedAccount, 0, transferCount), make(map[uint32]int32, transferCount)
+	view.changes, view.indexes = make([]changedAccount, 0, transferCount), newPositionTable(transferCount)
 	view.usedKeys, view.effects = make([]chain.NonceKey, 0, transferCount), make([]byte, 0, transferCount*effectSize)
 	return &view
 }
@@ -85,7 +87,7 @@ func (o *Overlay) writeTo(target *Ledger) {
 // returns true. It returns nil in that case, and otherwise the ledger below all layers.
 func (o *Overlay) findChange(index uint32, visit func(*Overlay, *changedAccount) bool) *Ledger {
 	for layer := o; layer != nil; layer = layer.parent {
-		if position, found := layer.indexes[index]; found && visit(layer, &layer.changes[position]) {
+		if position, found := layer.indexes.find(index); found && visit(layer, &layer.changes[position]) {
 			return nil
 		}
 		if layer.flattened != nil {
@@ -107,11 +109,10 @@ func (o *Overlay) getAccount(index uint32) (value account) {
 
 // getWritable returns a pointer that is valid until the next call.
 func (o *Overlay) getWritable(index uint32) *changedAccount {
-	position, found := o.indexes[index]
+	position, found := o.indexes.find(index)
 	if !found {
 		value := o.getAccount(index)
-		position = int32(len(o.changes))
-		o.indexes[index] = position
+		position = o.indexes.add(index)
 		o.changes = append(o.changes, changedAccount{account: value, runStart: value.nextNonce, index: index, gapCount: unknownGapCount})
 	}
 	return &o.changes[position]
@@ -130,16 +131,27 @@ func (o *Overlay) SetBalance(index uint32, balance uint64) {
 
 // MoveFunds moves amount, which the balance of from must cover, to the account to.
 func (o *Overlay) MoveFunds(from, to uint32, amount uint64) {
-	o.SetBalance(from, o.GetBalance(from)-amount)
-	balance := o.GetBalance(to) + amount
+	o.SetBalance(from, o.getWritable(from).balance-amount)
+	balance := o.getWritable(to).balance + amount
 	if balance < amount {
 		panic("ledger: a balance overflowed, so the total supply exceeds 2^64-1")
 	}
 	o.SetBalance(to, balance)
 }
 
+// Prefetch loads the accounts of transfers into the processor's cache. In a loop of their own the
+// misses overlap, whereas execution would wait for each in turn.
+func (o *Overlay) Prefetch(transfers []chain.Transfer) {
+	var sum uint64
+	for i := range transfers {
+		sum += o.base.GetBalance(transfers[i].From) + o.base.GetBalance(transfers[i].To)
+	}
+	o.prefetchSum = sum
+}
+
 // ApplyAll executes transfers in order and returns their outcomes.
 func (o *Overlay) ApplyAll(transfers []chain.Transfer) []chain.Outcome {
+	o.Prefetch(transfers)
 	outcomes := make([]chain.Outcome, len(transfers))
 	for i := range transfers {
 		outcomes[i] = o.Apply(transfers[i].Payment)

@@ -134,6 +134,6 @@ func (o *Overlay) flatten() *Ledger {
 		}
 	}
 	o.writeTo(o.flattened)
-	o.changes, o.indexes, o.usedKeys, o.scatteredKeys = o.changes[:0], map[uint32]int32{}, o.usedKeys[:0], nil
+	o.changes, o.indexes, o.usedKeys, o.scatteredKeys = o.changes[:0], positionTable{}, o.usedKeys[:0], nil
 	return o.flattened
 }
