@@ -32,8 +32,8 @@ type Overlay struct {
 
 	// prefetchSum keeps the compiler from removing the loads of a prefetch.
 	prefetchSum uint64
-	current chain.Payment
-	effects []byte
+	current     chain.Payment
+	effects     []byte
 }
 
 type changedAccount struct {
