@@ -70,7 +70,7 @@ func describeDiskForecast(current inventory.Inventory) []string {
 	}
 	first := slices.MinFunc(filling, func(a, b NodeStatus) int { return cmp.Compare(a.Detail.DiskFullInSeconds, b.Detail.DiskFullInSeconds) })
 	timeLeft := strings.TrimSpace(humanize.RelTime(time.Time{}, time.Time{}.Add(time.Duration(first.Detail.DiskFullInSeconds)*time.Second), "", ""))
-	return []string{fmt.Sprintf("at the present rate, the disk of the archive node %s is full in %s; it has %s", first.Name, timeLeft, humanize.IBytes(first.Detail.DiskBytes))}
+	return []string{fmt.Sprintf("at the present rate, the disk of the archive node %s is full in %s", first.Name, timeLeft)}
 }
 
 // adviseRecovery returns the advice to run recover if too few nodes can still have the key of a
