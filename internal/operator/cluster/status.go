@@ -6,6 +6,12 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
+// Node and NodeStatus are the types of package inventory, which most signatures here use.
+type (
+	Node       = inventory.Node
+	NodeStatus = inventory.NodeStatus
+)
+
 // Report is the status of a set of nodes.
 type Report struct {
 	// AcceptedHeight is the highest among the nodes.

@@ -128,7 +128,7 @@ func (m *monitor) recordStatuses(statuses *cluster.Report, requestedAt, answered
 	var heights, cpuCores, memoryBytes, diskBytes []float64
 	observations := map[string]observation{}
 	for _, status := range statuses.Nodes {
-		if status.State == cluster.Drained || status.State == cluster.Creating {
+		if status.State == inventory.Drained || status.State == inventory.Creating {
 			continue
 		}
 		sample.HealthCounts[status.Health]++
@@ -166,7 +166,7 @@ func (m *monitor) recordStatuses(statuses *cluster.Report, requestedAt, answered
 func isNotVoting(status inventory.NodeStatus) bool { return !status.IsVotingAndServing() }
 
 // observeNode records a node's divergence or exit, and returns its new observation.
-func (m *monitor) observeNode(status cluster.NodeStatus, previous observation, requestedAt, answeredAt time.Time) observation {
+func (m *monitor) observeNode(status inventory.NodeStatus, previous observation, requestedAt, answeredAt time.Time) observation {
 	if status.HostUnreachable {
 		return previous
 	}
@@ -176,7 +176,7 @@ func (m *monitor) observeNode(status cluster.NodeStatus, previous observation, r
 	}
 	current := previous
 	if status.PID != previous.pid {
-		if previous.pid != 0 && status.State == cluster.Active {
+		if previous.pid != 0 && status.State == inventory.Active {
 			m.exits = append(m.exits, nodeChange{status.Name, previous.release, previous.requestedAt, answeredAt, previous.height})
 		}
 		current = observation{pid: status.PID, loaded: previous.loaded, loadedAt: previous.loadedAt}
