@@ -95,7 +95,7 @@ type Endpoint struct {
 	URL  string `json:"api_url"`
 }
 
-// The values of Status.Health. A node is ready only while it is HealthServing.
+// The values of Status.Health. A node is ready only while IsServing holds for it.
 const (
 	HealthServing    = "serving"
 	HealthLagging    = "lagging"
@@ -108,7 +108,7 @@ const (
 // Readiness is the answer of /readyz and /healthz.
 type Readiness struct {
 	Name           string `json:"name"`
-	Health         string `json:"health" enum:"serving,lagging,catching_up,stalled,draining,diverged"`
+	Health         string `json:"health" enum:"serving,joining,lagging,catching_up,stalled,draining,diverged"`
 	Reason         string `json:"reason,omitempty"`
 	AcceptedHeight uint64 `json:"accepted_height"`
 }
@@ -120,7 +120,7 @@ type Status struct {
 	ValidatorID string `json:"validator_id"`
 	Release     string `json:"release"`
 	GenesisHash string `json:"genesis_hash"`
-	Health      string `json:"health" enum:"serving,lagging,catching_up,stalled,draining,diverged"`
+	Health      string `json:"health" enum:"serving,joining,lagging,catching_up,stalled,draining,diverged"`
 	Reason      string `json:"reason" doc:"Why the node is not serving."`
 
 	Disagreement *Disagreement `json:"disagreement,omitempty" doc:"Present while the node is stalled at a block whose result it does not reproduce."`

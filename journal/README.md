@@ -28,6 +28,7 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [concurrent-commands](concurrent-commands.md) | The inventory, reservations, overlapping faults and the event log |
 | | [changing-fleet](changing-fleet.md) | Finding every validator, removing hosts, and timeouts that follow progress |
 | | [client-failover](client-failover.md), [load-generation](load-generation.md) | The transfer stream, failover and open-loop load |
+| | [client-timeout](client-timeout.md), [api-answers](api-answers.md) | When the SDK resends; what an answer promises, and fair shares of the API |
 | | [account-leases](account-leases.md), [own-payments](own-payments.md) | Concurrent loads; imports, ordered replay, reconciliation and `explain` |
 | | [rehearsals](rehearsals.md), [dashboard](dashboard.md) | Scenarios, verdicts and the live page |
 | Checking | [simulator](simulator.md), [history-checker](history-checker.md), [missing-evidence](missing-evidence.md) | The deterministic simulator, the audit, and why it has a third verdict |

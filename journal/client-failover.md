@@ -1,5 +1,7 @@
 # Client transport and failover
 
+This entry describes release 1. [client-timeout](client-timeout.md) replaces its rules for failover and backpressure.
+
 ## Problem
 
 Latency is measured with client failover included, so the SDK must notice a stopped node in 250 ms. One process must also send
