@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +19,9 @@ import (
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/platform/clock"
 )
+
+// stuckLeaverTimeout is how long a draining node's height may stand still. Even an idle chain grows every second.
+const stuckLeaverTimeout = 5 * time.Second
 
 // Drain makes the selected nodes finish their transfers, leave the roster and exit, and returns
 // their names. They leave only when other nodes hold all their blocks, and an archive node first
@@ -99,8 +103,7 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 	if err != nil && len(asked) == 0 {
 		return err
 	}
-	hasLeft := func(status NodeStatus) bool { return status.State == inventory.Drained }
-	err = errors.Join(err, n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForEach(ctx, "leave the roster", asked, hasLeft))
+	err = errors.Join(err, n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForDepartures(ctx, asked))
 	if err != nil {
 		return err
 	}
@@ -130,6 +133,32 @@ func (n *Network) handOverAndAskToLeave(ctx context.Context, names []string) (le
 		}
 		clock.Sleep(ctx, rand.N(maxRetryDelay))
 	}
+}
+
+// waitForDepartures waits until the named nodes have left the roster and exited. A node that executes
+// no blocks, as on a full disk, never learns that it has left, so it is retired once its peers say so.
+func (n *Network) waitForDepartures(ctx context.Context, names []string) error {
+	heights, advancedAt, isRetired := map[string]uint64{}, map[string]time.Time{}, map[string]bool{}
+	var isMember map[string]bool
+	var rosterReadAt time.Time
+	err := n.waitForEach(ctx, "leave the roster", names, func(status NodeStatus) bool {
+		if height, isKnown := heights[status.Name]; !isKnown || status.Detail == nil || status.AcceptedHeight != height {
+			heights[status.Name], advancedAt[status.Name] = status.AcceptedHeight, time.Now()
+		}
+		if time.Since(advancedAt[status.Name]) >= stuckLeaverTimeout {
+			if time.Since(rosterReadAt) >= progressInterval {
+				observed, _ := n.observeNodes(ctx, nil, decisionLimits) // After an error the roster is unknown.
+				isMember, rosterReadAt = observed.isMember, time.Now()
+			}
+			isRetired[status.Name] = isMember != nil && !isMember[status.Name]
+		}
+		return status.State == inventory.Drained || isRetired[status.Name]
+	})
+	if err != nil {
+		return err
+	}
+	_, err = n.applyAction(ctx, host.ActionRequest{Action: host.Retire, Names: filterSlice(names, func(name string) bool { return isRetired[name] })})
+	return err
 }
 
 // drainUncontrolledNodes asks nodes through their API to leave, and waits until the roster no longer

@@ -75,6 +75,11 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		return l.startNode(ctx, current, request)
 	case Stop:
 		return current.stopProcess(ctx, syscall.SIGTERM)
+	case Retire:
+		if err := current.stopProcess(ctx, syscall.SIGTERM); err != nil {
+			return err
+		}
+		return statefile.Write(current.getPath(nodeconfig.DrainedFileName), nil)
 	case Kill:
 		return current.stopProcess(ctx, syscall.SIGKILL)
 	case Wipe, Delete:

@@ -146,6 +146,8 @@ const (
 	Heal Action = "heal"
 	// Drain tells the node to leave the roster and exit, and starts it if it is stopped.
 	Drain Action = "drain"
+	// Retire stops a node that the roster no longer has, and records it as drained.
+	Retire Action = "retire"
 	// Promote makes the node an archive node.
 	Promote Action = "promote"
 	// RequestRules makes the node pass ActionRequest.RuleRequest on to the chain.
