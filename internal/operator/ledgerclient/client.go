@@ -13,7 +13,6 @@
 package ledgerclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -155,15 +154,10 @@ func (c *Client) ListEndpoints(ctx context.Context) (endpoints []client.Endpoint
 	recorded, err := c.network.ListNodes()
 	isListed := map[string]bool{}
 	discovered := c.discovered.Load()
-	reportedURLs := map[string]string{}
-	for _, node := range discovered.running {
-		reportedURLs[node.Name] = node.APIURL
-	}
 	for _, name := range discovered.displaced {
 		isListed[name] = true
 	}
 	for _, node := range slices.Concat(recorded, discovered.running) {
-		node.APIURL = cmp.Or(reportedURLs[node.Name], node.APIURL)
 		if node.IsPresent() && !isListed[node.Name] {
 			endpoints = append(endpoints, client.Endpoint{Name: node.Name, Site: node.Site, URL: node.APIURL})
 		}
