@@ -124,7 +124,7 @@ func (x *Explanation) Format() string {
 	if x.Row != nil {
 		row = fmt.Sprintf("row %d: ", *x.Row)
 	}
-	appendLine("transfer", "%s%d from account %d to account %d, nonce %d%s", row, x.Amount, x.From, x.To, x.Nonce, x.Labels.Format())
+	appendLine("transfer", "%s%d from account %d to account %d, nonce %d%s", row, x.Amount, x.From, x.To, x.Nonce, x.FormatLabels())
 	appendLine("id", "%s", x.ID)
 	appendLine("outcome", "%s", strings.TrimSpace(fmt.Sprint(x.Status, " ", x.Reason)))
 	if x.SentUnixMs != 0 {

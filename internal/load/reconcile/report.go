@@ -47,7 +47,7 @@ type Difference struct {
 
 func (d Difference) String() string {
 	if d.Kind == KindOutcome {
-		text := fmt.Sprintf("%s row %d%s: expected %s, but on the chain it is %s", d.File, *d.Row, d.Labels.Format(), d.Expected, d.Actual)
+		text := fmt.Sprintf("%s row %d%s: expected %s, but on the chain it is %s", d.File, *d.Row, d.FormatLabels(), d.Expected, d.Actual)
 		if d.Height > 0 {
 			text += fmt.Sprintf(" at height %d", d.Height)
 		}

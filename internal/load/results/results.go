@@ -50,8 +50,8 @@ type Labels struct {
 	ToName    string `json:"to_name,omitempty"`
 }
 
-// Format returns the labels in parentheses after a space, or "" if there are none.
-func (l Labels) Format() string {
+// FormatLabels returns the labels in parentheses after a space, or "" if there are none.
+func (l Labels) FormatLabels() string {
 	var parts []string
 	if l.PaymentID != "" {
 		parts = append(parts, fmt.Sprintf("payment %q", l.PaymentID))
