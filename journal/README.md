@@ -18,6 +18,8 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [old-disks](old-disks.md) | The high-water mark, the salvage of damaged history, and when data counts as pruned |
 | | [state-sync](state-sync.md) | Snapshots, catching up and backfill |
 | | [peer-transport](peer-transport.md) | Datagrams, streams and address gossip |
+| | [peer-ports](peer-ports.md), [link-faults](link-faults.md) | Resent datagrams, idle connections and silent peers; slow links without root |
+| | [safe-recovery](safe-recovery.md) | When a new epoch may start, and which release verifies it |
 | | [node-driver](node-driver.md) | How a process drives the engine |
 | Speed | [roofline](roofline.md), [baseline](baseline.md) | The hardware limits, and the first measurement |
 | | [poll-timing](poll-timing.md) | One burst of rounds for each block |
@@ -25,6 +27,7 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [small-machines](small-machines.md) | The proposer's and the relay's load on one core |
 | | [cpu](cpu.md) | What each change to a validator's CPU time gained |
 | Tools | [launcher](launcher.md) | Processes, ports and agents, from one host to 1,000 |
+| | [host-identity](host-identity.md) | Telling processes, directories, releases and hosts apart; secrets; full disks |
 | | [concurrent-commands](concurrent-commands.md) | The inventory, reservations, overlapping faults and the event log |
 | | [changing-fleet](changing-fleet.md) | Finding every validator, removing hosts, and timeouts that follow progress |
 | | [client-failover](client-failover.md), [load-generation](load-generation.md) | The transfer stream, failover and open-loop load |

@@ -60,6 +60,9 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 			if err != nil {
 				return err
 			}
+			if report.Plan != nil && len(options.Destroyed) > 0 {
+				app.reportProgress("'snownet host remove' makes the network forget the destroyed hosts")
+			}
 			return app.printResult(report, formatRecoveryResult(report))
 		})
 	}
