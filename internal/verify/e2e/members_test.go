@@ -35,6 +35,9 @@ func TestNodeStartedByHandIsVisibleAndDrains(t *testing.T) {
 		return nil
 	})
 	require.Len(t, decodeOutput[[]cluster.PrometheusTarget](n.runCommand("status --prometheus-targets")), 4)
+	n.runReplay(100, "1s")
+	require.True(t, slices.ContainsFunc(n.readResults(), func(record []string) bool { return slices.Contains(record, "extra0") }), "extra0 answered no transfer")
+	require.Contains(t, n.runCommand("audit").stdout.String(), "4 of 4 nodes")
 	n.startCommand("restart extra0").expectExit(1, "started by hand")
 	_, err := n.getClient("extra0").Drain(n.ctx, client.DrainRequest{Token: "wrong"})
 	require.True(t, client.HasCode(err, client.CodeForbidden), "%v", err)
