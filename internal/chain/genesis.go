@@ -81,6 +81,7 @@ func DecodeGenesis(data []byte) (*Genesis, error) {
 	if err := json.Unmarshal(data, genesis); err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)
 	}
+	genesis.Parameters = genesis.Parameters.Upgrade()
 	if err := genesis.validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}

@@ -58,13 +58,36 @@ type Header struct {
 	TimeMs int64
 
 	// The remaining fields belong to consensus. Execution ignores them.
-	Flags            uint8
-	Process          uint64
+	Flags BlockFlags
+	// Process is the random nonce of the proposer's process.
+	Process uint64
+	// Successor and SuccessorProcess name the only process that may mark a child as FlagOwned.
 	Successor        ValidatorID
 	SuccessorProcess uint64
-	IntervalMs       uint16
-	Admission        uint32
+	// IntervalMs is the least time until the child, and Admission the most overdue transfers that it takes.
+	IntervalMs uint16
+	Admission  uint32
 }
+
+// BlockFlags is a set of the following bits.
+type BlockFlags uint8
+
+const (
+	// FlagOwned marks the one child of its parent that can be locked in ballot 0.
+	FlagOwned BlockFlags = 1 << iota
+	// FlagNotice marks a header that only asks the parent's Successor to hand over. It is never a candidate.
+	FlagNotice
+	// FlagSilent, FlagOmitting and FlagUnresponsive say why the proposer replaces the parent's Successor.
+	FlagSilent
+	FlagOmitting
+	FlagUnresponsive
+	// FlagFull says that recent transfers did not fit, and FlagBacklog that overdue ones did not.
+	FlagFull
+	FlagBacklog
+)
+
+// Has reports whether f contains any of flags.
+func (f BlockFlags) Has(flags BlockFlags) bool { return f&flags != 0 }
 
 // HasResult reports whether Digest and OutcomesHash describe this block's own execution.
 func (h *Header) HasResult() bool { return h.Rules >= Rules2 }
@@ -90,7 +113,7 @@ func (h *Header) AppendEncoded(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = binary.BigEndian.AppendUint64(append(buffer, h.OutcomesHash[:]...), uint64(h.TimeMs))
-	buffer = binary.BigEndian.AppendUint64(append(buffer, h.Flags), h.Process)
+	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(h.Flags)), h.Process)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.Successor))
 	buffer = binary.BigEndian.AppendUint64(buffer, h.SuccessorProcess)
 	buffer = binary.BigEndian.AppendUint16(buffer, h.IntervalMs)
@@ -113,7 +136,7 @@ func DecodeHeader(data []byte) (header Header, id Hash, err error) {
 	header.SnapshotHash, header.BodyHash = reader.ReadHash(), reader.ReadHash()
 	if header.HasResult() {
 		header.OutcomesHash, header.TimeMs = reader.ReadHash(), int64(reader.ReadUint64())
-		header.Flags, header.Process = reader.ReadUint8(), reader.ReadUint64()
+		header.Flags, header.Process = BlockFlags(reader.ReadUint8()), reader.ReadUint64()
 		header.Successor, header.SuccessorProcess = ValidatorID(reader.ReadUint64()), reader.ReadUint64()
 		header.IntervalMs, header.Admission = reader.ReadUint16(), reader.ReadUint32()
 	}

@@ -18,12 +18,26 @@ const (
 	Classic Rule = "classic"
 )
 
+// Evidence names what finalizes a block under the locking rule.
+type Evidence string
+
+const (
+	// SampledEvidence is the default: each validator decides on its own random samples.
+	SampledEvidence Evidence = "sampled"
+	// CountedEvidence decides only on sets that name a whole quorum, which queries then carry too. It
+	// has no sampling error. It is off because the network exists to rehearse Snow's sampling; turn it
+	// on to compare the two. See journal/pooled-evidence.md.
+	CountedEvidence Evidence = "counted"
+)
+
 // ForgetfulShare is the share of the roster that may forget its votes without a loss of safety.
 const ForgetfulShare = 0.10
 
 // Parameters are the protocol settings that the genesis fixes. docs/consensus.md derives them.
 type Parameters struct {
 	Consensus Rule `json:"consensus"`
+	// Evidence is absent from a genesis of release 1. See Upgrade.
+	Evidence Evidence `json:"evidence,omitempty"`
 	// SampleSize is k, the number of validators that one round asks.
 	SampleSize int `json:"sample_size"`
 	// Theta is the share of the roster that a quorum must exceed.
@@ -46,9 +60,22 @@ type Parameters struct {
 // DefaultParameters returns the settings of the reference network.
 func DefaultParameters() Parameters {
 	return Parameters{
-		Consensus: Locking, SampleSize: 20, Theta: 0.55, Epsilon: 1e-15, QueryRate: 400,
+		Consensus: Locking, Evidence: SampledEvidence, SampleSize: 10, Theta: 0.55, Epsilon: 1e-22, QueryRate: 130,
 		Proposers: 1, Depth: 32, SnapshotInterval: 1024, EvictionTimeoutMs: 60_000,
 	}
+}
+
+// Upgrade returns the parameters that a network runs with. Release 1 chose k, ε and the query rate
+// for unpooled tests, so the defaults replace them. The classic rule needs the textbook's k = 20.
+func (p Parameters) Upgrade() Parameters {
+	const classicSampleSize, classicQueryRate = 20, 400
+	if defaults := DefaultParameters(); p.Evidence == "" {
+		p.Evidence, p.SampleSize, p.QueryRate, p.Epsilon = defaults.Evidence, defaults.SampleSize, defaults.QueryRate, min(p.Epsilon, defaults.Epsilon)
+	}
+	if p.Consensus == Classic {
+		p.SampleSize, p.QueryRate = max(p.SampleSize, classicSampleSize), max(p.QueryRate, classicQueryRate)
+	}
+	return p
 }
 
 // EvictionTimeout returns EvictionTimeoutMs as a duration.
@@ -80,6 +107,7 @@ func (p Parameters) Validate() error {
 		}
 	}
 	require(p.Consensus == Locking || p.Consensus == Classic, "consensus %q must be %q or %q", p.Consensus, Locking, Classic)
+	require(p.Evidence == SampledEvidence || p.Evidence == CountedEvidence, "evidence %q must be %q or %q", p.Evidence, SampledEvidence, CountedEvidence)
 	require(p.SampleSize >= 5 && p.SampleSize <= 64, "sample size %d must satisfy 5 <= k <= 64", p.SampleSize)
 	require(p.Theta >= (1+ForgetfulShare)/2,
 		"theta %g must satisfy 2*theta - 1 >= %g, so that two quorums share more validators than may forget", p.Theta, ForgetfulShare)

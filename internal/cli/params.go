@@ -33,7 +33,7 @@ func newParamsCommand(app *application) *cobra.Command {
 		Use:   "params",
 		Short: "Print the consensus thresholds and error bounds, and refuse an unsafe set",
 		Example: `  snownet params
-  snownet params --nodes 10000 --epsilon 1e-17`,
+  snownet params --nodes 10000`,
 		Args: cobra.NoArgs,
 	}
 	parameters := addRuleFlags(command)
@@ -61,15 +61,13 @@ func (r paramsReport) format() string {
 	}
 	formatBound := func(bound float64) string { return fmt.Sprintf("%.2g", bound) }
 	printRow("k", r.SampleSize, "validators asked in one round")
-	printRow("alpha", r.Alpha, "backers for a round to agree")
-	printRow("beta", r.Bounds.UnanimousRounds, fmt.Sprintf("unanimous rounds that are evidence; dissent takes more, up to %d", snow.MaxStreak))
+	printRow("alpha", r.Alpha, "backers with which a block wins a Snowball round")
+	printRow("samples", r.Bounds.UnanimousSamples, "unanimous samples, own and pooled, that are evidence (0: only counting decides)")
 	printRow("theta", r.Theta, fmt.Sprintf("a quorum is %d of %d validators", r.Quorum, r.Nodes))
 	printRow("epsilon", r.Epsilon, "error probability of one test")
 	printRow("query rate", r.QueryRate, "queries a second of one validator")
 	printRow("depth", r.Depth, "undecided blocks in a chain")
 	text.WriteString("\nProbability that two validators disagree, under the worst schedule:\n")
-	printRow("per year", formatBound(r.Bounds.PerYear), fmt.Sprintf("no votes forgotten (the limit is %g)", snow.MaxYearlyRisk))
-	printRow("per hour", formatBound(r.Bounds.PerHourWithSlack), "stalled throughout, with 10% of the votes forgotten")
-	printRow("per year", formatBound(r.Bounds.PerYearWithSlack), "stalled throughout, with 10% of the votes forgotten")
+	printRow("per year", formatBound(r.Bounds.PerYear), fmt.Sprintf("also with 10%% of the votes forgotten (the limit is %g)", snow.MaxYearlyRisk))
 	return text.String()
 }

@@ -54,7 +54,7 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 		isRunning := d.runner.step(func(e *engine.Engine, now time.Duration) {
 			for _, submission := range batch {
 				wasPending := e.IsPending(submission.Transfer.Payment)
-				results = append(results, convertSubmitError(e.Submit(now, submission.Transfer), wasPending))
+				results = append(results, convertSubmitError(e.Submit(now, submission.Transfer, submission.Age), wasPending))
 			}
 		})
 		if !isRunning {

@@ -7,7 +7,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
-	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
@@ -16,107 +15,118 @@ import (
 // fit is dropped, and fetched again if peers name it. A held block is never dropped to make room.
 const MaxUndecidedBlocks = 256
 
-func (e *Chain) HasRoomFor(block *chain.Block, isRequested bool) bool {
-	root := e.tree.root
-	isRootChild := block.Parent == root.ID
-	if block.Height <= root.Height || block.Height > root.Height+2*e.step.Parameters.Depth || (block.Height == root.Height+1) != isRootChild {
-		return false
+// HoldBlock adds a peer's block to the tree and starts its verification. It returns nil if the
+// block is too old, too new or over the cap. isRequested says that peers have named it.
+func (c *Chain) HoldBlock(block *chain.Block, isRequested bool) *Node {
+	node := c.insertBlock(block, isRequested)
+	if node == nil {
+		return nil
 	}
-	limit := MaxUndecidedBlocks / 2
-	if isRequested {
-		limit = MaxUndecidedBlocks * 3 / 4
-		if isRootChild {
-			limit = MaxUndecidedBlocks
-		}
-	}
-	if len(e.tree.undecided) < limit || block.ID == root.decision.GetDecided() || block.ID == root.decision.GetStance().HighestLock.Child {
-		return true
-	}
-	e.step.Counters.DroppedBlocks++
-	return false
-}
-
-// HoldBlock adds a new block to the tree and starts its verification.
-// result is set for the node's own block, whose transfers it has verified.
-func (e *Chain) HoldBlock(block *chain.Block, result *execution.Result) *Node {
-	node := e.tree.insert(block, e.step.Now)
-	node.Result = result
-	if block.Height > e.newestHeight {
-		e.newestHeight, e.newestAt = block.Height, e.step.Now
-	}
-	switch err := e.state.CheckAccounts(block.Transfers); {
+	switch err := c.state.CheckAccounts(block.Transfers); {
 	case err != nil:
-		e.rejectBlock(node, err)
-	case len(block.Transfers) == 0 || result != nil:
-		node.status, e.tree.dirty = verified, true
+		c.rejectBlock(node, err)
+	case len(block.Transfers) == 0:
+		node.status = verified
 	default:
-		e.step.Output.Verify = append(e.step.Output.Verify, block)
+		c.step.Output.Verify = append(c.step.Output.Verify, block)
 	}
 	return node
 }
 
-// ConfirmVerified reports whether every signature of a block from Output.Verify is valid.
-func (e *Chain) ConfirmVerified(blockID chain.Hash, valid bool) (verifiedBlock *chain.Block) {
-	node := e.tree.nodes[blockID]
-	switch {
-	case node == nil || node.status != verifying:
-	case valid:
-		node.status, e.tree.dirty = verified, true
-		return node.Block
-	default:
-		e.rejectBlock(node, errors.New("a transfer's signature is invalid"))
+// HoldOwnBlock adds a block that this node has built from verified transfers, or returns nil.
+func (c *Chain) HoldOwnBlock(result *execution.Result) *Node {
+	node := c.insertBlock(result.Block, false)
+	if node != nil {
+		node.status, node.Result = verified, result
 	}
-	return nil
+	return node
+}
+
+func (c *Chain) insertBlock(block *chain.Block, isRequested bool) *Node {
+	root := c.tree.root
+	isRootChild := block.Parent == root.ID
+	if block.Height <= root.Height || block.Height > root.Height+2*c.step.Parameters.Depth || (block.Height == root.Height+1) != isRootChild || c.tree.nodes[block.ID] != nil {
+		return nil
+	}
+	limit := MaxUndecidedBlocks / 2
+	if isRequested && isRootChild {
+		limit = MaxUndecidedBlocks
+	} else if isRequested {
+		limit = MaxUndecidedBlocks * 3 / 4
+	}
+	if decided, _ := root.decision.GetDecided(); len(c.tree.undecided) >= limit && block.ID != decided && block.ID != root.decision.GetHighestLock().Child {
+		c.step.Counters.DroppedBlocks++
+		return nil
+	}
+	node := c.tree.insert(block, c.step.Now)
+	c.changes.Held, c.isDirty = append(c.changes.Held, node), true
+	return node
+}
+
+// ConfirmVerified reports whether every signature of a block from Output.Verify is valid.
+func (c *Chain) ConfirmVerified(blockID chain.Hash, isValid bool) {
+	switch node := c.tree.nodes[blockID]; {
+	case node == nil || node.status != verifying:
+	case isValid:
+		node.status, c.isDirty = verified, true
+	default:
+		c.rejectBlock(node, errors.New("a transfer's signature is invalid"))
+	}
 }
 
 // rejectBlock marks a block that this node will never back.
-func (e *Chain) rejectBlock(node *Node, fault error) {
-	e.tree.reject(node, fault)
-	e.step.Counters.InvalidBlocks++
+func (c *Chain) rejectBlock(node *Node, fault error) {
+	c.tree.reject(node, fault)
+	c.changes.Rejected, c.isDirty = append(c.changes.Rejected, node), true
+	c.step.Counters.InvalidBlocks++
+	if parent := c.tree.nodes[node.Block.Parent]; parent != nil && node.isOwned() {
+		parent.decision.RejectOwnedChild(node.ID)
+	}
 }
 
 // attachBlocks executes each verified block whose parent is attached. The result depends only on
 // the block and its ancestors.
-func (e *Chain) attachBlocks() {
-	for _, node := range slices.Clone(e.tree.undecided) {
-		parent := e.tree.nodes[node.Block.Parent]
+func (c *Chain) attachBlocks() {
+	if !slices.ContainsFunc(c.tree.undecided, func(node *Node) bool { return node.status != attached }) {
+		return
+	}
+	for _, node := range slices.Clone(c.tree.undecided) {
+		parent := c.tree.nodes[node.Block.Parent]
 		if parent != nil && parent.status == invalid {
-			e.rejectBlock(node, fmt.Errorf("its parent is invalid: %w", parent.fault))
+			c.rejectBlock(node, fmt.Errorf("its parent is invalid: %w", parent.fault))
 			continue
 		}
-		if node.status != verified || node.Height > e.GetHorizon() || parent == nil || parent.status != attached {
+		if node.status != verified || node.Height > c.GetHorizon() || parent == nil || parent.status != attached {
 			continue
 		}
-		snapshotHash, isKnown := e.GetExpectedSnapshotHash(node.Height, node.Block.Rules)
-		if !isKnown {
-			continue
-		}
-		if node.Block.SnapshotHash != snapshotHash {
-			e.rejectBlock(node, &execution.MismatchError{Height: node.Height, Claimed: node.Block.SnapshotHash, Computed: snapshotHash})
-		} else if e.attachBlock(node, parent) {
-			if !node.isLogged {
-				e.appendRecord(chain.BlockRecord, node, 0)
-			}
-			e.step.RecordStage(step.StageVerify, node.ArrivedAt)
+		switch snapshotHash, isKnown := c.GetSnapshotHash(node.Height, node.Block.Rules); {
+		case !isKnown:
+		case node.Block.SnapshotHash != snapshotHash:
+			c.rejectBlock(node, &execution.MismatchError{Height: node.Height, Claimed: node.Block.SnapshotHash, Computed: snapshotHash})
+		case c.attachBlock(node, parent):
+			c.step.RecordStage(step.StageVerify, node.ArrivedAt)
 		}
 	}
 }
 
 // attachBlock executes node on the speculative state after parent, and rejects it if that fails.
-func (e *Chain) attachBlock(node, parent *Node) (isValid bool) {
+func (c *Chain) attachBlock(node, parent *Node) (isValid bool) {
 	if node.Result == nil {
 		var err error
-		if node.Result, err = e.state.Execute(parent.Result, node.Block); err != nil {
-			e.rejectBlock(node, err)
+		if node.Result, err = c.state.Execute(parent.Result, node.Block); err != nil {
+			c.rejectBlock(node, err)
 			return false
 		}
 	}
-	if node.status, node.attachedAt = attached, e.step.Now; node.decision == nil {
-		node.decision = snow.NewDecision(e.step.Parameters)
-	}
-	parent.decision.AddChild(node.ID, node.Block.Position)
-	if len(node.Block.Changes) > 0 {
-		e.eagerUntil = max(e.eagerUntil, node.Height+e.step.Parameters.Depth)
+	node.status, node.attachedAt = attached, c.step.Now
+	parent.decision.AddChild(node.ID, node.Block.Position, node.isOwned())
+	if node.Result.Roster != c.GetRoster(parent) {
+		c.rosterChangeHeight = max(c.rosterChangeHeight, node.Height+c.step.Parameters.Depth)
 	}
 	return true
+}
+
+// HasUncheckedChild reports whether a child of parent is still being verified.
+func (c *Chain) HasUncheckedChild(parent *Node) bool {
+	return slices.ContainsFunc(c.tree.undecided, func(node *Node) bool { return node.status != attached && node.Block.Parent == parent.ID })
 }

@@ -7,7 +7,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
-	"rowena.example/snownet/internal/protocol/relay"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
@@ -19,40 +18,54 @@ type blockStatus uint8
 const (
 	verifying blockStatus = iota // The driver is checking its signatures.
 	verified                     // It waits for its parent, or for the snapshot that its header is checked against.
-	attached                     // It is valid, in the log, and a child in its parent's Decision.
+	attached                     // It is valid, and a child in its parent's Decision.
 	invalid
 )
 
-// Node is a held block, or the last decided one.
+// Node is a held block, or a decided one. Other packages only read it.
 type Node struct {
 	ID     chain.Hash
 	Height uint64
-	// block is nil only in the root that New creates.
-	Block  *chain.Block
+	// Block and Result are nil in the root that New creates. Otherwise Result is set once the block is attached.
+	Block     *chain.Block
+	Result    *execution.Result
+	ArrivedAt time.Duration
+
 	status blockStatus
-	// result is set while status is attached, except in the root that New creates.
-	Result *execution.Result
-	// isLogged says that the block was restored from the log.
-	isLogged bool
 	// fault says why status is invalid.
-	fault error
-	// decision chooses among this block's children. It is set once the block is attached.
-	decision *snow.Decision
-	// tallied collects the stances on this block's children while a round is counted.
-	tallied []*snow.Stance
+	fault    error
+	isLogged bool
+	// decision chooses among this block's children. parentDecision chose this block, and is kept
+	// for a while after that because slower peers still pool its tallies.
+	decision, parentDecision *snow.Decision
 
-	// duties are the relay duties discharged for this block.
-	duties []relay.Duty
-	// servedUntil is when the copies sent in answer to fetches will have fitted their rate.
-	servedUntil time.Duration
-
-	ArrivedAt, attachedAt, lockedAt, decidedAt time.Duration
+	attachedAt, lockedAt, decidedAt time.Duration
 }
 
-// tree holds the last decided block and the undecided blocks on every branch above it. A block,
+// GetHeader returns the block's header, or the zero Header for the root that New creates.
+func (n *Node) GetHeader() *chain.Header {
+	if n.Block == nil {
+		return &chain.Header{}
+	}
+	return &n.Block.Header
+}
+
+// IsAttached reports whether the block is known to be valid.
+func (n *Node) IsAttached() bool { return n.status == attached }
+
+// HasLockedChild reports whether some validator may have locked a child of the block.
+func (n *Node) HasLockedChild() bool { return n.decision.GetHighestLock().IsSet() }
+
+// HasVotedOnChildren reports whether this validator has voted for a child of the block.
+func (n *Node) HasVotedOnChildren() bool { return n.decision.GetProgress().HasVote }
+
+func (n *Node) isOwned() bool { return n.Block.Flags.Has(chain.FlagOwned) }
+
+// tree holds the last decided block and the undecided blocks on every branch above it. A valid block,
 // and with it every vote and lock on its children, leaves only when a decision passes or excludes it.
 type tree struct {
-	root *Node
+	parameters *chain.Parameters
+	root       *Node
 	// undecided is ordered by height, so a parent precedes its children.
 	undecided []*Node
 	// rejected holds invalid blocks, ordered by height, so that the node notices if the network accepts one.
@@ -60,19 +73,17 @@ type tree struct {
 	nodes    map[chain.Hash]*Node
 	// preferred is the root, its preferred child, and so on.
 	preferred []*Node
-	// decided holds the latest decided blocks: all that are not yet executed, and some for slower peers.
+	// decided holds the latest decided blocks: all that are not yet committed, and some for slower peers.
 	decided []*Node
-	// dirty says that advanceConsensus may have something to do.
-	dirty bool
 }
 
-func newTree(height uint64, id chain.Hash, parameters *chain.Parameters) tree {
-	root := &Node{ID: id, Height: height, status: attached, decision: snow.NewDecision(parameters)}
-	return tree{root: root, nodes: map[chain.Hash]*Node{id: root}, preferred: []*Node{root}}
+func newTree(state *execution.State, parameters *chain.Parameters) tree {
+	root := &Node{ID: state.BlockID, Height: state.Height, status: attached, isLogged: true, decision: snow.NewDecision(parameters, state.Rules)}
+	return tree{parameters: parameters, root: root, nodes: map[chain.Hash]*Node{root.ID: root}, preferred: []*Node{root}}
 }
 
 func (t *tree) insert(block *chain.Block, now time.Duration) *Node {
-	node := &Node{ID: block.ID, Height: block.Height, Block: block, ArrivedAt: now}
+	node := &Node{ID: block.ID, Height: block.Height, Block: block, ArrivedAt: now, decision: snow.NewDecision(t.parameters, block.Rules)}
 	t.undecided, t.nodes[node.ID] = insertByHeight(t.undecided, node), node
 	return node
 }
@@ -85,33 +96,19 @@ func insertByHeight(nodes []*Node, node *Node) []*Node {
 }
 
 // reject moves node out of the undecided blocks, so that it takes no room from valid ones. Past
-// maxRejectedBlocks the oldest of the highest is forgotten, and fetched again if peers name it.
+// maxRejectedBlocks, the highest that this validator never backed is forgotten.
 func (t *tree) reject(node *Node, fault error) {
-	node.status, node.fault, t.dirty = invalid, fault, true
+	node.status, node.fault = invalid, fault
 	t.undecided = slices.DeleteFunc(t.undecided, func(other *Node) bool { return other == node })
-	if t.rejected = insertByHeight(t.rejected, node); len(t.rejected) > maxRejectedBlocks {
-		highest := t.rejected[len(t.rejected)-1].Height
-		index := slices.IndexFunc(t.rejected, func(other *Node) bool { return other.Height == highest })
-		delete(t.nodes, t.rejected[index].ID)
-		t.rejected = slices.Delete(t.rejected, index, index+1)
+	t.rejected = insertByHeight(t.rejected, node)
+	for index := len(t.rejected) - 1; index >= 0 && len(t.rejected) > maxRejectedBlocks; index-- {
+		if other := t.rejected[index]; !other.isLogged && other != node {
+			delete(t.nodes, other.ID)
+			t.rejected = slices.Delete(t.rejected, index, index+1)
+		}
 	}
 }
 
-func (t *tree) setArrivalTimes(now time.Duration) {
-	for _, node := range t.nodes {
-		node.ArrivedAt, node.attachedAt = now, now
-	}
-}
-
-// findAttached returns the root or an attached block, or nil.
-func (t *tree) findAttached(id chain.Hash) *Node {
-	if node := t.nodes[id]; node != nil && node.status == attached {
-		return node
-	}
-	return nil
-}
-
-// findBlock returns an undecided or recently decided block, or nil.
 func (t *tree) findBlock(id chain.Hash) *chain.Block {
 	if node := t.nodes[id]; node != nil {
 		return node.Block
@@ -132,6 +129,28 @@ func (t *tree) findDecided(height uint64) *Node {
 	return nil
 }
 
+// findDecision returns the Decision among the children of parentID, which are at height, or nil.
+func (t *tree) findDecision(parentID chain.Hash, height uint64) *snow.Decision {
+	if child := t.findDecided(height); child != nil && child.Block.Parent == parentID {
+		return child.parentDecision
+	}
+	if parent := t.nodes[parentID]; parent != nil && parent.status != invalid && parent.Height+1 == height {
+		return parent.decision
+	}
+	return nil
+}
+
+// findPreferredDecision returns the Decision for height on the decided and preferred chain, or nil.
+func (t *tree) findPreferredDecision(height uint64) *snow.Decision {
+	if child := t.findDecided(height); child != nil {
+		return child.parentDecision
+	}
+	if index := height - t.root.Height - 1; height > t.root.Height && index < uint64(len(t.preferred)) {
+		return t.preferred[index].decision
+	}
+	return nil
+}
+
 // forEachParent visits the root and each attached block, lowest first.
 func (t *tree) forEachParent(visit func(*Node)) {
 	visit(t.root)
@@ -142,49 +161,30 @@ func (t *tree) forEachParent(visit func(*Node)) {
 	}
 }
 
-// hasRivals reports whether two undecided blocks share a height.
-func (t *tree) hasRivals() bool {
-	for i := 1; i < len(t.undecided); i++ {
-		if t.undecided[i].Height == t.undecided[i-1].Height {
-			return true
-		}
-	}
-	return false
-}
-
 func (t *tree) getTip() *Node { return t.preferred[len(t.preferred)-1] }
 
-// isOnChain reports whether the block id at height is preferred or recently decided.
-func (t *tree) isOnChain(height uint64, id chain.Hash) bool {
-	if node := t.findDecided(height); node != nil {
-		return node.ID == id
-	}
-	return height > t.root.Height && height <= t.getTip().Height && t.preferred[height-t.root.Height].ID == id
-}
-
-// updatePreferredChain follows the preferences from the root. It returns the blocks that joined the
-// chain, and whether any left it.
-func (t *tree) updatePreferredChain() (joined []*Node, reorganized bool) {
+// updatePreferredChain follows the preferences from the root, and reports whether blocks left the chain.
+func (t *tree) updatePreferredChain() (isReorganized bool) {
 	length := 1
 	for length < len(t.preferred) && t.preferred[length].ID == t.preferred[length-1].decision.GetPreference() {
 		length++
 	}
-	reorganized = length < len(t.preferred)
+	isReorganized = length < len(t.preferred)
 	t.preferred = slices.Delete(t.preferred, length, len(t.preferred))
-	for {
-		child := t.nodes[t.getTip().decision.GetPreference()]
-		if child == nil {
-			return t.preferred[length:], reorganized
-		}
+	for child := t.nodes[t.getTip().decision.GetPreference()]; child != nil; child = t.nodes[child.decision.GetPreference()] {
 		t.preferred = append(t.preferred, child)
 	}
+	return isReorganized
 }
 
 // advanceRoot makes child, an attached child of the root, the root. It returns the blocks that can
 // no longer be accepted.
 func (t *tree) advanceRoot(child *Node) (abandoned []*Node) {
+	if child.status != attached || child.Block.Parent != t.root.ID {
+		panic("consensus: a decided block is not a valid child of the previous one")
+	}
 	delete(t.nodes, t.root.ID)
-	t.root.decision, t.root.tallied = nil, nil
+	child.parentDecision, t.root.decision = t.root.decision, nil
 	t.root, t.decided = child, append(t.decided, child)
 	if len(t.preferred) > 1 && t.preferred[1] == child {
 		t.preferred = slices.Delete(t.preferred, 0, 1)

@@ -4,9 +4,8 @@
 // socket, file or clock, and takes its randomness from Config, so the node and the simulator run
 // the same code and a seed replays a run. It is not safe for concurrent use.
 //
-// Two heights matter. The decided height is what consensus has settled. The durable height follows
-// it once the driver confirms the sync; blocks are executed, and clients and peers are told, only
-// up to the durable height. Likewise, peers hear of a vote or a lock only after it is synced.
+// The engine only coordinates. Each of the packages consensus, peers, readiness, fetch, poll, forward,
+// membership and propose owns its state, and uses only those that precede it in this list.
 //
 // Times are durations on any monotonic clock. They affect speed, never safety.
 package engine
@@ -22,11 +21,11 @@ import (
 	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/membership"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/poll"
 	"rowena.example/snownet/internal/protocol/propose"
 	"rowena.example/snownet/internal/protocol/readiness"
-	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
@@ -49,26 +48,33 @@ type Engine struct {
 	fetcher    *fetch.Fetcher
 	poller     *poll.Poller
 	forwarder  *forward.Forwarder
-	membership *membership.Requests
+	membership *membership.Membership
 	proposer   *propose.Proposer
 
+	// epoch is that of the roster in peers.
+	epoch      uint32
 	nextTickAt time.Duration
-	scratch    []snow.Stance
+	// query and answer are decoded into, to reuse their memory.
+	query  message.Query
+	answer message.Answer
 }
 
 // New returns an engine that owns state. Call Restore for each log record, then Start.
 func New(config Config, state *execution.State) *Engine {
 	e := &Engine{step: &step.Context{
-		Genesis: config.Genesis, Parameters: &config.Genesis.Parameters, Self: config.Self, Random: config.Random, ClockOrigin: config.ClockOrigin,
+		Genesis: config.Genesis, Parameters: &config.Genesis.Parameters, Self: config.Self, Random: config.Random,
+		ClockOrigin: config.ClockOrigin, Process: config.Random.Uint64()>>1 | 1,
 	}}
 	e.chain = consensus.New(e.step, state)
 	e.peers = peers.New(e.step, e.chain)
 	e.gates = readiness.New(e.step, e.chain, e.peers)
 	e.fetcher = fetch.New(e.step, e.chain, e.peers)
 	e.poller = poll.New(e.step, e.chain, e.peers, e.gates, e.fetcher)
-	e.forwarder = forward.New(e.step, e.chain, e.peers, e.poller)
-	e.membership = membership.New(e.step, e.chain, e.peers, e.gates, e.forwarder)
-	e.proposer = propose.New(e.step, e.chain, e.peers, e.gates, e.fetcher, e.poller, e.forwarder, e.membership)
+	e.forwarder = forward.New(e.step, e.chain, e.peers)
+	e.membership = membership.New(e.step, e.chain, e.peers, e.gates)
+	e.proposer = propose.New(e.step, propose.Parts{
+		Chain: e.chain, Peers: e.peers, Gates: e.gates, Fetcher: e.fetcher, Forwarder: e.forwarder, Membership: e.membership,
+	})
 	return e
 }
 
@@ -76,7 +82,7 @@ func New(config Config, state *execution.State) *Engine {
 func (e *Engine) Restore(record chain.Record) (*Output, error) {
 	e.step.BeginOutput()
 	err := e.chain.Restore(record)
-	e.applyChainChanges()
+	e.chain.TakeChanges()
 	return e.step.TakeOutput(), err
 }
 
@@ -86,7 +92,6 @@ func (e *Engine) Start(now time.Duration) {
 	e.step.BeginOutput()
 	e.chain.Start()
 	e.poller.Start()
-	e.forwarder.Start()
 	e.adoptRoster()
 }
 
@@ -95,89 +100,70 @@ func (e *Engine) GetState() *execution.State { return e.chain.GetState() }
 
 // Step does the work that the inputs since the last Step, and the passing of time, have made due.
 func (e *Engine) Step(now time.Duration) *Output {
-	e.SetTime(now)
-	e.step.Output.Deadline = now + poll.IdleRoundInterval
-	if e.gates.IsHalted() {
-		e.chain.CommitBatch()
-		return e.step.TakeOutput()
+	e.setTime(now)
+	e.step.Output.Deadline = now + readiness.MaxStepGap
+	if !e.gates.IsHalted() {
+		e.poller.CloseRounds()
+		e.applyChanges()
+		e.chain.Advance(e.poller)
+		e.applyChanges()
+		e.poller.ReleaseQueries()
+		if e.gates.Update() {
+			e.membership.UpdateDeparture()
+		}
+		e.forwarder.Step()
+		e.proposer.Step()
+		e.fetcher.Step()
+		e.poller.StartRounds(e.forwarder.CountPending() > 0 || e.membership.GetMode() != membership.Running)
 	}
-	e.poller.ReleaseHeldQueries()
-	e.poller.CloseRounds()
-	e.chain.AdvanceConsensus(func(height uint64) bool { return e.gates.CanVote() && e.peers.IsMember(height) })
-	e.applyChainChanges()
-	e.refreshView()
-	if e.gates.UpdateReadiness() {
-		e.membership.UpdateDeparture()
-	}
-	e.forwarder.ForwardTransfers()
-	e.forwarder.RequestVerification()
-	e.proposer.ProposeBlock()
-	e.fetcher.FetchMissingBlocks()
-	e.chain.CommitBatch()
-	e.poller.StartRounds(e.hasWork())
-	if e.hasWork() {
-		e.step.WakeAt(e.nextTickAt)
-	}
+	e.chain.FlushLog(e.getMaxLogDelay())
 	return e.step.TakeOutput()
 }
 
-// SetTime begins every input. It runs the periodic work first, so that an answer carries a fresh heartbeat.
-func (e *Engine) SetTime(now time.Duration) {
+// getMaxLogDelay returns how long an acceptance that no client waits for may wait for the next block's sync.
+func (e *Engine) getMaxLogDelay() time.Duration {
+	if e.gates.NeedsReports() || e.membership.GetMode() != membership.Running || e.chain.GetTip().Height+2 > e.chain.GetHorizon() {
+		return 0
+	}
+	return e.peers.GetBlockInterval() * 5 / 4
+}
+
+// setTime begins every input. It runs the periodic work first, so that an answer carries a fresh heartbeat.
+func (e *Engine) setTime(now time.Duration) {
 	e.step.BeginOutput()
-	e.gates.NoteTime(now)
-	e.step.Now = max(e.step.Now, now)
-	if e.step.Now >= e.nextTickAt && !e.gates.IsHalted() {
+	e.gates.NoteInput(now)
+	if e.step.Now = max(e.step.Now, now); e.step.Now >= e.nextTickAt && !e.gates.IsHalted() {
 		e.nextTickAt = e.step.Now + liveness.Interval
-		e.poller.UpdateLiveness(e.gates.CanVote() && !e.membership.IsShuttingDown() && e.gates.IsUpToDate())
-		e.refreshView() // Resends must not go to a peer that has just become a suspect.
-		e.forwarder.ResendTransfers()
-		e.membership.RequestRosterChange()
+		e.peers.UpdateLiveness(e.gates.IsFit() && e.membership.GetMode() != membership.ShuttingDown)
+		e.peers.Refresh()
+		e.membership.RequestChange()
 	}
 }
 
-func (e *Engine) applyChainChanges() {
-	joined, hasFreedTransfers := e.chain.TakeChanges()
-	for _, node := range joined {
-		e.forwarder.MarkProposed(node)
+// applyChanges tells the other parts what has happened to the chain.
+func (e *Engine) applyChanges() {
+	changes := e.chain.TakeChanges()
+	if len(changes.Committed) > 0 {
+		e.adoptRoster()
+		e.gates.NoteProgress()
 	}
-	if hasFreedTransfers {
-		e.forwarder.NoteWork()
-	}
+	e.forwarder.NoteChanges(&changes)
+	e.proposer.NoteChanges(&changes)
+	e.peers.Refresh()
 }
 
 func (e *Engine) adoptRoster() {
 	if e.peers.GetRoster() == e.chain.GetState().Roster {
 		return
 	}
-	isNewEpoch := e.peers.GetRoster() == nil || e.gates.GetEpoch() != e.chain.GetState().Epoch
-	if isNewEpoch {
+	isNewEpoch := e.peers.GetRoster() == nil || e.epoch != e.step.Epoch
+	if e.epoch = e.step.Epoch; isNewEpoch {
 		e.poller.DropRounds()
-		e.gates.Start()
+		e.fetcher.DropDelegations()
+		e.gates.Reset()
 	}
 	for _, slot := range e.peers.AdoptRoster(isNewEpoch) {
 		e.gates.ForgetSlot(slot)
 	}
-	e.refreshView()
-}
-
-func (e *Engine) refreshView() {
-	changes := e.peers.Refresh()
-	if changes.IsRebuilt {
-		e.poller.UpdateBurstRounds()
-	}
-	if changes.HasNewProposers {
-		e.proposer.RestartTimeout()
-	}
-	if changes.LostProposer {
-		e.forwarder.HandOverPool()
-	}
-	if changes.LostCollector {
-		e.forwarder.Reroute()
-	}
-}
-
-// hasWork reports whether anything waits on this node's polls.
-func (e *Engine) hasWork() bool {
-	return len(e.chain.ListUndecided()) > 0 || e.fetcher.CountMissing() > 0 || e.forwarder.CountPending() > 0 ||
-		!e.gates.ServesReads() || !e.peers.HasQuorum() || e.membership.IsDraining() || e.membership.IsShuttingDown()
+	e.peers.Refresh()
 }

@@ -5,70 +5,64 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/membership"
 )
 
 // Submit takes a client's transfer, whose accounts and signature the caller has checked, and keeps
-// it until Output.Decided lists it. Submitting a pending transfer again changes nothing.
-func (e *Engine) Submit(now time.Duration, transfer chain.Transfer) error {
-	e.SetTime(now)
-	return e.forwarder.Submit(transfer)
+// it until Output.Decided lists it. age is the time since the client first sent it to any node.
+// Submitting a pending transfer again changes nothing.
+func (e *Engine) Submit(now time.Duration, transfer chain.Transfer, age time.Duration) error {
+	e.setTime(now)
+	return e.forwarder.Submit(&transfer, age)
 }
 
 // ConfirmTransfers reports the indexes, in rising order, of the invalid signatures in the last
 // Output.VerifyTransfers.
 func (e *Engine) ConfirmTransfers(now time.Duration, invalidIndexes []int) {
-	e.SetTime(now)
+	e.setTime(now)
 	e.forwarder.ConfirmTransfers(invalidIndexes)
 }
 
 // ConfirmVerified reports whether every signature of a block from Output.Verify is valid.
 func (e *Engine) ConfirmVerified(now time.Duration, blockID chain.Hash, valid bool) {
-	e.SetTime(now)
-	if block := e.chain.ConfirmVerified(blockID, valid); block != nil {
-		e.proposer.PoolRivalTransfers(block)
-	}
+	e.setTime(now)
+	e.chain.ConfirmVerified(blockID, valid)
 }
 
 // ImportAccepted accepts consecutive blocks that the driver has confirmed the network accepted.
 // Their signatures are not checked again. Blocks at decided heights are skipped.
 func (e *Engine) ImportAccepted(now time.Duration, blocks []*chain.Block) error {
-	e.SetTime(now)
+	e.setTime(now)
 	if e.gates.IsHalted() {
 		return nil
 	}
-	defer e.applyChainChanges()
 	return e.chain.ImportAccepted(blocks)
 }
 
 // BeginDrain makes the node finish its transfers and leave the roster. Status.CanExit reports the end.
 func (e *Engine) BeginDrain(now time.Duration) {
-	e.SetTime(now)
-	e.membership.BeginDrain()
+	e.setTime(now)
+	e.membership.SetMode(membership.Draining)
 }
 
 // BeginShutdown makes the node finish its transfers and lets its peers route around it. It stays in
 // the roster. Status.CanExit reports the end.
 func (e *Engine) BeginShutdown(now time.Duration) {
-	e.SetTime(now)
-	e.membership.BeginShutdown()
+	e.setTime(now)
+	e.membership.SetMode(membership.ShuttingDown)
 }
 
 // SubmitChange sends change to the proposers once. The caller repeats it until a block applies it.
 func (e *Engine) SubmitChange(now time.Duration, change chain.RosterChange) {
-	e.SetTime(now)
+	e.setTime(now)
 	e.membership.SubmitChange(change)
 }
 
 // ConfirmSynced reports that the records of batchNumber and of every earlier batch are on disk.
 func (e *Engine) ConfirmSynced(now time.Duration, batchNumber uint64) {
-	e.SetTime(now)
-	if first := len(e.step.Output.Executed); e.chain.ConfirmSynced(batchNumber) {
-		for _, executed := range e.step.Output.Executed[first:] {
-			e.forwarder.SettleTransfers(executed)
-		}
-		e.adoptRoster()
-		e.gates.NoteProgress()
-	}
+	e.setTime(now)
+	e.chain.ConfirmSynced(batchNumber)
+	e.applyChanges()
 	e.poller.ObserveSelf()
 }
 

@@ -4,43 +4,47 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/protocol/message"
-	"rowena.example/snownet/internal/protocol/relay"
 )
 
 // ReceiveDatagram takes a payload from an authenticated peer. A malformed one is counted and dropped.
 func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payload []byte) {
-	e.SetTime(now)
+	e.setTime(now)
 	reader := wire.NewReader(payload)
-	if version := reader.ReadUint8(); version != message.Version {
-		reader.Fail("wire version %d is not supported", version)
-	}
-	kind, epoch := message.Kind(reader.ReadUint8()), reader.ReadUint32()
-
-	switch kind {
+	switch kind, epoch := message.ReadHeader(&reader); kind {
 	case message.KindQuery:
 		// A query from an earlier epoch is answered too, which tells its sender of this one.
-		if q, heartbeats := message.ReadQuery(&reader), reader.ReadRest(); e.admitPacket(&reader, max(epoch, e.chain.GetState().Epoch)) {
-			if epoch == e.chain.GetState().Epoch {
-				e.peers.NotePeer(from, q.Sequence, heartbeats)
+		e.query.Read(&reader)
+		if heartbeats := reader.ReadRest(); e.admitPacket(&reader, max(epoch, e.step.Epoch)) {
+			if epoch == e.step.Epoch {
+				e.peers.NotePeer(from, e.query.Sequence, heartbeats)
+			} else {
+				e.query.Branch.Stances = e.query.Branch.Stances[:0]
 			}
-			e.poller.ReceiveQuery(from, q)
+			e.poller.ReceiveQuery(from, &e.query)
 		}
 	case message.KindAnswer:
-		a, heartbeats := message.ReadAnswer(&reader, e.scratch), reader.ReadRest()
-		if e.scratch = a.Stances; e.admitPacket(&reader, epoch) {
-			e.peers.NotePeer(from, a.Sequence, heartbeats)
-			e.poller.ReceiveAnswer(from, &a)
+		e.answer.Read(&reader)
+		if heartbeats := reader.ReadRest(); e.admitPacket(&reader, epoch) {
+			e.peers.NotePeer(from, e.answer.Sequence, heartbeats)
+			e.poller.ReceiveAnswer(from, &e.answer)
 		}
-	case message.KindCollect, message.KindPool, message.KindBacklog:
-		transfers := chain.ReadTransfers(&reader)
-		if err := e.chain.GetState().CheckAccounts(transfers); err != nil {
+	case message.KindTransfers:
+		batch := message.ReadTransfers(&reader)
+		if err := e.chain.GetState().CheckAccounts(batch.Transfers); err != nil {
 			reader.Fail("%w", err)
 		}
 		if e.admitPacket(&reader, epoch) {
-			e.forwarder.ReceiveTransfers(kind, transfers)
+			e.forwarder.ReceiveTransfers(from, &batch)
+		}
+	case message.KindOffer:
+		if offer := message.ReadOffer(&reader); e.admitPacket(&reader, epoch) {
+			e.proposer.ReceiveOffer(from, offer)
+		}
+	case message.KindAck:
+		if ack := message.ReadAck(&reader); e.admitPacket(&reader, epoch) {
+			e.receiveAck(from, ack)
 		}
 	case message.KindFetch:
 		if id := reader.ReadHash(); e.admitPacket(&reader, epoch) {
@@ -48,7 +52,7 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 		}
 	case message.KindChange:
 		if change := chain.ReadRosterChange(&reader); e.admitPacket(&reader, epoch) {
-			e.membership.ReceiveRosterChange(change)
+			e.membership.ReceiveChange(change)
 		}
 	default:
 		e.step.Counters.MalformedPackets++
@@ -62,17 +66,25 @@ func (e *Engine) admitPacket(reader *wire.Reader, epoch uint32) bool {
 		return false
 	}
 	e.gates.NoteEpoch(epoch)
-	return epoch == e.chain.GetState().Epoch && !e.gates.IsHalted()
+	return epoch == e.step.Epoch && !e.gates.IsHalted()
+}
+
+func (e *Engine) receiveAck(from chain.ValidatorID, ack message.Ack) {
+	if sentAt, isOwn := e.step.GetStampTime(ack.Stamp); isOwn {
+		e.peers.NoteAck(from, sentAt, e.peers.IsLocal(from))
+		e.fetcher.NoteAck(ack)
+		e.forwarder.NoteAck(ack)
+		e.proposer.NoteAck(ack)
+	}
 }
 
 // ReceiveMessage takes a stream message from an authenticated peer, and keeps payload.
 func (e *Engine) ReceiveMessage(now time.Duration, from chain.ValidatorID, payload []byte) {
-	e.SetTime(now)
+	e.setTime(now)
 	if len(payload) == 0 {
 		return
 	}
-	const prefixSize = 6
-	prefix := payload[:min(len(payload), prefixSize)]
+	prefix := payload[:min(len(payload), message.BlockPrefixSize)]
 	if block, err := e.decodeBlock(payload[len(prefix):]); err != nil {
 		e.step.Counters.MalformedPackets++
 	} else {
@@ -81,15 +93,13 @@ func (e *Engine) ReceiveMessage(now time.Duration, from chain.ValidatorID, paylo
 }
 
 // ReceiveBlock is ReceiveMessage for a driver that already has the Message's two parts.
-func (e *Engine) ReceiveBlock(now time.Duration, from chain.ValidatorID, prefix []byte, block *chain.Block) {
-	e.SetTime(now)
-	reader := wire.NewReader(prefix)
-	version := reader.ReadUint8()
-	duty := relay.Duty{Root: reader.ReadUint8(), First: roster.Slot(reader.ReadUint16()), End: roster.Slot(reader.ReadUint16())}
-	if reader.Finish() != nil || version != message.Version {
-		e.step.Counters.MalformedPackets++
-	} else if block.Epoch == e.chain.GetState().Epoch && !e.gates.IsHalted() {
-		e.fetcher.ReceiveBlock(from, duty, block)
+func (e *Engine) ReceiveBlock(now time.Duration, from chain.ValidatorID, encodedPrefix []byte, block *chain.Block) {
+	e.setTime(now)
+	reader := wire.NewReader(encodedPrefix)
+	if prefix := message.ReadBlockPrefix(&reader); e.admitPacket(&reader, block.Epoch) {
+		if e.fetcher.ReceiveBlock(from, prefix, block); block.Flags.Has(chain.FlagNotice) {
+			e.proposer.ReceiveNotice(&block.Header)
+		}
 	}
 }
 

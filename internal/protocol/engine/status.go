@@ -1,12 +1,13 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/membership"
+	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/propose"
 	"rowena.example/snownet/internal/protocol/readiness"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -14,9 +15,10 @@ import (
 // Health is a node's verdict on itself.
 type Health string
 
-// A node is ready for clients only while it is Serving.
+// A node is ready for clients only while it is Serving or Joining.
 const (
 	Serving    Health = "serving"
+	Joining    Health = "joining"
 	Lagging    Health = "lagging"
 	CatchingUp Health = "catching_up"
 	Stalled    Health = "stalled"
@@ -57,6 +59,11 @@ type Status struct {
 	Proposer, Backup string
 	Collectors       []string
 
+	// Demotions lists the proposers that this node passes over, oldest first.
+	Demotions []peers.Demotion
+	// Bottleneck names the stage that limits an overloaded network, or is empty.
+	Bottleneck string
+
 	PendingTransfers, PooledTransfers, UndecidedBlocks, OpenRounds int
 	Counters                                                       Counters
 }
@@ -70,7 +77,7 @@ type Disagreement struct {
 }
 
 const (
-	// maxLag is how far a serving node may trail its peers.
+	// maxLag is how far a serving node may trail its peers, and how long they may fail to acknowledge its transfers.
 	maxLag = 1500 * time.Millisecond
 	// stallTimeout without a new block is a stall: an idle network makes one every second.
 	stallTimeout = 4 * time.Second
@@ -78,23 +85,29 @@ const (
 
 // GetStatus returns the one verdict that the API, the metrics and the commands all report.
 func (e *Engine) GetStatus(now time.Duration) Status {
-	span := e.peers.GetSpan()
+	span, roles, height, isHalted := e.peers.GetSpan(), e.peers.GetRoles(), e.chain.GetState().Height, e.gates.IsHalted()
+	networkHeight, _ := e.gates.GetNetworkHead()
 	status := Status{
-		ServesReads: e.gates.ServesReads() && !e.gates.IsHalted() && now-e.step.Now <= readiness.PauseThreshold,
-		Member:      e.peers.IsMember(e.chain.GetState().Height + 1),
-		NeedsNewKey: e.gates.NeedsNewKey(), CanExit: e.membership.CanExit(now),
+		ServesReads: e.gates.GetPhase() == readiness.Ready && !isHalted && now-e.step.Now <= readiness.PauseThreshold,
+		Member:      e.peers.IsMember(height + 1), NeedsNewKey: e.gates.NeedsNewKey(),
+		CanExit: e.forwarder.CountPending() == 0 && e.membership.HasFinished(now) || isHalted && e.membership.GetMode() == membership.ShuttingDown,
 
-		DurableHeight: e.chain.GetState().Height, DecidedHeight: e.chain.GetRoot().Height, NetworkHeight: max(e.gates.GetNetworkHeight(), e.chain.GetState().Height),
-		RosterSize: span.Size, LiveCount: span.LiveCount,
+		DurableHeight: height, DecidedHeight: e.chain.GetRoot().Height, NetworkHeight: max(networkHeight, height), Lag: e.gates.GetLag(now),
+		RosterSize: span.Size, LiveCount: span.LiveCount, Collectors: e.peers.ListNames(roles.Collectors),
+		Demotions: e.peers.ListDemotions(), Bottleneck: e.findBottleneck(now),
 
 		PendingTransfers: e.forwarder.CountPending(), PooledTransfers: e.forwarder.CountPooled(),
 		UndecidedBlocks: len(e.chain.ListUndecided()), OpenRounds: e.poller.CountOpenRounds(), Counters: e.step.Counters,
 	}
-	status.Voting = status.Member && e.gates.CanVote() && !e.gates.IsHalted()
-	status.Lag = e.gates.GetLag(now)
+	status.Voting = status.Member && e.gates.CanVote() && !isHalted
+	if len(roles.Proposers) > 0 {
+		status.Proposer = e.peers.GetRoster().GetMember(roles.Proposers[0]).Name
+	}
+	if len(roles.Backups) > 0 {
+		status.Backup = e.peers.GetRoster().GetMember(roles.Backups[0]).Name
+	}
 	idleTime := now - e.gates.GetLastProgressAt()
-	status.NeedsSync = !e.gates.IsHalted() && (e.gates.IsFarBehind() || idleTime > stallTimeout || status.Lag > time.Second && idleTime > time.Second)
-	status.Proposer, status.Backup, status.Collectors = e.peers.GetRoleNames()
+	status.NeedsSync = !isHalted && (e.gates.IsFarBehind() || idleTime > stallTimeout || status.Lag > time.Second && idleTime > time.Second)
 	if idleTime > stallTimeout {
 		status.Disagreement = e.findDisagreement()
 	}
@@ -104,16 +117,17 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 
 // judgeHealth returns the most fundamental problem, so that a cause hides its symptoms.
 func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string) {
+	_, networkEpoch := e.gates.GetNetworkHead()
 	switch idleTime, syncDelay := now-e.gates.GetLastProgressAt(), e.chain.GetSyncDelay(now); {
 	case e.chain.GetDivergence() != nil:
 		return Diverged, e.chain.GetDivergence().Error()
-	case e.gates.NeedsNewKey():
+	case status.NeedsNewKey:
 		return CatchingUp, "peers remember votes that this disk lacks; rejoining as a new validator"
-	case e.gates.GetNetworkEpoch() > e.chain.GetState().Epoch:
-		return CatchingUp, fmt.Sprintf("the network was recovered into epoch %d, and this node is in epoch %d", e.gates.GetNetworkEpoch(), e.chain.GetState().Epoch)
-	case e.membership.IsDraining():
+	case networkEpoch > e.step.Epoch:
+		return CatchingUp, fmt.Sprintf("the network was recovered into epoch %d, and this node is in epoch %d", networkEpoch, e.step.Epoch)
+	case e.membership.GetMode() == membership.Draining:
 		return Draining, "leaving the roster"
-	case e.membership.IsShuttingDown():
+	case e.membership.GetMode() == membership.ShuttingDown:
 		return Draining, "shutting down"
 	case syncDelay >= readiness.MaxSyncDelay:
 		return Lagging, fmt.Sprintf("a write has waited %s for the disk", syncDelay.Round(time.Second))
@@ -131,21 +145,44 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 		return Lagging, fmt.Sprintf("%d blocks behind its peers", status.NetworkHeight-status.DurableHeight)
 	case idleTime > stallTimeout:
 		return Stalled, fmt.Sprintf("no block accepted for %s", idleTime.Round(time.Second))
+	case e.forwarder.GetUnackedTime(now) > maxLag:
+		return Lagging, fmt.Sprintf("no peer has acknowledged its clients' transfers for %s", e.forwarder.GetUnackedTime(now).Round(time.Second))
+	case !status.Member:
+		return Joining, "serves clients, and does not count in a quorum yet"
 	default:
 		return Serving, ""
 	}
 }
 
+// findBottleneck names the latest stage of a transfer's path that is holding transfers back.
+func (e *Engine) findBottleneck(now time.Duration) string {
+	tip, refusedAt := e.chain.GetTip(), e.forwarder.GetLastRefusalAt()
+	flags := tip.GetHeader().Flags
+	switch {
+	case now-tip.ArrivedAt > time.Second:
+		return ""
+	case flags.Has(chain.FlagFull|chain.FlagBacklog) && e.chain.GetDecisionTime() > propose.TargetDecisionTime:
+		return "consensus: validators decide blocks slowly, for lack of CPU, disk or network"
+	case flags.Has(chain.FlagFull):
+		return fmt.Sprintf("block size: blocks are full, at %d transfers", chain.MaxBlockTransfers)
+	case flags.Has(chain.FlagBacklog):
+		return "backlog: overdue transfers wait for spare capacity"
+	case refusedAt != 0 && now-refusedAt < time.Second:
+		return "entry node: it holds its limit of pending transfers"
+	default:
+		return ""
+	}
+}
+
 // findDisagreement returns the lowest undecided block whose result this node does not reproduce, or nil.
 func (e *Engine) findDisagreement() *Disagreement {
-	for _, node := range e.chain.ListRejected() {
-		if mismatch, found := errors.AsType[*execution.MismatchError](node.GetFault()); found && mismatch.Height == node.Height {
-			disagreement := &Disagreement{node.Height, node.ID, node.Block.Proposer.String(), mismatch.Claimed, mismatch.Computed}
-			if slot, found := e.peers.GetRoster().FindSlot(node.Block.Proposer); found {
-				disagreement.Proposer = e.peers.GetRoster().GetMember(slot).Name
-			}
-			return disagreement
-		}
+	node, mismatch := e.chain.FindMismatch()
+	if node == nil {
+		return nil
 	}
-	return nil
+	disagreement := &Disagreement{node.Height, node.ID, node.Block.Proposer.String(), mismatch.Claimed, mismatch.Computed}
+	if slot, found := e.peers.GetRoster().FindSlot(node.Block.Proposer); found {
+		disagreement.Proposer = e.peers.GetRoster().GetMember(slot).Name
+	}
+	return disagreement
 }

@@ -1,50 +1,26 @@
-// Package fetch owns the blocks that peers have named and this node lacks.
+// Package fetch gets blocks to every validator: it relays them down the tree that package relay plans,
+// and fetches those that peers name and the tree did not bring.
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/peers"
-	"rowena.example/snownet/internal/protocol/relay"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
-// Fetcher is not safe for concurrent use.
-type Fetcher struct {
-	step  *step.Context
-	chain *consensus.Chain
-	peers *peers.View
-
-	missing []*missingBlock
-}
-
-// New returns the part in its initial state.
-func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Fetcher {
-	return &Fetcher{step: context, chain: blocks, peers: view}
-}
-
-func (e *Fetcher) RelayBlock(block *chain.Block, hops []relay.Hop) {
-	for _, hop := range hops {
-		e.step.SendBlock(e.peers.GetID(hop.To), hop.Duty, block)
-	}
-}
-
 const (
-	// Grace is how long the relay may take to deliver a block that a peer has already named.
-	Grace = 25 * time.Millisecond
-	// A fetch is repeated after fetchRetryInterval, which doubles up to three times.
-	fetchRetryInterval = 100 * time.Millisecond
+	// relayGrace is how long the relay may take to deliver a block that a peer has already named.
+	relayGrace = 30 * time.Millisecond
 	// missingLifetime is how long a block is fetched after the last peer named it.
 	missingLifetime = time.Second
 	// maxMissingBlocks caps the blocks being fetched. Past it, the highest is given up.
 	maxMissingBlocks = 64
-	// A block that is still missing after maxFetchWait no longer holds up a rival's proposal.
-	maxFetchWait = 300 * time.Millisecond
 
 	// A node serves an undecided block at 5 MB/s, after a burst of serveBurstTime. Otherwise its
 	// first holders, whom every round may name, would be too busy to relay it.
@@ -57,95 +33,116 @@ type missingBlock struct {
 	id     chain.Hash
 	height uint64
 	source chain.ValidatorID
-	// sourceIsNear says that source is in this site and has not been asked yet.
-	sourceIsNear                 bool
+	// isSourceLocal says that source is in this site and has not been asked yet.
+	isSourceLocal bool
+	// isAccepted says that a peer has accepted the block.
+	isAccepted                   bool
 	firstNamedAt, namedAt, dueAt time.Duration
 	requestCount                 int
 }
 
-func (e *Fetcher) findMissing(id chain.Hash) *missingBlock {
-	for _, missing := range e.missing {
-		if missing.id == id {
-			return missing
-		}
+// Fetcher owns the missing blocks, and the copies that the node has sent.
+type Fetcher struct {
+	step  *step.Context
+	chain *consensus.Chain
+	peers *peers.View
+
+	// missing is ordered by height.
+	missing []*missingBlock
+	// copies has an entry for each undecided block that the node has relayed or served.
+	copies map[chain.Hash]*blockCopies
+	// unacked holds the delegations whose acknowledgement is due.
+	unacked []delegation
+}
+
+// New returns a Fetcher that misses nothing.
+func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Fetcher {
+	return &Fetcher{step: context, chain: blocks, peers: view, copies: map[chain.Hash]*blockCopies{}}
+}
+
+// HasMissingBlocks reports whether a block is being fetched.
+func (f *Fetcher) HasMissingBlocks() bool { return len(f.missing) > 0 }
+
+// ExpectsBlock reports whether a fetch is likely to bring a block at height soon.
+func (f *Fetcher) ExpectsBlock(height uint64) bool {
+	return slices.ContainsFunc(f.missing, func(missing *missingBlock) bool {
+		return missing.height == height && f.step.Now-missing.firstNamedAt < relayGrace+f.peers.GetAnswerTimeout()
+	})
+}
+
+func (f *Fetcher) findMissing(id chain.Hash) *missingBlock {
+	if index := slices.IndexFunc(f.missing, func(missing *missingBlock) bool { return missing.id == id }); index >= 0 {
+		return f.missing[index]
 	}
 	return nil
 }
 
-// NoteMissing records that source holds a block that this node lacks.
-func (e *Fetcher) NoteMissing(id chain.Hash, height uint64, source chain.ValidatorID, grace time.Duration) {
-	if height <= e.chain.GetRoot().Height || height > e.chain.GetHorizon() {
+// NoteBranch fetches the blocks of a peer's answer that extend the root and that this node lacks.
+// isRelayed says that the relay may still bring them.
+func (f *Fetcher) NoteBranch(from chain.ValidatorID, branch *message.Branch, isRelayed bool) {
+	rootID := f.chain.GetRoot().ID
+	extendsRoot := branch.Parent == rootID
+	for i := range branch.Stances {
+		stance := &branch.Stances[i]
+		// A validator that finds its own lock invalid prefers nothing, and still holds the block.
+		if id := cmp.Or(stance.Preferred, stance.Lock.Child); extendsRoot && !id.IsZero() && f.chain.FindNode(id) == nil {
+			f.noteMissing(id, branch.FromHeight+uint64(i), from, isRelayed && !stance.Accepted, stance.Accepted)
+		}
+		extendsRoot = extendsRoot || stance.Preferred == rootID
+	}
+}
+
+func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.ValidatorID, isRelayed, isAccepted bool) {
+	if height <= f.chain.GetRoot().Height || height > f.chain.GetHorizon() {
 		return
 	}
-	missing := e.findMissing(id)
+	now, missing := f.step.Now, f.findMissing(id)
 	if missing == nil {
-		missing = &missingBlock{id: id, height: height, firstNamedAt: e.step.Now, dueAt: e.step.Now + grace}
-		e.missing = append(e.missing, missing)
-		slices.SortStableFunc(e.missing, func(a, b *missingBlock) int { return int(int64(a.height - b.height)) })
-		e.missing = e.missing[:min(len(e.missing), maxMissingBlocks)]
+		if missing = (&missingBlock{id: id, height: height, firstNamedAt: now, dueAt: now}); isRelayed {
+			missing.dueAt += relayGrace
+		}
+		f.missing = append(f.missing, missing)
+		slices.SortStableFunc(f.missing, func(a, b *missingBlock) int { return cmp.Compare(a.height, b.height) })
+		f.missing = f.missing[:min(len(f.missing), maxMissingBlocks)]
 	}
-	missing.namedAt = e.step.Now
-	if isNear := e.peers.IsInSite(source); isNear || !missing.sourceIsNear {
-		missing.source, missing.sourceIsNear = source, isNear
+	missing.namedAt, missing.isAccepted = now, missing.isAccepted || isAccepted
+	if isLocal := f.peers.IsLocal(source); isLocal || !missing.isSourceLocal {
+		missing.source, missing.isSourceLocal = source, isLocal
 	}
 }
 
-func (e *Fetcher) FetchMissingBlocks() {
-	e.missing = slices.DeleteFunc(e.missing, func(missing *missingBlock) bool {
-		return missing.height <= e.chain.GetRoot().Height || e.step.Now-missing.namedAt > missingLifetime
+// Step sends the requests that are due, and reassigns the delegations that were not acknowledged.
+func (f *Fetcher) Step() {
+	f.reassignUnacked()
+	now, rootHeight := f.step.Now, f.chain.GetRoot().Height
+	f.missing = slices.DeleteFunc(f.missing, func(missing *missingBlock) bool {
+		return missing.height <= rootHeight || now-missing.namedAt > missingLifetime
 	})
-	for _, missing := range e.missing {
-		if !e.step.AwaitDeadline(missing.dueAt) {
+	for _, missing := range f.missing {
+		if !f.step.AwaitDeadline(missing.dueAt) {
 			continue
 		}
-		e.step.SendPacket(missing.source, message.KindFetch, func(buffer []byte) []byte { return append(buffer, missing.id[:]...) })
-		missing.dueAt, missing.sourceIsNear = e.step.Now+fetchRetryInterval<<min(missing.requestCount, 3), false
+		f.step.SendPacket(missing.source, message.KindFetch, func(buffer []byte, _ int) []byte { return append(buffer, missing.id[:]...) })
+		missing.dueAt = now + f.peers.GetAckTimeout(missing.isSourceLocal && missing.requestCount == 0)<<min(missing.requestCount/2, 2)
+		missing.isSourceLocal = false
 		missing.requestCount++
-		e.step.Counters.FetchRequests++
-		e.step.WakeAt(missing.dueAt)
+		f.step.Counters.FetchRequests++
+		f.step.WakeAt(missing.dueAt)
 	}
-}
-
-// ExpectsBlock reports whether a fetch is likely to bring a block at height soon.
-func (e *Fetcher) ExpectsBlock(height uint64) bool {
-	return slices.ContainsFunc(e.missing, func(missing *missingBlock) bool {
-		return missing.height == height && e.step.Now-missing.firstNamedAt < maxFetchWait
-	})
 }
 
 // ServeFetch sends a block, unless that exceeds its rate. The peer then asks another holder.
-func (e *Fetcher) ServeFetch(from chain.ValidatorID, id chain.Hash) {
-	block := e.chain.FindBlock(id)
+func (f *Fetcher) ServeFetch(from chain.ValidatorID, id chain.Hash) {
+	block := f.chain.FindBlock(id)
 	if block == nil {
 		return
 	}
-	if node := e.chain.FindNode(id); node != nil && !node.ReserveCopy(e.step.Now, serveBurstTime, time.Duration(len(block.Bytes()))*serveByteTime) {
-		return
-	}
-	e.step.SendBlock(from, relay.Duty{}, block)
-}
-
-// HoldBlock adds block to the tree if it has room, and returns its node or nil.
-func (e *Fetcher) HoldBlock(block *chain.Block, result *execution.Result) *consensus.Node {
-	if !e.chain.HasRoomFor(block, e.findMissing(block.ID) != nil) {
-		return nil
-	}
-	e.missing = slices.DeleteFunc(e.missing, func(missing *missingBlock) bool { return missing.id == block.ID })
-	return e.chain.HoldBlock(block, result)
-}
-
-// ReceiveBlock holds and relays a peer's block.
-func (e *Fetcher) ReceiveBlock(from chain.ValidatorID, duty relay.Duty, block *chain.Block) {
-	node := e.chain.FindNode(block.ID)
-	if node == nil {
-		if node = e.HoldBlock(block, nil); node != nil && e.chain.FindNode(block.Parent) == nil {
-			e.NoteMissing(block.Parent, block.Height-1, from, Grace)
+	if block.Height > f.chain.GetRoot().Height {
+		copies := f.getCopies(block)
+		if f.step.Now < copies.servedUntil {
+			return
 		}
+		copies.servedUntil = max(copies.servedUntil, f.step.Now-serveBurstTime) + time.Duration(len(block.Bytes()))*serveByteTime
 	}
-	// Two copies enter each site, so the same duty can arrive twice.
-	if node == nil || node.AddDuty(duty) {
-		e.RelayBlock(block, e.peers.GetTopology().PlanDuty(duty))
-	}
+	f.step.SendBlock(from, message.BlockPrefix{}, block)
 }
-
-func (e *Fetcher) CountMissing() int { return len(e.missing) }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// Interval is how often a validator calls Beat and Refresh while it has work.
+	// Interval is how often a validator calls Beat and Refresh.
 	Interval = 50 * time.Millisecond
 
 	// A counter must stand still for at least MinTimeout, and for as long as it took this node to
@@ -25,13 +25,9 @@ const (
 	// fast under load, and an idle network, which gossips slowly, raises no false suspicions.
 	MinTimeout = 350 * time.Millisecond
 	MaxTimeout = 2 * time.Second
-	// queriesPerSegment is that number of queries for each segment of the table.
-	queriesPerSegment = 30
-	// typicalSegmentSlots is the number of counters that fit in an answer under load.
-	typicalSegmentSlots = 500
-
-	// A counter that advanced within freshAge is fresh, and one that did not within staleAge is stale.
-	freshAge, staleAge = 2 * Interval, 4 * Interval
+	// requiredQueries is that number of queries in a table of up to slotsPerScale slots. Each packet
+	// carries a smaller share of a larger table, so it and MaxTimeout then grow in proportion.
+	requiredQueries, slotsPerScale = 60, 2000
 
 	counterSize = 2
 	// unknown is the counter of a validator that has not been heard of. Beat skips it.
@@ -80,6 +76,9 @@ func (t *Table) Beat(now time.Duration, slot roster.Slot) {
 func (t *Table) AppendSegment(buffer []byte, maxSize int) []byte {
 	slotCount := len(t.advancedAt)
 	count := min(slotCount, (maxSize-2)/counterSize)
+	if count <= 0 {
+		return buffer
+	}
 	if count == slotCount {
 		t.nextSlot = 0
 	}
@@ -105,34 +104,20 @@ func (t *Table) Merge(now time.Duration, segment []byte) {
 }
 
 // Refresh updates the suspicions, given how many of the node's queries have been answered or have
-// timed out so far, the last of them at lastClosedAt. The node and its peers send burstSize queries at a time, and in between gossip
-// stands still, so a counter is given more than two bursts to advance.
-func (t *Table) Refresh(now time.Duration, queryCount uint64, lastClosedAt time.Duration, burstSize int) {
-	t.marks = append(t.marks, queryMark{now, queryCount})
-	for t.marks[0].at < now-MaxTimeout {
+// timed out so far, the last of them at lastClosedAt. A counter can only be seen to stand still until then.
+func (t *Table) Refresh(now time.Duration, queryCount uint64, lastClosedAt time.Duration) {
+	slotCount := len(t.advancedAt)
+	scale := max(1, float64(slotCount)/slotsPerScale)
+	oldestAt := now - time.Duration(scale*float64(MaxTimeout))
+	for t.marks = append(t.marks, queryMark{now, queryCount}); t.marks[0].at < oldestAt; {
 		t.marks = t.marks[1:]
 	}
-	slotCount := len(t.advancedAt)
-	requiredQueries := uint64(min(3*slotCount, max(queriesPerSegment*max(4, slotCount/typicalSegmentSlots), 2*burstSize+1)))
-	t.cutoff = max(t.cutoff, now-MaxTimeout)
+	requiredCount := uint64(min(3*slotCount, int(scale*requiredQueries)))
+	t.cutoff = max(t.cutoff, oldestAt)
 	for _, mark := range t.marks {
-		if mark.at <= lastClosedAt-MinTimeout && queryCount-mark.queryCount >= requiredQueries {
+		if mark.at <= lastClosedAt-MinTimeout && queryCount-mark.queryCount >= requiredCount {
 			t.cutoff = max(t.cutoff, mark.at)
 		}
-	}
-}
-
-// SuspectStale applies a shorter timeout, for a caller who knows that many peers are silent. It does
-// so only while two thirds of the counters are fresh, which shows that gossip is reaching this node.
-func (t *Table) SuspectStale(now time.Duration) {
-	freshCount := 0
-	for _, advancedAt := range t.advancedAt {
-		if now-advancedAt <= freshAge {
-			freshCount++
-		}
-	}
-	if 3*freshCount >= 2*len(t.advancedAt) {
-		t.cutoff = max(t.cutoff, now-staleAge)
 	}
 }
 

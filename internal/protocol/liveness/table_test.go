@@ -25,7 +25,7 @@ func measureDetection(t *testing.T, queriesPerTick uint64) time.Duration {
 			origin.Beat(now, 1)
 		}
 		observer.Merge(now, origin.AppendSegment(nil, 1000))
-		if observer.Refresh(now, tick*queriesPerTick, now, 20); !observer.IsLive(1) {
+		if observer.Refresh(now, tick*queriesPerTick, now); !observer.IsLive(1) {
 			return now - time.Second
 		}
 	}
@@ -66,18 +66,5 @@ func TestRestartedNodeResumesItsCounter(t *testing.T) {
 	restarted.Beat(2, 1)
 	if peer.Merge(3, restarted.AppendSegment(nil, 100)); peer.GetLastAdvance(1) != 3 {
 		t.Error("the peer ignored the first beat after the restart")
-	}
-}
-
-func TestStaleCountersAreSuspectedOnlyWhileMostAreFresh(t *testing.T) {
-	const slotCount, now = 9, staleAge + Interval
-	for freshCount, expectsSuspect := range map[roster.Slot]bool{5: false, 6: true} {
-		table := newTable(slotCount)
-		for slot := range freshCount {
-			table.Beat(now-freshAge, slot)
-		}
-		if table.SuspectStale(now); !table.IsLive(0) || table.IsLive(slotCount-1) == expectsSuspect {
-			t.Errorf("with %d of %d counters fresh, a fresh slot is live: %t, and a stale one: %t", freshCount, slotCount, table.IsLive(0), table.IsLive(slotCount-1))
-		}
 	}
 }

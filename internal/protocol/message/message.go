@@ -1,87 +1,67 @@
-// Package message encodes the packets that engines exchange.
+// Package message encodes what engines send to each other. Integers are big-endian, and decoders
+// accept any input. A datagram is version(1) kind(1) epoch(4), followed by:
+//
+//	query      round(8) sequence(8) fromHeight(8) awaitedEvent(1) awaitedHeight(8) maxHoldMs(2) branch heartbeats
+//	answer     round(8) heldNanoseconds(8) sequence(8) heardSequence(8) acceptedHeight(8)
+//	           greatestHeight(8) diskChecked(1) branch heartbeats
+//	transfers  stamp(8) omittedBy(8) firstHop(1) count(4) transfer... ageMs(2)...
+//	offer      stamp(8) process(8) tipHeight(8)
+//	ack        stamp(8) nextHeight(8) refused(2)
+//	fetch      blockID(32)
+//	change     rosterChange
+//	branch     count(1), and unless that is 0: fromHeight(8) parent(32) stance... then three sets for each stance
+//
+// A stream message is a BlockPrefix and its block. An empty message is ignored.
 package message
 
 import (
 	"encoding/binary"
-	"time"
 
-	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/chain/wire"
-	"rowena.example/snownet/internal/protocol/snow"
+	"rowena.example/snownet/internal/protocol/relay"
 )
 
-// progress is how far a validator's votes and locks reach along its preferred chain.
-type Progress struct{ VotedHeight, LockedHeight uint64 }
+const (
+	// Version is the first byte of every datagram and stream message.
+	Version = 2
+	// MaxDatagramSize bounds a datagram, leaving 64 of 1,400 bytes to the transport.
+	MaxDatagramSize = 1336
+	// HeaderSize is the length of what AppendHeader appends.
+	HeaderSize = 6
+	// BlockPrefixSize is the encoded length of a BlockPrefix.
+	BlockPrefixSize = 14
+)
 
-func (p Progress) Covers(awaited Progress) bool {
-	return p.VotedHeight >= awaited.VotedHeight && p.LockedHeight >= awaited.LockedHeight
-}
-
-// MaxDatagramSize bounds a Datagram's payload, leaving 64 of 1,400 bytes to the transport.
-const MaxDatagramSize = 1336
-
-// A datagram is version(1) kind(1) epoch(4), followed by:
-//
-//	query    round(8) sequence(8) fromHeight(8) awaitedVote(8) awaitedLock(8) heartbeats
-//	answer   round(8) heldNanoseconds(8) sequence(8) heardSequence(8) acceptedHeight(8) greatestHeight(8)
-//	         diskChecked(1) fromHeight(8) parent(32) count(1) stance... heartbeats
-//	collect  count(4) transfer...
-//	pool     count(4) transfer...
-//	backlog  count(4) transfer...
-//	fetch    blockID(32)
-//	change   rosterChange
-//
-// A stream message is version(1) root(1) first(2) end(2) block: a relay.Duty, then its block.
-// An empty message is ignored.
-const Version = 2
-
+// Kind is the second byte of a datagram.
 type Kind uint8
 
+// The kinds of datagrams.
 const (
 	KindQuery Kind = iota + 1
 	KindAnswer
-	KindCollect // From an entry validator to a collector.
-	KindPool    // To a proposer.
-	KindBacklog // To a proposer, at a lower priority.
+	KindTransfers
+	KindOffer
+	KindAck
 	KindFetch
 	KindChange
 )
 
-const (
-	HeaderSize           = 6
-	TransfersPerDatagram = (MaxDatagramSize - HeaderSize - 4) / chain.TransferSize
-	// maxStanceBytes leaves room for about 20 heights, and a quarter of the datagram for heartbeats.
-	maxStanceBytes = 920
-)
-
-type Query struct {
-	Round      uint64
-	Sequence   uint64
-	FromHeight uint64
-	// awaited asks the peer to hold its answer, briefly, until it has come this far.
-	Awaited Progress
+// AppendHeader begins a datagram.
+func AppendHeader(buffer []byte, kind Kind, epoch uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer, Version, byte(kind)), epoch)
 }
 
-type Answer struct {
-	Round    uint64
-	HeldTime time.Duration
-	// sequence is the sender's; heardSequence is the highest that it has heard from the asker.
-	Sequence, HeardSequence uint64
-	Report
-	// stances follow the sender's preferred chain. The first is about the children of parent,
-	// which are at fromHeight, and each further one about the children of the previous Preferred.
-	FromHeight uint64
-	Parent     chain.Hash
-	Stances    []snow.Stance
+// ReadHeader reads what AppendHeader wrote.
+func ReadHeader(reader *wire.Reader) (kind Kind, epoch uint32) {
+	readVersion(reader)
+	return Kind(reader.ReadUint8()), reader.ReadUint32()
 }
 
-// report is what an answer says about its sender's progress.
-type Report struct {
-	AcceptedHeight uint64
-	// greatestHeight is the greatest height at which the sender has locked or accepted, on any branch.
-	GreatestHeight uint64
-	// diskChecked says that the sender has confirmed with its peers that its disk is not an old copy.
-	DiskChecked bool
+func readVersion(reader *wire.Reader) {
+	if version := reader.ReadUint8(); version != Version {
+		reader.Fail("wire version %d is not supported, expected %d", version, Version)
+	}
 }
 
 func appendUint64s(buffer []byte, values ...uint64) []byte {
@@ -91,39 +71,61 @@ func appendUint64s(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
-func (q Query) AppendEncoded(buffer []byte) []byte {
-	return appendUint64s(buffer, q.Round, q.Sequence, q.FromHeight, q.Awaited.VotedHeight, q.Awaited.LockedHeight)
+func appendBool(buffer []byte, value bool) []byte {
+	if value {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
 }
 
-func ReadQuery(reader *wire.Reader) Query {
-	return Query{reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64(), Progress{reader.ReadUint64(), reader.ReadUint64()}}
+// BlockPrefix says what the receiver of a block must do with it.
+type BlockPrefix struct {
+	Assignment relay.Assignment
+	// Stamp, unless it is 0, asks for an Ack.
+	Stamp uint64
 }
 
-// appendEncoded writes the lowest heights first and leaves out those that do not fit.
-func (a *Answer) AppendEncoded(buffer []byte) []byte {
-	buffer = append(appendUint64s(buffer, a.Round, uint64(a.HeldTime), a.Sequence, a.HeardSequence, a.AcceptedHeight, a.GreatestHeight), 0)
-	if a.DiskChecked {
-		buffer[len(buffer)-1] = 1
-	}
-	buffer = append(append(appendUint64s(buffer, a.FromHeight), a.Parent[:]...), 0)
-	countIndex := len(buffer) - 1
-	for i := 0; i < len(a.Stances) && len(buffer)-countIndex+snow.MaxStanceSize <= maxStanceBytes; i++ {
-		buffer = a.Stances[i].AppendEncoded(buffer)
-		buffer[countIndex]++
-	}
-	return buffer
+// AppendEncoded appends version(1) root(1) first(2) end(2) stamp(8).
+func (p BlockPrefix) AppendEncoded(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint16(append(buffer, Version, p.Assignment.Root), uint16(p.Assignment.First))
+	return appendUint64s(binary.BigEndian.AppendUint16(buffer, uint16(p.Assignment.End)), p.Stamp)
 }
 
-// ReadAnswer decodes the stances into scratch.
-func ReadAnswer(reader *wire.Reader, scratch []snow.Stance) Answer {
-	a := Answer{
-		Round: reader.ReadUint64(), HeldTime: time.Duration(reader.ReadUint64()),
-		Sequence: reader.ReadUint64(), HeardSequence: reader.ReadUint64(),
-		Report:     Report{reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint8() != 0},
-		FromHeight: reader.ReadUint64(), Parent: reader.ReadHash(), Stances: scratch[:0],
-	}
-	for range reader.ReadUint8() {
-		a.Stances = append(a.Stances, snow.ReadStance(reader))
-	}
-	return a
+// ReadBlockPrefix reads what BlockPrefix.AppendEncoded wrote.
+func ReadBlockPrefix(reader *wire.Reader) BlockPrefix {
+	readVersion(reader)
+	assignment := relay.Assignment{Root: reader.ReadUint8(), First: roster.Slot(reader.ReadUint16()), End: roster.Slot(reader.ReadUint16())}
+	return BlockPrefix{assignment, reader.ReadUint64()}
+}
+
+// Ack acknowledges a block, an Offer or Transfers.
+type Ack struct {
+	Stamp uint64
+	// NextHeight is set by a proposer: the height of the block that will hold the acknowledged transfers.
+	NextHeight uint64
+	// Refused has one bit for each transfer that the receiver has no room for.
+	Refused uint16
+}
+
+// AppendEncoded appends the packet's body.
+func (a Ack) AppendEncoded(buffer []byte, _ int) []byte {
+	return binary.BigEndian.AppendUint16(appendUint64s(buffer, a.Stamp, a.NextHeight), a.Refused)
+}
+
+// ReadAck reads what Ack.AppendEncoded wrote.
+func ReadAck(reader *wire.Reader) Ack {
+	return Ack{reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint16()}
+}
+
+// Offer tells the proposer that the sender's process is ready to succeed it.
+type Offer struct{ Stamp, Process, TipHeight uint64 }
+
+// AppendEncoded appends the packet's body.
+func (o Offer) AppendEncoded(buffer []byte, _ int) []byte {
+	return appendUint64s(buffer, o.Stamp, o.Process, o.TipHeight)
+}
+
+// ReadOffer reads what Offer.AppendEncoded wrote.
+func ReadOffer(reader *wire.Reader) Offer {
+	return Offer{reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64()}
 }

@@ -6,58 +6,63 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/readiness"
 )
 
 const (
-	// maxHoldTime is the longest that a query waits for the vote or lock that it asks about. It
-	// covers the spread in a block's arrival, verification and sync between validators.
-	maxHoldTime = 80 * time.Millisecond
 	// maxHeldQueries caps the waiting queries. Past it, a query is answered at once.
 	maxHeldQueries = 512
+	maxHoldTime    = time.Second
 )
 
 type heldQuery struct {
-	message.Query
-	from       chain.ValidatorID
-	receivedAt time.Duration
+	from              chain.ValidatorID
+	round, fromHeight uint64
+	awaited           message.Condition
+	receivedAt        time.Duration
 }
 
-// ReceiveQuery answers as soon as the published view has the progress that the query awaits. The
-// node acts on nothing in a query, so being sampled cannot change what it backs.
-func (e *Poller) ReceiveQuery(from chain.ValidatorID, q message.Query) {
-	if held := (heldQuery{q, from, e.step.Now}); e.chain.GetProgress().Covers(q.Awaited) || !e.gates.CanVote() || len(e.heldQueries) == maxHeldQueries {
-		e.answerQuery(held)
+// ReceiveQuery answers as soon as the query's condition holds. Under sampled evidence the node acts on
+// nothing in a query, so being sampled cannot change what it backs.
+func (p *Poller) ReceiveQuery(from chain.ValidatorID, query *message.Query) {
+	if p.step.Parameters.Evidence == chain.CountedEvidence {
+		p.observeBranch(from, &query.Branch)
+	}
+	held := heldQuery{from, query.Round, query.FromHeight, query.Awaited, p.step.Now}
+	if p.chain.HasReached(held.awaited) || !p.gates.CanVote() || len(p.held) == maxHeldQueries {
+		p.answerQuery(held)
 	} else {
-		e.heldQueries = append(e.heldQueries, held)
+		p.held = append(p.held, held)
 	}
 }
 
-func (e *Poller) ReleaseHeldQueries() {
-	e.heldQueries = slices.DeleteFunc(e.heldQueries, func(held heldQuery) bool {
-		isReleased := e.chain.GetProgress().Covers(held.Awaited) || e.step.AwaitDeadline(held.receivedAt+maxHoldTime)
+// ReleaseQueries answers the held queries whose condition holds or whose time is up.
+func (p *Poller) ReleaseQueries() {
+	p.held = slices.DeleteFunc(p.held, func(held heldQuery) bool {
+		isReleased := p.chain.HasReached(held.awaited) || p.step.AwaitDeadline(held.receivedAt+min(held.awaited.MaxHold, maxHoldTime))
 		if isReleased {
-			e.answerQuery(held)
+			p.answerQuery(held)
 		}
 		return isReleased
 	})
 }
 
-func (e *Poller) answerQuery(held heldQuery) {
-	a := e.buildAnswer(held.FromHeight)
-	a.Round, a.HeldTime = held.Round, e.step.Now-held.receivedAt
-	if held.from == e.step.Self.ID {
-		e.ReceiveAnswer(held.from, &a)
-		return
-	}
-	if slot, found := e.peers.GetRoster().FindSlot(held.from); found {
-		a.HeardSequence = e.peers.GetHeardSequence(slot)
-	}
-	e.sendWithHeartbeats(held.from, message.KindAnswer, a.AppendEncoded)
+func (p *Poller) answerQuery(held heldQuery) {
+	answer := p.buildAnswer(held.round, held.fromHeight)
+	answer.HeldTime, answer.HeardSequence = p.step.Now-held.receivedAt, p.peers.GetHeardSequence(held.from)
+	p.sendWithHeartbeats(held.from, message.KindAnswer, answer.AppendEncoded)
 }
 
-// buildAnswer reports the published view from fromHeight up. Its stances are valid until the next answer.
-func (e *Poller) buildAnswer(fromHeight uint64) message.Answer {
-	a := e.chain.BuildAnswer(fromHeight, e.gates.IsDiskChecked(), e.poller.scratch)
-	e.poller.scratch = a.Stances
-	return a
+func (p *Poller) buildAnswer(round, fromHeight uint64) message.Answer {
+	return message.Answer{
+		Round: round, Sequence: p.chain.GetSequence(), Branch: p.buildBranch(fromHeight),
+		Report: p.chain.BuildReport(p.gates.GetPhase() > readiness.CheckingDisk),
+	}
+}
+
+// buildBranch returns stances that are valid until the next call.
+func (p *Poller) buildBranch(fromHeight uint64) message.Branch {
+	branch := p.chain.BuildBranch(fromHeight, p.stances)
+	p.stances = branch.Stances
+	return branch
 }

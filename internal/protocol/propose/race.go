@@ -1,39 +1,55 @@
 package propose
 
 import (
-	"rowena.example/snownet/internal/chain"
+	"slices"
+	"time"
+
 	"rowena.example/snownet/internal/protocol/consensus"
-	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/proposer"
 )
 
-// When several proposers race, the best-ranked is the leader and the others are challengers. The
-// leader proposes as a sole proposer does, and also takes over the transfers of every rival block.
-// A challenger proposes its site's transfers once, in a rival to the leader's block. If all of them
-// repeated each other's, the relay would carry every transfer five times (journal/racing-proposers.md).
-const (
-	// leaderTimeout is how long a challenger leaves a height to the leader after a challenger's block.
-	// The leader's blocks are the largest and slowest, and would otherwise lose every race.
-	leaderTimeout = 3 * proposer.RacingInterval
-)
+// In a race every proposer gets every transfer, and each takes the side of a conflict that reached it
+// first. Their blocks then differ in little but the conflicts, so a loser leaves nothing to propose again.
 
-func (e *Proposer) isChallenger() bool {
-	return e.peers.GetRoles().Rank == 0 && !e.peers.IsLeader(e.peers.GetRoles())
+// getPosition returns the rank of this node's block at height. Racers take turns at the best one.
+func (p *Proposer) getPosition(height uint64) uint32 {
+	roles := p.peers.GetRoles()
+	if index := slices.IndexFunc(roles.Proposers, p.peers.IsSelf); index >= 0 {
+		return uint32((uint64(index) + height) % uint64(len(roles.Proposers)))
+	}
+	return uint32(len(roles.Proposers) + roles.Rank)
 }
 
-// chooseRivalParent returns the block that a challenger extends: the tip, or the tip's parent if it
-// has not proposed at the tip's height yet. followsLeader says that the leader proposed that block.
-func (e *Proposer) chooseRivalParent() (parent *consensus.Node, followsLeader bool) {
-	parent, last := e.chain.GetTip(), e.proposal.last
-	if parent != e.chain.GetRoot() && (last == nil || last.Height < parent.Height) && len(parent.Block.Transfers) > 0 {
-		parent = e.chain.ListPreferred()[len(e.chain.ListPreferred())-2]
+// chooseRacingParent returns the tip's parent if a rival has just opened the tip's height, and the
+// tip once Snowball has settled on it. Otherwise it returns nil.
+func (p *Proposer) chooseRacingParent() *consensus.Node {
+	preferred, tip := p.chain.ListPreferred(), p.chain.GetTip()
+	if len(preferred) == 0 {
+		return tip
 	}
-	return parent, parent.Block != nil && parent.Block.Proposer == e.peers.GetID(e.peers.GetRoles().Proposers[0])
+	parent := p.chain.FindNode(tip.Block.Parent)
+	switch {
+	case parent.HasVotedOnChildren() || !p.isLocking():
+		return tip
+	case (p.last == nil || p.last.Height < tip.Height) && p.step.Now < tip.ArrivedAt+proposer.BlockInterval/4:
+		return parent
+	default:
+		return nil
+	}
 }
 
-// PoolRivalTransfers lets the leader propose the transfers of a rival block, should that lose.
-func (e *Proposer) PoolRivalTransfers(block *chain.Block) {
-	if e.step.Parameters.Proposers > 1 && (e.peers.IsLeader(e.peers.GetRoles()) || e.peers.IsLeader(e.peers.GetNextRoles())) && block.Proposer != e.step.Self.ID {
-		e.forwarder.PoolTransfers(message.KindPool, block.Transfers)
+// getRacingTimes aims all racers at the same instant: one interval after the mean arrival of the
+// blocks at parent's height, less the time that the others' took to get here.
+func (p *Proposer) getRacingTimes(parent *consensus.Node) (busyAt, idleAt time.Duration) {
+	if parent != p.chain.GetTip() {
+		return 0, parent.ArrivedAt + proposer.IdleInterval
 	}
+	var total, count time.Duration
+	for _, node := range p.chain.ListUndecided() {
+		if node.Height == parent.Height {
+			total, count = total+node.ArrivedAt-parent.ArrivedAt, count+1
+		}
+	}
+	startedAt := parent.ArrivedAt + total/max(count, 1) - min(p.peers.GetRoundTrip()/3, proposer.BlockInterval/2)
+	return startedAt + p.peers.GetBlockInterval(), startedAt + proposer.IdleInterval
 }

@@ -1,7 +1,8 @@
 // Package proposer decides who proposes a block, and when, and who collects transfers for it.
 //
-// Every validator derives the same rank order for a term from the genesis hash, and skips the
-// validators that it suspects. Nodes that disagree on who is live propose rival blocks, which costs
+// Each block names the proposer of its child. Every validator derives the same rank order of successors
+// and backups for a term from the genesis hash, and skips the validators that it suspects.
+// Nodes that disagree on who is live propose rival blocks, which costs
 // time but never safety.
 package proposer
 
@@ -20,80 +21,122 @@ import (
 const (
 	// TermLength is the number of heights that share a rank order: a few seconds under load.
 	TermLength = 64
-	// BlockInterval is the least time between a proposer's blocks.
-	BlockInterval = 100 * time.Millisecond
-	// RacingInterval is the block interval of a race, in which three blocks share the relay.
-	RacingInterval = 150 * time.Millisecond
+	// BlockInterval is the least time between a proposer's blocks, and RacingInterval that between
+	// the heights of a race, each of which takes about twice as many queries.
+	BlockInterval, RacingInterval = 100 * time.Millisecond, 210 * time.Millisecond
 	// IdleInterval is the time between empty blocks.
 	IdleInterval = time.Second
 
-	// backupStep is how much longer each doubling of the rank waits before it proposes. It exceeds
-	// the time for a block to reach everyone, so a backup that proposes silences those behind it.
-	backupStep = 300 * time.Millisecond
+	// backupStep is how much longer each backup waits than the one before. It exceeds the time for a
+	// block to reach everyone, so a backup that proposes silences those behind it.
+	backupStep = 150 * time.Millisecond
 	// maxBackups is the number of backups that Roles names.
 	maxBackups = 4
-	// maxCollectors for each site balances the collectors' fan-in against the proposer's.
-	maxCollectors = 8
+	// The validators of a site of at most maxDirectSiteSize send to the proposer themselves. A larger
+	// site has 2 to maxCollectors collectors, which balances their fan-in against the proposer's.
+	maxDirectSiteSize, maxCollectors = 16, 8
 )
 
 // Roles are the assignments for one height, as one node sees them.
 type Roles struct {
 	// Proposers race at this height. There is one, unless the genesis asks for more.
 	Proposers []roster.Slot
-	// Backups are the next in rank.
+	// Backups are the next in rank. The first ones are in different sites.
 	Backups []roster.Slot
-	// Collectors are in the node's own site.
-	Collectors []roster.Slot
-
-	// Position is the node's index in the term's rank order.
-	Position uint32
+	// Collectors are in the node's own site, and RemoteCollectors in the others.
+	Collectors, RemoteCollectors []roster.Slot
+	// SenderCount is the number of validators that send transfers to a proposer.
+	SenderCount int
 	// Rank is 0 for a proposer, 1 for the first backup and so on, or -1 if the node is not eligible.
 	Rank int
 }
 
-// AssignRoles computes the roles at height for the validator self.
-func AssignRoles(genesis *chain.Genesis, members *roster.Roster, height uint64, self chain.Validator, isLive func(roster.Slot) bool) Roles {
+// Standing says whether a validator is fit for a role.
+type Standing uint8
+
+// A Demoted validator ranks after all Fit ones, and a Suspected one has no role.
+const (
+	Fit Standing = iota
+	Demoted
+	Suspected
+)
+
+// AssignRoles computes the roles at height for the validator self. The incumbent, whom the parent
+// block names, remains the proposer unless it is 0 or no member.
+func AssignRoles(genesis *chain.Genesis, members *roster.Roster, height uint64, self chain.Validator, incumbent chain.ValidatorID, getStanding func(roster.Slot) Standing) Roles {
+	var byStanding [Suspected + 1][]roster.Slot
+	for _, slot := range rankSlots(genesis.Hash, height/TermLength, members.SlotCount()) {
+		if standing := getStanding(slot); members.GetMember(slot).IsActive(height) {
+			byStanding[standing] = append(byStanding[standing], slot)
+		}
+	}
 	roles := Roles{Rank: -1}
-	var eligible, local []roster.Slot
-	for position, slot := range rankSlots(genesis.Hash, height/TermLength, members.SlotCount()) {
-		member := members.GetMember(slot)
-		if member.ID == self.ID {
-			roles.Position = position
-		}
-		if member.IsActive(height) && isLive(slot) {
-			eligible = append(eligible, slot)
-			if member.Site == self.Site {
-				local = append(local, slot)
-			}
-		}
-	}
+	roles.assignCollectors(members, byStanding[Fit], self.Site)
 
-	// Racing proposers are the best-ranked of different sites, while there are sites left.
-	for len(roles.Proposers) < genesis.Parameters.Proposers && len(eligible) > 0 {
-		index := max(0, slices.IndexFunc(eligible, func(candidate roster.Slot) bool {
-			return !slices.ContainsFunc(roles.Proposers, func(chosen roster.Slot) bool {
-				return members.GetMember(chosen).Site == members.GetMember(candidate).Site
-			})
-		}))
-		roles.Proposers = append(roles.Proposers, eligible[index])
-		eligible = slices.Delete(eligible, index, index+1)
+	order := slices.Concat(byStanding[Fit], byStanding[Demoted])
+	if slot, found := members.FindSlot(incumbent); found && members.GetMember(slot).IsActive(height) {
+		order = slices.Insert(slices.DeleteFunc(order, func(other roster.Slot) bool { return other == slot }), 0, slot)
 	}
-	roles.Backups = slices.Clone(eligible[:min(len(eligible), maxBackups)])
-	isSelf := func(slot roster.Slot) bool { return members.GetMember(slot).ID == self.ID }
-	if slices.ContainsFunc(roles.Proposers, isSelf) {
-		roles.Rank = 0
-	} else if index := slices.IndexFunc(eligible, isSelf); index >= 0 {
-		roles.Rank = index + 1
+	proposerCount := min(genesis.Parameters.Proposers, len(order))
+	spreadOverSites(members, order[:min(len(order), max(len(byStanding[Fit]), proposerCount))], proposerCount+maxBackups)
+	roles.Proposers = slices.Clone(order[:proposerCount])
+	roles.Backups = slices.Clone(order[proposerCount:min(len(order), proposerCount+maxBackups)])
+	if index := slices.IndexFunc(order, func(slot roster.Slot) bool { return members.GetMember(slot).ID == self.ID }); index >= 0 {
+		roles.Rank = max(0, index+1-proposerCount)
 	}
-
-	// Collectors come from the end of the order, away from the proposers.
-	collectorCount := min(len(local), maxCollectors, int(math.Ceil(math.Sqrt(float64(len(local))))))
-	roles.Collectors = slices.Clone(local[len(local)-collectorCount:])
 	return roles
 }
 
-// GetBackupDelay returns how much longer than a proposer the validator of this rank waits.
-func GetBackupDelay(rank int) time.Duration { return backupStep * time.Duration(bits.Len(uint(rank))) }
+// spreadOverSites moves the best-ranked validator of each site to the front of order, for at most count sites.
+func spreadOverSites(members *roster.Roster, order []roster.Slot, count int) {
+	for front := 1; front < min(count, len(order)); front++ {
+		index := slices.IndexFunc(order[front:], func(candidate roster.Slot) bool {
+			return !slices.ContainsFunc(order[:front], func(chosen roster.Slot) bool {
+				return members.GetMember(chosen).Site == members.GetMember(candidate).Site
+			})
+		})
+		if index < 0 {
+			return
+		}
+		chosen := order[front+index]
+		copy(order[front+1:], order[front:front+index])
+		order[front] = chosen
+	}
+}
+
+// assignCollectors takes each site's collectors from the end of order, away from the proposers.
+func (r *Roles) assignCollectors(members *roster.Roster, order []roster.Slot, localSite string) {
+	siteSizes := map[string]int{}
+	for _, slot := range order {
+		siteSizes[members.GetMember(slot).Site]++
+	}
+	openCounts := map[string]int{}
+	for site, size := range siteSizes {
+		if size > maxDirectSiteSize {
+			size = min(maxCollectors, int(math.Ceil(math.Sqrt(float64(size))/4)))
+			openCounts[site] = size
+		}
+		r.SenderCount += size
+	}
+	for _, slot := range slices.Backward(order) {
+		site := members.GetMember(slot).Site
+		switch openCounts[site]--; {
+		case openCounts[site] < 0:
+		case site == localSite:
+			r.Collectors = append(r.Collectors, slot)
+		default:
+			r.RemoteCollectors = append(r.RemoteCollectors, slot)
+		}
+	}
+}
+
+// GetBackupDelay returns how much longer than the first backup the validator of this rank waits.
+func GetBackupDelay(rank int) time.Duration {
+	if rank <= maxBackups {
+		return backupStep * time.Duration(rank-1)
+	}
+	return backupStep * time.Duration(2*bits.Len(uint(rank))-2)
+}
 
 // rankSlots yields each position and its slot. The order is a pseudorandom start and stride, so
 // neighbours in rank are rarely neighbours in the roster, which often share a host. It runs over a

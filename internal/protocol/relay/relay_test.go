@@ -23,7 +23,7 @@ func TestEveryLiveMemberIsReachedAtBoundedCost(t *testing.T) {
 			return &Topology{self, sites[getSite(self)], slices.Delete(slices.Clone(sites), getSite(self), getSite(self)+1)}
 		}
 
-		duties, copyCounts, crossingCount := map[roster.Slot][]Duty{proposer: {}}, map[roster.Slot]int{}, 0
+		assignments, copyCounts, crossingCount := map[roster.Slot][]Assignment{proposer: {}}, map[roster.Slot]int{}, 0
 		var follow func(from roster.Slot, hops []Hop)
 		follow = func(from roster.Slot, hops []Hop) {
 			if copyCounts[from] += len(hops); copyCounts[from] > Fanout+siteCount+2*rootCount {
@@ -33,16 +33,16 @@ func TestEveryLiveMemberIsReachedAtBoundedCost(t *testing.T) {
 				if getSite(hop.To) != getSite(from) {
 					crossingCount++
 				}
-				if !slices.Contains(duties[hop.To], hop.Duty) {
-					duties[hop.To] = append(duties[hop.To], hop.Duty)
-					follow(hop.To, buildTopology(hop.To).PlanDuty(hop.Duty))
+				if !slices.Contains(assignments[hop.To], hop.Assignment) {
+					assignments[hop.To] = append(assignments[hop.To], hop.Assignment)
+					follow(hop.To, buildTopology(hop.To).PlanAssignment(hop.Assignment))
 				}
 			}
 		}
 		follow(proposer, buildTopology(proposer).PlanProposal())
 
 		for _, member := range slices.Concat(sites...) {
-			if _, isReached := duties[member.Slot]; isReached != member.Live {
+			if _, isReached := assignments[member.Slot]; isReached != member.Live {
 				t.Fatalf("slot %d: reached %t, live %t", member.Slot, isReached, member.Live)
 			}
 		}

@@ -1,73 +1,92 @@
 package snow
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 )
 
-// maxClaims caps the claims of one Decision. Past it, the claim of the lowest ballot is dropped,
-// which loses evidence and so costs only time.
-const maxClaims = 64
-
-type claimKind uint8
+// Basis is the kind of evidence on which a child was decided.
+type Basis uint8
 
 const (
-	voted claimKind = iota
-	locked
-	accepted
+	// Sampled is the validator's own test: its rounds, pooled with those of the peers that it drew.
+	Sampled Basis = iota + 1
+	// Counted is a set that names a quorum of lockers.
+	Counted
+	// Adopted is one peer's durable acceptance.
+	Adopted
 )
-
-// statement is what a claim says of each of its backers. An accepted statement has ballot 0.
-type statement struct {
-	kind claimKind
-	Choice
-}
-
-func (s *statement) isBackedBy(stance *Stance) bool {
-	if stance.Accepted {
-		return stance.Preferred == s.Child
-	}
-	return s.kind == voted && stance.Vote == s.Choice || s.kind == locked && stance.Lock == s.Choice
-}
-
-type trackedClaim struct {
-	statement
-	Claim
-}
 
 // Decision is one validator's state for the children of one block.
 //
-// Invariants: vote and lock only move to higher ballots, lock.Ballot <= vote.Ballot, highestLock
-// is never below lock, and vote and lock name children that were added.
+// Invariants: vote and lock only move to higher ballots, lock.Ballot <= vote.Ballot, and a new vote
+// or lock names a child that was added. highestLock is below lock only if a quorum rejects lock.
 type Decision struct {
 	parameters *chain.Parameters
-	snowball   snowball
-	claims     []*trackedClaim
+	// firstOpenBallot is the lowest ballot that is won by votes. Below it, ballot 0 belongs to the owned child.
+	firstOpenBallot uint32
+	snowball        snowball
+	claims          claimList
+	tests           [2]pooledTest
 
-	vote, lock, highestLock Choice
+	vote, lock, highestLock  Choice
+	durableVote, durableLock Choice
+	// rejectedChoice is the owned child if it is invalid here, and voidChoice if a quorum says so.
+	rejectedChoice, voidChoice Choice
 	// nextBallot is the highest ballot seen or opened. The validator votes in it if it has not yet.
 	nextBallot uint32
-	decided    chain.Hash
+
+	// acceptedByPeer is a child that a peer has accepted.
+	acceptedByPeer chain.Hash
+	decided        chain.Hash
+	basis          Basis
 }
 
-// NewDecision returns a Decision with no children.
-func NewDecision(parameters *chain.Parameters) *Decision { return &Decision{parameters: parameters} }
+// NewDecision returns a Decision with no children, for a parent of the given rule version.
+func NewDecision(parameters *chain.Parameters, parentRules chain.RuleVersion) *Decision {
+	d := &Decision{parameters: parameters}
+	if parentRules >= chain.Rules2 {
+		d.firstOpenBallot, d.nextBallot = 1, 1
+	}
+	return d
+}
 
 // AddChild adds a child that the validator holds and has verified. No other child is ever backed.
-func (d *Decision) AddChild(id chain.Hash, position uint32) {
+// The owned child is the only one that anybody can lock in ballot 0, so it counts as locked there.
+func (d *Decision) AddChild(id chain.Hash, position uint32, isOwned bool) {
 	if d.snowball.addChild(id, position); id == d.vote.Child {
 		d.snowball.preferred = id
 	}
+	if owned := (Choice{0, id}); isOwned && d.firstOpenBallot > 0 && owned.isAfter(d.highestLock) && owned != d.voidChoice {
+		d.highestLock = owned
+	}
 }
 
-// RestoreVote reinstates a vote from the log, before its child is added.
-func (d *Decision) RestoreVote(vote Choice) { d.vote = vote }
+// RejectOwnedChild notes that the owned child is invalid here.
+func (d *Decision) RejectOwnedChild(id chain.Hash) { d.rejectedChoice = Choice{0, id} }
 
-// RestoreLock reinstates a lock from the log.
-func (d *Decision) RestoreLock(lock Choice) { d.lock, d.highestLock = lock, lock }
+// RestoreVote reinstates a vote from the log, before its child is added.
+func (d *Decision) RestoreVote(vote Choice) { d.vote, d.durableVote = vote, vote }
+
+// RestoreLock reinstates a lock from the log. A lock on the owned child is also the vote in ballot 0.
+func (d *Decision) RestoreLock(lock Choice) {
+	if d.lock, d.durableLock, d.highestLock = lock, lock, lock; !d.vote.IsSet() {
+		d.RestoreVote(lock)
+	}
+}
+
+// ConfirmDurable lets the validator report a vote or a lock that Advance returned.
+func (d *Decision) ConfirmDurable(kind ClaimKind, choice Choice) {
+	if kind == Locked {
+		d.durableLock = choice
+	}
+	if kind == Voted || !d.durableVote.IsSet() {
+		d.durableVote = choice
+	}
+}
 
 // GetPreference returns the preferred child, or zero if the validator does not hold it.
 func (d *Decision) GetPreference() chain.Hash {
@@ -81,112 +100,204 @@ func (d *Decision) GetPreference() chain.Hash {
 	}
 }
 
-// GetStance returns what the validator may report once its vote and lock are durable.
+// GetHighestLock returns the highest lock that the validator knows of.
+func (d *Decision) GetHighestLock() Choice { return d.highestLock }
+
+// GetStance returns what the validator may report. Its sets are valid until d changes.
 func (d *Decision) GetStance() Stance {
-	return Stance{Preferred: d.GetPreference(), Vote: d.vote, Lock: d.lock, HighestLock: d.highestLock}
+	stance := Stance{
+		Preferred: d.GetPreference(), Vote: d.durableVote, Lock: d.durableLock, HighestLock: d.highestLock, Rejected: d.rejectedChoice,
+		LockTally: d.tests[Locked].first.CountBackers(d.claims.getBackers(Locked, d.durableLock)),
+		Lockers:   d.claims.getBackers(Locked, d.highestLock), Rejecters: d.claims.getBackers(rejected, d.rejectedChoice),
+	}
+	if voters := d.claims.getBackers(Voted, d.durableVote); voters != nil {
+		if stance.VoteTally = d.tests[Voted].first.CountBackers(voters); d.durableVote.isAfter(d.highestLock) {
+			stance.Voters = voters
+		}
+	}
+	return stance
 }
 
 // GetDecided returns the child to accept once the parent is accepted, or zero. The validator may
 // not hold it yet.
-func (d *Decision) GetDecided() chain.Hash { return d.decided }
+func (d *Decision) GetDecided() (chain.Hash, Basis) { return d.decided, d.basis }
+
+// AddFirstRound makes draw the validator's one first round for kind. Later calls change nothing.
+func (d *Decision) AddFirstRound(kind ClaimKind, draw Draw) {
+	if test := &d.tests[kind]; !test.isStarted {
+		*test = pooledTest{first: draw, isStarted: true, isOpen: true}
+	}
+}
+
+// CloseFirstRound notes that the first round for kind has ended.
+func (d *Decision) CloseFirstRound(kind ClaimKind) { d.tests[kind].isOpen = false }
+
+// AddLaterRound pools the tallies of the peers in slots into the tests that have a first round.
+// The caller has drawn them without regard to their tallies, and leaves itself out.
+func (d *Decision) AddLaterRound(slots []roster.Slot) {
+	for kind := range d.tests {
+		d.tests[kind].addRound(slots)
+	}
+}
+
+// Progress says how far a Decision has come.
+type Progress struct {
+	HasPreference, HasVote, HasDurableVote, HasDurableLock, KnowsLock bool
+	// NeedsSnowball says that the validator cannot vote as it prefers without a round on preferences.
+	NeedsSnowball bool
+	// HasFirstRound and IsFirstRoundOpen are indexed by ClaimKind.
+	HasFirstRound, IsFirstRoundOpen [2]bool
+}
+
+// GetProgress returns the Decision's Progress.
+func (d *Decision) GetProgress() Progress {
+	preference := d.GetPreference()
+	return Progress{
+		HasPreference: !preference.IsZero(), HasVote: d.vote.IsSet(), KnowsLock: d.highestLock.IsSet(),
+		HasDurableVote: d.durableVote.IsSet(), HasDurableLock: d.durableLock.IsSet(),
+		NeedsSnowball:    !preference.IsZero() && (d.awaitsStablePreference() || d.vote.IsSet() && d.vote.Child != preference),
+		HasFirstRound:    [...]bool{d.tests[Voted].isStarted, d.tests[Locked].isStarted},
+		IsFirstRoundOpen: [...]bool{d.tests[Voted].isOpen, d.tests[Locked].isOpen},
+	}
+}
+
+// awaitsStablePreference holds back the first vote of a race, since a split ballot costs another.
+func (d *Decision) awaitsStablePreference() bool {
+	return d.parameters.Proposers > 1 && !d.vote.IsSet() && !d.highestLock.IsSet() && !d.snowball.isStable
+}
 
 // Observe records the stance of the member in slot as soon as it is heard, in or out of a round.
 func (d *Decision) Observe(slot roster.Slot, stance *Stance) {
 	if d.parameters.Consensus == chain.Classic {
 		return
 	}
-	if stance.HighestLock.isAfter(d.highestLock) {
+	if stance.Accepted {
+		d.acceptedByPeer = stance.Preferred
+	}
+	// A lock on the owned child is never adopted without the block, since its only holder may be dead.
+	if stance.HighestLock.isAfter(d.highestLock) && stance.HighestLock.Ballot >= d.firstOpenBallot {
 		d.highestLock = stance.HighestLock
 	}
-	if stance.Accepted {
-		d.trackClaim(statement{accepted, Choice{Child: stance.Preferred}})
-	}
-	if stance.Vote.isAfter(d.highestLock) {
-		d.trackClaim(statement{voted, stance.Vote})
-	}
-	if stance.Lock.IsSet() {
-		d.trackClaim(statement{locked, stance.Lock})
-	}
-	for _, claim := range d.claims {
-		if claim.isBackedBy(stance) {
-			claim.AddBacker(slot)
-		}
-	}
-}
-
-func (d *Decision) trackClaim(subject statement) {
-	if slices.ContainsFunc(d.claims, func(claim *trackedClaim) bool { return claim.statement == subject }) {
-		return
-	}
-	if len(d.claims) == maxClaims {
-		lowest := slices.MinFunc(d.claims, func(a, b *trackedClaim) int { return cmp.Compare(a.Ballot, b.Ballot) })
-		d.claims = slices.DeleteFunc(d.claims, func(claim *trackedClaim) bool { return claim == lowest })
-	}
-	share := d.parameters.Theta
-	if subject.kind == accepted {
-		share = AcceptedShare
-	}
-	d.claims = append(d.claims, &trackedClaim{subject, NewClaim(share, d.parameters.Epsilon)})
-}
-
-// TallyRound counts one closed round. answerCount of the sampled members answered, and stances
-// holds the stance of those whose preferred chain includes this parent.
-func (d *Decision) TallyRound(sample Sample, answerCount int, stances []*Stance) {
-	if sample.Size == 0 {
-		return
-	}
-	if d.parameters.Consensus == chain.Classic {
-		if d.decided.IsZero() && d.snowball.tallyClassic(stances, sample.Size) {
-			d.decided, d.snowball.preferred = d.snowball.streakChild, d.snowball.streakChild
-		}
-		return
-	}
-	for _, claim := range d.claims {
-		claim.AddRound(countStances(stances, claim.isBackedBy), sample)
-	}
-	d.snowball.tallyPlurality(stances)
-	for _, stance := range stances {
+	if stance.Vote.Ballot >= d.firstOpenBallot {
 		d.nextBallot = max(d.nextBallot, stance.Vote.Ballot)
+		d.claims.addBacker(Voted, stance.Vote, slot)
+		d.claims.addBackers(Voted, stance.Vote, stance.Voters)
+		d.tests[Voted].observeTally(slot, stance.Vote, stance.VoteTally)
 	}
-	if d.shouldOpenBallot(answerCount, stances) {
+	for kind := range d.tests {
+		d.tests[kind].hasChanged = d.tests[kind].hasChanged || slices.Contains(d.tests[kind].first.Slots, slot)
+	}
+	d.claims.addBacker(Locked, stance.Lock, slot)
+	d.claims.addBackers(Locked, stance.HighestLock, stance.Lockers)
+	d.tests[Locked].observeTally(slot, stance.Lock, stance.LockTally)
+	d.claims.addBacker(rejected, stance.Rejected, slot)
+	d.claims.addBackers(rejected, stance.Rejected, stance.Rejecters)
+}
+
+// TallyPreferences counts one closed round whose sample represents the roster. answerCount of its
+// sampleSize members answered, and opinions are those of the ones whose preferred chain includes this
+// parent. It reports whether this was the first round on rivals and none of them had over 60%.
+func (d *Decision) TallyPreferences(sampleSize, answerCount int, opinions []Opinion) (isNearEven bool) {
+	if d.parameters.Consensus == chain.Classic {
+		if d.decided.IsZero() && sampleSize > 0 && d.snowball.tallyClassic(opinions, sampleSize) {
+			d.decided, d.basis, d.snowball.preferred = d.snowball.streakChild, Sampled, d.snowball.streakChild
+		}
+		return false
+	}
+	isNearEven = d.snowball.tallyMajority(opinions)
+	if d.shouldOpenBallot(answerCount, opinions) {
 		d.nextBallot = max(d.nextBallot, d.vote.Ballot+1)
 	}
+	return isNearEven
 }
 
 // shouldOpenBallot reports whether the validator voted for a child that it and most others no
 // longer prefer, and most others have reached its ballot.
-func (d *Decision) shouldOpenBallot(answerCount int, stances []*Stance) bool {
+func (d *Decision) shouldOpenBallot(answerCount int, opinions []Opinion) bool {
 	preference := d.GetPreference()
 	if preference.IsZero() || preference == d.vote.Child || !d.vote.isAfter(d.lock) {
 		return false
 	}
-	inBallot := countStances(stances, func(stance *Stance) bool {
-		return stance.Accepted || stance.Vote.IsSet() && stance.Vote.Ballot == d.vote.Ballot
-	})
-	return 2*countPreferring(stances, preference) > answerCount && 2*inBallot > answerCount
+	inBallot := countOpinions(opinions, func(opinion Opinion) bool { return opinion.Vote.IsSet() && opinion.Vote.Ballot == d.vote.Ballot })
+	return 2*countPreferring(opinions, preference) > answerCount && 2*inBallot > answerCount
 }
 
-// Advance draws conclusions from the evidence and, if canVote, votes and locks as the rule allows.
-// It returns the new vote and the new lock, each unset if unchanged. The caller logs the vote first.
-func (d *Decision) Advance(rosterSize int, canVote bool) (newVote, newLock Choice) {
-	for _, claim := range d.claims {
-		switch {
-		case !claim.HasEvidence(rosterSize):
-		case claim.kind != voted:
-			d.decided = claim.Child
-		case claim.isAfter(d.highestLock):
-			d.highestLock = claim.Choice
+// HasShortcut reports whether counted or adopted evidence would decide, if WeighEvidence allowed it.
+func (d *Decision) HasShortcut(quorumSize int) bool {
+	_, basis := d.findShortcut(quorumSize)
+	return d.decided.IsZero() && basis != 0
+}
+
+func (d *Decision) findShortcut(quorumSize int) (chain.Hash, Basis) {
+	for _, candidate := range d.claims {
+		if candidate.kind == Locked && candidate.backers.Count() >= quorumSize {
+			return candidate.Child, Counted
 		}
 	}
+	if !d.acceptedByPeer.IsZero() {
+		return d.acceptedByPeer, Adopted
+	}
+	return chain.Hash{}, 0
+}
+
+// WeighEvidence draws the conclusions that the evidence supports. Without allowsShortcut, only the
+// validator's own test decides.
+func (d *Decision) WeighEvidence(quorumSize int, allowsShortcut bool) {
+	if !d.decided.IsZero() {
+		return
+	}
+	passesTest := func(candidate *claim) bool {
+		test := &d.tests[candidate.kind]
+		return test.hasChanged && d.parameters.Evidence == chain.SampledEvidence &&
+			test.hasEvidence(candidate.Choice, candidate.backers, quorumSize, d.parameters.Epsilon)
+	}
+	for _, candidate := range d.claims {
+		switch {
+		case candidate.kind == Locked && passesTest(candidate):
+			d.decided, d.basis = candidate.Child, Sampled
+		case candidate.kind == Voted && candidate.isAfter(d.highestLock) && (candidate.backers.Count() >= quorumSize || passesTest(candidate)):
+			d.highestLock = candidate.Choice
+		case candidate.kind == rejected && candidate.backers.Count() >= quorumSize:
+			// Faulty releases are a minority, so the child is invalid and no quorum can lock it.
+			if d.voidChoice = candidate.Choice; d.highestLock == d.voidChoice {
+				d.highestLock = Choice{}
+			}
+		}
+	}
+	d.tests[Voted].hasChanged, d.tests[Locked].hasChanged = false, false
+	if d.decided.IsZero() && allowsShortcut {
+		d.decided, d.basis = d.findShortcut(quorumSize)
+	}
+}
+
+// Advance votes and locks as the rule allows. It returns the new vote and the new lock, each unset
+// if unchanged. The caller logs the vote first, and calls ConfirmDurable after the sync.
+func (d *Decision) Advance() (newVote, newLock Choice) {
 	preference := d.GetPreference()
-	if !canVote || preference.IsZero() || d.parameters.Consensus == chain.Classic {
+	if preference.IsZero() || d.parameters.Consensus == chain.Classic || d.awaitsStablePreference() {
 		return Choice{}, Choice{}
 	}
 	if d.highestLock.isAfter(d.lock) && !d.vote.isAfter(d.highestLock) {
-		d.lock, newLock = d.highestLock, d.highestLock
+		if d.lock, newLock = d.highestLock, d.highestLock; d.lock.Ballot < d.firstOpenBallot {
+			d.vote = d.lock
+		}
 	}
-	if vote := (Choice{max(d.nextBallot, d.lock.Ballot), preference}); vote.isAfter(d.vote) {
+	// Whoever has locked the owned child votes again only if somebody else has.
+	keepsOwnedLock := d.vote == d.highestLock && d.vote.Ballot < d.firstOpenBallot && !d.hasOpenVotes()
+	if vote := (Choice{max(d.nextBallot, d.lock.Ballot), preference}); vote.isAfter(d.vote) && !keepsOwnedLock {
 		d.vote, newVote = vote, vote
 	}
+	if d.lock.isAfter(d.vote) {
+		panic(fmt.Sprintf("snow: the lock in ballot %d is above the vote in ballot %d", d.lock.Ballot, d.vote.Ballot))
+	}
 	return newVote, newLock
+}
+
+func (d *Decision) hasOpenVotes() bool {
+	for _, candidate := range d.claims {
+		if candidate.kind == Voted {
+			return true
+		}
+	}
+	return false
 }

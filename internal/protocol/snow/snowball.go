@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// rankBias is how many times the backers of a better-ranked child a rival needs to win a round.
-	// It tips an even split at once: 839 ms instead of 1,080 ms in the design's model.
-	rankBias = 1.5
 	// maxLead bounds how far a child's wins trail the leader's, so that a preference built up
 	// during a long partition is overturned in four rounds.
 	maxLead = 3
@@ -20,6 +17,12 @@ const (
 	classicQuorumShare = 0.75
 	classicStreak      = 20
 )
+
+// Opinion is the part of a Stance that Snowball counts.
+type Opinion struct {
+	Preferred chain.Hash
+	Vote      Choice
+}
 
 // child is a held and verified block that competes in a Decision.
 type child struct {
@@ -33,6 +36,8 @@ type child struct {
 type snowball struct {
 	children  []child // Best rank first.
 	preferred chain.Hash
+	// isStable says that preferred won the last round by a margin that one answer would not change.
+	isStable, hasTallied bool
 
 	// The classic rule's run of consecutive wins.
 	streakChild  chain.Hash
@@ -69,29 +74,36 @@ func (s *snowball) addWin(winner *child) {
 	}
 }
 
-// tallyPlurality gives the round to the child that most answers prefer, with the rank bias.
-func (s *snowball) tallyPlurality(stances []*Stance) {
+// tallyMajority gives the round to the child that most opinions prefer or, if there is none, to the
+// best-ranked that any prefers. It reports whether this was the first round and a near-even split.
+func (s *snowball) tallyMajority(opinions []Opinion) (isNearEven bool) {
 	var winner *child
-	winnerCount := 0
+	total := len(opinions) - countPreferring(opinions, chain.Hash{})
+	winnerCount, greatestCount := 0, 0
 	for i := range s.children {
-		if count := countPreferring(stances, s.children[i].id); float64(count) > rankBias*float64(winnerCount) {
+		count := countPreferring(opinions, s.children[i].id)
+		if greatestCount = max(greatestCount, count); 2*count > total || winner == nil && count > 0 {
 			winner, winnerCount = &s.children[i], count
 		}
 	}
 	if winner == nil {
-		return
+		return false
 	}
 	s.addWin(winner)
+	hasClearMajority, isClearTie := 3*winnerCount >= 2*total, 2*(greatestCount+1) <= total && winner == &s.children[0]
+	s.isStable = s.preferred == winner.id && (hasClearMajority || isClearTie)
 	for i := range s.children {
 		s.children[i].wins = max(s.children[i].wins, winner.wins-maxLead)
 	}
+	isNearEven, s.hasTallied = !s.hasTallied && len(s.children) > 1 && 5*greatestCount <= 3*total, true
+	return isNearEven
 }
 
 // tallyClassic applies textbook Snowball and reports whether streakChild is final.
-func (s *snowball) tallyClassic(stances []*Stance, sampleSize int) bool {
+func (s *snowball) tallyClassic(opinions []Opinion, sampleSize int) bool {
 	for i := range s.children {
 		winner := &s.children[i]
-		if float64(countPreferring(stances, winner.id)) < classicQuorumShare*float64(sampleSize) {
+		if float64(countPreferring(opinions, winner.id)) < classicQuorumShare*float64(sampleSize) {
 			continue
 		}
 		s.addWin(winner)
@@ -102,18 +114,18 @@ func (s *snowball) tallyClassic(stances []*Stance, sampleSize int) bool {
 		return s.streakLength >= classicStreak
 	}
 	// An even split would never reach α, so a round that fails still moves the preference.
-	s.tallyPlurality(stances)
+	s.tallyMajority(opinions)
 	s.streakLength = 0
 	return false
 }
 
-func countPreferring(stances []*Stance, id chain.Hash) int {
-	return countStances(stances, func(stance *Stance) bool { return stance.Preferred == id })
+func countPreferring(opinions []Opinion, id chain.Hash) int {
+	return countOpinions(opinions, func(opinion Opinion) bool { return opinion.Preferred == id })
 }
 
-func countStances(stances []*Stance, matches func(*Stance) bool) (count int) {
-	for _, stance := range stances {
-		if matches(stance) {
+func countOpinions(opinions []Opinion, matches func(Opinion) bool) (count int) {
+	for _, opinion := range opinions {
+		if matches(opinion) {
 			count++
 		}
 	}

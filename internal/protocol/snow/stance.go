@@ -25,54 +25,74 @@ func (c Choice) isAfter(other Choice) bool {
 type Stance struct {
 	// Preferred is zero while the validator holds no child, or lacks that of HighestLock.
 	Preferred chain.Hash
-	// Accepted says that Preferred is accepted, which counts as a vote and a lock in every ballot.
-	Accepted                bool
-	Vote, Lock, HighestLock Choice
+	// Accepted says that the acceptance of Preferred is durable.
+	Accepted bool
+	// Vote and Lock are durable. Rejected is the owned child, if the validator finds it invalid.
+	Vote, Lock, HighestLock, Rejected Choice
+	// VoteTally and LockTally are the results of the validator's first rounds for Vote and Lock.
+	VoteTally, LockTally Tally
+	// These are the validators known to have voted Vote, locked HighestLock and rejected Rejected.
+	Voters, Lockers, Rejecters Set
 }
 
-// The flags byte has the accepted bit, then two bits for each Choice.
+// The flags have the accepted bit, then two bits for each Choice.
 const (
 	acceptedFlag = 1
 	// choiceSetFlag says that a ballot follows, and otherChildFlag that a child follows it.
 	choiceSetFlag, otherChildFlag = 2, 4
 
-	// MaxStanceSize is the longest encoding of a Stance.
-	MaxStanceSize = 1 + 32 + 3*(4+32)
+	// MaxStanceSize is the longest encoding of a Stance without its sets.
+	MaxStanceSize = 2 + 32 + 4*(4+32) + 2*4
 )
 
-// AppendEncoded appends flags(1) preferred(32), then for each Choice that is set its ballot(4),
-// and its child(32) if that differs from Preferred.
+func (s *Stance) listChoices() [4]*Choice {
+	return [...]*Choice{&s.Vote, &s.Lock, &s.HighestLock, &s.Rejected}
+}
+
+// ListSets returns Lockers, Voters and Rejecters, which AppendEncoded leaves to its caller.
+func (s *Stance) ListSets() [3]*Set { return [...]*Set{&s.Lockers, &s.Voters, &s.Rejecters} }
+
+// AppendEncoded appends flags(2) preferred(32), then for each Choice that is set its ballot(4) and,
+// if that differs from Preferred, its child(32), then each tally as size(1) backers(1) population(2).
 func (s *Stance) AppendEncoded(buffer []byte) []byte {
-	flagsIndex := len(buffer)
-	buffer = append(append(buffer, 0), s.Preferred[:]...)
+	flagsIndex, flags := len(buffer), uint16(0)
+	buffer = append(append(buffer, 0, 0), s.Preferred[:]...)
 	if s.Accepted {
-		buffer[flagsIndex] = acceptedFlag
+		flags = acceptedFlag
 	}
-	for i, choice := range [...]*Choice{&s.Vote, &s.Lock, &s.HighestLock} {
+	for i, choice := range s.listChoices() {
 		if !choice.IsSet() {
 			continue
 		}
-		buffer[flagsIndex] |= choiceSetFlag << (2 * i)
+		flags |= choiceSetFlag << (2 * i)
 		buffer = binary.BigEndian.AppendUint32(buffer, choice.Ballot)
 		if choice.Child != s.Preferred {
-			buffer[flagsIndex] |= otherChildFlag << (2 * i)
+			flags |= otherChildFlag << (2 * i)
 			buffer = append(buffer, choice.Child[:]...)
 		}
+	}
+	binary.BigEndian.PutUint16(buffer[flagsIndex:], flags)
+	for _, tally := range [...]Tally{s.VoteTally, s.LockTally} {
+		buffer = binary.BigEndian.AppendUint16(append(buffer, tally.Size, tally.BackerCount), tally.PopulationSize)
 	}
 	return buffer
 }
 
-// ReadStance reads what Stance.AppendEncoded wrote.
-func ReadStance(reader *wire.Reader) Stance {
-	flags := reader.ReadUint8()
-	stance := Stance{Preferred: reader.ReadHash(), Accepted: flags&acceptedFlag != 0}
-	for i, choice := range [...]*Choice{&stance.Vote, &stance.Lock, &stance.HighestLock} {
-		if flags&(choiceSetFlag<<(2*i)) != 0 {
-			*choice = Choice{reader.ReadUint32(), stance.Preferred}
+// Read replaces all of s but its sets with what AppendEncoded wrote.
+func (s *Stance) Read(reader *wire.Reader) {
+	flags := reader.ReadUint16()
+	s.Preferred, s.Accepted = reader.ReadHash(), flags&acceptedFlag != 0
+	for i, choice := range s.listChoices() {
+		if *choice = (Choice{}); flags&(choiceSetFlag<<(2*i)) != 0 {
+			*choice = Choice{reader.ReadUint32(), s.Preferred}
 			if flags&(otherChildFlag<<(2*i)) != 0 {
 				choice.Child = reader.ReadHash()
 			}
 		}
 	}
-	return stance
+	for _, tally := range [...]*Tally{&s.VoteTally, &s.LockTally} {
+		if *tally = (Tally{reader.ReadUint8(), reader.ReadUint8(), reader.ReadUint16()}); tally.BackerCount > tally.Size {
+			reader.Fail("a tally has %d backers among %d samples", tally.BackerCount, tally.Size)
+		}
+	}
 }

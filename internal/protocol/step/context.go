@@ -1,13 +1,12 @@
 package step
 
 import (
-	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/message"
-	"rowena.example/snownet/internal/protocol/relay"
 )
 
 // Context is the configuration, the clock and the output of one engine.
@@ -17,6 +16,8 @@ type Context struct {
 	Self        chain.Validator
 	Random      *rand.Rand
 	ClockOrigin time.Time
+	// Process is a random nonzero nonce that lives only in this engine's memory.
+	Process uint64
 	// Epoch is that of the durable state.
 	Epoch uint32
 
@@ -24,6 +25,7 @@ type Context struct {
 	Output        Output
 	Counters      Counters
 	isOutputTaken bool
+	lastStampAt   time.Duration
 	// payloads backs the datagrams of Output.
 	payloads []byte
 }
@@ -72,15 +74,30 @@ func (c *Context) RecordStage(stage Stage, since time.Duration) {
 	c.Output.Stages = append(c.Output.Stages, StageTime{stage, c.Now - since})
 }
 
-// SendPacket queues a datagram whose body appendBody writes.
-func (c *Context) SendPacket(to chain.ValidatorID, kind message.Kind, appendBody func([]byte) []byte) {
+// SendPacket queues a datagram. appendBody gets the buffer and the room that is left in the datagram.
+func (c *Context) SendPacket(to chain.ValidatorID, kind message.Kind, appendBody func(buffer []byte, maxSize int) []byte) {
 	start := len(c.payloads)
-	c.payloads = appendBody(binary.BigEndian.AppendUint32(append(c.payloads, message.Version, byte(kind)), c.Epoch))
+	c.payloads = appendBody(message.AppendHeader(c.payloads, kind, c.Epoch), message.MaxDatagramSize-message.HeaderSize)
+	if size := len(c.payloads) - start; size > message.MaxDatagramSize {
+		panic(fmt.Sprintf("engine: a datagram of kind %d has %d bytes, over the limit of %d", kind, size, message.MaxDatagramSize))
+	}
 	c.Output.Datagrams = append(c.Output.Datagrams, Datagram{to, c.payloads[start:len(c.payloads):len(c.payloads)]})
 }
 
 // SendBlock queues a stream message.
-func (c *Context) SendBlock(to chain.ValidatorID, duty relay.Duty, block *chain.Block) {
-	prefix := binary.BigEndian.AppendUint16([]byte{message.Version, duty.Root}, uint16(duty.First))
-	c.Output.Messages = append(c.Output.Messages, Message{to, binary.BigEndian.AppendUint16(prefix, uint16(duty.End)), block})
+func (c *Context) SendBlock(to chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block) {
+	c.Output.Messages = append(c.Output.Messages, Message{to, prefix.AppendEncoded(nil), block})
+}
+
+// NewStamp returns an ID that is unique to this process and from which GetStampTime recovers the
+// current time. An answer or acknowledgement that echoes it thus measures its own round trip.
+func (c *Context) NewStamp() uint64 {
+	c.lastStampAt = max(c.lastStampAt+1, c.Now)
+	return c.Process + uint64(c.lastStampAt)
+}
+
+// GetStampTime returns when NewStamp returned stamp, or false if it is an earlier process's.
+func (c *Context) GetStampTime(stamp uint64) (at time.Duration, isOwn bool) {
+	at = time.Duration(stamp - c.Process)
+	return at, at > 0 && at <= c.lastStampAt
 }

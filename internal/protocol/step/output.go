@@ -86,6 +86,15 @@ type Counters struct {
 	ResentTransfers, DroppedTransfers  uint64
 	InvalidTransfers                   uint64
 	RefusedTransfers, MalformedPackets uint64
+	// The acceptances are counted by the evidence that decided them. Imported blocks are in none.
+	SampledAcceptances, CountedAcceptances, AdoptedAcceptances uint64
+	// RouteTimeouts and RelayTimeouts count the transfer packets and blocks that were not acknowledged in time.
+	RouteTimeouts, RelayTimeouts uint64
+	// Demotions counts the proposers that were replaced within their term.
+	Demotions uint64
+	// RivalHeights counts the decided heights that had several valid blocks, and NearEvenSplits those
+	// whose first round gave none of them over 60%.
+	RivalHeights, NearEvenSplits uint64
 	// RivalConflicts counts nonces that an abandoned block gave to another payment than the
 	// accepted block of its height did.
 	RivalConflicts uint64

@@ -116,7 +116,7 @@ func (n *node) admitSubmissions() {
 	for _, r := range batch {
 		err := errInvalidSignature
 		if n.release.acceptsSignature(&r.Transfer) {
-			err = n.engine.Submit(n.readClock(), r.Transfer)
+			err = n.engine.Submit(n.readClock(), r.Transfer, max(0, n.machine.getTime()-r.sentAt))
 		}
 		switch {
 		case errors.Is(err, engine.ErrNonceSettled): // The driver answers from its index.

@@ -92,7 +92,7 @@ func (c *Cluster) sendForgery() {
 			payment = c.openRequest(c.clients.drawPayment(from, 1)).Payment
 		}
 		n.scheduleTask(0, func() {
-			_ = n.engine.Submit(n.readClock(), forgePayment(payment)) // Nobody waits for its answer.
+			_ = n.engine.Submit(n.readClock(), forgePayment(payment), 0) // Nobody waits for its answer.
 			n.step()
 		})
 	}

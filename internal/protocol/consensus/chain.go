@@ -1,0 +1,153 @@
+// Package consensus owns the block tree, the votes and locks on it, and their way to the disk.
+//
+// Two heights matter. The decided height, that of the root, is what consensus has settled. The
+// durable height, that of the state, follows it once the driver confirms the sync. Blocks are
+// committed, and clients are told, only up to the durable height. Peers likewise hear of a vote, a
+// lock or an acceptance only after it is synced.
+package consensus
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/step"
+)
+
+// Chain is one validator's accepted state and the undecided blocks above it.
+type Chain struct {
+	step *step.Context
+	// state is the result of executing every durably accepted block.
+	state     *execution.State
+	tree      tree
+	log       writeAheadLog
+	snapshots snapshotHashes
+
+	// isDirty says that Advance may have something to do.
+	isDirty bool
+	// shortcutAt is when a deferred shortcut may decide the root's child, or 0.
+	shortcutAt time.Duration
+	// urgentHeights lists, lowest first, the heights that somebody waits for and whose acceptance is not yet in a batch.
+	urgentHeights []uint64
+	// rosterChangeHeight is the height at which the last known roster change takes effect.
+	rosterChangeHeight uint64
+	// decisionTime is how long the last decided block took from its arrival.
+	decisionTime time.Duration
+	changes      Changes
+	divergence   error
+}
+
+// Changes lists what has happened to the tree since the last TakeChanges.
+type Changes struct {
+	// Held are the new blocks, and Rejected those that turned out invalid.
+	Held, Rejected []*Node
+	// Committed are the blocks that became durably accepted, in order.
+	Committed []*Node
+	// HasNewTip says that the preferred chain has changed, and IsReorganized that blocks have left it.
+	HasNewTip, IsReorganized bool
+}
+
+// New returns a Chain that owns state. Call Restore for each log record, then Start.
+func New(context *step.Context, state *execution.State) *Chain {
+	context.Epoch = state.Epoch
+	return &Chain{step: context, state: state, tree: newTree(state, context.Parameters), snapshots: newSnapshotHashes()}
+}
+
+// Start asks for the restored blocks to be verified, since another release may have logged them.
+func (c *Chain) Start() {
+	for _, node := range c.tree.nodes {
+		node.ArrivedAt = c.step.Now
+	}
+	for _, node := range c.tree.undecided {
+		c.step.Output.Verify = append(c.step.Output.Verify, node.Block)
+	}
+	c.log.durable, c.isDirty = c.log.issued, true
+}
+
+// TakeChanges returns and resets the Changes.
+func (c *Chain) TakeChanges() (changes Changes) {
+	changes, c.changes = c.changes, Changes{}
+	return changes
+}
+
+// GetState returns the durable state, which the caller must not modify.
+func (c *Chain) GetState() *execution.State { return c.state }
+
+// GetHorizon returns the greatest height whose roster the durable state fixes.
+func (c *Chain) GetHorizon() uint64 { return c.state.Height + c.step.Parameters.Depth }
+
+// GetRoot returns the last decided block.
+func (c *Chain) GetRoot() *Node { return c.tree.root }
+
+// GetTip returns the end of the preferred chain.
+func (c *Chain) GetTip() *Node { return c.tree.getTip() }
+
+// ListPreferred returns the preferred chain above the root.
+func (c *Chain) ListPreferred() []*Node { return c.tree.preferred[1:] }
+
+// ListUndecided returns the blocks on all branches that are not known to be invalid, lowest first.
+func (c *Chain) ListUndecided() []*Node { return c.tree.undecided }
+
+// FindNode returns the root, an undecided block or an invalid one, or nil.
+func (c *Chain) FindNode(id chain.Hash) *Node { return c.tree.nodes[id] }
+
+// FindBlock returns a block that FindNode finds or that was recently decided, or nil.
+func (c *Chain) FindBlock(id chain.Hash) *chain.Block { return c.tree.findBlock(id) }
+
+// GetRoster returns the roster after node, which is the root or an attached block.
+func (c *Chain) GetRoster(node *Node) *roster.Roster {
+	if node.Result == nil {
+		return c.state.Roster
+	}
+	return node.Result.Roster
+}
+
+// AwaitsRosterChange reports whether a roster change needs more blocks after parent to take effect.
+func (c *Chain) AwaitsRosterChange(parent *Node) bool { return parent.Height < c.rosterChangeHeight }
+
+// GetDecisionTime returns how long the last block took to be decided, or the oldest undecided one
+// has waited if that is longer.
+func (c *Chain) GetDecisionTime() time.Duration {
+	if preferred := c.ListPreferred(); len(preferred) > 0 {
+		return max(c.decisionTime, c.step.Now-preferred[0].ArrivedAt)
+	}
+	return c.decisionTime
+}
+
+// MarkUrgent says that a client or a role of this node waits for height. It and its ancestors get
+// more queries, and its acceptance gets a sync of its own.
+func (c *Chain) MarkUrgent(height uint64) {
+	isIssued := height <= c.tree.root.Height && (len(c.log.records) == 0 || height < c.log.records[0].Height)
+	if index, found := slices.BinarySearch(c.urgentHeights, height); !found && !isIssued {
+		c.urgentHeights, c.isDirty = slices.Insert(c.urgentHeights, index, height), true
+	}
+}
+
+func (c *Chain) isUrgent(height uint64) bool {
+	return len(c.urgentHeights) > 0 && c.urgentHeights[len(c.urgentHeights)-1] >= height
+}
+
+// MarkDirty says that the answers of Advance's Policy have changed.
+func (c *Chain) MarkDirty() { c.isDirty = true }
+
+// GetDivergence returns why the node cannot follow the accepted chain, or nil.
+func (c *Chain) GetDivergence() error { return c.divergence }
+
+func (c *Chain) diverge(cause error) {
+	if c.divergence == nil {
+		c.divergence = cause
+	}
+}
+
+// FindMismatch returns the lowest undecided block whose result this node does not reproduce, or nil.
+func (c *Chain) FindMismatch() (*Node, *execution.MismatchError) {
+	for _, node := range c.tree.rejected {
+		if mismatch, found := errors.AsType[*execution.MismatchError](node.fault); found && mismatch.Height == node.Height {
+			return node, mismatch
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,176 @@
+package consensus
+
+import (
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// Contest describes an undecided height of the preferred chain at which the node holds a block.
+type Contest struct {
+	Parent chain.Hash
+	Height uint64
+	snow.Progress
+	// ChildCount is the number of held blocks. IsOwned says that the only one is the owned child.
+	ChildCount int
+	IsOwned    bool
+	IsUrgent   bool
+	// ArrivedAt is when the first block came, and LockedAt when this validator last locked one, or 0.
+	ArrivedAt, LockedAt time.Duration
+}
+
+func (c *Chain) describeContest(parent *Node) (contest Contest, isHeld bool) {
+	contest = Contest{Parent: parent.ID, Height: parent.Height + 1, IsUrgent: c.isUrgent(parent.Height + 1)}
+	for _, node := range c.tree.undecided {
+		if node.Height != contest.Height || node.Block.Parent != parent.ID {
+			continue
+		}
+		if contest.ChildCount++; contest.ChildCount == 1 {
+			contest.ArrivedAt = node.ArrivedAt
+		}
+		contest.IsOwned, contest.LockedAt = contest.ChildCount == 1 && node.isOwned(), max(contest.LockedAt, node.lockedAt)
+	}
+	if contest.ChildCount > 0 {
+		contest.Progress = parent.decision.GetProgress()
+	}
+	return contest, contest.ChildCount > 0 && contest.Height <= c.GetHorizon()
+}
+
+// AppendContests appends the contests, lowest first.
+func (c *Chain) AppendContests(contests []Contest) []Contest {
+	for _, parent := range c.tree.preferred {
+		if contest, isHeld := c.describeContest(parent); isHeld {
+			contests = append(contests, contest)
+		}
+	}
+	return contests
+}
+
+// AddFirstRound makes draw the first round for kind in contest.
+func (c *Chain) AddFirstRound(contest *Contest, kind snow.ClaimKind, draw snow.Draw) {
+	c.tree.findDecision(contest.Parent, contest.Height).AddFirstRound(kind, draw)
+	contest.HasFirstRound[kind], contest.IsFirstRoundOpen[kind] = true, true
+}
+
+// CloseFirstRound notes that the first round for kind among the children of parent has ended.
+func (c *Chain) CloseFirstRound(parent chain.Hash, height uint64, kind snow.ClaimKind) {
+	if decision := c.tree.findDecision(parent, height); decision != nil {
+		decision.CloseFirstRound(kind)
+	}
+}
+
+// AddLaterRound pools the tallies of the peers in slots at each preferred height up to lastHeight.
+func (c *Chain) AddLaterRound(slots []roster.Slot, lastHeight uint64) {
+	for _, parent := range c.tree.preferred {
+		if parent.Height < lastHeight {
+			parent.decision.AddLaterRound(slots)
+		}
+	}
+}
+
+// Observe records the stances of the member in slot, at the heights at which it is a member.
+func (c *Chain) Observe(slot roster.Slot, branch *message.Branch) {
+	member, parentID := c.state.Roster.GetMember(slot), branch.Parent
+	for i := range branch.Stances {
+		height := branch.FromHeight + uint64(i)
+		if decision := c.tree.findDecision(parentID, height); decision != nil && height <= c.GetHorizon() && member.IsActive(height) {
+			decision.Observe(slot, &branch.Stances[i])
+			c.isDirty = true
+		}
+		parentID = branch.Stances[i].Preferred
+	}
+}
+
+// Opinion is a sampled member's opinion on the children of Parent.
+type Opinion struct {
+	Slot   roster.Slot
+	Parent chain.Hash
+	snow.Opinion
+}
+
+// TallyPreferences counts a closed round that drew the slots in drawn and heard from those in answered.
+func (c *Chain) TallyPreferences(drawn, answered []roster.Slot, opinions []Opinion) {
+	var matching []snow.Opinion
+	c.tree.forEachParent(func(parent *Node) {
+		isActive := func(slot roster.Slot) bool { return c.state.Roster.GetMember(slot).IsActive(parent.Height + 1) }
+		countActive := func(slots []roster.Slot) (count int) {
+			for _, slot := range slots {
+				if isActive(slot) {
+					count++
+				}
+			}
+			return count
+		}
+		matching = matching[:0]
+		for _, opinion := range opinions {
+			if opinion.Parent == parent.ID && isActive(opinion.Slot) {
+				matching = append(matching, opinion.Opinion)
+			}
+		}
+		if parent.Height < c.GetHorizon() && parent.decision.TallyPreferences(countActive(drawn), countActive(answered), matching) {
+			c.step.Counters.NearEvenSplits++
+		}
+	})
+	c.isDirty = true
+}
+
+// HasReached reports whether an answer need no longer wait for condition.
+func (c *Chain) HasReached(condition message.Condition) bool {
+	isDecided, decision := condition.Height <= c.tree.root.Height, c.tree.findPreferredDecision(condition.Height)
+	if decision == nil {
+		return isDecided || condition.Event == message.NoEvent
+	}
+	progress := decision.GetProgress()
+	hasLock := progress.HasDurableLock || condition.Height <= c.state.Height
+	switch condition.Event {
+	case message.PreferenceEvent:
+		return progress.HasPreference || isDecided
+	case message.VoteEvent:
+		return progress.HasDurableVote || isDecided
+	case message.VoteTallyEvent:
+		return progress.HasDurableVote && !progress.IsFirstRoundOpen[snow.Voted] || hasLock
+	case message.LockEvent:
+		return hasLock
+	case message.LockTallyEvent:
+		return hasLock && !progress.IsFirstRoundOpen[snow.Locked]
+	default:
+		return true
+	}
+}
+
+// BuildBranch returns the durable stances from fromHeight up, in scratch. They are valid until c changes.
+func (c *Chain) BuildBranch(fromHeight uint64, scratch []snow.Stance) message.Branch {
+	branch := message.Branch{FromHeight: fromHeight, Stances: scratch[:0]}
+	if first := c.tree.findDecided(fromHeight); first != nil {
+		branch.Parent = first.Block.Parent
+	} else if c.tree.findPreferredDecision(fromHeight) != nil {
+		branch.Parent = c.tree.preferred[fromHeight-c.tree.root.Height-1].ID
+	} else {
+		return branch
+	}
+	for height := fromHeight; height <= c.GetTip().Height+1 && len(branch.Stances) < message.MaxBranchHeights; height++ {
+		stance := c.tree.findPreferredDecision(height).GetStance()
+		if decided := c.tree.findDecided(height); decided != nil {
+			stance.Preferred, stance.Accepted = decided.ID, height <= c.state.Height
+		}
+		if stance.Accepted {
+			stance.Lockers, stance.Voters, stance.Rejecters = nil, nil, nil
+		}
+		if !stance.Preferred.IsZero() || stance.HighestLock.IsSet() || stance.Vote.IsSet() || stance.Rejected.IsSet() {
+			branch.Stances = append(branch.Stances, stance)
+		}
+	}
+	return branch
+}
+
+// BuildReport returns the durable progress that every answer states.
+func (c *Chain) BuildReport(isDiskChecked bool) message.Report {
+	greatestHeight := max(c.state.Height, c.log.durable.greatestLockHeight)
+	if c.step.Parameters.Consensus == chain.Classic {
+		greatestHeight = c.GetTip().Height // It has no locks; a preference can finalize a block.
+	}
+	return message.Report{AcceptedHeight: c.state.Height, GreatestHeight: greatestHeight, IsDiskChecked: isDiskChecked}
+}

@@ -1,0 +1,132 @@
+package fetch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/relay"
+)
+
+const (
+	// A demoted proposer has handoverBlocks more blocks to name its successor. For ignoreTime, validators
+	// then drop its blocks, which is no more than a delay and so is safe, and a backup takes over.
+	handoverBlocks = 3
+	ignoreTime     = 1500 * time.Millisecond
+	// maxTrackedBlocks caps Fetcher.copies. Past it, a block may be relayed twice.
+	maxTrackedBlocks = 512
+)
+
+// blockCopies is what the node has sent of one block.
+type blockCopies struct {
+	height      uint64
+	assignments []relay.Assignment
+	// servedUntil is when the copies sent in answer to fetches will have fitted their rate.
+	servedUntil time.Duration
+}
+
+// delegation is a block that was sent to a peer on whom others depend.
+type delegation struct {
+	relay.Hop
+	block    *chain.Block
+	stamp    uint64
+	deadline time.Duration
+}
+
+func (f *Fetcher) getCopies(block *chain.Block) *blockCopies {
+	if f.copies[block.ID] == nil {
+		isFull := len(f.copies) == maxTrackedBlocks
+		maps.DeleteFunc(f.copies, func(_ chain.Hash, other *blockCopies) bool {
+			return isFull || other.height+handoverBlocks < f.chain.GetRoot().Height
+		})
+		f.copies[block.ID] = &blockCopies{height: block.Height}
+	}
+	return f.copies[block.ID]
+}
+
+// ReceiveBlock acknowledges and relays a peer's block, and adds it to the tree unless it is a notice.
+func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block) {
+	missing := f.findMissing(block.ID)
+	if !f.isIgnored(block) || missing != nil && missing.isAccepted {
+		// Two copies enter each site, so the same assignment can arrive twice.
+		if prefix.Assignment.HasWork() && !slices.Contains(f.getCopies(block).assignments, prefix.Assignment) {
+			f.copies[block.ID].assignments = append(f.copies[block.ID].assignments, prefix.Assignment)
+			f.sendHops(block, f.peers.GetTopology().PlanAssignment(prefix.Assignment))
+		}
+		if !block.Flags.Has(chain.FlagNotice) && f.chain.HoldBlock(block, missing != nil) != nil {
+			f.missing = slices.DeleteFunc(f.missing, func(other *missingBlock) bool { return other == missing })
+			if f.chain.FindNode(block.Parent) == nil {
+				f.noteMissing(block.Parent, block.Height-1, from, true, false)
+			}
+		}
+	}
+	if prefix.Stamp != 0 {
+		f.step.SendPacket(from, message.KindAck, message.Ack{Stamp: prefix.Stamp}.AppendEncoded)
+	}
+}
+
+func (f *Fetcher) isIgnored(block *chain.Block) bool {
+	demotion, isDemoted := f.peers.FindDemotion(block.Proposer)
+	return isDemoted && demotion.Fault != peers.Invalid && f.step.Now-demotion.At < ignoreTime &&
+		block.Flags.Has(chain.FlagOwned) && block.Height > demotion.Height+handoverBlocks && block.Successor == block.Proposer
+}
+
+// Publish starts the relay of the node's own block.
+func (f *Fetcher) Publish(block *chain.Block) {
+	f.sendHops(block, f.peers.GetTopology().PlanProposal())
+}
+
+func (f *Fetcher) sendHops(block *chain.Block, hops []relay.Hop) {
+	for _, hop := range hops {
+		f.sendHop(block, hop)
+	}
+}
+
+// sendHop gives a delegate that has lately failed only its own copy, and its assignment to the next.
+func (f *Fetcher) sendHop(block *chain.Block, hop relay.Hop) {
+	to := f.peers.GetID(hop.To)
+	if !hop.Assignment.HasWork() {
+		f.step.SendBlock(to, message.BlockPrefix{}, block)
+		return
+	}
+	stamp := f.step.NewStamp()
+	if !f.peers.IsResponsive(to) {
+		if replacement, found := f.peers.GetTopology().Reassign(hop); found {
+			f.sendHop(block, replacement)
+			f.step.SendBlock(to, message.BlockPrefix{Stamp: stamp}, block)
+			return
+		}
+	}
+	f.step.SendBlock(to, message.BlockPrefix{Assignment: hop.Assignment, Stamp: stamp}, block)
+	deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to)) + time.Duration(len(block.Bytes()))*serveByteTime
+	f.unacked = append(f.unacked, delegation{hop, block, stamp, deadline})
+}
+
+// NoteAck ends the delegation that ack answers, if there is one.
+func (f *Fetcher) NoteAck(ack message.Ack) {
+	f.unacked = slices.DeleteFunc(f.unacked, func(sent delegation) bool { return sent.stamp == ack.Stamp })
+}
+
+// DropDelegations forgets the unacknowledged delegations, whose slots a new epoch has voided.
+func (f *Fetcher) DropDelegations() { f.unacked = nil }
+
+func (f *Fetcher) reassignUnacked() {
+	for index := 0; index < len(f.unacked); {
+		failed := f.unacked[index]
+		if !f.step.AwaitDeadline(failed.deadline) {
+			index++
+			continue
+		}
+		f.unacked = slices.Delete(f.unacked, index, index+1)
+		f.step.Counters.RelayTimeouts++
+		f.peers.NoteMissingAck(f.peers.GetID(failed.To))
+		// In a partition every delegate of a site fails in turn, so a block is given up once it is old.
+		isCurrent := failed.block.Height >= f.chain.GetRoot().Height && f.peers.HasQuorum()
+		if replacement, found := f.peers.GetTopology().Reassign(failed.Hop); found && isCurrent {
+			f.sendHop(failed.block, replacement)
+		}
+	}
+}

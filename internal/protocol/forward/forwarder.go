@@ -1,0 +1,166 @@
+// Package forward owns the undecided transfers of one validator, and their route to the proposer.
+//
+// A transfer goes from its entry validator to a collector in the same site, and on to the proposer.
+// Every holder keeps it until its nonce is decided, and sends it again only if its route changes or
+// one timeout expires: that for the next hop's acknowledgement, or that for its appearance in a block.
+// A window bounds the unacknowledged packets, so lateness never makes a holder send faster.
+package forward
+
+import (
+	"errors"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/mempool"
+	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/step"
+)
+
+// Errors of Submit.
+var (
+	ErrPoolFull     = errors.New("the node holds its limit of pending transfers")
+	ErrNonceSettled = errors.New("the transfer's nonce is already used or expired")
+)
+
+// Forwarder holds transfers for clients and for peers.
+type Forwarder struct {
+	step  *step.Context
+	chain *consensus.Chain
+	peers *peers.View
+
+	// pending is the node's promise to its clients. pool holds verified transfers for the proposer,
+	// which may be this node. It may drop them, since their entry validators send them again.
+	pending, pool link
+	inbox         inbox
+
+	// proposers are those that pool was last routed to.
+	proposers []chain.ValidatorID
+	// nextHeight is the block for which this node promises the transfers that it acknowledges, or 0.
+	nextHeight uint64
+	// workSince is when the pool got its oldest transfer that the preferred chain lacks, if hasWork.
+	workSince time.Duration
+	hasWork   bool
+	// omittedBy is a proposer that a peer has shown to omit a valid transfer.
+	omittedBy     chain.ValidatorID
+	lastRefusalAt time.Duration
+}
+
+// New returns a Forwarder without transfers.
+func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Forwarder {
+	return &Forwarder{
+		step: context, chain: blocks, peers: view,
+		pending: link{Queue: mempool.NewQueue(mempool.MaxPending)}, pool: link{Queue: mempool.NewQueue(mempool.MaxPooled)},
+	}
+}
+
+// Submit takes a client's transfer, which the client first sent age ago.
+func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
+	now := f.step.Now
+	switch {
+	case f.isSettled(transfer.NonceKey()):
+		return ErrNonceSettled
+	case f.pending.Contains(transfer.Payment):
+		return nil
+	case !f.pending.HasRoom(transfer.From, age < mempool.OverdueAge && f.peers.HasQuorum()):
+		f.step.Counters.RefusedTransfers++
+		f.lastRefusalAt = now
+		return ErrPoolFull
+	}
+	f.pending.Add(now, transfer, now-age)
+	if tip := f.chain.GetTip(); f.getNonceState(tip, transfer.NonceKey()) == ledger.NonceUsed {
+		f.chain.MarkUrgent(tip.Height)
+	}
+	return nil
+}
+
+// IsPending reports whether payment was submitted here and has no answer yet.
+func (f *Forwarder) IsPending(payment chain.Payment) bool { return f.pending.Contains(payment) }
+
+// CountPending returns the number of transfers that clients wait for.
+func (f *Forwarder) CountPending() int { return f.pending.Len() }
+
+// CountPooled returns the number of transfers that the node holds for the proposer.
+func (f *Forwarder) CountPooled() int { return f.pool.Len() }
+
+// GetLastRefusalAt returns when Submit last returned ErrPoolFull, or 0.
+func (f *Forwarder) GetLastRefusalAt() time.Duration { return f.lastRefusalAt }
+
+// GetUnackedTime returns for how long before now no peer has acknowledged the node's transfers.
+func (f *Forwarder) GetUnackedTime(now time.Duration) time.Duration {
+	return max(f.pending.getUnackedTime(now), f.pool.getUnackedTime(now))
+}
+
+func (f *Forwarder) isSettled(key chain.NonceKey) bool {
+	return f.chain.GetState().Ledger.GetNonceState(key) != ledger.NonceUnused
+}
+
+func (f *Forwarder) getNonceState(parent *consensus.Node, key chain.NonceKey) ledger.NonceState {
+	return f.chain.GetState().GetNonceState(parent.Result, key)
+}
+
+// NoteChanges follows the chain.
+func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
+	for _, node := range changes.Held {
+		f.noteProposed(node)
+	}
+	for _, node := range changes.Committed {
+		f.settleTransfers(node.Result.ExecutedBlock)
+	}
+	if changes.HasNewTip || changes.IsReorganized {
+		f.pool.nextCheckAt = 0
+	}
+	if changes.IsReorganized {
+		f.pending.checkAtOnce()
+		f.pool.checkAtOnce()
+	}
+}
+
+// noteProposed makes node's height urgent if it would decide a pending transfer.
+func (f *Forwarder) noteProposed(node *consensus.Node) {
+	for i := 0; f.pending.Len() > 0 && i < len(node.Block.Transfers); i++ {
+		for _, entry := range f.pending.Find(node.Block.Transfers[i].NonceKey()) {
+			if f.chain.MarkUrgent(node.Height); !entry.Route.IsProposed {
+				entry.Route.IsProposed = true
+				f.step.RecordStage(step.StagePropose, entry.AddedAt)
+			}
+		}
+	}
+}
+
+// settleTransfers answers the pending transfers whose nonce a durably accepted block has used.
+func (f *Forwarder) settleTransfers(block chain.ExecutedBlock) {
+	for i := 0; f.pending.Len()+f.pool.Len() > 0 && i < len(block.Transfers); i++ {
+		if !block.Outcomes[i].UsesNonce() {
+			continue
+		}
+		use := chain.NonceUse{Payment: block.Transfers[i].Payment, Height: block.Height, Outcome: block.Outcomes[i]}
+		f.pool.Remove(use.Payment.NonceKey())
+		for _, entry := range f.pending.Remove(use.Payment.NonceKey()) {
+			f.step.Output.Decided = append(f.step.Output.Decided, step.Decision{Payment: entry.Payment, Use: use})
+			f.step.RecordStage(step.StageTotal, entry.AddedAt)
+		}
+	}
+}
+
+// expireTransfers answers the transfers whose nonce a version-1 block has expired.
+func (f *Forwarder) expireTransfers(key chain.NonceKey) {
+	f.pool.Remove(key)
+	for _, entry := range f.pending.Remove(key) {
+		use := chain.NonceUse{Payment: entry.Payment, Outcome: chain.NonceExpired}
+		f.step.Output.Decided = append(f.step.Output.Decided, step.Decision{Payment: entry.Payment, Use: use})
+	}
+}
+
+// Step sends what is due.
+func (f *Forwarder) Step() {
+	f.followProposers()
+	for _, l := range [...]*link{&f.pending, &f.pool} {
+		f.expirePackets(l)
+		f.checkEntries(l)
+	}
+	f.sendPending()
+	f.sendPooled()
+	f.requestVerification()
+}

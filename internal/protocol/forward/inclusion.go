@@ -1,0 +1,157 @@
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/mempool"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/peers"
+)
+
+const (
+	// maxInclusionTimeout bounds the doubling of a transfer's timeout.
+	maxInclusionTimeout = 4 * time.Second
+	// poolLifetime is how long the pool keeps a transfer that is not decided.
+	poolLifetime = 20 * time.Second
+)
+
+// getInclusionTimeout returns how long after its acknowledgement a transfer should be in a block.
+func (f *Forwarder) getInclusionTimeout(l *link, entry *mempool.Entry) time.Duration {
+	timeout := 3*f.peers.GetBlockInterval()/2 + 3*f.peers.GetAnswerTimeout()/2
+	if l == &f.pending {
+		timeout += timeout / 2 // The collector has its turn first.
+	}
+	if entry.IsOverdue(f.step.Now) {
+		timeout = max(timeout, mempool.OverdueAge)
+	}
+	return min(timeout<<min(entry.Route.ResendCount, 4), maxInclusionTimeout)
+}
+
+// parkEntry sets aside a transfer that is in a preferred block, or that waits for earlier nonces.
+func (f *Forwarder) parkEntry(l *link, entry *mempool.Entry, state ledger.NonceState) {
+	delay := time.Second
+	if state == ledger.NonceWaiting {
+		delay = f.peers.GetBlockInterval()
+	}
+	entry.Route = mempool.Route{IsProposed: entry.Route.IsProposed}
+	l.scheduleCheck(entry, f.step.Now+delay)
+}
+
+// isCrowdedOut reports whether the proposer had no room for entry in the block tip.
+func (f *Forwarder) isCrowdedOut(tip *consensus.Node, entry *mempool.Entry) bool {
+	flags := tip.GetHeader().Flags
+	return flags.Has(chain.FlagFull) || flags.Has(chain.FlagBacklog) && entry.IsOverdue(f.step.Now)
+}
+
+// checkEntries acts on the taken transfers that should be in a block by now.
+func (f *Forwarder) checkEntries(l *link) {
+	if l.Len() == 0 {
+		f.hasWork, l.unackedSince = f.hasWork && l != &f.pool, 0
+		return
+	}
+	if !f.step.AwaitDeadline(l.nextCheckAt) {
+		return
+	}
+	now, tip, isPool := f.step.Now, f.chain.GetTip(), l == &f.pool
+	f.hasWork, l.nextCheckAt = f.hasWork && !isPool, never
+	var omitted, late []*mempool.Entry
+	for entry := range l.All() {
+		route := &entry.Route
+		isPromised := route.PromisedHeight != 0 && route.PromisedHeight <= tip.Height
+		isDue := entry.IsTaken() && (now >= route.CheckAt || isPromised)
+		if isPool && now-entry.AddedAt > poolLifetime {
+			l.Remove(entry.NonceKey())
+			continue
+		}
+		if !isDue && (!isPool || f.hasWork || entry.IsTaken() && route.To == 0) {
+			if entry.IsTaken() {
+				l.scheduleCheck(entry, route.CheckAt)
+			}
+			continue
+		}
+		state := f.getNonceState(tip, entry.NonceKey())
+		if isPool && state == ledger.NonceUnused && !f.hasWork {
+			f.hasWork, f.workSince = true, entry.AddedAt
+		}
+		switch {
+		case state == ledger.NonceExpired && f.isSettled(entry.NonceKey()):
+			f.expireTransfers(entry.NonceKey())
+		case !entry.IsTaken():
+		case state != ledger.NonceUnused:
+			f.parkEntry(l, entry, state)
+		case route.To == 0:
+			l.Requeue(now, entry)
+		case isPromised && isPool && route.To == tip.GetHeader().Proposer && !f.isCrowdedOut(tip, entry):
+			route.PromisedHeight, omitted = 0, append(omitted, entry)
+			l.scheduleCheck(entry, route.CheckAt)
+		case now < route.CheckAt:
+			route.PromisedHeight = 0
+			l.scheduleCheck(entry, route.CheckAt)
+		case !f.peers.HasQuorum() || f.isCrowdedOut(tip, entry) && (isPool || now-entry.AddedAt < poolLifetime):
+			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
+		default:
+			late = append(late, entry)
+		}
+	}
+	f.reportOmission(omitted, tip.GetHeader().Proposer)
+	f.resendLate(l, late)
+	// Checks are batched, since each one visits every entry.
+	if l.nextCheckAt != never {
+		l.nextCheckAt = max(l.nextCheckAt, now+collectorInterval)
+		f.step.WakeAt(l.nextCheckAt)
+	}
+}
+
+// reportOmission shows the first backups one packet of the transfers that accused has left out.
+func (f *Forwarder) reportOmission(omitted []*mempool.Entry, accused chain.ValidatorID) {
+	if len(omitted) == 0 {
+		return
+	}
+	batch := f.buildBatch(&f.pool, omitted[:min(len(omitted), message.TransfersPerDatagram)], 0)
+	batch.OmittedBy = accused
+	backups := f.peers.GetRoles().Backups
+	for _, slot := range backups[:min(len(backups), peers.StandbyCount)] {
+		if f.peers.IsSelf(slot) {
+			f.omittedBy = accused
+		} else {
+			f.step.SendPacket(f.peers.GetID(slot), message.KindTransfers, batch.AppendEncoded)
+		}
+	}
+}
+
+// resendLate sends again the transfers that were acknowledged and are in no block. A collector that
+// took them is avoided. One packet of the pool's also goes to a backup, which then has reason to step in.
+func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
+	if len(late) == 0 {
+		return
+	}
+	if l == &f.pool {
+		if backup, found := f.findResponsive(f.peers.GetRoles().Backups, late[0].Route.ResendCount); found {
+			for entries := range slices.Chunk(late[:min(len(late), minWindow*message.TransfersPerDatagram)], message.TransfersPerDatagram) {
+				f.sendCopies(f.buildBatch(l, entries, 0), []chain.ValidatorID{backup}, 0)
+			}
+		}
+	}
+	for _, entry := range late {
+		if l == &f.pending && entry.Route.To != f.step.Self.ID {
+			f.peers.Avoid(entry.Route.To)
+		}
+		entry.Route.ResendCount++
+		f.step.Counters.ResentTransfers++
+		l.Requeue(f.step.Now, entry)
+	}
+}
+
+// requeuePool makes every pooled transfer wait that a child of parent could hold.
+func (f *Forwarder) requeuePool(parent *consensus.Node) {
+	for entry := range f.pool.All() {
+		if entry.IsTaken() && f.getNonceState(parent, entry.NonceKey()) == ledger.NonceUnused {
+			entry.Route.ResendCount = 0
+			f.pool.Requeue(f.step.Now, entry)
+		}
+	}
+}

@@ -1,0 +1,255 @@
+package forward
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/mempool"
+	"rowena.example/snownet/internal/protocol/message"
+)
+
+const (
+	// entryInterval is the least time between an entry validator's batches, unless one is full.
+	entryInterval = 10 * time.Millisecond
+	// An entry validator has at most minWindow unacknowledged packets. The senders to a proposer share
+	// proposerWindow, which is what its socket buffers.
+	minWindow, maxWindow, proposerWindow = 4, 32, 160
+	never                                = time.Duration(math.MaxInt64)
+)
+
+// packet is a batch that waits for its acknowledgement.
+type packet struct {
+	to       chain.ValidatorID
+	stamp    uint64
+	deadline time.Duration
+	entries  []*mempool.Entry
+}
+
+// link is a queue of transfers with the state of its next hop.
+type link struct {
+	*mempool.Queue
+	unacked []packet
+	sentAt  time.Duration
+	// unackedSince is when the first packet after the last acknowledgement was sent, or 0.
+	unackedSince time.Duration
+	// After a refusal, nothing is sent before recentAt, and no overdue transfer before overdueAt.
+	recentAt, overdueAt time.Duration
+	// nextCheckAt is the earliest CheckAt of the taken entries.
+	nextCheckAt time.Duration
+}
+
+func (l *link) getUnackedTime(now time.Duration) time.Duration {
+	if l.unackedSince == 0 || l.Len() == 0 {
+		return 0
+	}
+	return min(now, l.sentAt) - l.unackedSince
+}
+
+func (l *link) scheduleCheck(entry *mempool.Entry, at time.Duration) {
+	entry.Route.CheckAt, l.nextCheckAt = at, min(l.nextCheckAt, at)
+}
+
+// checkAtOnce is for the transfers that were in a block which has left the preferred chain.
+func (l *link) checkAtOnce() {
+	for entry := range l.All() {
+		if entry.IsTaken() && entry.Route.To == 0 {
+			l.scheduleCheck(entry, 0)
+		}
+	}
+}
+
+// isProposer reports whether the node proposes the next block, alone or in a race.
+func (f *Forwarder) isProposer() bool { return f.peers.GetRoles().Rank == 0 }
+
+// followProposers sends the pool again if it has a new destination.
+func (f *Forwarder) followProposers() {
+	slots := f.peers.GetRoles().Proposers
+	if slices.EqualFunc(f.proposers, slots, func(id chain.ValidatorID, slot roster.Slot) bool { return id == f.peers.GetID(slot) }) {
+		return
+	}
+	f.proposers = f.proposers[:0]
+	for _, slot := range slots {
+		f.proposers = append(f.proposers, f.peers.GetID(slot))
+	}
+	f.pool.unacked, f.pool.unackedSince, f.pool.recentAt, f.pool.overdueAt = nil, 0, 0, 0
+	f.requeuePool(f.chain.GetTip())
+}
+
+// findResponsive returns the first responsive peer in slots, starting at the index first.
+func (f *Forwarder) findResponsive(slots []roster.Slot, first int) (id chain.ValidatorID, found bool) {
+	for i := range slots {
+		if id = f.peers.GetID(slots[(first+i)%len(slots)]); id != f.step.Self.ID && f.peers.IsResponsive(id) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// sendPending sends the clients' transfers to a collector, through another site if none here works.
+func (f *Forwarder) sendPending() {
+	l, roles := &f.pending, f.peers.GetRoles()
+	if l.CountWaiting() == 0 {
+		return
+	}
+	first := int(f.step.Self.ID >> 33)
+	to, found := f.findResponsive(roles.Collectors, first)
+	if !found {
+		to, found = f.findResponsive(roles.RemoteCollectors, first)
+	}
+	if !found || len(roles.Collectors) == 0 || f.isProposer() || slices.ContainsFunc(roles.Collectors, f.peers.IsSelf) {
+		f.collectPending()
+	} else if l.CountWaiting() >= message.TransfersPerDatagram || f.step.AwaitDeadline(l.sentAt+entryInterval) {
+		f.fillWindow(l, minWindow, to, nil)
+	}
+}
+
+// collectPending makes the node the collector of its own clients' transfers.
+func (f *Forwarder) collectPending() {
+	for l := &f.pending; ; {
+		entries := f.takeBatch(l, true)
+		if len(entries) == 0 {
+			return
+		}
+		batch := f.buildBatch(l, entries, f.step.NewStamp())
+		f.noteSent(entries, f.step.Self.ID, batch.Stamp)
+		f.applyAck(l, entries, f.admitTransfers(&batch))
+	}
+}
+
+// sendPooled sends the pool to the proposer, through a backup while the proposer does not acknowledge.
+// In a race every proposer gets a copy, and the nearest one acknowledges.
+func (f *Forwarder) sendPooled() {
+	roles := f.peers.GetRoles()
+	if f.pool.CountWaiting() == 0 || f.isProposer() || len(f.proposers) == 0 {
+		return
+	}
+	to, found := f.findResponsive(roles.Proposers, max(0, slices.IndexFunc(f.proposers, f.peers.IsLocal)))
+	if !found {
+		if to, found = f.findResponsive(roles.Backups, 0); !found {
+			to = f.proposers[0]
+		}
+	}
+	var racers []chain.ValidatorID
+	if len(f.proposers) > 1 {
+		racers = f.proposers
+	}
+	f.fillWindow(&f.pool, min(max(proposerWindow/max(roles.SenderCount, 1), minWindow), maxWindow), to, racers)
+}
+
+// fillWindow sends packets to one peer, and copies of them to others, while window allows. Overdue
+// transfers alone leave half of it free.
+func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others []chain.ValidatorID) {
+	for len(l.unacked) < window {
+		hasRecent, _ := l.HasWaiting(f.step.Now)
+		entries := f.takeBatch(l, hasRecent || len(l.unacked) < window/2)
+		if len(entries) == 0 {
+			return
+		}
+		batch := f.buildBatch(l, entries, f.step.NewStamp())
+		f.step.SendPacket(to, message.KindTransfers, batch.AppendEncoded)
+		f.noteSent(entries, to, batch.Stamp)
+		deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to))
+		l.unacked, l.sentAt = append(l.unacked, packet{to, batch.Stamp, deadline, entries}), f.step.Now
+		if f.step.WakeAt(deadline); l.unackedSince == 0 {
+			l.unackedSince = f.step.Now
+		}
+		f.sendCopies(batch, others, to)
+	}
+}
+
+// sendCopies sends batch, with no request for an acknowledgement, to each peer in ids but excluded.
+func (f *Forwarder) sendCopies(batch message.Transfers, ids []chain.ValidatorID, excluded chain.ValidatorID) {
+	batch.Stamp, batch.IsFirstHop = 0, false
+	for _, id := range ids {
+		if id != excluded && id != f.step.Self.ID {
+			f.step.SendPacket(id, message.KindTransfers, batch.AppendEncoded)
+		}
+	}
+}
+
+// takeBatch takes one packet's worth of the transfers that a child of the tip could hold.
+func (f *Forwarder) takeBatch(l *link, allowsOverdue bool) []*mempool.Entry {
+	if l.CountWaiting() == 0 || !f.step.AwaitDeadline(l.recentAt) {
+		return nil
+	}
+	overdueLimit, tip := 0, f.chain.GetTip()
+	if allowsOverdue && f.step.AwaitDeadline(l.overdueAt) {
+		overdueLimit = message.TransfersPerDatagram
+	}
+	return l.Take(f.step.Now, message.TransfersPerDatagram, overdueLimit, func(entry *mempool.Entry) bool {
+		state := f.getNonceState(tip, entry.NonceKey())
+		if state != ledger.NonceUnused {
+			f.parkEntry(l, entry, state)
+		}
+		return state == ledger.NonceUnused
+	})
+}
+
+func (f *Forwarder) buildBatch(l *link, entries []*mempool.Entry, stamp uint64) message.Transfers {
+	batch := message.Transfers{Stamp: stamp, IsFirstHop: l == &f.pending}
+	for _, entry := range entries {
+		batch.Transfers, batch.Ages = append(batch.Transfers, entry.Transfer), append(batch.Ages, f.step.Now-entry.BornAt)
+	}
+	return batch
+}
+
+func (f *Forwarder) noteSent(entries []*mempool.Entry, to chain.ValidatorID, stamp uint64) {
+	for _, entry := range entries {
+		entry.Route.To, entry.Route.Stamp, entry.Route.CheckAt = to, stamp, never
+	}
+}
+
+// NoteAck ends the wait of the packet that ack answers, if there is one.
+func (f *Forwarder) NoteAck(ack message.Ack) {
+	for _, l := range [...]*link{&f.pending, &f.pool} {
+		if index := slices.IndexFunc(l.unacked, func(sent packet) bool { return sent.stamp == ack.Stamp }); index >= 0 {
+			f.applyAck(l, l.unacked[index].entries, ack)
+			l.unacked, l.unackedSince = slices.Delete(l.unacked, index, index+1), 0
+		}
+	}
+}
+
+func (f *Forwarder) applyAck(l *link, entries []*mempool.Entry, ack message.Ack) {
+	now, refusedCount := f.step.Now, 0
+	for i, entry := range entries {
+		switch {
+		case !entry.IsTaken() || entry.Route.Stamp != ack.Stamp:
+		case ack.Refused>>i&1 == 0:
+			entry.Route.Stamp, entry.Route.PromisedHeight = 0, ack.NextHeight
+			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
+		case entry.IsOverdue(now):
+			l.overdueAt = now + f.peers.GetBlockInterval()
+			l.Requeue(now, entry)
+		default:
+			// Only this account is over its share, unless the whole packet was refused.
+			entry.Route = mempool.Route{IsProposed: entry.Route.IsProposed}
+			l.scheduleCheck(entry, now+f.peers.GetBlockInterval())
+			refusedCount++
+		}
+	}
+	if refusedCount == len(entries) {
+		l.recentAt = now + collectorInterval
+	}
+}
+
+// expirePackets sends the transfers of unacknowledged packets by another route.
+func (f *Forwarder) expirePackets(l *link) {
+	l.unacked = slices.DeleteFunc(l.unacked, func(sent packet) bool {
+		if !f.step.AwaitDeadline(sent.deadline) {
+			return false
+		}
+		f.step.Counters.RouteTimeouts++
+		f.peers.NoteMissingAck(sent.to)
+		for _, entry := range sent.entries {
+			if entry.Route.Stamp == sent.stamp {
+				l.Requeue(f.step.Now, entry)
+				f.step.Counters.ResentTransfers++
+			}
+		}
+		return true
+	})
+}

@@ -1,0 +1,103 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+const (
+	// requestLifetime is how long a proposer keeps a request that is not repeated.
+	requestLifetime = time.Second
+	// maxChanges caps the requests that a proposer keeps, and a block's evictions. The rest are repeated.
+	maxChanges = 256
+	// replacementTimeout is the eviction timeout while silent members keep a join or leave waiting.
+	replacementTimeout = 3 * time.Second
+)
+
+type request struct {
+	chain.RosterChange
+	receivedAt time.Duration
+}
+
+// ReceiveChange keeps a request for this node's next block.
+func (m *Membership) ReceiveChange(change chain.RosterChange) {
+	m.expireRequests()
+	index := slices.IndexFunc(m.requests, func(other request) bool {
+		return other.Validator.Name == change.Validator.Name && (other.Kind == change.Kind || !other.Kind.HasRules() && !change.Kind.HasRules())
+	})
+	if received := (request{change, m.step.Now}); index >= 0 {
+		m.requests[index] = received
+	} else if len(m.requests) < maxChanges {
+		m.requests = append(m.requests, received)
+	}
+	m.hasNewRequest = true
+}
+
+// HasNewRequest reports whether a request has come since the last SelectChanges.
+func (m *Membership) HasNewRequest() bool { return m.hasNewRequest }
+
+func (m *Membership) expireRequests() {
+	m.requests = slices.DeleteFunc(m.requests, func(kept request) bool { return m.step.Now-kept.receivedAt > requestLifetime })
+}
+
+// SelectChanges returns the requests and evictions for a child of parent. A request that could cost
+// the quorum waits, and brings forward the evictions that make it safe.
+func (m *Membership) SelectChanges(parent *consensus.Node) []chain.RosterChange {
+	m.expireRequests()
+	m.hasNewRequest = false
+	var requests, ruleChanges []chain.RosterChange
+	for _, kept := range m.requests {
+		if kept.Kind.HasRules() {
+			ruleChanges = append(ruleChanges, kept.RosterChange)
+		} else {
+			requests = append(requests, kept.RosterChange)
+		}
+	}
+	members, height, evictions := m.chain.GetRoster(parent), parent.Height+1, m.listEvictions(m.step.Parameters.EvictionTimeout())
+	for {
+		// Evictions follow the joins, so that one block can replace a silent member of a roster of three.
+		next, effective := members.Apply(height, slices.Concat(requests, evictions))
+		if len(effective) == 0 || effective[0].Kind == chain.Evict || m.keepsLiveQuorum(next, height) {
+			return append(effective, ruleChanges...)
+		}
+		if early := m.listEvictions(replacementTimeout); len(early) > len(evictions) {
+			evictions = early
+		} else {
+			requests = slices.DeleteFunc(requests, func(change chain.RosterChange) bool { return change == effective[0] })
+		}
+	}
+}
+
+// keepsLiveQuorum reports whether, in next, the unsuspected members are a quorum even if every
+// validator whose join is not yet active fails. It also holds if no other member is suspected.
+func (m *Membership) keepsLiveQuorum(next *roster.Roster, height uint64) bool {
+	members, validators := m.peers.GetRoster(), next.ListMembers(height+m.step.Parameters.Depth)
+	liveCount, suspectCount := 0, 0
+	for _, validator := range validators {
+		switch slot, found := members.FindSlot(validator.ID); {
+		case !found || !members.GetMember(slot).IsActive(height):
+		case m.peers.IsLive(slot):
+			liveCount++
+		default:
+			suspectCount++
+		}
+	}
+	return suspectCount == 0 || liveCount >= snow.GetQuorumSize(m.step.Parameters.Theta, len(validators))
+}
+
+// listEvictions names the members that have been silent for timeout. Silence counts only while this
+// node had a quorum, so the end of a partition or of a stall evicts nobody.
+func (m *Membership) listEvictions(timeout time.Duration) (changes []chain.RosterChange) {
+	members := m.peers.GetRoster()
+	for slot := range roster.Slot(members.SlotCount()) {
+		if member := members.GetMember(slot); member.Until == roster.NoEnd && m.peers.GetSilence(slot) > timeout && len(changes) < maxChanges {
+			changes = append(changes, chain.RosterChange{Kind: chain.Evict, RequestHeight: m.chain.GetState().Height, Validator: member.Validator})
+		}
+	}
+	return changes
+}

@@ -1,0 +1,233 @@
+// Package mempool holds undecided transfers in the one order that every holder uses: first those that
+// can still be answered in time, shared fairly between accounts, then the overdue ones, oldest first.
+//
+// A Queue is not safe for concurrent use, and does not depend on map order.
+package mempool
+
+import (
+	"container/heap"
+	"iter"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+const (
+	// MaxPending caps the transfers that clients have submitted to one validator. Past it, they are told to retry.
+	MaxPending = 8192
+	// MaxPooled caps the transfers that a validator holds for its peers. Past it, they keep theirs.
+	MaxPooled = 8 * chain.MaxBlockTransfers
+	// OverdueAge is the age from which a transfer can no longer be answered within the promised 2 s.
+	OverdueAge = 1500 * time.Millisecond
+
+	// An account may hold accountFactor times the free room. One account alone can thus fill four
+	// fifths of a Queue, and never all of it.
+	accountFactor = 4
+	// One in oldestDivisor transfers that Take returns is the oldest, since clients can misstate an age.
+	oldestDivisor = 8
+)
+
+// Entry is one transfer in a Queue. It is waiting, or has been taken and stays until it is removed.
+type Entry struct {
+	chain.Transfer
+	// BornAt is when its client first sent it, and AddedAt when this Queue got it.
+	BornAt, AddedAt time.Duration
+	// Route belongs to the Queue's user.
+	Route Route
+
+	// turn orders the recent entries, so that accounts alternate.
+	turn                 uint64
+	isWaiting, isRemoved bool
+}
+
+// Route is what became of an Entry after it was taken.
+type Route struct {
+	// To was given the entry in the packet Stamp, and has promised it for the block at PromisedHeight, unless that is 0.
+	To                    chain.ValidatorID
+	Stamp, PromisedHeight uint64
+	// CheckAt is when the entry should be in a block.
+	CheckAt     time.Duration
+	ResendCount int
+	IsProposed  bool
+}
+
+// IsOverdue reports whether the transfer has missed its promised time at now.
+func (e *Entry) IsOverdue(now time.Duration) bool { return now-e.BornAt >= OverdueAge }
+
+// IsTaken reports whether the entry is in its Queue and not waiting.
+func (e *Entry) IsTaken() bool { return !e.isWaiting && !e.isRemoved }
+
+type accountShare struct {
+	count    int
+	lastTurn uint64
+}
+
+// Queue is a bounded set of transfers. Several may compete for one nonce.
+type Queue struct {
+	capacity int
+	byNonce  map[chain.NonceKey][]*Entry
+	accounts map[uint32]accountShare
+	// order is the order of arrival. It and the heaps keep removed entries for a while.
+	order           []*Entry
+	recent, overdue entryHeap
+	count           int
+	currentTurn     uint64
+}
+
+// NewQueue returns an empty Queue for up to capacity transfers.
+func NewQueue(capacity int) *Queue { return &Queue{capacity: capacity} }
+
+// Len returns the number of entries, waiting or taken.
+func (q *Queue) Len() int { return q.count }
+
+// Find returns the entries that compete for key.
+func (q *Queue) Find(key chain.NonceKey) []*Entry { return q.byNonce[key] }
+
+// Contains reports whether an entry has payment.
+func (q *Queue) Contains(payment chain.Payment) bool {
+	return slices.ContainsFunc(q.byNonce[payment.NonceKey()], func(entry *Entry) bool { return entry.Payment == payment })
+}
+
+// HasRoom reports whether account may add a transfer. A quarter of the capacity is kept for the
+// transfers that are likely to be answered in time, which isTimely says.
+func (q *Queue) HasRoom(account uint32, isTimely bool) bool {
+	limit, heldCount := q.capacity, q.accounts[account].count
+	if !isTimely {
+		limit -= q.capacity / 4
+	}
+	return heldCount < accountFactor*(limit-q.count) || heldCount == 0 && q.count < (limit+q.capacity)/2
+}
+
+// Add adds a waiting entry. The caller has checked HasRoom and Contains.
+func (q *Queue) Add(now time.Duration, transfer *chain.Transfer, bornAt time.Duration) *Entry {
+	if q.count >= q.capacity {
+		panic("mempool: Add on a full queue")
+	}
+	if q.byNonce == nil {
+		q.byNonce, q.accounts = map[chain.NonceKey][]*Entry{}, map[uint32]accountShare{}
+	}
+	if len(q.order) > 2*q.count {
+		q.compact()
+	}
+	share := q.accounts[transfer.From]
+	share = accountShare{share.count + 1, max(share.lastTurn, q.currentTurn) + 1}
+	entry := &Entry{Transfer: *transfer, BornAt: bornAt, AddedAt: now, turn: share.lastTurn}
+	q.byNonce[entry.NonceKey()], q.accounts[entry.From] = append(q.byNonce[entry.NonceKey()], entry), share
+	q.order = append(q.order, entry)
+	q.count++
+	q.Requeue(now, entry)
+	return entry
+}
+
+func (q *Queue) compact() {
+	isRemoved := func(entry *Entry) bool { return entry.isRemoved }
+	q.order = slices.DeleteFunc(q.order, isRemoved)
+	for _, waiting := range []*entryHeap{&q.recent, &q.overdue} {
+		*waiting = slices.DeleteFunc(*waiting, isRemoved)
+		heap.Init(waiting)
+	}
+}
+
+// Requeue makes a taken entry wait again.
+func (q *Queue) Requeue(now time.Duration, entry *Entry) {
+	if !entry.IsTaken() {
+		return
+	}
+	if entry.isWaiting, entry.Route.Stamp, entry.Route.PromisedHeight = true, 0, 0; entry.IsOverdue(now) {
+		entry.turn = 0
+		heap.Push(&q.overdue, entry)
+	} else {
+		heap.Push(&q.recent, entry)
+	}
+}
+
+// Remove removes and returns the entries that compete for key.
+func (q *Queue) Remove(key chain.NonceKey) []*Entry {
+	entries := q.byNonce[key]
+	if entries == nil {
+		return nil
+	}
+	delete(q.byNonce, key)
+	for _, entry := range entries {
+		entry.isRemoved = true
+	}
+	share := q.accounts[key.Account]
+	if share.count -= len(entries); share.count > 0 {
+		q.accounts[key.Account] = share
+	} else {
+		delete(q.accounts, key.Account)
+	}
+	if q.count -= len(entries); q.count == 0 && len(q.order) > MaxPending/8 {
+		*q = Queue{capacity: q.capacity} // Only a node with a role needs the memory.
+	}
+	return entries
+}
+
+// All yields the entries in order of arrival. The loop may call Remove and Requeue.
+func (q *Queue) All() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for _, entry := range q.order {
+			if !entry.isRemoved && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// HasWaiting reports whether a recent entry waits, and whether an overdue one does.
+func (q *Queue) HasWaiting(now time.Duration) (hasRecent, hasOverdue bool) {
+	for len(q.recent) > 0 && (q.recent[0].isRemoved || q.recent[0].IsOverdue(now)) {
+		entry := heap.Pop(&q.recent).(*Entry)
+		entry.isWaiting = false
+		q.Requeue(now, entry)
+	}
+	for len(q.overdue) > 0 && q.overdue[0].isRemoved {
+		heap.Pop(&q.overdue)
+	}
+	return len(q.recent) > 0, len(q.overdue) > 0
+}
+
+// CountWaiting returns an upper bound on the number of waiting entries.
+func (q *Queue) CountWaiting() int { return len(q.recent) + len(q.overdue) }
+
+// Take returns up to limit waiting entries for which isUsable holds, at most overdueLimit of them
+// overdue. The others that it passes count as taken too.
+func (q *Queue) Take(now time.Duration, limit, overdueLimit int, isUsable func(*Entry) bool) (taken []*Entry) {
+	for overdueCount := 0; len(taken) < limit; {
+		hasRecent, hasOverdue := q.HasWaiting(now)
+		takesOverdue := hasOverdue && overdueCount < overdueLimit && (!hasRecent || overdueCount < limit/oldestDivisor)
+		source := &q.recent
+		if takesOverdue {
+			source = &q.overdue
+		} else if !hasRecent {
+			break
+		}
+		entry := heap.Pop(source).(*Entry)
+		if entry.isWaiting, q.currentTurn = false, max(q.currentTurn, entry.turn); !isUsable(entry) {
+			continue
+		}
+		if taken = append(taken, entry); takesOverdue {
+			overdueCount++
+		}
+	}
+	return taken
+}
+
+// entryHeap orders entries by turn, then by age.
+type entryHeap []*Entry
+
+func (h entryHeap) Len() int      { return len(h) }
+func (h entryHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *entryHeap) Push(x any)   { *h = append(*h, x.(*Entry)) }
+
+func (h entryHeap) Less(i, j int) bool {
+	return h[i].turn < h[j].turn || h[i].turn == h[j].turn && h[i].BornAt < h[j].BornAt
+}
+
+func (h *entryHeap) Pop() any {
+	last := len(*h) - 1
+	entry := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return entry
+}

@@ -1,0 +1,49 @@
+package message
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
+)
+
+// TransfersPerDatagram is the most that one Transfers holds.
+const TransfersPerDatagram = (MaxDatagramSize - HeaderSize - 8 - 8 - 1 - 4) / (chain.TransferSize + 2)
+
+// Transfers is a batch on its way to the proposer.
+type Transfers struct {
+	// Stamp, unless it is 0, asks for an Ack.
+	Stamp uint64
+	// OmittedBy, unless it is 0, is a proposer that acknowledged the transfers and left them out of a block with room.
+	OmittedBy chain.ValidatorID
+	// IsFirstHop says that the sender has them from its own clients.
+	IsFirstHop bool
+	Transfers  []chain.Transfer
+	// Ages holds the time since each transfer's client first sent it. The encoding saturates at 65 s.
+	Ages []time.Duration
+}
+
+// AppendEncoded appends the packet's body.
+func (t *Transfers) AppendEncoded(buffer []byte, _ int) []byte {
+	buffer = chain.AppendTransfers(appendBool(appendUint64s(buffer, t.Stamp, uint64(t.OmittedBy)), t.IsFirstHop), t.Transfers)
+	for _, age := range t.Ages {
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(min(age.Milliseconds(), math.MaxUint16)))
+	}
+	return buffer
+}
+
+// ReadTransfers reads what Transfers.AppendEncoded wrote.
+func ReadTransfers(reader *wire.Reader) Transfers {
+	t := Transfers{Stamp: reader.ReadUint64(), OmittedBy: chain.ValidatorID(reader.ReadUint64()), IsFirstHop: reader.ReadUint8() != 0}
+	t.Transfers = chain.ReadTransfers(reader)
+	if len(t.Transfers) > TransfersPerDatagram {
+		reader.Fail("%d transfers exceed the limit of %d", len(t.Transfers), TransfersPerDatagram)
+	}
+	t.Ages = make([]time.Duration, len(t.Transfers))
+	for i := range t.Ages {
+		t.Ages[i] = time.Duration(reader.ReadUint16()) * time.Millisecond
+	}
+	return t
+}

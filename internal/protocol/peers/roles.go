@@ -1,0 +1,161 @@
+package peers
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/proposer"
+	"rowena.example/snownet/internal/protocol/step"
+)
+
+const (
+	// handoverBlocks is how many blocks before a term's end the next term's candidates get ready.
+	handoverBlocks = 6
+	// StandbyCount is the number of backups that keep ready to replace a proposer.
+	StandbyCount = 2
+	// A demoted validator ranks last for demotionTime. One that was only silent has probably been restarted.
+	demotionTime, silentDemotionTime = time.Minute, 10 * time.Second
+)
+
+// Fault is why a proposer was demoted.
+type Fault string
+
+// The faults, as an operator reads them.
+const (
+	Silent       Fault = "proposed no block in time"
+	Omitting     Fault = "left acknowledged transfers out of its blocks"
+	Unresponsive Fault = "did not acknowledge its backups in time"
+	Invalid      Fault = "proposed an invalid block"
+)
+
+// Demotion records that a proposer was found at fault at Height.
+type Demotion struct {
+	Name   string
+	Fault  Fault
+	Height uint64
+	At     time.Duration
+}
+
+type roleState struct {
+	// The roles were assigned for these values, unless isStale.
+	isStale        bool
+	term, nextTerm uint64
+	incumbent      chain.ValidatorID
+	rosterFrom     uint64
+	// current is for the height after the tip, and next for handoverBlocks later.
+	current, next proposer.Roles
+}
+
+// GetRoles returns the roles for the height after the tip.
+func (v *View) GetRoles() *proposer.Roles { return &v.roles.current }
+
+// GetNextRoles returns the roles of the next term if that is about to begin, and otherwise nil.
+func (v *View) GetNextRoles() *proposer.Roles {
+	if v.roles.nextTerm == v.roles.term {
+		return nil
+	}
+	return &v.roles.next
+}
+
+// GetBlockInterval returns the least time between blocks, as the tip advertises it.
+func (v *View) GetBlockInterval() time.Duration {
+	return max(proposer.BlockInterval, time.Duration(v.chain.GetTip().GetHeader().IntervalMs)*time.Millisecond)
+}
+
+func (v *View) refreshRoles() {
+	r, tip := &v.roles, v.chain.GetTip()
+	height, incumbent := tip.Height+1, tip.GetHeader().Successor
+	if slot, found := v.roster.FindSlot(incumbent); !found || !v.live[slot] && !v.IsSelf(slot) || v.demotions[incumbent].Fault == Invalid {
+		incumbent = 0
+	}
+	term, nextTerm, rosterFrom := height/proposer.TermLength, (height+handoverBlocks)/proposer.TermLength, v.roster.ListSpans(height)[0].From
+	if !r.isStale && term == r.term && nextTerm == r.nextTerm && incumbent == r.incumbent && rosterFrom == r.rosterFrom {
+		return
+	}
+	isNewTerm := r.current.Proposers == nil || nextTerm != r.nextTerm || term != r.term
+	previousRank := r.current.Rank
+	*r = roleState{term: term, nextTerm: nextTerm, incumbent: incumbent, rosterFrom: rosterFrom}
+	r.current = proposer.AssignRoles(v.step.Genesis, v.roster, height, v.step.Self, incumbent, v.getStanding)
+	if nextTerm != term {
+		r.next = proposer.AssignRoles(v.step.Genesis, v.roster, nextTerm*proposer.TermLength, v.step.Self, 0, v.getStanding)
+	}
+	if isNewTerm || r.current.Rank != previousRank && IsOnStandby(&r.current) {
+		v.openRelayStreams()
+	}
+}
+
+// IsOnStandby reports whether roles make the node a proposer or one of the first backups.
+func IsOnStandby(roles *proposer.Roles) bool {
+	return roles != nil && roles.Rank >= 0 && roles.Rank <= StandbyCount
+}
+
+func (v *View) getStanding(slot roster.Slot) proposer.Standing {
+	if !v.live[slot] {
+		return proposer.Suspected
+	}
+	if _, isDemoted := v.demotions[v.GetID(slot)]; isDemoted {
+		return proposer.Demoted
+	}
+	return proposer.Fit
+}
+
+// openRelayStreams opens the streams that the node needs if it becomes a proposer or a root, so
+// that the first block after the change waits for no handshake.
+func (v *View) openRelayStreams() {
+	slots := v.topology.ListRootPeers()
+	if IsOnStandby(v.GetRoles()) || IsOnStandby(v.GetNextRoles()) {
+		for _, hop := range v.topology.PlanProposal() {
+			slots = append(slots, hop.To)
+		}
+	}
+	for _, slot := range slots {
+		v.step.Output.Messages = append(v.step.Output.Messages, step.Message{To: v.GetID(slot)})
+	}
+}
+
+// Demote ranks id last, because of a fault at height.
+func (v *View) Demote(id chain.ValidatorID, fault Fault, height uint64) {
+	slot, isMember := v.roster.FindSlot(id)
+	previous, isDemoted := v.demotions[id]
+	if !isMember || isDemoted && height <= previous.Height {
+		return
+	}
+	if !isDemoted {
+		v.step.Counters.Demotions++
+	} else if fault == Silent {
+		fault = previous.Fault // A demoted proposer's blocks are ignored, so it also looks silent.
+	}
+	v.demotions[id], v.roles.isStale = Demotion{v.roster.GetMember(slot).Name, fault, height, v.step.Now}, true
+}
+
+// FindDemotion returns the demotion of id, if it is in force.
+func (v *View) FindDemotion(id chain.ValidatorID) (Demotion, bool) {
+	demotion, found := v.demotions[id]
+	return demotion, found
+}
+
+// ListDemotions returns the demotions in force, oldest first.
+func (v *View) ListDemotions() []Demotion {
+	return slices.SortedFunc(maps.Values(v.demotions), func(a, b Demotion) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Name, b.Name)) })
+}
+
+func (v *View) expireDemotions() {
+	maps.DeleteFunc(v.demotions, func(_ chain.ValidatorID, demotion Demotion) bool {
+		age := v.step.Now - demotion.At
+		isExpired := age > demotionTime || demotion.Fault == Silent && age > silentDemotionTime
+		v.roles.isStale = v.roles.isStale || isExpired
+		return isExpired
+	})
+}
+
+// ListNames returns the node names of slots.
+func (v *View) ListNames(slots []roster.Slot) (names []string) {
+	for _, slot := range slots {
+		names = append(names, v.roster.GetMember(slot).Name)
+	}
+	return names
+}

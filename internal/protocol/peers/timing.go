@@ -1,0 +1,142 @@
+package peers
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/step"
+)
+
+const (
+	initialRoundTrip, maxRoundTrip = 100 * time.Millisecond, 800 * time.Millisecond
+	// A timeout is 1.25 times the 98th percentile of the round trip, plus timeoutMargin.
+	timeoutMargin = 20 * time.Millisecond
+	// The slowest recent acknowledgement counts half as much after ackHalfLife.
+	ackHalfLife = 2 * time.Second
+	// A peer is avoided for minPenalty after one missing acknowledgement, and twice as long after each further one.
+	minPenalty, maxPenalty = 100 * time.Millisecond, 3200 * time.Millisecond
+	// lossWindow is the number of queries over which the share of unanswered ones is averaged.
+	lossWindow = 50
+)
+
+// path holds the delays measured to the peers of this site, or to all peers.
+type path struct {
+	// roundTrip estimates the 98th percentile of a query's round trip.
+	roundTrip time.Duration
+	// ackDelay is the slowest recent acknowledgement as of ackedAt. Nodes with a role are busier than most.
+	ackDelay, ackedAt time.Duration
+}
+
+// observeRoundTrip moves the estimate up 49 times as far as down, so it settles where 2% exceed it.
+func (p *path) observeRoundTrip(roundTrip time.Duration) {
+	switch stepSize := p.roundTrip / 25; {
+	case roundTrip > p.roundTrip:
+		p.roundTrip = min(p.roundTrip+stepSize, maxRoundTrip)
+	case roundTrip < p.roundTrip/8: // The estimate is far off, as at the start.
+		p.roundTrip = max(p.roundTrip-stepSize/8, time.Millisecond)
+	default:
+		p.roundTrip = max(p.roundTrip-stepSize/49, time.Millisecond)
+	}
+}
+
+func (p *path) getAckDelay(now time.Duration) time.Duration {
+	return time.Duration(float64(p.ackDelay) * math.Exp2(-float64(now-p.ackedAt)/float64(ackHalfLife)))
+}
+
+type penalty struct{ until, duration time.Duration }
+
+// Timing measures how fast peers answer, and which of them fail to acknowledge. Every timeout derives from it.
+type Timing struct {
+	step           *step.Context
+	local, all     path
+	hasRemoteSites bool
+	penalties      map[chain.ValidatorID]penalty
+
+	// closedQueryCount counts the queries of the closed rounds, and lossShare is the recent share without an answer.
+	closedQueryCount uint64
+	lastClosedAt     time.Duration
+	lossShare        float64
+}
+
+func newTiming(context *step.Context) *Timing {
+	initial := path{roundTrip: initialRoundTrip}
+	return &Timing{step: context, local: initial, all: initial, penalties: map[chain.ValidatorID]penalty{}}
+}
+
+func (t *Timing) getPath(isLocal bool) *path {
+	if isLocal {
+		return &t.local
+	}
+	return &t.all
+}
+
+// NoteRoundTrip records the time that one query and its answer spent in transit.
+func (t *Timing) NoteRoundTrip(roundTrip time.Duration, isLocal bool) {
+	// Nearby peers are asked more often than the others, and must not drag the wider estimate down.
+	if !isLocal || !t.hasRemoteSites {
+		t.all.observeRoundTrip(roundTrip)
+	}
+	if isLocal {
+		t.local.observeRoundTrip(roundTrip)
+	}
+}
+
+// NoteRound records a closed round.
+func (t *Timing) NoteRound(queryCount, answerCount int) {
+	t.closedQueryCount, t.lastClosedAt = t.closedQueryCount+uint64(queryCount), t.step.Now
+	weight := min(1, float64(queryCount)/lossWindow)
+	t.lossShare += weight * (1 - float64(answerCount)/float64(queryCount) - t.lossShare)
+}
+
+// GetLossShare returns the share of recent queries that got no answer in time.
+func (t *Timing) GetLossShare() float64 { return t.lossShare }
+
+// GetRoundTrip returns the 98th percentile of the round trip to any peer.
+func (t *Timing) GetRoundTrip() time.Duration { return t.all.roundTrip }
+
+// GetAnswerTimeout returns how long a query that is not held may take.
+func (t *Timing) GetAnswerTimeout() time.Duration { return t.all.roundTrip*5/4 + timeoutMargin }
+
+// GetAckTimeout returns how long an acknowledgement may take.
+func (t *Timing) GetAckTimeout(isLocal bool) time.Duration {
+	p := t.getPath(isLocal)
+	return max(p.roundTrip, p.getAckDelay(t.step.Now))*5/4 + timeoutMargin
+}
+
+// NoteAck records that from has acknowledged, in time or not, what was sent at sentAt.
+func (t *Timing) NoteAck(from chain.ValidatorID, sentAt time.Duration, isLocal bool) {
+	p := t.getPath(isLocal)
+	// One slow peer can at most triple the timeout for the others.
+	delay := min(t.step.Now-sentAt, 3*p.roundTrip+timeoutMargin)
+	if delay > p.getAckDelay(t.step.Now) {
+		p.ackDelay, p.ackedAt = delay, t.step.Now
+	}
+	if t.step.Now-sentAt == delay && t.penalties[from].duration <= maxPenalty {
+		delete(t.penalties, from)
+	}
+}
+
+// NoteMissingAck makes routes avoid id for a while, or until it acknowledges in time.
+func (t *Timing) NoteMissingAck(id chain.ValidatorID) {
+	if t.IsResponsive(id) {
+		duration := min(max(2*t.penalties[id].duration, minPenalty), maxPenalty)
+		t.penalties[id] = penalty{t.step.Now + duration, duration}
+	}
+}
+
+// Avoid makes routes avoid id for a few seconds, although it acknowledges.
+func (t *Timing) Avoid(id chain.ValidatorID) {
+	t.penalties[id] = penalty{t.step.Now + maxPenalty, maxPenalty + 1}
+}
+
+// IsResponsive reports whether routes may use id.
+func (t *Timing) IsResponsive(id chain.ValidatorID) bool { return t.step.Now >= t.penalties[id].until }
+
+// HasMissedAck reports whether the last acknowledgement that was due from id is missing.
+func (t *Timing) HasMissedAck(id chain.ValidatorID) bool { return t.penalties[id].duration > 0 }
+
+func (t *Timing) expirePenalties() {
+	maps.DeleteFunc(t.penalties, func(_ chain.ValidatorID, p penalty) bool { return t.step.Now > p.until+maxPenalty })
+}

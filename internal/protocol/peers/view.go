@@ -1,0 +1,232 @@
+// Package peers owns what one validator knows about the others: who is live, how fast they answer,
+// and who has which role. All of it affects speed only.
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/liveness"
+	"rowena.example/snownet/internal/protocol/relay"
+	"rowena.example/snownet/internal/protocol/snow"
+	"rowena.example/snownet/internal/protocol/step"
+)
+
+// Span is a roster.Span with the number of its members that are not suspected.
+type Span struct {
+	roster.Span
+	LiveCount int
+}
+
+// View is one validator's view of the roster. What its methods return is read-only.
+type View struct {
+	step  *step.Context
+	chain *consensus.Chain
+	*Timing
+
+	// roster is the one that the arrays below are indexed by.
+	roster *roster.Roster
+	table  liveness.Table
+	live   []bool
+	// heardSequence is the highest vote sequence heard from each member. It exposes an old disk.
+	heardSequence []uint64
+	// selfSlot is valid if self is not nil.
+	self     *roster.Member
+	selfSlot roster.Slot
+
+	// Refresh rebuilds the fields below if isStale, or if the first undecided height has left the first span.
+	isStale bool
+	// population is what rounds draw from, localPopulation its part in this site without the node
+	// itself, and suspects the rest of the undecided heights' members. bySite is population in site order.
+	population, localPopulation, suspects, bySite []roster.Slot
+	// spans starts at the first undecided height. Draws keep it, so it is replaced, never modified.
+	spans       []Span
+	hasQuorum   bool
+	quorumSince time.Duration
+	topology    relay.Topology
+
+	roles     roleState
+	demotions map[chain.ValidatorID]Demotion
+}
+
+// New returns a View without a roster. Call AdoptRoster before anything else.
+func New(context *step.Context, blocks *consensus.Chain) *View {
+	return &View{step: context, chain: blocks, Timing: newTiming(context), demotions: map[chain.ValidatorID]Demotion{}}
+}
+
+// AdoptRoster resizes the per-slot arrays to the state's roster, and returns the slots that changed
+// hands. A new epoch numbers its slots afresh.
+func (v *View) AdoptRoster(isNewEpoch bool) (replaced []roster.Slot) {
+	if isNewEpoch {
+		*v = *New(v.step, v.chain)
+	}
+	previous, next := v.roster, v.chain.GetState().Roster
+	for slot := range roster.Slot(next.SlotCount()) {
+		if int(slot) == len(v.live) {
+			v.live, v.heardSequence = append(v.live, true), append(v.heardSequence, 0)
+		} else if previous.GetMember(slot).From == next.GetMember(slot).From {
+			continue
+		} else if previous.GetMember(slot).ID != next.GetMember(slot).ID {
+			v.heardSequence[slot], replaced = 0, append(replaced, slot)
+		}
+		v.table.ResetSlot(v.step.Now, slot)
+	}
+	v.roster, v.self, v.isStale = next, nil, true
+	if slot, found := next.FindSlot(v.step.Self.ID); found {
+		v.self, v.selfSlot = next.GetMember(slot), slot
+	}
+	return replaced
+}
+
+// GetRoster returns the roster whose slots the View uses.
+func (v *View) GetRoster() *roster.Roster { return v.roster }
+
+// GetSelf returns the node's own roster entry and slot, or nil.
+func (v *View) GetSelf() (*roster.Member, roster.Slot) { return v.self, v.selfSlot }
+
+// GetID returns the key of the member in slot.
+func (v *View) GetID(slot roster.Slot) chain.ValidatorID { return v.roster.GetMember(slot).ID }
+
+// IsSelf reports whether slot is the node's own.
+func (v *View) IsSelf(slot roster.Slot) bool { return v.self != nil && slot == v.selfSlot }
+
+// IsMember reports whether the node counts at height.
+func (v *View) IsMember(height uint64) bool { return v.self != nil && v.self.IsActive(height) }
+
+// IsLive reports whether the member in slot is not suspected.
+func (v *View) IsLive(slot roster.Slot) bool { return v.live[slot] }
+
+// IsLocal reports whether id is a member in the node's own site.
+func (v *View) IsLocal(id chain.ValidatorID) bool {
+	slot, found := v.roster.FindSlot(id)
+	return found && v.roster.GetMember(slot).Site == v.step.Self.Site
+}
+
+// GetSpan returns the span of the first undecided height.
+func (v *View) GetSpan() Span { return v.spans[0] }
+
+// HasQuorum reports whether a quorum of the first undecided height is not suspected.
+func (v *View) HasQuorum() bool { return v.hasQuorum }
+
+// GetSilence returns how long the member in slot has been silent while this node had a quorum.
+func (v *View) GetSilence(slot roster.Slot) time.Duration {
+	return v.step.Now - max(v.table.GetLastAdvance(slot), v.quorumSince)
+}
+
+// GetTopology returns the validators that should receive blocks.
+func (v *View) GetTopology() *relay.Topology { return &v.topology }
+
+// NotePeer records what every query and answer says about its sender and about who is live.
+func (v *View) NotePeer(from chain.ValidatorID, sequence uint64, heartbeats []byte) {
+	v.table.Merge(v.step.Now, heartbeats)
+	if slot, found := v.roster.FindSlot(from); found {
+		v.heardSequence[slot] = max(v.heardSequence[slot], sequence)
+	}
+}
+
+// GetHeardSequence returns the highest vote sequence heard from id, or 0.
+func (v *View) GetHeardSequence(id chain.ValidatorID) uint64 {
+	if slot, found := v.roster.FindSlot(id); found {
+		return v.heardSequence[slot]
+	}
+	return 0
+}
+
+// AppendHeartbeats appends a segment of the liveness table, in at most maxSize bytes.
+func (v *View) AppendHeartbeats(buffer []byte, maxSize int) []byte {
+	return v.table.AppendSegment(buffer, maxSize)
+}
+
+// UpdateLiveness updates the suspicions. Unless isFit, the node keeps its own heartbeat still, so
+// that its peers route around it.
+func (v *View) UpdateLiveness(isFit bool) {
+	if v.self != nil && isFit {
+		v.table.Beat(v.step.Now, v.selfSlot)
+	}
+	v.table.Refresh(v.step.Now, v.closedQueryCount, v.lastClosedAt)
+	for slot, wasLive := range v.live {
+		if isLive := v.table.IsLive(roster.Slot(slot)); isLive != wasLive {
+			v.live[slot], v.isStale = isLive, true
+		}
+	}
+	v.expireDemotions()
+	v.expirePenalties()
+}
+
+// Refresh rebuilds what depends on the roster, the suspicions and the tip.
+func (v *View) Refresh() {
+	if v.isStale || len(v.spans) > 1 && v.spans[1].From <= v.chain.GetRoot().Height+1 {
+		v.isStale, v.roles.isStale = false, true
+		v.rebuildPopulation()
+		v.rebuildSites()
+	}
+	v.refreshRoles()
+}
+
+func (v *View) rebuildPopulation() {
+	firstHeight := v.chain.GetRoot().Height + 1
+	v.population, v.suspects, v.spans = v.population[:0], v.suspects[:0], nil
+	for _, span := range v.roster.ListSpans(firstHeight) {
+		v.spans = append(v.spans, Span{Span: span})
+	}
+	for slot := range roster.Slot(v.roster.SlotCount()) {
+		switch member := v.roster.GetMember(slot); {
+		case member.Until <= firstHeight:
+		case !v.live[slot]:
+			v.suspects = append(v.suspects, slot)
+		default:
+			v.population = append(v.population, slot)
+			for i := range v.spans {
+				if member.IsActive(v.spans[i].From) {
+					v.spans[i].LiveCount++
+				}
+			}
+		}
+	}
+	hadQuorum := v.hasQuorum
+	if v.hasQuorum = v.spans[0].LiveCount >= snow.GetQuorumSize(v.step.Parameters.Theta, v.spans[0].Size); v.hasQuorum && !hadQuorum {
+		v.quorumSince = v.step.Now
+	}
+	// Without a quorum, rounds ask everyone, to find the peers that come back. The spans still
+	// count only the live members, which understates the population, and so is safe.
+	if v.pollsEveryone() {
+		v.population, v.suspects = append(v.population, v.suspects...), v.suspects[:0]
+	}
+}
+
+func (v *View) pollsEveryone() bool {
+	return !v.hasQuorum || v.step.Parameters.Consensus == chain.Classic
+}
+
+func (v *View) rebuildSites() {
+	siteNames, sites := []string{v.step.Self.Site}, [][]relay.Member{nil}
+	for slot := range roster.Slot(v.roster.SlotCount()) {
+		member := v.roster.GetMember(slot)
+		if member.Until <= v.chain.GetRoot().Height+1 {
+			continue
+		}
+		index := slices.Index(siteNames, member.Site)
+		if index < 0 {
+			index, siteNames, sites = len(sites), append(siteNames, member.Site), append(sites, nil)
+		}
+		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot]})
+	}
+	v.topology = relay.Topology{Self: v.selfSlot, LocalSite: sites[0], RemoteSites: sites[1:]}
+	if v.hasRemoteSites = len(sites) > 1; v.self == nil {
+		v.topology.Self = chain.MaxRosterSize // No member has this slot.
+	}
+	v.bySite, v.localPopulation = v.bySite[:0], v.localPopulation[:0]
+	for index, site := range sites {
+		for _, member := range site {
+			if member.Live || v.pollsEveryone() {
+				v.bySite = append(v.bySite, member.Slot)
+			}
+			if member.Live && index == 0 && !v.IsSelf(member.Slot) {
+				v.localPopulation = append(v.localPopulation, member.Slot)
+			}
+		}
+	}
+}

@@ -1,0 +1,177 @@
+// Package poll owns the rounds of queries, the queries that peers hold here, and their pacing.
+package poll
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/fetch"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/readiness"
+	"rowena.example/snownet/internal/protocol/snow"
+	"rowena.example/snownet/internal/protocol/step"
+)
+
+// probeInterval is the time between queries to a suspect, which are not part of any sample.
+const probeInterval = 250 * time.Millisecond
+
+// firstRound names a pooled test that a round is the first of.
+type firstRound struct {
+	parent chain.Hash
+	height uint64
+	kind   snow.ClaimKind
+}
+
+// round is a sample that has been asked. A lost query is never retried.
+type round struct {
+	slots   []roster.Slot
+	awaited message.Condition
+	// isRepresentative says that the sample mirrors the roster, so that Snowball counts its opinions.
+	isRepresentative bool
+	firstOf          []firstRound
+
+	stamp    uint64
+	deadline time.Duration
+	answered []roster.Slot
+	opinions []consensus.Opinion
+}
+
+// Poller asks and answers queries.
+type Poller struct {
+	step    *step.Context
+	chain   *consensus.Chain
+	peers   *peers.View
+	gates   *readiness.Gates
+	fetcher *fetch.Fetcher
+
+	// open is bounded by the query rate, since every round has a deadline.
+	open        []*round
+	held        []heldQuery
+	schedule    schedule
+	lastProbeAt time.Duration
+	stances     []snow.Stance
+}
+
+// New returns a Poller without rounds.
+func New(context *step.Context, blocks *consensus.Chain, view *peers.View, gates *readiness.Gates, fetcher *fetch.Fetcher) *Poller {
+	return &Poller{step: context, chain: blocks, peers: view, gates: gates, fetcher: fetcher}
+}
+
+// CountOpenRounds returns the number of rounds that wait for answers.
+func (p *Poller) CountOpenRounds() int { return len(p.open) }
+
+// DropRounds forgets the open rounds, whose slots a new epoch has voided.
+func (p *Poller) DropRounds() { p.open = nil }
+
+// sendRound asks r's sample, and charges the queries to the budget.
+func (p *Poller) sendRound(r *round) {
+	if len(r.slots) == 0 {
+		return
+	}
+	now := p.step.Now
+	r.stamp, r.deadline = p.step.NewStamp(), now+r.awaited.MaxHold+p.peers.GetAnswerTimeout()
+	p.open = append(p.open, r)
+	p.step.Counters.Rounds++
+	p.step.WakeAt(r.deadline)
+
+	slots := r.slots
+	if now-p.lastProbeAt >= probeInterval && p.schedule.budget.has(len(slots)+1) {
+		slots, p.lastProbeAt = slices.Concat(slots, p.peers.DrawSuspect()), now
+	}
+	p.schedule.budget.spend(len(slots))
+	query := message.Query{Round: r.stamp, Sequence: p.chain.GetSequence(), FromHeight: p.chain.GetRoot().Height + 1, Awaited: r.awaited}
+	if p.step.Parameters.Evidence == chain.CountedEvidence {
+		query.Branch = p.buildBranch(p.chain.GetState().Height + 1)
+	}
+	for _, slot := range slots {
+		if p.step.Counters.Queries++; !p.peers.IsSelf(slot) {
+			p.sendWithHeartbeats(p.peers.GetID(slot), message.KindQuery, query.AppendEncoded)
+		}
+	}
+	if slices.ContainsFunc(r.slots, p.peers.IsSelf) {
+		own := p.buildAnswer(query.Round, query.FromHeight)
+		p.ReceiveAnswer(p.step.Self.ID, &own)
+		if len(r.slots) == 1 {
+			p.step.WakeAt(now) // The round is complete.
+		}
+	}
+}
+
+// sendWithHeartbeats fills a packet up with heartbeats, unless those may predate a pause and so would
+// revive peers that are still behind.
+func (p *Poller) sendWithHeartbeats(to chain.ValidatorID, kind message.Kind, appendBody func([]byte, int) []byte) {
+	p.step.SendPacket(to, kind, func(buffer []byte, maxSize int) []byte {
+		start := len(buffer)
+		if buffer = appendBody(buffer, maxSize); p.gates.AwaitsFreshAnswer() {
+			return buffer
+		}
+		return p.peers.AppendHeartbeats(buffer, maxSize-(len(buffer)-start))
+	})
+}
+
+// ReceiveAnswer uses an answer at once, even if its round has closed.
+func (p *Poller) ReceiveAnswer(from chain.ValidatorID, answer *message.Answer) {
+	askedAt, isOwn := p.step.GetStampTime(answer.Round)
+	if !isOwn || askedAt < p.gates.GetStartedAt() {
+		return
+	}
+	p.gates.NoteAnswer(from, askedAt, answer)
+	if from != p.step.Self.ID {
+		p.peers.NoteRoundTrip(p.step.Now-askedAt-answer.HeldTime, p.peers.IsLocal(from))
+	}
+	slot, isMember := p.observeBranch(from, &answer.Branch)
+	index := slices.IndexFunc(p.open, func(r *round) bool { return r.stamp == answer.Round })
+	if !isMember || index < 0 {
+		return
+	}
+	r := p.open[index]
+	if !slices.Contains(r.slots, slot) || slices.Contains(r.answered, slot) {
+		return
+	}
+	r.answered = append(r.answered, slot)
+	for i, parent := 0, answer.Branch.Parent; r.isRepresentative && i < len(answer.Branch.Stances); i++ {
+		stance := &answer.Branch.Stances[i]
+		r.opinions = append(r.opinions, consensus.Opinion{Slot: slot, Parent: parent, Opinion: snow.Opinion{Preferred: stance.Preferred, Vote: stance.Vote}})
+		parent = stance.Preferred
+	}
+}
+
+func (p *Poller) observeBranch(from chain.ValidatorID, branch *message.Branch) (slot roster.Slot, isMember bool) {
+	if slot, isMember = p.peers.GetRoster().FindSlot(from); isMember {
+		p.chain.Observe(slot, branch)
+	}
+	p.fetcher.NoteBranch(from, branch, p.gates.CanVote() && p.peers.IsMember(p.chain.GetRoot().Height+1))
+	return slot, isMember
+}
+
+// ObserveSelf counts the node's own durable votes and locks.
+func (p *Poller) ObserveSelf() {
+	if self, slot := p.peers.GetSelf(); self != nil {
+		branch := p.buildBranch(p.chain.GetState().Height + 1)
+		p.chain.Observe(slot, &branch)
+	}
+}
+
+// CloseRounds ends the rounds that are complete or timed out.
+func (p *Poller) CloseRounds() {
+	p.open = slices.DeleteFunc(p.open, func(r *round) bool {
+		if len(r.answered) < len(r.slots) {
+			if !p.step.AwaitDeadline(r.deadline) {
+				return false
+			}
+			p.step.Counters.RoundTimeouts++
+		}
+		p.peers.NoteRound(len(r.slots), len(r.answered))
+		for _, first := range r.firstOf {
+			p.chain.CloseFirstRound(first.parent, first.height, first.kind)
+		}
+		if r.isRepresentative {
+			p.chain.TallyPreferences(r.slots, r.answered, r.opinions)
+		}
+		return true
+	})
+}

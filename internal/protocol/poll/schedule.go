@@ -1,0 +1,280 @@
+package poll
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/readiness"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// The query rate is a constant. What the queries are spent on depends on the state of the heights:
+//
+//   - A first round starts when a block arrives. It draws k validators uniformly, and each holds its
+//     answer until it has locked the block. The next block's first round brings its peers' tallies.
+//   - A pooling round spares a waiting client that delay. It draws from the node's own site, and each
+//     peer holds its answer until its own first round has ended.
+//   - A preference round is Snowball's, between rival blocks.
+//   - A gossip round spreads the sets of backers, while too many peers are silent for sampling.
+//
+// journal/pooled-evidence.md has the measurements.
+const (
+	// extraPoolingPeers beyond k allow for peers that are late.
+	extraPoolingPeers = 2
+	// A gossip round asks mostly peers of the same site, whose answers are back within a few milliseconds.
+	gossipLocalSize, gossipSize = 3, 4
+	minGossipInterval           = 15 * time.Millisecond
+	// Sampling gives way to gossip if it needs over maxSampleFactor times the samples that it needs in
+	// a healthy network, or if over maxLossShare of the queries go unanswered.
+	maxSampleFactor, maxLossShare = 1.25, 0.12
+	// scoutCount validators test the votes of a race. The others hear of their locks.
+	scoutCount = 96
+	// In a roster below minSampledRoster, counted and adopted evidence do not wait for the node's own test.
+	minSampledRoster = 500
+	// lateBlockMargin past the block interval, a round looks for the next block.
+	lateBlockMargin = 30 * time.Millisecond
+)
+
+type schedule struct {
+	budget budget
+	// lastRoundAt is the start of the last round that could find a new block. The others are by kind of round.
+	lastRoundAt, lastGossipAt, lastPreferenceAt time.Duration
+	// pooledHeights holds, for each ClaimKind, the greatest height that had a pooling round.
+	pooledHeights [2]uint64
+	contests      []consensus.Contest
+	usesGossip    bool
+}
+
+// Start gives the Poller a full budget.
+func (p *Poller) Start() {
+	now := p.step.Now
+	p.schedule = schedule{budget: budget{p.step, now - budgetDepth}, lastRoundAt: now - readiness.MaxStepGap}
+}
+
+// CanVote implements consensus.Policy.
+func (p *Poller) CanVote(height uint64) bool { return p.gates.CanVote() && p.peers.IsMember(height) }
+
+// GetShortcutTime implements consensus.Policy. In a large and steady network, the node's own test gets
+// its time first.
+func (p *Poller) GetShortcutTime(contest *consensus.Contest) time.Duration {
+	networkHeight, _ := p.gates.GetNetworkHead()
+	isStraggler := networkHeight > contest.Height+2 || !p.gates.CanVote()
+	if isStraggler || p.schedule.usesGossip || p.peers.GetSpan().Size < minSampledRoster || p.step.Parameters.Evidence == chain.CountedEvidence {
+		return 0
+	}
+	return p.getOverdueTime(contest)
+}
+
+// getOverdueTime returns when the node's own test should have decided contest.
+func (p *Poller) getOverdueTime(contest *consensus.Contest) time.Duration {
+	roundTrip := p.peers.GetRoundTrip() + lateBlockMargin/2
+	overdueAt := contest.ArrivedAt + 2*roundTrip
+	if !contest.IsOwned {
+		overdueAt += 2 * roundTrip // Snowball and the votes come first.
+	}
+	if !contest.IsUrgent {
+		overdueAt += 2 * p.peers.GetBlockInterval()
+	}
+	return overdueAt
+}
+
+func (p *Poller) getRoundSize() int {
+	return min(p.step.Parameters.SampleSize, p.peers.GetPopulationSize())
+}
+
+// isSmall reports whether one round reaches most of the roster.
+func (p *Poller) isSmall() bool { return p.peers.GetSpan().Size <= 2*p.step.Parameters.SampleSize }
+
+// shouldGossip reports whether counting will be faster than sampling. Lateness alone is no reason.
+func (p *Poller) shouldGossip() bool {
+	span, parameters := p.peers.GetSpan(), p.step.Parameters
+	if p.isSmall() || !p.peers.HasQuorum() {
+		return false
+	}
+	if parameters.Evidence == chain.CountedEvidence || p.peers.GetLossShare() > maxLossShare ||
+		parameters.Proposers == 1 && slices.ContainsFunc(p.schedule.contests, func(contest consensus.Contest) bool { return !contest.IsOwned }) {
+		return true
+	}
+	quorumSize := snow.GetQuorumSize(parameters.Theta, span.Size)
+	return span.LiveCount < span.Size && float64(snow.GetUnanimousSamples(span.LiveCount, quorumSize, parameters.Epsilon)) >
+		maxSampleFactor*float64(snow.GetUnanimousSamples(span.Size, quorumSize, parameters.Epsilon))
+}
+
+// StartRounds starts the rounds that are due. hasWork says that another part waits for a new block.
+func (p *Poller) StartRounds(hasWork bool) {
+	s := &p.schedule
+	s.contests = p.chain.AppendContests(s.contests[:0])
+	hasWork = hasWork || len(p.chain.ListUndecided()) > 0 || p.fetcher.HasMissingBlocks() || !p.peers.HasQuorum()
+	if p.step.Parameters.Consensus == chain.Classic {
+		p.startPlainRound(hasWork || p.gates.NeedsReports(), 0)
+		return
+	}
+	s.usesGossip = p.shouldGossip()
+	if !p.startPreferenceRound() || !s.usesGossip && !p.startFirstRounds() {
+		return // The next queries are theirs.
+	}
+	if p.gates.NeedsReports() && !p.gates.IsFarBehind() && p.peers.HasQuorum() {
+		p.startPlainRound(true, minGossipInterval)
+		return
+	}
+	p.startGossipRound()
+	tip, interval := p.chain.GetTip(), p.peers.GetBlockInterval()
+	expectsBlock := tip.Block != nil && len(tip.Block.Transfers) > 0 && p.step.Now < tip.ArrivedAt+3*interval
+	p.startPlainRound(hasWork || expectsBlock || p.gates.NeedsReports(), interval+lateBlockMargin)
+}
+
+// startPlainRound starts a uniform round that is not held, interval after the last one. Without work it
+// only keeps the heartbeats moving.
+func (p *Poller) startPlainRound(hasWork bool, interval time.Duration) {
+	if !hasWork {
+		interval = readiness.MaxStepGap
+	}
+	if p.step.AwaitDeadline(p.schedule.lastRoundAt+interval) && p.schedule.budget.await(p.getRoundSize()) {
+		p.sendUniformRound(&round{isRepresentative: true}, nil, 0)
+		p.step.WakeAt(max(p.step.Now+interval, p.schedule.budget.getAffordableAt(p.getRoundSize())))
+	}
+}
+
+// sendUniformRound sends r to a uniform sample, as the first round for kind in contests.
+func (p *Poller) sendUniformRound(r *round, contests []*consensus.Contest, kind snow.ClaimKind) {
+	draw := p.peers.DrawUniform(p.step.Parameters.SampleSize)
+	if r.slots, p.schedule.lastRoundAt = draw.Slots, p.step.Now; kind == snow.Locked || len(contests) == 0 {
+		p.chain.AddLaterRound(slices.DeleteFunc(slices.Clone(r.slots), p.peers.IsSelf), p.chain.GetHorizon())
+	}
+	for _, contest := range contests {
+		p.chain.AddFirstRound(contest, kind, draw.Restrict(contest.Height))
+		r.firstOf = append(r.firstOf, firstRound{contest.Parent, contest.Height, kind})
+	}
+	p.gates.NoteDraw(draw)
+	p.sendRound(r)
+}
+
+func (p *Poller) newCondition(event message.Event, height uint64, roundTripCount float64) message.Condition {
+	return message.Condition{Event: event, Height: height, MaxHold: time.Duration(roundTripCount*float64(p.peers.GetRoundTrip())) + lateBlockMargin}
+}
+
+// startPreferenceRound runs Snowball where it is needed, one round at a time. It returns false if it
+// waits for the budget.
+func (p *Poller) startPreferenceRound() bool {
+	index := slices.IndexFunc(p.schedule.contests, func(contest consensus.Contest) bool {
+		return contest.NeedsSnowball || contest.ChildCount > 1 && !contest.KnowsLock && contest.HasPreference &&
+			(p.step.Parameters.Proposers == 1 || p.step.Now > contest.ArrivedAt+4*p.peers.GetRoundTrip())
+	})
+	if index < 0 || slices.ContainsFunc(p.open, func(r *round) bool { return r.awaited.Event == message.PreferenceEvent }) {
+		return true
+	}
+	s, contest := &p.schedule, &p.schedule.contests[index]
+	// Rounds that only confirm a preference leave half of the budget to the evidence.
+	if !contest.NeedsSnowball && !p.step.AwaitDeadline(s.lastPreferenceAt+2*s.budget.getCost(p.getRoundSize())) {
+		return true
+	}
+	if !s.budget.await(p.getRoundSize()) {
+		return false
+	}
+	s.lastRoundAt, s.lastPreferenceAt = p.step.Now, p.step.Now
+	p.sendRound(&round{
+		slots: p.peers.DrawStratified(p.step.Parameters.SampleSize), isRepresentative: true,
+		awaited: p.newCondition(message.PreferenceEvent, contest.Height, 0.5),
+	})
+	return true
+}
+
+// isScout reports whether the validator in slot tests the votes at height.
+func (p *Poller) isScout(slot roster.Slot, height uint64) bool {
+	const multiplier = 0x9e3779b97f4a7c15 // It spreads consecutive integers evenly.
+	return p.isSmall() || ((uint64(slot)+height<<16)*multiplier>>32)%uint64(max(3, p.peers.GetSpan().Size/scoutCount)) == 0
+}
+
+// startFirstRounds starts the pooled tests that can begin. It returns false if it waits for the budget.
+func (p *Poller) startFirstRounds() bool {
+	s, size := &p.schedule, p.getRoundSize()
+	_, selfSlot := p.peers.GetSelf()
+	var unstarted []*consensus.Contest
+	for i := range s.contests {
+		contest := &s.contests[i]
+		awaitsVotes := !contest.IsOwned && !contest.KnowsLock && p.CanVote(contest.Height)
+		switch {
+		case awaitsVotes && !contest.HasVote:
+		case awaitsVotes && p.isScout(selfSlot, contest.Height):
+			if contest.HasFirstRound[snow.Voted] {
+				break
+			}
+			if !s.budget.await(size) {
+				return false
+			}
+			p.sendUniformRound(&round{awaited: p.newCondition(message.VoteEvent, contest.Height, 1.5)}, []*consensus.Contest{contest}, snow.Voted)
+			p.startPoolingRound(snow.Voted, contest, func(slot roster.Slot) bool { return p.isScout(slot, contest.Height) })
+		case !contest.HasFirstRound[snow.Locked]:
+			unstarted = append(unstarted, contest)
+		}
+	}
+	if len(unstarted) > 0 {
+		if !s.budget.await(size) {
+			return false
+		}
+		last := unstarted[len(unstarted)-1]
+		p.sendUniformRound(&round{awaited: p.newCondition(message.LockEvent, last.Height, getLockRoundTrips(last))}, unstarted, snow.Locked)
+	}
+	for i := range slices.Backward(s.contests) {
+		if contest := &s.contests[i]; contest.IsUrgent && contest.HasFirstRound[snow.Locked] {
+			p.startPoolingRound(snow.Locked, contest, nil)
+			break
+		}
+	}
+	return true
+}
+
+// getLockRoundTrips returns for how many round trips a peer may still have to wait for its lock.
+func getLockRoundTrips(contest *consensus.Contest) float64 {
+	if contest.IsOwned || contest.KnowsLock {
+		return 1.25
+	}
+	return 3
+}
+
+// startPoolingRound asks peers of this site for their tallies, once for each height, if the budget allows.
+func (p *Poller) startPoolingRound(kind snow.ClaimKind, contest *consensus.Contest, isEligible func(roster.Slot) bool) {
+	s, size := &p.schedule, p.step.Parameters.SampleSize+extraPoolingPeers
+	if contest.Height <= s.pooledHeights[kind] || p.getRoundSize() == p.peers.GetPopulationSize() || !s.budget.has(size) {
+		return
+	}
+	s.pooledHeights[kind] = contest.Height
+	awaited := p.newCondition(message.LockTallyEvent, contest.Height, getLockRoundTrips(contest)+0.75)
+	if kind == snow.Voted {
+		awaited = p.newCondition(message.VoteTallyEvent, contest.Height, 2)
+	}
+	slots := p.peers.DrawLocal(size, isEligible)
+	p.chain.AddLaterRound(slots, contest.Height)
+	p.sendRound(&round{slots: slots, awaited: awaited})
+}
+
+// startGossipRound spends the spare budget on a height that sampling will not decide, or has not in time.
+func (p *Poller) startGossipRound() {
+	s, requiredCount := &p.schedule, gossipSize
+	if len(s.contests) == 0 || !p.peers.HasQuorum() {
+		return
+	}
+	if !s.usesGossip {
+		if requiredCount += p.getRoundSize(); !p.step.AwaitDeadline(p.getOverdueTime(&s.contests[0])) {
+			return
+		}
+	}
+	if !p.step.AwaitDeadline(s.lastGossipAt+minGossipInterval) || !s.budget.await(requiredCount) {
+		return
+	}
+	slots := p.peers.DrawLocal(gossipLocalSize, nil)
+	for _, slot := range p.peers.DrawUniform(gossipSize + gossipLocalSize).Slots {
+		if len(slots) < gossipSize && !slices.Contains(slots, slot) && (len(slots) < gossipLocalSize || !p.peers.IsLocal(p.peers.GetID(slot))) {
+			slots = append(slots, slot)
+		}
+	}
+	if s.lastGossipAt = p.step.Now; s.usesGossip {
+		s.lastRoundAt = p.step.Now
+	}
+	p.sendRound(&round{slots: slots})
+	p.step.WakeAt(max(p.step.Now+minGossipInterval, s.budget.getAffordableAt(requiredCount)))
+}

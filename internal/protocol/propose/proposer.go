@@ -1,0 +1,171 @@
+// Package propose builds a validator's blocks, and passes the proposer's role on.
+//
+// A sole proposer marks its block as owned if the parent names its process, so that validators lock it
+// at once. It names its successor at the end of a term, or when a backup demotes it. A backup's first
+// block, and every block of a race, is not owned and needs a ballot of votes.
+package propose
+
+import (
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/fetch"
+	"rowena.example/snownet/internal/protocol/forward"
+	"rowena.example/snownet/internal/protocol/membership"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/proposer"
+	"rowena.example/snownet/internal/protocol/readiness"
+	"rowena.example/snownet/internal/protocol/step"
+)
+
+// Proposer decides when this node proposes, and what.
+type Proposer struct {
+	step       *step.Context
+	chain      *consensus.Chain
+	peers      *peers.View
+	gates      *readiness.Gates
+	fetcher    *fetch.Fetcher
+	forwarder  *forward.Forwarder
+	membership *membership.Membership
+
+	// last is this node's latest block.
+	last *consensus.Node
+	// ownedHeight is the greatest height at which this process has marked a block as owned. It marks
+	// at most one child of any parent, even if that child was invalid or lost.
+	ownedHeight uint64
+	// blockedAt is the last time at which no validator could have proposed.
+	blockedAt  time.Duration
+	succession succession
+}
+
+// Parts are what a Proposer reads and draws on.
+type Parts struct {
+	Chain      *consensus.Chain
+	Peers      *peers.View
+	Gates      *readiness.Gates
+	Fetcher    *fetch.Fetcher
+	Forwarder  *forward.Forwarder
+	Membership *membership.Membership
+}
+
+// New returns a Proposer that has proposed nothing.
+func New(context *step.Context, parts Parts) *Proposer {
+	return &Proposer{
+		step: context, chain: parts.Chain, peers: parts.Peers, gates: parts.Gates,
+		fetcher: parts.Fetcher, forwarder: parts.Forwarder, membership: parts.Membership,
+	}
+}
+
+func (p *Proposer) isRacing() bool { return p.step.Parameters.Proposers > 1 }
+
+// ownsChildOf reports whether this process may mark a child of parent as owned.
+func (p *Proposer) ownsChildOf(parent *consensus.Node) bool {
+	header := parent.GetHeader()
+	return header.Successor == p.step.Self.ID && header.SuccessorProcess == p.step.Process && parent.Height >= p.ownedHeight &&
+		p.step.Parameters.Consensus == chain.Locking
+}
+
+// Step proposes if this node's turn has come.
+func (p *Proposer) Step() {
+	p.watchProposer()
+	roles, tip := p.peers.GetRoles(), p.chain.GetTip()
+	if peers.IsOnStandby(roles) {
+		p.chain.MarkUrgent(tip.Height) // The pace of proposals follows this node's decisions.
+	}
+	parent, isDue := p.chooseParent()
+	if !isDue {
+		p.forwarder.CancelSelection()
+	} else {
+		p.proposeBlock(parent)
+	}
+	var nextHeight uint64
+	if p.last != nil && p.last.Height > tip.Height {
+		tip = p.last
+	}
+	if roles.Rank == 0 && p.ownsChildOf(tip) {
+		nextHeight = tip.Height + 1
+	}
+	p.forwarder.PromiseHeight(nextHeight)
+}
+
+// chooseParent returns the block to extend, if a proposal is due.
+func (p *Proposer) chooseParent() (parent *consensus.Node, isDue bool) {
+	rank, tip := p.peers.GetRoles().Rank, p.chain.GetTip()
+	if p.isRacing() && rank == 0 {
+		parent = p.chooseRacingParent()
+	} else if !p.chain.HasUncheckedChild(tip) && !p.fetcher.ExpectsBlock(tip.Height+1) {
+		parent = tip // A child that is on its way is not raced.
+	}
+	// A tip with a locked child is the tip only until that child has been fetched.
+	if !p.peers.HasQuorum() || !p.gates.IsFit() || p.isChainFull(rank) || tip.HasLockedChild() {
+		p.blockedAt = p.step.Now
+		return nil, false
+	}
+	if parent == nil || rank < 0 || p.last != nil && p.last.Block.Parent == parent.ID && p.chain.FindNode(p.last.ID) != nil {
+		return nil, false
+	}
+	workSince, hasWork := p.forwarder.GetWork()
+	busyAt, idleAt := p.getProposalTimes(parent, rank, workSince)
+	hasWork = hasWork || p.chain.AwaitsRosterChange(parent) || rank == 0 && (p.membership.HasNewRequest() || p.findResignation(parent) != nil)
+	return parent, hasWork && p.step.AwaitDeadline(busyAt) || p.step.AwaitDeadline(idleAt)
+}
+
+// getProposalTimes returns when the node may extend parent if it has work, and if it has none.
+func (p *Proposer) getProposalTimes(parent *consensus.Node, rank int, workSince time.Duration) (busyAt, idleAt time.Duration) {
+	interval := p.peers.GetBlockInterval()
+	switch {
+	case rank > 0:
+		delay := p.getTakeoverTimeout() + proposer.GetBackupDelay(rank)
+		return max(parent.ArrivedAt+interval, p.blockedAt+interval, workSince) + delay, max(parent.ArrivedAt+proposer.IdleInterval, p.blockedAt) + delay
+	case p.isRacing():
+		return p.getRacingTimes(parent)
+	case parent != p.last:
+		interval /= 2 // The parent took about the rest to get here.
+	}
+	return parent.ArrivedAt + interval, parent.ArrivedAt + proposer.IdleInterval
+}
+
+func (p *Proposer) proposeBlock(parent *consensus.Node) {
+	snapshotHash, isKnown := p.chain.GetSnapshotHash(parent.Height+1, chain.Rules2)
+	if !isKnown {
+		return
+	}
+	header := chain.Header{
+		Proposer: p.step.Self.ID, Process: p.step.Process, Position: p.getPosition(parent.Height + 1), SnapshotHash: snapshotHash,
+		TimeMs: p.step.ClockOrigin.Add(p.step.Now).UnixMilli(),
+	}
+	p.setPace(&header, parent)
+	selection, isReady := p.forwarder.SelectTransfers(parent, int(header.Admission))
+	if !isReady {
+		return
+	}
+	changes := p.membership.SelectChanges(parent)
+	header.Flags = selection.Flags
+	if !p.isRacing() {
+		p.setSuccession(&header, parent)
+	}
+	block, result := p.chain.GetState().Build(parent.Result, header, changes, selection.Transfers)
+	if block == nil {
+		return
+	}
+	isIdle := len(block.Transfers)+len(block.Changes) == 0 && !p.chain.AwaitsRosterChange(parent) && p.findResignation(parent) == nil
+	if _, idleAt := p.getProposalTimes(parent, p.peers.GetRoles().Rank, 0); isIdle && !p.step.AwaitDeadline(idleAt) {
+		return
+	}
+	node := p.chain.HoldOwnBlock(result)
+	if node == nil {
+		return
+	}
+	if block.Flags.Has(chain.FlagOwned) {
+		p.ownedHeight = block.Height
+	}
+	p.last = node
+	p.step.Counters.ProposedBlocks++
+	if block.Successor != 0 && block.Successor != p.step.Self.ID {
+		p.step.SendBlock(block.Successor, message.BlockPrefix{}, block)
+	}
+	p.fetcher.Publish(block)
+	p.step.WakeAt(p.step.Now)
+}

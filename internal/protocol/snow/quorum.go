@@ -1,0 +1,18 @@
+// Package snow decides between the children of one block.
+//
+// A Decision holds one validator's preference, vote and lock for one parent, and the evidence that
+// a quorum backs a vote or a lock. The caller draws the samples, makes votes and locks durable before
+// they are reported, and accepts in height order. Nothing here reads a clock or is safe for
+// concurrent use. docs/consensus.md has the argument.
+package snow
+
+// GetQuorumSize returns the least count that exceeds theta of rosterSize. In a roster of four or
+// more it is one larger where two quorums would share only one validator, whose disk could be an old copy.
+func GetQuorumSize(theta float64, rosterSize int) int {
+	const roundingSlack = 1e-9 // theta*rosterSize may round to just below an integer.
+	size := int(theta*float64(rosterSize)+roundingSlack) + 1
+	if rosterSize > 3 && 2*size-rosterSize < 2 {
+		size++
+	}
+	return size
+}
