@@ -25,6 +25,8 @@ type family struct {
 var families = map[string]family{
 	DefaultFamily: {configureChaos, runChaos},
 	"heal":        {configureHealthy, runHeal},
+	"sickness":    {configureHealthy, runSickness},
+	"overload":    {configureOverload, runOverload},
 }
 
 // ListFamilies returns the values of SeedOptions.Family.

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+// configureOverload puts each site's validators on one machine, on which each gets a third of a reference core.
+func configureOverload(config *clusterConfig, _ *rand.Rand, _ SeedOptions) {
+	perMachine := (config.nodeCount + siteCount - 1) / siteCount
+	config.hardware = Hardware{ValidatorsPerMachine: perMachine, CostScale: 3 / float64(perMachine), ReceiveInterval: 10 * time.Millisecond}
+	config.hasZipfAccounts = true
+}
+
+// runOverload adds bursts, stalls and slow machines to a steady load. The backlog must drain, and
+// then the p99 must return to its earlier value, give or take the noise of a short window.
+func runOverload(c *Cluster, _ SeedOptions) {
+	const rate, window, backlogTimeout, settlingTime = 1000, 3 * time.Second, 30 * time.Second, 2 * time.Second
+	measureP99 := func() float64 {
+		start := c.now
+		c.runFor(window)
+		c.runUntil(backlogTimeout, func() error { return c.findOpenRequest(start + window) })
+		return summarizeRequests(c.clients.listRequests(start, start+window)).ConflictFreeMs.P99
+	}
+	c.startLoad(rate, time.Second)
+	earlierP99 := measureP99()
+	options := LoadOptions{Rate: rate, BurstRate: 5000 + 15_000*c.random.Float64()}
+	for range 1 + c.random.IntN(2) {
+		name := []string{"burst", "burst", "stall", "slow-machines", "three-way"}[c.random.IntN(5)]
+		c.noteFault(fmt.Sprintf("%s, with a burst rate of %.0f", name, options.BurstRate))
+		undo := loadFaults[name](c, &options)
+		c.runFor(c.drawDuration(500*time.Millisecond, 4*time.Second))
+		undo()
+	}
+	c.noteFault("end of the faults")
+	c.runUntilRecovered(backlogTimeout)
+	c.runFor(settlingTime)
+	if p99, limit := measureP99(), 1.25*earlierP99+100; p99 > limit {
+		c.checker.fail("the p99 is %.0f ms after the overload and was %.0f ms before, expected at most %.0f ms", p99, earlierP99, limit)
+	}
+}
