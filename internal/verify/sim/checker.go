@@ -14,20 +14,17 @@ import (
 type blockHistory struct {
 	block      *chain.Block
 	proposedAt time.Duration
+	hasForgery bool
+	// mayBeInvalid says that the block or an ancestor came from a faulty release. wasDisowned says that
+	// a validator has voted against its ballot-0 lock on the block.
+	mayBeInvalid, wasDisowned bool
+	ownedChild                *chain.Block
 	// holders have the block on disk, and acceptors its acceptance.
 	holders   map[*node]bool
 	acceptors map[chain.ValidatorID]bool
 	// voters and lockers are by ballot.
 	voters, lockers map[uint32]map[chain.ValidatorID]bool
 }
-
-// voterKey names one validator's part in the decision between the children of parent.
-type voterKey struct {
-	id     chain.ValidatorID
-	parent chain.Hash
-}
-
-type voterHistory struct{ vote, lock snow.Choice }
 
 // checker sees every disk, so it tests the invariants behind the promises as well as the promises.
 // An engine that breaks one is caught at once, and not only in the rare run where it diverges.
@@ -96,15 +93,23 @@ func (k *checker) noteReplacedDisk(n *node) {
 	}
 }
 
+// noteBlock returns the history of block, which it begins when the block's proposer first sends or logs it.
 func (k *checker) noteBlock(block *chain.Block) *blockHistory {
-	if k.blocks[block.ID] == nil {
-		k.blocks[block.ID] = &blockHistory{
-			block: block, proposedAt: k.cluster.now,
-			holders: map[*node]bool{}, acceptors: map[chain.ValidatorID]bool{},
-			voters: map[uint32]map[chain.ValidatorID]bool{}, lockers: map[uint32]map[chain.ValidatorID]bool{},
-		}
+	if history := k.blocks[block.ID]; history != nil {
+		return history
 	}
-	return k.blocks[block.ID]
+	history := &blockHistory{
+		block: block, proposedAt: k.cluster.now, hasForgery: hasForgery(block),
+		holders: map[*node]bool{}, acceptors: map[chain.ValidatorID]bool{},
+		voters: map[uint32]map[chain.ValidatorID]bool{}, lockers: map[uint32]map[chain.ValidatorID]bool{},
+	}
+	proposer, parent := k.cluster.nodesByID[block.Proposer], k.blocks[block.Parent]
+	history.mayBeInvalid = proposer != nil && proposer.release != correctRelease || parent != nil && parent.mayBeInvalid && len(parent.acceptors) == 0
+	if isOwned(block) {
+		k.checkOwnership(block)
+	}
+	k.blocks[block.ID] = history
+	return history
 }
 
 // checkSynced checks records as they become durable.
@@ -127,49 +132,6 @@ func (k *checker) checkSynced(n *node, records []chain.Record) {
 	}
 }
 
-func (k *checker) checkChoice(n *node, history *blockHistory, record chain.Record) {
-	id, choice := n.disk.id, snow.Choice{Ballot: record.Ballot, Child: record.BlockID}
-	key := voterKey{id, history.block.Parent}
-	previous, isForgetful := k.voters[key], k.forgetful[id]
-	backers := history.voters
-	if record.Kind == chain.VoteRecord {
-		if !isForgetful && previous.vote.IsSet() && choice.Ballot <= previous.vote.Ballot {
-			k.fail("P2: %s voted in ballot %d at height %d after voting in ballot %d", n.name, choice.Ballot, record.Height, previous.vote.Ballot)
-		}
-		if !isForgetful && previous.lock.IsSet() && choice.Child != previous.lock.Child && !k.isLockableAbove(history, previous.lock.Ballot) {
-			k.fail("P2: %s voted against its lock of ballot %d at height %d", n.name, previous.lock.Ballot, record.Height)
-		}
-		previous.vote = choice
-	} else {
-		if !k.hasQuorum(history, history.voters[choice.Ballot]) {
-			k.fail("P2: %s locked block %d in ballot %d without a quorum of durable votes", n.name, record.Height, choice.Ballot)
-		}
-		if !isForgetful && previous.lock.IsSet() && choice.Ballot <= previous.lock.Ballot {
-			k.fail("P2: %s locked in ballot %d at height %d after locking in ballot %d", n.name, choice.Ballot, record.Height, previous.lock.Ballot)
-		}
-		previous.lock, backers = choice, history.lockers
-	}
-	k.voters[key] = previous
-	if backers[choice.Ballot] == nil {
-		backers[choice.Ballot] = map[chain.ValidatorID]bool{}
-	}
-	backers[choice.Ballot][id] = true
-}
-
-func (k *checker) isLockableAbove(history *blockHistory, ballot uint32) bool {
-	for other, voters := range history.voters {
-		if other > ballot && k.hasQuorum(history, voters) {
-			return true
-		}
-	}
-	return len(history.acceptors) > 0
-}
-
-// hasQuorum reports whether backers are over θ of the block's roster, or the block is accepted.
-func (k *checker) hasQuorum(history *blockHistory, backers map[chain.ValidatorID]bool) bool {
-	return len(history.acceptors) > 0 || len(backers) >= k.getQuorumSize(k.getRosterSize(history.block.Height))
-}
-
 func (k *checker) checkAcceptance(n *node, history *blockHistory) {
 	block := history.block
 	switch chainHeight := uint64(len(k.accepted)); {
@@ -187,6 +149,9 @@ func (k *checker) checkAcceptance(n *node, history *blockHistory) {
 		if !hasQuorum {
 			k.fail("P4: %s accepted block %d without a quorum of durable locks", n.name, block.Height)
 		}
+		if history.wasDisowned {
+			k.fail("P2: %s accepted block %d, although a validator has given up its ballot-0 lock on it as invalid", n.name, block.Height)
+		}
 		k.extendChain(block)
 	}
 	history.acceptors[n.disk.id] = true
@@ -200,7 +165,7 @@ func (k *checker) extendChain(block *chain.Block) {
 		result.balances = slices.Clone(k.reference.balances)
 	}
 	k.results = append(k.results, result)
-	if hasForgery(block) {
+	if k.blocks[block.ID].hasForgery {
 		k.fail("wrong answer: accepted block %d holds a transfer with an invalid signature", block.Height)
 	}
 	if index := slices.Index(result.outcomes, chain.NonceUsed); index >= 0 {

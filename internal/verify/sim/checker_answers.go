@@ -2,14 +2,15 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/mempool"
 )
 
-// queryBurstRounds is how many rounds a node may be ahead of its query rate.
-const queryBurstRounds = 10
+// queryBurstTime is how far a node may be ahead of its query rate.
+const queryBurstTime = 500 * time.Millisecond
 
 // answers is what a node can tell its clients after one step, while its disk holds acceptedHeight.
 type answers struct {
@@ -67,7 +68,7 @@ func (k *checker) checkRestart(n *node) {
 // checkStatus runs in the node's shard.
 func (k *checker) checkStatus(n *node) {
 	status, parameters := &n.status, &k.cluster.genesis.Parameters
-	queryCap := (n.statusAt-n.startedAt).Seconds()*n.clockRate*float64(parameters.QueryRate) + float64(queryBurstRounds*parameters.SampleSize)
+	queryCap := ((n.statusAt-n.startedAt).Seconds()*n.clockRate + queryBurstTime.Seconds()) * float64(parameters.QueryRate)
 	switch {
 	case status.ServesReads && status.DurableHeight < n.readFloor:
 		n.fail("P5: %s serves reads at height %d, but %d was acknowledged before it started", n.name, status.DurableHeight, n.readFloor)

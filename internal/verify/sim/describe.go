@@ -43,9 +43,9 @@ func (c *Cluster) describeState() string {
 	slices.SortFunc(children, func(a, b *blockHistory) int { return int(a.proposedAt - b.proposedAt) })
 	for _, history := range children[:min(len(children), maxDescribedItems)] {
 		block := history.block
-		lines = append(lines, fmt.Sprintf("block %d (%.8s) by %s at %s: forged %t, holders [%s], votes %s, locks %s",
+		lines = append(lines, fmt.Sprintf("block %d (%.8s) by %s at %s: owned %t, forged %t, holders [%s], votes %s, locks %s",
 			block.Height, block.ID, c.formatKeys(map[chain.ValidatorID]bool{block.Proposer: true}), history.proposedAt.Round(time.Millisecond),
-			hasForgery(block), formatNodes(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !history.holders[n] })),
+			isOwned(block), history.hasForgery, formatNodes(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !history.holders[n] })),
 			c.formatBackers(history.voters), c.formatBackers(history.lockers)))
 	}
 	return "    " + strings.Join(lines, "\n    ")

@@ -86,7 +86,9 @@ func (n *node) sendMessage(message engine.Message) {
 	c, m, size := n.cluster, n.machine, 0
 	if message.Block != nil {
 		size = len(message.Prefix) + len(message.Block.Bytes())
-		m.runSerially(func() { c.checker.noteBlock(message.Block) })
+		if message.Block.Flags&noticeFlag == 0 {
+			m.runSerially(func() { c.checker.noteBlock(message.Block) })
+		}
 	}
 	to, sender := c.nodesByID[message.To], n.disk.id
 	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.sickness.dropsMessages {
