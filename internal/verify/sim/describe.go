@@ -29,9 +29,15 @@ func formatNodes(nodes []*node) string {
 	return strings.Join(names, " ")
 }
 
-// describeState lists the faults so far, the first nodes, and what the disks say about the first undecided height.
+// describeState lists the faults and roster changes so far, the first nodes, and what the disks say about the first undecided height.
 func (c *Cluster) describeState() string {
 	lines := slices.Clone(c.faultHistory)
+	for _, block := range c.checker.accepted {
+		for _, change := range block.Changes {
+			lines = append(lines, fmt.Sprintf("block %d, proposed at %s: %v %s, whose key exists: %t", block.Height,
+				c.checker.blocks[block.ID].proposedAt.Round(time.Millisecond), change.Kind, change.Validator.Name, c.nodesByID[change.Validator.ID] != nil))
+		}
+	}
 	for _, n := range c.nodes[:min(len(c.nodes), maxDescribedItems)] {
 		s := &n.status
 		lines = append(lines, fmt.Sprintf("%s: running %t, voting %t, height %d, %d of %d live, proposer %s, %s %s",
