@@ -78,6 +78,7 @@ Restores at random times rarely meet the order that forks. So half of them stop 
 | --- | --- | --- |
 | 359; 89 with roster changes | After a rollback from a release that checks no signatures, nodes restored a forged block from their log as verified, kept voting for it, and stalled the chain | The engine verifies restored undecided blocks again |
 | 1723, 1783 | The harness paused one of five, and then peers exposed a restored disk, which left three keys for a quorum of four | The harness counts a restored node among the stopped fifth |
+| 32969 with roster changes | The harness wiped keys past its own margin, leaving exactly a quorum. 0.3 s later, before any node could suspect them, the proposer evicted an intact member that had been silent for the whole timeout | No proposer can know. Only after such a loss, the harness now expects a stall that blocks proposed within 1 s imply |
 
 ## Release 1 at 2,000 validators, on infinitely fast machines
 

@@ -28,7 +28,8 @@ type chaos struct {
 	*Cluster
 	SeedOptions
 	endAt time.Duration
-	// lastKeyLossAt is when a disk was last wiped or replaced by an old copy.
+	// lastKeyLossAt is when a disk was last wiped or replaced by an old copy. After a loss that
+	// canLose forbids, it includes the time in which no proposer can know of that loss.
 	lastKeyLossAt time.Duration
 	// forgotten has an entry for each undetected restore.
 	forgotten []forgottenRange

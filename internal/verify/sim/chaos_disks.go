@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 )
@@ -10,6 +11,9 @@ import (
 // An undetected restore may hit one in forgetfulDivisor of a roster, and one node of a roster of
 // minRosterWithSlack or more.
 const forgetfulDivisor, minRosterWithSlack = 10, 4
+
+// maxDetectionTime is how long a proposer may take a stopped node for a live one.
+const maxDetectionTime = time.Second
 
 // forgottenRange has the heights, inclusive, at which a key's disk may lack votes that it has cast.
 type forgottenRange struct {
@@ -28,7 +32,10 @@ func (c *chaos) freezeDisks() {
 func (c *chaos) loseDisks() {
 	mayLoseQuorum := c.drawChance(0.1)
 	for _, n := range c.drawTargets("try to lose the disks of") {
-		if mayLoseQuorum || c.canLose(n) {
+		if isTolerable := c.canLose(n); isTolerable || mayLoseQuorum {
+			if !isTolerable {
+				c.lastKeyLossAt = c.now + maxDetectionTime
+			}
 			n.crash()
 			damaged := &disk{id: n.disk.id}
 			if c.drawChance(0.5) {
@@ -44,7 +51,7 @@ func (c *chaos) restoreDetected(n *node, old *disk) {
 	c.noteFault(fmt.Sprintf("detected restore of height %d on", old.acceptedHeight), n)
 	n.replaceDisk(old)
 	n.replaceKey()
-	c.lastKeyLossAt = c.now
+	c.lastKeyLossAt = max(c.lastKeyLossAt, c.now)
 }
 
 // rollBackDisks copies disks, and later puts the copies back, or cuts the logs short.
@@ -96,7 +103,7 @@ func (c *chaos) restoreDisk(n *node, old *disk) {
 	case !c.canLose(n): // Peers may expose even an undetected restore, which then costs the key.
 	case c.drawChance(0.8) && c.canForget(forgotten):
 		n.restoreUndetected(old)
-		c.forgotten, c.lastKeyLossAt = append(c.forgotten, forgotten), c.now
+		c.forgotten, c.lastKeyLossAt = append(c.forgotten, forgotten), max(c.lastKeyLossAt, c.now)
 	default:
 		c.restoreDetected(n, old)
 	}
