@@ -121,7 +121,8 @@ func (c *Chain) ConfirmSynced(batchNumber uint64) {
 		for _, logged := range c.log.unsynced[0].choices {
 			logged.decision.ConfirmDurable(logged.kind, logged.choice)
 		}
-		c.log.durable, c.log.unsynced = c.log.unsynced[0].end, slices.Delete(c.log.unsynced, 0, 1)
+		c.log.durable = c.log.unsynced[0].end
+		c.log.unsynced = slices.Delete(c.log.unsynced, 0, 1)
 	}
 	c.commitBlocks(min(c.log.durable.acceptedHeight, c.tree.root.Height))
 }

@@ -5,8 +5,6 @@ import (
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
-const ownedFlag, noticeFlag = 1, 2
-
 // voterKey names one validator's part in the decision between the children of parent.
 type voterKey struct {
 	id     chain.ValidatorID
@@ -15,7 +13,7 @@ type voterKey struct {
 
 type voterHistory struct{ vote, lock snow.Choice }
 
-func isOwned(block *chain.Block) bool { return block.Flags&ownedFlag != 0 }
+func isOwned(block *chain.Block) bool { return block.Flags.Has(chain.FlagOwned) }
 
 // checkOwnership checks a new block that claims ballot 0. Ownership follows the parent's header, and
 // even an owner marks only one child.

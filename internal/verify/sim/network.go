@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -86,7 +87,7 @@ func (n *node) sendMessage(message engine.Message) {
 	c, m, size := n.cluster, n.machine, 0
 	if message.Block != nil {
 		size = len(message.Prefix) + len(message.Block.Bytes())
-		if message.Block.Flags&noticeFlag == 0 {
+		if !message.Block.Flags.Has(chain.FlagNotice) {
 			m.runSerially(func() { c.checker.noteBlock(message.Block) })
 		}
 	}
