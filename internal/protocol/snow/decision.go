@@ -283,7 +283,7 @@ func (d *Decision) Advance() (newVote, newLock Choice) {
 		}
 	}
 	// Whoever has locked the owned child votes again only if somebody else has.
-	keepsOwnedLock := d.vote == d.highestLock && d.vote.Ballot < d.firstOpenBallot && !d.hasOpenVotes()
+	keepsOwnedLock := d.vote.IsSet() && d.vote == d.highestLock && d.vote.Ballot < d.firstOpenBallot && !d.hasOpenVotes()
 	if vote := (Choice{max(d.nextBallot, d.lock.Ballot), preference}); vote.isAfter(d.vote) && !keepsOwnedLock {
 		d.vote, newVote = vote, vote
 	}
