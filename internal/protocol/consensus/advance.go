@@ -53,17 +53,21 @@ func (c *Chain) advanceDecision(parent *Node, policy Policy) {
 		return
 	}
 	vote, lock := parent.decision.Advance()
-	if vote.IsSet() {
+	// The log is in ballot order, since a validator never locks below its vote.
+	if vote.IsSet() && (!lock.IsSet() || vote.Ballot == lock.Ballot) {
 		c.logChoice(snow.Voted, vote, parent.decision)
-		if vote.Ballot > 1 {
-			c.step.Counters.LaterBallots++
-		}
 	}
 	if lock.IsSet() {
 		c.logChoice(snow.Locked, lock, parent.decision)
 		node := c.tree.nodes[lock.Child]
 		node.lockedAt = c.step.Now
 		c.step.RecordStage(step.StageLock, node.attachedAt)
+		if vote.Ballot > lock.Ballot {
+			c.logChoice(snow.Voted, vote, parent.decision)
+		}
+	}
+	if vote.Ballot > 1 {
+		c.step.Counters.LaterBallots++
 	}
 }
 

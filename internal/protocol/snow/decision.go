@@ -71,9 +71,9 @@ func (d *Decision) RejectOwnedChild(id chain.Hash) { d.rejectedChoice = Choice{0
 // RestoreVote reinstates a vote from the log, before its child is added.
 func (d *Decision) RestoreVote(vote Choice) { d.vote, d.durableVote = vote, vote }
 
-// RestoreLock reinstates a lock from the log. A lock on the owned child is also the vote in ballot 0.
+// RestoreLock reinstates a lock from the log. A lock is also the vote in its ballot.
 func (d *Decision) RestoreLock(lock Choice) {
-	if d.lock, d.durableLock, d.highestLock = lock, lock, lock; !d.vote.IsSet() {
+	if d.lock, d.durableLock, d.highestLock = lock, lock, lock; lock.isAfter(d.vote) {
 		d.RestoreVote(lock)
 	}
 }
@@ -271,7 +271,7 @@ func (d *Decision) WeighEvidence(quorumSize int, allowsShortcut bool) {
 }
 
 // Advance votes and locks as the rule allows. It returns the new vote and the new lock, each unset
-// if unchanged. The caller logs the vote first, and calls ConfirmDurable after the sync.
+// if unchanged. The caller logs them, and calls ConfirmDurable after the sync.
 func (d *Decision) Advance() (newVote, newLock Choice) {
 	preference := d.GetPreference()
 	if preference.IsZero() || d.parameters.Consensus == chain.Classic || d.awaitsStablePreference() {
