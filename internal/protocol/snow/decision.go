@@ -36,6 +36,9 @@ type Decision struct {
 	durableVote, durableLock Choice
 	// rejectedChoice is the owned child if it is invalid here, and voidChoice if a quorum says so.
 	rejectedChoice, voidChoice Choice
+	// isRestored says that an earlier process may have reported a first round. Peers keep the best tally
+	// that they hear, so a second one would bias their tests.
+	isRestored bool
 	// nextBallot is the highest ballot seen or opened. The validator votes in it if it has not yet.
 	nextBallot uint32
 
@@ -69,7 +72,7 @@ func (d *Decision) AddChild(id chain.Hash, position uint32, isOwned bool) {
 func (d *Decision) RejectOwnedChild(id chain.Hash) { d.rejectedChoice = Choice{0, id} }
 
 // RestoreVote reinstates a vote from the log, before its child is added.
-func (d *Decision) RestoreVote(vote Choice) { d.vote, d.durableVote = vote, vote }
+func (d *Decision) RestoreVote(vote Choice) { d.vote, d.durableVote, d.isRestored = vote, vote, true }
 
 // RestoreLock reinstates a lock from the log. A lock is also the vote in its ballot.
 func (d *Decision) RestoreLock(lock Choice) {
@@ -114,6 +117,9 @@ func (d *Decision) GetStance() Stance {
 		if stance.VoteTally = d.tests[Voted].first.CountBackers(voters); d.durableVote.isAfter(d.highestLock) {
 			stance.Voters = voters
 		}
+	}
+	if d.isRestored {
+		stance.VoteTally, stance.LockTally = Tally{}, Tally{}
 	}
 	return stance
 }
