@@ -59,7 +59,7 @@ func (c *Client) openReader(ctx context.Context, needsServing bool) (*Reader, er
 	for deadline, isFirst := time.Now().Add(readTimeout), true; ; isFirst = false {
 		nodes, err := c.probeNodes(ctx)
 		if len(nodes) > 0 {
-			if err = c.checkCurrent(ctx, nodes[0]); err == nil && needsServing && !slices.ContainsFunc(nodes, probedNode.isServing) {
+			if err = c.checkCurrent(ctx, nodes[0], time.Until(deadline) < readTimeout/2); err == nil && needsServing && !slices.ContainsFunc(nodes, probedNode.isServing) {
 				err = fmt.Errorf("%s is %s", nodes[0].status.Name, nodes[0].status.Health)
 			}
 			if err == nil {
@@ -75,13 +75,14 @@ func (c *Client) openReader(ctx context.Context, needsServing bool) (*Reader, er
 }
 
 // checkCurrent returns an error if node lacks a block of which an earlier command got an answer.
-// Only a recovery removes such blocks, and it starts a new epoch.
-func (c *Client) checkCurrent(ctx context.Context, node probedNode) error {
+// Only a recovery removes such blocks, and it starts a new epoch. A serving node that lacks only
+// a few is usually about to accept them, so the epoch counts for it only once the caller hasWaited.
+func (c *Client) checkCurrent(ctx context.Context, node probedNode, hasWaited bool) error {
 	record, height := c.readHeightRecord(), node.status.AcceptedHeight
 	if height >= record.AnsweredHeight {
 		return nil
 	}
-	if node.isServing() && height+c.Genesis.Parameters.Depth < record.AnsweredHeight {
+	if node.isServing() && (hasWaited || height+c.Genesis.Parameters.Depth < record.AnsweredHeight) {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		if block, err := node.GetBlock(ctx, height); err == nil && block.Epoch > record.Epoch {

@@ -23,7 +23,7 @@ function drawEventMarkers(plot) {
   context.save();
   context.strokeStyle = context.fillStyle = bindColor("--muted")();
   context.font = `${LABEL_SIZE * devicePixelRatio}px system-ui, sans-serif`;
-  context.textAlign = "right";
+  context.textAlign = "left";
   context.textBaseline = "bottom";
   context.lineWidth = devicePixelRatio;
   context.setLineDash([2 * devicePixelRatio, 3 * devicePixelRatio]);
@@ -41,7 +41,7 @@ function drawEventMarkers(plot) {
   }
   context.rotate(-Math.PI / 2);
   for (const { x, texts } of labels) {
-    context.fillText(texts.size > 2 ? `${[...texts][0]} and more` : [...texts].join(", "), -top, x, height);
+    context.fillText(texts.size > 2 ? `${[...texts][0]} and more` : [...texts].join(", "), -(top + height - 4 * devicePixelRatio), x, height);
   }
   context.restore();
 }
