@@ -57,6 +57,9 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 func (d *driver) restoreLog(ctx context.Context) error {
 	n, e := d.session.node, d.runner.engine
 	err := n.storage.Log.Replay(func(record chain.Record) error {
+		if record.Kind == chain.BlockRecord && record.Height == 1 && record.Block.Parent != n.genesis.Hash {
+			return fmt.Errorf("it belongs to another network (genesis %.16s): move the directory away", record.Block.Parent)
+		}
 		output, err := e.Restore(record)
 		if err != nil {
 			return err

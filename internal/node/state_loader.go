@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,10 @@ func (l *stateLoader) decodeSnapshot(height uint64) (*execution.State, error) {
 		return nil, err
 	}
 	state, err := execution.DecodeState(l.genesis, data)
-	if err != nil {
+	// Another release's encoding may only have moved the genesis hash.
+	if errors.Is(err, execution.ErrOtherNetwork) && !bytes.Contains(data, l.genesis.Hash[:]) {
+		return nil, fmt.Errorf("read the data directory's snapshot at height %d: %w; move the directory away", height, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("the snapshot at height %d cannot be decoded, so %w: %w", height, errForeignSnapshot, err)
 	}
 	return state, nil

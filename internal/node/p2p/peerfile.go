@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -89,6 +90,10 @@ func (n *Network) maintainPeerFile() {
 }
 
 func (n *Network) savePeerFile() error {
+	// Writing would create a deleted or moved data directory again.
+	if _, err := os.Stat(filepath.Dir(n.config.PeerFile)); err != nil {
+		return err
+	}
 	file := peerFile{Version: peerFileVersion, GenesisHash: n.config.GenesisHash}
 	for _, listed := range n.listRecords() {
 		file.Peers = append(file.Peers, listed.record)

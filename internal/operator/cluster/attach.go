@@ -52,6 +52,31 @@ func (n *Network) Attach(ctx context.Context, path string, hostAddresses []strin
 	})
 }
 
+// hasLostState reports whether the directory is that of a one-machine network without its state file.
+// An agent's directory has no account seed.
+func (n *Network) hasLostState() bool {
+	return !statefile.Exists(n.getPath(stateFileName)) && n.local.HasNodes() && statefile.Exists(n.getPath(accountSeedFileName))
+}
+
+// restoreLostState rebuilds the state from the nodes' records if hasLostState, so that no process is orphaned.
+func (n *Network) restoreLostState(ctx context.Context) error {
+	if !n.hasLostState() {
+		return nil
+	}
+	return n.runCreationLocked(ctx, func() error {
+		if !n.hasLostState() {
+			return nil
+		}
+		n.ReportProgress("%s is missing, so it is rebuilt from the nodes' files", n.getPath(stateFileName))
+		current, err := n.collectState(ctx, []string{inventory.LocalHost}, &state{})
+		if err != nil {
+			return err
+		}
+		current.Hosts = nil
+		return statefile.WriteJSONReserved(n.getPath(stateFileName), current)
+	})
+}
+
 // collectState downloads the genesis, and returns the state that the hosts describe. The nodes of a
 // silent host are taken from existing.
 func (n *Network) collectState(ctx context.Context, addresses []string, existing *state) (*state, error) {

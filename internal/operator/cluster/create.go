@@ -27,6 +27,9 @@ func (n *Network) Create(ctx context.Context, options UpOptions) error {
 	if err := options.Validate(); err != nil {
 		return err
 	}
+	if err := n.restoreLostState(ctx); err != nil {
+		return err
+	}
 	if !statefile.Exists(n.getPath(stateFileName)) {
 		if err := options.ValidateForCreation(); err != nil {
 			return err

@@ -30,6 +30,9 @@ const cancellationTimeout = 5 * time.Second
 // Down cancels every other command, stops every node and ends all partitions. It returns the nodes
 // that were running, and an error that names each host which may still run some.
 func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, error) {
+	if err := n.restoreLostState(ctx); err != nil {
+		return nil, err
+	}
 	commandCtx, endCommand, err := n.registerCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
 		self.StopsNetwork = true
 		for _, other := range table.Commands {

@@ -99,6 +99,9 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 		n.ReportProgress("record the nodes that another operator has added: %v", err)
 	}
 	statuses = append(mergeHostReports(entries, reports, failures), found...)
+	if err := n.recordAddresses(ctx, entries, statuses); err != nil {
+		n.ReportProgress("record the nodes' new addresses: %v", err)
+	}
 	return filterSlice(statuses, func(status NodeStatus) bool { return len(names) == 0 || isNamed[status.Name] }), isMember, nil
 }
 

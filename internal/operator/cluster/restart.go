@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -31,6 +32,9 @@ const (
 // ErrDiverged is the cause of the error for a rollout that stopped because a restarted node diverged.
 var ErrDiverged = errors.New("the rollout stopped, because nodes diverged")
 
+// forcedCatchUpTimeout covers the start of a node that has missed a few blocks.
+const forcedCatchUpTimeout = 3 * time.Second
+
 // RestartOptions describe a rolling restart, upgrade or rollback.
 type RestartOptions struct {
 	Selector Selector
@@ -40,7 +44,7 @@ type RestartOptions struct {
 	RetentionBytes int64
 	// BatchSize is the number of nodes that are down at once. The default is 10% of the network.
 	BatchSize int
-	// Force skips every health check, and waits only for the nodes' APIs to answer.
+	// Force skips every health check, and between batches waits only for the nodes' APIs to answer.
 	Force bool
 	// Resync deletes each node's chain data, so that it joins again from a snapshot.
 	Resync bool
@@ -294,12 +298,25 @@ func (r *rollout) checkCompletion(ctx context.Context) error {
 		return fmt.Errorf("skipped %s, which no host that answers controls: %s%s",
 			FormatNodeCount(len(skipped)), inventory.FormatNames(inventory.ListNames(skipped)), describeOutliers(skipped))
 	}
-	if len(r.isDone) > 0 || r.Force {
+	if r.Force {
+		return r.waitForLastCatchUp(ctx)
+	} else if len(r.isDone) > 0 {
 		return nil
 	}
 	return r.waitUntilVoting(ctx, inventory.ListNames(current.Filter(func(status NodeStatus) bool {
 		return r.isSelected[status.Name] && status.State == inventory.Active
 	})))
+}
+
+// waitForLastCatchUp gives the nodes of a forced restart up to forcedCatchUpTimeout to catch up, so that
+// the next command usually finds them serving. A node that needs longer is no error.
+func (r *rollout) waitForLastCatchUp(ctx context.Context) error {
+	startedAt := time.Now()
+	return r.network.waitUntil(ctx, "catch up", slices.Collect(maps.Keys(r.isDone)), func(statuses []NodeStatus) ([]NodeStatus, error) {
+		return filterSlice(statuses, func(status NodeStatus) bool {
+			return r.isDone[status.Name] && status.Health == client.HealthCatchingUp && time.Since(startedAt) < forcedCatchUpTimeout
+		}), nil
+	})
 }
 
 // waitForDigestChecks waits until the named nodes have checked the digests of blocks that they executed

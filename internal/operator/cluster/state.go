@@ -79,7 +79,9 @@ type decodedState struct {
 func (n *Network) readState() (*state, error) {
 	path := n.getPath(stateFileName)
 	encoded, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && n.hasLostState() {
+		return nil, fmt.Errorf("%s is missing, and its nodes may be running: 'snownet up' or 'snownet down' rebuilds it", path)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w in %s: run 'snownet up', or pass another --dir", ErrNoNetwork, n.directory)
 	} else if err != nil {
 		return nil, err

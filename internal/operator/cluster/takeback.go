@@ -36,8 +36,8 @@ func (n *Network) addHosts(ctx context.Context, addresses []string) error {
 	return errors.Join(err, n.writeOperatorFile(mapSlice(surveyed.Hosts, func(record inventory.HostRecord) string { return record.Address })))
 }
 
-// moveHosts records the new address of each known host that answers at one of addresses, and restarts
-// those of its nodes that advertise an address which it has lost.
+// moveHosts records the new address of each known host that answers at one of addresses, and of its
+// nodes. It stops those that must start again to be found.
 func (n *Network) moveHosts(ctx context.Context, addresses []string) error {
 	current, err := n.readState()
 	if err != nil || len(addresses) == 0 || len(current.Hosts) == 0 {
@@ -46,7 +46,7 @@ func (n *Network) moveHosts(ctx context.Context, addresses []string) error {
 	known := mapSlice(current.Hosts, func(record inventory.HostRecord) string { return record.Address })
 	answers, _ := callHosts(ctx, n.newHostGroup(current, appendAllUnique(known, addresses)), queryTimeout, func(ctx context.Context, _ string, target host.Host) (answer hostAnswer, err error) {
 		if answer.Description, err = target.Describe(ctx); err == nil {
-			answer.nodes, err = target.GetStatus(ctx, host.StatusRequest{})
+			answer.nodes, err = target.GetStatus(ctx, host.StatusRequest{ProbeTimeoutMs: reportLimits.probeTimeout.Milliseconds()})
 		}
 		return answer, err
 	})
@@ -61,17 +61,35 @@ func (n *Network) moveHosts(ctx context.Context, addresses []string) error {
 	if err != nil {
 		return err
 	}
-	var running []string
+	var moved, isolated []string
 	for _, previous := range slices.Sorted(maps.Keys(moves)) {
 		n.ReportProgress("host %s is now at %s", previous, moves[previous])
 		for _, node := range answers[moves[previous]].nodes {
-			if node.PID != 0 {
-				running = append(running, node.Name)
+			// If all hosts have moved, such a node knows no peer's address.
+			if moved = append(moved, node.Name); node.Detail != nil && node.Detail.LiveCount <= 1 && node.Detail.RosterSize > 1 {
+				isolated = append(isolated, node.Name)
 			}
 		}
 	}
-	_, err = n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Readdress, Names: running})
-	return err
+	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: isolated})
+	_, err = n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Readdress, Names: moved})
+	return errors.Join(stopErr, err)
+}
+
+// recordAddresses stores the addresses that the hosts report, where they differ from those of entries.
+func (n *Network) recordAddresses(ctx context.Context, entries []nodeEntry, statuses []NodeStatus) error {
+	changed := map[string]Node{}
+	for index, entry := range entries {
+		if reported := statuses[index].Node; entry.IsPresent() && (reported.APIURL != entry.APIURL || reported.PeerAddress != entry.PeerAddress) {
+			changed[entry.Name] = reported
+		}
+	}
+	if len(changed) == 0 {
+		return nil
+	}
+	return n.updateNodes(ctx, slices.Collect(maps.Keys(changed)), func(entry *nodeEntry) {
+		entry.APIURL, entry.PeerAddress = changed[entry.Name].APIURL, changed[entry.Name].PeerAddress
+	})
 }
 
 type hostAnswer struct {
@@ -119,15 +137,7 @@ func (s *state) applyMoves(moves map[string]string) {
 		s.Hosts[index].Address = cmp.Or(moves[record.Address], record.Address)
 	}
 	for index, entry := range s.Nodes {
-		address, hasMoved := moves[entry.Host]
-		if !hasMoved {
-			continue
-		}
-		// These are the agent's defaults. Its reports override them.
-		previousName, _, _ := net.SplitHostPort(entry.Host)
-		name, _, _ := net.SplitHostPort(address)
-		replacer := strings.NewReplacer(net.JoinHostPort(previousName, ""), net.JoinHostPort(name, ""))
-		s.Nodes[index].Host, s.Nodes[index].APIURL, s.Nodes[index].PeerAddress = address, replacer.Replace(entry.APIURL), replacer.Replace(entry.PeerAddress)
+		s.Nodes[index].Host = cmp.Or(moves[entry.Host], entry.Host)
 	}
 }
 
@@ -150,9 +160,9 @@ func (n *Network) replaceMissingNodes(ctx context.Context, release string) error
 	}
 	for _, node := range missing {
 		probeCtx, cancel := context.WithTimeout(ctx, decisionLimits.probeTimeout)
-		_, err := inventory.Probe(probeCtx, n.newNodeClient(node.APIURL), node.Name, current.GenesisHash)
+		detail, err := inventory.Probe(probeCtx, n.newNodeClient(node.APIURL), node.Name, current.GenesisHash)
 		if cancel(); err == nil {
-			return fmt.Errorf("host %s has no files for %s, which still runs at %s: start the agent with its previous --dir, or stop that process", node.Host, node.Name, node.APIURL)
+			return fmt.Errorf("host %s has no files for %s, which still runs there as process %d: restore its files or the agent's previous --dir, or stop that process", node.Host, node.Name, detail.PID)
 		}
 	}
 	release = cmp.Or(release, findMostCommonRelease(statuses, current.Settings.FirstRelease))

@@ -107,3 +107,29 @@ func TestHostsFileIsReadAsPeopleSaveIt(t *testing.T) {
 		requireErrorText(t, err, expected)
 	}
 }
+
+func TestLostStateFileOrphansNoNode(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	expected, err := network.ListNodes()
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(network.getPath(stateFileName)))
+	requireErrorText(t, network.CheckExists(), "its nodes may be running")
+	stopped, err := network.Down(t.Context(), DownOptions{})
+	requireNames(t, stopped, err, "n0", "n1")
+	nodes, err := network.ListNodes()
+	require.NoError(t, err)
+	require.Equal(t, expected, nodes)
+}
+
+func TestNodeDirectoryOfAnotherNetworkIsNamed(t *testing.T) {
+	t.Parallel()
+	network, other := startNetwork(t, UpOptions{NodeCount: 1}), startNetwork(t, UpOptions{NodeCount: 1})
+	applyFault(t, network, host.Kill, "n0")
+	applyFault(t, other, host.Kill, "n0")
+	require.NoError(t, os.RemoveAll(network.getPath("nodes", "n0")))
+	require.NoError(t, os.CopyFS(network.getPath("nodes", "n0"), os.DirFS(other.getPath("nodes", "n0"))))
+	_, err := network.Fault(t.Context(), FaultOptions{Action: host.Start, Selector: selectNames("n0")})
+	requireErrorText(t, err, "belongs to another network")
+	require.Contains(t, getStatuses(t, network)[0].Reason, "belongs to another network")
+}

@@ -63,16 +63,16 @@ func (l *Local) ApplyAction(ctx context.Context, request ActionRequest) ([]Failu
 func (l *Local) applyToNode(ctx context.Context, current *record, request ActionRequest) error {
 	switch request.Action {
 	case Start:
+		unchanged := *current
 		current.Release = cmp.Or(request.Release, current.Release)
-		return l.startNode(ctx, current, request)
+		err := l.startNode(ctx, current, request)
+		if err != nil && !unchanged.isAlive() && !current.isAlive() {
+			unchanged.StartFailure = err.Error()
+			_ = unchanged.write() // The caller gets the cause in any case.
+		}
+		return err
 	case Readdress:
-		if hasMoved, err := l.hasLostAddress(*current, request.AdvertiseHost); err != nil || !hasMoved || !current.isAlive() {
-			return err
-		}
-		if err := current.endProcess(ctx, syscall.SIGTERM); err != nil {
-			return err
-		}
-		return l.startNode(ctx, current, request)
+		return l.readdressNode(ctx, current, request.AdvertiseHost)
 	case Stop:
 		return current.stopProcess(ctx, syscall.SIGTERM)
 	case Retire:
@@ -130,6 +130,9 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if err != nil {
 		return err
 	}
+	if genesisHash, err := l.GetGenesisHash(); err == nil && !genesisHash.IsZero() && genesisHash != config.GenesisHash {
+		return fmt.Errorf("%s belongs to another network (genesis %.16s): move it away, and 'snownet up' creates the node again", current.directory, config.GenesisHash)
+	}
 	l.assignAddresses(current, &config, request.AdvertiseHost)
 	if len(request.BootstrapAddresses) > 0 {
 		config.BootstrapAddresses = slices.DeleteFunc(slices.Clone(request.BootstrapAddresses), func(address string) bool { return address == current.PeerAddress })
@@ -148,7 +151,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 		Environment: l.buildEnvironment(), Output: output, TimerSlack: nodeTimerSlack,
 	}
 	err = process.StartDetached(command, func(identity process.Identity) error {
-		current.Process, current.ProcessDirectory, current.ShouldRun = identity, identifyFile(current.directory), true
+		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""
 		return current.write()
 	})
 	return errors.Join(err, output.Close())

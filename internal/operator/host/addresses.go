@@ -2,9 +2,12 @@ package host
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"strconv"
+	"syscall"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -19,12 +22,19 @@ func (l *Local) assignAddresses(current *record, config *nodeconfig.Config, call
 	current.PeerAddress, current.APIURL = formatAddress(advertiseHost, current.PeerPort), "http://"+formatAddress(advertiseHost, current.PeerPort+1)
 }
 
-// hasLostAddress reports whether assignAddresses would change the node's address.
-func (l *Local) hasLostAddress(current record, callerHost string) (bool, error) {
+func (l *Local) readdressNode(ctx context.Context, current *record, callerHost string) error {
 	config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
+	if err != nil {
+		return err
+	}
 	previous := current.PeerAddress
-	l.assignAddresses(&current, &config, callerHost)
-	return current.PeerAddress != previous, err
+	if l.assignAddresses(current, &config, callerHost); current.PeerAddress == previous {
+		return nil
+	}
+	if err := current.stopProcess(ctx, syscall.SIGTERM); err != nil {
+		return err
+	}
+	return errors.Join(l.writeConfig(current, config), current.write())
 }
 
 // chooseAdvertiseHost keeps the host of the previous configuration while it leads to this machine,

@@ -126,7 +126,7 @@ type Action string
 const (
 	// Start starts a node that is stopped and not drained.
 	Start Action = "start"
-	// Readdress restarts a running node if it advertises an address that the host has lost.
+	// Readdress stops a node that advertises an address which the host has lost, and gives it the new one.
 	Readdress Action = "readdress"
 	// Stop sends SIGTERM, and SIGKILL after stopTimeout.
 	Stop Action = "stop"

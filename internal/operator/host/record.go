@@ -34,6 +34,8 @@ type record struct {
 	PeerPort int `json:"peer_port"`
 	// ShouldRun is the intended state, which Supervise restores after a crash or a reboot.
 	ShouldRun bool `json:"should_run"`
+	// StartFailure says why the last start failed, if it did.
+	StartFailure string `json:"start_failure,omitempty"`
 	// Process is the most recently started process, which may have exited.
 	Process process.Identity `json:"process,omitzero"`
 	// ProcessDirectory is the node's directory when Process started. A move keeps it, and a copy does

@@ -83,6 +83,8 @@ func (r *record) explainExit() string {
 	switch {
 	case r.hasDrained():
 		return "drained"
+	case r.StartFailure != "":
+		return fmt.Sprintf("could not start: %.*s", maxReasonLength, r.StartFailure)
 	case r.Process.PID == 0:
 		return "never started"
 	case !r.ShouldRun:

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"rowena.example/snownet/internal/chain"
@@ -19,6 +20,9 @@ const (
 
 	commitmentTag = "snownet state"
 )
+
+// ErrOtherNetwork is the cause of the error for a snapshot with another genesis.
+var ErrOtherNetwork = errors.New("it belongs to another network")
 
 // Encode returns the contents of a snapshot. A state under chain.Rules1 has release 1's format,
 // which lacks the rules and the schedule.
@@ -103,7 +107,7 @@ func DecodeState(genesis *chain.Genesis, data []byte) (*State, error) {
 		reader.Fail("format version %d is not supported, expected %d or %d", format, release1Format, stateFormat)
 	}
 	if genesisHash := chain.Hash(reader.ReadHash()); genesisHash != genesis.Hash {
-		reader.Fail("it belongs to genesis %s, expected %s", genesisHash, genesis.Hash)
+		reader.Fail("%w: genesis %s, expected %s", ErrOtherNetwork, genesisHash, genesis.Hash)
 	}
 	state.Height, state.BlockID, state.Epoch = reader.ReadUint64(), reader.ReadHash(), reader.ReadUint32()
 	for range genesis.Parameters.Depth {
