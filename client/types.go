@@ -75,9 +75,10 @@ type Network struct {
 	AcceptedHeight uint64     `json:"accepted_height"`
 }
 
-// Parameters are the protocol settings that the genesis fixes.
+// Parameters are the protocol settings that the network runs with. The genesis fixes them.
 type Parameters struct {
 	Consensus         string  `json:"consensus" enum:"locking,classic"`
+	Evidence          string  `json:"evidence" enum:"sampled,counted"`
 	SampleSize        int     `json:"sample_size"`
 	Theta             float64 `json:"theta"`
 	Epsilon           float64 `json:"epsilon"`
@@ -141,6 +142,9 @@ type Status struct {
 	Backup     string   `json:"backup"`
 	Collectors []string `json:"collectors,omitempty"`
 
+	Demotions  []Demotion `json:"demotions,omitempty" doc:"The proposers that this node passes over, oldest first."`
+	Bottleneck string     `json:"bottleneck,omitempty" doc:"While the network or this node is overloaded, the stage that holds transfers back, in English."`
+
 	HistoryFromHeight uint64        `json:"history_from_height" doc:"Lowest height from which the node stores every block up to accepted_height."`
 	HistoryRanges     []HeightRange `json:"history_ranges,omitempty" doc:"The heights whose blocks the node stores, in ascending order."`
 	LostRanges        []HeightRange `json:"lost_ranges,omitempty" doc:"The heights that this archive node lacks and that no peer that it asked could supply."`
@@ -165,6 +169,13 @@ type Status struct {
 	RetentionBytes      int64             `json:"retention_bytes,omitempty" doc:"The size limit of the history. Absent on an archive node."`
 	Counters            map[string]uint64 `json:"counters,omitempty"`
 	Traffic             Traffic           `json:"traffic,omitzero"`
+}
+
+// Demotion says why a node passes over a proposer.
+type Demotion struct {
+	Name   string `json:"name"`
+	Fault  string `json:"fault" doc:"What the proposer did, in English."`
+	Height uint64 `json:"height"`
 }
 
 // Disagreement describes an undecided block whose proposer computed another result than the reporting node.

@@ -71,17 +71,18 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 
 	parameters, defaults := &options.Parameters, chain.DefaultParameters()
 	flags.StringVar((*string)(&parameters.Consensus), "consensus", "", describe("consensus `rule`: locking or classic", defaults.Consensus))
+	flags.StringVar((*string)(&parameters.Evidence), "evidence", "", describe("`kind` of evidence that finalizes a block: sampled or counted", defaults.Evidence))
 	flags.IntVar(&parameters.Proposers, "proposers", 0, describe("validators that race at every height", defaults.Proposers))
 	flags.IntVar(&parameters.SampleSize, "sample-size", 0, describe("validators that one round asks", defaults.SampleSize))
 	flags.Float64Var(&parameters.Theta, "theta", 0, describe("share of the roster that a quorum must exceed", defaults.Theta))
-	flags.Float64Var(&parameters.Epsilon, "epsilon", 0, describe("error probability of one evidence test", fmt.Sprintf("%g, or lower if --nodes needs it", defaults.Epsilon)))
+	flags.Float64Var(&parameters.Epsilon, "epsilon", 0, describe("error probability of one evidence test", defaults.Epsilon))
 	flags.IntVar(&parameters.QueryRate, "query-rate", 0, describe("queries a second for each validator", defaults.QueryRate))
 	flags.Uint64Var(&parameters.Depth, "depth", 0, describe("longest undecided chain, and delay of a roster change", defaults.Depth))
 	flags.Uint64Var(&parameters.SnapshotInterval, "snapshot-interval", 0, describe("blocks between snapshots", defaults.SnapshotInterval))
 	evictionTimeout := flags.Duration("eviction-timeout", 0, describe("silence after which a validator is evicted", defaults.EvictionTimeout()))
 
 	return func() (cluster.UpOptions, error) {
-		err := refuseZeroFlags(command, "nodes", "accounts", "balances", "sites", "retention", "release", "hosts", "min-ready", "consensus",
+		err := refuseZeroFlags(command, "nodes", "accounts", "balances", "sites", "retention", "release", "hosts", "min-ready", "consensus", "evidence",
 			"proposers", "sample-size", "theta", "epsilon", "query-rate", "depth", "snapshot-interval", "eviction-timeout")
 		if err != nil {
 			return options, err

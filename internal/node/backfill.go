@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"time"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/protocol/engine"
 )
 
 const (
@@ -31,7 +31,7 @@ type backfillWorker struct {
 func (w *backfillWorker) run(ctx context.Context) error {
 	for interval := backfillInterval; ctx.Err() == nil; {
 		w.timer.Sleep(ctx, interval)
-		if w.health.getReport().health != engine.Serving || w.health.isDiskLow() {
+		if !client.IsServing(string(w.health.getReport().health)) || w.health.isDiskLow() {
 			continue
 		}
 		switch err := w.backfiller.FillGaps(ctx, w.depth, w.isArchive()); {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
@@ -144,7 +145,7 @@ func decideHealth(previous healthReport, status engine.Status, progress statesyn
 		report.reason = fmt.Sprintf("losing ground: %d blocks behind and importing %.1f blocks/s, fewer than the network accepts", progress.LagBlocks, progress.BlocksPerSecond)
 	}
 	if diskFault != "" && report.health != engine.Diverged {
-		if report.reason = diskFault; report.health == engine.Serving || report.health == engine.Stalled {
+		if report.reason = diskFault; client.IsServing(string(report.health)) || report.health == engine.Stalled {
 			report.health = engine.Lagging
 		}
 	}

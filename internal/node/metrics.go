@@ -24,7 +24,7 @@ var (
 		chain.Accepted: "accepted", chain.InsufficientFunds: "insufficient_funds",
 		chain.NonceUsed: "nonce_conflict", chain.NonceExpired: "nonce_expired",
 	}
-	healthValues = []engine.Health{engine.Serving, engine.Lagging, engine.CatchingUp, engine.Stalled, engine.Draining, engine.Diverged}
+	healthValues = []engine.Health{engine.Serving, engine.Joining, engine.Lagging, engine.CatchingUp, engine.Stalled, engine.Draining, engine.Diverged}
 )
 
 // metricSet holds the metrics that are updated as events happen. statusCollector adds the rest.
@@ -122,7 +122,9 @@ func (getStatus statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		name, help string
 		value      float64
 	}{
-		{"ready", "1 if /readyz succeeds.", convertBool(status.Health == client.HealthServing)},
+		{"ready", "1 if /readyz succeeds.", convertBool(client.IsServing(status.Health))},
+		{"overloaded", "1 if the status names a bottleneck.", convertBool(status.Bottleneck != "")},
+		{"demoted_proposers", "Proposers that this node passes over.", float64(len(status.Demotions))},
 		{"accepted_height", "Highest durably accepted block.", float64(status.AcceptedHeight)},
 		{"lag_seconds", "Time since a peer first reported a height that this node lacks.", float64(status.LagMs) / 1000},
 		{"member", "1 if the node is in the roster.", convertBool(status.Member)},

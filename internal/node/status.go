@@ -31,8 +31,8 @@ func (n *Node) GetStatus() client.Status {
 		Member: report.engine.Member, Voting: report.engine.Voting, Archive: n.isArchive(),
 		RosterSize: report.engine.RosterSize, LiveCount: report.engine.LiveCount,
 		Proposer: report.engine.Proposer, Backup: report.engine.Backup, Collectors: report.engine.Collectors,
-		HistoryFromHeight: report.head.Height + 1,
-		PendingTransfers:  report.engine.PendingTransfers, PooledTransfers: report.engine.PooledTransfers, UndecidedBlocks: report.engine.UndecidedBlocks,
+		HistoryFromHeight: report.head.Height + 1, Bottleneck: report.engine.Bottleneck,
+		PendingTransfers: report.engine.PendingTransfers, PooledTransfers: report.engine.PooledTransfers, UndecidedBlocks: report.engine.UndecidedBlocks,
 		PID: os.Getpid(), StartedAtUnixMs: n.startedAt.UnixMilli(), FirstServedAtUnixMs: n.health.firstServedAtUnixMs.Load(),
 		CPUSeconds: readCPUTime().Seconds(),
 		Counters:   listEngineCounters(report.engine.Counters), Traffic: n.metrics.readTraffic(n.config.GenesisHash),
@@ -42,6 +42,9 @@ func (n *Node) GetStatus() client.Status {
 			Height: found.Height, BlockID: found.BlockID.String(), Proposer: found.Proposer,
 			ClaimedResult: found.Claimed.String(), ComputedResult: found.Computed.String(),
 		}
+	}
+	for _, demotion := range report.engine.Demotions {
+		status.Demotions = append(status.Demotions, client.Demotion{Name: demotion.Name, Fault: string(demotion.Fault), Height: demotion.Height})
 	}
 	status.MemoryBytes, status.PeakMemoryBytes = readResidentBytes()
 	if !report.head.BlockID.IsZero() {
@@ -115,7 +118,7 @@ func (s *session) addSessionStatus(status *client.Status) {
 	}
 	if conflict := s.network.GetVersionConflict(); conflict != "" {
 		status.Warnings = append(status.Warnings, conflict)
-	} else if cause := s.network.GetIsolationCause(); cause != "" && status.Health != client.HealthServing {
+	} else if cause := s.network.GetIsolationCause(); cause != "" && !client.IsServing(status.Health) {
 		status.Warnings = append(status.Warnings, cause)
 	}
 	skew := s.network.GetClockSkew()
@@ -146,7 +149,10 @@ func listEngineCounters(counters engine.Counters) map[string]uint64 {
 		"fetch_requests": counters.FetchRequests, "later_ballots": counters.LaterBallots,
 		"resent_transfers": counters.ResentTransfers, "dropped_transfers": counters.DroppedTransfers,
 		"refused_transfers": counters.RefusedTransfers, "malformed_packets": counters.MalformedPackets,
-		"rival_conflicts": counters.RivalConflicts,
+		"invalid_transfers": counters.InvalidTransfers, "rival_conflicts": counters.RivalConflicts,
+		"sampled_acceptances": counters.SampledAcceptances, "counted_acceptances": counters.CountedAcceptances, "adopted_acceptances": counters.AdoptedAcceptances,
+		"route_timeouts": counters.RouteTimeouts, "relay_timeouts": counters.RelayTimeouts, "demotions": counters.Demotions,
+		"rival_heights": counters.RivalHeights, "near_even_splits": counters.NearEvenSplits,
 	}
 }
 

@@ -56,6 +56,7 @@ type fakeNetwork struct {
 	uses   map[chain.NonceKey]chain.NonceUse
 	// isStalled stops blocks, and acceptsRivals plants a bug that accepts every transfer.
 	isStalled, acceptsRivals bool
+	bottleneck               string
 }
 
 type fakeNode struct {
@@ -239,7 +240,7 @@ func (n *fakeNode) ReadLedger(read func(api.Ledger, uint64)) error {
 func (n *fakeNode) GetStatus() client.Status {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return client.Status{Name: n.record.Name, GenesisHash: n.genesis.Hash.String(), Health: client.HealthServing, AcceptedHeight: n.height}
+	return client.Status{Name: n.record.Name, GenesisHash: n.genesis.Hash.String(), Health: client.HealthServing, AcceptedHeight: n.height, Bottleneck: n.bottleneck}
 }
 
 func (n *fakeNode) DescribePending(payments []chain.Payment) []api.PendingState {

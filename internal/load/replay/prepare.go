@@ -78,7 +78,7 @@ func newRun(network ledgerclient.Network, options Options) (*run, error) {
 	}
 	ledger.ReportProgress = options.ReportProgress
 	signer, err := ledger.NewSigner()
-	return &run{network: network, ledger: ledger, signer: signer, options: options}, err
+	return &run{network: network, ledger: ledger, signer: signer, options: options, overload: &overloadMonitor{countsByStage: map[string]int{}}}, err
 }
 
 // leaseAccounts leases one of candidates, and reads its accounts as they are at r.startHeight or later.

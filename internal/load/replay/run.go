@@ -53,6 +53,7 @@ type run struct {
 	// targets are the links that were responsive at the last planning.
 	links, targets []*link
 	endpoints      []client.Endpoint
+	overload       *overloadMonitor
 	warnings       []string
 
 	pullStep func() (step, error, bool)
@@ -100,9 +101,10 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	for _, active := range r.links {
 		links.Go(func() { active.runExchanges(linkCtx, r.signer, r.tracker.timeZero, deliveries) })
 	}
-	var discovery sync.WaitGroup
-	defer discovery.Wait()
-	discovery.Go(func() {
+	var monitors sync.WaitGroup
+	defer monitors.Wait()
+	monitors.Go(func() { r.overload.sampleNetwork(linkCtx, r.ledger) })
+	monitors.Go(func() {
 		for clock.Sleep(linkCtx, discoveryInterval) {
 			_ = r.ledger.DiscoverNodes(linkCtx) // After a failure, the nodes of the last call stay.
 		}
@@ -199,9 +201,9 @@ func (r *run) reportProgress() {
 		}
 		unansweredCount, servingCount = unansweredCount+stats.Outstanding, max(servingCount, stats.Serving)
 	}
-	r.options.ReportProgress("%4.0f s: %d accepted, %d rejected, %d in flight, p99 of answered %s, %d of %d nodes serving",
+	r.options.ReportProgress("%4.0f s: %d accepted, %d rejected, %d in flight, p99 of answered %s, %d of %d nodes serving%s",
 		r.getElapsed().Seconds(), r.tracker.summary.Accepted, r.tracker.summary.Rejected, unansweredCount,
-		formatPercentile(r.tracker.freeLatencies.summarize().P99), servingCount, len(r.endpoints))
+		formatPercentile(r.tracker.freeLatencies.summarize().P99), servingCount, len(r.endpoints), r.overload.formatLatest())
 }
 
 func (r *run) buildSummary(ctx context.Context) *Summary {
@@ -226,6 +228,9 @@ func (r *run) buildSummary(ctx context.Context) *Summary {
 		if err != nil {
 			r.addWarning("%v", err)
 		}
+	}
+	if summary.Bottleneck, summary.OverloadedSeconds = r.overload.summarize(); summary.Bottleneck != "" {
+		r.addWarning("the network was overloaded for about %d s; the bottleneck was %s", summary.OverloadedSeconds, summary.Bottleneck)
 	}
 	if r.reassignedCount > 0 {
 		r.addWarning("%d transfers were moved away from a load generator that stopped responding; the delay is in their latency", r.reassignedCount)

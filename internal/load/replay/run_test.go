@@ -131,6 +131,21 @@ func TestInterruptedRunCompletesItsResults(t *testing.T) {
 	}
 }
 
+func TestOverloadAndItsStageAreReported(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 2, 100, 1e6)
+	network.waitUntil(func() bool { network.bottleneck = "block size"; return true })
+	stop := make(chan struct{})
+	stopOnce := sync.OnceFunc(func() { close(stop) })
+	summary, _ := network.runLoad(t.Context(), Options{Rate: 10, Duration: time.Minute, Stop: stop, ReportProgress: func(format string, arguments ...any) {
+		if strings.HasSuffix(fmt.Sprintf(format, arguments...), "overloaded, and the bottleneck is block size") {
+			stopOnce()
+		}
+	}})
+	require.Less(t, summary.Submitted, uint64(600), "a progress line names the overload")
+	require.Contains(t, summary.Format(), "the bottleneck was block size")
+}
+
 func TestTwoWinnersAreAViolation(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 2, 100, 1e6)

@@ -88,6 +88,9 @@ type Summary struct {
 	SendLagMs Latency `json:"send_lag_ms"`
 	// GeneratorBottleneck is set if the sender, and not the network, made transfers late.
 	GeneratorBottleneck bool `json:"generator_bottleneck"`
+	// OverloadedSeconds counts the seconds in which a sampled node named a bottleneck, and Bottleneck is the most frequent one.
+	OverloadedSeconds int    `json:"overloaded_seconds"`
+	Bottleneck        string `json:"bottleneck,omitempty"`
 	// Throttled counts refusals with HTTP 429, Failovers the times that a node's transfers were
 	// moved to others, and Resent every send of a transfer after its first.
 	Throttled uint64 `json:"throttled"`

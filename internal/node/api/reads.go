@@ -116,7 +116,7 @@ func (s *Server) getNetwork(_ context.Context, state State, _ *ReadParameters) (
 	network := client.Network{
 		GenesisHash: s.genesis.Hash.String(), AccountCount: s.genesis.AccountCount, Supply: s.genesis.Supply,
 		Parameters: client.Parameters{
-			Consensus: string(parameters.Consensus), SampleSize: parameters.SampleSize, Theta: parameters.Theta,
+			Consensus: string(parameters.Consensus), Evidence: string(parameters.Evidence), SampleSize: parameters.SampleSize, Theta: parameters.Theta,
 			Epsilon: parameters.Epsilon, QueryRate: parameters.QueryRate, Proposers: parameters.Proposers, Depth: parameters.Depth,
 			SnapshotInterval: parameters.SnapshotInterval, EvictionTimeoutMs: parameters.EvictionTimeoutMs,
 		},

@@ -21,7 +21,9 @@ func (r *Report) addDiagnosis(current inventory.Inventory) {
 	if r.MissingHeights = current.ListMissingHeights(); len(r.MissingHeights) > 0 {
 		r.Findings = append(r.Findings, describeMissingHeights(current, r.MissingHeights))
 	}
-	r.Findings = slices.Concat(r.Findings, describeDisagreement(current), describeDiskForecast(current))
+	var overload []string
+	r.Bottleneck, overload = findBottleneck(current)
+	r.Findings = slices.Concat(r.Findings, describeDisagreement(current), overload, describeDemotions(current), describeDiskForecast(current))
 	if r.HealthCounts[client.HealthServing] == 0 {
 		r.Advice = adviseRecovery(current)
 	}

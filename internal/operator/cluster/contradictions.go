@@ -3,11 +3,13 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
 	"strings"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
@@ -36,10 +38,15 @@ func (n *Network) checkAgreement(ctx context.Context, current *state, options Up
 	if options.ArchiveCount != nil {
 		require(*options.ArchiveCount == existing.ArchiveCount, "archive nodes", *options.ArchiveCount, existing.ArchiveCount)
 	}
-	existingParameters := reflect.ValueOf(genesis.Parameters)
+	// The flags that created a network of release 1 agree with it, although Parameters.Upgrade replaces their values.
+	var stored chain.Genesis
+	if err := json.Unmarshal(genesis.Bytes(), &stored); err != nil {
+		return err
+	}
+	existingParameters, storedParameters := reflect.ValueOf(genesis.Parameters), reflect.ValueOf(stored.Parameters)
 	for field, given := range reflect.ValueOf(options.mergeParameters(genesis.Parameters)).Fields() {
 		actual := existingParameters.FieldByIndex(field.Index)
-		require(given.Equal(actual), field.Tag.Get("json"), given, actual)
+		require(given.Equal(actual) || given.Equal(storedParameters.FieldByIndex(field.Index)), strings.TrimSuffix(field.Tag.Get("json"), ",omitempty"), given, actual)
 	}
 	require(options.RetentionBytes == 0 || options.RetentionBytes == existing.RetentionBytes, "retention bytes", options.RetentionBytes, existing.RetentionBytes)
 	intervalMs := convertToMs(options.ReceiveInterval)

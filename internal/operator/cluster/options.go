@@ -26,10 +26,6 @@ const (
 	maxReceiveInterval = 20 * time.Millisecond
 )
 
-// candidateEpsilons are the powers of ten from the default down. They are literals, so that the
-// same value in --epsilon agrees with the genesis.
-var candidateEpsilons = []float64{chain.DefaultParameters().Epsilon, 1e-16, 1e-17, 1e-18, 1e-19, 1e-20}
-
 // UpOptions describe a network. A zero field means the default for a new network, and "as it is"
 // for an existing one. Any other value must agree with an existing network.
 type UpOptions struct {
@@ -153,7 +149,7 @@ func (o UpOptions) GetSiteCount() int {
 func (o UpOptions) mergeParameters(base chain.Parameters) chain.Parameters {
 	given := o.Parameters
 	return chain.Parameters{
-		Consensus: cmp.Or(given.Consensus, base.Consensus), SampleSize: cmp.Or(given.SampleSize, base.SampleSize),
+		Consensus: cmp.Or(given.Consensus, base.Consensus), Evidence: cmp.Or(given.Evidence, base.Evidence), SampleSize: cmp.Or(given.SampleSize, base.SampleSize),
 		Theta: cmp.Or(given.Theta, base.Theta), Epsilon: cmp.Or(given.Epsilon, base.Epsilon),
 		QueryRate: cmp.Or(given.QueryRate, base.QueryRate), Proposers: cmp.Or(given.Proposers, base.Proposers),
 		Depth: cmp.Or(given.Depth, base.Depth), SnapshotInterval: cmp.Or(given.SnapshotInterval, base.SnapshotInterval),
@@ -161,19 +157,7 @@ func (o UpOptions) mergeParameters(base chain.Parameters) chain.Parameters {
 	}
 }
 
-// chooseGenesisParameters returns the parameters of a new network. An epsilon that is not given is
-// the first of candidateEpsilons that is safe at the node count. If none is,
-// it stays the default, which ValidateForCreation refuses.
+// chooseGenesisParameters returns the parameters of a new network.
 func (o UpOptions) chooseGenesisParameters() chain.Parameters {
-	parameters := o.mergeParameters(chain.DefaultParameters())
-	if o.Parameters.Epsilon != 0 {
-		return parameters
-	}
-	for _, epsilon := range candidateEpsilons {
-		candidate := parameters
-		if candidate.Epsilon = epsilon; snow.CheckSafety(candidate, cmp.Or(o.NodeCount, DefaultNodeCount)) == nil {
-			return candidate
-		}
-	}
-	return parameters
+	return o.mergeParameters(chain.DefaultParameters()).Upgrade()
 }

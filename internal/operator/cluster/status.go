@@ -24,6 +24,8 @@ type Report struct {
 	UnreachableHosts map[string]string `json:"unreachable_hosts,omitempty"`
 	// MissingHeights are the accepted heights that no answering node holds.
 	MissingHeights inventory.Heights `json:"missing_heights,omitempty"`
+	// Bottleneck is the stage that most serving nodes name, if any is overloaded.
+	Bottleneck string `json:"bottleneck,omitempty"`
 	// Findings are sentences about the network as a whole, such as the one on MissingHeights.
 	Findings []string `json:"findings,omitempty"`
 	// Advice is the operator's next step, if the network cannot resume by itself.

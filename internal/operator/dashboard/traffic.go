@@ -44,7 +44,7 @@ func measureTraffic(changes []statusChange, elapsed time.Duration) (result sampl
 			continue
 		}
 		reportingCount++
-		if change.previous.Health == client.HealthServing && change.current.Health == client.HealthServing {
+		if client.IsServing(change.previous.Health) && client.IsServing(change.current.Health) {
 			acceptedCounts = append(acceptedCounts, current.AcceptedTransfers-previous.AcceptedTransfers)
 		} else if change.current.Health == client.HealthStalled && current.AcceptedTransfers == previous.AcceptedTransfers {
 			stalledCount++

@@ -47,7 +47,7 @@ type probedNode struct {
 	err    error
 }
 
-func (n probedNode) isServing() bool { return n.status.Health == client.HealthServing }
+func (n probedNode) isServing() bool { return client.IsServing(n.status.Health) }
 
 // OpenReader waits for a node that has every block of which an earlier command in the network's
 // directory got an answer. It fails at once if the network is stopped.
@@ -57,7 +57,7 @@ func (c *Client) OpenReader(ctx context.Context) (*Reader, error) { return c.ope
 // the transfers of other clients.
 func (c *Client) openReader(ctx context.Context, needsServing bool) (*Reader, error) {
 	for deadline, isFirst := time.Now().Add(readTimeout), true; ; isFirst = false {
-		nodes, err := c.probeNodes(ctx)
+		nodes, err := c.probeNodes(ctx, probeCount)
 		if len(nodes) > 0 {
 			if err = c.checkCurrent(ctx, nodes[0]); err == nil && needsServing && !slices.ContainsFunc(nodes, probedNode.isServing) {
 				err = fmt.Errorf("%s is %s", nodes[0].status.Name, nodes[0].status.Health)
@@ -92,15 +92,28 @@ func (c *Client) checkCurrent(ctx context.Context, node probedNode) error {
 		node.status.Name, node.status.Health, height, record.AnsweredHeight)
 }
 
+// SampleBottleneck asks a few random nodes, and returns the stage that a serving one names if it is
+// overloaded, or "".
+func (c *Client) SampleBottleneck(ctx context.Context) string {
+	const sampleSize = 3
+	nodes, _ := c.probeNodes(ctx, sampleSize) // A node that does not answer names no stage.
+	for _, node := range nodes {
+		if node.isServing() && node.status.Bottleneck != "" {
+			return node.status.Bottleneck
+		}
+	}
+	return ""
+}
+
 // probeNodes returns the nodes of a random sample that serve reads, and why one other does not.
-func (c *Client) probeNodes(ctx context.Context) (nodes []probedNode, cause error) {
+func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probedNode, cause error) {
 	endpoints, err := c.ListEndpoints(ctx)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	sample := rand.Perm(len(endpoints))[:min(len(endpoints), probeCount)]
+	sample := rand.Perm(len(endpoints))[:min(len(endpoints), sampleSize)]
 	probes := make(chan probedNode, len(sample))
 	for _, index := range sample {
 		go func() { probes <- c.probeNode(ctx, endpoints[index]) }()

@@ -26,7 +26,7 @@ type Receipt struct {
 // SendPayment signs and submits payment with its nonce as it is, and waits for its answer. If ctx
 // ends first, the Receipt is pending.
 func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Receipt, error) {
-	if nodes, _ := c.probeNodes(ctx); len(nodes) == 0 && c.isStopped(ctx) {
+	if nodes, _ := c.probeNodes(ctx, probeCount); len(nodes) == 0 && c.isStopped(ctx) {
 		return nil, ErrNetworkStopped
 	}
 	return c.submitPayment(ctx, payment)

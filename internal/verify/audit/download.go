@@ -44,7 +44,7 @@ func (a *auditor) listSources() []blockSource {
 			continue
 		}
 		rank := 0
-		if view.status.Health != client.HealthServing {
+		if !client.IsServing(view.status.Health) {
 			rank = 1
 		}
 		for _, stored := range view.listStoredRanges() {

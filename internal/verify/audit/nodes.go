@@ -138,11 +138,11 @@ func (a *auditor) listNodes() []*auditedNode {
 	return nil
 }
 
-// listServingNodes returns, in random order, the nodes whose last status was HealthServing.
+// listServingNodes returns, in random order, the nodes whose last status was serving or joining.
 func (a *auditor) listServingNodes() []*auditedNode {
 	var serving []*auditedNode
 	for _, node := range a.listNodes() {
-		if view := node.getView(); view.isAnswering() && view.status.Health == client.HealthServing {
+		if view := node.getView(); view.isAnswering() && client.IsServing(view.status.Health) {
 			serving = append(serving, node)
 		}
 	}

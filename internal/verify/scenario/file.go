@@ -182,6 +182,9 @@ func (d *fileDecoder) decodeNetwork(node ast.Node) error {
 		"consensus": decodeScalar(&parameters.Consensus, "locking or classic", func(text string) (chain.Rule, bool) {
 			return chain.Rule(text), text == "locking" || text == "classic"
 		}),
+		"evidence": decodeScalar(&parameters.Evidence, "sampled or counted", func(text string) (chain.Evidence, bool) {
+			return chain.Evidence(text), text == "sampled" || text == "counted"
+		}),
 		"proposers": decodeInteger(&parameters.Proposers, 1), "sample_size": decodeInteger(&parameters.SampleSize, 1),
 		"theta": decodePositiveNumber(&parameters.Theta), "epsilon": decodePositiveNumber(&parameters.Epsilon),
 		"query_rate": decodeInteger(&parameters.QueryRate, 1), "depth": decodeInteger(&parameters.Depth, 1),

@@ -19,7 +19,7 @@ function createStatistic(label, value, note, className = "") {
 /** @param {Overview} overview */
 function drawStatistics(overview) {
   const nodes = overview.nodes ?? [];
-  const servingCount = nodes.filter((node) => node.health === "serving").length;
+  const servingCount = nodes.filter((node) => node.health === "serving" || node.health === "joining").length;
   const sample = overview.samples?.at(-1);
   const p99 = (sample?.is_p99_capped ? "> " : "") + formatNumber(sample?.p99_ms);
   updateChildren(getElement("statistics"), [

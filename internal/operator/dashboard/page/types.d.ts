@@ -45,6 +45,8 @@ interface NodeStatus extends Omit<NodeSummary, "lag_blocks"> {
     proposer: string;
     backup: string;
     collectors?: string[];
+    bottleneck?: string;
+    demotions?: { name: string; fault: string; height: number }[];
     history_from_height: number;
     snapshot_height: number;
     sync?: { phase: string; lag_blocks: number; blocks_per_second: number; eta_ms: number };
