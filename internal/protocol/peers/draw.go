@@ -55,9 +55,11 @@ func (v *View) DrawStratified(count int) []roster.Slot {
 		count -= count % siteCount
 	}
 	slots := make([]roster.Slot, min(count, len(v.bySite)))
+	// One random offset gives every validator the same chance. Otherwise each site of a small roster
+	// could see a majority of its own for good.
+	offset := v.step.Random.IntN(max(len(v.bySite), 1))
 	for i := range slots {
-		stratum := v.bySite[i*len(v.bySite)/len(slots) : (i+1)*len(v.bySite)/len(slots)]
-		slots[i] = stratum[v.step.Random.IntN(len(stratum))]
+		slots[i] = v.bySite[(i*len(v.bySite)+offset)/len(slots)]
 	}
 	return slots
 }
