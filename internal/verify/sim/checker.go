@@ -12,9 +12,10 @@ import (
 
 // blockHistory is what the disks say about one block.
 type blockHistory struct {
-	block      *chain.Block
-	proposedAt time.Duration
-	hasForgery bool
+	block *chain.Block
+	// acceptedAt is 0 until the first acceptance is durable.
+	proposedAt, acceptedAt time.Duration
+	hasForgery             bool
 	// mayBeInvalid says that the block or an ancestor came from a faulty release. wasDisowned says that
 	// a validator has voted against its ballot-0 lock on the block.
 	mayBeInvalid, wasDisowned bool
@@ -152,6 +153,7 @@ func (k *checker) checkAcceptance(n *node, history *blockHistory) {
 		if history.wasDisowned {
 			k.fail("P2: %s accepted block %d, although a validator has given up its ballot-0 lock on it as invalid", n.name, block.Height)
 		}
+		history.acceptedAt = k.cluster.now
 		k.extendChain(block)
 	}
 	history.acceptors[n.disk.id] = true

@@ -28,6 +28,7 @@ type request struct {
 	holder       *node
 	holderEngine *engine.Engine
 	lastSentAt   time.Duration
+	entryNodes   []*node
 	resendCount  int
 	isAnswered   bool
 	latency      time.Duration

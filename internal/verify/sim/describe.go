@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,10 +44,7 @@ func (c *Cluster) describeState() string {
 		lines = append(lines, fmt.Sprintf("%s: running %t, voting %t, height %d, %d of %d live, proposer %s, %s %s",
 			n.name, n.isRunning(), s.Voting, s.DurableHeight, s.LiveCount, s.RosterSize, s.Proposer, s.Health, s.Reason))
 	}
-	children := slices.DeleteFunc(slices.Collect(maps.Values(c.checker.blocks)), func(history *blockHistory) bool {
-		return history.block.Height != uint64(len(c.checker.accepted))+1
-	})
-	slices.SortFunc(children, func(a, b *blockHistory) int { return int(a.proposedAt - b.proposedAt) })
+	children := c.checker.listBlocks(func(history *blockHistory) bool { return history.block.Height == uint64(len(c.checker.accepted))+1 })
 	for _, history := range children[:min(len(children), maxDescribedItems)] {
 		block := history.block
 		lines = append(lines, fmt.Sprintf("block %d (%.8s) by %s at %s: owned %t, forged %t, holders [%s], votes %s, locks %s",
@@ -55,6 +53,27 @@ func (c *Cluster) describeState() string {
 			c.formatBackers(history.voters), c.formatBackers(history.lockers)))
 	}
 	return "    " + strings.Join(lines, "\n    ")
+}
+
+// describeRequest lists the nodes that r was sent to, and the blocks proposed while it waited.
+func (c *Cluster) describeRequest(r *request) string {
+	lines := []string{"sent to " + formatNodes(r.entryNodes)}
+	for _, history := range c.checker.listBlocks(func(history *blockHistory) bool {
+		return history.proposedAt > r.sentAt-promisedLatency/4 && history.proposedAt < r.sentAt+min(r.latency, 2*promisedLatency)
+	}) {
+		block := history.block
+		lines = append(lines, fmt.Sprintf("%s: block %d (%.4s) of %.4s by %s, flags %08b, %d transfers, this one: %t, %d ballots, accepted at %s",
+			history.proposedAt.Round(time.Millisecond), block.Height, block.ID, block.Parent, c.formatKeys(map[chain.ValidatorID]bool{block.Proposer: true}),
+			block.Flags, len(block.Transfers), slices.Contains(block.Transfers, r.Transfer), len(history.voters), history.acceptedAt.Round(time.Millisecond)))
+	}
+	return "    " + strings.Join(lines, "\n    ")
+}
+
+// listBlocks returns the blocks that match, in the order of their proposal.
+func (k *checker) listBlocks(matches func(*blockHistory) bool) []*blockHistory {
+	blocks := slices.DeleteFunc(slices.Collect(maps.Values(k.blocks)), func(history *blockHistory) bool { return !matches(history) })
+	slices.SortFunc(blocks, func(a, b *blockHistory) int { return cmp.Compare(a.proposedAt, b.proposedAt) })
+	return blocks
 }
 
 func (c *Cluster) formatKeys(ids map[chain.ValidatorID]bool) string {

@@ -83,6 +83,7 @@ func (c *Cluster) submitRequest(r *request) bool {
 	r.releaseHolder()
 	r.holder, r.holderEngine, r.lastSentAt = n, n.engine, c.now
 	r.countAsHeld(1)
+	r.entryNodes = append(r.entryNodes, n)
 	n.machine.events.push(c.now, event{node: n, engine: n.engine, action: func() { n.submissions = append(n.submissions, r) }})
 	return true
 }
