@@ -162,6 +162,10 @@ func (c *Chain) BuildBranch(fromHeight uint64, scratch []snow.Stance) message.Br
 		if !stance.Preferred.IsZero() || stance.HighestLock.IsSet() || stance.Vote.IsSet() || stance.Rejected.IsSet() {
 			branch.Stances = append(branch.Stances, stance)
 		}
+		// An answer may have moved the preference since the last Advance. The next stance would then be about another block.
+		if index := height - c.tree.root.Height; height > c.tree.root.Height && height <= c.GetTip().Height && c.tree.preferred[index].ID != stance.Preferred {
+			break
+		}
 	}
 	return branch
 }
