@@ -1,9 +1,9 @@
-package engine
+package engine_test
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,27 +12,32 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/roster"
-	"rowena.example/snownet/internal/chain/wire"
-	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/message"
-	"rowena.example/snownet/internal/protocol/proposer"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
-// TestScripts drives one engine, in a roster of five where a quorum is four, against four scripted
-// peers p1 to p4. Each command prints the records that the engine logs and the blocks it executes.
+// TestScripts drives one engine through its exported methods, in a roster of five where a quorum is
+// four, against four scripted peers p1 to p4. Each command prints the records that the engine logs,
+// the blocks that it executes and those that it proposes, which are named own1, own2 and so on.
+// Blocks have rule version 1 until the command "rules2".
 //
-//	block NAME parent=NAME [position=N] [transfer] [evict=PEER] [wrong-digest]   deliver a block
-//	verify NAME           confirm the signatures of a block that has a transfer
+//	rules2                accept a block of version 2, named base, and build later blocks under that version
+//	block NAME parent=NAME [position=N] [transfer] [evict=PEER] [wrong-digest] [owned] [successor=PROCESS] [withheld]
+//	                      build a block and deliver it. PROCESS is the engine's "current" or "previous" one
+//	verify NAME [invalid] report on the signatures of a block that has a transfer
 //	flood parent=NAME count=N   deliver that many unnamed children
-//	round                 answer one round; each input line is "PEERS: STANCE / STANCE ..." from the first undecided height
-//	answer                print what the engine would tell a peer
+//	round [unstepped]     answer the open queries and a new round. Each input line is
+//	                      "PEERS: STANCE / STANCE ..." from the first undecided height
+//	query                 send a query that carries stances, given as for round
+//	answer                print what the engine tells a peer
+//	queries               print the stances that the engine's own queries have carried
+//	fetch NAME            ask the engine for a block
+//	wait duration=D       let time pass, while the peers repeat the input's stances
 //	disk frozen|working   withhold or confirm syncs
-//	restart               replay the synced log into a new engine
+//	restart [invalid=NAME]   replay the synced log into a new engine, whose release finds NAME invalid
 //	status                print the health and heights
 //
-// A stance is "prefer=X vote=B:X lock=B:X highest=B:X" or "accepted=X", with any part left out.
+// A stance is "prefer=X vote=B:X lock=B:X highest=B:X rejected=0:X" or "accepted=X", with any part left out.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		s := newScript(t)
@@ -45,202 +50,95 @@ func TestScripts(t *testing.T) {
 	})
 }
 
-type script struct {
-	t        testing.TB
-	genesis  *chain.Genesis
-	accounts chain.Accounts
-	self     chain.Validator
-	peers    map[string]chain.Validator
-	blocks   map[string]*chain.Block
-	names    map[chain.Hash]string
-
-	engine           *Engine
-	now              time.Duration
-	lastQuery        message.Query
-	synced, unsynced []chain.Record
-	lastBatch        uint64
-	isDiskFrozen     bool
-	transcript       strings.Builder
-}
-
-func newScript(t testing.TB) *script {
-	s := &script{t: t, accounts: make(chain.Accounts, chain.AccountSize), peers: map[string]chain.Validator{}, blocks: map[string]*chain.Block{}}
-	var validators []chain.Validator
-	for i := range 5 {
-		validators = append(validators, chain.Validator{ID: chain.ValidatorID(i + 1), Name: fmt.Sprint("n", i), Site: "site0"})
-	}
-	var err error
-	if s.genesis, err = chain.NewGenesis(chain.DefaultParameters(), s.accounts, validators); err != nil {
-		t.Fatal(err)
-	}
-	// The engine under test is the last in rank, so that it does not propose during a script.
-	members := roster.New(s.genesis.Parameters.Depth, validators, 1)
-	for _, validator := range validators {
-		if proposer.AssignRoles(s.genesis, members, 1, validator, func(roster.Slot) bool { return true }).Rank == 4 {
-			s.self = validator
-		} else {
-			s.peers[fmt.Sprint("p", len(s.peers)+1)] = validator
-		}
-	}
-	s.names = map[chain.Hash]string{s.genesis.Hash: "genesis"}
-	s.restart()
-	return s
-}
-
 func (s *script) runCommand(data *datadriven.TestData) {
 	switch data.Cmd {
+	case "rules2":
+		s.activateRules2()
 	case "block":
-		s.deliverBlock(data, data.CmdArgs[0].Key)
+		if block := s.defineBlock(data.CmdArgs[0].Key, s.parseBlock(data)); !data.HasArg("withheld") {
+			s.deliverBlock(block)
+		}
 	case "flood":
 		for i := range scanArgument[int](s.t, data, "count") {
-			s.deliverBlock(data, fmt.Sprint("flood", i))
+			s.deliverBlock(s.defineBlock(fmt.Sprint("flood", i), s.parseBlock(data)))
 		}
 		s.transcript.Reset()
-		fmt.Fprintln(&s.transcript, "undecided blocks:", len(s.engine.chain.ListUndecided()))
+		fmt.Fprintln(&s.transcript, "undecided blocks:", s.engine.GetStatus(s.now).UndecidedBlocks)
 	case "verify":
-		s.engine.ConfirmVerified(s.now, s.blocks[data.CmdArgs[0].Key].ID, true)
+		s.engine.ConfirmVerified(s.now, s.blocks[data.CmdArgs[0].Key].ID, !data.HasArg("invalid"))
 	case "round":
-		s.answerRound(data.Input)
+		if s.answerRound(data.Input); data.HasArg("unstepped") {
+			return
+		}
+	case "query":
+		branches := s.parseBranches(data.Input)
+		for _, name := range slices.Sorted(maps.Keys(branches)) {
+			s.sendPacket(name, message.KindQuery, (&message.Query{Round: 1, Branch: branches[name]}).AppendEncoded)
+		}
 	case "answer":
-		for _, stance := range s.engine.chain.BuildAnswer(1, true, nil).Stances {
+		for _, stance := range s.askEngine().Branch.Stances {
 			fmt.Fprintln(&s.transcript, s.formatStance(stance))
 		}
+	case "queries":
+		fmt.Fprintln(&s.transcript, "stances in queries:", s.queriedStanceCount)
+	case "fetch":
+		s.fetchBlock(s.blocks[data.CmdArgs[0].Key].ID)
+	case "wait":
+		s.passTime(scanArgument[time.Duration](s.t, data, "duration"), data.Input)
 	case "disk":
 		s.isDiskFrozen = data.HasArg("frozen")
 	case "restart":
-		s.restart()
+		var invalidName string
+		data.MaybeScanArgs(s.t, "invalid", &invalidName)
+		s.restart(invalidName)
 	case "status":
 		status := s.engine.GetStatus(s.now)
 		fmt.Fprintf(&s.transcript, "%s decided=%d durable=%d\n", status.Health, status.DecidedHeight, status.DurableHeight)
 	default:
 		s.t.Fatalf("unknown command %q", data.Cmd)
 	}
-	s.step()
+	s.settle()
 }
 
-// restart builds an engine from the synced log, and lets it hear from every peer so that it votes.
-func (s *script) restart() {
-	s.unsynced = nil
-	s.engine = New(Config{Genesis: s.genesis, Self: s.self, Random: rand.New(rand.NewPCG(uint64(s.now), 0))}, execution.NewState(s.genesis, s.accounts))
-	for _, record := range s.synced {
-		if _, err := s.engine.Restore(record); err != nil {
-			s.t.Fatal(err)
-		}
-	}
-	s.engine.Start(s.now)
-	for _, node := range s.engine.chain.ListUndecided() {
-		s.engine.ConfirmVerified(s.now, node.ID, true)
-	}
-	if !s.engine.gates.IsHalted() {
-		s.answerRound("p1 p2 p3 p4:")
-	}
-}
-
-// step steps the engine and confirms syncs until it has nothing more to do at this instant.
-func (s *script) step() {
-	for {
-		output := s.engine.Step(s.now)
-		for _, datagram := range output.Datagrams {
-			if reader := wire.NewReader(datagram.Payload[message.HeaderSize:]); message.Kind(datagram.Payload[1]) == message.KindQuery {
-				s.lastQuery = message.ReadQuery(&reader)
-			}
-		}
-		for _, record := range output.Records {
-			s.unsynced, s.lastBatch = append(s.unsynced, record), output.Batch
-			s.printRecord(record)
-		}
-		for _, executed := range output.Executed {
-			fmt.Fprintln(&s.transcript, "execute", s.names[executed.ID])
-		}
-		if len(s.unsynced) > 0 && !s.isDiskFrozen {
-			s.synced, s.unsynced = append(s.synced, s.unsynced...), nil
-			s.engine.ConfirmSynced(s.now, s.lastBatch)
-		} else if output.Deadline > s.now {
-			return
-		}
-	}
-}
-
-func (s *script) printRecord(record chain.Record) {
-	name := s.names[record.BlockID]
-	switch record.Kind {
-	case chain.BlockRecord:
-		fmt.Fprintln(&s.transcript, "store", name)
-	case chain.VoteRecord:
-		fmt.Fprintf(&s.transcript, "vote %d:%s\n", record.Ballot, name)
-	case chain.LockRecord:
-		fmt.Fprintf(&s.transcript, "lock %d:%s\n", record.Ballot, name)
-	case chain.AcceptRecord:
-		fmt.Fprintln(&s.transcript, "accept", name)
-	}
-}
-
-// defineBlock builds a block without delivering it, unless name is already defined.
-func (s *script) defineBlock(name string, header chain.Header, changes []chain.RosterChange, transfers []chain.Transfer) *chain.Block {
-	if s.blocks[name] == nil {
-		header.Proposer = chain.ValidatorID(100 + len(s.blocks)) // Not a member: it only makes the ID unique.
-		s.blocks[name] = chain.NewBlock(header, changes, transfers)
-		s.names[s.blocks[name].ID] = name
-	}
-	return s.blocks[name]
-}
-
-func (s *script) deliverBlock(data *datadriven.TestData, name string) {
-	header := chain.Header{Rules: chain.Rules1, Height: 1, Parent: s.genesis.Hash, Digest: s.genesis.Hash}
-	if parent := s.blocks[scanArgument[string](s.t, data, "parent")]; parent != nil {
-		header.Height, header.Parent = parent.Height+1, parent.ID
-	}
+func (s *script) parseBlock(data *datadriven.TestData) (spec blockSpec) {
+	spec = blockSpec{parent: scanArgument[string](s.t, data, "parent"), hasTransfer: data.HasArg("transfer"), hasWrongDigest: data.HasArg("wrong-digest")}
 	if data.HasArg("position") {
-		header.Position = uint32(scanArgument[int](s.t, data, "position"))
+		spec.header.Position = uint32(scanArgument[int](s.t, data, "position"))
 	}
-	if data.HasArg("wrong-digest") {
-		header.Digest[0]++
+	if data.HasArg("owned") {
+		spec.header.Flags = chain.FlagOwned
 	}
-	var changes []chain.RosterChange
+	if data.HasArg("successor") {
+		spec.header.Successor, spec.header.SuccessorProcess = s.self.ID, s.processes[scanArgument[string](s.t, data, "successor")]
+	}
 	if data.HasArg("evict") {
-		changes = []chain.RosterChange{{Kind: chain.Evict, Validator: s.peers[scanArgument[string](s.t, data, "evict")]}}
+		spec.changes = []chain.RosterChange{{Kind: chain.Evict, Validator: s.peers[scanArgument[string](s.t, data, "evict")]}}
 	}
-	var transfers []chain.Transfer
-	if data.HasArg("transfer") {
-		transfers = make([]chain.Transfer, 1)
-	}
-	block := s.defineBlock(name, header, changes, transfers)
-	s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, append([]byte{message.Version, 0, 0, 0, 0, 0}, block.Bytes()...))
-	s.step()
+	return spec
 }
 
-// answerRound waits for a new round and answers it. Peers that input does not name answer with no stance.
-func (s *script) answerRound(input string) {
-	s.engine.poller.DropRounds() // Earlier rounds went unanswered.
-	for previous := s.lastQuery.Round; s.lastQuery.Round == previous; s.now += time.Millisecond {
-		s.step()
-	}
-	stancesByPeer := map[string][]snow.Stance{}
+// parseBranches returns the stances of each peer that input names.
+func (s *script) parseBranches(input string) map[string]message.Branch {
+	branches, root := map[string]message.Branch{}, s.getRootName()
 	for line := range strings.Lines(input) {
 		peerNames, stanceTexts, _ := strings.Cut(line, ":")
+		branch := message.Branch{FromHeight: s.engine.GetStatus(s.now).DecidedHeight + 1, Parent: s.getID(root)}
+		for text := range strings.SplitSeq(stanceTexts, "/") {
+			branch.Stances = append(branch.Stances, s.parseStance(text, root))
+		}
 		for _, name := range strings.Fields(peerNames) {
-			for text := range strings.SplitSeq(stanceTexts, "/") {
-				stancesByPeer[name] = append(stancesByPeer[name], s.parseStance(text))
-			}
+			branches[name] = branch
 		}
 	}
-	root := s.engine.chain.GetRoot()
-	for _, name := range []string{"p1", "p2", "p3", "p4"} {
-		a := message.Answer{Round: s.lastQuery.Round, Report: message.Report{DiskChecked: true}, FromHeight: root.Height + 1, Parent: root.ID, Stances: stancesByPeer[name]}
-		payload := append(a.AppendEncoded([]byte{message.Version, byte(message.KindAnswer), 0, 0, 0, 0}), 0, 0)
-		for range 5 {
-			payload = binary.BigEndian.AppendUint16(payload, uint16(s.now.Milliseconds()))
-		}
-		s.engine.ReceiveDatagram(s.now, s.peers[name].ID, payload)
-	}
-	s.step()
+	return branches
 }
 
-func (s *script) parseStance(text string) (stance snow.Stance) {
+// parseStance takes an undefined name for a child of root that has a transfer.
+func (s *script) parseStance(text, root string) (stance snow.Stance) {
 	getID := func(name string) chain.Hash {
-		return s.defineBlock(name, chain.Header{Rules: chain.Rules1, Height: 1, Parent: s.genesis.Hash, Digest: s.genesis.Hash}, nil, make([]chain.Transfer, 1)).ID
+		return s.defineBlock(name, blockSpec{parent: root, hasTransfer: true}).ID
 	}
-	choices := map[string]*snow.Choice{"vote": &stance.Vote, "lock": &stance.Lock, "highest": &stance.HighestLock}
+	choices := map[string]*snow.Choice{"vote": &stance.Vote, "lock": &stance.Lock, "highest": &stance.HighestLock, "rejected": &stance.Rejected}
 	for _, field := range strings.Fields(text) {
 		key, value, _ := strings.Cut(field, "=")
 		if choices[key] == nil {
@@ -265,9 +163,9 @@ func (s *script) formatStance(stance snow.Stance) string {
 	if !stance.Preferred.IsZero() {
 		fields = append(fields, "prefer="+s.names[stance.Preferred])
 	}
-	for i, choice := range []snow.Choice{stance.Vote, stance.Lock, stance.HighestLock} {
+	for i, choice := range []snow.Choice{stance.Vote, stance.Lock, stance.HighestLock, stance.Rejected} {
 		if choice.IsSet() {
-			fields = append(fields, fmt.Sprintf("%s=%d:%s", []string{"vote", "lock", "highest"}[i], choice.Ballot, s.names[choice.Child]))
+			fields = append(fields, fmt.Sprintf("%s=%d:%s", []string{"vote", "lock", "highest", "rejected"}[i], choice.Ballot, s.names[choice.Child]))
 		}
 	}
 	return strings.Join(fields, " ")

@@ -15,7 +15,7 @@ func TestLiveValidatorsAgreeOnRolesAndHaveDistinctRanks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		genesis := &chain.Genesis{Parameters: chain.DefaultParameters()}
 		genesis.Parameters.Proposers = rapid.IntRange(1, 3).Draw(t, "proposers")
-		for i := range rapid.IntRange(6, 60).Draw(t, "nodes") {
+		for i := range rapid.IntRange(6, 120).Draw(t, "nodes") {
 			genesis.Validators = append(genesis.Validators, chain.Validator{ID: chain.ValidatorID(i + 1), Name: fmt.Sprint("n", i), Site: fmt.Sprint("site", i%3)})
 		}
 		members, height := roster.New(32, genesis.Validators, 1), rapid.Uint64Range(1, 1e6).Draw(t, "height")
@@ -23,11 +23,16 @@ func TestLiveValidatorsAgreeOnRolesAndHaveDistinctRanks(t *testing.T) {
 
 		rankCounts, proposerSites := map[int]int{}, map[string]bool{}
 		for slot, self := range genesis.Validators {
-			roles := AssignRoles(genesis, members, height, self, func(other roster.Slot) bool { return other != suspect })
+			roles := AssignRoles(genesis, members, height, self, 0, func(other roster.Slot) Standing {
+				if other == suspect {
+					return Suspected
+				}
+				return Fit
+			})
 			if rankCounts[roles.Rank]++; roles.Rank == 0 {
 				proposerSites[self.Site] = true
 			}
-			if (roles.Rank < 0) != (roster.Slot(slot) == suspect) || len(roles.Collectors) == 0 {
+			if (roles.Rank < 0) != (roster.Slot(slot) == suspect) || len(genesis.Validators) > 3*(maxDirectSiteSize+2) && len(roles.Collectors) == 0 {
 				t.Fatalf("%s has rank %d and %d collectors", self.Name, roles.Rank, len(roles.Collectors))
 			}
 			for _, collector := range roles.Collectors {

@@ -1,103 +1,210 @@
 package snow
 
 import (
+	"math"
+	"math/bits"
 	"math/rand/v2"
-	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 )
 
-func TestRoundsNeededForEvidence(t *testing.T) {
-	const never = 0
-	for _, test := range []struct {
-		name           string
-		backers        int
-		liveShare      float64
-		expectedRounds int
-	}{
-		{"unanimous", 20, 1, 3},
-		{"a fifth suspected", 20, 0.8, 5},
-		{"a third suspected", 20, 0.667, 9},
-		{"a fifth silent", 16, 1, 13},
-		{"a minority that suspects the rest", 20, 0.55, never},
-		{"exactly theta", 11, 1, never},
-	} {
-		claim, rounds := NewClaim(0.55, 1e-15), never
-		for round := 1; round <= 1000 && rounds == never; round++ {
-			if claim.AddRound(test.backers, Sample{Size: 20, LiveShare: test.liveShare}); claim.HasEvidence(2000) {
-				rounds = round
-			}
-		}
-		if rounds != test.expectedRounds {
-			t.Errorf("%s: evidence after %d rounds, expected %d", test.name, rounds, test.expectedRounds)
-		}
+var testLock = Choice{0, chain.Hash{1}}
+
+// listSlots returns the slots from first up to, but not including, end.
+func listSlots(first, end int) (slots []roster.Slot) {
+	for slot := first; slot < end; slot++ {
+		slots = append(slots, roster.Slot(slot))
 	}
+	return slots
 }
 
-func TestDisagreeingRoundEndsTheStreak(t *testing.T) {
-	claim := NewClaim(0.55, 1e-15)
-	for range 100 {
-		for _, backers := range []int{20, 20, 10} {
-			claim.AddRound(backers, Sample{Size: 20, LiveShare: 1})
-		}
+func newSet(slots []roster.Slot) (set Set) {
+	for _, slot := range slots {
+		set.Add(slot)
 	}
-	if claim.HasEvidence(2000) {
-		t.Error("streaks of two rounds added up to evidence")
+	return set
+}
+
+func TestQuorumSizes(t *testing.T) {
+	for rosterSize, expected := range map[int]int{1: 1, 3: 2, 4: 3, 5: 4, 6: 4, 7: 5, 9: 6, 20: 12, 100: 56, 2000: 1101} {
+		require.Equal(t, expected, GetQuorumSize(0.55, rosterSize), "roster of %d", rosterSize)
 	}
 }
 
 func TestExactEvidenceCountsEachMemberOnce(t *testing.T) {
-	claim := NewClaim(0.55, 1e-15)
+	decision := NewDecision(new(chain.DefaultParameters()), chain.Rules2)
 	for _, slot := range []roster.Slot{0, 0, 700} {
-		claim.AddBacker(slot)
+		decision.Observe(slot, &Stance{Lock: testLock, HighestLock: testLock, Lockers: newSet([]roster.Slot{0, slot})})
 	}
-	if !claim.HasEvidence(3) || claim.HasEvidence(4) || GetQuorumSize(0.55, 20) != 12 || GetQuorumSize(0.55, 100) != 56 {
-		t.Error("expected two backers to be a quorum of 3 but not of 4, and exactly 55% never to be one")
-	}
+	require.True(t, decision.HasShortcut(2))
+	require.False(t, decision.HasShortcut(3))
 }
 
-// With ε raised until errors can be counted, a false claim passes less often than the bound says.
-func TestErrorRateIsBelowTheBound(t *testing.T) {
-	parameters := chain.DefaultParameters()
-	parameters.Epsilon = 1e-3
-	random, claim, errorCount := rand.New(rand.NewPCG(1, 1)), NewClaim(parameters.Theta, parameters.Epsilon), 0
-	const roundCount = 200_000
-	for range roundCount {
-		backers := 0
-		for range parameters.SampleSize {
-			if random.Float64() < parameters.Theta {
-				backers++
+// Over every draw from a small roster in which one validator less than a quorum backs the claim, each
+// factor has a mean of at most 1. Everything else in the argument follows from that.
+func TestFactorsHaveAMeanOfAtMostOne(t *testing.T) {
+	for rosterSize := 2; rosterSize <= 12; rosterSize++ {
+		quorumSize := GetQuorumSize(0.55, rosterSize)
+		// The drawer may suspect any validators, so all backers may be in a smaller population.
+		for populationSize := 1; populationSize <= rosterSize; populationSize++ {
+			backerMask := uint(1)<<(quorumSize-1) - 1
+			sums, drawCounts := make([]logFactors, populationSize+1), make([]float64, populationSize+1)
+			for drawMask := uint(1); drawMask < 1<<populationSize; drawMask++ {
+				tally := Tally{Size: uint8(bits.OnesCount(drawMask)), BackerCount: uint8(bits.OnesCount(drawMask & backerMask)), PopulationSize: uint16(populationSize)}
+				drawCounts[tally.Size]++
+				for i, logFactor := range computePeerFactors(tally, quorumSize) {
+					sums[tally.Size][i] += math.Exp(hedge(roundFloor, logFactor))
+				}
+			}
+			for size := 1; size <= populationSize; size++ {
+				for _, sum := range sums[size] {
+					require.LessOrEqual(t, sum/drawCounts[size], 1+1e-9, "%d of %d in a roster of %d", size, populationSize, rosterSize)
+				}
 			}
 		}
-		if claim.AddRound(backers, Sample{Size: parameters.SampleSize, LiveShare: 1}); claim.HasEvidence(2000) {
-			claim, errorCount = NewClaim(parameters.Theta, parameters.Epsilon), errorCount+1
-		}
-	}
-	if bound := boundRoundError(parameters, parameters.Theta) * roundCount; errorCount == 0 || float64(errorCount) > bound {
-		t.Errorf("%d errors, expected some but at most %.0f", errorCount, bound)
 	}
 }
 
-// Votes and locks for two children can each stand at 1-θ, at every height of an answer.
-func TestYearlyBoundCountsEveryClaimOfARound(t *testing.T) {
-	const rosterSize = 2000
-	parameters := chain.DefaultParameters()
-	bounds := ComputeBounds(parameters, rosterSize)
-	roundCount := float64(rosterSize*parameters.QueryRate/parameters.SampleSize) * secondsPerYear
-	if least := 2 * 2 * MaxAnswerHeights * roundCount * bounds.PerRoundAtMinority; bounds.PerYear < least {
-		t.Errorf("the yearly bound is %g, expected at least %g", bounds.PerYear, least)
+func TestMissingTallyIsTheLeastFactor(t *testing.T) {
+	for i, missing := range computePeerFactors(Tally{}, 1101) {
+		require.LessOrEqual(t, missing, computePeerFactors(Tally{Size: 255, PopulationSize: 2000}, 1101)[i]+1e-12)
 	}
+}
+
+// falseClaim is a network of 200 in which one validator less than a quorum has locked.
+type falseClaim struct {
+	random     *rand.Rand
+	population []roster.Slot
+	lockers    Set
+	parameters chain.Parameters
+}
+
+const falseClaimQuorum, falseClaimSampleSize = 111, 4
+
+func newFalseClaim(populationSize int, epsilon float64) *falseClaim {
+	c := &falseClaim{random: rand.New(rand.NewPCG(1, 1)), population: listSlots(0, populationSize), lockers: newSet(listSlots(0, falseClaimQuorum-1))}
+	c.parameters = chain.DefaultParameters()
+	c.parameters.Epsilon = epsilon
+	return c
+}
+
+func (c *falseClaim) draw() Draw {
+	for i := range falseClaimSampleSize {
+		j := i + c.random.IntN(len(c.population)-i)
+		c.population[i], c.population[j] = c.population[j], c.population[i]
+	}
+	return Draw{Slots: append([]roster.Slot(nil), c.population[:falseClaimSampleSize]...), PopulationSize: len(c.population)}
+}
+
+// startPeer returns the stance of a process that has locked and has drawn its first round.
+func (c *falseClaim) startPeer() Stance {
+	peer := NewDecision(&c.parameters, chain.Rules2)
+	peer.RestoreLock(testLock)
+	peer.AddFirstRound(Locked, c.draw())
+	peer.Observe(0, &Stance{HighestLock: testLock, Lockers: c.lockers})
+	return peer.GetStance()
+}
+
+// measureErrorRate runs one validator's test many times, and looks at it after every answer. Lockers
+// that it did not draw answer too, and each drawn one runs processCount times.
+func (c *falseClaim) measureErrorRate(trialCount, processCount int) float64 {
+	errorCount := 0
+	for range trialCount {
+		decision, stances := NewDecision(&c.parameters, chain.Rules2), map[roster.Slot]Stance{}
+		decision.AddFirstRound(Locked, c.draw())
+		for range 4 {
+			drawn := c.draw().Slots
+			decision.AddLaterRound(drawn)
+			for _, slot := range append(drawn, c.draw().Slots...) {
+				for process := 0; process < processCount && c.lockers.Contains(slot); process++ {
+					if _, isRunning := stances[slot]; !isRunning || process > 0 {
+						stances[slot] = c.startPeer()
+					}
+					decision.Observe(slot, new(stances[slot]))
+					decision.WeighEvidence(falseClaimQuorum, false)
+				}
+			}
+		}
+		if decided, _ := decision.GetDecided(); !decided.IsZero() {
+			errorCount++
+		}
+	}
+	return float64(errorCount) / float64(trialCount)
+}
+
+// With ε raised until errors can be counted, a false claim passes less often than that.
+func TestPooledErrorRateIsBelowEpsilon(t *testing.T) {
+	const epsilon = 0.05
+	for name, populationSize := range map[string]int{"whole roster": 200, "the others are mostly suspected": 130} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rate := newFalseClaim(populationSize, epsilon).measureErrorRate(10_000, 1)
+			t.Logf("error rate %g", rate)
+			require.Positive(t, rate, "the test is too weak to see an error")
+			require.LessOrEqual(t, rate, epsilon)
+		})
+	}
+}
+
+func TestDirectErrorRateIsBelowEpsilonForEachTally(t *testing.T) {
+	const epsilon, trialCount = 1e-3, 2000
+	c, errorCount := newFalseClaim(200, epsilon), 0
+	for range trialCount {
+		tallies := make([]Tally, MaxDirectRounds)
+		for i := range tallies {
+			tallies[i] = c.draw().CountBackers(c.lockers)
+		}
+		if HasDirectEvidence(tallies, falseClaimQuorum, epsilon) {
+			errorCount++
+		}
+	}
+	require.Positive(t, errorCount, "the test is too weak to see an error")
+	require.LessOrEqual(t, float64(errorCount), epsilon*MaxDirectRounds*trialCount)
+}
+
+// passesPooledTest reports whether a first round and one later round decide, if every tally has
+// backerCount backers among the default number of samples.
+func passesPooledTest(populationSize int, backerCount uint8, isDrawn bool) bool {
+	parameters := chain.DefaultParameters()
+	size, decision := parameters.SampleSize, NewDecision(&parameters, chain.Rules2)
+	decision.AddFirstRound(Locked, Draw{Slots: listSlots(0, size), PopulationSize: populationSize})
+	if decision.AddLaterRound(listSlots(0, 1)); isDrawn {
+		decision.AddLaterRound(listSlots(size, 2*size))
+	}
+	for _, slot := range listSlots(0, 2*size) {
+		decision.Observe(slot, &Stance{Lock: testLock, LockTally: Tally{Size: uint8(size), BackerCount: backerCount, PopulationSize: uint16(populationSize)}})
+	}
+	decision.WeighEvidence(GetQuorumSize(parameters.Theta, 2000), false)
+	_, basis := decision.GetDecided()
+	return basis == Sampled
+}
+
+func TestTwoRoundsDecideInAHealthyNetwork(t *testing.T) {
+	size := uint8(chain.DefaultParameters().SampleSize)
+	require.True(t, passesPooledTest(2000, size, true))
+	require.False(t, passesPooledTest(2000, size, false), "tallies that happen to arrive are no evidence")
+	require.False(t, passesPooledTest(2000, size*2/3, true), "a third dissents")
+	require.False(t, passesPooledTest(1100, size, true), "a minority suspects the rest")
+}
+
+func TestValidatorHasOneFirstRound(t *testing.T) {
+	decision := NewDecision(new(chain.DefaultParameters()), chain.Rules2)
+	decision.RestoreLock(testLock)
+	decision.Observe(0, &Stance{HighestLock: testLock, Lockers: newSet(listSlots(0, 10))})
+	decision.AddFirstRound(Locked, Draw{Slots: listSlots(9, 12), PopulationSize: 100})
+	decision.AddFirstRound(Locked, Draw{Slots: listSlots(0, 3), PopulationSize: 100})
+	require.EqualValues(t, 1, decision.GetStance().LockTally.BackerCount)
 }
 
 func TestCheckSafety(t *testing.T) {
 	parameters := chain.DefaultParameters()
-	if err := CheckSafety(parameters, 2000); err != nil {
-		t.Errorf("the defaults were refused: %v", err)
-	}
-	parameters.Epsilon = 1e-13
-	if err := CheckSafety(parameters, 2000); err == nil || !strings.Contains(err.Error(), "<= 1e-06") {
-		t.Errorf("got error %v, expected the yearly inequality", err)
-	}
+	require.NoError(t, CheckSafety(parameters, 2000))
+	roundCount := float64(2000*parameters.QueryRate/parameters.SampleSize) * secondsPerYear
+	require.GreaterOrEqual(t, ComputeBounds(parameters, 2000).PerYear, roundCount*float64(parameters.Depth)*parameters.Epsilon)
+	parameters.Epsilon = 1e-16
+	require.ErrorContains(t, CheckSafety(parameters, 2000), "<= 1e-06")
 }

@@ -1,0 +1,127 @@
+package message
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+const maxBodySize = MaxDatagramSize - HeaderSize
+
+func drawStance(t *rapid.T) (stance snow.Stance) {
+	stance.Preferred, stance.Accepted = chain.Hash{rapid.ByteMax(2).Draw(t, "preferred")}, rapid.Bool().Draw(t, "accepted")
+	for _, choice := range []*snow.Choice{&stance.Vote, &stance.Lock, &stance.HighestLock, &stance.Rejected} {
+		if child := rapid.ByteMax(2).Draw(t, "child"); child != 0 {
+			*choice = snow.Choice{Ballot: rapid.Uint32().Draw(t, "ballot"), Child: chain.Hash{child}}
+		}
+	}
+	for _, tally := range []*snow.Tally{&stance.VoteTally, &stance.LockTally} {
+		*tally = rapid.Make[snow.Tally]().Draw(t, "tally")
+		tally.BackerCount = min(tally.BackerCount, tally.Size)
+	}
+	for _, set := range stance.ListSets() {
+		stride := rapid.IntRange(1, 3000).Draw(t, "stride")
+		for slot := stride - 1; slot < 2000; slot += stride {
+			set.Add(roster.Slot(slot))
+		}
+	}
+	return stance
+}
+
+// A branch that does not fit loses its highest stances and some backers, and never gains one.
+func TestAnswerKeepsTheLowestHeightsThatFit(t *testing.T) {
+	var received Answer // It is reused, as in the engine.
+	rapid.Check(t, func(t *rapid.T) {
+		sent := Answer{Round: rapid.Uint64().Draw(t, "round"), HeldTime: 1, Sequence: 2, HeardSequence: 3, Report: Report{4, 5, true}}
+		sent.Branch = Branch{FromHeight: 6, Parent: chain.Hash{7}, Stances: rapid.SliceOfN(rapid.Custom(drawStance), 1, 2*MaxBranchHeights).Draw(t, "stances")}
+		encoded := sent.AppendEncoded(nil, maxBodySize)
+		require.LessOrEqual(t, len(encoded), maxBodySize)
+		reader := wire.NewReader(encoded)
+		received.Read(&reader)
+		require.NoError(t, reader.Finish())
+		require.NotEmpty(t, received.Branch.Stances)
+		require.LessOrEqual(t, len(received.Branch.Stances), MaxBranchHeights)
+
+		expected := sent
+		expected.Branch.Stances = sent.Branch.Stances[:len(received.Branch.Stances)]
+		for i := range expected.Branch.Stances {
+			for kind, set := range expected.Branch.Stances[i].ListSets() {
+				receivedSet, sentCount := *received.Branch.Stances[i].ListSets()[kind], set.Count()
+				set.Merge(receivedSet)
+				require.Equal(t, sentCount, set.Count(), "a set gained a backer")
+				if len(sent.Branch.Stances) == 1 {
+					require.Equal(t, sentCount, receivedSet.Count(), "the sets of one height fit")
+				}
+				*set = receivedSet
+			}
+		}
+		require.Equal(t, expected, received)
+	})
+}
+
+func checkRoundTrip[T any](t *testing.T, sent T, encoded []byte, read func(*wire.Reader) T) {
+	t.Helper()
+	require.LessOrEqual(t, len(encoded), maxBodySize)
+	reader := wire.NewReader(encoded)
+	require.Equal(t, sent, read(&reader))
+	require.NoError(t, reader.Finish())
+	reader = wire.NewReader(encoded[:len(encoded)-1])
+	read(&reader)
+	require.Error(t, reader.Finish(), "a truncated %T", sent)
+}
+
+func readQuery(reader *wire.Reader) (query Query) {
+	query.Read(reader)
+	return query
+}
+
+func TestRoundTrips(t *testing.T) {
+	query := Query{Round: 1, Sequence: 2, FromHeight: 3, Awaited: Condition{LockTallyEvent, 4, 5 * time.Millisecond}}
+	checkRoundTrip(t, query, query.AppendEncoded(nil, maxBodySize), readQuery)
+	checkRoundTrip(t, Ack{1, 2, 3}, Ack{1, 2, 3}.AppendEncoded(nil, 0), ReadAck)
+	checkRoundTrip(t, Offer{1, 2, 3}, Offer{1, 2, 3}.AppendEncoded(nil, 0), ReadOffer)
+	prefix := BlockPrefix{Stamp: 4}
+	prefix.Assignment.Root, prefix.Assignment.First, prefix.Assignment.End = 1, 2, 3
+	require.Len(t, prefix.AppendEncoded(nil), BlockPrefixSize)
+	checkRoundTrip(t, prefix, prefix.AppendEncoded(nil), ReadBlockPrefix)
+	batch := Transfers{Stamp: 1, OmittedBy: 2, IsFirstHop: true}
+	for i := range TransfersPerDatagram {
+		batch.Transfers = append(batch.Transfers, chain.Transfer{Payment: chain.Payment{Nonce: uint64(i)}, Signature: [64]byte{1}})
+		batch.Ages = append(batch.Ages, time.Duration(i)*time.Second)
+	}
+	checkRoundTrip(t, batch, batch.AppendEncoded(nil, 0), ReadTransfers)
+}
+
+func TestAgeSaturates(t *testing.T) {
+	reader := wire.NewReader((&Transfers{Transfers: make([]chain.Transfer, 1), Ages: []time.Duration{time.Hour}}).AppendEncoded(nil, 0))
+	require.Equal(t, []time.Duration{65535 * time.Millisecond}, ReadTransfers(&reader).Ages)
+}
+
+// FuzzRead checks that the decoders accept any input, and that what they return keeps its limits.
+func FuzzRead(f *testing.F) {
+	f.Add((&Answer{Branch: Branch{Stances: []snow.Stance{{Lockers: snow.Set{1 << 60}, Voters: snow.Set{1<<64 - 1}}}}}).AppendEncoded(nil, maxBodySize))
+	f.Add((&Transfers{Transfers: make([]chain.Transfer, 1), Ages: []time.Duration{0}}).AppendEncoded(nil, 0))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var answer Answer
+		answerReader, queryReader, transfersReader := wire.NewReader(data), wire.NewReader(data), wire.NewReader(data)
+		answer.Read(&answerReader)
+		require.LessOrEqual(t, max(len(answer.Branch.Stances), len(readQuery(&queryReader).Branch.Stances)), MaxBranchHeights)
+		if answerReader.ReadRest(); answerReader.Finish() == nil {
+			for _, stance := range answer.Branch.Stances {
+				require.LessOrEqual(t, stance.LockTally.BackerCount, stance.LockTally.Size)
+				require.LessOrEqual(t, 64*len(stance.Lockers), chain.MaxRosterSize+63)
+			}
+		}
+		if batch := ReadTransfers(&transfersReader); transfersReader.Finish() == nil {
+			require.LessOrEqual(t, len(batch.Transfers), TransfersPerDatagram)
+			require.Len(t, batch.Ages, len(batch.Transfers))
+		}
+	})
+}
