@@ -105,7 +105,9 @@ func (s *script) step() {
 	for {
 		output := s.engine.Step(s.now)
 		s.readOutput(output)
-		if len(s.unsynced) > 0 && !s.isDiskFrozen {
+		if len(output.VerifyTransfers) > 0 {
+			s.engine.ConfirmTransfers(s.now, nil)
+		} else if len(s.unsynced) > 0 && !s.isDiskFrozen {
 			s.synced, s.unsynced = append(s.synced, s.unsynced...), nil
 			s.engine.ConfirmSynced(s.now, s.lastBatch)
 		} else if output.Deadline > s.now {
@@ -219,11 +221,6 @@ func (s *script) defineBlock(name string, spec blockSpec) *chain.Block {
 	return s.blocks[name]
 }
 
-func (s *script) activateRules2() {
-	s.usesRules2 = true
-	require.NoError(s.t, s.engine.ImportAccepted(s.now, []*chain.Block{s.defineBlock("base", blockSpec{parent: "genesis"})}))
-}
-
 func (s *script) deliverBlock(block *chain.Block) {
 	s.engine.ReceiveMessage(s.now, s.peers["p1"].ID, append(message.BlockPrefix{}.AppendEncoded(nil), block.Bytes()...))
 	s.step()
@@ -241,7 +238,7 @@ func (s *script) sendPacket(from string, kind message.Kind, appendBody func([]by
 // askEngine returns the engine's answer to a query about every height after the genesis or base.
 func (s *script) askEngine() message.Answer {
 	query := message.Query{Round: 1, FromHeight: 1}
-	if s.usesRules2 {
+	if s.blocks["base"] != nil {
 		query.FromHeight++
 	}
 	s.sendPacket("p1", message.KindQuery, query.AppendEncoded)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/message"
@@ -21,7 +22,7 @@ import (
 // the blocks that it executes and those that it proposes, which are named own1, own2 and so on.
 // Blocks have rule version 1 until the command "rules2".
 //
-//	rules2                accept a block of version 2, named base, and build later blocks under that version
+//	rules2 [withheld]     build later blocks under version 2, and unless withheld accept one, named base
 //	block NAME parent=NAME [position=N] [transfer] [evict=PEER] [wrong-digest] [owned] [successor=PROCESS] [withheld]
 //	                      build a block and deliver it. PROCESS is the engine's "current" or "previous" one
 //	verify NAME [invalid] report on the signatures of a block that has a transfer
@@ -53,7 +54,9 @@ func TestScripts(t *testing.T) {
 func (s *script) runCommand(data *datadriven.TestData) {
 	switch data.Cmd {
 	case "rules2":
-		s.activateRules2()
+		if s.usesRules2 = true; !data.HasArg("withheld") {
+			require.NoError(s.t, s.engine.ImportAccepted(s.now, []*chain.Block{s.defineBlock("base", blockSpec{parent: "genesis"})}))
+		}
 	case "block":
 		if block := s.defineBlock(data.CmdArgs[0].Key, s.parseBlock(data)); !data.HasArg("withheld") {
 			s.deliverBlock(block)

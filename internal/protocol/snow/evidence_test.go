@@ -100,10 +100,21 @@ func (c *falseClaim) draw() Draw {
 	return Draw{Slots: append([]roster.Slot(nil), c.population[:falseClaimSampleSize]...), PopulationSize: len(c.population)}
 }
 
+// newLockedDecision returns a Decision that has durably locked testLock, now or before a restart.
+func newLockedDecision(parameters *chain.Parameters, isRestarted bool) *Decision {
+	decision := NewDecision(parameters, chain.Rules2)
+	if isRestarted {
+		decision.RestoreLock(testLock)
+	}
+	decision.AddChild(testLock.Child, 0, true)
+	decision.Advance()
+	decision.ConfirmDurable(Locked, testLock)
+	return decision
+}
+
 // startPeer returns the stance of a process that has locked and has drawn its first round.
-func (c *falseClaim) startPeer() Stance {
-	peer := NewDecision(&c.parameters, chain.Rules2)
-	peer.RestoreLock(testLock)
+func (c *falseClaim) startPeer(isRestarted bool) Stance {
+	peer := newLockedDecision(&c.parameters, isRestarted)
 	peer.AddFirstRound(Locked, c.draw())
 	peer.Observe(0, &Stance{HighestLock: testLock, Lockers: c.lockers})
 	return peer.GetStance()
@@ -122,7 +133,7 @@ func (c *falseClaim) measureErrorRate(trialCount, processCount int) float64 {
 			for _, slot := range append(drawn, c.draw().Slots...) {
 				for process := 0; process < processCount && c.lockers.Contains(slot); process++ {
 					if _, isRunning := stances[slot]; !isRunning || process > 0 {
-						stances[slot] = c.startPeer()
+						stances[slot] = c.startPeer(process > 0)
 					}
 					decision.Observe(slot, new(stances[slot]))
 					decision.WeighEvidence(falseClaimQuorum, false)
@@ -139,10 +150,12 @@ func (c *falseClaim) measureErrorRate(trialCount, processCount int) float64 {
 // With ε raised until errors can be counted, a false claim passes less often than that.
 func TestPooledErrorRateIsBelowEpsilon(t *testing.T) {
 	const epsilon = 0.05
-	for name, populationSize := range map[string]int{"whole roster": 200, "the others are mostly suspected": 130} {
+	for name, test := range map[string]struct{ populationSize, trialCount, processCount int }{
+		"whole roster": {200, 10_000, 1}, "the others are mostly suspected": {130, 10_000, 1}, "the peers keep restarting": {200, 3000, 10},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			rate := newFalseClaim(populationSize, epsilon).measureErrorRate(10_000, 1)
+			rate := newFalseClaim(test.populationSize, epsilon).measureErrorRate(test.trialCount, test.processCount)
 			t.Logf("error rate %g", rate)
 			require.Positive(t, rate, "the test is too weak to see an error")
 			require.LessOrEqual(t, rate, epsilon)
@@ -192,8 +205,7 @@ func TestTwoRoundsDecideInAHealthyNetwork(t *testing.T) {
 }
 
 func TestValidatorHasOneFirstRound(t *testing.T) {
-	decision := NewDecision(new(chain.DefaultParameters()), chain.Rules2)
-	decision.RestoreLock(testLock)
+	decision := newLockedDecision(new(chain.DefaultParameters()), false)
 	decision.Observe(0, &Stance{HighestLock: testLock, Lockers: newSet(listSlots(0, 10))})
 	decision.AddFirstRound(Locked, Draw{Slots: listSlots(9, 12), PopulationSize: 100})
 	decision.AddFirstRound(Locked, Draw{Slots: listSlots(0, 3), PopulationSize: 100})
