@@ -52,7 +52,9 @@ type script struct {
 	transcript                        strings.Builder
 }
 
-func newScript(t testing.TB) *script {
+func newScript(t testing.TB) *script { return newRacingScript(t, 1) }
+
+func newRacingScript(t testing.TB, proposerCount int) *script {
 	s := &script{
 		t: t, accounts: make(chain.Accounts, chain.AccountSize), peers: map[string]chain.Validator{}, processes: map[string]uint64{},
 		blocks: map[string]*chain.Block{}, results: map[string]*execution.Result{}, acceptedNames: map[uint64]string{0: "genesis"},
@@ -61,13 +63,15 @@ func newScript(t testing.TB) *script {
 	for i := range 5 {
 		validators = append(validators, chain.Validator{ID: chain.ValidatorID(i + 1), Name: fmt.Sprint("n", i), Site: "site0"})
 	}
+	parameters := chain.DefaultParameters()
+	parameters.Proposers = proposerCount
 	var err error
-	s.genesis, err = chain.NewGenesis(chain.DefaultParameters(), s.accounts, validators)
+	s.genesis, err = chain.NewGenesis(parameters, s.accounts, validators)
 	require.NoError(t, err)
 	// The engine under test is the last in rank, so that it proposes only if a script names it or waits.
 	members := roster.New(s.genesis.Parameters.Depth, validators, 1)
 	for _, validator := range validators {
-		if proposer.AssignRoles(s.genesis, members, 1, validator, 0, func(roster.Slot) proposer.Standing { return proposer.Fit }).Rank == 4 {
+		if proposer.AssignRoles(s.genesis, members, 1, validator, 0, func(roster.Slot) proposer.Standing { return proposer.Fit }).Rank == 5-proposerCount {
 			s.self = validator
 		} else {
 			s.peers[peerNames[len(s.peers)]] = validator

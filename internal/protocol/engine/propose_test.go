@@ -21,3 +21,13 @@ func TestNoProposalWhileTheLockedChildIsMissing(t *testing.T) {
 		require.Equal(t, expectsProposal, s.proposalCount > 0, "the peers answer %q", input)
 	}
 }
+
+// Snowball would never run if a racer could own its block.
+func TestRacingBlockIsNotOwned(t *testing.T) {
+	s := newRacingScript(t, 3)
+	s.usesRules2 = true
+	base := s.defineBlock("base", blockSpec{parent: "genesis", header: chain.Header{Successor: s.self.ID, SuccessorProcess: s.processes["current"]}})
+	require.NoError(t, s.engine.ImportAccepted(s.now, []*chain.Block{base}))
+	s.passTime(3*time.Second, "")
+	require.Contains(t, s.transcript.String(), "propose own1 parent=base owned=false")
+}

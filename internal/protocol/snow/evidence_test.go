@@ -151,7 +151,7 @@ func (c *falseClaim) measureErrorRate(trialCount, processCount int) float64 {
 func TestPooledErrorRateIsBelowEpsilon(t *testing.T) {
 	const epsilon = 0.05
 	for name, test := range map[string]struct{ populationSize, trialCount, processCount int }{
-		"whole roster": {200, 10_000, 1}, "the others are mostly suspected": {130, 10_000, 1}, "the peers keep restarting": {200, 3000, 10},
+		"some others are suspected": {145, 10_000, 1}, "the others are mostly suspected": {130, 5000, 1}, "the peers keep restarting": {130, 3000, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

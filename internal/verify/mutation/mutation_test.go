@@ -23,43 +23,43 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{
-		"answering before fsync", "protocol/consensus/consensus.go",
-		"e.decideBlock(child)", "e.decideBlock(child); e.executeBlocks(child.Height)",
+		"answering before fsync", "protocol/consensus/advance.go",
+		"c.decideBlock(child)", "c.decideBlock(child); c.commitBlocks(child.Height)",
 		"verify/sim", "TestChaosWithFixedRoster", "P1: ",
 	},
 	{
-		"telling peers before fsync", "protocol/consensus/durability.go",
-		"log.unsynced[len(log.unsynced)-1].view = e.captureView()", "log.unsynced[len(log.unsynced)-1].view = e.captureView(); log.published.stances = e.captureView().stances",
+		"telling peers before fsync", "protocol/consensus/log.go",
+		"c.log.choices = append(", "decision.ConfirmDurable(kind, choice); c.log.choices = append(",
 		"verify/sim", "TestChaosWithFixedRoster", "without a quorum of durable",
 	},
 	{
-		"forgetting a vote on restart", "protocol/consensus/durability.go",
-		"e.tree.nodes[node.Block.Parent].decision.RestoreVote(choice)", "",
+		"forgetting a vote on restart", "protocol/consensus/log.go",
+		"c.tree.nodes[node.Block.Parent].decision.RestoreVote(choice)", "",
 		"verify/sim", "TestChaosWithFixedRoster", "after voting in ballot",
 	},
 	{
-		"forgetting a lock on restart", "protocol/consensus/durability.go",
-		"e.tree.nodes[node.Block.Parent].decision.RestoreLock(choice)", "",
+		"forgetting a lock on restart", "protocol/consensus/log.go",
+		"c.tree.nodes[node.Block.Parent].decision.RestoreLock(choice)", "",
 		"verify/sim", "TestChaosWithFixedRoster", "after locking in ballot",
 	},
 	{
-		"counting only reachable peers in the quorum", "protocol/consensus/consensus.go",
-		"e.state.Roster.GetSize(height)", "1 + e.state.Roster.GetSize(height)/2",
+		"counting only reachable peers in the quorum", "protocol/consensus/advance.go",
+		"c.state.Roster.GetSize(height)", "1 + c.state.Roster.GetSize(height)/2",
 		"verify/sim", "TestChaosWithFixedRoster", "without a quorum of durable",
 	},
 	{
-		"sampling only reachable peers as if they were all", "protocol/peers/peers.go",
-		"float64(span.LiveCount)/float64(span.Size)", "4",
+		"sampling only reachable peers as if they were all", "protocol/peers/draw.go",
+		"restricted.PopulationSize = span.LiveCount", "restricted.PopulationSize = 4 * span.Size",
 		"verify/sim", "TestChaosWithFixedRoster", "without a quorum of durable",
 	},
 	{
-		"serving reads before catch-up", "protocol/readiness/readiness.go",
-		"return peer.GreatestHeight <= e.chain.GetState().Height", "return true",
+		"serving reads before catch-up", "protocol/readiness/gates.go",
+		"return peer.GreatestHeight <= height", "return peer.GreatestHeight+height >= 0",
 		"verify/sim", "TestChaosWithFixedRoster", "P5: ",
 	},
 	{
-		"voting for a block that the node lacks", "protocol/consensus/blocks.go",
-		"e.appendRecord(chain.BlockRecord, node, 0)", "",
+		"voting for a block that the node lacks", "protocol/consensus/log.go",
+		"c.logBlock(node)\n\tc.appendRecord(chain.Record{Kind: recordKind", "c.appendRecord(chain.Record{Kind: recordKind",
 		"verify/sim", "TestChaosWithFixedRoster", "which is not on its disk",
 	},
 	{
@@ -69,7 +69,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		"detail 1: the highest lock is lost in a restart", "protocol/snow/decision.go",
-		"d.lock, d.highestLock = lock, lock", "d.lock = lock",
+		"d.lock, d.durableLock, d.highestLock = lock, lock, lock", "d.lock, d.durableLock = lock, lock",
 		"protocol/engine", "TestScripts/detail1_lock_after_restart", "prefer=B vote=0:B lock=0:A",
 	},
 	{
@@ -79,31 +79,31 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		"detail 2: backing a block before it is verified", "protocol/consensus/blocks.go",
-		"case len(block.Transfers) == 0 || result != nil:", "case true:",
+		"case len(block.Transfers) == 0:", "case true:",
 		"protocol/engine", "TestScripts/detail2", "lock 0:B",
 	},
 	{
 		"detail 3: dropping the votes of a branch that is no longer preferred", "protocol/consensus/tree.go",
-		"reorganized = length < len(t.preferred)",
-		"reorganized = length < len(t.preferred); for _, node := range t.preferred[length:] { node.decision.RestoreLock(snow.Choice{}) }",
+		"isReorganized = length < len(t.preferred)",
+		"isReorganized = length < len(t.preferred); for _, node := range t.preferred[length:] { node.decision.RestoreLock(snow.Choice{}) }",
 		"protocol/engine", "TestScripts/detail3", "lock 0:A1",
 	},
 	{
-		"detail 4: counting a lock for the block's parent", "protocol/consensus/consensus.go",
-		"visit(parent, &a.Stances[i])",
-		"stance := a.Stances[i]; if i+1 < len(a.Stances) && a.Stances[i+1].Lock.IsSet() { stance.Lock.Child = stance.Preferred }; visit(parent, &stance)",
+		"detail 4: counting a lock for the block's parent", "protocol/consensus/contest.go",
+		"decision.Observe(slot, &branch.Stances[i])",
+		"stance := branch.Stances[i]; if i+1 < len(branch.Stances) && branch.Stances[i+1].Lock.IsSet() { stance.Lock.Child = stance.Preferred }; decision.Observe(slot, &stance)",
 		"protocol/engine", "TestScripts/detail4", "accept A",
 	},
 	{
 		"detail 5: judging an eviction by the voter's liveness table", "protocol/consensus/blocks.go",
 		"if node.Result == nil {",
-		`if len(node.Block.Changes) > 0 { e.rejectBlock(node, errors.New("live")); return false }; if node.Result == nil {`,
+		`if len(node.Block.Changes) > 0 { c.rejectBlock(node, errors.New("live")); return false }; if node.Result == nil {`,
 		"protocol/engine", "TestScripts/detail5", "evict=p2",
 	},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, commandBugs) {
+	for _, bug := range slices.Concat(plantedBugs, ownedBallotBugs, evidenceBugs, commandBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug), "-run", bug.testPattern, "../../"+bug.testPackage)

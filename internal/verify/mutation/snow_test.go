@@ -1,0 +1,96 @@
+//go:build mutation
+
+package mutation
+
+// ownedBallotBugs are the traps of locking a block without a ballot of votes.
+var ownedBallotBugs = []plantedBug{
+	{
+		"owned: adopting a ballot-0 lock without its block", "protocol/snow/decision.go",
+		" && stance.HighestLock.Ballot >= d.firstOpenBallot", "",
+		"protocol/engine", "TestScripts/owned_lock_needs_block", "block B parent=base",
+	},
+	{
+		"owned: locking ballot 0 after a vote above it", "protocol/snow/decision.go",
+		" && !d.vote.isAfter(d.highestLock) {", " {",
+		"protocol/engine", "TestScripts/owned_after_open_vote", "lock 0:A",
+	},
+	{
+		"owned: not taking a late owned child as a known lock", "protocol/snow/decision.go",
+		"isOwned && d.firstOpenBallot > 0", "isOwned && !d.vote.IsSet() && d.firstOpenBallot > 0",
+		"protocol/engine", "TestScripts/owned_after_open_vote", "prefer=B vote=1:B",
+	},
+	{
+		"owned: honoring the flag at a version-1 height", "protocol/snow/decision.go",
+		"isOwned && d.firstOpenBallot > 0", "isOwned",
+		"protocol/engine", "TestScripts/owned_not_under_version1", "lock 0:A",
+	},
+	{
+		"owned: not spreading a ballot-0 lock at a version-1 height", "protocol/snow/decision.go",
+		"stance.HighestLock.Ballot >= d.firstOpenBallot", "stance.HighestLock.Ballot > 0",
+		"protocol/engine", "TestScripts/owned_not_under_version1", "highest=0:B",
+	},
+	{
+		"owned: marking a child after a restart", "protocol/propose/proposer.go",
+		" && header.SuccessorProcess == p.step.Process", "",
+		"protocol/engine", "TestScripts/owned_by_process", "own2 parent=A owned=true",
+	},
+	{
+		"owned: marking a second child after the first was invalid", "protocol/propose/proposer.go",
+		" && parent.Height >= p.ownedHeight", "",
+		"protocol/propose", "TestProcessMarksOneChildOfAParent", "second child",
+	},
+	{
+		"owned: marking a racing block", "protocol/propose/proposer.go",
+		"if !p.isRacing() {", "if true {",
+		"protocol/engine", "TestRacingBlockIsNotOwned", "owned=true",
+	},
+	{
+		"owned: voting for a rival while the owned child is verified", "protocol/consensus/advance.go",
+		"awaitsOwnedChild && !parent", "awaitsOwnedChild && false && !parent",
+		"protocol/engine", "TestScripts/owned_awaits_verification", "vote 1:B",
+	},
+	{
+		"rollback: dropping a lock on a block that is now invalid", "protocol/snow/decision.go",
+		"{ d.rejectedChoice = Choice{0, id} }", "{ d.rejectedChoice, d.highestLock = Choice{0, id}, Choice{} }",
+		"protocol/engine", "TestScripts/rollback_keeps_lock", "vote 1:B",
+	},
+	{
+		"rollback: obeying a lock that a quorum rejects", "protocol/snow/decision.go",
+		"candidate.kind == rejected && candidate.backers.Count() >= quorumSize", "false",
+		"protocol/engine", "TestScripts/rollback_keeps_lock", "p1 p2 p3: prefer=B",
+	},
+}
+
+// evidenceBugs each bias the sampled test.
+var evidenceBugs = []plantedBug{
+	{
+		"adopting a lock from a query", "protocol/poll/answer.go",
+		"p.step.Parameters.Evidence == chain.CountedEvidence", "true",
+		"protocol/engine", "TestScripts/query_carries_no_lock", "lock 2:B",
+	},
+	{
+		"sending stances in a query", "protocol/poll/poller.go",
+		"p.step.Parameters.Evidence == chain.CountedEvidence", "true",
+		"protocol/engine", "TestScripts/query_carries_no_lock", "stances in queries",
+	},
+	{
+		"pooling the tallies that happen to arrive", "protocol/snow/pooled.go",
+		"index := t.findPeer(slot)\n\tif index < 0 ||", "t.addRound([]roster.Slot{slot})\n\tindex := t.findPeer(slot)\n\tif index < 0 ||",
+		"protocol/snow", "TestTwoRoundsDecide", "happen to arrive",
+	},
+	{
+		"drawing a second first round", "protocol/snow/decision.go",
+		"!test.isStarted {", "true {",
+		"protocol/snow", "TestValidatorHasOneFirstRound", "Not equal",
+	},
+	{
+		"reporting a new first round after a restart", "protocol/snow/decision.go",
+		"if d.isRestored {", "if false {",
+		"protocol/snow", "TestPooledErrorRate/the_peers_keep_restarting", "is not less than or equal to",
+	},
+	{
+		"weighing a sample against one backer too few", "protocol/snow/tally.go",
+		"max(quorumSize-1, 1)", "max(quorumSize-2, 1)",
+		"protocol/snow", "TestFactorsHaveAMean", "in a roster of",
+	},
+}
