@@ -15,6 +15,6 @@ func TestOnlyANonMemberIsStoppedByTheErrorBound(t *testing.T) {
 	s := &supervisor{genesis: &chain.Genesis{Parameters: chain.DefaultParameters()}, control: new(atomic.Pointer[nodeconfig.Control])}
 	s.control.Store(&nodeconfig.Control{})
 	require.NoError(t, s.checkErrorBound(engine.Status{RosterSize: 2000}))
-	require.NoError(t, s.checkErrorBound(engine.Status{RosterSize: 3000, Member: true}))
-	require.ErrorContains(t, s.checkErrorBound(engine.Status{RosterSize: 3000}), "error bound per network-year at 3000 validators")
+	require.NoError(t, s.checkErrorBound(engine.Status{RosterSize: 15000, Member: true}))
+	require.ErrorContains(t, s.checkErrorBound(engine.Status{RosterSize: 15000}), "error bound per network-year at 15000 validators")
 }

@@ -16,6 +16,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
@@ -156,22 +157,33 @@ func TestEpochIsReservedOnce(t *testing.T) {
 	}
 }
 
-func TestOmittedEpsilonIsTheLargestSafePowerOfTen(t *testing.T) {
+func TestUnsafeEpsilonIsRefusedAtCreation(t *testing.T) {
 	t.Parallel()
-	for nodeCount, expected := range map[int]float64{0: 1e-15, 2000: 1e-15, 3000: 1e-16, chain.MaxRosterSize: 1e-16} {
-		options := UpOptions{NodeCount: nodeCount}
-		require.NoError(t, options.ValidateForCreation())
-		if epsilon := options.chooseGenesisParameters().Epsilon; epsilon != expected {
-			t.Errorf("epsilon for %d nodes is %g, expected %g", nodeCount, epsilon, expected)
-		}
-	}
+	require.NoError(t, UpOptions{NodeCount: 10_000}.ValidateForCreation())
+	require.NoError(t, UpOptions{NodeCount: chain.MaxRosterSize, Parameters: chain.Parameters{Epsilon: 1e-23}}.ValidateForCreation())
+	requireErrorText(t, UpOptions{NodeCount: chain.MaxRosterSize}.ValidateForCreation(), "<= 1e-06")
 	requireErrorText(t, UpOptions{NodeCount: 3000, Parameters: chain.Parameters{Epsilon: 1e-15}}.ValidateForCreation(), "<= 1e-06")
+}
+
+func TestFlagsThatCreatedARelease1NetworkAgreeWithIt(t *testing.T) {
+	t.Parallel()
+	network, err := New(t.TempDir())
+	require.NoError(t, err)
+	stored := chain.DefaultParameters()
+	stored.Evidence, stored.SampleSize, stored.Epsilon, stored.QueryRate = "", 20, 1e-15, 400
+	genesis, err := chain.NewGenesis(stored, make(chain.Accounts, chain.AccountSize), []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
+	require.NoError(t, err)
+	require.NoError(t, statefile.Write(network.getPath(host.GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()))
+	for _, parameters := range []chain.Parameters{{}, stored, genesis.Parameters} {
+		require.NoError(t, network.checkAgreement(t.Context(), &state{}, UpOptions{Parameters: parameters}))
+	}
+	requireErrorText(t, network.checkAgreement(t.Context(), &state{}, UpOptions{Parameters: chain.Parameters{Evidence: chain.CountedEvidence}}), "evidence counted, but it has sampled")
 }
 
 func TestAddRefusesAnUnsafeSize(t *testing.T) {
 	t.Parallel()
 	// These parameters are safe at 1 validator, but not at 2.
-	network := startNetwork(t, UpOptions{NodeCount: 1, Parameters: chain.Parameters{Epsilon: 1e-12}})
+	network := startNetwork(t, UpOptions{NodeCount: 1, Parameters: chain.Parameters{Epsilon: 1e-18}})
 	_, err := network.Add(t.Context(), AddOptions{})
 	requireErrorText(t, err, "<= 1e-06")
 	if current, err := network.readState(); err != nil || len(current.Nodes) != 1 {
