@@ -133,6 +133,8 @@ func TestResubmissionKeepsItsOutcome(t *testing.T) {
 		if expected = append(expected, n.submitUntilFinal("n0", transfers[index])...); expected[index].Reason != reason {
 			t.Fatalf("expected transfer %d to have the reason %q, got %+v", index, reason, expected[index])
 		}
+		// A node remembers only the transfer that used a nonce, so a conflict's loser is never known.
+		expected[index].AlreadyKnown = reason != client.ReasonNonceConflict
 	}
 	// With these funds, executing the overdraft again would accept it.
 	n.runCommand("transfer --from 3 --to 1 --amount %d", openingBalance)
