@@ -129,12 +129,14 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 	if len(late) == 0 {
 		return
 	}
-	if l == &f.pool {
-		if backup, found := f.findResponsive(f.peers.GetRoles().Backups, late[0].Route.ResendCount); found {
-			for entries := range slices.Chunk(late[:min(len(late), minWindow*message.TransfersPerDatagram)], message.TransfersPerDatagram) {
-				f.sendCopies(f.buildBatch(l, entries, 0), []chain.ValidatorID{backup}, 0)
-			}
-		}
+	var copied []chain.ValidatorID
+	if l == &f.pending && late[0].Route.To == f.step.Self.ID && !f.pool.Contains(late[0].Payment) {
+		copied = f.proposers // The node is its own collector, and has no other one to turn to.
+	} else if backup, found := f.findResponsive(f.peers.GetRoles().Backups, late[0].Route.ResendCount); found && l == &f.pool {
+		copied = []chain.ValidatorID{backup}
+	}
+	for entries := range slices.Chunk(late[:min(len(late), minWindow*message.TransfersPerDatagram)], message.TransfersPerDatagram) {
+		f.sendCopies(f.buildBatch(l, entries, 0), copied, 0)
 	}
 	for _, entry := range late {
 		if l == &f.pending && entry.Route.To != f.step.Self.ID {

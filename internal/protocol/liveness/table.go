@@ -28,6 +28,8 @@ const (
 	// requiredQueries is that number of queries in a table of up to slotsPerScale slots. Each packet
 	// carries a smaller share of a larger table, so it and MaxTimeout then grow in proportion.
 	requiredQueries, slotsPerScale = 60, 2000
+	// A table that fits in one packet needs fewer: minRequiredQueries, and one more for every slotsPerQuery slots.
+	minRequiredQueries, slotsPerQuery = 36, 24
 
 	counterSize = 2
 	// unknown is the counter of a validator that has not been heard of. Beat skips it.
@@ -112,7 +114,7 @@ func (t *Table) Refresh(now time.Duration, queryCount uint64, lastClosedAt time.
 	for t.marks = append(t.marks, queryMark{now, queryCount}); t.marks[0].at < oldestAt; {
 		t.marks = t.marks[1:]
 	}
-	requiredCount := uint64(min(3*slotCount, int(scale*requiredQueries)))
+	requiredCount := uint64(min(3*slotCount, int(scale*requiredQueries), minRequiredQueries+slotCount/slotsPerQuery))
 	t.cutoff = max(t.cutoff, oldestAt)
 	for _, mark := range t.marks {
 		if mark.at <= lastClosedAt-MinTimeout && queryCount-mark.queryCount >= requiredCount {

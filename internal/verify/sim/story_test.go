@@ -81,21 +81,19 @@ func TestPausedProposerLeavesSlackUnderP3(t *testing.T) {
 	}
 }
 
-func TestRacingProposersAtMostDoubleTheTraffic(t *testing.T) {
+// Each racer's block holds every transfer, so a race triples the bytes. Datagrams are the scarce resource.
+func TestRacingProposersCostBytesButFewDatagrams(t *testing.T) {
 	t.Parallel()
-	byteRates := map[int]float64{}
-	for _, proposerCount := range []int{1, siteCount} {
+	measure := func(proposerCount int) Measurement {
 		parameters := chain.DefaultParameters()
 		parameters.Proposers = proposerCount
 		measurement, err := Measure(1, findCase("healthy"), 30, 3000, parameters)
-		if err != nil {
-			t.Fatal(err)
-		}
-		byteRates[proposerCount] = measurement.ByteRate
+		require.NoError(t, err)
+		return measurement
 	}
-	if byteRates[siteCount] > 2*byteRates[1] {
-		t.Errorf("bytes a second by number of proposers: %v, expected at most twice as many in a race", byteRates)
-	}
+	single, racing := measure(1), measure(siteCount)
+	assert.LessOrEqual(t, racing.ByteRate, 3.2*single.ByteRate)
+	assert.LessOrEqual(t, racing.DatagramRate, 1.35*single.DatagramRate)
 }
 
 func TestResumedNodeStaysSuspectedUntilItHasCaughtUp(t *testing.T) {
