@@ -147,6 +147,8 @@ type Selection struct {
 	Transfers []chain.Transfer
 	// Flags say which kinds of transfers did not fit.
 	Flags chain.BlockFlags
+	// IsStarved says that the winners of a race have left some of Transfers out more than once.
+	IsStarved bool
 }
 
 // SelectTransfers returns the transfers for a child of parent, at most overdueLimit of them overdue.
@@ -171,6 +173,9 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, overdueLimit int) (s
 	for i, entry := range entries {
 		selection.Transfers[i] = entry.Transfer
 	}
+	if len(f.proposers) > 1 && !parent.GetHeader().Flags.Has(chain.FlagBacklog) {
+		selection.IsStarved = f.shareStarved(entries)
+	}
 	if hasRecent, hasOverdue := f.pool.HasWaiting(f.step.Now); hasRecent {
 		selection.Flags = chain.FlagFull | chain.FlagBacklog
 	} else if hasOverdue {
@@ -178,6 +183,15 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, overdueLimit int) (s
 	}
 	f.hasWork, f.pool.nextCheckAt = false, 0
 	return selection, true
+}
+
+// shareStarved sends the other racers some of the entries that have waited here for two heights, since
+// their own copies may have been lost. It reports whether there are any.
+func (f *Forwarder) shareStarved(entries []*mempool.Entry) bool {
+	addedBy := f.step.Now - 2*f.peers.GetBlockInterval()
+	starved := slices.DeleteFunc(slices.Clone(entries), func(entry *mempool.Entry) bool { return entry.AddedAt > addedBy })
+	f.sendWindowOfCopies(&f.pool, starved, f.proposers)
+	return len(starved) > 0
 }
 
 // CancelSelection ends the wait of a SelectTransfers whose block is no longer due.

@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -135,9 +134,7 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 	} else if backup, found := f.findResponsive(f.peers.GetRoles().Backups, late[0].Route.ResendCount); found && l == &f.pool {
 		copied = []chain.ValidatorID{backup}
 	}
-	for entries := range slices.Chunk(late[:min(len(late), minWindow*message.TransfersPerDatagram)], message.TransfersPerDatagram) {
-		f.sendCopies(f.buildBatch(l, entries, 0), copied, 0)
-	}
+	f.sendWindowOfCopies(l, late, copied)
 	for _, entry := range late {
 		if l == &f.pending && entry.Route.To != f.step.Self.ID {
 			f.peers.Avoid(entry.Route.To)

@@ -171,6 +171,13 @@ func (f *Forwarder) sendCopies(batch message.Transfers, ids []chain.ValidatorID,
 	}
 }
 
+// sendWindowOfCopies sends copies of the first entries, at most minWindow packets, to each peer in ids.
+func (f *Forwarder) sendWindowOfCopies(l *link, entries []*mempool.Entry, ids []chain.ValidatorID) {
+	for part := range slices.Chunk(entries[:min(len(entries), minWindow*message.TransfersPerDatagram)], message.TransfersPerDatagram) {
+		f.sendCopies(f.buildBatch(l, part, 0), ids, 0)
+	}
+}
+
 // takeBatch takes one packet's worth of the transfers that a child of the tip could hold.
 func (f *Forwarder) takeBatch(l *link, allowsOverdue bool) []*mempool.Entry {
 	if l.CountWaiting() == 0 || !f.step.AwaitDeadline(l.recentAt) {

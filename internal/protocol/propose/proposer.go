@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/proposer"
 	"rowena.example/snownet/internal/protocol/readiness"
+	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
@@ -142,7 +143,9 @@ func (p *Proposer) proposeBlock(parent *consensus.Node) {
 		return
 	}
 	changes := p.membership.SelectChanges(parent)
-	header.Flags = selection.Flags
+	if header.Flags = selection.Flags; selection.IsStarved {
+		header.Position = snow.StarvedPosition
+	}
 	if !p.isRacing() {
 		p.setSuccession(&header, parent)
 	}

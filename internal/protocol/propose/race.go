@@ -6,6 +6,7 @@ import (
 
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/proposer"
+	"rowena.example/snownet/internal/protocol/snow"
 )
 
 // In a race every proposer gets every transfer, and each takes the side of a conflict that reached it
@@ -15,9 +16,9 @@ import (
 func (p *Proposer) getPosition(height uint64) uint32 {
 	roles := p.peers.GetRoles()
 	if index := slices.IndexFunc(roles.Proposers, p.peers.IsSelf); index >= 0 {
-		return uint32((uint64(index) + height) % uint64(len(roles.Proposers)))
+		return snow.StarvedPosition + 1 + uint32((uint64(index)+height)%uint64(len(roles.Proposers)))
 	}
-	return uint32(len(roles.Proposers) + roles.Rank)
+	return snow.StarvedPosition + 1 + uint32(len(roles.Proposers)+roles.Rank)
 }
 
 // chooseRacingParent returns the tip's parent if a rival has just opened the tip's height, and the

@@ -1,6 +1,7 @@
 package snow
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -19,6 +20,10 @@ const (
 	// Adopted is one peer's durable acceptance.
 	Adopted
 )
+
+// StarvedPosition is the rank of a racer's block whose transfers the last winners have left out.
+// Validators that have not voted yet prefer it.
+const StarvedPosition = 0
 
 // Decision is one validator's state for the children of one block.
 //
@@ -62,6 +67,9 @@ func NewDecision(parameters *chain.Parameters, parentRules chain.RuleVersion) *D
 func (d *Decision) AddChild(id chain.Hash, position uint32, isOwned bool) {
 	if d.snowball.addChild(id, position); id == d.vote.Child {
 		d.snowball.preferred = id
+	}
+	if position == StarvedPosition && d.parameters.Proposers > 1 && !d.vote.IsSet() {
+		d.snowball.promote(d.snowball.children[0].id)
 	}
 	if owned := (Choice{0, id}); isOwned && d.firstOpenBallot > 0 && owned.isAfter(d.highestLock) && owned != d.voidChoice {
 		d.highestLock = owned
@@ -271,8 +279,32 @@ func (d *Decision) WeighEvidence(quorumSize int, allowsShortcut bool) {
 		}
 	}
 	d.tests[Voted].hasChanged, d.tests[Locked].hasChanged = false, false
+	d.followLeadingVote(quorumSize)
 	if d.decided.IsZero() && allowsShortcut {
 		d.decided, d.basis = d.findShortcut(quorumSize)
+	}
+}
+
+// followLeadingVote prefers the child with the most votes, once it has two thirds of a quorum. Sets of
+// voters travel through third parties, so this ends a split that validators with cut links see differently.
+func (d *Decision) followLeadingVote(quorumSize int) {
+	if d.highestLock.IsSet() {
+		return
+	}
+	var leader Choice
+	leaderCount := 0
+	for _, candidate := range d.claims {
+		if candidate.kind != Voted || leader.isAfter(candidate.Choice) {
+			continue
+		}
+		count := candidate.backers.Count()
+		isTied := count == leaderCount && bytes.Compare(candidate.Child[:], leader.Child[:]) < 0
+		if 3*count > 2*quorumSize && (candidate.isAfter(leader) || count > leaderCount || isTied) {
+			leader, leaderCount = candidate.Choice, count
+		}
+	}
+	if d.snowball.promote(leader.Child) {
+		d.snowball.isStable = true
 	}
 }
 

@@ -68,6 +68,19 @@ func (s *snowball) findChild(id chain.Hash) *child {
 	return nil
 }
 
+// promote makes id the preferred child, with no fewer wins than any other. It reports whether id is held.
+func (s *snowball) promote(id chain.Hash) bool {
+	promoted := s.findChild(id)
+	if promoted == nil {
+		return false
+	}
+	for _, other := range s.children {
+		promoted.wins = max(promoted.wins, other.wins)
+	}
+	s.preferred = id
+	return true
+}
+
 func (s *snowball) addWin(winner *child) {
 	if winner.wins++; winner.wins > s.findChild(s.preferred).wins {
 		s.preferred = winner.id
