@@ -1,0 +1,72 @@
+package consensus_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// observeLocks reports a lock on node from each of the first count slots.
+func observeLocks(v *parttest.Validator, node *consensus.Node, count int) {
+	lock := snow.Choice{Child: node.ID}
+	for slot := range roster.Slot(count) {
+		v.Chain.Observe(slot, &message.Branch{FromHeight: node.Height, Parent: node.Block.Parent, Stances: []snow.Stance{{Preferred: node.ID, Lock: lock}}})
+	}
+	v.Chain.Advance(v)
+}
+
+func TestAcceptanceIsLoggedAtOnceOnlyIfSomebodyWaits(t *testing.T) {
+	for _, isUrgent := range []bool{false, true} {
+		v := parttest.New(t, 5)
+		node := v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
+		if v.SyncLog(); isUrgent {
+			v.Chain.MarkUrgent(1)
+		}
+		observeLocks(v, node, 3)
+		require.Zero(t, v.Chain.GetRoot().Height, "three of five are no quorum")
+		observeLocks(v, node, 4)
+		require.Same(t, node, v.Chain.GetRoot())
+		v.Chain.FlushLog(time.Second)
+		require.Equal(t, isUrgent, len(v.Output.Records) > 0)
+		v.Now += time.Second
+		v.Chain.FlushLog(time.Second)
+		require.Len(t, v.Output.Records, 1)
+		require.Zero(t, v.Chain.GetState().Height, "the acceptance is not synced")
+		require.Len(t, v.SyncLog().Executed, 1)
+	}
+}
+
+func TestInvalidBlocksTakeNoRoomAndSpoilTheirChildren(t *testing.T) {
+	v := parttest.New(t, 5)
+	root := v.Chain.GetRoot()
+	var invalid *chain.Block
+	for position := range uint32(2 * consensus.MaxUndecidedBlocks) {
+		invalid = v.BuildBlock(root, chain.Header{Position: position}, chain.Transfer{})
+		require.NotNil(t, v.Chain.HoldBlock(invalid, false))
+		v.Chain.ConfirmVerified(invalid.ID, false)
+	}
+	require.False(t, v.AttachBlock(chain.NewBlock(chain.Header{Rules: chain.Rules2, Height: 2, Parent: invalid.ID}, nil, nil)).IsAttached())
+	require.Empty(t, v.Chain.ListUndecided())
+	require.Empty(t, v.SyncLog().Records)
+	require.True(t, v.AttachBlock(v.BuildBlock(root, chain.Header{})).IsAttached())
+}
+
+func TestDecisionAbandonsTheRivalBranch(t *testing.T) {
+	v := parttest.New(t, 5)
+	loser := v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{Position: 1}))
+	v.AttachBlock(v.BuildBlock(loser, chain.Header{}))
+	winner := v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{Position: 2}))
+	observeLocks(v, winner, 4)
+	require.Same(t, winner, v.Chain.GetTip())
+	require.Empty(t, v.Chain.ListUndecided())
+	require.True(t, v.Chain.TakeChanges().IsReorganized)
+	require.EqualValues(t, 2, v.Counters.AbandonedBlocks)
+}

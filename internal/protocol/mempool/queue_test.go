@@ -1,0 +1,93 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+func addTransfer(q *Queue, now time.Duration, account uint32, nonce uint64, bornAt time.Duration) *Entry {
+	return q.Add(now, &chain.Transfer{Payment: chain.Payment{From: account, Nonce: nonce}}, bornAt)
+}
+
+func isAnyEntry(*Entry) bool { return true }
+
+func TestBusyAccountNeitherFillsTheQueueNorDelaysAnother(t *testing.T) {
+	q := NewQueue(1000)
+	for nonce := uint64(0); q.HasRoom(1, true); nonce++ {
+		addTransfer(q, 0, 1, nonce, 0)
+	}
+	require.Equal(t, 800, q.Len())
+	require.Len(t, q.Take(0, 100, 0, isAnyEntry), 100)
+	require.True(t, q.HasRoom(2, true))
+	other := addTransfer(q, time.Millisecond, 2, 0, time.Millisecond)
+	require.Contains(t, q.Take(time.Millisecond, 2, 0, isAnyEntry), other)
+	require.Len(t, q.Take(time.Millisecond, 1000, 0, isAnyEntry), 699, "one account alone gets all the capacity")
+}
+
+func TestBacklogLeavesRoomAndGetsItsShareOldestFirst(t *testing.T) {
+	const now = time.Minute
+	q := NewQueue(1000)
+	var oldest *Entry
+	for account := uint32(0); q.HasRoom(account, false); account++ {
+		oldest = addTransfer(q, now, account, 0, now-OverdueAge-time.Duration(account))
+	}
+	for account := range uint32(100) {
+		require.True(t, q.HasRoom(account, true))
+		addTransfer(q, now, account, 1, now)
+	}
+	overdue := slices.DeleteFunc(q.Take(now, 80, 80, isAnyEntry), func(entry *Entry) bool { return !entry.IsOverdue(now) })
+	require.Len(t, overdue, 80/oldestDivisor)
+	require.Same(t, oldest, overdue[0])
+	require.Len(t, q.Take(now, 1000, 5, isAnyEntry), 30+5)
+}
+
+// Every waiting entry is taken exactly once, and no other.
+func TestQueueAgreesWithAModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const capacity = 12
+		q, isWaiting, now := NewQueue(capacity), map[*Entry]bool{}, time.Minute
+		drawPayment := func() chain.Payment {
+			return chain.Payment{From: rapid.Uint32Max(3).Draw(t, "from"), To: rapid.Uint32Max(1).Draw(t, "to"), Nonce: rapid.Uint64Max(3).Draw(t, "nonce")}
+		}
+		take := func(limit int) {
+			for _, entry := range q.Take(now, limit, limit, isAnyEntry) {
+				require.True(t, isWaiting[entry])
+				isWaiting[entry] = false
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				if payment := drawPayment(); !q.Contains(payment) && q.HasRoom(payment.From, rapid.Bool().Draw(t, "isTimely")) {
+					isWaiting[q.Add(now, &chain.Transfer{Payment: payment}, now-time.Duration(rapid.IntRange(0, 2).Draw(t, "age"))*time.Second)] = true
+				}
+			},
+			"take": func(t *rapid.T) { take(rapid.IntRange(1, 9).Draw(t, "limit")) },
+			"wait": func(*rapid.T) { now += time.Second },
+			"requeue": func(*rapid.T) {
+				for entry := range q.All() {
+					q.Requeue(now, entry)
+					isWaiting[entry] = true
+				}
+			},
+			"remove": func(*rapid.T) {
+				for _, entry := range q.Remove(drawPayment().NonceKey()) {
+					delete(isWaiting, entry)
+				}
+			},
+			"": func(t *rapid.T) {
+				require.Equal(t, len(isWaiting), q.Len())
+				require.Len(t, slices.Collect(q.All()), q.Len())
+			},
+		})
+		take(capacity)
+		for entry, waits := range isWaiting {
+			require.False(t, waits, "%+v was never taken", entry.Payment)
+		}
+	})
+}

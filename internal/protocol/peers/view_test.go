@@ -1,0 +1,63 @@
+package peers_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/peers"
+)
+
+// The sampled test is sound only if every member of the population is equally likely, and the
+// reported population is no larger than the real one.
+func TestUniformDrawCoversTheLiveMembersEqually(t *testing.T) {
+	const rosterSize, drawCount, sampleSize = 30, 10_000, 6
+	for _, liveCount := range []int{30, 24, 10} {
+		v := parttest.New(t, rosterSize)
+		v.PassTime(3*time.Second, liveCount)
+		require.InDelta(t, liveCount, v.Peers.GetSpan().LiveCount, 1, "the node itself is live too")
+		require.Equal(t, liveCount > 16, v.Peers.HasQuorum())
+		counts := map[roster.Slot]int{}
+		for range drawCount {
+			draw := v.Peers.DrawUniform(sampleSize)
+			restricted := draw.Restrict(1)
+			require.LessOrEqual(t, restricted.PopulationSize, v.Peers.GetPopulationSize())
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(restricted.Slots))), sampleSize)
+			require.Empty(t, draw.Restrict(v.Chain.GetHorizon()+1).Slots, "that height's roster is not known")
+			for _, slot := range restricted.Slots {
+				counts[slot]++
+			}
+		}
+		require.Len(t, counts, v.Peers.GetPopulationSize())
+		for _, count := range counts {
+			require.InEpsilon(t, drawCount*sampleSize/len(counts), count, 0.1)
+		}
+	}
+}
+
+func TestDemotedProposerIsPassedOverForAWhile(t *testing.T) {
+	v := parttest.New(t, 9)
+	first := v.Peers.GetRoles().Proposers[0]
+	v.Peers.Demote(v.Peers.GetID(first), peers.Omitting, 1)
+	v.PassTime(50*time.Second, 9)
+	require.NotContains(t, slices.Concat(v.Peers.GetRoles().Proposers, v.Peers.GetRoles().Backups), first)
+	v.PassTime(11*time.Second, 9)
+	require.Equal(t, first, v.Peers.GetRoles().Proposers[0])
+}
+
+func TestTimeoutsFollowTheRoundTrip(t *testing.T) {
+	v := parttest.New(t, 9)
+	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 20 * time.Millisecond} {
+		for range 10_000 {
+			v.Peers.NoteRoundTrip(roundTrip, false)
+		}
+		require.InEpsilon(t, roundTrip, v.Peers.GetRoundTrip(), 0.1)
+		require.Greater(t, v.Peers.GetAnswerTimeout(), roundTrip)
+	}
+	v.Peers.NoteAck(1, 0, false)
+	require.Less(t, v.Peers.GetAckTimeout(false), 150*time.Millisecond, "one acknowledgement after 1 s")
+}

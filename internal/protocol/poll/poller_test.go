@@ -1,0 +1,70 @@
+package poll_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/fetch"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/poll"
+)
+
+// newPoller returns the Poller of a validator that has passed its gates.
+func newPoller(t *testing.T, rosterSize int) (*parttest.Validator, *poll.Poller) {
+	v := parttest.New(t, rosterSize)
+	for id := range chain.ValidatorID(rosterSize) {
+		v.Gates.NoteAnswer(id+1, v.Now, &message.Answer{Report: message.Report{IsDiskChecked: true}})
+	}
+	v.Gates.Update()
+	poller := poll.New(v.Context, v.Chain, v.Peers, v.Gates, fetch.New(v.Context, v.Chain, v.Peers))
+	poller.Start()
+	return v, poller
+}
+
+func TestSilenceAndRivalsNeverRaiseTheQueryRate(t *testing.T) {
+	const duration = 10 * time.Second
+	for _, rosterSize := range []int{6, 600} {
+		v, poller := newPoller(t, rosterSize)
+		for endAt := v.Now + duration; v.Now < endAt; v.Now += time.Millisecond {
+			if v.Now%(200*time.Millisecond) == 0 {
+				v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{TimeMs: v.Now.Milliseconds()}))
+				v.Chain.MarkUrgent(1)
+			}
+			poller.CloseRounds()
+			poller.StartRounds(true)
+			v.SyncLog()
+		}
+		require.LessOrEqual(t, float64(v.Counters.Queries), float64(v.Parameters.QueryRate)*(duration.Seconds()+1))
+		require.Greater(t, float64(v.Counters.Queries), float64(v.Parameters.QueryRate)*duration.Seconds()/4)
+	}
+}
+
+func TestQueryIsHeldUntilTheVoteIsDurableOrItsTimeIsUp(t *testing.T) {
+	v, poller := newPoller(t, 9)
+	releaseAnswers := func() []chain.ValidatorID {
+		poller.ReleaseQueries()
+		receivers, _ := v.PopPackets(message.KindAnswer)
+		return receivers
+	}
+	poller.ReceiveQuery(1, &message.Query{FromHeight: 1, Awaited: message.Condition{Event: message.VoteEvent, Height: 1, MaxHold: time.Minute}})
+	poller.ReceiveQuery(2, &message.Query{FromHeight: 1, Awaited: message.Condition{Event: message.LockEvent, Height: 1, MaxHold: time.Minute}})
+	v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
+	require.Empty(t, releaseAnswers())
+	v.SyncLog()
+	require.Equal(t, []chain.ValidatorID{1}, releaseAnswers())
+	v.Now += time.Second
+	require.Equal(t, []chain.ValidatorID{2}, releaseAnswers(), "a peer cannot ask for a longer hold than 1 s")
+}
+
+func TestAnswerToAnotherProcessIsIgnored(t *testing.T) {
+	v, poller := newPoller(t, 9)
+	stamp := v.NewStamp()
+	poller.ReceiveAnswer(1, &message.Answer{Round: stamp + 1<<50, HeardSequence: 1})
+	require.False(t, v.Gates.IsHalted())
+	poller.ReceiveAnswer(1, &message.Answer{Round: stamp, HeardSequence: 1})
+	require.True(t, v.Gates.IsHalted())
+}
