@@ -90,7 +90,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	status := Status{
 		ServesReads: e.gates.GetPhase() == readiness.Ready && !isHalted && now-e.step.Now <= readiness.PauseThreshold,
 		Member:      e.peers.IsMember(height + 1), NeedsNewKey: e.gates.NeedsNewKey(),
-		CanExit: e.forwarder.CountPending() == 0 && e.membership.HasFinished(now) || isHalted && e.membership.GetMode() == membership.ShuttingDown,
+		CanExit: e.membership.HasFinished(now) && e.forwarder.HasFinished() || isHalted && e.membership.GetMode() == membership.ShuttingDown,
 
 		DurableHeight: height, DecidedHeight: e.chain.GetRoot().Height, NetworkHeight: max(networkHeight, height), Lag: e.gates.GetLag(now),
 		RosterSize: span.Size, LiveCount: span.LiveCount, Collectors: e.peers.ListNames(roles.Collectors),

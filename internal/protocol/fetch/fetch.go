@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// relayGrace is how long the relay may take to deliver a block that a peer has already named.
-	relayGrace = 30 * time.Millisecond
+	// The relay may take minRelayGrace to deliver a block that a peer has already named, and
+	// graceByteTime more for each byte that it carries at one height.
+	minRelayGrace, graceByteTime = 15 * time.Millisecond, 400 * time.Nanosecond
 	// missingLifetime is how long a block is fetched after the last peer named it.
 	missingLifetime = time.Second
 	// maxMissingBlocks caps the blocks being fetched. Past it, the highest is given up.
@@ -66,8 +67,17 @@ func (f *Fetcher) HasMissingBlocks() bool { return len(f.missing) > 0 }
 // ExpectsBlock reports whether a fetch is likely to bring a block at height soon.
 func (f *Fetcher) ExpectsBlock(height uint64) bool {
 	return slices.ContainsFunc(f.missing, func(missing *missingBlock) bool {
-		return missing.height == height && f.step.Now-missing.firstNamedAt < relayGrace+f.peers.GetAnswerTimeout()
+		return missing.height == height && f.step.Now-missing.firstNamedAt < f.getRelayGrace()+f.peers.GetAnswerTimeout()
 	})
+}
+
+// getRelayGrace takes the next block to be as large as the tip. A fetch that overtakes a slow relay
+// would double the bytes just when they are scarce.
+func (f *Fetcher) getRelayGrace() time.Duration {
+	if tip := f.chain.GetTip(); tip.Block != nil {
+		return minRelayGrace + time.Duration(f.step.Parameters.Proposers*len(tip.Block.Bytes()))*graceByteTime
+	}
+	return minRelayGrace
 }
 
 func (f *Fetcher) findMissing(id chain.Hash) *missingBlock {
@@ -99,7 +109,7 @@ func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.Validat
 	now, missing := f.step.Now, f.findMissing(id)
 	if missing == nil {
 		if missing = (&missingBlock{id: id, height: height, firstNamedAt: now, dueAt: now}); isRelayed {
-			missing.dueAt += relayGrace
+			missing.dueAt += f.getRelayGrace()
 		}
 		f.missing = append(f.missing, missing)
 		slices.SortStableFunc(f.missing, func(a, b *missingBlock) int { return cmp.Compare(a.height, b.height) })

@@ -101,7 +101,7 @@ func (f *Fetcher) sendHop(block *chain.Block, hop relay.Hop) {
 		}
 	}
 	f.step.SendBlock(to, message.BlockPrefix{Assignment: hop.Assignment, Stamp: stamp}, block)
-	deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to)) + time.Duration(len(block.Bytes()))*serveByteTime
+	deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to)) + time.Duration(f.step.Parameters.Proposers*len(block.Bytes()))*graceByteTime
 	f.unacked = append(f.unacked, delegation{hop, block, stamp, deadline})
 }
 

@@ -39,6 +39,8 @@ type Forwarder struct {
 	proposers []chain.ValidatorID
 	// nextHeight is the block for which this node promises the transfers that it acknowledges, or 0.
 	nextHeight uint64
+	// crowdedHeight is the last height whose proposer had more transfers than it took, and so may have dropped some.
+	crowdedHeight uint64
 	// workSince is when the pool got its oldest transfer that the preferred chain lacks, if hasWork.
 	workSince time.Duration
 	hasWork   bool
@@ -57,19 +59,20 @@ func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Forw
 
 // Submit takes a client's transfer, which the client first sent age ago.
 func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
-	now := f.step.Now
+	now, tip := f.step.Now, f.chain.GetTip()
+	state := f.getNonceState(tip, transfer.NonceKey())
 	switch {
 	case f.isSettled(transfer.NonceKey()):
 		return ErrNonceSettled
 	case f.pending.Contains(transfer.Payment):
 		return nil
-	case !f.pending.HasRoom(transfer.From, age < mempool.OverdueAge && f.peers.HasQuorum()):
+	case !f.pending.HasRoom(transfer.From, age < mempool.OverdueAge && f.peers.HasQuorum() && state != ledger.NonceWaiting):
 		f.step.Counters.RefusedTransfers++
 		f.lastRefusalAt = now
 		return ErrPoolFull
 	}
 	f.pending.Add(now, transfer, now-age)
-	if tip := f.chain.GetTip(); f.getNonceState(tip, transfer.NonceKey()) == ledger.NonceUsed {
+	if state == ledger.NonceUsed {
 		f.chain.MarkUrgent(tip.Height)
 	}
 	return nil
@@ -80,6 +83,16 @@ func (f *Forwarder) IsPending(payment chain.Payment) bool { return f.pending.Con
 
 // CountPending returns the number of transfers that clients wait for.
 func (f *Forwarder) CountPending() int { return f.pending.Len() }
+
+// HasFinished reports whether every pending transfer has its answer, or waits for nonces that may never come.
+func (f *Forwarder) HasFinished() bool {
+	for entry := range f.pending.All() {
+		if f.getNonceState(f.chain.GetTip(), entry.NonceKey()) != ledger.NonceWaiting {
+			return false
+		}
+	}
+	return true
+}
 
 // CountPooled returns the number of transfers that the node holds for the proposer.
 func (f *Forwarder) CountPooled() int { return f.pool.Len() }
@@ -103,7 +116,9 @@ func (f *Forwarder) getNonceState(parent *consensus.Node, key chain.NonceKey) le
 // NoteChanges follows the chain.
 func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 	for _, node := range changes.Held {
-		f.noteProposed(node)
+		if f.noteProposed(node); node.Block.Flags.Has(chain.FlagBacklog) {
+			f.crowdedHeight = max(f.crowdedHeight, node.Height)
+		}
 	}
 	for _, node := range changes.Committed {
 		f.settleTransfers(node.Result.ExecutedBlock)

@@ -84,7 +84,7 @@ func (f *Forwarder) checkEntries(l *link) {
 			f.parkEntry(l, entry, state)
 		case route.To == 0:
 			l.Requeue(now, entry)
-		case isPromised && isPool && route.To == tip.GetHeader().Proposer && !f.isCrowdedOut(tip, entry):
+		case isPromised && isPool && route.To == tip.GetHeader().Proposer && route.PromisedHeight > f.crowdedHeight:
 			route.PromisedHeight, omitted = 0, append(omitted, entry)
 			l.scheduleCheck(entry, route.CheckAt)
 		case now < route.CheckAt:

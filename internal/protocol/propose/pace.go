@@ -17,10 +17,10 @@ const (
 	// The interval moves towards intervalShare of the time to a decision, up to maxInterval.
 	intervalShare = 0.45
 	maxInterval   = 400 * time.Millisecond
-	// The quota for overdue transfers grows while blocks are decided within TargetDecisionTime and halves
-	// when they are not, so a backlog gets the spare capacity.
-	TargetDecisionTime = 500 * time.Millisecond
-	minAdmission       = 256
+	// The quota for overdue transfers grows by admissionStep while blocks are decided within
+	// TargetDecisionTime and shrinks by a quarter when they are not, so a backlog gets the spare capacity.
+	TargetDecisionTime = 350 * time.Millisecond
+	admissionStep      = 128
 )
 
 // isChainFull reports whether the preferred chain has reached a cap on undecided work. A backup allows
@@ -44,13 +44,13 @@ func (p *Proposer) setPace(header *chain.Header, parent *consensus.Node) {
 	previous, decisionTime := parent.GetHeader(), p.chain.GetDecisionTime()
 	minInterval, targetTime := proposer.BlockInterval, TargetDecisionTime
 	if p.isRacing() {
-		minInterval, targetTime = proposer.RacingInterval, 3*TargetDecisionTime/2
+		minInterval, targetTime = proposer.RacingInterval, 2*TargetDecisionTime
 	}
 	target := min(max(time.Duration(intervalShare*float64(decisionTime)), minInterval), maxInterval)
 	header.IntervalMs = uint16((3*max(minInterval, time.Duration(previous.IntervalMs)*time.Millisecond) + target).Milliseconds() / 4)
-	header.Admission = previous.Admission / 2
+	header.Admission = previous.Admission * 3 / 4
 	if previous.Flags.Has(chain.FlagBacklog) && decisionTime < targetTime {
-		header.Admission = min(previous.Admission*3/2, chain.MaxBlockTransfers)
+		header.Admission = min(previous.Admission+admissionStep, chain.MaxBlockTransfers)
 	}
-	header.Admission = max(header.Admission, minAdmission)
+	header.Admission = max(header.Admission, 2*admissionStep)
 }
