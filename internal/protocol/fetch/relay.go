@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A demoted proposer has handoverBlocks more blocks to name its successor. For ignoreTime, validators
+	// A demoted proposer has handoverBlocks more blocks to name its successor, if they come in time. For ignoreTime, validators
 	// then drop its blocks, which is no more than a delay and so is safe, and a backup takes over.
 	handoverBlocks = 3
 	ignoreTime     = 1500 * time.Millisecond
@@ -70,8 +70,9 @@ func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefi
 
 func (f *Fetcher) isIgnored(block *chain.Block) bool {
 	demotion, isDemoted := f.peers.FindDemotion(block.Proposer)
-	return isDemoted && demotion.Fault != peers.Invalid && f.step.Now-demotion.At < ignoreTime &&
-		block.Flags.Has(chain.FlagOwned) && block.Height > demotion.Height+handoverBlocks && block.Successor == block.Proposer
+	age := f.step.Now - demotion.At
+	isHandoverLate := block.Height > demotion.Height+handoverBlocks || age > f.peers.GetBlockInterval()+f.peers.GetAnswerTimeout()
+	return isDemoted && demotion.Fault != peers.Invalid && age < ignoreTime && isHandoverLate && block.Flags.Has(chain.FlagOwned) && block.Successor == block.Proposer
 }
 
 // Publish starts the relay of the node's own block.

@@ -42,6 +42,8 @@ type succession struct {
 	// incumbent is the proposer that this node watches, and offeredTip the last tip that it offered on.
 	incumbent  chain.ValidatorID
 	offeredTip chain.Hash
+	// watchedSince is when incumbent last changed.
+	watchedSince time.Duration
 	// unacked holds the offers since the last one that was acknowledged in time.
 	unacked      []sentOffer
 	lastNoticeAt time.Duration
@@ -169,7 +171,7 @@ func (p *Proposer) watchProposer() {
 		return
 	}
 	if incumbent := p.peers.GetID(roles.Proposers[0]); incumbent != s.incumbent {
-		s.incumbent, s.unacked = incumbent, nil
+		s.incumbent, s.watchedSince, s.unacked = incumbent, p.step.Now, nil
 		if roles.Rank > 0 && incumbent != tip.GetHeader().Successor {
 			p.blockedAt = p.step.Now // The new proposer gets its full time before a backup steps in.
 		}
@@ -188,9 +190,20 @@ func (p *Proposer) watchProposer() {
 	switch {
 	case accused == s.incumbent:
 		p.sendNotice(chain.FlagOmitting)
+	case p.isIncumbentLate() && !p.hasRecentDemotion():
+		p.sendNotice(chain.FlagOmitting)
 	case len(s.unacked) >= maxUnackedOffers && p.step.AwaitDeadline(s.unacked[maxUnackedOffers-1].deadline+p.peers.GetAnswerTimeout()) && !p.hasRecentDemotion():
 		p.sendNotice(chain.FlagUnresponsive)
 	}
+}
+
+// isIncumbentLate reports whether blocks with room to spare keep arriving without a transfer that this
+// backup has long held. A proposer with a slow core or a narrow link still acknowledges in time.
+func (p *Proposer) isIncumbentLate() bool {
+	workSince, hasWork := p.forwarder.GetWork()
+	tip := p.chain.GetTip()
+	dueAt := max(workSince, p.blockedAt, p.succession.watchedSince) + 2*proposer.BlockInterval + 3*p.peers.GetAnswerTimeout()
+	return hasWork && tip.ArrivedAt > dueAt && !tip.GetHeader().Flags.Has(chain.FlagBacklog) && tip.GetHeader().Proposer == p.succession.incumbent
 }
 
 func (p *Proposer) hasRecentDemotion() bool {
