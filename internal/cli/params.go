@@ -13,6 +13,7 @@ import (
 // addRuleFlags adds the flags that override the consensus rule's default parameters.
 func addRuleFlags(command *cobra.Command) *chain.Parameters {
 	parameters, flags := chain.DefaultParameters(), command.Flags()
+	flags.StringVar((*string)(&parameters.Evidence), "evidence", string(parameters.Evidence), "`kind` of evidence that finalizes a block: sampled or counted")
 	flags.IntVar(&parameters.SampleSize, "sample-size", parameters.SampleSize, "validators asked in one round (k)")
 	flags.Float64Var(&parameters.Theta, "theta", parameters.Theta, "share of the roster that a quorum must exceed")
 	flags.Float64Var(&parameters.Epsilon, "epsilon", parameters.Epsilon, "error probability of one test")
@@ -60,6 +61,7 @@ func (r paramsReport) format() string {
 		fmt.Fprintf(&text, "%-11s %-8v %s\n", name, value, meaning)
 	}
 	formatBound := func(bound float64) string { return fmt.Sprintf("%.2g", bound) }
+	printRow("evidence", r.Evidence, "what finalizes a block")
 	printRow("k", r.SampleSize, "validators asked in one round")
 	printRow("alpha", r.Alpha, "backers with which a block wins a Snowball round")
 	printRow("samples", r.Bounds.UnanimousSamples, "unanimous samples, own and pooled, that are evidence (0: only counting decides)")
