@@ -36,7 +36,10 @@ type missingBlock struct {
 	// isSourceLocal says that source is in this site and has not been asked yet.
 	isSourceLocal bool
 	// isAccepted says that a peer has accepted the block.
-	isAccepted                   bool
+	isAccepted bool
+	// hasSeveralHolders says that another peer than firstHolder has named the block.
+	firstHolder                  chain.ValidatorID
+	hasSeveralHolders            bool
 	firstNamedAt, namedAt, dueAt time.Duration
 	requestCount                 int
 }
@@ -98,7 +101,7 @@ func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.Validat
 	}
 	now, missing := f.step.Now, f.findMissing(id)
 	if missing == nil {
-		if missing = (&missingBlock{id: id, height: height, firstNamedAt: now, dueAt: now}); isRelayed {
+		if missing = (&missingBlock{id: id, height: height, firstHolder: source, firstNamedAt: now, dueAt: now}); isRelayed {
 			missing.dueAt += relayGrace
 		}
 		f.missing = append(f.missing, missing)
@@ -106,6 +109,7 @@ func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.Validat
 		f.missing = f.missing[:min(len(f.missing), maxMissingBlocks)]
 	}
 	missing.namedAt, missing.isAccepted = now, missing.isAccepted || isAccepted
+	missing.hasSeveralHolders = missing.hasSeveralHolders || source != missing.firstHolder
 	if isLocal := f.peers.IsLocal(source); isLocal || !missing.isSourceLocal {
 		missing.source, missing.isSourceLocal = source, isLocal
 	}

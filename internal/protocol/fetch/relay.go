@@ -50,7 +50,7 @@ func (f *Fetcher) getCopies(block *chain.Block) *blockCopies {
 // ReceiveBlock acknowledges and relays a peer's block, and adds it to the tree unless it is a notice.
 func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block) {
 	missing := f.findMissing(block.ID)
-	if !f.isIgnored(block) || missing != nil && missing.isAccepted {
+	if !f.isIgnored(block) || missing != nil && f.isUnavoidable(missing) {
 		// Two copies enter each site, so the same assignment can arrive twice.
 		if prefix.Assignment.HasWork() && !slices.Contains(f.getCopies(block).assignments, prefix.Assignment) {
 			f.copies[block.ID].assignments = append(f.copies[block.ID].assignments, prefix.Assignment)
@@ -73,6 +73,12 @@ func (f *Fetcher) isIgnored(block *chain.Block) bool {
 	age := f.step.Now - demotion.At
 	isHandoverLate := block.Height > demotion.Height+handoverBlocks || age > f.peers.GetBlockInterval()+f.peers.GetAnswerTimeout()
 	return isDemoted && demotion.Fault != peers.Invalid && age < ignoreTime && isHandoverLate && block.Flags.Has(chain.FlagOwned) && block.Successor == block.Proposer
+}
+
+// isUnavoidable reports whether peers have accepted an ignored block, or keep preferring it. Those that
+// have locked it cannot vote for a rival, so ignoring it any longer could stall the height.
+func (f *Fetcher) isUnavoidable(missing *missingBlock) bool {
+	return missing.isAccepted || missing.hasSeveralHolders && missing.namedAt-missing.firstNamedAt > 3*f.peers.GetAnswerTimeout()
 }
 
 // Publish starts the relay of the node's own block.

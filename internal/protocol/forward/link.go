@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/peers"
 )
 
 const (
@@ -134,7 +135,8 @@ func (f *Forwarder) sendPooled() {
 		}
 	}
 	var racers []chain.ValidatorID
-	if len(f.proposers) > 1 {
+	// A backup that turns to another one still tries the proposer, or the two could pass the pool back and forth.
+	if len(f.proposers) > 1 || peers.IsOnStandby(roles) {
 		racers = f.proposers
 	}
 	f.fillWindow(&f.pool, min(max(proposerWindow/max(roles.SenderCount, 1), minWindow), maxWindow), to, racers)

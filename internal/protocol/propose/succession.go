@@ -22,6 +22,8 @@ const (
 	// within demotionInterval of another demotion, since overload makes every proposer late.
 	maxUnackedOffers = 3
 	demotionInterval = 5 * time.Second
+	// A block interval above maxHealthyIntervalMs says that decisions have long been slow.
+	maxHealthyIntervalMs = 250
 	// noticeInterval is the least time between a backup's notices.
 	noticeInterval = 500 * time.Millisecond
 	// A node that loses over maxOwnLossShare of its own queries takes itself to be at fault.
@@ -206,9 +208,19 @@ func (p *Proposer) isIncumbentLate() bool {
 	return hasWork && tip.ArrivedAt > dueAt && !tip.GetHeader().Flags.Has(chain.FlagBacklog) && tip.GetHeader().Proposer == p.succession.incumbent
 }
 
+// hasRecentDemotion reports whether this node must not demote the incumbent yet. While blocks are decided
+// in time, one more demotion is allowed, since the last one may have put a sick backup in charge.
 func (p *Proposer) hasRecentDemotion() bool {
-	demotions := p.peers.ListDemotions()
-	return len(demotions) > 0 && p.step.Now-demotions[len(demotions)-1].At < demotionInterval
+	recentCount := 0
+	if _, isDemoted := p.peers.FindDemotion(p.succession.incumbent); isDemoted {
+		return false
+	}
+	for _, demotion := range p.peers.ListDemotions() {
+		if p.step.Now-demotion.At < demotionInterval {
+			recentCount++
+		}
+	}
+	return recentCount > 1 || recentCount == 1 && p.chain.GetTip().GetHeader().IntervalMs > maxHealthyIntervalMs
 }
 
 // sendNotice tells every validator, the incumbent first, that the incumbent is demoted.

@@ -13,6 +13,22 @@ func configureOverload(config *clusterConfig, _ *rand.Rand, _ SeedOptions) {
 	config.hasZipfAccounts = true
 }
 
+// watchDemotions fails the run if, while *isChecked, a node sees two proposers demoted within 5 s.
+func (c *Cluster) watchDemotions(isChecked *bool) {
+	const minInterval = 5 * time.Second
+	counts, lastTimes := map[*node]uint64{}, map[*node]time.Duration{}
+	c.repeat(superviseInterval, func() {
+		for _, n := range c.nodes {
+			for ; *isChecked && counts[n] < n.status.Counters.Demotions; counts[n]++ {
+				if lastAt, found := lastTimes[n]; found && c.now-lastAt < minInterval {
+					c.checker.fail("overload alone made %s demote two proposers within %s: %+v", n.name, (c.now - lastAt).Round(time.Millisecond), n.status.Demotions)
+				}
+				lastTimes[n] = c.now
+			}
+		}
+	})
+}
+
 // runOverload adds bursts, stalls and slow machines to a steady load. The backlog must drain, and
 // then the p99 must return to its earlier value, give or take the noise of a short window.
 func runOverload(c *Cluster, _ SeedOptions) {
@@ -26,8 +42,11 @@ func runOverload(c *Cluster, _ SeedOptions) {
 	c.startLoad(rate, time.Second)
 	earlierP99 := measureP99()
 	options := LoadOptions{Rate: rate, BurstRate: 5000 + 15_000*c.random.Float64()}
+	hasOnlyBursts := true
+	c.watchDemotions(&hasOnlyBursts)
 	for range 1 + c.random.IntN(2) {
 		name := []string{"burst", "burst", "stall", "slow-machines", "three-way"}[c.random.IntN(5)]
+		hasOnlyBursts = hasOnlyBursts && name == "burst"
 		c.noteFault(fmt.Sprintf("%s, with a burst rate of %.0f", name, options.BurstRate))
 		undo := loadFaults[name](c, &options)
 		c.runFor(c.drawDuration(500*time.Millisecond, 4*time.Second))
