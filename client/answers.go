@@ -22,6 +22,8 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 		if s.health = event.Health; !s.isHealthy() && (wasHealthy || p.getRank(s, now) == rankUnusable) {
 			p.expireStream(s, now)
 			sendSignal(p.refreshSignal)
+		} else if s.isHealthy() && !wasHealthy {
+			s.suspendedUntil, s.suspensionCount = 0, 0 // Its health explained its lateness.
 		}
 		p.requestCheck(now)
 	}

@@ -73,7 +73,7 @@ func (p *Pool) getRank(s *stream, now time.Duration) rank {
 		return rankUnhealthy
 	case now < s.suspendedUntil:
 		return rankSuspended
-	case p.options.PreferredSite != "" && s.node.Site != p.options.PreferredSite:
+	case p.options.PreferredSite != "" && s.node.Site != p.options.PreferredSite && !p.isSiteStuck:
 		return rankRemote
 	}
 	return rankLocal

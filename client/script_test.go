@@ -69,6 +69,7 @@ func newScript(t *testing.T, nodeCount, rate int) *script {
 		peer := &scriptedNode{stream: pool.newStream(t.Context(), &node{Endpoint: Endpoint{Name: name}}), reportedHealth: HealthServing, capacity: 8192}
 		s.peers = append(s.peers, peer)
 		s.addStream(peer.stream, &StreamEvent{Node: name, Version: StreamVersion}, 0)
+		peer.lastSent = 0 // It replaces a random offset.
 		s.writeEvent(peer, StreamEvent{Health: HealthServing})
 	}
 	s.advance(2 * time.Second)

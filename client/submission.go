@@ -25,6 +25,8 @@ type submission struct {
 	// attempts counts the sends, refusalCount those that were refused, and timeoutCount those that
 	// followed a timeout.
 	attempts, refusalCount, timeoutCount int
+	// wasExempt says that one resend did not count against the budget.
+	wasExempt bool
 	// isSuspect says that one node has called the transfer invalid.
 	isSuspect bool
 	// firstNode got the first send, before which priorHeight was accepted.

@@ -42,8 +42,14 @@ type timeoutState struct {
 	// lastDecidedSend is the time of the latest send that a node got decided, and lastDecidedAt
 	// that of the latest such answer.
 	lastDecidedSend, lastDecidedAt time.Duration
-	resendTokens                   float64
-	lastCheck                      time.Duration
+	// progressSince is the start of the current run of decisions, none more than a timeout apart.
+	progressSince time.Duration
+	// lastLocalSend is lastDecidedSend for the preferred site. isSiteStuck says that a later send to
+	// that site is overdue, so that the Pool tries the other sites too.
+	lastLocalSend time.Duration
+	isSiteStuck   bool
+	resendTokens  float64
+	lastCheck     time.Duration
 	// resumedAt is the end of this process's last pause, whose heartbeats were still in the sockets.
 	resumedAt time.Duration
 	// needsProbes says that a silent node's transfer has found no node that was just heard from.
@@ -57,6 +63,12 @@ func (p *Pool) startTimer(entry *submission, now time.Duration) {
 // recordDecision notes that the node of s got the line at index decided.
 func (p *Pool) recordDecision(s *stream, index uint64, sentAt, now time.Duration) {
 	p.resendTokens += resendRatio
+	if now-p.lastDecidedAt > p.timeout {
+		p.progressSince = now
+	}
+	if s.node.Site == p.options.PreferredSite {
+		p.lastLocalSend, p.isSiteStuck = max(p.lastLocalSend, sentAt), false
+	}
 	p.lastDecidedSend, p.lastDecidedAt, s.lastDecidedAt = max(p.lastDecidedSend, sentAt), now, now
 	s.lastDecidedIndex = max(s.lastDecidedIndex, index)
 	// The samples are thinned to span about one latency, and not only the end of the last block.
@@ -125,28 +137,32 @@ func (p *Pool) expireTimers(now time.Duration) {
 		case entry.holder.isSilent:
 			p.timers.insert(entry, now+checkInterval) // It waits for the answers to probes.
 		default:
-			p.timers.insert(entry, now+max((now-entry.createdAt)/4, checkInterval))
+			p.timers.insert(entry, now+min(max((now-entry.createdAt)/4, checkInterval), maxTimeout))
 		}
 	}
 }
 
 // resendOverdue sends entry through another node, if one is healthy and the budget allows it.
 //
-// One resend is exempt from the budget: the first, while it can still make promisedLatency, if the
-// fault is evidently the node's and another node is working. So a failed node's transfers all move at
-// once, and a network that is late as a whole gets hardly any more work.
+// A resend is exempt from the budget if the fault is evidently the node's: once while the transfer can
+// still make promisedLatency, and at any age if the node is not serving although others have been
+// getting transfers decided for a timeout. So a failed node's transfers all move at once, and a
+// network that is late as a whole gets hardly any more work.
 func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent bool) {
 	holder := entry.holder
 	isStuck := holder.lastDecidedIndex < entry.sendIndex
 	if isStuck && !entry.isOverdue {
 		p.suspendStream(holder, now)
+		p.isSiteStuck = p.isSiteStuck || !holder.isSilent && holder.node.Site == p.options.PreferredSite && p.lastLocalSend < entry.lastSentAt
 	}
 	entry.isOverdue = true
 	isNodeFault := !holder.isHealthy() || isStuck && p.lastDecidedSend >= entry.lastSentAt
-	isExempt := isNodeFault && entry.timeoutCount == 0 && now-entry.createdAt < promisedLatency
+	isLeftBehind := !IsServing(holder.health) && now-p.lastDecidedAt < p.timeout && now-p.progressSince > p.timeout
+	isExempt := isLeftBehind || isNodeFault && !entry.wasExempt && now-entry.createdAt < promisedLatency
 	var target *stream
 	if isExempt {
 		target = p.findOtherStream(entry, holder, rankRemote, now)
+		entry.wasExempt = entry.wasExempt || target != nil
 	}
 	if target == nil && p.resendTokens >= 1 {
 		if target = p.findOtherStream(entry, holder, rankSuspended, now); target != nil {
@@ -164,15 +180,20 @@ func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent boo
 // findOtherStream returns the best stream for entry other than excluded, or nil. If excluded is
 // silent, the result has just been heard from.
 func (p *Pool) findOtherStream(entry *submission, excluded *stream, worstRank rank, now time.Duration) *stream {
-	proven := &p.productive
+	proven, avoidsSite := &p.productive, false
 	if excluded.isSilent {
 		proven = &p.responsive
+	} else if p.lastDecidedSend < entry.lastSentAt {
+		// The last decisions may predate the fault, which may be that of the whole site.
+		proven, avoidsSite = &p.ranked[rankLocal], p.isSiteStuck
 	}
 	if p.getRank(excluded, now) == rankUnusable {
 		worstRank = max(worstRank, p.getFallbackRank())
 	}
 	for streamRank := range worstRank + 1 {
-		if found := proven.takeNext(func(s *stream) bool { return s != excluded && p.canSend(s, entry, streamRank, now) }); found != nil {
+		if found := proven.takeNext(func(s *stream) bool {
+			return s != excluded && (!avoidsSite || s.node.Site != excluded.node.Site) && p.canSend(s, entry, streamRank, now)
+		}); found != nil {
 			return found
 		}
 	}

@@ -244,6 +244,61 @@ func TestNewTransfersOvertakeTheBacklogAfterAHeal(t *testing.T) {
 	})
 }
 
+// newSitesScript has a Pool that prefers the first third of 1,332 nodes, whose turns come every 4 s.
+func newSitesScript(t *testing.T) (s *script, localPeers []*scriptedNode) {
+	s = newScript(t, 1332, 0)
+	s.options.PreferredSite, localPeers, s.rate = "local", s.peers[:444], 1600
+	for _, peer := range localPeers {
+		peer.node.Site = "local"
+	}
+	s.advance(2 * time.Second)
+	return s, localPeers
+}
+
+func TestTransfersLeaveAPreferredSiteThatIsCutOff(t *testing.T) {
+	s, localPeers := newSitesScript(t)
+	for _, peer := range localPeers {
+		peer.isCutOff = true
+	}
+	s.advance(3 * time.Second)
+	for _, peer := range localPeers {
+		peer.reportedHealth = HealthStalled
+	}
+	s.advance(time.Second)
+	s.finish(0)
+	lateCount := len(slices.DeleteFunc(slices.Clone(s.records), func(r *record) bool { return r.latency <= promisedLatency }))
+	require.Less(t, lateCount, len(s.records)/100)
+	require.Less(t, s.finish(0), 4*time.Second)
+
+	for _, peer := range localPeers {
+		peer.isCutOff, peer.reportedHealth = false, HealthServing
+	}
+	s.rate = 1600
+	s.advance(2 * time.Second)
+	require.Len(t, s.ranked[rankLocal].streams, len(localPeers), "the site is preferred again")
+}
+
+func TestOldTransfersLeaveStalledNodesOnceOthersWork(t *testing.T) {
+	s, _ := newSitesScript(t)
+	s.isStalled = true
+	for _, peer := range s.peers {
+		peer.reportedHealth = HealthStalled
+	}
+	s.advance(6 * time.Second)
+	healedAt := s.now
+	s.isStalled = false
+	for index, peer := range s.peers {
+		if peer.isCutOff = index%3 == 0; !peer.isCutOff {
+			peer.reportedHealth = HealthServing
+		}
+	}
+	s.advance(scriptBlockInterval)
+	require.Greater(t, s.countWorking(), 800, "a node that has recovered is not suspended")
+	s.advance(2 * time.Second)
+	require.Less(t, s.finish(healedAt), promisedLatency)
+	require.Less(t, s.now-healedAt, 5*time.Second)
+}
+
 func TestStalledNodesGetNoOverflow(t *testing.T) {
 	s := newScript(t, 3, 0)
 	s.peers[0].reportedHealth = HealthStalled

@@ -54,7 +54,18 @@ Those figures are from before the last two removals. Ten real validators in thre
 | One that can receive but not send | 715 ms | 143 of 22,500 |
 | A three-way partition of 10 s | 651 ms after the heal; the backlog is answered in 2.6 s | 2,194 of 30,000 |
 
-**The code did not get shorter.** The files that choose nodes and resend have about as many lines as before (480 against 440), and the
+## A site that is cut off
+
+On 1,332 validators, with a generator in each site, transfers sent around the cut of one site took 8 to 11 s. The model had no sites, and
+reproduced it once it had: 2,782 of 9,600 transfers took over 2 s. That site's Pool sent everything to its own site, so no other node
+ever decided a later transfer, and the exemption never applied. When the nodes reported `stalled`, 3 s later, the transfers were too old
+for it, and the budget moved 200 a second. Three changes left about 20 late, the slowest at 2.8 s:
+
+- While the preferred site gets nothing decided, new transfers go to all sites, and resends to another one. (Without the second half, 293 were late.)
+- A transfer of any age leaves a node that is not serving, once others have been productive for a timeout.
+- A node that returns to `serving` is no longer suspended. After a stall, the first few nodes to answer had otherwise got all new transfers.
+
+**The code did not get shorter.** These counts are from before the probes and the rules for sites. The files that choose nodes and resend have about as many lines as before (480 against 440), and the
 Pool as a whole grew from 910 to 1,290 with discovery, load balancers and ages. Their constants went only from 18 to 17.
 
 ## CPU
