@@ -26,6 +26,14 @@ timeline:
   - {name: baseline, wait_for: snapshot, timeout: 30s}
   - {name: upgrade one site, restart: {site: site1, to_release: candidate}, timeout: 2m}
   - {name: both releases, wait_for: snapshot, timeout: 30s}
+  # The two releases must agree on each kind of roster change.
+  - {name: mixed join, add: {release: candidate}, timeout: 30s}
+  - {name: mixed crash, kill: {nodes: n6}}
+  - {name: mixed eviction, wait_for: roster, timeout: 30s}
+  - {name: mixed return, start: {nodes: n6}}
+  - {name: mixed rejoining, wait_for: roster, timeout: 30s}
+  - {name: mixed drain, drain: {nodes: n6}, timeout: 30s}
+
   - {name: upgrade, restart: {all: true, to_release: candidate}, timeout: 5m}
   - {name: on the candidate, wait_for: snapshot, timeout: 30s}
 
@@ -38,6 +46,7 @@ timeline:
   - {name: return, start: {nodes: n4}}
   - {name: rejoining, wait_for: roster, timeout: 30s}
   - {name: empty disk, restart: {nodes: n3, resync: true}, timeout: 30s}
+  - {name: old key retired, wait_for: roster, timeout: 3s} # sooner than an eviction could
   - {name: one node cut off, partition: {count: 1}}
   - {name: its stall, wait_for: stall, timeout: 10s}
   - {name: still cut off, wait: 2s}

@@ -27,6 +27,8 @@ const (
 
 	// exitMargin allows for a process that exits after the event which records its stop.
 	exitMargin = 2 * time.Second
+	// rosterChangeTimeout is how long after its cause a roster change may take effect.
+	rosterChangeTimeout = 30 * time.Second
 )
 
 // observation is the latest status of a node whose host answered.
@@ -41,6 +43,8 @@ type observation struct {
 	reportedAt time.Time
 	// loaded is the node's last status in which it had loaded its state, from any of its processes.
 	loaded *client.Status
+	// presentAt is when the node last voted and served without a fault, or else when it was first seen.
+	presentAt time.Time
 	// loadedAt is when that status was requested.
 	loadedAt time.Time
 }
@@ -53,6 +57,14 @@ type nodeChange struct {
 	height uint64
 }
 
+// rosterDecrease is a sample whose roster is smaller than the previous one's.
+type rosterDecrease struct {
+	at   time.Time
+	size int
+	// longestAbsence is an upper bound on that of any node within rosterChangeTimeout.
+	longestAbsence time.Duration
+}
+
 // monitor samples the status of every node. One goroutine uses it at a time, but any may call
 // listLatestStatuses.
 type monitor struct {
@@ -62,10 +74,13 @@ type monitor struct {
 	// observations has an entry for each node that has not drained.
 	observations map[string]observation
 	// divergences describes the first divergence of each node.
-	divergences                  map[string]finding.Finding
-	storageViolations            map[string]finding.Finding
-	exits, keyChanges, evictions []nodeChange
-	exercises                    exerciseLog
+	divergences       map[string]finding.Finding
+	storageViolations map[string]finding.Finding
+	exits, keyChanges []nodeChange
+	rosterDecreases   []rosterDecrease
+	// longestAbsences has, for each sample, the longest time since a node last voted and served without a fault.
+	longestAbsences []time.Duration
+	exercises       exerciseLog
 }
 
 func newMonitor(timeZero time.Time) *monitor {
@@ -154,12 +169,32 @@ func (m *monitor) recordStatuses(statuses *cluster.Report, requestedAt, answered
 	}
 	sample.Height, sample.CPUCores = report.NewSpread(heights), report.NewSpread(cpuCores)
 	sample.MemoryBytes, sample.DiskBytes = report.NewSpread(memoryBytes), report.NewSpread(diskBytes)
+	m.recordRosterSize(sample, answeredAt)
 	m.samples, m.observations = append(m.samples, sample), observations
 	m.latest.Store(statuses)
 	if voters := conformance.SelectByRelease(slices.DeleteFunc(slices.Clone(statuses.Nodes), isNotVoting)); len(voters) > 1 {
 		for _, voter := range voters {
 			m.exercises.recordExercise(voter.Release, runBesideOther, voter.Name, requestedAt)
 		}
+	}
+}
+
+// recordRosterSize runs before sample and its observations are stored. It ignores a network with
+// under 80% serving, in which a join may replace a silent member early.
+func (m *monitor) recordRosterSize(sample report.Sample, answeredAt time.Time) {
+	var longest time.Duration
+	for _, observed := range m.observations {
+		longest = max(longest, answeredAt.Sub(observed.presentAt))
+	}
+	m.longestAbsences = append(m.longestAbsences, longest)
+	if len(m.samples) == 0 || sample.RosterSize == 0 {
+		return
+	}
+	if previous := m.samples[len(m.samples)-1]; sample.RosterSize < previous.RosterSize && 5*previous.HealthCounts[client.HealthServing] >= 4*previous.RosterSize {
+		firstIndex := slices.IndexFunc(m.samples, func(earlier report.Sample) bool {
+			return earlier.Seconds >= sample.Seconds-rosterChangeTimeout.Seconds()
+		})
+		m.rosterDecreases = append(m.rosterDecreases, rosterDecrease{answeredAt, sample.RosterSize, slices.Max(m.longestAbsences[max(firstIndex, 0):])})
 	}
 }
 
@@ -179,11 +214,14 @@ func (m *monitor) observeNode(status inventory.NodeStatus, previous observation,
 		if previous.pid != 0 && status.State == inventory.Active {
 			m.exits = append(m.exits, nodeChange{status.Name, previous.release, previous.requestedAt, answeredAt, previous.height})
 		}
-		current = observation{pid: status.PID, loaded: previous.loaded, loadedAt: previous.loadedAt}
+		current = observation{pid: status.PID, presentAt: previous.presentAt, loaded: previous.loaded, loadedAt: previous.loadedAt}
 	}
 	current.requestedAt, current.release, current.height = requestedAt, status.Release, max(current.height, status.AcceptedHeight)
 	if status.Detail != nil {
 		current.cpuSeconds, current.reportedAt = status.Detail.CPUSeconds, requestedAt
+	}
+	if status.IsVotingAndServing() && !hasFault(status) || current.presentAt.IsZero() {
+		current.presentAt = requestedAt
 	}
 	if status.IsServing() {
 		m.checkStorage(status, previous.loaded, answeredAt)
@@ -214,9 +252,6 @@ func (m *monitor) compareLoadedStatuses(status inventory.NodeStatus, previous ob
 	} else if last.StartedAtUnixMs == current.StartedAtUnixMs {
 		recordIf(current.HistoryFromHeight < last.HistoryFromHeight, backfillHistory)
 		recordIf(len(current.HistoryRanges) > 0 && getLowestHeight(current) > getLowestHeight(last), pruneHistory)
-		if last.Member && !current.Member && status.State == inventory.Active {
-			m.evictions = append(m.evictions, change)
-		}
 	}
 }
 

@@ -171,21 +171,21 @@ func (r *rehearsal) listUnexplained(changes []nodeChange, check, description str
 	return slices.Collect(maps.Values(byNode))
 }
 
-// findWrongEvictions allows an eviction after any fault but an ordinary restart, on any node: a
-// partition has two sides, and a silent node is evicted only once there is a quorum again.
-func (r *rehearsal) findWrongEvictions() []finding.Finding {
-	margin := time.Duration(cmp.Or(r.parameters, &chain.Parameters{}).EvictionTimeoutMs)*time.Millisecond + recoveryTimeout
-	evictions := slices.DeleteFunc(slices.Clone(r.monitor.evictions), func(change nodeChange) bool {
-		return slices.ContainsFunc(r.events, func(event events.Event) bool {
-			isFault := event.Cut != 0 || !slices.Contains(harmlessActions, event.Action) && slices.Contains(event.Nodes, change.node)
-			return isFault && event.BeginUnixMs <= change.before.UnixMilli() && event.EndUnixMs >= change.after.Add(-margin).UnixMilli()
+// findEarlyEvictions returns a finding for each time that the roster shrank without a reason.
+func (r *rehearsal) findEarlyEvictions() (findings []finding.Finding) {
+	timeout := cmp.Or(r.parameters, &chain.Parameters{}).EvictionTimeout()
+	for _, decrease := range r.monitor.rosterDecreases {
+		isRequested := slices.ContainsFunc(r.events, func(event events.Event) bool {
+			return slices.Contains([]events.Action{events.Drain, events.Leave, events.Wipe, events.Recover}, event.Action) &&
+				event.BeginUnixMs <= decrease.at.UnixMilli() && event.EndUnixMs >= decrease.at.Add(-rosterChangeTimeout).UnixMilli()
 		})
-	})
-	return r.listUnexplained(evictions, "eviction", "left the roster while it served", 0)
+		if !isRequested && decrease.longestAbsence < timeout {
+			findings = append(findings, finding.New("early_eviction", finding.Fail, finding.Location{Time: decrease.at},
+				"the roster shrank to %d, and no node had been absent for over %s; the eviction timeout is %s", decrease.size, decrease.longestAbsence.Round(100*time.Millisecond), timeout))
+		}
+	}
+	return findings
 }
-
-// harmlessActions are no reason for an eviction.
-var harmlessActions = []events.Action{events.Create, events.Start, events.Ready}
 
 func (r *rehearsal) checkNodes() []report.Check {
 	newNodeCheck := func(name, failure string, violations []finding.Finding) report.Check {
@@ -206,7 +206,7 @@ func (r *rehearsal) checkNodes() []report.Check {
 		newNodeCheck("No node diverges", "diverged", slices.Collect(maps.Values(r.monitor.divergences))),
 		newNodeCheck("No node crashes by itself", "crashed",
 			r.listUnexplained(r.monitor.exits, "crash", "exited by itself", exitMargin, events.Stop, events.Kill, events.Wipe, events.Drain, events.Leave)),
-		newNodeCheck("No intact node loses its key or its membership", "did", append(r.findWrongEvictions(),
+		newNodeCheck("No intact node loses its key or its membership", "did", append(r.findEarlyEvictions(),
 			r.listUnexplained(r.monitor.keyChanges, "key_change", "replaced its key, as after a damaged or restored disk", exitMargin, events.Wipe, events.Recover)...)),
 		newNodeCheck("Every disk keeps what it should", "did not", slices.AppendSeq(r.findLostHeights(), maps.Values(r.monitor.storageViolations))),
 		logCheck,

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
@@ -52,13 +53,14 @@ func TestPhasesCoverEverySecond(t *testing.T) {
 	require.Equal(t, []string{"start 0s-5s", "long 5s-20s", "nested 8s-10s", "after long 20s-21s", "late 21s-30s", "next 30s-40s"}, phases)
 }
 
-// newPassingRehearsal returns the record of a rehearsal of one step and one node, in which nothing went wrong.
+// newPassingRehearsal returns the record of a rehearsal of one step and two nodes, in which nothing went wrong.
 func newPassingRehearsal(t *testing.T) *rehearsal {
 	timeZero := time.UnixMilli(1_000_000)
 	r := &rehearsal{outputDirectory: t.TempDir(), timeZero: timeZero, endedAt: timeZero.Add(time.Minute), summary: &replay.Summary{DurationMs: 10_000}}
 	var header bytes.Buffer
 	require.NoError(t, results.NewWriter(&header).Flush())
 	require.NoError(t, os.WriteFile(r.getResultsPath(), header.Bytes(), 0o600))
+	r.parameters = &chain.Parameters{EvictionTimeoutMs: 3000}
 	r.Timeline = []Step{{Name: "step", Key: "drain", Action: &DrainAction{}}}
 	r.stepResults = []stepResult{{hasStarted: true, window: replay.Window{Begin: 8 * time.Second, End: 10 * time.Second}}}
 	r.auditReport = &audit.Report{Verdict: finding.Pass, Promises: []audit.Promise{{ID: "P1", Verdict: finding.Pass}, {ID: "P4"}}}
@@ -68,13 +70,15 @@ func newPassingRehearsal(t *testing.T) *rehearsal {
 	return r
 }
 
-// recordSample records a sample of the one node, a second after the previous sample.
+// recordSample records a sample in which change applies to n0, a second after the previous sample.
 func recordSample(r *rehearsal, change func(*inventory.NodeStatus)) {
 	status := inventory.NodeStatus{Node: inventory.Node{Name: "n0", State: inventory.Active}, PID: 1, Release: "v1"}
-	status.SetDetail(&client.Status{Health: client.HealthServing, Member: true, Voting: true, ValidatorID: "key", CPUSeconds: 0.1 * float64(len(r.monitor.samples))})
+	status.SetDetail(&client.Status{Health: client.HealthServing, Member: true, Voting: true, ValidatorID: "key", RosterSize: 2, CPUSeconds: 0.1 * float64(len(r.monitor.samples))})
 	change(&status)
 	now := r.timeZero.Add(time.Duration(len(r.monitor.samples)) * time.Second)
-	r.monitor.recordStatuses(&cluster.Report{Nodes: []inventory.NodeStatus{status}}, now, now)
+	other := inventory.NodeStatus{Node: inventory.Node{Name: "n1", State: inventory.Active}}
+	other.SetDetail(&client.Status{Health: client.HealthServing})
+	r.monitor.recordStatuses(&cluster.Report{RosterSize: status.Detail.RosterSize, Nodes: []inventory.NodeStatus{status, other}}, now, now)
 }
 
 func recordConformance(r *rehearsal, release string, verdict finding.Verdict) {
@@ -89,7 +93,7 @@ func recordEvent(r *rehearsal, offset time.Duration, action events.Action) {
 
 func changeProcess(status *inventory.NodeStatus) { status.PID++ }
 func changeKey(status *inventory.NodeStatus)     { status.Detail.ValidatorID = "another key" }
-func evictNode(status *inventory.NodeStatus)     { status.Detail.Member = false }
+func evictNode(status *inventory.NodeStatus)     { status.Detail.RosterSize = 1 }
 
 func TestEveryProblemDecidesTheVerdict(t *testing.T) {
 	require.Equal(t, finding.Pass, newPassingRehearsal(t).buildRun().Verdict)
@@ -124,7 +128,7 @@ func TestEveryProblemDecidesTheVerdict(t *testing.T) {
 		"crash":                 {func(r *rehearsal) { recordSample(r, changeProcess) }, finding.Fail, "No node crashes"},
 		"crash before a kill":   {func(r *rehearsal) { recordSample(r, changeProcess); recordEvent(r, 2*time.Second, events.Kill) }, finding.Fail, "No node crashes"},
 		"new key after a kill":  {func(r *rehearsal) { recordSample(r, changeKey); recordEvent(r, time.Second, events.Kill) }, finding.Fail, "No intact node"},
-		"eviction":              {func(r *rehearsal) { recordSample(r, evictNode); recordEvent(r, 0, events.Start) }, finding.Fail, "No intact node"},
+		"eviction":              {func(r *rehearsal) { recordSample(r, evictNode); recordEvent(r, 0, events.Kill) }, finding.Fail, "No intact node"},
 		"archive prunes": {func(r *rehearsal) {
 			for first := range uint64(2) {
 				recordSample(r, func(status *inventory.NodeStatus) {
@@ -178,7 +182,7 @@ func TestEveryProblemDecidesTheVerdict(t *testing.T) {
 }
 
 func TestEventsExplainChanges(t *testing.T) {
-	for action, change := range map[events.Action]func(*inventory.NodeStatus){events.Kill: changeProcess, events.Wipe: changeKey, events.Pause: evictNode} {
+	for action, change := range map[events.Action]func(*inventory.NodeStatus){events.Kill: changeProcess, events.Wipe: changeKey, events.Drain: evictNode} {
 		r := newPassingRehearsal(t)
 		recordEvent(r, 500*time.Millisecond, action)
 		recordSample(r, change)
@@ -188,12 +192,22 @@ func TestEventsExplainChanges(t *testing.T) {
 	}
 }
 
+func TestEvictionAfterTheTimeoutPasses(t *testing.T) {
+	r := newPassingRehearsal(t)
+	for range 2 {
+		recordSample(r, func(status *inventory.NodeStatus) { status.Cuts = []uint64{1} })
+	}
+	recordSample(r, evictNode)
+	require.Len(t, r.monitor.rosterDecreases, 1)
+	require.Equal(t, finding.Pass, r.buildRun().Verdict)
+}
+
 func TestMonitorMeasuresCPUWithinOneProcess(t *testing.T) {
 	r := newPassingRehearsal(t)
 	recordSample(r, func(*inventory.NodeStatus) {})
 	recordSample(r, changeProcess)
-	require.Equal(t, &report.Spread{Min: 0.1, Median: 0.1, Max: 0.1}, r.monitor.samples[1].CPUCores)
-	require.Nil(t, r.monitor.samples[2].CPUCores)
+	require.Equal(t, 0.1, r.monitor.samples[1].CPUCores.Max)
+	require.Zero(t, r.monitor.samples[2].CPUCores.Max)
 }
 
 func TestFailedReportSaysWhenWhyAndWhere(t *testing.T) {
