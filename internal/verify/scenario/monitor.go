@@ -28,7 +28,7 @@ const (
 	// exitMargin allows for a process that exits after the event which records its stop.
 	exitMargin = 2 * time.Second
 	// rosterChangeTimeout is how long after its cause a roster change may take effect.
-	rosterChangeTimeout = 30 * time.Second
+	rosterChangeTimeout = 15 * time.Second
 )
 
 // observation is the latest status of a node whose host answered.
@@ -222,6 +222,9 @@ func (m *monitor) observeNode(status inventory.NodeStatus, previous observation,
 	}
 	if status.IsVotingAndServing() && !hasFault(status) || current.presentAt.IsZero() {
 		current.presentAt = requestedAt
+	}
+	if status.State == inventory.Draining {
+		current.presentAt = time.Unix(0, 0) // It may leave at any time.
 	}
 	if status.IsServing() {
 		m.checkStorage(status, previous.loaded, answeredAt)
