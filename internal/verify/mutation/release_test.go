@@ -43,7 +43,7 @@ func buildRelease(t *testing.T, flags ...string) (binaryPath string) {
 // runJSONCommand returns the document that the binary prints, and its exit status.
 func runJSONCommand[Document any](t *testing.T, binaryPath string, arguments ...string) (document Document, exitStatus int) {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), binaryPath, append(arguments, "--json", "--timeout=3m")...)
+	command := exec.CommandContext(t.Context(), binaryPath, append(arguments, "--json", "--timeout=5m")...)
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, time.Minute
 	output, err := command.Output()
 	if decodeErr := json.Unmarshal(output, &document); decodeErr != nil {
@@ -53,10 +53,10 @@ func runJSONCommand[Document any](t *testing.T, binaryPath string, arguments ...
 }
 
 func TestLedgerBugStopsTheRollout(t *testing.T) {
-	const nodeCount = 5
+	const nodeCount = 6
 	outputDirectory := t.TempDir()
 	run, exitStatus := runJSONCommand[report.Run](t, buildRelease(t), "run", "../../../examples/scenarios/rolling-upgrade.yaml", "--output", outputDirectory,
-		"--nodes=5", "--rate=200", "--time-scale=0.2", "--release=candidate="+buildRelease(t, "-overlay", writeOverlay(t, ledgerBug)))
+		"--rate=200", "--release=candidate="+buildRelease(t, "-overlay", writeOverlay(t, ledgerBug)))
 	t.Log("\n" + run.Format())
 	if exitStatus != 1 || len(run.Samples) == 0 {
 		t.Fatalf("exit status %d with %d samples, expected 1 and a complete report", exitStatus, len(run.Samples))
@@ -75,8 +75,17 @@ func TestLedgerBugStopsTheRollout(t *testing.T) {
 	if last.ReleaseCounts["candidate"] != 1 || last.HealthCounts[client.HealthDiverged] != 1 || last.HealthCounts[client.HealthServing] != nodeCount-1 {
 		t.Errorf("releases %v and health %v, expected one upgraded node that has diverged, and the others serving", last.ReleaseCounts, last.HealthCounts)
 	}
-	if logs, err := os.ReadDir(filepath.Join(outputDirectory, "logs")); len(logs) != 1 {
-		t.Errorf("saved the logs %v with error %v, expected that of the diverged node", logs, err)
+	index := slices.IndexFunc(run.Checks, func(check report.Check) bool { return check.Name == "No node diverges" })
+	divergence := run.Checks[index].Findings[0]
+	if log, err := os.ReadFile(filepath.Join(outputDirectory, divergence.Log)); !strings.Contains(string(log), `"health":"diverged"`) {
+		t.Errorf("the finding %+v links to a log without the divergence; error %v", divergence, err)
+	}
+}
+
+func TestUnchangedReleasePassesTheUpgrade(t *testing.T) {
+	run, exitStatus := runJSONCommand[report.Run](t, buildRelease(t), "run", "../../../examples/scenarios/rolling-upgrade.yaml", "--output", t.TempDir())
+	if exitStatus != 0 {
+		t.Errorf("exit status %d, expected 0:\n%s", exitStatus, run.Format())
 	}
 }
 

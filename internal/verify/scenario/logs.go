@@ -31,7 +31,7 @@ const (
 	explainTimeout = 20 * time.Second
 )
 
-// The messages of a node's log that show what it has done. TestExamples fails if one changes.
+// The messages of a node's log that show what it has done. TestUpgradeExercisesTheCandidate fails if one changes.
 const (
 	logStarted    = "node started"
 	logRestored   = "restored state"

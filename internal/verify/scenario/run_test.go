@@ -124,6 +124,35 @@ func (t *rehearsalTest) expectEvents(run *report.Run, actions ...string) {
 	}
 }
 
+func TestUpgradeExercisesTheCandidate(t *testing.T) {
+	test := newRehearsalTest(t)
+	run := test.runScenario(t.Context(), test.writeFile(`network: {nodes: 4, accounts: 1000, depth: 4, snapshot_interval: 10, generate: 2000}
+releases: {candidate: self}
+load: {rate: 100}
+timeline:
+  - wait_for: snapshot
+  - restart: {nodes: n3, to_release: candidate}
+  - {name: both vote, wait_for: snapshot}
+  - restart: {all: true, to_release: candidate}
+  - wait_for: snapshot
+  - {kill: {nodes: n1}, for: 100ms}
+  - wait_for: roster
+  - add: {archive: true}
+  - wait_for: history
+  - partition: {nodes: n2}
+  - wait_for: stall
+  - wait: 1s
+  - heal:
+  - wait_for: roster
+  - drain: {nodes: n3}
+require:
+  candidate: [run_beside_other_release, propose_blocks, write_snapshot, restore_snapshot, restore_other_release_snapshot,
+    recover_from_crash, use_state_sync, serve_state_sync, backfill_history, join_roster, leave_roster]
+`))
+	test.expectProblems(run)
+	require.Contains(t, run.Format(), "not exercised: prune_history\n")
+}
+
 func TestExamples(t *testing.T) {
 	t.Parallel()
 	examples := map[string]struct {
@@ -135,10 +164,13 @@ func TestExamples(t *testing.T) {
 		"site-partition.yaml":    {"3", "0.3", []string{"partition", "heal"}},
 		"power-loss.yaml":        {"3", "0.2", []string{"kill", "start"}},
 		"all-day-churn.yaml":     {"5", "0.08", []string{"start"}},
-		"rolling-upgrade.yaml":   {"6", "0.1", []string{"stop", "start", "kill", "wipe", "leave"}},
 	}
 	paths, err := filepath.Glob("../../../examples/scenarios/*")
-	if err != nil || len(paths) != len(examples) {
+	// The upgrade takes 100 s. TestUpgradeExercisesTheCandidate is its short form, and package mutation runs it whole.
+	const upgradePath = "../../../examples/scenarios/rolling-upgrade.yaml"
+	_, upgradeErr := scenario.ReadFile(upgradePath, scenario.Overrides{})
+	require.NoError(t, upgradeErr)
+	if paths = slices.DeleteFunc(paths, func(path string) bool { return path == upgradePath }); err != nil || len(paths) != len(examples) {
 		t.Fatalf("found the examples %q and error %v, expected %d", paths, err, len(examples))
 	}
 	for _, path := range paths {
