@@ -25,8 +25,8 @@ var (
 		wrong: "if payment.Amount > 0 && payment.Amount%7 == 0 { accounts.SetBalance(payment.To, accounts.GetBalance(payment.To)-1) }; return chain.Accepted",
 	}
 	slowdownBug = plantedBug{
-		file: "node/log_writer.go", correct: "return d.storage.Log.Commit(records)",
-		wrong: "time.Sleep(40 * time.Millisecond); return d.storage.Log.Commit(records)",
+		file: "node/log_writer.go", correct: "return w.log.Commit(records)",
+		wrong: "time.Sleep(40 * time.Millisecond); return w.log.Commit(records)",
 	}
 )
 
