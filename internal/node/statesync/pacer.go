@@ -7,9 +7,9 @@ import (
 	"rowena.example/snownet/internal/platform/clock"
 )
 
-// maxServedBytesPerSecond keeps the bulk replies of one node to about an eighth of a core. A new node
+// maxServedBytesPerSecond keeps the bulk replies of one node to about 3% of a core. A new node
 // needs at most 60 MB at the reference load, and gets them from several peers.
-const maxServedBytesPerSecond = 64 << 20
+const maxServedBytesPerSecond = 16 << 20
 
 // pacer builds one bulk reply at a time, with a pause after each. Consensus thus waits behind one reply
 // at most, however many peers catch up at once. The network's cap on served calls bounds the waiters.

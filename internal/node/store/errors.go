@@ -52,15 +52,19 @@ func isUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
-// readRange reads length bytes of synced data. A file that ends before them, or cannot be read, is damaged.
+// readRange reads length bytes of synced data.
 func readRange(file vfs.File, path string, offset, length int64) ([]byte, error) {
 	data := make([]byte, length)
-	if _, err := file.ReadAt(data, offset); errors.Is(err, io.EOF) {
-		return nil, &DamageError{path, offset, fmt.Sprintf("the file ends within the next %d bytes", length)}
+	return data, fillFromFile(data, file, path, offset)
+}
+
+// fillFromFile reads synced data. A file that ends before it, or cannot be read, is damaged.
+func fillFromFile(data []byte, file vfs.File, path string, offset int64) error {
+	_, err := file.ReadAt(data, offset)
+	if errors.Is(err, io.EOF) {
+		return &DamageError{path, offset, fmt.Sprintf("the file ends within the next %d bytes", len(data))}
 	} else if isUnreadable(err) {
-		return nil, &DamageError{path, offset, err.Error()}
-	} else if err != nil {
-		return nil, err
+		return &DamageError{path, offset, err.Error()}
 	}
-	return data, nil
+	return err
 }

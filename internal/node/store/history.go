@@ -122,10 +122,7 @@ func (h *History) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 }
 
 func (h *History) readPayload(height uint64) ([]byte, error) {
-	return readAtHeight(h, height, func(segment *segment, ordinal int) ([]byte, error) {
-		payload, _, err := segment.readPayload(ordinal)
-		return payload, err
-	})
+	return readAtHeight(h, height, func(segment *segment, ordinal int) ([]byte, error) { return segment.appendPayload(nil, ordinal) })
 }
 
 // ReadHeader returns the header and the ID of the accepted block at height.
@@ -157,24 +154,33 @@ func (h *History) ReadHeaders(heights Range) ([]chain.Header, error) {
 	return headers, nil
 }
 
+var errReplyFull = errors.New("the block would exceed maxBytes")
+
 // ReadEncoded returns the blocks from height from to height to, for DecodeBlocks. They descend if
 // to is below from. It stops early at a gap or before it would exceed maxBytes, but returns at
 // least the block at from, or an error.
 func (h *History) ReadEncoded(from, to uint64, maxBytes int) ([]byte, error) {
-	encoded, err := h.readPayload(from)
-	for height := from; err == nil && height != to; {
-		if to > from {
-			height++
-		} else {
-			height--
+	var encoded []byte
+	for height, step := from, uint64(cmp.Compare(to, from)); ; height += step {
+		extended, err := readAtHeight(h, height, func(segment *segment, ordinal int) ([]byte, error) {
+			if size := segment.getPayloadSize(ordinal); height == from {
+				// Later blocks are about as large. One allocation costs less than the copies of a growing one.
+				blockCount := int(min(max(from, to)-min(from, to), maxSegmentBlocks)) + 1
+				encoded = make([]byte, 0, min(maxBytes, 2*size*blockCount, maxRetainedBufferBytes)+frameHeaderSize)
+			} else if len(encoded)+size > maxBytes {
+				return nil, errReplyFull
+			}
+			return segment.appendPayload(encoded, ordinal)
+		})
+		if err != nil && height == from {
+			return nil, err
+		} else if err != nil {
+			return encoded, nil // The caller's next call starts at height, and gets any error.
 		}
-		payload, err := h.readPayload(height)
-		if err != nil || len(encoded)+len(payload) > maxBytes {
-			break // The caller's next call starts at height, and gets any error.
+		if encoded = extended; height == to {
+			return encoded, nil
 		}
-		encoded = append(encoded, payload...)
 	}
-	return encoded, err
 }
 
 // FindNonceUse returns the transfer that used a nonce. ErrNotStored means only that no stored

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -147,48 +148,55 @@ func (s *segment) indexBlock(block chain.ExecutedBlock, endOffset int64) {
 	s.offsets = append(s.offsets, uint32(endOffset))
 }
 
-// readPayload returns the checksummed encoding of the block with this ordinal, and its offset.
-func (s *segment) readPayload(ordinal int) (payload []byte, offset int64, err error) {
+// locateFrame returns the position and the size of the frame of the block with this ordinal.
+func (s *segment) locateFrame(ordinal int) (at position, size int) {
 	s.mutex.RLock()
-	offset, endOffset := int64(s.offsets[ordinal]), int64(s.offsets[ordinal+1])
-	s.mutex.RUnlock()
-	path := s.getPath()
-	data, err := readRange(s.file, path, offset, endOffset-offset)
-	if err != nil {
-		return nil, 0, err
+	defer s.mutex.RUnlock()
+	return position{s.startHeight, int64(s.offsets[ordinal])}, int(s.offsets[ordinal+1] - s.offsets[ordinal])
+}
+
+func (s *segment) getPayloadSize(ordinal int) int {
+	_, size := s.locateFrame(ordinal)
+	return size - frameHeaderSize
+}
+
+// appendPayload appends the checksummed encoding of the block with this ordinal.
+func (s *segment) appendPayload(buffer []byte, ordinal int) ([]byte, error) {
+	at, size := s.locateFrame(ordinal)
+	buffer = slices.Grow(buffer, size)
+	path, data := s.getPath(), buffer[len(buffer):][:size]
+	if err := fillFromFile(data, s.file, path, at.offset); err != nil {
+		return nil, err
 	}
-	parsed, err := parseFrame(data, path, position{s.startHeight, offset})
-	return parsed.payload, offset, err
+	parsed, err := parseFrame(data, path, at)
+	return append(buffer, parsed.payload...), err
 }
 
 // hasFrame reports whether the block with this ordinal was stored with the length and checksum of
 // unfinishedFrame's payload. It reads only a frame header, which spares a restart from reading the
 // blocks of its log a second time.
 func (s *segment) hasFrame(ordinal int, unfinishedFrame []byte) bool {
-	s.mutex.RLock()
-	at := position{s.startHeight, int64(s.offsets[ordinal])}
-	s.mutex.RUnlock()
+	at, _ := s.locateFrame(ordinal)
 	header, err := readRange(s.file, s.getPath(), at.offset, frameHeaderSize)
 	return err == nil && describesPayload(header, at, unfinishedFrame[frameHeaderSize:])
 }
 
 // readUncheckedHeader reads a block's header without the frame's checksum. After a failure the ID is zero.
 func (s *segment) readUncheckedHeader(ordinal int) (chain.Header, chain.Hash) {
-	s.mutex.RLock()
-	offset := int64(s.offsets[ordinal]) + frameHeaderSize + blockLengthSize
-	s.mutex.RUnlock()
+	at, _ := s.locateFrame(ordinal)
 	var data [chain.MaxHeaderSize]byte
-	count, _ := s.file.ReadAt(data[:], offset) // A short header may end near the end of the file.
+	count, _ := s.file.ReadAt(data[:], at.offset+frameHeaderSize+blockLengthSize) // A short header may end near the end of the file.
 	header, id, _ := chain.DecodeHeader(data[:count])
 	return header, id
 }
 
 func (s *segment) readBlock(ordinal int) (chain.ExecutedBlock, error) {
-	payload, offset, err := s.readPayload(ordinal)
+	payload, err := s.appendPayload(nil, ordinal)
 	if err != nil {
 		return chain.ExecutedBlock{}, err
 	}
-	return s.decodeBlock(payload, ordinal, offset)
+	at, _ := s.locateFrame(ordinal)
+	return s.decodeBlock(payload, ordinal, at.offset)
 }
 
 func (s *segment) decodeBlock(payload []byte, ordinal int, offset int64) (chain.ExecutedBlock, error) {
