@@ -21,10 +21,11 @@ releases:
 
 load:
   rate: 500
+  drain_timeout: 10s
 
 timeline:
   - {name: baseline, wait_for: snapshot, timeout: 30s}
-  - {name: upgrade one site, restart: {site: site1, to_release: candidate}, timeout: 2m}
+  - {name: upgrade one site, restart: {site: site1, to_release: candidate}, timeout: 90s}
   - {name: both releases, wait_for: snapshot, timeout: 30s}
   # The two releases must agree on each kind of roster change.
   - {name: mixed join, add: {release: candidate}, timeout: 30s}
@@ -34,7 +35,7 @@ timeline:
   - {name: mixed rejoining, wait_for: roster, timeout: 30s}
   - {name: mixed drain, drain: {nodes: n6}, timeout: 30s}
 
-  - {name: upgrade, restart: {all: true, to_release: candidate}, timeout: 5m}
+  - {name: upgrade, restart: {all: true, to_release: candidate}, timeout: 90s}
   - {name: on the candidate, wait_for: snapshot, timeout: 30s}
 
   - {name: crash of an archive, kill: {nodes: n0}, for: 2s}
@@ -55,7 +56,7 @@ timeline:
   - {name: drain of an archive, drain: {nodes: n1}, timeout: 30s}
   - {name: smaller roster, wait_for: roster, timeout: 30s}
 
-  - {name: rollback, restart: {all: true, to_release: default}, timeout: 5m}
+  - {name: rollback, restart: {all: true, to_release: default}, timeout: 90s}
   - {name: rolled back, wait: 3s}
 
 require:

@@ -34,8 +34,10 @@ const (
 	// postFailureDuration is how long the load continues after a step has failed, so that the report
 	// shows whether the network carries on.
 	postFailureDuration = 5 * time.Second
-	// recoveryTimeout is the wait for the nodes to serve after the load has ended.
-	recoveryTimeout = time.Minute
+	// recoveryTimeout is the wait for the nodes to serve after the load has ended. After a failed step
+	// or with pending transfers the verdict is certain, and failedRecoveryTimeout applies.
+	recoveryTimeout       = time.Minute
+	failedRecoveryTimeout = 5 * time.Second
 	// interruptedAuditTimeout bounds the audit's last checks after an interrupt.
 	interruptedAuditTimeout = 10 * time.Second
 	// maxDrawnSeed keeps a drawn seed short, and exact in every JSON parser.
@@ -231,9 +233,16 @@ func (r *rehearsal) runLoaded(ctx context.Context) {
 	r.waitForRecovery(ctx)
 }
 
+func (r *rehearsal) getRecoveryTimeout() time.Duration {
+	if !r.hasFinishedTimeline() || r.summary == nil || r.summary.Pending > 0 {
+		return failedRecoveryTimeout
+	}
+	return recoveryTimeout
+}
+
 // waitForRecovery samples until every running node serves, unless the timeline left a fault in place.
 func (r *rehearsal) waitForRecovery(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.getRecoveryTimeout())
 	defer cancel()
 	for r.monitor.takeSample(ctx, r.network); ctx.Err() == nil && r.monitor.latest.Load() != nil; r.monitor.takeSample(ctx, r.network) {
 		unrecovered, isExcused := r.monitor.findUnrecovered()

@@ -215,7 +215,7 @@ func (r *rehearsal) checkNodes() []report.Check {
 	if latest := r.monitor.latest.Load(); r.interruptErr == nil && latest != nil {
 		if unrecovered, isExcused := r.monitor.findUnrecovered(); isExcused && len(unrecovered) > 0 {
 			recovery.Detail = "some nodes are still paused, partitioned or stopped"
-		} else if recovery = newNodeCheck(recovery.Name, fmt.Sprintf("did not serve within %s", recoveryTimeout), unrecovered); len(unrecovered) == 0 {
+		} else if recovery = newNodeCheck(recovery.Name, fmt.Sprintf("did not serve within %s", r.getRecoveryTimeout()), unrecovered); len(unrecovered) == 0 {
 			recovery.Detail = fmt.Sprintf("%d nodes serve", latest.HealthCounts[client.HealthServing])
 		}
 	}

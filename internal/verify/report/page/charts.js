@@ -139,7 +139,7 @@ function drawChart(chart, card) {
     appendElement(key, "span", "bad", "▼");
     key.append(" stop, kill, pause, partition, slow link or drain. ");
     appendElement(key, "span", "good", "▼");
-    key.append(" start, resume or heal. Pending: transfers of that second had no answer at the end, after waiting this long. Drag to zoom; double-click to reset.");
+    key.append(" start, resume or heal. Pending: transfers of that second had no answer at the end, after waiting at least this long. Drag to zoom; double-click to reset.");
   }
   const resizePlot = () => plot.setSize({ width: container.clientWidth, height: options.height });
   new ResizeObserver(() => requestAnimationFrame(resizePlot)).observe(container);
