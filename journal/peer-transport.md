@@ -143,3 +143,23 @@ records, all buckets differed, and replies were full of outdated records. Such a
 
 The simulation spent at most 9 ms of CPU on a node in one of those seconds, so even the old storm would not starve a slow core. Leaving the version out of the
 fingerprint would avoid the exchange, but nodes of two releases would then never agree on a digest. It was not built.
+
+## Gossip while the node is polled
+
+A profile of 12 validators on one core, at 1,500 transfers a second and about 400 datagrams a second each way, gave these shares of the
+validators' CPU (one run of 10 s, on a busy machine):
+
+| Work | Share |
+| --- | --- |
+| `sendmmsg` and `recvmmsg` in the kernel | 9.3% |
+| Sending and receiving blocks, TLS and the kernel included | 2.9% |
+| The datagrams' MAC | 1.7% |
+| Arming the timer and the epoll set | 1.3% |
+| Gossip, apart from its system calls | 0.3% |
+
+So the package's own code is about a twentieth, and only sending fewer packets helps much. A cheaper MAC needs a nonce in each datagram and could save
+1% at most, and keeping a relay's goroutine alive could save 0.3%. Neither was built.
+
+Gossip was the one source of packets in this package. A node that is being polled, and has learned nothing for 10 s, now starts a round every 4 s. In
+`BenchmarkGossip` (2,000 simulated nodes, one run each), that cut the packets that a node sends and receives from 4.0 to 0.9 a second. A new address
+reached all nodes in 2.1 s against 2.5 s, which is within the noise, because a change spreads by push. A node that is not polled keeps the old rate, or it would count as isolated between two rounds.

@@ -195,6 +195,7 @@ func (r *datagramReceiver) dispatchReady(now time.Duration) {
 	for _, incoming := range r.ready {
 		r.gossip.observeSource(now, incoming.header.sender, r.confirmRoute(incoming))
 		if incoming.header.kind == kindPayload {
+			r.gossip.isPolled = true
 			r.datagrams = append(r.datagrams, Datagram{incoming.header.sender, incoming.body})
 		}
 	}

@@ -19,6 +19,10 @@ const (
 	steadyInterval = time.Second
 	fastInterval   = 200 * time.Millisecond
 	updateDuration = 2 * time.Second
+	// A node that is being polled and has learned nothing for settleDuration needs rounds only to repair
+	// a missed push, and runs them every settledInterval.
+	settleDuration  = 10 * time.Second
+	settledInterval = 4 * time.Second
 	// maxUpdates caps the changes being pushed. The oldest is dropped and spreads by digest.
 	maxUpdates = 8
 
@@ -93,7 +97,9 @@ type gossiper struct {
 	continuations      *rate.Limiter
 	roundCount         uint64
 
-	heardAt, roundAt, expiredAt time.Duration
+	heardAt, roundAt, expiredAt, changedAt time.Duration
+	// isPolled says that a payload has arrived since the last round. isSettled is decided at each round.
+	isPolled, isSettled bool
 }
 
 func newGossiper(book *addressBook) *gossiper {
@@ -108,6 +114,8 @@ func (g *gossiper) isIsolated(now time.Duration) bool { return now-g.heardAt >= 
 func (g *gossiper) getDeadline() time.Duration {
 	if len(g.updates) > 0 {
 		return g.roundAt + fastInterval
+	} else if g.isSettled {
+		return g.roundAt + settledInterval
 	}
 	return g.roundAt + steadyInterval
 }
@@ -115,7 +123,7 @@ func (g *gossiper) getDeadline() time.Duration {
 // setBootstrapAddresses makes a round due at once if the addresses have changed.
 func (g *gossiper) setBootstrapAddresses(now time.Duration, addresses []netip.AddrPort) {
 	if !slices.Equal(addresses, g.bootstrapAddresses) {
-		g.bootstrapAddresses, g.roundAt = addresses, now-steadyInterval
+		g.bootstrapAddresses, g.roundAt = addresses, now-settledInterval
 	}
 }
 
@@ -123,7 +131,7 @@ func (g *gossiper) addUpdate(now time.Duration, changed *entry) {
 	if len(g.updates) == maxUpdates {
 		g.updates = slices.Delete(g.updates, 0, 1)
 	}
-	g.updates = append(g.updates, update{changed.id, now})
+	g.updates, g.changedAt = append(g.updates, update{changed.id, now}), now
 }
 
 // publishSelf makes self, a modified copy of the node's record, its next version.
@@ -147,7 +155,7 @@ func (g *gossiper) observeSource(now time.Duration, sender chain.ValidatorID, so
 
 // startRound returns the requests of one round.
 func (g *gossiper) startRound(now time.Duration) []packet {
-	g.roundAt = now
+	g.roundAt, g.isSettled, g.isPolled = now, g.isPolled && now-g.changedAt >= settleDuration, false
 	g.roundCount++
 	if now-g.expiredAt >= expiryInterval {
 		// To an isolated node all peers look departed, and it needs their addresses to come back.

@@ -102,6 +102,7 @@ func (s *gossipSimulation) runStep() {
 		for range node.pollCount {
 			if peer := s.nodes[s.random.IntN(len(s.nodes))].book.self; peer != node.book.self {
 				node.observeSource(s.now-node.startedAt, peer.id, route{peer.route.address, peer.record.Version})
+				node.isPolled = true
 			}
 		}
 		if !node.isStopped && s.now-node.startedAt >= node.getDeadline() {
@@ -190,6 +191,24 @@ func TestGossipConvergesAndThenCostsAFewPackets(t *testing.T) {
 	s.runFor(3 * time.Second)
 	if meanRate, maxRate := s.runFor(time.Minute); meanRate > 4.5 || maxRate > 10 {
 		t.Fatalf("nodes sent and received %.1f packets a second on average and %.1f at most, expected about 2 each way", meanRate, maxRate)
+	}
+}
+
+func TestPolledNodesGossipLessAndStillSpreadAChange(t *testing.T) {
+	t.Parallel()
+	s := newGossipSimulation(t, 100)
+	s.runUntilConverged()
+	s.startPolling()
+	s.runFor(settleDuration + settledInterval)
+	meanRate, _ := s.runFor(time.Minute)
+	require.Less(t, meanRate, 1.2)
+	s.moveNode(17)
+	require.Less(t, s.runUntilConverged(), 2*settledInterval)
+}
+
+func (s *gossipSimulation) startPolling() {
+	for _, node := range s.nodes {
+		node.pollCount = 1
 	}
 }
 
@@ -300,7 +319,8 @@ func BenchmarkGossip(b *testing.B) {
 	for b.Loop() {
 		s := newGossipSimulation(b, 2000)
 		b.ReportMetric(s.runUntilConverged().Seconds(), "start-s")
-		s.runFor(3 * time.Second)
+		s.startPolling()
+		s.runFor(settleDuration + settledInterval)
 		meanRate, maxRate := s.runFor(30 * time.Second)
 		b.ReportMetric(meanRate, "steady-mean-packets/s")
 		b.ReportMetric(maxRate, "steady-max-packets/s")
