@@ -65,7 +65,7 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 	isLatestSend := entry.holder == s && entry.sendIndex == event.Index
 	if statusCode := invalidTransferStatuses[result.Reason]; statusCode != 0 {
 		// The node may run a release with a wrong check, and another may yet execute the transfer.
-		other := p.findOtherStream(entry, s, now)
+		other := p.findOtherStream(entry, s, rankRemote, now)
 		if entry.isSuspect || other == nil && entry.attempts == entry.refusalCount {
 			answer.Err = &Error{StatusCode: statusCode, Code: result.Reason, Message: result.Message, AcceptedHeight: result.AcceptedHeight}
 			return answer, entry.callback

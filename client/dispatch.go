@@ -55,9 +55,9 @@ func (r *rotation) takeNext(matches func(*stream) bool) *stream {
 }
 
 type dispatchState struct {
-	// ranked has the streams of each rank as of the last check. Of the working ones, responsive has
-	// those just heard from, which cannot have stopped together with a silent one, and productive
-	// those that last got a transfer decided, which cannot be cut off together with a stuck one.
+	// ranked has the streams of each rank as of the last check. responsive has those just heard
+	// from, which cannot have stopped together with a silent one, and productive the working ones
+	// that last got a transfer decided, which cannot be cut off together with a stuck one.
 	ranked                 [rankUnusable]rotation
 	responsive, productive rotation
 	sendCount              int
@@ -91,7 +91,7 @@ func (p *Pool) rankStreams(now time.Duration) {
 		if streamRank < rankUnusable {
 			p.ranked[streamRank].streams = append(p.ranked[streamRank].streams, open)
 		}
-		if streamRank < rankSuspended && now-open.lastHeard < recentInterval {
+		if streamRank < rankUnusable && now-open.lastHeard < recentInterval {
 			p.responsive.streams = append(p.responsive.streams, open)
 		}
 		if streamRank < rankSuspended && p.lastDecidedAt-open.lastDecidedAt < recentInterval {

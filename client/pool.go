@@ -170,7 +170,10 @@ func (p *Pool) step(now time.Duration) {
 	if now >= p.checkAt {
 		p.checkStreams(now)
 		p.rankStreams(now)
-		p.expireTimers(now)
+		p.needsProbes = false
+		if p.expireTimers(now); p.needsProbes {
+			p.probeIdleStreams(now)
+		}
 		p.checkAt = now + checkInterval
 	}
 	p.sendQueues(now)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -47,6 +46,8 @@ type timeoutState struct {
 	lastCheck                      time.Duration
 	// resumedAt is the end of this process's last pause, whose heartbeats were still in the sockets.
 	resumedAt time.Duration
+	// needsProbes says that a silent node's transfer has found no node that was just heard from.
+	needsProbes bool
 }
 
 func (p *Pool) startTimer(entry *submission, now time.Duration) {
@@ -120,7 +121,10 @@ func (p *Pool) expireTimers(now time.Duration) {
 			// Its last send was refused, so the next one duplicates nothing.
 			entry.timeoutCount++
 			p.urgent.insert(entry, entry.createdAt)
-		case !p.resendOverdue(entry, now):
+		case p.resendOverdue(entry, now):
+		case entry.holder.isSilent:
+			p.timers.insert(entry, now+checkInterval) // It waits for the answers to probes.
+		default:
 			p.timers.insert(entry, now+max((now-entry.createdAt)/4, checkInterval))
 		}
 	}
@@ -142,10 +146,10 @@ func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent boo
 	isExempt := isNodeFault && entry.timeoutCount == 0 && now-entry.createdAt < promisedLatency
 	var target *stream
 	if isExempt {
-		target = p.findOtherStream(entry, holder, now)
+		target = p.findOtherStream(entry, holder, rankRemote, now)
 	}
 	if target == nil && p.resendTokens >= 1 {
-		if target = cmp.Or(p.findOtherStream(entry, holder, now), p.findStream(entry, holder, rankSuspended, now)); target != nil {
+		if target = p.findOtherStream(entry, holder, rankSuspended, now); target != nil {
 			p.resendTokens--
 		}
 	}
@@ -157,20 +161,38 @@ func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent boo
 	return true
 }
 
-// findOtherStream returns a working stream for entry other than excluded, or nil. If excluded is
-// unusable, a stream of the fallback rank will do.
-func (p *Pool) findOtherStream(entry *submission, excluded *stream, now time.Duration) *stream {
+// findOtherStream returns the best stream for entry other than excluded, or nil. If excluded is
+// silent, the result has just been heard from.
+func (p *Pool) findOtherStream(entry *submission, excluded *stream, worstRank rank, now time.Duration) *stream {
 	proven := &p.productive
 	if excluded.isSilent {
 		proven = &p.responsive
 	}
-	if found := proven.takeNext(func(s *stream) bool { return s != excluded && p.canSend(s, entry, rankRemote, now) }); found != nil {
-		return found
-	}
 	if p.getRank(excluded, now) == rankUnusable {
-		return p.findStream(entry, excluded, p.getFallbackRank(), now)
+		worstRank = max(worstRank, p.getFallbackRank())
 	}
-	return p.findStream(entry, excluded, rankRemote, now)
+	for streamRank := range worstRank + 1 {
+		if found := proven.takeNext(func(s *stream) bool { return s != excluded && p.canSend(s, entry, streamRank, now) }); found != nil {
+			return found
+		}
+	}
+	if excluded.isSilent {
+		p.needsProbes = true
+		return nil
+	}
+	return p.findStream(entry, excluded, worstRank, now)
+}
+
+// probeIdleStreams asks a few nodes that owe nothing for a heartbeat.
+func (p *Pool) probeIdleStreams(now time.Duration) {
+	for streamRank := range p.getFallbackRank() + 1 {
+		for range probeCount {
+			if idle := p.ranked[streamRank].takeNext(func(s *stream) bool { return !s.isLineDue }); idle != nil {
+				idle.needsProbe = true
+				idle.startWrite(now)
+			}
+		}
+	}
 }
 
 // suspendStream makes other nodes preferable to that of s until it gets a transfer decided in time, or

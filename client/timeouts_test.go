@@ -40,6 +40,43 @@ func TestTransfersLeavePausedNodesWithinASecond(t *testing.T) {
 	})
 }
 
+func TestResendsGoOnceToRunningNodesOfThePreferredSite(t *testing.T) {
+	for _, rate := range []int{0, 2000} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			s := newScript(t, 100, rate)
+			s.options.PreferredSite = "local"
+			for _, peer := range s.peers[:50] {
+				peer.node.Site = "local"
+			}
+			s.advance(time.Second)
+			var held []*record
+			for index := 0; index < 50; index += 5 {
+				held = append(held, s.submit(s.peers[index].node))
+			}
+			s.failFifth(func(peer *scriptedNode) { peer.isPaused = true })
+			s.finish(0)
+			for _, submitted := range held {
+				require.Equal(t, 2, submitted.answer.Attempts)
+				require.Less(t, submitted.latency, time.Second)
+				require.True(t, slices.ContainsFunc(s.peers[:50], func(peer *scriptedNode) bool { return peer.node.Name == submitted.answer.Node }), submitted.answer.Node)
+			}
+		})
+	}
+}
+
+func TestQueueDrainsWithFewFurtherRefusals(t *testing.T) {
+	const transferCount = 6000
+	s := newScript(t, 1, 0)
+	s.peers[0].capacity = 1200
+	for range transferCount {
+		s.submit(nil)
+	}
+	s.advance(scriptBlockInterval)
+	throttledCount := s.stats.Throttled
+	require.Less(t, s.finish(0), 5*time.Second)
+	require.LessOrEqual(t, s.stats.Throttled-throttledCount, uint64(transferCount/100))
+}
+
 func TestTransfersLeaveNodesThatCannotForward(t *testing.T) {
 	runAtEachSize(t, func(t *testing.T, s *script) {
 		s.failFifth(func(peer *scriptedNode) { peer.isCutOff = true })

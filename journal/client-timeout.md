@@ -32,6 +32,8 @@ These were rejected on paper:
 - **Resending to a node that was just heard from** is right after a silence, and wrong for nodes that cannot forward, since those send the
   most heartbeats. With a fifth of 600 nodes cut off, the slowest transfer took 12.4 s. Choosing a node that has just got a transfer decided gave 1.36 s.
 - **A bug.** The Pool took its own request for an immediate check for a pause of its process, and restarted every silence timer: 1,160 ms, and 970 ms without it.
+- **Dropping release 1's probes of idle nodes was a mistake,** which a review of the replaced tests found. With 9 of 10 idle nodes paused, a transfer was
+  sent up to 6 times. A silent node's transfers again go only to a node that was just heard from.
 - **A suspension of one timeout** ended before a large site's rotation came back to the node, so it did nothing: 7,008 resends of 44,000. With 16 timeouts, 3,656.
 - **Of 30 mechanisms that we disabled one at a time, 11 broke no test.** Nine got a test. Two were removed: a silence timeout that followed the
   latency (it ranged only from 250 to 333 ms), and a filter for the latencies of overtaken transfers.

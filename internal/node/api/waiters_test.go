@@ -20,7 +20,7 @@ func TestWaiterTable(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const capacity = 8
 		table, targets := newWaiterTable(capacity), []*subscriber{newSubscriber(), newSubscriber()}
-		isDue, isTaken := map[*waiter]bool{}, map[*waiter]bool{}
+		isDue, isAdded, isTaken := map[*waiter]bool{}, map[*waiter]bool{}, map[*waiter]bool{}
 		var unconfirmed, lookups []*waiter
 		drawWaiter := func() *waiter {
 			return newWaiter(rapid.Uint32Max(1).Draw(t, "account"), rapid.Uint64Max(1).Draw(t, "nonce"))
@@ -34,18 +34,28 @@ func TestWaiterTable(t *testing.T) {
 			}
 			unconfirmed = nil
 		}
+		countDue := func(matches func(*waiter) bool) (count int) {
+			for w := range isDue {
+				if matches(w) {
+					count++
+				}
+			}
+			return count
+		}
 		takeAnswers := func(target *subscriber) {
-			answers, _ := table.takeAnswers(target)
+			answers, moreDue := table.takeAnswers(target)
 			for _, w := range answers {
 				require.True(t, isDue[w] && w.target == target && !slices.Contains(unconfirmed, w))
 				require.False(t, isTaken[w] && w.err != nil && !w.isAbandoned, "a transfer that may take effect was refused")
 				delete(isDue, w)
 			}
+			require.Equal(t, countDue(func(w *waiter) bool { return w.target == target }) > 0, moreDue)
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(*rapid.T) {
 				w := drawWaiter()
-				isDue[w], unconfirmed = true, append(unconfirmed, table.addWaiters(drawTarget(), []*waiter{w})...)
+				added := table.addWaiters(drawTarget(), []*waiter{w})
+				isDue[w], isAdded[w], unconfirmed = true, len(added) == 1, append(unconfirmed, added...)
 			},
 			"confirm": confirmWaiters,
 			"decide":  func(*rapid.T) { table.answerDecisions([]Decision{{Payment: drawWaiter().Transfer.Payment}}) },
@@ -67,7 +77,7 @@ func TestWaiterTable(t *testing.T) {
 				}
 			},
 			"": func(t *rapid.T) {
-				require.Equal(t, len(targets[0].waiters)+len(targets[1].waiters), table.count)
+				require.Equal(t, countDue(func(w *waiter) bool { return isAdded[w] }), table.count)
 				require.LessOrEqual(t, table.count, capacity)
 			},
 		})
