@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -63,6 +64,9 @@ agent runs no command or program that is sent to it.`,
 			return err
 		}
 		address := listener.Addr().String()
+		if listener.Addr().(*net.TCPAddr).IP.IsLoopback() && net.ParseIP(bindHost) == nil && bindHost != "localhost" {
+			return errors.Join(newUsageError("--listen: this machine maps %s to the loopback address %s, which no other can reach: pass an IP address, or 0.0.0.0", bindHost, address), listener.Close())
+		}
 		if err := app.printResult(map[string]string{"address": address}, fmt.Sprintf("agent listening on %s\n", address)); err != nil {
 			return err
 		}

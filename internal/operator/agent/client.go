@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -179,7 +180,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 		request.Header.Set(genesisHeader, c.genesisHash.String())
 	}
 	response, err := c.httpClient.Do(request)
-	if err != nil {
+	if _, isOtherCredential := errors.AsType[*tls.CertificateVerificationError](err); isOtherCredential {
+		return nil, errors.New("the agent has another credential: install this network's credential.pem there, and restart it")
+	} else if err != nil {
 		// The URL adds nothing to the host's name, which the caller reports.
 		return nil, errors.Unwrap(err)
 	}

@@ -1,0 +1,33 @@
+package agent
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+)
+
+func TestLoopbackNameIsReplacedOnlyForARemoteCaller(t *testing.T) {
+	for _, test := range []struct{ hostName, localIP, expected string }{
+		{"localhost", "192.0.2.5", "192.0.2.5"}, {"localhost", "127.0.0.1", "localhost"}, {"198.51.100.1", "192.0.2.5", "198.51.100.1"},
+	} {
+		ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP(test.localIP)})
+		require.Equal(t, test.expected, replaceLoopbackName(ctx, test.hostName), "%+v", test)
+	}
+}
+
+func TestAgentWithAnotherCredentialIsNamed(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.TLS = p2p.NewCredential().ServerTLSConfig()
+	server.StartTLS()
+	defer server.Close()
+	_, err := NewClient(NewHTTPClient(p2p.NewCredential(), time.Minute), server.Listener.Addr().String(), chain.Hash{}).Describe(t.Context())
+	require.ErrorContains(t, err, "another credential")
+}
