@@ -149,6 +149,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 		"retry":                  {`"already_known":true`, `"already_known":false`, 0, "is not already_known"},
 		"nonce_conflict":         {`nonce_conflict`, `nonce_expired`, 0, "is rejected/nonce_expired"},
 		"nonce_order":            {`"next_nonce":"16"`, `"next_nonce":"0"`, 0, "has next_nonce 0, expected 16"},
+		"borrowed_gaps":          {`"status":"accepted"`, `"status":"pending","reason":"awaiting_earlier_nonces"`, 0, "waits for earlier nonces"},
 		"bad_signature":          {`"code":"bad_signature"`, `"status":"pending"`, http.StatusOK, "got HTTP 200, expected 422"},
 		"bad_signature_in_batch": {`"index":64,"acc`, `"index":0,"acc`, 0, "has the index 0, expected 64"},
 		"malformed_transfer":     {`"code":"overflow"`, `"code":"malformed"`, 0, "an amount of 2^64 got the code"},
@@ -160,7 +161,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 		"blocks":                 {`"amount":"5"`, `"amount":"6"`, 0, "0 times, expected once"},
 		"node_information":       {`"account_count":1000`, `"account_count":999`, 0, "999 accounts"},
 		"transfer_stream":        {`"index":4,`, `"index":2,`, 0, "out of range or repeated"},
-		"history":                {`"amount":"0"`, `"amount":"1"`, 0, "0 times, expected once"},
+		"history":                {`"status":"accepted","height":(\d+),"already_known"`, `"status":"accepted","height":1$1,"already_known"`, 0, "expected 0 < height <= accepted_height"},
 	}
 	var group sync.WaitGroup
 	for index, name := range conformance.ListCheckNames() {

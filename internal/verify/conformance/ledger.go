@@ -20,6 +20,7 @@ var ledgerChecks = []check{
 	{"retry", "A repeated transfer keeps its outcome, and pays once", true, checkRetry},
 	{"nonce_conflict", "Of two transfers with one nonce, one wins", true, checkNonceConflict},
 	{"nonce_order", "Nonces work in any order within the window", false, checkNonceOrder},
+	{"borrowed_gaps", "An account can borrow further gaps", false, checkBorrowedGaps},
 }
 
 func checkExactBalance(s *session) {
@@ -147,5 +148,23 @@ func checkNonceOrder(s *session) {
 		winner := s.lookUp(payment)
 		payment.To = payment.From
 		s.expectConflict("a transfer with the nonce of a closed gap", s.submit(payment), winner)
+	}
+}
+
+// checkBorrowedGaps opens several times the guaranteed gaps. Settling the pair fills them.
+func checkBorrowedGaps(s *session) {
+	var separators []client.Payment
+	for range 8 * guaranteedGaps {
+		s.newPayment(0)
+		separators = append(separators, s.newPayment(0))
+	}
+	var results []client.Result
+	s.postTransfers(s.signPayments(separators), decisionTimeout).decodeSuccess(&results)
+	for index, result := range results {
+		s.expect(result.Reason != client.ReasonAwaitingNonces,
+			"a transfer that opens one of %d gaps waits for earlier nonces (index %d), which is right only if other accounts have borrowed the whole pool", len(separators), index)
+	}
+	for _, result := range s.submitBatch(separators...) {
+		s.expectAccepted("a transfer that borrows a gap", result)
 	}
 }

@@ -55,6 +55,9 @@ type conformanceRunner struct {
 	// err is why the checks could not begin. hasEnded is true once no more results will come.
 	err      error
 	hasEnded bool
+	// hasFailed is true once a check has failed. stopTimeline is then called, since the verdict is certain.
+	hasFailed    bool
+	stopTimeline func(cause error)
 }
 
 // runUntilDone checks nodes until ctx ends. getStatuses returns a recent status of every node.
@@ -120,7 +123,8 @@ func (c *conformanceRunner) recordReport(checked conformance.NodeReport, reportP
 		previous := release.results[result.Check]
 		if result.Verdict == finding.Fail && previous.Verdict != finding.Fail {
 			reportProgress("%s (release %s) fails the conformance check %s: %s", checked.Node, checked.Release, result.Check, result.Message)
-			release.results[result.Check] = result
+			release.results[result.Check], c.hasFailed = result, true
+			c.stopTimeline(fmt.Errorf("the conformance check %s failed", result.Check))
 		} else if !isConclusive(previous) || previous.IsSkipped && result.Verdict == finding.Pass {
 			release.results[result.Check] = result
 		}
@@ -133,12 +137,18 @@ func (c *conformanceRunner) isReleaseChecked(release string) bool {
 	return c.hasEnded || c.byRelease[release].isComplete()
 }
 
+func (c *conformanceRunner) isVerdictCertain() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.hasFailed
+}
+
 // waitForRelease returns once every check has a result for release, so that the next step cannot
 // remove a release unchecked. After a timeout, listChecks reports the missing evidence.
 func (c *conformanceRunner) waitForRelease(ctx context.Context, release string) {
 	ctx, cancel := context.WithTimeout(ctx, releaseCheckTimeout)
 	defer cancel()
-	for c != nil && release != "" && !c.isReleaseChecked(release) && clock.Sleep(ctx, conformancePollInterval) {
+	for c != nil && release != "" && !c.isReleaseChecked(release) && !c.isVerdictCertain() && clock.Sleep(ctx, conformancePollInterval) {
 	}
 }
 

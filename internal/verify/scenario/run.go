@@ -209,6 +209,7 @@ func (r *rehearsal) runLoaded(ctx context.Context) {
 	var sampler sync.WaitGroup
 	sampler.Go(func() { r.monitor.sampleUntilDone(monitorCtx, r.network) })
 	if r.conformance != nil {
+		r.conformance.stopTimeline = cancelTimeline
 		sampler.Go(func() {
 			r.conformance.runUntilDone(monitorCtx, r.network, r.conformanceAccounts, r.monitor.listLatestStatuses)
 		})
@@ -224,7 +225,7 @@ func (r *rehearsal) runLoaded(ctx context.Context) {
 	}
 	<-loadEnd
 	for _, node := range conformance.SelectByRelease(r.monitor.listLatestStatuses()) {
-		if node.IsServing() {
+		if node.IsServing() && r.hasFinishedTimeline() {
 			r.conformance.waitForRelease(ctx, node.Release)
 		}
 	}

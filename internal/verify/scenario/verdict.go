@@ -11,10 +11,10 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
@@ -216,7 +216,7 @@ func (r *rehearsal) checkNodes() []report.Check {
 		if unrecovered, isExcused := r.monitor.findUnrecovered(); isExcused && len(unrecovered) > 0 {
 			recovery.Detail = "some nodes are still paused, partitioned or stopped"
 		} else if recovery = newNodeCheck(recovery.Name, fmt.Sprintf("did not serve within %s", r.getRecoveryTimeout()), unrecovered); len(unrecovered) == 0 {
-			recovery.Detail = fmt.Sprintf("%d nodes serve", latest.HealthCounts[client.HealthServing])
+			recovery.Detail = fmt.Sprintf("%d nodes serve", len(slices.DeleteFunc(slices.Clone(latest.Nodes), func(node inventory.NodeStatus) bool { return !node.IsServing() })))
 		}
 	}
 	return append(checks, recovery)

@@ -64,7 +64,7 @@ func newPassingRehearsal(t *testing.T) *rehearsal {
 	r.Timeline = []Step{{Name: "step", Key: "drain", Action: &DrainAction{}}}
 	r.stepResults = []stepResult{{hasStarted: true, window: replay.Window{Begin: 8 * time.Second, End: 10 * time.Second}}}
 	r.auditReport = &audit.Report{Verdict: finding.Pass, Promises: []audit.Promise{{ID: "P1", Verdict: finding.Pass}, {ID: "P4"}}}
-	r.monitor, r.conformance, r.logs = newMonitor(timeZero), &conformanceRunner{}, map[string][]logRecord{"n0": {{line: "a line"}}}
+	r.monitor, r.conformance, r.logs = newMonitor(timeZero), &conformanceRunner{stopTimeline: func(error) {}}, map[string][]logRecord{"n0": {{line: "a line"}}}
 	recordSample(r, func(*inventory.NodeStatus) {})
 	recordConformance(r, "v1", finding.Pass)
 	return r
@@ -179,6 +179,16 @@ func TestEveryProblemDecidesTheVerdict(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFailedConformanceCheckStopsTheTimeline(t *testing.T) {
+	r := newPassingRehearsal(t)
+	var cause error
+	r.conformance.stopTimeline = func(err error) { cause = err }
+	recordConformance(r, "v1", finding.Unchecked)
+	require.NoError(t, cause)
+	recordConformance(r, "v1", finding.Fail)
+	require.ErrorContains(t, cause, "exact_balance")
 }
 
 func TestEventsExplainChanges(t *testing.T) {
