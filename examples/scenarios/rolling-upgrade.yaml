@@ -40,6 +40,7 @@ timeline:
 
   - {name: crash of an archive, kill: {nodes: n0}, for: 2s}
   - {name: recovery from the crash, wait_for: roster, timeout: 30s}
+  - {name: genesis download, new_machine: candidate, timeout: 30s}
   - {name: new archive, add: {archive: true}, timeout: 30s}
   - {name: backfill, wait_for: history, timeout: 30s}
   - {name: long crash, kill: {nodes: n4}}

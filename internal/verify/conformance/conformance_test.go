@@ -160,6 +160,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 		"min_height":             {`("genesis_total".*"accepted_height":)\d+`, `${1}1`, 0, "was answered at height 1"},
 		"blocks":                 {`"amount":"5"`, `"amount":"6"`, 0, "0 times, expected once"},
 		"node_information":       {`"account_count":1000`, `"account_count":999`, 0, "999 accounts"},
+		"roster":                 {`"members":\[`, `"members":[{"name":"departed"},`, 0, "lists 2 members"},
 		"transfer_stream":        {`"index":4,`, `"index":2,`, 0, "out of range or repeated"},
 		"history":                {`"status":"accepted","height":(\d+),"already_known"`, `"status":"accepted","height":1$1,"already_known"`, 0, "expected 0 < height <= accepted_height"},
 	}

@@ -19,6 +19,7 @@ var readChecks = []check{
 	{"min_height", "A read waits for min_height, or fails", false, checkMinHeight},
 	{"blocks", "A block has its transfers and their outcomes, and links to its parent", true, checkBlocks},
 	{"node_information", "A node describes its network and itself", false, checkNodeInformation},
+	{"roster", "The roster lists each present validator once", false, checkRoster},
 }
 
 func checkAccountReads(s *session) {
@@ -106,5 +107,27 @@ func checkNodeInformation(s *session) {
 		answer := s.get("%s", path)
 		answer.expectStatus("GET "+path, http.StatusOK)
 		s.expect(bytes.Contains(answer.body, []byte(expected)), "%s does not contain %s", path, expected)
+	}
+}
+
+// checkRoster tolerates a difference that goes away, since the roster may change between two reads.
+func checkRoster(s *session) {
+	const maxComparisons = 4
+	for comparison := 1; s.err == nil; comparison++ {
+		var status client.Status
+		var roster client.Roster
+		s.get("/v1/status").decodeSuccess(&status)
+		s.get("/v1/roster").decodeSuccess(&roster)
+		keysByName := map[string]string{}
+		for _, member := range roster.Members {
+			s.expect(keysByName[member.Name] == "", "the roster lists %s twice", member.Name)
+			keysByName[member.Name] = member.ValidatorID
+		}
+		if len(roster.Members) == status.RosterSize && (!status.Voting || keysByName[s.node.Name] == status.ValidatorID) {
+			return
+		}
+		s.expect(comparison < maxComparisons, "the roster lists %d members and the validator_id %q for %s, and its status has %d and %s",
+			len(roster.Members), keysByName[s.node.Name], s.node.Name, status.RosterSize, status.ValidatorID)
+		s.submit(s.newPayment(0)) // It waits for a further block.
 	}
 }

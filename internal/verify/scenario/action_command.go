@@ -25,31 +25,39 @@ func (a *CommandAction) newDecoder(d *fileDecoder, _ *Step) decoder {
 	return decodeText(&a.Command)
 }
 
-// getCommandLogPath returns the file of a step's output, relative to the output directory.
-func getCommandLogPath(step Step) string {
+// getStepLogPath returns the file of the output of a step's process, relative to the output directory.
+func getStepLogPath(step Step) string {
 	return filepath.Join(logDirectoryName, fmt.Sprintf("step-%d.log", step.Index+1))
 }
 
-func (a *CommandAction) applyAction(ctx context.Context, r *rehearsal, step Step, _ uint64) (detail string, err error) {
+func (a *CommandAction) applyAction(ctx context.Context, r *rehearsal, step Step, _ uint64) (string, error) {
 	environment, err := r.listCommandVariables(ctx)
-	path := filepath.Join(r.outputDirectory, getCommandLogPath(step))
-	if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755)); err != nil {
-		return "", err
-	}
-	output, err := os.Create(path)
 	if err != nil {
 		return "", err
 	}
-	defer func() { err = errors.Join(err, output.Close()) }()
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", a.Command)
-	command.Dir, command.Env, command.Stdout, command.Stderr = a.directory, append(os.Environ(), environment...), output, output
+	command.Dir, command.Env = a.directory, append(os.Environ(), environment...)
+	return "exit status 0", r.runProcess(ctx, step, command)
+}
+
+// runProcess runs command, which ctx cancels, with its output in the step's log.
+func (r *rehearsal) runProcess(ctx context.Context, step Step, command *exec.Cmd) error {
+	path := filepath.Join(r.outputDirectory, getStepLogPath(step))
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	output, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	command.Stdout, command.Stderr = output, output
 	// The command gets its own process group, so that the step can end whatever it has started.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	if err := command.Run(); err != nil {
-		return "", errors.Join(context.Cause(ctx), fmt.Errorf("the command ended with %w", err))
+	if err = command.Run(); err != nil {
+		err = errors.Join(context.Cause(ctx), fmt.Errorf("the command ended with %w", err))
 	}
-	return "exit status 0", nil
+	return errors.Join(err, output.Close())
 }
 
 // listCommandVariables returns the environment variables that tell a command where the network is.

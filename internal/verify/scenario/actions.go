@@ -38,16 +38,17 @@ var actionConstructors = buildActionConstructors()
 
 func buildActionConstructors() map[string]func() Action {
 	constructors := map[string]func() Action{
-		"wait":      func() Action { return &WaitAction{} },
-		"wait_for":  func() Action { return &WaitForAction{} },
-		"slow":      func() Action { return &SlowAction{FaultAction{cluster.FaultOptions{Action: host.Degrade}}} },
-		"partition": func() Action { return &PartitionAction{FaultAction{cluster.FaultOptions{Action: host.Partition}}} },
-		"add":       func() Action { return &AddAction{} },
-		"drain":     func() Action { return &DrainAction{} },
-		"restart":   func() Action { return &RestartAction{} },
-		"churn":     func() Action { return &ChurnAction{} },
-		"activate":  func() Action { return &ActivateAction{} },
-		"command":   func() Action { return &CommandAction{} },
+		"wait":        func() Action { return &WaitAction{} },
+		"wait_for":    func() Action { return &WaitForAction{} },
+		"slow":        func() Action { return &SlowAction{FaultAction{cluster.FaultOptions{Action: host.Degrade}}} },
+		"partition":   func() Action { return &PartitionAction{FaultAction{cluster.FaultOptions{Action: host.Partition}}} },
+		"add":         func() Action { return &AddAction{} },
+		"drain":       func() Action { return &DrainAction{} },
+		"restart":     func() Action { return &RestartAction{} },
+		"churn":       func() Action { return &ChurnAction{} },
+		"activate":    func() Action { return &ActivateAction{} },
+		"new_machine": func() Action { return &NewMachineAction{} },
+		"command":     func() Action { return &CommandAction{} },
 	}
 	for _, fault := range []host.Action{host.Pause, host.Resume, host.Stop, host.Kill, host.Start, host.Wipe, host.Heal} {
 		constructors[string(fault)] = func() Action { return &FaultAction{cluster.FaultOptions{Action: fault}} }

@@ -136,13 +136,19 @@ func copyEntry(sourcePath, targetPath string) error {
 
 func (r *rehearsal) isOnHosts() bool { return len(r.Network.HostAddresses) > 0 }
 
-func (r *rehearsal) addReleases(ctx context.Context) (err error) {
+func (r *rehearsal) getBinaryPath(release string) (string, error) {
+	if r.Releases[release] == selfPath {
+		return os.Executable()
+	}
+	return filepath.Abs(r.Releases[release])
+}
+
+func (r *rehearsal) addReleases(ctx context.Context) error {
 	r.binaryHashes = map[string]chain.Hash{}
-	for name, path := range r.Releases {
-		if path == selfPath {
-			if path, err = os.Executable(); err != nil {
-				return err
-			}
+	for name := range r.Releases {
+		path, err := r.getBinaryPath(name)
+		if err != nil {
+			return err
 		}
 		if err := r.network.AddRelease(ctx, name, path); err != nil {
 			return fmt.Errorf("release %s: %w", name, err)

@@ -137,6 +137,7 @@ timeline:
   - wait_for: snapshot
   - {kill: {nodes: n1}, for: 100ms}
   - wait_for: roster
+  - new_machine: candidate
   - add: {archive: true}
   - wait_for: history
   - partition: {nodes: n2}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
@@ -234,8 +236,8 @@ func (r *rehearsal) checkSteps() (checks []report.Check) {
 			check.Detail = fmt.Sprintf("canceled: %v", result.err)
 		case result.err != nil:
 			location := finding.Location{Time: r.timeZero.Add(result.window.End), Node: nodeNamePattern.FindString(result.err.Error())}
-			if _, isCommand := step.Action.(*CommandAction); isCommand {
-				location.Log = getCommandLogPath(step)
+			if path := getStepLogPath(step); statefile.Exists(filepath.Join(r.outputDirectory, path)) {
+				location.Log = path
 			}
 			check = newFindingsCheck(check.Group, check.Name, fmt.Sprintf("line %d", step.Line), []finding.Finding{finding.New(step.Key, finding.Fail, location, "%v", result.err)})
 		case isWait:
