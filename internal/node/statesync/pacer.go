@@ -2,30 +2,44 @@ package statesync
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/internal/platform/clock"
 )
 
-// maxServedBytesPerSecond keeps the bulk replies of one node to about 3% of a core. A new node
-// needs at most 60 MB at the reference load, and gets them from several peers.
-const maxServedBytesPerSecond = 16 << 20
+const (
+	// maxServedBytesPerSecond keeps the bulk replies of one node to about 3% of a core. A new node
+	// needs at most 60 MB at the reference load, and gets them from several peers.
+	maxServedBytesPerSecond = 16 << 20
+	// maxPacedRequests leaves a quarter of the network's served calls to look-ups and surveys. A further
+	// request is refused, and its sender turns to another peer.
+	maxPacedRequests = 12
+)
+
+var errTooManyDownloads = errors.New("other peers are downloading from this node")
 
 // pacer builds one bulk reply at a time, with a pause after each. Consensus thus waits behind one reply
-// at most, however many peers catch up at once. The network's cap on served calls bounds the waiters.
+// at most, however many peers catch up at once.
 type pacer struct {
 	// nextAt holds the earliest time for the next reply. Whoever has taken the value may build one.
 	nextAt         chan time.Time
 	bytesPerSecond float64
+	requestCount   atomic.Int32
 }
 
 func newPacer(bytesPerSecond float64) *pacer {
-	p := &pacer{make(chan time.Time, 1), bytesPerSecond}
+	p := &pacer{nextAt: make(chan time.Time, 1), bytesPerSecond: bytesPerSecond}
 	p.nextAt <- time.Time{}
 	return p
 }
 
 func (p *pacer) buildReply(ctx context.Context, build func() ([]byte, error)) (reply []byte, err error) {
+	defer p.requestCount.Add(-1)
+	if p.requestCount.Add(1) > maxPacedRequests {
+		return nil, errTooManyDownloads
+	}
 	var nextAt time.Time
 	select {
 	case <-ctx.Done():

@@ -32,3 +32,20 @@ func TestPacerSpacesConcurrentReplies(t *testing.T) {
 		require.Equal(t, []time.Duration{0, 500 * time.Millisecond, time.Second, 1500 * time.Millisecond}, offsets)
 	})
 }
+
+func TestPacerRefusesRequestsBeyondItsCap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bulk, release := newPacer(1000), make(chan struct{})
+		build := func() ([]byte, error) { <-release; return nil, nil }
+		for range maxPacedRequests {
+			go func() { _, _ = bulk.buildReply(t.Context(), build) }()
+		}
+		synctest.Wait()
+		_, err := bulk.buildReply(t.Context(), build)
+		require.ErrorIs(t, err, errTooManyDownloads)
+		close(release)
+		synctest.Wait()
+		_, err = bulk.buildReply(t.Context(), build)
+		require.NoError(t, err)
+	})
+}
