@@ -35,6 +35,17 @@ const (
 // because a call on a reused stream that turns out to be dead is repeated.
 type Handler func(ctx context.Context, from chain.ValidatorID, request []byte) ([]byte, error)
 
+// afterReplyKey is the context key of a served call's *func().
+type afterReplyKey struct{}
+
+// AfterReply makes the Network call release once it no longer uses the response of the Handler that
+// was given ctx. A Handler may call it once, before it returns.
+func AfterReply(ctx context.Context, release func()) {
+	if hook, isServed := ctx.Value(afterReplyKey{}).(*func()); isServed {
+		*hook = release
+	}
+}
+
 // RemoteError is an error that the peer returned for a Call.
 type RemoteError struct{ Message string }
 
@@ -181,7 +192,9 @@ func (n *Network) serveCall(ctx context.Context, s *stream, request callRequest)
 		return sendError("peer is busy with %d other calls; try another peer", maxServedCalls)
 	}
 	n.counters.add(callsServed, 1)
-	response, err := handler.(Handler)(ctx, s.peer, request.payload)
+	release := func() {}
+	defer func() { release() }()
+	response, err := handler.(Handler)(context.WithValue(ctx, afterReplyKey{}, &release), s.peer, request.payload)
 	switch {
 	case err != nil:
 		return sendError("%v", err)

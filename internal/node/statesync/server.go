@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/store"
 )
 
@@ -21,6 +22,12 @@ const (
 	genesisLeaseTimeout = time.Second
 )
 
+// replyBuffer holds a blocks reply and the frame header of the block being read. Buffers are reused
+// because the first touch of a page costs a virtual machine more than all other work on its bytes.
+type replyBuffer [maxBlocksReplySize + 1024]byte
+
+var replyBuffers = sync.Pool{New: func() any { return new(replyBuffer) }}
+
 // ServeChain answers peers' requests for blocks, snapshots and outcomes from storage. While
 // checkServable returns an error, every request gets that error.
 func ServeChain(network Network, storage *store.Store, checkServable func() error, getCoverage func() Coverage) {
@@ -30,7 +37,7 @@ func ServeChain(network Network, storage *store.Store, checkServable func() erro
 	handleJSON(s, methodNonce, func(_ chain.ValidatorID, key chain.NonceKey) (NonceReport, error) {
 		return findStoredUse(storage, key, getCoverage())
 	})
-	handleBytes(s, methodManifest, func(_ chain.ValidatorID, height uint64) ([]byte, error) {
+	handleBytes(s, methodManifest, func(_ context.Context, _ chain.ValidatorID, height uint64) ([]byte, error) {
 		for _, manifest := range storage.Snapshots.List() {
 			if manifest.Height == height {
 				return manifest.AppendEncoded(nil), nil
@@ -38,14 +45,16 @@ func ServeChain(network Network, storage *store.Store, checkServable func() erro
 		}
 		return nil, fmt.Errorf("snapshot at height %d: %w", height, store.ErrNotStored)
 	})
-	handleBytes(bulk, methodSnapshotChunk, func(_ chain.ValidatorID, request chunkRequest) ([]byte, error) {
+	handleBytes(bulk, methodSnapshotChunk, func(_ context.Context, _ chain.ValidatorID, request chunkRequest) ([]byte, error) {
 		return storage.Snapshots.ReadChunk(request.Height, request.Index)
 	})
-	handleBytes(s, methodHeaders, func(_ chain.ValidatorID, request rangeRequest) ([]byte, error) {
+	handleBytes(s, methodHeaders, func(_ context.Context, _ chain.ValidatorID, request rangeRequest) ([]byte, error) {
 		return readHeaders(storage.History, request)
 	})
-	handleBytes(bulk, methodBlocks, func(_ chain.ValidatorID, request rangeRequest) ([]byte, error) {
-		return storage.History.ReadEncoded(request.From, request.To, maxBlocksReplySize)
+	handleBytes(bulk, methodBlocks, func(ctx context.Context, _ chain.ValidatorID, request rangeRequest) ([]byte, error) {
+		buffer := replyBuffers.Get().(*replyBuffer)
+		p2p.AfterReply(ctx, func() { replyBuffers.Put(buffer) })
+		return storage.History.ReadEncoded(buffer[:], request.From, request.To, maxBlocksReplySize)
 	})
 }
 
@@ -94,10 +103,10 @@ func findStoredUse(storage *store.Store, key chain.NonceKey, coverage Coverage) 
 func ServeGenesis(network Network, genesis *chain.Genesis, accounts chain.Accounts) {
 	leases := &leaseTable{expiries: map[chain.ValidatorID]time.Time{}}
 	s := server{network: network, checkServable: func() error { return nil }}
-	handleBytes(s, methodGenesis, func(from chain.ValidatorID, _ struct{}) ([]byte, error) {
+	handleBytes(s, methodGenesis, func(_ context.Context, from chain.ValidatorID, _ struct{}) ([]byte, error) {
 		return genesis.Bytes(), leases.renewLease(from, time.Now())
 	})
-	handleBytes(s, methodAccountsChunk, func(from chain.ValidatorID, request chunkRequest) ([]byte, error) {
+	handleBytes(s, methodAccountsChunk, func(_ context.Context, from chain.ValidatorID, request chunkRequest) ([]byte, error) {
 		chunks := splitChunks(accounts)
 		if request.Index < 0 || request.Index >= len(chunks) {
 			return nil, fmt.Errorf("chunk index %d must be 0 to %d", request.Index, len(chunks)-1)
@@ -134,7 +143,7 @@ type server struct {
 }
 
 // handleBytes registers a method with a JSON request and a binary reply.
-func handleBytes[Request any](s server, method string, handle func(chain.ValidatorID, Request) ([]byte, error)) {
+func handleBytes[Request any](s server, method string, handle func(context.Context, chain.ValidatorID, Request) ([]byte, error)) {
 	s.network.Handle(method, func(ctx context.Context, from chain.ValidatorID, data []byte) ([]byte, error) {
 		if err := s.checkServable(); err != nil {
 			return nil, err
@@ -144,15 +153,15 @@ func handleBytes[Request any](s server, method string, handle func(chain.Validat
 			return nil, fmt.Errorf("decode %s request: %w", method, err)
 		}
 		if s.pacer != nil {
-			return s.pacer.buildReply(ctx, func() ([]byte, error) { return handle(from, request) })
+			return s.pacer.buildReply(ctx, func() ([]byte, error) { return handle(ctx, from, request) })
 		}
-		return handle(from, request)
+		return handle(ctx, from, request)
 	})
 }
 
 // handleJSON registers a method with a JSON request and a JSON reply.
 func handleJSON[Request, Reply any](s server, method string, handle func(chain.ValidatorID, Request) (Reply, error)) {
-	handleBytes(s, method, func(from chain.ValidatorID, request Request) ([]byte, error) {
+	handleBytes(s, method, func(_ context.Context, from chain.ValidatorID, request Request) ([]byte, error) {
 		reply, err := handle(from, request)
 		if err != nil {
 			return nil, err

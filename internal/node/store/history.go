@@ -156,18 +156,14 @@ func (h *History) ReadHeaders(heights Range) ([]chain.Header, error) {
 
 var errReplyFull = errors.New("the block would exceed maxBytes")
 
-// ReadEncoded returns the blocks from height from to height to, for DecodeBlocks. They descend if
-// to is below from. It stops early at a gap or before it would exceed maxBytes, but returns at
-// least the block at from, or an error.
-func (h *History) ReadEncoded(from, to uint64, maxBytes int) ([]byte, error) {
-	var encoded []byte
+// ReadEncoded returns the blocks from height from to height to, for DecodeBlocks, in buffer as far as
+// they fit. They descend if to is below from. It stops early at a gap or before it would exceed
+// maxBytes, but returns at least the block at from, or an error.
+func (h *History) ReadEncoded(buffer []byte, from, to uint64, maxBytes int) ([]byte, error) {
+	encoded := buffer[:0]
 	for height, step := from, uint64(cmp.Compare(to, from)); ; height += step {
 		extended, err := readAtHeight(h, height, func(segment *segment, ordinal int) ([]byte, error) {
-			if size := segment.getPayloadSize(ordinal); height == from {
-				// Later blocks are about as large. One allocation costs less than the copies of a growing one.
-				blockCount := int(min(max(from, to)-min(from, to), maxSegmentBlocks)) + 1
-				encoded = make([]byte, 0, min(maxBytes, 2*size*blockCount, maxRetainedBufferBytes)+frameHeaderSize)
-			} else if len(encoded)+size > maxBytes {
+			if height != from && len(encoded)+segment.getPayloadSize(ordinal) > maxBytes {
 				return nil, errReplyFull
 			}
 			return segment.appendPayload(encoded, ordinal)

@@ -230,7 +230,7 @@ func TestFullSegmentIndexFindsEveryNonce(t *testing.T) {
 
 // readBlockRange reads blocks as state sync does: encoded by the server, and decoded by the client.
 func readBlockRange(history *History, from, to uint64, maxBytes int) ([]chain.ExecutedBlock, error) {
-	encoded, err := history.ReadEncoded(from, to, maxBytes)
+	encoded, err := history.ReadEncoded(nil, from, to, maxBytes)
 	if err != nil {
 		return nil, err
 	}
