@@ -25,6 +25,7 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [poll-timing](poll-timing.md) | One burst of rounds for each block |
 | | [signature-verification](signature-verification.md) | Vectorized batch verification |
 | | [small-machines](small-machines.md) | The proposer's and the relay's load on one core |
+| | [commit-cost](commit-cost.md) | The log's writes, wake-ups, memory and peers' downloads on a shared core |
 | | [cpu](cpu.md) | What each change to a validator's CPU time gained |
 | Tools | [launcher](launcher.md) | Processes, ports and agents, from one host to 1,000 |
 | | [host-identity](host-identity.md) | Telling processes, directories, releases and hosts apart; secrets; full disks |
