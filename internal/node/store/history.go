@@ -122,10 +122,7 @@ func (h *History) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 }
 
 func (h *History) readPayload(height uint64) ([]byte, error) {
-	return readAtHeight(h, height, func(segment *segment, ordinal int) ([]byte, error) {
-		payload, _, err := segment.readPayload(ordinal)
-		return payload, err
-	})
+	return readAtHeight(h, height, func(segment *segment, ordinal int) ([]byte, error) { return segment.appendPayload(nil, ordinal) })
 }
 
 // ReadHeader returns the header and the ID of the accepted block at height.
@@ -157,24 +154,29 @@ func (h *History) ReadHeaders(heights Range) ([]chain.Header, error) {
 	return headers, nil
 }
 
-// ReadEncoded returns the blocks from height from to height to, for DecodeBlocks. They descend if
-// to is below from. It stops early at a gap or before it would exceed maxBytes, but returns at
-// least the block at from, or an error.
-func (h *History) ReadEncoded(from, to uint64, maxBytes int) ([]byte, error) {
-	encoded, err := h.readPayload(from)
-	for height := from; err == nil && height != to; {
-		if to > from {
-			height++
-		} else {
-			height--
+var errReplyFull = errors.New("the block would exceed maxBytes")
+
+// ReadEncoded returns the blocks from height from to height to, for DecodeBlocks, in buffer as far as
+// they fit. They descend if to is below from. It stops early at a gap or before it would exceed
+// maxBytes, but returns at least the block at from, or an error.
+func (h *History) ReadEncoded(buffer []byte, from, to uint64, maxBytes int) ([]byte, error) {
+	encoded := buffer[:0]
+	for height, step := from, uint64(cmp.Compare(to, from)); ; height += step {
+		extended, err := readAtHeight(h, height, func(segment *segment, ordinal int) ([]byte, error) {
+			if height != from && len(encoded)+segment.getPayloadSize(ordinal) > maxBytes {
+				return nil, errReplyFull
+			}
+			return segment.appendPayload(encoded, ordinal)
+		})
+		if err != nil && height == from {
+			return nil, err
+		} else if err != nil {
+			return encoded, nil // The caller's next call starts at height, and gets any error.
 		}
-		payload, err := h.readPayload(height)
-		if err != nil || len(encoded)+len(payload) > maxBytes {
-			break // The caller's next call starts at height, and gets any error.
+		if encoded = extended; height == to {
+			return encoded, nil
 		}
-		encoded = append(encoded, payload...)
 	}
-	return encoded, err
 }
 
 // FindNonceUse returns the transfer that used a nonce. ErrNotStored means only that no stored
