@@ -17,7 +17,7 @@ import (
 const (
 	// The relay may take minRelayGrace to deliver a block that a peer has already named, and
 	// graceByteTime more for each byte that it carries at one height.
-	minRelayGrace, graceByteTime = 15 * time.Millisecond, 400 * time.Nanosecond
+	minRelayGrace, graceByteTime = 25 * time.Millisecond, 400 * time.Nanosecond
 	// missingLifetime is how long a block is fetched after the last peer named it.
 	missingLifetime = time.Second
 	// maxMissingBlocks caps the blocks being fetched. Past it, the highest is given up.
