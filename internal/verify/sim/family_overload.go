@@ -33,11 +33,18 @@ func (c *Cluster) watchDemotions(isChecked *bool) {
 // then the p99 must return to its earlier value, give or take the noise of a short window.
 func runOverload(c *Cluster, _ SeedOptions) {
 	const rate, window, backlogTimeout, settlingTime = 1000, 3 * time.Second, 30 * time.Second, 2 * time.Second
+	var slowest *request
 	measureP99 := func() float64 {
 		start := c.now
 		c.runFor(window)
 		c.runUntil(backlogTimeout, func() error { return c.findOpenRequest(start + window) })
-		return summarizeRequests(c.clients.listRequests(start, start+window)).ConflictFreeMs.P99
+		requests := c.clients.listRequests(start, start+window)
+		for index, r := range requests {
+			if index == 0 || r.latency > slowest.latency {
+				slowest = r
+			}
+		}
+		return summarizeRequests(requests).ConflictFreeMs.P99
 	}
 	c.startLoad(rate, time.Second)
 	earlierP99 := measureP99()
@@ -56,6 +63,7 @@ func runOverload(c *Cluster, _ SeedOptions) {
 	c.runUntilRecovered(backlogTimeout)
 	c.runFor(settlingTime)
 	if p99, limit := measureP99(), 1.25*earlierP99+100; p99 > limit {
-		c.checker.fail("the p99 is %.0f ms after the overload and was %.0f ms before, expected at most %.0f ms", p99, earlierP99, limit)
+		c.checker.fail("the p99 is %.0f ms after the overload and was %.0f ms before, expected at most %.0f ms; the slowest was sent at %s\n%s",
+			p99, earlierP99, limit, slowest.sentAt.Round(time.Millisecond), c.describeRequest(slowest))
 	}
 }
