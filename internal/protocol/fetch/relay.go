@@ -68,11 +68,12 @@ func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefi
 	}
 }
 
+// isIgnored applies only to demotions by a notice, which reaches every validator and the proposer itself.
 func (f *Fetcher) isIgnored(block *chain.Block) bool {
 	demotion, isDemoted := f.peers.FindDemotion(block.Proposer)
 	age := f.step.Now - demotion.At
 	isHandoverLate := block.Height > demotion.Height+handoverBlocks || age > f.peers.GetBlockInterval()+f.peers.GetAnswerTimeout()
-	return isDemoted && demotion.Fault != peers.Invalid && age < ignoreTime && isHandoverLate && block.Flags.Has(chain.FlagOwned) && block.Successor == block.Proposer
+	return isDemoted && demotion.Fault != peers.Invalid && demotion.Fault != peers.Silent && age < ignoreTime && isHandoverLate && block.Flags.Has(chain.FlagOwned) && block.Successor == block.Proposer
 }
 
 // isUnavoidable reports whether peers have accepted an ignored block, or keep preferring it. Those that

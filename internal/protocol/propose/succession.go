@@ -205,7 +205,11 @@ func (p *Proposer) isIncumbentLate() bool {
 	workSince, hasWork := p.forwarder.GetWork()
 	tip := p.chain.GetTip()
 	dueAt := max(workSince, p.blockedAt, p.succession.watchedSince) + 2*proposer.BlockInterval + 3*p.peers.GetAnswerTimeout()
-	return hasWork && tip.ArrivedAt > dueAt && !tip.GetHeader().Flags.Has(chain.FlagBacklog) && tip.GetHeader().Proposer == p.succession.incumbent
+	if !hasWork || tip.ArrivedAt <= dueAt || tip.GetHeader().Proposer != p.succession.incumbent {
+		return false
+	}
+	// Under a heavy load, transfers also wait on their way to a healthy proposer.
+	return !tip.Block.Flags.Has(chain.FlagBacklog) && max(len(tip.Block.Transfers), p.forwarder.CountPooled()) < chain.MaxBlockTransfers/4
 }
 
 // hasRecentDemotion reports whether this node must not demote the incumbent yet. While blocks are decided

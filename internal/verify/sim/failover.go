@@ -16,6 +16,8 @@ const (
 	// A transfer's timeout is twice the median of the last latencySampleCount latencies, within these bounds.
 	minClientTimeout, maxClientTimeout = 2 * silenceTimeout, promisedLatency / 2
 	latencySampleCount, maxDoublings   = 128, 4
+	// A late node is suspended for suspensionTimeouts, or until it gets a transfer decided in time.
+	suspensionTimeouts = 16
 	// Resends earn resendRatio tokens for each answer, and minResendRate a second.
 	resendRatio, minResendRate = 1.0 / 8, 16
 	// A node holds at most maxHeldCount transfers, and maxHeldBacklog that were older than urgentAge when sent.
@@ -116,8 +118,8 @@ func (c *Cluster) noteAnswer(n *node, r *request, answeredAt time.Duration) {
 	}
 	f, e := &c.clients.failover, &n.endpoint
 	f.resendTokens += resendRatio
-	if r.holder == n && r.lastSentAt >= e.lastDecidedSend {
-		e.lastDecidedSend, f.lastDecidedSend = r.lastSentAt, max(f.lastDecidedSend, r.lastSentAt)
+	if r.holder == n {
+		e.lastDecidedSend, f.lastDecidedSend = max(e.lastDecidedSend, r.lastSentAt), max(f.lastDecidedSend, r.lastSentAt)
 		if f.latencies = append(f.latencies, answeredAt-r.lastSentAt); answeredAt-r.lastSentAt <= f.timeout {
 			e.suspendedUntil, e.suspensionCount = 0, 0
 		}
@@ -159,7 +161,7 @@ func (c *Cluster) resendIfOverdue(r *request) {
 	}
 	isStuck := e.lastDecidedSend < r.lastSentAt
 	if isStuck && c.now >= e.suspendedUntil {
-		e.suspendedUntil, e.suspensionCount = c.now+f.timeout<<min(e.suspensionCount, maxDoublings), e.suspensionCount+1
+		e.suspendedUntil, e.suspensionCount = c.now+suspensionTimeouts*f.timeout<<min(e.suspensionCount, maxDoublings), e.suspensionCount+1
 	}
 	isExempt := r.resendCount == 0 && c.now-r.sentAt < promisedLatency && (hasFailed || isStuck && f.lastDecidedSend > r.lastSentAt)
 	if (isExempt || f.resendTokens >= 1) && c.submitRequest(r) {
