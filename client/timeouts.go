@@ -30,6 +30,7 @@ const (
 	resendRatio         = 1.0 / 8
 	minResendRate       = 16
 	resendTokenLifetime = time.Second
+	maxLateShare        = 0.25
 )
 
 var errSilent = errors.New("the node stopped sending heartbeats")
@@ -42,6 +43,8 @@ type timeoutState struct {
 	// lastDecidedSend is the time of the latest send that a node got decided, and lastDecidedAt
 	// that of the latest such answer.
 	lastDecidedSend, lastDecidedAt time.Duration
+	// lateShare is the recent share of decisions that took a node longer than promisedLatency.
+	lateShare float64
 	// progressSince is the start of the current run of decisions, none more than a timeout apart.
 	progressSince time.Duration
 	// lastLocalSend is lastDecidedSend for the preferred site. isSiteStuck says that a later send to
@@ -62,7 +65,12 @@ func (p *Pool) startTimer(entry *submission, now time.Duration) {
 
 // recordDecision notes that the node of s got the line at index decided.
 func (p *Pool) recordDecision(s *stream, index uint64, sentAt, now time.Duration) {
-	p.resendTokens += resendRatio
+	if p.lateShare -= p.lateShare / latencySampleCount; now-sentAt > promisedLatency {
+		p.lateShare += 1.0 / latencySampleCount
+	}
+	if !p.isOverloaded() {
+		p.resendTokens += resendRatio
+	}
 	if now-p.lastDecidedAt > p.timeout {
 		p.progressSince = now
 	}
@@ -80,6 +88,10 @@ func (p *Pool) recordDecision(s *stream, index uint64, sentAt, now time.Duration
 		s.suspendedUntil, s.suspensionCount = 0, 0
 	}
 }
+
+// isOverloaded reports whether the network is working off a backlog. Lateness then says nothing about
+// a node, and a resend would only add to the backlog.
+func (p *Pool) isOverloaded() bool { return p.lateShare > maxLateShare }
 
 // checkStreams updates the timeout and the budget, and finds the nodes that have gone silent.
 func (p *Pool) checkStreams(now time.Duration) {
@@ -150,14 +162,14 @@ func (p *Pool) expireTimers(now time.Duration) {
 // network that is late as a whole gets hardly any more work.
 func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent bool) {
 	holder := entry.holder
-	isStuck := holder.lastDecidedIndex < entry.sendIndex
+	isStuck := holder.lastDecidedIndex < entry.sendIndex && !p.isOverloaded()
 	if isStuck && !entry.isOverdue {
 		p.suspendStream(holder, now)
 		p.isSiteStuck = p.isSiteStuck || !holder.isSilent && holder.node.Site == p.options.PreferredSite && p.lastLocalSend < entry.lastSentAt
 	}
 	entry.isOverdue = true
 	isNodeFault := !holder.isHealthy() || isStuck && p.lastDecidedSend >= entry.lastSentAt
-	isLeftBehind := !IsServing(holder.health) && now-p.lastDecidedAt < p.timeout && now-p.progressSince > p.timeout
+	isLeftBehind := !IsServing(holder.health) && !p.isOverloaded() && now-p.lastDecidedAt < p.timeout && now-p.progressSince > p.timeout
 	isExempt := isLeftBehind || isNodeFault && !entry.wasExempt && now-entry.createdAt < promisedLatency
 	var target *stream
 	if isExempt {

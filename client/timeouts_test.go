@@ -299,6 +299,17 @@ func TestOldTransfersLeaveStalledNodesOnceOthersWork(t *testing.T) {
 	require.Less(t, s.now-healedAt, 5*time.Second)
 }
 
+func TestBacklogIsNotResentWhileItDrains(t *testing.T) {
+	s, _ := newSitesScript(t)
+	s.isStalled, s.capacity = true, 4000
+	s.advance(10 * time.Second)
+	s.isStalled = false
+	s.advance(time.Second)
+	resentCount := s.stats.Resent
+	s.advance(4 * time.Second)
+	require.Less(t, s.stats.Resent-resentCount, uint64(400))
+}
+
 func TestStalledNodesGetNoOverflow(t *testing.T) {
 	s := newScript(t, 3, 0)
 	s.peers[0].reportedHealth = HealthStalled
