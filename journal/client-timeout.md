@@ -65,6 +65,21 @@ for it, and the budget moved 200 a second. Three changes left about 20 late, the
 - A transfer of any age leaves a node that is not serving, once others have been productive for a timeout.
 - A node that returns to `serving` is no longer suspended. After a stall, the first few nodes to answer had otherwise got all new transfers.
 
+## Resends during a backlog
+
+After a 15 s three-way partition of 45 validators on three cores at 1,500/s, the cores are saturated while the backlog drains. Every node then looks
+stuck, and some other node has always just decided a later transfer, so the exemption fired throughout. The median is no guide, since its thinned samples
+turn over too slowly. The Pool now keeps the share of answers that took over 2 s. Above a quarter, it earns no budget and blames no node.
+
+| Pool | Resends | Transfers of the 9 s after the heal that took over 2 s | Slowest |
+| --- | --- | --- | --- |
+| Before | 11,040 | 1,257 | 4.3 s |
+| With no resends but those for silence | 938 | 220 | 3.1 s |
+| Now, three runs | 4,320; 5,775; 6,276 | 900; 4,248; 53 | 3.6 s; 6.1 s; 2.8 s |
+
+The machine was shared, and in the first two of those runs the generator itself stalled for seconds, so they prove little. The second row shows that
+the network misses the 2 s here whatever the Pool does. In the model, the resends in 4 s of a drain fell from 1,990 to under 400.
+
 **The code did not get shorter.** These counts are from before the probes and the rules for sites. The files that choose nodes and resend have about as many lines as before (480 against 440), and the
 Pool as a whole grew from 910 to 1,290 with discovery, load balancers and ages. Their constants went only from 18 to 17.
 
