@@ -23,8 +23,9 @@ const (
 
 // path holds the delays measured to the peers of this site, or to all peers.
 type path struct {
-	// roundTrip estimates the 98th percentile of a query's round trip.
-	roundTrip time.Duration
+	// roundTrip estimates the 98th percentile of a query's round trip, but at most twice usualRoundTrip,
+	// the 67th, plus timeoutMargin. So a fifth of the peers on slow links lengthen no timeout by much.
+	roundTrip, usualRoundTrip time.Duration
 	// ackDelay is the slowest recent acknowledgement as of ackedAt. Nodes with a role are busier than most.
 	ackDelay, ackedAt time.Duration
 }
@@ -39,6 +40,12 @@ func (p *path) observeRoundTrip(roundTrip time.Duration) {
 	default:
 		p.roundTrip = max(p.roundTrip-stepSize/49, time.Millisecond)
 	}
+	if stepSize := p.usualRoundTrip / 25; roundTrip > p.usualRoundTrip {
+		p.usualRoundTrip = min(p.usualRoundTrip+stepSize, maxRoundTrip)
+	} else {
+		p.usualRoundTrip = max(p.usualRoundTrip-stepSize/2, time.Millisecond)
+	}
+	p.roundTrip = min(p.roundTrip, 2*p.usualRoundTrip+timeoutMargin)
 }
 
 func (p *path) getAckDelay(now time.Duration) time.Duration {
@@ -61,7 +68,7 @@ type Timing struct {
 }
 
 func newTiming(context *step.Context) *Timing {
-	initial := path{roundTrip: initialRoundTrip}
+	initial := path{roundTrip: initialRoundTrip, usualRoundTrip: initialRoundTrip}
 	return &Timing{step: context, local: initial, all: initial, penalties: map[chain.ValidatorID]penalty{}}
 }
 
