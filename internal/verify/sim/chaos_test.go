@@ -61,3 +61,11 @@ func TestChaosWithRosterChanges(t *testing.T) {
 func TestP3HoldsFromTheInstantOfAHeal(t *testing.T) {
 	runSeeds(t, 30, SeedOptions{Family: "heal", MinNodes: 3, MaxNodes: 20})
 }
+
+func TestSickNodesDelayNobody(t *testing.T) {
+	runSeeds(t, 40, SeedOptions{Family: "sickness", MinNodes: 5, MaxNodes: 20})
+}
+
+func TestLatencyReturnsAfterAnOverload(t *testing.T) {
+	runSeeds(t, 3, SeedOptions{Family: "overload", MinNodes: 3, MaxNodes: 9})
+}

@@ -19,7 +19,6 @@ type blockHistory struct {
 	// mayBeInvalid says that the block or an ancestor came from a faulty release. wasDisowned says that
 	// a validator has voted against its ballot-0 lock on the block.
 	mayBeInvalid, wasDisowned bool
-	ownedChild                *chain.Block
 	// holders have the block on disk, and acceptors its acceptance.
 	holders   map[*node]bool
 	acceptors map[chain.ValidatorID]bool
@@ -37,6 +36,8 @@ type checker struct {
 
 	blocks map[chain.Hash]*blockHistory
 	voters map[voterKey]voterHistory
+	// ownedChildren is by the ID of the parent.
+	ownedChildren map[chain.Hash]chain.Hash
 	// forgetful holds the validators that were given an old disk without a new key.
 	forgetful            map[chain.ValidatorID]bool
 	hasSeenFaultyRelease bool
@@ -60,6 +61,7 @@ func newChecker(c *Cluster) checker {
 	return checker{
 		cluster: c, rosters: []*roster.Roster{c.genesisState.Roster}, reference: newReferenceLedger(c.genesis.AccountCount),
 		blocks: map[chain.Hash]*blockHistory{}, voters: map[voterKey]voterHistory{}, forgetful: map[chain.ValidatorID]bool{},
+		ownedChildren: map[chain.Hash]chain.Hash{},
 	}
 }
 

@@ -15,18 +15,12 @@ type voterHistory struct{ vote, lock snow.Choice }
 
 func isOwned(block *chain.Block) bool { return block.Flags.Has(chain.FlagOwned) }
 
-// checkOwnership checks a new block that claims ballot 0. Ownership follows the parent's header, and
-// even an owner marks only one child.
+// checkOwnership checks a new block that claims ballot 0. Even its owner marks only one child of a parent.
 func (k *checker) checkOwnership(block *chain.Block) {
-	parent := k.blocks[block.Parent]
-	switch {
-	case parent == nil || !parent.block.HasResult():
-		k.fail("P2: block %d is owned, but its parent is the genesis or has version 1", block.Height)
-	case parent.ownedChild != nil:
-		k.fail("P2: blocks %s and %s at height %d are both owned children of %s", parent.ownedChild.ID, block.ID, block.Height, block.Parent)
-	default:
-		parent.ownedChild = block
+	if other, found := k.ownedChildren[block.Parent]; found {
+		k.fail("P2: blocks %s and %s at height %d are both owned children of %s", other, block.ID, block.Height, block.Parent)
 	}
+	k.ownedChildren[block.Parent] = block.ID
 }
 
 // hasOwnedBallot reports whether ballot 0 among the block and its siblings is reserved for an owned one.
@@ -45,6 +39,9 @@ func (k *checker) checkChoice(n *node, history *blockHistory, record chain.Recor
 	}
 	if n.release == correctRelease && history.hasForgery {
 		k.fail("%s backed block %d, which holds an invalid signature, on the correct release", n.name, record.Height)
+	}
+	if isOwned(history.block) && !k.hasOwnedBallot(history.block) {
+		k.fail("P2: %s backed block %d, which is owned although its parent is the genesis or has version 1", n.name, record.Height)
 	}
 	if record.Kind == chain.VoteRecord {
 		k.checkVote(n, history, choice, previous)
