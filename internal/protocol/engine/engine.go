@@ -134,6 +134,9 @@ func (e *Engine) setTime(now time.Duration) {
 	e.gates.NoteInput(now)
 	if e.step.Now = max(e.step.Now, now); e.step.Now >= e.nextTickAt && !e.gates.IsHalted() {
 		e.nextTickAt = e.step.Now + liveness.Interval
+		if e.gates.AwaitsFreshAnswer() {
+			e.peers.RetractHeartbeat()
+		}
 		e.peers.UpdateLiveness(e.gates.IsFit() && e.membership.GetMode() != membership.ShuttingDown)
 		e.peers.Refresh()
 		e.membership.RequestChange()

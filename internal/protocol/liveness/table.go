@@ -74,6 +74,10 @@ func (t *Table) Beat(now time.Duration, slot roster.Slot) {
 	t.setCounter(now, int(slot), max(t.getCounter(int(slot))+1, unknown+1))
 }
 
+// Retract withdraws the node's own counter, whose last beat no peer may have heard. Merge then brings
+// back the value that they know.
+func (t *Table) Retract(slot roster.Slot) { clear(t.counters[int(slot)*counterSize:][:counterSize]) }
+
 // AppendSegment appends the next counters in rotation, in at most maxSize bytes.
 func (t *Table) AppendSegment(buffer []byte, maxSize int) []byte {
 	slotCount := len(t.advancedAt)

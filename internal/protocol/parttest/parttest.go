@@ -117,6 +117,9 @@ func (v *Validator) PassTime(duration time.Duration, liveCount int) {
 			segment = binary.BigEndian.AppendUint16(segment, v.heartbeat)
 		}
 		v.Peers.NotePeer(0, 0, segment)
+		for range 10 {
+			v.Peers.NoteAnswer()
+		}
 		v.Peers.NoteRound(10, 10)
 		v.Peers.UpdateLiveness(true)
 		v.Peers.Refresh()

@@ -61,7 +61,7 @@ type Timing struct {
 	hasRemoteSites bool
 	penalties      map[chain.ValidatorID]penalty
 
-	// closedQueryCount counts the queries of the closed rounds, and lossShare is the recent share without an answer.
+	// closedQueryCount counts the queries that were answered or timed out, and lossShare is the recent share without an answer.
 	closedQueryCount uint64
 	lastClosedAt     time.Duration
 	lossShare        float64
@@ -90,9 +90,12 @@ func (t *Timing) NoteRoundTrip(roundTrip time.Duration, isLocal bool) {
 	}
 }
 
+// NoteAnswer records an answer in an open round. It counts at once, so that silent peers do not delay their own detection.
+func (t *Timing) NoteAnswer() { t.closedQueryCount, t.lastClosedAt = t.closedQueryCount+1, t.step.Now }
+
 // NoteRound records a closed round.
 func (t *Timing) NoteRound(queryCount, answerCount int) {
-	t.closedQueryCount, t.lastClosedAt = t.closedQueryCount+uint64(queryCount), t.step.Now
+	t.closedQueryCount, t.lastClosedAt = t.closedQueryCount+uint64(queryCount-answerCount), t.step.Now
 	weight := min(1, float64(queryCount)/lossWindow)
 	t.lossShare += weight * (1 - float64(answerCount)/float64(queryCount) - t.lossShare)
 }

@@ -140,6 +140,13 @@ func (v *View) AppendHeartbeats(buffer []byte, maxSize int) []byte {
 	return v.table.AppendSegment(buffer, maxSize)
 }
 
+// RetractHeartbeat keeps a beat from before a pause from reviving the node before it has caught up.
+func (v *View) RetractHeartbeat() {
+	if v.self != nil {
+		v.table.Retract(v.selfSlot)
+	}
+}
+
 // UpdateLiveness updates the suspicions. Unless isFit, the node keeps its own heartbeat still, so
 // that its peers route around it.
 func (v *View) UpdateLiveness(isFit bool) {

@@ -133,6 +133,7 @@ func (p *Poller) ReceiveAnswer(from chain.ValidatorID, answer *message.Answer) {
 		return
 	}
 	r.answered = append(r.answered, slot)
+	p.peers.NoteAnswer()
 	for i, parent := 0, answer.Branch.Parent; r.isRepresentative && i < len(answer.Branch.Stances); i++ {
 		stance := &answer.Branch.Stances[i]
 		r.opinions = append(r.opinions, consensus.Opinion{Slot: slot, Parent: parent, Opinion: snow.Opinion{Preferred: stance.Preferred, Vote: stance.Vote}})
