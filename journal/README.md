@@ -34,7 +34,7 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [client-failover](client-failover.md), [load-generation](load-generation.md) | The transfer stream, failover and open-loop load |
 | | [client-timeout](client-timeout.md), [api-answers](api-answers.md) | When the SDK resends; what an answer promises, and fair shares of the API |
 | | [account-leases](account-leases.md), [own-payments](own-payments.md) | Concurrent loads; imports, ordered replay, reconciliation and `explain` |
-| | [rehearsals](rehearsals.md), [dashboard](dashboard.md) | Scenarios, verdicts and the live page |
+| | [rehearsals](rehearsals.md), [release-verdicts](release-verdicts.md), [dashboard](dashboard.md) | Scenarios, verdicts and the live page |
 | Checking | [simulator](simulator.md), [history-checker](history-checker.md), [missing-evidence](missing-evidence.md) | The deterministic simulator, the audit, and why it has a third verdict |
 | | [simulator-cost-model](simulator-cost-model.md) | Simulated machines with a CPU, and their calibration |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | Findings from reading the code, and from checking each promise from outside |

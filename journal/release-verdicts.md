@@ -44,6 +44,9 @@ A model that had not seen the checks planted 25 bugs, and the upgrade failed 21,
 | A join keeps the node's old key | As above; it had been planted in an earlier version |
 | `/v1/roster` lists departed validators | The check `roster` |
 
+With those changes it failed all 10 of a second, new set, each within 90 s. Twenty rehearsals of an unchanged release, three at a time on
+three cores, all passed in 101 to 109 s. Both scores are from before consensus changed to one step of evidence.
+
 ## What it still cannot see
 
 - Signature checks on the path between peers, which only a faulty peer exercises.

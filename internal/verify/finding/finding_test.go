@@ -27,3 +27,7 @@ func TestFindingRoundTripsThroughJSON(t *testing.T) {
 	require.Equal(t, expected, decoded)
 	require.ErrorContains(t, json.Unmarshal([]byte(`{"verdict": "passed"}`), &decoded), "expected one of unchecked, pass, fail")
 }
+
+func TestEscapeControlsKeepsLinesApart(t *testing.T) {
+	require.Equal(t, "first; second: third. fourth\ufffd", EscapeControls("first\n  second:\nthird.\r\nfourth\u202e\n"))
+}

@@ -1,12 +1,18 @@
 package finding
 
 import (
+	"regexp"
 	"strings"
 	"unicode"
 )
 
-// EscapeControls makes text safe for one line of a terminal. Runs of white space become one space.
+// lineBreakPattern matches the white space between two lines, the first of which ends without punctuation.
+var lineBreakPattern = regexp.MustCompile(`([^\s.:;])\s*\n\s*`)
+
+// EscapeControls makes text safe for one line of a terminal. A semicolon separates its lines, and
+// other runs of white space become one space.
 func EscapeControls(text string) string {
+	text = lineBreakPattern.ReplaceAllString(strings.TrimSpace(text), "$1; ")
 	return strings.Map(func(character rune) rune {
 		if unicode.IsControl(character) {
 			return unicode.ReplacementChar
