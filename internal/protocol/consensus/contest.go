@@ -92,7 +92,8 @@ type Opinion struct {
 }
 
 // TallyPreferences counts a closed round that drew the slots in drawn and heard from those in answered.
-func (c *Chain) TallyPreferences(drawn, answered []roster.Slot, opinions []Opinion) {
+// opensBallots says that the round was sent to settle a split.
+func (c *Chain) TallyPreferences(drawn, answered []roster.Slot, opinions []Opinion, opensBallots bool) {
 	var matching []snow.Opinion
 	c.tree.forEachParent(func(parent *Node) {
 		isActive := func(slot roster.Slot) bool { return c.state.Roster.GetMember(slot).IsActive(parent.Height + 1) }
@@ -110,7 +111,7 @@ func (c *Chain) TallyPreferences(drawn, answered []roster.Slot, opinions []Opini
 				matching = append(matching, opinion.Opinion)
 			}
 		}
-		if parent.Height < c.GetHorizon() && parent.decision.TallyPreferences(countActive(drawn), countActive(answered), matching) {
+		if parent.Height < c.GetHorizon() && parent.decision.TallyPreferences(countActive(drawn), countActive(answered), matching, opensBallots) {
 			c.step.Counters.NearEvenSplits++
 		}
 	})

@@ -111,6 +111,9 @@ func (v *View) GetSpan() Span { return v.spans[0] }
 // HasQuorum reports whether a quorum of the first undecided height is not suspected.
 func (v *View) HasQuorum() bool { return v.hasQuorum }
 
+// GetQuorumTime returns how long the node has had a quorum without interruption.
+func (v *View) GetQuorumTime() time.Duration { return v.step.Now - v.quorumSince }
+
 // GetSilence returns how long the member in slot has been silent while this node had a quorum.
 func (v *View) GetSilence(slot roster.Slot) time.Duration {
 	return v.step.Now - max(v.table.GetLastAdvance(slot), v.quorumSince)

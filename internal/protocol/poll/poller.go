@@ -171,7 +171,7 @@ func (p *Poller) CloseRounds() {
 			p.chain.CloseFirstRound(first.parent, first.height, first.kind)
 		}
 		if r.isRepresentative {
-			p.chain.TallyPreferences(r.slots, r.answered, r.opinions)
+			p.chain.TallyPreferences(r.slots, r.answered, r.opinions, r.awaited.Event == message.PreferenceEvent)
 		}
 		return true
 	})

@@ -161,8 +161,11 @@ func (p *Poller) newCondition(event message.Event, height uint64, roundTripCount
 // waits for the budget.
 func (p *Poller) startPreferenceRound() bool {
 	index := slices.IndexFunc(p.schedule.contests, func(contest consensus.Contest) bool {
-		return contest.NeedsSnowball || contest.ChildCount > 1 && !contest.KnowsLock && contest.HasPreference &&
-			(p.step.Parameters.Proposers == 1 || p.step.Now > contest.ArrivedAt+4*p.peers.GetRoundTrip())
+		// A race whose votes are split may well have a quorum all the same, so it gets its time.
+		if contest.HasVote && p.step.Parameters.Proposers > 1 && p.step.Now < contest.ArrivedAt+4*p.peers.GetRoundTrip() {
+			return false
+		}
+		return contest.NeedsSnowball || contest.ChildCount > 1 && !contest.KnowsLock && contest.HasPreference
 	})
 	if index < 0 || slices.ContainsFunc(p.open, func(r *round) bool { return r.awaited.Event == message.PreferenceEvent }) {
 		return true

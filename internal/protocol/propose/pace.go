@@ -13,13 +13,13 @@ import (
 const (
 	// Proposals stop while the preferred chain holds this many undecided blocks or transfers, so an
 	// overloaded network pushes back on clients instead of queueing blocks.
-	maxUndecidedBlocks, maxUndecidedTransfers = 8, 3 * chain.MaxBlockTransfers
+	maxUndecidedBlocks, maxUndecidedTransfers = 16, 3 * chain.MaxBlockTransfers
 	// The interval moves towards intervalShare of the time to a decision, up to maxInterval.
 	intervalShare = 0.45
 	maxInterval   = 400 * time.Millisecond
 	// The quota for overdue transfers grows by admissionStep while blocks are decided within
 	// TargetDecisionTime and shrinks by a quarter when they are not, so a backlog gets the spare capacity.
-	TargetDecisionTime = 350 * time.Millisecond
+	TargetDecisionTime = 400 * time.Millisecond
 	admissionStep      = 128
 )
 
@@ -31,7 +31,7 @@ func (p *Proposer) isChainFull(rank int) bool {
 		transferCount += len(node.Block.Transfers)
 	}
 	if p.isRacing() {
-		maxCount /= 2
+		maxCount /= 4
 	}
 	if rank > 0 {
 		maxCount, transferCount = maxCount-1, transferCount*3/2
@@ -42,6 +42,9 @@ func (p *Proposer) isChainFull(rank int) bool {
 // setPace sets the interval and the quota that the child of parent advertises.
 func (p *Proposer) setPace(header *chain.Header, parent *consensus.Node) {
 	previous, decisionTime := parent.GetHeader(), p.chain.GetDecisionTime()
+	if decisionTime > p.peers.GetQuorumTime() {
+		decisionTime = 0 // The block waited for a quorum, and says nothing about the capacity.
+	}
 	minInterval, targetTime := proposer.BlockInterval, TargetDecisionTime
 	if p.isRacing() {
 		minInterval, targetTime = proposer.RacingInterval, 2*TargetDecisionTime

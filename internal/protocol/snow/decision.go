@@ -211,7 +211,8 @@ func (d *Decision) Observe(slot roster.Slot, stance *Stance) {
 // TallyPreferences counts one closed round whose sample represents the roster. answerCount of its
 // sampleSize members answered, and opinions are those of the ones whose preferred chain includes this
 // parent. It reports whether this was the first round on rivals and none of them had over 60%.
-func (d *Decision) TallyPreferences(sampleSize, answerCount int, opinions []Opinion) (isNearEven bool) {
+// The validator moves to a new ballot only if opensBallot.
+func (d *Decision) TallyPreferences(sampleSize, answerCount int, opinions []Opinion, opensBallot bool) (isNearEven bool) {
 	if d.parameters.Consensus == chain.Classic {
 		if d.decided.IsZero() && sampleSize > 0 && d.snowball.tallyClassic(opinions, sampleSize) {
 			d.decided, d.basis, d.snowball.preferred = d.snowball.streakChild, Sampled, d.snowball.streakChild
@@ -219,7 +220,7 @@ func (d *Decision) TallyPreferences(sampleSize, answerCount int, opinions []Opin
 		return false
 	}
 	isNearEven = d.snowball.tallyMajority(opinions)
-	if d.shouldOpenBallot(answerCount, opinions) {
+	if opensBallot && d.shouldOpenBallot(answerCount, opinions) {
 		d.nextBallot = max(d.nextBallot, d.vote.Ballot+1)
 	}
 	return isNearEven

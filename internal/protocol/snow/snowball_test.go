@@ -13,7 +13,7 @@ func TestClassicRuleLeavesAnEvenSplit(t *testing.T) {
 	decision := NewDecision(&parameters, chain.Rules1)
 	decision.AddChild(worse, 1, false)
 	decision.AddChild(better, 0, false)
-	decision.TallyPreferences(4, 4, []Opinion{{Preferred: better}, {Preferred: better}, {Preferred: worse}, {Preferred: worse}})
+	decision.TallyPreferences(4, 4, []Opinion{{Preferred: better}, {Preferred: better}, {Preferred: worse}, {Preferred: worse}}, true)
 	if decided, _ := decision.GetDecided(); decision.GetPreference() != better || !decided.IsZero() {
 		t.Errorf("prefers %s and decided %s, expected the better-ranked child and no decision", decision.GetPreference(), decided)
 	}
