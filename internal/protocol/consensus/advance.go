@@ -44,6 +44,11 @@ func (c *Chain) advanceDecision(parent *Node, policy Policy) {
 	if height > c.GetHorizon() {
 		return
 	}
+	for _, node := range c.tree.rejected { // A block can be rejected before its parent arrives.
+		if node.Block.Parent == parent.ID && node.isOwned() {
+			parent.decision.RejectOwnedChild(node.ID)
+		}
+	}
 	parent.decision.WeighEvidence(c.getQuorumSize(height), false)
 	// A vote for a rival would keep the validator from locking the owned child, once that is verified.
 	awaitsOwnedChild := slices.ContainsFunc(c.tree.undecided, func(node *Node) bool {

@@ -79,9 +79,6 @@ func (c *Chain) rejectBlock(node *Node, fault error) {
 	c.tree.reject(node, fault)
 	c.changes.Rejected, c.isDirty = append(c.changes.Rejected, node), true
 	c.step.Counters.InvalidBlocks++
-	if parent := c.tree.nodes[node.Block.Parent]; parent != nil && node.isOwned() {
-		parent.decision.RejectOwnedChild(node.ID)
-	}
 }
 
 // attachBlocks executes each verified block whose parent is attached. The result depends only on

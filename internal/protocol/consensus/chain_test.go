@@ -70,3 +70,16 @@ func TestDecisionAbandonsTheRivalBranch(t *testing.T) {
 	require.True(t, v.Chain.TakeChanges().IsReorganized)
 	require.EqualValues(t, 2, v.Counters.AbandonedBlocks)
 }
+
+// A quorum's rejections are all that frees a validator from its ballot-0 lock on an invalid block.
+func TestOwnedBlockRejectedBeforeItsParentArrivesIsReported(t *testing.T) {
+	builder, v := parttest.New(t, 6), parttest.New(t, 6)
+	parent := builder.AttachBlock(builder.BuildBlock(builder.Chain.GetRoot(), chain.Header{}))
+	owned := builder.BuildBlock(parent, chain.Header{Flags: chain.FlagOwned}, chain.Transfer{})
+	v.Chain.HoldBlock(owned, false)
+	v.Chain.ConfirmVerified(owned.ID, false)
+	v.AttachBlock(parent.Block)
+	stances := v.Chain.BuildBranch(2, nil).Stances
+	require.Len(t, stances, 1)
+	require.Equal(t, owned.ID, stances[0].Rejected.Child)
+}

@@ -8,7 +8,9 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/membership"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/readiness"
 )
 
 func listKinds(v *parttest.Validator, members *membership.Membership) (kinds []chain.ChangeKind) {
@@ -41,4 +43,23 @@ func TestJoinThatCouldCostTheQuorumWaits(t *testing.T) {
 		v.Now += 2 * time.Second
 		require.NotContains(t, listKinds(v, members), chain.Join, "a request that is not repeated expires")
 	}
+}
+
+// The join was requested by an earlier process, and could take effect after the node has gone.
+func TestDrainWaitsForAnUndecidedJoin(t *testing.T) {
+	v := parttest.New(t, 3)
+	v.Self = chain.Validator{ID: 100, Name: "new", Site: "site0"}
+	v.Peers.AdoptRoster(true)
+	v.Peers.Refresh()
+	for id := range chain.ValidatorID(3) {
+		v.Gates.NoteAnswer(id+1, v.Now, &message.Answer{Report: message.Report{IsDiskChecked: true}})
+	}
+	v.Gates.Update()
+	require.Equal(t, readiness.Ready, v.Gates.GetPhase())
+	join, _ := v.Chain.GetState().Build(nil, chain.Header{}, []chain.RosterChange{{Kind: chain.Join, Validator: v.Self}}, nil)
+	v.AttachBlock(join)
+	members := membership.New(v.Context, v.Chain, v.Peers, v.Gates)
+	members.SetMode(membership.Draining)
+	members.UpdateDeparture()
+	require.False(t, members.HasFinished(v.Now))
 }

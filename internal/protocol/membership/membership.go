@@ -3,6 +3,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -86,9 +87,18 @@ func (m *Membership) findLeaver() (leaver *roster.Member) {
 	return leaver
 }
 
+// hasUndecidedJoin reports whether an undecided block adds this node, which an earlier process may have requested.
+func (m *Membership) hasUndecidedJoin() bool {
+	return slices.ContainsFunc(m.chain.ListUndecided(), func(node *consensus.Node) bool {
+		return slices.ContainsFunc(node.Block.Changes, func(change chain.RosterChange) bool {
+			return change.Kind == chain.Join && change.Validator.ID == m.step.Self.ID
+		})
+	})
+}
+
 // UpdateDeparture ends a drain once a quorum of the new roster has accepted the leaver's last height.
 func (m *Membership) UpdateDeparture() {
-	if m.mode != Draining || m.isJoining || m.gates.GetPhase() != readiness.Ready {
+	if m.mode != Draining || m.isJoining || m.gates.GetPhase() != readiness.Ready || m.hasUndecidedJoin() {
 		return
 	}
 	switch leaver := m.findLeaver(); {
