@@ -31,6 +31,8 @@ independent checker was not repeated, because the exempt share now counts late t
   process, a refused connection or a reported suspension explains a delay.
 - **A fault does not excuse any wait.** After the network is back, a transfer gets 30 s plus the time that it had waited, for the backlog.
   That rule is a guess at what no healthy run exceeds, so exceeding it gives 3 and not 1.
+- **No grace period.** Release 1 gave a network 3 s to resume after a fault, which P3 does not. A fault now ends when the command that undid
+  it has reached its last node.
 - **Conflicts have no promised limit.** Over 2 s is unexplained, and no answer in 30 s is a violation.
 - **Lost blocks fail only in a network with an archive node.** Without one, pruning is what the operator asked for.
 - **An unknown rule version is an omission and not missing evidence.** The promises say nothing of balances. With exit status 3, no release

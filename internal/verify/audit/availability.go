@@ -8,12 +8,8 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 )
 
-const (
-	// minUpPercent of the roster must be up and connected for latencyLimit to apply.
-	minUpPercent = 80
-	// recoveryTimeMs is how long the network may take to resume after it regains minUpPercent.
-	recoveryTimeMs = 3000
-)
+// minUpPercent of the roster must be up and connected for latencyLimit to apply.
+const minUpPercent = 80
 
 // interval is a span of wall-clock time. An interval that has not ended has endUnixMs = math.MaxInt64.
 type interval struct{ beginUnixMs, endUnixMs int64 }
@@ -114,13 +110,11 @@ func (a availability) findInterval(unixMs int64) int {
 	return sort.Search(len(a), func(index int) bool { return a[index].endUnixMs >= unixMs })
 }
 
-// coversInterval reports whether the network was available, and had recovered, throughout span.
+// coversInterval reports whether the network was available throughout span. There is no grace
+// period: P3 covers a transfer that is sent at the instant of a heal.
 func (a availability) coversInterval(span interval) bool {
 	index := a.findInterval(span.endUnixMs)
-	if index == 0 && len(a) > 0 {
-		return a[0].beginUnixMs <= span.beginUnixMs // The first start has no backlog to recover from.
-	}
-	return index < len(a) && a[index].beginUnixMs+recoveryTimeMs <= span.beginUnixMs
+	return index < len(a) && a[index].beginUnixMs <= span.beginUnixMs
 }
 
 // isUninterrupted reports whether the network has been available ever since it first was.

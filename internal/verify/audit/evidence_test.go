@@ -77,8 +77,8 @@ func TestOnlyKnownFaultsExempt(t *testing.T) {
 	}
 }
 
-func TestRecoveryTime(t *testing.T) {
-	for offsetMs, expected := range map[int64]finding.Verdict{recoveryTimeMs - 1: finding.Pass, recoveryTimeMs: finding.Fail} {
+func TestNoGraceAfterAFault(t *testing.T) {
+	for offsetMs, expected := range map[int64]finding.Verdict{-1: finding.Pass, 0: finding.Fail} {
 		n := newNetworkWithLateTransfer(t, 100_000+offsetMs)
 		n.addEvents([]timedEvent{{90_000, events.Pause, "n3 n4"}, {100_000, events.Resume, "n3 n4"}})
 		report := n.runAudit()
