@@ -24,6 +24,7 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 			sendSignal(p.refreshSignal)
 		} else if s.isHealthy() && !wasHealthy {
 			s.suspendedUntil, s.suspensionCount = 0, 0 // Its health explained its lateness.
+			p.isSiteStuck = p.isSiteStuck && s.node.Site != p.options.PreferredSite
 		}
 		p.requestCheck(now)
 	}
@@ -53,9 +54,11 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.Duration) (Answer, func(Answer)) {
 	entry, result := sent.entry, event.Result
 	answer := Answer{Result: *result, Node: s.node.Name, Attempts: entry.attempts, FirstNode: entry.firstNode.Name, LastSentAt: p.createdAt.Add(entry.lastSentAt)}
+	isLatestSend := entry.holder == s && entry.sendIndex == event.Index
 	if result.IsFinal() || result.Status == StatusPruned {
-		// A node also answers a repeat, and a conflict's loser, without having forwarded anything.
-		if result.IsFinal() && !result.AlreadyKnown && result.WinnerID == "" {
+		// A node also answers a repeat, a conflict's loser and a transfer that was resent elsewhere,
+		// without having forwarded anything.
+		if isLatestSend && result.IsFinal() && !result.AlreadyKnown && result.WinnerID == "" {
 			p.recordDecision(s, event.Index, sent.sentAt, now)
 		}
 		if entry.attempts-entry.refusalCount > 1 {
@@ -64,7 +67,6 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 		return answer, entry.callback
 	}
 	entry.refusalCount++
-	isLatestSend := entry.holder == s && entry.sendIndex == event.Index
 	if statusCode := invalidTransferStatuses[result.Reason]; statusCode != 0 {
 		// The node may run a release with a wrong check, and another may yet execute the transfer.
 		other := p.findOtherStream(entry, s, rankRemote, now)

@@ -43,7 +43,7 @@ type timeoutState struct {
 	// lastDecidedSend is the time of the latest send that a node got decided, and lastDecidedAt
 	// that of the latest such answer.
 	lastDecidedSend, lastDecidedAt time.Duration
-	// lateShare is the recent share of decisions that took a node longer than promisedLatency.
+	// lateShare is the recent share of decisions that took a node longer than maxTimeout.
 	lateShare float64
 	// progressSince is the start of the current run of decisions, none more than a timeout apart.
 	progressSince time.Duration
@@ -65,7 +65,7 @@ func (p *Pool) startTimer(entry *submission, now time.Duration) {
 
 // recordDecision notes that the node of s got the line at index decided.
 func (p *Pool) recordDecision(s *stream, index uint64, sentAt, now time.Duration) {
-	if p.lateShare -= p.lateShare / latencySampleCount; now-sentAt > promisedLatency {
+	if p.lateShare -= p.lateShare / latencySampleCount; now-sentAt > maxTimeout {
 		p.lateShare += 1.0 / latencySampleCount
 	}
 	if !p.isOverloaded() {
@@ -89,7 +89,7 @@ func (p *Pool) recordDecision(s *stream, index uint64, sentAt, now time.Duration
 	}
 }
 
-// isOverloaded reports whether the network is working off a backlog. Lateness then says nothing about
+// isOverloaded reports whether the network as a whole is late, as with a backlog. Lateness then says nothing about
 // a node, and a resend would only add to the backlog.
 func (p *Pool) isOverloaded() bool { return p.lateShare > maxLateShare }
 

@@ -80,6 +80,11 @@ turn over too slowly. The Pool now keeps the share of answers that took over 2 s
 The machine was shared, and in the first two of those runs the generator itself stalled for seconds, so they prove little. The second row shows that
 the network misses the 2 s here whatever the Pool does. In the model, the resends in 4 s of a drain fell from 1,990 to under 400.
 
+One account that floods five validators on three cores with unfunded transfers keeps everyone's latency between 1 and 2 s, below that threshold. The Pool
+resent 8,378 of its 22,000 transfers, and 1,686 took over 2 s. With the threshold at 1 s, two runs had 1,552 and 1,782 resends, and 81 and 457 late transfers.
+That change first broke two tests of the model: a cut-off node also answers a transfer that was resent elsewhere, and that had been counted as its own
+late decision. Only the answer to a transfer's latest send counts now, as in Karn's algorithm. The flood itself still breaks the 2 s.
+
 **The code did not get shorter.** These counts are from before the probes and the rules for sites. The files that choose nodes and resend have about as many lines as before (480 against 440), and the
 Pool as a whole grew from 910 to 1,290 with discovery, load balancers and ages. Their constants went only from 18 to 17.
 
