@@ -20,8 +20,10 @@ type budget struct {
 	emptyAt time.Duration
 }
 
+// getCost rounds up, so that the rate is never exceeded.
 func (b *budget) getCost(queryCount int) time.Duration {
-	return time.Duration(max(queryCount, minRoundCost)) * time.Second / time.Duration(b.step.Parameters.QueryRate)
+	rate := time.Duration(b.step.Parameters.QueryRate)
+	return (time.Duration(max(queryCount, minRoundCost))*time.Second + rate - 1) / rate
 }
 
 func (b *budget) getAffordableAt(queryCount int) time.Duration {

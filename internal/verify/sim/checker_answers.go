@@ -68,7 +68,7 @@ func (k *checker) checkRestart(n *node) {
 // checkStatus runs in the node's shard.
 func (k *checker) checkStatus(n *node) {
 	status, parameters := &n.status, &k.cluster.genesis.Parameters
-	queryCap := ((n.statusAt-n.startedAt).Seconds()*n.clockRate + queryBurstTime.Seconds()) * float64(parameters.QueryRate)
+	queryCap := uint64((n.readClock() - n.startClock + queryBurstTime) * time.Duration(parameters.QueryRate) / time.Second)
 	switch {
 	case status.ServesReads && status.DurableHeight < n.readFloor:
 		n.fail("P5: %s serves reads at height %d, but %d was acknowledged before it started", n.name, status.DurableHeight, n.readFloor)
@@ -76,8 +76,8 @@ func (k *checker) checkStatus(n *node) {
 		n.fail("P2: %s diverged on the correct release: %s", n.name, status.Reason)
 	case status.NeedsNewKey && !k.forgetful[n.disk.id]:
 		n.fail("%s took its intact disk for an old one", n.name)
-	case float64(status.Counters.Queries) > queryCap:
-		n.fail("%s sent %d queries, over its cap of %.0f", n.name, status.Counters.Queries, queryCap)
+	case status.Counters.Queries > queryCap:
+		n.fail("%s sent %d queries, over its cap of %d", n.name, status.Counters.Queries, queryCap)
 	case status.UndecidedBlocks > engine.MaxUndecidedBlocks+2 || status.PendingTransfers > mempool.MaxPending || status.PooledTransfers > 2*mempool.MaxPooled:
 		n.fail("%s is over a cap: %d undecided blocks, %d pending and %d pooled transfers", n.name, status.UndecidedBlocks, status.PendingTransfers, status.PooledTransfers)
 	case status.Counters.MalformedPackets > 0 || status.Counters.InvalidBlocks > 0 && !k.hasSeenFaultyRelease:

@@ -97,7 +97,7 @@ func (n *node) start() {
 	random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	n.process = process{
 		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random}, state),
-		readFloor: c.checker.acknowledgedHeight, startedAt: n.machine.now, streamOpenAt: map[*node]time.Duration{},
+		readFloor: c.checker.acknowledgedHeight, startClock: n.readClock(), streamOpenAt: map[*node]time.Duration{},
 	}
 	if n.disk.snapshot != nil {
 		n.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())

@@ -34,7 +34,8 @@ type process struct {
 	isSyncing bool
 	// readFloor is the greatest height that any node had acknowledged when this process started.
 	readFloor uint64
-	startedAt time.Duration
+	// startClock is the node's clock at the start.
+	startClock time.Duration
 }
 
 // scheduleTask runs task in the process's first turn after delay, unless the process has ended.
