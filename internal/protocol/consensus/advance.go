@@ -45,7 +45,7 @@ func (c *Chain) advanceDecision(parent *Node, policy Policy) {
 		return
 	}
 	for _, node := range c.tree.rejected { // A block can be rejected before its parent arrives.
-		if node.Block.Parent == parent.ID && node.isOwned() {
+		if node.Block.Parent == parent.ID && node.isOwned() && !node.hasUnknownRules() {
 			parent.decision.RejectOwnedChild(node.ID)
 		}
 	}
@@ -116,10 +116,16 @@ func (c *Chain) acceptDecidedChild(policy Policy) bool {
 // acceptance is logged, so every restart executes the block again, until a release reproduces it.
 // A block of an unknown rule version is no divergence: the driver stops a node that is too old.
 func (c *Chain) divergeAt(node *Node) {
-	if _, isTooOld := errors.AsType[*execution.UnknownRulesError](node.fault); !isTooOld {
+	if !node.hasUnknownRules() {
 		c.logAcceptance(node)
 		c.diverge(describeInvalidAcceptance(node))
 	}
+}
+
+// hasUnknownRules reports whether the block was rejected only because this release is too old to judge it.
+func (n *Node) hasUnknownRules() bool {
+	_, isTooOld := errors.AsType[*execution.UnknownRulesError](n.fault)
+	return isTooOld
 }
 
 func describeInvalidAcceptance(node *Node) error {

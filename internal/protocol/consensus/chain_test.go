@@ -8,6 +8,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
@@ -82,4 +83,14 @@ func TestOwnedBlockRejectedBeforeItsParentArrivesIsReported(t *testing.T) {
 	stances := v.Chain.BuildBranch(2, nil).Stances
 	require.Len(t, stances, 1)
 	require.Equal(t, owned.ID, stances[0].Rejected.Child)
+}
+
+// After a rollback of most validators, their reports could void a valid block that a quorum has locked.
+func TestReleaseThatIsTooOldReportsNoRejection(t *testing.T) {
+	v := parttest.New(t, 6)
+	parent := v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
+	owned := v.BuildBlock(parent, chain.Header{Flags: chain.FlagOwned})
+	v.Chain.GetState().SetRuleTable(ledger.RuleTable{chain.Rules1: {}})
+	require.False(t, v.AttachBlock(owned).IsAttached())
+	require.Empty(t, v.Chain.BuildBranch(2, nil).Stances)
 }
