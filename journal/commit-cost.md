@@ -87,3 +87,20 @@ Twenty nodes caught up on 270 blocks at once, from six validators that shared on
 | **Reply buffers are reused** | 529, 320, 276 |
 
 I put the bad runs down to the machine until I profiled one. A tenth of the core was in the kernel's clearing of new pages: the virtual machine had given free memory back to its host, and each first touch faulted there. What remains is in the first two seconds, when the joiners also open some hundreds of TLS connections. With three joiners, no second rose (one run, before the last two changes).
+
+## With one step of evidence
+
+On the engine that needs one or two log batches a block, the same test gave 275, 372 and 833 ms. Only the first is within a fifth of the steady 230 ms.
+
+Six validators on one core, alternately against release 1, with every change of the engine and the driver together:
+
+| For one block | Release 1 | Now |
+| --- | --- | --- |
+| CPU of the median validator, µs | 5,150, 7,180, 6,400 | 5,720, 5,310, 4,650 |
+| Context switches | 48, 50, 49 | 34, 31, 35 |
+| Syncs | 3 | 1 without clients; 2 on standby as a backup |
+| Transfer p50 / p99, ms | 166 / 239, 190 / 269, 172 / 246 | 145 / 234, 140 / 231, 126 / 227 |
+
+The first pair has release 1 ahead, which shows the machine's noise. In a profile of the new build, the blocks' signatures are 21%, the log 8%, the history 3%, and going to sleep and waking up 19%, nearly all of it for the receive loop.
+
+That loop pauses after every datagram, which wastes a wake-up after a lone one. Pausing only within a burst gave 27.6, 31.2 and 28.2 context switches a block against 29.2, 28.6 and 30.4, and a p50 of 134 ms against 123. Not kept.
