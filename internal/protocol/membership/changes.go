@@ -13,6 +13,8 @@ import (
 const (
 	// requestLifetime is how long a proposer keeps a request that is not repeated.
 	requestLifetime = time.Second
+	// A join expires as soon as one repetition is missing, since a dead joiner counts against the quorum.
+	joinLifetime = requestInterval * 3 / 2
 	// maxChanges caps the requests that a proposer keeps, and a block's evictions. The rest are repeated.
 	maxChanges = 256
 	// replacementTimeout is the eviction timeout while silent members keep a join or leave waiting.
@@ -42,7 +44,10 @@ func (m *Membership) ReceiveChange(change chain.RosterChange) {
 func (m *Membership) HasNewRequest() bool { return m.hasNewRequest }
 
 func (m *Membership) expireRequests() {
-	m.requests = slices.DeleteFunc(m.requests, func(kept request) bool { return m.step.Now-kept.receivedAt > requestLifetime })
+	m.requests = slices.DeleteFunc(m.requests, func(kept request) bool {
+		age := m.step.Now - kept.receivedAt
+		return age > requestLifetime || kept.Kind == chain.Join && age > joinLifetime
+	})
 }
 
 // SelectChanges returns the requests and evictions for a child of parent. A request that could cost

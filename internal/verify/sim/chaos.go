@@ -17,6 +17,8 @@ const (
 	stoppedDivisor  = 5
 	// recoveryTimeout is how long a healed network may take before the run counts as stalled.
 	recoveryTimeout = 60 * time.Second
+	// rosterChangeTimeout exceeds the time of Depth blocks of a race.
+	rosterChangeTimeout = 10 * time.Second
 	// lostQuorumTime is how long a run goes on after its keys have cost it the quorum.
 	lostQuorumTime    = 10 * time.Second
 	longestDiskFreeze = 2 * time.Second
@@ -30,7 +32,8 @@ type chaos struct {
 	endAt time.Duration
 	// lastKeyLossAt is when a disk was last wiped or replaced by an old copy. After a loss that
 	// canLose forbids, it includes the time in which no proposer can know of that loss.
-	lastKeyLossAt time.Duration
+	lastKeyLossAt     time.Duration
+	lastJoinOrLeaveAt time.Duration
 	// forgotten has an entry for each undetected restore.
 	forgotten []forgottenRange
 }
@@ -44,13 +47,19 @@ func runChaos(cluster *Cluster, options SeedOptions) {
 	}
 	c.setLoad(chaosLoad)
 	c.repeat(forgeryInterval, c.sendForgery)
-	c.checker.onRosterChanged = func() { c.schedule(0, c.keepFaultyMinority) }
+	c.checker.onRosterChanged = func(changes []chain.RosterChange) {
+		if slices.ContainsFunc(changes, func(change chain.RosterChange) bool { return change.Kind == chain.Join || change.Kind == chain.Leave }) {
+			c.lastJoinOrLeaveAt = c.now
+		}
+		c.schedule(0, c.keepFaultyMinority)
+	}
 	for c.runFor(c.drawDuration(0, time.Second)); c.now < c.endAt && c.checker.violation == nil; c.runFor(c.drawDuration(0, 600*time.Millisecond)) {
 		c.injectFault()
 	}
 	c.endFaults()
 	healedAt := c.now
-	c.runUntil(recoveryTimeout, func() error {
+	c.awaitQueuedRosterChanges()
+	c.runUntil(max(healedAt+recoveryTimeout-c.now, rosterChangeTimeout), func() error {
 		if c.needsRecover() && c.now-healedAt > lostQuorumTime {
 			return nil
 		}
@@ -69,6 +78,19 @@ func runChaos(cluster *Cluster, options SeedOptions) {
 	if parameters := &c.genesis.Parameters; isPromised && parameters.Depth == chain.DefaultParameters().Depth && parameters.Proposers == 1 {
 		c.checkPromisedLatency(loadedAt)
 	}
+}
+
+// awaitQueuedRosterChanges runs while the roster's rate limit, which admits as little as one join or
+// leave in Depth blocks, works off the requests. It returns once none has been accepted for
+// rosterChangeTimeout, or once all nodes have recovered.
+func (c *chaos) awaitQueuedRosterChanges() {
+	healedAt, maxChangeCount := c.now, 3*len(c.nodes) // A node may join, rejoin and leave.
+	c.runUntil(time.Duration(maxChangeCount+1)*rosterChangeTimeout, func() error {
+		if c.now-max(c.lastJoinOrLeaveAt, healedAt) >= rosterChangeTimeout {
+			return nil
+		}
+		return c.findUnrecovered(healedAt)
+	})
 }
 
 // configureChaos shrinks the intervals, so that a run of seconds meets snapshots, evictions and a full

@@ -54,7 +54,7 @@ type checker struct {
 	// onExecuted, if set, is told of each block that a node executes.
 	onExecuted func(*blockHistory)
 	// onRosterChanged, if set, is told of each accepted block with roster changes.
-	onRosterChanged func()
+	onRosterChanged func([]chain.RosterChange)
 }
 
 func newChecker(c *Cluster) checker {
@@ -179,6 +179,6 @@ func (k *checker) extendChain(block *chain.Block) {
 		k.fail("wrong answer: accepted block %d commits to other outcomes than %v", block.Height, result.outcomes)
 	}
 	if len(block.Changes) > 0 && k.onRosterChanged != nil {
-		k.onRosterChanged()
+		k.onRosterChanged(block.Changes)
 	}
 }
