@@ -117,3 +117,37 @@ columns vary by several hundred with who proposes.
 
 k=10 is as fast as 20, but closes twice as many rounds, which raises the error bound. θ is as low as the slack allows. 800 queries a second is
 faster, but polls at 400 already take most of a half core on real machines.
+
+## The one-step engine
+
+The checker got the owned ballot's rules before the engine existed, and three families were added: `sickness`, `heal` and `overload`. A failed seed prints its faults,
+and a broken P3 the blocks that were proposed while the transfer waited. Most diagnoses below needed nothing more.
+
+| Family and seed | Finding | Fix |
+| --- | --- | --- |
+| `chaos` 33, 231 | A race never voted. Strata of one or two validators gave each site a fixed sample in which its own block won 4 to 3 | One random offset, so that every validator has the same chance |
+| `chaos` 13694, roster changes | An owned block that failed verification before its parent arrived was never reported as rejected, so two ballot-0 locks stayed for good | The rejection is reported once the parent is attached |
+| `chaos` 13209, roster changes | A restarted node drained and exited while its join was in an undecided block | The drain waits for that block |
+| `chaos` 21798, roster changes | A join was proposed 0.5 s after its node had lost its key, and cost the quorum | A join request lives 300 ms, not 1 s. A shorter race remains |
+| `chaos` 10273 | 104 queries under a cap of just below 104 | A query's cost is rounded up |
+| `chaos` 27622, roster changes | Twelve joins and leaves, one in 32 blocks of a race, took over the minute that the harness allowed | The harness was wrong about the rate limit. It now waits while a join or leave is accepted every 10 s |
+| Reading the code | A restarted peer drew a second first round, and askers kept its better tally. With four processes for each peer, a test at ε = 0.02 erred in up to 32% of 4,000 trials | A restored validator reports no tally. The worst rate is then 0.13% |
+| Reading the code | A release that is too old reported a block of a new rule version as invalid. After a rollback of most validators, that could void a quorum's lock | It reports nothing |
+| A story | A last heartbeat that no peer had heard before a pause revived the node before it had caught up | The node retracts its counter |
+
+**Sick nodes.** Failures of P3 in `sickness`, with 5 to 20 validators, after each change in turn. Every change shifts the random draws, so differences of a few seeds are noise.
+
+| Change | Seeds 1 to 500 | Seeds 1 to 1,200 |
+| --- | --- | --- |
+| The engine as first written | 36 | |
+| A node that is its own collector sends late transfers straight to the proposers | 29 | |
+| Racers share what the winners leave out, such a block ranks first, and validators follow a leading vote that third parties report | 14 | |
+| A backup demotes a proposer whose blocks keep lacking its transfers | | 25 |
+| An earlier demotion does not protect the same proposer; a block that several peers keep naming is no longer ignored | | 23 |
+| Blocks are ignored only after a notice; the clients suspend a late node for 16 timeouts, as the SDK does | | 21 |
+| The round trip's estimate is capped at twice its 67th percentile | | 12 |
+| The later tuning of the engine | | 16 |
+
+- We expected the roles to be the problem. The largest single gain in the second half came from the timeouts: with a fifth of the peers slow, the 98th percentile of the round trip was theirs.
+- Ignoring a demoted proposer's blocks twice made things worse. When only some validators ignored a block, the vote split and stalled for 3 s. And a backup's takeover renewed the demotion that had caused it, so the p99 stayed at 1,410 ms after an overload.
+- **About 1% of the seeds still fail**, at 2.0 to 2.9 s. Typically a transfer enters through a sick node and loses the client's timeout of up to 1 s, and then meets a second sick node, or a race that needs two ballots.
