@@ -6,11 +6,13 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | Area | Entry | Decides |
 | --- | --- | --- |
 | Protocol | [consensus-rule](consensus-rule.md) | Votes and locks instead of the textbook rule; the thresholds and the error bound |
+| | [pooled-evidence](pooled-evidence.md) | One step for an owned block, on the peers' pooled samples |
+| | [overload](overload.md), [sick-proposers](sick-proposers.md) | Acknowledged routes, one queue order and pacing; promises, offers and notices |
 | | [membership](membership.md) | The roster as chain state |
 | | [failure-detection](failure-detection.md) | Heartbeat counters in the polls |
 | | [transfer-path](transfer-path.md) | Collectors, the relay tree and transfer IDs |
 | | [failover](failover.md) | What happens in the second after a fifth of the validators stop |
-| | [racing-proposers](racing-proposers.md) | A leader and challengers |
+| | [racing-proposers](racing-proposers.md) | Rival blocks at every height |
 | Validator | [ledger](ledger.md) | Unordered nonces and their caps |
 | | [nonce-window](nonce-window.md) | Guaranteed and borrowed gaps, in place of expiry |
 | | [rule-versions](rule-versions.md) | Results in the header, speculative execution, snapshot commitments and activation |
@@ -20,7 +22,7 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [peer-transport](peer-transport.md) | Datagrams, streams and address gossip |
 | | [peer-ports](peer-ports.md), [link-faults](link-faults.md) | Resent datagrams, idle connections and silent peers; slow links without root |
 | | [safe-recovery](safe-recovery.md) | When a new epoch may start, and which release verifies it |
-| | [node-driver](node-driver.md) | How a process drives the engine |
+| | [engine-parts](engine-parts.md), [node-driver](node-driver.md) | How the engine is divided, and how a process drives it |
 | Speed | [roofline](roofline.md), [baseline](baseline.md) | The hardware limits, and the first measurement |
 | | [poll-timing](poll-timing.md) | One burst of rounds for each block |
 | | [signature-verification](signature-verification.md) | Vectorized batch verification |
@@ -38,4 +40,4 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | Checking | [simulator](simulator.md), [history-checker](history-checker.md), [missing-evidence](missing-evidence.md) | The deterministic simulator, the audit, and why it has a third verdict |
 | | [simulator-cost-model](simulator-cost-model.md) | Simulated machines with a CPU, and their calibration |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | Findings from reading the code, and from checking each promise from outside |
-| | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md) | Every run on real processes, failures included |
+| | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md), [dense-runs](dense-runs.md) | Every run on real processes, failures included |

@@ -37,3 +37,18 @@ Not built: holding the ballot-0 vote until the leader's block has had time to ar
 | 2,000, 995 of one core | Chosen | 6,038 / 27,951: overloaded ([small-machines.md](small-machines.md)). At 1,000/s, 1,081 / 1,789 |
 
 The longer interval also slowed each roster change from 3.2 to 4.8 s, which one of 100,000 simulator seeds caught. It no longer applies while a change is waiting.
+
+## Every racer gets every transfer
+
+The leader and its challengers rarely put the two sides of a conflict into rival blocks, which is what the mode is for. Now every collector sends to all racers, each
+takes the side that reached it first, and all aim at the same instant. A loser leaves nothing to propose again. With 1,332 validators on 332 one-core machines, one run each:
+
+| Step | p50 / p99, ms | Kept |
+| --- | --- | --- |
+| Start, with Snowball's nine peers drawn from each site in proportion, since each site favours its own racer | 656 / 1,015 | Yes |
+| The relay gets 25 ms before a fetch | 694 / 1,000 | Yes: a tenth of the fetches |
+| A split waits longer before it opens the next ballot; 28% of the heights had needed one | 641 / 890 | Yes |
+| The same with CUBIC in place of BBR on the relay's connections | 652 / 933 | No. At 20,000/s it also gave 1,448 against 1,019 |
+
+The goal of 800 is missed. A height needs Snowball, a ballot of votes and one of locks in a row, and the next waits for Snowball, so heights are at least 210 ms apart.
+The relay also carries three nearly equal blocks. Sending the second and third as differences from the first was not built.
