@@ -27,4 +27,5 @@ The first build made transfers sent after the heal take up to 20 s, for 10 s. Th
 
 At the heal, 7,500 transfers are under 1.5 s old and compete with the new ones. A new transfer that turns overdue in that crowd goes behind the whole
 backlog, so a small miss becomes a large one. The quota does not limit recent transfers either: one account that floods unfunded transfers
-delayed the others to 2.4 s on three cores. A quota for all transfers is the next thing to try.
+delayed the others to 2.4 s on three cores. Limiting one account to 768 transfers a block beyond the quota did not help (2.9 and 3.5 s against 2.5 s,
+on a machine with a load average over 80), and was dropped. Nor did an overdue age of 1.1 s, which only moved more transfers behind the backlog.
