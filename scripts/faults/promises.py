@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Records what clients send and get back while nodes fail under load, and checks the record against the documented promises.
 
---stage is record, check (which reads the record in output_directory again) or all. It needs the package `cryptography`.
+--stage is record, check (which reads the record in output_directory again) or all. It needs the package `cryptography`,
+and Go to build a faulty release from this repository, of which the snownet binary must be a build.
 """
 
 import argparse
@@ -9,11 +10,13 @@ import asyncio
 import gc
 import json
 import os
+import pathlib
 import resource
 import sys
+import tempfile
 
 import harness
-from promise_check import record, report, schedule
+from promise_check import injection, record, report, schedule
 
 # Short histories and frequent snapshots make a short run prune, sync from snapshots and look up through peers.
 UP_FLAGS = ("--snapshot-interval", 256, "--retention", "8MiB", "--balance", record.OPENING_BALANCE)
@@ -22,8 +25,16 @@ MIN_NODE_COUNT = 20
 OPEN_FILE_LIMIT = 10_000
 
 
-async def record_run(arguments: argparse.Namespace, network: harness.Network, record_writer: record.RecordWriter) -> None:
-    await schedule.Schedule(network, record_writer, arguments.seed).run_phases(arguments.rate)
+def record_run(arguments: argparse.Namespace, record_path: pathlib.Path) -> None:
+    async def run_schedule(record_writer: record.RecordWriter) -> None:
+        await schedule.Schedule(network, record_writer, arguments.seed).run_phases(arguments.rate)
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, (OPEN_FILE_LIMIT, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+    with harness.start_network(arguments, "--proposers", arguments.proposers, *UP_FLAGS) as network, open(record_path, "w") as file:
+        with tempfile.TemporaryDirectory() as build_directory:
+            network.run_command("release", "add", schedule.FAULTY_RELEASE, injection.build_faulty_release(pathlib.Path(build_directory)))
+        asyncio.run(run_schedule(record.RecordWriter(file)))
+    print(f"load average {min(network.load_averages):.0f} to {max(network.load_averages):.0f} on {os.cpu_count()} cores", file=sys.stderr)
 
 
 def main() -> None:
@@ -33,12 +44,7 @@ def main() -> None:
     record_path = arguments.output_directory / "record.jsonl"
     gc.disable()  # A full collection would delay the open-loop schedule.
     if arguments.stage != "check":
-        resource.setrlimit(resource.RLIMIT_NOFILE, (OPEN_FILE_LIMIT, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
-        with harness.start_network(arguments, "--proposers", arguments.proposers, *UP_FLAGS) as network, open(record_path, "w") as file:
-            asyncio.run(record_run(arguments, network, record.RecordWriter(file)))
-        print(
-            f"load average {min(network.load_averages):.0f} to {max(network.load_averages):.0f} on {os.cpu_count()} cores", file=sys.stderr
-        )
+        record_run(arguments, record_path)
     if arguments.stage != "record":
         document = report.build_report(record.read_record(record_path))
         text = json.dumps(document, indent=1)

@@ -22,7 +22,7 @@ ERROR_STATUSES = {
     "height_not_reached": 503,
 }
 # The error codes that a valid request may get, beside those of 429 and 503.
-EXPECTED_CODES = {"lookup": ["not_found"], "pinned_lookup": ["not_found"], "blocks": ["not_found", "pruned"]}
+EXPECTED_CODES = {"lookup": ["not_found"], "pinned_lookup": ["not_found"], "blocks": ["not_found"]}
 RETRYABLE_STATUSES = (429, 503)
 
 

@@ -7,8 +7,10 @@ from .evidence import PASSED, Case, Evidence
 from .record import MIN_CONNECTED_SHARE, QUORUM_SHARE, Fault, Group
 
 LATENCY_LIMIT_SECONDS = 2
-# docs/audit.md: a network has 3 s to resume once 80% are up again, and a started node counts as up once it serves, or after 30 s.
-RESUME_LIMIT_SECONDS, START_LIMIT_SECONDS = 3, 30
+# P4: a healed node has this long to accept a new block. P3 has no such grace period.
+RESUME_LIMIT_SECONDS = 3
+# A started node counts as up once it serves, or after this long.
+START_LIMIT_SECONDS = 30
 # docs/membership.md: a silent peer is suspected after at most 2 s. docs/metrics.md: the verdict is at most 100 ms old.
 STALL_DETECTION_SECONDS = 2.1
 
@@ -32,13 +34,13 @@ def list_unavailable_spans(evidence: Evidence) -> list[tuple[float, float]]:
     ]
 
 
-def list_covered_groups(evidence: Evidence, resume_seconds: float = RESUME_LIMIT_SECONDS) -> list[Group]:
-    """Returns the groups for which 80% were up and connected from resume_seconds before their time until the limit."""
+def list_covered_groups(evidence: Evidence) -> list[Group]:
+    """Returns the groups for which 80% were up and connected from their scheduled time until the limit."""
     spans = list_unavailable_spans(evidence)
     return [
         group
         for group in evidence.record.groups
-        if not any(begin - LATENCY_LIMIT_SECONDS < group.scheduled_time < end + resume_seconds for begin, end in spans)
+        if not any(begin - LATENCY_LIMIT_SECONDS < group.scheduled_time < end for begin, end in spans)
     ]
 
 

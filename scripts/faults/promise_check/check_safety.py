@@ -51,38 +51,25 @@ def check_decided_transfers_are_known(evidence: Evidence) -> Iterator[Case]:
             yield Case(f"{exchange.describe()} at height {exchange.start_height} did not know {outcome}") if is_known else PASSED
 
 
-def list_reachable_archives(evidence: Evidence, exchange: Exchange, height: int) -> list[str]:
-    """Returns the archive nodes that held height, and that no fault separated from the node, during exchange."""
-    faults = [
-        fault for fault in evidence.record.faults if fault.begin_time < exchange.answered_time and exchange.sent_time < fault.end_time + 1
-    ]
-    if any(fault.action == "restart" or exchange.node in fault.stalled_nodes for fault in faults):
-        return []
-    recent_statuses = {
-        poll.node: poll.documents[0]
-        for poll in evidence.list_successes("status")
-        if exchange.sent_time - 1 < poll.answered_time < exchange.sent_time
-    }
-    return [
-        node
-        for node, status in recent_statuses.items()
-        if status["archive"]
-        and status["health"] == "serving"
-        and status["history_from_height"] <= height
-        and not any(node in fault.nodes or node in fault.stalled_nodes for fault in faults)
-    ]
-
-
 def check_pruned_answers(evidence: Evidence) -> Iterator[Case]:
-    """`pruned` is given only for a settled nonce, and only if no reachable archive node holds its block."""
-    for exchange, result in evidence.scan_results():
-        if result["status"] != "pruned":
-            yield PASSED
-        elif not (outcome := evidence.ledger.get_outcome(result["id"])):
-            yield Case(f"{exchange.describe()} answered pruned for the unused nonce of {result['id']}")
-        else:
-            archives = list_reachable_archives(evidence, exchange, outcome.height)
-            yield Case(f"{exchange.describe()} answered pruned, but {archives} held block {outcome.height}") if archives else PASSED
+    """No answer is `pruned` or 410, because some archive node holds every block, even while it is out of reach."""
+    for exchange in evidence.record.exchanges:
+        is_pruned = any(document.get("code") == "pruned" for document in exchange.documents)
+        is_pruned |= any(result["status"] == "pruned" for result in exchange.list_results())
+        yield Case(f"{exchange.describe()} answered pruned") if is_pruned else PASSED
+
+
+def check_repeats_are_real(evidence: Evidence) -> Iterator[Case]:
+    """An answer has `already_known` only if the transfer had been submitted by another request too."""
+    sent_times: dict[str, list[float]] = collections.defaultdict(list)
+    submissions = [exchange for exchange in evidence.record.exchanges if exchange.purpose in ("submit", "retry", "final_retry")]
+    for exchange in submissions:
+        for transfer_id in exchange.transfer_ids:
+            sent_times[transfer_id].append(exchange.sent_time)
+    for exchange in submissions:
+        for result in (result for result in exchange.list_results() if result.get("already_known")):
+            is_repeat = sum(sent_time < exchange.answered_time for sent_time in sent_times[result["id"]]) > 1
+            yield PASSED if is_repeat else Case(f"{exchange.describe()} called the only submission of {result['id']} a repeat")
 
 
 def check_one_winner(evidence: Evidence) -> Iterator[Case]:
@@ -106,6 +93,22 @@ def check_chain_execution(evidence: Evidence) -> Iterator[Case]:
             yield PASSED if is_equal else Case(f"block {height} has {transfer}, expected the reason {reason}")
 
 
+def runs_faulty_release(evidence: Evidence, status_exchange: Exchange) -> bool:
+    start_time = status_exchange.documents[0]["started_at_unix_ms"] / 1000
+    return any(
+        fault.action == "release" and status_exchange.node in fault.nodes and fault.begin_time < start_time < fault.repair_time
+        for fault in evidence.record.faults
+    )
+
+
+def check_faulty_nodes_diverge(evidence: Evidence) -> Iterator[Case]:
+    """The last status of each node on the faulty release is `diverged`."""
+    statuses = {poll.node: poll.documents[0] for poll in evidence.list_successes("status") if runs_faulty_release(evidence, poll)}
+    for node in (node for fault in evidence.record.faults if fault.action == "release" for node in fault.nodes):
+        health = statuses.get(node, {}).get("health")
+        yield PASSED if health == "diverged" else Case(f"{node} was {health} on the faulty release, expected diverged")
+
+
 def check_chains_agree(evidence: Evidence) -> Iterator[Case]:
     """P2: every block that a node served, and every head and digest that it reported, is the same as in the final chain."""
     block_ids = [evidence.genesis_hash, *(block["id"] for block in evidence.chain)]
@@ -125,7 +128,7 @@ def check_chains_agree(evidence: Evidence) -> Iterator[Case]:
             )
             yield (
                 PASSED
-                if is_equal and status["health"] != "diverged"
+                if is_equal and (status["health"] != "diverged" or runs_faulty_release(evidence, exchange))
                 else Case(f"{exchange.describe()} is {status['health']} on another chain at {height}")
             )
 

@@ -89,11 +89,12 @@ class Clients:
             path, body = "/v1/transfers/stream", "".join(transfer.json_text + "\n" for transfer in transfers)
         return await node.send_request(purpose, path, body, [transfer.id for transfer in transfers], SUBMIT_TIMEOUT_SECONDS)
 
-    async def collect_outcomes(self, node: NodeClient, undecided: dict[str, Transfer]) -> None:
+    async def collect_outcomes(self, node: NodeClient, undecided: dict[str, Transfer], age_ms: int) -> None:
         """Submits the transfers of undecided once, and removes those that get a final answer."""
         if not undecided:
             return  # An earlier request was answered after this one was scheduled.
-        exchange = await self.submit_transfers(node, list(undecided.values()), "submit")
+        transfers = [transfer.add_age(age_ms) if age_ms else transfer for transfer in undecided.values()]
+        exchange = await self.submit_transfers(node, transfers, "submit")
         for result in exchange.list_results():
             if result["status"] in FINAL_STATUSES and result["id"] in undecided:
                 self.decided_transfers.append(undecided.pop(result["id"]))
@@ -104,9 +105,10 @@ class Clients:
         """Resends transfers, at a doubling interval, only after a response without their outcome or a failover signal."""
         self.undecided_count += len(transfers)
         undecided, interval = {transfer.id: transfer for transfer in transfers}, SILENCE_TIMEOUT_SECONDS / 2
+        start_time = time.time()
         while undecided:
             next_send_time = time.time() + interval
-            request = self.start_task(self.collect_outcomes(node, undecided))
+            request = self.start_task(self.collect_outcomes(node, undecided, int(1000 * (time.time() - start_time))))
             await asyncio.wait([request, self.router.get_failover_signal(node)], return_when=asyncio.FIRST_COMPLETED)
             await asyncio.sleep(next_send_time - time.time())
             node, interval = self.router.choose_ready_node(), min(2 * interval, MAX_RESEND_INTERVAL_SECONDS)

@@ -42,6 +42,17 @@ def prune_old_outcome(evidence: Evidence) -> None:
     find_exchange(evidence, "final_retry").list_results()[0]["status"] = "pruned"
 
 
+def report_false_repeat(evidence: Evidence) -> None:
+    for exchange in evidence.list_successes("submit")[:100]:
+        for result in exchange.list_results():
+            result["already_known"] = True
+
+
+def hide_divergence(evidence: Evidence) -> None:
+    for exchange in evidence.list_successes("status"):
+        exchange.documents[0]["health"] = "serving"
+
+
 def accept_loser(evidence: Evidence) -> None:
     next(result for _, result in evidence.scan_results() if result["status"] == "rejected")["status"] = "accepted"
 
@@ -144,6 +155,8 @@ CHECKS: dict[Check, Mutation] = {
     check_safety.check_outcomes_after_restart: forget_old_outcome,
     check_safety.check_decided_transfers_are_known: forget_old_outcome,
     check_safety.check_pruned_answers: prune_old_outcome,
+    check_safety.check_repeats_are_real: report_false_repeat,
+    check_safety.check_faulty_nodes_diverge: hide_divergence,
     check_safety.check_one_winner: accept_loser,
     check_safety.check_chain_execution: repeat_transfer,
     check_safety.check_chains_agree: fork_node,

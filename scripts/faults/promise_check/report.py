@@ -10,7 +10,7 @@ from harness import Document
 from . import check_progress
 from .evidence import Check, Evidence
 from .mutations import CHECKS
-from .record import MIN_CONNECTED_SHARE, Group, Record
+from .record import Group, Record
 
 MAX_REPORTED_VIOLATIONS = 3
 
@@ -40,9 +40,10 @@ def summarize_latency(evidence: Evidence, groups: list[Group], *kinds: str) -> D
 
 
 def find_slowest_by_fault(evidence: Evidence, groups: list[Group]) -> dict[str, int]:
+    """Returns the slowest latency from 1 s before each kind of fault until 3 s after it."""
     slowest: dict[str, int] = {}
-    for fault in (fault for fault in evidence.record.faults if fault.connected_share >= MIN_CONNECTED_SHARE):
-        affected_groups = [group for group in groups if fault.begin_time - 1 < group.scheduled_time < fault.end_time]
+    for fault in evidence.record.faults:
+        affected_groups = [group for group in groups if fault.begin_time - 1 < group.scheduled_time < fault.end_time + 3]
         if latency := summarize_latency(evidence, affected_groups, "free"):
             slowest[fault.name] = max(slowest.get(fault.name, 0), latency["max"])
     return slowest
@@ -62,7 +63,6 @@ def summarize_run(evidence: Evidence) -> Document:
         "result_statuses": collections.Counter(result["status"] for _, result in evidence.scan_results()),
         "max_send_lag_ms": round(1000 * max(first_sent_times[group.transfer_ids[0]] - group.scheduled_time for group in covered_groups)),
         "latency_ms": summarize_latency(evidence, covered_groups, "free"),
-        "latency_without_time_to_resume_ms": summarize_latency(evidence, check_progress.list_covered_groups(evidence, 0), "free"),
         "conflict_latency_ms": summarize_latency(evidence, covered_groups, "nonce_conflict", "overdraft"),
         "slowest_ms_by_fault": find_slowest_by_fault(evidence, covered_groups),
     }

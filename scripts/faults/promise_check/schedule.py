@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import pathlib
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -10,6 +11,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 import harness
 from harness import Document
 
+from . import injection
 from .clients import Clients
 from .record import MIN_CONNECTED_SHARE, QUORUM_SHARE, Command, Fault, RecordWriter
 from .workload import ACCOUNT_COUNT, Workload
@@ -18,6 +20,7 @@ FAULT_SECONDS, RECOVERY_SECONDS = 5, 5
 # Every wait for the network fails the run after this long. It exceeds the eviction timeout of 60 s.
 WAIT_TIMEOUT_SECONDS = 100
 FINAL_RETRY_COUNT = 200
+FAULTY_RELEASE = "faulty"
 
 
 async def wait_until(description: str, condition: Callable[[], Awaitable[bool]]) -> None:
@@ -181,6 +184,36 @@ class Schedule:
             self.absent_node = None
             await self.recover_nodes(0)
 
+    async def run_faulty_release(self) -> None:
+        """Moves 20% of the nodes to a release that accepts overdrafts, and rolls them back."""
+        nodes = await self.choose_fifth()
+        restart_words = ("restart", *nodes, "--batch", str(len(nodes)), "--to-release")
+        async with self.record_fault("faulty release", "release", nodes) as fault:
+            fault.effective_time = (await self.run_command(*restart_words, FAULTY_RELEASE, expected_exit_status=1)).end_time
+            await asyncio.sleep(FAULT_SECONDS)
+            fault.repair_time = (await self.run_command(*restart_words, "default")).begin_time
+        await self.recover_nodes(0)
+
+    async def restore_old_disks(self) -> None:
+        """Restarts 20% of the nodes from backups. A tenth also get their old high-water marks, so nothing on the machine reveals it."""
+        nodes = await self.choose_fifth()
+        whole_machine_count = len(self.clients.nodes) // 10
+        listed_nodes = await asyncio.to_thread(self.network.list_nodes)
+        directories = [pathlib.Path(node["data_directory"]) for node in listed_nodes if node["name"] in nodes]
+        directories += [self.network.output_directory / "network/genesis/marks" / name for name in nodes[:whole_machine_count]]
+        backup_directory = self.network.output_directory / "backup"
+        async with self.record_fault("back up", "pause", nodes) as fault:
+            fault.effective_time = (await self.run_command("fault", "pause", *nodes)).end_time
+            await asyncio.to_thread(injection.back_up_directories, directories, backup_directory)
+            fault.repair_time = (await self.run_command("fault", "resume", *nodes)).begin_time
+        await self.recover_nodes()
+        async with self.record_fault("old disks", "restore", nodes) as fault:
+            fault.effective_time = (await self.run_command("fault", "kill", *nodes)).end_time
+            await asyncio.to_thread(injection.restore_directories, directories, backup_directory)
+            fault.repair_time = (await self.run_command("fault", "start", *nodes)).begin_time
+            await self.wait_until_voting(nodes)
+        await self.recover_nodes(2)
+
     async def read_final_state(self) -> None:
         """Restarts the idle network, then asks every node for old outcomes and balances, and the archives for the chain."""
         async with self.record_fault("down and up", "kill", list(self.clients.nodes)) as fault:
@@ -208,6 +241,8 @@ class Schedule:
             async with self.record_fault("rolling restart", "restart", []):
                 await self.run_command("restart", "--all")
             await self.change_membership()
+            await self.run_faulty_release()
+            await self.restore_old_disks()
             self.clients.is_loading = False
             await wait_until("every transfer has its outcome", are_all_decided)
             await self.read_final_state()

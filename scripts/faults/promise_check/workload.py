@@ -23,6 +23,9 @@ class Transfer(NamedTuple):
     id: str
     json_text: str
 
+    def add_age(self, age_ms: int) -> "Transfer":
+        return self._replace(json_text=f'{self.json_text[:-1]},"age_ms":{age_ms}}}')
+
 
 class InvalidRequest(NamedTuple):
     """A submission that must fail with the error code, and submit none of transfer_ids."""

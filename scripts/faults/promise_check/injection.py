@@ -1,0 +1,35 @@
+"""The faults that the CLI cannot inject: a release with a wrong ledger, and a restored disk."""
+
+import json
+import pathlib
+import shutil
+import subprocess
+
+REPOSITORY_ROOT = pathlib.Path(__file__).resolve().parents[3]
+RULES_PATH = REPOSITORY_ROOT / "internal/payments/ledger/rules.go"
+CORRECT_STATEMENT, FAULTY_STATEMENT = "return chain.InsufficientFunds", "return chain.Accepted"
+
+
+def build_faulty_release(output_directory: pathlib.Path) -> pathlib.Path:
+    """Builds this repository with a ledger that calls an overdraft accepted, and returns the binary's path."""
+    source = RULES_PATH.read_text()
+    if (match_count := source.count(CORRECT_STATEMENT)) != 1:
+        raise RuntimeError(f"{RULES_PATH} has {CORRECT_STATEMENT!r} {match_count} times, expected 1")
+    source_path, overlay_path, binary_path = (output_directory / name for name in ("rules.go", "overlay.json", "snownet"))
+    source_path.write_text(source.replace(CORRECT_STATEMENT, FAULTY_STATEMENT))
+    overlay_path.write_text(json.dumps({"Replace": {str(RULES_PATH): str(source_path)}}))
+    subprocess.run(["go", "build", "-overlay", overlay_path, "-o", binary_path, "./cmd/snownet"], cwd=REPOSITORY_ROOT, check=True)
+    return binary_path
+
+
+def back_up_directories(directories: list[pathlib.Path], backup_directory: pathlib.Path) -> None:
+    for index, directory in enumerate(directories):
+        shutil.copytree(directory, backup_directory / str(index))
+
+
+def restore_directories(directories: list[pathlib.Path], backup_directory: pathlib.Path) -> None:
+    """Replaces directories with the copies that back_up_directories made of the same list."""
+    for index, directory in enumerate(directories):
+        shutil.rmtree(directory)
+        shutil.move(backup_directory / str(index), directory)
+    backup_directory.rmdir()
