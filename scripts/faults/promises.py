@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Records what clients send and get back while nodes fail under load, and checks the record against the documented promises.
 
---stage is record, check (which reads the record in output_directory again) or all. It needs the package `cryptography`,
-and Go to build a faulty release from this repository, of which the snownet binary must be a build.
+--stage is record, check (which reads the record in output_directory again) or all. It needs the packages `cryptography`,
+`orjson` and `uvloop`, and Go to build a faulty release from this repository, of which the snownet binary must be a build.
 """
 
 import argparse
@@ -14,8 +14,10 @@ import pathlib
 import resource
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 
 import harness
+import uvloop
 from promise_check import injection, record, report, schedule
 
 # Short histories and frequent snapshots make a short run prune, sync from snapshots and look up through peers.
@@ -26,14 +28,21 @@ OPEN_FILE_LIMIT = 10_000
 
 
 def record_run(arguments: argparse.Namespace, record_path: pathlib.Path) -> None:
+    """Runs the clients on a core of their own, because their delay counts as latency. Commands inherit the other cores from a thread."""
+    *network_cores, client_core = sorted(os.sched_getaffinity(0))
+
     async def run_schedule(record_writer: record.RecordWriter) -> None:
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(initializer=os.sched_setaffinity, initargs=(0, network_cores)))
+        os.sched_setaffinity(0, [client_core])
         await schedule.Schedule(network, record_writer, arguments.seed).run_phases(arguments.rate)
 
+    os.sched_setaffinity(0, network_cores)
     resource.setrlimit(resource.RLIMIT_NOFILE, (OPEN_FILE_LIMIT, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
-    with harness.start_network(arguments, "--proposers", arguments.proposers, *UP_FLAGS) as network, open(record_path, "w") as file:
+    with harness.start_network(arguments, "--proposers", arguments.proposers, *UP_FLAGS) as network, open(record_path, "wb") as file:
         with tempfile.TemporaryDirectory() as build_directory:
             network.run_command("release", "add", schedule.FAULTY_RELEASE, injection.build_faulty_release(pathlib.Path(build_directory)))
-        asyncio.run(run_schedule(record.RecordWriter(file)))
+        uvloop.run(run_schedule(record.RecordWriter(file)))
+    os.sched_setaffinity(0, [*network_cores, client_core])
     print(f"load average {min(network.load_averages):.0f} to {max(network.load_averages):.0f} on {os.cpu_count()} cores", file=sys.stderr)
 
 

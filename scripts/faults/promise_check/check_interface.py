@@ -58,19 +58,30 @@ def check_errors(evidence: Evidence) -> Iterator[Case]:
         )
 
 
+def may_end_early(evidence: Evidence, stream: Exchange) -> bool:
+    """Reports whether the node was stopping or had to catch up, by its last heartbeat or because it had been paused."""
+    healths = [line["health"] for line in stream.documents if "health" in line]
+    return healths[-1] in ("draining", "catching_up", "diverged") or any(
+        fault.action == "pause" and stream.node in fault.nodes and fault.repair_time < stream.answered_time < fault.end_time + 1
+        for fault in evidence.record.faults
+    )
+
+
 def check_batch_results(evidence: Evidence) -> Iterator[Case]:
-    """A batch or stream has one result for each transfer, in order. A stream has no `pending`, and a batch with status 200 no `refused`."""
+    """A batch or stream has one result for each transfer, in order. A stream has no `pending`, and a batch with status 200 no `refused`.
+
+    Only a node that stops or has to catch up may end a stream before it has answered every transfer.
+    """
     for exchange in list_responses(evidence):
-        results = exchange.list_results()
-        if results or (exchange.status == 200 and exchange.transfer_ids):
-            is_stream = exchange.path.endswith("/stream")
+        results, expected_ids = exchange.list_results(), exchange.transfer_ids
+        if results or (exchange.status == 200 and expected_ids):
+            is_stream = exchange.path.endswith("/stream") and exchange.status == 200
+            if is_stream and len(results) < len(expected_ids) and may_end_early(evidence, exchange):
+                answered_indexes = {line["index"] for line in exchange.documents if "result" in line}
+                expected_ids = [transfer_id for index, transfer_id in enumerate(expected_ids, 1) if index in answered_indexes]
             excluded_status = "pending" if is_stream else "refused" if exchange.status == 200 else None
-            is_right = [result["id"] for result in results if result["status"] != excluded_status] == exchange.transfer_ids
-            yield (
-                PASSED
-                if is_right
-                else Case(f"{exchange.describe()} has {len(results)} results for {len(exchange.transfer_ids)} transfers, or wrong ones")
-            )
+            is_right = [result["id"] for result in results] == expected_ids and all(result["status"] != excluded_status for result in results)
+            yield PASSED if is_right else Case(f"{exchange.describe()} has {len(results)} results for {len(expected_ids)} transfers, or wrong ones")
 
 
 def check_full_pool_refuses(evidence: Evidence) -> Iterator[Case]:

@@ -1,10 +1,10 @@
 """The record of a run, and its file format: a version line, then one JSON object for each entry. Times are Unix seconds."""
 
 import dataclasses
-import json
 import pathlib
-from typing import NamedTuple, TextIO
+from typing import BinaryIO, NamedTuple
 
+import orjson
 from harness import Document
 
 FORMAT_VERSION = 1
@@ -114,20 +114,20 @@ class Record:
 
 
 class RecordWriter:
-    def __init__(self, file: TextIO) -> None:
+    def __init__(self, file: BinaryIO) -> None:
         self.file = file
-        file.write(json.dumps({"version": FORMAT_VERSION}) + "\n")
+        file.write(orjson.dumps({"version": FORMAT_VERSION}) + b"\n")
 
     def write_entry(self, entry: Entry) -> None:
-        self.file.write(json.dumps({"type": type(entry).__name__, **vars(entry)}, separators=(",", ":")) + "\n")
+        self.file.write(orjson.dumps({"type": type(entry).__name__, **vars(entry)}) + b"\n")
 
 
 def read_record(path: pathlib.Path) -> Record:
     entries: dict[str, list[Document]] = {"Group": [], "Exchange": [], "Command": [], "Fault": []}
     with open(path) as file:
-        if (version := json.loads(file.readline())["version"]) != FORMAT_VERSION:
+        if (version := orjson.loads(file.readline())["version"]) != FORMAT_VERSION:
             raise ValueError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
-        for fields in map(json.loads, file):
+        for fields in map(orjson.loads, file):
             entries[fields.pop("type")].append(fields)
     return Record(
         [Group(**fields) for fields in entries["Group"]],

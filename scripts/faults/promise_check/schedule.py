@@ -6,7 +6,7 @@ import json
 import pathlib
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
 import harness
 from harness import Document
@@ -59,7 +59,7 @@ class Schedule:
 
     async def run_command(self, *words: str, expected_exit_status: int = 0) -> Command:
         begin_time = time.time()
-        process = self.network.start_command(*words, "--timeout", f"{WAIT_TIMEOUT_SECONDS}s")
+        process = await asyncio.to_thread(self.network.start_command, *words, "--timeout", f"{WAIT_TIMEOUT_SECONDS}s")
         output = json.loads((await asyncio.to_thread(process.communicate))[0])
         end_time = time.time()
         names = output.get("nodes", [])
@@ -90,11 +90,12 @@ class Schedule:
         fault.end_time = time.time()
         self.record_writer.write_entry(fault)
 
-    async def choose_fifth(self) -> list[str]:
-        """Draws 20% of the nodes, with the current proposer among them."""
+    async def choose_fifth(self, excluded: Sequence[str] = ()) -> list[str]:
+        """Draws 20% of the nodes, none of them in excluded, with the current proposer among them if possible."""
         proposer = next(status["proposer"] for status in (await self.get_statuses()).values() if status and status["proposer"])
-        others = [name for name in self.clients.nodes if name != proposer]
-        return [proposer, *self.random.sample(others, len(self.clients.nodes) // 5 - 1)]
+        chosen = [] if proposer in excluded else [proposer]
+        others = [name for name in self.clients.nodes if name != proposer and name not in excluded]
+        return chosen + self.random.sample(others, len(self.clients.nodes) // 5 - len(chosen))
 
     async def stop_nodes(self, name: str, action: str, repair_action: str, nodes: list[str], seconds: float) -> None:
         async with self.record_fault(name, action, nodes) as fault:
@@ -186,7 +187,7 @@ class Schedule:
 
     async def run_faulty_release(self) -> None:
         """Moves 20% of the nodes to a release that accepts overdrafts, and rolls them back."""
-        nodes = await self.choose_fifth()
+        nodes = await self.choose_fifth(await self.list_archives())  # `restart` puts an archive node in a later batch.
         restart_words = ("restart", *nodes, "--batch", str(len(nodes)), "--to-release")
         async with self.record_fault("faulty release", "release", nodes) as fault:
             fault.effective_time = (await self.run_command(*restart_words, FAULTY_RELEASE, expected_exit_status=1)).end_time

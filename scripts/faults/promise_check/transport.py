@@ -2,11 +2,11 @@
 
 import asyncio
 import dataclasses
-import json
 import time
 import urllib.parse
 from collections.abc import Sequence
 
+import orjson
 from harness import Document
 
 from .record import Exchange, RecordWriter
@@ -92,5 +92,5 @@ async def read_body(reader: asyncio.StreamReader, headers: dict[str, str]) -> by
 
 def decode_body(body: bytes) -> list[Document]:
     if body.startswith(b"["):
-        return json.loads(body)
-    return [json.loads(line) for line in body.splitlines() if line]
+        return orjson.loads(body)
+    return [orjson.loads(line) for line in body.splitlines() if line]
