@@ -22,7 +22,8 @@ def find_fault(evidence: Evidence, name: str) -> Fault:
 
 
 def find_block(evidence: Evidence) -> Document:
-    return next(block for block in reversed(evidence.chain) if block["transfers"])
+    """Returns the last block with an accepted transfer."""
+    return next(block for block in reversed(evidence.chain) if any(transfer["status"] == "accepted" for transfer in block["transfers"]))
 
 
 def find_stalled_exchange(evidence: Evidence) -> Exchange:
