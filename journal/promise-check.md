@@ -157,3 +157,42 @@ The recorder's load never takes the log to the 128 MiB at which a node writes a 
 audit. One run at `1eb0723`, load average 5 to 29: 7 validators with three proposers at 20,000 transfers/s were all killed 46 times, each
 time on the appearance of a checkpoint file. All 2,400,000 transfers were answered, P1, P2 and P5 passed, no node lost its key, and the
 disk of a node that is not an archive peaked at 328 MiB.
+
+## After the rewrite of the engine
+
+The consensus engine, forwarding, ledger rules and storage were replaced, so the check was repeated by a model that wrote none of them.
+The promises are those of the table above, with these changes.
+
+| Promise | Change to the check |
+| --- | --- |
+| P3 has no grace period | `check_latency` covers every transfer scheduled once `fault heal` has returned, or once 80% serve again |
+| A minority on a wrong ledger gives no wrong answer and delays nobody | New phase: 5 of 25 run a build that calls overdrafts accepted, and are rolled back. Every check applies to their answers. Only those processes may be `diverged`, and `check_faulty_nodes_diverge` requires it |
+| A restored disk causes no wrong answer | New phase: 5 of 25, with the proposer, restart from 6 s old copies. Two get their old marks too, so only peers can tell |
+| `pruned` means that no node holds the data | Stricter: any `pruned` or 410 fails, during faults too |
+| `already_known` marks a repeat | New: `check_repeats_are_real` |
+| A node that has to catch up ends its streams | A stream may lack answers only if its last heartbeat says so, or its node was resumed within the last second. It used to get `refused` |
+| Its 503 lists what it held as `pending` | `pending` with the reason `unavailable` in a 503 does not count as a forgotten outcome. It used to be `refused`, which did not count either |
+
+The new phases come last, so a seed draws the same earlier faults. Resends now carry `age_ms`. The last two rows accept answers that
+the old checks refused, and follow the changelog. Nobody else has reviewed them yet.
+
+All runs have seed 1, 25 validators and 2,000 transfers/s, on six cores that other work shared. Times are in milliseconds.
+
+| Run | Commit | Proposers | Load average | Transfers | Latency | Lag | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 11 | `7898ae9` | 3 | 45 to 92 | 459,779 | 690 / 11,813 / 14,204 | 6,675 | **Failed** `check_latency` for 98,340 of 355,080 (G), `check_batch_results` and `check_decided_transfers_are_known` (H), `check_faulty_nodes_diverge` (I) |
+| 12 | `372989d` | 3 | 46 to 95 | 483,259 | 481 / 1,403 / 2,597 | 51 | **Failed** `check_latency` for 280 of 375,300 (J, K) |
+| 13 | `342770f` | 1 | 78 to 141 | 399,670 | 163 / 377 / 1,011 | 27 | No violation. One falsification crashed (L) |
+
+No run found a lost or wrong final answer, two winners, two chains or a stale read.
+
+- **G, the recorder.** It competed with the validators for saturated cores. It now has a core without validators, and uses uvloop and orjson. The gains
+  were not measured separately.
+- **H, the recorder.** 12 streams and 14 answers of nodes that had just been resumed; see the table's last two rows. The 14 were retries of transfers
+  that the node had decided, so a 503's `pending` members are the unanswered ones, and not only the undecided ones.
+- **I, the recorder.** It chose an archive node, which `restart` keeps for a later batch, so the node never ran the faulty release.
+- **J, the system.** 260 transfers took up to 2,597 ms after 5 of 25 were killed, one of them a racing proposer. One height stayed undecided for 1.65 s while
+  three more were proposed. The nodes counted about 150 round timeouts, then 39 votes in later ballots, and accepted four blocks at once. That suggests a split ballot,
+  whose successor opened late.
+- **K.** One batch of 20, scheduled 0.2 s after 80% served again, took 2,026 ms. The client spent 380 ms of that on a node that was still catching up.
+- **L, the recorder.** The last block held only a rejected transfer, so there was no accepted one to repeat. With an earlier block, the same record passes.
