@@ -45,7 +45,8 @@ A model that had not seen the checks planted 25 bugs, and the upgrade failed 21,
 | `/v1/roster` lists departed validators | The check `roster` |
 
 With those changes it failed all 10 of a second, new set, each within 90 s. Twenty rehearsals of an unchanged release, three at a time on
-three cores, all passed in 101 to 109 s. Both scores are from before consensus changed to one step of evidence.
+three cores, all passed in 101 to 109 s. Both scores are from before consensus changed to one step of evidence. Twenty more unchanged rehearsals after
+that change all passed too, in 91 to 110 s.
 
 ## What it still cannot see
 

@@ -62,7 +62,7 @@ func (r *rehearsal) readLogs(ctx context.Context) {
 	nodes := slices.DeleteFunc(statuses.Nodes, func(node inventory.NodeStatus) bool { return node.Unmanaged || node.State == inventory.Creating })
 	slices.Reverse(nodes)
 	suspects := map[string]bool{}
-	for _, check := range r.listChecks(&report.Run{}) {
+	for _, check := range r.buildRun().Checks {
 		for _, found := range check.Findings {
 			suspects[found.Node] = true
 		}
@@ -102,7 +102,7 @@ func (r *rehearsal) explainSlowestRow(ctx context.Context) {
 	isLatencyProblem := func(check report.Check) bool {
 		return check.Group == report.LimitGroup || strings.HasPrefix(check.Name, "P3")
 	}
-	if !slices.ContainsFunc((&report.Run{Checks: r.listChecks(&report.Run{})}).ListProblems(), isLatencyProblem) {
+	if !slices.ContainsFunc(r.buildRun().ListProblems(), isLatencyProblem) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, explainTimeout)

@@ -180,6 +180,9 @@ func TestExamples(t *testing.T) {
 			run := test.runScenario(t.Context(), path, "--rate=100", "--seed=1", "--nodes", example.nodeCount, "--time-scale", example.timeScale)
 			test.expectProblems(run)
 			test.expectEvents(run, example.expectedEvents...)
+			if run.Verdict == finding.Pass {
+				require.NotContains(t, run.Format(), "The slowest transfer")
+			}
 			if run.Replay.Accepted == 0 || run.Replay.Rejected == 0 {
 				t.Errorf("counts %+v, expected accepted and rejected transfers", run.Replay.Counts)
 			}
