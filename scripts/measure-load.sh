@@ -92,7 +92,7 @@ print_first_transfers() {
 verification_ns=$(time_verification)
 run_snownet up --nodes "$node_count" --sites 3 --site-rtt 30ms,50ms,70ms --accounts 1000000 "$@" >/dev/null 2>&1
 status=$(run_snownet status --json)
-pids=$(grep -oE '"pid": [0-9]+' <<<"$status" | cut -d' ' -f2)
+pids=$(grep -oE '"pid": [0-9]+' <<<"$status" | cut -d' ' -f2 | sort -u) # Each node's detail repeats its pid.
 urls=$(grep -oE '"api_url": "[^"]+' <<<"$status" | cut -d'"' -f4)
 run_snownet replay --rate "$((rate > 0 ? rate : 100))" --duration 3s >/dev/null 2>&1
 
