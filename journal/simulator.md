@@ -150,4 +150,5 @@ and a broken P3 the blocks that were proposed while the transfer waited. Most di
 
 - We expected the roles to be the problem. The largest single gain in the second half came from the timeouts: with a fifth of the peers slow, the 98th percentile of the round trip was theirs.
 - Ignoring a demoted proposer's blocks twice made things worse. When only some validators ignored a block, the vote split and stalled for 3 s. And a backup's takeover renewed the demotion that had caused it, so the p99 stayed at 1,410 ms after an overload.
-- **About 1% of the seeds still fail**, at 2.0 to 2.9 s. Typically a transfer enters through a sick node and loses the client's timeout of up to 1 s, and then meets a second sick node, or a race that needs two ballots.
+- **163 of 10,000 seeds still fail**, half of them by at most 0.2 s and the worst (6489) at 5.8 s. Typically a transfer enters through a sick node and loses the client's timeout of up to 1 s, and then meets a second sick node, or a race that needs two ballots.
+- **17 of 1,000 `overload` seeds fail.** In 14, a burst alone demotes two proposers within 5 s. Allowing a second demotion while blocks are decided in time, which helped against sick backups, is a likely cause; takeovers by a backup are not limited at all.
