@@ -288,6 +288,7 @@ func (d *Decision) WeighEvidence(quorumSize int, allowsShortcut bool) {
 
 // followLeadingVote prefers the child with the most votes, once it has two thirds of a quorum. Sets of
 // voters travel through third parties, so this ends a split that validators with cut links see differently.
+// The sets of earlier ballots no longer travel, so following one could hold a split for good.
 func (d *Decision) followLeadingVote(quorumSize int) {
 	if d.highestLock.IsSet() {
 		return
@@ -295,7 +296,7 @@ func (d *Decision) followLeadingVote(quorumSize int) {
 	var leader Choice
 	leaderCount := 0
 	for _, candidate := range d.claims {
-		if candidate.kind != Voted || leader.isAfter(candidate.Choice) {
+		if candidate.kind != Voted || leader.isAfter(candidate.Choice) || d.vote.isAfter(candidate.Choice) {
 			continue
 		}
 		count := candidate.backers.Count()
