@@ -1,5 +1,6 @@
 // Package mempool holds undecided transfers in the one order that every holder uses: first those that
-// can still be answered in time, shared fairly between accounts, then the overdue ones, oldest first.
+// can still be answered in time, shared fairly between accounts, then the overdue ones, from
+// both ends: one that has only just turned overdue does not wait for a whole backlog, and none starves.
 //
 // A Queue is not safe for concurrent use, and does not depend on map order.
 package mempool
@@ -24,8 +25,8 @@ const (
 	// An account may hold accountFactor times the free room. One account alone can thus fill four
 	// fifths of a Queue, and never all of it.
 	accountFactor = 4
-	// One in oldestDivisor transfers that Take returns is the oldest, since clients can misstate an age.
-	oldestDivisor = 8
+	// One in overdueDivisor transfers that Take returns is overdue, since clients can misstate an age.
+	overdueDivisor = 8
 )
 
 // Entry is one transfer in a Queue. It is waiting, or has been taken and stays until it is removed.
@@ -36,7 +37,7 @@ type Entry struct {
 	// Route belongs to the Queue's user.
 	Route Route
 
-	// turn orders the recent entries, so that accounts alternate.
+	// turn orders the recent entries, so that accounts alternate. It is 0 in an overdue one.
 	turn                 uint64
 	isWaiting, isRemoved bool
 }
@@ -69,10 +70,11 @@ type Queue struct {
 	byNonce  map[chain.NonceKey][]*Entry
 	accounts map[uint32]accountShare
 	// order is the order of arrival. It and the heaps keep removed entries for a while.
-	order           []*Entry
-	recent, overdue entryHeap
-	count           int
-	currentTurn     uint64
+	order []*Entry
+	// Each overdue entry is in both oldest and newest, and stays in one after it is taken from the other.
+	recent, oldest, newest entryHeap
+	count                  int
+	currentTurn            uint64
 }
 
 // NewQueue returns an empty Queue for up to capacity transfers.
@@ -107,7 +109,7 @@ func (q *Queue) Add(now time.Duration, transfer *chain.Transfer, bornAt time.Dur
 	if q.byNonce == nil {
 		q.byNonce, q.accounts = map[chain.NonceKey][]*Entry{}, map[uint32]accountShare{}
 	}
-	if len(q.order) > 2*q.count {
+	if max(len(q.order), len(q.oldest), len(q.newest)) > 2*q.count {
 		q.compact()
 	}
 	share := q.accounts[transfer.From]
@@ -121,12 +123,22 @@ func (q *Queue) Add(now time.Duration, transfer *chain.Transfer, bornAt time.Dur
 }
 
 func (q *Queue) compact() {
-	isRemoved := func(entry *Entry) bool { return entry.isRemoved }
-	q.order = slices.DeleteFunc(q.order, isRemoved)
-	for _, waiting := range []*entryHeap{&q.recent, &q.overdue} {
-		*waiting = slices.DeleteFunc(*waiting, isRemoved)
-		heap.Init(waiting)
+	q.order = slices.DeleteFunc(q.order, func(entry *Entry) bool { return entry.isRemoved })
+	q.recent, q.oldest, q.newest = nil, nil, nil
+	for _, entry := range q.order {
+		if entry.isWaiting {
+			q.pushEntry(entry)
+		}
 	}
+}
+
+func (q *Queue) pushEntry(entry *Entry) {
+	if entry.turn != 0 {
+		heap.Push(&q.recent, heapItem{entry, entry.turn, entry.BornAt})
+		return
+	}
+	heap.Push(&q.oldest, heapItem{entry, 0, entry.BornAt})
+	heap.Push(&q.newest, heapItem{entry, 0, -entry.BornAt})
 }
 
 // Requeue makes a taken entry wait again.
@@ -136,10 +148,8 @@ func (q *Queue) Requeue(now time.Duration, entry *Entry) {
 	}
 	if entry.isWaiting, entry.Route.Stamp, entry.Route.PromisedHeight = true, 0, 0; entry.IsOverdue(now) {
 		entry.turn = 0
-		heap.Push(&q.overdue, entry)
-	} else {
-		heap.Push(&q.recent, entry)
 	}
+	q.pushEntry(entry)
 }
 
 // Remove removes and returns the entries that compete for key.
@@ -178,32 +188,36 @@ func (q *Queue) All() iter.Seq[*Entry] {
 // HasWaiting reports whether a recent entry waits, and whether an overdue one does.
 func (q *Queue) HasWaiting(now time.Duration) (hasRecent, hasOverdue bool) {
 	for len(q.recent) > 0 && (q.recent[0].isRemoved || q.recent[0].IsOverdue(now)) {
-		entry := heap.Pop(&q.recent).(*Entry)
+		entry := heap.Pop(&q.recent).(heapItem).Entry
 		entry.isWaiting = false
 		q.Requeue(now, entry)
 	}
-	for len(q.overdue) > 0 && q.overdue[0].isRemoved {
-		heap.Pop(&q.overdue)
+	for _, overdue := range [...]*entryHeap{&q.oldest, &q.newest} {
+		for len(*overdue) > 0 && ((*overdue)[0].isRemoved || !(*overdue)[0].isWaiting) {
+			heap.Pop(overdue)
+		}
 	}
-	return len(q.recent) > 0, len(q.overdue) > 0
+	return len(q.recent) > 0, len(q.oldest) > 0
 }
 
 // CountWaiting returns an upper bound on the number of waiting entries.
-func (q *Queue) CountWaiting() int { return len(q.recent) + len(q.overdue) }
+func (q *Queue) CountWaiting() int { return len(q.recent) + min(len(q.oldest), len(q.newest)) }
 
 // Take returns up to limit waiting entries for which isUsable holds, at most overdueLimit of them
 // overdue. The others that it passes count as taken too.
 func (q *Queue) Take(now time.Duration, limit, overdueLimit int, isUsable func(*Entry) bool) (taken []*Entry) {
 	for overdueCount := 0; len(taken) < limit; {
 		hasRecent, hasOverdue := q.HasWaiting(now)
-		takesOverdue := hasOverdue && overdueCount < overdueLimit && (!hasRecent || overdueCount < limit/oldestDivisor)
+		takesOverdue := hasOverdue && overdueCount < overdueLimit && (!hasRecent || overdueCount < limit/overdueDivisor)
 		source := &q.recent
-		if takesOverdue {
-			source = &q.overdue
+		if takesOverdue && overdueCount%2 == 0 {
+			source = &q.oldest
+		} else if takesOverdue {
+			source = &q.newest
 		} else if !hasRecent {
 			break
 		}
-		entry := heap.Pop(source).(*Entry)
+		entry := heap.Pop(source).(heapItem).Entry
 		if entry.isWaiting, q.currentTurn = false, max(q.currentTurn, entry.turn); !isUsable(entry) {
 			continue
 		}
@@ -214,20 +228,26 @@ func (q *Queue) Take(now time.Duration, limit, overdueLimit int, isUsable func(*
 	return taken
 }
 
-// entryHeap orders entries by turn, then by age.
-type entryHeap []*Entry
+// heapItem is an Entry with its sort key.
+type heapItem struct {
+	*Entry
+	majorKey uint64
+	minorKey time.Duration
+}
+
+type entryHeap []heapItem
 
 func (h entryHeap) Len() int      { return len(h) }
 func (h entryHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *entryHeap) Push(x any)   { *h = append(*h, x.(*Entry)) }
+func (h *entryHeap) Push(x any)   { *h = append(*h, x.(heapItem)) }
 
 func (h entryHeap) Less(i, j int) bool {
-	return h[i].turn < h[j].turn || h[i].turn == h[j].turn && h[i].BornAt < h[j].BornAt
+	return h[i].majorKey < h[j].majorKey || h[i].majorKey == h[j].majorKey && h[i].minorKey < h[j].minorKey
 }
 
 func (h *entryHeap) Pop() any {
 	last := len(*h) - 1
-	entry := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return entry
+	item := (*h)[last]
+	(*h)[last], *h = heapItem{}, (*h)[:last]
+	return item
 }

@@ -30,7 +30,7 @@ func TestBusyAccountNeitherFillsTheQueueNorDelaysAnother(t *testing.T) {
 	require.Len(t, q.Take(time.Millisecond, 1000, 0, isAnyEntry), 699, "one account alone gets all the capacity")
 }
 
-func TestBacklogLeavesRoomAndGetsItsShareOldestFirst(t *testing.T) {
+func TestBacklogLeavesRoomAndGetsItsShareFromBothEnds(t *testing.T) {
 	const now = time.Minute
 	q := NewQueue(1000)
 	var oldest *Entry
@@ -42,8 +42,9 @@ func TestBacklogLeavesRoomAndGetsItsShareOldestFirst(t *testing.T) {
 		addTransfer(q, now, account, 1, now)
 	}
 	overdue := slices.DeleteFunc(q.Take(now, 80, 80, isAnyEntry), func(entry *Entry) bool { return !entry.IsOverdue(now) })
-	require.Len(t, overdue, 80/oldestDivisor)
+	require.Len(t, overdue, 80/overdueDivisor)
 	require.Same(t, oldest, overdue[0])
+	require.Equal(t, now-OverdueAge, overdue[1].BornAt, "the newest overdue entry")
 	require.Len(t, q.Take(now, 1000, 5, isAnyEntry), 30+5)
 }
 
