@@ -41,3 +41,24 @@ that also run the agents' side. That leaves out real round trips, which lengthen
 `host remove` waits for the eviction of validators that do not answer, which took 61 to 68 s. Forgetting them at once would be faster, but the command would return while they still count in
 every quorum, and a second removal would be judged on the wrong roster. A proposer could be told to evict at once; that is a new kind of roster change, and was not built.
 While it waits, the dead nodes use up churn's `--max-down`.
+
+## An hour of churn
+
+`scripts/faults/fleet.py --transfers 10000000 --rate 1000` ran ten validators on ten agents for an hour, on three cores that other tests also used. That is a tenth of the
+chain and a fifth of the load that the script defaults to, and the validators ran the engine from before the owned ballot.
+
+| | Result |
+| --- | --- |
+| Churn | 264 joins, 235 drains, 322 restarts and 310 crashes. None failed, and one join was abandoned with its host |
+| Hosts | 24 replaced, 8 of them killed first and 12 with an archive. A removal took 4 to 9 s, or 63 to 67 s for a dead host |
+| Load | 3,636,783 transfers, none pending. p99 230 ms, slowest 710 ms |
+| Audit | Passed, on 277 nodes. It replayed the transfers from height 20,288, and so not the generated ones. P4 was unchecked |
+| Peaks in each third of the hour | Node memory 156, 153 and 161 MiB; descriptors 92, 99 and 95; the operator's state files 23 KiB throughout |
+| **Not flat** | The stored address book: 18, 21 and 33 KB. The event log grew to 609 KiB, and rotates at 4 MiB |
+
+![Resources over the hour](changing-fleet.png)
+
+The script's check of the address book failed. A silent peer's entry is kept for an hour, so that the sides of a long partition find each other again, and every join and
+drain leaves one. It should level off after that hour, but no run has been long enough to show it. Deleting the entry of a validator that has left the roster would bound it sooner.
+
+On a generated chain of 100 million transfers, with six validators on one machine and 1,000 transfers/s, three fresh nodes served after 1.0 s and voted after 4.4 to 4.8 s.

@@ -75,3 +75,5 @@ network, which makes a seed cost about 9 s. The first run of 200 seeds passed in
   decayed to one. A drain now keeps the number.
 - Several restarts were refused with "3 of 6 validators would vote" on a healthy network. The 5 s of grace for stalled nodes ran from the beginning of the wait, and
   another command's fault stalled them later. It now runs from when no other command can be the cause.
+
+After both fixes the same 200 seeds passed again, with 5 refusals instead of 43, and once more on the engine with the owned ballot.
