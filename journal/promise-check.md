@@ -176,13 +176,15 @@ The promises are those of the table above, with these changes.
 The new phases come last, so a seed draws the same earlier faults. Resends now carry `age_ms`. The last two rows accept answers that
 the old checks refused, and follow the changelog. Nobody else has reviewed them yet.
 
-All runs have seed 1, 25 validators and 2,000 transfers/s, on six cores that other work shared. Times are in milliseconds.
+Runs 14 and 15 have seed 2, and the others seed 1. All have 25 validators and 2,000 transfers/s, on six cores that other work shared. Times are in milliseconds.
 
 | Run | Commit | Proposers | Load average | Transfers | Latency | Lag | Result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 11 | `7898ae9` | 3 | 45 to 92 | 459,779 | 690 / 11,813 / 14,204 | 6,675 | **Failed** `check_latency` for 98,340 of 355,080 (G), `check_batch_results` and `check_decided_transfers_are_known` (H), `check_faulty_nodes_diverge` (I) |
 | 12 | `372989d` | 3 | 46 to 95 | 483,259 | 481 / 1,403 / 2,597 | 51 | **Failed** `check_latency` for 280 of 375,300 (J, K) |
 | 13 | `342770f` | 1 | 78 to 141 | 399,670 | 163 / 377 / 1,011 | 27 | No violation. One falsification crashed (L) |
+| 14 | `89628d2` | 3 | 31 to 64 | 442,305 | 439 / 1,019 / 1,980 | 23 | Passed, with 20 ms to spare after all nodes were killed |
+| 15 | `4a6bb4b` | 1 | 8 to 49 | 400,257 | 156 / 354 / 1,116 | 44 | Passed |
 
 No run found a lost or wrong final answer, two winners, two chains or a stale read.
 
@@ -193,6 +195,6 @@ No run found a lost or wrong final answer, two winners, two chains or a stale re
 - **I, the recorder.** It chose an archive node, which `restart` keeps for a later batch, so the node never ran the faulty release.
 - **J, the system.** 260 transfers took up to 2,597 ms after 5 of 25 were killed, one of them a racing proposer. One height stayed undecided for 1.65 s while
   three more were proposed. The nodes counted about 150 round timeouts, then 39 votes in later ballots, and accepted four blocks at once. That suggests a split ballot,
-  whose successor opened late.
+  whose successor opened late. Ten such kills at 1,000 transfers/s did not reproduce it: the slowest transfer took 1,227 ms.
 - **K.** One batch of 20, scheduled 0.2 s after 80% served again, took 2,026 ms. The client spent 380 ms of that on a node that was still catching up.
 - **L, the recorder.** The last block held only a rejected transfer, so there was no accepted one to repeat. With an earlier block, the same record passes.
