@@ -185,6 +185,10 @@ Runs 14 and 15 have seed 2, and the others seed 1. All have 25 validators and 2,
 | 13 | `342770f` | 1 | 78 to 141 | 399,670 | 163 / 377 / 1,011 | 27 | No violation. One falsification crashed (L) |
 | 14 | `89628d2` | 3 | 31 to 64 | 442,305 | 439 / 1,019 / 1,980 | 23 | Passed, with 20 ms to spare after all nodes were killed |
 | 15 | `4a6bb4b` | 1 | 8 to 49 | 400,257 | 156 / 354 / 1,116 | 44 | Passed |
+| 16 | `0178ff5` | 3 | 5 to 33 | 420,091 | 428 / 960 / 1,424 | 484 | Passed |
+
+Run 16 has run 12's seed and follows two changes to split races, `62482f5` and `1812baa`. The machine was also much less busy, so it does not
+show that those changes fixed J or K.
 
 No run found a lost or wrong final answer, two winners, two chains or a stale read.
 
