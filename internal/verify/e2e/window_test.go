@@ -13,8 +13,8 @@ import (
 func TestTransfersBeyondTheWindowWaitAndDelayNobody(t *testing.T) {
 	n := startNetwork(t, 3)
 	wallet := n.openWallet()
-	// Each odd nonce opens a gap. More transfers wait than one block holds.
-	const waitingCount = 5000
+	// Each odd nonce opens a gap. More transfers wait than one block holds, and fewer than a node takes of one account.
+	const waitingCount = 4800
 	transfers := make([]client.Transfer, ledger.MaxAccountGaps+waitingCount)
 	for index := range transfers {
 		transfers[index] = wallet.signTransfer(0, 2, 1, 2*uint64(index)+1)
