@@ -21,11 +21,13 @@ as relayed. A short burst could leave a network collapsed after the load had gon
 - A cap of 8 undecided blocks held the proposer back after a heal. It is 16.
 
 A three-way partition of 15 s at 5,000/s, with 1,332 validators on 332 one-core machines, leaves 75,000 transfers waiting. [dense-runs](dense-runs.md) has each attempt.
-The first build made transfers sent after the heal take up to 20 s, for 10 s. The next confined that to those of the first 2 s.
+The first build made transfers sent after the heal take up to 20 s, for 10 s. The next confined that to those of the first 2 s. Taking the oldest and the newest
+overdue transfer in turn then cut the slowest from 22 s to 7 s.
 
 ## What bounds it
 
-At the heal, 7,500 transfers are under 1.5 s old and compete with the new ones. A new transfer that turns overdue in that crowd goes behind the whole
-backlog, so a small miss becomes a large one. The quota does not limit recent transfers either: one account that floods unfunded transfers
+At the heal, 7,500 transfers are under 1.5 s old and compete with the new ones. A new transfer that turns overdue in that crowd
+shares the quota with the whole backlog. After a burst on 14 to 18 validators a core nothing collapses or stays pending, but nearly all of the burst is admitted, and the p99 stays
+over 1 s for 18 to 54 s longer than the goal allows. The quota does not limit recent transfers either: one account that floods unfunded transfers
 delayed the others to 2.4 s on three cores. Limiting one account to 768 transfers a block beyond the quota did not help (2.9 and 3.5 s against 2.5 s,
 on a machine with a load average over 80), and was dropped. Nor did an overdue age of 1.1 s, which only moved more transfers behind the backlog.

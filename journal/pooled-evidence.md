@@ -47,6 +47,7 @@ not measured apart, except for the rows above and for `--evidence counted` in [d
 | An answer followed a stale preferred chain | Votes were labelled with the wrong block |
 | A restarted validator drew a second first round | Its tally was the best of several, which the bound does not allow |
 | A stratified draw had strata of unequal size | Each site of a small roster could see a majority of its own for good |
+| Validators followed the leading vote of an earlier ballot, which only some of them knew | A split that never ended, in 1 of 100,000 seeds |
 | An owned block was rejected before its parent came, and never reported | A stall, in 1 of 10,000 seeds |
 
 ## Left open

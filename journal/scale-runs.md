@@ -76,3 +76,63 @@ three-way cut of 12 s, run alternately:
 | After | 1,435, 1,019, 946 | 17,007, 17,532, 14,455 |
 
 So the failure reproduces without a remote generator, and the change removes it there. It has not run at full size, where the failure therefore stands.
+
+## Release 1's published figures
+
+Latencies are p50 / p99 / slowest in milliseconds. Queries are a second for the median validator, and memory is the highest peak of any process.
+
+**On 250 machines with 8 validators each**, all but the archive host with four cores, at commit `158c6b3`:
+
+| Phase | Conflict-free | Conflict groups | Queries | Memory | P1 | P2 | P3, and the slowest that it covers | P4 | P5 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Steady, 150 s | 437 / **660** / 1,011 | 452 / 681 / 982 | 399 | 176 MiB | pass | pass | pass, 1,011 | – | pass |
+| `--proposers 3`, 40 s | 709 / **1,178** / 1,513 | 725 / 1,187 / 1,510 | 377 | 151 MiB | pass | pass | pass, 1,512 | – | pass |
+| 50 machines paused for 7 s | 491 / 1,051 / 1,698 | 505 / 1,084 / 1,605 | 405 | 192 MiB | pass | pass | pass, 1,697 | – | pass |
+| Churn: 36 actions and 5 more nodes | 433 / 610 / 900 | 445 / 637 / 901 | 397 | 192 MiB | pass | pass | pass, 899 | – | pass |
+| One site cut off for 17 s | 931 / 2,148 / 2,825 | 977 / 2,200 / 2,623 | 394 | 192 MiB | pass | pass | pass, 813 | pass | pass |
+| Three-way partition for 17 s | 1,426 / 21,086 / 23,372 | 1,522 / 21,119 / 22,795 | 392 | 221 MiB | pass | pass | **fail, 2,133** | pass | pass |
+| Power lost on 50 machines | 496 / 932 / 1,118 | 509 / 947 / 1,107 | 401 | 221 MiB | pass | pass | pass, 1,117 | – | pass |
+| Power lost on all | 447 / 10,183 / 16,611 | 458 / 10,273 / 15,861 | 389 | 169 MiB | pass | pass | pass, 775 | – | pass |
+
+- Every transfer was answered, and every validator's chain was compared. The query rates over 400 come from the timing of the two readings; the script checks the cap.
+- Fresh nodes served within 4.0 s of starting, and `add --count 5` took 10.8 s. After the total power loss, every validator served within 1.8 s of starting.
+- The slowest transfer around the pause itself took 1,260 ms. The 1,698 ms, which **misses the goal of 1.5 s**, came when the machines resumed.
+- The load generators had only two cores, and sent 58 to 811 ms late at p99. That is part of these latencies.
+- The likely cause of the P3 failure is that clients moved their backlog between nodes. With 150 validators, one run of three failed so before `f761051`, and none of three after.
+  That fix has not run at this size.
+
+**On 995 one-core machines with 2 validators each** and the archive host, at commit `a72b2b7`, **the latency goals are missed**:
+
+| Phase | Conflict-free | Conflict groups | Queries | Memory | P1 | P2 | P3, and the slowest that it covers | P4 | P5 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Steady, 60 s | 717 / **2,060** / 31,783 | 750 / 2,101 / 19,429 | 420 | 167 MiB | pass | pass | **fail**, 31,782 | – | pass |
+| `--proposers 3`, 45 s | 6,038 / **27,951** / 54,641 | 6,111 / 28,377 / 50,006 | 352 | 261 MiB | pass | pass | **fail**, 54,640 | – | pass |
+| 198 machines paused for 7 s | 736 / 1,069 / 1,297 | 770 / 1,098 / 1,251 | 383 | 183 MiB | pass | unchecked on one node | pass, 1,296 | – | pass |
+| Three-way partition for 45 s, then power lost on a fifth and on all | 51,347 / 188,350 / pending | 54,166 / 189,268 / pending | 401 | 261 MiB | pass | pass | **fail**, 151,519 | pass | pass, but no first read was seen |
+
+Churn and the cut site were not run there, and the query cap was not checked. With three proposers at 1,000 transfers/s the median machine was already 75% busy, while a
+validator's own process used at most 14% of a core at 5,000/s. What remains lets the relay's senders carry 5,000 to 6,500 transfers/s, so a backlog hardly drains ([small-machines.md](small-machines.md)).
+
+### Release 1 by size and rate
+
+Costs are those of the median validator, with the worst in parentheses. The worst senders are the relay's roots.
+
+| Validators | Machines | Rate | p50 / p99 | p99 of conflict groups | CPU, share of a core | Bytes sent |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | 250 of four cores | 5,000/s | 437 / 660 ms | 681 ms | 6.9% (16%) | 0.9 (3.8) MB/s |
+| | | 10,000/s | 463 / 683 ms | 696 ms | 8.0% | 0.9 (6.9) MB/s |
+| 240 | 120 of one core | 5,000/s | 430 / 545 ms | 548 ms | | |
+| | | 10,000/s | 468 / 614 ms | 627 ms | 7.9% (11%) | 0.5 (6.4) MB/s |
+| | | 15,000/s | 603 / 831 ms | 841 ms | | |
+
+The rows for 240 validators are from builds just before commit `8ff818c`. These are older, from `cc19e6c`, with 504 validators on 63 four-core machines for 20 s. The first two ran alternately, 2 s after `up`.
+
+| Rate | p50 | p99 | p99 of conflict groups | CPU, share of a core |
+| --- | --- | --- | --- | --- |
+| 10,000/s | 406, 405, 397 ms | 764, 729, 740 ms | 794, 743, 753 ms | 7.8%, 7.4%, 7.6% |
+| The same at `baseline`, which fails P3 | pending, 1,431, 1,334 ms | pending, pending, 2,286 ms | pending, pending, 2,517 ms | 28%, 27%, 25% |
+| 20,000/s | 484 ms | 851 ms | 887 ms | |
+| 25,000/s | 518 ms | 835 ms | 861 ms | |
+| 30,000/s, which fails P3 | 1,484 ms | 16 s | 16 s | |
+
+The ceiling of a large roster is 26,500/s: one block of 4,096 transfers every 155 ms. At an MTU of 1,500, 20 validators gave 194 / 287 ms and 200 gave 408 / 588 ms (`93fd5cc`).

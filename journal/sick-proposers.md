@@ -17,7 +17,7 @@ reachability and gives it a successor that is known to be up to date.
 
 ## What the simulator found
 
-`sim --family sickness` passed 269 of 300 seeds on release 1's engine, and 1,177 of 1,200 on this one. Each of these came from a failing seed:
+`sim --family sickness` passed 269 of 300 seeds on release 1's engine, and 10,131 of 10,292 on this one. Each of these came from a failing seed:
 
 - A proposer with a slow core acknowledges in time and still includes nothing. A backup now watches the age of the transfers that it holds itself.
 - Validators ignored a demoted proposer's blocks on their own suspicion, and a split over that stalled the height. They now ignore them only after a notice.
@@ -25,4 +25,4 @@ reachability and gives it a successor that is known to be up to date.
 - A fifth of slow peers lengthened every round-trip estimate, and with it every timeout.
 - Two backups could pass their pool back and forth without ever trying the proposer.
 
-The seeds that still fail miss P3 with 2.0 to 3.4 s.
+The seeds that still fail miss P3 with 2.2 s in the median and 5.8 s at worst. Two thirds of them have racing proposers.

@@ -29,11 +29,11 @@ Process = subprocess.Popen[bytes]
 # Node URLs are on the loopback interface, so no proxy applies.
 URL_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 # The limit of each gauge in /v1/status; see docs/architecture.md.
-CAPS = {"memory_bytes": 512 << 20, "undecided_blocks": 256, "pending_transfers": 8192, "pooled_transfers": 65536}
+CAPS = {"memory_bytes": 512 << 20, "undecided_blocks": 256, "pending_transfers": 8192, "pooled_transfers": 32768}
 # The disk limit of a node that is not an archive.
 DISK_LIMIT_BYTES = 1 << 30
 LATENCY_LIMIT_MS = 2000
-QUERY_RATE = 400
+QUERY_RATE = 130
 
 
 def parse_arguments(description: str, **defaults: object) -> argparse.Namespace:

@@ -17,8 +17,8 @@ import harness
 
 FRESH_NODE_LIMIT_SECONDS = 30
 FRESH_NODE_COUNT = 5
-# The pacer's token bucket holds at most 280 queries, and a counter in /v1/status can be 100 ms (40 queries) old.
-QUERY_BURST = 320
+# The token bucket holds 65 queries, and a counter in /v1/status can be 100 ms (13 queries) old.
+QUERY_BURST = 78
 REPORTED_COUNTERS = ("rounds", "round_timeouts", "proposed_blocks", "abandoned_blocks", "later_ballots", "rival_conflicts",
                      "fetch_requests", "resent_transfers")
 

@@ -11,8 +11,8 @@ from collections.abc import Iterator
 
 import harness
 
-# With every peer live, the pacer's token bucket holds 140 queries, and a counter in /v1/status can be 100 ms (40 queries) old.
-QUERY_BURST = 180
+# The token bucket holds 65 queries, and a counter in /v1/status can be 100 ms (13 queries) old.
+QUERY_BURST = 78
 
 
 def list_role_holders(nodes: list[harness.Document], roles: list[str]) -> set[str]:
