@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,9 +62,10 @@ type fakeNetwork struct {
 
 type fakeNode struct {
 	*fakeNetwork
-	record inventory.Node
-	server *api.Server
-	stop   context.CancelFunc
+	record    inventory.Node
+	server    *api.Server
+	stop      context.CancelFunc
+	hasExited atomic.Bool
 }
 
 func startFakeNetwork(tb testing.TB, nodeCount, accountCount int, balance uint64) *fakeNetwork {
@@ -105,7 +107,10 @@ func (n *fakeNetwork) addNode() {
 		Name: node.record.Name, Genesis: n.genesis, Accounts: n.accounts, Verifier: signature.NewVerifier(n.genesis.Hash, n.accounts), Backend: node,
 	})
 	node.server.PublishState(api.State{AcceptedHeight: n.height, Health: client.HealthServing, ServesReads: true})
-	node.stop = n.runUntilCleanup(func(ctx context.Context) { _ = node.server.Serve(ctx, listener) })
+	node.stop = n.runUntilCleanup(func(ctx context.Context) {
+		_ = node.server.Serve(ctx, listener)
+		node.hasExited.Store(true)
+	})
 	n.nodes = append(n.nodes, node)
 }
 
@@ -190,8 +195,14 @@ func (n *fakeNetwork) ConnectHost(address string) (host.Host, error) { return n.
 func (n *fakeNetwork) GetStatus(ctx context.Context, _ cluster.Selector) (*cluster.Report, error) {
 	records, err := n.ListNodes()
 	report := &cluster.Report{HealthCounts: map[string]int{}}
-	for _, record := range records {
-		status, _ := client.New(record.APIURL).GetStatus(ctx)
+	n.mutex.Lock()
+	nodes := n.nodes
+	n.mutex.Unlock()
+	for index, record := range records {
+		var status client.Status
+		if !nodes[index].hasExited.Load() { // Another test may have taken the port.
+			status, _ = client.New(record.APIURL).GetStatus(ctx)
+		}
 		report.HealthCounts[cmp.Or(status.Health, inventory.HealthStopped)]++
 		report.Nodes = append(report.Nodes, inventory.NodeStatus{Node: record, Detail: &status})
 	}

@@ -14,7 +14,6 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
@@ -261,10 +260,7 @@ func TestCommandsReportAStoppedNetwork(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 1, 3, 100)
 	network.nodes[0].stop()
-	clocktest.WaitUntil(t, time.Minute, "the node has stopped", func() bool {
-		report, err := network.GetStatus(t.Context(), cluster.Selector{})
-		return err == nil && report.HealthCounts[inventory.HealthStopped] == 1
-	})
+	clocktest.WaitUntil(t, time.Minute, "the node has stopped", network.nodes[0].hasExited.Load)
 	_, err := Run(t.Context(), network, referenceShape)
 	require.ErrorIs(t, err, ledgerclient.ErrNetworkStopped)
 	_, err = openLedger(t, network).ReadAccount(t.Context(), 1)

@@ -62,6 +62,14 @@ func TestObservationIsStaleForNodesThatChangedMeanwhile(t *testing.T) {
 	require.Empty(t, listIntents(t, file, sequence)[1])
 }
 
+func TestCommandSeesOnlyTheReservationsOfOthers(t *testing.T) {
+	self, other := &Command{Nodes: map[Kind][]string{Delete: {"n0"}}}, &Command{Nodes: map[Kind][]string{Delete: {"n1"}}}
+	table := Table{Commands: []*Command{self, other}}
+	marked := table.MarkNodes([]inventory.NodeStatus{{Node: inventory.Node{Name: "n0"}}, {Node: inventory.Node{Name: "n1"}}}, 0, self)
+	require.Empty(t, marked[0].Reserved)
+	require.Equal(t, inventory.IntentDelete, marked[1].Reserved, "the other command's reservation")
+}
+
 func TestReservationsEndWithTheirProcess(t *testing.T) {
 	file := File{filepath.Join(t.TempDir(), "reservations.json")}
 	addCommand(t, file, process.Identity{PID: os.Getpid(), StartTime: "an earlier start time"}, Delete, "n0")

@@ -7,7 +7,7 @@ var commandBugs = []plantedBug{
 	{
 		"ignoring other commands' reservations", "operator/reservation/table.go",
 		"if command != self && marks", "if false && marks",
-		"operator/cluster", "TestConcurrentResyncsKeepAnArchive", "both archive nodes are down",
+		"operator/reservation", "TestCommandSeesOnlyTheReservationsOfOthers", "the other command's reservation",
 	},
 	{
 		"trusting an outdated observation", "operator/reservation/table.go",
