@@ -92,7 +92,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		releasePorts(current.directory, current.PeerPort)
 		return errors.Join(os.RemoveAll(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), current.Name)), os.RemoveAll(current.directory))
 	case Pause:
-		return current.Process.SendSignal(syscall.SIGSTOP)
+		return current.Process.Pause(ctx)
 	case Resume:
 		return current.Process.SendSignal(syscall.SIGCONT)
 	case Partition, Degrade, Heal:

@@ -19,6 +19,7 @@ import (
 
 const (
 	exitPollInterval = 10 * time.Millisecond
+	pauseTimeout     = time.Second
 	unknownStartTime = "unknown"
 )
 
@@ -85,6 +86,19 @@ func (i Identity) SendSignal(signal syscall.Signal) error {
 	}
 	if err := syscall.Kill(i.PID, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
 		return fmt.Errorf("send signal %q to process %d: %w", signal, i.PID, err)
+	}
+	return nil
+}
+
+// Pause sends SIGSTOP, and waits up to pauseTimeout until GetState shows its effect.
+func (i Identity) Pause(ctx context.Context) error {
+	if err := i.SendSignal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(pauseTimeout); i.GetState() == Running && time.Now().Before(deadline); {
+		if !clock.Sleep(ctx, time.Millisecond) {
+			break
+		}
 	}
 	return nil
 }
