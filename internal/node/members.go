@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -43,6 +44,14 @@ func (n *Node) ListMembers() (members []client.Member, height uint64, err error)
 		})
 	}
 	return members, min(height, d.published.getHead().Height), nil
+}
+
+// getCurrentRoster returns nil unless the node serves reads, since the roster may then be outdated.
+func (n *Node) getCurrentRoster() *roster.Roster {
+	if view := n.health.rules.Load(); view != nil && n.health.getReport().servesReads {
+		return view.members
+	}
+	return nil
 }
 
 // BeginDrain implements api.Backend. With a control file, the drain continues after a restart.

@@ -50,7 +50,7 @@ func (n *Node) runSession(ctx context.Context) error {
 		},
 		ListenAddress: n.config.PeerAddress, BootstrapAddresses: n.config.BootstrapAddresses,
 		PeerFile: filepath.Join(n.config.DataDirectory, peerFileName), EmulatedRoundTrips: n.config.GetEmulatedRoundTrips(),
-		ReceiveInterval: n.config.GetReceiveInterval(), Logger: n.logger,
+		ReceiveInterval: n.config.GetReceiveInterval(), GetRoster: n.getCurrentRoster, Logger: n.logger,
 	})
 	if err != nil {
 		return err

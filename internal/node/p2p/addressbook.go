@@ -1,12 +1,14 @@
 package p2p
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	gossipExpiry = 5 * time.Minute
 	listExpiry   = 10 * time.Minute
 	routeExpiry  = time.Hour
+	// departureExpiry is the silence after which a peer outside the roster counts as departed.
+	departureExpiry = time.Minute
 )
 
 // digest holds, for each bucket, the sum of the fingerprints of the gossiped records in it.
@@ -62,6 +66,8 @@ type addressBook struct {
 	revision uint64
 	// namesake is the last received Peer with the node's own name and another address.
 	namesake Peer
+	// members is the current roster, or nil if the node does not know it.
+	members *roster.Roster
 }
 
 func newAddressBook(self record, random *rand.Rand) *addressBook {
@@ -139,11 +145,25 @@ func (b *addressBook) replaceSelf(self record) {
 // keep every bucket different from every other node's.
 func (b *addressBook) markHeard(now time.Duration, target *entry, heardAt time.Duration) bool {
 	target.heardAt = max(target.heardAt, heardAt)
-	if target.fingerprint != 0 || target.record == nil || target.record.Version < target.route.version || now-target.heardAt >= gossipExpiry {
+	if target.fingerprint != 0 || target.record == nil || target.record.Version < target.route.version || !b.isGossiped(now, target) {
 		return false
 	}
 	b.addToBucket(target)
 	return true
+}
+
+// isGossiped reports whether target was heard from recently enough to be in the digest.
+func (b *addressBook) isGossiped(now time.Duration, target *entry) bool {
+	return now-target.heardAt < gossipExpiry && !b.hasDeparted(now, target)
+}
+
+// hasDeparted reports whether target is silent and outside the roster: it has drained or been evicted.
+func (b *addressBook) hasDeparted(now time.Duration, target *entry) bool {
+	if b.members == nil || now-target.heardAt < departureExpiry {
+		return false
+	}
+	_, isMember := b.members.FindSlot(target.id)
+	return !isMember
 }
 
 func (b *addressBook) getOrCreateEntry(now time.Duration, id chain.ValidatorID) *entry {
@@ -212,13 +232,26 @@ func (b *addressBook) removeFromBucket(target *entry) {
 
 // expireEntries takes silent peers out of the digest and, if mayDelete is set, deletes unused ones.
 func (b *addressBook) expireEntries(now time.Duration, mayDelete bool) {
+	if mayDelete && b.members != nil {
+		b.trimDepartedEntries(now)
+	}
 	for index := len(b.entries) - 1; index > 0; index-- {
 		switch target := b.entries[index]; {
 		case mayDelete && now-target.getActiveAt() >= routeExpiry:
 			b.deleteEntry(target)
-		case target.fingerprint != 0 && now-target.heardAt >= gossipExpiry:
+		case target.fingerprint != 0 && !b.isGossiped(now, target):
 			b.removeFromBucket(target)
 		}
+	}
+}
+
+// trimDepartedEntries keeps the most recently heard departed peers, as many as the roster has members.
+// So the book's size does not depend on the rate of churn, and an evicted minority still fits.
+func (b *addressBook) trimDepartedEntries(now time.Duration) {
+	departed := slices.DeleteFunc(slices.Clone(b.entries[1:]), func(e *entry) bool { return !b.hasDeparted(now, e) })
+	slices.SortFunc(departed, func(first, second *entry) int { return cmp.Compare(second.heardAt, first.heardAt) })
+	for _, target := range departed[min(len(departed), b.members.SlotCount()):] {
+		b.deleteEntry(target)
 	}
 }
 

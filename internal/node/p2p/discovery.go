@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -106,9 +107,14 @@ func (n *Network) handleGossip(incoming incomingPacket) {
 func (n *Network) runGossip() {
 	for n.ctx.Err() == nil {
 		var requests []packet
+		var members *roster.Roster
+		if n.config.GetRoster != nil {
+			members = n.config.GetRoster()
+		}
 		n.gossipMutex.Lock()
 		now := n.getTime()
 		if now >= n.gossip.getDeadline() {
+			n.gossip.book.members = members
 			requests = n.gossip.startRound(now)
 		}
 		deadline := n.gossip.getDeadline()

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 )
 
 // simulationStep is also the one-way delay of every packet.
@@ -255,6 +256,50 @@ func TestDepartedNodesExpireUnderChurn(t *testing.T) {
 	}
 	s.runFor(routeExpiry + gossipExpiry)
 	requireEqual(t, len(s.nodes[0].book.entries), liveCount)
+}
+
+// publishRoster tells the given nodes that they are the roster.
+func (s *gossipSimulation) publishRoster(members []*simulatedNode) {
+	var validators []chain.Validator
+	for _, node := range members {
+		validators = append(validators, node.book.self.record.Validator)
+	}
+	for _, node := range members {
+		node.book.members = roster.New(32, validators, 1)
+	}
+}
+
+func TestAddressBookSizeFollowsTheRosterUnderChurn(t *testing.T) {
+	t.Parallel()
+	const memberCount, churnInterval = 6, 10 * time.Second
+	s := newGossipSimulation(t, memberCount)
+	members := slices.Clone(s.nodes)
+	for s.now < 20*time.Minute {
+		members[2].isStopped = true
+		members = append(slices.Delete(members, 2, 3), s.addNode(chain.ValidatorID(s.random.Uint64()), fmt.Sprintf("n%d", len(s.nodes)), 1000))
+		s.publishRoster(members)
+		s.runFor(churnInterval - s.runUntilConverged())
+		for _, node := range members {
+			require.LessOrEqual(t, len(node.book.entries), 2*memberCount+int((departureExpiry+2*expiryInterval)/churnInterval))
+		}
+	}
+}
+
+func TestMajorityKeepsTheAddressesOfAnEvictedMinority(t *testing.T) {
+	t.Parallel()
+	s := newGossipSimulation(t, 10)
+	s.runUntilConverged()
+	s.publishRoster(s.nodes)
+	for _, node := range s.nodes[6:] {
+		node.side = 1
+	}
+	s.publishRoster(s.nodes[:6])
+	s.runFor(30 * time.Minute)
+	for _, node := range s.nodes {
+		require.Len(t, node.book.entries, 10)
+		node.side = 0
+	}
+	s.runUntilConverged()
 }
 
 func TestSidesOfALongPartitionMergeWithoutBootstrapNodes(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/platform/descriptors"
 )
 
@@ -37,6 +38,9 @@ type Config struct {
 	BootstrapAddresses []string
 	// PeerFile, if set, caches the address book across restarts.
 	PeerFile string
+	// GetRoster, if set, returns the current roster, or nil while the node is behind. It lets the
+	// address book drop departed validators early.
+	GetRoster func() *roster.Roster
 	// EmulatedRoundTrips maps a site to a round trip. Traffic from that site is delayed by half of it.
 	EmulatedRoundTrips map[string]time.Duration
 	// ReceiveInterval, on Linux, is a pause after each batch of datagrams in which the next batch
