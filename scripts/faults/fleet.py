@@ -2,9 +2,11 @@
 """Runs a long chain on agents of this machine, under load and churn, while hosts are killed, removed and replaced.
 
 No operator steps in. It first times `add` three times. It plots memory, descriptors, the address book and
-the operator's files in resources.png, and so needs matplotlib and Linux.
+the operator's files in resources.png, and so needs matplotlib and Linux. With --chain-directory, the
+first run saves its generated chain there, and later runs start from a copy of it.
 """
 
+import argparse
 import contextlib
 import dataclasses
 import json
@@ -92,6 +94,27 @@ class Fleet:
         return {"is_killed": is_killed, "had_archive": agent.address in complete_hosts, "removal_seconds": seconds}
 
 
+def copy_chain(source: pathlib.Path, destination: pathlib.Path) -> None:
+    """Copies the directories of a network that has not started. Each agent registers its own binary again."""
+    shutil.copytree(source, destination, ignore=shutil.ignore_patterns("releases"), dirs_exist_ok=True)
+
+
+def prepare_chain(fleet: Fleet, arguments: argparse.Namespace) -> None:
+    """Starts the agents, and gives them a generated chain."""
+    network, chain_directory = fleet.network, pathlib.Path(arguments.chain_directory)
+    is_saved = bool(arguments.chain_directory) and chain_directory.exists()
+    if is_saved:
+        copy_chain(chain_directory, network.output_directory)
+    else:
+        network.run_command("init")
+    for _ in range(arguments.hosts):
+        fleet.start_agent()
+    if not is_saved:
+        network.run_command("generate", "--transfers", arguments.transfers, "--nodes", arguments.nodes, "--accounts", 1_000_000, "--hosts", fleet.hosts_path)
+        if arguments.chain_directory:
+            copy_chain(network.output_directory, chain_directory)
+
+
 def count_descriptors(pid: int) -> int:
     try:
         return len(os.listdir(f"/proc/{pid}/fd"))
@@ -145,7 +168,8 @@ def time_join(network: harness.Network) -> dict[str, float]:
 
 def main() -> None:
     arguments = harness.parse_arguments(
-        __doc__, nodes=10, hosts=10, transfers=100_000_000, rate=5000, seconds=3600, churn_rate=0.5, host_interval=120, seed=1)
+        __doc__, nodes=10, hosts=10, transfers=100_000_000, rate=5000, seconds=3600, churn_rate=0.5, host_interval=120, seed=1,
+        chain_directory="")
     arguments.output_directory.mkdir(parents=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     random.seed(arguments.seed)
@@ -154,11 +178,8 @@ def main() -> None:
         fleet = Fleet(network)
         exit_stack.callback(fleet.destroy_all_hosts)
         network.repeat_call(lambda: network.load_averages.append(os.getloadavg()[0]), 5)
-        network.run_command("init")
-        for _ in range(arguments.hosts):
-            fleet.start_agent()
-        network.run_command("generate", "--transfers", arguments.transfers, "--nodes", arguments.nodes, "--accounts", 1_000_000, "--hosts", fleet.hosts_path)
-        network.run_command("up")
+        prepare_chain(fleet, arguments)
+        network.run_command("up", "--hosts", fleet.hosts_path)
 
         audit = network.start_audit()
         replay, start_time = network.start_load(arguments.rate, 2 * arguments.seconds + 3600)
@@ -167,7 +188,14 @@ def main() -> None:
 
         churn, churn_start_time = network.start_command("churn", "--rate", arguments.churn_rate, "--seed", arguments.seed), time.time()
         samples: list[dict[str, float]] = []
-        network.repeat_call(lambda: samples.append(sample_resources(network, churn)) if churn.poll() is None else None, 5)
+        sample_log = exit_stack.enter_context(open(arguments.output_directory / "samples.jsonl", "w"))
+
+        def record_sample() -> None:
+            if churn.poll() is None:
+                samples.append(sample_resources(network, churn))
+                print(json.dumps(samples[-1]), file=sample_log, flush=True)
+
+        network.repeat_call(record_sample, 5)
         replacements: list[harness.Document] = []
         while time.time() + arguments.host_interval < churn_start_time + arguments.seconds:
             time.sleep(arguments.host_interval)
