@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 func TestSmallNetworks(t *testing.T) {
@@ -44,14 +45,6 @@ func TestKillAllUnderLoad(t *testing.T) {
 	}
 	load.finishLoad()
 	n.auditResults()
-}
-
-// expectViolation checks that an audit exits with status 1 and blames promiseIndex, counted from 0.
-func expectViolation(audit *command, promiseIndex int) {
-	audit.t.Helper()
-	if decodeOutput[auditReport](audit.expectExit(1)).Promises[promiseIndex].Verdict != "fail" {
-		audit.t.Errorf("expected P%d to fail: %s", promiseIndex+1, audit.formatOutput())
-	}
 }
 
 func TestAuditFailsOnAlteredResults(t *testing.T) {
@@ -84,7 +77,7 @@ func TestAuditFailsOnAlteredResults(t *testing.T) {
 		expectViolation(n.startCommand("audit --results %s", n.getResultsPath()), 0)
 	}
 	writeResults("accepted", heightColumn, "not a number")
-	if audit := n.startCommand("audit --results %s", n.getResultsPath()); decodeOutput[auditReport](audit).Promises[0].Verdict != "unchecked" || audit.waitForExit() == 0 {
+	if audit := n.startCommand("audit --results %s", n.getResultsPath()); getVerdict(audit, 0) != finding.Unchecked || audit.waitForExit() == 0 {
 		t.Errorf("expected a malformed file to leave P1 unchecked: %s", audit.formatOutput())
 	}
 }

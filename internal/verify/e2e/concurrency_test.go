@@ -142,9 +142,7 @@ func (n *testNetwork) runCommandRound(seed uint64) {
 		return err
 	})
 	load.sendSignal(syscall.SIGINT)
-	if summary := decodeOutput[struct {
-		ViolationCount int `json:"violation_count"`
-	}](load); summary.ViolationCount > 0 {
+	if summary := decodeOutput[replaySummary](load); summary.ViolationCount > 0 {
 		n.t.Fatalf("the load got wrong answers: %s", load.formatOutput())
 	}
 }
@@ -207,12 +205,8 @@ func (r *commandRound) runCommands(random *rand.Rand, seed uint64) {
 func (c *command) checkHasBegun(directory string) func() error {
 	return func() error {
 		reservations, _ := os.ReadFile(filepath.Join(directory, "reservations.json"))
-		select {
-		case <-c.exited:
-		default:
-			if !strings.Contains(string(reservations), fmt.Sprintf(`"pid":%d,`, c.process.Process.Pid)) {
-				return fmt.Errorf("the command has not begun: %s", c.formatOutput())
-			}
+		if !c.hasExited() && !strings.Contains(string(reservations), fmt.Sprintf(`"pid":%d,`, c.process.Process.Pid)) {
+			return fmt.Errorf("the command has not begun: %s", c.formatOutput())
 		}
 		return nil
 	}

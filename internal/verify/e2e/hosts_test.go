@@ -45,16 +45,31 @@ func (n *testNetwork) startAgents(sites ...string) (hostsPath string, agents []*
 		agents, addresses = append(agents, agent), append(addresses, agent.address)
 	}
 	n.t.Cleanup(func() { // It runs before the agents are killed.
+		defer func() { // This ends the nodes of an agent that the test has stopped.
+			for _, agent := range agents {
+				require.NoError(n.t, host.NewLocal(host.Options{RootDirectory: agent.directory}).Uninstall(context.Background()))
+			}
+		}()
 		n.stopNetwork()
-		n.startCommand("down --delete --force").waitForExit()
-		for _, agent := range agents {
-			// This ends the nodes of an agent that the test has stopped.
-			require.NoError(n.t, host.NewLocal(host.Options{RootDirectory: agent.directory}).Uninstall(context.Background()))
-		}
+		n.deleteNetwork(agents)
 	})
 	hostsPath = filepath.Join(n.t.TempDir(), "hosts.txt")
 	require.NoError(n.t, os.WriteFile(hostsPath, []byte(strings.Join(addresses, "\n")), 0o600))
 	return hostsPath, agents
+}
+
+// deleteNetwork checks that `down --delete` removes the network, unless the test has done so, and that
+// no running agent keeps a node. It passes --force only if the test has stopped an agent.
+func (n *testNetwork) deleteNetwork(agents []*testAgent) {
+	running := slices.DeleteFunc(slices.Clone(agents), (*testAgent).hasExited)
+	if n.exists() {
+		n.runCommand("down --delete --force=%t", len(running) < len(agents))
+	}
+	require.False(n.t, n.exists(), "network.json is left")
+	for _, agent := range running {
+		require.NoDirExists(n.t, filepath.Join(agent.directory, "nodes"))
+		require.Empty(n.t, listProcesses(n.t, agent.directory))
+	}
 }
 
 func TestGeneratedChainContinuesOnHosts(t *testing.T) {

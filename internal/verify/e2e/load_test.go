@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/csv"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -28,15 +26,9 @@ const (
 )
 
 // replaySummary is the output of `replay --json`.
-type replaySummary struct{ Submitted, Accepted, Rejected, Pending uint64 }
-
-// auditReport is the output of `audit --json`.
-type auditReport struct {
-	Promises []struct {
-		ID, Verdict     string
-		Violations      []string
-		MissingEvidence []string `json:"missing_evidence"`
-	}
+type replaySummary struct {
+	Submitted, Accepted, Rejected, Pending uint64
+	ViolationCount                         uint64 `json:"violation_count"`
 }
 
 func (n *testNetwork) getResultsPath() string {
@@ -78,12 +70,12 @@ func (n *testNetwork) startLoad() backgroundLoad {
 	return load
 }
 
-// finishLoad interrupts the replay, and checks that every transfer that it sent is decided.
+// finishLoad interrupts the replay, and checks that no answer was wrong and that every transfer is decided.
 func (l backgroundLoad) finishLoad() {
 	l.network.t.Helper()
 	n := l.network
-	if summary := decodeOutput[replaySummary](l.replay.sendSignal(syscall.SIGINT)); summary.Accepted == 0 {
-		n.t.Fatalf("expected accepted transfers: %s", l.replay.formatOutput())
+	if summary := decodeOutput[replaySummary](l.replay.sendSignal(syscall.SIGINT)); summary.Accepted == 0 || summary.ViolationCount > 0 {
+		n.t.Fatalf("expected accepted transfers and no wrong answer: %s", l.replay.formatOutput())
 	}
 	// An interrupted replay waits only briefly, so its last transfers may be decided after it exits.
 	nodes := slices.DeleteFunc(n.listNodes(), func(node nodeStatus) bool { return node.PID == 0 || node.Detail.Name == "" })
@@ -102,46 +94,6 @@ func (n *testNetwork) readResults() [][]string {
 	records, err := csv.NewReader(bytes.NewReader(data)).ReadAll()
 	require.NoError(n.t, err)
 	return records
-}
-
-// startFollowing starts `audit --follow`, which reads the results of the last replay when it ends.
-func (n *testNetwork) startFollowing() *command {
-	n.t.Helper()
-	audit := n.startCommand("audit --follow --results %s", n.getResultsPath())
-	n.waitUntil(func() error {
-		if !strings.Contains(audit.stderr.String(), "following") {
-			return errors.New(audit.formatOutput())
-		}
-		return nil
-	})
-	return audit
-}
-
-// checkAudit checks that the space-separated promises pass, and that no other fails or lacks
-// evidence. It ignores P3, which depends on the machine's speed.
-func checkAudit(audit *command, passingPromises string) {
-	audit.t.Helper()
-	report := decodeOutput[auditReport](audit)
-	if len(report.Promises) != 5 {
-		audit.t.Fatalf("expected five promises: %s", audit.formatOutput())
-	}
-	for _, promise := range report.Promises {
-		isMissing := strings.Contains(passingPromises, promise.ID) && promise.Verdict != "pass" || len(promise.MissingEvidence) > 0
-		if promise.ID == "P3" {
-			audit.t.Logf("P3: %s %q %q", promise.Verdict, promise.Violations, promise.MissingEvidence)
-		} else if isMissing || promise.Verdict == "fail" {
-			audit.t.Errorf("%s is %s: %s", promise.ID, promise.Verdict, audit.formatOutput())
-		}
-	}
-	if latency := report.Promises[2]; latency.Verdict != "fail" && len(latency.MissingEvidence) == 0 {
-		audit.expectExit(0)
-	}
-}
-
-// auditResults checks the last replay's answers and every node's chain.
-func (n *testNetwork) auditResults() {
-	n.t.Helper()
-	checkAudit(n.startCommand("audit --results %s", n.getResultsPath()), "P1 P2")
 }
 
 // wallet signs transfers with exported keys, as a user's own client does.

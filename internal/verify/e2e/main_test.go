@@ -125,6 +125,15 @@ func (c *command) sendSignal(signal syscall.Signal) *command {
 	return c
 }
 
+func (c *command) hasExited() bool {
+	select {
+	case <-c.exited:
+		return true
+	default:
+		return false
+	}
+}
+
 func (c *command) waitForExit() int {
 	<-c.exited
 	return c.process.ProcessState.ExitCode()

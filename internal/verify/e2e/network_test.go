@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 const (
@@ -62,9 +63,13 @@ func startNetwork(t *testing.T, nodeCount int, flags ...string) *testNetwork {
 	return n
 }
 
+func (n *testNetwork) exists() bool {
+	return statefile.Exists(filepath.Join(n.directory, "network.json"))
+}
+
 func (n *testNetwork) stopNetwork() {
 	n.ctx = context.Background()
-	if _, err := os.Stat(filepath.Join(n.directory, "network.json")); err != nil {
+	if !n.exists() {
 		return
 	}
 	if n.t.Failed() {
@@ -79,8 +84,10 @@ func (n *testNetwork) stopNetwork() {
 	}
 }
 
-// listProcesses returns the command line of each process that names the network's directory.
-func (n *testNetwork) listProcesses() []string {
+func (n *testNetwork) listProcesses() []string { return listProcesses(n.t, n.directory) }
+
+// listProcesses returns the command line of each process that names a file in directory.
+func listProcesses(t *testing.T, directory string) []string {
 	output, err := exec.Command("ps", "-A", "-ww", "-o", "pid=,args=").Output()
 	if errors.Is(err, exec.ErrNotFound) {
 		paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
@@ -89,9 +96,9 @@ func (n *testNetwork) listProcesses() []string {
 			output = fmt.Appendf(output, "%s %s\n", path, arguments)
 		}
 	} else {
-		require.NoError(n.t, err)
+		require.NoError(t, err)
 	}
-	return slices.DeleteFunc(strings.Split(string(output), "\n"), func(line string) bool { return !strings.Contains(line, n.directory+"/") })
+	return slices.DeleteFunc(strings.Split(string(output), "\n"), func(line string) bool { return !strings.Contains(line, directory+"/") })
 }
 
 // startCommand starts a command on the network, with --json. Spaces in format separate arguments.

@@ -100,12 +100,13 @@ func (t *rehearsalTest) runScenario(ctx context.Context, path string, flags ...s
 }
 
 // expectProblems requires that exactly the checks with the given names fail or lack evidence. It
-// ignores P3 and the examples' latency limits, which depend on the machine's speed.
+// ignores P3's and the examples' latency limits, which depend on the machine's speed.
 func (t *rehearsalTest) expectProblems(run *report.Run, expected ...string) {
 	t.Helper()
 	var names []string
 	for _, check := range run.ListProblems() {
-		isTimed := strings.HasPrefix(check.Name, "P3") || check.Group == report.LimitGroup && strings.HasSuffix(check.Name, " ms")
+		isLate := !slices.ContainsFunc(check.Findings, func(found finding.Finding) bool { return !strings.Contains(found.Check, "latency") })
+		isTimed := strings.HasPrefix(check.Name, "P3") && isLate || check.Group == report.LimitGroup && strings.HasSuffix(check.Name, " ms")
 		if !isTimed || slices.Contains(expected, check.Name) {
 			names = append(names, check.Name)
 		}
