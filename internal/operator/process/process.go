@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	exitPollInterval = 10 * time.Millisecond
+	minPollInterval  = time.Millisecond
+	maxPollInterval  = 10 * time.Millisecond
 	pauseTimeout     = time.Second
 	unknownStartTime = "unknown"
 )
@@ -95,20 +96,21 @@ func (i Identity) Pause(ctx context.Context) error {
 	if err := i.SendSignal(syscall.SIGSTOP); err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(pauseTimeout); i.GetState() == Running && time.Now().Before(deadline); {
-		if !clock.Sleep(ctx, time.Millisecond) {
-			break
-		}
-	}
+	i.waitForState(ctx, pauseTimeout, func(state State) bool { return state != Running })
 	return nil
 }
 
 // WaitForExit reports whether the process exits within timeout and before ctx ends.
 func (i Identity) WaitForExit(ctx context.Context, timeout time.Duration) bool {
+	return i.waitForState(ctx, timeout, func(state State) bool { return state == Exited })
+}
+
+// waitForState reports whether isExpected holds within timeout and before ctx ends.
+func (i Identity) waitForState(ctx context.Context, timeout time.Duration, isExpected func(State) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for i.GetState() != Exited {
-		if !clock.Sleep(ctx, exitPollInterval) {
+	for interval := minPollInterval; !isExpected(i.GetState()); interval = min(2*interval, maxPollInterval) {
+		if !clock.Sleep(ctx, interval) {
 			return false
 		}
 	}

@@ -14,7 +14,7 @@ func TestUnreadableProcIsNotAnExit(t *testing.T) {
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 0, Max: limit.Max}))
 	state, inspectErr := identity.Inspect()
 	signalErr := identity.SendSignal(syscall.SIGKILL)
-	hasExited := identity.WaitForExit(t.Context(), exitPollInterval)
+	hasExited := identity.WaitForExit(t.Context(), maxPollInterval)
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
 
 	require.Equal(t, Unknown, state)
