@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http/httptrace"
 	"slices"
-	"sync"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -17,11 +17,18 @@ import (
 )
 
 // statusLimits bounds one collection of statuses. A timeout of 0 skips its step.
-type statusLimits struct{ probeTimeout, hostTimeout, discoveryTimeout time.Duration }
+type statusLimits struct {
+	probeTimeout, hostTimeout, discoveryTimeout time.Duration
+	// connectTimeout, if set, replaces hostTimeout for a host that has not completed its handshake.
+	connectTimeout time.Duration
+}
 
 var (
-	// reportLimits keep GetStatus under 2 s, whatever is dead.
-	reportLimits = statusLimits{probeTimeout: time.Second, hostTimeout: 1700 * time.Millisecond, discoveryTimeout: 700 * time.Millisecond}
+	// reportLimits keep GetStatus under 2 s, whatever is dead. connectTimeout covers one lost SYN,
+	// which is resent after 1 s, and the two round trips of the handshakes.
+	reportLimits = statusLimits{
+		probeTimeout: time.Second, connectTimeout: 1300 * time.Millisecond, hostTimeout: 1700 * time.Millisecond, discoveryTimeout: 700 * time.Millisecond,
+	}
 	// decisionLimits are longer, so that a busy node is not mistaken for a failed one.
 	decisionLimits = statusLimits{probeTimeout: 2 * time.Second, hostTimeout: queryTimeout, discoveryTimeout: 2 * time.Second}
 	// processLimits skip the nodes' APIs.
@@ -145,37 +152,25 @@ func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 }
 
 // queryHosts returns the hosts' reports on entries, and passes each one to visit as it arrives.
-//
-// On a large network this machine needs a while to connect to all hosts, so a fixed timeout is either
-// too short for them or too long for a dead one. The wait therefore ends once limits.hostTimeout has
-// passed and the answers have stopped arriving. Hosts that timed out last time get only the latter.
 func (n *Network) queryHosts(ctx context.Context, current *state, entries []nodeEntry, limits statusLimits, visit func([]host.NodeStatus)) (map[string][]host.NodeStatus, map[string]error) {
 	group, namesByHost := n.groupByHost(current, mapSlice(entries, func(entry nodeEntry) Node { return entry.Node }))
-	wasSilent := map[string]bool{}
-	for _, address := range group.addresses {
-		if _, hasTimedOut := n.timedOutHosts.Load(address); hasTimedOut {
-			wasSilent[address] = true
-		}
-	}
 	callCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	startedAt, awaitedCount := time.Now(), len(group.addresses)-len(wasSilent)
-	var mutex sync.Mutex
-	cutoff := time.AfterFunc(math.MaxInt64, func() { cancel(fmt.Errorf("no answer within %s", time.Since(startedAt).Round(100*time.Millisecond))) })
-	defer cutoff.Stop()
+	startedAt := time.Now()
+	timer := time.AfterFunc(math.MaxInt64, func() { cancel(fmt.Errorf("no answer within %s", time.Since(startedAt).Round(100*time.Millisecond))) })
+	defer timer.Stop()
+	cutoff := &answerCutoff{
+		limits: limits, setDeadline: func(deadline time.Duration) { timer.Reset(deadline - time.Since(startedAt)) }, connected: map[string]bool{},
+		awaited: buildSet(filterSlice(group.addresses, func(address string) bool {
+			_, hasTimedOut := n.timedOutHosts.Load(address)
+			return !hasTimedOut
+		})),
+	}
 	reports, failures := callHosts(callCtx, group, limits.hostTimeout, func(ctx context.Context, address string, target host.Host) ([]host.NodeStatus, error) {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { cutoff.recordConnection(address) }})
 		reports, err := target.GetStatus(ctx, host.StatusRequest{Names: namesByHost[address], ProbeTimeoutMs: limits.probeTimeout.Milliseconds()})
 		visit(reports)
-		mutex.Lock()
-		defer mutex.Unlock()
-		if !wasSilent[address] {
-			awaitedCount--
-		}
-		if quietPeriod := limits.hostTimeout / 4; err == nil && awaitedCount == 0 {
-			cutoff.Reset(quietPeriod)
-		} else if err == nil {
-			cutoff.Reset(max(quietPeriod, limits.hostTimeout-time.Since(startedAt)))
-		}
+		cutoff.recordResult(time.Since(startedAt), address, err)
 		return reports, err
 	})
 	for address, err := range failures {

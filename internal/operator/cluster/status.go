@@ -34,7 +34,7 @@ type Report struct {
 }
 
 // GetStatus reports on the selected nodes, or on all if selector is empty. It asks each host once,
-// and waits 1.7 s for a silent one, or longer while others are still answering.
+// and waits 1.3 s for its handshake and 1.7 s for its answer, or longer while others are still answering.
 func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, error) {
 	if err := selector.Validate(); err != nil {
 		return nil, err
@@ -79,7 +79,9 @@ func (n *Network) GetInventory(ctx context.Context) (inventory.Inventory, error)
 // ListRunningNodes returns the nodes that clients may be sent to: those that are present, without
 // those that their host reports as not running, whose ports another process may have taken.
 func (n *Network) ListRunningNodes(ctx context.Context) ([]Node, error) {
-	statuses, err := n.collectStatuses(ctx, nil, statusLimits{hostTimeout: reportLimits.hostTimeout, discoveryTimeout: reportLimits.discoveryTimeout})
+	limits := reportLimits
+	limits.probeTimeout = 0
+	statuses, err := n.collectStatuses(ctx, nil, limits)
 	running := filterSlice(statuses, func(status NodeStatus) bool { return status.IsPresent() && status.Health != inventory.HealthStopped })
 	return mapSlice(running, func(status NodeStatus) Node { return status.Node }), err
 }
