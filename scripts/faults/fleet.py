@@ -95,7 +95,7 @@ class Fleet:
 
 
 def copy_chain(source: pathlib.Path, destination: pathlib.Path) -> None:
-    """Copies the directories of a network that has not started. Each agent registers its own binary again."""
+    """Copies the directories of a network that has not started. The releases stay behind, so that a run tests its own binary."""
     shutil.copytree(source, destination, ignore=shutil.ignore_patterns("releases"), dirs_exist_ok=True)
 
 
@@ -105,6 +105,8 @@ def prepare_chain(fleet: Fleet, arguments: argparse.Namespace) -> None:
     is_saved = bool(arguments.chain_directory) and chain_directory.exists()
     if is_saved:
         copy_chain(chain_directory, network.output_directory)
+        for directory in network.output_directory.glob("host*/"):
+            subprocess.run([network.snownet, "release", "add", "default", network.snownet, "--dir", directory], check=True, stdout=subprocess.DEVNULL)
     else:
         network.run_command("init")
     for _ in range(arguments.hosts):
