@@ -18,6 +18,9 @@ const maxListedEvents = 20
 // takes back the proposer's role before it has caught up.
 const aftermathMs = 1000
 
+// minStallMs exceeds the interval between the blocks of a healthy chain under load, also in a race.
+const minStallMs = 250
+
 // faultSet is what the event log says about one interval.
 type faultSet struct {
 	// events are those in the interval, and the earlier ones whose faults last into it.
@@ -117,7 +120,7 @@ func findCause(x *Explanation, blocks []Block, faults faultSet) Cause {
 		return Cause{CauseClient, "", fmt.Sprintf("the client sent it %.0f ms late", longest.DurationMs)}
 	case faults.quorumLossMs > 0 && float64(faults.quorumLossMs) >= longest.DurationMs/2:
 		return Cause{CauseNoQuorum, "", fmt.Sprintf("no quorum of validators was running and connected for %d ms", faults.quorumLossMs)}
-	case proposer != "" && float64(gapMs) >= longest.DurationMs/2:
+	case proposer != "" && gapMs >= minStallMs && float64(gapMs) >= longest.DurationMs/2:
 		return Cause{CauseProposer, proposer, fmt.Sprintf("the proposer %s was %s, and the chain had no new block for %d ms", proposer, faults.byNode[proposer], gapMs)}
 	case x.FirstNode != x.Node && entryFault != "":
 		return Cause{CauseEntryNode, x.FirstNode, fmt.Sprintf("its entry node %s was %s, so the client sent it again", x.FirstNode, entryFault)}

@@ -60,6 +60,12 @@ func TestCauseIsTheFaultThatExplainsTheLongestStage(t *testing.T) {
 	}
 }
 
+func TestOrdinaryBlockIntervalIsNotBlamedOnAProposer(t *testing.T) {
+	blocks := []Block{{Proposer: "n1", TimeUnixMs: 1000}, {Proposer: "n1", TimeUnixMs: 1100}}
+	faults := faultSet{byNode: map[string]string{"n1": "stopped until just before"}}
+	require.Equal(t, CauseUnknown, findCause(&Explanation{}, blocks, faults).Kind)
+}
+
 func TestStagesAddUpToTheLatencyWithAnyClocks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		drawTime := func(label string) int64 { return rapid.Int64Range(0, 3000).Draw(t, label) }
