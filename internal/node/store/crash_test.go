@@ -109,7 +109,7 @@ func (w *workload) downloadSnapshot(store *Store) error {
 
 func (w *workload) backfillBlocks(store *Store, count int) error {
 	for gaps := store.History.ListBackfillRanges(); len(gaps) > 0 && count > 0; gaps = store.History.ListBackfillRanges() {
-		if err := store.History.Backfill(w.blocks[gaps[0].Last : gaps[0].Last+1]); err != nil {
+		if err := backfillBelowChild(store.History, w.blocks[gaps[0].Last:gaps[0].Last+1]); err != nil {
 			return err
 		}
 		count--

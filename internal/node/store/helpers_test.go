@@ -167,6 +167,18 @@ func readFile(t testing.TB, files vfs.FileSystem, path string) []byte {
 	return data
 }
 
+// backfillBelowChild backfills blocks, of which the first must be the parent of a stored block.
+func backfillBelowChild(history *History, blocks []chain.ExecutedBlock) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	child, _, err := history.ReadHeader(blocks[0].Height + 1)
+	if err != nil {
+		return err
+	}
+	return history.BackfillFrom(child.Parent, blocks)
+}
+
 // writeFile overwrites a file in place, so that an open Store sees the change.
 func writeFile(t testing.TB, files vfs.FileSystem, path string, data []byte) {
 	t.Helper()

@@ -204,20 +204,8 @@ func (h *History) Append(block chain.ExecutedBlock) error {
 	return h.storeBlock(block, ascending, maxUnsealedSegments)
 }
 
-// Backfill stores older blocks in descending order, as ReadEncoded returns them. Each must be the
-// parent of a stored block, which proves that it was accepted. The outcomes are taken on trust.
-func (h *History) Backfill(blocks []chain.ExecutedBlock) error {
-	if len(blocks) == 0 {
-		return nil
-	}
-	child, _, err := h.ReadHeader(blocks[0].Height + 1)
-	if err != nil {
-		return fmt.Errorf("backfill height %d: %w", blocks[0].Height, err)
-	}
-	return h.BackfillFrom(child.Parent, blocks)
-}
-
-// BackfillFrom is Backfill for blocks whose first must have the ID acceptedID, and needs no stored child.
+// BackfillFrom stores older blocks in descending order, as ReadEncoded returns them. The first must have the
+// ID acceptedID, and each further one must be the parent of the one before. The outcomes are taken on trust.
 func (h *History) BackfillFrom(acceptedID chain.Hash, blocks []chain.ExecutedBlock) error {
 	for _, block := range blocks {
 		if block.ID != acceptedID {

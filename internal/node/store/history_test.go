@@ -32,7 +32,7 @@ func TestHistoryAgreesWithASetOfHeights(t *testing.T) {
 					isStored[block.Height] = true
 					if gaps := store.History.ListBackfillRanges(); len(gaps) > 0 && rapid.Bool().Draw(rt, "backfill") {
 						gap := gaps[0]
-						require.NoError(t, store.History.Backfill(blocks[gap.Last:gap.Last+1]))
+						require.NoError(t, backfillBelowChild(store.History, blocks[gap.Last:gap.Last+1]))
 						isStored[gap.Last] = true
 					}
 				}
@@ -79,8 +79,8 @@ func TestBlocksOfAnotherChainAreRefused(t *testing.T) {
 		appendBlocks(t, store, blocks[4:6])
 		requireErrorIs(t, store.History.Append(buildBlock(random, 5, blocks[4].ID, 3)), ErrForked)
 		requireErrorIs(t, store.History.Append(buildBlock(random, 6, blocks[4].ID, 3)), ErrForked)
-		requireErrorIs(t, store.History.Backfill([]chain.ExecutedBlock{buildBlock(random, 3, blocks[2].ID, 3)}), ErrForked)
-		requireErrorIs(t, store.History.Backfill(blocks[2:3]), ErrNotStored)
+		requireErrorIs(t, backfillBelowChild(store.History, []chain.ExecutedBlock{buildBlock(random, 3, blocks[2].ID, 3)}), ErrForked)
+		requireErrorIs(t, backfillBelowChild(store.History, blocks[2:3]), ErrNotStored)
 		if err := store.History.Append(chain.ExecutedBlock{Block: buildBlock(random, 6, blocks[5].ID, 3).Block}); err == nil {
 			t.Fatal("a block without outcomes was stored")
 		}
@@ -108,7 +108,7 @@ func TestPruningHoldsRetentionAndArchiveBackfillsAll(t *testing.T) {
 		checkHistory(t, store.History, blocks)
 		store.History.SetArchive(true)
 		gap := store.History.ListBackfillRanges()[0]
-		require.NoError(t, store.History.Backfill(reverseBlocks(blocks[gap.First:gap.Last+1])))
+		require.NoError(t, backfillBelowChild(store.History, reverseBlocks(blocks[gap.First:gap.Last+1])))
 		requireRanges(t, store.History, Range{1, 1200})
 	})
 }
@@ -161,7 +161,7 @@ func TestAppendBackfillAndReadsRunConcurrently(t *testing.T) {
 		appendBlocks(t, store, blocks[100:101])
 		var group sync.WaitGroup
 		var backfillErr, readErr error
-		group.Go(func() { backfillErr = store.History.Backfill(reverseBlocks(blocks[1:100])) })
+		group.Go(func() { backfillErr = backfillBelowChild(store.History, reverseBlocks(blocks[1:100])) })
 		group.Go(func() {
 			for range 200 {
 				heights := store.History.GetNewestRange()

@@ -34,7 +34,7 @@ func buildTwoWayHistory(t *testing.T, blocks []chain.ExecutedBlock) *vfs.Memory 
 	useStore(t, newTestOptions(files), func(store *Store) {
 		commitBlocks(t, store, blocks[1:14])
 		appendBlocks(t, store, blocks[4:14])
-		require.NoError(t, store.History.Backfill(reverseBlocks(blocks[1:4])))
+		require.NoError(t, backfillBelowChild(store.History, reverseBlocks(blocks[1:4])))
 	})
 	return files
 }
@@ -61,7 +61,7 @@ func TestBitFlipCostsAtMostOneBlock(t *testing.T) {
 				}
 				appendBlocks(t, store, blocks[14:])
 				for _, gap := range store.History.ListBackfillRanges() {
-					require.NoError(t, store.History.Backfill(blocks[gap.First:gap.Last+1]))
+					require.NoError(t, backfillBelowChild(store.History, blocks[gap.First:gap.Last+1]))
 				}
 				requireRanges(t, store.History, Range{1, 14})
 			})
