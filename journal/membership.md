@@ -35,3 +35,27 @@ quorum is taken from that height's roster, and a proposer still holds back joins
 The entry does not say whether its node was evicted or drained, and adding that would change bytes that version-1 digests cover. So both are
 exempt. Leaves stay limited, so a node cannot flap. A wiped node takes its own former slot, or it could erase the entry of another that
 is about to return.
+
+## Two stalls in 100,264 seeds
+
+**A drained node's join landed after it had gone** (seed 82757). The node had crashed after its request, and its next process had no trace of it.
+Two earlier patches, a flag for the process's own request and a search of the undecided blocks, had each closed one path.
+
+| Option | Why not, or why |
+| --- | --- |
+| Store the request on the disk | A wiped node has lost it |
+| Wait until every earlier join has expired | 128 blocks, which is two minutes on an idle network |
+| Always join, then leave | 64 blocks, and the node counts in a quorum for no purpose |
+| **Let a non-member leave** | One block. The leave changes no members, but updates or creates the entry of its name, and a request from before an entry's last change was already void |
+
+The drain now ends when the roster itself says that a join at the greatest possible request height is stale. That one test replaced both patches.
+
+**A leave removed the quorum** (seed 89771). Four members had lost their keys two seconds earlier, but the proposer had just restarted, and a new
+liveness table trusts everyone. "Not suspected" is the right test for routing, and the wrong one for a decision that cannot be undone. One advance of a
+counter is no evidence either: a restarted or reconnected node hears a dead peer's last beat late. So a member counts only while its counter has been
+advancing for 350 ms. That costs nothing in a steady network, where this is always true. Evictions now pass the same test, and a request that must wait
+no longer takes a safe one with it. A member that dies within 600 ms before the proposal, or in the 32 blocks after it, can still cost the quorum; no
+rule can tell that from a loss after the change.
+
+The family `churn` aims at these faults, and the checker now fails as soon as a drained node is in the roster, without waiting for a stall. The old
+engine failed 8 of 1,500 such seeds (`--max-nodes 12`), against 1 in 100,264 of `chaos`. The new one failed none.

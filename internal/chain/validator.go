@@ -46,7 +46,7 @@ type ChangeKind uint8
 const (
 	// Join adds the validator, and retires any other key of the same name.
 	Join ChangeKind = iota + 1
-	// Leave removes a validator at its own request.
+	// Leave removes a validator at its own request. From Rules2 on, that of a non-member cancels its joins.
 	Leave
 	// Evict removes a validator that the proposer found silent.
 	Evict

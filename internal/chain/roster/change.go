@@ -24,12 +24,14 @@ const (
 // if nothing changed, and the changes that took effect. The others were stale or over a limit.
 //
 // The join of a departed name that still has its entry counts against no limit: after evictions, the
-// roster is small exactly when most of its nodes need to return.
+// roster is small exactly when most of its nodes need to return. Nor does the leave of a key that is not
+// staying. It changes no members, and only makes the earlier requests of its name stale.
 func (r *Roster) Apply(height uint64, changes []chain.RosterChange) (*Roster, []chain.RosterChange) {
 	return r.ApplyUnder(chain.Rules2, height, changes)
 }
 
-// ApplyUnder is Apply for a block of any version. Under chain.Rules1, every join is limited.
+// ApplyUnder is Apply for a block of any version. Under chain.Rules1, every join is limited, and only a
+// staying key can leave.
 func (r *Roster) ApplyUnder(rules chain.RuleVersion, height uint64, changes []chain.RosterChange) (*Roster, []chain.RosterChange) {
 	if len(changes) == 0 {
 		return r, nil
@@ -44,6 +46,12 @@ func (r *Roster) ApplyUnder(rules chain.RuleVersion, height uint64, changes []ch
 	size := r.GetSize(height)
 	var applied []chain.RosterChange
 	for _, change := range changes {
+		if change.Kind == chain.Leave && rules >= chain.Rules2 && !next.isStaying(change.Validator.ID) {
+			if !next.IsStale(height, change) && next.cancelRequests(height, change.Validator) {
+				applied = append(applied, change)
+			}
+			continue
+		}
 		recent, divisor := &next.requested, requestDivisor
 		if change.Kind == chain.Evict {
 			recent, divisor = &next.evicted, evictionDivisor
@@ -53,7 +61,7 @@ func (r *Roster) ApplyUnder(rules chain.RuleVersion, height uint64, changes []ch
 			formerSlot = next.findFormerSlot(height, change.Validator.Name)
 		}
 		isLimited := formerSlot < 0
-		if isLimited && len(*recent) >= max(1, size/divisor) || next.isStale(height, change) || !next.applyChange(height, change, formerSlot) {
+		if isLimited && len(*recent) >= max(1, size/divisor) || next.IsStale(height, change) || !next.applyChange(height, change, formerSlot) {
 			continue
 		}
 		if applied = append(applied, change); isLimited {
@@ -75,7 +83,9 @@ func (r *Roster) findFormerSlot(height uint64, name string) int {
 	return slices.IndexFunc(r.members, func(member Member) bool { return member.Name == name })
 }
 
-func (r *Roster) isStale(height uint64, change chain.RosterChange) bool {
+// IsStale reports whether the block at height ignores change because of its RequestHeight. If that is below
+// height, so does every later block.
+func (r *Roster) IsStale(height uint64, change chain.RosterChange) bool {
 	if change.RequestHeight >= height || change.RequestHeight+lifetimeDepths*r.depth <= height {
 		return true
 	}
@@ -84,8 +94,51 @@ func (r *Roster) isStale(height uint64, change chain.RosterChange) bool {
 	})
 }
 
+// searchSlot is FindSlot for a roster whose index is not built yet. It returns -1 if id has no entry.
+func (r *Roster) searchSlot(id chain.ValidatorID) int {
+	return slices.IndexFunc(r.members, func(member Member) bool { return member.ID == id })
+}
+
+func (r *Roster) isStaying(id chain.ValidatorID) bool {
+	slot := r.searchSlot(id)
+	return slot >= 0 && r.members[slot].Until == NoEnd
+}
+
+// cancelRequests marks the entry of validator as changed at height. A key without an entry gets one
+// that is active at no height.
+func (r *Roster) cancelRequests(height uint64, validator chain.Validator) bool {
+	slot := r.searchSlot(validator.ID)
+	if slot < 0 {
+		if slot = r.allocateSlot(height, -1); slot < 0 {
+			return false
+		}
+		r.members[slot] = Member{Validator: validator, From: height, Until: height}
+	}
+	r.members[slot].changedAt = height
+	return true
+}
+
+// allocateSlot returns a slot for a key without an entry, or -1 if the table is full. A returning node
+// reuses only its formerSlot, so that it does not erase the entry of another that may return.
+func (r *Roster) allocateSlot(height uint64, formerSlot int) int {
+	isReusable := func(member Member) bool {
+		return member.Until < height && height-max(member.Until, member.changedAt) >= lifetimeDepths*r.depth
+	}
+	if formerSlot >= 0 && isReusable(r.members[formerSlot]) {
+		return formerSlot
+	}
+	if slot := slices.IndexFunc(r.members, isReusable); slot >= 0 && formerSlot < 0 {
+		return slot
+	}
+	if len(r.members) == chain.MaxRosterSize {
+		return -1
+	}
+	r.members = append(r.members, Member{})
+	return len(r.members) - 1
+}
+
 func (r *Roster) applyChange(height uint64, change chain.RosterChange, formerSlot int) bool {
-	slot := slices.IndexFunc(r.members, func(member Member) bool { return member.ID == change.Validator.ID })
+	slot := r.searchSlot(change.Validator.ID)
 	switch change.Kind {
 	case chain.Join:
 		return r.join(height, slot, formerSlot, change.Validator)
@@ -98,25 +151,15 @@ func (r *Roster) applyChange(height uint64, change chain.RosterChange, formerSlo
 	}
 }
 
-// join adds validator, whose previous slot is slot, or -1 if it has none. With a new key, a returning
-// node prefers formerSlot, so that it does not erase the entry of another that may return.
+// join adds validator, whose previous slot is slot, or -1 if it has none.
 func (r *Roster) join(height uint64, slot, formerSlot int, validator chain.Validator) bool {
 	if slot >= 0 && r.members[slot].Until > height {
 		return false // Still a member, and one entry holds only one range of heights.
 	}
-	isReusable := func(member Member) bool {
-		return member.Until < height && height-member.Until >= lifetimeDepths*r.depth
-	}
-	if slot < 0 && formerSlot >= 0 && isReusable(r.members[formerSlot]) {
-		slot = formerSlot
-	} else if slot < 0 && formerSlot < 0 {
-		slot = slices.IndexFunc(r.members, isReusable)
-	}
 	if slot < 0 {
-		if len(r.members) == chain.MaxRosterSize {
+		if slot = r.allocateSlot(height, formerSlot); slot < 0 {
 			return false
 		}
-		slot, r.members = len(r.members), append(r.members, Member{})
 	}
 	for i := range r.members {
 		if old := &r.members[i]; old.Name == validator.Name && old.Until == NoEnd {

@@ -68,6 +68,35 @@ func TestEvictedNodesReturnInOneBlock(t *testing.T) {
 	}
 }
 
+func TestLeaveOfANonMemberCancelsItsEarlierJoins(t *testing.T) {
+	evicted, _ := buildRoster(5).Apply(1, []chain.RosterChange{{Kind: chain.Evict, Validator: buildValidator(4, 0)}})
+	for name, r := range map[string]*Roster{"new": buildRoster(4), "evicted": evicted} {
+		t.Run(name, func(t *testing.T) {
+			const leaveHeight = 30
+			leave := []chain.RosterChange{{Kind: chain.Leave, RequestHeight: leaveHeight - 1, Validator: buildValidator(4, 0)}}
+			if _, applied := r.ApplyUnder(chain.Rules1, leaveHeight, leave); len(applied) != 0 {
+				t.Error("version 1 applied the leave of a non-member")
+			}
+			r, _ := r.Apply(leaveHeight, leave)
+			// The newcomer must not take the slot of the entry that cancels the joins.
+			r, _ = r.Apply(leaveHeight+1, []chain.RosterChange{{Kind: chain.Join, RequestHeight: leaveHeight, Validator: buildValidator(5, 0)}})
+			if before, after := r.GetSize(leaveHeight), r.GetSize(leaveHeight+1+testDepth); before != 4 || after != 5 {
+				t.Errorf("the roster grows from %d to %d members, expected 4 to 5", before, after)
+			}
+			for height := uint64(leaveHeight + 2); height < 100; height++ {
+				join := chain.RosterChange{Kind: chain.Join, RequestHeight: leaveHeight - 1, Validator: buildValidator(4, int(height%2))}
+				if _, applied := r.Apply(height, []chain.RosterChange{join}); len(applied) != 0 {
+					t.Fatalf("block %d applied a join from before the leave", height)
+				}
+			}
+			join := chain.RosterChange{Kind: chain.Join, RequestHeight: leaveHeight, Validator: buildValidator(4, 0)}
+			if _, applied := r.Apply(leaveHeight+2, []chain.RosterChange{join}); len(applied) != 1 {
+				t.Error("a join from after the leave was ignored")
+			}
+		})
+	}
+}
+
 func hasDeparted(r *Roster, height uint64, name string) bool {
 	hasName := func(validator chain.Validator) bool { return validator.Name == name }
 	return slices.ContainsFunc(r.members, func(member Member) bool { return hasName(member.Validator) }) && !slices.ContainsFunc(r.ListMembers(height), hasName)
@@ -93,6 +122,9 @@ func TestRandomChangesKeepTheInvariants(t *testing.T) {
 			}
 			for _, change := range applied {
 				if rules == chain.Rules2 && change.Kind == chain.Join && hasDeparted(r, height, change.Validator.Name) {
+					continue
+				}
+				if rules == chain.Rules2 && change.Kind == chain.Leave && !slices.Contains(r.ListMembers(height+testDepth), change.Validator) {
 					continue
 				}
 				isEviction := change.Kind == chain.Evict

@@ -104,7 +104,7 @@ func TestBuildOrdersByNonceAndOmitsWhatCannotExecute(t *testing.T) {
 	state.SetRuleTable(buildRuleTable(10, 0))
 	_, parent := state.Build(nil, chain.Header{}, nil, []chain.Transfer{buildTransfer(1, 0, 1), buildTransfer(1, 0, 3), buildTransfer(1, 0, 5), buildTransfer(1, 0, 7)})
 	unknownAccount, used, waiting, loser := buildTransfer(4, 0, 0), buildTransfer(1, 0, 1), buildTransfer(1, 0, 9), buildTransfer(0, 9, 0)
-	stale := chain.RosterChange{Kind: chain.Leave, Validator: chain.Validator{ID: 9, Name: "n9", Site: "site0"}}
+	stale := chain.RosterChange{Kind: chain.Evict, Validator: chain.Validator{ID: 9, Name: "n9", Site: "site0"}}
 	block, result := state.Build(parent, chain.Header{}, []chain.RosterChange{stale}, []chain.Transfer{
 		buildTransfer(0, 1, 1), buildTransfer(2, 1, 0), buildTransfer(0, 2, 0), unknownAccount, used, waiting, loser,
 	})

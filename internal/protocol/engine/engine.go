@@ -114,7 +114,7 @@ func (e *Engine) Step(now time.Duration) *Output {
 		e.forwarder.Step()
 		e.proposer.Step()
 		e.fetcher.Step()
-		e.poller.StartRounds(e.forwarder.CountPending() > 0 || e.membership.GetMode() != membership.Running)
+		e.poller.StartRounds(e.forwarder.CountPending() > 0 || e.membership.HasWork())
 	}
 	e.chain.FlushLog(e.getMaxLogDelay())
 	return e.step.TakeOutput()

@@ -31,6 +31,9 @@ const (
 	// A table that fits in one packet needs fewer: minRequiredQueries, and one more for every slotsPerQuery slots.
 	minRequiredQueries, slotsPerQuery = 36, 24
 
+	// maxSteadyGap is the longest time between two advances of a counter that IsConfirmed allows. It scales like MaxTimeout.
+	maxSteadyGap = 600 * time.Millisecond
+
 	counterSize = 2
 	// unknown is the counter of a validator that has not been heard of. Beat skips it.
 	unknown = 0
@@ -46,6 +49,8 @@ type queryMark struct {
 type Table struct {
 	counters   []byte // Big-endian, so that a segment is one copy.
 	advancedAt []time.Duration
+	// steadySince holds the first advance of each counter after it was unknown or stood still for over maxSteadyGap.
+	steadySince []time.Duration
 	// A slot that has not advanced since cutoff is suspected.
 	cutoff   time.Duration
 	marks    []queryMark // Oldest first, at most MaxTimeout old.
@@ -56,8 +61,15 @@ type Table struct {
 func (t *Table) ResetSlot(now time.Duration, slot roster.Slot) {
 	for len(t.advancedAt) <= int(slot) {
 		t.counters, t.advancedAt = append(t.counters, 0, 0), append(t.advancedAt, now)
+		t.steadySince = append(t.steadySince, now)
 	}
 	t.setCounter(now, int(slot), unknown)
+	t.steadySince[slot] = now
+}
+
+// scaleTimeout returns timeout, lengthened in proportion for a table of over slotsPerScale slots.
+func (t *Table) scaleTimeout(timeout time.Duration) time.Duration {
+	return timeout * time.Duration(max(len(t.advancedAt), slotsPerScale)) / slotsPerScale
 }
 
 func (t *Table) getCounter(slot int) uint16 {
@@ -65,6 +77,9 @@ func (t *Table) getCounter(slot int) uint16 {
 }
 
 func (t *Table) setCounter(now time.Duration, slot int, counter uint16) {
+	if t.getCounter(slot) == unknown || now-t.advancedAt[slot] > t.scaleTimeout(maxSteadyGap) {
+		t.steadySince[slot] = now
+	}
 	binary.BigEndian.PutUint16(t.counters[slot*counterSize:], counter)
 	t.advancedAt[slot] = now
 }
@@ -114,7 +129,7 @@ func (t *Table) Merge(now time.Duration, segment []byte) {
 func (t *Table) Refresh(now time.Duration, queryCount uint64, lastClosedAt time.Duration) {
 	slotCount := len(t.advancedAt)
 	scale := max(1, float64(slotCount)/slotsPerScale)
-	oldestAt := now - time.Duration(scale*float64(MaxTimeout))
+	oldestAt := now - t.scaleTimeout(MaxTimeout)
 	for t.marks = append(t.marks, queryMark{now, queryCount}); t.marks[0].at < oldestAt; {
 		t.marks = t.marks[1:]
 	}
@@ -129,6 +144,13 @@ func (t *Table) Refresh(now time.Duration, queryCount uint64, lastClosedAt time.
 
 // IsLive reports whether the validator in slot is not suspected.
 func (t *Table) IsLive(slot roster.Slot) bool { return t.advancedAt[slot] >= t.cutoff }
+
+// IsConfirmed reports whether the counter in slot has kept advancing for MinTimeout, and still does. IsLive
+// also holds for a validator that has stopped, if this node has just started, resumed or been reconnected:
+// it is then trusted by default, or its last beat arrives late.
+func (t *Table) IsConfirmed(now time.Duration, slot roster.Slot) bool {
+	return t.IsLive(slot) && t.advancedAt[slot]-t.steadySince[slot] >= MinTimeout && now-t.advancedAt[slot] <= t.scaleTimeout(maxSteadyGap)
+}
 
 // GetLastAdvance returns when the counter in slot last advanced here.
 func (t *Table) GetLastAdvance(slot roster.Slot) time.Duration { return t.advancedAt[slot] }

@@ -68,3 +68,29 @@ func TestRestartedNodeResumesItsCounter(t *testing.T) {
 		t.Error("the peer ignored the first beat after the restart")
 	}
 }
+
+func TestOnlyACounterThatKeepsAdvancingIsConfirmed(t *testing.T) {
+	observer, origin, now := newTable(2), newTable(2), time.Duration(0)
+	for _, step := range []struct {
+		name              string
+		silence, beatTime time.Duration
+		expected          bool
+	}{
+		{"trusted after a start", MinTimeout, 0, false},
+		{"first heard of", 0, Interval, false},
+		{"beating", 0, MinTimeout, true},
+		{"silent, and not yet suspected", maxSteadyGap + Interval, 0, false},
+		{"its last beats arrive late", 0, 3 * Interval, false},
+		{"beating again", 0, MinTimeout, true},
+	} {
+		now += step.silence
+		for range step.beatTime / Interval {
+			now += Interval
+			origin.Beat(now, 1)
+			observer.Merge(now, origin.AppendSegment(nil, 100))
+		}
+		if observer.Refresh(now, 0, 0); !observer.IsLive(1) || observer.IsConfirmed(now, 1) != step.expected {
+			t.Errorf("%s: live is %t and confirmed is %t, expected true and %t", step.name, observer.IsLive(1), observer.IsConfirmed(now, 1), step.expected)
+		}
+	}
+}

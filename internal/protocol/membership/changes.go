@@ -50,8 +50,8 @@ func (m *Membership) expireRequests() {
 	})
 }
 
-// SelectChanges returns the requests and evictions for a child of parent. A request that could cost
-// the quorum waits, and brings forward the evictions that make it safe.
+// SelectChanges returns the requests and evictions for a child of parent. A change that could cost
+// the quorum waits. A request that waits brings forward the evictions that make it safe.
 func (m *Membership) SelectChanges(parent *consensus.Node) []chain.RosterChange {
 	m.expireRequests()
 	m.hasNewRequest = false
@@ -63,36 +63,55 @@ func (m *Membership) SelectChanges(parent *consensus.Node) []chain.RosterChange 
 			requests = append(requests, kept.RosterChange)
 		}
 	}
-	members, height, evictions := m.chain.GetRoster(parent), parent.Height+1, m.listEvictions(m.step.Parameters.EvictionTimeout())
-	for {
-		// Evictions follow the joins, so that one block can replace a silent member of a roster of three.
-		next, effective := members.Apply(height, slices.Concat(requests, evictions))
-		if len(effective) == 0 || effective[0].Kind == chain.Evict || m.keepsLiveQuorum(next, height) {
-			return append(effective, ruleChanges...)
-		}
-		if early := m.listEvictions(replacementTimeout); len(early) > len(evictions) {
-			evictions = early
-		} else {
-			requests = slices.DeleteFunc(requests, func(change chain.RosterChange) bool { return change == effective[0] })
-		}
+	effective, isSafe := m.tryChanges(parent, requests, m.listEvictions(m.step.Parameters.EvictionTimeout()))
+	if !isSafe {
+		effective = m.selectSafeChanges(parent, requests)
 	}
+	return append(effective, ruleChanges...)
 }
 
-// keepsLiveQuorum reports whether, in next, the unsuspected members are a quorum even if every
-// validator whose join is not yet active fails. It also holds if no other member is suspected.
-func (m *Membership) keepsLiveQuorum(next *roster.Roster, height uint64) bool {
-	members, validators := m.peers.GetRoster(), next.ListMembers(height+m.step.Parameters.Depth)
-	liveCount, suspectCount := 0, 0
-	for _, validator := range validators {
-		switch slot, found := members.FindSlot(validator.ID); {
-		case !found || !members.GetMember(slot).IsActive(height):
-		case m.peers.IsLive(slot):
-			liveCount++
-		default:
-			suspectCount++
+// selectSafeChanges returns the early evictions with as many requests as are safe, or nil.
+func (m *Membership) selectSafeChanges(parent *consensus.Node, requests []chain.RosterChange) []chain.RosterChange {
+	if len(requests) == 0 {
+		return nil
+	}
+	evictions := m.listEvictions(min(replacementTimeout, m.step.Parameters.EvictionTimeout()))
+	var admitted []chain.RosterChange
+	for _, change := range requests {
+		candidates := append(slices.Clip(admitted), change)
+		if _, isSafe := m.tryChanges(parent, candidates, evictions); isSafe {
+			admitted = candidates
 		}
 	}
-	return suspectCount == 0 || liveCount >= snow.GetQuorumSize(m.step.Parameters.Theta, len(validators))
+	if effective, isSafe := m.tryChanges(parent, admitted, evictions); isSafe {
+		return effective
+	}
+	return nil
+}
+
+// tryChanges returns the changes that take effect in a child of parent, and whether they keep the quorum.
+func (m *Membership) tryChanges(parent *consensus.Node, requests, evictions []chain.RosterChange) (effective []chain.RosterChange, isSafe bool) {
+	// Evictions follow the joins, so that one block can replace a silent member of a roster of three.
+	next, effective := m.chain.GetRoster(parent).Apply(parent.Height+1, slices.Concat(requests, evictions))
+	return effective, len(effective) == 0 || m.keepsLiveQuorum(next, parent.Height+1)
+}
+
+// keepsLiveQuorum reports whether, in next, the members that are confirmed to run are a quorum even if
+// every validator whose join is not yet active fails. It also holds if all other members are confirmed.
+func (m *Membership) keepsLiveQuorum(next *roster.Roster, height uint64) bool {
+	members, validators := m.peers.GetRoster(), next.ListMembers(height+m.step.Parameters.Depth)
+	confirmedCount, unconfirmedCount := 0, 0
+	for _, validator := range validators {
+		slot, found := members.FindSlot(validator.ID)
+		switch {
+		case !found || members.GetMember(slot).Until != roster.NoEnd: // Its join is not yet accepted.
+		case !m.peers.IsConfirmed(slot):
+			unconfirmedCount++
+		case members.GetMember(slot).IsActive(height):
+			confirmedCount++
+		}
+	}
+	return unconfirmedCount == 0 || confirmedCount >= snow.GetQuorumSize(m.step.Parameters.Theta, len(validators))
 }
 
 // listEvictions names the members that have been silent for timeout. Silence counts only while this

@@ -3,7 +3,7 @@
 package membership
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -42,8 +42,8 @@ type Membership struct {
 
 	mode               Mode
 	modeSince, askedAt time.Duration
-	// isJoining says that a join has been requested and has not been seen in a block.
-	isJoining bool
+	// maxJoinHeight bounds the RequestHeight of every join of this node's name, also by an earlier process or key.
+	maxJoinHeight uint64
 	// hasLeft says that the remaining roster no longer needs this node's answers.
 	hasLeft bool
 
@@ -54,11 +54,17 @@ type Membership struct {
 
 // New returns the Membership of a running node.
 func New(context *step.Context, blocks *consensus.Chain, view *peers.View, gates *readiness.Gates) *Membership {
-	return &Membership{step: context, chain: blocks, peers: view, gates: gates}
+	return &Membership{step: context, chain: blocks, peers: view, gates: gates, maxJoinHeight: math.MaxUint64}
 }
 
 // GetMode returns the current Mode.
 func (m *Membership) GetMode() Mode { return m.mode }
+
+// HasWork reports whether the node is stopping or holds requests, both of which need fresh answers from its peers.
+func (m *Membership) HasWork() bool {
+	m.expireRequests()
+	return m.mode != Running || len(m.requests) > 0
+}
 
 // SetMode advances the Mode.
 func (m *Membership) SetMode(mode Mode) {
@@ -87,18 +93,17 @@ func (m *Membership) findLeaver() (leaver *roster.Member) {
 	return leaver
 }
 
-// hasUndecidedJoin reports whether an undecided block adds this node, which an earlier process may have requested.
-func (m *Membership) hasUndecidedJoin() bool {
-	return slices.ContainsFunc(m.chain.ListUndecided(), func(node *consensus.Node) bool {
-		return slices.ContainsFunc(node.Block.Changes, func(change chain.RosterChange) bool {
-			return change.Kind == chain.Join && change.Validator.ID == m.step.Self.ID
-		})
-	})
+// canJoinApply reports whether a later block may still apply a join that this node's name has requested.
+// That join may be in a packet, at a proposer or in a block that this node has not heard of.
+func (m *Membership) canJoinApply() bool {
+	state := m.chain.GetState()
+	return !state.Roster.IsStale(state.Height+1, chain.RosterChange{RequestHeight: min(m.maxJoinHeight, state.Height), Validator: m.step.Self})
 }
 
-// UpdateDeparture ends a drain once a quorum of the new roster has accepted the leaver's last height.
+// UpdateDeparture ends a drain once no join can apply, and a quorum of the new roster has accepted the
+// leaver's last height.
 func (m *Membership) UpdateDeparture() {
-	if m.mode != Draining || m.isJoining || m.gates.GetPhase() != readiness.Ready || m.hasUndecidedJoin() {
+	if m.mode != Draining || m.gates.GetPhase() != readiness.Ready || m.canJoinApply() {
 		return
 	}
 	switch leaver := m.findLeaver(); {
@@ -111,24 +116,21 @@ func (m *Membership) UpdateDeparture() {
 }
 
 // RequestChange asks to join if the node has caught up and is not a member, as after an eviction, and
-// to leave if it is draining. A drain sees a requested join through first, since the join could
-// otherwise take effect after the node has gone.
+// to leave if it is draining. A node that is not a member leaves too, which cancels its joins.
 func (m *Membership) RequestChange() {
-	self, _ := m.peers.GetSelf()
-	change := chain.RosterChange{RequestHeight: m.chain.GetState().Height, Validator: m.step.Self}
-	m.isJoining = m.isJoining && (self == nil || self.Until != roster.NoEnd)
-	switch {
-	case m.gates.GetPhase() != readiness.Ready || m.step.Now-m.askedAt < requestInterval || m.mode == ShuttingDown:
+	if m.gates.GetPhase() != readiness.Ready || m.step.Now-m.askedAt < requestInterval || m.mode == ShuttingDown {
 		return
-	case m.isJoining || m.mode == Running && (self == nil || self.Until <= change.RequestHeight+1):
-		change.Kind, m.isJoining = chain.Join, true
-	case m.mode == Draining:
-		leaver := m.findLeaver()
-		if leaver == nil || leaver.Until != roster.NoEnd {
+	}
+	change := chain.RosterChange{Kind: chain.Leave, RequestHeight: m.chain.GetState().Height, Validator: m.step.Self}
+	m.maxJoinHeight = min(m.maxJoinHeight, change.RequestHeight) // No earlier process had accepted more than a Ready one.
+	if m.mode == Running {
+		if self, _ := m.peers.GetSelf(); self != nil && self.Until > change.RequestHeight+1 {
 			return
 		}
-		change.Kind, change.Validator = chain.Leave, leaver.Validator
-	default:
+		change.Kind, m.maxJoinHeight = chain.Join, change.RequestHeight
+	} else if leaver := m.findLeaver(); leaver != nil && leaver.Until == roster.NoEnd {
+		change.Validator = leaver.Validator
+	} else if !m.canJoinApply() {
 		return
 	}
 	m.askedAt = m.step.Now

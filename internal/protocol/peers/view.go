@@ -99,6 +99,9 @@ func (v *View) IsMember(height uint64) bool { return v.self != nil && v.self.IsA
 // IsLive reports whether the member in slot is not suspected.
 func (v *View) IsLive(slot roster.Slot) bool { return v.live[slot] }
 
+// IsConfirmed reports whether there is recent evidence that the member in slot runs, which IsLive does not need.
+func (v *View) IsConfirmed(slot roster.Slot) bool { return v.table.IsConfirmed(v.step.Now, slot) }
+
 // IsLocal reports whether id is a member in the node's own site.
 func (v *View) IsLocal(id chain.ValidatorID) bool {
 	slot, found := v.roster.FindSlot(id)

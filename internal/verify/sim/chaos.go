@@ -36,13 +36,27 @@ type chaos struct {
 	lastJoinOrLeaveAt time.Duration
 	// forgotten has an entry for each undetected restore.
 	forgotten []forgottenRange
+	// faults is what run draws from.
+	faults []func()
 }
 
-// runChaos runs random faults under load, then healing, after which every node must serve and every
-// transfer get its answer, then P3's limit with a fifth of the validators stopped.
+// runChaos draws from every fault of the fault model.
 func runChaos(cluster *Cluster, options SeedOptions) {
-	c := &chaos{Cluster: cluster, SeedOptions: options, endAt: cluster.drawDuration(2*time.Second, 5*time.Second)}
-	if options.RosterChanges {
+	c := &chaos{Cluster: cluster, SeedOptions: options}
+	c.faults = []func(){
+		c.partition, c.partition, c.flapPartition, c.degradeNetwork, c.heal, c.crashNodes, c.crashNodes, c.pauseTargets,
+		c.freezeDisks, c.slowDownMachines, c.rollBackDisks, c.rollOutFaultyRelease, c.cutLinks,
+	}
+	if c.RosterChanges {
+		c.faults = append(c.faults, c.addNode, c.addNode, c.drainNode, c.drainNode, c.loseDisks)
+	}
+	c.run()
+}
+
+// run injects random faults under load, then heals, after which every node must serve and every
+// transfer get its answer, then checks P3's limit with a fifth of the validators stopped.
+func (c *chaos) run() {
+	if c.endAt = c.drawDuration(2*time.Second, 5*time.Second); c.RosterChanges {
 		c.endAt *= 2
 	}
 	c.setLoad(chaosLoad)
@@ -54,7 +68,7 @@ func runChaos(cluster *Cluster, options SeedOptions) {
 		c.schedule(0, c.keepFaultyMinority)
 	}
 	for c.runFor(c.drawDuration(0, time.Second)); c.now < c.endAt && c.checker.violation == nil; c.runFor(c.drawDuration(0, 600*time.Millisecond)) {
-		c.injectFault()
+		c.faults[c.random.IntN(len(c.faults))]()
 	}
 	c.endFaults()
 	healedAt := c.now
@@ -179,17 +193,6 @@ func (c *chaos) drawTargets(faultName string) []*node {
 	return targets
 }
 
-func (c *chaos) injectFault() {
-	faults := []func(){
-		c.partition, c.partition, c.flapPartition, c.degradeNetwork, c.heal, c.crashNodes, c.crashNodes, c.pauseTargets,
-		c.freezeDisks, c.slowDownMachines, c.rollBackDisks, c.rollOutFaultyRelease, c.cutLinks,
-	}
-	if c.RosterChanges {
-		faults = append(faults, c.addNode, c.addNode, c.drainNode, c.drainNode, c.loseDisks)
-	}
-	faults[c.random.IntN(len(faults))]()
-}
-
 func (c *chaos) partition() {
 	c.drawPartition()
 	c.undoLater(c.heal)
@@ -259,10 +262,7 @@ func (c *chaos) addNode() {
 
 func (c *chaos) drainNode() {
 	for _, n := range c.drawNodes(1, func(n *node) bool { return n.isRunning() && c.canLose(n) }) {
-		c.noteFault("drain", n)
-		n.mustDrain = true
-		n.engine.BeginDrain(n.readClock())
-		n.step()
+		n.drain()
 	}
 }
 

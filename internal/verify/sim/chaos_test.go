@@ -58,6 +58,10 @@ func TestChaosWithRosterChanges(t *testing.T) {
 	runSeeds(t, 100, SeedOptions{Family: DefaultFamily, MinNodes: 1, MaxNodes: 30, RosterChanges: true})
 }
 
+func TestChurn(t *testing.T) {
+	runSeeds(t, 25, SeedOptions{Family: "churn", MinNodes: 3, MaxNodes: 12})
+}
+
 func TestP3HoldsFromTheInstantOfAHeal(t *testing.T) {
 	runSeeds(t, 30, SeedOptions{Family: "heal", MinNodes: 3, MaxNodes: 20})
 }

@@ -178,7 +178,19 @@ func (k *checker) extendChain(block *chain.Block) {
 	if block.HasResult() && block.OutcomesHash != chain.HashOutcomes(result.outcomes) {
 		k.fail("wrong answer: accepted block %d commits to other outcomes than %v", block.Height, result.outcomes)
 	}
-	if len(block.Changes) > 0 && k.onRosterChanged != nil {
+	if len(block.Changes) == 0 {
+		return
+	}
+	if k.checkDepartures(); k.onRosterChanged != nil {
 		k.onRosterChanged(block.Changes)
+	}
+}
+
+// checkDepartures fails if a node that has finished its drain is, or will be, a member under its last key.
+func (k *checker) checkDepartures() {
+	for _, member := range k.getRoster().ListMembers(uint64(len(k.accepted)) + k.cluster.genesis.Parameters.Depth) {
+		if n := k.cluster.nodesByID[member.ID]; n != nil && n.hasLeft {
+			k.fail("%s has finished its drain, and stays in the roster", n.name)
+		}
 	}
 }

@@ -127,6 +127,15 @@ func (n *node) crash() {
 	n.disk.records = n.disk.records[:n.disk.syncedCount]
 }
 
+// drain gives the order to leave, which a stopped node finds at its next start.
+func (n *node) drain() {
+	n.cluster.noteFault("drain", n)
+	if n.mustDrain = true; n.isRunning() {
+		n.engine.BeginDrain(n.readClock())
+		n.step()
+	}
+}
+
 func (n *node) resume() {
 	if n.paused = false; n.engine != nil {
 		n.machine.wakeProcess(n)
@@ -169,6 +178,7 @@ func (n *node) restartWithNewKey() {
 func (n *node) exit() {
 	n.crash()
 	n.hasLeft = n.mustDrain
+	n.cluster.checker.checkDepartures()
 }
 
 // syncFromPeer stands for the driver's bulk catch-up: blocks, or a snapshot, from a random peer.
