@@ -64,6 +64,20 @@ func TestResendsGoOnceToRunningNodesOfThePreferredSite(t *testing.T) {
 	}
 }
 
+func TestResendGoesOnlyThroughANodeHeardSince(t *testing.T) {
+	for runningIndex := 1; runningIndex < 10; runningIndex++ {
+		t.Run(fmt.Sprint(runningIndex), func(t *testing.T) {
+			s := newScript(t, 10, 0)
+			for index, peer := range s.peers {
+				peer.isPaused = index != runningIndex
+			}
+			submitted := s.submit(s.peers[0].node)
+			s.finish(0)
+			require.Equal(t, []any{2, fmt.Sprint("n", runningIndex)}, []any{submitted.answer.Attempts, submitted.answer.Node})
+		})
+	}
+}
+
 func TestQueueDrainsWithFewFurtherRefusals(t *testing.T) {
 	const transferCount = 6000
 	s := newScript(t, 1, 0)

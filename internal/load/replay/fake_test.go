@@ -281,6 +281,8 @@ type fakeAgent struct {
 	callCount       int
 	// outcomeCounts has the number of outcomes in each response.
 	outcomeCounts []int
+	// outstandingCount is the number of unanswered transfers that the last response reported.
+	outstandingCount atomic.Int64
 	// injectFault may fail a call after the task has run, or replace the task as a restart does.
 	injectFault func(*fakeAgent) error
 }
@@ -300,6 +302,7 @@ func (a *fakeAgent) RunTask(ctx context.Context, task host.AnyTask, request json
 		var decoded sessionResponse
 		err = json.Unmarshal(response, &decoded)
 		a.outcomeCounts = append(a.outcomeCounts, len(decoded.Outcomes))
+		a.outstandingCount.Store(int64(decoded.Stats.Outstanding))
 	}
 	if a.injectFault != nil {
 		err = errors.Join(err, a.injectFault(a))

@@ -239,7 +239,7 @@ func TestBacklogOfOutcomesIsReturnedInGrowingBatches(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			network.runUntilCleanup(func(context.Context) {
-				network.waitUntil(func() bool { return len(network.pool) >= rowCount })
+				network.waitUntil(func() bool { return network.agents["agent"].outstandingCount.Load() == rowCount })
 				if network.setStalled(!endsStall); !endsStall {
 					cancel()
 				}
