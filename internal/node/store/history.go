@@ -333,7 +333,7 @@ func (h *History) startSegment(block chain.ExecutedBlock, order direction) error
 func (h *History) createSegment(startHeight uint64, order direction, capacityBytes int64) (created *segment, err error) {
 	created = &segment{directory: h.directory, startHeight: startHeight, direction: order}
 	created.suffix.Store(openSuffix)
-	if created.file, err = h.files.Open(created.getPath(), vfs.Create); err != nil {
+	if err := created.openFile(h.files, vfs.Create); err != nil {
 		return nil, err
 	}
 	created.initializeIndex(capacityBytes)

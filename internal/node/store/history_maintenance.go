@@ -20,6 +20,8 @@ const (
 	minSegmentsInRetention = 8
 	// maxUnsealedSegments bounds the indexes in memory. Past it, Append waits for the sealing.
 	maxUnsealedSegments = 8
+	// maxOpenSegments covers the default retention. Older sealed segments are opened for each read.
+	maxOpenSegments = 24
 	// meanSyncIntervalBytes keeps each background sync short.
 	meanSyncIntervalBytes = 2 << 20
 )
@@ -92,7 +94,7 @@ func (h *History) loadSegment(entry vfs.Entry) (damaged *segment, err error) {
 		return nil, nil
 	}
 	loaded.suffix.Store(suffix)
-	if loaded.file, err = h.files.Open(path, vfs.ReadWrite); err != nil {
+	if err := loaded.openFile(h.files, vfs.ReadWrite); err != nil {
 		return nil, err
 	}
 	switch suffix {
@@ -109,7 +111,7 @@ func (h *History) loadSegment(entry vfs.Entry) (damaged *segment, err error) {
 	}
 	if err == nil && len(loaded.offsets) > 1 {
 		h.addSegment(loaded)
-		return nil, nil
+		return nil, h.releaseOldDescriptors()
 	}
 	if err == nil {
 		err = vfs.RemoveDurably(h.files, path)
@@ -141,9 +143,20 @@ func (h *History) Sync() error {
 		return *failure
 	}
 	// Pruning comes first, since it needs no space and frees some.
-	err := errors.Join(h.pruneSegments(), h.salvageDamaged(), h.syncSegments())
+	err := errors.Join(h.pruneSegments(), h.salvageDamaged(), h.syncSegments(), h.releaseOldDescriptors())
 	if errors.Is(err, ErrSyncFailed) {
 		h.syncFailed.Store(&err)
+	}
+	return err
+}
+
+// releaseOldDescriptors closes the files of the sealed segments below the newest maxOpenSegments.
+func (h *History) releaseOldDescriptors() (err error) {
+	segments := h.listSegments()
+	for _, segment := range segments[:max(0, len(segments)-maxOpenSegments)] {
+		if segment.isSealed() {
+			err = errors.Join(err, segment.file.releaseDescriptor())
+		}
 	}
 	return err
 }

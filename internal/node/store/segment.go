@@ -44,7 +44,7 @@ type segment struct {
 	directory   string
 	startHeight uint64
 	direction   direction
-	file        vfs.File
+	file        *segmentHandle
 	// capacityBytes is the length that the index was sized for.
 	capacityBytes int64
 
