@@ -175,6 +175,17 @@ func TestProgressShowsTimeLeftOrGrowingLag(t *testing.T) {
 	}
 }
 
+func TestBackfillEstimateMayFall(t *testing.T) {
+	var tracker progressTracker
+	start := time.Now()
+	tracker.beginPhase(start, PhaseBackfill, 0)
+	tracker.recordHeights(start, 0, 50_000)
+	tracker.recordHeights(start.Add(time.Second), 100, 1500)
+	if progress := tracker.getProgress(start.Add(time.Second)); progress.LagBlocks != 1400 {
+		t.Errorf("LagBlocks is %d, expected 1400", progress.LagBlocks)
+	}
+}
+
 func FuzzDecodeHeaders(f *testing.F) {
 	blocks := newTestChain(2, 0).blocks
 	f.Add(blocks[2].AppendEncoded(blocks[1].AppendEncoded(nil)))

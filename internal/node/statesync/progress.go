@@ -74,11 +74,15 @@ func (t *progressTracker) recordChunk() {
 	t.doneChunks++
 }
 
-// recordHeights notes the local height, and the target height if it is above the known one.
+// recordHeights notes the local height, and the target height if it is above the known one. A backfill's
+// target is an estimate, so it may also fall.
 func (t *progressTracker) recordHeights(now time.Time, height, target uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.latest = heightSample{now, height, max(target, t.latest.target)}
+	if t.phase != PhaseBackfill {
+		target = max(target, t.latest.target)
+	}
+	t.latest = heightSample{now, height, target}
 	if t.baseline.time.IsZero() {
 		t.baseline, t.nextBaseline = t.latest, t.latest
 	} else if now.Sub(t.nextBaseline.time) >= rateWindow {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
@@ -55,12 +56,20 @@ func explainOutlier(status NodeStatus) string {
 	}
 	if status.Detail != nil {
 		if progress := status.Detail.Sync; progress.Phase != "" && (progress.LagBlocks > 0 || progress.EtaMs > 0) {
-			causes = append(causes, fmt.Sprintf("%s: %d blocks left at %.0f blocks/s, about %.0f s",
-				progress.Phase, progress.LagBlocks, progress.BlocksPerSecond, float64(progress.EtaMs)/1000))
+			causes = append(causes, formatProgress(progress))
 		}
 		causes = append(causes, status.Detail.Warnings...)
 	}
 	return strings.Join(causes, "; ")
+}
+
+// formatProgress leaves out the rate and the time left while the node has no estimate.
+func formatProgress(progress client.SyncStatus) string {
+	text := fmt.Sprintf("%s: %d blocks left", progress.Phase, progress.LagBlocks)
+	if progress.EtaMs > 0 {
+		text += fmt.Sprintf(" at %.0f blocks/s, about %.0f s", progress.BlocksPerSecond, float64(progress.EtaMs)/1000)
+	}
+	return text
 }
 
 // groupOutliers returns the groups, largest first.
