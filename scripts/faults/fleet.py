@@ -97,6 +97,7 @@ class Fleet:
 def copy_chain(source: pathlib.Path, destination: pathlib.Path) -> None:
     """Copies the directories of a network that has not started. The releases stay behind, so that a run tests its own binary."""
     shutil.copytree(source, destination, ignore=shutil.ignore_patterns("releases"), dirs_exist_ok=True)
+    os.sync()  # The write-back would otherwise compete with the validators.
 
 
 def prepare_chain(fleet: Fleet, arguments: argparse.Namespace) -> None:
