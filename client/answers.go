@@ -59,7 +59,7 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 		// A node also answers a repeat, a conflict's loser and a transfer that was resent elsewhere,
 		// without having forwarded anything.
 		if isLatestSend && result.IsFinal() && !result.AlreadyKnown && result.WinnerID == "" {
-			p.recordDecision(s, event.Index, sent.sentAt, now)
+			p.recordDecision(s, event.Index, sent, now)
 		}
 		if entry.attempts-entry.refusalCount > 1 {
 			answer.AlreadyKnown = result.WinnerID == "" && result.Height != 0 && result.Height <= entry.priorHeight

@@ -43,8 +43,9 @@ type timeoutState struct {
 	// lastDecidedSend is the time of the latest send that a node got decided, and lastDecidedAt
 	// that of the latest such answer.
 	lastDecidedSend, lastDecidedAt time.Duration
-	// lateShare is the recent share of decisions that took a node longer than maxTimeout.
-	lateShare float64
+	// lateShare is the recent share of decisions that took a node longer than maxTimeout. freshLateShare
+	// leaves out a backlog: the sends from before progressSince, and those that were old already.
+	lateShare, freshLateShare float64
 	// progressSince is the start of the current run of decisions, none more than a timeout apart.
 	progressSince time.Duration
 	// lastLocalSend is lastDecidedSend for the preferred site. isSiteStuck says that a later send to
@@ -64,15 +65,17 @@ func (p *Pool) startTimer(entry *submission, now time.Duration) {
 }
 
 // recordDecision notes that the node of s got the line at index decided.
-func (p *Pool) recordDecision(s *stream, index uint64, sentAt, now time.Duration) {
-	if p.lateShare -= p.lateShare / latencySampleCount; now-sentAt > maxTimeout {
-		p.lateShare += 1.0 / latencySampleCount
+func (p *Pool) recordDecision(s *stream, index uint64, sent send, now time.Duration) {
+	sentAt := sent.sentAt
+	if now-p.lastDecidedAt > p.timeout {
+		p.progressSince = now
+	}
+	addToShare(&p.lateShare, now-sentAt > maxTimeout)
+	if !sent.isBacklog && sentAt >= p.progressSince {
+		addToShare(&p.freshLateShare, now-sentAt > maxTimeout)
 	}
 	if !p.isOverloaded() {
 		p.resendTokens += resendRatio
-	}
-	if now-p.lastDecidedAt > p.timeout {
-		p.progressSince = now
 	}
 	if s.node.Site == p.options.PreferredSite {
 		p.lastLocalSend, p.isSiteStuck = max(p.lastLocalSend, sentAt), false
@@ -86,6 +89,13 @@ func (p *Pool) recordDecision(s *stream, index uint64, sentAt, now time.Duration
 	}
 	if now-sentAt <= p.timeout {
 		s.suspendedUntil, s.suspensionCount = 0, 0
+	}
+}
+
+// addToShare adds one sample to a moving average.
+func addToShare(share *float64, isMember bool) {
+	if *share -= *share / latencySampleCount; isMember {
+		*share += 1.0 / latencySampleCount
 	}
 }
 
@@ -162,7 +172,9 @@ func (p *Pool) expireTimers(now time.Duration) {
 // network that is late as a whole gets hardly any more work.
 func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent bool) {
 	holder := entry.holder
-	isStuck := holder.lastDecidedIndex < entry.sendIndex && !p.isOverloaded()
+	// While a backlog drains, new transfers go first, so one that is late has met a slow node.
+	isFresh := now-entry.createdAt < promisedLatency && p.freshLateShare <= maxLateShare
+	isStuck := holder.lastDecidedIndex < entry.sendIndex && (isFresh || !p.isOverloaded())
 	if isStuck && !entry.isOverdue {
 		p.suspendStream(holder, now)
 		p.isSiteStuck = p.isSiteStuck || !holder.isSilent && holder.node.Site == p.options.PreferredSite && p.lastLocalSend < entry.lastSentAt

@@ -15,7 +15,7 @@ func buildTestBlock(rules RuleVersion) *Block {
 	header, changes := Header{Rules: rules, Height: 5, Epoch: 1, Proposer: 2, Position: 3, Parent: Hash{4}, Digest: Hash{5}}, []RosterChange{change}
 	if header.HasResult() {
 		header.OutcomesHash, header.TimeMs, header.Flags, header.Process = Hash{6}, -7, 8, 9
-		header.Successor, header.SuccessorProcess, header.IntervalMs, header.Admission = 10, 11, 12, 13
+		header.Successor, header.SuccessorProcess, header.IntervalMs, header.UndecidedTransfers = 10, 11, 12, 13
 		changes = append(changes, RosterChange{Kind: Announce, Validator: change.Validator, Rules: 14})
 	}
 	return NewBlock(header, changes, []Transfer{transfer})

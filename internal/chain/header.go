@@ -30,7 +30,7 @@ const (
 // ends after the first line.
 //
 //	rules(1) height(8) epoch(4) proposer(8) position(4) parent(32) digest(32) snapshot(32) body(32)
-//	outcomes(32) time(8) flags(1) process(8) successor(8) successorProcess(8) interval(2) admission(4)
+//	outcomes(32) time(8) flags(1) process(8) successor(8) successorProcess(8) interval(2) undecidedTransfers(4)
 type Header struct {
 	// Rules is the version under which the block is valid and is executed.
 	Rules  RuleVersion
@@ -64,9 +64,10 @@ type Header struct {
 	// Successor and SuccessorProcess name the only process that may mark a child as FlagOwned.
 	Successor        ValidatorID
 	SuccessorProcess uint64
-	// IntervalMs is the least time until the child, and Admission the most overdue transfers that it takes.
+	// IntervalMs is the least time until the child.
 	IntervalMs uint16
-	Admission  uint32
+	// UndecidedTransfers counts those of this block and of its ancestors that its proposer had not decided.
+	UndecidedTransfers uint32
 }
 
 // BlockFlags is a set of the following bits.
@@ -117,7 +118,7 @@ func (h *Header) AppendEncoded(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.Successor))
 	buffer = binary.BigEndian.AppendUint64(buffer, h.SuccessorProcess)
 	buffer = binary.BigEndian.AppendUint16(buffer, h.IntervalMs)
-	return binary.BigEndian.AppendUint32(buffer, h.Admission)
+	return binary.BigEndian.AppendUint32(buffer, h.UndecidedTransfers)
 }
 
 // DecodeHeader decodes the header at the start of data, and returns the block's ID.
@@ -138,7 +139,7 @@ func DecodeHeader(data []byte) (header Header, id Hash, err error) {
 		header.OutcomesHash, header.TimeMs = reader.ReadHash(), int64(reader.ReadUint64())
 		header.Flags, header.Process = BlockFlags(reader.ReadUint8()), reader.ReadUint64()
 		header.Successor, header.SuccessorProcess = ValidatorID(reader.ReadUint64()), reader.ReadUint64()
-		header.IntervalMs, header.Admission = reader.ReadUint16(), reader.ReadUint32()
+		header.IntervalMs, header.UndecidedTransfers = reader.ReadUint16(), reader.ReadUint32()
 	}
 	if err := reader.Finish(); err != nil {
 		return Header{}, Hash{}, fmt.Errorf("block header: %w", err)

@@ -47,17 +47,23 @@ type verifier struct {
 }
 
 // run checks the signatures of blocks, lowest height first, since a block gets no vote
-// before its ancestors. Forwarded transfers come last.
+// before its ancestors. Forwarded transfers and blocks take turns, so that a collector that has fallen
+// behind the chain still forwards.
 func (w *verifier) run(ctx context.Context) error {
 	var waiting []verification
+	var wasBlock bool
 	for ctx.Err() == nil {
 		if waiting = append(waiting, w.queue.takeAll()...); len(waiting) == 0 {
 			waiting = w.queue.waitForItems(ctx)
 			continue
 		}
 		slices.SortStableFunc(waiting, func(a, b verification) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
-		next := waiting[0]
-		waiting = slices.Delete(waiting, 0, 1)
+		index := 0
+		if wasBlock && waiting[len(waiting)-1].block == nil {
+			index = len(waiting) - 1
+		}
+		next := waiting[index]
+		waiting, wasBlock = slices.Delete(waiting, index, index+1), next.block != nil
 		if next.block == nil {
 			invalidIndexes := w.checker.verifier.FindInvalid(next.transfers)
 			w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmTransfers(now, invalidIndexes) })

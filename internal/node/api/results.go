@@ -45,7 +45,7 @@ func (s *Server) buildPendingResult(payment chain.Payment, state PendingState) c
 	if state == AwaitingNonces {
 		result.Reason = client.ReasonAwaitingNonces
 		result.Message = fmt.Sprintf("nonce %d would open another gap in the nonces of account %d, which has its %d guaranteed gaps and can borrow no more; "+
-			"the transfer goes ahead once nonce %d is used or one of the gaps is filled", payment.Nonce, payment.From, ledger.GuaranteedGaps, payment.Nonce-1)
+			"the transfer goes ahead once nonce %d is used, or once it gets a gap that the account has closed", payment.Nonce, payment.From, ledger.GuaranteedGaps, payment.Nonce-1)
 	}
 	return result
 }

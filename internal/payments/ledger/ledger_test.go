@@ -213,7 +213,7 @@ func TestEffectsCoverOutcomeAndBothBalances(t *testing.T) {
 func TestLowestGapExpiresPastTheAccountCap(t *testing.T) {
 	ledger := buildLedger(0)
 	for gap := range uint64(rules1AccountGaps) {
-		ledger.useNonce(chain.NonceKey{Nonce: 2*gap + 1})
+		ledger.useNonces(chain.NonceKey{Nonce: 2*gap + 1})
 	}
 	if state := ledger.GetNonceState(chain.NonceKey{}); state != NonceUnused {
 		t.Fatalf("at the cap, nonce 0 has state %d, expected NonceUnused", state)
@@ -228,7 +228,7 @@ func TestLowestGapExpiresPastTheAccountCap(t *testing.T) {
 func TestOverdrawnLedgerOfVersion1LoadsWholeAndKeepsEveryGuarantee(t *testing.T) {
 	stored := buildLedger(0, 0, 0)
 	for gap := range uint64(MaxBorrowedGaps + 100) {
-		stored.useNonce(chain.NonceKey{Nonce: 2*gap + 1})
+		stored.useNonces(chain.NonceKey{Nonce: 2*gap + 1})
 	}
 	stored.ranges.expireLowestGap(0)
 	ledger, err := decodeLedger(stored.AppendEncoded(nil), 3)

@@ -24,7 +24,7 @@ func BenchmarkFullWindows(b *testing.B) {
 				before, accounts := readHeapBytes(), w.random.Perm(benchmarkAccountCount)
 				for count := range GuaranteedGaps*benchmarkAccountCount + MaxBorrowedGaps {
 					account := uint32(accounts[count%benchmarkAccountCount])
-					w.ledger.useNonce(chain.NonceKey{Account: account, Nonce: w.ledger.GetNextNonce(account) + 1 + rand.Uint64N(maxSkip)})
+					w.ledger.useNonces(chain.NonceKey{Account: account, Nonce: w.ledger.GetNextNonce(account) + 1 + rand.Uint64N(maxSkip)})
 				}
 				b.ReportMetric((readHeapBytes()-before)/(1<<20), "MiB")
 				runtime.KeepAlive(w)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 )
@@ -32,43 +33,58 @@ func (l *Ledger) GetNextNonce(index uint32) uint64 { return l.accounts.getValue(
 // GetNonceState returns the stored state of one nonce, which is never NonceWaiting.
 func (l *Ledger) GetNonceState(key chain.NonceKey) NonceState { return l.findNonceRange(key).state }
 
-// findNonceRange returns a range that contains key. Nonces outside l.ranges are used if they are
-// below the account's next nonce and unused otherwise; for those the range has length one.
+// findNonceRange returns a range that contains key. An unused one is as long as possible. Nonces
+// outside l.ranges are used if they are below the account's next nonce, and unused otherwise.
 func (l *Ledger) findNonceRange(key chain.NonceKey) nonceRange {
-	implicit := nonceRange{account: key.Account, state: NonceUnused, first: key.Nonce, last: key.Nonce}
-	if key.Nonce < l.GetNextNonce(key.Account) {
-		implicit.state = NonceUsed
-	} else if key.Nonce != maxNonce {
-		return implicit
+	nextNonce := l.GetNextNonce(key.Account)
+	if key.Nonce < nextNonce || key.Nonce == maxNonce {
+		if stored, found := l.ranges.ranges.findFloor(getSearchKey(key)); found && stored.contains(key) {
+			return stored
+		}
 	}
-	if stored, found := l.ranges.findRange(key); found {
-		return stored
+	if key.Nonce < nextNonce {
+		return nonceRange{account: key.Account, state: NonceUsed, first: key.Nonce, last: key.Nonce}
 	}
-	return implicit
+	return nonceRange{account: key.Account, state: NonceUnused, first: nextNonce, last: maxNonce}
 }
 
-// useNonce marks a nonce as used, unless it is used or expired. It applies no cap on gaps.
-func (l *Ledger) useNonce(key chain.NonceKey) {
+// useNonces marks each nonce as used, unless it is used or expired. It applies no cap on gaps, so
+// their order does not matter. Those out of sequence are sorted, so that each chunk is rewritten once.
+func (l *Ledger) useNonces(keys ...chain.NonceKey) {
+	var scattered []nonceRange
+	for _, key := range keys {
+		if nextNonce := &l.accounts.getWritable(int(key.Account)).nextNonce; key.Nonce == *nextNonce && key.Nonce != maxNonce {
+			*nextNonce++
+		} else {
+			scattered = append(scattered, getSearchKey(key))
+		}
+	}
+	slices.SortFunc(scattered, compareRanges)
+	for len(scattered) > 0 {
+		draft := l.ranges.ranges.openChunk(scattered[0])
+		for ; len(scattered) > 0 && draft.covers(scattered[0]); scattered = scattered[1:] {
+			l.useScatteredNonce(&draft, chain.NonceKey{Account: scattered[0].account, Nonce: scattered[0].first})
+		}
+		l.ranges.ranges.storeChunk(draft)
+	}
+}
+
+func (l *Ledger) useScatteredNonce(draft *chunkDraft, key chain.NonceKey) {
 	nextNonce := &l.accounts.getWritable(int(key.Account)).nextNonce
-	if key.Nonce == *nextNonce && key.Nonce != maxNonce {
-		*nextNonce++
-		return
-	}
-	containing := l.findNonceRange(key)
-	if containing.state != NonceUnused {
-		return
-	}
-	if key.Nonce < *nextNonce {
-		l.ranges.splitGap(containing, key.Nonce)
+	if stored, found := draft.findFloor(getSearchKey(key)); found && stored.contains(key) {
+		if stored.state == NonceUnused {
+			l.ranges.splitGap(draft, stored, key.Nonce)
+		}
 		return
 	}
 	if key.Nonce > *nextNonce {
-		l.ranges.openGap(key.Account, *nextNonce, key.Nonce-1)
+		draft.insert(nonceRange{account: key.Account, state: NonceUnused, first: *nextNonce, last: key.Nonce - 1})
+		l.ranges.addToGapCount(key.Account, 1)
 	}
 	if key.Nonce == maxNonce {
-		l.ranges.markMaxNonceUsed(key.Account)
+		draft.insert(nonceRange{account: key.Account, state: NonceUsed, first: maxNonce, last: maxNonce})
 	}
-	*nextNonce = getSuccessor(key.Nonce)
+	*nextNonce = max(*nextNonce, getSuccessor(key.Nonce))
 }
 
 // getSuccessor returns nonce+1, saturated at maxNonce.

@@ -22,10 +22,10 @@ type Overlay struct {
 	// changes holds the accounts that this block changed, and indexes their positions in it.
 	changes []changedAccount
 	indexes positionTable
-	// usedKeys lists the nonces that this block used, in order. scatteredKeys is the set of those
-	// that lie outside their account's run.
+	// usedKeys lists the nonces that this block used, in order. scatteredKeys has one bit for each of
+	// those that lie outside their account's run.
 	usedKeys      []chain.NonceKey
-	scatteredKeys map[chain.NonceKey]struct{}
+	scatteredKeys map[nonceWord]uint64
 	totals        gapTotals
 	// flattened, if set, replaces base and every ancestor. See flatten.
 	flattened *Ledger
@@ -78,9 +78,7 @@ func (o *Overlay) writeTo(target *Ledger) {
 	for i := range o.changes {
 		target.setBalance(int(o.changes[i].index), o.changes[i].balance)
 	}
-	for _, key := range o.usedKeys {
-		target.useNonce(key)
-	}
+	target.useNonces(o.usedKeys...)
 }
 
 // findChange calls visit with each layer's change of the account at index, newest first, until it

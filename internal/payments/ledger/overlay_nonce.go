@@ -21,22 +21,16 @@ func (o *Overlay) GetNonceState(key chain.NonceKey) NonceState {
 
 // inspectNonce returns the state of key, and by how much its use changes its account's gap count.
 func (o *Overlay) inspectNonce(key chain.NonceKey, nextNonce uint64) (state NonceState, gapDelta int) {
+	var unusedNeighborCount int
 	if key.Nonce < nextNonce || key.Nonce == maxNonce {
-		if state = o.getStoredState(key); state != NonceUnused {
+		if state, unusedNeighborCount = o.getStoredState(key); state != NonceUnused {
 			return state, 0
 		}
 	}
 	if key.Nonce > nextNonce {
 		gapDelta = 1
 	} else if key.Nonce < nextNonce {
-		// The gap is replaced by one for each unused neighbor.
-		gapDelta = -1
-		if key.Nonce > 0 && o.getStoredState(chain.NonceKey{Account: key.Account, Nonce: key.Nonce - 1}) == NonceUnused {
-			gapDelta++
-		}
-		if o.getStoredState(chain.NonceKey{Account: key.Account, Nonce: key.Nonce + 1}) == NonceUnused {
-			gapDelta++
-		}
+		gapDelta = unusedNeighborCount - 1 // The gap is replaced by one for each unused neighbor.
 	}
 	if gapDelta > 0 && !o.rules.expiresGaps && !o.canOpenGap(key.Account) {
 		return NonceWaiting, 0
@@ -44,15 +38,47 @@ func (o *Overlay) inspectNonce(key chain.NonceKey, nextNonce uint64) (state Nonc
 	return NonceUnused, gapDelta
 }
 
-func (o *Overlay) getStoredState(key chain.NonceKey) NonceState {
-	base := o.findChange(key.Account, func(layer *Overlay, change *changedAccount) bool {
-		_, isScattered := layer.scatteredKeys[key]
-		return isScattered || change.runStart <= key.Nonce && key.Nonce < change.nextNonce
+// nonceWord names the 64 nonces of one account from first on, which is a multiple of 64.
+type nonceWord struct{ account, first uint64 }
+
+func locateNonce(account uint32, nonce uint64) (word nonceWord, bit uint64) {
+	return nonceWord{uint64(account), nonce &^ 63}, 1 << (nonce & 63)
+}
+
+// getBitsBelow returns the bits of the word's nonces that are less than end.
+func (w nonceWord) getBitsBelow(end uint64) uint64 { return 1<<(max(end, w.first)-w.first) - 1 }
+
+// getUsedBits returns the nonces of word that any layer has used, and the ledger below those layers.
+func (o *Overlay) getUsedBits(word nonceWord) (used uint64, base *Ledger) {
+	base = o.findChange(uint32(word.account), func(layer *Overlay, change *changedAccount) bool {
+		used |= layer.scatteredKeys[word] | word.getBitsBelow(change.nextNonce)&^word.getBitsBelow(change.runStart)
+		return false
 	})
-	if base == nil {
-		return NonceUsed
+	return used, base
+}
+
+// getStoredState returns the state of key and, if it is unused, how many of the two nonces beside it are too.
+func (o *Overlay) getStoredState(key chain.NonceKey) (state NonceState, unusedNeighborCount int) {
+	word, bit := locateNonce(key.Account, key.Nonce)
+	used, base := o.getUsedBits(word)
+	if used&bit != 0 {
+		return NonceUsed, 0
 	}
-	return base.GetNonceState(key)
+	stored := base.findNonceRange(key)
+	if stored.state != NonceUnused {
+		return stored.state, 0
+	}
+	for _, neighbor := range [...]uint64{max(key.Nonce, 1) - 1, getSuccessor(key.Nonce)} {
+		neighborWord, neighborBit := locateNonce(key.Account, neighbor)
+		usedNearby := used
+		if neighborWord != word {
+			usedNearby, _ = o.getUsedBits(neighborWord)
+		}
+		if neighbor != key.Nonce && stored.first <= neighbor && neighbor <= stored.last && usedNearby&neighborBit == 0 {
+			unusedNeighborCount++
+		}
+	}
+	return NonceUnused, unusedNeighborCount
 }
 
 func (o *Overlay) getGapCount(index uint32) (count int) {
@@ -101,9 +127,10 @@ func (o *Overlay) useNonce(key chain.NonceKey) NonceState {
 
 func (o *Overlay) addScatteredKey(key chain.NonceKey) {
 	if o.scatteredKeys == nil {
-		o.scatteredKeys = map[chain.NonceKey]struct{}{}
+		o.scatteredKeys = map[nonceWord]uint64{}
 	}
-	o.scatteredKeys[key] = struct{}{}
+	word, bit := locateNonce(key.Account, key.Nonce)
+	o.scatteredKeys[word] |= bit
 }
 
 // expireExcessGap applies version 1's caps after the account at index has gained a gap.

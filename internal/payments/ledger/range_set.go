@@ -46,19 +46,28 @@ func packChunk(ranges []nonceRange) rangeChunk {
 	return rangeChunk{ranges[0].first, ranges[0].account, string(packed)}
 }
 
-// appendRanges reverses packChunk.
-func (c rangeChunk) appendRanges(ranges []nonceRange) []nonceRange {
-	varints, current := varintReader{data: append(make([]byte, 0, 512), c.packed...)}, nonceRange{account: c.account}
-	for len(varints.data) > 0 {
-		head := varints.readVarint()
+// unpack reverses packChunk.
+func (c rangeChunk) unpack(yield func(nonceRange) bool) {
+	offset, current := 0, nonceRange{account: c.account}
+	// This is binary.Uvarint for a string that is known to be well formed.
+	readVarint := func() (value uint64) {
+		for shift := 0; ; shift += 7 {
+			digit := c.packed[offset]
+			if offset, value = offset+1, value|uint64(digit&0x7f)<<shift; digit < 0x80 {
+				return value
+			}
+		}
+	}
+	for offset < len(c.packed) {
+		head := readVarint()
 		if current.state = NonceState(head & 3); head>>2 > 0 {
 			current.account, current.last = current.account+uint32(head>>2), 0
 		}
-		current.first = current.last + varints.readVarint()
-		current.last = current.first + varints.readVarint()
-		ranges = append(ranges, current)
+		current.first = current.last + readVarint()
+		if current.last = current.first + readVarint(); !yield(current) {
+			return
+		}
 	}
-	return ranges
 }
 
 // findChunk returns the last chunk that starts at or before key, or else the first chunk.
@@ -76,67 +85,102 @@ func (s rangeSet) findChunk(key nonceRange) (chunk rangeChunk, found bool) {
 // findFloor returns the last range that starts at or before key.
 func (s rangeSet) findFloor(key nonceRange) (floor nonceRange, found bool) {
 	chunk, _ := s.findChunk(key)
-	ranges := chunk.appendRanges(make([]nonceRange, 0, maxChunkLength))
-	index, isEqual := slices.BinarySearchFunc(ranges, key, compareRanges)
-	if !isEqual {
-		index--
+	for current := range chunk.unpack {
+		if current.account > key.account || current.account == key.account && current.first > key.first {
+			break
+		}
+		floor, found = current, true
 	}
-	if index < 0 {
-		return nonceRange{}, false
-	}
-	return ranges[index], true
+	return floor, found
 }
 
 // iterateFrom yields the ranges that start at or after key, in order.
 func (s rangeSet) iterateFrom(key nonceRange) iter.Seq[nonceRange] {
 	return func(yield func(nonceRange) bool) {
 		start, _ := s.findChunk(key)
-		ranges := make([]nonceRange, 0, maxChunkLength)
 		s.chunks.Ascend(start, func(chunk rangeChunk) bool {
-			return !slices.ContainsFunc(chunk.appendRanges(ranges), func(current nonceRange) bool {
-				return compareRanges(current, key) >= 0 && !yield(current)
-			})
+			for current := range chunk.unpack {
+				if compareRanges(current, key) >= 0 && !yield(current) {
+					return false
+				}
+			}
+			return true
 		})
 	}
 }
 
+// chunkDraft is an unpacked chunk, for any number of changes before the next chunk.
+type chunkDraft struct {
+	ranges []nonceRange
+	// Either is the zero rangeChunk if the set has none.
+	original, next rangeChunk
+}
+
+// openChunk returns a draft that covers key. The set must not change before storeChunk.
+func (s rangeSet) openChunk(key nonceRange) (draft chunkDraft) {
+	draft.original, _ = s.findChunk(key)
+	draft.ranges = slices.AppendSeq(make([]nonceRange, 0, maxChunkLength+minChunkLength), draft.original.unpack)
+	s.chunks.Ascend(draft.original, func(candidate rangeChunk) bool {
+		if candidate != draft.original {
+			draft.next = candidate
+		}
+		return candidate == draft.original
+	})
+	return draft
+}
+
+// covers reports whether key, which is not below the one that opened the draft, belongs in it.
+func (d *chunkDraft) covers(key nonceRange) bool {
+	return d.next.packed == "" || compareRanges(key, nonceRange{account: d.next.account, first: d.next.first}) < 0
+}
+
+// findFloor returns the draft's last range that starts at or before key.
+func (d *chunkDraft) findFloor(key nonceRange) (floor nonceRange, found bool) {
+	index, isEqual := slices.BinarySearchFunc(d.ranges, key, compareRanges)
+	if !isEqual {
+		index--
+	}
+	if index < 0 {
+		return nonceRange{}, false
+	}
+	return d.ranges[index], true
+}
+
 // replace removes the range that starts where key does, if there is one, and inserts replacements in
 // its place. They must be sorted, and must fit between its neighbors.
-func (s rangeSet) replace(key nonceRange, replacements ...nonceRange) {
-	chunk, hasChunk := s.findChunk(key)
-	ranges := chunk.appendRanges(make([]nonceRange, 0, maxChunkLength+minChunkLength))
-	start, isEqual := slices.BinarySearchFunc(ranges, key, compareRanges)
+func (d *chunkDraft) replace(key nonceRange, replacements ...nonceRange) {
+	start, isEqual := slices.BinarySearchFunc(d.ranges, key, compareRanges)
 	end := start
 	if isEqual {
 		end++
 	}
-	if ranges = slices.Replace(ranges, start, end, replacements...); hasChunk && len(ranges) < minChunkLength {
-		ranges = s.removeNextChunk(chunk).appendRanges(ranges)
+	d.ranges = slices.Replace(d.ranges, start, end, replacements...)
+}
+
+func (d *chunkDraft) insert(added nonceRange) { d.replace(added, added) }
+
+// storeChunk replaces the draft's original with its ranges, in chunks of nearly equal length.
+func (s rangeSet) storeChunk(draft chunkDraft) {
+	ranges := draft.ranges
+	if len(ranges) < minChunkLength && draft.next.packed != "" {
+		s.chunks.Delete(draft.next)
+		ranges = slices.AppendSeq(ranges, draft.next.unpack)
 	}
-	if hasChunk && (len(ranges) == 0 || ranges[0].account != chunk.account || ranges[0].first != chunk.first) {
-		s.chunks.Delete(chunk)
+	if len(ranges) == 0 || ranges[0].account != draft.original.account || ranges[0].first != draft.original.first {
+		s.chunks.Delete(draft.original)
 	}
-	if half := len(ranges) / 2; len(ranges) > maxChunkLength {
-		s.chunks.Set(packChunk(ranges[half:]))
-		ranges = ranges[:half]
-	}
-	if len(ranges) > 0 {
-		s.chunks.Set(packChunk(ranges))
+	for chunkCount := (len(ranges) + maxChunkLength - 1) / maxChunkLength; chunkCount > 0; chunkCount-- {
+		length := len(ranges) / chunkCount
+		s.chunks.Set(packChunk(ranges[:length]))
+		ranges = ranges[length:]
 	}
 }
 
-// removeNextChunk removes and returns the chunk after previous, or returns an empty one.
-func (s rangeSet) removeNextChunk(previous rangeChunk) (next rangeChunk) {
-	s.chunks.Ascend(previous, func(candidate rangeChunk) bool {
-		if candidate != previous {
-			next = candidate
-		}
-		return candidate == previous
-	})
-	if next.packed != "" {
-		s.chunks.Delete(next)
-	}
-	return next
+// replace is chunkDraft.replace for a single change.
+func (s rangeSet) replace(key nonceRange, replacements ...nonceRange) {
+	draft := s.openChunk(key)
+	draft.replace(key, replacements...)
+	s.storeChunk(draft)
 }
 
 // appendChunk adds 1 to maxChunkLength sorted ranges that follow all others.

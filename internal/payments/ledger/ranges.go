@@ -26,8 +26,20 @@ type nonceRange struct {
 	state       NonceState
 }
 
+func (r nonceRange) contains(key chain.NonceKey) bool {
+	return r.account == key.Account && r.first <= key.Nonce && key.Nonce <= r.last
+}
+
+// getSearchKey returns a range that compareRanges orders where key belongs.
+func getSearchKey(key chain.NonceKey) nonceRange {
+	return nonceRange{account: key.Account, first: key.Nonce}
+}
+
 func compareRanges(a, b nonceRange) int {
-	return cmp.Or(cmp.Compare(a.account, b.account), cmp.Compare(a.first, b.first))
+	if a.account != b.account {
+		return cmp.Compare(a.account, b.account)
+	}
+	return cmp.Compare(a.first, b.first)
 }
 
 // rangeTable holds the nonces whose state does not follow from their account's next nonce. For
@@ -50,25 +62,8 @@ func (t *rangeTable) clone() rangeTable {
 	return clone
 }
 
-// findRange returns the stored range that contains key, if there is one.
-func (t *rangeTable) findRange(key chain.NonceKey) (result nonceRange, found bool) {
-	result, found = t.ranges.findFloor(nonceRange{account: key.Account, first: key.Nonce})
-	return result, found && result.account == key.Account && key.Nonce <= result.last
-}
-
-func (t *rangeTable) insertRange(added nonceRange) { t.ranges.replace(added, added) }
-
-func (t *rangeTable) markMaxNonceUsed(account uint32) {
-	t.insertRange(nonceRange{account: account, state: NonceUsed, first: maxNonce, last: maxNonce})
-}
-
-func (t *rangeTable) openGap(account uint32, first, last uint64) {
-	t.insertRange(nonceRange{account: account, state: NonceUnused, first: first, last: last})
-	t.addToGapCount(account, 1)
-}
-
 // splitGap removes nonce from gap, which leaves up to two smaller gaps.
-func (t *rangeTable) splitGap(gap nonceRange, nonce uint64) {
+func (t *rangeTable) splitGap(draft *chunkDraft, gap nonceRange, nonce uint64) {
 	remaining := make([]nonceRange, 0, 2)
 	if nonce > gap.first {
 		remaining = append(remaining, nonceRange{account: gap.account, first: gap.first, last: nonce - 1})
@@ -76,7 +71,7 @@ func (t *rangeTable) splitGap(gap nonceRange, nonce uint64) {
 	if nonce < gap.last {
 		remaining = append(remaining, nonceRange{account: gap.account, first: nonce + 1, last: gap.last})
 	}
-	t.ranges.replace(gap, remaining...)
+	draft.replace(gap, remaining...)
 	t.addToGapCount(gap.account, len(remaining)-1)
 }
 
@@ -89,7 +84,8 @@ func (t *rangeTable) expireLowestGap(account uint32) {
 		}
 	}
 	t.ranges.replace(lowest)
-	t.insertRange(nonceRange{account: account, state: NonceExpired, last: lowest.last})
+	expired := nonceRange{account: account, state: NonceExpired, last: lowest.last}
+	t.ranges.replace(expired, expired)
 	t.addToGapCount(account, -1)
 }
 

@@ -84,6 +84,10 @@ func (e *Engine) ReceiveMessage(now time.Duration, from chain.ValidatorID, paylo
 	if len(payload) == 0 {
 		return
 	}
+	if !message.IsBlock(payload) {
+		e.ReceiveDatagram(now, from, payload)
+		return
+	}
 	prefix := payload[:min(len(payload), message.BlockPrefixSize)]
 	if block, err := e.decodeBlock(payload[len(prefix):]); err != nil {
 		e.step.Counters.MalformedPackets++

@@ -7,7 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/membership"
 	"rowena.example/snownet/internal/protocol/peers"
-	"rowena.example/snownet/internal/protocol/propose"
+	"rowena.example/snownet/internal/protocol/proposer"
 	"rowena.example/snownet/internal/protocol/readiness"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -161,7 +161,7 @@ func (e *Engine) findBottleneck(now time.Duration) string {
 	switch {
 	case now-tip.ArrivedAt > time.Second:
 		return ""
-	case flags.Has(chain.FlagFull|chain.FlagBacklog) && e.chain.GetDecisionTime() > propose.TargetDecisionTime:
+	case flags.Has(chain.FlagFull|chain.FlagBacklog) && e.chain.GetDecisionTime() > proposer.GetTargetDecisionTime(e.step.Parameters):
 		return "consensus: validators decide blocks slowly, for lack of CPU, disk or network"
 	case flags.Has(chain.FlagFull):
 		return fmt.Sprintf("block size: blocks are full, at %d transfers", chain.MaxBlockTransfers)

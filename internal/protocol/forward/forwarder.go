@@ -33,7 +33,9 @@ type Forwarder struct {
 	// pending is the node's promise to its clients. pool holds verified transfers for the proposer,
 	// which may be this node. It may drop them, since their entry validators send them again.
 	pending, pool link
+	admission     admission
 	inbox         inbox
+	stream        stream
 
 	// proposers are those that pool was last routed to.
 	proposers []chain.ValidatorID
@@ -60,13 +62,14 @@ func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Forw
 // Submit takes a client's transfer, which the client first sent age ago.
 func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 	now, tip := f.step.Now, f.chain.GetTip()
-	state := f.getNonceState(tip, transfer.NonceKey())
+	state, isRecent := f.getNonceState(tip, transfer.NonceKey()), age < mempool.OverdueAge
 	switch {
 	case f.isSettled(transfer.NonceKey()):
 		return ErrNonceSettled
 	case f.pending.Contains(transfer.Payment):
 		return nil
-	case !f.pending.HasRoom(transfer.From, age < mempool.OverdueAge && f.peers.HasQuorum() && state != ledger.NonceWaiting):
+	case !f.pending.HasRoom(transfer.From, 0, isRecent && f.peers.HasQuorum() && state != ledger.NonceWaiting),
+		state != ledger.NonceUsed && !f.admitSubmission(transfer.From, isRecent):
 		f.step.Counters.RefusedTransfers++
 		f.lastRefusalAt = now
 		return ErrPoolFull
@@ -116,12 +119,14 @@ func (f *Forwarder) getNonceState(parent *consensus.Node, key chain.NonceKey) le
 // NoteChanges follows the chain.
 func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 	for _, node := range changes.Held {
+		f.admission.noteBlock(node.GetHeader())
 		if f.noteProposed(node); node.Block.Flags.Has(chain.FlagBacklog) {
 			f.crowdedHeight = max(f.crowdedHeight, node.Height)
 		}
 	}
 	for _, node := range changes.Committed {
 		f.settleTransfers(node.Result.ExecutedBlock)
+		f.admission.countedAt = 0
 	}
 	if changes.HasNewTip || changes.IsReorganized {
 		f.pool.nextCheckAt = 0

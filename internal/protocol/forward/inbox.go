@@ -6,22 +6,22 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/ledger"
-	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
 )
 
 const (
-	// collectorInterval is the least time between a collector's batches, unless one is full.
+	// collectorInterval is the least time between a collector's batches, unless one reaches minBatchSize.
 	collectorInterval = 25 * time.Millisecond
-	// A proposer verifies proposerBatchSize transfers at a time, and the rest just before its block.
-	proposerBatchSize = 192
-	// maxInboxSize caps the unverified transfers. Past it, they are refused.
-	maxInboxSize = 2 * chain.MaxBlockTransfers
+	// A proposer verifies minBatchSize to maxBatchSize transfers at a time, and the rest just before its block.
+	minBatchSize, maxBatchSize = 192, 1024
+	// maxInboxSize caps the unverified transfers of each class. Past it, they are refused.
+	maxInboxSize = chain.MaxBlockTransfers
 )
 
-// arrival is how an unverified transfer came.
+// arrival is an unverified transfer, and how it came.
 type arrival struct {
+	chain.Transfer
 	bornAt     time.Duration
 	omittedBy  chain.ValidatorID
 	isFirstHop bool
@@ -30,14 +30,45 @@ type arrival struct {
 // inbox holds the transfers of peers until their signatures are checked. A peer's release may have
 // admitted an invalid one, which would make every block that holds it invalid.
 type inbox struct {
-	transfers []chain.Transfer
-	arrivals  []arrival
-	// The driver is checking the first verifyingCount of them, since flushedAt.
-	verifyingCount int
-	flushedAt      time.Duration
-	// sealedCount of them must be verified before the node's next block.
-	sealedCount int
-	isSealed    bool
+	// The recent transfers are checked before the overdue ones.
+	recent, overdue []arrival
+	// The driver has been checking verifying since flushedAt.
+	verifying []arrival
+	flushedAt time.Duration
+	seal      seal
+}
+
+// seal is the wait of the node's next block for the transfers that had arrived when it was due. It ends
+// after one more batch, so that a proposer that is short of CPU is not late as well.
+type seal struct {
+	isSet, needsBatch, awaitsBatch bool
+	// flags say which kinds of transfers did not fit in that batch.
+	flags chain.BlockFlags
+}
+
+func (b *inbox) countWaiting() int { return len(b.recent) + len(b.overdue) }
+
+// takeBatch moves up to maxBatchSize recent transfers to verifying, and fills up to size with overdue ones.
+func (b *inbox) takeBatch(size int) (transfers []chain.Transfer) {
+	recentCount := min(len(b.recent), maxBatchSize)
+	overdueCount := min(len(b.overdue), max(size-recentCount, 0))
+	b.verifying = slices.Concat(b.recent[:recentCount], b.overdue[:overdueCount])
+	b.recent, b.overdue = b.recent[recentCount:], b.overdue[overdueCount:]
+	transfers = make([]chain.Transfer, len(b.verifying))
+	for i := range transfers {
+		transfers[i] = b.verifying[i].Transfer
+	}
+	return transfers
+}
+
+func getLeftoverFlags(hasRecent, hasOverdue bool) chain.BlockFlags {
+	switch {
+	case hasRecent:
+		return chain.FlagFull | chain.FlagBacklog
+	case hasOverdue:
+		return chain.FlagBacklog
+	}
+	return 0
 }
 
 // ReceiveTransfers takes a peer's packet, whose accounts the caller has checked.
@@ -49,22 +80,24 @@ func (f *Forwarder) ReceiveTransfers(from chain.ValidatorID, batch *message.Tran
 
 func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 	box, ack := &f.inbox, message.Ack{Stamp: batch.Stamp, NextHeight: f.nextHeight}
-	if box.isSealed && ack.NextHeight != 0 {
+	if box.seal.isSet && ack.NextHeight != 0 {
 		ack.NextHeight++
 	}
 	for i := range batch.Transfers {
-		transfer := &batch.Transfers[i]
+		transfer, isRecent, class := &batch.Transfers[i], batch.Ages[i] < mempool.OverdueAge, &box.overdue
+		if isRecent {
+			class = &box.recent
+		}
 		switch {
 		case f.pool.Contains(transfer.Payment):
 			if batch.OmittedBy != 0 {
 				f.noteOmission(transfer, batch.OmittedBy)
 			}
 		case f.isSettled(transfer.NonceKey()):
-		case len(box.transfers) >= maxInboxSize || !f.pool.HasRoom(transfer.From, batch.Ages[i] < mempool.OverdueAge):
-			ack.Refused |= 1 << i
+		case len(*class) >= maxInboxSize || !f.pool.HasRoom(transfer.From, box.countWaiting()+len(box.verifying), isRecent):
+			ack.Refused = append(ack.Refused, uint16(i))
 		default:
-			box.transfers = append(box.transfers, *transfer)
-			box.arrivals = append(box.arrivals, arrival{f.step.Now - batch.Ages[i], batch.OmittedBy, batch.IsFirstHop})
+			*class = append(*class, arrival{*transfer, f.step.Now - batch.Ages[i], batch.OmittedBy, batch.IsFirstHop})
 		}
 	}
 	return ack
@@ -84,16 +117,17 @@ func (f *Forwarder) TakeOmission() (accused chain.ValidatorID) {
 
 func (f *Forwarder) requestVerification() {
 	box := &f.inbox
-	if len(box.transfers) == 0 || box.verifyingCount > 0 {
+	if box.countWaiting() == 0 || len(box.verifying) > 0 {
 		return
 	}
-	isDue := box.sealedCount > 0 || len(box.transfers) >= proposerBatchSize
-	if !isDue && (!f.isProposer() || len(f.proposers) > 1 && slices.ContainsFunc(box.arrivals, func(a arrival) bool { return a.isFirstHop })) {
-		isDue = len(box.transfers) >= message.TransfersPerDatagram || f.step.AwaitDeadline(box.flushedAt+collectorInterval)
+	if box.seal.needsBatch {
+		f.step.Output.VerifyTransfers = box.takeBatch(minBatchSize)
+		box.seal = seal{isSet: true, awaitsBatch: true, flags: getLeftoverFlags(len(box.recent) > 0, len(box.overdue) > 0)}
+		return
 	}
-	if isDue {
-		box.verifyingCount, box.flushedAt = len(box.transfers), f.step.Now
-		f.step.Output.VerifyTransfers = slices.Clone(box.transfers)
+	isCollector := !f.isProposer() || len(f.proposers) > 1 && slices.ContainsFunc(box.recent, func(a arrival) bool { return a.isFirstHop })
+	if box.countWaiting() >= minBatchSize || isCollector && f.step.AwaitDeadline(box.flushedAt+collectorInterval) {
+		f.step.Output.VerifyTransfers, box.flushedAt = box.takeBatch(maxBatchSize), f.step.Now
 	}
 }
 
@@ -103,13 +137,9 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) {
 	box, now := &f.inbox, f.step.Now
 	f.step.Counters.InvalidTransfers += uint64(len(invalidIndexes))
 	var firstHops []*mempool.Entry
-	for index := range box.verifyingCount {
-		transfer, arrived := &box.transfers[index], box.arrivals[index]
+	for index, arrived := range box.verifying {
+		transfer := &box.verifying[index].Transfer
 		if _, isInvalid := slices.BinarySearch(invalidIndexes, index); isInvalid || f.pool.Contains(transfer.Payment) || f.isSettled(transfer.NonceKey()) {
-			continue
-		}
-		if !f.pool.HasRoom(transfer.From, true) {
-			f.step.Counters.DroppedTransfers++
 			continue
 		}
 		if entry := f.pool.Add(now, transfer, arrived.bornAt); arrived.isFirstHop && f.isProposer() && len(f.proposers) > 1 {
@@ -126,73 +156,5 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) {
 	for entries := range slices.Chunk(firstHops, message.TransfersPerDatagram) {
 		f.sendCopies(f.buildBatch(&f.pool, entries, 0), f.proposers, 0)
 	}
-	box.transfers, box.arrivals = slices.Delete(box.transfers, 0, box.verifyingCount), slices.Delete(box.arrivals, 0, box.verifyingCount)
-	box.sealedCount, box.verifyingCount = max(0, box.sealedCount-box.verifyingCount), 0
+	box.verifying, box.seal.awaitsBatch = nil, false
 }
-
-// PromiseHeight sets the height of the block that will hold the transfers which arrive now, or 0 if
-// the node is not the only proposer.
-func (f *Forwarder) PromiseHeight(height uint64) { f.nextHeight = height }
-
-// GetWork reports whether the node holds a transfer that the preferred chain lacks, and since when.
-func (f *Forwarder) GetWork() (since time.Duration, hasWork bool) {
-	if !f.hasWork && f.isProposer() && len(f.inbox.transfers) > 0 {
-		return f.step.Now, true
-	}
-	return f.workSince, f.hasWork
-}
-
-// Selection is the transfers for one block.
-type Selection struct {
-	Transfers []chain.Transfer
-	// Flags say which kinds of transfers did not fit.
-	Flags chain.BlockFlags
-	// IsStarved says that the winners of a race have left some of Transfers out more than once.
-	IsStarved bool
-}
-
-// SelectTransfers returns the transfers for a child of parent, at most overdueLimit of them overdue.
-// It returns false until those that had arrived by its first call are verified.
-func (f *Forwarder) SelectTransfers(parent *consensus.Node, overdueLimit int) (selection Selection, isReady bool) {
-	box := &f.inbox
-	if !box.isSealed {
-		box.isSealed, box.sealedCount = true, len(box.transfers)
-		f.requestVerification()
-	}
-	if box.sealedCount > 0 {
-		return Selection{}, false
-	}
-	box.isSealed = false
-	f.requeuePool(parent)
-	entries := f.pool.Take(f.step.Now, chain.MaxBlockTransfers, overdueLimit, func(entry *mempool.Entry) bool {
-		state := f.getNonceState(parent, entry.NonceKey())
-		f.parkEntry(&f.pool, entry, state)
-		return state == ledger.NonceUnused
-	})
-	selection.Transfers = make([]chain.Transfer, len(entries))
-	for i, entry := range entries {
-		selection.Transfers[i] = entry.Transfer
-	}
-	if len(f.proposers) > 1 && !parent.GetHeader().Flags.Has(chain.FlagBacklog) {
-		selection.IsStarved = f.shareStarved(entries)
-	}
-	if hasRecent, hasOverdue := f.pool.HasWaiting(f.step.Now); hasRecent {
-		selection.Flags = chain.FlagFull | chain.FlagBacklog
-	} else if hasOverdue {
-		selection.Flags = chain.FlagBacklog
-	}
-	f.hasWork, f.pool.nextCheckAt = false, 0
-	return selection, true
-}
-
-// shareStarved sends the other racers some of the entries that have waited here for two heights, since
-// their own copies may have been lost. It reports whether there are any.
-func (f *Forwarder) shareStarved(entries []*mempool.Entry) bool {
-	addedBy := f.step.Now - 2*f.peers.GetBlockInterval()
-	starved := slices.DeleteFunc(slices.Clone(entries), func(entry *mempool.Entry) bool { return entry.AddedAt > addedBy })
-	f.sendWindowOfCopies(&f.pool, starved, f.proposers)
-	return len(starved) > 0
-}
-
-// CancelSelection ends the wait of a SelectTransfers whose block is no longer due.
-func (f *Forwarder) CancelSelection() { f.inbox.isSealed = false }

@@ -14,6 +14,8 @@ import (
 const (
 	// maxInclusionTimeout bounds the doubling of a transfer's timeout.
 	maxInclusionTimeout = 4 * time.Second
+	// A check visits every entry, so a longer queue is checked less often, and the cost stays constant.
+	checkIntervalPerEntry = 20 * time.Microsecond
 	// poolLifetime is how long the pool keeps a transfer that is not decided.
 	poolLifetime = 20 * time.Second
 )
@@ -63,7 +65,7 @@ func (f *Forwarder) checkEntries(l *link) {
 		isPromised := route.PromisedHeight != 0 && route.PromisedHeight <= tip.Height
 		isDue := entry.IsTaken() && (now >= route.CheckAt || isPromised)
 		if isPool && now-entry.AddedAt > poolLifetime {
-			l.Remove(entry.NonceKey())
+			f.step.Counters.DroppedTransfers += uint64(len(l.Remove(entry.NonceKey())))
 			continue
 		}
 		if !isDue && (!isPool || f.hasWork || entry.IsTaken() && route.To == 0) {
@@ -98,9 +100,8 @@ func (f *Forwarder) checkEntries(l *link) {
 	}
 	f.reportOmission(omitted, tip.GetHeader().Proposer)
 	f.resendLate(l, late)
-	// Checks are batched, since each one visits every entry.
 	if l.nextCheckAt != never {
-		l.nextCheckAt = max(l.nextCheckAt, now+collectorInterval)
+		l.nextCheckAt = max(l.nextCheckAt, now+max(collectorInterval, time.Duration(l.Len())*checkIntervalPerEntry))
 		f.step.WakeAt(l.nextCheckAt)
 	}
 }

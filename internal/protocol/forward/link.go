@@ -24,10 +24,11 @@ const (
 
 // packet is a batch that waits for its acknowledgement.
 type packet struct {
-	to       chain.ValidatorID
-	stamp    uint64
-	deadline time.Duration
-	entries  []*mempool.Entry
+	to         chain.ValidatorID
+	stamp      uint64
+	deadline   time.Duration
+	entries    []*mempool.Entry
+	isStreamed bool
 }
 
 // link is a queue of transfers with the state of its next hop.
@@ -39,6 +40,8 @@ type link struct {
 	unackedSince time.Duration
 	// After a refusal, nothing is sent before recentAt, and no overdue transfer before overdueAt.
 	recentAt, overdueAt time.Duration
+	// overdueLimit is the most overdue transfers in one packet. It follows what the next hop takes.
+	overdueLimit int
 	// nextCheckAt is the earliest CheckAt of the taken entries.
 	nextCheckAt time.Duration
 }
@@ -104,14 +107,14 @@ func (f *Forwarder) sendPending() {
 	if !found || len(roles.Collectors) == 0 || f.isProposer() || slices.ContainsFunc(roles.Collectors, f.peers.IsSelf) {
 		f.collectPending()
 	} else if l.CountWaiting() >= message.TransfersPerDatagram || f.step.AwaitDeadline(l.sentAt+entryInterval) {
-		f.fillWindow(l, minWindow, to, nil)
+		f.fillWindow(l, minWindow, to, nil, false)
 	}
 }
 
 // collectPending makes the node the collector of its own clients' transfers.
 func (f *Forwarder) collectPending() {
 	for l := &f.pending; ; {
-		entries := f.takeBatch(l, true)
+		entries := f.takeBatch(l, message.TransfersPerDatagram, true)
 		if len(entries) == 0 {
 			return
 		}
@@ -122,10 +125,11 @@ func (f *Forwarder) collectPending() {
 }
 
 // sendPooled sends the pool to the proposer, through a backup while the proposer does not acknowledge.
-// In a race every proposer gets a copy, and the nearest one acknowledges.
+// In a race every proposer gets a copy, and the nearest one acknowledges. Without a quorum the pool stays
+// here: each side of a partition has its own proposer, which would only send it on again after the heal.
 func (f *Forwarder) sendPooled() {
 	roles := f.peers.GetRoles()
-	if f.pool.CountWaiting() == 0 || f.isProposer() || len(f.proposers) == 0 {
+	if f.pool.CountWaiting() == 0 || f.isProposer() || len(f.proposers) == 0 || !f.peers.HasQuorum() {
 		return
 	}
 	to, found := f.findResponsive(roles.Proposers, max(0, slices.IndexFunc(f.proposers, f.peers.IsLocal)))
@@ -139,24 +143,34 @@ func (f *Forwarder) sendPooled() {
 	if len(f.proposers) > 1 || peers.IsOnStandby(roles) {
 		racers = f.proposers
 	}
-	f.fillWindow(&f.pool, min(max(proposerWindow/max(roles.SenderCount, 1), minWindow), maxWindow), to, racers)
+	window := min(max(proposerWindow/max(roles.SenderCount, 1), minWindow), maxWindow)
+	f.fillWindow(&f.pool, window, to, racers, len(f.proposers) == 1 && to == f.proposers[0] && f.prepareStream(to))
 }
 
 // fillWindow sends packets to one peer, and copies of them to others, while window allows. Overdue
-// transfers alone leave half of it free.
-func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others []chain.ValidatorID) {
+// transfers alone leave half of it free. If hasStream, one stream message replaces many datagrams.
+func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others []chain.ValidatorID, hasStream bool) {
+	size, overdueWindow := message.TransfersPerDatagram, window/2
+	if hasStream {
+		size, overdueWindow = message.TransfersPerMessage, 1
+	}
 	for len(l.unacked) < window {
 		hasRecent, _ := l.HasWaiting(f.step.Now)
-		entries := f.takeBatch(l, hasRecent || len(l.unacked) < window/2)
+		entries := f.takeBatch(l, size, hasRecent || len(l.unacked) < overdueWindow)
 		if len(entries) == 0 {
 			return
 		}
-		batch := f.buildBatch(l, entries, f.step.NewStamp())
-		f.step.SendPacket(to, message.KindTransfers, batch.AppendEncoded)
+		batch, timeout := f.buildBatch(l, entries, f.step.NewStamp()), f.peers.GetAckTimeout(f.peers.IsLocal(to))
+		isStreamed := len(entries) > message.TransfersPerDatagram
+		if isStreamed {
+			timeout *= 2 // A congestion window may have to grow first.
+			f.step.SendLargePacket(to, message.KindTransfers, batch.AppendEncoded)
+		} else {
+			f.step.SendPacket(to, message.KindTransfers, batch.AppendEncoded)
+		}
 		f.noteSent(entries, to, batch.Stamp)
-		deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to))
-		l.unacked, l.sentAt = append(l.unacked, packet{to, batch.Stamp, deadline, entries}), f.step.Now
-		if f.step.WakeAt(deadline); l.unackedSince == 0 {
+		l.unacked, l.sentAt = append(l.unacked, packet{to, batch.Stamp, f.step.Now + timeout, entries, isStreamed}), f.step.Now
+		if f.step.WakeAt(f.step.Now + timeout); l.unackedSince == 0 {
 			l.unackedSince = f.step.Now
 		}
 		f.sendCopies(batch, others, to)
@@ -180,16 +194,16 @@ func (f *Forwarder) sendWindowOfCopies(l *link, entries []*mempool.Entry, ids []
 	}
 }
 
-// takeBatch takes one packet's worth of the transfers that a child of the tip could hold.
-func (f *Forwarder) takeBatch(l *link, allowsOverdue bool) []*mempool.Entry {
+// takeBatch takes up to size of the transfers that a child of the tip could hold.
+func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.Entry {
 	if l.CountWaiting() == 0 || !f.step.AwaitDeadline(l.recentAt) {
 		return nil
 	}
 	overdueLimit, tip := 0, f.chain.GetTip()
 	if allowsOverdue && f.step.AwaitDeadline(l.overdueAt) {
-		overdueLimit = message.TransfersPerDatagram
+		overdueLimit = max(l.overdueLimit, message.TransfersPerDatagram)
 	}
-	return l.Take(f.step.Now, message.TransfersPerDatagram, overdueLimit, func(entry *mempool.Entry) bool {
+	return l.Take(f.step.Now, size, overdueLimit, func(entry *mempool.Entry) bool {
 		state := f.getNonceState(tip, entry.NonceKey())
 		if state != ledger.NonceUnused {
 			f.parkEntry(l, entry, state)
@@ -220,14 +234,18 @@ func (f *Forwarder) NoteAck(ack message.Ack) {
 			l.unacked, l.unackedSince = slices.Delete(l.unacked, index, index+1), 0
 		}
 	}
+	f.stream.noteAck(ack.Stamp)
 }
 
 func (f *Forwarder) applyAck(l *link, entries []*mempool.Entry, ack message.Ack) {
-	now, refusedCount := f.step.Now, 0
+	now, refusedCount, takenOverdueCount := f.step.Now, 0, 0
 	for i, entry := range entries {
-		switch {
+		switch _, isRefused := slices.BinarySearch(ack.Refused, uint16(i)); {
 		case !entry.IsTaken() || entry.Route.Stamp != ack.Stamp:
-		case ack.Refused>>i&1 == 0:
+		case !isRefused:
+			if entry.IsOverdue(now) {
+				takenOverdueCount++
+			}
 			entry.Route.Stamp, entry.Route.PromisedHeight = 0, ack.NextHeight
 			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
 		case entry.IsOverdue(now):
@@ -239,6 +257,11 @@ func (f *Forwarder) applyAck(l *link, entries []*mempool.Entry, ack message.Ack)
 			l.scheduleCheck(entry, now+f.peers.GetBlockInterval())
 			refusedCount++
 		}
+	}
+	if l.overdueAt > now {
+		l.overdueLimit = takenOverdueCount
+	} else {
+		l.overdueLimit = min(l.overdueLimit+2*takenOverdueCount, message.TransfersPerMessage)
 	}
 	if refusedCount == len(entries) {
 		l.recentAt = now + collectorInterval
@@ -252,7 +275,11 @@ func (f *Forwarder) expirePackets(l *link) {
 			return false
 		}
 		f.step.Counters.RouteTimeouts++
-		f.peers.NoteMissingAck(sent.to)
+		if sent.isStreamed {
+			f.stream.isOpen = false // Datagrams may still pass.
+		} else {
+			f.peers.NoteMissingAck(sent.to)
+		}
 		for _, entry := range sent.entries {
 			if entry.Route.Stamp == sent.stamp {
 				l.Requeue(f.step.Now, entry)

@@ -91,14 +91,14 @@ func (q *Queue) Contains(payment chain.Payment) bool {
 	return slices.ContainsFunc(q.byNonce[payment.NonceKey()], func(entry *Entry) bool { return entry.Payment == payment })
 }
 
-// HasRoom reports whether account may add a transfer. A quarter of the capacity is kept for the
-// transfers that are likely to be answered in time, which isTimely says.
-func (q *Queue) HasRoom(account uint32, isTimely bool) bool {
-	limit, heldCount := q.capacity, q.accounts[account].count
+// HasRoom reports whether account may add a transfer, after reservedCount others. A quarter of the
+// capacity is kept for the transfers that are likely to be answered in time, which isTimely says.
+func (q *Queue) HasRoom(account uint32, reservedCount int, isTimely bool) bool {
+	limit, count, heldCount := q.capacity, q.count+reservedCount, q.accounts[account].count
 	if !isTimely {
 		limit -= q.capacity / 4
 	}
-	return heldCount < accountFactor*(limit-q.count) || heldCount == 0 && q.count < (limit+q.capacity)/2
+	return heldCount < accountFactor*(limit-count) || heldCount == 0 && count < (limit+q.capacity)/2
 }
 
 // Add adds a waiting entry. The caller has checked HasRoom and Contains.

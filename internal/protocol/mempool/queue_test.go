@@ -19,12 +19,12 @@ func isAnyEntry(*Entry) bool { return true }
 
 func TestBusyAccountNeitherFillsTheQueueNorDelaysAnother(t *testing.T) {
 	q := NewQueue(1000)
-	for nonce := uint64(0); q.HasRoom(1, true); nonce++ {
+	for nonce := uint64(0); q.HasRoom(1, 0, true); nonce++ {
 		addTransfer(q, 0, 1, nonce, 0)
 	}
 	require.Equal(t, 800, q.Len())
 	require.Len(t, q.Take(0, 100, 0, isAnyEntry), 100)
-	require.True(t, q.HasRoom(2, true))
+	require.True(t, q.HasRoom(2, 0, true))
 	other := addTransfer(q, time.Millisecond, 2, 0, time.Millisecond)
 	require.Contains(t, q.Take(time.Millisecond, 2, 0, isAnyEntry), other)
 	require.Len(t, q.Take(time.Millisecond, 1000, 0, isAnyEntry), 699, "one account alone gets all the capacity")
@@ -34,11 +34,11 @@ func TestBacklogLeavesRoomAndGetsItsShareFromBothEnds(t *testing.T) {
 	const now = time.Minute
 	q := NewQueue(1000)
 	var oldest *Entry
-	for account := uint32(0); q.HasRoom(account, false); account++ {
+	for account := uint32(0); q.HasRoom(account, 0, false); account++ {
 		oldest = addTransfer(q, now, account, 0, now-OverdueAge-time.Duration(account))
 	}
 	for account := range uint32(100) {
-		require.True(t, q.HasRoom(account, true))
+		require.True(t, q.HasRoom(account, 0, true))
 		addTransfer(q, now, account, 1, now)
 	}
 	overdue := slices.DeleteFunc(q.Take(now, 80, 80, isAnyEntry), func(entry *Entry) bool { return !entry.IsOverdue(now) })
@@ -64,7 +64,7 @@ func TestQueueAgreesWithAModel(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
-				if payment := drawPayment(); !q.Contains(payment) && q.HasRoom(payment.From, rapid.Bool().Draw(t, "isTimely")) {
+				if payment := drawPayment(); !q.Contains(payment) && q.HasRoom(payment.From, 0, rapid.Bool().Draw(t, "isTimely")) {
 					isWaiting[q.Add(now, &chain.Transfer{Payment: payment}, now-time.Duration(rapid.IntRange(0, 2).Draw(t, "age"))*time.Second)] = true
 				}
 			},

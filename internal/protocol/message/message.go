@@ -6,12 +6,12 @@
 //	           greatestHeight(8) diskChecked(1) branch heartbeats
 //	transfers  stamp(8) omittedBy(8) firstHop(1) count(4) transfer... ageMs(2)...
 //	offer      stamp(8) process(8) tipHeight(8)
-//	ack        stamp(8) nextHeight(8) refused(2)
+//	ack        stamp(8) nextHeight(8) count(4) refusedIndex(2)...
 //	fetch      blockID(32)
 //	change     rosterChange
 //	branch     count(1), and unless that is 0: fromHeight(8) parent(32) stance... then three sets for each stance
 //
-// A stream message is a BlockPrefix and its block. An empty message is ignored.
+// A stream message is a BlockPrefix and its block, or a transfers packet of any size. An empty message is ignored.
 package message
 
 import (
@@ -30,13 +30,13 @@ const (
 	// HeaderSize is the length of what AppendHeader appends.
 	HeaderSize = 6
 	// BlockPrefixSize is the encoded length of a BlockPrefix.
-	BlockPrefixSize = 14
+	BlockPrefixSize = 15
 )
 
-// Kind is the second byte of a datagram.
+// Kind is the second byte of a datagram or stream message.
 type Kind uint8
 
-// The kinds of datagrams.
+// The kinds of packets. KindBlock is only for streams.
 const (
 	KindQuery Kind = iota + 1
 	KindAnswer
@@ -45,7 +45,11 @@ const (
 	KindAck
 	KindFetch
 	KindChange
+	KindBlock
 )
+
+// IsBlock reports whether a stream message begins with a BlockPrefix. Any other is read like a datagram.
+func IsBlock(payload []byte) bool { return len(payload) > 1 && Kind(payload[1]) == KindBlock }
 
 // AppendHeader begins a datagram.
 func AppendHeader(buffer []byte, kind Kind, epoch uint32) []byte {
@@ -85,15 +89,18 @@ type BlockPrefix struct {
 	Stamp uint64
 }
 
-// AppendEncoded appends version(1) root(1) first(2) end(2) stamp(8).
+// AppendEncoded appends version(1) kind(1) root(1) first(2) end(2) stamp(8).
 func (p BlockPrefix) AppendEncoded(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint16(append(buffer, Version, p.Assignment.Root), uint16(p.Assignment.First))
+	buffer = binary.BigEndian.AppendUint16(append(buffer, Version, byte(KindBlock), p.Assignment.Root), uint16(p.Assignment.First))
 	return appendUint64s(binary.BigEndian.AppendUint16(buffer, uint16(p.Assignment.End)), p.Stamp)
 }
 
 // ReadBlockPrefix reads what BlockPrefix.AppendEncoded wrote.
 func ReadBlockPrefix(reader *wire.Reader) BlockPrefix {
 	readVersion(reader)
+	if kind := Kind(reader.ReadUint8()); kind != KindBlock {
+		reader.Fail("message kind %d is not a block", kind)
+	}
 	assignment := relay.Assignment{Root: reader.ReadUint8(), First: roster.Slot(reader.ReadUint16()), End: roster.Slot(reader.ReadUint16())}
 	return BlockPrefix{assignment, reader.ReadUint64()}
 }
@@ -103,18 +110,26 @@ type Ack struct {
 	Stamp uint64
 	// NextHeight is set by a proposer: the height of the block that will hold the acknowledged transfers.
 	NextHeight uint64
-	// Refused has one bit for each transfer that the receiver has no room for.
-	Refused uint16
+	// Refused lists the indexes, in rising order, of the transfers that the receiver has no room for.
+	Refused []uint16
 }
 
 // AppendEncoded appends the packet's body.
 func (a Ack) AppendEncoded(buffer []byte, _ int) []byte {
-	return binary.BigEndian.AppendUint16(appendUint64s(buffer, a.Stamp, a.NextHeight), a.Refused)
+	buffer = binary.BigEndian.AppendUint32(appendUint64s(buffer, a.Stamp, a.NextHeight), uint32(len(a.Refused)))
+	for _, index := range a.Refused {
+		buffer = binary.BigEndian.AppendUint16(buffer, index)
+	}
+	return buffer
 }
 
 // ReadAck reads what Ack.AppendEncoded wrote.
 func ReadAck(reader *wire.Reader) Ack {
-	return Ack{reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint16()}
+	ack := Ack{Stamp: reader.ReadUint64(), NextHeight: reader.ReadUint64()}
+	for range reader.ReadCount(2) {
+		ack.Refused = append(ack.Refused, reader.ReadUint16())
+	}
+	return ack
 }
 
 // Offer tells the proposer that the sender's process is ready to succeed it.

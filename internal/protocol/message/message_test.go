@@ -85,7 +85,7 @@ func readQuery(reader *wire.Reader) (query Query) {
 func TestRoundTrips(t *testing.T) {
 	query := Query{Round: 1, Sequence: 2, FromHeight: 3, Awaited: Condition{LockTallyEvent, 4, 5 * time.Millisecond}}
 	checkRoundTrip(t, query, query.AppendEncoded(nil, maxBodySize), readQuery)
-	checkRoundTrip(t, Ack{1, 2, 3}, Ack{1, 2, 3}.AppendEncoded(nil, 0), ReadAck)
+	checkRoundTrip(t, Ack{1, 2, []uint16{3, 500}}, Ack{1, 2, []uint16{3, 500}}.AppendEncoded(nil, 0), ReadAck)
 	checkRoundTrip(t, Offer{1, 2, 3}, Offer{1, 2, 3}.AppendEncoded(nil, 0), ReadOffer)
 	prefix := BlockPrefix{Stamp: 4}
 	prefix.Assignment.Root, prefix.Assignment.First, prefix.Assignment.End = 1, 2, 3

@@ -9,8 +9,12 @@ import (
 	"rowena.example/snownet/internal/chain/wire"
 )
 
-// TransfersPerDatagram is the most that one Transfers holds.
-const TransfersPerDatagram = (MaxDatagramSize - HeaderSize - 8 - 8 - 1 - 4) / (chain.TransferSize + 2)
+const (
+	// TransfersPerDatagram is the most that one Transfers holds in a datagram.
+	TransfersPerDatagram = (MaxDatagramSize - HeaderSize - 8 - 8 - 1 - 4) / (chain.TransferSize + 2)
+	// TransfersPerMessage is the most that it holds on a stream. An Ack that refuses them all fits in a datagram.
+	TransfersPerMessage = 512
+)
 
 // Transfers is a batch on its way to the proposer.
 type Transfers struct {
@@ -38,8 +42,8 @@ func (t *Transfers) AppendEncoded(buffer []byte, _ int) []byte {
 func ReadTransfers(reader *wire.Reader) Transfers {
 	t := Transfers{Stamp: reader.ReadUint64(), OmittedBy: chain.ValidatorID(reader.ReadUint64()), IsFirstHop: reader.ReadUint8() != 0}
 	t.Transfers = chain.ReadTransfers(reader)
-	if len(t.Transfers) > TransfersPerDatagram {
-		reader.Fail("%d transfers exceed the limit of %d", len(t.Transfers), TransfersPerDatagram)
+	if len(t.Transfers) > TransfersPerMessage {
+		reader.Fail("%d transfers exceed the limit of %d", len(t.Transfers), TransfersPerMessage)
 	}
 	t.Ages = make([]time.Duration, len(t.Transfers))
 	for i := range t.Ages {

@@ -1,6 +1,7 @@
 package propose
 
 import (
+	"math"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -17,43 +18,59 @@ const (
 	// The interval moves towards intervalShare of the time to a decision, up to maxInterval.
 	intervalShare = 0.45
 	maxInterval   = 400 * time.Millisecond
-	// The quota for overdue transfers grows by admissionStep while blocks are decided within
-	// TargetDecisionTime and shrinks by a quarter when they are not, so a backlog gets the spare capacity.
-	TargetDecisionTime = 400 * time.Millisecond
-	admissionStep      = 128
+	// The window of undecided transfers is estimated from one of at least minWindow.
+	minWindow = 1024
 )
+
+func (p *Proposer) countUndecidedTransfers() (count int) {
+	for _, node := range p.chain.ListPreferred() {
+		count += len(node.Block.Transfers)
+	}
+	return count
+}
 
 // isChainFull reports whether the preferred chain has reached a cap on undecided work. A backup allows
 // for a proposer that knows of fewer decisions.
 func (p *Proposer) isChainFull(rank int) bool {
-	preferred, transferCount, maxCount := p.chain.ListPreferred(), 0, maxUndecidedBlocks
-	for _, node := range preferred {
-		transferCount += len(node.Block.Transfers)
-	}
+	transferCount, maxCount := p.countUndecidedTransfers(), maxUndecidedBlocks
 	if p.isRacing() {
 		maxCount /= 4
 	}
 	if rank > 0 {
 		maxCount, transferCount = maxCount-1, transferCount*3/2
 	}
-	return p.chain.GetTip().Height >= p.chain.GetHorizon() || len(preferred) >= maxCount || transferCount >= maxUndecidedTransfers
+	return p.chain.GetTip().Height >= p.chain.GetHorizon() || len(p.chain.ListPreferred()) >= maxCount || transferCount >= maxUndecidedTransfers
 }
 
-// setPace sets the interval and the quota that the child of parent advertises.
-func (p *Proposer) setPace(header *chain.Header, parent *consensus.Node) {
-	previous, decisionTime := parent.GetHeader(), p.chain.GetDecisionTime()
-	if decisionTime > p.peers.GetQuorumTime() {
-		decisionTime = 0 // The block waited for a quorum, and says nothing about the capacity.
+// getDecisionTime returns 0 for a block that waited for a quorum, and so says nothing about the capacity.
+func (p *Proposer) getDecisionTime() time.Duration {
+	if decisionTime := p.chain.GetDecisionTime(); decisionTime <= p.peers.GetQuorumTime() {
+		return decisionTime
 	}
-	minInterval, targetTime := proposer.BlockInterval, TargetDecisionTime
+	return 0
+}
+
+// getIntervalMs returns the interval that the child of parent advertises.
+func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
+	minInterval := proposer.BlockInterval
 	if p.isRacing() {
-		minInterval, targetTime = proposer.RacingInterval, 2*TargetDecisionTime
+		minInterval = proposer.RacingInterval
 	}
-	target := min(max(time.Duration(intervalShare*float64(decisionTime)), minInterval), maxInterval)
-	header.IntervalMs = uint16((3*max(minInterval, time.Duration(previous.IntervalMs)*time.Millisecond) + target).Milliseconds() / 4)
-	header.Admission = previous.Admission * 3 / 4
-	if previous.Flags.Has(chain.FlagBacklog) && decisionTime < targetTime {
-		header.Admission = min(previous.Admission+admissionStep, chain.MaxBlockTransfers)
+	target := min(max(time.Duration(intervalShare*float64(p.getDecisionTime())), minInterval), maxInterval)
+	return uint16((3*max(minInterval, time.Duration(parent.GetHeader().IntervalMs)*time.Millisecond) + target).Milliseconds() / 4)
+}
+
+// getTargetSize returns the size up to which a backlog may fill the next block.
+//
+// The window is the number of undecided transfers at which a block is decided in the target time. It is
+// scaled from the one that the timed block met, so the signal's lag does not compound. Only part of a
+// decision's time grows with the window, hence the exponent.
+func (p *Proposer) getTargetSize() int {
+	decisionTime := p.getDecisionTime()
+	if decisionTime == 0 {
+		return 0
 	}
-	header.Admission = max(header.Admission, 2*admissionStep)
+	ratio := float64(proposer.GetTargetDecisionTime(p.step.Parameters)) / float64(decisionTime)
+	window := int(min(math.Pow(ratio, 1.5)*float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), maxUndecidedTransfers))
+	return min(window-p.countUndecidedTransfers(), window*2/5, chain.MaxBlockTransfers)
 }

@@ -135,13 +135,13 @@ func (p *Proposer) proposeBlock(parent *consensus.Node) {
 	}
 	header := chain.Header{
 		Proposer: p.step.Self.ID, Process: p.step.Process, Position: p.getPosition(parent.Height + 1), SnapshotHash: snapshotHash,
-		TimeMs: p.step.ClockOrigin.Add(p.step.Now).UnixMilli(),
+		TimeMs: p.step.ClockOrigin.Add(p.step.Now).UnixMilli(), IntervalMs: p.getIntervalMs(parent),
 	}
-	p.setPace(&header, parent)
-	selection, isReady := p.forwarder.SelectTransfers(parent, int(header.Admission))
+	selection, isReady := p.forwarder.SelectTransfers(parent, p.getTargetSize())
 	if !isReady {
 		return
 	}
+	header.UndecidedTransfers = uint32(p.countUndecidedTransfers() + len(selection.Transfers))
 	changes := p.membership.SelectChanges(parent)
 	if header.Flags = selection.Flags; selection.IsStarved {
 		header.Position = snow.StarvedPosition

@@ -37,6 +37,15 @@ const (
 	maxDirectSiteSize, maxCollectors = 16, 8
 )
 
+// GetTargetDecisionTime returns the time from a block's arrival to its decision above which the
+// network counts as congested.
+func GetTargetDecisionTime(parameters *chain.Parameters) time.Duration {
+	if parameters.Proposers > 1 {
+		return 700 * time.Millisecond
+	}
+	return 400 * time.Millisecond
+}
+
 // Roles are the assignments for one height, as one node sees them.
 type Roles struct {
 	// Proposers race at this height. There is one, unless the genesis asks for more.

@@ -2,6 +2,7 @@ package step
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -82,6 +83,11 @@ func (c *Context) SendPacket(to chain.ValidatorID, kind message.Kind, appendBody
 		panic(fmt.Sprintf("engine: a datagram of kind %d has %d bytes, over the limit of %d", kind, size, message.MaxDatagramSize))
 	}
 	c.Output.Datagrams = append(c.Output.Datagrams, Datagram{to, c.payloads[start:len(c.payloads):len(c.payloads)]})
+}
+
+// SendLargePacket is SendPacket on the stream to the peer, where a datagram's size limit does not apply.
+func (c *Context) SendLargePacket(to chain.ValidatorID, kind message.Kind, appendBody func(buffer []byte, maxSize int) []byte) {
+	c.Output.Messages = append(c.Output.Messages, Message{To: to, Prefix: appendBody(message.AppendHeader(nil, kind, c.Epoch), math.MaxInt)})
 }
 
 // SendBlock queues a stream message.

@@ -15,7 +15,7 @@ type Datagram struct {
 }
 
 // Message is a payload for one peer's ReceiveMessage: Prefix, then Block.Bytes(). It may be lost.
-// One without a Block is empty, and only opens the stream that later ones will need.
+// One with neither only opens the stream that later ones will need.
 type Message struct {
 	To     chain.ValidatorID
 	Prefix []byte

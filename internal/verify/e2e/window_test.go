@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -33,14 +34,26 @@ func TestTransfersBeyondTheWindowWaitAndDelayNobody(t *testing.T) {
 	}
 	require.Equal(t, client.StatusAccepted, n.submitUntilFinal("n1", wallet.signTransfer(1, 2, 1, 7))[0].Status, "another account opens a gap")
 
-	// A waiting transfer goes ahead once its predecessor is used, or once an old gap is filled.
+	// A waiting transfer goes ahead once its predecessor is used.
 	first := n.submitUntilFinal("n2", wallet.signTransfer(0, 2, 1, 2*ledger.MaxAccountGaps))[0]
 	require.Equal(t, client.StatusAccepted, first.Status)
 	require.Equal(t, client.StatusAccepted, n.waitForResult("n1", waiting[0].ID).Status)
 	still, err := n.getClient("n1").GetTransfer(n.ctx, waiting[1].ID)
 	require.NoError(t, err)
 	require.Equal(t, client.ReasonAwaitingNonces, still.Reason)
+
+	// Closing an old gap lets exactly one of them go ahead. The account's balance counts the payments of 1.
+	before, err := n.getClient("n1").GetAccount(n.ctx, 0)
+	require.NoError(t, err)
 	require.Equal(t, client.StatusAccepted, n.submitUntilFinal("n2", wallet.signTransfer(0, 2, 1, 0))[0].Status)
-	require.Equal(t, client.StatusAccepted, n.waitForResult("n1", waiting[1].ID).Status)
+	n.waitUntil(func() error {
+		account, err := n.getClient("n1").GetAccount(n.ctx, 0)
+		if err == nil && account.Balance != before.Balance-2 {
+			err = fmt.Errorf("account 0 has paid %d since its gap was closed, expected 2", before.Balance-account.Balance)
+		}
+		return err
+	})
+	n.waitForBlocks("n1", 2)
+	n.expectBalance("n1", 0, 0, before.Balance-2)
 	n.waitForHealth("n1", client.HealthServing)
 }

@@ -48,6 +48,10 @@ func (n *node) drawDelay(to *node) time.Duration {
 	return max(minLinkDelay, roundTripMs[n.site][to.site]*time.Millisecond/2+jitter+n.sickness.delay+to.sickness.delay)
 }
 
+func (n *node) dropsPacket(payload []byte) bool {
+	return n.sickness.dropsTransfers && bytes.Contains(payload, []byte(signatureMarker))
+}
+
 func (n *node) sendDatagram(sent engine.Datagram) {
 	c, m := n.cluster, n.machine
 	m.chargeCost(sendDatagramCost, 1)
@@ -56,7 +60,7 @@ func (n *node) sendDatagram(sent engine.Datagram) {
 		n.fail("%s sent a datagram of %d bytes", n.name, len(sent.Payload))
 	}
 	to := c.nodesByID[sent.To]
-	if to == nil || !n.canReach(to) || n.drawLoss(to) || n.sickness.dropsTransfers && bytes.Contains(sent.Payload, []byte(signatureMarker)) {
+	if to == nil || !n.canReach(to) || n.drawLoss(to) || n.dropsPacket(sent.Payload) {
 		return
 	}
 	for isDuplicated := true; isDuplicated; isDuplicated = m.drawChance(c.network.duplication) {
@@ -84,15 +88,15 @@ func (s *shard) releasePayload(payload []byte) {
 // sendMessage models TLS over TCP: the first message to a peer waits for two handshakes, a lost
 // packet costs a retransmission, and the sender's link carries one message at a time.
 func (n *node) sendMessage(message engine.Message) {
-	c, m, size := n.cluster, n.machine, 0
+	c, m, size := n.cluster, n.machine, len(message.Prefix)
 	if message.Block != nil {
-		size = len(message.Prefix) + len(message.Block.Bytes())
+		size += len(message.Block.Bytes())
 		if !message.Block.Flags.Has(chain.FlagNotice) {
 			m.runSerially(func() { c.checker.noteBlock(message.Block) })
 		}
 	}
 	to, sender := c.nodesByID[message.To], n.disk.id
-	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.sickness.dropsMessages {
+	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.sickness.dropsMessages || n.dropsPacket(message.Prefix) {
 		return
 	}
 	m.chargeMessage(size)
@@ -110,6 +114,8 @@ func (n *node) sendMessage(message engine.Message) {
 		to.machine.chargeMessage(size)
 		if message.Block != nil {
 			to.engine.ReceiveBlock(to.readClock(), sender, message.Prefix, message.Block)
+		} else {
+			to.engine.ReceiveMessage(to.readClock(), sender, message.Prefix)
 		}
 		to.step()
 	}})

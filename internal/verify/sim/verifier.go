@@ -50,7 +50,7 @@ func (v verification) getHeight() uint64 {
 	return v.block.Height
 }
 
-// verifier is the driver's worker that checks signatures: of blocks, lowest height first, and then of forwarded transfers.
+// verifier is the driver's worker that checks signatures: of blocks, lowest height first, and in turn with them of forwarded transfers.
 type verifier struct {
 	queue []verification
 	// checkedCount transfers of queue[0] are done, and those at invalidIndexes have failed.
@@ -65,13 +65,14 @@ func (n *node) queueVerification(output *engine.Output) {
 	if len(output.Verify) == 0 && len(output.VerifyTransfers) == 0 {
 		return
 	}
+	startedCount := min(len(v.queue), 1) // The worker has taken the first.
 	for _, block := range output.Verify {
 		v.queue = append(v.queue, verification{block, block.Transfers})
 	}
 	if len(output.VerifyTransfers) > 0 {
 		v.queue = append(v.queue, verification{transfers: output.VerifyTransfers})
 	}
-	slices.SortStableFunc(v.queue[min(v.checkedCount, 1):], func(a, b verification) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
+	slices.SortStableFunc(v.queue[startedCount:], func(a, b verification) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
 	if !n.isQueued {
 		n.scheduleTask(0, func() {}) // Serial code has stepped the engine outside a turn, and must wake the process.
 	}
@@ -99,6 +100,9 @@ func (n *node) verifySignatures() {
 	}
 	invalidIndexes := v.invalidIndexes
 	v.queue, v.checkedCount, v.invalidIndexes = slices.Delete(v.queue, 0, 1), 0, nil
+	if last := len(v.queue) - 1; current.block != nil && last > 0 && v.queue[last].block == nil {
+		v.queue = slices.Concat(v.queue[last:], v.queue[:last])
+	}
 	confirm := func() {
 		if current.block == nil {
 			n.engine.ConfirmTransfers(n.readClock(), invalidIndexes)

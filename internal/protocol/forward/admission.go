@@ -1,0 +1,93 @@
+package forward
+
+import (
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/proposer"
+)
+
+// While the network is congested, an entry node takes only its share of what the network can decide in
+// time, so the excess waits at the clients. Within that share the accounts are treated alike.
+const (
+	// The validators share networkWindow. Each gets at least minNodeWindow, since clients send in bursts.
+	networkWindow, minNodeWindow = 3 * chain.MaxBlockTransfers, 192
+	// From overloadBlockCount full blocks in a row, overdue transfers count against new ones too.
+	overloadBlockCount = 3
+)
+
+// admission counts the pending transfers, as they were at countedAt and have been added since.
+type admission struct {
+	recent, all shares
+	countedAt   time.Duration
+	// fullBlockCount is the number of blocks in a row that had no room for every recent transfer.
+	fullBlockCount int
+}
+
+// shares counts transfers by account.
+type shares struct {
+	byAccount map[uint32]int
+	// accountCounts[n] is the number of accounts with more than n transfers.
+	accountCounts []int
+}
+
+func (s *shares) add(account uint32) {
+	if s.byAccount == nil {
+		s.byAccount = map[uint32]int{}
+	}
+	count := s.byAccount[account]
+	if count == len(s.accountCounts) {
+		s.accountCounts = append(s.accountCounts, 0)
+	}
+	s.byAccount[account], s.accountCounts[count] = count+1, s.accountCounts[count]+1
+}
+
+// hasRoom reports whether one more transfer of account fits in window, if no other account counts for
+// more transfers than this one would have. That is max-min fairness.
+func (s *shares) hasRoom(account uint32, window int) bool {
+	for _, accountCount := range s.accountCounts[:min(s.byAccount[account]+1, len(s.accountCounts))] {
+		window -= accountCount
+	}
+	return window > 0
+}
+
+func (a *admission) add(account uint32, isRecent bool) {
+	if a.all.add(account); isRecent {
+		a.recent.add(account)
+	}
+}
+
+func (a *admission) noteBlock(header *chain.Header) {
+	if a.fullBlockCount++; !header.Flags.Has(chain.FlagFull) {
+		a.fullBlockCount = 0
+	}
+}
+
+func (f *Forwarder) isCongested() bool {
+	return f.peers.HasQuorum() && (f.chain.GetTip().GetHeader().Flags.Has(chain.FlagBacklog) ||
+		f.chain.GetDecisionTime() > proposer.GetTargetDecisionTime(f.step.Parameters))
+}
+
+// admitSubmission reports whether the node has room for a client's transfer, and counts it if so.
+func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
+	a, now, window := &f.admission, f.step.Now, max(networkWindow/f.peers.GetSpan().Size, minNodeWindow)
+	if f.pending.Len() < window || !f.isCongested() {
+		*a = admission{fullBlockCount: a.fullBlockCount}
+		return true
+	}
+	if a.countedAt == 0 || now-a.countedAt > proposer.BlockInterval {
+		*a = admission{countedAt: now, fullBlockCount: a.fullBlockCount}
+		for entry := range f.pending.All() {
+			a.add(entry.From, !entry.IsOverdue(now))
+		}
+	}
+	counted := &a.all
+	if isRecent && a.fullBlockCount < overloadBlockCount {
+		counted = &a.recent
+	}
+	if !counted.hasRoom(account, window) {
+		return false
+	}
+	a.add(account, isRecent)
+	return true
+}
