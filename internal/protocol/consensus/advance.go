@@ -35,7 +35,8 @@ func (c *Chain) Advance(policy Policy) {
 	c.changes.HasNewTip = c.changes.HasNewTip || c.GetTip() != tip
 }
 
-func (c *Chain) getQuorumSize(height uint64) int {
+// GetQuorumSize returns the quorum at height, which is at most the horizon.
+func (c *Chain) GetQuorumSize(height uint64) int {
 	return snow.GetQuorumSize(c.step.Parameters.Theta, c.state.Roster.GetSize(height))
 }
 
@@ -49,7 +50,7 @@ func (c *Chain) advanceDecision(parent *Node, policy Policy) {
 			parent.decision.RejectOwnedChild(node.ID)
 		}
 	}
-	parent.decision.WeighEvidence(c.getQuorumSize(height), false)
+	parent.decision.WeighEvidence(c.GetQuorumSize(height), false)
 	// A vote for a rival would keep the validator from locking the owned child, once that is verified.
 	awaitsOwnedChild := slices.ContainsFunc(c.tree.undecided, func(node *Node) bool {
 		return node.status != attached && node.Block.Parent == parent.ID && node.isOwned()
@@ -82,7 +83,7 @@ func (c *Chain) acceptDecidedChild(policy Policy) bool {
 	if root.Height >= c.GetHorizon() {
 		return false
 	}
-	if quorumSize := c.getQuorumSize(root.Height + 1); root.decision.HasShortcut(quorumSize) {
+	if quorumSize := c.GetQuorumSize(root.Height + 1); root.decision.HasShortcut(quorumSize) {
 		if contest, isHeld := c.describeContest(root); isHeld && !c.step.AwaitDeadline(policy.GetShortcutTime(&contest)) {
 			c.shortcutAt = policy.GetShortcutTime(&contest)
 			return false

@@ -46,6 +46,8 @@ type Changes struct {
 	Held, Rejected []*Node
 	// Committed are the blocks that became durably accepted, in order.
 	Committed []*Node
+	// Backed are the votes and locks that became durable.
+	Backed []Backing
 	// HasNewTip says that the preferred chain has changed, and IsReorganized that blocks have left it.
 	HasNewTip, IsReorganized bool
 }
@@ -126,8 +128,11 @@ func (c *Chain) MarkUrgent(height uint64) {
 	}
 }
 
-func (c *Chain) isUrgent(height uint64) bool {
-	return len(c.urgentHeights) > 0 && c.urgentHeights[len(c.urgentHeights)-1] >= height
+func (c *Chain) findUrgentHeight(fromHeight uint64) uint64 {
+	if index, _ := slices.BinarySearch(c.urgentHeights, fromHeight); index < len(c.urgentHeights) {
+		return c.urgentHeights[index]
+	}
+	return 0
 }
 
 // MarkDirty says that the answers of Advance's Policy have changed.

@@ -17,13 +17,14 @@ type Contest struct {
 	// ChildCount is the number of held blocks. IsOwned says that the only one is the owned child.
 	ChildCount int
 	IsOwned    bool
-	IsUrgent   bool
+	// UrgentHeight is the lowest height from Height up that somebody waits for, or 0.
+	UrgentHeight uint64
 	// ArrivedAt is when the first block came, and LockedAt when this validator last locked one, or 0.
 	ArrivedAt, LockedAt time.Duration
 }
 
 func (c *Chain) describeContest(parent *Node) (contest Contest, isHeld bool) {
-	contest = Contest{Parent: parent.ID, Height: parent.Height + 1, IsUrgent: c.isUrgent(parent.Height + 1)}
+	contest = Contest{Parent: parent.ID, Height: parent.Height + 1, UrgentHeight: c.findUrgentHeight(parent.Height + 1)}
 	for _, node := range c.tree.undecided {
 		if node.Height != contest.Height || node.Block.Parent != parent.ID {
 			continue
@@ -49,16 +50,16 @@ func (c *Chain) AppendContests(contests []Contest) []Contest {
 	return contests
 }
 
-// AddFirstRound makes draw the first round for kind in contest.
-func (c *Chain) AddFirstRound(contest *Contest, kind snow.ClaimKind, draw snow.Draw) {
-	c.tree.findDecision(contest.Parent, contest.Height).AddFirstRound(kind, draw)
-	contest.HasFirstRound[kind], contest.IsFirstRoundOpen[kind] = true, true
+// AddFirstRound makes draw the first round in contest.
+func (c *Chain) AddFirstRound(contest *Contest, draw snow.Draw) {
+	c.tree.findDecision(contest.Parent, contest.Height).AddFirstRound(draw)
+	contest.HasFirstRound, contest.IsFirstRoundOpen = true, true
 }
 
-// CloseFirstRound notes that the first round for kind among the children of parent has ended.
-func (c *Chain) CloseFirstRound(parent chain.Hash, height uint64, kind snow.ClaimKind) {
+// CloseFirstRound notes that the first round among the children of parent has ended.
+func (c *Chain) CloseFirstRound(parent chain.Hash, height uint64) {
 	if decision := c.tree.findDecision(parent, height); decision != nil {
-		decision.CloseFirstRound(kind)
+		decision.CloseFirstRound()
 	}
 }
 
@@ -84,9 +85,18 @@ func (c *Chain) Observe(slot roster.Slot, branch *message.Branch) {
 	}
 }
 
-// Opinion is a sampled member's opinion on the children of Parent.
+// AddBackers records that the validators in backers have durably backed claim.
+func (c *Chain) AddBackers(claim message.Claim, backers snow.Set) {
+	if decision := c.tree.findDecision(claim.Parent, claim.Height); decision != nil && claim.Height <= c.GetHorizon() {
+		decision.AddBackers(claim.Kind, claim.Choice, backers)
+		c.isDirty = true
+	}
+}
+
+// Opinion is a sampled member's opinion on the children of Parent, which are at Height.
 type Opinion struct {
 	Slot   roster.Slot
+	Height uint64
 	Parent chain.Hash
 	snow.Opinion
 }
@@ -94,6 +104,7 @@ type Opinion struct {
 // TallyPreferences counts a closed round that drew the slots in drawn and heard from those in answered.
 // opensBallots says that the round was sent to settle a split.
 func (c *Chain) TallyPreferences(drawn, answered []roster.Slot, opinions []Opinion, opensBallots bool) {
+	c.attachBlocks() // A block that has just been verified competes in this round.
 	var matching []snow.Opinion
 	c.tree.forEachParent(func(parent *Node) {
 		isActive := func(slot roster.Slot) bool { return c.state.Roster.GetMember(slot).IsActive(parent.Height + 1) }
@@ -129,14 +140,10 @@ func (c *Chain) HasReached(condition message.Condition) bool {
 	switch condition.Event {
 	case message.PreferenceEvent:
 		return progress.HasPreference || isDecided
-	case message.VoteEvent:
-		return progress.HasDurableVote || isDecided
-	case message.VoteTallyEvent:
-		return progress.HasDurableVote && !progress.IsFirstRoundOpen[snow.Voted] || hasLock
 	case message.LockEvent:
 		return hasLock
 	case message.LockTallyEvent:
-		return hasLock && !progress.IsFirstRoundOpen[snow.Locked]
+		return hasLock && !progress.IsFirstRoundOpen
 	default:
 		return true
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
 )
@@ -30,11 +31,16 @@ func (p *logPosition) advance(record chain.Record) {
 	}
 }
 
+// Backing is a vote or a lock of this validator. IsOwned says that it is the ballot-0 lock on an owned block.
+type Backing struct {
+	message.Claim
+	IsOwned bool
+}
+
 // loggedChoice is a vote or a lock that its Decision may report once it is synced.
 type loggedChoice struct {
 	decision *snow.Decision
-	kind     snow.ClaimKind
-	choice   snow.Choice
+	Backing
 }
 
 // batch is records on their way to the disk.
@@ -88,7 +94,8 @@ func (c *Chain) logChoice(kind snow.ClaimKind, choice snow.Choice, decision *sno
 	}
 	c.logBlock(node)
 	c.appendRecord(chain.Record{Kind: recordKind, Height: node.Height, Sequence: c.log.issued.sequence + 1, Ballot: choice.Ballot, BlockID: node.ID})
-	c.log.choices = append(c.log.choices, loggedChoice{decision, kind, choice})
+	claim := message.Claim{Height: node.Height, Parent: node.Block.Parent, Kind: kind, Choice: choice}
+	c.log.choices = append(c.log.choices, loggedChoice{decision, Backing{claim, node.isOwned() && choice.Ballot == 0}})
 }
 
 func (c *Chain) logAcceptance(node *Node) {
@@ -119,7 +126,8 @@ func (c *Chain) FlushLog(maxDelay time.Duration) {
 func (c *Chain) ConfirmSynced(batchNumber uint64) {
 	for len(c.log.unsynced) > 0 && c.log.unsynced[0].number <= batchNumber {
 		for _, logged := range c.log.unsynced[0].choices {
-			logged.decision.ConfirmDurable(logged.kind, logged.choice)
+			logged.decision.ConfirmDurable(logged.Kind, logged.Choice)
+			c.changes.Backed = append(c.changes.Backed, logged.Backing)
 		}
 		c.log.durable = c.log.unsynced[0].end
 		c.log.unsynced = slices.Delete(c.log.unsynced, 0, 1)

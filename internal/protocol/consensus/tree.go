@@ -53,6 +53,9 @@ func (n *Node) GetHeader() *chain.Header {
 // IsAttached reports whether the block is known to be valid.
 func (n *Node) IsAttached() bool { return n.status == attached }
 
+// IsVerifying reports whether the driver is still checking the block's signatures.
+func (n *Node) IsVerifying() bool { return n.status == verifying }
+
 // HasLockedChild reports whether some validator may have locked a child of the block.
 func (n *Node) HasLockedChild() bool { return n.decision.GetHighestLock().IsSet() }
 

@@ -4,8 +4,8 @@
 // socket, file or clock, and takes its randomness from Config, so the node and the simulator run
 // the same code and a seed replays a run. It is not safe for concurrent use.
 //
-// The engine only coordinates. Each of the packages consensus, peers, readiness, fetch, poll, forward,
-// membership and propose owns its state, and uses only those that precede it in this list.
+// The engine only coordinates. Each of the packages consensus, peers, readiness, fetch, aggregate, poll,
+// forward, membership and propose owns its state, and uses only those that precede it in this list.
 //
 // Times are durations on any monotonic clock. They affect speed, never safety.
 package engine
@@ -16,6 +16,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/aggregate"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/fetch"
 	"rowena.example/snownet/internal/protocol/forward"
@@ -46,6 +47,7 @@ type Engine struct {
 	peers      *peers.View
 	gates      *readiness.Gates
 	fetcher    *fetch.Fetcher
+	aggregator *aggregate.Aggregator
 	poller     *poll.Poller
 	forwarder  *forward.Forwarder
 	membership *membership.Membership
@@ -69,6 +71,7 @@ func New(config Config, state *execution.State) *Engine {
 	e.peers = peers.New(e.step, e.chain)
 	e.gates = readiness.New(e.step, e.chain, e.peers)
 	e.fetcher = fetch.New(e.step, e.chain, e.peers)
+	e.aggregator = aggregate.New(e.step, e.chain, e.peers)
 	e.poller = poll.New(e.step, e.chain, e.peers, e.gates, e.fetcher)
 	e.forwarder = forward.New(e.step, e.chain, e.peers)
 	e.membership = membership.New(e.step, e.chain, e.peers, e.gates)
@@ -107,6 +110,7 @@ func (e *Engine) Step(now time.Duration) *Output {
 		e.applyChanges()
 		e.chain.Advance(e.poller)
 		e.applyChanges()
+		e.aggregator.Step()
 		e.poller.ReleaseQueries()
 		if e.gates.Update() {
 			e.membership.UpdateDeparture()
@@ -153,6 +157,11 @@ func (e *Engine) applyChanges() {
 	e.forwarder.NoteChanges(&changes)
 	e.proposer.NoteChanges(&changes)
 	e.peers.Refresh()
+	for _, backing := range changes.Backed {
+		if !backing.IsOwned || e.poller.UsesGossip() {
+			e.aggregator.Report(backing.Claim)
+		}
+	}
 }
 
 func (e *Engine) adoptRoster() {
@@ -163,6 +172,7 @@ func (e *Engine) adoptRoster() {
 	if e.epoch = e.step.Epoch; isNewEpoch {
 		e.poller.DropRounds()
 		e.fetcher.DropDelegations()
+		e.aggregator.DropCounts()
 		e.gates.Reset()
 	}
 	for _, slot := range e.peers.AdoptRoster(isNewEpoch) {

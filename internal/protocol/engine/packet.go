@@ -30,6 +30,10 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 			e.peers.NotePeer(from, e.answer.Sequence, heartbeats)
 			e.poller.ReceiveAnswer(from, &e.answer)
 		}
+	case message.KindBackers:
+		if backers := message.ReadBackers(&reader); e.admitPacket(&reader, epoch) {
+			e.aggregator.ReceiveBackers(from, &backers)
+		}
 	case message.KindTransfers:
 		batch := message.ReadTransfers(&reader)
 		if err := e.chain.GetState().CheckAccounts(batch.Transfers); err != nil {

@@ -9,6 +9,7 @@
 //	ack        stamp(8) nextHeight(8) count(4) refusedIndex(2)...
 //	fetch      blockID(32)
 //	change     rosterChange
+//	backers    hop(1) height(8) parent(32) kind(1) ballot(4) child(32) set
 //	branch     count(1), and unless that is 0: fromHeight(8) parent(32) stance... then three sets for each stance
 //
 // A stream message is a BlockPrefix and its block, or a transfers packet of any size. An empty message is ignored.
@@ -46,6 +47,7 @@ const (
 	KindFetch
 	KindChange
 	KindBlock
+	KindBackers
 )
 
 // IsBlock reports whether a stream message begins with a BlockPrefix. Any other is read like a datagram.

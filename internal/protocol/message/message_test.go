@@ -22,10 +22,8 @@ func drawStance(t *rapid.T) (stance snow.Stance) {
 			*choice = snow.Choice{Ballot: rapid.Uint32().Draw(t, "ballot"), Child: chain.Hash{child}}
 		}
 	}
-	for _, tally := range []*snow.Tally{&stance.VoteTally, &stance.LockTally} {
-		*tally = rapid.Make[snow.Tally]().Draw(t, "tally")
-		tally.BackerCount = min(tally.BackerCount, tally.Size)
-	}
+	stance.LockTally = rapid.Make[snow.Tally]().Draw(t, "tally")
+	stance.LockTally.BackerCount = min(stance.LockTally.BackerCount, stance.LockTally.Size)
 	for _, set := range stance.ListSets() {
 		stride := rapid.IntRange(1, 3000).Draw(t, "stride")
 		for slot := stride - 1; slot < 2000; slot += stride {
@@ -87,6 +85,8 @@ func TestRoundTrips(t *testing.T) {
 	checkRoundTrip(t, query, query.AppendEncoded(nil, maxBodySize), readQuery)
 	checkRoundTrip(t, Ack{1, 2, []uint16{3, 500}}, Ack{1, 2, []uint16{3, 500}}.AppendEncoded(nil, 0), ReadAck)
 	checkRoundTrip(t, Offer{1, 2, 3}, Offer{1, 2, 3}.AppendEncoded(nil, 0), ReadOffer)
+	backers := Backers{Hop: Result, Claim: Claim{1, chain.Hash{2}, snow.Locked, snow.Choice{Ballot: 3, Child: chain.Hash{4}}}, Set: snow.Set{5}}
+	checkRoundTrip(t, backers, backers.AppendEncoded(nil, 0), ReadBackers)
 	prefix := BlockPrefix{Stamp: 4}
 	prefix.Assignment.Root, prefix.Assignment.First, prefix.Assignment.End = 1, 2, 3
 	require.Len(t, prefix.AppendEncoded(nil), BlockPrefixSize)
@@ -99,6 +99,22 @@ func TestRoundTrips(t *testing.T) {
 	checkRoundTrip(t, batch, batch.AppendEncoded(nil, 0), ReadTransfers)
 }
 
+func TestWindowsOfBackersAddUpToTheSet(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sent, received := Backers{Claim: Claim{Choice: snow.Choice{Child: chain.Hash{1}}}}, snow.Set{}
+		stride, end := rapid.IntRange(1, 40).Draw(t, "stride"), rapid.IntRange(1, chain.MaxRosterSize).Draw(t, "end")
+		for slot := 0; slot < end; slot += stride {
+			sent.Set.Add(roster.Slot(slot))
+		}
+		for sent.Window = range sent.Set.CountWindows(MaxBackersSetSize) {
+			encoded := sent.AppendEncoded(nil, 0)
+			require.LessOrEqual(t, len(encoded), maxBodySize)
+			received.Merge(ReadBackers(new(wire.NewReader(encoded))).Set)
+		}
+		require.Equal(t, sent.Set, received)
+	})
+}
+
 func TestAgeSaturates(t *testing.T) {
 	reader := wire.NewReader((&Transfers{Transfers: make([]chain.Transfer, 1), Ages: []time.Duration{time.Hour}}).AppendEncoded(nil, 0))
 	require.Equal(t, []time.Duration{65535 * time.Millisecond}, ReadTransfers(&reader).Ages)
@@ -108,6 +124,7 @@ func TestAgeSaturates(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add((&Answer{Branch: Branch{Stances: []snow.Stance{{Lockers: snow.Set{1 << 60}, Voters: snow.Set{1<<64 - 1}}}}}).AppendEncoded(nil, maxBodySize))
 	f.Add((&Transfers{Transfers: make([]chain.Transfer, 1), Ages: []time.Duration{0}}).AppendEncoded(nil, 0))
+	f.Add((&Backers{Claim: Claim{Choice: snow.Choice{Child: chain.Hash{1}}}, Set: snow.Set{1}}).AppendEncoded(nil, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var answer Answer
 		answerReader, queryReader, transfersReader := wire.NewReader(data), wire.NewReader(data), wire.NewReader(data)
@@ -118,6 +135,10 @@ func FuzzRead(f *testing.F) {
 				require.LessOrEqual(t, stance.LockTally.BackerCount, stance.LockTally.Size)
 				require.LessOrEqual(t, 64*len(stance.Lockers), chain.MaxRosterSize+63)
 			}
+		}
+		backersReader := wire.NewReader(data)
+		if backers := ReadBackers(&backersReader); backersReader.Finish() == nil {
+			require.True(t, backers.IsSet() && backers.Hop <= Result && backers.Kind <= snow.Locked)
 		}
 		if batch := ReadTransfers(&transfersReader); transfersReader.Finish() == nil {
 			require.LessOrEqual(t, len(batch.Transfers), TransfersPerDatagram)

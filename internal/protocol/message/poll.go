@@ -20,8 +20,6 @@ type Event uint8
 const (
 	NoEvent Event = iota
 	PreferenceEvent
-	VoteEvent
-	VoteTallyEvent
 	LockEvent
 	LockTallyEvent
 )

@@ -64,14 +64,8 @@ func (v *View) DrawStratified(count int) []roster.Slot {
 	return slots
 }
 
-// DrawLocal draws up to count peers of the node's own site. isEligible, unless it is nil, narrows them.
-func (v *View) DrawLocal(count int, isEligible func(roster.Slot) bool) []roster.Slot {
-	candidates := v.localPopulation
-	if isEligible != nil {
-		candidates = slices.DeleteFunc(slices.Clone(candidates), func(slot roster.Slot) bool { return !isEligible(slot) })
-	}
-	return v.drawFrom(candidates, count)
-}
+// DrawLocal draws up to count peers of the node's own site.
+func (v *View) DrawLocal(count int) []roster.Slot { return v.drawFrom(v.localPopulation, count) }
 
 // DrawSuspect draws one suspected member, if there is any.
 func (v *View) DrawSuspect() []roster.Slot { return v.drawFrom(v.suspects, 1) }

@@ -23,21 +23,21 @@ const probeInterval = 250 * time.Millisecond
 type firstRound struct {
 	parent chain.Hash
 	height uint64
-	kind   snow.ClaimKind
 }
 
 // round is a sample that has been asked. A lost query is never retried.
 type round struct {
 	slots   []roster.Slot
 	awaited message.Condition
-	// isRepresentative says that the sample mirrors the roster, so that Snowball counts its opinions.
+	// isRepresentative says that the sample mirrors the roster, and that Snowball has yet to count its opinions.
 	isRepresentative bool
 	firstOf          []firstRound
 
-	stamp    uint64
-	deadline time.Duration
-	answered []roster.Slot
-	opinions []consensus.Opinion
+	stamp uint64
+	// Answers that were not held are back by expectedAt.
+	expectedAt, deadline time.Duration
+	answered             []roster.Slot
+	opinions             []consensus.Opinion
 }
 
 // Poller asks and answers queries.
@@ -74,6 +74,7 @@ func (p *Poller) sendRound(r *round) {
 	}
 	now := p.step.Now
 	r.stamp, r.deadline = p.step.NewStamp(), now+r.awaited.MaxHold+p.peers.GetAnswerTimeout()
+	r.expectedAt = now + p.peers.GetRoundTrip() + lateBlockMargin/2
 	p.open = append(p.open, r)
 	p.step.Counters.Rounds++
 	p.step.WakeAt(r.deadline)
@@ -135,8 +136,8 @@ func (p *Poller) ReceiveAnswer(from chain.ValidatorID, answer *message.Answer) {
 	r.answered = append(r.answered, slot)
 	p.peers.NoteAnswer()
 	for i, parent := 0, answer.Branch.Parent; r.isRepresentative && i < len(answer.Branch.Stances); i++ {
-		stance := &answer.Branch.Stances[i]
-		r.opinions = append(r.opinions, consensus.Opinion{Slot: slot, Parent: parent, Opinion: snow.Opinion{Preferred: stance.Preferred, Vote: stance.Vote}})
+		stance, height := &answer.Branch.Stances[i], answer.Branch.FromHeight+uint64(i)
+		r.opinions = append(r.opinions, consensus.Opinion{Slot: slot, Height: height, Parent: parent, Opinion: snow.Opinion{Preferred: stance.Preferred, Vote: stance.Vote}})
 		parent = stance.Preferred
 	}
 }
@@ -160,19 +161,43 @@ func (p *Poller) ObserveSelf() {
 // CloseRounds ends the rounds that are complete or timed out.
 func (p *Poller) CloseRounds() {
 	p.open = slices.DeleteFunc(p.open, func(r *round) bool {
-		if len(r.answered) < len(r.slots) {
-			if !p.step.AwaitDeadline(r.deadline) {
-				return false
-			}
+		isComplete, isLate := len(r.answered) == len(r.slots), p.step.AwaitDeadline(r.deadline)
+		if r.isRepresentative && (isLate || p.canTally(r)) {
+			r.isRepresentative = false
+			p.chain.TallyPreferences(r.slots, r.answered, r.opinions, r.awaited.Event == message.PreferenceEvent)
+		}
+		if !isLate && (!isComplete || r.isRepresentative) {
+			return false
+		}
+		if !isComplete {
 			p.step.Counters.RoundTimeouts++
 		}
 		p.peers.NoteRound(len(r.slots), len(r.answered))
 		for _, first := range r.firstOf {
-			p.chain.CloseFirstRound(first.parent, first.height, first.kind)
-		}
-		if r.isRepresentative {
-			p.chain.TallyPreferences(r.slots, r.answered, r.opinions, r.awaited.Event == message.PreferenceEvent)
+			p.chain.CloseFirstRound(first.parent, first.height)
 		}
 		return true
 	})
+}
+
+// canTally reports whether Snowball may count r before its deadline. A preference round waits neither for
+// answers that cannot change its result, nor long for silent peers. Without a clear majority it does wait
+// for the blocks that its peers name, since the best-ranked of them wins.
+func (p *Poller) canTally(r *round) bool {
+	isComplete := len(r.answered) == len(r.slots)
+	if r.awaited.Event != message.PreferenceEvent {
+		return isComplete
+	}
+	counts, holdsAll := map[chain.Hash]int{}, true
+	for _, opinion := range r.opinions {
+		if opinion.Height != r.awaited.Height || opinion.Preferred.IsZero() || !p.peers.GetRoster().GetMember(opinion.Slot).IsActive(opinion.Height) {
+			continue
+		}
+		if node := p.chain.FindNode(opinion.Preferred); node == nil || node.IsVerifying() {
+			holdsAll = false
+		} else if counts[node.ID]++; snow.IsClearMajority(counts[node.ID], len(r.slots)) {
+			return true
+		}
+	}
+	return holdsAll && (isComplete || 2*len(r.answered) > len(r.slots) && p.step.AwaitDeadline(r.expectedAt)) || r.awaited.Height <= p.chain.GetRoot().Height
 }

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/poll"
+	"rowena.example/snownet/internal/protocol/snow"
 )
 
 // newPoller returns the Poller of a validator that has passed its gates.
@@ -43,16 +44,19 @@ func TestSilenceAndRivalsNeverRaiseTheQueryRate(t *testing.T) {
 	}
 }
 
-func TestQueryIsHeldUntilTheVoteIsDurableOrItsTimeIsUp(t *testing.T) {
+func TestQueryIsHeldUntilTheLockIsDurableOrItsTimeIsUp(t *testing.T) {
 	v, poller := newPoller(t, 9)
 	releaseAnswers := func() []chain.ValidatorID {
 		poller.ReleaseQueries()
 		receivers, _ := v.PopPackets(message.KindAnswer)
 		return receivers
 	}
-	poller.ReceiveQuery(1, &message.Query{FromHeight: 1, Awaited: message.Condition{Event: message.VoteEvent, Height: 1, MaxHold: time.Minute}})
-	poller.ReceiveQuery(2, &message.Query{FromHeight: 1, Awaited: message.Condition{Event: message.LockEvent, Height: 1, MaxHold: time.Minute}})
-	v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
+	poller.ReceiveQuery(1, &message.Query{FromHeight: 1, Awaited: message.Condition{Event: message.LockEvent, Height: 1, MaxHold: time.Minute}})
+	poller.ReceiveQuery(2, &message.Query{FromHeight: 1, Awaited: message.Condition{Event: message.LockEvent, Height: 2, MaxHold: time.Minute}})
+	node := v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
+	v.SyncLog()
+	v.Chain.AddBackers(message.Claim{Height: 1, Parent: node.Block.Parent, Kind: snow.Locked, Choice: snow.Choice{Child: node.ID}}, nil)
+	v.Chain.Advance(v)
 	require.Empty(t, releaseAnswers())
 	v.SyncLog()
 	require.Equal(t, []chain.ValidatorID{1}, releaseAnswers())

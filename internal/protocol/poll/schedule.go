@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/readiness"
@@ -25,14 +24,14 @@ import (
 const (
 	// extraPoolingPeers beyond k allow for peers that are late.
 	extraPoolingPeers = 2
+	// A preference round asks two peers in each of three sites. It is no evidence, so it needs no more.
+	preferenceSize = 6
 	// A gossip round asks mostly peers of the same site, whose answers are back within a few milliseconds.
 	gossipLocalSize, gossipSize = 3, 4
 	minGossipInterval           = 15 * time.Millisecond
 	// Sampling gives way to gossip if it needs over maxSampleFactor times the samples that it needs in
 	// a healthy network, or if over maxLossShare of the queries go unanswered.
 	maxSampleFactor, maxLossShare = 1.25, 0.12
-	// scoutCount validators test the votes of a race. The others hear of their locks.
-	scoutCount = 96
 	// In a roster below minSampledRoster, counted and adopted evidence do not wait for the node's own test.
 	minSampledRoster = 500
 	// lateBlockMargin past the block interval, a round looks for the next block.
@@ -43,10 +42,10 @@ type schedule struct {
 	budget budget
 	// lastRoundAt is the start of the last round that could find a new block. The others are by kind of round.
 	lastRoundAt, lastGossipAt, lastPreferenceAt time.Duration
-	// pooledHeights holds, for each ClaimKind, the greatest height that had a pooling round.
-	pooledHeights [2]uint64
-	contests      []consensus.Contest
-	usesGossip    bool
+	// pooledHeight is the greatest height that had a pooling round.
+	pooledHeight uint64
+	contests     []consensus.Contest
+	usesGossip   bool
 }
 
 // Start gives the Poller a full budget.
@@ -54,6 +53,9 @@ func (p *Poller) Start() {
 	now := p.step.Now
 	p.schedule = schedule{budget: budget{p.step, now - budgetDepth}, lastRoundAt: now - readiness.MaxStepGap}
 }
+
+// UsesGossip reports whether counting has taken the place of sampling.
+func (p *Poller) UsesGossip() bool { return p.schedule.usesGossip }
 
 // CanVote implements consensus.Policy.
 func (p *Poller) CanVote(height uint64) bool { return p.gates.CanVote() && p.peers.IsMember(height) }
@@ -71,13 +73,18 @@ func (p *Poller) GetShortcutTime(contest *consensus.Contest) time.Duration {
 
 // getOverdueTime returns when the node's own test should have decided contest.
 func (p *Poller) getOverdueTime(contest *consensus.Contest) time.Duration {
-	roundTrip := p.peers.GetRoundTrip() + lateBlockMargin/2
-	overdueAt := contest.ArrivedAt + 2*roundTrip
-	if !contest.IsOwned {
-		overdueAt += 2 * roundTrip // Snowball and the votes come first.
+	roundTrip, interval := p.peers.GetRoundTrip()+lateBlockMargin/2, p.peers.GetBlockInterval()
+	overdueAt := contest.LockedAt + roundTrip
+	switch {
+	case contest.IsOwned:
+		overdueAt = contest.ArrivedAt + 2*roundTrip
+	case contest.LockedAt == 0:
+		return contest.ArrivedAt + 3*roundTrip // Snowball and the count of votes come first.
+	case contest.UrgentHeight > contest.Height:
+		overdueAt += interval // The pooling round of the next height serves both.
 	}
-	if !contest.IsUrgent {
-		overdueAt += 2 * p.peers.GetBlockInterval()
+	if contest.UrgentHeight == 0 {
+		overdueAt += 2 * interval
 	}
 	return overdueAt
 }
@@ -134,20 +141,19 @@ func (p *Poller) startPlainRound(hasWork bool, interval time.Duration) {
 		interval = readiness.MaxStepGap
 	}
 	if p.step.AwaitDeadline(p.schedule.lastRoundAt+interval) && p.schedule.budget.await(p.getRoundSize()) {
-		p.sendUniformRound(&round{isRepresentative: true}, nil, 0)
+		p.sendUniformRound(&round{isRepresentative: true}, nil)
 		p.step.WakeAt(max(p.step.Now+interval, p.schedule.budget.getAffordableAt(p.getRoundSize())))
 	}
 }
 
-// sendUniformRound sends r to a uniform sample, as the first round for kind in contests.
-func (p *Poller) sendUniformRound(r *round, contests []*consensus.Contest, kind snow.ClaimKind) {
+// sendUniformRound sends r to a uniform sample, as the first round in contests.
+func (p *Poller) sendUniformRound(r *round, contests []*consensus.Contest) {
 	draw := p.peers.DrawUniform(p.step.Parameters.SampleSize)
-	if r.slots, p.schedule.lastRoundAt = draw.Slots, p.step.Now; kind == snow.Locked || len(contests) == 0 {
-		p.chain.AddLaterRound(slices.DeleteFunc(slices.Clone(r.slots), p.peers.IsSelf), p.chain.GetHorizon())
-	}
+	r.slots, p.schedule.lastRoundAt = draw.Slots, p.step.Now
+	p.chain.AddLaterRound(slices.DeleteFunc(slices.Clone(r.slots), p.peers.IsSelf), p.chain.GetHorizon())
 	for _, contest := range contests {
-		p.chain.AddFirstRound(contest, kind, draw.Restrict(contest.Height))
-		r.firstOf = append(r.firstOf, firstRound{contest.Parent, contest.Height, kind})
+		p.chain.AddFirstRound(contest, draw.Restrict(contest.Height))
+		r.firstOf = append(r.firstOf, firstRound{contest.Parent, contest.Height})
 	}
 	p.gates.NoteDraw(draw)
 	p.sendRound(r)
@@ -167,7 +173,7 @@ func (p *Poller) startPreferenceRound() bool {
 		}
 		return contest.NeedsSnowball || contest.ChildCount > 1 && !contest.KnowsLock && contest.HasPreference
 	})
-	if index < 0 || slices.ContainsFunc(p.open, func(r *round) bool { return r.awaited.Event == message.PreferenceEvent }) {
+	if index < 0 || slices.ContainsFunc(p.open, func(r *round) bool { return r.awaited.Event == message.PreferenceEvent && r.isRepresentative }) {
 		return true
 	}
 	s, contest := &p.schedule, &p.schedule.contests[index]
@@ -175,56 +181,50 @@ func (p *Poller) startPreferenceRound() bool {
 	if !contest.NeedsSnowball && !p.step.AwaitDeadline(s.lastPreferenceAt+2*s.budget.getCost(p.getRoundSize())) {
 		return true
 	}
-	if !s.budget.await(p.getRoundSize()) {
+	size := p.getRoundSize()
+	if !p.isSmall() {
+		size = min(size, preferenceSize)
+	}
+	if !s.budget.await(size) {
 		return false
 	}
 	s.lastRoundAt, s.lastPreferenceAt = p.step.Now, p.step.Now
 	p.sendRound(&round{
-		slots: p.peers.DrawStratified(p.step.Parameters.SampleSize), isRepresentative: true,
+		slots: p.peers.DrawStratified(size), isRepresentative: true,
 		awaited: p.newCondition(message.PreferenceEvent, contest.Height, 0.5),
 	})
 	return true
 }
 
-// isScout reports whether the validator in slot tests the votes at height.
-func (p *Poller) isScout(slot roster.Slot, height uint64) bool {
-	const multiplier = 0x9e3779b97f4a7c15 // It spreads consecutive integers evenly.
-	return p.isSmall() || ((uint64(slot)+height<<16)*multiplier>>32)%uint64(max(3, p.peers.GetSpan().Size/scoutCount)) == 0
+// getReserve returns how many queries the rounds of this priority leave in the budget. In a race, the
+// next height's Snowball round must not wait for it.
+func (p *Poller) getReserve(priority int) int {
+	if p.step.Parameters.Proposers == 1 {
+		return 0
+	}
+	return priority * p.getRoundSize()
 }
 
 // startFirstRounds starts the pooled tests that can begin. It returns false if it waits for the budget.
 func (p *Poller) startFirstRounds() bool {
-	s, size := &p.schedule, p.getRoundSize()
-	_, selfSlot := p.peers.GetSelf()
+	s := &p.schedule
 	var unstarted []*consensus.Contest
 	for i := range s.contests {
 		contest := &s.contests[i]
-		awaitsVotes := !contest.IsOwned && !contest.KnowsLock && p.CanVote(contest.Height)
-		switch {
-		case awaitsVotes && !contest.HasVote:
-		case awaitsVotes && p.isScout(selfSlot, contest.Height):
-			if contest.HasFirstRound[snow.Voted] {
-				break
-			}
-			if !s.budget.await(size) {
-				return false
-			}
-			p.sendUniformRound(&round{awaited: p.newCondition(message.VoteEvent, contest.Height, 1.5)}, []*consensus.Contest{contest}, snow.Voted)
-			p.startPoolingRound(snow.Voted, contest, func(slot roster.Slot) bool { return p.isScout(slot, contest.Height) })
-		case !contest.HasFirstRound[snow.Locked]:
+		if awaitsVote := !contest.IsOwned && !contest.KnowsLock && !contest.HasVote && p.CanVote(contest.Height); !awaitsVote && !contest.HasFirstRound {
 			unstarted = append(unstarted, contest)
 		}
 	}
 	if len(unstarted) > 0 {
-		if !s.budget.await(size) {
+		if !s.budget.await(p.getRoundSize() + p.getReserve(1)) {
 			return false
 		}
 		last := unstarted[len(unstarted)-1]
-		p.sendUniformRound(&round{awaited: p.newCondition(message.LockEvent, last.Height, getLockRoundTrips(last))}, unstarted, snow.Locked)
+		p.sendUniformRound(&round{awaited: p.newCondition(message.LockEvent, last.Height, getLockRoundTrips(last))}, unstarted)
 	}
 	for i := range slices.Backward(s.contests) {
-		if contest := &s.contests[i]; contest.IsUrgent && contest.HasFirstRound[snow.Locked] {
-			p.startPoolingRound(snow.Locked, contest, nil)
+		if contest := &s.contests[i]; contest.UrgentHeight != 0 && contest.HasFirstRound {
+			p.startPoolingRound(contest)
 			break
 		}
 	}
@@ -240,24 +240,20 @@ func getLockRoundTrips(contest *consensus.Contest) float64 {
 }
 
 // startPoolingRound asks peers of this site for their tallies, once for each height, if the budget allows.
-func (p *Poller) startPoolingRound(kind snow.ClaimKind, contest *consensus.Contest, isEligible func(roster.Slot) bool) {
+func (p *Poller) startPoolingRound(contest *consensus.Contest) {
 	s, size := &p.schedule, p.step.Parameters.SampleSize+extraPoolingPeers
-	if contest.Height <= s.pooledHeights[kind] || p.getRoundSize() == p.peers.GetPopulationSize() || !s.budget.has(size) {
+	if contest.Height <= s.pooledHeight || p.getRoundSize() == p.peers.GetPopulationSize() || !s.budget.has(size+p.getReserve(2)) {
 		return
 	}
-	s.pooledHeights[kind] = contest.Height
-	awaited := p.newCondition(message.LockTallyEvent, contest.Height, getLockRoundTrips(contest)+0.75)
-	if kind == snow.Voted {
-		awaited = p.newCondition(message.VoteTallyEvent, contest.Height, 2)
-	}
-	slots := p.peers.DrawLocal(size, isEligible)
+	s.pooledHeight = contest.Height
+	slots, awaited := p.peers.DrawLocal(size), p.newCondition(message.LockTallyEvent, contest.Height, getLockRoundTrips(contest)+0.75)
 	p.chain.AddLaterRound(slots, contest.Height)
 	p.sendRound(&round{slots: slots, awaited: awaited})
 }
 
 // startGossipRound spends the spare budget on a height that sampling will not decide, or has not in time.
 func (p *Poller) startGossipRound() {
-	s, requiredCount := &p.schedule, gossipSize
+	s, requiredCount := &p.schedule, gossipSize+p.getReserve(2)
 	if len(s.contests) == 0 || !p.peers.HasQuorum() {
 		return
 	}
@@ -269,7 +265,7 @@ func (p *Poller) startGossipRound() {
 	if !p.step.AwaitDeadline(s.lastGossipAt+minGossipInterval) || !s.budget.await(requiredCount) {
 		return
 	}
-	slots := p.peers.DrawLocal(gossipLocalSize, nil)
+	slots := p.peers.DrawLocal(gossipLocalSize)
 	for _, slot := range p.peers.DrawUniform(gossipSize + gossipLocalSize).Slots {
 		if len(slots) < gossipSize && !slices.Contains(slots, slot) && (len(slots) < gossipLocalSize || !p.peers.IsLocal(p.peers.GetID(slot))) {
 			slots = append(slots, slot)

@@ -14,7 +14,7 @@ const maxClaims = 64
 // ClaimKind is what a claim says that its backers have done with a Choice.
 type ClaimKind uint8
 
-// Voted and Locked claims have a pooled test. All are counted.
+// All claims are counted. A Locked claim also has a pooled test.
 const (
 	Voted ClaimKind = iota
 	Locked

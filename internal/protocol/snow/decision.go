@@ -35,7 +35,7 @@ type Decision struct {
 	firstOpenBallot uint32
 	snowball        snowball
 	claims          claimList
-	tests           [2]pooledTest
+	test            pooledTest
 
 	vote, lock, highestLock  Choice
 	durableVote, durableLock Choice
@@ -118,16 +118,14 @@ func (d *Decision) GetHighestLock() Choice { return d.highestLock }
 func (d *Decision) GetStance() Stance {
 	stance := Stance{
 		Preferred: d.GetPreference(), Vote: d.durableVote, Lock: d.durableLock, HighestLock: d.highestLock, Rejected: d.rejectedChoice,
-		LockTally: d.tests[Locked].first.CountBackers(d.claims.getBackers(Locked, d.durableLock)),
+		LockTally: d.test.first.CountBackers(d.claims.getBackers(Locked, d.durableLock)),
 		Lockers:   d.claims.getBackers(Locked, d.highestLock), Rejecters: d.claims.getBackers(rejected, d.rejectedChoice),
 	}
-	if voters := d.claims.getBackers(Voted, d.durableVote); voters != nil {
-		if stance.VoteTally = d.tests[Voted].first.CountBackers(voters); d.durableVote.isAfter(d.highestLock) {
-			stance.Voters = voters
-		}
+	if d.durableVote.isAfter(d.highestLock) {
+		stance.Voters = d.claims.getBackers(Voted, d.durableVote)
 	}
 	if d.isRestored {
-		stance.VoteTally, stance.LockTally = Tally{}, Tally{}
+		stance.LockTally = Tally{}
 	}
 	return stance
 }
@@ -136,31 +134,26 @@ func (d *Decision) GetStance() Stance {
 // not hold it yet.
 func (d *Decision) GetDecided() (chain.Hash, Basis) { return d.decided, d.basis }
 
-// AddFirstRound makes draw the validator's one first round for kind. Later calls change nothing.
-func (d *Decision) AddFirstRound(kind ClaimKind, draw Draw) {
-	if test := &d.tests[kind]; !test.isStarted {
-		*test = pooledTest{first: draw, isStarted: true, isOpen: true}
+// AddFirstRound makes draw the validator's one first round. Later calls change nothing.
+func (d *Decision) AddFirstRound(draw Draw) {
+	if !d.test.isStarted {
+		d.test = pooledTest{first: draw, isStarted: true, isOpen: true}
 	}
 }
 
-// CloseFirstRound notes that the first round for kind has ended.
-func (d *Decision) CloseFirstRound(kind ClaimKind) { d.tests[kind].isOpen = false }
+// CloseFirstRound notes that the first round has ended.
+func (d *Decision) CloseFirstRound() { d.test.isOpen = false }
 
-// AddLaterRound pools the tallies of the peers in slots into the tests that have a first round.
+// AddLaterRound pools the tallies of the peers in slots, if the validator has a first round.
 // The caller has drawn them without regard to their tallies, and leaves itself out.
-func (d *Decision) AddLaterRound(slots []roster.Slot) {
-	for kind := range d.tests {
-		d.tests[kind].addRound(slots)
-	}
-}
+func (d *Decision) AddLaterRound(slots []roster.Slot) { d.test.addRound(slots) }
 
 // Progress says how far a Decision has come.
 type Progress struct {
-	HasPreference, HasVote, HasDurableVote, HasDurableLock, KnowsLock bool
+	HasPreference, HasVote, HasDurableLock, KnowsLock bool
 	// NeedsSnowball says that the validator cannot vote as it prefers without a round on preferences.
-	NeedsSnowball bool
-	// HasFirstRound and IsFirstRoundOpen are indexed by ClaimKind.
-	HasFirstRound, IsFirstRoundOpen [2]bool
+	NeedsSnowball                   bool
+	HasFirstRound, IsFirstRoundOpen bool
 }
 
 // GetProgress returns the Decision's Progress.
@@ -168,10 +161,8 @@ func (d *Decision) GetProgress() Progress {
 	preference := d.GetPreference()
 	return Progress{
 		HasPreference: !preference.IsZero(), HasVote: d.vote.IsSet(), KnowsLock: d.highestLock.IsSet(),
-		HasDurableVote: d.durableVote.IsSet(), HasDurableLock: d.durableLock.IsSet(),
-		NeedsSnowball:    !preference.IsZero() && (d.awaitsStablePreference() || d.vote.IsSet() && d.vote.Child != preference),
-		HasFirstRound:    [...]bool{d.tests[Voted].isStarted, d.tests[Locked].isStarted},
-		IsFirstRoundOpen: [...]bool{d.tests[Voted].isOpen, d.tests[Locked].isOpen},
+		HasDurableLock: d.durableLock.IsSet(), HasFirstRound: d.test.isStarted, IsFirstRoundOpen: d.test.isOpen,
+		NeedsSnowball: !preference.IsZero() && (d.awaitsStablePreference() || d.vote.IsSet() && d.vote.Child != preference),
 	}
 }
 
@@ -188,24 +179,31 @@ func (d *Decision) Observe(slot roster.Slot, stance *Stance) {
 	if stance.Accepted {
 		d.acceptedByPeer = stance.Preferred
 	}
-	// A lock on the owned child is never adopted without the block, since its only holder may be dead.
-	if stance.HighestLock.isAfter(d.highestLock) && stance.HighestLock.Ballot >= d.firstOpenBallot {
-		d.highestLock = stance.HighestLock
-	}
-	if stance.Vote.Ballot >= d.firstOpenBallot {
-		d.nextBallot = max(d.nextBallot, stance.Vote.Ballot)
-		d.claims.addBacker(Voted, stance.Vote, slot)
-		d.claims.addBackers(Voted, stance.Vote, stance.Voters)
-		d.tests[Voted].observeTally(slot, stance.Vote, stance.VoteTally)
-	}
-	for kind := range d.tests {
-		d.tests[kind].hasChanged = d.tests[kind].hasChanged || slices.Contains(d.tests[kind].first.Slots, slot)
-	}
+	d.AddBackers(Locked, stance.HighestLock, stance.Lockers)
 	d.claims.addBacker(Locked, stance.Lock, slot)
-	d.claims.addBackers(Locked, stance.HighestLock, stance.Lockers)
-	d.tests[Locked].observeTally(slot, stance.Lock, stance.LockTally)
+	d.test.observeTally(slot, stance.Lock, stance.LockTally)
+	d.test.hasChanged = d.test.hasChanged || slices.Contains(d.test.first.Slots, slot)
+	if d.AddBackers(Voted, stance.Vote, stance.Voters); stance.Vote.Ballot >= d.firstOpenBallot {
+		d.claims.addBacker(Voted, stance.Vote, slot)
+	}
 	d.claims.addBacker(rejected, stance.Rejected, slot)
 	d.claims.addBackers(rejected, stance.Rejected, stance.Rejecters)
+}
+
+// AddBackers records that somebody has voted or locked choice, and that the validators in backers durably have.
+func (d *Decision) AddBackers(kind ClaimKind, choice Choice, backers Set) {
+	isOpenBallot := choice.Ballot >= d.firstOpenBallot
+	switch {
+	case kind == Locked:
+		// A lock on the owned child is never adopted without the block, since its only holder may be dead.
+		if choice.isAfter(d.highestLock) && isOpenBallot {
+			d.highestLock = choice
+		}
+		d.claims.addBackers(Locked, choice, backers)
+	case isOpenBallot:
+		d.nextBallot = max(d.nextBallot, choice.Ballot)
+		d.claims.addBackers(Voted, choice, backers)
+	}
 }
 
 // TallyPreferences counts one closed round whose sample represents the roster. answerCount of its
@@ -262,15 +260,14 @@ func (d *Decision) WeighEvidence(quorumSize int, allowsShortcut bool) {
 		return
 	}
 	passesTest := func(candidate *claim) bool {
-		test := &d.tests[candidate.kind]
-		return test.hasChanged && d.parameters.Evidence == chain.SampledEvidence &&
-			test.hasEvidence(candidate.Choice, candidate.backers, quorumSize, d.parameters.Epsilon)
+		return d.test.hasChanged && d.parameters.Evidence == chain.SampledEvidence &&
+			d.test.hasEvidence(candidate.Choice, candidate.backers, quorumSize, d.parameters.Epsilon)
 	}
 	for _, candidate := range d.claims {
 		switch {
 		case candidate.kind == Locked && passesTest(candidate):
 			d.decided, d.basis = candidate.Child, Sampled
-		case candidate.kind == Voted && candidate.isAfter(d.highestLock) && (candidate.backers.Count() >= quorumSize || passesTest(candidate)):
+		case candidate.kind == Voted && candidate.isAfter(d.highestLock) && candidate.backers.Count() >= quorumSize:
 			d.highestLock = candidate.Choice
 		case candidate.kind == rejected && candidate.backers.Count() >= quorumSize:
 			// Faulty releases are a minority, so the child is invalid and no quorum can lock it.
@@ -279,7 +276,7 @@ func (d *Decision) WeighEvidence(quorumSize int, allowsShortcut bool) {
 			}
 		}
 	}
-	d.tests[Voted].hasChanged, d.tests[Locked].hasChanged = false, false
+	d.test.hasChanged = false
 	d.followLeadingVote(quorumSize)
 	if d.decided.IsZero() && allowsShortcut {
 		d.decided, d.basis = d.findShortcut(quorumSize)

@@ -115,7 +115,7 @@ func newLockedDecision(parameters *chain.Parameters, isRestarted bool) *Decision
 // startPeer returns the stance of a process that has locked and has drawn its first round.
 func (c *falseClaim) startPeer(isRestarted bool) Stance {
 	peer := newLockedDecision(&c.parameters, isRestarted)
-	peer.AddFirstRound(Locked, c.draw())
+	peer.AddFirstRound(c.draw())
 	peer.Observe(0, &Stance{HighestLock: testLock, Lockers: c.lockers})
 	return peer.GetStance()
 }
@@ -126,7 +126,7 @@ func (c *falseClaim) measureErrorRate(trialCount, processCount int) float64 {
 	errorCount := 0
 	for range trialCount {
 		decision, stances := NewDecision(&c.parameters, chain.Rules2), map[roster.Slot]Stance{}
-		decision.AddFirstRound(Locked, c.draw())
+		decision.AddFirstRound(c.draw())
 		for range 4 {
 			drawn := c.draw().Slots
 			decision.AddLaterRound(drawn)
@@ -184,7 +184,7 @@ func TestDirectErrorRateIsBelowEpsilonForEachTally(t *testing.T) {
 func passesPooledTest(populationSize int, backerCount uint8, isDrawn bool) bool {
 	parameters := chain.DefaultParameters()
 	size, decision := parameters.SampleSize, NewDecision(&parameters, chain.Rules2)
-	decision.AddFirstRound(Locked, Draw{Slots: listSlots(0, size), PopulationSize: populationSize})
+	decision.AddFirstRound(Draw{Slots: listSlots(0, size), PopulationSize: populationSize})
 	if decision.AddLaterRound(listSlots(0, 1)); isDrawn {
 		decision.AddLaterRound(listSlots(size, 2*size))
 	}
@@ -207,8 +207,8 @@ func TestTwoRoundsDecideInAHealthyNetwork(t *testing.T) {
 func TestValidatorHasOneFirstRound(t *testing.T) {
 	decision := newLockedDecision(new(chain.DefaultParameters()), false)
 	decision.Observe(0, &Stance{HighestLock: testLock, Lockers: newSet(listSlots(0, 10))})
-	decision.AddFirstRound(Locked, Draw{Slots: listSlots(9, 12), PopulationSize: 100})
-	decision.AddFirstRound(Locked, Draw{Slots: listSlots(0, 3), PopulationSize: 100})
+	decision.AddFirstRound(Draw{Slots: listSlots(9, 12), PopulationSize: 100})
+	decision.AddFirstRound(Draw{Slots: listSlots(0, 3), PopulationSize: 100})
 	require.EqualValues(t, 1, decision.GetStance().LockTally.BackerCount)
 }
 

@@ -42,7 +42,7 @@ func (e *errorTrial) startProcess(isRestart bool) *Decision {
 	d.Advance()
 	d.ConfirmDurable(Locked, trialLock)
 	slots := e.drawSlots()
-	d.AddFirstRound(Locked, Draw{slots, e.populationSize})
+	d.AddFirstRound(Draw{slots, e.populationSize})
 	for _, slot := range slots {
 		if int(slot) < e.backerCount {
 			d.Observe(slot, &Stance{Lock: trialLock})

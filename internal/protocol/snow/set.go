@@ -16,8 +16,9 @@ const (
 	// listFlag marks an encoding as a list of slots.
 	listFlag = 1 << 15
 	// MinSetSize is the length of an empty Set's encoding.
-	MinSetSize  = 2
-	maxSetWords = (chain.MaxRosterSize + 63) / 64
+	MinSetSize       = 2
+	bitmapHeaderSize = 4
+	maxSetWords      = (chain.MaxRosterSize + 63) / 64
 )
 
 // Contains reports whether slot is in s.
@@ -60,7 +61,6 @@ func (s *Set) Merge(other Set) {
 //
 // A bitmap that does not fit is cut to a window, which rotation selects.
 func (s Set) AppendEncoded(buffer []byte, maxSize int, rotation uint64) []byte {
-	const bitmapHeaderSize = 4
 	count, wordCount := s.Count(), min(len(s), (maxSize-bitmapHeaderSize)/8)
 	if listSize := MinSetSize + 2*count; listSize <= min(maxSize, bitmapHeaderSize+8*len(s)) {
 		buffer = binary.BigEndian.AppendUint16(buffer, listFlag|uint16(count))
@@ -81,6 +81,15 @@ func (s Set) AppendEncoded(buffer []byte, maxSize int, rotation uint64) []byte {
 		buffer = binary.BigEndian.AppendUint64(buffer, word)
 	}
 	return buffer
+}
+
+// CountWindows returns how many rotations AppendEncoded needs to encode all of s, if maxSize fits at least one word.
+func (s Set) CountWindows(maxSize int) uint64 {
+	if MinSetSize+2*s.Count() <= maxSize {
+		return 1
+	}
+	wordCount := (maxSize - bitmapHeaderSize) / 8
+	return uint64((len(s) + wordCount - 1) / wordCount)
 }
 
 // Read replaces s with what AppendEncoded wrote, and reuses its memory.

@@ -87,6 +87,9 @@ func (s *snowball) addWin(winner *child) {
 	}
 }
 
+// IsClearMajority reports whether count of total opinions make a preference stable in one round.
+func IsClearMajority(count, total int) bool { return 3*count >= 2*total }
+
 // tallyMajority gives the round to the child that most opinions prefer or, if there is none, to the
 // best-ranked that any prefers. It reports whether this was the first round and a near-even split.
 func (s *snowball) tallyMajority(opinions []Opinion) (isNearEven bool) {
@@ -103,7 +106,7 @@ func (s *snowball) tallyMajority(opinions []Opinion) (isNearEven bool) {
 		return false
 	}
 	s.addWin(winner)
-	hasClearMajority, isClearTie := 3*winnerCount >= 2*total, 2*(greatestCount+1) <= total && winner == &s.children[0]
+	hasClearMajority, isClearTie := IsClearMajority(winnerCount, total), 2*(greatestCount+1) <= total && winner == &s.children[0]
 	s.isStable = s.preferred == winner.id && (hasClearMajority || isClearTie)
 	for i := range s.children {
 		s.children[i].wins = max(s.children[i].wins, winner.wins-maxLead)

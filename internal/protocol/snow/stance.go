@@ -29,8 +29,8 @@ type Stance struct {
 	Accepted bool
 	// Vote and Lock are durable. Rejected is the owned child, if the validator finds it invalid.
 	Vote, Lock, HighestLock, Rejected Choice
-	// VoteTally and LockTally are the results of the validator's first rounds for Vote and Lock.
-	VoteTally, LockTally Tally
+	// LockTally is the result of the validator's first round for Lock.
+	LockTally Tally
 	// These are the validators known to have voted Vote, locked HighestLock and rejected Rejected.
 	Voters, Lockers, Rejecters Set
 }
@@ -42,7 +42,7 @@ const (
 	choiceSetFlag, otherChildFlag = 2, 4
 
 	// MaxStanceSize is the longest encoding of a Stance without its sets.
-	MaxStanceSize = 2 + 32 + 4*(4+32) + 2*4
+	MaxStanceSize = 2 + 32 + 4*(4+32) + 4
 )
 
 func (s *Stance) listChoices() [4]*Choice {
@@ -53,7 +53,7 @@ func (s *Stance) listChoices() [4]*Choice {
 func (s *Stance) ListSets() [3]*Set { return [...]*Set{&s.Lockers, &s.Voters, &s.Rejecters} }
 
 // AppendEncoded appends flags(2) preferred(32), then for each Choice that is set its ballot(4) and,
-// if that differs from Preferred, its child(32), then each tally as size(1) backers(1) population(2).
+// if that differs from Preferred, its child(32), then the tally as size(1) backers(1) population(2).
 func (s *Stance) AppendEncoded(buffer []byte) []byte {
 	flagsIndex, flags := len(buffer), uint16(0)
 	buffer = append(append(buffer, 0, 0), s.Preferred[:]...)
@@ -72,10 +72,7 @@ func (s *Stance) AppendEncoded(buffer []byte) []byte {
 		}
 	}
 	binary.BigEndian.PutUint16(buffer[flagsIndex:], flags)
-	for _, tally := range [...]Tally{s.VoteTally, s.LockTally} {
-		buffer = binary.BigEndian.AppendUint16(append(buffer, tally.Size, tally.BackerCount), tally.PopulationSize)
-	}
-	return buffer
+	return binary.BigEndian.AppendUint16(append(buffer, s.LockTally.Size, s.LockTally.BackerCount), s.LockTally.PopulationSize)
 }
 
 // Read replaces all of s but its sets with what AppendEncoded wrote.
@@ -90,9 +87,7 @@ func (s *Stance) Read(reader *wire.Reader) {
 			}
 		}
 	}
-	for _, tally := range [...]*Tally{&s.VoteTally, &s.LockTally} {
-		if *tally = (Tally{reader.ReadUint8(), reader.ReadUint8(), reader.ReadUint16()}); tally.BackerCount > tally.Size {
-			reader.Fail("a tally has %d backers among %d samples", tally.BackerCount, tally.Size)
-		}
+	if s.LockTally = (Tally{reader.ReadUint8(), reader.ReadUint8(), reader.ReadUint16()}); s.LockTally.BackerCount > s.LockTally.Size {
+		reader.Fail("a tally has %d backers among %d samples", s.LockTally.BackerCount, s.LockTally.Size)
 	}
 }

@@ -6,7 +6,7 @@ package mutation
 var ownedBallotBugs = []plantedBug{
 	{
 		"owned: adopting a ballot-0 lock without its block", "protocol/snow/decision.go",
-		" && stance.HighestLock.Ballot >= d.firstOpenBallot", "",
+		"choice.isAfter(d.highestLock) && isOpenBallot", "choice.isAfter(d.highestLock)",
 		"protocol/engine", "TestScripts/owned_lock_needs_block", "block B parent=base",
 	},
 	{
@@ -26,7 +26,7 @@ var ownedBallotBugs = []plantedBug{
 	},
 	{
 		"owned: not spreading a ballot-0 lock at a version-1 height", "protocol/snow/decision.go",
-		"stance.HighestLock.Ballot >= d.firstOpenBallot", "stance.HighestLock.Ballot > 0",
+		"choice.isAfter(d.highestLock) && isOpenBallot", "choice.isAfter(d.highestLock) && choice.Ballot > 0",
 		"protocol/engine", "TestScripts/owned_not_under_version1", "highest=0:B",
 	},
 	{
@@ -80,7 +80,7 @@ var evidenceBugs = []plantedBug{
 	},
 	{
 		"drawing a second first round", "protocol/snow/decision.go",
-		"!test.isStarted {", "true {",
+		"!d.test.isStarted {", "true {",
 		"protocol/snow", "TestValidatorHasOneFirstRound", "Not equal",
 	},
 	{

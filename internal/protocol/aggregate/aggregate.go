@@ -1,0 +1,232 @@
+// Package aggregate counts the votes or the locks of one ballot in a tree, for about two datagrams a validator.
+//
+// A validator reports its durable vote or lock to the aggregator of its group, which is in its site.
+// The aggregator merges the reports and sends them to a few roots. A root that has a quorum for one
+// child returns that set to the aggregators, and each passes it to its group. So a count takes one
+// crossing between sites, and a narrow majority is as fast as a unanimous one. The roles change with
+// every count, and depend on nobody's samples.
+//
+// The tree only carries sets of backers, as answers do. What it loses costs time, since rounds spread the same sets.
+package aggregate
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/relay"
+	"rowena.example/snownet/internal/protocol/snow"
+	"rowena.example/snownet/internal/protocol/step"
+)
+
+const (
+	// flushDelay is how long an aggregator waits for more reports, unless it has its whole group's.
+	flushDelay = 10 * time.Millisecond
+	// maxCounts caps the counts, past which the oldest is dropped, and maxChildren the children of one.
+	maxCounts, maxChildren = 128, 16
+	// keptHeights is how many decided heights keep their counts, for slower peers.
+	keptHeights = 2
+)
+
+// key names one count. Its Child is zero.
+type key message.Claim
+
+func newKey(claim message.Claim) key {
+	claim.Child = chain.Hash{}
+	return key(claim)
+}
+
+// getSeed spreads the roles of successive counts over the members.
+func (k key) getSeed() uint32 {
+	const multiplier = 0x9e3779b97f4a7c15
+	return uint32((k.Height<<8 + uint64(k.Ballot)<<1 + uint64(k.Kind)) * multiplier >> 32)
+}
+
+type childCount struct {
+	id      chain.Hash
+	backers snow.Set
+	// flushedCount of backers have been sent to the roots.
+	flushedCount int
+}
+
+// count is the node's part in counting one ballot's votes or locks.
+type count struct {
+	key
+	children []*childCount
+	// winner is the child that has a quorum, or nil.
+	winner *childCount
+
+	// ownChild is what the node reports to a second aggregator at retryAt, unless that is 0.
+	ownChild chain.Hash
+	retryAt  time.Duration
+	// isAggregator says that a member has reported here. The new reports go to the roots at flushAt, unless that is 0.
+	isAggregator bool
+	flushAt      time.Duration
+	// subscribers are the aggregators that wait for this root's result.
+	subscribers []chain.ValidatorID
+}
+
+// Aggregator owns the node's counts.
+type Aggregator struct {
+	step  *step.Context
+	chain *consensus.Chain
+	peers *peers.View
+
+	// counts is oldest first.
+	counts []*count
+}
+
+// New returns an Aggregator without counts.
+func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Aggregator {
+	return &Aggregator{step: context, chain: blocks, peers: view}
+}
+
+// DropCounts forgets the counts, whose slots a new epoch has voided.
+func (a *Aggregator) DropCounts() { a.counts = nil }
+
+// ensureCount returns the count for claim, or nil if its height is too old or its roster is not known yet.
+func (a *Aggregator) ensureCount(claim message.Claim) *count {
+	if claim.Height+keptHeights <= a.chain.GetRoot().Height || claim.Height > a.chain.GetHorizon() {
+		return nil
+	}
+	if index := slices.IndexFunc(a.counts, func(c *count) bool { return c.key == newKey(claim) }); index >= 0 {
+		return a.counts[index]
+	}
+	if len(a.counts) == maxCounts {
+		a.counts = slices.Delete(a.counts, 0, 1)
+	}
+	a.counts = append(a.counts, &count{key: newKey(claim)})
+	return a.counts[len(a.counts)-1]
+}
+
+// Report starts to count a claim that this validator has durably backed.
+func (a *Aggregator) Report(claim message.Claim) {
+	if c := a.ensureCount(claim); c != nil && c.winner == nil {
+		c.ownChild, c.retryAt = claim.Child, a.step.Now+a.peers.GetAnswerTimeout()
+		a.sendReport(c, 0)
+	}
+}
+
+// sendReport sends the node's own vote or lock to the aggregator of this rank in its group.
+func (a *Aggregator) sendReport(c *count, rank int) {
+	if aggregators := listLive(findGroup(a.peers.GetTopology()), c.getSeed(), rank+1); len(aggregators) > rank {
+		_, selfSlot := a.peers.GetSelf()
+		own := childCount{id: c.ownChild}
+		own.backers.Add(selfSlot)
+		a.sendBackers(a.peers.GetID(aggregators[rank]), message.ToGroup, c, &own)
+	}
+}
+
+func (a *Aggregator) sendBackers(to chain.ValidatorID, hop message.Hop, c *count, child *childCount) {
+	packet := message.Backers{Hop: hop, Claim: message.Claim(c.key), Set: child.backers}
+	if packet.Child = child.id; to == a.step.Self.ID {
+		a.ReceiveBackers(to, &packet)
+		return
+	}
+	for packet.Window = range child.backers.CountWindows(message.MaxBackersSetSize) {
+		a.step.SendPacket(to, message.KindBackers, packet.AppendEncoded)
+	}
+}
+
+// ReceiveBackers merges a packet's set, and takes on the role that its sender expects.
+func (a *Aggregator) ReceiveBackers(from chain.ValidatorID, packet *message.Backers) {
+	c := a.ensureCount(packet.Claim)
+	if c == nil {
+		return
+	}
+	if c.winner != nil {
+		if packet.Hop != message.Result && from != a.step.Self.ID {
+			a.sendBackers(from, message.Result, c, c.winner)
+		}
+		return
+	}
+	child := c.ensureChild(packet.Child)
+	if child == nil {
+		return
+	}
+	child.backers.Merge(packet.Set)
+	a.chain.AddBackers(packet.Claim, packet.Set)
+	switch {
+	case packet.Hop == message.ToGroup:
+		if c.isAggregator = true; c.flushAt == 0 {
+			c.flushAt = a.step.Now + flushDelay
+		}
+	case packet.Hop == message.ToRoot && from != a.step.Self.ID && !slices.Contains(c.subscribers, from):
+		c.subscribers = append(c.subscribers, from)
+	}
+	if child.backers.Count() >= a.chain.GetQuorumSize(c.Height) {
+		a.announceWinner(c, child)
+	}
+}
+
+func (c *count) ensureChild(id chain.Hash) *childCount {
+	if index := slices.IndexFunc(c.children, func(child *childCount) bool { return child.id == id }); index >= 0 {
+		return c.children[index]
+	}
+	if len(c.children) == maxChildren {
+		return nil
+	}
+	c.children = append(c.children, &childCount{id: id})
+	return c.children[len(c.children)-1]
+}
+
+// announceWinner sends the quorum to the aggregators that wait here, the nearest first, and to the node's group.
+func (a *Aggregator) announceWinner(c *count, winner *childCount) {
+	c.winner, c.retryAt, c.flushAt = winner, 0, 0
+	a.step.WakeAt(a.step.Now) // Chain.Advance has new evidence.
+	for _, isLocal := range [...]bool{true, false} {
+		for _, id := range c.subscribers {
+			if a.peers.IsLocal(id) == isLocal {
+				a.sendBackers(id, message.Result, c, winner)
+			}
+		}
+	}
+	if !c.isAggregator {
+		return
+	}
+	for _, member := range findGroup(a.peers.GetTopology()) {
+		if member.Live && !a.peers.IsSelf(member.Slot) {
+			a.sendBackers(a.peers.GetID(member.Slot), message.Result, c, winner)
+		}
+	}
+}
+
+// Step sends the reports that are due.
+func (a *Aggregator) Step() {
+	rootHeight := a.chain.GetRoot().Height
+	a.counts = slices.DeleteFunc(a.counts, func(c *count) bool { return c.Height+keptHeights <= rootHeight })
+	for _, c := range a.counts {
+		if c.retryAt != 0 && c.Height > rootHeight && a.step.AwaitDeadline(c.retryAt) {
+			c.retryAt = 0
+			a.sendReport(c, 1)
+		}
+		if c.flushAt != 0 && (c.hasHeard(findGroup(a.peers.GetTopology())) || a.step.AwaitDeadline(c.flushAt)) {
+			a.flushReports(c)
+		}
+	}
+}
+
+// hasHeard reports whether every live member of group has reported.
+func (c *count) hasHeard(group []relay.Member) bool {
+	hasReported := func(slot roster.Slot) bool {
+		return slices.ContainsFunc(c.children, func(child *childCount) bool { return child.backers.Contains(slot) })
+	}
+	return !slices.ContainsFunc(group, func(member relay.Member) bool { return member.Live && !hasReported(member.Slot) })
+}
+
+func (a *Aggregator) flushReports(c *count) {
+	c.flushAt = 0
+	roots := listRoots(a.peers.GetTopology(), c.getSeed())
+	for _, child := range c.children {
+		if backerCount := child.backers.Count(); backerCount > child.flushedCount {
+			child.flushedCount = backerCount
+			for _, slot := range roots {
+				a.sendBackers(a.peers.GetID(slot), message.ToRoot, c, child)
+			}
+		}
+	}
+}
