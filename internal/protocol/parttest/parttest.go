@@ -38,7 +38,10 @@ type Validator struct {
 }
 
 // New returns a Validator in a roster of rosterSize. The ID of the validator in a slot is the slot plus 1.
-func New(t testing.TB, rosterSize int) *Validator {
+func New(t testing.TB, rosterSize int) *Validator { return NewWithID(t, rosterSize, 0) }
+
+// NewWithID is New for the validator with this ID, whatever its rank, unless id is 0.
+func NewWithID(t testing.TB, rosterSize int, id chain.ValidatorID) *Validator {
 	validators := make([]chain.Validator, rosterSize)
 	for i := range validators {
 		validators[i] = chain.Validator{ID: chain.ValidatorID(i + 1), Name: fmt.Sprint("n", i), Site: fmt.Sprint("site", i%3)}
@@ -49,7 +52,7 @@ func New(t testing.TB, rosterSize int) *Validator {
 	state := execution.NewState(genesis, accounts)
 	v := &Validator{Context: &step.Context{Genesis: genesis, Parameters: &genesis.Parameters, Random: rand.New(rand.NewPCG(1, 2)), Process: 1 << 40, Now: time.Second}}
 	for _, v.Self = range validators {
-		if proposer.AssignRoles(genesis, state.Roster, 1, v.Self, 0, func(roster.Slot) proposer.Standing { return proposer.Fit }).Rank == rosterSize-1 {
+		if v.Self.ID == id || id == 0 && proposer.AssignRoles(genesis, state.Roster, 1, v.Self, 0, func(roster.Slot) proposer.Standing { return proposer.Fit }).Rank == rosterSize-1 {
 			break
 		}
 	}

@@ -3,7 +3,6 @@ package snow
 import (
 	"math"
 	"math/bits"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,31 +74,6 @@ func TestMissingTallyIsTheLeastFactor(t *testing.T) {
 	}
 }
 
-// falseClaim is a network of 200 in which one validator less than a quorum has locked.
-type falseClaim struct {
-	random     *rand.Rand
-	population []roster.Slot
-	lockers    Set
-	parameters chain.Parameters
-}
-
-const falseClaimQuorum, falseClaimSampleSize = 111, 4
-
-func newFalseClaim(populationSize int, epsilon float64) *falseClaim {
-	c := &falseClaim{random: rand.New(rand.NewPCG(1, 1)), population: listSlots(0, populationSize), lockers: newSet(listSlots(0, falseClaimQuorum-1))}
-	c.parameters = chain.DefaultParameters()
-	c.parameters.Epsilon = epsilon
-	return c
-}
-
-func (c *falseClaim) draw() Draw {
-	for i := range falseClaimSampleSize {
-		j := i + c.random.IntN(len(c.population)-i)
-		c.population[i], c.population[j] = c.population[j], c.population[i]
-	}
-	return Draw{Slots: append([]roster.Slot(nil), c.population[:falseClaimSampleSize]...), PopulationSize: len(c.population)}
-}
-
 // newLockedDecision returns a Decision that has durably locked testLock, now or before a restart.
 func newLockedDecision(parameters *chain.Parameters, isRestarted bool) *Decision {
 	decision := NewDecision(parameters, chain.Rules2)
@@ -110,73 +84,6 @@ func newLockedDecision(parameters *chain.Parameters, isRestarted bool) *Decision
 	decision.Advance()
 	decision.ConfirmDurable(Locked, testLock)
 	return decision
-}
-
-// startPeer returns the stance of a process that has locked and has drawn its first round.
-func (c *falseClaim) startPeer(isRestarted bool) Stance {
-	peer := newLockedDecision(&c.parameters, isRestarted)
-	peer.AddFirstRound(c.draw())
-	peer.Observe(0, &Stance{HighestLock: testLock, Lockers: c.lockers})
-	return peer.GetStance()
-}
-
-// measureErrorRate runs one validator's test many times, and looks at it after every answer. Lockers
-// that it did not draw answer too, and each drawn one runs processCount times.
-func (c *falseClaim) measureErrorRate(trialCount, processCount int) float64 {
-	errorCount := 0
-	for range trialCount {
-		decision, stances := NewDecision(&c.parameters, chain.Rules2), map[roster.Slot]Stance{}
-		decision.AddFirstRound(c.draw())
-		for range 4 {
-			drawn := c.draw().Slots
-			decision.AddLaterRound(drawn)
-			for _, slot := range append(drawn, c.draw().Slots...) {
-				for process := 0; process < processCount && c.lockers.Contains(slot); process++ {
-					if _, isRunning := stances[slot]; !isRunning || process > 0 {
-						stances[slot] = c.startPeer(process > 0)
-					}
-					decision.Observe(slot, new(stances[slot]))
-					decision.WeighEvidence(falseClaimQuorum, false)
-				}
-			}
-		}
-		if decided, _ := decision.GetDecided(); !decided.IsZero() {
-			errorCount++
-		}
-	}
-	return float64(errorCount) / float64(trialCount)
-}
-
-// With ε raised until errors can be counted, a false claim passes less often than that.
-func TestPooledErrorRateIsBelowEpsilon(t *testing.T) {
-	const epsilon = 0.05
-	for name, test := range map[string]struct{ populationSize, trialCount, processCount int }{
-		"some others are suspected": {145, 10_000, 1}, "the others are mostly suspected": {130, 5000, 1}, "the peers keep restarting": {130, 3000, 10},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			rate := newFalseClaim(test.populationSize, epsilon).measureErrorRate(test.trialCount, test.processCount)
-			t.Logf("error rate %g", rate)
-			require.Positive(t, rate, "the test is too weak to see an error")
-			require.LessOrEqual(t, rate, epsilon)
-		})
-	}
-}
-
-func TestDirectErrorRateIsBelowEpsilonForEachTally(t *testing.T) {
-	const epsilon, trialCount = 1e-3, 2000
-	c, errorCount := newFalseClaim(200, epsilon), 0
-	for range trialCount {
-		tallies := make([]Tally, MaxDirectRounds)
-		for i := range tallies {
-			tallies[i] = c.draw().CountBackers(c.lockers)
-		}
-		if HasDirectEvidence(tallies, falseClaimQuorum, epsilon) {
-			errorCount++
-		}
-	}
-	require.Positive(t, errorCount, "the test is too weak to see an error")
-	require.LessOrEqual(t, float64(errorCount), epsilon*MaxDirectRounds*trialCount)
 }
 
 // passesPooledTest reports whether a first round and one later round decide, if every tally has

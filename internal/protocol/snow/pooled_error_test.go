@@ -6,107 +6,124 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 )
 
-// errorTrial is a roster in which the first backerCount slots have locked one child.
-type errorTrial struct {
-	random                                  *rand.Rand
-	parameters                              chain.Parameters
-	quorumSize, backerCount, populationSize int
+// trialSpec describes a Monte Carlo experiment on a false claim: one validator less than a quorum has
+// locked. Draws are from the first populationSize slots, so no locker is suspected.
+type trialSpec struct {
+	rosterSize, populationSize, sampleSize int
+	epsilon                                float64
 	// processCount is how many processes of each peer report to the asker, one after another.
-	processCount int
+	processCount, trialCount int
 }
 
-var trialLock = Choice{0, chain.Hash{1}}
+type trial struct {
+	trialSpec
+	random     *rand.Rand
+	parameters chain.Parameters
+	quorumSize int
+	population []roster.Slot
+	lockers    Set
+}
 
-func (e *errorTrial) drawSlots() (slots []roster.Slot) {
-	for len(slots) < e.parameters.SampleSize {
-		if slot := roster.Slot(e.random.IntN(e.populationSize)); !slices.Contains(slots, slot) {
-			slots = append(slots, slot)
-		}
+func newTrial(spec trialSpec) *trial {
+	t := &trial{trialSpec: spec, random: rand.New(rand.NewPCG(1, 1)), parameters: chain.DefaultParameters(), population: listSlots(0, spec.populationSize)}
+	t.parameters.Epsilon, t.quorumSize = spec.epsilon, GetQuorumSize(t.parameters.Theta, spec.rosterSize)
+	t.lockers = newSet(listSlots(0, t.quorumSize-1))
+	return t
+}
+
+func (t *trial) drawSample() Draw {
+	for i := range t.sampleSize {
+		j := i + t.random.IntN(len(t.population)-i)
+		t.population[i], t.population[j] = t.population[j], t.population[i]
 	}
-	return slots
+	return Draw{Slots: slices.Clone(t.population[:t.sampleSize]), PopulationSize: len(t.population)}
 }
 
 // startProcess returns a validator that has locked, now or before a restart, and has heard its whole first round.
-func (e *errorTrial) startProcess(isRestart bool) *Decision {
-	d := NewDecision(&e.parameters, chain.Rules2)
-	if isRestart {
-		d.RestoreLock(trialLock)
-	}
-	d.AddChild(trialLock.Child, 0, true)
-	d.Advance()
-	d.ConfirmDurable(Locked, trialLock)
-	slots := e.drawSlots()
-	d.AddFirstRound(Draw{slots, e.populationSize})
-	for _, slot := range slots {
-		if int(slot) < e.backerCount {
-			d.Observe(slot, &Stance{Lock: trialLock})
-		}
-	}
-	return d
+func (t *trial) startProcess(isRestarted bool) *Decision {
+	decision := newLockedDecision(&t.parameters, isRestarted)
+	decision.AddFirstRound(t.drawSample())
+	decision.Observe(0, &Stance{HighestLock: testLock, Lockers: t.lockers})
+	return decision
 }
 
-// decides reports whether one asker's test passes at any of its looks. The schedule favors the
-// claim: every backer answers, and the asker also hears the tallies of peers that it did not draw.
-func (e *errorTrial) decides() bool {
+// runAsker reports whether one validator's test passes at any of its looks, which follow every answer. The
+// schedule favors the claim: every locker answers, and the asker also hears lockers that it did not draw.
+func (t *trial) runAsker() bool {
 	const roundCount = 4
-	asker := e.startProcess(false)
+	asker, stances := t.startProcess(false), map[roster.Slot]Stance{}
 	for range roundCount {
-		slots := e.drawSlots()
-		asker.AddLaterRound(slots)
-		for _, slot := range append(slots, roster.Slot(e.random.IntN(e.backerCount))) {
-			for process := 0; int(slot) < e.backerCount && process < e.processCount; process++ {
-				stance := e.startProcess(process > 0).GetStance()
-				stance.Lockers = nil
-				asker.Observe(slot, &stance)
+		drawn := t.drawSample().Slots
+		asker.AddLaterRound(drawn)
+		for _, slot := range append(drawn, t.drawSample().Slots...) {
+			for process := 0; process < t.processCount && t.lockers.Contains(slot); process++ {
+				if _, isRunning := stances[slot]; !isRunning || process > 0 {
+					stances[slot] = t.startProcess(process > 0).GetStance()
+				}
+				asker.Observe(slot, new(stances[slot]))
+				asker.WeighEvidence(t.quorumSize, false)
 			}
-			asker.WeighEvidence(e.quorumSize, false)
 		}
 	}
 	decided, _ := asker.GetDecided()
 	return !decided.IsZero()
 }
 
-func (e *errorTrial) measurePassRate(trialCount int) float64 {
+func (t *trial) runDirectTest() bool {
+	tallies := make([]Tally, MaxDirectRounds)
+	for i := range tallies {
+		tallies[i] = t.drawSample().CountBackers(t.lockers)
+	}
+	return HasDirectEvidence(tallies, t.quorumSize, t.epsilon)
+}
+
+func (t *trial) measurePassRate(runTest func() bool) float64 {
 	passCount := 0
-	for range trialCount {
-		if e.decides() {
+	for range t.trialCount {
+		if runTest() {
 			passCount++
 		}
 	}
-	return float64(passCount) / float64(trialCount)
+	return float64(passCount) / float64(t.trialCount)
 }
 
-func newErrorTrial(populationSize, processCount int) *errorTrial {
-	const rosterSize = 400
-	parameters := chain.DefaultParameters()
-	parameters.Epsilon, parameters.SampleSize = 0.02, 5
-	quorumSize := GetQuorumSize(parameters.Theta, rosterSize)
-	return &errorTrial{rand.New(rand.NewPCG(1, 2)), parameters, quorumSize, quorumSize - 1, populationSize, processCount}
-}
-
-// One validator less than a quorum backs the claim, and no backer is suspected.
-func TestPooledTestErrsLessOftenThanEpsilon(t *testing.T) {
+// With ε raised until errors can be counted, a false claim passes less often than that.
+func TestPooledErrorRateIsBelowEpsilon(t *testing.T) {
+	checkRate := func(name string, spec trialSpec, expectsErrors bool) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			trial := newTrial(spec)
+			rate := trial.measurePassRate(trial.runAsker)
+			t.Logf("error rate %g", rate)
+			require.False(t, expectsErrors && rate == 0, "the test is too weak to see an error")
+			require.Less(t, rate, spec.epsilon)
+		})
+	}
+	checkRate("some others are suspected", trialSpec{200, 145, 4, 0.05, 1, 10_000}, true)
+	checkRate("the others are mostly suspected", trialSpec{200, 130, 4, 0.05, 1, 5000}, true)
+	checkRate("the peers keep restarting", trialSpec{200, 130, 4, 0.05, 10, 3000}, true)
 	for _, populationSize := range []int{400, 320, 250} {
 		for _, processCount := range []int{1, 4} {
-			t.Run(fmt.Sprintf("population=%d,processes=%d", populationSize, processCount), func(t *testing.T) {
-				t.Parallel()
-				trial := newErrorTrial(populationSize, processCount)
-				errorRate := trial.measurePassRate(4000)
-				t.Logf("error rate %.5f", errorRate)
-				assert.Less(t, errorRate, trial.parameters.Epsilon)
-			})
+			checkRate(fmt.Sprintf("population=%d,processes=%d", populationSize, processCount), trialSpec{400, populationSize, 5, 0.02, processCount, 4000}, false)
 		}
 	}
 }
 
 func TestPooledTestPassesOnAUnanimousRoster(t *testing.T) {
-	trial := newErrorTrial(400, 1)
-	trial.backerCount = trial.populationSize
-	assert.Greater(t, trial.measurePassRate(100), 0.99)
+	trial := newTrial(trialSpec{400, 400, 5, 0.02, 1, 100})
+	trial.lockers = newSet(trial.population)
+	require.Greater(t, trial.measurePassRate(trial.runAsker), 0.99)
+}
+
+func TestDirectErrorRateIsBelowEpsilonForEachTally(t *testing.T) {
+	trial := newTrial(trialSpec{200, 200, 4, 1e-3, 1, 2000})
+	rate := trial.measurePassRate(trial.runDirectTest)
+	require.Positive(t, rate, "the test is too weak to see an error")
+	require.LessOrEqual(t, rate, trial.epsilon*MaxDirectRounds)
 }

@@ -86,7 +86,7 @@ var evidenceBugs = []plantedBug{
 	{
 		"reporting a new first round after a restart", "protocol/snow/decision.go",
 		"if d.isRestored {", "if false {",
-		"protocol/snow", "TestPooledErrorRate/the_peers_keep_restarting", "is not less than or equal to",
+		"protocol/snow", "TestPooledErrorRate/the_peers_keep_restarting", "is not less than",
 	},
 	{
 		"weighing a sample against one backer too few", "protocol/snow/tally.go",
