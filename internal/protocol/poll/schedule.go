@@ -224,7 +224,10 @@ func (p *Poller) startFirstRounds() bool {
 	}
 	for i := range slices.Backward(s.contests) {
 		if contest := &s.contests[i]; contest.UrgentHeight != 0 && contest.HasFirstRound {
-			p.startPoolingRound(contest)
+			// In a small roster nothing waits for the test, and the count of an unowned block's locks is as fast.
+			if contest.IsOwned || p.peers.GetSpan().Size >= minSampledRoster {
+				p.startPoolingRound(contest)
+			}
 			break
 		}
 	}

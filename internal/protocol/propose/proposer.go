@@ -39,6 +39,7 @@ type Proposer struct {
 	// blockedAt is the last time at which no validator could have proposed.
 	blockedAt  time.Duration
 	succession succession
+	arrivals   arrivals
 }
 
 // Parts are what a Proposer reads and draws on.

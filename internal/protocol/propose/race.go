@@ -39,18 +39,33 @@ func (p *Proposer) chooseRacingParent() *consensus.Node {
 	}
 }
 
+// arrivals sums up when the blocks of the latest height came. The chain forgets the losers once it has decided.
+type arrivals struct {
+	height                     uint64
+	firstAt, totalDelay, count time.Duration
+}
+
+func (a *arrivals) noteBlocks(held []*consensus.Node) {
+	for _, node := range held {
+		if node.Height > a.height {
+			*a = arrivals{height: node.Height, firstAt: node.ArrivedAt}
+		}
+		if node.Height == a.height {
+			a.totalDelay, a.count = a.totalDelay+node.ArrivedAt-a.firstAt, a.count+1
+		}
+	}
+}
+
 // getRacingTimes aims all racers at the same instant: one interval after the mean arrival of the
 // blocks at parent's height, less the time that the others' took to get here.
 func (p *Proposer) getRacingTimes(parent *consensus.Node) (busyAt, idleAt time.Duration) {
 	if parent != p.chain.GetTip() {
 		return 0, parent.ArrivedAt + proposer.IdleInterval
 	}
-	var total, count time.Duration
-	for _, node := range p.chain.ListUndecided() {
-		if node.Height == parent.Height {
-			total, count = total+node.ArrivedAt-parent.ArrivedAt, count+1
-		}
+	arrivedAt := parent.ArrivedAt
+	if a := p.arrivals; a.height == parent.Height && a.count > 0 {
+		arrivedAt = a.firstAt + a.totalDelay/a.count
 	}
-	startedAt := parent.ArrivedAt + total/max(count, 1) - min(p.peers.GetRoundTrip()/3, proposer.BlockInterval/2)
+	startedAt := arrivedAt - min(p.peers.GetRoundTrip()/3, proposer.BlockInterval/2)
 	return startedAt + p.peers.GetBlockInterval(), startedAt + proposer.IdleInterval
 }

@@ -140,6 +140,7 @@ func (p *Proposer) NoteAck(ack message.Ack) {
 
 // NoteChanges demotes the proposers that the chain shows to be at fault.
 func (p *Proposer) NoteChanges(changes *consensus.Changes) {
+	p.arrivals.noteBlocks(changes.Held)
 	for _, node := range changes.Rejected {
 		if parent := p.chain.FindNode(node.Block.Parent); parent != nil && parent.IsAttached() {
 			p.peers.Demote(node.Block.Proposer, peers.Invalid, node.Height)
