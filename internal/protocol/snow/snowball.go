@@ -12,6 +12,9 @@ const (
 	// maxLead bounds how far a child's wins trail the leader's, so that a preference built up
 	// during a long partition is overturned in four rounds.
 	maxLead = 3
+	// A preference counts as stable after maxUnstableRounds. Validators with cut links can each see a narrow
+	// majority for good, and only their votes end that.
+	maxUnstableRounds = 3
 
 	// The textbook rule: α = 15 of k = 20, and β = 20.
 	classicQuorumShare = 0.75
@@ -37,7 +40,8 @@ type snowball struct {
 	children  []child // Best rank first.
 	preferred chain.Hash
 	// isStable says that preferred won the last round by a margin that one answer would not change.
-	isStable, hasTallied bool
+	isStable   bool
+	roundCount int
 
 	// The classic rule's run of consecutive wins.
 	streakChild  chain.Hash
@@ -107,12 +111,12 @@ func (s *snowball) tallyMajority(opinions []Opinion) (isNearEven bool) {
 	}
 	s.addWin(winner)
 	hasClearMajority, isClearTie := IsClearMajority(winnerCount, total), 2*(greatestCount+1) <= total && winner == &s.children[0]
-	s.isStable = s.preferred == winner.id && (hasClearMajority || isClearTie)
+	s.roundCount++
+	s.isStable = s.preferred == winner.id && (hasClearMajority || isClearTie) || s.roundCount >= maxUnstableRounds
 	for i := range s.children {
 		s.children[i].wins = max(s.children[i].wins, winner.wins-maxLead)
 	}
-	isNearEven, s.hasTallied = !s.hasTallied && len(s.children) > 1 && 5*greatestCount <= 3*total, true
-	return isNearEven
+	return s.roundCount == 1 && len(s.children) > 1 && 5*greatestCount <= 3*total
 }
 
 // tallyClassic applies textbook Snowball and reports whether streakChild is final.

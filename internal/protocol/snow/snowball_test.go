@@ -34,3 +34,15 @@ func TestChildThatArrivesAfterALongPartitionIsPreferredInFourRounds(t *testing.T
 		t.Errorf("the children are %+v, expected the better-ranked one to be preferred after an even split", s.children)
 	}
 }
+
+func TestLastingNarrowMajorityBecomesStable(t *testing.T) {
+	first, second := chain.Hash{1}, chain.Hash{2}
+	var s snowball
+	s.addChild(first, 0)
+	s.addChild(second, 1)
+	for round := 1; round <= maxUnstableRounds; round++ {
+		if s.tallyMajority([]Opinion{{Preferred: first}, {Preferred: second}}); s.isStable != (round == maxUnstableRounds) {
+			t.Errorf("isStable is %t after %d even rounds, expected true only after %d", s.isStable, round, maxUnstableRounds)
+		}
+	}
+}
