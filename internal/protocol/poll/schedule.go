@@ -7,6 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/proposer"
 	"rowena.example/snownet/internal/protocol/readiness"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -128,9 +129,9 @@ func (p *Poller) StartRounds(hasWork bool) {
 		p.startPlainRound(true, minGossipInterval)
 		return
 	}
-	p.startGossipRound()
 	tip, interval := p.chain.GetTip(), p.peers.GetBlockInterval()
 	expectsBlock := tip.Block != nil && len(tip.Block.Transfers) > 0 && p.step.Now < tip.ArrivedAt+3*interval
+	p.startGossipRound()
 	p.startPlainRound(hasWork || expectsBlock || p.gates.NeedsReports(), interval+lateBlockMargin)
 }
 
@@ -254,14 +255,24 @@ func (p *Poller) startPoolingRound(contest *consensus.Contest) {
 	p.sendRound(&round{slots: slots, awaited: awaited})
 }
 
+// isDetectingFailures reports whether queries go unanswered while a block is due. Gossip then goes on
+// between heights, since a suspicion rests on a number of queries.
+func (p *Poller) isDetectingFailures() bool {
+	tip := p.chain.GetTip()
+	if tip.Block == nil || len(tip.Block.Transfers) == 0 || p.step.Now > tip.ArrivedAt+proposer.IdleInterval || p.peers.GetLossShare() < maxLossShare/4 {
+		return false
+	}
+	return p.step.AwaitDeadline(tip.ArrivedAt + p.peers.GetBlockInterval() + lateBlockMargin)
+}
+
 // startGossipRound spends the spare budget on a height that sampling will not decide, or has not in time.
 func (p *Poller) startGossipRound() {
 	s, requiredCount := &p.schedule, gossipSize+p.getReserve(2)
-	if len(s.contests) == 0 || !p.peers.HasQuorum() {
+	if len(s.contests) == 0 && !p.isDetectingFailures() || !p.peers.HasQuorum() {
 		return
 	}
 	if !s.usesGossip {
-		if requiredCount += p.getRoundSize(); !p.step.AwaitDeadline(p.getOverdueTime(&s.contests[0])) {
+		if requiredCount += p.getRoundSize(); len(s.contests) > 0 && !p.step.AwaitDeadline(p.getOverdueTime(&s.contests[0])) {
 			return
 		}
 	}
