@@ -76,9 +76,9 @@ type BlockFlags uint8
 const (
 	// FlagOwned marks the one child of its parent that can be locked in ballot 0.
 	FlagOwned BlockFlags = 1 << iota
-	// FlagNotice marks a header that only asks the parent's Successor to hand over. It is never a candidate.
+	// FlagNotice marks a header that only demotes the proposer that its Successor names. It is never a candidate.
 	FlagNotice
-	// FlagSilent, FlagOmitting and FlagUnresponsive say why the proposer replaces the parent's Successor.
+	// FlagSilent, FlagOmitting and FlagUnresponsive give the reason for a notice.
 	FlagSilent
 	FlagOmitting
 	FlagUnresponsive

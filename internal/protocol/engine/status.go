@@ -77,8 +77,10 @@ type Disagreement struct {
 }
 
 const (
-	// maxLag is how far a serving node may trail its peers, and how long they may fail to acknowledge its transfers.
+	// maxLag is how far a serving node may trail its peers.
 	maxLag = 1500 * time.Millisecond
+	// A node whose transfers have timed out on maxFailedRoutes in a row, and for minUnackedTime, cannot forward.
+	maxFailedRoutes, minUnackedTime = 3, 300 * time.Millisecond
 	// stallTimeout without a new block is a stall: an idle network makes one every second.
 	stallTimeout = 4 * time.Second
 )
@@ -145,8 +147,8 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 		return Lagging, fmt.Sprintf("%d blocks behind its peers", status.NetworkHeight-status.DurableHeight)
 	case idleTime > stallTimeout:
 		return Stalled, fmt.Sprintf("no block accepted for %s", idleTime.Round(time.Second))
-	case e.forwarder.GetUnackedTime(now) > maxLag:
-		return Lagging, fmt.Sprintf("no peer has acknowledged its clients' transfers for %s", e.forwarder.GetUnackedTime(now).Round(time.Second))
+	case e.forwarder.GetUnackedTime(now) > max(minUnackedTime, maxFailedRoutes*e.peers.GetAnswerTimeout()):
+		return Lagging, fmt.Sprintf("no peer has acknowledged its clients' transfers for %s", e.forwarder.GetUnackedTime(now).Round(100*time.Millisecond))
 	case !status.Member:
 		return Joining, "serves clients, and does not count in a quorum yet"
 	default:

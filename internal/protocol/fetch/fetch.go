@@ -35,12 +35,7 @@ type missingBlock struct {
 	height uint64
 	source chain.ValidatorID
 	// isSourceLocal says that source is in this site and has not been asked yet.
-	isSourceLocal bool
-	// isAccepted says that a peer has accepted the block.
-	isAccepted bool
-	// hasSeveralHolders says that another peer than firstHolder has named the block.
-	firstHolder                  chain.ValidatorID
-	hasSeveralHolders            bool
+	isSourceLocal                bool
 	firstNamedAt, namedAt, dueAt time.Duration
 	requestCount                 int
 }
@@ -93,33 +88,32 @@ func (f *Fetcher) findMissing(id chain.Hash) *missingBlock {
 // NoteBranch fetches the blocks of a peer's answer that extend the root and that this node lacks.
 // isRelayed says that the relay may still bring them.
 func (f *Fetcher) NoteBranch(from chain.ValidatorID, branch *message.Branch, isRelayed bool) {
-	rootID := f.chain.GetRoot().ID
+	rootID, isFenced := f.chain.GetRoot().ID, f.peers.IsFenced(from)
 	extendsRoot := branch.Parent == rootID
 	for i := range branch.Stances {
 		stance := &branch.Stances[i]
 		// A validator that finds its own lock invalid prefers nothing, and still holds the block.
-		if id := cmp.Or(stance.Preferred, stance.Lock.Child); extendsRoot && !id.IsZero() && f.chain.FindNode(id) == nil {
-			f.noteMissing(id, branch.FromHeight+uint64(i), from, isRelayed && !stance.Accepted, stance.Accepted)
+		if id := cmp.Or(stance.Preferred, stance.Lock.Child); extendsRoot && !id.IsZero() && f.chain.FindNode(id) == nil && (!isFenced || stance.Accepted) {
+			f.noteMissing(id, branch.FromHeight+uint64(i), from, isRelayed && !stance.Accepted)
 		}
 		extendsRoot = extendsRoot || stance.Preferred == rootID
 	}
 }
 
-func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.ValidatorID, isRelayed, isAccepted bool) {
+func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.ValidatorID, isRelayed bool) {
 	if height <= f.chain.GetRoot().Height || height > f.chain.GetHorizon() {
 		return
 	}
 	now, missing := f.step.Now, f.findMissing(id)
 	if missing == nil {
-		if missing = (&missingBlock{id: id, height: height, firstHolder: source, firstNamedAt: now, dueAt: now}); isRelayed {
+		if missing = (&missingBlock{id: id, height: height, firstNamedAt: now, dueAt: now}); isRelayed {
 			missing.dueAt += f.getRelayGrace()
 		}
 		f.missing = append(f.missing, missing)
 		slices.SortStableFunc(f.missing, func(a, b *missingBlock) int { return cmp.Compare(a.height, b.height) })
 		f.missing = f.missing[:min(len(f.missing), maxMissingBlocks)]
 	}
-	missing.namedAt, missing.isAccepted = now, missing.isAccepted || isAccepted
-	missing.hasSeveralHolders = missing.hasSeveralHolders || source != missing.firstHolder
+	missing.namedAt = now
 	if isLocal := f.peers.IsLocal(source); isLocal || !missing.isSourceLocal {
 		missing.source, missing.isSourceLocal = source, isLocal
 	}

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/protocol/fetch"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
 )
@@ -59,5 +60,38 @@ func TestUnacknowledgedDelegateIsReplaced(t *testing.T) {
 		v.Now += time.Second
 		fetcher.Step()
 		require.Equal(t, !isAcknowledged, slices.ContainsFunc(v.PopOutput().Messages, func(sent step.Message) bool { return !delegates[sent.To] }))
+	}
+}
+
+func TestFenceStopsOnlyWhatComesFromTheProposerItself(t *testing.T) {
+	const fenced, other = 2, 3
+	for name, test := range map[string]struct {
+		from                     chain.ValidatorID
+		fenceAge                 time.Duration
+		namesSelf                bool
+		expectsHeld, expectsSent bool
+	}{
+		"from the proposer":     {from: fenced},
+		"from a relay":          {from: other, expectsHeld: true},
+		"after the fence":       {from: fenced, fenceAge: 2 * time.Second, expectsHeld: true},
+		"handover to this node": {from: fenced, namesSelf: true, expectsHeld: true, expectsSent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := parttest.New(t, 9)
+			require.NotContains(t, []chain.ValidatorID{fenced, other}, v.Self.ID)
+			header := chain.Header{Proposer: fenced, Successor: fenced}
+			if test.namesSelf {
+				header.Successor = v.Self.ID
+			}
+			fetcher, block := fetch.New(v.Context, v.Chain, v.Peers), v.BuildBlock(v.Chain.GetRoot(), header)
+			v.Peers.Demote(fenced, peers.Unresponsive, 0)
+			v.Now += test.fenceAge
+			v.PopOutput()
+			fetcher.ReceiveBlock(test.from, message.BlockPrefix{}, block)
+			require.Equal(t, test.expectsHeld, v.Chain.FindNode(block.ID) != nil)
+			require.Equal(t, test.expectsSent, len(v.PopOutput().Messages) > 0)
+			fetcher.NoteBranch(test.from, &message.Branch{FromHeight: 1, Parent: block.Parent, Stances: []snow.Stance{{Preferred: block.ID}}}, true)
+			require.False(t, fetcher.HasMissingBlocks())
+		})
 	}
 }

@@ -7,15 +7,12 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/message"
-	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/relay"
 )
 
 const (
-	// A demoted proposer has handoverBlocks more blocks to name its successor, if they come in time. For ignoreTime, validators
-	// then drop its blocks, which is no more than a delay and so is safe, and a backup takes over.
-	handoverBlocks = 3
-	ignoreTime     = 1500 * time.Millisecond
+	// The copies of a block are tracked until trackedHeights more are decided.
+	trackedHeights = 3
 	// maxTrackedBlocks caps Fetcher.copies. Past it, a block may be relayed twice.
 	maxTrackedBlocks = 512
 )
@@ -40,7 +37,7 @@ func (f *Fetcher) getCopies(block *chain.Block) *blockCopies {
 	if f.copies[block.ID] == nil {
 		isFull := len(f.copies) == maxTrackedBlocks
 		maps.DeleteFunc(f.copies, func(_ chain.Hash, other *blockCopies) bool {
-			return isFull || other.height+handoverBlocks < f.chain.GetRoot().Height
+			return isFull || other.height+trackedHeights < f.chain.GetRoot().Height
 		})
 		f.copies[block.ID] = &blockCopies{height: block.Height}
 	}
@@ -50,7 +47,13 @@ func (f *Fetcher) getCopies(block *chain.Block) *blockCopies {
 // ReceiveBlock acknowledges and relays a peer's block, and adds it to the tree unless it is a notice.
 func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block) {
 	missing := f.findMissing(block.ID)
-	if !f.isIgnored(block) || missing != nil && f.isUnavoidable(missing) {
+	isFenced := from == block.Proposer && f.peers.IsFenced(from) && !block.Flags.Has(chain.FlagNotice) && missing == nil
+	// A fenced proposer's handover spreads from its successor alone, which knows whether it has already taken over.
+	if isFenced && block.Successor == f.step.Self.ID && block.Parent == f.chain.GetTip().ID {
+		isFenced = false
+		f.Publish(block)
+	}
+	if !isFenced {
 		// Two copies enter each site, so the same assignment can arrive twice.
 		if prefix.Assignment.HasWork() && !slices.Contains(f.getCopies(block).assignments, prefix.Assignment) {
 			f.copies[block.ID].assignments = append(f.copies[block.ID].assignments, prefix.Assignment)
@@ -59,27 +62,13 @@ func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefi
 		if !block.Flags.Has(chain.FlagNotice) && f.chain.HoldBlock(block, missing != nil) != nil {
 			f.missing = slices.DeleteFunc(f.missing, func(other *missingBlock) bool { return other == missing })
 			if f.chain.FindNode(block.Parent) == nil {
-				f.noteMissing(block.Parent, block.Height-1, from, true, false)
+				f.noteMissing(block.Parent, block.Height-1, from, true)
 			}
 		}
 	}
 	if prefix.Stamp != 0 {
 		f.step.SendPacket(from, message.KindAck, message.Ack{Stamp: prefix.Stamp}.AppendEncoded)
 	}
-}
-
-// isIgnored applies only to demotions by a notice, which reaches every validator and the proposer itself.
-func (f *Fetcher) isIgnored(block *chain.Block) bool {
-	demotion, isDemoted := f.peers.FindDemotion(block.Proposer)
-	age := f.step.Now - demotion.At
-	isHandoverLate := block.Height > demotion.Height+handoverBlocks || age > f.peers.GetBlockInterval()+f.peers.GetAnswerTimeout()
-	return isDemoted && demotion.Fault != peers.Invalid && demotion.Fault != peers.Silent && age < ignoreTime && isHandoverLate && block.Flags.Has(chain.FlagOwned) && block.Successor == block.Proposer
-}
-
-// isUnavoidable reports whether peers have accepted an ignored block, or keep preferring it. Those that
-// have locked it cannot vote for a rival, so ignoring it any longer could stall the height.
-func (f *Fetcher) isUnavoidable(missing *missingBlock) bool {
-	return missing.isAccepted || missing.hasSeveralHolders && missing.namedAt-missing.firstNamedAt > 3*f.peers.GetAnswerTimeout()
 }
 
 // Publish starts the relay of the node's own block.

@@ -124,7 +124,7 @@ func (f *Forwarder) reportOmission(omitted []*mempool.Entry, accused chain.Valid
 }
 
 // resendLate sends again the transfers that were acknowledged and are in no block. A collector that
-// took them is avoided. One packet of the pool's also goes to a backup, which then has reason to step in.
+// took them is avoided. The first of the pool's also go to backups, which then have reason to step in.
 func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 	if len(late) == 0 {
 		return
@@ -132,8 +132,10 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 	var copied []chain.ValidatorID
 	if l == &f.pending && late[0].Route.To == f.step.Self.ID && !f.pool.Contains(late[0].Payment) {
 		copied = f.proposers // The node is its own collector, and has no other one to turn to.
-	} else if backup, found := f.findResponsive(f.peers.GetRoles().Backups, late[0].Route.ResendCount); found && l == &f.pool {
-		copied = []chain.ValidatorID{backup}
+	} else if backups := f.peers.GetRoles().Backups; l == &f.pool {
+		for index := range min(peers.StandbyCount, len(backups)) {
+			copied = append(copied, f.peers.GetID(backups[(index+peers.StandbyCount*late[0].Route.ResendCount)%len(backups)]))
+		}
 	}
 	f.sendWindowOfCopies(l, late, copied)
 	for _, entry := range late {

@@ -19,6 +19,8 @@ const (
 	StandbyCount = 2
 	// A demoted validator ranks last for demotionTime. One that was only silent has probably been restarted.
 	demotionTime, silentDemotionTime = time.Minute, 10 * time.Second
+	// fenceTime ends a fence, in case a quorum needs the vote of the fenced proposer.
+	fenceTime = time.Second
 )
 
 // Fault is why a proposer was demoted.
@@ -127,7 +129,7 @@ func (v *View) Demote(id chain.ValidatorID, fault Fault, height uint64) {
 	if !isDemoted {
 		v.step.Counters.Demotions++
 	} else if fault == Silent {
-		fault = previous.Fault // A demoted proposer's blocks are ignored, so it also looks silent.
+		fault = previous.Fault // A fenced proposer's blocks are dropped, so it also looks silent.
 	}
 	v.demotions[id], v.roles.isStale = Demotion{v.roster.GetMember(slot).Name, fault, height, v.step.Now}, true
 }
@@ -136,6 +138,13 @@ func (v *View) Demote(id chain.ValidatorID, fault Fault, height uint64) {
 func (v *View) FindDemotion(id chain.ValidatorID) (Demotion, bool) {
 	demotion, found := v.demotions[id]
 	return demotion, found
+}
+
+// IsFenced reports whether a notice has just demoted id. The node then takes no blocks from id itself, so
+// that those still on their way cannot race the backup's. That is no more than a delay, and so is safe.
+func (v *View) IsFenced(id chain.ValidatorID) bool {
+	demotion, isDemoted := v.demotions[id]
+	return isDemoted && demotion.Fault != Invalid && v.step.Now-demotion.At < fenceTime
 }
 
 // ListDemotions returns the demotions in force, oldest first.

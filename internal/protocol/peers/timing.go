@@ -3,6 +3,7 @@ package peers
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -19,6 +20,8 @@ const (
 	minPenalty, maxPenalty = 100 * time.Millisecond, 3200 * time.Millisecond
 	// lossWindow is the number of queries over which the share of unanswered ones is averaged.
 	lossWindow = 50
+	// IsConnected looks at the rounds that closed within connectedWindow of the last one.
+	connectedWindow = 150 * time.Millisecond
 )
 
 // path holds the delays measured to the peers of this site, or to all peers.
@@ -54,6 +57,11 @@ func (p *path) getAckDelay(now time.Duration) time.Duration {
 
 type penalty struct{ until, duration time.Duration }
 
+type closedRound struct {
+	at                      time.Duration
+	queryCount, answerCount int
+}
+
 // Timing measures how fast peers answer, and which of them fail to acknowledge. Every timeout derives from it.
 type Timing struct {
 	step           *step.Context
@@ -65,6 +73,7 @@ type Timing struct {
 	closedQueryCount uint64
 	lastClosedAt     time.Duration
 	lossShare        float64
+	recentRounds     []closedRound
 }
 
 func newTiming(context *step.Context) *Timing {
@@ -98,7 +107,22 @@ func (t *Timing) NoteRound(queryCount, answerCount int) {
 	t.closedQueryCount, t.lastClosedAt = t.closedQueryCount+uint64(queryCount-answerCount), t.step.Now
 	weight := min(1, float64(queryCount)/lossWindow)
 	t.lossShare += weight * (1 - float64(answerCount)/float64(queryCount) - t.lossShare)
+	t.recentRounds = slices.DeleteFunc(t.recentRounds, func(round closedRound) bool { return round.at < t.step.Now-connectedWindow })
+	t.recentRounds = append(t.recentRounds, closedRound{t.step.Now, queryCount, answerCount})
 }
+
+// IsConnected reports whether most queries of the latest rounds were answered in time, and one of those
+// rounds closed after since. If so, a peer's silence since then is not this node's fault.
+func (t *Timing) IsConnected(since time.Duration) bool {
+	surplus := 0
+	for _, round := range t.recentRounds {
+		surplus += 2*round.answerCount - round.queryCount
+	}
+	return surplus > 0 && t.recentRounds[len(t.recentRounds)-1].at > since
+}
+
+// GetUsualRoundTrip returns the 67th percentile of the round trip to any peer, which a fifth of slow peers barely moves.
+func (t *Timing) GetUsualRoundTrip() time.Duration { return t.all.usualRoundTrip }
 
 // GetLossShare returns the share of recent queries that got no answer in time.
 func (t *Timing) GetLossShare() float64 { return t.lossShare }

@@ -37,9 +37,11 @@ type Proposer struct {
 	// at most one child of any parent, even if that child was invalid or lost.
 	ownedHeight uint64
 	// blockedAt is the last time at which no validator could have proposed.
-	blockedAt  time.Duration
-	succession succession
-	arrivals   arrivals
+	blockedAt time.Duration
+	// offers has the latest offer of each peer.
+	offers   []offer
+	watch    watch
+	arrivals arrivals
 }
 
 // Parts are what a Proposer reads and draws on.
@@ -111,15 +113,19 @@ func (p *Proposer) chooseParent() (parent *consensus.Node, isDue bool) {
 	workSince, hasWork := p.forwarder.GetWork()
 	busyAt, idleAt := p.getProposalTimes(parent, rank, workSince)
 	hasWork = hasWork || p.chain.AwaitsRosterChange(parent) || rank == 0 && (p.membership.HasNewRequest() || p.findResignation(parent) != nil)
-	return parent, hasWork && p.step.AwaitDeadline(busyAt) || p.step.AwaitDeadline(idleAt)
+	isDue = hasWork && p.step.AwaitDeadline(busyAt) || p.step.AwaitDeadline(idleAt)
+	return parent, p.confirmTurn(parent, isDue)
 }
 
 // getProposalTimes returns when the node may extend parent if it has work, and if it has none.
 func (p *Proposer) getProposalTimes(parent *consensus.Node, rank int, workSince time.Duration) (busyAt, idleAt time.Duration) {
 	interval := p.peers.GetBlockInterval()
-	switch {
+	switch previous := parent.GetHeader().Successor; {
+	case p.peers.IsFenced(previous):
+		takeoverAt := p.getTakeoverTime(previous, rank)
+		return takeoverAt, takeoverAt
 	case rank > 0:
-		delay := p.getTakeoverTimeout() + proposer.GetBackupDelay(rank)
+		delay := p.getSilenceTimeout() + proposer.GetBackupDelay(rank)
 		return max(parent.ArrivedAt+interval, p.blockedAt+interval, workSince) + delay, max(parent.ArrivedAt+proposer.IdleInterval, p.blockedAt) + delay
 	case p.isRacing():
 		return p.getRacingTimes(parent)

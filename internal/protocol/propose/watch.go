@@ -1,0 +1,231 @@
+package propose
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/membership"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/proposer"
+)
+
+// Every replacement within a term takes the same steps. A backup sends all validators a notice, on which
+// they fence the proposer. It waits one round trip for the blocks that passed before the fence, and extends
+// the last of them. journal/sick-proposers.md has the measurements.
+const (
+	// The probes feed a cumulative-sum test. A failure adds 1 to the suspicion, and every probe subtracts
+	// toleratedFailureShare and the node's own loss share. Three failures in a row exceed maxSuspicion.
+	toleratedFailureShare, maxSuspicion = 0.2, 2
+	// minSilenceTimeout is how late a block must be before a backup steps in.
+	minSilenceTimeout = 100 * time.Millisecond
+	// A node that loses over maxOwnLossShare of its own queries takes itself to be at fault.
+	maxOwnLossShare = 0.45
+	// For overloadMemory after a sign of overload or of a stall, the proposer gets overloadFactor times as long.
+	overloadMemory, overloadFactor = 2 * time.Second, 3
+	// Under overload, lateness alone demotes no proposer within demotionInterval of another.
+	demotionInterval = 6 * time.Second
+)
+
+// probe is an offer that has not yet shown the proposer to be healthy. It succeeds once it is acknowledged
+// and the proposer's latest block as of then has arrived, which tests the core, datagrams and streams alike.
+type probe struct {
+	stamp  uint64
+	sentAt time.Duration
+	// nextHeight is that of the acknowledgement, or 0.
+	nextHeight uint64
+}
+
+// watch is what a backup knows about the proposer.
+type watch struct {
+	incumbent chain.ValidatorID
+	// offeredTip is the tip of the last offer.
+	offeredTip chain.Hash
+	// probes are those without a result. The last probe was sent at probedAt.
+	probes    []probe
+	probedAt  time.Duration
+	suspicion float64
+	// successor is the one that the last committed block names.
+	successor       chain.ValidatorID
+	overloadedUntil time.Duration
+}
+
+// NoteAck records an acknowledgement, which may be that of an offer.
+func (p *Proposer) NoteAck(ack message.Ack) {
+	if index := slices.IndexFunc(p.watch.probes, func(sent probe) bool { return sent.stamp == ack.Stamp }); index >= 0 {
+		p.watch.probes[index].nextHeight = ack.NextHeight
+	}
+}
+
+// NoteChanges demotes the proposers of invalid blocks, and those that were replaced without a notice.
+func (p *Proposer) NoteChanges(changes *consensus.Changes) {
+	p.arrivals.noteBlocks(changes.Held)
+	for _, node := range changes.Rejected {
+		if parent := p.chain.FindNode(node.Block.Parent); parent != nil && parent.IsAttached() {
+			p.peers.Demote(node.Block.Proposer, peers.Invalid, node.Height)
+		}
+	}
+	for _, node := range changes.Committed {
+		if _, isDemoted := p.peers.FindDemotion(p.watch.successor); !isDemoted && node.Block.Proposer != p.watch.successor && p.gates.IsFit() {
+			p.peers.Demote(p.watch.successor, peers.Silent, node.Height)
+		}
+		p.watch.successor = node.Block.Successor
+	}
+}
+
+// ReceiveNotice demotes the proposer that a backup's notice names, unless the chain has moved on since.
+func (p *Proposer) ReceiveNotice(notice *chain.Header) {
+	fault, lifetime := peers.Unresponsive, uint64(offerLifetime)
+	switch {
+	case notice.Flags.Has(chain.FlagOmitting):
+		fault, lifetime = peers.Omitting, 2*offerLifetime
+	case notice.Flags.Has(chain.FlagSilent):
+		fault, lifetime = peers.Silent, 1
+	}
+	if notice.Height+lifetime >= p.chain.GetTip().Height {
+		p.peers.Demote(notice.Successor, fault, notice.Height)
+	}
+}
+
+// watchProposer probes the proposer, and demotes it if it omits transfers or fails the probes.
+func (p *Proposer) watchProposer() {
+	w, roles, tip, accused := &p.watch, p.peers.GetRoles(), p.chain.GetTip(), p.forwarder.TakeOmission()
+	if len(roles.Proposers) == 0 {
+		return
+	}
+	if incumbent := p.peers.GetID(roles.Proposers[0]); incumbent != w.incumbent {
+		w.incumbent, w.probes, w.suspicion = incumbent, nil, 0
+		if roles.Rank > 0 && incumbent != tip.GetHeader().Successor {
+			p.blockedAt = p.step.Now // The new proposer gets its full time before a backup steps in.
+		}
+	}
+	if !p.peers.HasQuorum() || tip.GetHeader().Flags.Has(chain.FlagBacklog) || tip.Block != nil && len(tip.Block.Transfers) >= chain.MaxBlockTransfers/2 {
+		w.overloadedUntil = p.step.Now + overloadMemory
+	}
+	// The first backups may be sick too, so the others join in once the proposer fails to acknowledge them.
+	isCandidate := peers.IsOnStandby(roles) || peers.IsOnStandby(p.peers.GetNextRoles()) ||
+		slices.ContainsFunc(roles.Backups, p.peers.IsSelf) && (w.suspicion > 0 || p.peers.HasMissedAck(w.incumbent))
+	isFit := p.gates.IsFit() && p.membership.GetMode() == membership.Running && p.peers.GetLossShare() <= maxOwnLossShare && p.peers.HasQuorum()
+	if p.isRacing() || roles.Rank == 0 || !isCandidate || !isFit {
+		w.probes, w.suspicion = nil, 0
+		return
+	}
+	p.probeProposer()
+	switch {
+	case accused == w.incumbent:
+		p.sendNotice(w.incumbent, chain.FlagOmitting)
+	case w.suspicion > maxSuspicion && p.isConnected() && !p.isDemotionLimited():
+		p.sendNotice(w.incumbent, chain.FlagUnresponsive)
+	}
+}
+
+// probeProposer offers after each block, and in each block interval while the proposer is in doubt.
+func (p *Proposer) probeProposer() {
+	w, tip := &p.watch, p.chain.GetTip()
+	w.probes = slices.DeleteFunc(w.probes, func(sent probe) bool {
+		hasSucceeded := sent.nextHeight != 0 && sent.nextHeight <= tip.Height+1
+		if !hasSucceeded && !p.step.AwaitDeadline(sent.sentAt+p.getProbeTimeout()) {
+			return false
+		}
+		if !hasSucceeded {
+			w.suspicion++
+		}
+		w.suspicion = min(max(w.suspicion-toleratedFailureShare-p.peers.GetLossShare(), 0), 2*maxSuspicion)
+		return true
+	})
+	if w.offeredTip == tip.ID && len(w.probes) == 0 && w.suspicion == 0 || !p.step.AwaitDeadline(w.probedAt+proposer.BlockInterval) {
+		return
+	}
+	sent := probe{stamp: p.step.NewStamp(), sentAt: p.step.Now}
+	w.offeredTip, w.probedAt, w.probes = tip.ID, p.step.Now, append(w.probes, sent)
+	p.step.SendPacket(w.incumbent, message.KindOffer, message.Offer{Stamp: sent.stamp, Process: p.step.Process, TipHeight: tip.Height}.AppendEncoded)
+}
+
+// getProbeTimeout does not depend on the block interval or on acknowledgements, which a sick proposer stretches.
+func (p *Proposer) getProbeTimeout() time.Duration {
+	return p.allowForOverload(2*p.peers.GetUsualRoundTrip() + proposer.BlockInterval)
+}
+
+func (p *Proposer) allowForOverload(timeout time.Duration) time.Duration {
+	if p.step.Now < p.watch.overloadedUntil {
+		return overloadFactor * timeout
+	}
+	return timeout
+}
+
+// isDemotionLimited reports whether the network is overloaded and has lately demoted a proposer.
+func (p *Proposer) isDemotionLimited() bool {
+	return p.step.Now < p.watch.overloadedUntil && slices.ContainsFunc(p.peers.ListDemotions(), func(demotion peers.Demotion) bool {
+		return p.step.Now-demotion.At < demotionInterval
+	})
+}
+
+// getSilenceTimeout returns how late a block must be before the first backup steps in. A proposer that
+// acknowledges is alive, and gets longer.
+func (p *Proposer) getSilenceTimeout() time.Duration {
+	w, timeout := &p.watch, max(minSilenceTimeout, p.peers.GetAnswerTimeout())
+	if isSilent := len(w.probes) > 0 && p.step.AwaitDeadline(w.probes[0].sentAt+timeout) || p.peers.HasMissedAck(w.incumbent); !isSilent {
+		return p.getProbeTimeout() + p.getUnfitDelay()
+	}
+	return p.allowForOverload(timeout) + p.getUnfitDelay()
+}
+
+// getUnfitDelay returns how much longer a backup waits because its own link or core is in doubt.
+func (p *Proposer) getUnfitDelay() time.Duration {
+	if p.isConnected() {
+		return 0
+	}
+	return proposer.GetBackupDelay(peers.StandbyCount + 2)
+}
+
+// isConnected reports whether the node's peers have answered it within the time of a probe.
+func (p *Proposer) isConnected() bool {
+	return p.peers.GetLossShare() <= maxOwnLossShare && p.peers.IsConnected(p.step.Now-p.getProbeTimeout())
+}
+
+// getTakeoverTime returns when the validator of this rank proposes in place of the fenced one. That
+// one itself hands over at once.
+func (p *Proposer) getTakeoverTime(fenced chain.ValidatorID, rank int) time.Duration {
+	demotion, _ := p.peers.FindDemotion(fenced)
+	if fenced == p.step.Self.ID {
+		return demotion.At
+	}
+	return max(demotion.At+p.peers.GetAnswerTimeout(), p.blockedAt) + proposer.GetBackupDelay(max(rank, 1)) + p.getUnfitDelay()
+}
+
+// confirmTurn reports whether a proposal that isDue goes ahead. One that would replace the parent's
+// successor first sends a notice, unless this node's own link is in doubt.
+func (p *Proposer) confirmTurn(parent *consensus.Node, isDue bool) bool {
+	previous := parent.GetHeader().Successor
+	demotion, _ := p.peers.FindDemotion(previous)
+	switch {
+	case !isDue:
+		return false
+	case previous == p.step.Self.ID:
+		return !p.peers.IsFenced(previous) || p.findResignation(parent) != nil
+	case demotion.Fault == peers.Invalid || !p.isConnected():
+		return true
+	default:
+		return !p.sendNotice(previous, chain.FlagSilent)
+	}
+}
+
+// sendNotice tells every validator, accused first, that accused is demoted. It reports whether that is news.
+func (p *Proposer) sendNotice(accused chain.ValidatorID, fault chain.BlockFlags) (isSent bool) {
+	if p.peers.IsFenced(accused) {
+		return false
+	}
+	notice := chain.NewBlock(chain.Header{
+		Rules: chain.Rules2, Height: p.chain.GetTip().Height, Epoch: p.step.Epoch, Proposer: p.step.Self.ID, Process: p.step.Process,
+		Flags: chain.FlagNotice | fault, Successor: accused,
+	}, nil, nil)
+	if p.ReceiveNotice(&notice.Header); !p.peers.IsFenced(accused) {
+		return false
+	}
+	p.step.SendBlock(accused, message.BlockPrefix{}, notice)
+	p.fetcher.Publish(notice)
+	p.step.WakeAt(p.step.Now)
+	return true
+}
