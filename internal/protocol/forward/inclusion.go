@@ -16,7 +16,7 @@ const (
 	maxInclusionTimeout = 4 * time.Second
 	// A check visits every entry, so a longer queue is checked less often, and the cost stays constant.
 	checkIntervalPerEntry = 20 * time.Microsecond
-	// poolLifetime is how long the pool keeps a transfer that is not decided.
+	// poolLifetime is how long the pool keeps a transfer that is not decided although there is a quorum.
 	poolLifetime = 20 * time.Second
 )
 
@@ -64,7 +64,7 @@ func (f *Forwarder) checkEntries(l *link) {
 		route := &entry.Route
 		isPromised := route.PromisedHeight != 0 && route.PromisedHeight <= tip.Height
 		isDue := entry.IsTaken() && (now >= route.CheckAt || isPromised)
-		if isPool && now-entry.AddedAt > poolLifetime {
+		if isPool && f.peers.HasQuorum() && min(now-entry.AddedAt, f.peers.GetQuorumTime()) > poolLifetime {
 			f.step.Counters.DroppedTransfers += uint64(len(l.Remove(entry.NonceKey())))
 			continue
 		}
