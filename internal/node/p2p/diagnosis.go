@@ -87,6 +87,15 @@ func (n *Network) diagnoseSilence(addresses []netip.AddrPort) {
 	default:
 		cause = fmt.Sprintf("the peer at %s answers over TCP but not over UDP: firewalls must pass both, and peers must reach this node at %s", address, self)
 	}
+	n.reportIsolationCause(cause)
+}
+
+// reportIsolationCause also logs cause, once for each isolation: a node that was started by hand is in
+// no status report until it has joined.
+func (n *Network) reportIsolationCause(cause string) {
+	if cause != "" && n.isIsolated() && n.isolationCause.getText(n.getTime()) == "" {
+		n.config.Logger.Warn("this node hears from no peer", "cause", cause)
+	}
 	n.isolationCause.setText(n.getTime(), cause)
 }
 

@@ -3,8 +3,11 @@ package p2p
 import (
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -46,17 +49,25 @@ func TestIsolatedNodeNamesTheCause(t *testing.T) {
 		change(&config)
 		return startNode(t, config).address
 	}
-	nodes := map[string]*testNode{}
+	nodes, logDirectory := map[string]*testNode{}, t.TempDir()
 	for expected, address := range map[string]string{
 		"another credential": startOther(func(c *Config) { c.Credential = NewCredential() }),
 		"has genesis":        startOther(func(c *Config) { c.GenesisHash[0]++ }),
 		"but not over UDP":   startStreamOnlyPeer(t, ProtocolVersion),
 		"no peer answers":    listenNode(t, newTestConfig(1)).address,
 	} {
-		nodes[expected] = startNode(t, newTestConfig(2, address))
+		logFile, err := os.Create(filepath.Join(logDirectory, expected))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = logFile.Close() })
+		config := newTestConfig(2, address)
+		config.Logger = slog.New(slog.NewTextHandler(logFile, nil))
+		nodes[expected] = startNode(t, config)
 	}
 	for expected, node := range nodes {
 		waitForText(t, node.GetIsolationCause, expected)
+		logged, err := os.ReadFile(filepath.Join(logDirectory, expected))
+		require.NoError(t, err)
+		require.Contains(t, string(logged), "hears from no peer")
 	}
 }
 
