@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -23,10 +24,18 @@ func (r *Report) addDiagnosis(current inventory.Inventory) {
 	}
 	var overload []string
 	r.Bottleneck, overload = findBottleneck(current)
-	r.Findings = slices.Concat(r.Findings, describeDisagreement(current), overload, describeDemotions(current), describeDiskForecast(current))
+	r.Findings = slices.Concat(r.Findings, describeDisagreement(current), overload, describeDemotions(current), describeDiskForecast(current), describeSilentHosts(r))
 	if r.HealthCounts[client.HealthServing] == 0 {
 		r.Advice = adviseRecovery(current)
 	}
+}
+
+func describeSilentHosts(report *Report) []string {
+	if len(report.UnreachableHosts) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("hosts that do not answer: %s. Start their agents, pass their new addresses to 'snownet up --hosts', or forget them with 'snownet host remove'",
+		inventory.FormatNames(slices.Sorted(maps.Keys(report.UnreachableHosts))))}
 }
 
 func describeMissingHeights(current inventory.Inventory, missing inventory.Heights) string {

@@ -24,18 +24,24 @@ const creationLockName = "creation.lock"
 // Create makes the network's genesis and the files of its nodes, without starting them. On an
 // existing network it checks that options agree with it, and finishes an interrupted creation.
 func (n *Network) Create(ctx context.Context, options UpOptions) error {
+	_, err := n.ensureNetwork(ctx, options)
+	return err
+}
+
+// ensureNetwork is Create. It also returns the error of each host that could not create its lost nodes again.
+func (n *Network) ensureNetwork(ctx context.Context, options UpOptions) (hostFailures map[string]error, err error) {
 	if err := options.Validate(); err != nil {
-		return err
+		return nil, err
 	}
 	if err := n.restoreLostState(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	if !statefile.Exists(n.getPath(stateFileName)) {
 		if err := options.ValidateForCreation(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return n.runCreationLocked(ctx, func() error {
+	err = n.runCreationLocked(ctx, func() error {
 		err := n.moveHosts(ctx, options.HostAddresses)
 		if errors.Is(err, ErrNoNetwork) {
 			return n.createNetwork(ctx, options)
@@ -52,11 +58,12 @@ func (n *Network) Create(ctx context.Context, options UpOptions) error {
 		if err := n.addHosts(ctx, options.HostAddresses); err != nil {
 			return err
 		}
-		if err := n.replaceMissingNodes(ctx, options.ToRelease); err != nil {
+		if hostFailures, err = n.replaceMissingNodes(ctx, options.ToRelease); err != nil {
 			return err
 		}
 		return n.resumeCreation(ctx)
 	})
+	return hostFailures, err
 }
 
 func (n *Network) runCreationLocked(ctx context.Context, run func() error) error {

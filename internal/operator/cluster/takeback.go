@@ -142,35 +142,35 @@ func (s *state) applyMoves(moves map[string]string) {
 }
 
 // replaceMissingNodes creates the nodes again whose files are gone from a host that answers, as if they
-// had been wiped. release may be empty.
-func (n *Network) replaceMissingNodes(ctx context.Context, release string) error {
+// had been wiped. release may be empty. It returns the error of each host that failed.
+func (n *Network) replaceMissingNodes(ctx context.Context, release string) (map[string]error, error) {
 	statuses, err := n.collectStatuses(ctx, nil, processLimits)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	missing := filterSlice(statuses, func(status NodeStatus) bool {
-		return status.State == inventory.Active && status.Reason == missingFilesReason
-	})
+	missing := filterSlice(statuses, hasLostFiles)
 	if len(missing) == 0 {
-		return nil
+		return nil, nil
 	}
 	current, err := n.readState()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, node := range missing {
 		probeCtx, cancel := context.WithTimeout(ctx, decisionLimits.probeTimeout)
 		detail, err := inventory.Probe(probeCtx, n.newNodeClient(node.APIURL), node.Name, current.GenesisHash)
 		if cancel(); err == nil {
-			return fmt.Errorf("host %s has no files for %s, which still runs there as process %d: restore its files or the agent's previous --dir, or stop that process", node.Host, node.Name, detail.PID)
+			return nil, fmt.Errorf("host %s has no files for %s, which still runs there as process %d: restore its files or the agent's previous --dir, or stop that process", node.Host, node.Name, detail.PID)
 		}
 	}
 	release = cmp.Or(release, findMostCommonRelease(statuses, current.Settings.FirstRelease))
 	_, failures := n.surveyHosts(ctx, current, release)
-	n.reportHostFailures(failures)
-	names := inventory.ListNames(filterSlice(missing, func(status NodeStatus) bool { return failures[status.Host] == nil }))
+	listUnfailed := func() []string {
+		return inventory.ListNames(filterSlice(missing, func(status NodeStatus) bool { return failures[status.Host] == nil }))
+	}
+	names := listUnfailed()
 	if len(names) == 0 {
-		return nil
+		return failures, nil
 	}
 	n.ReportProgress("creating %s again with new keys, because their files are gone", inventory.FormatNames(names))
 	entries := mapSlice(current.findEntries(names), func(entry *nodeEntry) nodeEntry {
@@ -178,7 +178,14 @@ func (n *Network) replaceMissingNodes(ctx context.Context, release string) error
 		return *entry
 	})
 	// The entries stay active throughout, so that an interrupted call is repeated by the next one.
-	created, failures, err := n.createOnHosts(ctx, current, entries, provisioning{})
-	n.reportHostFailures(failures)
-	return errors.Join(err, n.activateNodes(ctx, created), n.RecordEvent(events.Event{Action: events.Wipe, Nodes: names}))
+	created, creationFailures, err := n.createOnHosts(ctx, current, entries, provisioning{})
+	maps.Copy(failures, creationFailures)
+	if names = listUnfailed(); len(names) == 0 {
+		return failures, err
+	}
+	return failures, errors.Join(err, n.activateNodes(ctx, created), n.RecordEvent(events.Event{Action: events.Wipe, Nodes: names}))
+}
+
+func hasLostFiles(status NodeStatus) bool {
+	return status.State == inventory.Active && status.Reason == missingFilesReason
 }

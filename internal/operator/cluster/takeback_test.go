@@ -81,6 +81,26 @@ func TestHostThatReturnsEmptyIsTakenBack(t *testing.T) {
 	require.Equal(t, []string{"n0", "n1"}, findNames(t, network, NodeStatus.IsServing))
 }
 
+func TestUpNamesWhyALostNodeCannotBeCreatedAgain(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	started := startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 1, started)
+	_, err := network.Down(t.Context(), DownOptions{})
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(started.options.RootDirectory))
+	_, err = network.Up(t.Context(), UpOptions{})
+	requireErrorText(t, err, `the host cannot create it again: release "default" is not on the host`)
+}
+
+func TestStatusSaysWhatToDoAboutASilentHost(t *testing.T) {
+	statuses := []NodeStatus{{Node: Node{Name: "n0", Host: "a.example:7400", State: inventory.Active}, HostUnreachable: true}}
+	report := buildReport(statuses)
+	report.addDiagnosis(inventory.Inventory{Nodes: statuses})
+	require.Len(t, report.Findings, 1)
+	require.Regexp(t, "a.example:7400.*snownet host remove", report.Findings[0])
+}
+
 func TestOperatorFileOfAnEarlierNetworkIsRefused(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)

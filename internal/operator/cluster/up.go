@@ -28,7 +28,8 @@ func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
 			return nil, err
 		}
 	}
-	if err := n.Create(ctx, options); err != nil {
+	creationFailures, err := n.ensureNetwork(ctx, options)
+	if err != nil {
 		return nil, err
 	}
 	ctx, endCommand, err := n.beginCommand(ctx)
@@ -45,7 +46,10 @@ func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
 			return nil, err
 		}
 	}
-	starter := nodeStarter{network: n, release: options.ToRelease, attemptCounts: map[string]int{}}
+	starter := nodeStarter{network: n, release: options.ToRelease, attemptCounts: map[string]int{}, creationFailures: creationFailures}
+	for _, advice := range describeSilentHosts(buildReport(statuses)) {
+		n.ReportProgress("%s", advice)
+	}
 	starter.startNodes(ctx, statuses)
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
 		return nil, err
@@ -80,6 +84,8 @@ type nodeStarter struct {
 	release string
 	// attemptCounts is maxStartAttempts for a node that has been seen running, or has been started.
 	attemptCounts map[string]int
+	// creationFailures holds the error of each host that could not create its lost nodes again.
+	creationFailures map[string]error
 }
 
 // startNodes starts or resumes the nodes that need it and have attempts left, and reports whether there were any.
@@ -87,7 +93,7 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 	namesByAction := map[host.Action][]string{}
 	for _, status := range statuses {
 		switch {
-		case s.attemptCounts[status.Name] >= maxStartAttempts || status.Reserved != "":
+		case s.attemptCounts[status.Name] >= maxStartAttempts || status.Reserved != "" || hasLostFiles(status):
 		case status.Paused:
 			namesByAction[host.Resume] = append(namesByAction[host.Resume], status.Name)
 		case classifyMember(classifyStart)(status) == applicable:
@@ -114,18 +120,26 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 	return len(namesByAction) > 0
 }
 
+func (s nodeStarter) explainLostFiles(status NodeStatus) NodeStatus {
+	if err := s.creationFailures[status.Host]; err != nil && hasLostFiles(status) {
+		status.Reason = "its files are gone, and the host cannot create it again: " + err.Error()
+	}
+	return status
+}
+
 func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64) (latest []NodeStatus, err error) {
 	var enoughSince time.Time
 	// Under churn, all nodes may never serve at the same time.
 	hasServed := map[string]bool{}
 	err = s.network.waitUntil(ctx, "serve", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
-		latest = statuses
-		active := filterSlice(statuses, func(status NodeStatus) bool { return status.State == inventory.Active && !status.Unmanaged })
+		isActive := func(status NodeStatus) bool { return status.State == inventory.Active && !status.Unmanaged }
+		latest = mapSlice(statuses, s.explainLostFiles)
+		active := filterSlice(latest, isActive)
 		awaited := filterSlice(active, func(status NodeStatus) bool {
 			hasServed[status.Name] = status.IsServing() || status.Reserved != "" && (hasServed[status.Name] || status.Owned)
 			return !hasServed[status.Name]
 		})
-		if s.startNodes(ctx, active) {
+		if s.startNodes(ctx, filterSlice(statuses, isActive)) {
 			return awaited, nil
 		}
 		allowedCount := len(active) - int(math.Ceil(minReady*float64(len(active))-1e-9))
