@@ -16,6 +16,7 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 import time
 
 import harness
@@ -43,6 +44,7 @@ class Fleet:
         self.network = network
         self.agents: list[Agent] = []
         self.started_count = 0
+        self.replacements: list[harness.Document] = []
         self.hosts_path = network.output_directory / "hosts.txt"
 
     def start_agent(self) -> None:
@@ -77,13 +79,23 @@ class Fleet:
         for agent in list(self.agents):
             self.destroy_host(agent)
 
-    def replace_host(self, kills_first: bool, prefers_archive: bool) -> harness.Document:
-        """Removes one host and adds a fresh one. A host is killed only if two others hold the whole history."""
-        nodes = [node for node in self.network.list_nodes() if node["state"] == "active"]
+    def choose_host(self) -> tuple[Agent, bool, bool]:
+        """Returns the next host to replace, whether it holds the whole history, and whether to kill it.
+
+        Kills and removals alternate, among the archives and among the other hosts. An archive's host takes every
+        second turn, but only while another holds the whole history too, and a copy of a long chain takes many turns.
+        """
+        all_nodes = self.network.list_nodes()
+        nodes = [node for node in all_nodes if node["state"] == "active"]
         complete_hosts = {node["host"] for node in nodes if node["archive"] and node.get("detail", {}).get("history_from_height") == 1}
-        candidates = [agent for agent in self.agents if any(node["host"] == agent.address for node in nodes)]
-        agent = random.choice([agent for agent in candidates if (agent.address in complete_hosts) == prefers_archive] or candidates)
-        is_killed = kills_first and len(complete_hosts - {agent.address}) >= 2
+        other_hosts = {node["host"] for node in nodes} - {node["host"] for node in all_nodes if node["archive"] and node["state"] != "drained"}
+        has_archive = len(complete_hosts) >= 2 and not any(replacement["had_archive"] for replacement in self.replacements[-1:])
+        agent = random.choice([agent for agent in self.agents if agent.address in (complete_hosts if has_archive else other_hosts)])
+        return agent, has_archive, sum(replacement["had_archive"] == has_archive for replacement in self.replacements) % 2 == 0
+
+    def replace_host(self) -> None:
+        """Removes one host and adds a fresh one."""
+        agent, has_archive, is_killed = self.choose_host()
         if is_killed:
             self.destroy_host(agent)
         seconds = self.network.time_command("host", "remove", agent.address)
@@ -91,7 +103,8 @@ class Fleet:
             self.destroy_host(agent)
         self.start_agent()
         self.network.run_command("up", "--hosts", self.hosts_path)
-        return {"is_killed": is_killed, "had_archive": agent.address in complete_hosts, "removal_seconds": seconds}
+        self.replacements.append({"is_killed": is_killed, "had_archive": has_archive, "removal_seconds": seconds})
+        print(self.replacements[-1], file=sys.stderr)
 
 
 def copy_chain(source: pathlib.Path, destination: pathlib.Path) -> None:
@@ -199,10 +212,9 @@ def main() -> None:
                 print(json.dumps(samples[-1]), file=sample_log, flush=True)
 
         network.repeat_call(record_sample, 5)
-        replacements: list[harness.Document] = []
         while time.time() + arguments.host_interval < churn_start_time + arguments.seconds:
             time.sleep(arguments.host_interval)
-            replacements.append(fleet.replace_host(kills_first=len(replacements) % 2 == 0, prefers_archive=len(replacements) % 4 >= 2))
+            fleet.replace_host()
         harness.sleep_until(churn_start_time + arguments.seconds)
         churn_samples, churn_seconds = list(samples), round(time.time() - churn_start_time)
         churn.send_signal(signal.SIGINT)
@@ -217,12 +229,14 @@ def main() -> None:
             for name in churn_samples[0] if name != "time"}
         event_log_peaks = peaks.pop("event log, KiB")
         report = {
-            "churn_seconds": churn_seconds, "joins": joins, "churn": churned, "host_replacements": replacements, "peaks_by_third": peaks,
+            "churn_seconds": churn_seconds, "joins": joins, "churn": churned, "host_replacements": fleet.replacements, "peaks_by_third": peaks,
             "event_log_kib": event_log_peaks[-1], "replay": harness.summarize_replay(summary), "audit": verdicts}
         checks = {
             "a fresh node serves within 5 s": max(join["serving_seconds"] for join in joins) <= 5,
             "a fresh node votes within 8 s": max(join["voting_seconds"] for join in joins) <= 8,
             "no action fails": churn.returncode == 0,
+            "hosts with and without an archive are both killed and removed":
+                len({(replacement["is_killed"], replacement["had_archive"]) for replacement in fleet.replacements}) == 4,
             "every height is held": not network.run_command("status").get("missing_heights"),
             "the event log is within its cap": event_log_peaks[-1] << 10 <= EVENT_LOG_CAP_BYTES,
         } | {f"{name} is flat": values[2] <= MAX_GROWTH * values[1] for name, values in peaks.items()}
