@@ -45,7 +45,7 @@ directory, unless --keep or --dir is given.`,
 		Args: cobra.NoArgs,
 	}
 	keep := command.Flags().Bool("keep", false, "leave the network running in --dir")
-	duration := command.Flags().Duration("duration", 10*time.Second, "how long to send transfers")
+	duration := command.Flags().Duration("duration", 5*time.Second, "how long to send transfers")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if *duration <= 0 {
 			return newUsageError("--duration %s must be positive", *duration)
