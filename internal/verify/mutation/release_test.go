@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
@@ -92,10 +94,13 @@ func TestUnchangedReleasePassesTheUpgrade(t *testing.T) {
 // The runs are sequential and the test is not parallel, because it compares their latencies.
 func TestCompareFlagsASlowdownOnly(t *testing.T) {
 	binaryPath, slowPath := buildRelease(t), buildRelease(t, "-overlay", writeOverlay(t, slowdownBug))
+	// With equal round trips, the latency does not depend on which nodes propose.
+	scenarioPath := filepath.Join(t.TempDir(), "steady.yaml")
+	const scenario = "network: {nodes: 3, sites: 3, site_rtt: [50ms]}\nload: {rate: 200, duration: 12s}\nlimits: {p99: 1s, max: 2s, conflict_p99: 1500ms, memory: 512MiB}\n"
+	require.NoError(t, os.WriteFile(scenarioPath, []byte(scenario), 0o600))
 	rehearseRelease := func(releasePath string) (outputDirectory string) {
 		outputDirectory = t.TempDir()
-		run, _ := runJSONCommand[report.Run](t, binaryPath, "run", "../../../examples/scenarios/steady-load.yaml", "--output", outputDirectory,
-			"--nodes=3", "--rate=200", "--time-scale=0.4", "--release=default="+releasePath)
+		run, _ := runJSONCommand[report.Run](t, binaryPath, "run", scenarioPath, "--output", outputDirectory, "--release=default="+releasePath)
 		t.Log("\n" + run.Format())
 		return outputDirectory
 	}
