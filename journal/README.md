@@ -16,6 +16,7 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | Validator | [ledger](ledger.md) | Unordered nonces and their caps |
 | | [nonce-window](nonce-window.md) | Guaranteed and borrowed gaps, in place of expiry |
 | | [rule-versions](rule-versions.md) | Results in the header, speculative execution, snapshot commitments and activation |
+| | [stored-outcomes](stored-outcomes.md) | Proving and correcting the results that release 1 stored |
 | | [storage](storage.md) | The log, the history index and recovery |
 | | [old-disks](old-disks.md) | The high-water mark, the salvage of damaged history, and when data counts as pruned |
 | | [state-sync](state-sync.md) | Snapshots, catching up and backfill |

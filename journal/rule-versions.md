@@ -80,7 +80,7 @@ They have no hash, and release 1 could store wrong ones.
 | **Replay from the genesis** | Chosen. It downloads those blocks twice, so other nodes than archives stop at 4,096 heights |
 
 The replay keeps 16 bytes a height, and the outcomes of any block that arrived with wrong ones, so the copy is right even if every
-peer is wrong. A wrong version-1 outcome that a node already stores is not found this way: it stays until that node is resynced.
+peer is wrong. [stored-outcomes.md](stored-outcomes.md) covers the outcomes that a node already stores.
 
 ## Activation
 

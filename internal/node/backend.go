@@ -160,7 +160,7 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 
 	// searchedFrom is the lowest height from which every block up to height was searched.
 	searchedFrom := n.findFirstStoredHeight(height)
-	use, err := n.storage.History.FindNonceUse(key)
+	use, err := readChecked(ctx, n.firstCheckDone, func() (chain.NonceUse, error) { return n.storage.History.FindCheckedNonceUse(key) })
 	if err == nil {
 		return use, nil
 	}
@@ -195,9 +195,9 @@ func convertAbsence(doubt error) error {
 	return fmt.Errorf("%w: it lacks that history, and %w", api.ErrUnavailable, doubt)
 }
 
-// findFirstStoredHeight returns the start of the history's range that contains height, or height+1.
+// findFirstStoredHeight returns the start of the history's checked range that contains height, or height+1.
 func (n *Node) findFirstStoredHeight(height uint64) uint64 {
-	for _, stored := range n.storage.History.ListRanges() {
+	for _, stored := range n.storage.History.ListCheckedRanges() {
 		if stored.Contains(height) {
 			return stored.First
 		}
@@ -207,7 +207,7 @@ func (n *Node) findFirstStoredHeight(height uint64) uint64 {
 
 // ReadBlock implements api.Backend.
 func (n *Node) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
-	block, err := n.storage.History.ReadBlock(height)
+	block, err := readChecked(context.Background(), n.firstCheckDone, func() (chain.ExecutedBlock, error) { return n.storage.History.ReadCheckedBlock(height) })
 	err = n.retryAtPeers(err, func(ctx context.Context, peers *statesync.RemoteHistory, epoch uint32) (err error) {
 		block, err = peers.ReadBlock(ctx, epoch, height)
 		return err
@@ -225,10 +225,12 @@ func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 	return header, id, err
 }
 
-// retryAtPeers calls read if localError says that the local history lacks a block or holds it damaged.
+// retryAtPeers calls read if localError says that the local history lacks a block, or holds it damaged
+// or unchecked.
 func (n *Node) retryAtPeers(localError error, read func(context.Context, *statesync.RemoteHistory, uint32) error) error {
-	damage, isDamaged := errors.AsType[*store.DamageError](localError)
-	if !isDamaged && !errors.Is(localError, store.ErrNotStored) {
+	_, isDamaged := errors.AsType[*store.DamageError](localError)
+	isHeld := isDamaged || errors.Is(localError, store.ErrUnchecked)
+	if !isHeld && !errors.Is(localError, store.ErrNotStored) {
 		return localError
 	}
 	s := n.currentSession.Load()
@@ -239,8 +241,8 @@ func (n *Node) retryAtPeers(localError error, read func(context.Context, *states
 		return nil
 	case !errors.Is(err, statesync.ErrGone):
 		return convertAbsence(err)
-	case isDamaged: // The salvage may still recover the block.
-		return convertAbsence(damage)
+	case isHeld: // The salvage or the check may still make the block readable.
+		return convertAbsence(localError)
 	}
 	return convertAbsence(s.checkBackfillIsDone())
 }

@@ -15,26 +15,41 @@ const (
 	// backfillInterval is the pause between checks for a gap. It doubles after each failure.
 	backfillInterval    = time.Second
 	maxBackfillInterval = 30 * time.Second
+	// uncheckedReadTimeout is how long a read waits for the check of a stored outcome before it asks peers.
+	uncheckedReadTimeout = time.Second
 )
 
-// backfillWorker decides when the history's gaps are filled.
+// backfillWorker decides when the history's outcomes are checked, and when its gaps are filled.
 type backfillWorker struct {
-	backfiller *statesync.Backfiller
-	depth      uint64
-	isArchive  func() bool
-	timer      coarseTimer
-	health     *healthMonitor
-	logger     *slog.Logger
+	backfiller    *statesync.Backfiller
+	history       *store.History
+	depth         uint64
+	isArchive     func() bool
+	fillsGaps     bool
+	endFirstCheck func()
+	timer         coarseTimer
+	health        *healthMonitor
+	logger        *slog.Logger
 }
 
-// run fills the history's gaps while the node is serving, so that it delays no catch-up.
+// run works only while the node is serving, so that it delays no catch-up. By then the chain has reached
+// version 2, or has no block yet.
 func (w *backfillWorker) run(ctx context.Context) error {
-	for interval := backfillInterval; ctx.Err() == nil; {
-		w.timer.Sleep(ctx, interval)
-		if !client.IsServing(string(w.health.getReport().health)) || w.health.isDiskLow() {
-			continue
+	for !w.health.getReport().servesReads {
+		if !w.timer.Sleep(ctx, superviseInterval) {
+			return nil
 		}
-		switch err := w.backfiller.FillGaps(ctx, w.depth, w.isArchive()); {
+	}
+	interval, needsCheck := backfillInterval, true
+	for ctx.Err() == nil {
+		var checkErr error
+		if needsCheck && len(w.history.ListUncheckedRanges()) > 0 {
+			checkErr = w.checkOutcomes(ctx)
+			needsCheck = checkErr != nil
+		}
+		w.endFirstCheck()
+		w.timer.Sleep(ctx, interval)
+		switch err := errors.Join(checkErr, w.fillGaps(ctx)); {
 		case err == nil || ctx.Err() != nil:
 			interval = backfillInterval
 		case errors.Is(err, store.ErrSyncFailed):
@@ -47,4 +62,34 @@ func (w *backfillWorker) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (w *backfillWorker) fillGaps(ctx context.Context) error {
+	if !w.fillsGaps || !client.IsServing(string(w.health.getReport().health)) || w.health.isDiskLow() {
+		return nil
+	}
+	return w.backfiller.FillGaps(ctx, w.depth, w.isArchive())
+}
+
+func (w *backfillWorker) checkOutcomes(ctx context.Context) error {
+	startedAt := time.Now()
+	err := w.backfiller.CheckOutcomes(ctx, w.depth, w.isArchive())
+	if err == nil {
+		w.logger.Info("checked the outcomes of version-1 blocks", "duration_ms", time.Since(startedAt).Milliseconds(), "unchecked_ranges", len(w.history.ListUncheckedRanges()))
+	}
+	return err
+}
+
+// readChecked calls read. After store.ErrUnchecked it waits briefly for the first check, and calls it again.
+func readChecked[T any](ctx context.Context, firstCheckDone <-chan struct{}, read func() (T, error)) (T, error) {
+	value, err := read()
+	if !errors.Is(err, store.ErrUnchecked) {
+		return value, err
+	}
+	select {
+	case <-firstCheckDone:
+	case <-ctx.Done():
+	case <-time.After(uncheckedReadTimeout):
+	}
+	return read()
 }

@@ -105,12 +105,11 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		rules:   &ruleSupervisor{self: s.self, runner: runner, control: &n.control, health: n.health},
 		control: &n.control, stopRequested: n.stopRequested, logger: n.logger,
 	}
-	workers := []func(context.Context) error{
-		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run,
+	backfill := &backfillWorker{
+		backfiller: s.backfiller, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, fillsGaps: !n.config.DisableBackfill,
+		endFirstCheck: n.endFirstCheck, timer: s.network, health: n.health, logger: n.logger,
 	}
-	if !n.config.DisableBackfill {
-		backfill := &backfillWorker{backfiller: s.backfiller, depth: parameters.Depth, isArchive: n.isArchive, timer: s.network, health: n.health, logger: n.logger}
-		workers = append(workers, backfill.run)
+	return []func(context.Context) error{
+		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
 	}
-	return workers
 }

@@ -35,6 +35,7 @@ type testNetwork struct {
 	t         *testing.T
 	directory string
 	genesis   *chain.Genesis
+	accounts  chain.Accounts
 	signer    *keys.Signer
 	nodes     []*testNode
 	loadNonce atomic.Uint64
@@ -75,7 +76,7 @@ func newTestNetworkWithInterval(t *testing.T, validatorCount int, snapshotInterv
 	var err error
 	network.genesis, err = chain.NewGenesis(parameters, accounts, validators)
 	require.NoError(t, err)
-	network.signer = keys.NewSigner(seed, network.genesis.Hash)
+	network.accounts, network.signer = accounts, keys.NewSigner(seed, network.genesis.Hash)
 	require.NoError(t, statefile.Write(filepath.Join(network.directory, "genesis", chain.GenesisFileName), network.genesis.Bytes()))
 	require.NoError(t, statefile.Write(filepath.Join(network.directory, "genesis", chain.AccountsFileName), accounts))
 	for _, validator := range validators {

@@ -24,6 +24,7 @@ import (
 	"net"
 	"path/filepath"
 	"reflect"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -80,6 +81,10 @@ type Node struct {
 	currentSession atomic.Pointer[session]
 	currentDriver  atomic.Pointer[driver]
 	health         *healthMonitor
+
+	// endFirstCheck closes firstCheckDone, once the process has tried to check release 1's outcomes.
+	firstCheckDone <-chan struct{}
+	endFirstCheck  func()
 }
 
 // New checks config, and reads the credential and the control file.
@@ -92,6 +97,8 @@ func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential}
+	firstCheckDone := make(chan struct{})
+	n.firstCheckDone, n.endFirstCheck = firstCheckDone, sync.OnceFunc(func() { close(firstCheckDone) })
 	n.metrics = newMetricSet(n.GetStatus)
 	n.server = api.NewServer(api.Config{Name: config.Name, Backend: n, FindValidatorName: n.findValidatorName, Metrics: n.metrics.newHandler(), Logger: logger})
 	n.health = &healthMonitor{dataDirectory: config.DataDirectory, server: n.server, metrics: n.metrics, logger: logger}

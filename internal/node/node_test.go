@@ -16,7 +16,6 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/protocol/engine"
 )
@@ -103,22 +102,6 @@ func TestDivergedNodeReportsAndServesNothing(t *testing.T) {
 	added := network.createNode()
 	network.startNodes(added)
 	added.expectSameChain(healthy)
-}
-
-// A rollback without --resync corrects the ledger by replay, but not the bad release's history.
-func TestWrongOutcomeInTheHistoryIsNotServed(t *testing.T) {
-	network := newTestNetwork(t, 1)
-	node, genesisHash := network.nodes[0], network.genesis.Hash
-	block := chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1, Parent: genesisHash, Digest: genesisHash}, nil, []chain.Transfer{network.signer.Sign(firstPayment)})
-	require.NoError(t, store.Use(node.config.DataDirectory, store.Options{}, func(opened *store.Store) error {
-		require.NoError(t, opened.Log.CommitAccepted([]*chain.Block{block}, 0))
-		return opened.History.Append(chain.ExecutedBlock{Block: block, Outcomes: []chain.Outcome{chain.InsufficientFunds}})
-	}))
-	node.start()
-	status := node.waitForStatus("it has started", func(status client.Status) bool { return status.Health != client.HealthCatchingUp })
-	if status.Health != client.HealthDiverged || strings.Contains(status.Reason, "--resync") {
-		t.Errorf("health is %s (%s), expected %s and no advice to delete the data", status.Health, status.Reason, client.HealthDiverged)
-	}
 }
 
 func TestTakenPortIsNamed(t *testing.T) {

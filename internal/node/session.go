@@ -15,7 +15,6 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/protocol/engine"
 )
@@ -59,7 +58,6 @@ func (n *Node) runSession(ctx context.Context) error {
 	s.remoteHistory = statesync.NewRemoteHistory(s.syncClient)
 	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
-	s.backfiller.SetGenesisState(func() *execution.State { return execution.NewState(n.genesis, n.accounts) })
 	n.currentSession.Store(s)
 	s.applyControl()
 	statesync.ServeChain(network, n.storage, func() error {
@@ -131,6 +129,7 @@ func (s *session) runDrivers(ctx context.Context) error {
 	}
 	statesync.ServeGenesis(s.network, n.genesis, n.accounts)
 	s.loader = &stateLoader{genesis: n.genesis, accounts: n.accounts, storage: n.storage, remoteHistory: s.remoteHistory, health: n.health, logger: n.logger}
+	s.backfiller.SetStateSource(s.loader)
 	s.loader.syncer = statesync.NewSyncer(s.syncClient, n.storage, n.genesis.Parameters, s.loader.checkSnapshot, n.logger)
 	if err := s.loader.importSnapshotFile(ctx, n.config.SnapshotFile); err != nil {
 		return err

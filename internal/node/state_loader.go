@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/statesync"
@@ -34,10 +35,12 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 	for {
 		manifests := l.storage.Snapshots.List()
 		if len(manifests) == 0 {
-			return execution.NewState(l.genesis, l.accounts), nil
+			return l.NewGenesisState(), nil
 		}
 		state, err := l.decodeSnapshot(manifests[0].Height)
-		if !errors.Is(err, errForeignSnapshot) {
+		if err == nil && !l.isProven(state) {
+			return l.recomputeState(ctx, state)
+		} else if !errors.Is(err, errForeignSnapshot) {
 			return state, err
 		}
 		l.health.reportStarting(phaseRestore, fmt.Sprintf("replacing a snapshot: %v", err))
@@ -51,6 +54,63 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 			}
 		}
 	}
+}
+
+// NewGenesisState implements statesync.StateSource.
+func (l *stateLoader) NewGenesisState() *execution.State {
+	return execution.NewState(l.genesis, l.accounts)
+}
+
+// LoadVersion1State implements statesync.StateSource.
+func (l *stateLoader) LoadVersion1State(minHeight uint64) *execution.State {
+	for _, manifest := range slices.Backward(l.storage.Snapshots.List()) {
+		if manifest.Height < minHeight {
+			continue
+		}
+		if state, err := l.decodeSnapshot(manifest.Height); err == nil && state.Rules == chain.Rules1 {
+			return state
+		} else if err == nil {
+			break
+		}
+	}
+	return nil
+}
+
+// isProven reports whether a stored block commits to state. Under version 1, a release with a wrong ledger
+// executed Depth further blocks before it diverged, and may have stored a snapshot meanwhile.
+func (l *stateLoader) isProven(state *execution.State) bool {
+	if state.Rules != chain.Rules1 {
+		return true
+	}
+	carrier, _, err := l.storage.History.ReadHeader(state.Height + l.genesis.Parameters.SnapshotDelay())
+	return err == nil && carrier.SnapshotHash == state.ComputeCommitment(carrier.Rules)
+}
+
+// recomputeState returns the right state in place of stored, the unproven state of the newest snapshot, and
+// replaces that snapshot if it is wrong. If neither the history nor a peer can help, it returns stored. The
+// node then serves nothing before a block's digest has matched.
+func (l *stateLoader) recomputeState(ctx context.Context, stored *execution.State) (*execution.State, error) {
+	l.health.reportStarting(phaseRestore, "checking a snapshot of release 1")
+	state, err := l.executeBlocks(ctx, l.storage.Snapshots.List(), func(height uint64) (*chain.Block, error) {
+		block, err := l.storage.History.ReadBlock(height)
+		return block.Block, err
+	})
+	switch {
+	case err != nil && l.syncer.DownloadSnapshot(ctx, stored.Height) == nil:
+		return l.decodeSnapshot(l.storage.Snapshots.List()[0].Height)
+	case err != nil:
+		l.logger.Warn("the snapshot cannot be computed again, so only the next blocks check it", "height", stored.Height, "error", err)
+		return stored, ctx.Err()
+	case state.ComputeCommitments() == stored.ComputeCommitments():
+		return stored, nil
+	}
+	l.logger.Warn("a faulty release stored a wrong snapshot, which is now corrected", "height", state.Height)
+	return state, l.health.logWrite.run(ctx, func() error { return l.saveSnapshot(state) })
+}
+
+func (l *stateLoader) saveSnapshot(state *execution.State) error {
+	data := state.Encode()
+	return l.storage.SaveSnapshot(store.NewManifest(state.Height, state.BlockID, data), data)
 }
 
 func (l *stateLoader) decodeSnapshot(height uint64) (*execution.State, error) {
@@ -68,35 +128,46 @@ func (l *stateLoader) decodeSnapshot(height uint64) (*execution.State, error) {
 	return state, nil
 }
 
-// rebuildSnapshot stores manifests[0] again in this release's encoding. It executes the blocks after
-// an older snapshot or the genesis, which come from the history or from peers.
+// rebuildSnapshot stores manifests[0] again in this release's encoding. The blocks come from the history or from peers.
 func (l *stateLoader) rebuildSnapshot(ctx context.Context, manifests []store.Manifest) error {
+	newestHeader, _, _ := l.storage.History.ReadHeader(l.storage.History.GetNewestRange().Last) // An empty history is in epoch 0.
+	state, err := l.executeBlocks(ctx, manifests, func(height uint64) (*chain.Block, error) {
+		if block, err := l.storage.History.ReadBlock(height); err == nil {
+			return block.Block, nil
+		}
+		return l.remoteHistory.ReadBody(ctx, newestHeader.Epoch, height)
+	})
+	if err != nil {
+		return err
+	}
+	return l.saveSnapshot(state)
+}
+
+// executeBlocks computes the state of manifests[0] from an older, proven snapshot or from the genesis.
+func (l *stateLoader) executeBlocks(ctx context.Context, manifests []store.Manifest, readBlock func(height uint64) (*chain.Block, error)) (*execution.State, error) {
 	var state *execution.State
 	for index := 1; state == nil && index < len(manifests); index++ {
-		state, _ = l.decodeSnapshot(manifests[index].Height)
+		if older, err := l.decodeSnapshot(manifests[index].Height); err == nil && l.isProven(older) {
+			state = older
+		}
 	}
 	if state == nil {
-		state = execution.NewState(l.genesis, l.accounts)
+		state = l.NewGenesisState()
 	}
 	target := manifests[0]
-	newestHeader, _, _ := l.storage.History.ReadHeader(l.storage.History.GetNewestRange().Last) // An empty history is in epoch 0.
 	for state.Height < target.Height && ctx.Err() == nil {
-		block, err := l.storage.History.ReadBlock(state.Height + 1)
-		if err != nil {
-			block, err = l.remoteHistory.ReadBlock(ctx, newestHeader.Epoch, state.Height+1)
-		}
+		block, err := readBlock(state.Height + 1)
 		if err == nil {
-			_, err = state.Apply(block.Block)
+			_, err = state.Apply(block)
 		}
 		if err != nil {
-			return fmt.Errorf("block %d: %w", state.Height+1, err)
+			return nil, fmt.Errorf("block %d: %w", state.Height+1, err)
 		}
 	}
 	if state.BlockID != target.BlockID {
-		return fmt.Errorf("the blocks end with %s at height %d, expected %s", state.BlockID, state.Height, target.BlockID)
+		return nil, fmt.Errorf("the blocks end with %s at height %d, expected %s", state.BlockID, state.Height, target.BlockID)
 	}
-	data := state.Encode()
-	return l.storage.SaveSnapshot(store.NewManifest(state.Height, state.BlockID, data), data)
+	return state, nil
 }
 
 // checkSnapshot is the node's statesync.SnapshotCheck.

@@ -29,8 +29,8 @@ const (
 	nonArchiveRateDivisor = 8
 )
 
-// Backfiller fills the gaps of a history from the newest downwards. FillGaps must not be called
-// concurrently with itself.
+// Backfiller fills the gaps of a history from the newest downwards, and checks the outcomes of its
+// version-1 blocks. Only one call of FillGaps or CheckOutcomes may run at a time.
 type Backfiller struct {
 	client         *Client
 	history        *store.History
@@ -40,7 +40,11 @@ type Backfiller struct {
 	surveysWithoutHolder int
 	lostRanges           atomic.Pointer[[]store.Range]
 	progress             progressTracker
-	replay               genesisReplay
+	states               StateSource
+	// genesisReplay is nil until it is needed. The history has its results up to confirmedHeight.
+	genesisReplay          *replay
+	confirmedHeight        uint64
+	hasCheckedFromSnapshot bool
 	// uncheckedHeight is the highest block whose outcomes a node that is not an archive gave up checking.
 	uncheckedHeight uint64
 }

@@ -58,9 +58,11 @@ type Network interface {
 type summary struct {
 	Coverage
 	// Height and Epoch are those of the node's highest stored block.
-	Height    uint64        `json:"height"`
-	Epoch     uint32        `json:"epoch"`
-	Ranges    []store.Range `json:"ranges"`
+	Height uint64        `json:"height"`
+	Epoch  uint32        `json:"epoch"`
+	Ranges []store.Range `json:"ranges"`
+	// Unchecked is the part of Ranges whose outcomes may be wrong.
+	Unchecked []store.Range `json:"unchecked,omitempty"`
 	Snapshots []uint64      `json:"snapshots"`
 	IsArchive bool          `json:"is_archive,omitempty"`
 }
@@ -71,6 +73,12 @@ func (s summary) findRange(height uint64) store.Range {
 		return s.Ranges[index]
 	}
 	return store.Range{}
+}
+
+// excludeUnchecked returns s without the heights whose outcomes may be wrong.
+func (s summary) excludeUnchecked() summary {
+	s.Ranges, s.Unchecked = store.SubtractRanges(s.Ranges, s.Unchecked), nil
+	return s
 }
 
 // rangeRequest asks for the heights From to To. Blocks descend if To is below From.
@@ -92,8 +100,8 @@ type NonceReport struct {
 	Epoch uint32 `json:"epoch"`
 	// Use is nil if the index lacks the nonce.
 	Use *chain.NonceUse `json:"use"`
-	// CompleteHeight is the height up to which the index covers every block since the genesis. It
-	// is 0 for a pruned index.
+	// CompleteHeight is the height up to which the index covers every block since the genesis, all checked.
+	// It is 0 for a pruned index.
 	CompleteHeight uint64 `json:"complete_height"`
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
 )
 
 const (
@@ -33,15 +34,29 @@ type RemoteHistory struct {
 	surveyedAt  time.Time
 
 	blocks  batchCache[chain.ExecutedBlock]
+	bodies  batchCache[chain.ExecutedBlock]
 	headers batchCache[linkedHeader]
 }
 
 // NewRemoteHistory returns a RemoteHistory that asks peers through client.
-func NewRemoteHistory(client *Client) *RemoteHistory { return &RemoteHistory{client: client} }
+func NewRemoteHistory(client *Client) *RemoteHistory {
+	return &RemoteHistory{client: client, blocks: batchCache[chain.ExecutedBlock]{needsOutcomes: true}}
+}
 
-// ReadBlock returns the block at a height that this node, which is in epoch, has accepted.
+// ReadBlock returns the block at a height that this node, which is in epoch, has accepted. It asks only
+// peers that have checked its outcomes.
 func (h *RemoteHistory) ReadBlock(ctx context.Context, epoch uint32, height uint64) (chain.ExecutedBlock, error) {
-	return readRemote(ctx, h, &h.blocks, epoch, height, func(peer chain.ValidatorID, last uint64) ([]chain.ExecutedBlock, error) {
+	return h.readBlock(ctx, &h.blocks, epoch, height)
+}
+
+// ReadBody is ReadBlock without the outcomes, which any holder can serve.
+func (h *RemoteHistory) ReadBody(ctx context.Context, epoch uint32, height uint64) (*chain.Block, error) {
+	block, err := h.readBlock(ctx, &h.bodies, epoch, height)
+	return block.Block, err
+}
+
+func (h *RemoteHistory) readBlock(ctx context.Context, cache *batchCache[chain.ExecutedBlock], epoch uint32, height uint64) (chain.ExecutedBlock, error) {
+	return readRemote(ctx, h, cache, epoch, height, func(peer chain.ValidatorID, last uint64) ([]chain.ExecutedBlock, error) {
 		blocks, err := h.client.fetchBlocks(ctx, peer, rangeRequest{From: height, To: last})
 		for index, block := range blocks {
 			if expected := height + uint64(index); block.Height != expected {
@@ -71,6 +86,11 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 	peers := h.getSurvey(ctx)
 	if len(peers.summaries) > 0 && peers.epoch != epoch {
 		return item, fmt.Errorf("peers are in epoch %d, and this node is in epoch %d", peers.epoch, epoch)
+	}
+	if cache.needsOutcomes && len(peers.listHolders(height, height)) > 0 {
+		if peers = peers.excludeUnchecked(); len(peers.listHolders(height, height)) == 0 {
+			return item, fmt.Errorf("block %d at its holders: %w", height, store.ErrUnchecked)
+		}
 	}
 	holders := peers.excludeArchives(peers.listHolders(height, height))
 	if len(holders) == 0 {
@@ -109,6 +129,9 @@ func (h *RemoteHistory) getSurvey(ctx context.Context) survey {
 
 // batchCache holds the newest runs of items with consecutive heights.
 type batchCache[T any] struct {
+	// needsOutcomes says that only peers which have checked an item's outcomes may supply it.
+	needsOutcomes bool
+
 	mutex   sync.Mutex
 	batches []cachedBatch[T]
 }

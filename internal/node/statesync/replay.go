@@ -4,28 +4,33 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
-// maxNonArchiveReplay is the greatest height up to which a node that is not an archive replays the
-// chain. It backfills no higher version-1 block, and leaves look-ups there to its peers.
+// maxNonArchiveReplay is the greatest height up to which a node that is not an archive downloads the
+// chain to replay it. It backfills no higher version-1 block, and leaves look-ups there to its peers.
 const maxNonArchiveReplay = 4096
 
-// genesisReplay finds the outcomes of version-1 blocks. Their headers do not commit to outcomes, and
-// a node of release 1 may have stored wrong ones, so only executing the chain from the genesis can.
-type genesisReplay struct {
-	newGenesisState func() *execution.State
-	// state is nil unless a replay was interrupted.
-	state *execution.State
-	// fingerprints has one entry for each replayed height, from 1 on.
+// replay finds the outcomes of version-1 blocks by executing them. Their headers do not commit to
+// outcomes, but a digest covers those of all blocks up to its height. So a later header that carries the
+// replay's digest proves them, whichever release this node runs.
+type replay struct {
+	// state is nil once the replay has passed the last version-1 block, or has reached its goal.
+	state      *execution.State
+	baseHeight uint64
+	// provenHeight is the greatest height whose digest an executed header carries.
+	provenHeight uint64
+	// fingerprints has one entry for each executed version-1 height above baseHeight.
 	fingerprints []fingerprint
-	// corrections holds the outcomes of the blocks that arrived with wrong ones.
-	corrections map[uint64][]chain.Outcome
+	// corrections holds the outcomes of the blocks that were read with other ones.
+	corrections store.Corrections
 }
 
 // fingerprint identifies a block with its outcomes.
@@ -37,10 +42,34 @@ func computeFingerprint(block chain.ExecutedBlock) fingerprint {
 	return fingerprint(hash[:])
 }
 
-// SetGenesisState gives the Backfiller the means to replay the chain. Without it, FillGaps stores no
-// version-1 block. It must not be called during FillGaps.
-func (b *Backfiller) SetGenesisState(newGenesisState func() *execution.State) {
-	b.replay.newGenesisState = newGenesisState
+func newReplay(base *execution.State) *replay {
+	return &replay{state: base, baseHeight: base.Height, provenHeight: base.Height, corrections: store.Corrections{}}
+}
+
+func (p *replay) executeBlock(block chain.ExecutedBlock, depth uint64) error {
+	executed, err := p.state.Apply(block.Block)
+	if err != nil {
+		return err
+	}
+	if block.HasResult() {
+		p.state, p.provenHeight = nil, block.Height
+		return nil
+	}
+	p.provenHeight = max(p.provenHeight, block.Height-min(block.Height, depth))
+	if p.fingerprints = append(p.fingerprints, computeFingerprint(executed)); !slices.Equal(executed.Outcomes, block.Outcomes) {
+		p.corrections[block.Height] = executed.Outcomes
+	}
+	return nil
+}
+
+// listProven returns the heights that the replay has proven, and their corrections.
+func (p *replay) listProven() ([]store.Range, store.Corrections) {
+	corrections := maps.Clone(p.corrections)
+	maps.DeleteFunc(corrections, func(height uint64, _ []chain.Outcome) bool { return height > p.provenHeight })
+	if p.provenHeight == p.baseHeight {
+		return nil, nil
+	}
+	return []store.Range{{First: p.baseHeight + 1, Last: p.provenHeight}}, corrections
 }
 
 // correctOutcomes gives the version-1 blocks among blocks, which descend, the outcomes of a replay.
@@ -51,63 +80,72 @@ func (r *backfillRun) correctOutcomes(ctx context.Context, blocks []chain.Execut
 		return blocks, nil
 	}
 	height := blocks[first].Height
-	if !r.isArchive && (height > maxNonArchiveReplay || r.replayUpTo(ctx, height) != nil) {
-		if r.replay.state = nil; ctx.Err() == nil {
+	if !r.isArchive && (height > maxNonArchiveReplay || r.replayFromGenesis(ctx, height) != nil) {
+		if r.genesisReplay = nil; ctx.Err() == nil {
 			r.uncheckedHeight = height
 		}
 		return blocks[:first], ctx.Err()
 	}
-	if err := r.replayUpTo(ctx, height); err != nil {
+	if err := r.replayFromGenesis(ctx, height); err != nil {
 		return nil, fmt.Errorf("replay the chain to check the outcomes of version-1 block %d: %w", height, err)
 	}
+	fingerprints := r.genesisReplay.fingerprints
 	for index := first; index < len(blocks); index++ {
 		block := &blocks[index]
-		if outcomes, isCorrected := r.replay.corrections[block.Height]; isCorrected {
+		if outcomes, isCorrected := r.genesisReplay.corrections[block.Height]; isCorrected {
 			block.Outcomes = outcomes
 		}
-		if block.Height == 0 || block.Height > height || computeFingerprint(*block) != r.replay.fingerprints[block.Height-1] {
+		if block.Height == 0 || block.Height > min(height, uint64(len(fingerprints))) || computeFingerprint(*block) != fingerprints[block.Height-1] {
 			return nil, fmt.Errorf("block %d or its outcomes differ from those of a replay from the genesis", block.Height)
 		}
 	}
 	return blocks, nil
 }
 
-// replayUpTo extends fingerprints to height. After an error, the next call resumes.
-func (r *backfillRun) replayUpTo(ctx context.Context, height uint64) error {
-	replay := &r.replay
-	switch {
-	case uint64(len(replay.fingerprints)) >= height:
-		return nil
-	case replay.newGenesisState == nil:
+// replayFromGenesis extends genesisReplay until it proves height, and confirms in the history what it
+// has proven, also after an error. The next call then resumes.
+func (r *backfillRun) replayFromGenesis(ctx context.Context, height uint64) error {
+	if r.states == nil {
 		return errors.New("the genesis is not loaded")
-	case replay.state == nil:
-		replay.state, replay.fingerprints, replay.corrections = replay.newGenesisState(), nil, map[uint64][]chain.Outcome{}
 	}
+	if p := r.genesisReplay; p == nil || p.state == nil && p.provenHeight < height {
+		r.genesisReplay, r.confirmedHeight = newReplay(r.states.NewGenesisState()), 0
+	}
+	err := r.extendReplay(ctx, r.genesisReplay, height)
+	if err == nil {
+		r.genesisReplay.state = nil
+	}
+	if r.genesisReplay.provenHeight > r.confirmedHeight {
+		if err := r.history.ConfirmOutcomes(r.genesisReplay.listProven()); err != nil {
+			return err
+		}
+		r.confirmedHeight = r.genesisReplay.provenHeight
+	}
+	return err
+}
+
+// extendReplay executes blocks until p proves height.
+func (r *backfillRun) extendReplay(ctx context.Context, p *replay, height uint64) error {
 	var peers survey
-	for replay.state.Height < height {
-		blocks, err := r.readAscending(ctx, &peers, replay.state.Height+1, height)
+	for pacer := newCPUPacer(); p.provenHeight < height && p.state != nil; pacer.yield(ctx) {
+		blocks, err := r.readAscending(ctx, &peers, p.state.Height+1, height+r.depth)
 		if err != nil {
 			return err
 		}
-		for _, block := range blocks {
-			executed, err := replay.state.Apply(block.Block)
-			if err != nil {
-				replay.state, replay.fingerprints = nil, nil
+		for index := 0; index < len(blocks) && p.state != nil; index++ {
+			if err := p.executeBlock(blocks[index], r.depth); err != nil {
 				return err
-			}
-			if replay.fingerprints = append(replay.fingerprints, computeFingerprint(executed)); !slices.Equal(executed.Outcomes, block.Outcomes) {
-				replay.corrections[block.Height] = executed.Outcomes
 			}
 		}
 	}
-	replay.state = nil
 	return nil
 }
 
 // readAscending returns at least one block from first on, out of the history or from peers.
 func (r *backfillRun) readAscending(ctx context.Context, peers *survey, first, last uint64) ([]chain.ExecutedBlock, error) {
-	if block, err := r.history.ReadBlock(first); err == nil {
-		return []chain.ExecutedBlock{block}, ctx.Err()
+	// A block that is stored must be compared, so any other error ends the attempt.
+	if block, err := r.history.ReadBlock(first); !errors.Is(err, store.ErrNotStored) {
+		return []chain.ExecutedBlock{block}, errors.Join(err, ctx.Err())
 	}
 	if len(peers.listHolders(first, first)) == 0 {
 		*peers, _ = r.client.takeSurvey(ctx, r.client.drawSample(allArchives)) // Without a holder, askAny fails.
@@ -118,6 +156,10 @@ func (r *backfillRun) readAscending(ctx context.Context, peers *survey, first, l
 	})
 	if err != nil {
 		return nil, fmt.Errorf("fetch block %d: %w", first, err)
+	}
+	// The stored blocks among them must be compared too.
+	if index := slices.IndexFunc(blocks[1:], func(block chain.ExecutedBlock) bool { return r.history.HoldsHeight(block.Height) }); index >= 0 {
+		blocks = blocks[:1+index]
 	}
 	return blocks, r.limitRate(ctx, startedAt, sumBlockSizes(blocks))
 }

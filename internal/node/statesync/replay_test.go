@@ -8,14 +8,24 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/ledger"
 )
+
+// genesisSource is the StateSource of a node without snapshots.
+type genesisSource func() *execution.State
+
+func (s genesisSource) NewGenesisState() *execution.State { return s() }
+
+func (genesisSource) LoadVersion1State(uint64) *execution.State { return nil }
 
 // buildUpgradedChain returns 15 blocks of version 1 and 15 of version 2. Each pays 1 out of a balance
 // of 9, so the transfers from height 10 on are overdrafts.
-func buildUpgradedChain(t *testing.T) (c *testChain, newGenesisState func() *execution.State) {
+func buildUpgradedChain(t *testing.T) (c *testChain, newGenesisState genesisSource) {
 	accounts := make(chain.Accounts, 2*chain.AccountSize)
 	accounts.SetAccount(0, [32]byte{}, 9)
-	genesis, err := chain.NewGenesis(chain.DefaultParameters(), accounts, []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
+	parameters := chain.DefaultParameters()
+	parameters.Depth = testParameters.Depth
+	genesis, err := chain.NewGenesis(parameters, accounts, []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
 	require.NoError(t, err)
 	newGenesisState = func() *execution.State { return execution.NewState(genesis, accounts) }
 	state, c := newGenesisState(), &testChain{blocks: []chain.ExecutedBlock{{Block: &chain.Block{ID: genesis.Hash}}}}
@@ -43,7 +53,7 @@ func TestBackfillCorrectsVersion1OutcomesThatEveryPeerHasWrong(t *testing.T) {
 			network.addPeer(misexecuted, 1, 30)
 			node := network.addPeer(c, 21, 30)
 			backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
-			backfiller.SetGenesisState(newGenesisState)
+			backfiller.SetStateSource(newGenesisState)
 			require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, isArchive))
 			for _, expected := range c.blocks[1:] {
 				stored, err := node.storage.History.ReadBlock(expected.Height)
@@ -60,7 +70,7 @@ func TestBackfillStoresNoVersion1BlockThatItCannotReplay(t *testing.T) {
 	network.addPeer(c, 5, 30)
 	node := network.addPeer(c, 21, 30)
 	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
-	backfiller.SetGenesisState(newGenesisState)
+	backfiller.SetStateSource(newGenesisState)
 	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false))
 	require.ErrorContains(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), "version-1 block 15: fetch block 1")
 	require.Equal(t, []store.Range{{First: 16, Last: 30}}, node.storage.History.ListRanges())
@@ -68,4 +78,44 @@ func TestBackfillStoresNoVersion1BlockThatItCannotReplay(t *testing.T) {
 	network.addPeer(c, 1, 30)
 	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
 	require.Equal(t, []store.Range{{First: 1, Last: 30}}, node.storage.History.ListRanges())
+}
+
+// The digests of the chain judge the replay too, since this node's own release may be the faulty one.
+func TestReplayOnAFaultyReleaseConfirmsNoWrongOutcome(t *testing.T) {
+	c, newGenesisState := buildUpgradedChain(t)
+	node := newTestNetwork(t).addPeer(c, 1, 30)
+	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
+	backfiller.SetStateSource(genesisSource(func() *execution.State {
+		state, table := newGenesisState(), ledger.DefaultRuleTable()
+		rules := table[chain.Rules1]
+		rules.Pay = func(*ledger.Overlay, chain.Payment) chain.Outcome { return chain.Accepted }
+		table[chain.Rules1] = rules
+		state.SetRuleTable(table)
+		return state
+	}))
+	require.ErrorContains(t, backfiller.CheckOutcomes(t.Context(), testParameters.Depth, true), "block 5 carries execution digest")
+	require.Equal(t, []store.Range{{First: 1, Last: 15}}, node.storage.History.ListUncheckedRanges())
+	stored, err := node.storage.History.ReadBlock(10)
+	require.NoError(t, err)
+	require.Equal(t, []chain.Outcome{chain.InsufficientFunds}, stored.Outcomes)
+}
+
+func TestArchiveWithAGapChecksItsOutcomesWithItsPeersBlocks(t *testing.T) {
+	network := newTestNetwork(t)
+	c, newGenesisState := buildUpgradedChain(t)
+	misexecuted, _ := buildUpgradedChain(t)
+	misexecuted.blocks[10].Outcomes[0] = chain.Accepted
+	network.addPeer(c, 1, 30)
+	archive, reader := network.addPeer(misexecuted, 5, 30), NewRemoteHistory(network.addPeer(c, 21, 30).client)
+	_, err := reader.ReadBlock(t.Context(), 0, 10)
+	require.ErrorIs(t, err, store.ErrUnchecked)
+	report, _ := reader.client.FindNonceUse(t.Context(), 0, c.blocks[10].Transfers[0].NonceKey())
+	require.Nil(t, report.Use)
+
+	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)
+	backfiller.SetStateSource(newGenesisState)
+	require.NoError(t, backfiller.CheckOutcomes(t.Context(), testParameters.Depth, true))
+	block, err := NewRemoteHistory(reader.client).ReadBlock(t.Context(), 0, 10)
+	require.NoError(t, err)
+	require.Equal(t, []chain.Outcome{chain.InsufficientFunds}, block.Outcomes)
 }

@@ -60,6 +60,7 @@ func ServeChain(network Network, storage *store.Store, checkServable func() erro
 
 func buildSummary(storage *store.Store, coverage Coverage) (summary, error) {
 	result := summary{Coverage: coverage, Ranges: storage.History.ListRanges(), IsArchive: storage.History.IsArchive()}
+	result.Unchecked = storage.History.ListUncheckedRanges()
 	for _, manifest := range storage.Snapshots.ListScheduled() {
 		result.Snapshots = append(result.Snapshots, manifest.Height)
 	}
@@ -88,14 +89,14 @@ func findStoredUse(storage *store.Store, key chain.NonceKey, coverage Coverage) 
 	if err != nil {
 		return report, err
 	}
-	if use, err := storage.History.FindNonceUse(key); err == nil {
+	if use, err := storage.History.FindCheckedNonceUse(key); err == nil {
 		report.Use = &use
 	} else if !errors.Is(err, store.ErrNotStored) {
 		return report, err
 	}
 	// The history may have grown or been pruned during the look-up.
 	after := summary{Ranges: storage.History.ListRanges()}
-	report.Epoch, report.CompleteHeight = before.Epoch, min(before.findRange(1).Last, after.findRange(1).Last)
+	report.Epoch, report.CompleteHeight = before.Epoch, min(before.excludeUnchecked().findRange(1).Last, after.findRange(1).Last)
 	return report, nil
 }
 

@@ -40,6 +40,15 @@ func (s survey) isAheadOf(head Head) bool {
 	return s.epoch > head.Epoch || s.epoch == head.Epoch && s.height > head.Height
 }
 
+// excludeUnchecked returns s without the heights whose outcomes may be wrong at their holder.
+func (s survey) excludeUnchecked() survey {
+	s.summaries = maps.Clone(s.summaries)
+	for peer, offer := range s.summaries {
+		s.summaries[peer] = offer.excludeUnchecked()
+	}
+	return s
+}
+
 func (s survey) listCoverage() map[chain.ValidatorID]Coverage {
 	coverage := map[chain.ValidatorID]Coverage{}
 	for peer, offer := range s.summaries {

@@ -32,6 +32,7 @@ const (
 	manifestFrame
 	identityFrame
 	markFrame
+	checkedFrame
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

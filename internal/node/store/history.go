@@ -32,6 +32,10 @@ type History struct {
 	prunedHeight atomic.Uint64
 
 	appendedBytes atomic.Int64
+	// version1Height is the greatest height at which a version-1 block has been stored, and confirmed
+	// holds the ranges of ConfirmOutcomes.
+	version1Height atomic.Uint64
+	confirmed      atomic.Pointer[[]Range]
 
 	// segments is sorted by height. Writers replace the slice, so readers take no lock.
 	segments atomic.Pointer[[]*segment]
@@ -65,6 +69,9 @@ func (h *History) findSegment(height uint64) *segment {
 	}
 	return nil
 }
+
+// HoldsHeight reports whether the block at height is stored.
+func (h *History) HoldsHeight(height uint64) bool { return h.findSegment(height) != nil }
 
 // ListRanges returns the stored heights as maximal ranges, in ascending order.
 func (h *History) ListRanges() (ranges []Range) {
@@ -198,8 +205,8 @@ func (h *History) FindNonceUse(key chain.NonceKey) (chain.NonceUse, error) {
 }
 
 // Append stores a durably accepted block without a sync, since the log can replay it. A block
-// that is already stored is skipped, and one that contradicts the history is ErrForked or
-// ErrOutcomesDiffer. After an error that IsDiskFull, append the same block again.
+// that is already stored is skipped, and one that contradicts the history is ErrForked or, if the
+// stored one is checked, ErrOutcomesDiffer. After an error that IsDiskFull, append the same block again.
 func (h *History) Append(block chain.ExecutedBlock) error {
 	return h.storeBlock(block, ascending, maxUnsealedSegments)
 }
@@ -279,13 +286,19 @@ func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unseale
 		if holder.hasFrame(holder.getOrdinal(block.Height), h.buffer) {
 			return nil
 		}
-		if stored, err := h.ReadBlock(block.Height); err == nil && stored.ID == block.ID && !slices.Equal(stored.Outcomes, block.Outcomes) {
+		if stored, err := h.ReadBlock(block.Height); err == nil && stored.ID == block.ID && !slices.Equal(stored.Outcomes, block.Outcomes) &&
+			h.isChecked(block.Height, *h.confirmed.Load()) {
 			return ErrOutcomesDiffer
 		}
 		return h.checkBlockID(block.Height, block.ID)
 	}
 	if block.Height != h.lastHeight+1 || block.Parent != h.lastID {
 		if err := h.checkBlockID(block.Height-1, block.Parent); err != nil {
+			return err
+		}
+	}
+	if !block.HasResult() {
+		if err := h.noteVersion1Block(block.Height, order); err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,7 @@ func openHistory(directory string, options Options, snapshots *Snapshots, quaran
 	h.isArchive.Store(options.Archive)
 	h.prunedHeight.Store(max(options.MinBackfillHeight, 1) - 1)
 	h.segments.Store(new([]*segment))
-	if err := h.loadSegments(); err != nil {
+	if err := h.load(); err != nil {
 		return nil, errors.Join(err, h.closeFiles())
 	}
 	h.maintainer.Go(func() {
@@ -54,6 +54,13 @@ func openHistory(directory string, options Options, snapshots *Snapshots, quaran
 		}
 	})
 	return h, nil
+}
+
+func (h *History) load() error {
+	if err := h.loadSegments(); err != nil {
+		return err
+	}
+	return errors.Join(h.loadConfirmed(), h.loadVersion1Height())
 }
 
 // loadSegments lists the intact segments, and then salvages the blocks that only damaged ones hold.
@@ -73,7 +80,7 @@ func (h *History) loadSegments() error {
 	}
 	for _, segment := range damaged {
 		if err == nil {
-			err = h.salvageSegment(segment)
+			err = h.salvageSegment(segment, nil)
 		}
 		if err != nil {
 			_ = segment.file.Close() // Nothing was written to it.

@@ -13,7 +13,7 @@ import (
 func (h *History) salvageDamaged() (err error) {
 	for _, segment := range h.listSegments() {
 		if segment.damage.Load() != nil {
-			err = errors.Join(err, h.salvageSegment(segment))
+			err = errors.Join(err, h.salvageSegment(segment, nil))
 		}
 	}
 	return err
@@ -21,7 +21,7 @@ func (h *History) salvageDamaged() (err error) {
 
 // salvageSegment copies the intact blocks of damaged to new segments, one for each run of heights, and
 // then quarantines it. Its name ends in damagedSuffix meanwhile, so Open finishes an interrupted call.
-func (h *History) salvageSegment(damaged *segment) error {
+func (h *History) salvageSegment(damaged *segment, corrections Corrections) error {
 	h.writeMutex.Lock()
 	damaged.isFinished.Store(true)
 	h.writeMutex.Unlock()
@@ -41,7 +41,7 @@ func (h *History) salvageSegment(damaged *segment) error {
 	if err != nil {
 		return err
 	}
-	runs, err := h.copyIntactBlocks(damaged, data)
+	runs, err := h.copyIntactBlocks(damaged, data, corrections)
 	if err != nil {
 		for _, run := range runs { // A later attempt starts afresh, and may divide the blocks differently.
 			err = errors.Join(err, run.file.Close(), h.files.Remove(run.getPath()))
@@ -72,8 +72,8 @@ func readAroundErrors(file vfs.File) ([]byte, error) {
 }
 
 // copyIntactBlocks durably writes the blocks in data, the contents of damaged, that no other segment
-// holds. It returns the new segments, which are not listed yet, also with an error.
-func (h *History) copyIntactBlocks(damaged *segment, data []byte) (runs []*segment, err error) {
+// holds, with corrections applied. It returns the new segments, which are not listed yet, also with an error.
+func (h *History) copyIntactBlocks(damaged *segment, data []byte, corrections Corrections) (runs []*segment, err error) {
 	isHeldElsewhere := func(block chain.ExecutedBlock) bool {
 		holder := h.findSegment(block.Height)
 		return holder != nil && holder != damaged
@@ -88,7 +88,10 @@ func (h *History) copyIntactBlocks(damaged *segment, data []byte) (runs []*segme
 		if reader.Finish() != nil || isHeldElsewhere(block) {
 			continue
 		}
-		buffer = append(beginFrame(buffer), parsed.payload...)
+		if outcomes, isCorrected := corrections[block.Height]; isCorrected {
+			block.Outcomes = outcomes
+		}
+		buffer = appendExecuted(beginFrame(buffer), block)
 		if len(runs) == 0 || !runs[len(runs)-1].canAppend(block.Height) {
 			run, err := h.createSegment(block.Height, damaged.direction, int64(len(data)))
 			if err != nil {

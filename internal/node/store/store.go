@@ -9,6 +9,7 @@
 //	history/HEIGHT.DIRECTION.open          one frame for each accepted block, from HEIGHT up or down
 //	history/HEIGHT.DIRECTION.sealed        the same, then a table frame, the nonce index, length(8)
 //	history/HEIGHT.DIRECTION.damaged       either of them, while its intact blocks are being copied
+//	history/checked                        the heights of version 1 whose outcomes are proven
 //	quarantine/                            damaged files, which only an operator deletes
 //
 // Options.MarkDirectory holds the high-water mark of each key's log, which exposes an old disk.

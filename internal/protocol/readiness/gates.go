@@ -197,7 +197,9 @@ func (g *Gates) Update() (hasNewReports bool) {
 	// Any block acknowledged above the durable height T was locked by a quorum of height T+1's
 	// roster, so a quorum cannot also state at most T.
 	height := g.chain.GetState().Height
-	if hasNewReports && g.phase == ConfirmingHeight && g.HasQuorumReporting(func(peer message.Report) bool { return peer.GreatestHeight <= height }) {
+	// No header confirms the result of the last version-1 blocks, so a wrong ledger shows only at the next block.
+	isResultConfirmed := height == 0 || g.chain.GetState().Rules != chain.Rules1
+	if hasNewReports && g.phase == ConfirmingHeight && isResultConfirmed && g.HasQuorumReporting(func(peer message.Report) bool { return peer.GreatestHeight <= height }) {
 		g.phase, g.reports = Ready, progressReports{since: g.step.Now}
 	}
 	return hasNewReports

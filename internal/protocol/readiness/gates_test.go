@@ -57,3 +57,15 @@ func TestPeerThatRemembersMoreVotesHaltsTheNode(t *testing.T) {
 	v.Gates.Reset()
 	require.True(t, v.Gates.NeedsNewKey() && v.Gates.IsHalted())
 }
+
+// The ledger after a version-1 block may be that of a faulty release, until a block with a result matches it.
+func TestReadsWaitForABlockThatConfirmsTheResult(t *testing.T) {
+	v := parttest.New(t, 6)
+	first := chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1, Parent: v.Genesis.Hash, Digest: v.Genesis.Hash}, nil, nil)
+	require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{first}))
+	v.SyncLog()
+	require.Equal(t, readiness.ConfirmingHeight, answer(v, 6, v.Now, current))
+	require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{})}))
+	v.SyncLog()
+	require.Equal(t, readiness.Ready, answer(v, 6, v.Now, current))
+}

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store/vfs"
+)
+
+func TestRangeArithmeticMatchesSets(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		generator := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Range {
+			first := rapid.Uint64Range(1, 30).Draw(t, "first")
+			return Range{first, first + rapid.Uint64Range(0, 8).Draw(t, "length")}
+		}), 0, 5)
+		kept, removed := generator.Draw(t, "kept"), generator.Draw(t, "removed")
+		remaining := SubtractRanges(mergeRanges(slices.Clone(kept)), mergeRanges(slices.Clone(removed)))
+		for height := range uint64(40) {
+			require.Equal(t, containsHeight(kept, height) && !containsHeight(removed, height), containsHeight(remaining, height), "height %d", height)
+		}
+	})
+}
+
+// The wrong outcome hides the transfer from the nonce index, so the correction must rebuild that.
+func TestUncheckedOutcomesAreWithheldUntilTheyAreConfirmed(t *testing.T) {
+	const lastHeight, wrongHeight = 60, 20
+	blocks, options := buildChain(lastHeight), newTestOptions(vfs.NewMemory())
+	wrong := blocks[wrongHeight]
+	wrong.Outcomes, blocks[wrongHeight].Outcomes[0] = slices.Repeat([]chain.Outcome{chain.NonceUsed}, len(wrong.Outcomes)), chain.Accepted
+	key := wrong.Transfers[0].NonceKey()
+	useStore(t, options, func(store *Store) {
+		for _, block := range slices.Concat(blocks[1:wrongHeight], []chain.ExecutedBlock{wrong}, blocks[wrongHeight+1:]) {
+			require.NoError(t, store.History.Append(block))
+		}
+		require.NoError(t, store.History.Append(chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{
+			Rules: chain.Rules2, Height: lastHeight + 1, Parent: blocks[lastHeight].ID, OutcomesHash: chain.HashOutcomes(nil),
+		}, nil, nil)}))
+	})
+	useStore(t, options, func(store *Store) {
+		history := store.History
+		require.Equal(t, []Range{{1, lastHeight}}, history.ListUncheckedRanges())
+		require.NoError(t, history.Append(blocks[wrongHeight]), "either execution may be the wrong one")
+		_, err := history.ReadCheckedBlock(wrongHeight)
+		require.ErrorIs(t, err, ErrUnchecked)
+		_, err = history.FindCheckedNonceUse(key)
+		require.ErrorIs(t, err, ErrUnchecked)
+		require.NoError(t, history.ConfirmOutcomes([]Range{{10, lastHeight}}, Corrections{wrongHeight: blocks[wrongHeight].Outcomes}))
+	})
+	useStore(t, options, func(store *Store) {
+		history := store.History
+		require.Equal(t, []Range{{1, 9}}, history.ListUncheckedRanges())
+		for _, expected := range blocks[10:] {
+			block, err := history.ReadCheckedBlock(expected.Height)
+			require.NoError(t, err)
+			require.Equal(t, expected.Outcomes, block.Outcomes)
+		}
+		use, err := history.FindCheckedNonceUse(key)
+		require.NoError(t, err)
+		require.Equal(t, chain.NonceUse{Payment: wrong.Transfers[0].Payment, Height: wrongHeight, Outcome: chain.Accepted}, use)
+		require.ErrorIs(t, history.Append(wrong), ErrOutcomesDiffer)
+	})
+}
