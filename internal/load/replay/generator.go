@@ -82,6 +82,8 @@ type generator struct {
 	stopSchedule context.CancelFunc
 	scheduler    sync.WaitGroup
 	jobsAdded    chan struct{}
+	// previous belongs to the scheduler.
+	previous submittedJob
 
 	// exchangeMutex serializes exchange and guards its state.
 	exchangeMutex sync.Mutex
@@ -93,6 +95,21 @@ type generator struct {
 	timeZero time.Time
 	jobs     []job
 	outcomes []outcome
+}
+
+// submittedJob is a job whose submission to the pool returned at returnedAt.
+type submittedJob struct {
+	dueAt, age, returnedAt time.Duration
+}
+
+// computeNextAge returns the age, in whole milliseconds, of the job that is submitted next. The pool sends
+// the oldest transfer first, so neither rounding nor a delay may make a later job older than j.
+func (j submittedJob) computeNextAge(dueAt, now time.Duration) time.Duration {
+	age := now - dueAt
+	if dueAt >= j.dueAt {
+		age = min(age, j.age+max(0, now-j.returnedAt))
+	}
+	return age.Truncate(time.Millisecond)
 }
 
 // newGenerator returns a generator that the caller must close. It prefers the nodes of site, if any.
@@ -190,7 +207,8 @@ func (g *generator) submitNextJob() (wait time.Duration) {
 		g.mutex.Unlock()
 		return time.Hour
 	}
-	next, now := g.jobs[0], time.Since(g.timeZero)
+	next, timeZero := g.jobs[0], g.timeZero
+	now := time.Since(timeZero)
 	if next.DueAt > now {
 		g.mutex.Unlock()
 		return next.DueAt - now
@@ -202,10 +220,12 @@ func (g *generator) submitNextJob() (wait time.Duration) {
 	jobID := next.ID
 	recordAnswer := func(answer client.Answer) { g.recordOutcome(jobID, now, answer) }
 	transfer := client.Transfer{Payment: client.Payment(next.Transfer.Payment), Signature: next.Transfer.Signature}
-	transfer.AgeMs = uint64((now - next.DueAt).Milliseconds())
+	age := g.previous.computeNextAge(next.DueAt, now)
+	transfer.AgeMs = uint64(age.Milliseconds())
 	if err := g.pool.Submit(transfer, "", recordAnswer); err != nil {
 		recordAnswer(client.Answer{Err: err})
 	}
+	g.previous = submittedJob{next.DueAt, age, time.Since(timeZero)}
 	return 0
 }
 

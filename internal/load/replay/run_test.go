@@ -40,9 +40,11 @@ func TestGeneratedLoadPassesRepeatedly(t *testing.T) {
 		requireEqual(t, "conflict group count", summary.ConflictLatencyMs.Count, 30)
 		requireEqual(t, "series", summary.Series[0].Counts, summary.Counts)
 		requireEqual(t, "overdraft rows", countRows(rows, func(row results.Row) bool { return row.Kind == results.KindOverdraft }), 30)
+		// A Pool leaves the order of submission once a node is silent or a transfer is a second old.
+		isInOrder := summary.Resent+summary.Failovers == 0 && *summary.LatencyMs.Max < 1000
 		for index, row := range rows {
 			requireEqual(t, "row index", row.Index, uint64(index))
-			if summary.Resent == 0 && index > 0 && row.Group != 0 && row.Group == rows[index-1].Group && row.Node == rows[index-1].Node {
+			if isInOrder && index > 0 && row.Group != 0 && row.Group == rows[index-1].Group && row.Node == rows[index-1].Node {
 				t.Errorf("both sides of group %d went to %s", row.Group, row.Node)
 			}
 		}
