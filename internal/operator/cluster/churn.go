@@ -279,7 +279,7 @@ func canChurnDrain(current inventory.Inventory, chosen NodeStatus) bool {
 		return checkHandOver(current, names) == nil
 	}
 	return !slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool {
-		return status.Archive && status.IsPresent() && (status.State == inventory.Draining || status.Reserved != "" || isBackfilling(status))
+		return status.Archive && status.IsPresent() && (status.State == inventory.Draining || status.Reserved != "" || status.Detail == nil || status.HasOpenGaps())
 	})
 }
 

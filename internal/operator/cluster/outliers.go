@@ -56,15 +56,19 @@ func explainOutlier(status NodeStatus) string {
 	}
 	if status.Detail != nil {
 		if progress := status.Detail.Sync; progress.Phase != "" && (progress.LagBlocks > 0 || progress.EtaMs > 0) {
-			causes = append(causes, formatProgress(progress))
+			causes = append(causes, formatProgress(progress, status.Archive))
 		}
 		causes = append(causes, status.Detail.Warnings...)
 	}
 	return strings.Join(causes, "; ")
 }
 
-// formatProgress leaves out the rate and the time left while the node has no estimate.
-func formatProgress(progress client.SyncStatus) string {
+// formatProgress leaves out the rate and the time left while the node has no estimate. An archive's
+// backfill has its own text, so that it is not grouped with the short ones of other nodes.
+func formatProgress(progress client.SyncStatus, isArchive bool) string {
+	if isArchive && progress.Phase == "backfill" {
+		progress.Phase = "archive backfill"
+	}
 	text := fmt.Sprintf("%s: %d blocks left", progress.Phase, progress.LagBlocks)
 	if progress.EtaMs > 0 {
 		text += fmt.Sprintf(" at %.0f blocks/s, about %.0f s", progress.BlocksPerSecond, float64(progress.EtaMs)/1000)

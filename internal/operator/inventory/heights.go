@@ -67,6 +67,13 @@ func (s NodeStatus) ListHeldHeights() Heights {
 	return Heights{{First: max(1, s.Detail.HistoryFromHeight), Last: s.AcceptedHeight}}
 }
 
+// HasOpenGaps reports whether the node lacks a block below its newest one that is not known to be lost.
+// Unlike the phase of its sync, that also holds between two attempts of a backfill.
+func (s NodeStatus) HasOpenGaps() bool {
+	held := s.ListHeldHeights()
+	return len(held) > 0 && len(Heights{{First: 1, Last: held[len(held)-1].Last}}.subtractRanges(slices.Concat(held, s.Detail.LostRanges))) > 0
+}
+
 // ListMissingHeights returns the accepted heights that no answering node holds.
 func (i Inventory) ListMissingHeights() Heights {
 	acceptedHeight, _ := i.GetHead()
