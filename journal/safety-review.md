@@ -78,3 +78,12 @@ A model that wrote none of it read the generator at `c4b81d7`, and found no defe
 - A node does not verify backfilled outcomes itself. A digest covers the balances too, so that would take executing the chain from the genesis, or a hash of the outcomes in each header.
 - A bad release answers clients for up to D blocks before the digest exposes it. That follows from the design.
 - `accounts.bin` is checked once and then mapped. Overwriting it in place changes the keys of running nodes, and truncating it kills them. snownet itself only renames over it.
+
+## The owned flag
+
+Validators took the flag of any block at its word. Setting it is consensus code, which the fault model trusts, but a release with another encoding of the
+flags could set it by accident. That cannot fork the chain: a validator locks once in ballot 0, and nobody adopts such a lock by hearing of it. It can stall it for
+good, with half of the validators locked on each of two children. The flag now counts only on a block of the process that the parent names.
+
+Calling such a block invalid was the first idea. But a node that starts from a downloaded snapshot lacks the parent's header, and validity must not depend
+on what a node stores. So the block stays valid and needs votes. A restarted node reads the header of its snapshot's block from the history.

@@ -39,6 +39,9 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	config := engine.Config{Genesis: n.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed)), ClockOrigin: time.Now()}
+	if header, id, err := n.storage.History.ReadHeader(state.Height); err == nil && id == state.BlockID {
+		config.RootHeader = &header
+	}
 	runner := &engineRunner{network: s.network, metrics: n.metrics, queues: newWorkQueues(), startedAt: config.ClockOrigin, engine: engine.New(config, state)}
 	if n.genesis.Parameters.IsSnapshotHeight(state.Height) {
 		commitments := state.ComputeCommitments()

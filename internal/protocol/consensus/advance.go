@@ -46,14 +46,14 @@ func (c *Chain) advanceDecision(parent *Node, policy Policy) {
 		return
 	}
 	for _, node := range c.tree.rejected { // A block can be rejected before its parent arrives.
-		if node.Block.Parent == parent.ID && node.isOwned() && !node.hasUnknownRules() {
+		if c.isOwnedChild(parent, node) && !node.hasUnknownRules() {
 			parent.decision.RejectOwnedChild(node.ID)
 		}
 	}
 	parent.decision.WeighEvidence(c.GetQuorumSize(height), false)
 	// A vote for a rival would keep the validator from locking the owned child, once that is verified.
 	awaitsOwnedChild := slices.ContainsFunc(c.tree.undecided, func(node *Node) bool {
-		return node.status != attached && node.Block.Parent == parent.ID && node.isOwned()
+		return node.status != attached && c.isOwnedChild(parent, node)
 	})
 	if !policy.CanVote(height) || awaitsOwnedChild && !parent.HasLockedChild() {
 		return

@@ -116,7 +116,7 @@ func (c *Chain) attachBlock(node, parent *Node) (isValid bool) {
 		}
 	}
 	node.status, node.attachedAt = attached, c.step.Now
-	parent.decision.AddChild(node.ID, node.Block.Position, node.isOwned())
+	parent.decision.AddChild(node.ID, node.Block.Position, c.isOwnedChild(parent, node))
 	if node.Result.Roster != c.GetRoster(parent) {
 		c.rosterChangeHeight = max(c.rosterChangeHeight, node.Height+c.step.Parameters.Depth)
 	}

@@ -25,6 +25,8 @@ type Chain struct {
 	tree      tree
 	log       writeAheadLog
 	snapshots snapshotHashes
+	// rootHeader is the header of the root that New creates, or nil.
+	rootHeader *chain.Header
 
 	// isDirty says that Advance may have something to do.
 	isDirty bool

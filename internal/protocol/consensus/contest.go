@@ -32,7 +32,7 @@ func (c *Chain) describeContest(parent *Node) (contest Contest, isHeld bool) {
 		if contest.ChildCount++; contest.ChildCount == 1 {
 			contest.ArrivedAt = node.ArrivedAt
 		}
-		contest.IsOwned, contest.LockedAt = contest.ChildCount == 1 && node.isOwned(), max(contest.LockedAt, node.lockedAt)
+		contest.IsOwned, contest.LockedAt = contest.ChildCount == 1 && c.isOwnedChild(parent, node), max(contest.LockedAt, node.lockedAt)
 	}
 	if contest.ChildCount > 0 {
 		contest.Progress = parent.decision.GetProgress()

@@ -95,7 +95,7 @@ func (c *Chain) logChoice(kind snow.ClaimKind, choice snow.Choice, decision *sno
 	c.logBlock(node)
 	c.appendRecord(chain.Record{Kind: recordKind, Height: node.Height, Sequence: c.log.issued.sequence + 1, Ballot: choice.Ballot, BlockID: node.ID})
 	claim := message.Claim{Height: node.Height, Parent: node.Block.Parent, Kind: kind, Choice: choice}
-	c.log.choices = append(c.log.choices, loggedChoice{decision, Backing{claim, node.isOwned() && choice.Ballot == 0}})
+	c.log.choices = append(c.log.choices, loggedChoice{decision, Backing{claim, choice.Ballot == 0 && c.isOwnedChild(c.tree.nodes[node.Block.Parent], node)}})
 }
 
 func (c *Chain) logAcceptance(node *Node) {

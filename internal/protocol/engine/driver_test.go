@@ -204,6 +204,9 @@ func (s *script) defineBlock(name string, spec blockSpec) *chain.Block {
 	}
 	header, transfers := spec.header, []chain.Transfer(nil)
 	header.Proposer = chain.ValidatorID(100 + len(s.blocks)) // Not a member: it only makes the ID unique.
+	if parent := s.blocks[spec.parent]; parent != nil && header.Flags.Has(chain.FlagOwned) {
+		header.Proposer, header.Process, header.TimeMs = parent.Successor, parent.SuccessorProcess, int64(len(s.blocks))
+	}
 	if spec.hasTransfer {
 		transfers = []chain.Transfer{{Payment: chain.Payment{Nonce: uint64(len(s.blocks))}}}
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	Random *rand.Rand
 	// ClockOrigin is the wall time at which the engine's clock reads 0. It only dates proposals.
 	ClockOrigin time.Time
+	// RootHeader is the header of the block at the state's height, or nil if the node does not store it.
+	RootHeader *chain.Header
 }
 
 // Engine is one validator. It passes inputs to its parts, and the effects of one part to the others.
@@ -68,6 +70,7 @@ func New(config Config, state *execution.State) *Engine {
 		ClockOrigin: config.ClockOrigin, Process: config.Random.Uint64()>>1 | 1,
 	}}
 	e.chain = consensus.New(e.step, state)
+	e.chain.SetRootHeader(config.RootHeader)
 	e.peers = peers.New(e.step, e.chain)
 	e.gates = readiness.New(e.step, e.chain, e.peers)
 	e.fetcher = fetch.New(e.step, e.chain, e.peers)

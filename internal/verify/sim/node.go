@@ -88,15 +88,15 @@ func (n *node) start() {
 		return
 	}
 	n.clockOrigin, n.clockRate = c.drawDuration(0, 10*time.Minute), 0.98+0.04*c.random.Float64()
-	state := c.genesisState
+	state, rootHeader := c.genesisState, (*chain.Header)(nil)
 	if n.disk.snapshot != nil {
-		state = n.disk.snapshot
+		state, rootHeader = n.disk.snapshot, &c.checker.accepted[n.disk.snapshot.Height-1].Header
 	}
 	state = state.Clone()
 	state.SetRuleTable(n.release.buildRuleTable())
 	random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	n.process = process{
-		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random}, state),
+		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader}, state),
 		readFloor: c.checker.acknowledgedHeight, startClock: n.readClock(), streamOpenAt: map[*node]time.Duration{},
 	}
 	if n.disk.snapshot != nil {
