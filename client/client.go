@@ -92,6 +92,11 @@ func (c *Client) GetBlock(ctx context.Context, height uint64) (Block, error) {
 	return getJSON[Block](ctx, c, fmt.Sprintf("/v1/blocks/%d", height), url.Values{})
 }
 
+// GetSignedBlock is GetBlock with the signature of each transfer.
+func (c *Client) GetSignedBlock(ctx context.Context, height uint64) (Block, error) {
+	return getJSON[Block](ctx, c, fmt.Sprintf("/v1/blocks/%d", height), url.Values{"signatures": {"true"}})
+}
+
 // GetNetwork returns the genesis hash, the parameters and some live endpoints.
 func (c *Client) GetNetwork(ctx context.Context) (Network, error) {
 	return getJSON[Network](ctx, c, "/v1/network", url.Values{})

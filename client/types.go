@@ -54,6 +54,8 @@ type BlockTransfer struct {
 	Payment
 	Status string `json:"status" enum:"accepted,rejected"`
 	Reason string `json:"reason,omitempty" enum:"insufficient_funds,nonce_conflict,nonce_expired"`
+	// Signature is set only by GetSignedBlock.
+	Signature *Signature `json:"signature,omitempty" doc:"Present only with signatures=true."`
 }
 
 // RosterChange is a block's request to change the roster. Execution ignores a stale one.

@@ -49,7 +49,12 @@ A trace that started together with a generated load waited for it, and both repo
   failed with 44 unexpected answers. Both variants now count the nonces of both runs.
 - A trace's nonces were shifted only upwards, so a trace that starts at nonce 41 opened a gap. They are now shifted in both directions.
 
+## Another client's equal payment
+
+Equal payments have one ID and get one answer. `already_known` revealed the other client only if it had reached the same node first, and after a failover
+it could mean the command's own first attempt. A random nonce would avoid the collision, but opens a gap each time. Instead `transfer` adds randomness to its
+Ed25519 signature, which stays valid, and reads the block: the payment is its own only if the block has that signature. That costs one more read.
+
 ## What remains
 
-A `transfer` without `--nonce` cannot tell another client's equal payment from its own first attempt after a failover. That needs the same four fields
-from two signers of one account within about a second. The record of pending transfers is local, so a second operator relies on the search of the blocks.
+The record of pending transfers is local, so a second operator relies on the search of the blocks.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -65,6 +66,8 @@ func newTransferCommand(app *application) *cobra.Command {
 		receipt, err := send(ctx, payment)
 		if receipt == nil {
 			return err
+		} else if errors.Is(err, ledgerclient.ErrSenderUnknown) {
+			return newUncheckedError("a payment with nonce %d was accepted at height %d, but %v", receipt.Nonce, receipt.Height, err)
 		} else if err != nil {
 			app.reportProgress("warning: %v", err)
 		}

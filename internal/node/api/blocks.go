@@ -21,7 +21,8 @@ var changeKindNames = map[chain.ChangeKind]string{
 
 type blockInput struct {
 	ReadParameters
-	Height uint64 `path:"height" minimum:"1"`
+	Height     uint64 `path:"height" minimum:"1"`
+	Signatures bool   `query:"signatures" doc:"Include each transfer's signature."`
 }
 
 func (s *Server) getBlock(_ context.Context, state State, input *blockInput) (client.Block, error) {
@@ -29,10 +30,10 @@ func (s *Server) getBlock(_ context.Context, state State, input *blockInput) (cl
 		return client.Block{}, newError(http.StatusNotFound, client.CodeNotFound,
 			"block %d is not accepted here yet; the accepted height is %d", input.Height, state.AcceptedHeight)
 	}
-	return s.readBlock(input.Height)
+	return s.readBlock(input.Height, input.Signatures)
 }
 
-func (s *Server) readBlock(height uint64) (client.Block, error) {
+func (s *Server) readBlock(height uint64, hasSignatures bool) (client.Block, error) {
 	executed, err := s.backend.ReadBlock(height)
 	if err != nil {
 		return client.Block{}, fmt.Errorf("block %d: %w", height, err)
@@ -45,6 +46,9 @@ func (s *Server) readBlock(height uint64) (client.Block, error) {
 		transfer := &block.Transfers[i]
 		transfer.Payment = client.Payment(executed.Transfers[i].Payment)
 		transfer.Status, transfer.Reason = describeOutcome(executed.Outcomes[i])
+		if hasSignatures {
+			transfer.Signature = (*client.Signature)(&executed.Transfers[i].Signature)
+		}
 	}
 	for _, change := range executed.Changes {
 		block.RosterChanges = append(block.RosterChanges, client.RosterChange{
@@ -156,7 +160,7 @@ func (s *Server) readBlockLine(ctx context.Context, height uint64, headersOnly b
 		return nil, err
 	}
 	if !headersOnly {
-		return s.readBlock(height)
+		return s.readBlock(height, false)
 	}
 	header, id, err := s.backend.ReadHeader(height)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -93,6 +94,30 @@ func TestNewPaymentIsNotMistakenForAnotherClients(t *testing.T) {
 			requireBalance(t, ledger, 2, apitest.OpeningBalance+amount+payment.Amount)
 		})
 	}
+}
+
+// The two clients reach different nodes, so neither node sees a repeat.
+func TestEqualPaymentAtAnotherNodeIsNotTakenForOwn(t *testing.T) {
+	t.Parallel()
+	network := &testNetwork{Network: apitest.StartForTest(t, 2), directory: t.TempDir()}
+	ledger, err := New(network)
+	require.NoError(t, err)
+	first, second := network.Nodes[0], network.Nodes[1]
+	rival := network.Sign(payment.From, payment.To, payment.Amount, 0)
+	_, err = client.New(first.URL).Submit(t.Context(), rival, 0)
+	require.NoError(t, err)
+	first.SetHealth(client.HealthCatchingUp)
+	go func() {
+		for second.DescribePending([]chain.Payment{payment})[0] == api.NotPending && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		first.SetHealth(client.HealthServing)
+		network.AcceptBlocksEvery(10 * time.Millisecond)
+	}()
+	receipt, err := ledger.SendNewPayment(t.Context(), payment)
+	require.NoError(t, err)
+	require.Equal(t, "accepted 1", fmt.Sprint(receipt.Status, " ", receipt.Nonce))
+	requireBalance(t, ledger, payment.To, apitest.OpeningBalance+2*payment.Amount)
 }
 
 func TestKilledHoldersTransferIsSettledBeforeTheNext(t *testing.T) {

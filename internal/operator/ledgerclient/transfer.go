@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -13,6 +14,9 @@ import (
 // maxNonceAttempts bounds the nonces that SendNewPayment tries while another client takes each first.
 const maxNonceAttempts = 5
 
+// ErrSenderUnknown means that a payment was made, but perhaps by another client that sent an equal one.
+var ErrSenderUnknown = errors.New("cannot tell whether this command or another client sent the transfer")
+
 // Receipt is the answer to one transfer.
 type Receipt struct {
 	client.Result
@@ -20,7 +24,7 @@ type Receipt struct {
 	// Node is the validator that gave the final answer.
 	Node string `json:"node,omitempty"`
 
-	attemptCount int
+	signature client.Signature
 }
 
 // SendPayment signs and submits payment with its nonce as it is, and waits for its answer. If ctx
@@ -33,7 +37,8 @@ func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Recei
 }
 
 // SendNewPayment is SendPayment with an unused nonce, so that an accepted Receipt means one more
-// payment. After an error without a Receipt, the payment will not take effect.
+// payment. After an error without a Receipt, the payment will not take effect. With ErrSenderUnknown,
+// an accepted Receipt may be that of another client's payment.
 func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (receipt *Receipt, err error) {
 	lease, err := c.acquireLease(ctx, "transfer", true, []accountset.Set{{{First: payment.From, Last: payment.From}}})
 	if err != nil {
@@ -51,17 +56,38 @@ func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (rec
 		if receipt != nil && receipt.Status == client.StatusPending {
 			return receipt, err
 		}
-		if err := errors.Join(err, lease.SetPending(nil)); err != nil || !receipt.hasLostNonce() {
+		if err := errors.Join(err, lease.SetPending(nil)); err != nil {
 			return receipt, err
+		}
+		if isLost, err := c.hasLostNonce(ctx, receipt); err != nil {
+			return receipt, fmt.Errorf("%w: %w", ErrSenderUnknown, err)
+		} else if !isLost {
+			return receipt, nil
 		}
 	}
 	return nil, fmt.Errorf("nothing was paid: another client of account %d took each of %d nonces first; pass --nonce", payment.From, maxNonceAttempts)
 }
 
-// hasLostNonce reports whether another client used the nonce, for a different payment or for an
-// equal one. After a failover, the node may know the transfer from this command's first attempt.
-func (r *Receipt) hasLostNonce() bool {
-	return r.Reason == client.ReasonNonceConflict || r.AlreadyKnown && r.attemptCount == 1
+// hasLostNonce reports whether another client used the nonce, for a different payment or for an equal
+// one. An equal one has the same ID and gets the same answer, so only the signature in the block differs.
+func (c *Client) hasLostNonce(ctx context.Context, receipt *Receipt) (bool, error) {
+	if receipt.Status != client.StatusAccepted {
+		return receipt.Reason == client.ReasonNonceConflict, nil
+	}
+	reader, err := c.OpenReader(ctx)
+	if err != nil {
+		return false, err
+	}
+	block, err := readWithFailover(ctx, reader, 0, func(ctx context.Context, node *client.Client) (client.Block, error) {
+		return node.GetSignedBlock(ctx, receipt.Height)
+	})
+	return slices.ContainsFunc(block.Transfers, func(transfer client.BlockTransfer) bool {
+		if transfer.Payment != receipt.Payment || transfer.Status != client.StatusAccepted {
+			return false
+		}
+		// A node of release 1 gives no signatures.
+		return transfer.Signature != nil && *transfer.Signature != receipt.signature
+	}), err
 }
 
 func (l *Lease) chooseNonce(ctx context.Context, index uint32) (uint64, error) {
@@ -86,18 +112,22 @@ func (c *Client) submitPayment(ctx context.Context, payment chain.Payment) (*Rec
 	if err != nil {
 		return nil, err
 	}
+	signed, err := signer.SignUniquely(payment)
+	if err != nil {
+		return nil, err
+	}
 	pool, err := c.openPool(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer pool.Close()
-	transfer := signPayments(signer, []chain.Payment{payment})[0]
+	transfer := client.Transfer{Payment: client.Payment(payment), Signature: signed.Signature}
 	answer, err := pool.SubmitAndWait(ctx, transfer)
 	if answer.Err != nil {
 		return nil, answer.Err
 	} else if err != nil {
 		answer.Result = client.Result{ID: payment.FormatID(c.Genesis.Hash), Status: client.StatusPending, AcceptedHeight: c.readHeightRecord().AnsweredHeight}
 	}
-	receipt := &Receipt{Result: answer.Result, Payment: transfer.Payment, Node: answer.Node, attemptCount: answer.Attempts}
+	receipt := &Receipt{Result: answer.Result, Payment: transfer.Payment, Node: answer.Node, signature: transfer.Signature}
 	return receipt, c.RecordHeight(ctx, answer.AcceptedHeight)
 }
