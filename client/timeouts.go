@@ -60,8 +60,9 @@ type timeoutState struct {
 	needsProbes bool
 }
 
+// startTimer doubles the timeout only from the second resend on, so that two sick nodes in a row leave time for a third.
 func (p *Pool) startTimer(entry *submission, now time.Duration) {
-	p.timers.insert(entry, now+p.timeout<<min(entry.timeoutCount, maxDoublings))
+	p.timers.insert(entry, now+p.timeout<<min(max(entry.timeoutCount-1, 0), maxDoublings))
 }
 
 // recordDecision notes that the node of s got the line at index decided.

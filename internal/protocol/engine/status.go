@@ -81,6 +81,8 @@ const (
 	maxLag = 1500 * time.Millisecond
 	// A node whose transfers have timed out on maxFailedRoutes in a row, and for minUnackedTime, cannot forward.
 	maxFailedRoutes, minUnackedTime = 3, 300 * time.Millisecond
+	// While a quorum answers, a node that loses over maxLossShare of its queries has a sick link or core.
+	maxLossShare = 0.5
 	// stallTimeout without a new block is a stall: an idle network makes one every second.
 	stallTimeout = 4 * time.Second
 )
@@ -149,6 +151,8 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 		return Stalled, fmt.Sprintf("no block accepted for %s", idleTime.Round(time.Second))
 	case e.forwarder.GetUnackedTime(now) > max(minUnackedTime, maxFailedRoutes*e.peers.GetAnswerTimeout()):
 		return Lagging, fmt.Sprintf("no peer has acknowledged its clients' transfers for %s", e.forwarder.GetUnackedTime(now).Round(100*time.Millisecond))
+	case e.peers.GetLossShare() > maxLossShare:
+		return Lagging, fmt.Sprintf("%.0f%% of its queries get no answer in time", 100*e.peers.GetLossShare())
 	case !status.Member:
 		return Joining, "serves clients, and does not count in a quorum yet"
 	default:

@@ -90,7 +90,9 @@ func (f *Forwarder) checkEntries(l *link) {
 			route.PromisedHeight, omitted = 0, append(omitted, entry)
 			l.scheduleCheck(entry, route.CheckAt)
 		case now < route.CheckAt:
-			route.PromisedHeight = 0
+			if len(f.proposers) == 1 { // A racer's promise holds for whichever of its later blocks wins.
+				route.PromisedHeight = 0
+			}
 			l.scheduleCheck(entry, route.CheckAt)
 		case !f.peers.HasQuorum() || f.isCrowdedOut(tip, entry) && (isPool || now-entry.AddedAt < poolLifetime):
 			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))

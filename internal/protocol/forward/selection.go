@@ -14,7 +14,7 @@ import (
 const minOverdueCount = 128
 
 // PromiseHeight sets the height of the block that will hold the transfers which arrive now, or 0 if
-// the node is not the only proposer.
+// the node is not a proposer.
 func (f *Forwarder) PromiseHeight(height uint64) { f.nextHeight = height }
 
 // GetWork reports whether the node holds a transfer that the preferred chain lacks, and since when.

@@ -74,6 +74,8 @@ type Timing struct {
 	lastClosedAt     time.Duration
 	lossShare        float64
 	recentRounds     []closedRound
+	// reachedAt is when the latest query was sent that a peer answered, from another site if there is one.
+	reachedAt time.Duration
 }
 
 func newTiming(context *step.Context) *Timing {
@@ -93,6 +95,7 @@ func (t *Timing) NoteRoundTrip(roundTrip time.Duration, isLocal bool) {
 	// Nearby peers are asked more often than the others, and must not drag the wider estimate down.
 	if !isLocal || !t.hasRemoteSites {
 		t.all.observeRoundTrip(roundTrip)
+		t.reachedAt = max(t.reachedAt, t.step.Now-roundTrip)
 	}
 	if isLocal {
 		t.local.observeRoundTrip(roundTrip)
@@ -111,14 +114,14 @@ func (t *Timing) NoteRound(queryCount, answerCount int) {
 	t.recentRounds = append(t.recentRounds, closedRound{t.step.Now, queryCount, answerCount})
 }
 
-// IsConnected reports whether most queries of the latest rounds were answered in time, and one of those
-// rounds closed after since. If so, a peer's silence since then is not this node's fault.
+// IsConnected reports whether most queries of the latest rounds were answered in time, and one that
+// was sent to another site after since. If so, a peer's silence since then is no fault of this node or its site.
 func (t *Timing) IsConnected(since time.Duration) bool {
 	surplus := 0
 	for _, round := range t.recentRounds {
 		surplus += 2*round.answerCount - round.queryCount
 	}
-	return surplus > 0 && t.recentRounds[len(t.recentRounds)-1].at > since
+	return surplus > 0 && t.reachedAt > since
 }
 
 // GetUsualRoundTrip returns the 67th percentile of the round trip to any peer, which a fifth of slow peers barely moves.

@@ -88,7 +88,7 @@ func (p *Proposer) Step() {
 	if p.last != nil && p.last.Height > tip.Height {
 		tip = p.last
 	}
-	if roles.Rank == 0 && p.ownsChildOf(tip) {
+	if roles.Rank == 0 && (p.isRacing() || p.ownsChildOf(tip)) {
 		nextHeight = tip.Height + 1
 	}
 	p.forwarder.PromiseHeight(nextHeight)
@@ -129,6 +129,10 @@ func (p *Proposer) getProposalTimes(parent *consensus.Node, rank int, workSince 
 		return max(parent.ArrivedAt+interval, p.blockedAt+interval, workSince) + delay, max(parent.ArrivedAt+proposer.IdleInterval, p.blockedAt) + delay
 	case p.isRacing():
 		return p.getRacingTimes(parent)
+	case previous != 0 && previous != p.step.Self.ID:
+		// The proposer is suspected. After a stall it may only be among the last to be heard again.
+		dueAt := max(parent.ArrivedAt+interval/2, p.step.Now-p.peers.GetQuorumTime()+p.getProbeTimeout()) + p.getUnfitDelay()
+		return dueAt, max(dueAt, parent.ArrivedAt+proposer.IdleInterval)
 	case parent != p.last:
 		interval /= 2 // The parent took about the rest to get here.
 	}

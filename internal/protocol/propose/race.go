@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/proposer"
 	"rowena.example/snownet/internal/protocol/snow"
@@ -67,5 +68,10 @@ func (p *Proposer) getRacingTimes(parent *consensus.Node) (busyAt, idleAt time.D
 		arrivedAt = a.firstAt + a.totalDelay/a.count
 	}
 	startedAt := arrivedAt - min(p.peers.GetRoundTrip()/3, proposer.BlockInterval/2)
+	// Validators prefer the block that comes first, so a racer whose transfers the winners keep leaving out starts early.
+	workSince, hasWork := p.forwarder.GetWork()
+	if interval := p.peers.GetBlockInterval(); hasWork && workSince < startedAt-interval && !parent.GetHeader().Flags.Has(chain.FlagBacklog) {
+		startedAt -= interval / 3
+	}
 	return startedAt + p.peers.GetBlockInterval(), startedAt + proposer.IdleInterval
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/membership"
 	"rowena.example/snownet/internal/protocol/message"
@@ -23,6 +24,8 @@ const (
 	minSilenceTimeout = 100 * time.Millisecond
 	// A node that loses over maxOwnLossShare of its own queries takes itself to be at fault.
 	maxOwnLossShare = 0.45
+	// Such a node steps in unfitDelay later than it would, by when it knows whether it has a quorum.
+	unfitDelay = time.Second
 	// For overloadMemory after a sign of overload or of a stall, the proposer gets overloadFactor times as long.
 	overloadMemory, overloadFactor = 2 * time.Second, 3
 	// Under overload, lateness alone demotes no proposer within demotionInterval of another.
@@ -108,15 +111,15 @@ func (p *Proposer) watchProposer() {
 	isCandidate := peers.IsOnStandby(roles) || peers.IsOnStandby(p.peers.GetNextRoles()) ||
 		slices.ContainsFunc(roles.Backups, p.peers.IsSelf) && (w.suspicion > 0 || p.peers.HasMissedAck(w.incumbent))
 	isFit := p.gates.IsFit() && p.membership.GetMode() == membership.Running && p.peers.GetLossShare() <= maxOwnLossShare && p.peers.HasQuorum()
+	if isFit && slices.ContainsFunc(roles.Proposers, func(slot roster.Slot) bool { return p.peers.GetID(slot) == accused }) {
+		p.sendNotice(accused, chain.FlagOmitting)
+	}
 	if p.isRacing() || roles.Rank == 0 || !isCandidate || !isFit {
 		w.probes, w.suspicion = nil, 0
 		return
 	}
 	p.probeProposer()
-	switch {
-	case accused == w.incumbent:
-		p.sendNotice(w.incumbent, chain.FlagOmitting)
-	case w.suspicion > maxSuspicion && p.isConnected() && !p.isDemotionLimited():
+	if w.suspicion > maxSuspicion && p.isConnected() && !p.isDemotionLimited() {
 		p.sendNotice(w.incumbent, chain.FlagUnresponsive)
 	}
 }
@@ -177,12 +180,16 @@ func (p *Proposer) getUnfitDelay() time.Duration {
 	if p.isConnected() {
 		return 0
 	}
-	return proposer.GetBackupDelay(peers.StandbyCount + 2)
+	return unfitDelay
 }
 
-// isConnected reports whether the node's peers have answered it within the time of a probe.
+// isConnected reports whether the node's peers have lately answered it: since the tip's child was due, if it is.
 func (p *Proposer) isConnected() bool {
-	return p.peers.GetLossShare() <= maxOwnLossShare && p.peers.IsConnected(p.step.Now-p.getProbeTimeout())
+	since := p.step.Now - 2*p.getProbeTimeout()
+	if dueAt := p.chain.GetTip().ArrivedAt + proposer.BlockInterval; dueAt+minSilenceTimeout <= p.step.Now {
+		since = max(since, dueAt)
+	}
+	return p.peers.GetLossShare() <= maxOwnLossShare && p.peers.IsConnected(since)
 }
 
 // getTakeoverTime returns when the validator of this rank proposes in place of the fenced one. That

@@ -156,7 +156,7 @@ func (c *Cluster) failOverTransfers() {
 
 func (c *Cluster) resendIfOverdue(r *request) {
 	f, e, hasFailed := &c.clients.failover, &r.holder.endpoint, !r.holder.seemsServing()
-	if !hasFailed && c.now-r.lastSentAt < f.timeout<<min(r.resendCount, maxDoublings) {
+	if !hasFailed && c.now-r.lastSentAt < f.timeout<<min(max(r.resendCount-1, 0), maxDoublings) {
 		return
 	}
 	isStuck := e.lastDecidedSend < r.lastSentAt

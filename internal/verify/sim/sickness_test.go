@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/protocol/peers"
+)
+
+// runOnReferenceMachines runs story under load on 15 validators, each with a machine of its own.
+func runOnReferenceMachines(t *testing.T, name string, proposerCount int, story func(*testing.T, *Cluster)) {
+	t.Helper()
+	for index := range cmp.Or(*storySeedCount, 3) {
+		t.Run(fmt.Sprintf("%s/seed=%d", name, index+1), func(t *testing.T) {
+			t.Parallel()
+			config := clusterConfig{
+				seed: index + 1, nodeCount: 15, parameters: chain.DefaultParameters(),
+				hardware: Hardware{ValidatorsPerMachine: 1, CostScale: 1, ReceiveInterval: 10 * time.Millisecond},
+			}
+			config.parameters.Proposers = proposerCount
+			c, err := newCluster(config)
+			require.NoError(t, err)
+			c.startLoad(100, time.Second)
+			story(t, c)
+			require.NoError(t, c.checker.violation, c.describeState())
+		})
+	}
+}
+
+// requireDemotion fails the run unless most nodes have demoted target within timeout.
+func (c *Cluster) requireDemotion(target *node, timeout time.Duration) {
+	c.runUntil(timeout, func() error {
+		demoters := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
+			return !slices.ContainsFunc(n.status.Demotions, func(demotion peers.Demotion) bool { return demotion.Name == target.name })
+		})
+		if 2*len(demoters) <= len(c.nodes) {
+			return fmt.Errorf("only [%s] have demoted %s", formatNodes(demoters), target.name)
+		}
+		return nil
+	})
+}
+
+func TestSickProposerIsReplacedInTime(t *testing.T) {
+	for name, begin := range map[string]func(*node){
+		"slow-core":   func(n *node) { n.machine.slowdown = 35 },
+		"slow-link":   func(n *node) { n.sickness.delay = 200 * time.Millisecond },
+		"narrow-link": func(n *node) { n.sickness.byteTime = 50 * time.Microsecond },
+		"lossy-link":  func(n *node) { n.sickness.loss = 0.5 },
+		"omits-all":   func(n *node) { n.sickness.omittedPercent = 100 },
+	} {
+		runOnReferenceMachines(t, name, 1, func(t *testing.T, c *Cluster) {
+			sick, since := c.findProposer(), c.now
+			begin(sick)
+			c.requireDemotion(sick, 1200*time.Millisecond)
+			c.runFor(time.Second)
+			c.finishLoad(promisedLatency)
+			require.Less(t, summarizeRequests(c.clients.listRequests(since, c.now)).ConflictFreeMs.Max, 1500.0)
+		})
+	}
+}
+
+func TestOmittingRacerIsDemoted(t *testing.T) {
+	runOnReferenceMachines(t, "half", siteCount, func(_ *testing.T, c *Cluster) {
+		sick := c.findProposer()
+		sick.sickness.omittedPercent = 50
+		c.requireDemotion(sick, 3*time.Second)
+	})
+}
+
+func TestSickEntryNodeSaysSoInItsHealth(t *testing.T) {
+	for name, begin := range map[string]func(*node){
+		"cannot-forward": func(n *node) { n.sickness.dropsTransfers = true },
+		"lossy-link":     func(n *node) { n.sickness.loss = 0.5 },
+	} {
+		runOnReferenceMachines(t, name, 1, func(_ *testing.T, c *Cluster) {
+			sick := c.drawNodes(1, func(n *node) bool { return n != c.findProposer() })[0]
+			begin(sick)
+			if sick.sickness.dropsTransfers {
+				c.setLoad(500) // The node needs a transfer to find out.
+			} else {
+				sick.endpoint.suspendedUntil = c.now + time.Minute
+			}
+			c.runUntil(time.Second, func() error {
+				if sick.status.Health != engine.Lagging {
+					return fmt.Errorf("%s is %s, expected %s", sick.name, sick.status.Health, engine.Lagging)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestStallAndItsBacklogDemoteNobody(t *testing.T) {
+	runOnReferenceMachines(t, "three-way", 1, func(t *testing.T, c *Cluster) {
+		countDemotions := func() (count uint64) {
+			for _, n := range c.nodes {
+				count += n.status.Counters.Demotions
+			}
+			return count
+		}
+		c.setLoad(2000)
+		c.partitionSites()
+		c.runFor(4 * time.Second)
+		c.heal()
+		c.runUntilRecovered(10 * time.Second)
+		require.Zero(t, countDemotions())
+	})
+}
