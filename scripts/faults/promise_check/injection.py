@@ -1,4 +1,4 @@
-"""The faults that the CLI cannot inject: a release with a wrong ledger, and a restored disk."""
+"""The faults that the CLI cannot inject: a release with a wrong ledger, and a restored or damaged disk."""
 
 import json
 import pathlib
@@ -33,3 +33,12 @@ def restore_directories(directories: list[pathlib.Path], backup_directory: pathl
         shutil.rmtree(directory)
         shutil.move(backup_directory / str(index), directory)
     backup_directory.rmdir()
+
+
+def damage_log(data_directory: pathlib.Path, truncates: bool) -> None:
+    """Cuts the longest log segment in the middle of its records, or else inverts the byte there."""
+    path = max(data_directory.glob("log/*.log"), key=lambda segment: len(segment.read_bytes().rstrip(b"\0")))
+    data = bytearray(path.read_bytes())
+    middle = len(data.rstrip(b"\0")) // 2
+    data[middle] ^= 0xFF
+    path.write_bytes(data[:middle] if truncates else data)

@@ -21,6 +21,8 @@ class Router:
         self.answering_nodes: list[NodeClient] = []
         self.ready_nodes: list[NodeClient] = []
         self.last_stall_time = 0.0
+        # These nodes count as not ready, whatever they answer.
+        self.avoided_names: list[str] = []
         self.failover_signals: dict[NodeClient, asyncio.Future[None]] = {}
 
     async def poll_readiness(self, node: NodeClient) -> float:
@@ -35,7 +37,7 @@ class Router:
         self.answering_nodes = [
             node for name, node in self.nodes.items() if name in self.last_answers and self.last_answers[name][0] > cutoff_time
         ]
-        self.ready_nodes = [node for node in self.answering_nodes if self.last_answers[node.name][1] == 200]
+        self.ready_nodes = [node for node in self.answering_nodes if self.last_answers[node.name][1] == 200 and node.name not in self.avoided_names]
         if not self.ready_nodes:
             self.last_stall_time = exchange.answered_time
         elif exchange.answered_time > self.last_stall_time + RESUME_SECONDS:

@@ -195,12 +195,14 @@ class Schedule:
             fault.repair_time = (await self.run_command(*restart_words, "default")).begin_time
         await self.recover_nodes(0)
 
+    async def list_data_directories(self, names: list[str]) -> list[pathlib.Path]:
+        return [pathlib.Path(node["data_directory"]) for node in await asyncio.to_thread(self.network.list_nodes) if node["name"] in names]
+
     async def restore_old_disks(self) -> None:
         """Restarts 20% of the nodes from backups. A tenth also get their old high-water marks, so nothing on the machine reveals it."""
         nodes = await self.choose_fifth()
         whole_machine_count = len(self.clients.nodes) // 10
-        listed_nodes = await asyncio.to_thread(self.network.list_nodes)
-        directories = [pathlib.Path(node["data_directory"]) for node in listed_nodes if node["name"] in nodes]
+        directories = await self.list_data_directories(nodes)
         directories += [self.network.output_directory / "network/genesis/marks" / name for name in nodes[:whole_machine_count]]
         backup_directory = self.network.output_directory / "backup"
         async with self.record_fault("back up", "pause", nodes) as fault:
@@ -214,6 +216,35 @@ class Schedule:
             fault.repair_time = (await self.run_command("fault", "start", *nodes)).begin_time
             await self.wait_until_voting(nodes)
         await self.recover_nodes(2)
+
+    async def damage_logs(self) -> None:
+        """Restarts 20% of the nodes, of which every second one has a truncated log and the others a wrong byte."""
+        nodes = await self.choose_fifth()
+        directories = await self.list_data_directories(nodes)
+        async with self.record_fault("damaged logs", "restore", nodes) as fault:
+            fault.effective_time = (await self.run_command("fault", "kill", *nodes)).end_time
+            for index, directory in enumerate(directories):
+                await asyncio.to_thread(injection.damage_log, directory, index % 2 == 0)
+            fault.repair_time = (await self.run_command("fault", "start", *nodes)).begin_time
+            await self.wait_until_voting(nodes)
+        await self.recover_nodes(2)
+
+    async def degrade_links(self, name: str, sick_nodes: list[str], *fault_words: str) -> None:
+        """A sick node must delay nobody else, so the transfers that P3 covers enter through the other nodes."""
+        self.clients.router.avoided_names = sick_nodes
+        await asyncio.sleep(0.5)
+        async with self.record_fault(name, "degrade", sick_nodes) as fault:
+            fault.effective_time = (await self.run_command("fault", *fault_words, *sick_nodes)).end_time
+            await asyncio.sleep(FAULT_SECONDS)
+            fault.repair_time = (await self.run_command("fault", "heal")).begin_time
+        await self.recover_nodes(2)
+        self.clients.router.avoided_names = []
+
+    async def inject_link_faults(self) -> None:
+        await self.degrade_links("1% loss everywhere", [], "slow", "--all", "--loss", "0.01")
+        await self.degrade_links("20% on slow links", await self.choose_fifth(), "slow", "--delay", "400ms", "--loss", "0.1")
+        for direction in ("inbound", "outbound"):
+            await self.degrade_links(f"20% cut {direction}", await self.choose_fifth(), "partition", "--one-way", direction)
 
     async def read_final_state(self) -> None:
         """Restarts the idle network, then asks every node for old outcomes and balances, and the archives for the chain."""
@@ -244,6 +275,8 @@ class Schedule:
             await self.change_membership()
             await self.run_faulty_release()
             await self.restore_old_disks()
+            await self.damage_logs()
+            await self.inject_link_faults()
             self.clients.is_loading = False
             await wait_until("every transfer has its outcome", are_all_decided)
             await self.read_final_state()
