@@ -109,11 +109,7 @@ func (r *engineRunner) step(feed func(e *engine.Engine, now time.Duration)) bool
 // engine's order.
 func (r *engineRunner) queueWork(output *engine.Output) {
 	for _, message := range output.Messages {
-		if message.Block == nil {
-			r.network.SendMessage(message.To, message.Prefix)
-		} else {
-			r.network.SendMessage(message.To, message.Prefix, message.Block.Bytes())
-		}
+		r.network.SendMessage(message.To, message.Prefix, message.GetBody())
 	}
 	if len(output.Records) > 0 {
 		r.queues.log.push(newLogBatch(output))

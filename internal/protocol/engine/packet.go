@@ -95,7 +95,7 @@ func (e *Engine) ReceiveMessage(now time.Duration, from chain.ValidatorID, paylo
 	prefix := payload[:min(len(payload), message.BlockPrefixSize)]
 	if block, err := e.decodeBlock(payload[len(prefix):]); err != nil {
 		e.step.Counters.MalformedPackets++
-	} else {
+	} else if block != nil {
 		e.ReceiveBlock(now, from, prefix, block)
 	}
 }
@@ -111,8 +111,12 @@ func (e *Engine) ReceiveBlock(now time.Duration, from chain.ValidatorID, encoded
 	}
 }
 
-// decodeBlock skips the body of a block that the node already holds.
+// decodeBlock skips the body of a block that the node already holds. It returns nil for a delta whose base
+// was lost, and so is lost too.
 func (e *Engine) decodeBlock(data []byte) (*chain.Block, error) {
+	if message.IsDelta(data) {
+		return message.DecodeDelta(data, e.chain.FindBlock)
+	}
 	_, id, err := chain.DecodeHeader(data)
 	if err != nil {
 		return nil, err

@@ -21,6 +21,10 @@ const (
 type blockCopies struct {
 	height      uint64
 	assignments []relay.Assignment
+	// wholeReceivers were sent the block's own encoding. delta is its latest other one, from deltaBase.
+	wholeReceivers []chain.ValidatorID
+	deltaBase      chain.Hash
+	delta          []byte
 	// servedUntil is when the copies sent in answer to fetches will have fitted their rate.
 	servedUntil time.Duration
 }
@@ -86,18 +90,18 @@ func (f *Fetcher) sendHops(block *chain.Block, hops []relay.Hop) {
 func (f *Fetcher) sendHop(block *chain.Block, hop relay.Hop) {
 	to := f.peers.GetID(hop.To)
 	if !hop.Assignment.HasWork() {
-		f.step.SendBlock(to, message.BlockPrefix{}, block)
+		f.sendCopy(to, message.BlockPrefix{}, block)
 		return
 	}
 	stamp := f.step.NewStamp()
 	if !f.peers.IsResponsive(to) {
 		if replacement, found := f.peers.GetTopology().Reassign(hop); found {
 			f.sendHop(block, replacement)
-			f.step.SendBlock(to, message.BlockPrefix{Stamp: stamp}, block)
+			f.sendCopy(to, message.BlockPrefix{Stamp: stamp}, block)
 			return
 		}
 	}
-	f.step.SendBlock(to, message.BlockPrefix{Assignment: hop.Assignment, Stamp: stamp}, block)
+	f.sendCopy(to, message.BlockPrefix{Assignment: hop.Assignment, Stamp: stamp}, block)
 	deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to)) + time.Duration(f.step.Parameters.Proposers*len(block.Bytes()))*graceByteTime
 	f.unacked = append(f.unacked, delegation{hop, block, stamp, deadline})
 }

@@ -12,7 +12,7 @@
 //	backers    hop(1) height(8) parent(32) kind(1) ballot(4) child(32) set
 //	branch     count(1), and unless that is 0: fromHeight(8) parent(32) stance... then three sets for each stance
 //
-// A stream message is a BlockPrefix and its block, or a transfers packet of any size. An empty message is ignored.
+// A stream message is a BlockPrefix and its block or a delta, or a transfers packet of any size. An empty message is ignored.
 package message
 
 import (

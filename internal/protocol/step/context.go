@@ -92,7 +92,12 @@ func (c *Context) SendLargePacket(to chain.ValidatorID, kind message.Kind, appen
 
 // SendBlock queues a stream message.
 func (c *Context) SendBlock(to chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block) {
-	c.Output.Messages = append(c.Output.Messages, Message{to, prefix.AppendEncoded(nil), block})
+	c.Output.Messages = append(c.Output.Messages, Message{To: to, Prefix: prefix.AppendEncoded(nil), Block: block})
+}
+
+// SendDelta is SendBlock for a block that travels as delta.
+func (c *Context) SendDelta(to chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block, delta []byte) {
+	c.Output.Messages = append(c.Output.Messages, Message{to, prefix.AppendEncoded(nil), block, delta})
 }
 
 // NewStamp returns an ID that is unique to this process and from which GetStampTime recovers the

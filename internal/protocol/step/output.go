@@ -14,12 +14,22 @@ type Datagram struct {
 	Payload []byte
 }
 
-// Message is a payload for one peer's ReceiveMessage: Prefix, then Block.Bytes(). It may be lost.
+// Message is a payload for one peer's ReceiveMessage: Prefix, then GetBody(). It may be lost.
 // One with neither only opens the stream that later ones will need.
 type Message struct {
 	To     chain.ValidatorID
 	Prefix []byte
 	Block  *chain.Block
+	// Delta, unless it is nil, encodes Block by reference to an earlier message of the same stream.
+	Delta []byte
+}
+
+// GetBody returns the bytes that follow Prefix.
+func (m *Message) GetBody() []byte {
+	if m.Delta != nil || m.Block == nil {
+		return m.Delta
+	}
+	return m.Block.Bytes()
 }
 
 // Output is the work that one Step asks of its driver. Its slices and the datagram payloads are

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -88,12 +89,9 @@ func (s *shard) releasePayload(payload []byte) {
 // sendMessage models TLS over TCP: the first message to a peer waits for two handshakes, a lost
 // packet costs a retransmission, and the sender's link carries one message at a time.
 func (n *node) sendMessage(message engine.Message) {
-	c, m, size := n.cluster, n.machine, len(message.Prefix)
-	if message.Block != nil {
-		size += len(message.Block.Bytes())
-		if !message.Block.Flags.Has(chain.FlagNotice) {
-			m.runSerially(func() { c.checker.noteBlock(message.Block) })
-		}
+	c, m, size := n.cluster, n.machine, len(message.Prefix)+len(message.GetBody())
+	if message.Block != nil && !message.Block.Flags.Has(chain.FlagNotice) {
+		m.runSerially(func() { c.checker.noteBlock(message.Block) })
 	}
 	to, sender := c.nodesByID[message.To], n.disk.id
 	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.sickness.dropsMessages || n.dropsPacket(message.Prefix) {
@@ -110,12 +108,18 @@ func (n *node) sendMessage(message engine.Message) {
 	for timeout := retransmissionTimeout; timeout < maxRetransmissionTimeout && n.drawLoss(to); timeout *= 2 {
 		arrivalAt += timeout
 	}
+	// Messages may pass each other, as after a reconnection. A delta keeps the order that it relies on.
+	if message.Delta != nil {
+		arrivalAt = max(arrivalAt, n.streamArrivalAt[to]+time.Nanosecond)
+	}
+	n.streamArrivalAt[to] = max(n.streamArrivalAt[to], arrivalAt)
 	m.sendEvent(arrivalAt, event{node: to, engine: to.engine, action: func() {
 		to.machine.chargeMessage(size)
-		if message.Block != nil {
+		// In a run with thousands of validators, they share one copy of each block.
+		if message.Block != nil && (message.Delta == nil || len(c.machineShards) > 0) {
 			to.engine.ReceiveBlock(to.readClock(), sender, message.Prefix, message.Block)
 		} else {
-			to.engine.ReceiveMessage(to.readClock(), sender, message.Prefix)
+			to.engine.ReceiveMessage(to.readClock(), sender, slices.Concat(message.Prefix, message.Delta))
 		}
 		to.step()
 	}})

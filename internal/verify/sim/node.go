@@ -98,6 +98,7 @@ func (n *node) start() {
 	n.process = process{
 		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader}, state),
 		readFloor: c.checker.acknowledgedHeight, startClock: n.readClock(), streamOpenAt: map[*node]time.Duration{},
+		streamArrivalAt: map[*node]time.Duration{},
 	}
 	if n.disk.snapshot != nil {
 		n.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())

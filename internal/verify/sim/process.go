@@ -28,7 +28,8 @@ type process struct {
 	verifier    verifier
 	submissions []*request
 	// streamOpenAt has the peers that the process has dialed, and when each stream is ready.
-	streamOpenAt map[*node]time.Duration
+	// streamArrivalAt is when the messages sent so far will have reached each.
+	streamOpenAt, streamArrivalAt map[*node]time.Duration
 
 	lastBatch uint64
 	isSyncing bool

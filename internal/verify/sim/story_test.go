@@ -81,8 +81,8 @@ func TestPausedProposerLeavesSlackUnderP3(t *testing.T) {
 	}
 }
 
-// Each racer's block holds every transfer, so a race triples the bytes. Datagrams are the scarce resource.
-func TestRacingProposersCostBytesButFewDatagrams(t *testing.T) {
+// Each racer's block holds every transfer, but within a site only the first travels whole.
+func TestRacingProposersCostFewBytesAndDatagrams(t *testing.T) {
 	t.Parallel()
 	measure := func(proposerCount int) Measurement {
 		parameters := chain.DefaultParameters()
@@ -92,7 +92,7 @@ func TestRacingProposersCostBytesButFewDatagrams(t *testing.T) {
 		return measurement
 	}
 	single, racing := measure(1), measure(siteCount)
-	assert.LessOrEqual(t, racing.ByteRate, 3.2*single.ByteRate)
+	assert.LessOrEqual(t, racing.ByteRate, 2*single.ByteRate)
 	assert.LessOrEqual(t, racing.DatagramRate, 1.35*single.DatagramRate)
 }
 
