@@ -3,6 +3,8 @@
 # and prints the latency, its stages, and each validator's cost. RATE 0 measures an idle network,
 # and then the first transfers after the idle time.
 # Linux only, since it reads /proc. It needs curl, and go for the crypto/ed25519 reference timing.
+# The IP packets are those of the whole network namespace, the clients' included. To count no others, run
+#   unshare --map-root-user --net sh -c 'ip link set lo up && scripts/measure-load.sh ...'
 #
 # Usage: scripts/measure-load.sh SNOWNET VALIDATORS RATE SECONDS [UP_FLAG...]
 set -euo pipefail
@@ -26,6 +28,7 @@ save_counters() {
     awk '{ print "cpu_ticks", $14 + $15 }' "/proc/$pid/stat"
     cat "/proc/$pid"/task/*/status | awk '/^voluntary_ctxt_switches/ { print "context_switches", $2 }'
   done >"$1"
+  awk '$1 == "Ip:" && !column { for (i = 2; i <= NF; i++) if ($i == "OutRequests") column = i; next } $1 == "Ip:" { print "ip_packets", $column }' /proc/net/snmp >>"$1"
   # shellcheck disable=SC2046 # Each URL is one argument.
   curl -sS $(sed 's|$|/metrics|' <<<"$urls") | grep '^snownet_' >>"$1"
 }
@@ -70,6 +73,7 @@ print_costs() {
         totals["snownet_p2p_datagrams_sent_total"] / elapsed,
         (totals["snownet_p2p_datagram_bytes_received_total"] + totals["snownet_p2p_stream_bytes_received_total"]) / elapsed / 1000,
         totals["snownet_log_commit_duration_seconds_count"] / elapsed, totals["context_switches"] / elapsed
+      printf "network          %.0f IP packets sent each second for each validator\n", totals["ip_packets"] / elapsed
       printf "each validator   %.1f%% of a core, peak %d MiB, %.0f rival conflicts\n", 100 * cpu_seconds / elapsed, peak / 1024, totals["snownet_rival_conflicts_total"]
       if (transfers > 0)
         printf "each transfer    %.2f us, %.3f of one crypto/ed25519 verification (%.1f us)\n", 1e6 * cpu_seconds / transfers, 1e9 * cpu_seconds / transfers / reference, reference / 1000
