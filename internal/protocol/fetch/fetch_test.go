@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/relay"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
 )
@@ -94,4 +95,33 @@ func TestFenceStopsOnlyWhatComesFromTheProposerItself(t *testing.T) {
 			require.False(t, fetcher.HasMissingBlocks())
 		})
 	}
+}
+
+func TestRivalOfARelayedBlockTravelsAsADelta(t *testing.T) {
+	v := parttest.New(t, 300)
+	fetcher, transfers := fetch.New(v.Context, v.Chain, v.Peers), make([]chain.Transfer, 50)
+	for i := range transfers {
+		transfers[i].From = uint32(i)
+	}
+	relayBlock := func(transfers []chain.Transfer) (*chain.Block, []step.Message) {
+		block := v.BuildBlock(v.Chain.GetRoot(), chain.Header{}, transfers...)
+		v.PopOutput()
+		fetcher.ReceiveBlock(1, message.BlockPrefix{Assignment: relay.Assignment{End: 300}}, block)
+		messages := v.PopOutput().Messages
+		require.NotEmpty(t, messages)
+		return block, messages
+	}
+	first, messages := relayBlock(transfers[:48])
+	for _, sent := range messages {
+		require.Equal(t, first.Bytes(), sent.GetBody())
+	}
+	rival, messages := relayBlock(transfers[2:])
+	for _, sent := range messages {
+		require.Less(t, len(sent.GetBody()), len(rival.Bytes())/4)
+		decoded, err := message.DecodeDelta(sent.GetBody(), func(id chain.Hash) *chain.Block { return map[chain.Hash]*chain.Block{first.ID: first}[id] })
+		require.NoError(t, err)
+		require.Equal(t, rival.Bytes(), decoded.Bytes())
+	}
+	fetcher.ServeFetch(messages[0].To, rival.ID)
+	require.Equal(t, rival.Bytes(), v.PopOutput().Messages[0].GetBody(), "a peer that fetches may have lost the base")
 }
