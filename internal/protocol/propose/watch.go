@@ -44,6 +44,8 @@ type probe struct {
 // watch is what a backup knows about the proposer.
 type watch struct {
 	incumbent chain.ValidatorID
+	// heldHeight is that of the incumbent's latest block here, verified or not.
+	heldHeight uint64
 	// offeredTip is the tip of the last offer.
 	offeredTip chain.Hash
 	// probes are those without a result. The last probe was sent at probedAt.
@@ -62,9 +64,17 @@ func (p *Proposer) NoteAck(ack message.Ack) {
 	}
 }
 
-// NoteChanges demotes the proposers of invalid blocks, and those that were replaced without a notice.
+// NoteChanges follows the arriving blocks. It demotes the proposers of invalid blocks, and those that were replaced without a notice.
 func (p *Proposer) NoteChanges(changes *consensus.Changes) {
 	p.arrivals.noteBlocks(changes.Held)
+	for _, node := range changes.Held {
+		if node.Block.Proposer == p.watch.incumbent {
+			p.watch.heldHeight = node.Height
+		}
+		if node.Block.Flags.Has(chain.FlagBacklog) || len(node.Block.Transfers) >= chain.MaxBlockTransfers/2 {
+			p.watch.overloadedUntil = p.step.Now + overloadMemory
+		}
+	}
 	for _, node := range changes.Rejected {
 		if parent := p.chain.FindNode(node.Block.Parent); parent != nil && parent.IsAttached() {
 			p.peers.Demote(node.Block.Proposer, peers.Invalid, node.Height)
@@ -99,12 +109,12 @@ func (p *Proposer) watchProposer() {
 		return
 	}
 	if incumbent := p.peers.GetID(roles.Proposers[0]); incumbent != w.incumbent {
-		w.incumbent, w.probes, w.suspicion = incumbent, nil, 0
+		w.incumbent, w.heldHeight, w.probes, w.suspicion = incumbent, 0, nil, 0
 		if roles.Rank > 0 && incumbent != tip.GetHeader().Successor {
 			p.blockedAt = p.step.Now // The new proposer gets its full time before a backup steps in.
 		}
 	}
-	if !p.peers.HasQuorum() || tip.GetHeader().Flags.Has(chain.FlagBacklog) || tip.Block != nil && len(tip.Block.Transfers) >= chain.MaxBlockTransfers/2 {
+	if !p.peers.HasQuorum() {
 		w.overloadedUntil = p.step.Now + overloadMemory
 	}
 	// The first backups may be sick too, so the others join in once the proposer fails to acknowledge them.
@@ -128,7 +138,7 @@ func (p *Proposer) watchProposer() {
 func (p *Proposer) probeProposer() {
 	w, tip := &p.watch, p.chain.GetTip()
 	w.probes = slices.DeleteFunc(w.probes, func(sent probe) bool {
-		hasSucceeded := sent.nextHeight != 0 && sent.nextHeight <= tip.Height+1
+		hasSucceeded := sent.nextHeight != 0 && sent.nextHeight <= max(tip.Height, w.heldHeight)+1
 		if !hasSucceeded && !p.step.AwaitDeadline(sent.sentAt+p.getProbeTimeout()) {
 			return false
 		}
