@@ -19,6 +19,8 @@ const (
 	// maxSimulatedNodes needs about 10 GiB of memory.
 	maxSimulatedNodes = 10_000
 	maxSimulatedRate  = 200_000
+
+	shortTermsUsage = "change the proposer every 4 blocks, instead of fencing a sick one"
 )
 
 type simReport struct {
@@ -44,6 +46,7 @@ func newSimCommand(app *application) *cobra.Command {
 	flags.IntVar(&options.MinNodes, "min-nodes", 3, "the fewest validators of a run")
 	flags.IntVar(&options.MaxNodes, "max-nodes", 50, "the most validators of a run")
 	flags.BoolVar(&options.RosterChanges, "roster-changes", false, "add joins, drains, evictions and lost disks to the family chaos")
+	flags.BoolVar(&options.ShortTerms, "short-terms", false, shortTermsUsage)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *seedCount < 1 || options.MinNodes < 1 || options.MinNodes > options.MaxNodes || options.MaxNodes > maxSimulatedNodes {
 			return newUsageError("expected --seeds >= 1 and 1 <= --min-nodes <= --max-nodes <= %d", maxSimulatedNodes)

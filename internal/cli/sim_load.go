@@ -25,6 +25,7 @@ func newSimLoadCommand(app *application) *cobra.Command {
 	var options sim.LoadOptions
 	parameters, flags := addRuleFlags(command), command.Flags()
 	flags.IntVar(&parameters.Proposers, "proposers", parameters.Proposers, "validators that race at every height")
+	flags.BoolVar(&parameters.ShortTerms, "short-terms", false, shortTermsUsage)
 	flags.Uint64Var(&options.Seed, "seed", 1, "the seed")
 	flags.IntVar(&options.NodeCount, "nodes", 300, "validators")
 	flags.IntVar(&options.ValidatorsPerMachine, "per-machine", 4, "validators on each one-core machine")

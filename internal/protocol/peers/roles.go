@@ -40,6 +40,8 @@ type Demotion struct {
 	Fault  Fault
 	Height uint64
 	At     time.Duration
+	// isFencing says that the proposer loses the rest of its term.
+	isFencing bool
 }
 
 type roleState struct {
@@ -74,7 +76,8 @@ func (v *View) refreshRoles() {
 	if slot, found := v.roster.FindSlot(incumbent); !found || !v.live[slot] && !v.IsSelf(slot) || v.demotions[incumbent].Fault == Invalid {
 		incumbent = 0
 	}
-	term, nextTerm, rosterFrom := height/proposer.TermLength, (height+handoverBlocks)/proposer.TermLength, v.roster.ListSpans(height)[0].From
+	termLength := proposer.GetTermLength(v.step.Parameters)
+	term, nextTerm, rosterFrom := height/termLength, (height+min(handoverBlocks, termLength-1))/termLength, v.roster.ListSpans(height)[0].From
 	if !r.isStale && term == r.term && nextTerm == r.nextTerm && incumbent == r.incumbent && rosterFrom == r.rosterFrom {
 		return
 	}
@@ -83,7 +86,7 @@ func (v *View) refreshRoles() {
 	*r = roleState{term: term, nextTerm: nextTerm, incumbent: incumbent, rosterFrom: rosterFrom}
 	r.current = proposer.AssignRoles(v.step.Genesis, v.roster, height, v.step.Self, incumbent, v.getStanding)
 	if nextTerm != term {
-		r.next = proposer.AssignRoles(v.step.Genesis, v.roster, nextTerm*proposer.TermLength, v.step.Self, 0, v.getStanding)
+		r.next = proposer.AssignRoles(v.step.Genesis, v.roster, nextTerm*termLength, v.step.Self, 0, v.getStanding)
 	}
 	if isNewTerm || r.current.Rank != previousRank && IsOnStandby(&r.current) {
 		v.openRelayStreams()
@@ -126,12 +129,13 @@ func (v *View) Demote(id chain.ValidatorID, fault Fault, height uint64) {
 	if !isMember || isDemoted && height <= previous.Height {
 		return
 	}
+	isFencing := fault == Silent || fault != Invalid && !v.step.Parameters.ShortTerms
 	if !isDemoted {
 		v.step.Counters.Demotions++
 	} else if fault == Silent {
 		fault = previous.Fault // A fenced proposer's blocks are dropped, so it also looks silent.
 	}
-	v.demotions[id], v.roles.isStale = Demotion{v.roster.GetMember(slot).Name, fault, height, v.step.Now}, true
+	v.demotions[id], v.roles.isStale = Demotion{v.roster.GetMember(slot).Name, fault, height, v.step.Now, isFencing}, true
 }
 
 // FindDemotion returns the demotion of id, if it is in force.
@@ -143,8 +147,8 @@ func (v *View) FindDemotion(id chain.ValidatorID) (Demotion, bool) {
 // IsFenced reports whether a notice has just demoted id. The node then takes no blocks from id itself, so
 // that those still on their way cannot race the backup's. That is no more than a delay, and so is safe.
 func (v *View) IsFenced(id chain.ValidatorID) bool {
-	demotion, isDemoted := v.demotions[id]
-	return isDemoted && demotion.Fault != Invalid && v.step.Now-demotion.At < fenceTime
+	demotion := v.demotions[id]
+	return demotion.isFencing && v.step.Now-demotion.At < fenceTime
 }
 
 // ListDemotions returns the demotions in force, oldest first.

@@ -61,3 +61,14 @@ func TestTimeoutsFollowTheRoundTrip(t *testing.T) {
 	v.Peers.NoteAck(1, 0, false)
 	require.Less(t, v.Peers.GetAckTimeout(false), 150*time.Millisecond, "one acknowledgement after 1 s")
 }
+
+func TestShortTermsFenceOnlyASilentProposer(t *testing.T) {
+	for _, hasShortTerms := range []bool{false, true} {
+		v := parttest.New(t, 9)
+		v.Parameters.ShortTerms = hasShortTerms
+		v.Peers.Demote(1, peers.Omitting, 1)
+		v.Peers.Demote(2, peers.Silent, 1)
+		v.Peers.Demote(3, peers.Invalid, 1)
+		require.Equal(t, []bool{!hasShortTerms, true, false}, []bool{v.Peers.IsFenced(1), v.Peers.IsFenced(2), v.Peers.IsFenced(3)})
+	}
+}

@@ -49,7 +49,8 @@ func (p *Proposer) findOffer(candidates []roster.Slot, height uint64) *offer {
 // findResignation returns the backup to which the child of parent should hand over within the term, or nil.
 func (p *Proposer) findResignation(parent *consensus.Node) *offer {
 	_, isDemoted := p.peers.FindDemotion(p.step.Self.ID)
-	if p.isRacing() || !isDemoted && p.membership.GetMode() == membership.Running && p.peers.IsMember(parent.Height+2) {
+	mustResign := isDemoted && !p.step.Parameters.ShortTerms || p.peers.IsFenced(p.step.Self.ID)
+	if p.isRacing() || !mustResign && p.membership.GetMode() == membership.Running && p.peers.IsMember(parent.Height+2) {
 		return nil
 	}
 	return p.findOffer(p.peers.GetRoles().Backups, parent.Height+2)
@@ -62,7 +63,7 @@ func (p *Proposer) setSuccession(header *chain.Header, parent *consensus.Node) {
 	}
 	header.Successor, header.SuccessorProcess = p.step.Self.ID, p.step.Process
 	successor := p.findResignation(parent)
-	if next := p.peers.GetNextRoles(); next != nil && (parent.Height+2)%proposer.TermLength == 0 && (next.Rank != 0 || successor != nil) {
+	if next := p.peers.GetNextRoles(); next != nil && (parent.Height+2)%proposer.GetTermLength(p.step.Parameters) == 0 && (next.Rank != 0 || successor != nil) {
 		if candidate := p.findOffer(slices.Concat(next.Proposers, next.Backups), parent.Height+2); candidate != nil {
 			successor = candidate
 		}

@@ -231,14 +231,16 @@ func (p *Proposer) confirmTurn(parent *consensus.Node, isDue bool) bool {
 
 // sendNotice tells every validator, accused first, that accused is demoted. It reports whether that is news.
 func (p *Proposer) sendNotice(accused chain.ValidatorID, fault chain.BlockFlags) (isSent bool) {
-	if p.peers.IsFenced(accused) {
+	previous, isDemoted := p.peers.FindDemotion(accused)
+	if p.peers.IsFenced(accused) || isDemoted && p.step.Parameters.ShortTerms && fault != chain.FlagSilent {
 		return false
 	}
 	notice := chain.NewBlock(chain.Header{
 		Rules: chain.Rules2, Height: p.chain.GetTip().Height, Epoch: p.step.Epoch, Proposer: p.step.Self.ID, Process: p.step.Process,
 		Flags: chain.FlagNotice | fault, Successor: accused,
 	}, nil, nil)
-	if p.ReceiveNotice(&notice.Header); !p.peers.IsFenced(accused) {
+	p.ReceiveNotice(&notice.Header)
+	if demotion, _ := p.peers.FindDemotion(accused); demotion == previous {
 		return false
 	}
 	p.step.SendBlock(accused, message.BlockPrefix{}, notice)

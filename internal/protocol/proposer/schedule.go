@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// TermLength is the number of heights that share a rank order: a few seconds under load.
-	TermLength = 64
 	// BlockInterval is the least time between a proposer's blocks, and RacingInterval that between
 	// the heights of a race, each of which takes about twice as many queries.
 	BlockInterval, RacingInterval = 100 * time.Millisecond, 210 * time.Millisecond
@@ -44,6 +42,14 @@ func GetTargetDecisionTime(parameters *chain.Parameters) time.Duration {
 		return 700 * time.Millisecond
 	}
 	return 400 * time.Millisecond
+}
+
+// GetTermLength returns the number of heights that share a rank order: by default a few seconds under load.
+func GetTermLength(parameters *chain.Parameters) uint64 {
+	if parameters.ShortTerms {
+		return 4
+	}
+	return 64
 }
 
 // Roles are the assignments for one height, as one node sees them.
@@ -74,7 +80,7 @@ const (
 // block names, remains the proposer unless it is 0 or no member.
 func AssignRoles(genesis *chain.Genesis, members *roster.Roster, height uint64, self chain.Validator, incumbent chain.ValidatorID, getStanding func(roster.Slot) Standing) Roles {
 	var byStanding [Suspected + 1][]roster.Slot
-	for _, slot := range rankSlots(genesis.Hash, height/TermLength, members.SlotCount()) {
+	for _, slot := range rankSlots(genesis.Hash, height/GetTermLength(&genesis.Parameters), members.SlotCount()) {
 		if standing := getStanding(slot); members.GetMember(slot).IsActive(height) {
 			byStanding[standing] = append(byStanding[standing], slot)
 		}

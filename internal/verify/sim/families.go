@@ -40,6 +40,8 @@ type SeedOptions struct {
 	MinNodes, MaxNodes int
 	// RosterChanges adds joins, drains, evictions and the loss of any number of disks to the faults of DefaultFamily.
 	RosterChanges bool
+	// ShortTerms sets chain.Parameters.ShortTerms.
+	ShortTerms bool
 }
 
 // RunSeed runs one seed, and returns the first violation or stall.
@@ -52,6 +54,7 @@ func RunSeed(seed uint64, options SeedOptions) error {
 	nodeCount := int(float64(options.MinNodes) * math.Pow(float64(options.MaxNodes+1)/float64(options.MinNodes), random.Float64()))
 	config := clusterConfig{seed: seed, nodeCount: nodeCount, parameters: chain.DefaultParameters()}
 	config.parameters.Proposers = []int{1, 1, siteCount}[random.IntN(3)]
+	config.parameters.ShortTerms = options.ShortTerms
 	chosen.configure(&config, random, options)
 	c, err := newCluster(config)
 	if err != nil {

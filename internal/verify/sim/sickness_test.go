@@ -113,3 +113,7 @@ func TestStallAndItsBacklogDemoteNobody(t *testing.T) {
 		require.Zero(t, countDemotions())
 	})
 }
+
+func TestShortTermsBoundASickProposersHarm(t *testing.T) {
+	runSeeds(t, 12, SeedOptions{Family: "sickness", MinNodes: 5, MaxNodes: 20, ShortTerms: true})
+}
