@@ -59,6 +59,11 @@ func (n *Node) IsVerifying() bool { return n.status == verifying }
 // HasLockedChild reports whether some validator may have locked a child of the block.
 func (n *Node) HasLockedChild() bool { return n.decision.GetHighestLock().IsSet() }
 
+// PrefersOtherChild reports whether this validator prefers a child of the block other than id.
+func (n *Node) PrefersOtherChild(id chain.Hash) bool {
+	return !n.decision.GetPreference().IsZero() && n.decision.GetPreference() != id
+}
+
 // HasVotedOnChildren reports whether this validator has voted for a child of the block.
 func (n *Node) HasVotedOnChildren() bool { return n.decision.GetProgress().HasVote }
 

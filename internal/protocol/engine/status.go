@@ -111,7 +111,9 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 		status.Backup = e.peers.GetRoster().GetMember(roles.Backups[0]).Name
 	}
 	idleTime := now - e.gates.GetLastProgressAt()
-	status.NeedsSync = !isHalted && (e.gates.IsFarBehind() || idleTime > stallTimeout || status.Lag > time.Second && idleTime > time.Second)
+	// A stall that ends with the quorum's return is left to the polls: every node would open streams at once.
+	isStalled := idleTime > stallTimeout && (!e.peers.HasQuorum() || e.peers.GetQuorumTime() > stallTimeout)
+	status.NeedsSync = !isHalted && (e.gates.IsFarBehind() || isStalled || status.Lag > time.Second && idleTime > time.Second)
 	if idleTime > stallTimeout {
 		status.Disagreement = e.findDisagreement()
 	}

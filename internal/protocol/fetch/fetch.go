@@ -20,6 +20,8 @@ const (
 	minRelayGrace, graceByteTime = 25 * time.Millisecond, 400 * time.Nanosecond
 	// missingLifetime is how long a block is fetched after the last peer named it.
 	missingLifetime = time.Second
+	// A block from a new source takes handshakeRoundTrips: the request and its answer, TCP and TLS.
+	handshakeRoundTrips = 3
 	// maxMissingBlocks caps the blocks being fetched. Past it, the highest is given up.
 	maxMissingBlocks = 64
 
@@ -89,14 +91,18 @@ func (f *Fetcher) findMissing(id chain.Hash) *missingBlock {
 // isRelayed says that the relay may still bring them.
 func (f *Fetcher) NoteBranch(from chain.ValidatorID, branch *message.Branch, isRelayed bool) {
 	rootID, isFenced := f.chain.GetRoot().ID, f.peers.IsFenced(from)
-	extendsRoot := branch.Parent == rootID
+	extendsRoot, parentID := branch.Parent == rootID, branch.Parent
 	for i := range branch.Stances {
 		stance := &branch.Stances[i]
 		// A validator that finds its own lock invalid prefers nothing, and still holds the block.
 		if id := cmp.Or(stance.Preferred, stance.Lock.Child); extendsRoot && !id.IsZero() && f.chain.FindNode(id) == nil && (!isFenced || stance.Accepted) {
 			f.noteMissing(id, branch.FromHeight+uint64(i), from, isRelayed && !stance.Accepted)
 		}
-		extendsRoot = extendsRoot || stance.Preferred == rootID
+		// A branch that starts with an unlocked rival of this node's choice is needed only once that has won.
+		if parent := f.chain.FindNode(parentID); parent != nil && !stance.Accepted && !stance.Lock.IsSet() && parent.PrefersOtherChild(stance.Preferred) {
+			return
+		}
+		extendsRoot, parentID = extendsRoot || stance.Preferred == rootID, stance.Preferred
 	}
 }
 
@@ -131,7 +137,11 @@ func (f *Fetcher) Step() {
 			continue
 		}
 		f.step.SendPacket(missing.source, message.KindFetch, func(buffer []byte, _ int) []byte { return append(buffer, missing.id[:]...) })
-		missing.dueAt = now + f.peers.GetAckTimeout(missing.isSourceLocal && missing.requestCount == 0)<<min(missing.requestCount/2, 2)
+		timeout := f.peers.GetAckTimeout(missing.isSourceLocal && missing.requestCount == 0) << min(missing.requestCount/2, 2)
+		if len(f.missing) > f.step.Parameters.Proposers {
+			timeout *= handshakeRoundTrips // The node is catching up, and a second source would double the work.
+		}
+		missing.dueAt = now + timeout
 		missing.isSourceLocal = false
 		missing.requestCount++
 		f.step.Counters.FetchRequests++

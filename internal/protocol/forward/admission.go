@@ -12,16 +12,18 @@ import (
 const (
 	// The validators share networkWindow. Each gets at least minNodeWindow, since clients send in bursts.
 	networkWindow, minNodeWindow = 3 * chain.MaxBlockTransfers, 192
-	// From overloadBlockCount full blocks in a row, overdue transfers count against new ones too.
-	overloadBlockCount = 3
+	// Once blocks have been full for overloadTime, overdue transfers count against new ones too. The
+	// end of a stall fills them for less.
+	overloadTime = 3 * time.Second
 )
 
 // admission counts the pending transfers, as they were at countedAt and have been added since.
 type admission struct {
 	recent, all shares
 	countedAt   time.Duration
-	// fullBlockCount is the number of blocks in a row that had no room for every recent transfer.
-	fullBlockCount int
+	// fullTime rises with each block that has no room for every recent transfer, and falls with each other one.
+	fullTime time.Duration
+	isFull   bool
 }
 
 // shares counts transfers by account.
@@ -57,9 +59,11 @@ func (a *admission) add(account uint32, isRecent bool) {
 	}
 }
 
-func (a *admission) noteBlock(header *chain.Header) {
-	if a.fullBlockCount++; !header.Flags.Has(chain.FlagFull) {
-		a.fullBlockCount = 0
+func (a *admission) noteBlock(header *chain.Header, interval time.Duration) {
+	if a.isFull = header.Flags.Has(chain.FlagFull); a.isFull {
+		a.fullTime = min(a.fullTime+interval, 2*overloadTime)
+	} else {
+		a.fullTime = max(a.fullTime-interval/2, 0)
 	}
 }
 
@@ -72,17 +76,17 @@ func (f *Forwarder) isCongested() bool {
 func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 	a, now, window := &f.admission, f.step.Now, max(networkWindow/f.peers.GetSpan().Size, minNodeWindow)
 	if f.pending.Len() < window || !f.isCongested() {
-		*a = admission{fullBlockCount: a.fullBlockCount}
+		a.recent, a.all, a.countedAt = shares{}, shares{}, 0
 		return true
 	}
 	if a.countedAt == 0 || now-a.countedAt > proposer.BlockInterval {
-		*a = admission{countedAt: now, fullBlockCount: a.fullBlockCount}
+		a.recent, a.all, a.countedAt = shares{}, shares{}, now
 		for entry := range f.pending.All() {
 			a.add(entry.From, !entry.IsOverdue(now))
 		}
 	}
 	counted := &a.all
-	if isRecent && a.fullBlockCount < overloadBlockCount {
+	if isRecent && (!a.isFull || a.fullTime < overloadTime) {
 		counted = &a.recent
 	}
 	if !counted.hasRoom(account, window) {

@@ -41,8 +41,9 @@ type Forwarder struct {
 	proposers []chain.ValidatorID
 	// nextHeight is the block for which this node promises the transfers that it acknowledges, or 0.
 	nextHeight uint64
-	// crowdedHeight is the last height whose proposer had more transfers than it took, and so may have dropped some.
+	// crowdedHeight is the last height whose proposer had more transfers than it took. Its block arrived at crowdedAt.
 	crowdedHeight uint64
+	crowdedAt     time.Duration
 	// workSince is when the pool got its oldest transfer that the preferred chain lacks, if hasWork.
 	workSince time.Duration
 	hasWork   bool
@@ -119,9 +120,9 @@ func (f *Forwarder) getNonceState(parent *consensus.Node, key chain.NonceKey) le
 // NoteChanges follows the chain.
 func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 	for _, node := range changes.Held {
-		f.admission.noteBlock(node.GetHeader())
+		f.admission.noteBlock(node.GetHeader(), f.peers.GetBlockInterval())
 		if f.noteProposed(node); node.Block.Flags.Has(chain.FlagBacklog) {
-			f.crowdedHeight = max(f.crowdedHeight, node.Height)
+			f.crowdedHeight, f.crowdedAt = max(f.crowdedHeight, node.Height), f.step.Now
 		}
 	}
 	for _, node := range changes.Committed {

@@ -17,6 +17,8 @@ const (
 	minBatchSize, maxBatchSize = 192, 1024
 	// maxInboxSize caps the unverified transfers of each class. Past it, they are refused.
 	maxInboxSize = chain.MaxBlockTransfers
+	// A proposer leaves a backlog beyond its next few blocks with the collectors.
+	maxProposerBacklog = 4 * chain.MaxBlockTransfers
 )
 
 // arrival is an unverified transfer, and how it came.
@@ -85,6 +87,7 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 	}
 	for i := range batch.Transfers {
 		transfer, isRecent, class := &batch.Transfers[i], batch.Ages[i] < mempool.OverdueAge, &box.overdue
+		unverifiedCount := box.countWaiting() + len(box.verifying)
 		if isRecent {
 			class = &box.recent
 		}
@@ -94,7 +97,8 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 				f.noteOmission(transfer, batch.OmittedBy)
 			}
 		case f.isSettled(transfer.NonceKey()):
-		case len(*class) >= maxInboxSize || !f.pool.HasRoom(transfer.From, box.countWaiting()+len(box.verifying), isRecent):
+		case len(*class) >= maxInboxSize || !f.pool.HasRoom(transfer.From, unverifiedCount, isRecent),
+			!isRecent && f.isProposer() && f.pool.Len()+unverifiedCount >= maxProposerBacklog:
 			ack.Refused = append(ack.Refused, uint16(i))
 		default:
 			*class = append(*class, arrival{*transfer, f.step.Now - batch.Ages[i], batch.OmittedBy, batch.IsFirstHop})

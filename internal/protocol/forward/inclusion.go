@@ -16,8 +16,8 @@ const (
 	maxInclusionTimeout = 4 * time.Second
 	// A check visits every entry, so a longer queue is checked less often, and the cost stays constant.
 	checkIntervalPerEntry = 20 * time.Microsecond
-	// poolLifetime is how long the pool keeps a transfer that is not decided although there is a quorum.
-	poolLifetime = 20 * time.Second
+	// poolLifetime is how long the pool keeps a transfer that is not decided, although blocks have room.
+	poolLifetime = 30 * time.Second
 )
 
 // getInclusionTimeout returns how long after its acknowledgement a transfer should be in a block.
@@ -42,10 +42,24 @@ func (f *Forwarder) parkEntry(l *link, entry *mempool.Entry, state ledger.NonceS
 	l.scheduleCheck(entry, f.step.Now+delay)
 }
 
-// isCrowdedOut reports whether the proposer had no room for entry in the block tip.
-func (f *Forwarder) isCrowdedOut(tip *consensus.Node, entry *mempool.Entry) bool {
-	flags := tip.GetHeader().Flags
-	return flags.Has(chain.FlagFull) || flags.Has(chain.FlagBacklog) && entry.IsOverdue(f.step.Now)
+// getRoomTime returns for how long the chain has had a quorum, and room for overdue transfers.
+func (f *Forwarder) getRoomTime() time.Duration {
+	if !f.peers.HasQuorum() {
+		return 0
+	}
+	return min(f.peers.GetQuorumTime(), f.step.Now-f.crowdedAt)
+}
+
+// isCrowdedOut reports whether entry waits for room in a block, so that a resend would only add work.
+// An entry validator still resends after poolLifetime, in case its collector has restarted.
+func (f *Forwarder) isCrowdedOut(l *link, entry *mempool.Entry) bool {
+	switch {
+	case !f.peers.HasQuorum():
+		return true
+	case l == &f.pending && f.step.Now-entry.Route.SentAt > poolLifetime:
+		return false
+	}
+	return f.chain.GetTip().GetHeader().Flags.Has(chain.FlagFull) || entry.IsOverdue(f.step.Now) && f.getRoomTime() < mempool.OverdueAge
 }
 
 // checkEntries acts on the taken transfers that should be in a block by now.
@@ -64,7 +78,7 @@ func (f *Forwarder) checkEntries(l *link) {
 		route := &entry.Route
 		isPromised := route.PromisedHeight != 0 && route.PromisedHeight <= tip.Height
 		isDue := entry.IsTaken() && (now >= route.CheckAt || isPromised)
-		if isPool && f.peers.HasQuorum() && min(now-entry.AddedAt, f.peers.GetQuorumTime()) > poolLifetime {
+		if isPool && min(now-entry.AddedAt, f.getRoomTime()) > poolLifetime {
 			f.step.Counters.DroppedTransfers += uint64(len(l.Remove(entry.NonceKey())))
 			continue
 		}
@@ -94,7 +108,7 @@ func (f *Forwarder) checkEntries(l *link) {
 				route.PromisedHeight = 0
 			}
 			l.scheduleCheck(entry, route.CheckAt)
-		case !f.peers.HasQuorum() || f.isCrowdedOut(tip, entry) && (isPool || now-entry.AddedAt < poolLifetime):
+		case f.isCrowdedOut(l, entry):
 			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
 		default:
 			late = append(late, entry)

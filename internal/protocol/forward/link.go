@@ -222,7 +222,7 @@ func (f *Forwarder) buildBatch(l *link, entries []*mempool.Entry, stamp uint64) 
 
 func (f *Forwarder) noteSent(entries []*mempool.Entry, to chain.ValidatorID, stamp uint64) {
 	for _, entry := range entries {
-		entry.Route.To, entry.Route.Stamp, entry.Route.CheckAt = to, stamp, never
+		entry.Route.To, entry.Route.Stamp, entry.Route.SentAt, entry.Route.CheckAt = to, stamp, f.step.Now, never
 	}
 }
 

@@ -47,10 +47,10 @@ type Route struct {
 	// To was given the entry in the packet Stamp, and has promised it for the block at PromisedHeight, unless that is 0.
 	To                    chain.ValidatorID
 	Stamp, PromisedHeight uint64
-	// CheckAt is when the entry should be in a block.
-	CheckAt     time.Duration
-	ResendCount int
-	IsProposed  bool
+	// It was sent at SentAt, and should be in a block at CheckAt.
+	SentAt, CheckAt time.Duration
+	ResendCount     int
+	IsProposed      bool
 }
 
 // IsOverdue reports whether the transfer has missed its promised time at now.

@@ -78,7 +78,7 @@ func (p *Poller) getOverdueTime(contest *consensus.Contest) time.Duration {
 	overdueAt := contest.LockedAt + roundTrip
 	switch {
 	case contest.IsOwned:
-		overdueAt = contest.ArrivedAt + 2*roundTrip
+		overdueAt = contest.ArrivedAt + 2*(roundTrip+p.getLoadDelay())
 	case contest.LockedAt == 0:
 		return contest.ArrivedAt + 3*roundTrip // Snowball and the count of votes come first.
 	case contest.UrgentHeight > contest.Height:
@@ -88,6 +88,12 @@ func (p *Poller) getOverdueTime(contest *consensus.Contest) time.Duration {
 		overdueAt += 2 * interval
 	}
 	return overdueAt
+}
+
+// getLoadDelay returns how much later than usual peers get and verify a block, going by the interval
+// that the load has forced. Rounds that gave up too early would leave the decision to far more queries.
+func (p *Poller) getLoadDelay() time.Duration {
+	return max(p.peers.GetBlockInterval()-proposer.GetMinInterval(p.step.Parameters), 0)
 }
 
 func (p *Poller) getRoundSize() int {
@@ -161,7 +167,7 @@ func (p *Poller) sendUniformRound(r *round, contests []*consensus.Contest) {
 }
 
 func (p *Poller) newCondition(event message.Event, height uint64, roundTripCount float64) message.Condition {
-	return message.Condition{Event: event, Height: height, MaxHold: time.Duration(roundTripCount*float64(p.peers.GetRoundTrip())) + lateBlockMargin}
+	return message.Condition{Event: event, Height: height, MaxHold: time.Duration(roundTripCount*float64(p.peers.GetRoundTrip())) + lateBlockMargin + p.getLoadDelay()}
 }
 
 // startPreferenceRound runs Snowball where it is needed, one round at a time. It returns false if it

@@ -42,21 +42,25 @@ func (p *Proposer) isChainFull(rank int) bool {
 	return p.chain.GetTip().Height >= p.chain.GetHorizon() || len(p.chain.ListPreferred()) >= maxCount || transferCount >= maxUndecidedTransfers
 }
 
-// getDecisionTime returns 0 for a block that waited for a quorum, and so says nothing about the capacity.
-func (p *Proposer) getDecisionTime() time.Duration {
-	if decisionTime := p.chain.GetDecisionTime(); decisionTime <= p.peers.GetQuorumTime() {
-		return decisionTime
+// isResuming reports whether a stall has just ended, and the first block from before it is still undecided.
+// Each side of a partition has a branch, and blocks on top of them would only delay the choice.
+func (p *Proposer) isResuming() bool {
+	preferred, quorumTime := p.chain.ListPreferred(), p.peers.GetQuorumTime()
+	if len(preferred) == 0 || p.step.Now-preferred[0].ArrivedAt <= quorumTime+proposer.IdleInterval {
+		return false
 	}
-	return 0
+	timeout := proposer.IdleInterval
+	if preferred[0].Block.Flags.Has(chain.FlagOwned) {
+		timeout = maxInterval // This branch nearly always wins.
+	}
+	return !p.step.AwaitDeadline(p.step.Now - quorumTime + timeout)
 }
 
 // getIntervalMs returns the interval that the child of parent advertises.
 func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
-	minInterval := proposer.BlockInterval
-	if p.isRacing() {
-		minInterval = proposer.RacingInterval
-	}
-	target := min(max(time.Duration(intervalShare*float64(p.getDecisionTime())), minInterval), maxInterval)
+	minInterval := proposer.GetMinInterval(p.step.Parameters)
+	decisionTime := min(p.chain.GetDecisionTime(), p.peers.GetQuorumTime()) // The wait for a quorum says nothing about the capacity.
+	target := min(max(time.Duration(intervalShare*float64(decisionTime)), minInterval), maxInterval)
 	return uint16((3*max(minInterval, time.Duration(parent.GetHeader().IntervalMs)*time.Millisecond) + target).Milliseconds() / 4)
 }
 
@@ -66,9 +70,9 @@ func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
 // scaled from the one that the timed block met, so the signal's lag does not compound. Only part of a
 // decision's time grows with the window, hence the exponent.
 func (p *Proposer) getTargetSize() int {
-	decisionTime := p.getDecisionTime()
-	if decisionTime == 0 {
-		return 0
+	decisionTime := max(p.chain.GetDecisionTime(), time.Millisecond)
+	if decisionTime > p.peers.GetQuorumTime() {
+		return 0 // After a stall, the recent transfers go first.
 	}
 	ratio := float64(proposer.GetTargetDecisionTime(p.step.Parameters)) / float64(decisionTime)
 	window := int(min(math.Pow(ratio, 1.5)*float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), maxUndecidedTransfers))

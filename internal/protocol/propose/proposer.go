@@ -103,7 +103,7 @@ func (p *Proposer) chooseParent() (parent *consensus.Node, isDue bool) {
 		parent = tip // A child that is on its way is not raced.
 	}
 	// A tip with a locked child is the tip only until that child has been fetched.
-	if !p.peers.HasQuorum() || !p.gates.IsFit() || p.isChainFull(rank) || tip.HasLockedChild() {
+	if !p.peers.HasQuorum() || !p.gates.IsFit() || p.isChainFull(rank) || p.isResuming() || tip.HasLockedChild() {
 		p.blockedAt = p.step.Now
 		return nil, false
 	}

@@ -35,6 +35,14 @@ const (
 	maxDirectSiteSize, maxCollectors = 16, 8
 )
 
+// GetMinInterval returns the time between the heights of a network that is not congested.
+func GetMinInterval(parameters *chain.Parameters) time.Duration {
+	if parameters.Proposers > 1 {
+		return RacingInterval
+	}
+	return BlockInterval
+}
+
 // GetTargetDecisionTime returns the time from a block's arrival to its decision above which the
 // network counts as congested.
 func GetTargetDecisionTime(parameters *chain.Parameters) time.Duration {
