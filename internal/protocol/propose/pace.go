@@ -15,8 +15,8 @@ const (
 	// Proposals stop while the preferred chain holds this many undecided blocks or transfers, so an
 	// overloaded network pushes back on clients instead of queueing blocks.
 	maxUndecidedBlocks, maxUndecidedTransfers = 16, 3 * chain.MaxBlockTransfers
-	// The interval moves towards intervalShare of the time to a decision, up to maxInterval.
-	intervalShare = 0.45
+	// The interval grows by intervalShare of the time by which decisions exceed half of their target, up to maxInterval.
+	intervalShare = 0.75
 	maxInterval   = 400 * time.Millisecond
 	// The window of undecided transfers is estimated from one of at least minWindow.
 	minWindow = 1024
@@ -60,7 +60,11 @@ func (p *Proposer) isResuming() bool {
 func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
 	minInterval := proposer.GetMinInterval(p.step.Parameters)
 	decisionTime := min(p.chain.GetDecisionTime(), p.peers.GetQuorumTime()) // The wait for a quorum says nothing about the capacity.
-	target := min(max(time.Duration(intervalShare*float64(decisionTime)), minInterval), maxInterval)
+	excess := max(decisionTime-proposer.GetTargetDecisionTime(p.step.Parameters)/2, 0)
+	target := min(minInterval+time.Duration(intervalShare*float64(excess)), maxInterval)
+	if parent.Block != nil && len(parent.Block.Transfers) > chain.MaxBlockTransfers*15/16 {
+		target = minInterval // A longer interval would not make the blocks any larger.
+	}
 	return uint16((3*max(minInterval, time.Duration(parent.GetHeader().IntervalMs)*time.Millisecond) + target).Milliseconds() / 4)
 }
 
