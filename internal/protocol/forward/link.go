@@ -276,7 +276,7 @@ func (f *Forwarder) expirePackets(l *link) {
 		}
 		f.step.Counters.RouteTimeouts++
 		if sent.isStreamed {
-			f.stream.isOpen = false // Datagrams may still pass.
+			f.stream.isOpen, f.stream.probeStamp = false, sent.stamp // Datagrams may still pass, and a late acknowledgement reopens it.
 		} else {
 			f.peers.NoteMissingAck(sent.to)
 		}

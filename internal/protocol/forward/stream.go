@@ -18,7 +18,7 @@ const (
 // its size, so datagrams alone would saturate the proposer's core under a heavy load or a backlog.
 type stream struct {
 	peer chain.ValidatorID
-	// isOpen says that peer has acknowledged the empty batch probeStamp, which was sent at probedAt.
+	// isOpen says that peer has acknowledged the batch probeStamp. The last empty batch was sent at probedAt.
 	isOpen     bool
 	probeStamp uint64
 	probedAt   time.Duration
