@@ -151,8 +151,24 @@ func TestTwoWinnersAreAViolation(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 2, 100, 1e6)
 	network.waitUntil(func() bool { network.acceptsRivals = true; return true })
-	summary, _ := network.runLoad(t.Context(), referenceShape)
-	requireErrorContains(t, summary.Check(), "and so did its rival")
+	// The planted bug shows only if both sides are in one block. The load is one group of each kind.
+	const rowCount = 4
+	network.setStalled(true)
+	network.runUntilCleanup(func(context.Context) {
+		network.waitUntil(func() bool {
+			distinct := map[chain.Payment]bool{}
+			for _, transfer := range network.pool {
+				distinct[transfer.Payment] = true
+			}
+			return len(distinct) == rowCount
+		})
+		network.setStalled(false)
+	})
+	summary, _ := network.runLoad(t.Context(), Options{Rate: 10 * rowCount, Duration: time.Second / 10, DoubleSpend: 0.5, Seed: 1})
+	requireErrorContains(t, summary.Check(), "2 answers are wrong")
+	for _, expected := range []string{"and so did its rival", "and so was the other side of its overdraft"} {
+		require.Contains(t, strings.Join(summary.Violations, "\n"), expected)
+	}
 }
 
 func TestLateStartIsBlamedOnTheGenerator(t *testing.T) {

@@ -119,8 +119,8 @@ func TestResentDatagramChangesNoRoute(t *testing.T) {
 	require.Error(t, err, "the receiver answered the resender")
 }
 
+// The test is not parallel, because its connections must all open within handshakeTimeout.
 func TestIdleConnectionsKeepNoPeerOut(t *testing.T) {
-	t.Parallel()
 	for _, greeting := range []string{"", "\x16"} {
 		server, dialer := startPair(t)
 		for range descriptors.GetBudget().PeerHandshakes + 10 {
