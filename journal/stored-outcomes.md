@@ -36,5 +36,7 @@ one snapshot interval of blocks.
 | Archive, 740,000 transfers | 1.6 s | None |
 | Pruned to 470,000 transfers, with and without an archive in the network | 0.7 s | None |
 
-**Left.** `recover` reads a node's newest snapshot as it is. If a network of release 1 needs `recover` before any node has started on this release, and the
-longest chain's node has a wrong snapshot, the digests do not match. Starting that node once corrects it.
+**The same fault under version 2.** A digest covers only the accounts that a block touches. A release that corrupts another one, or encodes it wrongly, stores a
+wrong snapshot, and used to stay `diverged` after its rollback. And `recover` would have built its epoch block on that snapshot, so that every correct node diverged.
+The snapshot check therefore applies to every version, and to `recover`. It adds at most one snapshot interval of execution to a start in the 64 blocks after a
+snapshot, when the log is nearly empty, or after a checkpoint.

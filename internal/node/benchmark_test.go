@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
 )
 
@@ -70,7 +71,7 @@ func BenchmarkRestart(b *testing.B) {
 		endStep("open", err)
 		endStep("accounts", genesis.VerifyAccounts(accounts))
 		n := &Node{storage: storage, genesis: genesis, accounts: accounts, archives: new(statesync.ArchiveRegistry), health: new(healthMonitor)}
-		d, err := newDriver(b.Context(), &session{node: n, self: self, loader: &stateLoader{genesis: genesis, accounts: accounts, storage: storage}})
+		d, err := newDriver(b.Context(), &session{node: n, self: self, loader: &stateLoader{states: storedstate.Reader{Genesis: genesis, Accounts: accounts, Store: storage}, storage: storage}})
 		endStep("snapshot", err)
 		endStep("replay", d.restoreLog(b.Context()))
 		require.Equal(b, 2*genesis.Parameters.SnapshotInterval-1, d.published.getHead().Height)

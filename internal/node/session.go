@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/protocol/engine"
 )
@@ -128,8 +129,9 @@ func (s *session) runDrivers(ctx context.Context) error {
 		return err
 	}
 	statesync.ServeGenesis(s.network, n.genesis, n.accounts)
-	s.loader = &stateLoader{genesis: n.genesis, accounts: n.accounts, storage: n.storage, remoteHistory: s.remoteHistory, health: n.health, logger: n.logger}
-	s.backfiller.SetStateSource(s.loader)
+	states := storedstate.Reader{Genesis: n.genesis, Accounts: n.accounts, Store: n.storage}
+	s.loader = &stateLoader{states: states, storage: n.storage, remoteHistory: s.remoteHistory, health: n.health, logger: n.logger}
+	s.backfiller.SetStateSource(states)
 	s.loader.syncer = statesync.NewSyncer(s.syncClient, n.storage, n.genesis.Parameters, s.loader.checkSnapshot, n.logger)
 	if err := s.loader.importSnapshotFile(ctx, n.config.SnapshotFile); err != nil {
 		return err

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // version1Height is the length of a version1Chain. Its snapshots are at heights 12, 24 and 36, and no
@@ -161,4 +163,22 @@ func TestWrongOutcomeBelowEverySnapshotOfAPrunedNodeIsLeftToPeers(t *testing.T) 
 			require.ErrorIs(t, err, api.ErrUnavailable)
 		})
 	}
+}
+
+// No block touches the two accounts, so only the hash of the next snapshot reveals the fault.
+func TestWrongSnapshotIsCorrectedAfterARollback(t *testing.T) {
+	network := startTestNetwork(t, 4)
+	faulty, healthy := network.nodes[0], network.nodes[1]
+	faulty.node.currentDriver.Load().runner.inspect(func(e *engine.Engine, _ time.Duration) {
+		e.GetState().Ledger.Apply([]chain.Transfer{{Payment: chain.Payment{From: 50, To: 51, Amount: 1}}})
+	})
+	healthy.startLoad()
+	faulty.waitForStatus("it diverges, with a wrong snapshot", func(status client.Status) bool {
+		return status.Health == client.HealthDiverged && status.SnapshotHeight > 0
+	})
+	network.stopNodes(faulty)
+	network.startNodes(faulty)
+	account, err := faulty.api.GetAccount(t.Context(), 51)
+	require.NoError(t, err)
+	require.EqualValues(t, openingBalance, account.Balance)
 }

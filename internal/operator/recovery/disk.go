@@ -7,6 +7,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
 )
 
@@ -132,11 +133,7 @@ func (d *Disk) TakeSurvey() (Survey, error) {
 }
 
 func (d *Disk) decodeSnapshot(height uint64) (*execution.State, error) {
-	data, err := d.store.Snapshots.Read(height)
-	if err != nil {
-		return nil, err
-	}
-	return execution.DecodeState(d.genesis, data)
+	return storedstate.Reader{Genesis: d.genesis, Store: d.store}.DecodeSnapshot(height)
 }
 
 // GetLockedBlock returns the encoded block of one of the Survey's locks.

@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"context"
 	"fmt"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/signature"
 )
@@ -51,12 +53,11 @@ type tipBuilder struct {
 // with such a lock. A quorum has verified a block with a higher lock, so if this release finds it
 // invalid, the release is the faulty one.
 func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip, err error) {
-	builder := tipBuilder{d, execution.NewState(d.genesis, accounts), map[uint64]execution.Commitments{}}
-	if d.base.Height > 0 {
-		if builder.state, err = d.decodeSnapshot(d.base.Height); err != nil {
-			return Tip{}, err
-		}
+	builder := tipBuilder{disk: d, commitments: map[uint64]execution.Commitments{}}
+	if builder.state, err = d.loadBase(accounts); err != nil {
+		return Tip{}, err
 	}
+	builder.noteSnapshot()
 	for _, block := range d.accepted {
 		if err := builder.applyBlock(block); err != nil {
 			return Tip{}, err
@@ -87,10 +88,30 @@ func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip,
 	return tip, err
 }
 
+// loadBase returns the state at the newest snapshot's height. The disk may be that of a node which ran a
+// faulty release, so a snapshot that no block proves is computed again if the history allows.
+func (d *Disk) loadBase(accounts chain.Accounts) (*execution.State, error) {
+	states := storedstate.Reader{Genesis: d.genesis, Accounts: accounts, Store: d.store}
+	stored, err := states.DecodeSnapshot(d.base.Height)
+	if err == nil && states.IsProven(stored) {
+		return stored, nil
+	}
+	if computed, computeErr := states.ComputeNewest(context.Background(), nil); computeErr == nil {
+		return computed, nil
+	}
+	return stored, err
+}
+
+func (b *tipBuilder) noteSnapshot() {
+	if b.disk.genesis.Parameters.IsSnapshotHeight(b.state.Height) {
+		b.commitments[b.state.Height] = b.state.ComputeCommitments()
+	}
+}
+
 func (b *tipBuilder) applyBlock(block *chain.Block) error {
 	_, err := b.state.Apply(block)
-	if err == nil && b.disk.genesis.Parameters.IsSnapshotHeight(block.Height) {
-		b.commitments[block.Height] = b.state.ComputeCommitments()
+	if err == nil {
+		b.noteSnapshot()
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
 )
 
 func TestInvalidLockedBlockIsNeverAccepted(t *testing.T) {
@@ -37,5 +38,25 @@ func TestInvalidLockedBlockIsNeverAccepted(t *testing.T) {
 			require.Contains(t, plan.InvalidReason, expected)
 			n.requireEpoch(1, 7, "n0")
 		}
+	}
+}
+
+// An epoch block on top of a faulty release's snapshot would carry a result that no node reproduces.
+func TestEpochBlockDoesNotBuildOnAWrongSnapshot(t *testing.T) {
+	for _, height := range []uint64{20, 27} { // The block at height 28 carries the snapshot's hash.
+		n := newTestNetwork(t, int(height))
+		n.runNode(0, height)
+		n.useStore(0, func(opened *store.Store) error {
+			wrong := n.states[20].Clone()
+			wrong.Ledger.Apply([]chain.Transfer{{Payment: chain.Payment{From: 1, Amount: 5}}})
+			return opened.SaveSnapshot(store.NewManifest(20, wrong.BlockID, wrong.Encode()), wrong.Encode())
+		})
+		tip, err := n.ComputeTip(t.Context(), "n0", TipRequest{Survivors: n.genesis.Validators[:1]})
+		require.NoError(t, err)
+		block, err := chain.DecodeBlock(tip.EpochBlock)
+		require.NoError(t, err)
+		require.Equal(t, n.buildBlock(height+1, 1).SnapshotHash, block.SnapshotHash)
+		_, err = n.states[height].Apply(block)
+		require.NoError(t, err)
 	}
 }
