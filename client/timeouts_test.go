@@ -324,6 +324,20 @@ func TestBacklogIsNotResentWhileItDrains(t *testing.T) {
 	require.Less(t, s.stats.Resent-resentCount, uint64(400))
 }
 
+func TestNewTransfersLeaveSlowNodesWhileABacklogDrains(t *testing.T) {
+	s, localPeers := newSitesScript(t)
+	s.isStalled, s.capacity = true, 4000
+	s.advance(15 * time.Second)
+	s.isStalled = false
+	s.advance(2 * time.Second)
+	failedAt := s.now
+	for _, peer := range localPeers[:10] {
+		peer.isCutOff = true
+	}
+	s.advance(4 * time.Second)
+	require.Less(t, s.finish(failedAt), promisedLatency)
+}
+
 func TestStalledNodesGetNoOverflow(t *testing.T) {
 	s := newScript(t, 3, 0)
 	s.peers[0].reportedHealth = HealthStalled

@@ -46,24 +46,29 @@ type verifier struct {
 	published *publishedHead
 }
 
-// run checks the signatures of blocks, lowest height first, since a block gets no vote
-// before its ancestors. Forwarded transfers and blocks take turns, so that a collector that has fallen
-// behind the chain still forwards.
+// takeVerification removes and returns the one that follows previous. Blocks go lowest height first,
+// since a block gets no vote before its ancestors. Forwarded transfers take turns with them, so that a
+// collector that has fallen behind the chain still forwards.
+func takeVerification(waiting *[]verification, previous verification) verification {
+	slices.SortStableFunc(*waiting, func(a, b verification) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
+	index := len(*waiting) - 1
+	if previous.block == nil || (*waiting)[index].block != nil {
+		index = 0
+	}
+	next := (*waiting)[index]
+	*waiting = slices.Delete(*waiting, index, index+1)
+	return next
+}
+
 func (w *verifier) run(ctx context.Context) error {
 	var waiting []verification
-	var wasBlock bool
+	var next verification
 	for ctx.Err() == nil {
 		if waiting = append(waiting, w.queue.takeAll()...); len(waiting) == 0 {
 			waiting = w.queue.waitForItems(ctx)
 			continue
 		}
-		slices.SortStableFunc(waiting, func(a, b verification) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
-		index := 0
-		if wasBlock && waiting[len(waiting)-1].block == nil {
-			index = len(waiting) - 1
-		}
-		next := waiting[index]
-		waiting, wasBlock = slices.Delete(waiting, index, index+1), next.block != nil
+		next = takeVerification(&waiting, next)
 		if next.block == nil {
 			invalidIndexes := w.checker.verifier.FindInvalid(next.transfers)
 			w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmTransfers(now, invalidIndexes) })

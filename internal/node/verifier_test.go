@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/payments/signature"
@@ -31,6 +33,18 @@ func TestCacheAdmitsNoInvalidSignature(t *testing.T) {
 		if !checker.checkSignatures(transfers) {
 			t.Errorf("round %d: a valid block failed", round)
 		}
+	}
+}
+
+func TestForwardedTransfersTakeTurnsWithBlocks(t *testing.T) {
+	newBlock := func(height uint64) verification {
+		return verification{block: &chain.Block{Header: chain.Header{Height: height}}}
+	}
+	waiting := []verification{{}, newBlock(3), newBlock(1), newBlock(2)}
+	var next verification
+	for _, expected := range []verification{newBlock(1), {}, newBlock(2), newBlock(3)} {
+		next = takeVerification(&waiting, next)
+		require.Equal(t, expected, next)
 	}
 }
 

@@ -42,6 +42,25 @@ func TestNamedBlockIsFetchedUnlessTheRelayBringsIt(t *testing.T) {
 	}
 }
 
+func TestRivalBranchIsFetchedOnceAndOnlyIfItIsLocked(t *testing.T) {
+	for _, isLocked := range []bool{false, true} {
+		v := parttest.New(t, 9)
+		fetcher, own := fetch.New(v.Context, v.Chain, v.Peers), v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
+		stances, expectedCount := []snow.Stance{{Preferred: chain.Hash{1}}, {Preferred: chain.Hash{2}}, {Preferred: chain.Hash{3}}}, 1
+		if isLocked {
+			stances[0].Lock, expectedCount = snow.Choice{Child: chain.Hash{1}}, len(stances)
+		}
+		fetcher.NoteBranch(2, &message.Branch{FromHeight: 1, Parent: own.Block.Parent, Stances: stances}, false)
+		fetcher.Step()
+		if isLocked {
+			v.Now += 2 * v.Peers.GetAckTimeout(false)
+			fetcher.Step()
+		}
+		receivers, _ := v.PopPackets(message.KindFetch)
+		require.Len(t, receivers, expectedCount)
+	}
+}
+
 func TestUnacknowledgedDelegateIsReplaced(t *testing.T) {
 	for _, isAcknowledged := range []bool{false, true} {
 		v := parttest.New(t, 300)

@@ -44,6 +44,8 @@ type Forwarder struct {
 	// crowdedHeight is the last height whose proposer had more transfers than it took. Its block arrived at crowdedAt.
 	crowdedHeight uint64
 	crowdedAt     time.Duration
+	// Until fullUntil, recent transfers may be waiting for room too.
+	fullUntil time.Duration
 	// workSince is when the pool got its oldest transfer that the preferred chain lacks, if hasWork.
 	workSince time.Duration
 	hasWork   bool
@@ -120,7 +122,9 @@ func (f *Forwarder) getNonceState(parent *consensus.Node, key chain.NonceKey) le
 // NoteChanges follows the chain.
 func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 	for _, node := range changes.Held {
-		f.admission.noteBlock(node.GetHeader(), f.peers.GetBlockInterval())
+		if f.admission.noteBlock(node.GetHeader(), f.peers.GetBlockInterval()); f.admission.isFull {
+			f.fullUntil = f.step.Now + mempool.OverdueAge
+		}
 		if f.noteProposed(node); node.Block.Flags.Has(chain.FlagBacklog) {
 			f.crowdedHeight, f.crowdedAt = max(f.crowdedHeight, node.Height), f.step.Now
 		}

@@ -59,7 +59,7 @@ func (f *Forwarder) isCrowdedOut(l *link, entry *mempool.Entry) bool {
 	case l == &f.pending && f.step.Now-entry.Route.SentAt > poolLifetime:
 		return false
 	}
-	return f.admission.fullTime > 0 || entry.IsOverdue(f.step.Now) && f.getRoomTime() < mempool.OverdueAge
+	return f.step.Now < f.fullUntil || entry.IsOverdue(f.step.Now) && f.getRoomTime() < mempool.OverdueAge
 }
 
 // checkEntries acts on the taken transfers that should be in a block by now.

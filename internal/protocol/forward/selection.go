@@ -10,8 +10,9 @@ import (
 	"rowena.example/snownet/internal/protocol/mempool"
 )
 
-// Every block has room for minOverdueCount overdue transfers, so that none starves.
-const minOverdueCount = 128
+// Every block has room for minOverdueCount overdue transfers, and one more for every backlogDivisor recent
+// ones. So a backlog also drains in a network whose decisions are always slow.
+const minOverdueCount, backlogDivisor = 128, 8
 
 // PromiseHeight sets the height of the block that will hold the transfers which arrive now, or 0 if
 // the node is not a proposer.
@@ -53,7 +54,7 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize int) (sel
 		return state == ledger.NonceUnused
 	}
 	entries := f.pool.Take(f.step.Now, chain.MaxBlockTransfers, minOverdueCount, isUsable)
-	spareCount := targetSize - len(entries)
+	spareCount := min(max(targetSize-len(entries), (len(entries)-minOverdueCount)/backlogDivisor), chain.MaxBlockTransfers-len(entries))
 	entries = append(entries, f.pool.Take(f.step.Now, spareCount, spareCount, isUsable)...)
 	selection.Transfers = make([]chain.Transfer, len(entries))
 	for i, entry := range entries {

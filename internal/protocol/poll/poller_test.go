@@ -44,6 +44,20 @@ func TestSilenceAndRivalsNeverRaiseTheQueryRate(t *testing.T) {
 	}
 }
 
+func TestLongerIntervalLengthensTheHold(t *testing.T) {
+	getHold := func(intervalMs uint16) time.Duration {
+		v, poller := newPoller(t, 600)
+		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{IntervalMs: intervalMs, Successor: 1, SuccessorProcess: 1})}))
+		v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{IntervalMs: intervalMs, Proposer: 1, Process: 1, Flags: chain.FlagOwned}))
+		poller.StartRounds(true)
+		_, bodies := v.PopPackets(message.KindQuery)
+		var query message.Query
+		query.Read(bodies[0])
+		return query.Awaited.MaxHold
+	}
+	require.Equal(t, 200*time.Millisecond, getHold(300)-getHold(100))
+}
+
 func TestQueryIsHeldUntilTheLockIsDurableOrItsTimeIsUp(t *testing.T) {
 	v, poller := newPoller(t, 9)
 	releaseAnswers := func() []chain.ValidatorID {

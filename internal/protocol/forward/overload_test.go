@@ -1,0 +1,221 @@
+package forward_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/protocol/forward"
+	"rowena.example/snownet/internal/protocol/mempool"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/parttest"
+)
+
+const overdueAge = 2 * mempool.OverdueAge
+
+// holder is a Forwarder with its validator, and numbers the transfers that it is given.
+type holder struct {
+	*parttest.Validator
+	*forward.Forwarder
+	nextNonces [parttest.AccountCount]uint64
+}
+
+func newHolder(v *parttest.Validator) *holder {
+	return &holder{Validator: v, Forwarder: forward.New(v.Context, v.Chain, v.Peers)}
+}
+
+func (h *holder) newTransfer(account int) *chain.Transfer {
+	h.nextNonces[account]++
+	return newTransfer(uint32(account), h.nextNonces[account]-1)
+}
+
+// submit offers count transfers of the first accountCount accounts, and returns how many are taken.
+func (h *holder) submit(count, accountCount int, age time.Duration) (takenCount int) {
+	for index := range count {
+		if h.Submit(h.newTransfer(index%accountCount), age) == nil {
+			takenCount++
+		}
+	}
+	return takenCount
+}
+
+// receive is submit for a peer's transfers.
+func (h *holder) receive(count int, age time.Duration) (takenCount int) {
+	for index := range count {
+		h.ReceiveTransfers(1, &message.Transfers{Stamp: 1, Transfers: []chain.Transfer{*h.newTransfer(index % 50)}, Ages: []time.Duration{age}})
+		if _, acks := h.PopPackets(message.KindAck); len(message.ReadAck(acks[0]).Refused) == 0 {
+			takenCount++
+		}
+	}
+	return takenCount
+}
+
+// extendChain accepts an empty block with flags.
+func (h *holder) extendChain(t *testing.T, flags chain.BlockFlags) {
+	block := h.BuildBlock(h.Chain.GetTip(), chain.Header{Flags: flags})
+	h.AttachBlock(block)
+	require.NoError(t, h.Chain.ImportAccepted([]*chain.Block{block}))
+	h.SyncLog()
+	h.NoteChanges(new(h.Chain.TakeChanges()))
+}
+
+type sentBatch struct {
+	message.Transfers
+	isStreamed bool
+}
+
+// run steps for duration. Each batch is acknowledged at once, unless respond returns false.
+func (h *holder) run(duration time.Duration, respond func(sentBatch, *message.Ack) bool) (batches []sentBatch) {
+	for endAt := h.Now + duration; h.Now < endAt; h.Now += 5 * time.Millisecond {
+		if h.Step(); len(h.Output.VerifyTransfers) > 0 {
+			h.ConfirmTransfers(nil)
+		}
+		readBatch := func(payload []byte, isStreamed bool) {
+			reader := wire.NewReader(payload)
+			if kind, _ := message.ReadHeader(&reader); kind == message.KindTransfers {
+				batch := sentBatch{message.ReadTransfers(&reader), isStreamed}
+				if ack := (message.Ack{Stamp: batch.Stamp}); batch.Stamp != 0 && (respond == nil || respond(batch, &ack)) {
+					h.NoteAck(ack)
+				}
+				batches = append(batches, batch)
+			}
+		}
+		output := h.PopOutput()
+		for _, datagram := range output.Datagrams {
+			readBatch(datagram.Payload, false)
+		}
+		for _, sent := range output.Messages {
+			readBatch(sent.Prefix, true)
+		}
+	}
+	return batches
+}
+
+func countTransfers(batches []sentBatch) (count int) {
+	for _, batch := range batches {
+		count += len(batch.Ages)
+	}
+	return count
+}
+
+func TestCongestedEntryNodeTakesOnlyItsWindow(t *testing.T) {
+	h := newHolder(parttest.New(t, 300))
+	require.Equal(t, 1000, h.submit(1000, 1, 0), "the network is not congested")
+	h.extendChain(t, chain.FlagBacklog)
+	require.Zero(t, h.submit(10, 1, 0))
+	require.InDelta(t, 192, h.submit(2000, 50, 0), 10, "the other accounts share one window")
+
+	h.Now += overdueAge
+	require.Zero(t, h.submit(500, 50, overdueAge), "the client keeps its backlog")
+	require.InDelta(t, 192, h.submit(2000, 50, 0), 10, "a backlog takes no room from new transfers")
+}
+
+func TestLastingOverloadStopsTheBacklogFromGrowing(t *testing.T) {
+	h := newHolder(parttest.New(t, 300))
+	h.submit(1000, 50, overdueAge)
+	for blockCount := 1; blockCount <= 40; blockCount++ {
+		h.extendChain(t, chain.FlagBacklog|chain.FlagFull)
+		require.Equal(t, blockCount < 30, h.submit(1, 1, 0) == 1, "after %d full blocks", blockCount)
+	}
+	h.extendChain(t, chain.FlagBacklog)
+	require.Equal(t, 1, h.submit(1, 1, 0))
+}
+
+func TestBacklogTakesTheStreamWhileThatWorks(t *testing.T) {
+	const count = 3000
+	for _, isStreamBroken := range []bool{false, true} {
+		h := newHolder(parttest.New(t, 9))
+		h.receive(count, overdueAge)
+		batches := h.run(1400*time.Millisecond, func(batch sentBatch, _ *message.Ack) bool {
+			return !isStreamBroken || !batch.isStreamed || len(batch.Ages) == 0
+		})
+		if isStreamBroken {
+			require.Equal(t, count, countTransfers(slices.DeleteFunc(batches, func(batch sentBatch) bool { return batch.isStreamed })))
+		} else {
+			require.Equal(t, count, countTransfers(batches))
+			require.Less(t, len(batches), count/message.TransfersPerDatagram/5)
+		}
+	}
+}
+
+func TestRefusedBacklogIsOfferedInSmallPackets(t *testing.T) {
+	h := newHolder(parttest.New(t, 9))
+	h.receive(4000, overdueAge)
+	h.run(25*time.Millisecond, nil)
+	batches := h.run(time.Second, func(batch sentBatch, ack *message.Ack) bool {
+		for index := range batch.Ages {
+			ack.Refused = append(ack.Refused, uint16(index))
+		}
+		return true
+	})
+	require.NotEmpty(t, batches)
+	require.Less(t, countTransfers(batches), 2*message.TransfersPerMessage)
+}
+
+func TestTransfersThatWaitForRoomAreNotResent(t *testing.T) {
+	for flags, age := range map[chain.BlockFlags]time.Duration{chain.FlagBacklog: overdueAge, chain.FlagBacklog | chain.FlagFull: 0} {
+		h := newHolder(parttest.New(t, 9))
+		h.receive(10, age)
+		runBlocks := func(count int, flags chain.BlockFlags) (sentCount int) {
+			for range count {
+				h.extendChain(t, flags)
+				sentCount += countTransfers(h.run(100*time.Millisecond, nil))
+			}
+			return sentCount
+		}
+		require.Equal(t, 10, runBlocks(100, flags)+runBlocks(10, 0))
+		require.NotZero(t, runBlocks(100, 0))
+	}
+}
+
+func TestPoolStaysWhereItIsWithoutAQuorum(t *testing.T) {
+	h := newHolder(parttest.New(t, 9))
+	h.PassTime(3*time.Second, 3)
+	h.receive(10, 0)
+	require.Empty(t, h.run(time.Minute, nil))
+	h.PassTime(100*time.Millisecond, 9)
+	require.Equal(t, 10, countTransfers(h.run(100*time.Millisecond, nil)))
+}
+
+func newProposingHolder(t *testing.T) *holder {
+	peer := parttest.New(t, 9)
+	return newHolder(parttest.NewWithID(t, 9, peer.Peers.GetID(peer.Peers.GetRoles().Proposers[0])))
+}
+
+func TestBlockWaitsForNewTransfersButNotForABacklog(t *testing.T) {
+	h := newProposingHolder(t)
+	h.receive(4000, overdueAge)
+	h.receive(300, 0)
+	_, isReady := h.SelectTransfers(h.Chain.GetRoot(), 0)
+	require.False(t, isReady)
+	require.Len(t, h.Output.VerifyTransfers, 300)
+	h.ConfirmTransfers(nil)
+	selection, isReady := h.SelectTransfers(h.Chain.GetRoot(), 0)
+	require.True(t, isReady)
+	require.Len(t, selection.Transfers, 300)
+	require.Equal(t, chain.FlagBacklog, selection.Flags)
+}
+
+func TestBacklogFillsABlockUpToItsTargetSize(t *testing.T) {
+	h := newProposingHolder(t)
+	h.receive(800, 0)
+	takenCount := 0
+	for range 10 {
+		takenCount += h.receive(2000, overdueAge)
+		h.run(100*time.Millisecond, nil)
+	}
+	require.Equal(t, 4*chain.MaxBlockTransfers-800, takenCount, "the rest stays with the collectors")
+	h.run(100*time.Millisecond, nil)
+	for targetSize, expectedSize := range map[int]int{0: 800 + 128 + 800/8, 3000: 3000} {
+		selection, isReady := h.SelectTransfers(h.Chain.GetRoot(), targetSize)
+		if !isReady {
+			h.ConfirmTransfers(nil)
+			selection, _ = h.SelectTransfers(h.Chain.GetRoot(), targetSize)
+		}
+		require.Len(t, selection.Transfers, expectedSize)
+	}
+}
