@@ -113,7 +113,7 @@ func (a *Aggregator) Report(claim message.Claim) {
 
 // sendReport sends the node's own vote or lock to the aggregator of this rank in its group.
 func (a *Aggregator) sendReport(c *count, rank int) {
-	if aggregators := listLive(findGroup(a.peers.GetTopology()), c.getSeed(), rank+1); len(aggregators) > rank {
+	if aggregators := listLive(findGroup(a.peers.GetTopology()), c.getSeed(), rank+1); len(aggregators) > rank && a.peers.IsMember(c.Height) {
 		_, selfSlot := a.peers.GetSelf()
 		own := childCount{id: c.ownChild}
 		own.backers.Add(selfSlot)
