@@ -4,12 +4,15 @@
 // The aggregator merges the reports and sends them to a few roots. A root that has a quorum for one
 // child returns that set to the aggregators, and each passes it to its group. So a count takes one
 // crossing between sites, and a narrow majority is as fast as a unanimous one. The roles change with
-// every count, and depend on nobody's samples.
+// every count, and depend on nobody's samples. If a height's first ballot splits, a root returns its leading
+// child instead, for which the validators vote in the next.
 //
 // The tree only carries sets of backers, as answers do. What it loses costs time, since rounds spread the same sets.
 package aggregate
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,6 +71,9 @@ type count struct {
 	flushAt      time.Duration
 	// subscribers are the aggregators that wait for this root's result.
 	subscribers []chain.ValidatorID
+	// splitAt, unless it is 0, is when this root gives up the ballot. isSplit says that the node has passed that on.
+	splitAt time.Duration
+	isSplit bool
 }
 
 // Aggregator owns the node's counts.
@@ -139,7 +145,7 @@ func (a *Aggregator) ReceiveBackers(from chain.ValidatorID, packet *message.Back
 		return
 	}
 	if c.winner != nil {
-		if packet.Hop != message.Result && from != a.step.Self.ID {
+		if packet.Hop <= message.ToRoot && from != a.step.Self.ID {
 			a.sendBackers(from, message.Result, c, c.winner)
 		}
 		return
@@ -158,9 +164,38 @@ func (a *Aggregator) ReceiveBackers(from chain.ValidatorID, packet *message.Back
 	case packet.Hop == message.ToRoot && from != a.step.Self.ID && !slices.Contains(c.subscribers, from):
 		c.subscribers = append(c.subscribers, from)
 	}
-	if child.backers.Count() >= a.chain.GetQuorumSize(c.Height) {
-		a.announceWinner(c, child)
+	switch quorumSize := a.chain.GetQuorumSize(c.Height); {
+	case child.backers.Count() >= quorumSize:
+		c.winner, c.retryAt, c.flushAt, c.splitAt = child, 0, 0, 0
+		a.announceChild(c, message.Result, child)
+	case c.isSplit:
+	case packet.Hop == message.Split:
+		a.announceSplit(c, child)
+	// Later ballots are left to Snowball, since a timeout that is too short would never let one end.
+	case packet.Hop == message.ToRoot && c.splitAt == 0 && c.Kind == snow.Voted && c.Ballot <= 1 && c.countBackers() >= quorumSize:
+		c.splitAt = a.step.Now + a.peers.GetRoundTrip()
 	}
+}
+
+func (c *count) countBackers() (total int) {
+	for _, child := range c.children {
+		total += child.backers.Count()
+	}
+	return total
+}
+
+// findLeader returns the child with the most backers. Ties go to the lowest ID, so that the roots agree.
+func (c *count) findLeader() *childCount {
+	return slices.MaxFunc(c.children, func(a, b *childCount) int {
+		return cmp.Or(cmp.Compare(a.backers.Count(), b.backers.Count()), bytes.Compare(b.id[:], a.id[:]))
+	})
+}
+
+func (a *Aggregator) announceSplit(c *count, leader *childCount) {
+	claim := message.Claim(c.key)
+	claim.Child, c.isSplit, c.splitAt = leader.id, true, 0
+	a.chain.NoteSplit(claim)
+	a.announceChild(c, message.Split, leader)
 }
 
 func (c *count) ensureChild(id chain.Hash) *childCount {
@@ -174,14 +209,13 @@ func (c *count) ensureChild(id chain.Hash) *childCount {
 	return c.children[len(c.children)-1]
 }
 
-// announceWinner sends the quorum to the aggregators that wait here, the nearest first, and to the node's group.
-func (a *Aggregator) announceWinner(c *count, winner *childCount) {
-	c.winner, c.retryAt, c.flushAt = winner, 0, 0
+// announceChild sends an outcome to the aggregators that wait here, the nearest first, and to the node's group.
+func (a *Aggregator) announceChild(c *count, hop message.Hop, child *childCount) {
 	a.step.WakeAt(a.step.Now) // Chain.Advance has new evidence.
 	for _, isLocal := range [...]bool{true, false} {
 		for _, id := range c.subscribers {
 			if a.peers.IsLocal(id) == isLocal {
-				a.sendBackers(id, message.Result, c, winner)
+				a.sendBackers(id, hop, c, child)
 			}
 		}
 	}
@@ -190,7 +224,7 @@ func (a *Aggregator) announceWinner(c *count, winner *childCount) {
 	}
 	for _, member := range findGroup(a.peers.GetTopology()) {
 		if member.Live && !a.peers.IsSelf(member.Slot) {
-			a.sendBackers(a.peers.GetID(member.Slot), message.Result, c, winner)
+			a.sendBackers(a.peers.GetID(member.Slot), hop, c, child)
 		}
 	}
 }
@@ -206,6 +240,9 @@ func (a *Aggregator) Step() {
 		}
 		if c.flushAt != 0 && (c.hasHeard(findGroup(a.peers.GetTopology())) || a.step.AwaitDeadline(c.flushAt)) {
 			a.flushReports(c)
+		}
+		if c.splitAt != 0 && a.step.AwaitDeadline(c.splitAt) {
+			a.announceSplit(c, c.findLeader())
 		}
 	}
 }

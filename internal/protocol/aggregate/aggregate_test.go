@@ -21,11 +21,12 @@ type network struct {
 	rivals      [2]*chain.Block
 	// isSilent marks the validators that neither send nor receive. Nobody suspects them.
 	isSilent      []bool
+	ballot        uint32
 	datagramCount int
 }
 
 func newNetwork(t *testing.T, rosterSize int) *network {
-	n := &network{isSilent: make([]bool, rosterSize)}
+	n := &network{isSilent: make([]bool, rosterSize), ballot: 1}
 	for id := range chain.ValidatorID(rosterSize) {
 		v := parttest.NewWithID(t, rosterSize, id+1)
 		for i := range n.rivals {
@@ -48,7 +49,7 @@ func (n *network) countVotes(voterCount int) (lockedCount int) {
 		if voterCount--; voterCount >= 0 {
 			block = n.rivals[1]
 		}
-		aggregator.Report(message.Claim{Height: 1, Parent: block.Parent, Kind: snow.Voted, Choice: snow.Choice{Ballot: 1, Child: block.ID}})
+		aggregator.Report(message.Claim{Height: 1, Parent: block.Parent, Kind: snow.Voted, Choice: snow.Choice{Ballot: n.ballot, Child: block.ID}})
 	}
 	for range 200 {
 		for slot, v := range n.validators {
@@ -77,6 +78,20 @@ func TestEveryValidatorLocksExactlyWhenAQuorumHasVoted(t *testing.T) {
 			require.Equal(t, rosterSize, newNetwork(t, rosterSize).countVotes(quorumSize))
 			require.Zero(t, newNetwork(t, rosterSize).countVotes(quorumSize-1))
 		})
+	}
+}
+
+func TestOnlyTheFirstSplitBallotIsFollowedByAVoteForItsLeader(t *testing.T) {
+	const rosterSize, leaderCount = 60, 31
+	for _, ballot := range []uint32{1, 2} {
+		n := newNetwork(t, rosterSize)
+		n.ballot = ballot
+		require.Zero(t, n.countVotes(leaderCount))
+		for _, v := range n.validators {
+			records := v.SyncLog().Records
+			vote := records[len(records)-1]
+			require.Equal(t, ballot == 1, vote.Ballot == ballot+1 && vote.BlockID == n.rivals[1].ID, "%s after ballot %d: %+v", v.Self.Name, ballot, vote)
+		}
 	}
 }
 

@@ -93,6 +93,14 @@ func (c *Chain) AddBackers(claim message.Claim, backers snow.Set) {
 	}
 }
 
+// NoteSplit records that no child has a quorum of the votes in the ballot of leader, which has the most.
+func (c *Chain) NoteSplit(leader message.Claim) {
+	if decision := c.tree.findDecision(leader.Parent, leader.Height); decision != nil {
+		decision.NoteSplit(leader.Choice)
+		c.isDirty = true
+	}
+}
+
 // Opinion is a sampled member's opinion on the children of Parent, which are at Height.
 type Opinion struct {
 	Slot   roster.Slot

@@ -14,11 +14,13 @@ const MaxBackersSetSize = MaxDatagramSize - HeaderSize - (1 + 8 + 32 + 1 + 4 + 3
 // Hop is the step of an aggregation that a Backers packet makes.
 type Hop uint8
 
-// Partial sets go ToGroup and ToRoot. A Result comes back with a quorum.
+// Partial sets go ToGroup and ToRoot. A Result comes back with a quorum, or a Split with the
+// leading child of a ballot in which a quorum has voted, but not alike.
 const (
 	ToGroup Hop = iota
 	ToRoot
 	Result
+	Split
 )
 
 // Claim says that its backers have voted or locked Choice among the children of Parent, which are at Height.
@@ -49,7 +51,7 @@ func (b *Backers) AppendEncoded(buffer []byte, _ int) []byte {
 func ReadBackers(reader *wire.Reader) Backers {
 	b := Backers{Hop: Hop(reader.ReadUint8()), Claim: Claim{Height: reader.ReadUint64(), Parent: reader.ReadHash(), Kind: snow.ClaimKind(reader.ReadUint8())}}
 	b.Choice = snow.Choice{Ballot: reader.ReadUint32(), Child: reader.ReadHash()}
-	if b.Set.Read(reader); b.Hop > Result || b.Kind > snow.Locked || !b.IsSet() {
+	if b.Set.Read(reader); b.Hop > Split || b.Kind > snow.Locked || !b.IsSet() {
 		reader.Fail("backers have hop %d, kind %d and child %s, expected a hop, a vote or lock, and a block", b.Hop, b.Kind, b.Child)
 	}
 	return b

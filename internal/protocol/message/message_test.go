@@ -138,7 +138,7 @@ func FuzzRead(f *testing.F) {
 		}
 		backersReader := wire.NewReader(data)
 		if backers := ReadBackers(&backersReader); backersReader.Finish() == nil {
-			require.True(t, backers.IsSet() && backers.Hop <= Result && backers.Kind <= snow.Locked)
+			require.True(t, backers.IsSet() && backers.Hop <= Split && backers.Kind <= snow.Locked)
 		}
 		if batch := ReadTransfers(&transfersReader); transfersReader.Finish() == nil {
 			require.LessOrEqual(t, len(batch.Transfers), TransfersPerDatagram)

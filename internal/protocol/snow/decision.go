@@ -206,6 +206,14 @@ func (d *Decision) AddBackers(kind ClaimKind, choice Choice, backers Set) {
 	}
 }
 
+// NoteSplit moves on to the next ballot with the child that leads a split one, unless a lock is known or the
+// validator has moved on already.
+func (d *Decision) NoteSplit(leader Choice) {
+	if !d.highestLock.IsSet() && !d.vote.isAfter(leader) && d.snowball.promote(leader.Child) {
+		d.snowball.isStable, d.nextBallot = true, max(d.nextBallot, leader.Ballot+1)
+	}
+}
+
 // TallyPreferences counts one closed round whose sample represents the roster. answerCount of its
 // sampleSize members answered, and opinions are those of the ones whose preferred chain includes this
 // parent. It reports whether this was the first round on rivals and none of them had over 60%.

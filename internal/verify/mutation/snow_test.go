@@ -79,6 +79,11 @@ var evidenceBugs = []plantedBug{
 		"protocol/snow", "TestTwoRoundsDecide", "happen to arrive",
 	},
 	{
+		"merging the votes of rival children in the tree", "protocol/aggregate/aggregate.go",
+		"return child.id == id }", "return true }",
+		"protocol/aggregate", "TestEveryValidatorLocksExactlyWhenAQuorumHasVoted", "Not equal",
+	},
+	{
 		"drawing a second first round", "protocol/snow/decision.go",
 		"!d.test.isStarted {", "true {",
 		"protocol/snow", "TestValidatorHasOneFirstRound", "Not equal",
