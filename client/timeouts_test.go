@@ -367,6 +367,16 @@ func TestStuckTransferIsResentEverMoreRarely(t *testing.T) {
 	require.InDelta(t, 6, s.stats.Resent, 1)
 }
 
+func TestSecondResendLeavesTimeForAThirdNode(t *testing.T) {
+	s := newScript(t, 5, 2000)
+	s.advance(time.Second)
+	s.finish(0)
+	s.isStalled = true
+	s.submit(nil)
+	s.advance(2*s.timeout + 4*checkInterval)
+	require.EqualValues(t, 2, s.stats.Resent)
+}
+
 func TestPauseOfThePoolIsNotSilenceOfTheNodes(t *testing.T) {
 	s := newScript(t, 5, 1000)
 	s.now += 400 * time.Millisecond

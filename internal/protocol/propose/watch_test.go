@@ -1,0 +1,118 @@
+package propose
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/fetch"
+	"rowena.example/snownet/internal/protocol/forward"
+	"rowena.example/snownet/internal/protocol/liveness"
+	"rowena.example/snownet/internal/protocol/membership"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/peers"
+)
+
+// backup is the last validator in rank, with the part that watches the proposer.
+type backup struct {
+	*parttest.Validator
+	proposer   *Proposer
+	incumbent  chain.ValidatorID
+	rosterSize int
+	// isCutOff keeps other sites from answering its queries.
+	isCutOff bool
+}
+
+func newBackup(t *testing.T, rosterSize int) *backup {
+	v := parttest.New(t, rosterSize)
+	for id := range chain.ValidatorID(rosterSize) {
+		v.Gates.NoteAnswer(id+1, v.Now, &message.Answer{})
+	}
+	v.Gates.Update()
+	require.True(t, v.Gates.IsFit())
+	parts := Parts{
+		Chain: v.Chain, Peers: v.Peers, Gates: v.Gates, Fetcher: fetch.New(v.Context, v.Chain, v.Peers),
+		Forwarder: forward.New(v.Context, v.Chain, v.Peers), Membership: membership.New(v.Context, v.Chain, v.Peers, v.Gates),
+	}
+	return &backup{Validator: v, proposer: New(v.Context, parts), incumbent: v.Peers.GetID(v.Peers.GetRoles().Proposers[0]), rosterSize: rosterSize}
+}
+
+// holdBlock gives the backup a block of the incumbent that it has yet to verify.
+func (b *backup) holdBlock(flags chain.BlockFlags) {
+	b.Chain.HoldBlock(b.BuildBlock(b.Chain.GetTip(), chain.Header{Proposer: b.incumbent, Flags: flags}, chain.Transfer{}), false)
+	b.proposer.NoteChanges(new(b.Chain.TakeChanges()))
+}
+
+// runProbes reports whether the incumbent is demoted within duration. getNextHeight returns the height in
+// the acknowledgement of each probe, or 0 for none.
+func (b *backup) runProbes(duration time.Duration, getNextHeight func(index int) uint64) (isDemoted bool) {
+	for endAt, index := b.Now+duration, 0; b.Now < endAt && !isDemoted; _, isDemoted = b.Peers.FindDemotion(b.incumbent) {
+		b.PassTime(liveness.Interval, b.rosterSize)
+		b.Peers.NoteRoundTrip(50*time.Millisecond, b.isCutOff)
+		b.proposer.watchProposer()
+		_, bodies := b.PopPackets(message.KindOffer)
+		for _, body := range bodies {
+			b.proposer.NoteAck(message.Ack{Stamp: message.ReadOffer(body).Stamp, NextHeight: getNextHeight(index)})
+			index++
+		}
+	}
+	return isDemoted
+}
+
+func loseAllProbes(int) uint64 { return 0 }
+
+func TestProbesJudgeTheProposer(t *testing.T) {
+	for name, test := range map[string]struct {
+		getNextHeight   func(index int) uint64
+		prepare         func(*backup)
+		expectsDemotion bool
+	}{
+		"healthy":                  {getNextHeight: func(int) uint64 { return 1 }},
+		"one lost probe":           {getNextHeight: func(index int) uint64 { return uint64(min(index, 1)) }},
+		"no acknowledgements":      {getNextHeight: loseAllProbes, expectsDemotion: true},
+		"two in three are lost":    {getNextHeight: func(index int) uint64 { return uint64(index % 3 / 2) }, expectsDemotion: true},
+		"its block does not come":  {getNextHeight: func(int) uint64 { return 2 }, expectsDemotion: true},
+		"its block is unverified":  {getNextHeight: func(int) uint64 { return 2 }, prepare: func(b *backup) { b.holdBlock(0) }},
+		"the own site is cut off":  {getNextHeight: loseAllProbes, prepare: func(b *backup) { b.isCutOff = true }},
+		"after another's demotion": {getNextHeight: loseAllProbes, prepare: func(b *backup) { b.Peers.Demote(b.Self.ID, peers.Silent, 0) }, expectsDemotion: true},
+		"during a backlog":         {getNextHeight: loseAllProbes, prepare: func(b *backup) { b.holdBlock(chain.FlagBacklog) }, expectsDemotion: true},
+		"backlog and a demotion": {getNextHeight: loseAllProbes, prepare: func(b *backup) {
+			b.holdBlock(chain.FlagBacklog)
+			b.Peers.Demote(b.Self.ID, peers.Silent, 0)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBackup(t, 3)
+			if b.proposer.watch.incumbent = b.incumbent; test.prepare != nil {
+				test.prepare(b)
+			}
+			require.Equal(t, test.expectsDemotion, b.runProbes(1900*time.Millisecond, test.getNextHeight))
+		})
+	}
+}
+
+func TestLaterBackupProbesOnlyAfterAMissingAck(t *testing.T) {
+	b := newBackup(t, 5)
+	require.False(t, b.runProbes(2*time.Second, loseAllProbes))
+	b.Peers.NoteMissingAck(b.incumbent)
+	require.True(t, b.runProbes(time.Second, loseAllProbes))
+}
+
+func TestStarvedRacerStartsEarly(t *testing.T) {
+	b := newBackup(t, 3)
+	b.proposer.forwarder.ReceiveTransfers(b.incumbent, &message.Transfers{Transfers: []chain.Transfer{{Payment: chain.Payment{From: 1}}}, Ages: []time.Duration{0}})
+	b.proposer.forwarder.Step()
+	b.proposer.forwarder.ConfirmTransfers(nil)
+	getDelay := func(flags chain.BlockFlags) time.Duration {
+		tip := b.AttachBlock(b.BuildBlock(b.Chain.GetTip(), chain.Header{Flags: flags}))
+		busyAt, _ := b.proposer.getRacingTimes(tip)
+		return busyAt - b.Now
+	}
+	usualDelay := getDelay(0)
+	b.Now += time.Second
+	require.Less(t, getDelay(0), usualDelay)
+	require.Equal(t, usualDelay, getDelay(chain.FlagBacklog), "in a backlog every racer holds old transfers")
+}
