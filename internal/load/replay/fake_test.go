@@ -278,7 +278,8 @@ func (n *fakeNode) ReadHeader(uint64) (chain.Header, chain.Hash, error) {
 type fakeAgent struct {
 	host.Host
 	task, leaseTask host.AnyTask
-	callCount       int
+	// jobCallCount counts the calls that carried jobs.
+	callCount, jobCallCount int
 	// outcomeCounts has the number of outcomes in each response.
 	outcomeCounts []int
 	// outstandingCount is the number of unanswered transfers that the last response reported.
@@ -296,7 +297,11 @@ func (a *fakeAgent) RunTask(ctx context.Context, task host.AnyTask, request json
 	if task.GetName() == a.leaseTask.GetName() {
 		return new(host.Local).RunTask(ctx, a.leaseTask, request)
 	}
-	a.callCount++
+	var received sessionRequest
+	if err := json.Unmarshal(request, &received); err != nil {
+		return nil, err
+	}
+	a.callCount, a.jobCallCount = a.callCount+1, a.jobCallCount+min(1, len(received.Jobs))
 	response, err := new(host.Local).RunTask(ctx, a.task, request)
 	if err == nil {
 		var decoded sessionResponse

@@ -287,8 +287,9 @@ func TestCommandsReportAStoppedNetwork(t *testing.T) {
 	require.ErrorIs(t, err, ledgerclient.ErrNetworkStopped)
 }
 
+// restartAgent makes the agent forget the first jobs that it gets.
 func restartAgent(agent *fakeAgent) error {
-	if agent.callCount == 2 {
+	if agent.jobCallCount == 1 {
 		agent.task = NewGeneratorTask()
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -75,10 +76,12 @@ func TestLookupAsksArchiveFirstAndNeverGuesses(t *testing.T) {
 	node.registerPeers()
 	var called []*testPeer
 	network.intercept = func(to *testPeer, _ string, _ []byte) error { called = append(called, to); return nil }
-	report, err := node.client.FindNonceUse(t.Context(), 0, key)
-	if err != nil || report.Use == nil || report.Use.Height != 3 || report.CompleteHeight != 19 || called[0] != archive {
-		t.Errorf("got %+v (%v) from peer %s first, expected height 3 from the archive", report, err, called[0].ID)
-	}
+	synctest.Test(t, func(t *testing.T) { // On the virtual clock, no call outlasts lookupStagger.
+		report, err := node.client.FindNonceUse(t.Context(), 0, key)
+		if err != nil || report.Use == nil || report.Use.Height != 3 || report.CompleteHeight != 19 || len(called) != 1 || called[0] != archive {
+			t.Errorf("got %+v (%v) from %d peers, %s first; expected height 3 from the archive alone", report, err, len(called), called[0].ID)
+		}
+	})
 
 	if report, err := node.client.FindNonceUse(t.Context(), 1, key); err == nil || report.Use != nil || report.CompleteHeight > 0 {
 		t.Errorf("from peers of another epoch, got %+v (%v), expected an empty report and an error", report, err)
