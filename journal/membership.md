@@ -59,3 +59,16 @@ rule can tell that from a loss after the change.
 
 The family `churn` aims at these faults, and the checker now fails as soon as a drained node is in the roster, without waiting for a stall. The old
 engine failed 8 of 1,500 such seeds (`--max-nodes 12`), against 1 in 100,264 of `chaos`. The new one failed none.
+
+### What the next search found
+
+**Four of 25,200 `churn` seeds** (701, 11143, 15644, 21083) stalled after three to seven disks were lost at once, most of them of nodes that were joining. In each, the
+decisive change was proposed 70 to 88 ms after the loss, by a proposer that had heard those nodes' heartbeats just before. No engine can avoid that. Whatever evidence it waits
+for, a node can die after sending it, and the proposer then sees exactly what it sees in a run where that node dies just after the proposal. The simulator already excused both
+cases, but allowed time for detection only after losses that its own rule forbade, and that rule does not see undecided joins. It now allows one second after every loss.
+In exchange it checks every change when it is accepted: the new roster must have a quorum of the keys that still existed one second before the proposal. Until then, any bad
+change before the run's last loss had been excused, and one that happened not to stall the chain had gone unseen.
+
+**A join waited for a minute** (`chaos` 17388, one of 18,000). A rolled-back proposer rejected its own logged block and demoted itself. It then took its only peer for the
+proposer, and looked for a successor among the backups alone, so it never handed over. That peer had restarted, and kept following it. The joiner agreed with the first, and sent
+its request to the one that proposed nothing. A proposer now hands over to the first in rank too, and a request also goes to the successor that the tip names.

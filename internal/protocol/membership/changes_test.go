@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/protocol/membership"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/readiness"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -126,4 +127,15 @@ func TestDrainOfANonMemberWaitsUntilNoJoinCanApply(t *testing.T) {
 	noteAnswers()
 	members.UpdateDeparture()
 	require.True(t, members.HasFinished(v.Now))
+}
+
+func TestRequestReachesAProposerThatOnlyThisNodeHasDemoted(t *testing.T) {
+	v := parttest.New(t, 6)
+	incumbent := v.Peers.GetID(v.Peers.GetRoles().Proposers[0])
+	v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{Proposer: incumbent, Successor: incumbent}))
+	v.Peers.Demote(incumbent, peers.Invalid, 1)
+	v.Peers.Refresh()
+	membership.New(v.Context, v.Chain, v.Peers, v.Gates).SubmitChange(chain.RosterChange{Kind: chain.Leave, Validator: v.Self})
+	receivers, _ := v.PopPackets(message.KindChange)
+	require.ElementsMatch(t, []chain.ValidatorID{incumbent, v.Peers.GetID(v.Peers.GetRoles().Proposers[0])}, receivers)
 }

@@ -4,6 +4,7 @@ package membership
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -139,7 +140,12 @@ func (m *Membership) RequestChange() {
 
 // SubmitChange sends change to the proposers once. The caller repeats it until a block applies it.
 func (m *Membership) SubmitChange(change chain.RosterChange) {
-	for _, slot := range m.peers.GetRoles().Proposers {
+	slots := m.peers.GetRoles().Proposers
+	// This node may pass over a proposer that the others still follow.
+	if slot, found := m.peers.GetRoster().FindSlot(m.chain.GetTip().GetHeader().Successor); found && !slices.Contains(slots, slot) {
+		slots = append(slices.Clip(slots), slot)
+	}
+	for _, slot := range slots {
 		if m.peers.IsSelf(slot) {
 			m.ReceiveChange(change)
 		} else {

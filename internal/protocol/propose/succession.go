@@ -53,7 +53,9 @@ func (p *Proposer) findResignation(parent *consensus.Node) *offer {
 	if p.isRacing() || !mustResign && p.membership.GetMode() == membership.Running && p.peers.IsMember(parent.Height+2) {
 		return nil
 	}
-	return p.findOffer(p.peers.GetRoles().Backups, parent.Height+2)
+	// A node that has found its own earlier block invalid takes its first backup for the proposer.
+	roles := p.peers.GetRoles()
+	return p.findOffer(slices.Concat(roles.Proposers, roles.Backups), parent.Height+2)
 }
 
 // setSuccession says in header whether the block is owned, and who may own its child.

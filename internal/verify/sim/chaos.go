@@ -30,8 +30,7 @@ type chaos struct {
 	*Cluster
 	SeedOptions
 	endAt time.Duration
-	// lastKeyLossAt is when a disk was last wiped or replaced by an old copy. After a loss that
-	// canLose forbids, it includes the time in which no proposer can know of that loss.
+	// lastKeyLossAt is when a disk was last wiped or replaced by an old copy.
 	lastKeyLossAt     time.Duration
 	lastJoinOrLeaveAt time.Duration
 	// forgotten has an entry for each undetected restore.
@@ -124,11 +123,11 @@ func configureChaos(config *clusterConfig, random *rand.Rand, options SeedOption
 
 // needsRecover reports whether lost keys have cost the next height its quorum, so that the chain
 // must stall until an operator recovers it. canLose avoids that, except for roster changes that
-// were undecided at a wipe. If a change proposed after lastKeyLossAt removed the quorum, the engine
-// caused the stall and the result is false.
+// were undecided at a wipe, or were proposed before any proposer could know of it. If a later change
+// removed the quorum, the engine caused the stall and the result is false.
 func (c *chaos) needsRecover() bool {
 	heightAtLoss := len(c.checker.accepted)
-	for heightAtLoss > 0 && c.checker.blocks[c.checker.accepted[heightAtLoss-1].ID].proposedAt > c.lastKeyLossAt {
+	for heightAtLoss > 0 && c.checker.blocks[c.checker.accepted[heightAtLoss-1].ID].proposedAt > c.lastKeyLossAt+maxDetectionTime {
 		heightAtLoss--
 	}
 	return c.lacksQuorumOfKeys(c.checker.getRoster()) && c.lacksQuorumOfKeys(c.checker.rosters[heightAtLoss])

@@ -32,10 +32,7 @@ func (c *chaos) freezeDisks() {
 func (c *chaos) loseDisks() {
 	mayLoseQuorum := c.drawChance(0.1)
 	for _, n := range c.drawTargets("try to lose the disks of") {
-		if isTolerable := c.canLose(n); isTolerable || mayLoseQuorum {
-			if !isTolerable {
-				c.lastKeyLossAt = c.now + maxDetectionTime
-			}
+		if c.canLose(n) || mayLoseQuorum {
 			n.crash()
 			damaged := &disk{id: n.disk.id}
 			if c.drawChance(0.5) {
@@ -51,7 +48,7 @@ func (c *chaos) restoreDetected(n *node, old *disk) {
 	c.noteFault(fmt.Sprintf("detected restore of height %d on", old.acceptedHeight), n)
 	n.replaceDisk(old)
 	n.replaceKey()
-	c.lastKeyLossAt = max(c.lastKeyLossAt, c.now)
+	c.lastKeyLossAt = c.now
 }
 
 // rollBackDisks copies disks, and later puts the copies back, or cuts the logs short.
@@ -103,7 +100,7 @@ func (c *chaos) restoreDisk(n *node, old *disk) {
 	case !c.canLose(n): // Peers may expose even an undetected restore, which then costs the key.
 	case c.drawChance(0.8) && c.canForget(forgotten):
 		n.restoreUndetected(old)
-		c.forgotten, c.lastKeyLossAt = append(c.forgotten, forgotten), max(c.lastKeyLossAt, c.now)
+		c.forgotten, c.lastKeyLossAt = append(c.forgotten, forgotten), c.now
 	default:
 		c.restoreDetected(n, old)
 	}

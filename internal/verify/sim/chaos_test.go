@@ -29,7 +29,8 @@ func TestNeedsRecover(t *testing.T) {
 	}{
 		"a quorum of keys remains":           {4, 9 * time.Second, false},
 		"eviction proposed before the wipes": {5, 9 * time.Second, true},
-		"later eviction removes the quorum":  {5, 11 * time.Second, false},
+		"eviction before they can be known":  {5, 10*time.Second + maxDetectionTime, true},
+		"later eviction removes the quorum":  {5, 11*time.Second + time.Millisecond, false},
 		"wipes alone remove the quorum":      {6, 11 * time.Second, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -47,6 +48,22 @@ func TestNeedsRecover(t *testing.T) {
 			c.checker.acknowledgedHeight = parameters.Depth // The eviction applies from the next height.
 			require.Equal(t, test.expected, c.needsRecover())
 		})
+	}
+}
+
+// Five of twelve keys are lost, and block 1 evicts a validator whose key is intact.
+func TestChangeThatIgnoresAnEarlierKeyLossIsAViolation(t *testing.T) {
+	for proposedAt, isViolation := range map[time.Duration]bool{maxDetectionTime: false, maxDetectionTime + 1: true} {
+		c, err := NewCluster(1, 12, chain.DefaultParameters())
+		require.NoError(t, err)
+		for _, n := range c.nodes[:5] {
+			n.replaceKey()
+		}
+		block := &chain.Block{}
+		block.Height, block.Changes = 1, []chain.RosterChange{{Kind: chain.Evict, Validator: c.nodes[11].getValidator()}}
+		c.checker.noteBlock(block).proposedAt = proposedAt
+		c.checker.extendChain(block)
+		require.Equal(t, isViolation, c.checker.violation != nil, "proposed at %s: %v", proposedAt, c.checker.violation)
 	}
 }
 

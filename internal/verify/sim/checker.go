@@ -181,8 +181,25 @@ func (k *checker) extendChain(block *chain.Block) {
 	if len(block.Changes) == 0 {
 		return
 	}
+	k.checkAdmission(block)
 	if k.checkDepartures(); k.onRosterChanged != nil {
 		k.onRosterChanged(block.Changes)
+	}
+}
+
+// checkAdmission fails if the changes of the last accepted block leave no quorum of the keys that its
+// proposer could take to exist, which are those lost at most maxDetectionTime before the proposal.
+func (k *checker) checkAdmission(block *chain.Block) {
+	height, knownUntil := block.Height+k.cluster.genesis.Parameters.Depth, k.blocks[block.ID].proposedAt-maxDetectionTime
+	before, after := k.rosters[block.Height-1].ListMembers(height), k.getRoster().ListMembers(height)
+	keptCount := 0
+	for _, member := range after {
+		if lostAt, isLost := k.cluster.keyLostAt[member.ID]; !isLost || lostAt >= knownUntil {
+			keptCount++
+		}
+	}
+	if !slices.Equal(before, after) && keptCount < k.getQuorumSize(len(after)) {
+		k.fail("block %d changes the roster to %d members, of whose keys only %d existed %s before its proposal", block.Height, len(after), keptCount, maxDetectionTime)
 	}
 }
 

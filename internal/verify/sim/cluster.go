@@ -46,9 +46,11 @@ type Cluster struct {
 	genesis      *chain.Genesis
 	genesisState *execution.State
 
-	machines     []*machine
-	nodes        []*node
-	nodesByID    map[chain.ValidatorID]*node
+	machines  []*machine
+	nodes     []*node
+	nodesByID map[chain.ValidatorID]*node
+	// keyLostAt has the keys that are not in nodesByID any more.
+	keyLostAt    map[chain.ValidatorID]time.Duration
 	network      conditions
 	clients      clients
 	checker      checker
@@ -63,7 +65,7 @@ func NewCluster(seed uint64, nodeCount int, parameters chain.Parameters) (*Clust
 func newCluster(config clusterConfig) (*Cluster, error) {
 	c := &Cluster{
 		shard:    &shard{random: rand.New(rand.NewPCG(config.seed, uint64(config.nodeCount)))},
-		hardware: config.hardware, nodesByID: map[chain.ValidatorID]*node{},
+		hardware: config.hardware, nodesByID: map[chain.ValidatorID]*node{}, keyLostAt: map[chain.ValidatorID]time.Duration{},
 	}
 	if config.isParallel {
 		c.machineShards = newMachineShards(config.nodeCount/config.hardware.ValidatorsPerMachine, c.random)

@@ -62,13 +62,18 @@ func (n *node) fail(format string, arguments ...any) {
 	n.machine.runSerially(func() { n.cluster.checker.fail(format, arguments...) })
 }
 
+func (c *Cluster) retireKey(id chain.ValidatorID) {
+	delete(c.nodesByID, id)
+	c.keyLostAt[id] = c.now
+}
+
 // replaceKey gives the node a new ValidatorID, and a disk if it has none.
 func (n *node) replaceKey() {
 	c := n.cluster
 	if n.disk == nil {
 		n.disk = &disk{}
 	}
-	delete(c.nodesByID, n.disk.id)
+	c.retireKey(n.disk.id)
 	n.disk.id = chain.ValidatorID(c.random.Uint64() | 1)
 	c.nodesByID[n.disk.id] = n
 }
@@ -76,7 +81,8 @@ func (n *node) replaceKey() {
 // replaceDisk gives a stopped node another disk, with the key that is stored on it.
 func (n *node) replaceDisk(other *disk) {
 	c := n.cluster
-	delete(c.nodesByID, n.disk.id)
+	c.retireKey(n.disk.id)
+	delete(c.keyLostAt, other.id)
 	n.disk, c.nodesByID[other.id] = other, n
 	c.checker.noteReplacedDisk(n)
 }
