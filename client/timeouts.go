@@ -60,9 +60,13 @@ type timeoutState struct {
 	needsProbes bool
 }
 
-// startTimer doubles the timeout only from the second resend on, so that two sick nodes in a row leave time for a third.
+// startTimer halves the timeout of the first resend, so that two sick nodes in a row leave time for a third.
 func (p *Pool) startTimer(entry *submission, now time.Duration) {
-	p.timers.insert(entry, now+p.timeout<<min(max(entry.timeoutCount-1, 0), maxDoublings))
+	timeout := p.timeout << min(max(entry.timeoutCount-1, 0), maxDoublings)
+	if entry.timeoutCount == 1 {
+		timeout = max(timeout/2, 2*p.options.SilenceTimeout)
+	}
+	p.timers.insert(entry, now+timeout)
 }
 
 // recordDecision notes that the node of s got the line at index decided.

@@ -368,12 +368,10 @@ func TestStuckTransferIsResentEverMoreRarely(t *testing.T) {
 }
 
 func TestSecondResendLeavesTimeForAThirdNode(t *testing.T) {
-	s := newScript(t, 5, 2000)
-	s.advance(time.Second)
-	s.finish(0)
+	s := newScript(t, 5, 0)
 	s.isStalled = true
 	s.submit(nil)
-	s.advance(2*s.timeout + 4*checkInterval)
+	s.advance(3*maxTimeout/2 + 4*checkInterval)
 	require.EqualValues(t, 2, s.stats.Resent)
 }
 

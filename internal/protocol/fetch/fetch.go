@@ -54,6 +54,8 @@ type Fetcher struct {
 	copies map[chain.Hash]*blockCopies
 	// unacked holds the delegations whose acknowledgement is due.
 	unacked []delegation
+	// failedStamps are those of the latest delegations, which have all timed out. A late acknowledgement clears them too.
+	failedStamps []uint64
 }
 
 // New returns a Fetcher that misses nothing.

@@ -144,3 +144,39 @@ func TestRivalOfARelayedBlockTravelsAsADelta(t *testing.T) {
 	fetcher.ServeFetch(messages[0].To, rival.ID)
 	require.Equal(t, rival.Bytes(), v.PopOutput().Messages[0].GetBody(), "a peer that fetches may have lost the base")
 }
+
+func TestNodeThatCannotRelayRefusesUntilAPeerAcknowledges(t *testing.T) {
+	v := parttest.New(t, 9)
+	fetcher, lastStamp := fetch.New(v.Context, v.Chain, v.Peers), uint64(0)
+	relayBlock := func() (isRefused bool) {
+		v.Now += 400 * time.Millisecond
+		fetcher.Step()
+		v.PopOutput()
+		block := v.BuildBlock(v.Chain.GetRoot(), chain.Header{TimeMs: v.Now.Milliseconds()})
+		fetcher.ReceiveBlock(1, message.BlockPrefix{Assignment: relay.Assignment{End: 9}, Stamp: 7}, block)
+		for _, sent := range v.Output.Messages {
+			reader := wire.NewReader(sent.Prefix)
+			lastStamp = max(lastStamp, message.ReadBlockPrefix(&reader).Stamp)
+		}
+		_, bodies := v.PopPackets(message.KindAck)
+		return len(message.ReadAck(bodies[0]).Refused) > 0
+	}
+	require.Equal(t, []bool{false, false, false, true}, []bool{relayBlock(), relayBlock(), relayBlock(), relayBlock()})
+	v.Now += time.Second
+	fetcher.Step()
+	fetcher.NoteAck(message.Ack{Stamp: lastStamp})
+	require.False(t, relayBlock(), "even a late acknowledgement shows that the streams work")
+}
+
+func TestRefusedAssignmentMovesOnAtOnce(t *testing.T) {
+	v := parttest.New(t, 300)
+	fetcher := fetch.New(v.Context, v.Chain, v.Peers)
+	v.PopOutput()
+	fetcher.Publish(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
+	first := v.PopOutput().Messages[0]
+	reader := wire.NewReader(first.Prefix)
+	fetcher.NoteAck(message.Ack{Stamp: message.ReadBlockPrefix(&reader).Stamp, Refused: []uint16{0}})
+	require.Len(t, v.Output.Messages, 1)
+	require.NotEqual(t, first.To, v.Output.Messages[0].To)
+	require.False(t, v.Peers.IsResponsive(first.To))
+}

@@ -13,6 +13,8 @@ import (
 const (
 	// The copies of a block are tracked until trackedHeights more are decided.
 	trackedHeights = 3
+	// A node whose last maxFailedHops delegations all went unacknowledged takes its own streams to be at fault.
+	maxFailedHops = 3
 	// maxTrackedBlocks caps Fetcher.copies. Past it, a block may be relayed twice.
 	maxTrackedBlocks = 512
 )
@@ -70,10 +72,16 @@ func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefi
 			}
 		}
 	}
-	if prefix.Stamp != 0 {
-		f.step.SendPacket(from, message.KindAck, message.Ack{Stamp: prefix.Stamp}.AppendEncoded)
+	if ack := (message.Ack{Stamp: prefix.Stamp}); ack.Stamp != 0 {
+		if prefix.Assignment.HasWork() && !f.CanRelay() {
+			ack.Refused = []uint16{0}
+		}
+		f.step.SendPacket(from, message.KindAck, ack.AppendEncoded)
 	}
 }
+
+// CanRelay reports whether the node's blocks reach its peers. If not, it still tries, but refuses each assignment.
+func (f *Fetcher) CanRelay() bool { return len(f.failedStamps) < maxFailedHops }
 
 // Publish starts the relay of the node's own block.
 func (f *Fetcher) Publish(block *chain.Block) {
@@ -81,22 +89,24 @@ func (f *Fetcher) Publish(block *chain.Block) {
 }
 
 func (f *Fetcher) sendHops(block *chain.Block, hops []relay.Hop) {
-	for _, hop := range hops {
-		f.sendHop(block, hop)
+	isSiteSmall := len(f.peers.GetTopology().LocalSite) <= 2*relay.Fanout
+	for index, hop := range hops {
+		// In a small site all may be leaves. They take turns to acknowledge, or CanRelay would have no evidence.
+		f.sendHop(block, hop, isSiteSmall && uint64(index) == block.Height%uint64(len(hops)))
 	}
 }
 
 // sendHop gives a delegate that has lately failed only its own copy, and its assignment to the next.
-func (f *Fetcher) sendHop(block *chain.Block, hop relay.Hop) {
+func (f *Fetcher) sendHop(block *chain.Block, hop relay.Hop, probesLeaf bool) {
 	to := f.peers.GetID(hop.To)
-	if !hop.Assignment.HasWork() {
+	if !hop.Assignment.HasWork() && !probesLeaf {
 		f.sendCopy(to, message.BlockPrefix{}, block)
 		return
 	}
 	stamp := f.step.NewStamp()
 	if !f.peers.IsResponsive(to) {
 		if replacement, found := f.peers.GetTopology().Reassign(hop); found {
-			f.sendHop(block, replacement)
+			f.sendHop(block, replacement, false)
 			f.sendCopy(to, message.BlockPrefix{Stamp: stamp}, block)
 			return
 		}
@@ -106,9 +116,20 @@ func (f *Fetcher) sendHop(block *chain.Block, hop relay.Hop) {
 	f.unacked = append(f.unacked, delegation{hop, block, stamp, deadline})
 }
 
-// NoteAck ends the delegation that ack answers, if there is one.
+// NoteAck ends the delegation that ack answers, if there is one. A refused one is reassigned at once.
 func (f *Fetcher) NoteAck(ack message.Ack) {
-	f.unacked = slices.DeleteFunc(f.unacked, func(sent delegation) bool { return sent.stamp == ack.Stamp })
+	index := slices.IndexFunc(f.unacked, func(sent delegation) bool { return sent.stamp == ack.Stamp })
+	if index >= 0 || slices.Contains(f.failedStamps, ack.Stamp) {
+		f.failedStamps = nil
+	}
+	if index < 0 {
+		return
+	}
+	sent := f.unacked[index]
+	if f.unacked = slices.Delete(f.unacked, index, index+1); len(ack.Refused) > 0 {
+		f.peers.Avoid(f.peers.GetID(sent.To))
+		f.reassign(sent)
+	}
 }
 
 // DropDelegations forgets the unacknowledged delegations, whose slots a new epoch has voided.
@@ -123,11 +144,19 @@ func (f *Fetcher) reassignUnacked() {
 		}
 		f.unacked = slices.Delete(f.unacked, index, index+1)
 		f.step.Counters.RelayTimeouts++
+		f.failedStamps = append(f.failedStamps[max(0, len(f.failedStamps)-maxTrackedBlocks):], failed.stamp)
 		f.peers.NoteMissingAck(f.peers.GetID(failed.To))
-		// In a partition every delegate of a site fails in turn, so a block is given up once it is old.
-		isCurrent := failed.block.Height >= f.chain.GetRoot().Height && f.peers.HasQuorum()
-		if replacement, found := f.peers.GetTopology().Reassign(failed.Hop); found && isCurrent {
-			f.sendHop(failed.block, replacement)
-		}
+		f.reassign(failed)
+	}
+	if !f.peers.HasQuorum() {
+		f.failedStamps = nil
+	}
+}
+
+func (f *Fetcher) reassign(failed delegation) {
+	// In a partition every delegate of a site fails in turn, so a block is given up once it is old.
+	isCurrent := failed.block.Height >= f.chain.GetRoot().Height && f.peers.HasQuorum()
+	if replacement, found := f.peers.GetTopology().Reassign(failed.Hop); found && isCurrent {
+		f.sendHop(failed.block, replacement, false)
 	}
 }

@@ -122,15 +122,14 @@ func (f *Forwarder) checkEntries(l *link) {
 	}
 }
 
-// reportOmission shows the first backups one packet of the transfers that accused has left out.
+// reportOmission shows the backups one packet of the transfers that accused has left out.
 func (f *Forwarder) reportOmission(omitted []*mempool.Entry, accused chain.ValidatorID) {
 	if len(omitted) == 0 {
 		return
 	}
 	batch := f.buildBatch(&f.pool, omitted[:min(len(omitted), message.TransfersPerDatagram)], 0)
 	batch.OmittedBy = accused
-	backups := f.peers.GetRoles().Backups
-	for _, slot := range backups[:min(len(backups), peers.StandbyCount)] {
+	for _, slot := range f.peers.GetRoles().Backups {
 		if f.peers.IsSelf(slot) {
 			f.omittedBy = accused
 		} else {

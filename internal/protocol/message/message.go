@@ -113,6 +113,7 @@ type Ack struct {
 	// NextHeight is set by a proposer: the height of the block that will hold the acknowledged transfers.
 	NextHeight uint64
 	// Refused lists the indexes, in rising order, of the transfers that the receiver has no room for.
+	// For a block, any entry refuses its assignment.
 	Refused []uint16
 }
 

@@ -187,7 +187,7 @@ func (p *Proposer) getSilenceTimeout() time.Duration {
 
 // getUnfitDelay returns how much longer a backup waits because its own link or core is in doubt.
 func (p *Proposer) getUnfitDelay() time.Duration {
-	if p.isConnected() {
+	if p.isConnected() && p.fetcher.CanRelay() {
 		return 0
 	}
 	return unfitDelay
@@ -220,6 +220,12 @@ func (p *Proposer) confirmTurn(parent *consensus.Node, isDue bool) bool {
 	switch {
 	case !isDue:
 		return false
+	case p.isRacing():
+		// A backup that steps in at two heights in a row makes room among the racers.
+		if roles := p.peers.GetRoles(); roles.Rank > 0 && parent == p.last && p.isConnected() && !p.isDemotionLimited() {
+			p.sendNotice(p.peers.GetID(roles.Proposers[0]), chain.FlagSilent)
+		}
+		return true
 	case previous == p.step.Self.ID:
 		return !p.peers.IsFenced(previous) || p.findResignation(parent) != nil
 	case demotion.Fault == peers.Invalid || !p.isConnected():

@@ -156,7 +156,11 @@ func (c *Cluster) failOverTransfers() {
 
 func (c *Cluster) resendIfOverdue(r *request) {
 	f, e, hasFailed := &c.clients.failover, &r.holder.endpoint, !r.holder.seemsServing()
-	if !hasFailed && c.now-r.lastSentAt < f.timeout<<min(max(r.resendCount-1, 0), maxDoublings) {
+	timeout := f.timeout << min(max(r.resendCount-1, 0), maxDoublings)
+	if r.resendCount == 1 {
+		timeout = max(timeout/2, minClientTimeout)
+	}
+	if !hasFailed && c.now-r.lastSentAt < timeout {
 		return
 	}
 	isStuck := e.lastDecidedSend < r.lastSentAt

@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/proposer"
 )
 
 // runOnReferenceMachines runs story under load on 15 validators, each with a machine of its own.
@@ -71,6 +73,28 @@ func TestOmittingRacerIsDemoted(t *testing.T) {
 		sick := c.findProposer()
 		sick.sickness.omittedPercent = 50
 		c.requireDemotion(sick, 3*time.Second)
+	})
+}
+
+func TestRacersThatAllCannotRelayMakeRoom(t *testing.T) {
+	runOnReferenceMachines(t, "all", siteCount, func(_ *testing.T, c *Cluster) {
+		for _, n := range c.drawNodes(len(c.nodes), func(n *node) bool { return n.status.Counters.ProposedBlocks > 0 }) {
+			n.sickness.dropsMessages = true
+		}
+		c.requireDemotion(c.findProposer(), 2*time.Second)
+	})
+}
+
+// The sick backups drop the evidence of an omission, as the proposer has dropped the transfers.
+func TestOmissionIsShownToEveryBackup(t *testing.T) {
+	runOnReferenceMachines(t, "all", 1, func(_ *testing.T, c *Cluster) {
+		sick := c.findProposer()
+		order := proposer.AssignRoles(c.genesis, c.checker.getRoster(), 1, sick.getValidator(), sick.disk.id, func(roster.Slot) proposer.Standing { return proposer.Fit })
+		sick.sickness.omittedPercent = 10
+		for _, slot := range order.Backups[:peers.StandbyCount] {
+			c.nodesByID[c.checker.getRoster().GetMember(slot).ID].sickness.omittedPercent = 10
+		}
+		c.requireDemotion(sick, time.Second)
 	})
 }
 
