@@ -181,7 +181,7 @@ func (p *Poller) CloseRounds() {
 }
 
 // canTally reports whether Snowball may count r before its deadline. A preference round waits neither for
-// answers that cannot change its result, nor long for silent peers. Without a clear majority it does wait
+// answers that cannot change its result, nor long for silent peers. Without a majority it does wait
 // for the blocks that its peers name, since the best-ranked of them wins.
 func (p *Poller) canTally(r *round) bool {
 	isComplete := len(r.answered) == len(r.slots)
@@ -195,7 +195,7 @@ func (p *Poller) canTally(r *round) bool {
 		}
 		if node := p.chain.FindNode(opinion.Preferred); node == nil || node.IsVerifying() {
 			holdsAll = false
-		} else if counts[node.ID]++; snow.IsClearMajority(counts[node.ID], len(r.slots)) {
+		} else if counts[node.ID]++; 2*counts[node.ID] > len(r.slots) {
 			return true
 		}
 	}

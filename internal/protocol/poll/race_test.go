@@ -69,7 +69,7 @@ func (r *race) getVote() (vote chain.Hash) {
 	return vote
 }
 
-func TestClearMajorityEndsAPreferenceRound(t *testing.T) {
+func TestMajorityEndsAPreferenceRound(t *testing.T) {
 	r := newRace(t)
 	r.startPreferenceRound(t)
 	r.answerRound(1, 1, 1)

@@ -162,13 +162,14 @@ func (d *Decision) GetProgress() Progress {
 	return Progress{
 		HasPreference: !preference.IsZero(), HasVote: d.vote.IsSet(), KnowsLock: d.highestLock.IsSet(),
 		HasDurableLock: d.durableLock.IsSet(), HasFirstRound: d.test.isStarted, IsFirstRoundOpen: d.test.isOpen,
-		NeedsSnowball: !preference.IsZero() && (d.awaitsStablePreference() || d.vote.IsSet() && d.vote.Child != preference),
+		NeedsSnowball: !preference.IsZero() && (d.awaitsSnowball() || d.vote.IsSet() && d.vote.Child != preference),
 	}
 }
 
-// awaitsStablePreference holds back the first vote of a race, since a split ballot costs another.
-func (d *Decision) awaitsStablePreference() bool {
-	return d.parameters.Proposers > 1 && !d.vote.IsSet() && !d.highestLock.IsSet() && !d.snowball.isStable
+// awaitsSnowball holds back the first vote of a race for one round. Further rounds would cost more
+// than the split ballots that they prevent.
+func (d *Decision) awaitsSnowball() bool {
+	return d.parameters.Proposers > 1 && !d.vote.IsSet() && !d.highestLock.IsSet() && !d.snowball.isInformed
 }
 
 // Observe records the stance of the member in slot as soon as it is heard, in or out of a round.
@@ -210,7 +211,7 @@ func (d *Decision) AddBackers(kind ClaimKind, choice Choice, backers Set) {
 // validator has moved on already.
 func (d *Decision) NoteSplit(leader Choice) {
 	if !d.highestLock.IsSet() && !d.vote.isAfter(leader) && d.snowball.promote(leader.Child) {
-		d.snowball.isStable, d.nextBallot = true, max(d.nextBallot, leader.Ballot+1)
+		d.snowball.isInformed, d.nextBallot = true, max(d.nextBallot, leader.Ballot+1)
 	}
 }
 
@@ -311,7 +312,7 @@ func (d *Decision) followLeadingVote(quorumSize int) {
 		}
 	}
 	if d.snowball.promote(leader.Child) {
-		d.snowball.isStable = true
+		d.snowball.isInformed = true
 	}
 }
 
@@ -319,7 +320,7 @@ func (d *Decision) followLeadingVote(quorumSize int) {
 // if unchanged. The caller logs them, and calls ConfirmDurable after the sync.
 func (d *Decision) Advance() (newVote, newLock Choice) {
 	preference := d.GetPreference()
-	if preference.IsZero() || d.parameters.Consensus == chain.Classic || d.awaitsStablePreference() {
+	if preference.IsZero() || d.parameters.Consensus == chain.Classic || d.awaitsSnowball() {
 		return Choice{}, Choice{}
 	}
 	if d.highestLock.isAfter(d.lock) && !d.vote.isAfter(d.highestLock) {

@@ -12,9 +12,6 @@ const (
 	// maxLead bounds how far a child's wins trail the leader's, so that a preference built up
 	// during a long partition is overturned in four rounds.
 	maxLead = 3
-	// A preference counts as stable after maxUnstableRounds. Validators with cut links can each see a narrow
-	// majority for good, and only their votes end that.
-	maxUnstableRounds = 3
 
 	// The textbook rule: α = 15 of k = 20, and β = 20.
 	classicQuorumShare = 0.75
@@ -39,9 +36,8 @@ type child struct {
 type snowball struct {
 	children  []child // Best rank first.
 	preferred chain.Hash
-	// isStable says that preferred won the last round by a margin that one answer would not change.
-	isStable   bool
-	roundCount int
+	// isInformed says that preferred rests on a round or on the votes of peers, and not only on the order of arrival.
+	isInformed bool
 
 	// The classic rule's run of consecutive wins.
 	streakChild  chain.Hash
@@ -91,32 +87,27 @@ func (s *snowball) addWin(winner *child) {
 	}
 }
 
-// IsClearMajority reports whether count of total opinions make a preference stable in one round.
-func IsClearMajority(count, total int) bool { return 3*count >= 2*total }
-
 // tallyMajority gives the round to the child that most opinions prefer or, if there is none, to the
 // best-ranked that any prefers. It reports whether this was the first round and a near-even split.
 func (s *snowball) tallyMajority(opinions []Opinion) (isNearEven bool) {
 	var winner *child
 	total := len(opinions) - countPreferring(opinions, chain.Hash{})
-	winnerCount, greatestCount := 0, 0
+	greatestCount := 0
 	for i := range s.children {
 		count := countPreferring(opinions, s.children[i].id)
 		if greatestCount = max(greatestCount, count); 2*count > total || winner == nil && count > 0 {
-			winner, winnerCount = &s.children[i], count
+			winner = &s.children[i]
 		}
 	}
 	if winner == nil {
 		return false
 	}
 	s.addWin(winner)
-	hasClearMajority, isClearTie := IsClearMajority(winnerCount, total), 2*(greatestCount+1) <= total && winner == &s.children[0]
-	s.roundCount++
-	s.isStable = s.preferred == winner.id && (hasClearMajority || isClearTie) || s.roundCount >= maxUnstableRounds
 	for i := range s.children {
 		s.children[i].wins = max(s.children[i].wins, winner.wins-maxLead)
 	}
-	return s.roundCount == 1 && len(s.children) > 1 && 5*greatestCount <= 3*total
+	isNearEven, s.isInformed = !s.isInformed && len(s.children) > 1 && 5*greatestCount <= 3*total, true
+	return isNearEven
 }
 
 // tallyClassic applies textbook Snowball and reports whether streakChild is final.

@@ -3,6 +3,8 @@ package snow
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/internal/chain"
 )
 
@@ -35,14 +37,15 @@ func TestChildThatArrivesAfterALongPartitionIsPreferredInFourRounds(t *testing.T
 	}
 }
 
-func TestLastingNarrowMajorityBecomesStable(t *testing.T) {
-	first, second := chain.Hash{1}, chain.Hash{2}
-	var s snowball
-	s.addChild(first, 0)
-	s.addChild(second, 1)
-	for round := 1; round <= maxUnstableRounds; round++ {
-		if s.tallyMajority([]Opinion{{Preferred: first}, {Preferred: second}}); s.isStable != (round == maxUnstableRounds) {
-			t.Errorf("isStable is %t after %d even rounds, expected true only after %d", s.isStable, round, maxUnstableRounds)
-		}
-	}
+// Validators with cut links can each see an even split for good, and only their votes end that.
+func TestFirstVoteOfARaceFollowsOneRoundEvenIfThatIsEven(t *testing.T) {
+	better, worse := chain.Hash{1}, chain.Hash{2}
+	decision := NewDecision(&chain.Parameters{Proposers: 2}, chain.Rules2)
+	decision.AddChild(worse, 2, false)
+	decision.AddChild(better, 1, false)
+	vote, _ := decision.Advance()
+	require.Zero(t, vote)
+	decision.TallyPreferences(2, 2, []Opinion{{Preferred: better}, {Preferred: worse}}, true)
+	vote, _ = decision.Advance()
+	require.Equal(t, Choice{1, better}, vote)
 }
