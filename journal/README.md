@@ -41,4 +41,5 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | Checking | [simulator](simulator.md), [history-checker](history-checker.md), [missing-evidence](missing-evidence.md) | The deterministic simulator, the audit, and why it has a third verdict |
 | | [simulator-cost-model](simulator-cost-model.md) | Simulated machines with a CPU, and their calibration |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | Findings from reading the code, and from checking each promise from outside |
+| | [flaky-tests](flaky-tests.md) | Finding the tests that depend on timing |
 | | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md), [dense-runs](dense-runs.md) | Every run on real processes, failures included |

@@ -1,0 +1,37 @@
+# Tests that failed by timing
+
+One run of `.ci/run` failed because a test depended on which of several waiting transfers went first. Three other tests had just been
+fixed for similar reasons, so a model that wrote none of the code searched for the rest.
+
+## Methods
+
+| Method | Found |
+| --- | --- |
+| Reading the process tests for assumptions about time, order and ports | The slowdown test's dependence on the proposers' sites |
+| The suites in a loop on three cores, with `-shuffle=on` and several values of `GOMAXPROCS` and `-parallel` | Only the failure that was already known |
+| The whole `.ci/run` at `nice -n 19` on a busy machine | Two |
+| SIGSTOP to the test process for up to 600 ms, about once a second | Two, and two more that need a stall of seconds |
+| Four to ten copies of one `-race` test binary on three cores, with `-test.parallel 32` | Two, and it reproduced others at 5 to 30% |
+| Each of 36 property tests for 25 s, which is 1,000 to 30,000 cases | None |
+
+Plain repetition was the least useful. A test that fails once in hundreds of idle runs fails within a minute when copies of it compete for the cores.
+
+## Failures
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| replay `GeneratedLoadPassesRepeatedly` | **The product.** Ages are whole milliseconds and a Pool sends the oldest transfer first, so a late generator could put another transfer between the two sides of a double-spend. Both then went to one node | A job is never older than its predecessor. 3 of 60 loaded runs failed before, and none of 60 after |
+| replay `BacklogOfOutcomes…` | It waited until two nodes held 4,096 transfers, but a Pool sends a node at most 1,024 that are over a second old | It waits for the generator's count |
+| replay `TwoWinnersAreAViolation` | The planted bug shows only if both sides meet in one block | The network stalls until they do, and both kinds of violation are required |
+| replay `OtherAgentsTakeOver…` | The agent could restart before it had a transfer | It restarts after its first jobs |
+| client `PoolResendsOnlyThrough…` | A slow answer causes a legitimate third send | The bound is checked on the virtual clock, for each of nine positions |
+| statesync `LookupAsksArchiveFirst…` | After 150 ms a look-up also asks the next peer | `synctest`, which also allows requiring exactly one call |
+| p2p `IdleConnectionsKeepNoPeerOut` | Beside other tests, opening 266 connections outlasted the 5 s handshake timeout | It runs alone |
+| mutation `CompareFlagsASlowdownOnly` | It never failed, but the proposers' sites move the p50 by up to 22%, against a threshold of 30% | Equal round trips: 150 to 153 ms in four runs, and 222 to 225 ms with the planted delay |
+
+`.ci/run` also fixes the seed of the property tests. Some get through only 1,000 cases in 25 s, so the search cannot exclude a failure in one of 100 CI runs.
+
+## What still depends on time
+
+- Two tests under the tag `mutation` judge real latency: the comparison above, and the unchanged rolling upgrade with its limit of 2 s.
+- The peer network's tests lose a message if its dial takes 2 s. That happened once, with SIGSTOP and about 100 tests on three cores.
