@@ -73,7 +73,9 @@ func (v *View) GetBlockInterval() time.Duration {
 func (v *View) refreshRoles() {
 	r, tip := &v.roles, v.chain.GetTip()
 	height, incumbent := tip.Height+1, tip.GetHeader().Successor
-	if slot, found := v.roster.FindSlot(incumbent); !found || !v.live[slot] && !v.IsSelf(slot) || v.demotions[incumbent].Fault == Invalid {
+	// Once the height of an invalid block is decided, the chain says whether its proposer was replaced.
+	isInvalid := v.demotions[incumbent].Fault == Invalid && v.demotions[incumbent].Height > v.chain.GetRoot().Height
+	if slot, found := v.roster.FindSlot(incumbent); !found || !v.live[slot] && !v.IsSelf(slot) || isInvalid {
 		incumbent = 0
 	}
 	termLength := proposer.GetTermLength(v.step.Parameters)

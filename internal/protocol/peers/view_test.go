@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/peers"
@@ -47,6 +48,17 @@ func TestDemotedProposerIsPassedOverForAWhile(t *testing.T) {
 	require.NotContains(t, slices.Concat(v.Peers.GetRoles().Proposers, v.Peers.GetRoles().Backups), first)
 	v.PassTime(11*time.Second, 9)
 	require.Equal(t, first, v.Peers.GetRoles().Proposers[0])
+}
+
+func TestChainOverrulesTheDemotionForAnInvalidBlock(t *testing.T) {
+	v := parttest.New(t, 9)
+	named := v.Peers.GetRoles().Proposers[0]
+	v.Peers.Demote(v.Peers.GetID(named), peers.Invalid, 2)
+	for _, isProposer := range []bool{false, true} {
+		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{Successor: v.Peers.GetID(named)})}))
+		v.Peers.Refresh()
+		require.Equal(t, isProposer, v.Peers.GetRoles().Proposers[0] == named)
+	}
 }
 
 func TestTimeoutsFollowTheRoundTrip(t *testing.T) {

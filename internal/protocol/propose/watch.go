@@ -117,9 +117,7 @@ func (p *Proposer) watchProposer() {
 	if !p.peers.HasQuorum() {
 		w.overloadedUntil = p.step.Now + overloadMemory
 	}
-	// The first backups may be sick too, so the others join in once the proposer fails to acknowledge them.
-	isCandidate := peers.IsOnStandby(roles) || peers.IsOnStandby(p.peers.GetNextRoles()) ||
-		slices.ContainsFunc(roles.Backups, p.peers.IsSelf) && (w.suspicion > 0 || p.peers.HasMissedAck(w.incumbent))
+	isCandidate := peers.IsOnStandby(roles) || peers.IsOnStandby(p.peers.GetNextRoles()) || slices.ContainsFunc(roles.Backups, p.peers.IsSelf) && p.isInDoubt()
 	isFit := p.gates.IsFit() && p.membership.GetMode() == membership.Running && p.peers.GetLossShare() <= maxOwnLossShare && p.peers.HasQuorum()
 	if isFit && slices.ContainsFunc(roles.Proposers, func(slot roster.Slot) bool { return p.peers.GetID(slot) == accused }) {
 		p.sendNotice(accused, chain.FlagOmitting)
@@ -132,6 +130,14 @@ func (p *Proposer) watchProposer() {
 	if w.suspicion > maxSuspicion && p.isConnected() && !p.isDemotionLimited() {
 		p.sendNotice(w.incumbent, chain.FlagUnresponsive)
 	}
+}
+
+// isInDoubt reports whether the proposer has missed an acknowledgement, or its next block is late under
+// load. The first backups may be sick too, so the others then probe as well.
+func (p *Proposer) isInDoubt() bool {
+	w, tip := &p.watch, p.chain.GetTip()
+	isLate := tip.Block != nil && len(tip.Block.Transfers) > 0 && p.step.Now > tip.ArrivedAt+3*p.peers.GetBlockInterval()/2
+	return isLate || len(w.probes) > 0 || w.suspicion > 0 || p.peers.HasMissedAck(w.incumbent)
 }
 
 // probeProposer offers after each block, and in each block interval while the proposer is in doubt.
@@ -221,10 +227,7 @@ func (p *Proposer) confirmTurn(parent *consensus.Node, isDue bool) bool {
 	case !isDue:
 		return false
 	case p.isRacing():
-		// A backup that steps in at two heights in a row makes room among the racers.
-		if roles := p.peers.GetRoles(); roles.Rank > 0 && parent == p.last && p.isConnected() && !p.isDemotionLimited() {
-			p.sendNotice(p.peers.GetID(roles.Proposers[0]), chain.FlagSilent)
-		}
+		p.makeRoomAmongRacers(parent)
 		return true
 	case previous == p.step.Self.ID:
 		return !p.peers.IsFenced(previous) || p.findResignation(parent) != nil
@@ -232,6 +235,19 @@ func (p *Proposer) confirmTurn(parent *consensus.Node, isDue bool) bool {
 		return true
 	default:
 		return !p.sendNotice(previous, chain.FlagSilent)
+	}
+}
+
+// makeRoomAmongRacers demotes a racer as a backup steps in: one that has missed an acknowledgement or, at
+// the backup's second height in a row, the first.
+func (p *Proposer) makeRoomAmongRacers(parent *consensus.Node) {
+	roles := p.peers.GetRoles()
+	if roles.Rank == 0 || !p.isConnected() || p.isDemotionLimited() {
+		return
+	}
+	index := slices.IndexFunc(roles.Proposers, func(slot roster.Slot) bool { return p.peers.HasMissedAck(p.peers.GetID(slot)) })
+	if index >= 0 || parent == p.last {
+		p.sendNotice(p.peers.GetID(roles.Proposers[max(index, 0)]), chain.FlagSilent)
 	}
 }
 

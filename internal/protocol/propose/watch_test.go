@@ -94,10 +94,16 @@ func TestProbesJudgeTheProposer(t *testing.T) {
 	}
 }
 
-func TestLaterBackupProbesOnlyAfterAMissingAck(t *testing.T) {
+func TestLaterBackupProbesAfterAMissingAck(t *testing.T) {
 	b := newBackup(t, 5)
 	require.False(t, b.runProbes(2*time.Second, loseAllProbes))
 	b.Peers.NoteMissingAck(b.incumbent)
+	require.True(t, b.runProbes(time.Second, loseAllProbes))
+}
+
+func TestLaterBackupProbesWhileABlockIsLate(t *testing.T) {
+	b := newBackup(t, 5)
+	b.AttachBlock(b.BuildBlock(b.Chain.GetTip(), chain.Header{}, chain.Transfer{}))
 	require.True(t, b.runProbes(time.Second, loseAllProbes))
 }
 
