@@ -34,8 +34,39 @@ The model pointed to 125 ms, and that was a wrong guess: it was fitted to releas
 The proposer stretches the interval when they do not. With k = 8, one pooling round is too often short of evidence. On infinitely fast machines 300 validators give 224 / 312,
 so the dense network is within a quarter of what the round trips allow.
 
-The owned ballot, pooling, the sync that waits for the next block and the acknowledged routes were built as one engine. Their gains were
-not measured apart, except for the rows above and for `--evidence counted` in [dense-runs](dense-runs.md).
+## Each change by itself
+
+These were built as one engine, and measured apart later, at `f421c6d`. Each row is a scratch build with one change disabled, on seeds 1, 2 and 3 of
+`sim load --nodes 510 --per-machine 4 --cost-scale 0.7 --rate 2000 --duration 6s --warm-up 1500ms`. That gives each validator as many clients as on the dense network.
+The last four columns are means: the median machine's CPU, one validator's datagrams and syncs a second, and the acceptances on its own rounds.
+
+| Without | p50 | p99 | Busy | Datagrams | Syncs | Own rounds |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nothing | 265, 261, 268 | 411, 405, 407 | 40% | 275 | 13.1 | 96% |
+| The owned ballot 0. Votes are [counted in the tree](racing-proposers.md#counting-votes-in-a-tree) | 288, 283, 295 | 384, 374, 377 | 46% | 321 | 22.5 | 78% |
+| The named successor, so a term's first block is not owned | 265, 262, 270 | 412, 405, 409 | 40% | 277 | 13.3 | 91% |
+| Pooled samples: one direct round of 100, at up to 1,100 queries/s, for 2 s | 788, 891, 816 | 1,426, 1,459, 1,296 | 90% | 1,276 | 7.5 | 48% |
+| Counted locks and gossip rounds | 262, 260, 267 | 412, 406, 408 | 40% | 276 | 13.1 | 96% |
+| Adoption | 264, 261, 266 | 414, 409, 405 | 40% | 274 | 13.0 | 96% |
+| The deferred sync | 264, 262, 268 | 412, 409, 406 | 42% | 275 | 19.5 | 96% |
+| The receive interval of 5 ms (243 wake-ups a second, against 156) | 264, 260, 264 | 410, 405, 396 | 44% | 276 | 13.3 | 94% |
+
+The backstops act only under a fault, so these rows have `--duration 3s --fault pause-fifth --fault-at 300ms`, which pauses the proposer too.
+
+| Without | p50 | p99 | Slowest |
+| --- | --- | --- | --- |
+| Nothing | 207, 223, 218 | 623, 707, 709 | 783 |
+| Counted locks and gossip rounds | 393, 381, 363 | 999, 1,034, 1,022 | 1,172 |
+| Only the tree's count of locks | 255, 276, 272 | 638, 749, 772 | 897 |
+| Adoption | 206, 223, 219 | 628, 700, 711 | 784 |
+
+Pooling is nearly the whole gain. The owned ballot, the receive interval and the deferred sync save 6, 4 and 2 points of CPU. We expected the owned ballot to save a
+step of 100 ms, as it did before votes were counted in a tree. It now saves 24 ms of p50, and the p99 is even 30 ms lower without it, because an unowned block has the
+tree's count of locks as a fast backstop. Giving owned blocks that count too would cost 20 datagrams a second, and was not done. The named successor matters for one height in 64,
+too few to move a p99. Adoption shows no gain in either run; it stays because a validator that has missed a height's locks has no other evidence once its peers have accepted.
+
+Only datagrams had been counted against the goal of 300 IP packets a second. In a network namespace of their own, 250 validators at 2,000 transfers/s each
+sent 228 datagrams and 259 IP packets a second, the clients' packets included (`scripts/measure-load.sh`, one run).
 
 ## Bugs on the way
 
@@ -53,5 +84,5 @@ not measured apart, except for the rows above and for `--evidence counted` in [d
 ## Left open
 
 - A validator does not check the owned mark against the parent's successor. A proposer checks it, and validators do not lie.
-- In a race, validators that do not test the votes draw their first round for the lock before they hear of it. The Monte Carlo test does not model that.
+- In a race, a validator draws its first round for the lock before it hears of it, and adopts the lock from those peers if the tree fails. The Monte Carlo test does not model that.
 - The bound charges every round with 2,048 false claims, so it refuses ε = 1e-22 above about 11,900 validators.

@@ -50,5 +50,74 @@ takes the side that reached it first, and all aim at the same instant. A loser l
 | A split waits longer before it opens the next ballot; 28% of the heights had needed one | 641 / 890 | Yes |
 | The same with CUBIC in place of BBR on the relay's connections | 652 / 933 | No. At 20,000/s it also gave 1,448 against 1,019 |
 
-The goal of 800 is missed. A height needs Snowball, a ballot of votes and one of locks in a row, and the next waits for Snowball, so heights are at least 210 ms apart.
-The relay also carries three nearly equal blocks. Sending the second and third as differences from the first was not built.
+The goal of 800 was missed. A height needs Snowball, a ballot of votes and one of locks in a row, and the next waits for Snowball, so heights are at least 210 ms apart.
+The relay also carried three nearly equal blocks.
+
+## Counting votes in a tree
+
+The model showed that the protocol was slow, and not the machines. With 600 validators at a hundredth of the CPU cost it gave 550 / 720 ms: 136 ms until a block, 256 ms from
+there to the lock, and 120 ms to the decision. Three round trips explain 210 of those 376 ms. The rest had three causes:
+
+- A height cost 27 to 31 queries, and 210 ms earn 27. The budget was always empty, so each round first waited for it.
+- 96 scouts tested the votes by sampling, which passes only on a ballot that is about 85% unanimous.
+- The lock then spread from the scouts through held answers, in several hops between sites.
+
+| Option | For | Against | Kept |
+| --- | --- | --- | --- |
+| One validator marks Snowball's winner as owned | No ballot of votes | That validator would choose, and not Snowball | No |
+| Accept on votes alone, above a larger quorum | One step | About 250 samples, and a new recovery rule | No |
+| One draw for Snowball and for the evidence on votes | A third fewer queries | Who votes for a child would depend on the draw, which voids the bound | No |
+| Scouts push the lock to their neighbours | A small change | Still needs a unanimous ballot | No |
+| Count the votes in a two-level tree | Exact, two datagrams a validator, and any majority will do | It is not sampling, so it may serve the votes only. Acceptance stays with the validator's own rounds | Yes |
+| Send Snowball's queries before the blocks come | 35 ms | Wasted rounds when a height is late | Not built |
+| Relay no block that a better-ranked sibling has preceded | A third fewer blocks | Snowball would have to rank blocks that it lacks | No |
+| Relay a rival as a delta from its sibling | No other part notices | A lost base loses the delta, which is then fetched | Yes |
+
+The rule is unchanged, since the tree only carries sets of durable votes. It also replaced the pooled test of votes, so the code has one test fewer.
+The first version alone took 510 validators at 2,000/s from 559 / 734 to 396 / 655 ms, and its tail was all waits for the budget.
+
+### Each change by itself
+
+Each row disables one change, on seeds 1, 2 and 3 of `sim load --nodes 510 --per-machine 4 --proposers 3 --cost-scale 0.6 --duration 3s --warm-up 1500ms`, at 5,000/s. At this scale the
+model is a little slower than the dense network was. The second pair of columns is at 2,000/s and a scale of 0.7, with a fifth paused.
+
+| Build | p50 | p99 | Paused: p50 | Paused: p99 | Notes |
+| --- | --- | --- | --- | --- | --- |
+| Before | 648, 635, 600 | 1,329, 836, 806 | 671, 736, 674 | 1,115, 1,083, 922 | 55% on own rounds; 1,790 KB/s sent |
+| `f421c6d`, with all of the next six | 418, 416, 401 | 564, 559, 542 | 420, 422, 420 | 738, 777, 778 | 99.7%; 825 KB/s; 88% of the heights begin near even |
+| Without deltas | 462, 450, 427 | 731, 615, 573 | | | 1,700 KB/s. With 600 validators at a scale of 0.7, 691 / 1,029 against 461 / 628 |
+| Snowball asks nine peers, not six | 434, 428, 423 | 590, 585, 573 | | | 88% on own rounds |
+| Snowball waits for every answer, and for no block | 421, 423, 400 | 569, 578, 545 | 436, 437, 426 | 785, 857, 887 | |
+| No budget is reserved for Snowball | 423, 422, 400 | 571, 577, 542 | 441, 448, 441 | 744, 777, 771 | |
+| Locks are not counted in the tree | 419, 411, 396 | 570, 558, 533 | 474, 477, 464 | 752, 803, 784 | |
+| Racers forget the losers' arrival times | 419, 419, 403 | 566, 571, 537 | | | See below |
+| **Final**, with the next section | 413, 416, 392 | 559, 558, 527 | 412, 437, 419 | 730, 739, 701 | The slowest paused transfer took 1,223 ms |
+| Final, with heights 180 ms apart | 406, 401, 397 | 548, 538, 522 | | | 86% on own rounds, and 2 points more CPU |
+| Final, 250 ms | 423, 432, 413 | 579, 582, 564 | | | 4 points less CPU |
+
+Racers aim at the mean arrival of the last height's blocks. Once a height was decided within the interval, the chain dropped its losers first, and the racer of the middle site
+ran 30 ms ahead and won nearly every height. That was faster on idle machines, but hardly any height began near even, and a racer that omitted transfers kept winning.
+
+### Split ballots
+
+The first vote used to wait for a Snowball round with a clear result. With cut links, some of five validators saw a narrow majority in every round and never voted.
+The roots see a whole split, so they now announce its leading child, and validators vote for that in the next ballot. With every first ballot forced to split three ways, the
+p99 of 60 validators is 469 ms, against 828 when Snowball has to open the ballot. Only the first ballot is treated so, since a timeout that is too short would end every ballot.
+
+That made the wait pointless. These are the mean p99 and the slowest transfer over 60 seeds, by the most rounds that the first vote waits for:
+
+| Network | Three rounds | Two | One (kept) |
+| --- | --- | --- | --- |
+| 19 validators on three machines | 482, 627 | 478, 596 | 444, 523 |
+| 90 on slow machines | 509, 783 | 515, 787 | 502, 614 |
+| 40, a fifth paused | 739, 1,642 | 726, 1,319 | 703, 1,240 |
+
+Announcing a split as soon as every live validator has voted, without the timeout, changed none of these, and was dropped.
+
+### Bugs on the way
+
+| Bug | Effect |
+| --- | --- |
+| A round ended on a majority that included a validator that was not yet a member | Two members never heard each other's preference: a stall in 5 of 600 seeds |
+| Faster heights left gossip less time, and suspicions rest on a number of queries | A paused fifth that included the proposer was suspected after up to 1 s. Validators now gossip while a block is late and queries go unanswered: 650 ms at most in 40 seeds |
+| A waiting client made every lower height overdue at once | A fifth of the acceptances were counted, although the client gained nothing |
