@@ -63,7 +63,7 @@ The backstops act only under a fault, so these rows have `--duration 3s --fault 
 Pooling is nearly the whole gain. The owned ballot, the receive interval and the deferred sync save 6, 4 and 2 points of CPU. We expected the owned ballot to save a
 step of 100 ms, as it did before votes were counted in a tree. It now saves 24 ms of p50, and the p99 is even 30 ms lower without it, because an unowned block has the
 tree's count of locks as a fast backstop. Giving owned blocks that count too would cost 20 datagrams a second, and was not done. The named successor matters for one height in 64,
-too few to move a p99. Adoption shows no gain in either run; it stays because a validator that has missed a height's locks has no other evidence once its peers have accepted.
+too few to move a p99. Adoption shows no gain in either run; it stays for stragglers, since peers send no sets for a height that they have accepted.
 
 Only datagrams had been counted against the goal of 300 IP packets a second. In a network namespace of their own, 250 validators at 2,000 transfers/s each
 sent 228 datagrams and 259 IP packets a second, the clients' packets included (`scripts/measure-load.sh`, one run).
