@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -63,4 +64,36 @@ func TestUncheckedOutcomesAreWithheldUntilTheyAreConfirmed(t *testing.T) {
 		require.Equal(t, chain.NonceUse{Payment: wrong.Transfers[0].Payment, Height: wrongHeight, Outcome: chain.Accepted}, use)
 		require.ErrorIs(t, history.Append(wrong), ErrOutcomesDiffer)
 	})
+}
+
+func TestCrashDuringACorrectionLosesNoBlockAndConfirmsNoWrongOne(t *testing.T) {
+	t.Parallel()
+	blocks := buildChain(14)
+	stored := buildTwoWayHistory(t, blocks)
+	corrections := Corrections{}
+	for _, height := range []uint64{2, 13} {
+		corrections[height] = slices.Repeat([]chain.Outcome{chain.Accepted}, len(blocks[height].Outcomes))
+		require.NotEqual(t, blocks[height].Outcomes, corrections[height])
+	}
+	confirm := func(store *Store) error { return store.History.ConfirmOutcomes([]Range{{1, 13}}, corrections) }
+	for operationCount, err := 0, errCrashed; err != nil; operationCount++ {
+		files := cloneDisk(stored)
+		failOperationsAfter(files, operationCount)
+		if err = Use(testDirectory, newTestOptions(files), confirm); err != nil {
+			require.ErrorIs(t, err, errCrashed)
+		}
+		for _, survival := range []float64{0, 0.5, 1} {
+			useStore(t, newTestOptions(files.CutPower(rand.New(rand.NewPCG(uint64(operationCount), 0)), survival)), func(store *Store) {
+				requireRanges(t, store.History, Range{1, 13})
+				if len(store.History.ListUncheckedRanges()) > 0 {
+					require.NoError(t, confirm(store))
+				}
+				for height, expected := range corrections {
+					block, err := store.History.ReadCheckedBlock(height)
+					require.NoError(t, err)
+					require.Equal(t, expected, block.Outcomes, "height %d after %d operations", height, operationCount)
+				}
+			})
+		}
+	}
 }
