@@ -47,10 +47,9 @@ type Forwarder struct {
 	// Until fullUntil, recent transfers may be waiting for room too.
 	fullUntil time.Duration
 	// workSince is when the pool got its oldest transfer that the preferred chain lacks, if hasWork.
-	workSince time.Duration
-	hasWork   bool
-	// omittedBy is a proposer that a peer has shown to omit a valid transfer.
-	omittedBy     chain.ValidatorID
+	workSince     time.Duration
+	hasWork       bool
+	omission      omission
 	lastRefusalAt time.Duration
 }
 

@@ -107,18 +107,6 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 	return ack
 }
 
-func (f *Forwarder) noteOmission(verified *chain.Transfer, accused chain.ValidatorID) {
-	if f.getNonceState(f.chain.GetTip(), verified.NonceKey()) == ledger.NonceUnused {
-		f.omittedBy = accused
-	}
-}
-
-// TakeOmission returns a proposer that was shown to omit a valid transfer since the last call, or 0.
-func (f *Forwarder) TakeOmission() (accused chain.ValidatorID) {
-	accused, f.omittedBy = f.omittedBy, 0
-	return accused
-}
-
 func (f *Forwarder) requestVerification() {
 	box := &f.inbox
 	if box.countWaiting() == 0 || len(box.verifying) > 0 {

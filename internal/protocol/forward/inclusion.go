@@ -7,7 +7,6 @@ import (
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/mempool"
-	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/peers"
 )
 
@@ -119,22 +118,6 @@ func (f *Forwarder) checkEntries(l *link) {
 	if l.nextCheckAt != never {
 		l.nextCheckAt = max(l.nextCheckAt, now+max(collectorInterval, time.Duration(l.Len())*checkIntervalPerEntry))
 		f.step.WakeAt(l.nextCheckAt)
-	}
-}
-
-// reportOmission shows the backups one packet of the transfers that accused has left out.
-func (f *Forwarder) reportOmission(omitted []*mempool.Entry, accused chain.ValidatorID) {
-	if len(omitted) == 0 {
-		return
-	}
-	batch := f.buildBatch(&f.pool, omitted[:min(len(omitted), message.TransfersPerDatagram)], 0)
-	batch.OmittedBy = accused
-	for _, slot := range f.peers.GetRoles().Backups {
-		if f.peers.IsSelf(slot) {
-			f.omittedBy = accused
-		} else {
-			f.step.SendPacket(f.peers.GetID(slot), message.KindTransfers, batch.AppendEncoded)
-		}
 	}
 }
 

@@ -119,6 +119,9 @@ func (v *View) openRelayStreams() {
 			slots = append(slots, hop.To)
 		}
 	}
+	if roles := v.GetRoles(); roles.Rank == 0 && len(roles.Proposers) == 1 {
+		slots = append(slots, roles.Backups[:min(len(roles.Backups), StandbyCount)]...) // A handover goes straight to one of them.
+	}
 	for _, slot := range slots {
 		v.step.Output.Messages = append(v.step.Output.Messages, step.Message{To: v.GetID(slot)})
 	}

@@ -20,6 +20,8 @@ const (
 	// The probes feed a cumulative-sum test. A failure adds 1 to the suspicion, and every probe subtracts
 	// toleratedFailureShare and the node's own loss share. Three failures in a row exceed maxSuspicion.
 	toleratedFailureShare, maxSuspicion = 0.2, 2
+	// A probe may take probeTransferTime longer for each transfer of the last block, since the proposer is that much busier.
+	probeTransferTime = 200 * time.Microsecond
 	// minSilenceTimeout is how late a block must be before a backup steps in.
 	minSilenceTimeout = 100 * time.Millisecond
 	// A node that loses over maxOwnLossShare of its own queries takes itself to be at fault.
@@ -44,8 +46,9 @@ type probe struct {
 // watch is what a backup knows about the proposer.
 type watch struct {
 	incumbent chain.ValidatorID
-	// heldHeight is that of the incumbent's latest block here, verified or not.
-	heldHeight uint64
+	// These describe the incumbent's latest block here, verified or not.
+	heldHeight        uint64
+	heldTransferCount int
 	// offeredTip is the tip of the last offer.
 	offeredTip chain.Hash
 	// probes are those without a result. The last probe was sent at probedAt.
@@ -69,7 +72,7 @@ func (p *Proposer) NoteChanges(changes *consensus.Changes) {
 	p.arrivals.noteBlocks(changes.Held)
 	for _, node := range changes.Held {
 		if node.Block.Proposer == p.watch.incumbent {
-			p.watch.heldHeight = node.Height
+			p.watch.heldHeight, p.watch.heldTransferCount = node.Height, len(node.Block.Transfers)
 		}
 		if node.Block.Flags.Has(chain.FlagBacklog) || len(node.Block.Transfers) >= chain.MaxBlockTransfers/2 {
 			p.watch.overloadedUntil = p.step.Now + overloadMemory
@@ -145,7 +148,7 @@ func (p *Proposer) probeProposer() {
 	w, tip := &p.watch, p.chain.GetTip()
 	w.probes = slices.DeleteFunc(w.probes, func(sent probe) bool {
 		hasSucceeded := sent.nextHeight != 0 && sent.nextHeight <= max(tip.Height, w.heldHeight)+1
-		if !hasSucceeded && !p.step.AwaitDeadline(sent.sentAt+p.getProbeTimeout()) {
+		if !hasSucceeded && !p.step.AwaitDeadline(sent.sentAt+p.getProbeTimeout()+time.Duration(w.heldTransferCount)*probeTransferTime) {
 			return false
 		}
 		if !hasSucceeded {

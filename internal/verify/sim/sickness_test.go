@@ -98,6 +98,14 @@ func TestOmissionIsShownToEveryBackup(t *testing.T) {
 	})
 }
 
+func TestProposerOpensStreamsForAHandover(t *testing.T) {
+	runOnReferenceMachines(t, "healthy", 1, func(t *testing.T, c *Cluster) {
+		sender := c.findProposer()
+		backups := c.drawNodes(1, func(n *node) bool { return n.name == sender.status.Backup })
+		require.Contains(t, sender.streamOpenAt, backups[0])
+	})
+}
+
 func TestSickEntryNodeSaysSoInItsHealth(t *testing.T) {
 	for name, begin := range map[string]func(*node){
 		"cannot-forward": func(n *node) { n.sickness.dropsTransfers = true },

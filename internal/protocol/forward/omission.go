@@ -1,0 +1,68 @@
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/mempool"
+	"rowena.example/snownet/internal/protocol/message"
+)
+
+// omission is what a backup has been shown of a proposer that left out transfers.
+type omission struct {
+	accused chain.ValidatorID
+	// The backups in witnesses were also shown entry, at about shownAt. One that takes over may run the same
+	// release, and its first block shows that, before any promise of its own is due.
+	entry     *mempool.Entry
+	witnesses []chain.ValidatorID
+	shownAt   time.Duration
+}
+
+// reportOmission shows the backups one packet of the transfers that accused has left out.
+func (f *Forwarder) reportOmission(omitted []*mempool.Entry, accused chain.ValidatorID) {
+	if len(omitted) == 0 {
+		return
+	}
+	batch := f.buildBatch(&f.pool, omitted[:min(len(omitted), message.TransfersPerDatagram)], 0)
+	batch.OmittedBy = accused
+	for _, slot := range f.peers.GetRoles().Backups {
+		if f.peers.IsSelf(slot) {
+			f.noteOmission(&omitted[0].Transfer, accused)
+		} else {
+			f.step.SendPacket(f.peers.GetID(slot), message.KindTransfers, batch.AppendEncoded)
+		}
+	}
+}
+
+// noteOmission takes a transfer of the pool that accused is said to have left out.
+func (f *Forwarder) noteOmission(pooled *chain.Transfer, accused chain.ValidatorID) {
+	if f.getNonceState(f.chain.GetTip(), pooled.NonceKey()) != ledger.NonceUnused {
+		return
+	}
+	f.omission = omission{accused: accused, entry: f.pool.Find(pooled.NonceKey())[0], shownAt: f.step.Now}
+	for _, slot := range f.peers.GetRoles().Backups {
+		if !f.peers.IsSelf(slot) {
+			f.omission.witnesses = append(f.omission.witnesses, f.peers.GetID(slot))
+		}
+	}
+}
+
+// TakeOmission returns a proposer that was shown to omit a valid transfer since the last call, or 0.
+func (f *Forwarder) TakeOmission() (accused chain.ValidatorID) {
+	o, tip := &f.omission, f.chain.GetTip()
+	if accused, o.accused = o.accused, 0; accused != 0 || o.entry == nil {
+		return accused
+	}
+	if f.getNonceState(tip, o.entry.NonceKey()) != ledger.NonceUnused || o.entry.IsOverdue(f.step.Now) {
+		*o = omission{}
+		return 0
+	}
+	index := slices.Index(o.witnesses, tip.GetHeader().Proposer)
+	if index < 0 || tip.ArrivedAt < o.shownAt+f.peers.GetRoundTrip() || len(tip.Block.Transfers) == chain.MaxBlockTransfers {
+		return 0
+	}
+	o.witnesses = slices.Delete(o.witnesses, index, index+1)
+	return tip.Block.Proposer
+}
