@@ -54,6 +54,8 @@ type Fetcher struct {
 	copies map[chain.Hash]*blockCopies
 	// unacked holds the delegations whose acknowledgement is due.
 	unacked []delegation
+	// handover names this node as the successor, and waits for its parent.
+	handover *chain.Block
 	// failedStamps are those of the latest delegations, which have all timed out. A late acknowledgement clears them too.
 	failedStamps []uint64
 }
@@ -129,6 +131,7 @@ func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.Validat
 
 // Step sends the requests that are due, and reassigns the delegations that were not acknowledged.
 func (f *Fetcher) Step() {
+	f.spreadHandover()
 	f.reassignUnacked()
 	now, rootHeight := f.step.Now, f.chain.GetRoot().Height
 	f.missing = slices.DeleteFunc(f.missing, func(missing *missingBlock) bool {

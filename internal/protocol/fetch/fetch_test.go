@@ -145,6 +145,25 @@ func TestRivalOfARelayedBlockTravelsAsADelta(t *testing.T) {
 	require.Equal(t, rival.Bytes(), v.PopOutput().Messages[0].GetBody(), "a peer that fetches may have lost the base")
 }
 
+func TestHandoverThatOvertakesItsParentIsSpreadAfterIt(t *testing.T) {
+	other := parttest.New(t, 9)
+	parent := other.AttachBlock(other.BuildBlock(other.Chain.GetRoot(), chain.Header{Proposer: 2, Successor: 2}))
+	handover := other.BuildBlock(parent, chain.Header{Proposer: 2, Successor: other.Self.ID})
+	for _, isFenced := range []bool{false, true} {
+		v := parttest.New(t, 9)
+		if v.PopOutput(); isFenced {
+			v.Peers.Demote(2, peers.Omitting, 0)
+		}
+		fetcher := fetch.New(v.Context, v.Chain, v.Peers)
+		fetcher.ReceiveBlock(2, message.BlockPrefix{}, handover)
+		require.Empty(t, v.PopOutput().Messages)
+		fetcher.ReceiveBlock(3, message.BlockPrefix{}, parent.Block)
+		fetcher.Step()
+		require.NotNil(t, v.Chain.FindNode(handover.ID))
+		require.Equal(t, handover, v.Output.Messages[0].Block)
+	}
+}
+
 func TestNodeThatCannotRelayRefusesUntilAPeerAcknowledges(t *testing.T) {
 	v := parttest.New(t, 9)
 	fetcher, lastStamp := fetch.New(v.Context, v.Chain, v.Peers), uint64(0)

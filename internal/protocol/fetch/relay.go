@@ -54,10 +54,9 @@ func (f *Fetcher) getCopies(block *chain.Block) *blockCopies {
 func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block) {
 	missing := f.findMissing(block.ID)
 	isFenced := from == block.Proposer && f.peers.IsFenced(from) && !block.Flags.Has(chain.FlagNotice) && missing == nil
-	// A fenced proposer's handover spreads from its successor alone, which knows whether it has already taken over.
-	if isFenced && block.Successor == f.step.Self.ID && block.Parent == f.chain.GetTip().ID {
-		isFenced = false
-		f.Publish(block)
+	if from == block.Proposer && block.Successor == f.step.Self.ID && !block.Flags.Has(chain.FlagNotice) {
+		f.handover = block
+		f.spreadHandover()
 	}
 	if !isFenced {
 		// Two copies enter each site, so the same assignment can arrive twice.
@@ -77,6 +76,22 @@ func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefi
 			ack.Refused = []uint16{0}
 		}
 		f.step.SendPacket(from, message.KindAck, ack.AppendEncoded)
+	}
+}
+
+// spreadHandover publishes the block that names this node, since the relay may have fenced its proposer.
+// It waits for the parent, and gives up once the node has taken over without the block.
+func (f *Fetcher) spreadHandover() {
+	block := f.handover
+	switch {
+	case block == nil:
+	case f.chain.GetTip().Height >= block.Height:
+		f.handover = nil
+	case f.chain.FindNode(block.Parent) != nil:
+		f.handover = nil
+		f.Publish(block)
+		f.chain.HoldBlock(block, false)
+		f.step.WakeAt(f.step.Now)
 	}
 }
 

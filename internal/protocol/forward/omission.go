@@ -41,6 +41,9 @@ func (f *Forwarder) noteOmission(pooled *chain.Transfer, accused chain.Validator
 	if f.getNonceState(f.chain.GetTip(), pooled.NonceKey()) != ledger.NonceUnused {
 		return
 	}
+	if f.omission.accused = accused; f.omission.entry != nil {
+		return // The oldest evidence is the most likely to have reached the witnesses.
+	}
 	f.omission = omission{accused: accused, entry: f.pool.Find(pooled.NonceKey())[0], shownAt: f.step.Now}
 	for _, slot := range f.peers.GetRoles().Backups {
 		if !f.peers.IsSelf(slot) {
@@ -59,8 +62,9 @@ func (f *Forwarder) TakeOmission() (accused chain.ValidatorID) {
 		*o = omission{}
 		return 0
 	}
+	// A block that arrives within two round trips may have been built before its proposer was shown the entry.
 	index := slices.Index(o.witnesses, tip.GetHeader().Proposer)
-	if index < 0 || tip.ArrivedAt < o.shownAt+f.peers.GetRoundTrip() || len(tip.Block.Transfers) == chain.MaxBlockTransfers {
+	if index < 0 || tip.ArrivedAt < o.shownAt+2*f.peers.GetRoundTrip() || len(tip.Block.Transfers) == chain.MaxBlockTransfers {
 		return 0
 	}
 	o.witnesses = slices.Delete(o.witnesses, index, index+1)
