@@ -14,7 +14,7 @@ const (
 	// collectorInterval is the least time between a collector's batches, unless one reaches minBatchSize.
 	collectorInterval = 25 * time.Millisecond
 	// A proposer verifies minBatchSize to maxBatchSize transfers at a time, and the rest just before its block.
-	minBatchSize, maxBatchSize = 192, 1024
+	minBatchSize, maxBatchSize = 192, 2048
 	// maxInboxSize caps the unverified transfers of each class. Past it, they are refused.
 	maxInboxSize = chain.MaxBlockTransfers
 	// A proposer leaves a backlog beyond its next few blocks with the collectors.
