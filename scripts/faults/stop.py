@@ -16,12 +16,12 @@ QUERY_BURST = 78
 
 
 def list_role_holders(nodes: list[harness.Document], roles: list[str]) -> set[str]:
-    """Returns the names of the nodes that hold roles, according to the first node of each site."""
+    """Returns the names of the nodes that hold roles, according to the first node of each site. A small site has no collectors."""
     names = set()
     for node in {node["site"]: node for node in reversed(nodes)}.values():
         status = harness.get_status(node)
         for role in roles:
-            names.update(status[role] if role == "collectors" else [status[role]])
+            names.update(status.get(role, []) if role == "collectors" else [status[role]])
     return names
 
 
