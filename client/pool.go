@@ -81,8 +81,8 @@ type PoolStats struct {
 // Pool submits transfers to a changing set of nodes, over one full-duplex stream for each.
 //
 // A transfer without an answer after its timeout is sent through another node, and the first final
-// answer counts. The timeout is twice the recent median latency, and doubles from the second resend on. It
-// ends early if the node goes silent or reports that it is not serving. Resends have a budget, so a
+// answer counts. The timeout is twice the recent median latency, and doubles from the second resend on.
+// It ends early if the node goes silent or reports that it is not serving. Resends have a budget, so a
 // slow network does not get more work. The Pool never gives up: only Close ends the wait.
 //
 // Its clock is the time since its creation. dispatch.go chooses a node for each transfer,

@@ -94,6 +94,44 @@ func TestProbesJudgeTheProposer(t *testing.T) {
 	}
 }
 
+func TestBusyProposerGetsLonger(t *testing.T) {
+	for name, test := range map[string]struct {
+		flags           chain.BlockFlags
+		transferCount   int
+		expectsDemotion bool
+	}{
+		"small block": {0, 1, true}, "large block": {0, 2000, false}, "backlog": {chain.FlagBacklog, 1, false},
+	} {
+		b := newBackup(t, 3)
+		b.proposer.watchProposer()
+		b.Chain.HoldBlock(b.BuildBlock(b.Chain.GetTip(), chain.Header{Proposer: b.incumbent, Flags: test.flags}, buildTransfers(test.transferCount)...), false)
+		b.proposer.NoteChanges(new(b.Chain.TakeChanges()))
+		require.Equal(t, test.expectsDemotion, b.runProbes(700*time.Millisecond, loseAllProbes), name)
+	}
+}
+
+// The proposer acknowledges every probe, and sends no block.
+func TestTakeoverFollowsItsNoticeByARoundTrip(t *testing.T) {
+	measureTakeover := func(isCutOff bool) (noticeAt, blockAt time.Duration) {
+		b := newBackup(t, 3)
+		b.isCutOff = isCutOff
+		b.AttachBlock(b.BuildBlock(b.Chain.GetTip(), chain.Header{Proposer: b.incumbent, Successor: b.incumbent}))
+		for b.Counters.ProposedBlocks == 0 && b.Now < 10*time.Second {
+			b.runProbes(liveness.Interval, func(int) uint64 { return 2 })
+			if b.proposer.Step(); noticeAt == 0 && b.Peers.IsFenced(b.incumbent) {
+				noticeAt = b.Now
+			}
+		}
+		return noticeAt, b.Now
+	}
+	noticeAt, blockAt := measureTakeover(false)
+	require.NotZero(t, noticeAt)
+	require.InDelta(t, 250*time.Millisecond, blockAt-noticeAt, float64(150*time.Millisecond))
+	cutOffNoticeAt, cutOffBlockAt := measureTakeover(true)
+	require.Zero(t, cutOffNoticeAt, "a backup that may be at fault demotes nobody")
+	require.InDelta(t, unfitDelay, cutOffBlockAt-noticeAt, float64(100*time.Millisecond))
+}
+
 func TestLaterBackupProbesAfterAMissingAck(t *testing.T) {
 	b := newBackup(t, 5)
 	require.False(t, b.runProbes(2*time.Second, loseAllProbes))
