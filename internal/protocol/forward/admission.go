@@ -21,6 +21,8 @@ const (
 type admission struct {
 	recent, all shares
 	countedAt   time.Duration
+	// hadRoomAt is the last submission that found the node below its window.
+	hadRoomAt time.Duration
 	// fullTime rises with each block that has no room for every recent transfer, and falls with each other one.
 	fullTime time.Duration
 	isFull   bool
@@ -67,14 +69,20 @@ func (a *admission) noteBlock(header *chain.Header, interval time.Duration) {
 	}
 }
 
+// isCongested reports whether blocks leave a backlog, are decided slowly, or do not come although the
+// node holds a window of transfers. A stall without a backlog is no congestion.
 func (f *Forwarder) isCongested() bool {
-	return f.peers.HasQuorum() && (f.chain.GetTip().GetHeader().Flags.Has(chain.FlagBacklog) ||
-		f.chain.GetDecisionTime() > proposer.GetTargetDecisionTime(f.step.Parameters))
+	tip := f.chain.GetTip()
+	delay := max(f.chain.GetDecisionTime(), f.step.Now-max(tip.ArrivedAt, f.admission.hadRoomAt))
+	return tip.GetHeader().Flags.Has(chain.FlagBacklog) || f.peers.HasQuorum() && delay > proposer.GetTargetDecisionTime(f.step.Parameters)
 }
 
 // admitSubmission reports whether the node has room for a client's transfer, and counts it if so.
 func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 	a, now, window := &f.admission, f.step.Now, max(networkWindow/f.peers.GetSpan().Size, minNodeWindow)
+	if f.pending.Len() < window {
+		a.hadRoomAt = now
+	}
 	if f.pending.Len() < window || !f.isCongested() {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, 0
 		return true

@@ -71,7 +71,7 @@ func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 	case f.pending.Contains(transfer.Payment):
 		return nil
 	case !f.pending.HasRoom(transfer.From, 0, isRecent && f.peers.HasQuorum() && state != ledger.NonceWaiting),
-		state != ledger.NonceUsed && !f.admitSubmission(transfer.From, isRecent):
+		state == ledger.NonceUnused && !f.admitSubmission(transfer.From, isRecent):
 		f.step.Counters.RefusedTransfers++
 		f.lastRefusalAt = now
 		return ErrPoolFull

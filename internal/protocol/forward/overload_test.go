@@ -114,6 +114,16 @@ func TestCongestedEntryNodeTakesOnlyItsWindow(t *testing.T) {
 	require.InDelta(t, 192, h.submit(2000, 50, 0), 10, "a backlog takes no room from new transfers")
 }
 
+func TestEntryNodeThatSeesNoBlockTakesOnlyItsWindow(t *testing.T) {
+	h := newHolder(parttest.New(t, 300))
+	h.Now += time.Minute
+	require.Equal(t, 1000, h.submit(1000, 50, 0), "the network is idle")
+	h.Now += 500 * time.Millisecond
+	require.Zero(t, h.submit(50, 50, 0))
+	h.PassTime(3*time.Second, 100)
+	require.Equal(t, 1000, h.submit(1000, 50, 0), "the network has stalled")
+}
+
 func TestLastingOverloadStopsTheBacklogFromGrowing(t *testing.T) {
 	h := newHolder(parttest.New(t, 300))
 	h.submit(1000, 50, overdueAge)

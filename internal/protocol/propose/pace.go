@@ -14,12 +14,16 @@ import (
 const (
 	// Proposals stop while the preferred chain holds this many undecided blocks or transfers, so an
 	// overloaded network pushes back on clients instead of queueing blocks.
-	maxUndecidedBlocks, maxUndecidedTransfers = 16, 3 * chain.MaxBlockTransfers
+	// The cap on transfers is twice the estimated window, within these bounds.
+	maxUndecidedBlocks                           = 16
+	minUndecidedTransfers, maxUndecidedTransfers = 3 * chain.MaxBlockTransfers / 2, 3 * chain.MaxBlockTransfers
 	// The interval grows by intervalShare of the time by which decisions exceed half of their target, up to maxInterval.
 	intervalShare = 0.75
 	maxInterval   = 400 * time.Millisecond
 	// The window of undecided transfers is estimated from one of at least minWindow.
 	minWindow = 1024
+	// From deepRosterSize on, the relay has two more hops, which take deepRelayTime for a large block without any queue.
+	deepRosterSize, deepRelayTime = 500, 100 * time.Millisecond
 )
 
 func (p *Proposer) countUndecidedTransfers() (count int) {
@@ -33,13 +37,17 @@ func (p *Proposer) countUndecidedTransfers() (count int) {
 // for a proposer that knows of fewer decisions.
 func (p *Proposer) isChainFull(rank int) bool {
 	transferCount, maxCount := p.countUndecidedTransfers(), maxUndecidedBlocks
+	maxTransferCount := maxUndecidedTransfers
+	if window, isKnown := p.estimateWindow(); isKnown {
+		maxTransferCount = min(max(2*window, minUndecidedTransfers), maxUndecidedTransfers)
+	}
 	if p.isRacing() {
 		maxCount /= 4
 	}
 	if rank > 0 {
-		maxCount, transferCount = maxCount-1, transferCount*3/2
+		maxCount, maxTransferCount = maxCount-1, minUndecidedTransfers*2/3
 	}
-	return p.chain.GetTip().Height >= p.chain.GetHorizon() || len(p.chain.ListPreferred()) >= maxCount || transferCount >= maxUndecidedTransfers
+	return p.chain.GetTip().Height >= p.chain.GetHorizon() || len(p.chain.ListPreferred()) >= maxCount || transferCount >= maxTransferCount
 }
 
 // isResuming reports whether a stall has just ended, and the first block from before it is still undecided.
@@ -68,17 +76,26 @@ func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
 	return uint16((3*max(minInterval, time.Duration(parent.GetHeader().IntervalMs)*time.Millisecond) + target).Milliseconds() / 4)
 }
 
-// getTargetSize returns the size up to which a backlog may fill the next block.
+// estimateWindow returns the number of undecided transfers at which a block is decided in the target
+// time. It is unknown after a stall.
 //
-// The window is the number of undecided transfers at which a block is decided in the target time. It is
-// scaled from the one that the timed block met, so the signal's lag does not compound. Only part of a
-// decision's time grows with the window, hence the exponent.
-func (p *Proposer) getTargetSize() int {
-	decisionTime := max(p.chain.GetDecisionTime(), time.Millisecond)
+// It is scaled from the window that the timed block met, so the signal's lag does not compound. Only part
+// of a decision's time grows with the window, hence the exponent.
+func (p *Proposer) estimateWindow() (window int, isKnown bool) {
+	decisionTime, targetTime := max(p.chain.GetDecisionTime(), time.Millisecond), proposer.GetTargetDecisionTime(p.step.Parameters)
 	if decisionTime > p.peers.GetQuorumTime() {
-		return 0 // After a stall, the recent transfers go first.
+		return 0, false
 	}
-	ratio := float64(proposer.GetTargetDecisionTime(p.step.Parameters)) / float64(decisionTime)
-	window := int(min(math.Pow(ratio, 1.5)*float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), maxUndecidedTransfers))
+	if p.peers.GetSpan().Size >= deepRosterSize {
+		targetTime += deepRelayTime
+	}
+	scale := math.Pow(float64(targetTime)/float64(decisionTime), 1.5)
+	return int(min(scale*float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), maxUndecidedTransfers)), true
+}
+
+// getTargetSize returns the size up to which a backlog may fill the next block. After a stall, the
+// recent transfers go first.
+func (p *Proposer) getTargetSize() int {
+	window, _ := p.estimateWindow()
 	return min(window-p.countUndecidedTransfers(), window*2/5, chain.MaxBlockTransfers)
 }

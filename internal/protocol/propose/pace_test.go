@@ -44,6 +44,16 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 	}
 }
 
+func TestSlowDecisionsHalveTheCapOnUndecidedTransfers(t *testing.T) {
+	v, p := newPacedProposer(t)
+	transfers := buildTransfers(2 * chain.MaxBlockTransfers)
+	v.AttachBlock(v.BuildBlock(v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}, transfers...)), chain.Header{}, transfers...))
+	require.False(t, p.isChainFull(0))
+	require.True(t, p.isChainFull(1))
+	v.PassTime(time.Second, 9)
+	require.True(t, p.isChainFull(0))
+}
+
 func TestProposalsWaitBrieflyForTheBlocksFromBeforeAStall(t *testing.T) {
 	v, p := newPacedProposer(t)
 	tip := v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
