@@ -95,6 +95,7 @@ type Pool struct {
 	workers   sync.WaitGroup
 	// refreshSignal asks runRefresh to look for further nodes.
 	refreshSignal chan struct{}
+	intake        intake
 
 	// mutex guards the fields below, and those of every node, stream and submission.
 	mutex   sync.Mutex
@@ -142,6 +143,7 @@ func newIdlePool(options PoolOptions) (*Pool, error) {
 	}
 	p := &Pool{options: options, createdAt: time.Now(), nodes: map[string]*node{}, refreshSignal: make(chan struct{}, 1), stepTimer: time.NewTimer(0)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.intake.timer = time.NewTimer(0)
 	p.timeout, p.resendTokens = 2*options.SilenceTimeout, minResendRate*resendTokenLifetime.Seconds()
 	return p, nil
 }
@@ -155,10 +157,12 @@ func (p *Pool) runSteps() {
 		case <-p.ctx.Done():
 			return
 		case <-p.stepTimer.C:
-			p.mutex.Lock()
-			p.step(p.getTime())
-			p.mutex.Unlock()
+		case <-p.intake.timer.C:
 		}
+		p.mutex.Lock()
+		p.takeSubmissions()
+		p.step(p.getTime())
+		p.mutex.Unlock()
 	}
 }
 
@@ -206,23 +210,26 @@ func (p *Pool) Submit(transfer Transfer, preferredNode string, callback func(Ans
 	if callback == nil {
 		return errors.New("callback must not be nil")
 	}
+	now := p.getTime()
+	age := time.Duration(min(transfer.AgeMs, maxAgeMs)) * time.Millisecond
+	entry := &submission{transfer: transfer, callback: callback, preferredName: preferredNode, createdAt: now - age}
+	if p.intake.add(entry, now) {
+		return nil
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.ctx.Err() != nil {
+	switch p.takeSubmissions(); {
+	case p.ctx.Err() != nil:
 		return ErrPoolClosed
-	}
-	if p.stats.Outstanding >= p.options.MaxOutstanding {
+	case !p.intake.add(entry, now):
 		return ErrTooManyOutstanding
 	}
-	p.addSubmission(&submission{transfer: transfer, callback: callback, preferred: p.nodes[preferredNode]}, p.getTime())
 	return nil
 }
 
-func (p *Pool) addSubmission(entry *submission, now time.Duration) {
-	entry.createdAt = now - time.Duration(min(entry.transfer.AgeMs, maxAgeMs))*time.Millisecond
+func (p *Pool) addSubmission(entry *submission) {
 	p.stats.Outstanding++
 	p.urgent.insert(entry, entry.createdAt)
-	p.requestStep(now)
 }
 
 // SubmitAndWait submits transfer through any node, and returns its answer and Answer.Err. If ctx
@@ -244,6 +251,7 @@ func (p *Pool) SubmitAndWait(ctx context.Context, transfer Transfer) (Answer, er
 func (p *Pool) GetStats() PoolStats {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.takeSubmissions()
 	stats := p.stats
 	stats.Endpoints, stats.Connected, stats.Queued = len(p.nodes), len(p.streams), stats.Outstanding
 	for _, open := range p.streams {
@@ -259,6 +267,7 @@ func (p *Pool) GetStats() PoolStats {
 func (p *Pool) Close() {
 	p.mutex.Lock()
 	p.cancel()
+	p.takeSubmissions()
 	p.mutex.Unlock()
 	p.workers.Wait()
 

@@ -86,7 +86,8 @@ func (s *script) writeEvent(peer *scriptedNode, event StreamEvent) {
 func (s *script) submit(preferred *node) *record {
 	submitted := &record{submittedAt: s.now, latency: time.Hour}
 	callback := func(answer Answer) { submitted.latency, submitted.answer = s.now-submitted.submittedAt, answer }
-	s.addSubmission(&submission{transfer: Transfer{Payment: Payment{Nonce: uint64(len(s.records))}}, callback: callback, preferred: preferred}, s.now)
+	s.addSubmission(&submission{transfer: Transfer{Payment: Payment{Nonce: uint64(len(s.records))}}, callback: callback, preferred: preferred, createdAt: s.now})
+	s.requestStep(s.now)
 	s.records = append(s.records, submitted)
 	return submitted
 }

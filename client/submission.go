@@ -12,8 +12,10 @@ const maxAgeMs = 3_600_000
 type submission struct {
 	transfer Transfer
 	// callback is nil once the submission is answered.
-	callback  func(Answer)
-	preferred *node
+	callback func(Answer)
+	// preferred is the node named preferredName, until the first send.
+	preferredName string
+	preferred     *node
 	// createdAt is the time of Submit minus the age that the transfer had then.
 	createdAt time.Duration
 

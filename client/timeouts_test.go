@@ -338,6 +338,15 @@ func TestNewTransfersLeaveSlowNodesWhileABacklogDrains(t *testing.T) {
 	require.Less(t, s.finish(failedAt), promisedLatency)
 }
 
+func TestSubmitDoesNotWaitForAnswers(t *testing.T) {
+	s := newScript(t, 3, 0)
+	s.mutex.Lock()
+	s.takeSubmissions()
+	require.NoError(t, s.Submit(Transfer{}, "", func(Answer) {}))
+	s.mutex.Unlock()
+	require.Equal(t, 1, s.GetStats().Outstanding)
+}
+
 func TestStalledNodesGetNoOverflow(t *testing.T) {
 	s := newScript(t, 3, 0)
 	s.peers[0].reportedHealth = HealthStalled
@@ -351,7 +360,7 @@ func TestStalledNodesGetNoOverflow(t *testing.T) {
 func TestOldTransfersEnterAStreamGradually(t *testing.T) {
 	s := newScript(t, 1, 0)
 	for range 3 * maxUnansweredBacklog {
-		s.addSubmission(&submission{transfer: Transfer{AgeMs: 5000}, callback: func(Answer) {}}, s.now)
+		s.addSubmission(&submission{createdAt: s.now - 5*time.Second, callback: func(Answer) {}})
 	}
 	s.submit(nil)
 	s.advance(scriptBlockInterval)
