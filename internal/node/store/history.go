@@ -20,6 +20,7 @@ import (
 // A read returns ErrNotStored for what this node lacks. It returns a *DamageError at most until
 // the segment is salvaged, which happens by itself and leaves a gap of the damaged blocks for Backfill.
 type History struct {
+	lookupCache    blockCache
 	files          vfs.FileSystem
 	directory      string
 	snapshots      *Snapshots
@@ -188,11 +189,11 @@ func (h *History) ReadEncoded(buffer []byte, from, to uint64, maxBytes int) ([]b
 
 // FindNonceUse returns the transfer that used a nonce. ErrNotStored means only that no stored
 // block used it: the ledger knows whether any block did. It costs one 64-byte read for each
-// segment that is newer than the answer, and one block read.
+// segment that is newer than the answer, and one block read unless that is cached.
 func (h *History) FindNonceUse(key chain.NonceKey) (chain.NonceUse, error) {
 	result := ErrNotStored
 	for _, segment := range slices.Backward(h.listSegments()) {
-		use, isFound, err := segment.findNonceUse(key)
+		use, isFound, err := segment.findNonceUse(key, &h.lookupCache)
 		if isFound {
 			return use, nil
 		}

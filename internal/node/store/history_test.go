@@ -257,3 +257,17 @@ func TestReadHeadersSkipsBodiesButNoticesADamagedHeader(t *testing.T) {
 		require.True(t, isDamage(err), "got %v", err)
 	})
 }
+
+func TestRepeatedLookUpReadsNoBlock(t *testing.T) {
+	blocks := buildChain(5)
+	useStore(t, newTestOptions(vfs.NewMemory()), func(store *Store) {
+		appendBlocks(t, store, blocks[1:])
+		block := blocks[slices.IndexFunc(blocks[1:], func(block chain.ExecutedBlock) bool { return len(block.Transfers) > 0 })+1]
+		for range 2 {
+			use, err := store.History.FindNonceUse(block.Transfers[0].NonceKey())
+			require.NoError(t, err)
+			require.Equal(t, block.Height, use.Height)
+		}
+		require.Equal(t, 1, store.History.lookupCache.nextIndex)
+	})
+}

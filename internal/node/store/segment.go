@@ -211,12 +211,12 @@ func (s *segment) decodeBlock(payload []byte, ordinal int, offset int64) (chain.
 	return block, nil
 }
 
-func (s *segment) findNonceUse(key chain.NonceKey) (use chain.NonceUse, isFound bool, err error) {
+func (s *segment) findNonceUse(key chain.NonceKey, cache *blockCache) (use chain.NonceUse, isFound bool, err error) {
 	s.mutex.RLock()
 	ordinals, err := s.index.findOrdinals(key, s.readBucket)
 	s.mutex.RUnlock()
 	for _, ordinal := range ordinals {
-		block, err := s.readBlock(ordinal)
+		block, err := cache.readBlock(s, ordinal)
 		if err != nil {
 			return chain.NonceUse{}, false, err
 		}
