@@ -44,6 +44,8 @@ type supervisor struct {
 	logger        *slog.Logger
 	// checkedRosterSize is the greatest size that has passed checkErrorBound.
 	checkedRosterSize int
+	// unreadySince is the first tick at which the engine served no reads, or zero while it serves them.
+	unreadySince time.Time
 }
 
 // run turns the engine's status into the health verdict, passes the operator's
@@ -65,6 +67,7 @@ func (s *supervisor) run(ctx context.Context) error {
 			return errRebuildEngine // An engine cannot cancel its drain.
 		}
 		status := s.runner.getStatus()
+		s.noteReadiness(status.ServesReads)
 		if err := errors.Join(s.checkErrorBound(status), s.rules.superviseRules(status.ServesReads)); err != nil {
 			return err
 		}
@@ -114,9 +117,19 @@ func (s *supervisor) checkErrorBound(status engine.Status) error {
 
 func isNewValidator(status engine.Status) bool { return status.DurableHeight == 0 && !status.Member }
 
+// noteReadiness gives an engine that has resumed the same startTimeout as one that has started. Until
+// then a sync would download the blocks that the engine is fetching.
+func (s *supervisor) noteReadiness(servesReads bool) {
+	if servesReads {
+		s.unreadySince = time.Time{}
+	} else if s.unreadySince.IsZero() {
+		s.unreadySince = time.Now()
+	}
+}
+
 func (s *supervisor) mayNeedSync(status engine.Status) bool {
 	if s.health.getReport().health == engine.Diverged {
 		return false
 	}
-	return status.NeedsSync || !status.ServesReads && (isNewValidator(status) || time.Since(s.runner.startedAt) > startTimeout)
+	return status.NeedsSync || !status.ServesReads && (isNewValidator(status) || time.Since(s.unreadySince) > startTimeout)
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -12,8 +13,8 @@ import (
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
-// verifiedGenerationSize makes the cache hold the last 1 to 2 s of transfers at 10,000/s, in under 5 MB.
-const verifiedGenerationSize = 3 * chain.MaxBlockTransfers
+// transferCacheSize transfers, about 1 MB, are as many as the undecided chain may hold.
+const transferCacheSize = 3 * chain.MaxBlockTransfers
 
 // verification is a block to check, or else a batch of forwarded transfers.
 type verification struct {
@@ -85,27 +86,52 @@ func (w *verifier) run(ctx context.Context) error {
 type blockChecker struct {
 	verifier        *signature.Verifier
 	cachesTransfers bool
-	// When current is full, it replaces previous, whose transfers are forgotten.
-	current, previous map[chain.Transfer]struct{}
+	cache           transferCache
+	// unverified is reused by each call.
+	unverified []chain.Transfer
 }
 
 func (c *blockChecker) checkSignatures(transfers []chain.Transfer) bool {
 	if !c.cachesTransfers {
 		return c.verifier.VerifyAll(transfers)
 	}
-	unverified := slices.DeleteFunc(slices.Clone(transfers), func(transfer chain.Transfer) bool {
-		_, isCurrent := c.current[transfer]
-		_, isPrevious := c.previous[transfer]
-		return isCurrent || isPrevious
-	})
-	if !c.verifier.VerifyAll(unverified) {
+	c.unverified = c.unverified[:0]
+	for i := range transfers {
+		if !c.cache.contains(&transfers[i]) {
+			c.unverified = append(c.unverified, transfers[i])
+		}
+	}
+	if !c.verifier.VerifyAll(c.unverified) {
 		return false
 	}
-	if c.current == nil || len(c.current)+len(unverified) > verifiedGenerationSize {
-		c.current, c.previous = make(map[chain.Transfer]struct{}, verifiedGenerationSize), c.current
-	}
-	for _, transfer := range unverified {
-		c.current[transfer] = struct{}{}
+	for i := range c.unverified {
+		c.cache.add(&c.unverified[i])
 	}
 	return true
+}
+
+// transferCache holds recent transfers in a ring. Rivals list them in nearly the same order, so lookups
+// read the ring sequentially. Transfers whose keys collide evict each other, and are verified again.
+type transferCache struct {
+	ring      []chain.Transfer
+	nextIndex int
+	// indexByKey maps the first two bytes of a signature, which are uniform, to an index in ring.
+	indexByKey [1 << 16]uint16
+}
+
+func getCacheKey(transfer *chain.Transfer) uint16 {
+	return binary.LittleEndian.Uint16(transfer.Signature[:])
+}
+
+func (c *transferCache) contains(transfer *chain.Transfer) bool {
+	index := int(c.indexByKey[getCacheKey(transfer)])
+	return index < len(c.ring) && c.ring[index] == *transfer
+}
+
+func (c *transferCache) add(transfer *chain.Transfer) {
+	if c.nextIndex == len(c.ring) {
+		c.ring = append(c.ring, *transfer)
+	}
+	c.ring[c.nextIndex], c.indexByKey[getCacheKey(transfer)] = *transfer, uint16(c.nextIndex)
+	c.nextIndex = (c.nextIndex + 1) % transferCacheSize
 }

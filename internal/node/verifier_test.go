@@ -49,22 +49,22 @@ func TestForwardedTransfersTakeTurnsWithBlocks(t *testing.T) {
 }
 
 func TestCacheIsBounded(t *testing.T) {
-	transfers, verifier := newSignedTransfers(2*verifiedGenerationSize + 1)
+	transfers, verifier := newSignedTransfers(2*transferCacheSize + 1)
 	checker := blockChecker{verifier: verifier, cachesTransfers: true}
 	for block := range slices.Chunk(transfers, chain.MaxBlockTransfers) {
 		if !checker.checkSignatures(block) {
 			t.Fatal("a valid block failed")
 		}
 	}
-	if size := len(checker.current) + len(checker.previous); size > 2*verifiedGenerationSize {
-		t.Errorf("the cache holds %d transfers, expected at most %d", size, 2*verifiedGenerationSize)
+	if size := len(checker.cache.ring); size > transferCacheSize {
+		t.Errorf("the cache holds %d transfers, expected at most %d", size, transferCacheSize)
 	}
 }
 
 // BenchmarkRivalBlocks checks three rival blocks with the same 500 transfers.
 func BenchmarkRivalBlocks(b *testing.B) {
 	const blockSize = 500
-	transfers, verifier := newSignedTransfers(3 * verifiedGenerationSize)
+	transfers, verifier := newSignedTransfers(3 * transferCacheSize)
 	blocks := slices.Collect(slices.Chunk(transfers[:len(transfers)/blockSize*blockSize], blockSize))
 	for name, cachesTransfers := range map[string]bool{"uncached": false, "cached": true} {
 		b.Run(name, func(b *testing.B) {
@@ -75,5 +75,19 @@ func BenchmarkRivalBlocks(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestCacheMatchesOnlyTheWholeTransfer(t *testing.T) {
+	transfers, _ := newSignedTransfers(1)
+	cache, valid := new(transferCache), transfers[0]
+	require.False(t, cache.contains(&chain.Transfer{}))
+	cache.add(&valid)
+	otherAmount, otherSignature := valid, valid
+	otherAmount.Amount++
+	otherSignature.Signature[63]++
+	require.True(t, cache.contains(&valid))
+	for _, other := range []chain.Transfer{{}, otherAmount, otherSignature} {
+		require.False(t, cache.contains(&other))
 	}
 }

@@ -143,6 +143,9 @@ func (e *Engine) setTime(now time.Duration) {
 		e.nextTickAt = e.step.Now + liveness.Interval
 		if e.gates.AwaitsFreshAnswer() {
 			e.peers.RetractHeartbeat()
+			if e.gates.GetPhase() == readiness.ConfirmingHeight {
+				e.fetcher.NoteLongPause()
+			}
 		}
 		e.peers.UpdateLiveness(e.gates.IsFit() && e.membership.GetMode() != membership.ShuttingDown)
 		e.peers.Refresh()

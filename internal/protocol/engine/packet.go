@@ -105,6 +105,10 @@ func (e *Engine) ReceiveBlock(now time.Duration, from chain.ValidatorID, encoded
 	e.setTime(now)
 	reader := wire.NewReader(encodedPrefix)
 	if prefix := message.ReadBlockPrefix(&reader); e.admitPacket(&reader, block.Epoch) {
+		if e.gates.AwaitsFreshAnswer() {
+			// The block may have waited out a pause in the socket. Its sender reassigns what is not acknowledged.
+			prefix = message.BlockPrefix{}
+		}
 		if e.fetcher.ReceiveBlock(from, prefix, block); block.Flags.Has(chain.FlagNotice) {
 			e.proposer.ReceiveNotice(&block.Header)
 		}

@@ -85,6 +85,8 @@ const (
 	maxLossShare = 0.5
 	// stallTimeout without a new block is a stall: an idle network makes one every second.
 	stallTimeout = 4 * time.Second
+	// fetchTimeout without progress makes a node that is behind ask for a sync.
+	fetchTimeout = time.Second
 )
 
 // GetStatus returns the one verdict that the API, the metrics and the commands all report.
@@ -113,7 +115,9 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	idleTime := now - e.gates.GetLastProgressAt()
 	// A stall that ends with the quorum's return is left to the polls: every node would open streams at once.
 	isStalled := idleTime > stallTimeout && (!e.peers.HasQuorum() || e.peers.GetQuorumTime() > stallTimeout)
-	status.NeedsSync = !isHalted && (e.gates.IsFarBehind() || isStalled || status.Lag > time.Second && idleTime > time.Second)
+	// So is a pause, at first: a sync would download the blocks that the node is fetching.
+	isStuck := (isStalled || status.Lag > fetchTimeout) && min(idleTime, e.gates.GetRunningTime(now)) > fetchTimeout
+	status.NeedsSync = !isHalted && (e.gates.IsFarBehind() || isStuck)
 	if idleTime > stallTimeout {
 		status.Disagreement = e.findDisagreement()
 	}

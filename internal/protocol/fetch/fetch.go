@@ -22,6 +22,11 @@ const (
 	missingLifetime = time.Second
 	// A block from a new source takes handshakeRoundTrips: the request and its answer, TCP and TLS.
 	handshakeRoundTrips = 3
+	// A node that has caught up is suspected, and so gets no relayed blocks, for up to catchUpMemory more.
+	catchUpMemory = time.Second
+	// For pacingTime after a long pause, a node fetches catchUpSpeed blocks in each block interval. The network
+	// has gone on without it, and a faster catch-up would delay the validators that share its machine.
+	pacingTime, catchUpSpeed = 2 * time.Second, 5
 	// maxMissingBlocks caps the blocks being fetched. Past it, the highest is given up.
 	maxMissingBlocks = 64
 
@@ -40,6 +45,9 @@ type missingBlock struct {
 	isSourceLocal                bool
 	firstNamedAt, namedAt, dueAt time.Duration
 	requestCount                 int
+	// requestedFrom is the peer that got the last request, which times out after timeout.
+	requestedFrom chain.ValidatorID
+	timeout       time.Duration
 }
 
 // Fetcher owns the missing blocks, and the copies that the node has sent.
@@ -54,6 +62,13 @@ type Fetcher struct {
 	copies map[chain.Hash]*blockCopies
 	// unacked holds the delegations whose acknowledgement is due.
 	unacked []delegation
+	// supplier is the peer of this site that last answered a fetch, at suppliedAt. Its stream is open.
+	supplier   chain.ValidatorID
+	suppliedAt time.Duration
+	// catchingUpUntil is catchUpMemory after the node last missed more blocks than one height has.
+	catchingUpUntil time.Duration
+	// Until pacedUntil, a node that is catching up asks for no new block before nextRequestAt.
+	pacedUntil, nextRequestAt time.Duration
 	// handover names this node as the successor, and waits for its parent.
 	handover *chain.Block
 	// failedStamps are those of the latest delegations, which have all timed out. A late acknowledgement clears them too.
@@ -98,6 +113,9 @@ func (f *Fetcher) NoteBranch(from chain.ValidatorID, branch *message.Branch, isR
 	extendsRoot, parentID := branch.Parent == rootID, branch.Parent
 	for i := range branch.Stances {
 		stance := &branch.Stances[i]
+		if stance.Accepted && extendsRoot {
+			f.dropLosers(branch.FromHeight+uint64(i), stance.Preferred)
+		}
 		// A validator that finds its own lock invalid prefers nothing, and still holds the block.
 		if id := cmp.Or(stance.Preferred, stance.Lock.Child); extendsRoot && !id.IsZero() && f.chain.FindNode(id) == nil && (!isFenced || stance.Accepted) {
 			f.noteMissing(id, branch.FromHeight+uint64(i), from, isRelayed && !stance.Accepted)
@@ -108,6 +126,11 @@ func (f *Fetcher) NoteBranch(from chain.ValidatorID, branch *message.Branch, isR
 		}
 		extendsRoot, parentID = extendsRoot || stance.Preferred == rootID, stance.Preferred
 	}
+}
+
+// dropLosers gives up the rivals of the block that a peer has accepted. Peers that have decided no longer hold them.
+func (f *Fetcher) dropLosers(height uint64, winner chain.Hash) {
+	f.missing = slices.DeleteFunc(f.missing, func(missing *missingBlock) bool { return missing.height == height && missing.id != winner })
 }
 
 func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.ValidatorID, isRelayed bool) {
@@ -137,20 +160,57 @@ func (f *Fetcher) Step() {
 	f.missing = slices.DeleteFunc(f.missing, func(missing *missingBlock) bool {
 		return missing.height <= rootHeight || now-missing.namedAt > missingLifetime
 	})
+	if f.isCatchingUp() {
+		f.catchingUpUntil = now + catchUpMemory
+	}
 	for _, missing := range f.missing {
 		if !f.step.AwaitDeadline(missing.dueAt) {
 			continue
 		}
-		f.step.SendPacket(missing.source, message.KindFetch, func(buffer []byte, _ int) []byte { return append(buffer, missing.id[:]...) })
-		timeout := f.peers.GetAckTimeout(missing.isSourceLocal && missing.requestCount == 0) << min(missing.requestCount/2, 2)
-		if len(f.missing) > f.step.Parameters.Proposers {
-			timeout *= handshakeRoundTrips // The node is catching up, and a second source would double the work.
+		if missing.requestCount == 0 && now < f.pacedUntil && f.isCatchingUp() {
+			if !f.step.AwaitDeadline(f.nextRequestAt) {
+				continue
+			}
+			f.nextRequestAt = now + f.peers.GetBlockInterval()/catchUpSpeed
 		}
-		missing.dueAt = now + timeout
+		f.requestBlock(missing)
+	}
+}
+
+// NoteLongPause paces the catch-up that follows.
+func (f *Fetcher) NoteLongPause() { f.pacedUntil = f.step.Now + pacingTime }
+
+func (f *Fetcher) isCatchingUp() bool { return len(f.missing) > f.step.Parameters.Proposers }
+
+// requestBlock asks a peer that named the block. A node that is catching up first asks its supplier,
+// since every other source costs both sides a TLS handshake.
+func (f *Fetcher) requestBlock(missing *missingBlock) {
+	now, isFirst := f.step.Now, missing.requestCount == 0
+	if isFirst && now < min(f.catchingUpUntil, f.suppliedAt+catchUpMemory) && f.supplier != 0 {
+		missing.requestedFrom, missing.timeout = f.supplier, f.peers.GetAckTimeout(true)
+	} else {
+		missing.requestedFrom, missing.timeout = missing.source, f.peers.GetAckTimeout(missing.isSourceLocal && isFirst)<<min(missing.requestCount/2, 2)
 		missing.isSourceLocal = false
-		missing.requestCount++
-		f.step.Counters.FetchRequests++
-		f.step.WakeAt(missing.dueAt)
+	}
+	if f.isCatchingUp() {
+		missing.timeout *= handshakeRoundTrips // A second source would double the work.
+	}
+	f.step.SendPacket(missing.requestedFrom, message.KindFetch, func(buffer []byte, _ int) []byte { return append(buffer, missing.id[:]...) })
+	missing.dueAt = now + missing.timeout
+	missing.requestCount++
+	f.step.Counters.FetchRequests++
+	f.step.WakeAt(missing.dueAt)
+}
+
+// noteFetched restarts the timeouts of the requests that are queued behind a block that source has sent.
+func (f *Fetcher) noteFetched(source chain.ValidatorID, height uint64) {
+	if f.peers.IsLocal(source) {
+		f.supplier, f.suppliedAt = source, f.step.Now
+	}
+	for _, missing := range f.missing {
+		if missing.requestedFrom == source && missing.height > height {
+			missing.dueAt = f.step.Now + missing.timeout
+		}
 	}
 }
 

@@ -53,6 +53,9 @@ func (f *Fetcher) getCopies(block *chain.Block) *blockCopies {
 // ReceiveBlock acknowledges and relays a peer's block, and adds it to the tree unless it is a notice.
 func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block) {
 	missing := f.findMissing(block.ID)
+	if missing != nil && missing.requestedFrom == from {
+		f.noteFetched(from, block.Height)
+	}
 	isFenced := from == block.Proposer && f.peers.IsFenced(from) && !block.Flags.Has(chain.FlagNotice) && missing == nil
 	if from == block.Proposer && block.Successor == f.step.Self.ID && !block.Flags.Has(chain.FlagNotice) {
 		f.handover = block

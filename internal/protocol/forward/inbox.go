@@ -50,6 +50,9 @@ type seal struct {
 
 func (b *inbox) countWaiting() int { return len(b.recent) + len(b.overdue) }
 
+// CountUnverified returns the number of transfers from peers whose signatures are not yet checked.
+func (f *Forwarder) CountUnverified() int { return f.inbox.countWaiting() + len(f.inbox.verifying) }
+
 // takeBatch moves up to maxBatchSize recent transfers to verifying, and fills up to size with overdue ones.
 func (b *inbox) takeBatch(size int) (transfers []chain.Transfer) {
 	recentCount := min(len(b.recent), maxBatchSize)
@@ -87,7 +90,7 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 	}
 	for i := range batch.Transfers {
 		transfer, isRecent, class := &batch.Transfers[i], batch.Ages[i] < mempool.OverdueAge, &box.overdue
-		unverifiedCount := box.countWaiting() + len(box.verifying)
+		unverifiedCount := f.CountUnverified()
 		if isRecent {
 			class = &box.recent
 		}

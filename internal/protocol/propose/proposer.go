@@ -110,6 +110,9 @@ func (p *Proposer) chooseParent() (parent *consensus.Node, isDue bool) {
 	if parent == nil || rank < 0 || p.last != nil && p.last.Block.Parent == parent.ID && p.chain.FindNode(p.last.ID) != nil {
 		return nil, false
 	}
+	if p.isRacing() && rank == 0 && p.defersSmallBlock(parent) {
+		return nil, false
+	}
 	workSince, hasWork := p.forwarder.GetWork()
 	busyAt, idleAt := p.getProposalTimes(parent, rank, workSince)
 	hasWork = hasWork || p.chain.AwaitsRosterChange(parent) || rank == 0 && (p.membership.HasNewRequest() || p.findResignation(parent) != nil)

@@ -44,6 +44,8 @@ func (p *Proposer) chooseRacingParent() *consensus.Node {
 type arrivals struct {
 	height                     uint64
 	firstAt, totalDelay, count time.Duration
+	// maxTransferCount is the size of the largest block.
+	maxTransferCount int
 }
 
 func (a *arrivals) noteBlocks(held []*consensus.Node) {
@@ -53,6 +55,7 @@ func (a *arrivals) noteBlocks(held []*consensus.Node) {
 		}
 		if node.Height == a.height {
 			a.totalDelay, a.count = a.totalDelay+node.ArrivedAt-a.firstAt, a.count+1
+			a.maxTransferCount = max(a.maxTransferCount, len(node.Block.Transfers))
 		}
 	}
 }
@@ -74,4 +77,16 @@ func (p *Proposer) getRacingTimes(parent *consensus.Node) (busyAt, idleAt time.D
 		startedAt -= interval / 3
 	}
 	return startedAt + p.peers.GetBlockInterval(), startedAt + proposer.IdleInterval
+}
+
+// defersSmallBlock reports whether a racer holds back its block because the latest ones had smallBlockRatio
+// times as many transfers as it holds. The collectors may not count it as a racer, or not yet. Its block
+// would spread fastest and win, and the rivals' transfers would wait for another height.
+func (p *Proposer) defersSmallBlock(parent *consensus.Node) bool {
+	const smallBlockRatio = 16
+	if (p.forwarder.CountPooled()+p.forwarder.CountUnverified())*smallBlockRatio >= p.arrivals.maxTransferCount {
+		return false
+	}
+	busyAt, _ := p.getRacingTimes(parent)
+	return parent != p.chain.GetTip() || !p.step.AwaitDeadline(busyAt+p.peers.GetBlockInterval()/2)
 }

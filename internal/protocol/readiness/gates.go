@@ -97,6 +97,14 @@ func (g *Gates) GetStartedAt() time.Duration { return g.startedAt }
 // GetLastProgressAt returns when the durable height last moved.
 func (g *Gates) GetLastProgressAt() time.Duration { return g.lastProgressAt }
 
+// GetRunningTime returns how long before now the last pause ended, or 0 if one has lasted until now.
+func (g *Gates) GetRunningTime(now time.Duration) time.Duration {
+	if now-g.step.Now > shortPauseThreshold {
+		return 0
+	}
+	return now - g.resumedAt
+}
+
 // GetNetworkHead returns the greatest accepted height and epoch that a peer has reported.
 func (g *Gates) GetNetworkHead() (height uint64, epoch uint32) {
 	return g.networkHeight, g.networkEpoch
