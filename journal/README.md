@@ -7,7 +7,7 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | --- | --- | --- |
 | Protocol | [consensus-rule](consensus-rule.md) | Votes and locks instead of the textbook rule; the thresholds and the error bound |
 | | [pooled-evidence](pooled-evidence.md) | One step for an owned block, on the peers' pooled samples |
-| | [overload](overload.md), [sick-proposers](sick-proposers.md) | Acknowledged routes, one queue order and pacing; promises, probes and a fence, against short terms |
+| | [overload](overload.md), [sick-proposers](sick-proposers.md) | Acknowledged routes, one queue order, admission and pacing; promises, probes and a fence, against short terms |
 | | [membership](membership.md) | The roster as chain state |
 | | [failure-detection](failure-detection.md) | Heartbeat counters in the polls |
 | | [transfer-path](transfer-path.md) | Collectors, the relay tree and transfer IDs |
