@@ -51,6 +51,7 @@ On 63 one-core machines unless stated, one run each. "Late" counts the transfers
 
 At the heal each side's proposer went on extending its own branch, and every validator fetched and verified all three, over new TLS connections. That saturated every machine for 3 s.
 Waiting 0.4 s made the network resume sooner. The last row left CPU unused, because a deep relay adds time without any queue. A roster of 500 or more now gets 100 ms more.
+With 90 validators on one machine, full blocks from 1.2 s on left the last nodes to resume no CPU, and the slowest new transfer took 2,132 ms. A backlog now fills only a third of a block for the first 1.75 s.
 [dense-runs](dense-runs.md) has the final figures.
 
 ## What went wrong

@@ -22,6 +22,8 @@ const (
 	maxInterval   = 400 * time.Millisecond
 	// The window of undecided transfers is estimated from one of at least minWindow.
 	minWindow = 1024
+	// For catchUpTime after a stall, a backlog leaves CPU to the validators that are last to resume.
+	catchUpTime = 1750 * time.Millisecond
 	// From deepRosterSize on, the relay has two more hops, which take deepRelayTime for a large block without any queue.
 	deepRosterSize, deepRelayTime = 500, 100 * time.Millisecond
 )
@@ -93,9 +95,12 @@ func (p *Proposer) estimateWindow() (window int, isKnown bool) {
 	return int(min(scale*float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), maxUndecidedTransfers)), true
 }
 
-// getTargetSize returns the size up to which a backlog may fill the next block. After a stall, the
-// recent transfers go first.
+// getTargetSize returns the size up to which a backlog may fill the next block.
 func (p *Proposer) getTargetSize() int {
 	window, _ := p.estimateWindow()
-	return min(window-p.countUndecidedTransfers(), window*2/5, chain.MaxBlockTransfers)
+	maxSize := chain.MaxBlockTransfers
+	if p.peers.GetQuorumTime() < catchUpTime {
+		maxSize /= 3
+	}
+	return min(window-p.countUndecidedTransfers(), window*2/5, maxSize)
 }

@@ -66,3 +66,12 @@ func TestProposalsWaitBrieflyForTheBlocksFromBeforeAStall(t *testing.T) {
 	v.PassTime(time.Second, 9)
 	require.False(t, p.isResuming())
 }
+
+func TestBacklogStartsSlowlyAfterAStall(t *testing.T) {
+	v, p := newPacedProposer(t)
+	v.PassTime(10*time.Second, 3)
+	v.PassTime(time.Second, 9)
+	require.Equal(t, chain.MaxBlockTransfers/3, p.getTargetSize())
+	v.PassTime(time.Second, 9)
+	require.Equal(t, chain.MaxBlockTransfers, p.getTargetSize())
+}
