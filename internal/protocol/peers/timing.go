@@ -18,6 +18,8 @@ const (
 	ackHalfLife = 2 * time.Second
 	// A peer is avoided for minPenalty after one missing acknowledgement, and twice as long after each further one.
 	minPenalty, maxPenalty = 100 * time.Millisecond, 3200 * time.Millisecond
+	// In a race the first penalty must outlast the next height, which may be 400 ms later, or that one times out too.
+	minRacingPenalty = 800 * time.Millisecond
 	// lossWindow is the number of queries over which the share of unanswered ones is averaged.
 	lossWindow = 50
 	// IsConnected looks at the rounds that closed within connectedWindow of the last one.
@@ -158,7 +160,11 @@ func (t *Timing) NoteAck(from chain.ValidatorID, sentAt time.Duration, isLocal b
 // NoteMissingAck makes routes avoid id for a while, or until it acknowledges in time.
 func (t *Timing) NoteMissingAck(id chain.ValidatorID) {
 	if t.IsResponsive(id) {
-		duration := min(max(2*t.penalties[id].duration, minPenalty), maxPenalty)
+		shortest := minPenalty
+		if t.step.Parameters.Proposers > 1 {
+			shortest = minRacingPenalty
+		}
+		duration := min(max(2*t.penalties[id].duration, shortest), maxPenalty)
 		t.penalties[id] = penalty{t.step.Now + duration, duration}
 	}
 }
