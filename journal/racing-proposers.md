@@ -121,3 +121,36 @@ Announcing a split as soon as every live validator has voted, without the timeou
 | A round ended on a majority that included a validator that was not yet a member | Two members never heard each other's preference: a stall in 5 of 600 seeds |
 | Faster heights left gossip less time, and suspicions rest on a number of queries | A paused fifth that included the proposer was suspected after up to 1 s. Validators now gossip while a block is late and queries go unanswered: 650 ms at most in 40 seeds |
 | A waiting client made every lower height overdue at once | A fifth of the acceptances were counted, although the client gained nothing |
+
+## A paused fifth on busy machines
+
+With 1,332 validators on 333 one-core machines, the slowest transfer took 2,544 ms, and was sent as the paused validators resumed. The model did not show this, since it charges
+nothing for handshakes. 315 validators on 63 such machines did. These were the causes:
+
+| Cause | Change |
+| --- | --- |
+| A resumed validator asked whichever peer had last named a block, with a TLS handshake for each, and asked again for blocks that were only queued | It keeps one source in its site. Each delivery restarts the timeouts behind it, and the rivals of an accepted block are dropped |
+| It also state-synced the same blocks, about 2 MB, because the pause counted as a stall and the start's timeout had long passed | Both timeouts count from the end of the pause |
+| It verified five seconds of blocks at once, on a core that four other validators needed | Five blocks in each interval, for 2 s |
+| It relayed the blocks that had waited in its sockets | It only holds them |
+| A backup that alone had demoted a racer took itself for one, we think. No collector sent to it, and its blocks of 15 transfers won three heights in a row | A racer that holds under a sixteenth of the last block's count waits half an interval |
+| A silent peer was avoided for 100 ms, which ended before the next height | 800 ms in a race |
+| The two maps of verified transfers took 7% of one machine's busy time | A ring with a direct-mapped index |
+
+Each run lasts 13 s at 5,000/s, with a fifth and a racer paused from about 2 s to 7.5 s. Each row includes the changes above it. The hypervisor took up to a fifth of a machine's
+busy time, and that varied from minute to minute, so only the first and last rows have enough runs to compare.
+
+| Build | Steady p50 / p99 | p99 | Slowest | Worst p99 of seconds 7 and 8 |
+| --- | --- | --- | --- | --- |
+| Before | 506 / 927, 479 / 704 | 1,276, 1,200, 1,647, 1,677, 1,410, 2,212 | 1,815, 1,527, **2,288**, **2,740**, 1,773, **4,015** | 1,482, 1,366, 2,011, 1,603, 1,583, 3,096 |
+| One source, no sync, no stale relay, the ring | 509 / 1,110 | 2,079, 1,252 | **3,118**, 1,524 | 1,684, 1,378 |
+| Pacing, and no fetch of losers | 605 / 1,033 | 1,582, 1,111, 1,029 | **2,558**, 1,562, 1,571 | 1,703, 1,223, 1,077 |
+| Small blocks wait | 407 / 568 | 1,571, 1,170, 1,703, 1,371 | **3,087**, 1,897, **2,466**, **2,219** | 1,210, 1,288, 1,146, 1,399 |
+| **The longer penalty** | 467 / 802 | 1,078, 984, 1,044, 1,914, 1,781, 1,245 | 1,587, 1,329, 1,484, **2,724**, **2,340**, 1,562 | 1,030, 1,042, 987, 1,956, 1,869, 1,441 |
+
+A further run before the changes, with a profiler on three machines, gave 1,824 and 2,450 ms, after a steady p99 of 2,263. In the model (200 validators, a scale of 0.8, six seeds) the
+longer penalty lowered the slowest transfer in five seeds and the p99 in four. With one proposer, the final build gave 286 / 713 / 902 ms with the pause.
+
+The peak at the resume is lower, but **P3 still failed in two runs of six**. In both the delay began while the fifth was still paused, in heights of 500 to 1,000 ms, and each
+validator voted in seven to nine later ballots, against at most five in the other runs. With a fifth silent, a quorum needs 69% of the live votes, and only the first split is
+resolved by the roots. That is the likely cause, and it was not confirmed. Skipping the signatures of blocks that a peer has accepted was not built.
