@@ -12,6 +12,8 @@ import (
 const (
 	// The validators share networkWindow. Each gets at least minNodeWindow, since clients send in bursts.
 	networkWindow, minNodeWindow = 3 * chain.MaxBlockTransfers, 192
+	// A slow decision says nothing about the load while fewer than minCongestingCount transfers are undecided.
+	minCongestingCount = 1024
 	// Once blocks have been full for overloadTime, overdue transfers count against new ones too. The
 	// end of a stall fills them for less.
 	overloadTime = 3 * time.Second
@@ -73,7 +75,10 @@ func (a *admission) noteBlock(header *chain.Header, interval time.Duration) {
 // node holds a window of transfers. A stall without a backlog is no congestion.
 func (f *Forwarder) isCongested() bool {
 	tip := f.chain.GetTip()
-	delay := max(f.chain.GetDecisionTime(), f.step.Now-max(tip.ArrivedAt, f.admission.hadRoomAt))
+	delay := f.step.Now - max(tip.ArrivedAt, f.admission.hadRoomAt)
+	if tip.GetHeader().UndecidedTransfers >= minCongestingCount {
+		delay = max(delay, f.chain.GetDecisionTime())
+	}
 	return tip.GetHeader().Flags.Has(chain.FlagBacklog) || f.peers.HasQuorum() && delay > proposer.GetTargetDecisionTime(f.step.Parameters)
 }
 

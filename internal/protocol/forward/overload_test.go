@@ -124,6 +124,15 @@ func TestEntryNodeThatSeesNoBlockTakesOnlyItsWindow(t *testing.T) {
 	require.Equal(t, 1000, h.submit(1000, 50, 0), "the network has stalled")
 }
 
+func TestSlowDecisionsAreCongestionOnlyUnderLoad(t *testing.T) {
+	for undecidedCount, expectedCount := range map[uint32]int{10: 1000, 5000: 192} {
+		h := newHolder(parttest.New(t, 300))
+		h.AttachBlock(h.BuildBlock(h.Chain.GetRoot(), chain.Header{UndecidedTransfers: undecidedCount}))
+		h.Now += time.Second
+		require.InDelta(t, expectedCount, h.submit(1000, 50, 0), 10)
+	}
+}
+
 func TestLastingOverloadStopsTheBacklogFromGrowing(t *testing.T) {
 	h := newHolder(parttest.New(t, 300))
 	h.submit(1000, 50, overdueAge)
