@@ -36,29 +36,70 @@ the successor would be drained before it had finished.
 or 425 ms after the last answer if that is later. `BenchmarkStatusWithDeadHosts` has 2,000 simulated validators on 500 agents, of which 25 never answer. It takes 1.87 s on three cores
 that also run the agents' side. That leaves out real round trips, which lengthen the handshakes but not the wait for the dead.
 
+On one core it took 1.79 s: the constant 1.7 s, and 0.09 s to indent the JSON. The operator's 0.3 s of CPU for handshakes and decoding overlaps the wait, so a faster
+decoder would gain nothing. The 1.7 s exist for a live host whose node hangs, since the agent's probe takes 1 s. A dead host never gets that far.
+
+| Option | Verdict |
+| --- | --- |
+| Lower the one timeout to 1.5 s | A distant host with one hung node would be reported as dead, with all its nodes |
+| Give up on a handshake after 0.5 s | A lost SYN is resent after 1 s, and one is likely among 1,000 |
+| **1.3 s for the handshake, 1.7 s for the answer** | Chosen: 1.40 s. It covers one lost SYN and two round trips of 70 ms |
+
 ## Removing a dead host
 
 `host remove` waits for the eviction of validators that do not answer, which took 61 to 68 s. Forgetting them at once would be faster, but the command would return while they still count in
 every quorum, and a second removal would be judged on the wrong roster. A proposer could be told to evict at once; that is a new kind of roster change, and was not built.
 While it waits, the dead nodes use up churn's `--max-down`.
 
+## What grew
+
+**The address book.** A silent peer's entry was kept for an hour, so that the sides of a long partition find each other again, and every drain leaves one.
+In a first hour of churn (10 million transfers, 1,000/s, the engine from before the owned ballot) the stored book peaked at 18, 21 and 33 KB in the three thirds, and failed the script's check.
+
+| Option | Verdict |
+| --- | --- |
+| Store fewer entries than the book holds | It passes the check and leaves the growth |
+| A shorter expiry | The size still follows the rate of churn, and a majority forgets the minority that it has evicted |
+| Delete a validator when it leaves the roster | A node that synced later never saw it leave, and gossips it back. It needs tombstones |
+| **Keep as many silent non-members as there are members** | Chosen. An evicted minority is smaller than the roster, so it fits. Only a node that serves reads trusts its roster |
+
+**An archive's descriptors.** The first hour had hidden this behind the sockets of its short chain. On 100 million transfers an archive held 308 descriptors, 269 of them history
+segments, and gained 48 an hour. That is within the script's 25%, but under a limit of 1,024 the node's files have 320, or seven hours of load.
+Only the newest 24 segments now stay open, and an older one is opened for each read. A cache of descriptors would not help, because a look-up visits every segment in order.
+`BenchmarkFindNonceUse` on 50 million transfers, on tmpfs, alternately:
+
+| Look-up, µs | All open | 24 open |
+| --- | --- | --- |
+| Recent | 67, 73, 84 | 56, 77, 81 |
+| Random | 210, 229, 248 | 779, 816, 821 |
+| Absent | 162, 182, 171 | 1,335, 1,371, 1,199 |
+
+That cost falls only on archives, and only for transfers over 9 million back.
+
 ## An hour of churn
 
-`scripts/faults/fleet.py --transfers 10000000 --rate 1000` ran ten validators on ten agents for an hour, on three cores that other tests also used. That is a tenth of the
-chain and a fifth of the load that the script defaults to, and the validators ran the engine from before the owned ballot.
+`scripts/faults/fleet.py` ran ten validators on ten agents, on seven cores of a 32-core AMD EPYC virtual machine. Its chain of 100 million transfers took 6 minutes to
+generate. Three runs were ended early:
+
+| After | Why |
+| --- | --- |
+| 7 minutes | The archive's descriptors grew |
+| 11 minutes | The script killed a host only while two others held the whole history. A copy takes about 15 minutes, so it would never have killed one. It now kills an archive while one other is complete, and fails unless all four kinds of replacement occur. It no longer removes the sole complete archive, or one that is backfilling |
+| 3 minutes | Churn drained an archive whose copy was under way. Its only source was restarting, so its status showed no backfill. Churn now looks at the heights that each archive holds |
+
+The fourth passed every check, at 5,000 transfers/s and a load average of 12 to 101:
 
 | | Result |
 | --- | --- |
-| Churn | 264 joins, 235 drains, 322 restarts and 310 crashes. None failed, and one join was abandoned with its host |
-| Hosts | 24 replaced, 8 of them killed first and 12 with an archive. A removal took 4 to 9 s, or 63 to 67 s for a dead host |
-| Load | 3,636,783 transfers, none pending. p99 230 ms, slowest 710 ms |
-| Audit | Passed, on 277 nodes. It replayed the transfers from height 20,288, and so not the generated ones. P4 was unchecked |
-| Peaks in each third of the hour | Node memory 156, 153 and 161 MiB; descriptors 92, 99 and 95; the operator's state files 23 KiB throughout |
-| **Not flat** | The stored address book: 18, 21 and 33 KB. The event log grew to 609 KiB, and rotates at 4 MiB |
+| A fresh node, three times | Served after 0.8, 0.9 and 0.9 s, and voted after 4.1, 4.2 and 4.4 s |
+| Churn | 232 joins, 206 drains, 320 restarts and 317 crashes. None failed, and one crash was abandoned with its host. 724 turns were skipped, since one node may be down at a time |
+| Hosts | 23 replaced: 12 killed, two of them with an archive, and 11 removed alive, one with an archive. A removal took 4 to 8 s, or 59 to 71 s for a dead host |
+| Load | 18,177,047 transfers, none pending. p50 82 ms, p99 143 ms, slowest 513 ms |
+| Audit | Passed, on 245 nodes and all 236,501 heights. It replayed the transfers from height 200,512, and so few of the generated ones. P4 was unchecked |
+| Peaks in each third | Node memory 166, 167 and 168 MiB; descriptors 91, 95 and 96; the stored address book 7.5, 7.4 and 7.6 KB; the operator's state files 24, 24 and 23 KiB |
+| The event log | It grew to 587 KiB. It rotates at 4 MiB and keeps eight files, so it levels off after about two days |
 
 ![Resources over the hour](changing-fleet.png)
 
-The script's check of the address book failed. A silent peer's entry is kept for an hour, so that the sides of a long partition find each other again, and every join and
-drain leaves one. It should level off after that hour, but no run has been long enough to show it. Deleting the entry of a validator that has left the roster would bound it sooner.
-
-On a generated chain of 100 million transfers, with six validators on one machine and 1,000 transfers/s, three fresh nodes served after 1.0 s and voted after 4.4 to 4.8 s.
+The audit's verdict took 10 minutes after the load had ended, with no output while it read the 3 GB of results. An archive copied 160 to 330 blocks a second, below its
+throttle of 390, since churn keeps restarting it and its source.
