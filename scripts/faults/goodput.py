@@ -28,7 +28,7 @@ def measure_goodput(network: harness.Network, rate: int, seconds: int) -> harnes
 
 
 def main() -> None:
-    arguments = harness.parse_arguments(__doc__, nodes=24, validator_cores=2, capacity=6000, seconds=20)
+    arguments = harness.parse_arguments(__doc__, nodes=24, validator_cores=2, capacity=9600, seconds=20)
     cores, output_directory, curve = sorted(os.sched_getaffinity(0)), arguments.output_directory, []
     for factor in LOAD_FACTORS:
         # Each load gets a new network, since a replay first resends what an earlier one left pending.
