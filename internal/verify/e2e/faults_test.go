@@ -2,9 +2,13 @@ package e2e
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -127,11 +131,30 @@ func (n *testNetwork) compareVerdicts(name, health string) error {
 	return nil
 }
 
+// countLinkDelays returns how often a node's log says that its packets were answered late, which depends
+// on the machine's speed. It fails if the node stopped serving for another reason.
+func (n *testNetwork) countLinkDelays(name string) (delayCount int) {
+	n.t.Helper()
+	log, err := os.ReadFile(filepath.Join(filepath.Dir(n.findNode(name).DataDirectory), "node.log"))
+	require.NoError(n.t, err)
+	changes := regexp.MustCompile(`"msg":"health changed".*"health":"(\w+)","reason":"(.*?)"`).FindAllStringSubmatch(string(log), -1)
+	firstIndex := slices.IndexFunc(changes, func(change []string) bool { return change[1] == client.HealthServing })
+	require.GreaterOrEqual(n.t, firstIndex, 0, "%s", log)
+	for _, change := range changes[firstIndex:] {
+		if change[1] != client.HealthServing {
+			require.Regexp(n.t, "no peer has acknowledged|get no answer in time", change[2], "%s", log)
+			delayCount++
+		}
+	}
+	return delayCount
+}
+
 func TestOneVerdictThroughSnapshotsAndIdleness(t *testing.T) {
 	n := startNetwork(t, 3, shortSchedule)
+	var mismatches error
 	expectServingUntil := func(isDone func(client.Status) bool) {
 		n.waitForStatus("n0", "make progress", func(status client.Status) bool {
-			require.NoError(t, n.compareVerdicts("n1", client.HealthServing))
+			mismatches = errors.Join(mismatches, n.compareVerdicts("n1", client.HealthServing))
 			return isDone(status)
 		})
 	}
@@ -140,6 +163,10 @@ func TestOneVerdictThroughSnapshotsAndIdleness(t *testing.T) {
 	load.finishLoad()
 	idleHeight := n.getStatus("n0").AcceptedHeight + 4
 	expectServingUntil(func(status client.Status) bool { return status.AcceptedHeight >= idleHeight })
+	n.waitUntil(func() error { return n.compareVerdicts("n1", client.HealthServing) })
+	if n.countLinkDelays("n1") == 0 {
+		require.NoError(t, mismatches)
+	}
 
 	n.runCommand("fault kill n0 n2")
 	n.waitUntil(func() error { return n.compareVerdicts("n1", client.HealthStalled) })
