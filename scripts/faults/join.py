@@ -11,9 +11,9 @@ import harness
 
 
 def has_chain_digest(node: harness.Document, reference: harness.Document) -> bool:
-    """Reports whether node's state digest is the one that reference's chain carries 32 blocks later."""
+    """Reports whether node's state digest is the one that reference's chain carries at the same height."""
     status = harness.get_status(node)
-    height = status["accepted_height"] + 32
+    height = status["accepted_height"]
     deadline = time.time() + 30
     while time.time() < deadline:
         code, block = harness.request_json(f"{reference['api_url']}/v1/blocks/{height}?min_height={height}", timeout=5)
