@@ -114,3 +114,32 @@ In the second run they had 225, 239, 370, 622 and 233 ms, and the snapshot's own
 figures are single stalls. Each came within about a second of a snapshot of the 39,000/s network on the same disk, which prunes 360 MB of log.
 Transfers over 400 ms also came in ten bursts outside the windows. The third run, with nothing else on the disk, shows no effect
 of a snapshot at all, which points at the shared machine.
+
+## Release 1's results
+
+These were the manual's figures for release 1, on all 32 cores.
+
+| Script | Network | Result | Load average |
+| --- | --- | --- | --- |
+| `join.py` | 40 validators, 5,000/s, a chain of 50 million transfers | `add` takes 4.7 to 5.1 s, and 8.7 s for 20 nodes. An archive backfills 175,000 transfers/s | 44 to 137 |
+| `join.py --transfers 5000000` | The same, with 5 million | 4.6 to 5.0 s, and 9.3 s for 20 nodes | 4 to 14 |
+| `turnover.py` | 40 validators, 1,000/s | All are replaced in 36 s, and the slowest transfer takes 0.38 s. Old nonces keep their outcomes | 7 to 11 |
+| `growth.py` | 1 to 100 to 3 validators, 200/s | 79 s up and 55 s down. The slowest transfer takes 0.81 s | 4 to 11 |
+| `minority.py` | 4 of 12 cut off for 5 minutes, and 4 added to them, 1,000/s | They accept nothing, are evicted within 74 s, and vote 6 to 15 s after healing | 7 to 34 |
+| `disks.py` | 12 validators, 1,000/s | With an empty, old or damaged disk, a node catches up, then answers within 2.0 s and votes within 5.6 s | 11 to 32 |
+| `snapshots.py` | 12 validators, 5,000/s | p99 is 294 ms during five snapshots and 281 ms outside | 7 to 34 |
+| [Three replays](#memory-and-disk-over-50-million-transfers) | 4 validators, 39,000/s, 50 million transfers | A validator peaks at 414 MiB of memory and, unless it is an archive, 885 MiB of disk | 7 to 95 |
+
+## The same scripts on the one-step engine
+
+Up to four ran at once, each pinned to a few of seven cores. The manual has the last run of each.
+
+| Script | Cores | Result |
+| --- | --- | --- |
+| `turnover.py` | 3 | Pass |
+| `growth.py` | 3 | **P3 failed:** 5.5 s at the slowest. 100 validators starved the sender, which was up to 5.1 s late |
+| `growth.py` | 7 | Pass |
+| `minority.py`, `snapshots.py`, `disks.py`, `join.py` | 1 to 3 | **No verdict:** the disk was full for half a minute, which ended each audit and stalled `join.py`'s chain. Before that, `snapshots.py` had a p99 of 345 ms during three snapshots and 251 ms outside, a **miss**, beside the audit of another network on the same disk. `minority.py` on one core had a slowest transfer of 4.9 s, with a sender 3.9 s late |
+| `minority.py`, `snapshots.py`, `disks.py` | 3, 3, 1 | Pass |
+| `join.py --transfers 5000000` | 4 | **P3 failed** at 9.2 s, with a sender 4.8 s late, and the batch took 16.8 s. The digest check failed too, because the script still compared with the block 32 heights later, as under rule version 1 |
+| `join.py --transfers 5000000` | 7 | **Miss:** the batch took 12.5 s, 2.45 times one node. The sender was up to 1.0 s late, so 64 validators at 5,000/s probably exceed seven cores; no run on more cores has confirmed that |
