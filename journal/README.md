@@ -42,4 +42,4 @@ their day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [simulator-cost-model](simulator-cost-model.md) | Simulated machines with a CPU, and their calibration |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | Findings from reading the code, and from checking each promise from outside |
 | | [flaky-tests](flaky-tests.md) | Finding the tests that depend on timing |
-| | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md), [dense-runs](dense-runs.md) | Every run on real processes, failures included |
+| | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md), [dense-runs](dense-runs.md), [one-machine-runs](one-machine-runs.md) | Every run on real processes, failures included |

@@ -3,8 +3,8 @@
 ## Problem
 
 The goal is 0.3 of one `crypto/ed25519` verification for each transfer, at 40 validators and 10,000/s.
-The `baseline` tag took 0.46 to 0.71. [docs/performance.md](../docs/performance.md) has the alternating runs and
-describes the two machines: a quiet Zen 3 without AVX-512 IFMA, and a busy Zen 5 with it.
+The `baseline` tag took 0.46 to 0.71. [one-machine-runs](one-machine-runs.md) has the alternating runs.
+There were two machines: a quiet Zen 3 without AVX-512 IFMA, and a busy Zen 5 with it.
 
 With the IFMA verifier and burst polling in place, the Zen 5 machine took 14.9 µs. `perf record -g` over all 40
 processes showed 21% in context switches, 18% in signatures, 12% in clearing new pages, and 8% in spin
