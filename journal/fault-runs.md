@@ -156,3 +156,85 @@ at most one core of a simulator at the lowest priority. Every check passed.
 | `promises.py --seed 11` | 6 to 25 | Slowest 1,509 ms. Run 10 in [promise-check.md](promise-check.md) |
 | `partition.py --split sites` | 4 to 6 | Nothing accepted during the cut; resumed in 0.53 s; 112,799 pending transfers answered in 6.45 s; slowest covered transfer 361 ms |
 | `stop.py --rate 5000` | 9 to 16 | p99 695 ms; slowest 1,108 ms, where `a72b2b7` had 819. The seeds differ, and the difference was not traced. At most 414 queries a second over 10 s |
+
+## The figures that release 1 published
+
+### Stopping 20% at once
+
+`stop.py`: 100 validators (load average 8 to 16). The 20 stopped are the proposer, its first backup and all 18 collectors; `--roles`
+chooses others. The limit for every conflict-free transfer, including those in flight, is 2 s.
+
+| Transfers/s | Signal | p99, ms | Slowest, ms |
+| --- | --- | --- | --- |
+| 2,000 | SIGSTOP | 700 | 942 |
+| 2,000 | SIGKILL | 710 | 922 |
+| 5,000 | SIGSTOP | 695 | 1,108 |
+
+The script also checks that no validator exceeds its query rate by more than 78 queries in any interval: 65 that it may save up, and 13 for the age of a status.
+
+### Partitions
+
+`partition.py`: 30 validators at 2,000 transfers/s, cut for 60 s. No side without a quorum accepted a block with a transfer sent
+after the cut, and every transfer got its answer. Times run from the `fault heal` command.
+
+| `--split` | During the cut | Every node accepts again (limit 3 s) | Last pending transfer answered | Load average |
+| --- | --- | --- | --- | --- |
+| `halves` | Both sides stall | 0.45 s | 6.6 s, of 112,809 | 14 to 32 |
+| `sites` | All three stall | 0.53 s | 6.5 s, of 112,799 | 4 to 6 |
+| `one-site` | That site stalls. Clients fail over, and the slowest transfer takes 547 ms | 1.49 s | 0.4 s, of 389 | 17 to 25 |
+
+### A long stall
+
+`soak.py`: 20 validators with `--proposers 3` at 5,000 transfers/s for 20 minutes, split three ways for the middle five. These figures
+are from a shorter run, `--seconds 420 --stall-seconds 180` (load average 19 to 36). All five promises pass. The backlog of 900,000
+transfers cleared in 50 s, and from 3 s after healing no new conflict-free transfer took over 1,807 ms.
+
+| On any validator | Peak | Limit |
+| --- | --- | --- |
+| Resident memory | 231 MiB | 512 MiB |
+| Disk, except on an archive node | 307 MiB | 1 GiB |
+| Undecided blocks | 14 | 256 |
+| Pending transfers | 6,145 | 8,192, or 6,144 without a quorum; then 429 |
+| Pooled transfers | 42,304 | 65,536 in release 1, and now 32,768 |
+
+![Height, memory, undecided blocks and pools over 7 minutes](soak.svg)
+
+### Overload
+
+`overload.py`: 12 validators are offered 120,000 transfers/s for 15 s, three times the chain's capacity (load average 9 to 13).
+The height rose by 8 to 10 every second, at 37,554 accepted transfers/s, and 267,127 submissions were refused with the transfer
+stream's equivalent of 429. The client held the excess, so the slowest transfer took 45 s. All 1,800,000 got an answer, and every
+answer matched the chain after SIGKILL of all validators.
+
+### Crashes during checkpoints
+
+`checkpoints.py`: 7 validators with `--proposers 3` at 20,000 transfers/s for 2 minutes (load average 5 to 29). All are killed whenever
+one begins to write a [checkpoint](../docs/storage.md), which happened 46 times. All 2,400,000 transfers got an answer that matches the chain, and
+no disk but an archive's passed 329 MiB.
+
+### Reads after a restart
+
+`restart.py`: 20 validators at 2,000 transfers/s (load average 14 to 20). Each killed node is polled every 2 ms from its start. It
+answered only 503 before its first read.
+
+| Killed | Highest height seen before the start | Lowest first read | Slowest first read |
+| --- | --- | --- | --- |
+| One node, started at once | 52 | 56 | 0.32 s |
+| One, for 5 s | 146 | 154 | 0.86 s |
+| Four, for 10 s | 293 | 300 | 0.82 s |
+| One, started behind a partition that heals after 5 s | 372 | 428 | 5.82 s |
+| All 20 | 470 | 471 | 0.69 s |
+| One, for 70 s, past its eviction timeout | 1,197 | 1,211 | 1.50 s |
+
+### Churn
+
+`churn.py`: 100 validators at 1,000 transfers/s for 30 minutes, with one action a second. These figures are from a shorter run,
+`--seconds 210` (load average 23 to 66). All 54 joins, 45 drains, 56 restarts and 55 crashes completed. Conflict-free transfers took
+387 ms at the median, 558 ms at p99 and 1,009 ms at most. `audit --follow` passed P1, P2, P3 and P5 over 154 nodes and 165 first reads.
+It reports P4 as `unchecked`, because churn never costs the quorum.
+
+## After the rewrite of the engine
+
+docs/fault-tests.md has one run of `stop.py` (twice), `partition.py` (twice), `restart.py` and `overload.py` at `11545cb`, on eleven cores. All six passed at the first attempt.
+`soak.py` (9 validators, 60 s) and `churn.py` (20 validators, 40 s) ran only as short trials on three cores, and passed. Two other trials crashed:
+`stop.py` on sites too small to have collectors, which is fixed, and `checkpoints.py` with three validators, since it needs one that is not an archive.

@@ -202,3 +202,30 @@ No run found a lost or wrong final answer, two winners, two chains or a stale re
   whose successor opened late. Ten such kills at 1,000 transfers/s did not reproduce it: the slowest transfer took 1,227 ms.
 - **K.** One batch of 20, scheduled 0.2 s after 80% served again, took 2,026 ms. The client spent 380 ms of that on a node that was still catching up.
 - **L, the recorder.** The last block held only a rejected transfer, so there was no accepted one to repeat. With an earlier block, the same record passes.
+
+## After the last engine changes
+
+A model that wrote none of the engine compared the schedule with the fault model again, and added five phases at its end. No limit, rate or earlier phase changed.
+
+| Promise | Covered by |
+| --- | --- |
+| Any number may come back with a truncated or damaged data directory | New phase: 5 of 25, with the proposer, restart with a cut log or a wrong byte. Their logs show new keys and quarantined files |
+| Packets may be lost | New phase: 1% loss at every node, with P3 in force |
+| A validator with a sick link delays nobody else | Three new phases: a fifth, with the proposer, get 400 ms and 10% loss, then receive nothing, then send nothing. The recorder has no timeout for a slow node, so its timed transfers avoid those nodes |
+| A wrong signature check, a sick disk or core, wrong clocks, duplicated and reordered packets | Only the simulator |
+| Another encoding | Only `TestSnapshotsOfAnotherReleaseAreReplacedUnderTheSameKey` and the state-sync tests |
+| One client's traffic does not delay another's accounts; the nonce window | Not by the recorder, which has no CPU to spare for a flood. `TestTransfersBeyondTheWindow…` and the API's tests check it without a time limit |
+| Power loss | As before: not by SIGKILL |
+
+The two checks that nobody had reviewed match docs/api.md. A transfer that a stream leaves unanswered, or that is `pending` in a 503, still counts in
+`check_latency` and `check_one_winner`.
+
+| Run | Commit | Seed | Proposers | Load average | Transfers | Latency | Lag | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Trial: 20 validators, 300/s, three cores | `f2a0abe` | 1 | 1 | 19 to 29 | 83,165 | 152 / 477 / 925 | 27 | Passed |
+| 17 | `2baf85c` | 1 | 3 | 14 to 25 | 498,110 | 265 / 608 / 1,218 | 52 | Passed |
+| 18 | `11545cb` | 2 | 1 | 17 to 45 | 461,828 | 145 / 416 / 835 | 36 | Passed |
+| 19 | `11545cb` | 3 | 3 | 10 to 28 | 500,385 | 261 / 500 / 1,003 | 28 | Passed |
+
+Runs 17 to 19 had eleven cores, against six for runs 11 to 16. Run 17 has run 12's seed, and its slowest transfer after the kill of a fifth took 1,218 ms instead of 2,597.
+The extra cores may account for part of that.
