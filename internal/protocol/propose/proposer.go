@@ -42,6 +42,8 @@ type Proposer struct {
 	offers   []offer
 	watch    watch
 	arrivals arrivals
+	// Until suspendedUntil, the racers take turns.
+	suspendedUntil time.Duration
 }
 
 // Parts are what a Proposer reads and draws on.
@@ -110,7 +112,7 @@ func (p *Proposer) chooseParent() (parent *consensus.Node, isDue bool) {
 	if parent == nil || rank < 0 || p.last != nil && p.last.Block.Parent == parent.ID && p.chain.FindNode(p.last.ID) != nil {
 		return nil, false
 	}
-	if p.isRacing() && rank == 0 && p.defersSmallBlock(parent) {
+	if p.isRacing() && rank == 0 && (p.yieldsToBetterRacer(parent) || p.defersSmallBlock(parent)) {
 		return nil, false
 	}
 	workSince, hasWork := p.forwarder.GetWork()

@@ -90,3 +90,32 @@ func (p *Proposer) defersSmallBlock(parent *consensus.Node) bool {
 	busyAt, _ := p.getRacingTimes(parent)
 	return parent != p.chain.GetTip() || !p.step.AwaitDeadline(busyAt+p.peers.GetBlockInterval()/2)
 }
+
+// A large roster suspends its race while it is short of validators or of CPU. A quorum then needs most of
+// the remaining votes, so rivals split ballot after ballot, and each costs its relay and its sync.
+const (
+	minSuspendedRoster = 100
+	// The race is suspended once maxMissingShare of the roster is suspected, or of the queries unanswered.
+	maxMissingShare = 0.125
+	// It resumes after suspensionTime, in which returning validators catch up.
+	suspensionTime = 3 * time.Second
+)
+
+// yieldsToBetterRacer reports whether the race is suspended, and a racer with a better position has
+// proposed a child of parent or still has time to.
+func (p *Proposer) yieldsToBetterRacer(parent *consensus.Node) bool {
+	span := p.peers.GetSpan()
+	missingShare := max(1-float64(span.LiveCount)/float64(span.Size), p.peers.GetLossShare())
+	if span.Size >= minSuspendedRoster && (missingShare >= maxMissingShare || p.chain.GetDecisionTime() > proposer.GetTargetDecisionTime(p.step.Parameters)) {
+		p.suspendedUntil = p.step.Now + suspensionTime
+	}
+	if p.step.Now >= p.suspendedUntil {
+		return false
+	}
+	if parent != p.chain.GetTip() || p.chain.HasUncheckedChild(parent) {
+		return true
+	}
+	busyAt, _ := p.getRacingTimes(parent)
+	betterCount := p.getPosition(parent.Height+1) - snow.StarvedPosition - 1
+	return betterCount > 0 && !p.step.AwaitDeadline(busyAt+time.Duration(betterCount)*proposer.RacingInterval)
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/message"
 )
 
@@ -25,5 +26,20 @@ func TestRacerWithFewTransfersLetsItsRivalsGoFirst(t *testing.T) {
 		require.Equal(t, expectsDelay, b.proposer.defersSmallBlock(tip))
 		b.Now += b.Peers.GetBlockInterval() / 2
 		require.False(t, b.proposer.defersSmallBlock(tip), "no rival has proposed")
+	}
+}
+
+func TestLargeRosterSuspendsItsRaceWhileAFifthIsMissing(t *testing.T) {
+	for rosterSize, expectsSuspension := range map[int]bool{20: false, 200: true} {
+		b := newBackup(t, rosterSize)
+		yields := func() bool { return b.proposer.yieldsToBetterRacer(&consensus.Node{}) }
+		b.PassTime(time.Second, rosterSize)
+		require.False(t, yields())
+		b.PassTime(time.Second, rosterSize*4/5)
+		require.Equal(t, expectsSuspension, yields())
+		b.PassTime(time.Second, rosterSize)
+		require.Equal(t, expectsSuspension, yields())
+		b.PassTime(suspensionTime, rosterSize)
+		require.False(t, yields())
 	}
 }
