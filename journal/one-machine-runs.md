@@ -18,11 +18,15 @@ Today's `scripts/measure-load.sh` for both builds, alternately with the [baselin
 | --- | --- | --- | --- | --- | --- |
 | `250 2000 10` | Baseline | 1,343, 995, 827 | 2,206, 1,340, 1,201 | 72.4, 68.9, 68.7 | 823, 841, 845 |
 | | `6be8fd3` | 192, 182, 189 | 285, 278, 287 | 27.7, 26.6, 25.7 | 257, 256, 253 |
+| | Baseline, second series | 1,206, 730, 785 | 2,073, 939, 969 | 71.3, 65.4, 67.6 | 824, 864, 865 |
+| | `8bd67d7`, the final engine | 192, 189, 186 | 288, 283, 278 | 28.1, 24.2, 25.2 | 256, 253, 253 |
 | `60 10000 10` | Baseline | 447, 389, 387 | 629, 473, 470 | 38.5, 36.8, 37.8 | 1,061, 1,113, 1,118 |
 | | `6be8fd3` | 182, 188, 188 | 266, 271, 276 | 12.3, 11.9, 12.0 | 396, 397, 398 |
+| | Baseline, second series | 375, 374, 384 | 456, 457, 467 | 35.5, 35.6, 35.9 | 1,127, 1,133, 1,130 |
+| | `8bd67d7`, the final engine | 181, 183, 181 | 261, 263, 258 | 11.5, 11.0, 11.1 | 396, 397, 397 |
 
-With 250 validators the baseline saturates the machine, delays the load generator, and failed the audit in its first run. Steal was 7, 5 and 2% for the baseline, and 4, 0.6 and 0.2% for `6be8fd3`.
-Between `6be8fd3` and `11545cb` the p50 of `60 10000 10` rose by about 8 ms, and the CPU time fell by about 1 µs. Those runs did not alternate, and the cause was not isolated.
+With 250 validators the baseline saturates the machine, delays the load generator, and failed the audit in the first run of each series. Steal was 7, 5 and 2% for the baseline, and 4, 0.6 and 0.2% for `6be8fd3`.
+In the second series it was at most 3%. The p50 of `60 10000 10` at `11545cb` is 13 ms above that at `8bd67d7`. Each series had a new virtual machine, and the cause was not isolated.
 
 ## Goodput
 
