@@ -72,3 +72,20 @@ change before the run's last loss had been excused, and one that happened not to
 **A join waited for a minute** (`chaos` 17388, one of 18,000). A rolled-back proposer rejected its own logged block and demoted itself. It then took its only peer for the
 proposer, and looked for a successor among the backups alone, so it never handed over. That peer had restarted, and kept following it. The joiner agreed with the first, and sent
 its request to the one that proposed nothing. A proposer now hands over to the first in rank too, and a request also goes to the successor that the tip names.
+
+### A restore beyond the simulator's own limit
+
+One of 100,566 seeds stalled (`chaos` 93485, `--max-nodes 20`, three validators, depth 12). n0 lost its key at 1.25 s. Block 15 admitted its new key from height 27 on, so
+heights up to 26 needed both n1 and n2. At 3.535 s the disks of n0, n1 and n2 had accepted heights 20, 24 and 26. Then n2 got a disk of height 25 and took a new key.
+No disk now recorded the acceptance of height 26, and one of that height's three keys was left. Every node reported the stall, and none gave a wrong answer.
+
+The engine must stall here: n1 alone cannot tell that height 26 was decided, and new keys cannot vote at an old height. This is the case for `recover`. The fault was in the draw.
+`canLose` checked the rosters from the greatest acknowledged height on, here from 27, although the disk that it was about to replace held the only record of height 26.
+
+| Option | Why not, or why |
+| --- | --- |
+| Let `needsRecover` excuse the stall | It loosens the verdict, and the draw would still break its documented limit |
+| **Also check the rosters above the greatest height on the other disks** | The verdict is unchanged, and only losses that leave such a height without a quorum are no longer drawn |
+
+The seed now passes because that restore is not drawn, which says nothing new about the engine. `TestCanLoseCountsHeightsThatOnlyTheTargetHasAccepted` fails with the old rule.
+`recover` was not run on this state, since the simulator does not model it. A loss that `loseDisks` draws beyond the limit on purpose can still produce the same state, and would be reported as a stall.

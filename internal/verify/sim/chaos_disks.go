@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 )
 
 // An undetected restore may hit one in forgetfulDivisor of a roster, and one node of a roster of
@@ -129,9 +130,24 @@ func (c *chaos) canForget(candidate forgottenRange) bool {
 }
 
 // canLose reports whether every known roster keeps a quorum of intact, staying keys without target's.
-// Past that point, only an operator's recover can restart the chain.
+// Past that point, only an operator's recover can restart the chain. A height that only target's disk
+// has accepted must be decided again, so its roster counts too.
 func (c *chaos) canLose(target *node) bool {
-	members, nextHeight := c.checker.getRoster(), c.checker.acknowledgedHeight+1
+	acknowledgedHeight, survivingHeight := c.checker.acknowledgedHeight, uint64(0)
+	for _, n := range c.nodes {
+		if n != target && !n.hasLeft {
+			survivingHeight = max(survivingHeight, n.disk.acceptedHeight)
+		}
+	}
+	if survivingHeight < acknowledgedHeight && !c.keepsQuorumWithout(target, c.checker.rosters[survivingHeight], survivingHeight+1) {
+		return false
+	}
+	return !target.mustDrain && c.keepsQuorumWithout(target, c.checker.getRoster(), acknowledgedHeight+1)
+}
+
+// keepsQuorumWithout reports whether members has a quorum of intact, staying keys other than target's
+// at every height from nextHeight on.
+func (c *chaos) keepsQuorumWithout(target *node, members *roster.Roster, nextHeight uint64) bool {
 	for _, span := range members.ListSpans(nextHeight) {
 		intactCount := 0
 		for _, validator := range members.ListMembers(max(span.From, nextHeight)) {
@@ -144,5 +160,5 @@ func (c *chaos) canLose(target *node) bool {
 			return false
 		}
 	}
-	return !target.mustDrain
+	return true
 }

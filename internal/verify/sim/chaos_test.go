@@ -51,6 +51,30 @@ func TestNeedsRecover(t *testing.T) {
 	}
 }
 
+// Block 1 replaces the lost key of n0 from height Depth+1 on. Until then the quorum is n1 and n2,
+// and n2 has accepted height Depth.
+func TestCanLoseCountsHeightsThatOnlyTheTargetHasAccepted(t *testing.T) {
+	parameters := chain.DefaultParameters()
+	for peerHeight, expected := range map[uint64]bool{parameters.Depth - 1: false, parameters.Depth: true} {
+		cluster, err := NewCluster(1, 3, parameters)
+		require.NoError(t, err)
+		c := &chaos{Cluster: cluster}
+		c.nodes[0].replaceKey()
+		for height := uint64(1); height <= parameters.Depth; height++ {
+			block := &chain.Block{}
+			block.Height, block.ID[0] = height, byte(height)
+			if height == 1 {
+				block.Changes = []chain.RosterChange{{Kind: chain.Join, Validator: c.nodes[0].getValidator()}}
+			}
+			c.checker.noteBlock(block)
+			c.checker.extendChain(block)
+		}
+		c.checker.acknowledgedHeight = parameters.Depth
+		c.nodes[1].disk.acceptedHeight, c.nodes[2].disk.acceptedHeight = peerHeight, parameters.Depth
+		require.Equal(t, expected, c.canLose(c.nodes[2]), "n1 has accepted height %d", peerHeight)
+	}
+}
+
 // Five of twelve keys are lost, and block 1 evicts a validator whose key is intact.
 func TestChangeThatIgnoresAnEarlierKeyLossIsAViolation(t *testing.T) {
 	for proposedAt, isViolation := range map[time.Duration]bool{maxDetectionTime: false, maxDetectionTime + 1: true} {
