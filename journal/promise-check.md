@@ -226,6 +226,8 @@ The two checks that nobody had reviewed match docs/api.md. A transfer that a str
 | 17 | `2baf85c` | 1 | 3 | 14 to 25 | 498,110 | 265 / 608 / 1,218 | 52 | Passed |
 | 18 | `11545cb` | 2 | 1 | 17 to 45 | 461,828 | 145 / 416 / 835 | 36 | Passed |
 | 19 | `11545cb` | 3 | 3 | 10 to 28 | 500,385 | 261 / 500 / 1,003 | 28 | Passed |
+| 20 | `94969a6` | 4 | 3 | 3 to 17 | 504,406 | 259 / 473 / 1,603 | 48 | Passed |
 
-Runs 17 to 19 had eleven cores, against six for runs 11 to 16. Run 17 has run 12's seed, and its slowest transfer after the kill of a fifth took 1,218 ms instead of 2,597.
+Run 20 follows later changes to the race's pace. Its slowest transfer came while a fifth received nothing, and was not traced.
+Runs 17 to 20 had eleven cores, against six for runs 11 to 16. Run 17 has run 12's seed, and its slowest transfer after the kill of a fifth took 1,218 ms instead of 2,597.
 The extra cores may account for part of that.
