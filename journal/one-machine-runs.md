@@ -1,12 +1,13 @@
 # Runs on one machine
 
 [docs/performance.md](../docs/performance.md) has the method and the current figures. This lists the commit of each, and every run of an earlier build. Unless stated, the machine is an otherwise idle
-32-core AMD EPYC (Zen 3, no AVX-512 IFMA). Steal is the time that its virtual CPUs waited for the host, as a share of the CPU time that they used. It varied from 0.1% to 122% within half an hour.
+32-core AMD EPYC (Zen 3, no AVX-512 IFMA). Steal is the time that its virtual CPUs waited for the host, as a share of the CPU time that they used. It varied from 0.1% to 145% within an hour.
 
 | Current figures | Commit |
 | --- | --- |
 | Latency, cost and stages, alternately with release 1 (`49ffe45`) | `11545cb` |
 | Goodput, partition, idle, commands, `demo` | `eaddc85`, with the same engine |
+| The last series of `250 2000 10`, and the further partition runs | `94969a6`, after `464995a` and `55a7648` changed races and pacing. Nothing else was repeated, and nothing ran after `2a92c08` |
 | Signatures on Zen 3 | `c6a6924`, with the same verifier |
 | Signatures on Zen 5 | An earlier build; [signature-verification](signature-verification.md) |
 
@@ -19,11 +20,11 @@ Today's `scripts/measure-load.sh` for both builds, alternately with the [baselin
 | `250 2000 10` | Baseline | 1,343, 995, 827 | 2,206, 1,340, 1,201 | 72.4, 68.9, 68.7 | 823, 841, 845 |
 | | `6be8fd3` | 192, 182, 189 | 285, 278, 287 | 27.7, 26.6, 25.7 | 257, 256, 253 |
 | | Baseline, second series | 1,206, 730, 785 | 2,073, 939, 969 | 71.3, 65.4, 67.6 | 824, 864, 865 |
-| | `8bd67d7`, the final engine | 192, 189, 186 | 288, 283, 278 | 28.1, 24.2, 25.2 | 256, 253, 253 |
+| | `8bd67d7`, the engine of `11545cb` | 192, 189, 186 | 288, 283, 278 | 28.1, 24.2, 25.2 | 256, 253, 253 |
 | `60 10000 10` | Baseline | 447, 389, 387 | 629, 473, 470 | 38.5, 36.8, 37.8 | 1,061, 1,113, 1,118 |
 | | `6be8fd3` | 182, 188, 188 | 266, 271, 276 | 12.3, 11.9, 12.0 | 396, 397, 398 |
 | | Baseline, second series | 375, 374, 384 | 456, 457, 467 | 35.5, 35.6, 35.9 | 1,127, 1,133, 1,130 |
-| | `8bd67d7`, the final engine | 181, 183, 181 | 261, 263, 258 | 11.5, 11.0, 11.1 | 396, 397, 397 |
+| | `8bd67d7`, the engine of `11545cb` | 181, 183, 181 | 261, 263, 258 | 11.5, 11.0, 11.1 | 396, 397, 397 |
 
 With 250 validators the baseline saturates the machine, delays the load generator, and failed the audit in the first run of each series. Steal was 7, 5 and 2% for the baseline, and 4, 0.6 and 0.2% for `6be8fd3`.
 In the second series it was at most 3%. The p50 of `60 10000 10` at `11545cb` is 13 ms above that at `8bd67d7`. Each series had a new virtual machine, and the cause was not isolated.
@@ -42,7 +43,7 @@ In the second series it was at most 3%. The p50 of `60 10000 10` at `11545cb` is
 | `eaddc85`, three runs | 0% | The current figures, up to 48,000 | 82, 83, 81% |
 
 The script first assumed a capacity of 14,000, more than twice what these cores answered. In the first two builds most of the loss came when the load began: at 35,000/s nothing was answered for 4 s, and little for 10 s.
-`c1066b3` refuses sooner and `50943b1` caches look-ups. With them the capacity measured 9,600, which became the script's default. The peak of the final build is 9% higher, so the highest load is 4.6 times the peak.
+`c1066b3` refuses sooner and `50943b1` caches look-ups. With them the capacity measured 9,600, which became the script's default. The peak at `eaddc85` is 9% higher, so the highest load is 4.6 times the peak.
 
 Two losses remain at three to five times the capacity. The first 2 to 4 s still deliver little, and from then on the rate is about 9,000, which is 14% under the peak.
 
@@ -57,12 +58,13 @@ Two losses remain at three to five times the capacity. The first 2 to 4 s still 
 | `c6a6924` | 0.5% | 1.69 | **2,132** | 4.57 |
 | `15c25b6` | 8% | 1.64 | **3,466** | **5.35** |
 | `eaddc85` | 0.1, 0.2, 0.2% | 1.13, 0.94, 0.87 | 1,999, 1,999, 1,973 | 4.72, 3.91, 4.47 |
+| `94969a6` | 130, 7, 0.1% | **3.29**, 0.85, 1.11 | **6,190**, 1,954, 1,994 | **7.00**, 4.49, 4.11 |
 
-The audit's slowest transfer is close to 2,000 ms in any run that passes, because it also counts the transfers that were sent during the cut and still answered in time. Of those sent from the second of the heal on,
+The audit's slowest transfer is close to 2,000 ms in any run that passes, because it also counts the transfers that were sent during the cut and still answered in time. At `eaddc85`, of those sent from the second of the heal on,
 the slowest took 1,376, 1,014 and 939 ms from sending to the answer.
 
 At `c6a6924` the first new transfers were decided 1.1 s after the heal, but the slowest validators answered those blocks 1.3 s later, while blocks of 4,000 overdue transfers arrived every 140 ms.
-The final build starts the backlog more slowly for the first 1.75 s. It has not run with high steal.
+Since `2d717a7` the backlog starts more slowly for the first 1.75 s.
 
 ## Earlier figures
 
