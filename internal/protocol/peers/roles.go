@@ -70,15 +70,6 @@ func (v *View) GetBlockInterval() time.Duration {
 	return max(proposer.BlockInterval, time.Duration(v.chain.GetTip().GetHeader().IntervalMs)*time.Millisecond)
 }
 
-// LargeRosterSize is the size from which validators wait for their own sampled tests.
-const LargeRosterSize = 500
-
-// IsLargeAndSteady reports whether a large roster has one proposer and no backlog. Its decisions then take
-// as long as its rounds wait, so a pace that followed them closely would slow itself down.
-func (v *View) IsLargeAndSteady() bool {
-	return v.GetSpan().Size >= LargeRosterSize && v.step.Parameters.Proposers == 1 && !v.chain.GetTip().GetHeader().Flags.Has(chain.FlagBacklog)
-}
-
 func (v *View) refreshRoles() {
 	r, tip := &v.roles, v.chain.GetTip()
 	height, incumbent := tip.Height+1, tip.GetHeader().Successor

@@ -44,19 +44,18 @@ func TestSilenceAndRivalsNeverRaiseTheQueryRate(t *testing.T) {
 	}
 }
 
-func TestBacklogLengthensTheHold(t *testing.T) {
-	getHold := func(intervalMs uint16, flags chain.BlockFlags) time.Duration {
+func TestLongerIntervalLengthensTheHold(t *testing.T) {
+	getHold := func(intervalMs uint16) time.Duration {
 		v, poller := newPoller(t, 600)
 		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{IntervalMs: intervalMs, Successor: 1, SuccessorProcess: 1})}))
-		v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{IntervalMs: intervalMs, Proposer: 1, Process: 1, Flags: chain.FlagOwned | flags}))
+		v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{IntervalMs: intervalMs, Proposer: 1, Process: 1, Flags: chain.FlagOwned}))
 		poller.StartRounds(true)
 		_, bodies := v.PopPackets(message.KindQuery)
 		var query message.Query
 		query.Read(bodies[0])
 		return query.Awaited.MaxHold
 	}
-	require.Equal(t, 200*time.Millisecond, getHold(300, chain.FlagBacklog)-getHold(100, chain.FlagBacklog))
-	require.Equal(t, getHold(100, 0), getHold(300, 0), "a large and steady network")
+	require.Equal(t, 200*time.Millisecond, getHold(300)-getHold(100))
 }
 
 func TestQueryIsHeldUntilTheLockIsDurableOrItsTimeIsUp(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/message"
-	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/proposer"
 	"rowena.example/snownet/internal/protocol/readiness"
 	"rowena.example/snownet/internal/protocol/snow"
@@ -34,6 +33,8 @@ const (
 	// Sampling gives way to gossip if it needs over maxSampleFactor times the samples that it needs in
 	// a healthy network, or if over maxLossShare of the queries go unanswered.
 	maxSampleFactor, maxLossShare = 1.25, 0.12
+	// In a roster below minSampledRoster, counted and adopted evidence do not wait for the node's own test.
+	minSampledRoster = 500
 	// lateBlockMargin past the block interval, a round looks for the next block.
 	lateBlockMargin = 30 * time.Millisecond
 )
@@ -65,7 +66,7 @@ func (p *Poller) CanVote(height uint64) bool { return p.gates.CanVote() && p.pee
 func (p *Poller) GetShortcutTime(contest *consensus.Contest) time.Duration {
 	networkHeight, _ := p.gates.GetNetworkHead()
 	isStraggler := networkHeight > contest.Height+2 || !p.gates.CanVote()
-	if isStraggler || p.schedule.usesGossip || p.peers.GetSpan().Size < peers.LargeRosterSize || p.step.Parameters.Evidence == chain.CountedEvidence {
+	if isStraggler || p.schedule.usesGossip || p.peers.GetSpan().Size < minSampledRoster || p.step.Parameters.Evidence == chain.CountedEvidence {
 		return 0
 	}
 	return p.getOverdueTime(contest)
@@ -92,9 +93,6 @@ func (p *Poller) getOverdueTime(contest *consensus.Contest) time.Duration {
 // getLoadDelay returns how much later than usual peers get and verify a block, going by the interval
 // that the load has forced. Rounds that gave up too early would leave the decision to far more queries.
 func (p *Poller) getLoadDelay() time.Duration {
-	if p.peers.IsLargeAndSteady() {
-		return 0
-	}
 	return max(p.peers.GetBlockInterval()-proposer.GetMinInterval(p.step.Parameters), 0)
 }
 
@@ -234,7 +232,7 @@ func (p *Poller) startFirstRounds() bool {
 	for i := range slices.Backward(s.contests) {
 		if contest := &s.contests[i]; contest.UrgentHeight != 0 && contest.HasFirstRound {
 			// In a small roster nothing waits for the test, and the count of an unowned block's locks is as fast.
-			if contest.IsOwned || p.peers.GetSpan().Size >= peers.LargeRosterSize {
+			if contest.IsOwned || p.peers.GetSpan().Size >= minSampledRoster {
 				p.startPoolingRound(contest)
 			}
 			break

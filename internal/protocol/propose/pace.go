@@ -6,7 +6,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/consensus"
-	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/proposer"
 )
 
@@ -19,15 +18,14 @@ const (
 	maxUndecidedBlocks                           = 16
 	minUndecidedTransfers, maxUndecidedTransfers = 3 * chain.MaxBlockTransfers / 2, 3 * chain.MaxBlockTransfers
 	// The interval grows by intervalShare of the time by which decisions exceed half of their target, up to maxInterval.
-	// In a large and steady network it is at most steadyShare of the time to a decision.
-	intervalShare, steadyShare = 0.75, 0.4
-	maxInterval                = 400 * time.Millisecond
+	intervalShare = 0.75
+	maxInterval   = 400 * time.Millisecond
 	// The window of undecided transfers is estimated from one of at least minWindow.
 	minWindow = 1024
 	// For catchUpTime after a stall, a backlog leaves CPU to the validators that are last to resume.
 	catchUpTime = 1750 * time.Millisecond
-	// A large roster's relay has two more hops, which take deepRelayTime for a large block without any queue.
-	deepRelayTime = 100 * time.Millisecond
+	// From deepRosterSize on, the relay has two more hops, which take deepRelayTime for a large block without any queue.
+	deepRosterSize, deepRelayTime = 500, 100 * time.Millisecond
 )
 
 func (p *Proposer) countUndecidedTransfers() (count int) {
@@ -74,9 +72,6 @@ func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
 	decisionTime := min(p.chain.GetDecisionTime(), p.peers.GetQuorumTime()) // The wait for a quorum says nothing about the capacity.
 	excess := max(decisionTime-proposer.GetTargetDecisionTime(p.step.Parameters)/2, 0)
 	target := min(minInterval+time.Duration(intervalShare*float64(excess)), maxInterval)
-	if p.peers.IsLargeAndSteady() {
-		target = min(max(time.Duration(steadyShare*float64(decisionTime)), minInterval), target)
-	}
 	if parent.Block != nil && len(parent.Block.Transfers) > chain.MaxBlockTransfers*15/16 {
 		target = minInterval // A longer interval would not make the blocks any larger.
 	}
@@ -93,7 +88,7 @@ func (p *Proposer) estimateWindow() (window int, isKnown bool) {
 	if decisionTime > p.peers.GetQuorumTime() {
 		return 0, false
 	}
-	if p.peers.GetSpan().Size >= peers.LargeRosterSize {
+	if p.peers.GetSpan().Size >= deepRosterSize {
 		targetTime += deepRelayTime
 	}
 	scale := math.Pow(float64(targetTime)/float64(decisionTime), 1.5)

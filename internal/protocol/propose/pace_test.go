@@ -44,16 +44,6 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 	}
 }
 
-func TestLargeRosterStretchesItsIntervalLessWithoutABacklog(t *testing.T) {
-	for flags, expectedIntervalMs := range map[chain.BlockFlags]int{0: 115, chain.FlagBacklog: 137} {
-		v := parttest.New(t, 600)
-		v.PassTime(time.Second, 600)
-		tip := v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{Flags: flags}))
-		v.PassTime(400*time.Millisecond, 600)
-		require.EqualValues(t, expectedIntervalMs, New(v.Context, Parts{Chain: v.Chain, Peers: v.Peers}).getIntervalMs(tip))
-	}
-}
-
 func TestSlowDecisionsHalveTheCapOnUndecidedTransfers(t *testing.T) {
 	v, p := newPacedProposer(t)
 	transfers := buildTransfers(2 * chain.MaxBlockTransfers)
