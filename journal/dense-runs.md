@@ -46,3 +46,30 @@ P3 failed in every run. No answer was lost or wrong in the one that was audited.
 Every transfer of the first second after the heal is late, so the network takes too long to reach its pace: each of these runs also demoted one to three proposers, and resent about
 270,000 transfers. It then carries 7,000 to 8,500 transfers a second. A backlog drains out of nonce order, so the busiest accounts have thousands of gaps, and in the simulator's profile
 the search of those gaps is the largest cost.
+
+## After the work on backlogs and races
+
+333 machines, started anew for several of the series. Only builds within one series shared their machines, and none were run alternately. `464995a` is the engine that was kept.
+
+| Build | Run | Latency | Notes |
+| --- | --- | --- | --- |
+| `363bc9e` | `--proposers 3` | 494 / 735 | With a fifth paused the slowest took 2,544 ms. **P3 failed** |
+| `45c87d0` | `--proposers 3` | 456 / 665 | |
+| `464995a` | Steady, three times | 281 / 406 / 647, 334 / 632 / 759, 355 / 989 / 1,255 | The interval stretched, and one healthy proposer was demoted |
+| | 2,000 validators | 744 / 1,535 / 1,918 | Median machine only 54% busy |
+| | `--proposers 3` | 457 / 694 / 1,020 | About 30 rival conflicts a node; 44% of the heights with rivals began near even |
+| `55a7648` | Steady, three times | 316 / 681 / 981, 281 / 906 / 1,163, 279 / 387 / 675 | One healthy proposer was demoted in the first second |
+| | 20 nodes join | 313 / 468 / 743 | |
+| | 2,000 validators | 1,043 / 4,362 / 5,406 | Two demotions. **P3 failed** |
+
+A three-way partition now keeps P3, and its backlog took 17.7 s and then 14.3 s. docs/performance.md has the other runs with faults.
+
+### A wrong guess: the interval feeds itself
+
+The steady runs were slower than those of `7a61a30`, and 2,000 validators took twice as long with less CPU. We saw a loop: a longer interval lengthens the hold of a query, which lengthens
+the decision, which lengthens the interval. `55a7648` cut it for rosters of 500 or more without a backlog: the interval was at most 0.4 of the decision time, and holds ignored it.
+
+The steady p99 did not improve, and 2,000 validators failed P3, probably because the slowest machines need those longer holds. We reverted it. **The cause of the slowdown since `7a61a30` is
+not established.** The next step is to run `7a61a30` and `464995a` alternately on the same machines. The other suspects are the acknowledgements of transfers and relays, which cost
+14% and 5% of the p99 in the model when machines are saturated, and the false demotions when load starts. With 315 validators, a build without these defences
+was [faster in both pairs of runs](sick-proposers.md#on-63-one-core-machines).

@@ -154,3 +154,11 @@ longer penalty lowered the slowest transfer in five seeds and the p99 in four. W
 The peak at the resume is lower, but **P3 still failed in two runs of six**. In both the delay began while the fifth was still paused, in heights of 500 to 1,000 ms, and each
 validator voted in seven to nine later ballots, against at most five in the other runs. With a fifth silent, a quorum needs 69% of the live votes, and only the first split is
 resolved by the roots. That is the likely cause, and it was not confirmed. Skipping the signatures of blocks that a peer has accepted was not built.
+
+## Suspending the race
+
+With a fifth silent, every split needs most of the remaining votes, and each further ballot costs a sync on machines that are already busy. So a roster of 100 or more stops racing
+while an eighth is suspected or silent, or while decisions exceed their target. The racer with the best position proposes, and each other one waits an interval more.
+
+With 1,332 validators and a fifth paused, the slowest transfer took 2,544 ms before the catch-up changes above, 1,560 and 1,743 ms with them, and 1,405, 1,407 and 1,594 ms with the
+suspension as well. The suspension was not run on the network of 315 validators, where two runs of six had failed. Its price is that conflicts do not meet in rival blocks during such a fault.

@@ -91,3 +91,18 @@ The comparison is a build without probes, promises, and acknowledgements of tran
 In the simulated network the busiest machines are at 97 to 100%, and their p99 reacts to any work. Over six seeds, removing probes and promises lowers it by 1%,
 the blocks' acknowledgements by 5%, and the transfers' by 14%. The last is the CPU of sending them, at the proposer and the collectors: a larger window and longer
 timeouts change nothing, and batches every 25 or 40 ms gain at most 3%.
+
+## On 63 one-core machines
+
+315 validators at 5,000/s. Latencies are p50 / p99 / slowest in milliseconds. The sick runs have a tenth of the validators on a release that omits transfers, and 16 behind links with 200 ms
+of delay, 5% loss and 10 Mbit/s.
+
+| Build | Run | Latency |
+| --- | --- | --- |
+| Before the last fixes | Sick, four times | 293 / 957 / **2,157**, 319 / 1,735 / **2,559**, 316 / 734 / 1,228, 290 / 636 / 1,247 |
+| `c29d913` | Sick, 75 s | 331 / 1,064 / **2,035** |
+| | Steady, 10 s, twice | 405 / 1,391 / **2,126**, 305 / 591 / 785 |
+| The same without probes, promises and acknowledgements | Steady, alternately with the last row | 271 / 399 / 608, 283 / 487 / 768 |
+
+The defences cost far more here than on one machine, although a validator's CPU time differs by only 2%. The slow steady run demoted a healthy proposer, and resent 8,136 transfers.
+The other resent 444, and the runs without the defences resent 0 and 27. So the cost is probably that of timeouts which fire on a merely busy core. We have not yet separated the three mechanisms on these machines.
