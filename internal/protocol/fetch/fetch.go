@@ -94,9 +94,14 @@ func (f *Fetcher) ExpectsBlock(height uint64) bool {
 // would double the bytes just when they are scarce.
 func (f *Fetcher) getRelayGrace() time.Duration {
 	if tip := f.chain.GetTip(); tip.Block != nil {
-		return minRelayGrace + time.Duration(f.step.Parameters.Proposers*len(tip.Block.Bytes()))*graceByteTime
+		return minRelayGrace + f.estimateTransmissionTime(tip.Block)
 	}
 	return minRelayGrace
+}
+
+// estimateTransmissionTime returns the time allowed for the bytes of one height, if each proposer's block is as large as block.
+func (f *Fetcher) estimateTransmissionTime(block *chain.Block) time.Duration {
+	return time.Duration(f.step.Parameters.Proposers*len(block.Bytes())) * graceByteTime
 }
 
 func (f *Fetcher) findMissing(id chain.Hash) *missingBlock {

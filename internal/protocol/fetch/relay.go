@@ -130,7 +130,7 @@ func (f *Fetcher) sendHop(block *chain.Block, hop relay.Hop, probesLeaf bool) {
 		}
 	}
 	f.sendCopy(to, message.BlockPrefix{Assignment: hop.Assignment, Stamp: stamp}, block)
-	deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to)) + time.Duration(f.step.Parameters.Proposers*len(block.Bytes()))*graceByteTime
+	deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to)) + f.estimateTransmissionTime(block)
 	f.unacked = append(f.unacked, delegation{hop, block, stamp, deadline})
 }
 

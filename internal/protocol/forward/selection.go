@@ -20,7 +20,7 @@ func (f *Forwarder) PromiseHeight(height uint64) { f.nextHeight = height }
 
 // GetWork reports whether the node holds a transfer that the preferred chain lacks, and since when.
 func (f *Forwarder) GetWork() (since time.Duration, hasWork bool) {
-	if !f.hasWork && f.isProposer() && f.inbox.countWaiting()+len(f.inbox.verifying) > 0 {
+	if !f.hasWork && f.isProposer() && f.CountUnverified() > 0 {
 		return f.step.Now, true
 	}
 	return f.workSince, f.hasWork
