@@ -104,7 +104,7 @@ func (n *Network) reportIsolationCause(cause string) {
 func (n *Network) probeAddress(address netip.AddrPort) (answer *hello, side uint64, err error) {
 	ctx, cancel := context.WithTimeout(n.ctx, probeTimeout)
 	defer cancel()
-	connection, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, address)
+	connection, err := dialTCP(ctx, new(net.Dialer), address)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -74,14 +73,19 @@ func (n *Network) connectToPeer(ctx context.Context, peer chain.ValidatorID, tar
 	}
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	results := make(chan result)
 	// Keep-alive probes would cost packets on idle streams, which are closed instead.
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1}
 	for n.findRoute(peer).address == target.address {
 		attempts.Go(func() {
-			connection, err := dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, target.address)
+			connection, err := n.attempts.runAttempt(ctx, target.address, func(ctx context.Context) (*net.TCPConn, error) {
+				return dialTCP(ctx, &dialer, target.address)
+			})
+			if errors.Is(err, errAttemptEvicted) {
+				return
+			}
 			select {
 			case results <- result{connection, err}:
 			case <-ctx.Done():
@@ -94,7 +98,7 @@ func (n *Network) connectToPeer(ctx context.Context, peer chain.ValidatorID, tar
 		case first := <-results:
 			return first.connection, first.err
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, fmt.Errorf("connect to %s: %w", target.address, ctx.Err())
 		case <-time.After(connectInterval):
 		}
 	}

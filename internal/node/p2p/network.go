@@ -93,6 +93,7 @@ type Network struct {
 
 	listener             *net.TCPListener
 	serverTLS, clientTLS *tls.Config
+	attempts             attemptTable
 	streams              streamTable
 	relay                relayQueues
 	calls                callServer
@@ -159,10 +160,11 @@ func Listen(config Config) (*Network, error) {
 		gossip:       newGossiper(newAddressBook(self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))),
 		gossipWakeup: make(chan struct{}, 1), advertiser: advertiser,
 		listener: listener, serverTLS: config.Credential.ServerTLSConfig(), clientTLS: config.Credential.ClientTLSConfig(),
-		streams: streamTable{byPeer: map[chain.ValidatorID][]*stream{}, capacity: descriptors.GetBudget().PeerStreams},
-		relay:   relayQueues{byPeer: map[chain.ValidatorID]*relayQueue{}},
-		calls:   callServer{slots: make(chan struct{}, maxServedCalls)},
-		started: make(chan struct{}),
+		attempts: attemptTable{capacity: descriptors.GetBudget().PeerHandshakes},
+		streams:  streamTable{byPeer: map[chain.ValidatorID][]*stream{}, capacity: descriptors.GetBudget().PeerStreams},
+		relay:    relayQueues{byPeer: map[chain.ValidatorID]*relayQueue{}},
+		calls:    callServer{slots: make(chan struct{}, maxServedCalls)},
+		started:  make(chan struct{}),
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.loadPeerFile()

@@ -1,8 +1,8 @@
 // Package descriptors divides a validator's limit on open files, so that connections never take the
 // descriptors that its log, snapshots and history need.
 //
-// Clients get three eighths, peer streams a quarter and peer handshakes a sixteenth. That leaves five
-// sixteenths, or 320 of the common limit of 1,024, to files and to dials in progress.
+// Clients get three eighths, peer streams a quarter and peer handshakes a sixteenth in each direction.
+// That leaves a quarter, or 256 of the common limit of 1,024, to files.
 package descriptors
 
 import (
