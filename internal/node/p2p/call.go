@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -44,6 +45,21 @@ func AfterReply(ctx context.Context, release func()) {
 	if hook, isServed := ctx.Value(afterReplyKey{}).(*func()); isServed {
 		*hook = release
 	}
+}
+
+// idleTimeoutKey is the context key of a Call's idle timeout.
+type idleTimeoutKey struct{}
+
+// WithIdleTimeout returns a context under which a Call fails once it has received no byte for
+// timeout, or if opening its stream takes that long.
+func WithIdleTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, idleTimeoutKey{}, timeout)
+}
+
+// getIdleTimeout returns 0 if ctx has no idle timeout.
+func getIdleTimeout(ctx context.Context) time.Duration {
+	timeout, _ := ctx.Value(idleTimeoutKey{}).(time.Duration)
+	return timeout
 }
 
 // RemoteError is an error that the peer returned for a Call.
@@ -108,11 +124,13 @@ func checkContext(ctx context.Context) error {
 func (n *Network) callPeer(ctx context.Context, to chain.ValidatorID, method string, request []byte) ([]byte, error) {
 	if s := n.streams.acquireStream(to, purposeCall, n.findRoute(to).version); s != nil {
 		response, err := n.exchangeFrames(ctx, s, method, request)
-		if _, isRemote := errors.AsType[*RemoteError](err); err == nil || isRemote || checkContext(ctx) != nil {
+		if _, isRemote := errors.AsType[*RemoteError](err); err == nil || isRemote || errors.Is(err, os.ErrDeadlineExceeded) || checkContext(ctx) != nil {
 			return response, err
 		}
 	}
-	s, err := n.dialStream(ctx, to, purposeCall)
+	dialContext, cancel := context.WithTimeout(ctx, cmp.Or(getIdleTimeout(ctx), maxCallTimeout))
+	defer cancel()
+	s, err := n.dialStream(dialContext, to, purposeCall)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +143,7 @@ func (n *Network) exchangeFrames(ctx context.Context, s *stream, method string, 
 	prefix := wire.AppendString(binary.BigEndian.AppendUint32(nil, encodeMilliseconds(time.Until(deadline))), method)
 	stopWatching := context.AfterFunc(ctx, s.close)
 	var body []byte
-	err := n.sendFrame(s, maxCallTimeout, prefix, request)
+	err := cmp.Or(s.tcp.setIdleTimeout(getIdleTimeout(ctx)), n.sendFrame(s, maxCallTimeout, prefix, request))
 	if err == nil {
 		body, err = n.receiveFrame(s, 1+MaxResponseSize)
 	}

@@ -153,6 +153,26 @@ func (n *Network) passFrame(ctx context.Context, link *faultyLink, peer chain.Va
 	return err == nil, err
 }
 
+// pacedWriter writes to a stream one window at a time, as an emulated link carries them.
+type pacedWriter struct {
+	network *Network
+	link    *faultyLink
+	stream  *stream
+}
+
+func (w pacedWriter) Write(data []byte) (writtenCount int, err error) {
+	for window := range slices.Chunk(data, windowSize) {
+		if _, err = w.network.passFrame(w.stream.ctx, w.link, w.stream.peer, len(window)); err == nil {
+			_, err = w.stream.tls.Write(window)
+		}
+		if err != nil {
+			break
+		}
+		writtenCount += len(window)
+	}
+	return writtenCount, err
+}
+
 // drawRetransmissionStall returns how long the losses in one window of size bytes hold up its stream.
 func (l *faultyLink) drawRetransmissionStall(size int) (stall time.Duration, isDelivered bool) {
 	mostLosses := 0

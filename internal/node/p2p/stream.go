@@ -33,9 +33,21 @@ type batchingConn struct {
 	buffer *bufio.Writer
 	// hasReceived is set once Read has returned data.
 	hasReceived atomic.Bool
+	// idleTimeout, if not 0, bounds each Read. It belongs to the reader.
+	idleTimeout time.Duration
+}
+
+func (c *batchingConn) setIdleTimeout(timeout time.Duration) error {
+	c.idleTimeout = timeout
+	return c.SetReadDeadline(time.Time{})
 }
 
 func (c *batchingConn) Read(data []byte) (int, error) {
+	if c.idleTimeout > 0 {
+		if err := c.SetReadDeadline(time.Now().Add(c.idleTimeout)); err != nil {
+			return 0, err
+		}
+	}
 	length, err := c.TCPConn.Read(data)
 	if length > 0 {
 		c.hasReceived.Store(true)
@@ -99,7 +111,12 @@ func (n *Network) newStream(connection *net.TCPConn, wrap func(net.Conn, *tls.Co
 
 // sendFrame writes one frame within timeout. After an error the stream is unusable.
 func (n *Network) sendFrame(s *stream, timeout time.Duration, parts ...[]byte) error {
-	if passes, err := n.passFrame(s.ctx, n.outboundLink.Load(), s.peer, sumLengths(parts)); !passes {
+	link := n.outboundLink.Load()
+	if link != nil && s.purpose == purposeCall && sumLengths(parts) > windowSize && !n.isCut(link, s.peer) {
+		// A caller with an idle timeout must see a long response arrive gradually, as on a real link.
+		return n.writeWithin(s, timeout, parts, func() error { return writeFrame(pacedWriter{n, link, s}, n.side.Load(), parts) })
+	}
+	if passes, err := n.passFrame(s.ctx, link, s.peer, sumLengths(parts)); !passes {
 		return err
 	}
 	return n.writeToStream(s, timeout, parts...)
@@ -107,11 +124,18 @@ func (n *Network) sendFrame(s *stream, timeout time.Duration, parts ...[]byte) e
 
 // writeToStream is sendFrame without the emulated link. A stream would be corrupt without its hello.
 func (n *Network) writeToStream(s *stream, timeout time.Duration, parts ...[]byte) error {
+	return n.writeWithin(s, timeout, parts, func() error {
+		return s.tcp.batchWrites(func() error { return writeFrame(s.tls, n.side.Load(), parts) })
+	})
+}
+
+// writeWithin calls write, which sends parts as one frame, under a deadline.
+func (n *Network) writeWithin(s *stream, timeout time.Duration, parts [][]byte, write func() error) error {
 	s.usedAt.Store(int64(n.getTime()))
 	if err := s.tcp.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
-	err := s.tcp.batchWrites(func() error { return writeFrame(s.tls, n.side.Load(), parts) })
+	err := write()
 	if err == nil {
 		n.counters.add(streamBytesSent, frameHeaderSize+sumLengths(parts))
 	}

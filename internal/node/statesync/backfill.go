@@ -140,7 +140,7 @@ func (r *backfillRun) shortenGap(ctx context.Context, gap store.Range) error {
 		if r.isArchive || r.isRepair(gap) {
 			archiveCount = allArchives
 		}
-		r.peers, _ = r.client.takeSurvey(ctx, r.client.drawSample(archiveCount)) // skipHeights notices silent peers.
+		r.peers, _ = r.client.takeSurveyUntil(ctx, r.client.drawSample(archiveCount), requireHolder(gap.Last)) // skipHeights notices silent peers.
 	}
 	holders := r.listHolders(gap.Last)
 	if len(holders) == 0 {

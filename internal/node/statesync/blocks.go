@@ -98,7 +98,7 @@ func (c *Client) fetchBatch(ctx context.Context, peer chain.ValidatorID, headers
 
 // fetchBlocks returns a prefix of the requested range that is not empty. The caller checks the IDs.
 func (c *Client) fetchBlocks(ctx context.Context, peer chain.ValidatorID, request rangeRequest) ([]chain.ExecutedBlock, error) {
-	reply, err := c.callBytes(ctx, bulkTimeout, peer, methodBlocks, request)
+	reply, err := c.callBulk(ctx, peer, methodBlocks, request)
 	if err != nil {
 		return nil, err
 	}

@@ -25,9 +25,7 @@ const (
 	allArchives = math.MaxInt
 	// queryTimeout bounds a call with a small reply, including the TLS handshake.
 	queryTimeout = 2 * time.Second
-	// bulkTimeout bounds a call with a reply of about 1 MiB.
-	bulkTimeout = 10 * time.Second
-	// stragglerTimeout is how long a sample waits for the other peers after its first reply.
+	// stragglerTimeout is how long a sample waits for the other peers once its replies suffice.
 	stragglerTimeout = 250 * time.Millisecond
 	// failurePenalty is how long a peer that failed a call is drawn only after all others.
 	failurePenalty = 10 * time.Second
@@ -41,6 +39,7 @@ type Client struct {
 	archives      *ArchiveRegistry
 	receivedBytes atomic.Uint64
 	lookupSample  atomic.Pointer[lookupSample]
+	bulk          bulkLimiter
 
 	mutex sync.Mutex
 	// failedAt holds the last failure of each peer within failurePenalty, so the address book bounds it.
@@ -49,7 +48,7 @@ type Client struct {
 
 // NewClient returns a Client that calls peers through network.
 func NewClient(network Network, archives *ArchiveRegistry) *Client {
-	return &Client{network: network, archives: archives, failedAt: map[chain.ValidatorID]time.Time{}}
+	return &Client{network: network, archives: archives, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, failedAt: map[chain.ValidatorID]time.Time{}}
 }
 
 // GetReceivedBytes returns the total size of the replies so far.
@@ -129,19 +128,31 @@ func askAny[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID
 		return reply, errNoPeers
 	}
 	rotation %= len(peers)
+	hasTimedOut := false
 	for _, peer := range c.sortIDsFailedLast(slices.Concat(peers[rotation:], peers[:rotation])) {
 		if reply, err = ask(peer); err == nil || ctx.Err() != nil {
 			return reply, err
 		}
 		c.recordFailure(peer)
 		err = fmt.Errorf("%d peers failed, the last one (%s) with: %w", len(peers), peer, err)
+		hasTimedOut = hasTimedOut || errors.Is(err, errBulkTimeout)
+	}
+	if hasTimedOut {
+		c.bulk.enterSlowMode()
 	}
 	return reply, err
 }
 
-// askAll calls ask for all peers in parallel, and returns the successful replies that arrive
-// within stragglerTimeout of the first. It fails only if there is none.
+// askAll calls ask for all peers in parallel, and returns the successful replies. It fails only if there is none.
 func askAll[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID, ask func(context.Context, chain.ValidatorID) (Reply, error)) (map[chain.ValidatorID]Reply, error) {
+	return askUntil(ctx, c, peers, ask, func(map[chain.ValidatorID]Reply) bool { return false })
+}
+
+// askUntil is askAll, but cancels the open calls stragglerTimeout after the replies satisfy isSufficient.
+// The first reply alone proves nothing: it comes from this node's site, which may lack the same data.
+func askUntil[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID, ask func(context.Context, chain.ValidatorID) (Reply, error),
+	isSufficient func(map[chain.ValidatorID]Reply) bool,
+) (map[chain.ValidatorID]Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -161,7 +172,7 @@ func askAll[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID
 				lastError = fmt.Errorf("none of %d peers answered, the last one (%s) failed with: %w", len(peers), peer, err)
 				return
 			}
-			if replies[peer] = reply; timer == nil {
+			if replies[peer] = reply; timer == nil && isSufficient(replies) {
 				timer = time.AfterFunc(stragglerTimeout, cancel)
 			}
 		})
@@ -170,6 +181,8 @@ func askAll[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID
 	if len(replies) == 0 {
 		return nil, lastError
 	}
-	timer.Stop()
+	if timer != nil {
+		timer.Stop()
+	}
 	return replies, nil
 }

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -85,7 +87,7 @@ func (c *Client) fetchAccounts(ctx context.Context, peer chain.ValidatorID, gene
 	group.SetLimit(parallelChunks)
 	for index, destination := range splitChunks(accounts) {
 		group.Go(func() error {
-			chunk, err := c.callBytes(ctx, bulkTimeout, peer, methodAccountsChunk, chunkRequest{Index: index})
+			chunk, err := c.fetchAccountsChunk(ctx, peer, index)
 			copy(destination, chunk)
 			return err
 		})
@@ -94,6 +96,17 @@ func (c *Client) fetchAccounts(ctx context.Context, peer chain.ValidatorID, gene
 		return nil, fmt.Errorf("download %s: %w", chain.AccountsFileName, err)
 	}
 	return accounts, genesis.VerifyAccounts(accounts)
+}
+
+// fetchAccountsChunk waits while peer is busy. A slow download loses its lease between two requests,
+// and would otherwise start again from its first chunk.
+func (c *Client) fetchAccountsChunk(ctx context.Context, peer chain.ValidatorID, index int) ([]byte, error) {
+	for {
+		chunk, err := c.callBulk(ctx, peer, methodAccountsChunk, chunkRequest{Index: index})
+		if refusal, isRemote := errors.AsType[*p2p.RemoteError](err); !isRemote || refusal.Message != errBusy.Error() || !clock.Sleep(ctx, genesisRetryInterval) {
+			return chunk, err
+		}
+	}
 }
 
 func splitChunks(data []byte) [][]byte {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -30,8 +31,7 @@ type RemoteHistory struct {
 	client *Client
 	// surveyMutex is held during a survey, so that concurrent reads share it.
 	surveyMutex sync.Mutex
-	peers       survey
-	surveyedAt  time.Time
+	lastSurvey  atomic.Pointer[sharedSurvey]
 
 	blocks  batchCache[chain.ExecutedBlock]
 	bodies  batchCache[chain.ExecutedBlock]
@@ -83,7 +83,7 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 	if isCached {
 		return item, nil
 	}
-	peers := h.getSurvey(ctx)
+	peers := h.getSurvey(ctx, height)
 	if len(peers.summaries) > 0 && peers.epoch != epoch {
 		return item, fmt.Errorf("peers are in epoch %d, and this node is in epoch %d", peers.epoch, epoch)
 	}
@@ -116,15 +116,34 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 	return items[0], nil
 }
 
-// getSurvey returns a survey that is at most lookupSampleLifetime old. It is empty if no peer answered.
-func (h *RemoteHistory) getSurvey(ctx context.Context) survey {
-	h.surveyMutex.Lock()
-	defer h.surveyMutex.Unlock()
-	if time.Since(h.surveyedAt) > lookupSampleLifetime {
-		h.peers, _ = h.client.takeSurvey(ctx, h.client.getLookupPeers()) // The caller names the peers that are missing.
-		h.surveyedAt = time.Now()
+// sharedSurvey is the survey that concurrent reads share.
+type sharedSurvey struct {
+	survey
+	takenAt time.Time
+	// isExhaustive says that it waited for every peer.
+	isExhaustive bool
+}
+
+// getSurvey returns a recent survey that has a holder of height, or else waited for every peer. It is
+// empty if no peer answered.
+func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64) survey {
+	hasHolder := requireHolder(height)
+	if !h.surveyMutex.TryLock() {
+		// The survey in progress may wait for a silent holder of another height.
+		if last := h.lastSurvey.Load(); last != nil && hasHolder(last.survey) && time.Since(last.takenAt) <= lookupSampleLifetime+queryTimeout {
+			return last.survey
+		}
+		h.surveyMutex.Lock()
 	}
-	return h.peers
+	defer h.surveyMutex.Unlock()
+	if last := h.lastSurvey.Load(); last != nil && time.Since(last.takenAt) <= lookupSampleLifetime && (last.isExhaustive || hasHolder(last.survey)) {
+		return last.survey
+	}
+	peers, _ := h.client.takeSurveyUntil(ctx, h.client.getLookupPeers(), hasHolder) // The caller names the peers that are missing.
+	if ctx.Err() == nil {
+		h.lastSurvey.Store(&sharedSurvey{peers, time.Now(), !hasHolder(peers)})
+	}
+	return peers
 }
 
 // batchCache holds the newest runs of items with consecutive heights.

@@ -148,7 +148,7 @@ func (r *backfillRun) readAscending(ctx context.Context, peers *survey, first, l
 		return []chain.ExecutedBlock{block}, errors.Join(err, ctx.Err())
 	}
 	if len(peers.listHolders(first, first)) == 0 {
-		*peers, _ = r.client.takeSurvey(ctx, r.client.drawSample(allArchives)) // Without a holder, askAny fails.
+		*peers, _ = r.client.takeSurveyUntil(ctx, r.client.drawSample(allArchives), requireHolder(first)) // Without a holder, askAny fails.
 	}
 	startedAt := time.Now()
 	blocks, err := askAny(ctx, r.client, peers.excludeArchives(peers.listHolders(first, first)), int(first), func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {

@@ -150,7 +150,7 @@ func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.Validator
 	for _, index := range missing {
 		group.Go(func() error {
 			_, err := askAny(ctx, s.client, holders, index, func(peer chain.ValidatorID) (struct{}, error) {
-				chunk, err := s.client.callBytes(ctx, bulkTimeout, peer, methodSnapshotChunk, chunkRequest{Height: manifest.Height, Index: index})
+				chunk, err := s.client.callBulk(ctx, peer, methodSnapshotChunk, chunkRequest{Height: manifest.Height, Index: index})
 				if err == nil {
 					err = download.WriteChunk(index, chunk)
 				}

@@ -21,10 +21,23 @@ type survey struct {
 	height uint64
 }
 
+// takeSurvey waits for every peer, so a silent one costs queryTimeout.
 func (c *Client) takeSurvey(ctx context.Context, peers []chain.ValidatorID) (survey, error) {
-	summaries, err := askAll(ctx, c, peers, func(ctx context.Context, peer chain.ValidatorID) (summary, error) {
+	return c.takeSurveyUntil(ctx, peers, func(survey) bool { return false })
+}
+
+// takeSurveyUntil gives up on silent peers soon after the others' summaries satisfy isSufficient.
+func (c *Client) takeSurveyUntil(ctx context.Context, peers []chain.ValidatorID, isSufficient func(survey) bool) (survey, error) {
+	summaries, err := askUntil(ctx, c, peers, func(ctx context.Context, peer chain.ValidatorID) (summary, error) {
 		return callJSON[summary](ctx, c, peer, methodSummary, struct{}{})
+	}, func(summaries map[chain.ValidatorID]summary) bool {
+		return isSufficient(buildSurvey(peers, maps.Clone(summaries)))
 	})
+	return buildSurvey(peers, summaries), err
+}
+
+// buildSurvey takes ownership of summaries.
+func buildSurvey(peers []chain.ValidatorID, summaries map[chain.ValidatorID]summary) survey {
 	result := survey{asked: peers, summaries: summaries}
 	for _, offer := range summaries {
 		result.epoch = max(result.epoch, offer.Epoch)
@@ -33,7 +46,7 @@ func (c *Client) takeSurvey(ctx context.Context, peers []chain.ValidatorID) (sur
 	for _, offer := range summaries {
 		result.height = max(result.height, offer.Height)
 	}
-	return result, err
+	return result
 }
 
 func (s survey) isAheadOf(head Head) bool {
@@ -82,6 +95,11 @@ func (s survey) listHolders(first, last uint64) []chain.ValidatorID {
 	return s.listPeers(func(offer summary) bool { return offer.findRange(first).Last >= last })
 }
 
+// requireHolder returns the condition that a peer holds the block at height, with checked outcomes.
+func requireHolder(height uint64) func(survey) bool {
+	return func(s survey) bool { return len(s.excludeUnchecked().listHolders(height, height)) > 0 }
+}
+
 // chooseTarget returns the greatest height up to which two peers hold every block from first on, or
 // one peer if no second holds first. It returns 0 if none does.
 func (s survey) chooseTarget(first uint64) uint64 {
@@ -113,11 +131,13 @@ func (s survey) listCommittedSnapshots(parameters chain.Parameters, minHeight ui
 
 // fetchHeaders returns the hash-linked headers from first to last, as peer holds them.
 func (c *Client) fetchHeaders(ctx context.Context, peer chain.ValidatorID, first, last uint64) ([]linkedHeader, error) {
-	request, timeout := rangeRequest{From: first, To: last}, bulkTimeout
-	if first == last {
-		timeout = queryTimeout
+	var reply []byte
+	var err error
+	if request := (rangeRequest{From: first, To: last}); first == last {
+		reply, err = c.callBytes(ctx, queryTimeout, peer, methodHeaders, request)
+	} else {
+		reply, err = c.callBulk(ctx, peer, methodHeaders, request)
 	}
-	reply, err := c.callBytes(ctx, timeout, peer, methodHeaders, request)
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func (s *Syncer) ResetProgress() { s.progress.reset() }
 // for a stall, when every node asks and none has anything new.
 func (s *Syncer) ProbePeers(ctx context.Context, head Head) bool {
 	peers := s.client.drawSample(0)
-	result, err := s.client.takeSurvey(ctx, peers[:min(len(peers), probeSize)])
+	result, err := s.client.takeSurveyUntil(ctx, peers[:min(len(peers), probeSize)], func(peers survey) bool { return peers.isAheadOf(head) })
 	return err == nil && result.isAheadOf(head)
 }
 
@@ -93,7 +93,8 @@ func (s *Syncer) Sync(ctx context.Context, replica Replica) (Step, error) {
 }
 
 func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.ValidatorID) (Step, error) {
-	peers, err := s.client.takeSurvey(ctx, sample)
+	// After a failure, the nearest peers that are ahead may be the ones that cannot help.
+	peers, err := s.client.takeSurveyUntil(ctx, sample, func(peers survey) bool { return !s.hasFailed && peers.isAheadOf(replica.GetHead()) })
 	head := replica.GetHead()
 	if err != nil || !peers.isAheadOf(head) {
 		return NoStep, err
