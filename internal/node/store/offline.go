@@ -41,9 +41,14 @@ func ReadHead(dataDirectory string) (height uint64, blockID chain.Hash, err erro
 	return height, blockID, err
 }
 
-// LinkHistory gives the data directory target the history of source. Neither may be open. Sealed
-// segments never change, so they are shared as hard links; the others are copied.
-func LinkHistory(source, target string) error {
+// CopyHistory gives the data directory target its own copy of the history of source. Neither may be open.
+func CopyHistory(source, target string) error { return installHistory(source, target, false) }
+
+// LinkHistory is CopyHistory with hard links to the sealed segments. Damage to one of them affects
+// both directories, so at most one may be a node's.
+func LinkHistory(source, target string) error { return installHistory(source, target, true) }
+
+func installHistory(source, target string, linksSealed bool) error {
 	files := vfs.OS{}
 	source, target = filepath.Join(source, historyDirectoryName), filepath.Join(target, historyDirectoryName)
 	entries, err := files.ListFiles(source)
@@ -52,7 +57,7 @@ func LinkHistory(source, target string) error {
 	}
 	for _, entry := range entries {
 		sourcePath, targetPath := filepath.Join(source, entry.Name), filepath.Join(target, entry.Name)
-		if filepath.Ext(entry.Name) == sealedSuffix {
+		if linksSealed && filepath.Ext(entry.Name) == sealedSuffix {
 			if err := os.Link(sourcePath, targetPath); err != nil && !errors.Is(err, fs.ErrExist) {
 				return err
 			}

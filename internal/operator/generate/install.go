@@ -23,6 +23,8 @@ const (
 	maxParallelHosts = 256
 	// installTimeout bounds the installation on one host.
 	installTimeout = time.Minute
+	// copyTimeoutPerBlock lets a host copy a history of full blocks at 18 MB/s.
+	copyTimeoutPerBlock = 20 * time.Millisecond
 	// maxSkippedShare is the share of the nodes that may be left at the genesis. It is far below a
 	// quorum, so they cannot start another chain, and the other nodes meet P3 without them.
 	maxSkippedShare = 0.1
@@ -34,11 +36,13 @@ type installer struct {
 	head    encodedHead
 	// source is the node whose host has staged the chain.
 	source inventory.Node
+	// copyTimeout bounds one archive node's copy of the staged history.
+	copyTimeout time.Duration
 }
 
 // installChain gives head to source first, which makes a repeated command keep the staged chain.
 func installChain(ctx context.Context, network *cluster.Network, head encodedHead, source inventory.Node, nodes []inventory.Node) (*Report, error) {
-	i := installer{network, head, source}
+	i := installer{network: network, head: head, source: source}
 	snapshot, err := i.downloadSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -51,6 +55,7 @@ func installChain(ctx context.Context, network *cluster.Network, head encodedHea
 	if err != nil {
 		return nil, err
 	}
+	i.copyTimeout = time.Duration(manifest.Height) * copyTimeoutPerBlock
 	nodesByHost := map[string][]inventory.Node{source.Host: {source}}
 	for _, node := range nodes {
 		if node.Name != source.Name {
@@ -126,7 +131,13 @@ func (i installer) installOnOtherHosts(ctx context.Context, snapshot []byte, nod
 
 // installOnHost needs the snapshot file on the host. Each node extends its timeout.
 func (i installer) installOnHost(ctx context.Context, address string, nodes []inventory.Node) error {
-	ctx, cancel := context.WithTimeout(ctx, installTimeout+time.Duration(len(nodes))*time.Second)
+	timeout := installTimeout
+	for _, node := range nodes {
+		if timeout += time.Second; node.Archive && address == i.source.Host {
+			timeout += i.copyTimeout
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	target, err := i.network.ConnectHost(address)
 	if err != nil {

@@ -53,9 +53,25 @@ func TestEveryNodeGetsTheHeadAndArchivesTheHistory(t *testing.T) {
 	}
 }
 
-func TestInterruptedInstallationIsFinished(t *testing.T) {
+func TestArchivesOfOneHostShareNoFile(t *testing.T) {
 	network, upOptions := newTestNetwork(t)
+	upOptions.ArchiveCount = new(3)
 	require.NoError(t, network.Create(t.Context(), upOptions))
+	nodes, head := stageTestChain(t, network)
+	// A real segment is sealed only after 32 MiB. The installation does not read the contents.
+	const segmentPath = "history/0000000001000000.ascending.sealed"
+	require.NoError(t, os.WriteFile(filepath.Join(network.GetDirectory(), "genesis", "generate.tmp", segmentPath), []byte("intact"), 0o600))
+	_, err := installChain(t.Context(), network, head, nodes[0], nodes)
+	require.NoError(t, err)
+	for _, node := range nodes {
+		contents, err := os.ReadFile(filepath.Join(node.DataDirectory, segmentPath))
+		require.NoError(t, err)
+		require.Equal(t, "intact", string(contents), node.Name)
+		require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, segmentPath), []byte("damaged"), 0o600))
+	}
+}
+
+func stageTestChain(t *testing.T, network *cluster.Network) ([]inventory.Node, encodedHead) {
 	nodes, err := network.ListNodes()
 	require.NoError(t, err)
 	local, err := network.ConnectHost(inventory.LocalHost)
@@ -68,7 +84,14 @@ func TestInterruptedInstallationIsFinished(t *testing.T) {
 	defer closeStream()
 	staged, err := stageTask.Call(t.Context(), local, stageRequest{nodes[0].Name, testOptions}, transfers)
 	require.NoError(t, err)
-	expected, err := installChain(t.Context(), network, staged.Head, nodes[0], nil)
+	return nodes, staged.Head
+}
+
+func TestInterruptedInstallationIsFinished(t *testing.T) {
+	network, upOptions := newTestNetwork(t)
+	require.NoError(t, network.Create(t.Context(), upOptions))
+	nodes, head := stageTestChain(t, network)
+	expected, err := installChain(t.Context(), network, head, nodes[0], nil)
 	require.NoError(t, err)
 	_, err = CreateNetwork(t.Context(), network, upOptions, Options{TransferCount: 1, BlockTransfers: 1})
 	require.NoError(t, err)

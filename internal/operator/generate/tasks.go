@@ -176,6 +176,7 @@ func installHead(ctx context.Context, local *host.Local, request installRequest)
 	if err != nil {
 		return struct{}{}, err
 	}
+	installHistory := store.LinkHistory // The staging directory is deleted afterwards, so one node can take its files.
 	for _, node := range request.Nodes {
 		err := local.RunWhileStopped(ctx, node.Name, func(dataDirectory string) error {
 			switch height, id, err := store.ReadHead(dataDirectory); {
@@ -189,7 +190,8 @@ func installHead(ctx context.Context, local *host.Local, request installRequest)
 				return storeHead(target, manifest, snapshot, tail)
 			})
 			if err == nil && node.Archive && request.LinksHistory {
-				err = store.LinkHistory(getStagingPath(local), dataDirectory)
+				err = installHistory(getStagingPath(local), dataDirectory)
+				installHistory = store.CopyHistory
 			}
 			return err
 		})
