@@ -48,7 +48,7 @@ func (w *diskWatcher) run(ctx context.Context) error {
 		_ = w.archives.Refresh(w.listPeers(), time.Now()) // The next call repeats a failed write.
 		usage, err := w.storage.GetUsage()
 		if err != nil {
-			continue // A file was removed during the listing.
+			continue // The file system did not report its free space.
 		}
 		measured := diskUsage{Usage: usage}
 		if w.storage.History.IsArchive() {

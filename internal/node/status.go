@@ -95,7 +95,8 @@ func (h *healthMonitor) addDiskStatus(status *client.Status) {
 func (s *session) addSessionStatus(status *client.Status) {
 	n := s.node
 	status.ValidatorID = s.self.ID.String()
-	status.HistoryRanges = convertRanges(n.storage.History.ListRanges())
+	synced := n.storage.History.ListSyncedRanges()
+	status.HistoryRanges = convertRanges(synced)
 	status.LostRanges = convertRanges(s.backfiller.ListLostRanges())
 	if lost := status.LostRanges; len(lost) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("history is lost: this archive node lacks the blocks at heights %d to %d, and no peer holds them (lost ranges in all: %d)",
@@ -104,8 +105,8 @@ func (s *session) addSessionStatus(status *client.Status) {
 	if !status.Archive {
 		status.RetentionBytes = cmp.Or(n.config.RetentionBytes, store.DefaultRetentionBytes)
 	}
-	if newest := n.storage.History.GetNewestRange(); newest.Last >= max(status.AcceptedHeight, 1) {
-		status.HistoryFromHeight = newest.First
+	if last := len(synced) - 1; last >= 0 && synced[last].Last >= max(status.AcceptedHeight, 1) {
+		status.HistoryFromHeight = synced[last].First
 	}
 	if manifests := n.storage.Snapshots.ListScheduled(); len(manifests) > 0 {
 		status.SnapshotHeight = manifests[0].Height

@@ -1,16 +1,12 @@
 package store
 
-import (
-	"sync"
+import "sync"
 
-	"rowena.example/snownet/internal/chain"
-)
-
-// cachedBlockCount blocks take at most 6 MB, and cover about the time in which clients repeat a late transfer.
+// cachedBlockCount blocks take at most 3 MB, and cover about the time in which clients repeat a late transfer.
 const cachedBlockCount = 8
 
-// blockCache holds the blocks that the latest look-ups of nonces have read. Under overload clients repeat
-// thousands of transfers of the same few blocks, and decoding a full one takes a millisecond.
+// blockCache holds the encoded blocks that the latest look-ups of nonces have read. Under overload clients repeat
+// thousands of transfers of the same few blocks.
 type blockCache struct {
 	mutex     sync.Mutex
 	entries   [cachedBlockCount]cachedBlock
@@ -20,30 +16,30 @@ type blockCache struct {
 type cachedBlock struct {
 	source  *segment
 	ordinal int
-	block   chain.ExecutedBlock
+	payload []byte
 }
 
-func (c *blockCache) findBlock(source *segment, ordinal int) (block chain.ExecutedBlock, found bool) {
+func (c *blockCache) findPayload(source *segment, ordinal int) (payload []byte, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, entry := range c.entries {
 		if entry.source == source && entry.ordinal == ordinal {
-			return entry.block, true
+			return entry.payload, true
 		}
 	}
-	return block, false
+	return payload, false
 }
 
-// readBlock is source.readBlock through the cache. A stored block never changes within its segment.
-func (c *blockCache) readBlock(source *segment, ordinal int) (chain.ExecutedBlock, error) {
-	if block, found := c.findBlock(source, ordinal); found {
-		return block, nil
+// readPayload is source.appendPayload through the cache. A stored block never changes within its segment.
+func (c *blockCache) readPayload(source *segment, ordinal int) ([]byte, error) {
+	if payload, found := c.findPayload(source, ordinal); found {
+		return payload, nil
 	}
-	block, err := source.readBlock(ordinal)
+	payload, err := source.appendPayload(nil, ordinal)
 	if err == nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.entries[c.nextIndex], c.nextIndex = cachedBlock{source, ordinal, block}, (c.nextIndex+1)%cachedBlockCount
+		c.entries[c.nextIndex], c.nextIndex = cachedBlock{source, ordinal, payload}, (c.nextIndex+1)%cachedBlockCount
 	}
-	return block, err
+	return payload, err
 }

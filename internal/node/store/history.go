@@ -32,6 +32,9 @@ type History struct {
 	// Backfill stops above it.
 	prunedHeight atomic.Uint64
 
+	// unsynced holds the backfilled heights that no Sync has covered. It changes under writeMutex.
+	unsynced atomic.Pointer[[]Range]
+
 	appendedBytes atomic.Int64
 	// version1Height is the greatest height at which a version-1 block has been stored, and confirmed
 	// holds the ranges of ConfirmOutcomes.
@@ -53,6 +56,8 @@ type History struct {
 
 	// maintenanceMutex serializes syncing, sealing and removal. Take it before writeMutex.
 	maintenanceMutex sync.Mutex
+	// prunableRanges holds the heights that maintenance may prune.
+	prunableRanges   []Range
 	hasUnsyncedNames bool
 	syncFailed       atomic.Pointer[error]
 	wake, stop       chan struct{}
@@ -86,6 +91,13 @@ func (h *History) ListRanges() (ranges []Range) {
 	return ranges
 }
 
+// ListSyncedRanges returns the stored heights that survive a power loss, in ascending order: the
+// appended ones, which the log can replay, and the backfilled ones that a Sync has covered.
+func (h *History) ListSyncedRanges() []Range {
+	stored := h.ListRanges() // A height is unsynced before it is stored, so this read comes first.
+	return SubtractRanges(stored, *h.unsynced.Load())
+}
+
 // GetNewestRange returns the last of ListRanges, or the zero Range if the history is empty.
 func (h *History) GetNewestRange() Range {
 	if ranges := h.ListRanges(); len(ranges) > 0 {
@@ -109,7 +121,7 @@ func readAtHeight[T any](h *History, height uint64, read func(*segment, int) (T,
 
 // classifyReadError schedules the salvage of a damaged segment, and turns the error of a segment
 // that was pruned during the read into ErrNotStored. A salvaged one keeps its *DamageError, since its
-// blocks may still be stored.
+// blocks may still be stored. A deleted file is a *DamageError for as long as ListRanges has its heights.
 func (h *History) classifyReadError(segment *segment, err error) error {
 	if damage, ok := errors.AsType[*DamageError](err); ok {
 		segment.damage.CompareAndSwap(nil, damage)
@@ -118,6 +130,9 @@ func (h *History) classifyReadError(segment *segment, err error) error {
 	if errors.Is(err, fs.ErrClosed) {
 		if damage := segment.damage.Load(); damage != nil {
 			return damage
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return &DamageError{segment.getPath(), 0, "the file was deleted"}
 		}
 		return ErrNotStored
 	}
@@ -214,6 +229,7 @@ func (h *History) Append(block chain.ExecutedBlock) error {
 
 // BackfillFrom stores older blocks in descending order, as ReadEncoded returns them. The first must have the
 // ID acceptedID, and each further one must be the parent of the one before. The outcomes are taken on trust.
+// It syncs the blocks, since the log cannot replay them.
 func (h *History) BackfillFrom(acceptedID chain.Hash, blocks []chain.ExecutedBlock) error {
 	for _, block := range blocks {
 		if block.ID != acceptedID {
@@ -225,7 +241,7 @@ func (h *History) BackfillFrom(acceptedID chain.Hash, blocks []chain.ExecutedBlo
 		}
 		acceptedID = block.Parent
 	}
-	return nil
+	return h.Sync()
 }
 
 // ListBackfillRanges returns the gaps below the highest stored block, newest first, as far as the
@@ -307,6 +323,10 @@ func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unseale
 		h.bytesUntilSync = drawSyncInterval()
 		h.requestMaintenance()
 	}
+	unsynced := h.unsynced.Load()
+	if order == descending {
+		h.unsynced.Store(new(MergeRanges(*unsynced, []Range{{block.Height, block.Height}})))
+	}
 	if current := h.writable[order]; current != nil && current.canAppend(block.Height) {
 		err = current.appendBlock(block, h.buffer)
 	} else {
@@ -314,6 +334,8 @@ func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unseale
 	}
 	if err == nil {
 		h.lastID, h.lastHeight = block.ID, block.Height
+	} else {
+		h.unsynced.Store(unsynced)
 	}
 	if err == nil && order == ascending {
 		h.appendedBytes.Add(int64(len(h.buffer) + len(block.Transfers)*bucketSize/meanBucketLoad))

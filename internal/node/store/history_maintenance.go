@@ -40,6 +40,10 @@ func openHistory(directory string, options Options, snapshots *Snapshots, quaran
 	h.isArchive.Store(options.Archive)
 	h.prunedHeight.Store(max(options.MinBackfillHeight, 1) - 1)
 	h.segments.Store(new([]*segment))
+	h.unsynced.Store(new([]Range))
+	if !options.RequiresCopies {
+		h.prunableRanges = []Range{AllHeights}
+	}
 	if err := h.load(); err != nil {
 		return nil, errors.Join(err, h.closeFiles())
 	}
@@ -150,7 +154,7 @@ func (h *History) Sync() error {
 		return *failure
 	}
 	// Pruning comes first, since it needs no space and frees some.
-	err := errors.Join(h.pruneSegments(), h.salvageDamaged(), h.syncSegments(), h.releaseOldDescriptors())
+	err := errors.Join(h.pruneSegments(h.prunableRanges), h.salvageDamaged(), h.syncHeights(), h.releaseOldDescriptors())
 	if errors.Is(err, ErrSyncFailed) {
 		h.syncFailed.Store(&err)
 	}
@@ -188,27 +192,22 @@ func (h *History) unlistDeleted() error {
 	return err
 }
 
-// pruneSegments removes the oldest segments until the writable ones can fill up within the
-// retention limit, but none above getPruneLimit.
-func (h *History) pruneSegments() error {
-	for !h.isArchive.Load() && len(h.listSegments()) > 1 && h.sumSizesAbove(0)+h.getHeadroom() > h.retentionBytes {
-		oldest := h.listSegments()[0]
-		if oldest.getRange().Last > h.getPruneLimit() {
-			break
-		}
-		if err := h.files.Remove(oldest.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		h.prunedHeight.Store(max(h.prunedHeight.Load(), oldest.getRange().Last))
-		if err := errors.Join(h.replaceSegment(oldest), h.files.SyncDirectory(h.directory)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // getHeadroom returns how much Append can write before it requests maintenance again.
 func (h *History) getHeadroom() int64 { return min(h.segmentBytes, 2*meanSyncIntervalBytes) }
+
+// syncHeights calls syncSegments, and adds the heights that were stored before it to ListSyncedRanges.
+func (h *History) syncHeights() error {
+	h.writeMutex.Lock()
+	covered := *h.unsynced.Load()
+	h.writeMutex.Unlock()
+	if err := h.syncSegments(); err != nil {
+		return err
+	}
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	h.unsynced.Store(new(SubtractRanges(*h.unsynced.Load(), covered)))
+	return nil
+}
 
 // syncSegments syncs the unsealed segments, and seals the finished ones.
 func (h *History) syncSegments() (err error) {

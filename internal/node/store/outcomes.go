@@ -51,7 +51,9 @@ func SubtractRanges(ranges, removed []Range) (remaining []Range) {
 	return remaining
 }
 
-func mergeRanges(ranges []Range) (merged []Range) {
+// MergeRanges returns the heights of all lists as maximal ranges, in ascending order.
+func MergeRanges(lists ...[]Range) (merged []Range) {
+	ranges := slices.Concat(lists...)
 	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
 	for _, next := range ranges {
 		if last := len(merged) - 1; last >= 0 && next.First <= merged[last].Last+1 {
@@ -188,7 +190,7 @@ func (h *History) ConfirmOutcomes(ranges []Range, corrections Corrections) error
 	}
 	h.writeMutex.Lock()
 	defer h.writeMutex.Unlock()
-	return h.storeConfirmed(mergeRanges(slices.Concat(*h.confirmed.Load(), ranges)))
+	return h.storeConfirmed(MergeRanges(*h.confirmed.Load(), ranges))
 }
 
 // correctSegment rewrites the segment that holds height, unless that block's outcomes are right.

@@ -19,7 +19,7 @@ func TestRangeArithmeticMatchesSets(t *testing.T) {
 			return Range{first, first + rapid.Uint64Range(0, 8).Draw(t, "length")}
 		}), 0, 5)
 		kept, removed := generator.Draw(t, "kept"), generator.Draw(t, "removed")
-		remaining := SubtractRanges(mergeRanges(slices.Clone(kept)), mergeRanges(slices.Clone(removed)))
+		remaining := SubtractRanges(MergeRanges(slices.Clone(kept)), MergeRanges(slices.Clone(removed)))
 		for height := range uint64(40) {
 			require.Equal(t, containsHeight(kept, height) && !containsHeight(removed, height), containsHeight(remaining, height), "height %d", height)
 		}

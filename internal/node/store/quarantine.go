@@ -21,6 +21,9 @@ type quarantine struct {
 func (q *quarantine) moveFiles(damage *DamageError, paths ...string) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if err := q.files.MakeDirectory(q.directory); err != nil { // The operator may have deleted it.
+		return err
+	}
 	entries, err := q.files.ListFiles(q.directory)
 	if err != nil {
 		return err

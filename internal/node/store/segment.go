@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -216,14 +215,19 @@ func (s *segment) findNonceUse(key chain.NonceKey, cache *blockCache) (use chain
 	ordinals, err := s.index.findOrdinals(key, s.readBucket)
 	s.mutex.RUnlock()
 	for _, ordinal := range ordinals {
-		block, err := cache.readBlock(s, ordinal)
+		payload, err := cache.readPayload(s, ordinal)
 		if err != nil {
 			return chain.NonceUse{}, false, err
 		}
-		for index := range block.Transfers {
-			if payment := block.Transfers[index].Payment; payment.NonceKey() == key && block.Outcomes[index].UsesNonce() {
-				return chain.NonceUse{Payment: payment, Height: block.Height, Outcome: block.Outcomes[index]}, true, nil
-			}
+		reader := wire.NewReader(payload)
+		encodedBlock := reader.ReadBytes(reader.ReadCount(1))
+		use, isFound, err := chain.FindEncodedNonceUse(encodedBlock, reader.ReadBytes(reader.ReadCount(1)), key)
+		if err := errors.Join(err, reader.Finish()); err != nil {
+			at, _ := s.locateFrame(ordinal)
+			return chain.NonceUse{}, false, &DamageError{s.getPath(), at.offset, err.Error()}
+		}
+		if isFound {
+			return use, true, nil
 		}
 	}
 	return chain.NonceUse{}, false, err
@@ -238,8 +242,5 @@ func (s *segment) readBucket(bucket uint32) ([]byte, error) {
 	if _, err := s.file.ReadAt(entries, offset); err != nil && !errors.Is(err, io.EOF) && !isUnreadable(err) {
 		return nil, err
 	}
-	if binary.BigEndian.Uint32(entries[bucketEntryBytes:]) != computeBucketChecksum(entries, bucket) {
-		return nil, &DamageError{s.formatPath(sealedSuffix), offset, "index bucket checksum mismatch"}
-	}
-	return entries, nil
+	return entries, s.verifyBucket(entries, bucket)
 }

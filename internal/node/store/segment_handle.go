@@ -29,7 +29,7 @@ func (s *segment) openFile(files vfs.FileSystem, mode vfs.OpenMode) error {
 	return err
 }
 
-// useFile returns the result of call. A file that is gone counts as closed, like a pruned one.
+// useFile returns the result of call. The error for a deleted file matches both fs.ErrClosed and fs.ErrNotExist.
 func useFile[T any](h *segmentHandle, call func(vfs.File) (T, error)) (result T, err error) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()

@@ -55,9 +55,10 @@ func TestDescriptorsDoNotGrowWithTheHistory(t *testing.T) {
 		require.NoError(t, store.History.Sync())
 		requireRanges(t, store.History, Range{1, 19}, Range{21, 200})
 
-		require.NoError(t, files.Remove(store.History.findSegment(10).getPath()))
+		path := store.History.findSegment(10).getPath()
+		require.NoError(t, files.Remove(path))
 		_, err = store.History.ReadBlock(10)
-		requireErrorIs(t, err, ErrNotStored)
+		_ = requireDamage(t, err, path)
 	})
 	require.LessOrEqual(t, files.peakCount.Load(), int64(maxDescriptors))
 	require.Zero(t, files.openCount.Load())

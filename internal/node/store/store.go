@@ -61,6 +61,8 @@ type Options struct {
 	// Archive keeps all history instead of RetentionBytes of it.
 	Archive        bool
 	RetentionBytes int64
+	// RequiresCopies limits pruning to the heights that History.Prune is given.
+	RequiresCopies bool
 	// MinBackfillHeight is the lowest height in GetBackfillRange, unless the history is an archive.
 	MinBackfillHeight uint64
 	// LogSegmentBytes is the size at which the log starts a new file.
@@ -250,13 +252,11 @@ func (s *Store) checkRequiredFiles() error {
 // Usage is the size of a data directory and the space left on its file system, in bytes.
 type Usage struct{ UsedBytes, FreeBytes int64 }
 
-// GetUsage measures the data directory, quarantine included. It lists every file.
+// GetUsage measures the data directory, quarantine included. It lists every file. A subdirectory that
+// cannot be listed adds nothing to UsedBytes, so that FreeBytes never depends on a listing.
 func (s *Store) GetUsage() (usage Usage, err error) {
 	for _, name := range subdirectoryNames {
-		entries, err := s.options.Files.ListFiles(filepath.Join(s.directory, name))
-		if err != nil {
-			return Usage{}, err
-		}
+		entries, _ := s.options.Files.ListFiles(filepath.Join(s.directory, name))
 		for _, entry := range entries {
 			usage.UsedBytes += entry.Size
 		}
