@@ -62,7 +62,7 @@ func (c *catchUp) run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, store.ErrSyncFailed):
+		case errors.Is(err, store.ErrSyncFailed), isDivergence(err):
 			return err
 		case err != nil:
 			if c.health.syncError.Swap(&err) == nil || backoff >= maxStartBackoff {

@@ -112,7 +112,9 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		backfiller: s.backfiller, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, fillsGaps: !n.config.DisableBackfill,
 		endFirstCheck: n.endFirstCheck, timer: s.network, health: n.health, logger: n.logger,
 	}
+	keeper := &lineageKeeper{key: s.self.ID, epochs: n.epochs, history: n.storage.History, client: s.syncClient, timer: s.network, health: n.health, logger: n.logger}
 	return []func(context.Context) error{
+		keeper.recordMembership, keeper.collectStarts,
 		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
 	}
 }

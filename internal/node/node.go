@@ -33,6 +33,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
@@ -71,8 +72,9 @@ type Node struct {
 	// stopRequested is closed when a graceful shutdown begins.
 	stopRequested <-chan struct{}
 
-	// storage and archives are set before the first session, and the other three before the first driver.
+	// storage, epochs and archives are set before the first session, and the other three before the first driver.
 	storage  *store.Store
+	epochs   *lineage.File
 	archives *statesync.ArchiveRegistry
 	genesis  *chain.Genesis
 	accounts chain.Accounts
@@ -207,6 +209,9 @@ func (n *Node) openStorage() (err error) {
 		return fmt.Errorf("%w; set mark_directory to a writable directory outside data_directory", err)
 	}
 	if n.storage, err = store.Open(n.config.DataDirectory, options); err != nil {
+		return err
+	}
+	if err := n.openLineage(options.MarkDirectory); err != nil {
 		return err
 	}
 	if n.archives, err = statesync.OpenArchiveRegistry(filepath.Join(n.config.DataDirectory, archiveFileName)); err != nil {

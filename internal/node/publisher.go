@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
@@ -72,7 +73,7 @@ func (p *publisher) appendHistory(ctx context.Context, blocks []chain.ExecutedBl
 			continue
 		}
 		if errors.Is(err, store.ErrForked) {
-			err = fmt.Errorf("%w; %s", err, forkAdvice)
+			err = &lineage.DivergenceError{Epoch: block.Epoch, Cause: err}
 		}
 		if err != nil {
 			return fmt.Errorf("append block %d to the history: %w", block.Height, err)

@@ -61,12 +61,8 @@ func (n *Node) runSession(ctx context.Context) error {
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
 	n.currentSession.Store(s)
 	s.applyControl()
-	statesync.ServeChain(network, n.storage, func() error {
-		if report := n.health.getReport(); report.health == engine.Diverged {
-			return fmt.Errorf("node %s has diverged: %s", self.Name, report.reason)
-		}
-		return nil
-	}, s.getCoverage)
+	statesync.ServeChain(network, n.storage, n.checkChainIsServable, s.getCoverage)
+	statesync.ServeEpochs(network, n.epochs)
 	n.logger.Info("node started", "validator_id", self.ID, "site", self.Site, "release", n.config.Release,
 		"peer_address", network.GetSelf().Address, "api_url", n.apiURL, "archive", n.isArchive())
 
@@ -132,12 +128,12 @@ func (s *session) runDrivers(ctx context.Context) error {
 	states := storedstate.Reader{Genesis: n.genesis, Accounts: n.accounts, Store: n.storage}
 	s.loader = &stateLoader{states: states, storage: n.storage, remoteHistory: s.remoteHistory, health: n.health, logger: n.logger}
 	s.backfiller.SetStateSource(states)
-	s.loader.syncer = statesync.NewSyncer(s.syncClient, n.storage, n.genesis.Parameters, s.loader.checkSnapshot, n.logger)
+	s.loader.syncer = statesync.NewSyncer(s.syncClient, n.storage, n.epochs, n.genesis.Parameters, s.loader.checkSnapshot, n.logger)
 	if err := s.loader.importSnapshotFile(ctx, n.config.SnapshotFile); err != nil {
 		return err
 	}
 	for {
-		if err := s.runDriver(ctx); !errors.Is(err, errRebuildEngine) {
+		if err := s.runDriverUnlessDiverged(ctx); !errors.Is(err, errRebuildEngine) {
 			return err
 		}
 	}
@@ -180,6 +176,11 @@ func (s *session) runDriver(ctx context.Context) error {
 	}
 	n.health.reportHead(d.published.getHead())
 	n.logger.Info("restored state", "height", d.published.getHead().Height, "duration_ms", time.Since(startedAt).Milliseconds())
+	head, record := d.published.getHead().Head, n.epochs.GetRecord()
+	if err := statesync.CheckStoredBlocks(n.storage.History, head, record); err != nil {
+		return err
+	}
+	d.runner.engine.RequireEpoch(max(record.Epoch, statesync.FindHighestBlock(n.storage.History, head).Epoch))
 
 	n.currentDriver.Store(d)
 	defer n.currentDriver.Store(nil)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/statesync"
@@ -13,6 +14,9 @@ import (
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
 )
+
+// minComputeTimeout bounds the first attempt to compute a snapshot from peers' blocks.
+const minComputeTimeout = 10 * time.Second
 
 // stateLoader provides the state from which an engine starts.
 type stateLoader struct {
@@ -39,8 +43,10 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 			return state, err
 		}
 		l.health.reportStarting(phaseRestore, fmt.Sprintf("replacing a snapshot: %v", err))
-		if l.syncer.DownloadSnapshot(ctx, manifests[0].Height) == nil {
+		if err := l.syncer.DownloadSnapshot(ctx, manifests[0].Height); err == nil {
 			continue
+		} else if isDivergence(err) {
+			return nil, err
 		}
 		if rebuildErr := l.rebuildSnapshot(ctx); rebuildErr != nil {
 			l.health.reportStarting(phaseRestore, fmt.Sprintf("%v; no peer offers a replacement, and computing one failed: %v", err, rebuildErr))
@@ -52,13 +58,26 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 }
 
 // recomputeState returns the right state in place of stored, the unproven state of the newest snapshot, and
-// replaces that snapshot if it is wrong. One that was downloaded has been checked already. If neither the
-// history nor a peer can help, the node diverges once a block shows that stored is wrong.
+// replaces that snapshot if it is wrong. One that was downloaded has been checked already. The node waits
+// for peers to supply the blocks or the snapshot: without a limit if a faulty release may have written stored.
 func (l *stateLoader) recomputeState(ctx context.Context, stored *execution.State) (*execution.State, error) {
 	state, err := l.states.ComputeNewest(ctx, nil)
+	isSuspect := err != nil && l.states.IsSuspect(stored)
+	needsPeers := isSuspect || l.storage.History.HoldsHeight(stored.Height)
+	for startedAt := time.Now(); err != nil && needsPeers; {
+		l.health.reportStarting(phaseRestore, fmt.Sprintf("the snapshot at height %d may be wrong, so the node waits for a peer's snapshot or an archive node's blocks: %v", stored.Height, err))
+		if err := l.syncer.DownloadSnapshot(ctx, stored.Height); err == nil {
+			return l.states.DecodeSnapshot(l.storage.Snapshots.List()[0].Height)
+		} else if isDivergence(err) {
+			return nil, err
+		}
+		// On a long chain, a snapshot is on offer before the computation ends.
+		computeCtx, cancel := context.WithTimeout(ctx, minComputeTimeout+time.Since(startedAt))
+		state, err = l.computeWithPeers(computeCtx)
+		cancel()
+		needsPeers = err != nil && (isSuspect || time.Since(startedAt) < startTimeout) && clock.Sleep(ctx, maxStartBackoff)
+	}
 	switch {
-	case err != nil && l.storage.History.HoldsHeight(stored.Height) && l.syncer.DownloadSnapshot(ctx, stored.Height) == nil:
-		return l.states.DecodeSnapshot(l.storage.Snapshots.List()[0].Height)
 	case err != nil:
 		return stored, ctx.Err()
 	case state.ComputeCommitments() == stored.ComputeCommitments():
@@ -70,14 +89,16 @@ func (l *stateLoader) recomputeState(ctx context.Context, stored *execution.Stat
 
 // rebuildSnapshot stores the newest snapshot again in this release's encoding. The blocks come from the history or from peers.
 func (l *stateLoader) rebuildSnapshot(ctx context.Context) error {
-	newestHeader, _, _ := l.storage.History.ReadHeader(l.storage.History.GetNewestRange().Last) // An empty history is in epoch 0.
-	state, err := l.states.ComputeNewest(ctx, func(height uint64) (*chain.Block, error) {
-		return l.remoteHistory.ReadBody(ctx, newestHeader.Epoch, height)
-	})
+	state, err := l.computeWithPeers(ctx)
 	if err != nil {
 		return err
 	}
 	return l.saveSnapshot(state)
+}
+
+func (l *stateLoader) computeWithPeers(ctx context.Context) (*execution.State, error) {
+	epoch := statesync.FindHighestBlock(l.storage.History, statesync.Head{}).Epoch
+	return l.states.ComputeNewest(ctx, func(height uint64) (*chain.Block, error) { return l.remoteHistory.ReadBody(ctx, epoch, height) })
 }
 
 func (l *stateLoader) saveSnapshot(state *execution.State) error {

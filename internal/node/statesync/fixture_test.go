@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/store/vfs"
@@ -101,7 +102,10 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	peer.archives, err = OpenArchiveRegistry(filepath.Join(n.t.TempDir(), "archives"))
 	require.NoError(n.t, err)
 	peer.client = NewClient(peer, peer.archives)
-	peer.syncer = NewSyncer(peer.client, storage, testParameters, checkTestSnapshot, slog.New(slog.DiscardHandler))
+	epochs, err := lineage.Open(n.t.TempDir(), peer.Name, chain.Hash{})
+	require.NoError(n.t, err)
+	ServeEpochs(peer, epochs)
+	peer.syncer = NewSyncer(peer.client, storage, epochs, testParameters, checkTestSnapshot, slog.New(slog.DiscardHandler))
 	peer.head = Head{last, c.blocks[last].ID, c.blocks[last].Epoch}
 	for _, block := range c.blocks[first : last+1] {
 		require.NoError(n.t, storage.History.Append(block))

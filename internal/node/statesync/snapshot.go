@@ -49,11 +49,18 @@ func (s *Syncer) DownloadSnapshot(ctx context.Context, minHeight uint64) error {
 	if len(heights) == 0 {
 		return cmp.Or(err, errNoPeers)
 	}
+	if err := s.checkPeersEpoch(ctx, peers, Head{}); err != nil {
+		return err
+	}
 	return s.syncSnapshot(ctx, peers, heights)
 }
 
 // syncSnapshot stores the first of the snapshots at heights that can be downloaded.
 func (s *Syncer) syncSnapshot(ctx context.Context, peers survey, heights []uint64) (failures error) {
+	// The snapshot leaves a gap, across which the history cannot check a parent link.
+	if err := s.checkExtension(ctx, peers, Head{}); err != nil {
+		return err
+	}
 	for _, height := range heights {
 		err := s.syncSnapshotAt(ctx, peers, height)
 		if err == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/store"
 )
 
@@ -49,6 +50,7 @@ const (
 type Syncer struct {
 	client     *Client
 	storage    *store.Store
+	epochs     *lineage.File
 	parameters chain.Parameters
 	logger     *slog.Logger
 	progress   progressTracker
@@ -60,8 +62,8 @@ type Syncer struct {
 }
 
 // NewSyncer returns a Syncer that downloads snapshots into storage.
-func NewSyncer(client *Client, storage *store.Store, parameters chain.Parameters, checkSnapshot SnapshotCheck, logger *slog.Logger) *Syncer {
-	return &Syncer{client: client, storage: storage, parameters: parameters, logger: logger, checkSnapshot: checkSnapshot, refusedSnapshots: map[chain.Hash]error{}}
+func NewSyncer(client *Client, storage *store.Store, epochs *lineage.File, parameters chain.Parameters, checkSnapshot SnapshotCheck, logger *slog.Logger) *Syncer {
+	return &Syncer{client: client, storage: storage, epochs: epochs, parameters: parameters, logger: logger, checkSnapshot: checkSnapshot, refusedSnapshots: map[chain.Hash]error{}}
 }
 
 // GetProgress reports on the catch-up since the last call of ResetProgress.
@@ -70,9 +72,12 @@ func (s *Syncer) GetProgress() Progress { return s.progress.getProgress(time.Now
 // ResetProgress ends the report on a catch-up.
 func (s *Syncer) ResetProgress() { s.progress.reset() }
 
-// ProbePeers reports whether one of probeSize random peers is ahead of head. It is the cheap check
-// for a stall, when every node asks and none has anything new.
+// ProbePeers reports whether a recorded epoch or one of probeSize random peers is ahead of head. It is
+// the cheap check for a stall, when every node asks and none has anything new.
 func (s *Syncer) ProbePeers(ctx context.Context, head Head) bool {
+	if head.Epoch < s.epochs.GetRecord().Epoch {
+		return true
+	}
 	peers := s.client.drawSample(0)
 	result, err := s.client.takeSurveyUntil(ctx, peers[:min(len(peers), probeSize)], func(peers survey) bool { return peers.isAheadOf(head) })
 	return err == nil && result.isAheadOf(head)
@@ -96,11 +101,12 @@ func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.V
 	// After a failure, the nearest peers that are ahead may be the ones that cannot help.
 	peers, err := s.client.takeSurveyUntil(ctx, sample, func(peers survey) bool { return !s.hasFailed && peers.isAheadOf(replica.GetHead()) })
 	head := replica.GetHead()
+	err = errors.Join(s.checkPeersEpoch(ctx, peers, head), err)
 	if err != nil || !peers.isAheadOf(head) {
 		return NoStep, err
 	}
 	s.progress.recordHeights(time.Now(), head.Height, peers.height)
-	if peers.epoch > head.Epoch && head.Height > 0 {
+	if peers.epoch > head.Epoch {
 		if err := s.checkExtension(ctx, peers, head); err != nil {
 			return NoStep, err
 		}
@@ -114,7 +120,7 @@ func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.V
 	if heights := peers.listCommittedSnapshots(s.parameters, minSnapshotHeight); len(heights) > 0 {
 		if err = s.syncSnapshot(ctx, peers, heights); err == nil {
 			return StoredSnapshot, nil
-		} else if target == 0 || ctx.Err() != nil {
+		} else if target == 0 || ctx.Err() != nil || errors.Is(err, ErrForked) {
 			return NoStep, err
 		}
 		s.logger.Warn("snapshot download failed, importing blocks until the next attempt", "error", err)
@@ -127,20 +133,4 @@ func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.V
 		return NoStep, err
 	}
 	return ImportedBlocks, nil
-}
-
-// checkExtension returns nil only if a newer epoch's chain contains head. A recovery may have
-// dropped blocks that this node accepted, and only the operator may discard those.
-func (s *Syncer) checkExtension(ctx context.Context, peers survey, head Head) error {
-	if peers.height < head.Height {
-		return fmt.Errorf("%w: epoch %d has reached height %d, below the local height %d", ErrForked, peers.epoch, peers.height, head.Height)
-	}
-	header, err := s.client.confirmHeader(ctx, peers, head.Height)
-	switch {
-	case errors.Is(err, errNoPeers):
-		return fmt.Errorf("epoch %d may not extend this node's chain: no sampled peer holds height %d; start an archive node", peers.epoch, head.Height)
-	case err == nil && header.id != head.BlockID:
-		return fmt.Errorf("%w: at height %d, epoch %d has block %s and this node has %s", ErrForked, head.Height, peers.epoch, header.id, head.BlockID)
-	}
-	return err
 }

@@ -63,8 +63,28 @@ func (r Reader) LoadVersion1State(minHeight uint64) *execution.State {
 
 // IsProven reports whether a block of the history commits to state.
 func (r Reader) IsProven(state *execution.State) bool {
+	hasCarrier, isEqual := r.compareWithCarrier(state)
+	return hasCarrier && isEqual
+}
+
+func (r Reader) compareWithCarrier(state *execution.State) (hasCarrier, isEqual bool) {
 	carrier, _, err := r.Store.History.ReadHeader(state.Height + r.Genesis.Parameters.SnapshotDelay())
-	return err == nil && !carrier.SnapshotHash.IsZero() && carrier.SnapshotHash == state.ComputeCommitment(carrier.Rules)
+	hasCarrier = err == nil && !carrier.SnapshotHash.IsZero()
+	return hasCarrier, hasCarrier && carrier.SnapshotHash == state.ComputeCommitment(carrier.Rules)
+}
+
+// IsSuspect reports whether the chain contradicts newest, the state of the newest snapshot, or the
+// last checkable snapshot from which this node computed it.
+func (r Reader) IsSuspect(newest *execution.State) bool {
+	for _, manifest := range r.Store.Snapshots.List() {
+		if state, err := r.DecodeSnapshot(manifest.Height); err == nil {
+			if hasCarrier, isEqual := r.compareWithCarrier(state); hasCarrier {
+				// The history lacks the block of a downloaded snapshot.
+				return !isEqual && (state.Height == newest.Height || r.Store.History.HoldsHeight(newest.Height))
+			}
+		}
+	}
+	return false
 }
 
 // ComputeNewest computes the state of the newest snapshot from an older, proven one or from the genesis.

@@ -70,7 +70,9 @@ func (e *Engine) admitPacket(reader *wire.Reader, epoch uint32) bool {
 		return false
 	}
 	e.gates.NoteEpoch(epoch)
-	return epoch == e.step.Epoch && !e.gates.IsHalted()
+	// Peers in an epoch that a recovery has ended may offer blocks that it dropped.
+	_, networkEpoch := e.gates.GetNetworkHead()
+	return epoch == e.step.Epoch && epoch >= networkEpoch && !e.gates.IsHalted()
 }
 
 func (e *Engine) receiveAck(from chain.ValidatorID, ack message.Ack) {

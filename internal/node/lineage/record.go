@@ -1,0 +1,92 @@
+package lineage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// maxRetiredKeys bounds Record.RetiredKeys. The oldest is dropped.
+const maxRetiredKeys = 256
+
+// Record is what a node knows regardless of its data directory.
+type Record struct {
+	// Epoch is the greatest epoch that the node has been in, or that a recovery has announced to it.
+	// The node neither votes nor serves in a lower one.
+	Epoch  uint32 `json:"epoch"`
+	Starts Starts `json:"starts,omitempty"`
+	// MemberKey is the last key with which the node served as a member of the roster, and RetiredKeys
+	// are the earlier ones.
+	MemberKey   chain.ValidatorID   `json:"member_key,omitzero"`
+	RetiredKeys []chain.ValidatorID `json:"retired_keys,omitempty"`
+}
+
+// File is the stored Record of one node. It is safe for concurrent use within one process.
+type File struct {
+	path       string
+	writeMutex sync.Mutex
+	record     atomic.Pointer[Record]
+}
+
+// Open reads the Record of a node. With an error it returns a usable File whose Record is empty.
+// Nodes of several networks may share markDirectory.
+func Open(markDirectory, nodeName string, genesisHash chain.Hash) (*File, error) {
+	file := &File{path: filepath.Join(markDirectory, fmt.Sprintf("%s-%.16s.json", nodeName, genesisHash))}
+	record, err := statefile.ReadJSON[Record](file.path)
+	if err != nil {
+		record = Record{}
+	}
+	if file.record.Store(&record); errors.Is(err, fs.ErrNotExist) {
+		return file, nil
+	}
+	return file, err
+}
+
+// GetRecord returns the Record, whose slices the caller must not modify.
+func (f *File) GetRecord() Record { return *f.record.Load() }
+
+// RecordEpoch raises Record.Epoch to epoch, and adds starts.
+func (f *File) RecordEpoch(epoch uint32, starts Starts) error {
+	return f.updateRecord(func(record *Record) {
+		record.Epoch, record.Starts = max(record.Epoch, epoch), record.Starts.Merge(starts)
+	})
+}
+
+// RecordMemberKey sets Record.MemberKey, and retires the previous one.
+func (f *File) RecordMemberKey(key chain.ValidatorID) error {
+	return f.updateRecord(func(record *Record) {
+		if record.MemberKey != 0 && record.MemberKey != key {
+			kept := record.RetiredKeys[max(0, len(record.RetiredKeys)+1-maxRetiredKeys):]
+			record.RetiredKeys = append(slices.Clone(kept), record.MemberKey)
+		}
+		record.MemberKey = key
+	})
+}
+
+// IsRetired reports whether a later key of the node has replaced key in the roster.
+func (f *File) IsRetired(key chain.ValidatorID) bool {
+	return slices.Contains(f.GetRecord().RetiredKeys, key)
+}
+
+// updateRecord writes the file only if change modifies the Record.
+func (f *File) updateRecord(change func(*Record)) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	record := f.GetRecord()
+	if change(&record); reflect.DeepEqual(record, f.GetRecord()) {
+		return nil
+	}
+	if err := statefile.WriteJSON(f.path, record); err != nil {
+		return err
+	}
+	f.record.Store(&record)
+	return nil
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/node/store"
+)
+
+// maxStartSearches bounds one driver's searches for the starts of epochs, which no node may know any more.
+const maxStartSearches = 5
+
+// openLineage reads the node's lineage.Record and lineage.Verdict, and replaces a retired key.
+func (n *Node) openLineage(markDirectory string) (err error) {
+	if n.epochs, err = lineage.Open(markDirectory, n.config.Name, n.config.GenesisHash); err != nil {
+		n.logger.Warn("ignoring the stored record of epochs and keys", "error", err)
+	}
+	n.reportVerdict(lineage.ReadVerdict(n.config.DataDirectory))
+	if key := n.storage.GetIdentity(); n.epochs.IsRetired(key) {
+		n.health.reportOldDisk(key, fmt.Sprintf("its key %s was replaced in the roster by %s", key, n.epochs.GetRecord().MemberKey))
+		if _, err := n.storage.ReplaceIdentity(); err != nil {
+			// On a full disk the caller opens the store again.
+			err, n.storage = errors.Join(err, n.storage.Close()), nil
+			return err
+		}
+	}
+	return nil
+}
+
+// lineageKeeper keeps the node's lineage.Record up to date.
+type lineageKeeper struct {
+	key     chain.ValidatorID
+	epochs  *lineage.File
+	history *store.History
+	client  *statesync.Client
+	timer   coarseTimer
+	health  *healthMonitor
+	logger  *slog.Logger
+}
+
+// recordMembership records the node's epoch and, once it serves as a member, its key. A failed write is
+// repeated and does not stop the node, which may only have a full disk.
+func (k *lineageKeeper) recordMembership(ctx context.Context) error {
+	for hasFailed := false; k.timer.Sleep(ctx, superviseInterval); {
+		report := k.health.getReport()
+		err := k.epochs.RecordEpoch(report.head.Epoch, nil)
+		if report.servesReads && report.engine.Member {
+			err = errors.Join(err, k.epochs.RecordMemberKey(k.key))
+		}
+		if err != nil && !hasFailed {
+			k.logger.Warn("cannot record the node's epoch and key", "error", err)
+		}
+		hasFailed = err != nil
+	}
+	return nil
+}
+
+// collectStarts learns where each epoch of the node's chain began, so that the node can tell its peers
+// after those blocks are pruned. It fails if that exposes dropped blocks below a gap of the history.
+func (k *lineageKeeper) collectStarts(ctx context.Context) error {
+	for searchCount := 0; searchCount < maxStartSearches && k.timer.Sleep(ctx, backfillInterval<<searchCount); {
+		head := k.health.getReport().head.Head
+		if k.epochs.GetRecord().Starts.IsComplete(head.Epoch) {
+			continue
+		}
+		searchCount++
+		if err := k.epochs.RecordEpoch(head.Epoch, k.client.CollectStarts(ctx, k.history)); err != nil {
+			k.logger.Warn("cannot record the starts of epochs", "error", err)
+		}
+		if err := statesync.CheckStoredBlocks(k.history, head, k.epochs.GetRecord()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

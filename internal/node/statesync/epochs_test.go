@@ -1,0 +1,76 @@
+package statesync
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/lineage"
+)
+
+// recoveryHeight is the first height of epoch 1.
+const recoveryHeight = 8
+
+var recoveryStarts = lineage.Starts{{Epoch: 1, Height: recoveryHeight, BlockID: newTestChain(recoveryHeight, recoveryHeight).blocks[recoveryHeight].ID}}
+
+func requireDivergence(t *testing.T, err error) {
+	t.Helper()
+	require.ErrorAs(t, err, new(*lineage.DivergenceError))
+}
+
+func TestDroppedBlocksAboveTheHeadAreNotSkipped(t *testing.T) {
+	network, old := newTestNetwork(t), newTestChain(12, 0)
+	network.addPeer(newTestChain(50, recoveryHeight), 1, 50, 40)
+	for _, headHeight := range []uint64{0, 5} {
+		damaged := network.addPeer(old, 1, 12)
+		damaged.head = Head{Height: headHeight, BlockID: old.blocks[headHeight].ID}
+		_, err := damaged.syncer.Sync(t.Context(), damaged)
+		requireDivergence(t, err)
+		requireDivergence(t, damaged.syncer.DownloadSnapshot(t.Context(), 20))
+		require.Empty(t, damaged.storage.Snapshots.List())
+	}
+}
+
+func TestStartOfEpochClassifiesAPrunedHeight(t *testing.T) {
+	network, old, recovered := newTestNetwork(t), newTestChain(12, 0), newTestChain(50, recoveryHeight)
+	require.NoError(t, network.addPeer(recovered, 30, 50, 40).syncer.epochs.RecordEpoch(1, recoveryStarts))
+	dropped := network.addPeer(old, 1, recoveryHeight)
+	_, err := dropped.syncer.Sync(t.Context(), dropped)
+	requireDivergence(t, err)
+	require.Zero(t, dropped.syncer.FindExtendingEpoch(t.Context(), dropped.head))
+
+	kept := network.addPeer(old, 1, recoveryHeight-1)
+	require.EqualValues(t, 1, kept.syncer.FindExtendingEpoch(t.Context(), kept.head))
+	kept.expectStep(recovered, StoredSnapshot, 40)
+}
+
+func TestLaterHeaderClassifiesAPrunedHeight(t *testing.T) {
+	network, recovered := newTestNetwork(t), newTestChain(50, 45)
+	network.addPeer(recovered, 41, 50, 40)
+	empty := network.addPeer(recovered, 1, 0)
+	empty.expectStep(recovered, StoredSnapshot, 40)
+	empty.expectStep(recovered, ImportedBlocks, 50)
+	network.addPeer(recovered, 1, 5).expectStep(recovered, StoredSnapshot, 40)
+}
+
+func TestEmptyNodeImportsNothingFromAnEndedEpoch(t *testing.T) {
+	network, old := newTestNetwork(t), newTestChain(12, 0)
+	network.addPeer(old, 1, 12)
+	require.NoError(t, network.addPeer(old, 1, recoveryHeight-1).syncer.epochs.RecordEpoch(1, recoveryStarts))
+	empty := network.addPeer(old, 1, 0)
+	_, err := empty.syncer.Sync(t.Context(), empty)
+	require.ErrorContains(t, err, "a recovery began epoch 1")
+	require.Zero(t, empty.head.Height)
+}
+
+func TestDroppedBlocksBelowAGapAreFound(t *testing.T) {
+	network, recovered := newTestNetwork(t), newTestChain(50, recoveryHeight)
+	archive := network.addPeer(recovered, 1, 50)
+	record := lineage.Record{Epoch: 1, Starts: archive.client.CollectStarts(t.Context(), archive.storage.History)}
+	require.Equal(t, recoveryStarts, record.Starts)
+	require.NoError(t, CheckStoredBlocks(archive.storage.History, archive.head, record))
+
+	mixed := network.addPeer(newTestChain(12, 0), 1, 12)
+	require.NoError(t, mixed.storage.History.Append(recovered.blocks[50]))
+	requireDivergence(t, CheckStoredBlocks(mixed.storage.History, archive.head, record))
+}
