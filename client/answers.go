@@ -1,14 +1,21 @@
 package client
 
 import (
-	"net/http"
+	"cmp"
 	"time"
 )
 
-// invalidTransferStatuses has the HTTP status of each refusal that every correct node would repeat.
-var invalidTransferStatuses = map[string]int{
-	CodeMalformed: http.StatusBadRequest, CodeOverflow: http.StatusBadRequest,
-	CodeUnknownAccount: http.StatusUnprocessableEntity, CodeBadSignature: http.StatusUnprocessableEntity,
+// chainPosition is an accepted height. Only heights of one network and one epoch can be compared,
+// because a recovery may shorten the chain.
+type chainPosition struct {
+	genesisHash string
+	epoch       uint32
+	height      uint64
+}
+
+// includes reports whether the block at other is known to have been accepted at c.
+func (c chainPosition) includes(other chainPosition) bool {
+	return c.genesisHash == other.genesisHash && c.epoch == other.epoch && other.height != 0 && other.height <= c.height
 }
 
 // receiveEvent applies one line of s. If it ends a submission, the caller must run callback(answer).
@@ -29,23 +36,28 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 		p.requestCheck(now)
 	}
 	if sent, isDue := s.unanswered[event.Index]; isDue && event.Result != nil {
-		if delete(s.unanswered, event.Index); sent.isBacklog {
-			s.backlogCount--
-		}
+		s.removeSend(event.Index)
+		entry := sent.entry
 		if event.RetryAfterMs > 0 {
-			p.stats.Throttled++
-			s.resumeAt, s.window = now+time.Duration(event.RetryAfterMs)*time.Millisecond, len(s.unanswered)
+			if p.stats.Throttled++; event.AccountOnly {
+				p.backlog.limitAccount(entry.transfer.From, now)
+			} else {
+				s.resumeAt, s.window = now+time.Duration(event.RetryAfterMs)*time.Millisecond, len(s.unanswered)
+			}
 		}
-		if entry := sent.entry; entry.callback != nil {
+		if entry.callback != nil {
 			if answer, callback = p.receiveResult(s, sent, event, now); callback != nil {
 				entry.callback = nil
 				entry.releaseHolder()
 				entry.leaveHeap()
+				p.backlog.addSends(entry.transfer.From, sendsPerAnswer)
 				p.stats.Outstanding--
 			}
 		}
 	}
-	p.highestHeight = max(p.highestHeight, event.AcceptedHeight)
+	if highest := p.highestPositions[s.genesisHash]; cmp.Or(cmp.Compare(event.Epoch, highest.epoch), cmp.Compare(event.AcceptedHeight, highest.height)) > 0 {
+		p.highestPositions[s.genesisHash] = chainPosition{s.genesisHash, event.Epoch, event.AcceptedHeight}
+	}
 	s.lastHeard, s.lineDueSince, s.isLineDue = now, now, len(s.unanswered) > 0
 	return callback, answer
 }
@@ -61,29 +73,23 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 		if isLatestSend && result.IsFinal() && !result.AlreadyKnown && result.WinnerID == "" {
 			p.recordDecision(s, event.Index, sent, now)
 		}
-		if entry.attempts-entry.refusalCount > 1 {
-			answer.AlreadyKnown = result.WinnerID == "" && result.Height != 0 && result.Height <= entry.priorHeight
+		if entry.countUnrefusedSends() > 1 {
+			answer.AlreadyKnown = result.WinnerID == "" && entry.priorPosition.includes(chainPosition{s.genesisHash, event.Epoch, result.Height})
 		}
 		return answer, entry.callback
 	}
 	entry.refusalCount++
-	if statusCode := invalidTransferStatuses[result.Reason]; statusCode != 0 {
-		// The node may run a release with a wrong check, and another may yet execute the transfer.
-		other := p.findOtherStream(entry, s, rankRemote, now)
-		if entry.isSuspect || other == nil && entry.attempts == entry.refusalCount {
-			answer.Err = &Error{StatusCode: statusCode, Code: result.Reason, Message: result.Message, AcceptedHeight: result.AcceptedHeight}
-			return answer, entry.callback
-		}
-		if entry.isSuspect = true; other != nil && isLatestSend {
-			p.sendSubmission(other, entry, now)
-			return Answer{}, nil
-		}
+	if invalidTransferStatuses[result.Reason] != 0 && p.recordInvalid(s, entry, &answer, now) {
+		return answer, entry.callback
 	}
 	if isLatestSend {
 		// If nothing keeps the transfer from going straight back to this node, it waits for its timer.
-		if entry.releaseHolder(); event.RetryAfterMs > 0 || p.getRank(s, now) == rankUnusable {
+		if entry.releaseHolder(); entry.excludes(s, now) || event.RetryAfterMs > 0 && !event.AccountOnly || p.getRank(s, now) == rankUnusable {
 			p.urgent.insert(entry, entry.createdAt)
 			p.requestStep(now)
+		} else {
+			entry.timeoutCount++
+			entry.isRepeat = result.Reason == CodeUnavailable || result.Reason == CodeOverloaded
 		}
 	}
 	return Answer{}, nil

@@ -26,6 +26,7 @@ type decodedBlock struct {
 func (c *Client) readBlocks(ctx context.Context, from, to uint64, headersOnly bool, visit func(Block) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	from = max(from, 1)
 	query := url.Values{"from": {fmt.Sprint(from)}, "to": {fmt.Sprint(to)}, "headers_only": {strconv.FormatBool(headersOnly)}}
 	response, err := c.sendRequest(ctx, http.MethodGet, "/v1/blocks", query, nil)
 	if err != nil {

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"rowena.example/snownet/internal/platform/httpclient"
 )
 
 // maxErrorSize bounds the body that is read for an Error. The results of a full batch fit.
@@ -20,7 +22,8 @@ const maxErrorSize = 2 << 20
 const streamPath = "/v1/transfers/stream"
 
 // Client calls one node. It never retries, and the context is its only timeout. If the node
-// answers with an HTTP status of 400 or above, the returned error wraps an [*Error].
+// answers with an HTTP status of 400 or above, the returned error wraps an [*Error]. After any other
+// error, such as a proxy's or that of a truncated answer, a submission may still take effect.
 type Client struct {
 	baseURL    string
 	httpClient *http.Client
@@ -29,9 +32,9 @@ type Client struct {
 
 // directHTTPClient is the default of Client and Pool. It ignores HTTP_PROXY: nodes are on a private
 // network, and a forward proxy buffers streams.
-var directHTTPClient = &http.Client{Transport: &http.Transport{
+var directHTTPClient = httpclient.New(&http.Transport{
 	DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second,
-}}
+})
 
 // New returns a Client for the node at baseURL, such as "http://127.0.0.1:7001". It uses no proxy;
 // WithHTTPClient can supply one.
@@ -186,13 +189,25 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, query url
 	return response, nil
 }
 
-func readError(response *http.Response) *Error {
-	apiError := &Error{StatusCode: response.StatusCode}
+// readError returns an *Error only for the complete document of a node, since one without Results
+// says that nothing was submitted.
+func readError(response *http.Response) error {
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
+	if err != nil {
+		return fmt.Errorf("read response with HTTP status %d: %w", response.StatusCode, err)
+	}
+	var document struct {
+		Error
+		// Every node sets it, and a proxy's JSON, which may have a code too, does not.
+		AcceptedHeight *uint64 `json:"accepted_height"`
+	}
+	if json.Unmarshal(data, &document) != nil || document.Code == "" || document.AcceptedHeight == nil {
+		return fmt.Errorf("the response with HTTP status %d is not a snownet error document, so the request may have reached a node; check the node URL and any proxy", response.StatusCode)
+	}
+	apiError := &document.Error
+	apiError.StatusCode, apiError.AcceptedHeight = response.StatusCode, *document.AcceptedHeight
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
 		apiError.RetryAfter = time.Duration(seconds) * time.Second
-	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(apiError); err != nil || apiError.Code == "" {
-		apiError.Code, apiError.Message = CodeInternal, "the response is not a snownet error document; check the node URL"
 	}
 	return apiError
 }

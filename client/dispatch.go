@@ -14,15 +14,13 @@ const (
 	urgentAge       = promisedLatency / 2
 	// One send in backlogShareDivisor is reserved for the backlog, so that no transfer starves.
 	backlogShareDivisor = 8
-	// maxUnanswered bounds a stream's transfers, and the sends of one step. maxUnansweredBacklog
-	// bounds its old ones, which an urgent one may have to wait behind: under 100 ms of a node's work.
-	maxUnanswered        = 1 << 13
-	maxUnansweredBacklog = 1 << 10
 	// sendsPerPair is the most transfers that share two nodes. The pair also changes at each check.
 	sendsPerPair = 128
 	// After the delay of a 429, a node gets as many transfers as it held then, plus probeCount. The
 	// second term doubles every heartbeatInterval, which exceeds a round trip, until the next 429.
 	probeCount = 4
+	// maxFailedTurns bounds one step's searches of all streams for room for the backlog.
+	maxFailedTurns = 8
 )
 
 // rank orders streams by preference.
@@ -63,6 +61,8 @@ type dispatchState struct {
 	sendCount              int
 	pair                   [2]*stream
 	lastChoice             *stream
+	// failedTurnCount is the number of the backlog's queues in a row that have found no room in this step.
+	failedTurnCount int
 }
 
 func (p *Pool) getRank(s *stream, now time.Duration) rank {
@@ -100,6 +100,7 @@ func (p *Pool) rankStreams(now time.Duration) {
 	}
 	if p.countWorking() == 0 {
 		sendSignal(p.refreshSignal)
+		sendSignal(p.redialSignal)
 	}
 }
 
@@ -118,11 +119,11 @@ func (p *Pool) getFallbackRank() rank {
 
 // canSend reports whether s has at least worstRank, and room for entry.
 func (p *Pool) canSend(s *stream, entry *submission, worstRank rank, now time.Duration) bool {
-	if s == nil || now < s.resumeAt || p.getRank(s, now) > worstRank || entry.isBacklog(now) && s.backlogCount >= maxUnansweredBacklog {
+	if s == nil || now < s.resumeAt || p.getRank(s, now) > worstRank || !s.hasRoom(entry, now) || entry.excludes(s, now) {
 		return false
 	}
 	doublingCount := min((now-s.resumeAt)/heartbeatInterval, 16)
-	return len(s.unanswered) < min(s.window+probeCount<<doublingCount, maxUnanswered)
+	return len(s.unanswered) < s.window+probeCount<<doublingCount
 }
 
 func (s *submission) isBacklog(now time.Duration) bool { return now-s.createdAt >= urgentAge }
@@ -137,19 +138,21 @@ func (p *Pool) findStream(entry *submission, excluded *stream, worstRank rank, n
 	return nil
 }
 
-// sendQueues sends waiting transfers while nodes have room: the urgent ones, and then the backlog,
-// each from the oldest on. They alternate between two nodes, so that they share writes, signature
+// sendQueues sends waiting transfers while nodes have room: the urgent ones, from the oldest on,
+// and then the backlog. They alternate between two nodes, so that they share writes, signature
 // batches and heartbeats, and consecutive ones still go to different nodes.
 func (p *Pool) sendQueues(now time.Duration) {
 	for p.urgent.peekUpTo(now-urgentAge) != nil {
-		p.backlog.insert(p.urgent[0], p.urgent[0].createdAt)
+		p.backlog.insert(p.urgent[0])
 	}
+	p.backlog.refillLimits(now)
+	p.failedTurnCount = 0
 	for range maxUnanswered {
-		first, second := p.urgent, p.backlog
+		first, second := p.sendUrgent, p.sendBacklog
 		if p.sendCount%backlogShareDivisor == 0 {
 			first, second = second, first
 		}
-		if choice := &p.pair[p.sendCount%2]; !p.sendFirst(first, choice, now) && !p.sendFirst(second, choice, now) {
+		if choice := &p.pair[p.sendCount%2]; !first(choice, now) && !second(choice, now) {
 			return
 		}
 		if p.sendCount++; p.sendCount%sendsPerPair == 0 {
@@ -158,13 +161,28 @@ func (p *Pool) sendQueues(now time.Duration) {
 	}
 }
 
-// sendFirst sends the first entry of queue through *choice, which it replaces if that has no room.
-func (p *Pool) sendFirst(queue submissionHeap, choice **stream, now time.Duration) (isSent bool) {
-	if len(queue) == 0 {
-		return false
+func (p *Pool) sendUrgent(choice **stream, now time.Duration) (isDequeued bool) {
+	return len(p.urgent) > 0 && p.sendQueued(p.urgent[0], choice, now)
+}
+
+func (p *Pool) sendBacklog(choice **stream, now time.Duration) (isDequeued bool) {
+	for ; p.failedTurnCount < min(len(p.backlog.turns), maxFailedTurns); p.failedTurnCount++ {
+		if entry := p.backlog.takeTurn(); entry != nil && p.sendQueued(entry, choice, now) {
+			p.failedTurnCount = 0
+			return true
+		}
 	}
-	entry := queue[0]
-	for _, worstRank := range []rank{rankRemote, p.getFallbackRank()} {
+	return false
+}
+
+// sendQueued sends entry through *choice, which it replaces if that has no room.
+func (p *Pool) sendQueued(entry *submission, choice **stream, now time.Duration) (isDequeued bool) {
+	fallbackRank := p.getFallbackRank()
+	if len(entry.invalidAt) > 0 {
+		// A stalled node can check a signature too. The other transfers keep their choice.
+		fallbackRank, choice = rankUnhealthy, new(*stream)
+	}
+	for _, worstRank := range []rank{rankRemote, fallbackRank} {
 		if entry.preferred != nil && p.canSend(entry.preferred.stream, entry, worstRank, now) {
 			p.sendSubmission(entry.preferred.stream, entry, now)
 			return true
@@ -180,23 +198,27 @@ func (p *Pool) sendFirst(queue submissionHeap, choice **stream, now time.Duratio
 		p.sendSubmission(*choice, entry, now)
 		return true
 	}
+	if len(entry.unansweredAt)+len(entry.invalidAt) > 0 {
+		// The streams that it excludes may have room for the transfers behind it.
+		p.timers.insert(entry, now+entry.getRetryDelay(now))
+		return true
+	}
 	return false
 }
 
 func (p *Pool) sendSubmission(s *stream, entry *submission, now time.Duration) {
+	if entry.countUnrefusedSends() == 0 {
+		entry.priorPosition = p.highestPositions[s.genesisHash]
+	}
 	if entry.attempts++; entry.attempts > 1 {
 		p.stats.Resent++
 	} else {
-		entry.firstNode, entry.priorHeight = s.node, p.highestHeight
+		entry.firstNode = s.node
 	}
 	entry.releaseHolder()
-	s.lastIndex++
+	s.addSend(entry, now)
 	s.heldCount++
 	entry.holder, entry.sendIndex, entry.lastSentAt, entry.isOverdue, entry.preferred = s, s.lastIndex, now, false, nil
-	sent := send{entry: entry, sentAt: now, isBacklog: entry.isBacklog(now)}
-	if s.unanswered[s.lastIndex] = sent; sent.isBacklog {
-		s.backlogCount++
-	}
 	p.startTimer(entry, now)
 
 	transfer := entry.transfer

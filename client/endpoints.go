@@ -24,6 +24,12 @@ const (
 	minRefreshInterval = 250 * time.Millisecond
 	maxRefreshInterval = 10 * time.Second
 	targetNodeCount    = 32
+	// maxExtraDials bounds the endpoints that get a further connection in one minRefreshInterval
+	// because their first has no heartbeat yet.
+	maxExtraDials = 4
+	// After maxDiscoveryAttempts failed reads of the endpoints, as behind a proxy that passes only
+	// transfers, the Pool judges invalid transfers with the nodes that it has.
+	maxDiscoveryAttempts = 16
 )
 
 // node is one endpoint of a Pool.
@@ -33,6 +39,11 @@ type node struct {
 	cancel context.CancelFunc
 	// isLearned says that the network named the endpoint, and not the Pool's user.
 	isLearned bool
+	// isUnlisted says that the last list of endpoints from a serving node lacked this one.
+	isUnlisted bool
+	// If isDialing, runNode has been connecting since dialedAt.
+	isDialing bool
+	dialedAt  time.Duration
 	// stream is nil while the node is not connected. lastError is why the last stream ended.
 	stream    *stream
 	lastError error
@@ -60,9 +71,9 @@ func (p *Pool) replaceEndpoints(endpoints []Endpoint, isFixed bool) error {
 	if p.ctx.Err() != nil {
 		return ErrPoolClosed
 	}
-	p.options.FixedEndpoints = isFixed
+	p.options.FixedEndpoints, p.lostEndpoints = isFixed, nil
 	for name, existing := range p.nodes {
-		if existing.isLearned = false; byName[name] != existing.Endpoint {
+		if existing.isLearned, existing.isUnlisted = false, false; byName[name] != existing.Endpoint {
 			p.removeNode(existing)
 		}
 	}
@@ -97,6 +108,11 @@ func (p *Pool) removeNode(removed *node) {
 // runNode keeps one stream to target open until it is removed.
 func (p *Pool) runNode(target *node) {
 	for delay := minReconnectDelay; target.ctx.Err() == nil; delay = min(2*delay, maxReconnectDelay) {
+		if redialed := p.beginDial(target); redialed != nil {
+			<-redialed.ctx.Done()
+			delay = minReconnectDelay / 2
+			continue
+		}
 		s, openedAt := p.newStream(target.ctx, target), time.Now()
 		err := s.run()
 		if s.health != "" && time.Since(openedAt) > maxReconnectDelay {
@@ -106,16 +122,28 @@ func (p *Pool) runNode(target *node) {
 	}
 }
 
+// beginDial notes a connection attempt, unless it returns a stream that target has from a redial.
+func (p *Pool) beginDial(target *node) *stream {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if target.stream != nil && target.stream.ctx.Err() == nil {
+		return target.stream
+	}
+	target.isDialing, target.dialedAt = true, p.getTime()
+	return nil
+}
+
 // recordFailure notes why a stream to target ended, and returns the delay that err asks for. A
-// learned node is forgotten, unless the Pool has no stream through which to learn it again.
+// learned node moves to lostEndpoints if the Pool has enough others.
 func (p *Pool) recordFailure(target *node, err error) (retryAfter time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	target.lastError = fmt.Errorf("node %s: %w", target.Name, err)
+	target.isDialing, target.lastError = false, fmt.Errorf("node %s: %w", target.Name, err)
 	apiError, isAPIError := errors.AsType[*Error](err)
 	if !isAPIError {
-		if target.isLearned && len(p.streams) > 0 {
+		if target.isLearned && target.ctx.Err() == nil && (p.countWorking() > 0 || p.countLearned() > targetNodeCount) {
 			p.removeNode(target)
+			p.lostEndpoints = append(p.lostEndpoints[max(len(p.lostEndpoints)+1-targetNodeCount, 0):], target.Endpoint)
 		}
 		return 0
 	}
@@ -125,41 +153,101 @@ func (p *Pool) recordFailure(target *node, err error) (retryAfter time.Duration)
 	return apiError.RetryAfter
 }
 
-// runRefresh looks for further nodes, behind load balancers and in the nodes' lists of endpoints.
+func (p *Pool) countLearned() (count int) {
+	for _, known := range p.nodes {
+		if known.isLearned {
+			count++
+		}
+	}
+	return count
+}
+
+// runRefresh looks for further nodes in the nodes' lists of endpoints.
 func (p *Pool) runRefresh() {
 	var genesisHash string
-	for ; p.ctx.Err() == nil; clock.Sleep(p.ctx, minRefreshInterval) {
+	for attemptCount := 0; p.ctx.Err() == nil; clock.Sleep(p.ctx, minRefreshInterval) {
 		select {
 		case <-p.refreshSignal:
 		case <-time.After(maxRefreshInterval):
 		case <-p.ctx.Done():
 		}
-		p.redialLoadBalancers()
-		sourceURL := p.chooseSource()
-		if sourceURL == "" {
+		source := p.chooseSource()
+		if source == nil {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(p.ctx, maxTimeout)
-		network, err := p.newClient(sourceURL).GetNetwork(ctx)
+		network, err := p.newClient(source.URL).GetNetwork(ctx)
 		cancel()
-		if err != nil {
+		p.mutex.Lock()
+		if attemptCount++; err != nil {
 			sendSignal(p.refreshSignal)
-		} else if genesisHash = cmp.Or(genesisHash, network.GenesisHash); network.GenesisHash == genesisHash {
-			p.learnEndpoints(network.Endpoints, parseScheme(sourceURL))
+		} else if genesisHash = cmp.Or(genesisHash, network.GenesisHash); network.GenesisHash == genesisHash && !p.options.FixedEndpoints {
+			p.forgetUnlisted(source, network.Endpoints)
+			p.learnEndpoints(network.Endpoints, parseScheme(source.URL))
 		}
+		p.isDiscovering = p.isDiscovering && err != nil && attemptCount < maxDiscoveryAttempts
+		p.mutex.Unlock()
 	}
 }
 
-// redialLoadBalancers opens a further stream to each endpoint that may stand for several nodes, if no
-// node is working. The old stream stays open, so nothing is resent if the same node answers.
-func (p *Pool) redialLoadBalancers() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.countWorking() > 0 {
+// forgetUnlisted stops expecting the endpoints that source no longer names. Only a serving node hears
+// from enough of the network to tell.
+func (p *Pool) forgetUnlisted(source *node, endpoints []Endpoint) {
+	if source.stream == nil || !source.stream.isHealthy() {
 		return
 	}
+	isUnlisted := func(known Endpoint) bool {
+		return !slices.ContainsFunc(endpoints, func(listed Endpoint) bool { return listed.URL == known.URL })
+	}
+	p.lostEndpoints = slices.DeleteFunc(p.lostEndpoints, isUnlisted)
+	for _, known := range p.nodes {
+		known.isUnlisted = known.stream == nil && isUnlisted(known.Endpoint)
+	}
+}
+
+// runRedial tries further connections while no node is working.
+func (p *Pool) runRedial() {
+	for ; p.ctx.Err() == nil; clock.Sleep(p.ctx, minRefreshInterval) {
+		select {
+		case <-p.redialSignal:
+		case <-p.ctx.Done():
+		}
+		p.mutex.Lock()
+		if p.countWorking() == 0 {
+			p.restoreLostEndpoints()
+			p.redialLoadBalancers()
+		}
+		p.mutex.Unlock()
+	}
+}
+
+// restoreLostEndpoints leaves room for the nodes that learnEndpoints may find.
+func (p *Pool) restoreLostEndpoints() {
+	for room := 3*targetNodeCount/2 - p.countLearned(); room > 0 && len(p.lostEndpoints) > 0; room-- {
+		p.addLearnedNode(p.lostEndpoints[0])
+	}
+}
+
+func (p *Pool) addLearnedNode(endpoint Endpoint) {
+	p.lostEndpoints = slices.DeleteFunc(p.lostEndpoints, func(lost Endpoint) bool { return lost.URL == endpoint.URL })
+	if p.nodes[endpoint.Name] != nil {
+		endpoint.Name = endpoint.URL // The node has moved to a new address.
+	}
+	p.addNode(&node{Endpoint: endpoint, isLearned: true})
+}
+
+// redialLoadBalancers opens a further stream to each endpoint that may stand for several nodes. The
+// old stream stays open, so nothing is resent if the same node answers.
+func (p *Pool) redialLoadBalancers() {
+	extraDialCount := 0
 	for _, target := range p.nodes {
-		if target.isLearned || target.stream == nil || target.stream.nodeName == target.Name {
+		switch {
+		case target.isLearned:
+			continue
+		case target.stream != nil && target.stream.nodeName != target.Name:
+		case target.stream == nil && target.isDialing && p.getTime()-target.dialedAt >= heartbeatInterval && extraDialCount < maxExtraDials:
+			extraDialCount++
+		default:
 			continue
 		}
 		// The endpoint's first stream reports its errors.
@@ -167,45 +255,39 @@ func (p *Pool) redialLoadBalancers() {
 	}
 }
 
-// chooseSource returns the URL of a random node to ask for endpoints, or "" if none are needed.
-func (p *Pool) chooseSource() string {
+// chooseSource returns a random node to ask for endpoints, or nil if none are needed.
+func (p *Pool) chooseSource() *node {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.options.FixedEndpoints || len(p.nodes) == 0 || p.countWorking() >= targetNodeCount {
-		return ""
+		p.isDiscovering = false
+		return nil
 	}
 	// A node that refuses streams because it is draining still names the others.
 	sources := slices.Collect(maps.Values(p.nodes))
 	if connected := slices.DeleteFunc(slices.Clone(sources), func(n *node) bool { return n.stream == nil || n.stream.isSilent }); len(connected) > 0 {
 		sources = connected
 	}
-	return sources[rand.N(len(sources))].URL
+	return sources[rand.N(len(sources))]
 }
 
 // learnEndpoints adds unknown endpoints. It skips those with another scheme than their source, so
 // that a Pool that was given HTTPS sends nothing in plain text.
 func (p *Pool) learnEndpoints(endpoints []Endpoint, scheme string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	isKnown, learnedCount := map[string]bool{}, 0
+	isKnown := map[string]bool{}
 	for _, known := range p.nodes {
-		if isKnown[known.URL] = true; known.isLearned {
-			learnedCount++
-		}
+		isKnown[known.URL] = true
 	}
 	for _, open := range p.streams {
 		isKnown[open.nodeName] = true
 	}
-	room := min(targetNodeCount-p.countWorking(), 2*targetNodeCount-learnedCount)
+	room := min(targetNodeCount-p.countWorking(), 2*targetNodeCount-p.countLearned())
 	for _, endpoint := range endpoints {
-		if room <= 0 || p.options.FixedEndpoints || isKnown[endpoint.URL] || isKnown[endpoint.Name] || parseScheme(endpoint.URL) != scheme {
+		if room <= 0 || isKnown[endpoint.URL] || isKnown[endpoint.Name] || parseScheme(endpoint.URL) != scheme {
 			continue
 		}
-		if p.nodes[endpoint.Name] != nil {
-			endpoint.Name = endpoint.URL // The node has moved to a new address.
-		}
 		isKnown[endpoint.URL] = true
-		p.addNode(&node{Endpoint: endpoint, isLearned: true})
+		p.addLearnedNode(endpoint)
 		room--
 	}
 }

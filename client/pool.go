@@ -9,11 +9,16 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"rowena.example/snownet/internal/platform/httpclient"
 )
 
 var (
 	// ErrPoolClosed means that the Pool was closed. A transfer that was sent may still be accepted.
 	ErrPoolClosed = errors.New("the pool is closed")
+	// ErrOutcomeUnknown means that most of the Pool's nodes call a transfer invalid, but that a stream
+	// ended without answering it. If their check is wrong, the transfer may still be accepted.
+	ErrOutcomeUnknown = errors.New("nodes call the transfer invalid, but one send got no answer and may take effect")
 	// ErrTooManyOutstanding means that Submit did not take a transfer, because
 	// PoolOptions.MaxOutstanding transfers are waiting for their answers.
 	ErrTooManyOutstanding = errors.New("the pool has reached its limit of outstanding transfers")
@@ -58,8 +63,8 @@ type Answer struct {
 	// FirstNode is the name of the endpoint of the first send, and LastSentAt the time of the latest.
 	FirstNode  string
 	LastSentAt time.Time
-	// Err is ErrPoolClosed, or an *Error for an invalid transfer. A second node confirms that, if
-	// the Pool has one.
+	// Err is an *Error if more than half of the Pool's nodes have called the transfer invalid, and every
+	// send was refused. Otherwise it matches ErrPoolClosed or ErrOutcomeUnknown, and the transfer may still take effect.
 	Err error
 }
 
@@ -95,19 +100,26 @@ type Pool struct {
 	workers   sync.WaitGroup
 	// refreshSignal asks runRefresh to look for further nodes.
 	refreshSignal chan struct{}
-	intake        intake
+	// redialSignal tells runRedial that no node is working.
+	redialSignal chan struct{}
+	intake       intake
 
 	// mutex guards the fields below, and those of every node, stream and submission.
 	mutex   sync.Mutex
 	nodes   map[string]*node
 	streams []*stream
-	// Each outstanding submission is in one heap: urgent and backlog by creation while it waits for a
-	// node, and timers by the end of its timeout.
-	urgent, backlog, timers submissionHeap
+	// lostEndpoints has the last targetNodeCount learned nodes that failed while others were working.
+	lostEndpoints []Endpoint
+	// isDiscovering says that the first search for further nodes has not ended.
+	isDiscovering bool
+	// Each outstanding submission is in one heap: in urgent, by creation, or in one of the backlog's while
+	// it waits for a node, and otherwise in timers, by the end of its timeout.
+	urgent, timers submissionHeap
+	backlog        backlog
 	dispatchState
 	timeoutState
-	// highestHeight is the highest accepted height that a node has reported.
-	highestHeight uint64
+	// highestPositions has the latest position that a node has reported, by genesis hash.
+	highestPositions map[string]chainPosition
 
 	// stepTimer calls step at stepAt, which also examines the streams if checkAt has passed.
 	stepTimer       *time.Timer
@@ -122,12 +134,14 @@ func NewPool(endpoints []Endpoint, options PoolOptions) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.isDiscovering = true
 	if err := p.replaceEndpoints(endpoints, options.FixedEndpoints); err != nil {
 		p.cancel()
 		return nil, err
 	}
 	p.workers.Go(p.runSteps)
 	p.workers.Go(p.runRefresh)
+	p.workers.Go(p.runRedial)
 	return p, nil
 }
 
@@ -136,13 +150,15 @@ func newIdlePool(options PoolOptions) (*Pool, error) {
 	options.MaxOutstanding = cmp.Or(options.MaxOutstanding, defaultMaxOutstanding)
 	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
 	// Each request has a connection of its own, so that a load balancer chooses a node for it.
-	options.HTTPClient = cmp.Or(options.HTTPClient, &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}})
+	options.HTTPClient = cmp.Or(options.HTTPClient, httpclient.New(&http.Transport{DisableKeepAlives: true, DisableCompression: true}))
 	if options.MaxOutstanding < 0 || options.SilenceTimeout <= heartbeatInterval {
 		return nil, fmt.Errorf("MaxOutstanding %d must be positive, and SilenceTimeout %s must exceed %s",
 			options.MaxOutstanding, options.SilenceTimeout, heartbeatInterval)
 	}
 	p := &Pool{options: options, createdAt: time.Now(), nodes: map[string]*node{}, refreshSignal: make(chan struct{}, 1), stepTimer: time.NewTimer(0)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.redialSignal, p.highestPositions = make(chan struct{}, 1), map[string]chainPosition{}
+	p.backlog = backlog{queues: map[backlogKey]*backlogQueue{}, limits: map[uint32]*accountLimit{}}
 	p.intake.timer = time.NewTimer(0)
 	p.timeout, p.resendTokens = 2*options.SilenceTimeout, minResendRate*resendTokenLifetime.Seconds()
 	return p, nil
@@ -203,9 +219,9 @@ func (p *Pool) requestCheck(now time.Duration) {
 
 // Submit sends transfer through the node named preferredNode, or through any node if that name is
 // empty, unknown or unusable. Leaving the choice to the Pool costs much less CPU on both sides.
-// Submit never blocks, and the transfer is written within 4 ms. Unless it returns an error,
-// callback runs exactly once, on a goroutine of the Pool; it must return quickly and must not call
-// Close.
+// Submit never blocks. The transfer is written within 4 ms if a connected node has room for it, and
+// otherwise stays queued, as after a 429. Unless Submit returns an error, callback runs exactly once,
+// on a goroutine of the Pool; it must return quickly and must not call Close.
 func (p *Pool) Submit(transfer Transfer, preferredNode string, callback func(Answer)) error {
 	if callback == nil {
 		return errors.New("callback must not be nil")
@@ -272,8 +288,8 @@ func (p *Pool) Close() {
 	p.workers.Wait()
 
 	p.mutex.Lock()
-	outstanding := slices.Concat(p.backlog, p.urgent, p.timers)
-	p.backlog, p.urgent, p.timers, p.stats.Outstanding = nil, nil, nil, 0
+	outstanding := slices.Concat(p.backlog.takeAll(), p.urgent, p.timers)
+	p.urgent, p.timers, p.stats.Outstanding = nil, nil, 0
 	p.mutex.Unlock()
 	for _, entry := range outstanding {
 		entry.callback(Answer{Attempts: entry.attempts, Err: ErrPoolClosed})

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,13 +21,6 @@ import (
 const connectTimeout = 3 * time.Second
 
 var errConnectTimeout = fmt.Errorf("no heartbeat within %s of connecting", connectTimeout)
-
-// send is one line of a stream's request.
-type send struct {
-	entry     *submission
-	sentAt    time.Duration
-	isBacklog bool
-}
 
 // stream is one POST /v1/transfers/stream, and the io.Reader of its request body.
 type stream struct {
@@ -38,16 +32,18 @@ type stream struct {
 	// encoded[readOffset:] is the unread part of the body. Both belong to the goroutine that calls Read.
 	encoded    []byte
 	readOffset int
+	// hasResponse says that the response's header has arrived.
+	hasResponse atomic.Bool
 
-	// The first heartbeat sets nodeName and version. Behind a load balancer, nodeName is not node.Name.
-	nodeName, health string
-	version          int
-	isClosed         bool
+	// The first heartbeat sets nodeIdentity and version. Behind a load balancer, nodeName is not node.Name.
+	nodeIdentity
+	health   string
+	version  int
+	isClosed bool
 
-	// unanswered maps a line's index to its send. heldCount of them have this stream as their holder,
-	// and backlogCount were old when they were sent.
-	unanswered              map[uint64]send
-	heldCount, backlogCount int
+	sendTable
+	// heldCount is the number of submissions that have this stream as their holder.
+	heldCount int
 	// lastIndex is that of the last line sent, and lastDecidedIndex the highest that the node got decided.
 	lastIndex, lastDecidedIndex uint64
 	unwritten                   []Transfer
@@ -65,7 +61,8 @@ type stream struct {
 }
 
 func (p *Pool) newStream(ctx context.Context, target *node) *stream {
-	s := &stream{pool: p, node: target, writeSignal: make(chan struct{}, 1), unanswered: map[uint64]send{}, window: maxUnanswered}
+	s := &stream{pool: p, node: target, writeSignal: make(chan struct{}, 1), window: maxUnanswered}
+	s.unanswered, s.backlogCountByAccount = map[uint64]send{}, map[uint32]int{}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	return s
 }
@@ -89,6 +86,7 @@ func (s *stream) run() (err error) {
 		return err
 	}
 	defer closeBody(response)
+	s.hasResponse.Store(true)
 	lines := bufio.NewScanner(response.Body)
 	for isFirst := true; lines.Scan(); isFirst = false {
 		var event StreamEvent
@@ -123,7 +121,7 @@ func (p *Pool) addStream(s *stream, first *StreamEvent, now time.Duration) {
 		return
 	}
 	// The random offset spreads the probes of streams that were opened together.
-	s.nodeName, s.version, s.lastSent = first.Node, first.Version, now-rand.N(keepAliveInterval/2)
+	s.nodeIdentity, s.version, s.lastSent = nodeIdentity{first.GenesisHash, first.Node}, first.Version, now-rand.N(keepAliveInterval/2)
 	if p.streams = append(p.streams, s); len(p.streams) == 1 {
 		sendSignal(p.refreshSignal)
 	}
@@ -141,8 +139,8 @@ func (p *Pool) removeStream(s *stream, now time.Duration) {
 	}
 	p.streams = slices.Delete(p.streams, index, index+1)
 	p.expireStream(s, now)
-	for _, sent := range s.unanswered {
-		if sent.entry.holder == s {
+	for sendIndex, sent := range s.unanswered {
+		if s.removeSend(sendIndex); sent.entry.holder == s {
 			sent.entry.releaseHolder()
 			p.urgent.insert(sent.entry, sent.entry.createdAt)
 		}
@@ -168,7 +166,16 @@ func (s *stream) startWrite(now time.Duration) {
 // Read waits for transfers or a probe, and returns their lines.
 func (s *stream) Read(buffer []byte) (int, error) {
 	for s.readOffset == len(s.encoded) {
+		// net/http reports a connection that closed before the response only once Read has returned.
+		var probeDue <-chan time.Time
+		if !s.hasResponse.Load() {
+			probeDue = time.After(heartbeatInterval)
+		}
 		select {
+		case <-probeDue:
+			if !s.hasResponse.Load() {
+				return copy(buffer, "\n"), nil
+			}
 		case <-s.writeSignal:
 		case <-s.ctx.Done():
 			return 0, context.Cause(s.ctx)

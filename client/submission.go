@@ -2,6 +2,7 @@ package client
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 )
 
@@ -29,12 +30,17 @@ type submission struct {
 	attempts, refusalCount, timeoutCount int
 	// wasExempt says that one resend did not count against the budget.
 	wasExempt bool
-	// isSuspect says that one node has called the transfer invalid.
-	isSuspect bool
-	// firstNode got the first send, before which priorHeight was accepted.
-	firstNode   *node
-	priorHeight uint64
-	lastSentAt  time.Duration
+	// isRepeat says that the last refusal looked like a failed look-up of a settled nonce.
+	isRepeat bool
+	// unansweredAt has the open streams that owe an answer for the transfer.
+	unansweredAt []*stream
+	// invalidAt maps each node that has called the transfer invalid to the time from which it may be asked again.
+	invalidAt map[nodeIdentity]time.Duration
+	// priorPosition was accepted before the first send that was not refused.
+	priorPosition chainPosition
+	// firstNode got the first send.
+	firstNode  *node
+	lastSentAt time.Duration
 
 	// The submission is at heapIndex in heap, which orders it by heapKey.
 	heap      *submissionHeap
@@ -65,6 +71,20 @@ func (s *submission) leaveHeap() {
 		heap.Remove(s.heap, s.heapIndex)
 		s.heap = nil
 	}
+}
+
+// countUnrefusedSends returns the number of sends that may have, or may yet have, an effect.
+func (s *submission) countUnrefusedSends() int { return s.attempts - s.refusalCount }
+
+// excludes reports whether a send through target is useless, because its node holds the transfer or
+// has just called it invalid.
+func (s *submission) excludes(target *stream, now time.Duration) bool {
+	return slices.Contains(s.unansweredAt, target) || now < s.invalidAt[target.nodeIdentity]
+}
+
+// getRetryDelay returns how long a transfer that has found no stream waits before it looks again.
+func (s *submission) getRetryDelay(now time.Duration) time.Duration {
+	return min(max((now-s.createdAt)/4, checkInterval), maxTimeout)
 }
 
 func (s *submission) releaseHolder() {

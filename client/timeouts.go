@@ -126,6 +126,9 @@ func (p *Pool) checkStreams(now time.Duration) {
 		if !open.isLineDue {
 			continue
 		}
+		if open.isHealthy() {
+			open.expireSends(now)
+		}
 		silence := now - max(open.lineDueSince, p.resumedAt)
 		if silence > p.options.SilenceTimeout && !open.isSilent {
 			open.isSilent = true
@@ -158,13 +161,12 @@ func (p *Pool) expireTimers(now time.Duration) {
 			return
 		case entry.holder == nil:
 			// Its last send was refused, so the next one duplicates nothing.
-			entry.timeoutCount++
 			p.urgent.insert(entry, entry.createdAt)
 		case p.resendOverdue(entry, now):
 		case entry.holder.isSilent:
 			p.timers.insert(entry, now+checkInterval) // It waits for the answers to probes.
 		default:
-			p.timers.insert(entry, now+min(max((now-entry.createdAt)/4, checkInterval), maxTimeout))
+			p.timers.insert(entry, now+entry.getRetryDelay(now))
 		}
 	}
 }

@@ -369,7 +369,7 @@ func TestOldTransfersEnterAStreamGradually(t *testing.T) {
 }
 
 func TestStuckTransferIsResentEverMoreRarely(t *testing.T) {
-	s := newScript(t, 5, 0)
+	s := newScript(t, 50, 0) // No node gets a second copy, so a few nodes would bound the resends by themselves.
 	s.isStalled = true
 	s.submit(nil)
 	s.advance(30 * time.Second)

@@ -137,8 +137,11 @@ type StreamEvent struct {
 	Index          uint64  `json:"index,omitempty" doc:"In an answer, the number of its transfer in the request, counted from 1."`
 	Result         *Result `json:"result,omitempty" doc:"Present in an answer. Never pending."`
 	RetryAfterMs   int64   `json:"retry_after_ms,omitempty" doc:"In a refusal for lack of capacity, how long to send nothing to this node."`
+	AccountOnly    bool    `json:"account_only,omitempty" doc:"With retry_after_ms, true if the node may still have room for the transfers of other accounts."`
 	Health         string  `json:"health,omitempty" doc:"Present in a heartbeat."`
 	Node           string  `json:"node,omitempty" doc:"The node's name. Present in the first heartbeat."`
 	Version        int     `json:"version,omitempty" doc:"The version of the stream's format. Present in the first heartbeat."`
+	GenesisHash    string  `json:"genesis_hash,omitempty" doc:"Present in the first heartbeat."`
+	Epoch          uint32  `json:"epoch,omitempty" doc:"Number of operator recoveries up to accepted_height."`
 	AcceptedHeight uint64  `json:"accepted_height"`
 }

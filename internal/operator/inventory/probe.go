@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/httpclient"
 )
 
 // idleConnectionTimeout is below the API's own, so that no request meets a connection that the node is closing.
@@ -20,7 +21,7 @@ var ErrOtherNode = errors.New("another node has its address")
 // NewHTTPClient returns the client with which the tools call nodes. It ignores HTTP_PROXY, because
 // the network is private, and keeps up to idleConnectionCount connections to each node.
 func NewHTTPClient(idleConnectionCount int) *http.Client {
-	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnectionCount, IdleConnTimeout: idleConnectionTimeout}}
+	return httpclient.New(&http.Transport{MaxIdleConnsPerHost: idleConnectionCount, IdleConnTimeout: idleConnectionTimeout})
 }
 
 // Probe returns the status of the node that api calls. The error matches ErrOtherNode unless that
