@@ -29,7 +29,7 @@ func newNodeCommand(app *application) *cobra.Command {
 		Long: `Run one validator in the foreground, without a launcher.
 
 A new node needs the genesis hash, the network's credential and the peer address of one live node.
-It downloads the genesis and a snapshot, joins the roster and then serves clients.
+It downloads the genesis and a snapshot, serves clients once it has caught up, and then joins the roster.
 
 Each flag overrides the --config file's field of the same name (with _ for -). SIGTERM and SIGINT
 stop the node gracefully, and SIGHUP makes it read its control file again.`,

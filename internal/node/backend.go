@@ -70,6 +70,8 @@ func convertSubmitError(err error, wasPending bool) error {
 		return api.ErrAlreadyPending
 	case err == nil:
 		return nil
+	case errors.Is(err, engine.ErrAccountFull):
+		return api.ErrAccountFull
 	case errors.Is(err, engine.ErrPoolFull):
 		return api.ErrPoolFull
 	case errors.Is(err, engine.ErrNonceSettled):

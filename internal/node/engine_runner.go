@@ -7,6 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -25,6 +26,8 @@ type engineRunner struct {
 	isRunning bool
 	// stepDueAt is the deadline that the engine's last step asked for, or 0 before the first step.
 	stepDueAt time.Duration
+	// bootOrigin is the clock.ReadBootTime of startedAt, or 0 before the first readClock.
+	bootOrigin time.Duration
 }
 
 // workQueues carry the engine's output to the workers.
@@ -50,11 +53,21 @@ func (q *workQueues) pushSnapshots(states []*execution.State) {
 	}
 }
 
+// readClock returns the engine's time. It runs while the machine is suspended, so that the engine sees
+// that as a pause. The caller holds the mutex.
+func (r *engineRunner) readClock() time.Duration {
+	now := clock.ReadBootTime()
+	if r.bootOrigin == 0 {
+		r.bootOrigin = now - time.Since(r.startedAt)
+	}
+	return now - r.bootOrigin
+}
+
 func (r *engineRunner) start() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isRunning = true
-	r.engine.Start(time.Since(r.startedAt))
+	r.engine.Start(r.readClock())
 	r.network.SetAlarm(0)
 }
 
@@ -80,7 +93,7 @@ func (r *engineRunner) step(feed func(e *engine.Engine, now time.Duration)) bool
 		r.mutex.Unlock()
 		return false
 	}
-	now := time.Since(r.startedAt)
+	now := r.readClock()
 	feed(r.engine, now)
 	output := r.engine.Step(now)
 	if r.stepDueAt != 0 && now >= r.stepDueAt {
@@ -88,7 +101,7 @@ func (r *engineRunner) step(feed func(e *engine.Engine, now time.Duration)) bool
 	}
 	r.stepDueAt = max(output.Deadline, now)
 	r.queueWork(output)
-	r.network.SetAlarm(output.Deadline - time.Since(r.startedAt))
+	r.network.SetAlarm(output.Deadline - r.readClock())
 	box := outboxPool.Get().(*outbox)
 	for _, datagram := range output.Datagrams {
 		start := len(box.payloads)
@@ -126,7 +139,7 @@ func (r *engineRunner) queueWork(output *engine.Output) {
 func (r *engineRunner) inspect(read func(e *engine.Engine, now time.Duration)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	read(r.engine, time.Since(r.startedAt))
+	read(r.engine, r.readClock())
 }
 
 func (r *engineRunner) getStatus() (status engine.Status) {

@@ -38,6 +38,8 @@ type healthReport struct {
 	health      engine.Health
 	reason      string
 	servesReads bool
+	// checkedAt is the clock.ReadBootTime from just before engine was read.
+	checkedAt time.Duration
 	// head is the published head: the history has every block up to it.
 	head     chainHead
 	engine   engine.Status
@@ -75,8 +77,13 @@ type healthMonitor struct {
 
 func (h *healthMonitor) getReport() healthReport {
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.report
+	report := h.report
+	h.mutex.Unlock()
+	if report.isExpired() {
+		h.updateReport(func(*healthReport) {})
+		report.applyExpiry()
+	}
+	return report
 }
 
 func (h *healthMonitor) isDiskLow() bool {
@@ -90,6 +97,7 @@ func (h *healthMonitor) updateReport(change func(*healthReport)) {
 	h.mutex.Lock()
 	previous, report := h.report.health, &h.report
 	change(report)
+	report.applyExpiry()
 	if h.forkReason != "" {
 		report.health, report.reason, report.servesReads = engine.Diverged, h.forkReason, false
 	}
@@ -99,7 +107,7 @@ func (h *healthMonitor) updateReport(change func(*healthReport)) {
 	if report.servesReads {
 		h.firstServedAtUnixMs.CompareAndSwap(0, time.Now().UnixMilli())
 	}
-	state := api.State{AcceptedHeight: report.head.Height, Health: string(report.health), Reason: report.reason, ServesReads: report.servesReads}
+	state := api.State{AcceptedHeight: report.head.Height, Epoch: report.head.Epoch, Health: string(report.health), Reason: report.reason, ServesReads: report.servesReads}
 	h.server.PublishState(state)
 	h.mutex.Unlock()
 	if state.Health != string(previous) {
@@ -119,9 +127,12 @@ func (h *healthMonitor) reportStarting(phase statesync.Phase, reason string) {
 }
 
 // reportEngineStatus sets the verdict of a node with a running engine.
-func (h *healthMonitor) reportEngineStatus(status engine.Status, progress statesync.Progress) {
+func (h *healthMonitor) reportEngineStatus(status engine.Status, progress statesync.Progress, checkedAt time.Duration) {
 	diskFault := h.describeDiskFault()
-	h.updateReport(func(report *healthReport) { *report = decideHealth(*report, status, progress, diskFault) })
+	h.updateReport(func(report *healthReport) {
+		*report = decideHealth(*report, status, progress, diskFault)
+		report.checkedAt = checkedAt
+	})
 }
 
 // decideHealth returns the report that follows previous.

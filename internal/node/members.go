@@ -12,8 +12,8 @@ import (
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/protocol/engine"
 )
 
 const (
@@ -29,10 +29,12 @@ func (n *Node) ListMembers() (members []client.Member, height uint64, err error)
 		return nil, 0, err
 	}
 	var validators []chain.Validator
-	d.runner.inspect(func(e *engine.Engine, _ time.Duration) {
-		state := e.GetState()
-		validators, height = state.Roster.ListMembers(state.Height+1), state.Height
+	err = d.readLedger(func(_ *ledger.Ledger, ledgerHeight uint64) {
+		validators, height = d.runner.engine.GetState().Roster.ListMembers(ledgerHeight+1), ledgerHeight
 	})
+	if err != nil {
+		return nil, 0, err
+	}
 	peers, network := map[string]p2p.Peer{}, n.currentSession.Load().network
 	for _, peer := range append(network.ListPeers(), network.GetSelf()) {
 		peers[peer.Name] = peer
@@ -43,7 +45,7 @@ func (n *Node) ListMembers() (members []client.Member, height uint64, err error)
 			Name: validator.Name, Site: validator.Site, ValidatorID: validator.ID.String(), APIURL: peer.APIURL, PeerAddress: peer.Address,
 		})
 	}
-	return members, min(height, d.published.getHead().Height), nil
+	return members, height, nil
 }
 
 // getCurrentRoster returns nil unless the node serves reads, since the roster may then be outdated.

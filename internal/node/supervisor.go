@@ -71,7 +71,7 @@ func (s *supervisor) run(ctx context.Context) error {
 		if err := errors.Join(s.checkErrorBound(status), s.rules.superviseRules(status.ServesReads)); err != nil {
 			return err
 		}
-		s.health.reportEngineStatus(status, s.catchUp.syncer.GetProgress())
+		s.health.reportEngineStatus(status, s.catchUp.syncer.GetProgress(), tick)
 		switch {
 		case status.NeedsNewKey:
 			return errReplaceKey

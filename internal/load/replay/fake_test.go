@@ -258,6 +258,8 @@ func (n *fakeNode) DescribePending(payments []chain.Payment) []api.PendingState 
 	return make([]api.PendingState, len(payments))
 }
 
+func (n *fakeNode) RefreshState() {}
+
 func (n *fakeNode) ListEndpoints() []client.Endpoint { return nil }
 
 func (n *fakeNode) ListMembers() ([]client.Member, uint64, error) { return nil, 0, api.ErrUnavailable }

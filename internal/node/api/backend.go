@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 var (
 	// ErrPoolFull means that Submit did not take a transfer, which the client may send again later.
 	ErrPoolFull = errors.New("the transfer pool is full")
+	// ErrAccountFull is an ErrPoolFull that is due to transfers which wait for earlier nonces. The node
+	// may still take those of other accounts.
+	ErrAccountFull = fmt.Errorf("%w of transfers that wait for earlier nonces", ErrPoolFull)
 	// ErrAlreadyPending means that the node held the transfer before this call of Submit.
 	ErrAlreadyPending = errors.New("the transfer is already pending")
 	// ErrNonceSettled means that the ledger has used or expired the nonce of a submitted transfer.
@@ -29,7 +33,7 @@ var (
 )
 
 // Backend is the node behind a Server. Its methods are called concurrently, and report durable
-// state only. Only GetStatus and ListEndpoints are called before State.ServesReads is first true.
+// state only. Only RefreshState, GetStatus and ListEndpoints are called before State.ServesReads is first true.
 // The Server holds no lock during a call, so a method may wait for a goroutine that is publishing.
 type Backend interface {
 	// Submit adds transfers to the pool, and returns one error for each: nil, ErrAlreadyPending,
@@ -52,6 +56,9 @@ type Backend interface {
 	// ReadHeader is ReadBlock for the header and the block's ID only.
 	ReadHeader(height uint64) (chain.Header, chain.Hash, error)
 
+	// RefreshState publishes another State if the last one is out of date, as after a pause of the
+	// process. The Server calls it before it relies on the State's health.
+	RefreshState()
 	// GetStatus returns the node's report on itself.
 	GetStatus() client.Status
 	// ListEndpoints returns the live nodes that this node knows. The Server shows a sample of them.
@@ -99,6 +106,8 @@ type Ledger interface {
 type State struct {
 	// AcceptedHeight is the durable height. The Backend can read every block up to it.
 	AcceptedHeight uint64
+	// Epoch is that of the block at AcceptedHeight.
+	Epoch uint32
 	// Health is one of the client.Health constants, and Reason explains any but HealthServing.
 	Health, Reason string
 	// ServesReads is false while the node is catching up or has diverged. Reads and submissions

@@ -28,7 +28,7 @@ type blockInput struct {
 func (s *Server) getBlock(_ context.Context, state State, input *blockInput) (client.Block, error) {
 	if input.Height > state.AcceptedHeight {
 		return client.Block{}, newError(http.StatusNotFound, client.CodeNotFound,
-			"block %d is not accepted here yet; the accepted height is %d", input.Height, state.AcceptedHeight)
+			"block %d is not accepted here yet; the accepted height is %d", input.Height, state.AcceptedHeight).setHeight(state.AcceptedHeight)
 	}
 	return s.readBlock(input.Height, input.Signatures)
 }
@@ -129,13 +129,18 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 	defer held.release()
 
 	output, hasBegun := newLineWriter(writer), false
+	if request.Method == http.MethodHead {
+		return nil // Nothing would be written, so nothing would show that the client has gone.
+	}
+	defer output.finish()
 	for height := blocks.from; blocks.to == 0 || height <= blocks.to; height++ {
 		if hasBegun && (!blocks.headersOnly || height%headersPerFlush == 0) || height > s.getState().AcceptedHeight {
 			if hasBegun = true; !output.flush() {
 				return nil
 			}
 		}
-		held.setIdle(false)
+		// A wait for a distant height writes nothing, and so may not notice that the client has gone.
+		held.setIdle(height > s.getState().AcceptedHeight+1)
 		line, err := s.readBlockLine(ctx, height, blocks.headersOnly)
 		held.setIdle(true)
 		if err != nil && !hasBegun {

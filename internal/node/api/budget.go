@@ -67,7 +67,7 @@ func (b *checkBudget) delayForInvalid(ctx context.Context, invalidCount int) {
 }
 
 // runCheck calls check in one of the connection's turns. check returns the waiters that it checked,
-// which should be at most connection.turnSize.
+// which should be at most connection.turnSize. delayForInvalid must follow.
 func (u *submitter) runCheck(check func() []*waiter) (checked []*waiter, err error) {
 	if err := u.server.budget.runTurn(u.ctx, func() { checked = check() }); err != nil {
 		return nil, err
@@ -83,12 +83,23 @@ func (u *submitter) runCheck(check func() []*waiter) (checked []*waiter, err err
 	} else {
 		u.server.counters.invalid.Add(uint64(invalidCount))
 		u.connection.setTurnSize(u.connection.turnSize / 2)
-		u.server.budget.delayForInvalid(u.ctx, invalidCount)
+		u.invalidCount += invalidCount
 	}
 	if len(checked) > minTurnSize {
 		runtime.Gosched() // Consensus goes first if it became runnable during the turn.
 	}
 	return checked, nil
+}
+
+// delayForInvalid delays the request for its invalid transfers. Meanwhile it must hold no slot that
+// valid requests need.
+func (u *submitter) delayForInvalid() {
+	if u.invalidCount > 0 {
+		u.connection.slot.setIdle(true)
+		u.server.budget.delayForInvalid(u.ctx, u.invalidCount)
+		u.connection.slot.setIdle(false)
+		u.invalidCount = 0
+	}
 }
 
 // recordAdmission applies the errors of Backend.Submit to the connection's share of the budget: its

@@ -32,6 +32,8 @@ type concurrencyLimit struct {
 // slot is one holder of a concurrencyLimit.
 type slot struct {
 	limit *concurrencyLimit
+	// weight is the part of the limit's capacity that the holder uses.
+	weight int
 	// idleSince is nil unless the holder is waiting for its client.
 	idleSince atomic.Pointer[time.Time]
 	// evict makes the holder end and release the slot.
@@ -47,17 +49,22 @@ func newConcurrencyLimit(kind string, capacity int, minIdleTime time.Duration) *
 // acquire waits up to queueTimeout for a slot for the request that ctx belongs to. The caller must
 // release it. An eviction closes the request's connection.
 func (l *concurrencyLimit) acquire(ctx context.Context) (*slot, error) {
+	return l.acquireWeighted(ctx, 1, getConnection(ctx).slot.evict)
+}
+
+// acquireWeighted is acquire for weight units of the capacity. An eviction calls evict, at most once.
+func (l *concurrencyLimit) acquireWeighted(ctx context.Context, weight int, evict func()) (*slot, error) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
-	if held := l.waitForSlot(ctx, getConnection(ctx).slot.evict); held != nil {
+	if held := l.waitForSlot(ctx, weight, evict); held != nil {
 		return held, nil
 	}
 	return nil, newError(http.StatusTooManyRequests, client.CodeOverloaded, "the node is at its limit of %d concurrent %s", l.capacity, l.kind)
 }
 
 // waitForSlot returns a slot, or nil if ctx ends first.
-func (l *concurrencyLimit) waitForSlot(ctx context.Context, evict func()) *slot {
-	if !l.slots.TryAcquire(1) {
+func (l *concurrencyLimit) waitForSlot(ctx context.Context, weight int, evict func()) *slot {
+	if !l.slots.TryAcquire(int64(weight)) {
 		ctx, cancel := context.WithCancel(ctx)
 		var evictor sync.WaitGroup
 		evictor.Go(func() {
@@ -67,13 +74,13 @@ func (l *concurrencyLimit) waitForSlot(ctx context.Context, evict func()) *slot 
 				}
 			}
 		})
-		err := l.slots.Acquire(ctx, 1)
+		err := l.slots.Acquire(ctx, int64(weight))
 		cancel()
 		if evictor.Wait(); err != nil {
 			return nil
 		}
 	}
-	held := &slot{limit: l, evict: evict}
+	held := &slot{limit: l, weight: weight, evict: evict}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.evictable[held] = struct{}{}
@@ -97,7 +104,7 @@ func (s *slot) release() {
 	s.limit.mutex.Lock()
 	delete(s.limit.evictable, s)
 	s.limit.mutex.Unlock()
-	s.limit.slots.Release(1)
+	s.limit.slots.Release(int64(s.weight))
 }
 
 // setIdle marks the holder as busy, or as idle from now on unless it is idle already.

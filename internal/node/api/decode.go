@@ -192,7 +192,11 @@ func splitBody(body []byte) (members [][]byte, isBatch bool, err error) {
 	defer jsonReaderPool.Put(reader)
 	for _, err = reader.ReadToken(); err == nil && reader.PeekKind() != ']'; {
 		var member []byte
-		if member, err = reader.ReadValue(); err == nil && len(members) == maxBatchSize {
+		if member, err = reader.ReadValue(); err != nil {
+			failure := newMalformedError("no transfer was submitted, because the one at index %d is not valid JSON: %.200v", len(members), err)
+			failure.Index = new(len(members))
+			return nil, true, failure
+		} else if len(members) == maxBatchSize {
 			return nil, true, newError(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
 				"the batch exceeds the limit of %d transfers; split it", maxBatchSize)
 		}

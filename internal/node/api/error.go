@@ -26,6 +26,11 @@ func newError(statusCode int, code, format string, arguments ...any) *apiError {
 	return &apiError{StatusCode: statusCode, Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+func (e *apiError) setHeight(height uint64) *apiError {
+	e.AcceptedHeight = height
+	return e
+}
+
 func newMalformedError(format string, arguments ...any) *apiError {
 	return newError(http.StatusBadRequest, client.CodeMalformed, format, arguments...)
 }
@@ -44,6 +49,9 @@ func newUnavailableError(state State) *apiError {
 func init() {
 	huma.NewError = func(statusCode int, message string, causes ...error) huma.StatusError {
 		message = strings.ReplaceAll(errors.Join(append([]error{errors.New(message)}, causes...)...).Error(), "\n", ": ")
+		if statusCode == http.StatusRequestEntityTooLarge {
+			return newError(statusCode, client.CodeTooLarge, "%s", message)
+		}
 		if statusCode < http.StatusInternalServerError {
 			return newMalformedError("%s", message)
 		}
@@ -68,10 +76,13 @@ func (s *Server) convertError(err error) *apiError {
 	return newError(http.StatusInternalServerError, client.CodeInternal, "internal error; the node's log has the cause")
 }
 
-// completeError counts failure, and adds its accepted height and its Retry-After header.
+// completeError counts failure, and adds its accepted height and its Retry-After header. An error that
+// holds only up to some height has that one already.
 func (s *Server) completeError(failure *apiError, setHeader func(name, value string)) {
 	s.counters.errorResponses.Add(1)
-	failure.AcceptedHeight = s.getState().AcceptedHeight
+	if failure.Code != client.CodeNotFound && failure.Code != client.CodeHeightNotReached && failure.Results == nil {
+		failure.AcceptedHeight = s.getState().AcceptedHeight
+	}
 	if failure.isRetryable() {
 		setHeader("Retry-After", strconv.Itoa(int(retryAfter.Seconds())))
 	}

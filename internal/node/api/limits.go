@@ -13,6 +13,8 @@ const (
 	maxWait        = 30 * time.Second
 	maxEndpoints   = 32
 	smallBodyBytes = 4 << 10
+	// smallBatchSize transfers fill smallBodyBytes.
+	smallBatchSize = 20
 	// maxAge replaces any greater age of a transfer.
 	maxAge = time.Hour
 )
@@ -22,6 +24,11 @@ const (
 const (
 	// maxWaiters bounds the submissions whose answer is not yet handed to a connection: about 35 MB.
 	maxWaiters = 1 << 17
+	// maxBatchResults bounds the members of large batches from their submission until their client has
+	// read the answer: about 60 MB.
+	maxBatchResults = 1 << 17
+	// The node remembers one to two times rejectionsPerGeneration losers of conflicts: under 2 MB.
+	rejectionsPerGeneration = 1 << 13
 	// maxLookups bounds the concurrent look-ups of settled nonces, of which one request gets a part.
 	maxLookups           = 64
 	maxLookupsPerRequest = 16
@@ -57,6 +64,8 @@ const (
 	minConnectionIdleTime = 250 * time.Millisecond
 	minStreamIdleTime     = 5 * time.Second
 	minRequestIdleTime    = time.Second
+	// evictedWriteTimeout is how long the client of an evicted batch has to read its answer.
+	evictedWriteTimeout = 500 * time.Millisecond
 
 	// retryAfter is the delay that a 429 or 503 asks for. Its header has only whole seconds. A stream
 	// asks for about the time in which the next blocks free room.

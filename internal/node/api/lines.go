@@ -30,6 +30,13 @@ func (w *lineWriter) writeLine(value any) {
 	}
 }
 
+// finish gives net/http time to write the end of the response, however long ago the last line was.
+func (w *lineWriter) finish() {
+	if w.err == nil {
+		w.err = w.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+	}
+}
+
 // flush sends the buffered lines, and reports whether all writes so far have succeeded.
 func (w *lineWriter) flush() bool {
 	if w.err == nil {

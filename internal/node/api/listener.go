@@ -33,7 +33,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	closeConnection := func() { _ = accepted.Close() } // The connection is dropped in any case.
-	held := l.slots.waitForSlot(l.ctx, closeConnection)
+	held := l.slots.waitForSlot(l.ctx, 1, closeConnection)
 	if held == nil {
 		closeConnection()
 		return nil, http.ErrServerClosed

@@ -33,5 +33,5 @@ func (s *Server) postDrain(_ context.Context, input *struct{ Body client.DrainRe
 	} else if err != nil {
 		return nil, s.convertError(err)
 	}
-	return s.describeReadiness(s.getState().State), nil
+	return s.describeReadiness(s.getCurrentState().State), nil
 }

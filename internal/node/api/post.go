@@ -28,6 +28,7 @@ func (s *Server) postTransfers(writer http.ResponseWriter, request *http.Request
 	defer u.close()
 	waiters, isBatch, err := u.readWaiters(writer, request)
 	if err != nil {
+		u.delayForInvalid()
 		return err
 	}
 	u.submitTransfers(waiters)
@@ -37,7 +38,7 @@ func (s *Server) postTransfers(writer http.ResponseWriter, request *http.Request
 		// One error may be shared between requests, so the response is a copy.
 		response := *failure
 		response.Results = results
-		return &response
+		return response.setHeight(slices.MinFunc(results, func(a, b client.Result) int { return cmp.Compare(a.AcceptedHeight, b.AcceptedHeight) }).AcceptedHeight)
 	case isBatch:
 		writeJSON(writer, http.StatusOK, results)
 	default:
@@ -83,6 +84,7 @@ func (u *submitter) readWaiters(writer http.ResponseWriter, request *http.Reques
 	var members [][]byte
 	var splitErr error
 	if err := cmp.Or(u.server.budget.runTurn(u.ctx, func() { members, isBatch, splitErr = splitBody(body) }), splitErr); err != nil {
+		u.invalidCount++
 		return nil, isBatch, err
 	}
 	for len(waiters) < len(members) {
@@ -95,7 +97,24 @@ func (u *submitter) readWaiters(writer http.ResponseWriter, request *http.Reques
 		}
 		waiters = append(waiters, checked...)
 	}
-	return waiters, isBatch, nil
+	return waiters, isBatch, u.reserveResults(len(waiters))
+}
+
+// reserveResults accounts for the memory of a large batch until its answer is written. An eviction ends
+// the batch's wait for decisions, and then for its client.
+func (u *submitter) reserveResults(count int) (err error) {
+	if count <= smallBatchSize {
+		return nil
+	}
+	u.evicted = make(chan struct{})
+	u.resultSlot, err = u.server.batchResults.acquireWeighted(u.ctx, count, func() {
+		close(u.evicted)
+		_ = u.connection.SetWriteDeadline(time.Now().Add(evictedWriteTimeout)) // It fails only on a closed connection.
+	})
+	if err == nil {
+		u.resultSlot.setIdle(true)
+	}
+	return err
 }
 
 // checkMembers decodes and verifies as many members as fit in one turn, from firstIndex on.
@@ -145,6 +164,8 @@ func (u *submitter) collectResults(waiters []*waiter, wait time.Duration) (resul
 		case <-u.target.signal:
 		case <-timer.C:
 			isExpired = true
+		case <-u.evicted:
+			s.waiters.abandonSubscriber(u.target, ErrUnavailable)
 		case <-u.ctx.Done():
 			// The client has gone or the node is stopping.
 			s.waiters.abandonSubscriber(u.target, ErrUnavailable)
@@ -162,9 +183,13 @@ func (s *Server) addPendingResults(waiters []*waiter, results []client.Result) {
 	if len(payments) == 0 {
 		return
 	}
+	currentHeight := s.getState().AcceptedHeight
 	for i, state := range s.backend.DescribePending(payments) {
-		w := waiters[i]
-		results[w.index] = s.buildPendingResult(payments[i], state)
+		w, height := waiters[i], currentHeight
+		if state == NotPending {
+			height = w.submittedHeight // A later block may have decided it.
+		}
+		results[w.index] = s.buildPendingResult(payments[i], state, height)
 		results[w.index].AlreadyKnown = w.wasPending
 	}
 }

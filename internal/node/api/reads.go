@@ -25,21 +25,22 @@ type transferInput struct {
 	ID string `path:"id" doc:"64 hexadecimal digits."`
 }
 
-func (s *Server) getTransfer(ctx context.Context, _ State, input *transferInput) (client.Result, error) {
+func (s *Server) getTransfer(ctx context.Context, state State, input *transferInput) (client.Result, error) {
 	payment, sameNetwork, err := chain.ParseID(input.ID, s.genesis.Hash)
 	if err != nil {
 		return client.Result{}, newMalformedError("%v", err)
 	}
 	if !sameNetwork || int64(max(payment.From, payment.To)) >= int64(s.genesis.AccountCount) {
-		return client.Result{}, newError(http.StatusNotFound, client.CodeNotFound, "transfer %s does not belong to this network", input.ID)
+		return client.Result{}, newError(http.StatusNotFound, client.CodeNotFound, "transfer %s does not belong to this network", input.ID).setHeight(state.AcceptedHeight)
 	}
-	// The pool is checked before the history, so a transfer that is decided in between is found.
-	if state := s.backend.DescribePending([]chain.Payment{payment})[0]; state != NotPending {
-		return s.buildPendingResult(payment, state), nil
+	// The pool is checked before the history, so a transfer that is decided in between is found. state
+	// was read before both, so a transfer that they show as undecided is undecided at its height.
+	if pending := s.backend.DescribePending([]chain.Payment{payment})[0]; pending != NotPending {
+		return s.buildPendingResult(payment, pending, state.AcceptedHeight), nil
 	}
 	use, err := s.findNonceUse(ctx, payment.NonceKey(), time.Now())
 	if errors.Is(err, ErrNonceUnused) {
-		return client.Result{}, newError(http.StatusNotFound, client.CodeNotFound, "transfer %s is unknown here; it is safe to submit it again", input.ID)
+		return client.Result{}, newError(http.StatusNotFound, client.CodeNotFound, "transfer %s is unknown here; it is safe to submit it again", input.ID).setHeight(state.AcceptedHeight)
 	} else if err != nil && !errors.Is(err, ErrPruned) {
 		return client.Result{}, err
 	}
@@ -134,11 +135,11 @@ func (s *Server) getStatus(context.Context, *struct{}) (*response[client.Status]
 }
 
 func (s *Server) checkAlive(context.Context, *struct{}) (*response[client.Readiness], error) {
-	return s.describeReadiness(s.getState().State), nil
+	return s.describeReadiness(s.getCurrentState().State), nil
 }
 
 func (s *Server) checkReady(context.Context, *struct{}) (*response[client.Readiness], error) {
-	state := s.getState().State
+	state := s.getCurrentState().State
 	if !client.IsServing(state.Health) || !state.ServesReads {
 		return nil, newUnavailableError(state)
 	}

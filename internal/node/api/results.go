@@ -12,13 +12,13 @@ import (
 // buildResult returns the client's view of an answered waiter. failure is set if there is no outcome.
 func (s *Server) buildResult(w *waiter) (result client.Result, failure *apiError) {
 	payment := w.Transfer.Payment
-	result = s.buildPendingResult(payment, Pending)
+	result = s.buildPendingResult(payment, Pending, s.getState().AcceptedHeight)
 	switch {
 	case errors.Is(w.err, ErrPruned):
 		result.Status = client.StatusPruned
 	case w.isAbandoned:
 		failure = s.convertError(w.err)
-		result.Reason, result.AlreadyKnown = failure.Code, w.wasPending
+		result.Reason, result.AlreadyKnown, result.AcceptedHeight = failure.Code, w.wasPending, w.submittedHeight
 		result.Message = "the transfer may still take effect, but this node may have dropped it; send the same transfer again"
 	case w.err != nil:
 		if failure = s.convertError(w.err); failure.isRetryable() {
@@ -35,13 +35,14 @@ func (s *Server) buildResult(w *waiter) (result client.Result, failure *apiError
 		if outcome == chain.NonceExpired {
 			result.Height = 0 // No block records an expiry, and a final answer must never change.
 		}
-		result.AlreadyKnown = w.wasPending || w.wasSettled && outcome.UsesNonce()
+		result.AlreadyKnown = w.wasPending || w.wasSettled && (outcome.UsesNonce() || w.wasRejected)
 	}
 	return result, failure
 }
 
-func (s *Server) buildPendingResult(payment chain.Payment, state PendingState) client.Result {
-	result := client.Result{ID: payment.FormatID(s.genesis.Hash), Status: client.StatusPending, AcceptedHeight: s.getState().AcceptedHeight}
+// buildPendingResult returns the result for a payment that no block up to height has decided.
+func (s *Server) buildPendingResult(payment chain.Payment, state PendingState, height uint64) client.Result {
+	result := client.Result{ID: payment.FormatID(s.genesis.Hash), Status: client.StatusPending, AcceptedHeight: height}
 	if state == AwaitingNonces {
 		result.Reason = client.ReasonAwaitingNonces
 		result.Message = fmt.Sprintf("nonce %d would open another gap in the nonces of account %d, which has its %d guaranteed gaps and can borrow no more; "+

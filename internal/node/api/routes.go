@@ -10,6 +10,9 @@ import (
 	"rowena.example/snownet/client"
 )
 
+// streamLookupPattern would otherwise match the look-up of a transfer with the ID "stream".
+const streamLookupPattern = "GET /v1/transfers/stream"
+
 // response is a huma output with a JSON body.
 type response[T any] struct{ Body T }
 
@@ -41,6 +44,7 @@ func (s *Server) registerRoutes(metrics http.Handler) {
 	}
 	markDecimalStrings(schemas)
 	s.router.HandleFunc("/", s.serveUnknownRoute)
+	s.router.HandleFunc(streamLookupPattern, s.serveUnknownRoute)
 }
 
 // buildConfig returns a configuration without huma's documentation page, which loads scripts from
@@ -102,11 +106,11 @@ func (s *Server) registerHandler(document *huma.OpenAPI, operation *huma.Operati
 
 func (s *Server) serveUnknownRoute(writer http.ResponseWriter, request *http.Request) {
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
-		if _, pattern := s.router.Handler(&http.Request{Method: method, Host: request.Host, URL: request.URL}); pattern != "/" {
+		if _, pattern := s.router.Handler(&http.Request{Method: method, Host: request.Host, URL: request.URL}); pattern != "/" && pattern != streamLookupPattern {
 			writer.Header().Set("Allow", method)
 			s.writeError(writer, newError(http.StatusMethodNotAllowed, client.CodeMethodNotAllowed, "%.100q requires method %s", request.URL.Path, method))
 			return
 		}
 	}
-	s.writeError(writer, newError(http.StatusNotFound, client.CodeNotFound, "path %.100q does not exist; /openapi.json lists the paths", request.URL.Path))
+	s.writeError(writer, newError(http.StatusNotFound, client.CodeNotFound, "path %.100q does not exist; /openapi.json lists the paths", request.URL.Path).setHeight(s.getState().AcceptedHeight))
 }

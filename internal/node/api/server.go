@@ -57,7 +57,7 @@ type Server struct {
 	budget       *checkBudget
 	counters     struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
-	connections, transferStreams, lookups, blockStreams, blockReads, largeBodies, accountPages *concurrencyLimit
+	connections, transferStreams, lookups, blockStreams, blockReads, largeBodies, batchResults, accountPages *concurrencyLimit
 }
 
 // publishedState is a State, and channels that are closed when any other State, and one with another
@@ -79,6 +79,7 @@ func NewServer(config Config) *Server {
 		blockStreams:    newConcurrencyLimit("block streams", maxBlockStreams, minRequestIdleTime),
 		blockReads:      newConcurrencyLimit("block reads", maxBlockReads, minRequestIdleTime),
 		largeBodies:     newConcurrencyLimit("batch uploads", maxLargeBodies, minRequestIdleTime),
+		batchResults:    newConcurrencyLimit("results of batches", maxBatchResults, minRequestIdleTime),
 		accountPages:    newConcurrencyLimit("account pages", maxAccountPages, minRequestIdleTime),
 	}
 	if s.logger == nil {
@@ -176,11 +177,17 @@ func checkQuery(text string) error {
 
 func (s *Server) getState() *publishedState { return s.state.Load() }
 
+// getCurrentState returns the State for a decision or a statement about the node's health.
+func (s *Server) getCurrentState() *publishedState {
+	s.backend.RefreshState()
+	return s.getState()
+}
+
 // waitForHeight returns the State once it has reached height. It fails if the node does not serve
 // reads, or if ctx ends first.
 func (s *Server) waitForHeight(ctx context.Context, height uint64) (State, error) {
 	for {
-		state := s.getState()
+		state := s.getCurrentState()
 		if !state.ServesReads {
 			return State{}, newUnavailableError(state.State)
 		}
@@ -191,7 +198,7 @@ func (s *Server) waitForHeight(ctx context.Context, height uint64) (State, error
 		case <-state.replaced:
 		case <-ctx.Done():
 			return State{}, newError(http.StatusServiceUnavailable, client.CodeHeightNotReached,
-				"height %d is not accepted here yet; the accepted height is %d", height, state.AcceptedHeight)
+				"height %d is not accepted here yet; the accepted height is %d", height, state.AcceptedHeight).setHeight(state.AcceptedHeight)
 		}
 	}
 }
@@ -205,7 +212,7 @@ func (s *Server) admitRead(ctx context.Context, minHeight uint64) (State, error)
 
 // admitSubmission fails unless the node takes new transfers. A stalled or lagging node takes them.
 func (s *Server) admitSubmission() error {
-	if state := s.getState(); !state.ServesReads || state.Health == client.HealthDraining {
+	if state := s.getCurrentState(); !state.ServesReads || state.Health == client.HealthDraining {
 		return newUnavailableError(state.State)
 	}
 	return nil

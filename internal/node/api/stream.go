@@ -31,8 +31,9 @@ type transferStream struct {
 	// written gets a value after each write.
 	written chan struct{}
 
-	// lineCount belongs to the reader, and reportedHealth to the writer.
+	// lineCount and isSkippingLine belong to the reader, and reportedHealth to the writer.
 	lineCount      uint64
+	isSkippingLine bool
 	reportedHealth string
 }
 
@@ -64,6 +65,7 @@ func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Reque
 
 	t.output, t.heartbeatTimer = newLineWriter(writer), time.NewTimer(idleInterval)
 	defer t.heartbeatTimer.Stop()
+	defer t.output.finish()
 	t.writeAnswers(nil, true)
 	inputDone := make(chan struct{})
 	go func() {
@@ -88,25 +90,39 @@ func (t *transferStream) readInput(body io.Reader) bool {
 			return false
 		}
 		line, readErr := reader.ReadSlice('\n')
-		if errors.Is(readErr, bufio.ErrBufferFull) {
-			t.submitTransfers([]*waiter{{index: t.lineCount + 1, err: newError(http.StatusRequestEntityTooLarge,
-				client.CodeTooLarge, "the line exceeds the limit of %d bytes; no further input is read", maxLineBytes)}})
-			return true
-		} else if readErr != nil && !errors.Is(readErr, io.EOF) {
+		isTruncated := errors.Is(readErr, bufio.ErrBufferFull)
+		if readErr != nil && !isTruncated && !errors.Is(readErr, io.EOF) {
 			return false
 		}
 		receivedAt := time.Now()
-		waiters, err := t.runCheck(func() []*waiter { return t.checkLines(line, reader, receivedAt) })
+		waiters, err := t.runCheck(func() []*waiter {
+			if isTruncated || t.isSkippingLine {
+				return t.skipLinePart(isTruncated)
+			}
+			return t.checkLines(line, reader, receivedAt)
+		})
 		if err != nil {
 			return false
 		}
+		t.delayForInvalid()
 		t.submitTransfers(waiters)
 		t.scheduleHeartbeat(waiters)
-		if readErr != nil {
+		if errors.Is(readErr, io.EOF) {
 			return true
 		}
 	}
 	return false
+}
+
+// skipLinePart discards a part of a line that exceeds maxLineBytes. The first part refuses the line.
+func (t *transferStream) skipLinePart(hasMoreParts bool) []*waiter {
+	isFirstPart := !t.isSkippingLine
+	if t.isSkippingLine = hasMoreParts; !isFirstPart {
+		t.invalidCount++
+		return nil
+	}
+	t.lineCount++
+	return []*waiter{{index: t.lineCount, err: newError(http.StatusRequestEntityTooLarge, client.CodeTooLarge, "the line exceeds the limit of %d bytes", maxLineBytes)}}
 }
 
 // waitForBacklog waits until the stream may read more, and reports false if it has ended first.
@@ -195,10 +211,11 @@ func (t *transferStream) resetHeartbeatTimer() {
 // reports whether the stream can go on. It cannot once the node has abandoned a transfer: that one
 // may still take effect, which only the end of the stream tells a client.
 func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) bool {
-	if state := t.server.getState(); withHeartbeat || state.Health != t.reportedHealth {
-		heartbeat := client.StreamEvent{Health: state.Health, AcceptedHeight: state.AcceptedHeight}
+	state := t.server.getCurrentState()
+	if withHeartbeat || state.Health != t.reportedHealth {
+		heartbeat := client.StreamEvent{Health: state.Health, Epoch: state.Epoch, AcceptedHeight: state.AcceptedHeight}
 		if t.reportedHealth == "" {
-			heartbeat.Node, heartbeat.Version = t.server.name, client.StreamVersion
+			heartbeat.Node, heartbeat.Version, heartbeat.GenesisHash = t.server.name, client.StreamVersion, t.server.genesis.Hash.String()
 		}
 		t.output.writeLine(&heartbeat)
 		t.reportedHealth = state.Health
@@ -208,14 +225,14 @@ func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) boo
 	isAnyAbandoned := false
 	for _, w := range answers {
 		result, failure := t.server.buildResult(w)
-		event := client.StreamEvent{Index: w.index, Result: &result, AcceptedHeight: result.AcceptedHeight}
+		event := client.StreamEvent{Index: w.index, Result: &result, Epoch: state.Epoch, AcceptedHeight: result.AcceptedHeight}
 		switch {
 		case failure == nil:
 		case w.isAbandoned:
 			isAnyAbandoned = true
 			continue
 		case failure.StatusCode == http.StatusTooManyRequests:
-			event.RetryAfterMs = streamRetryAfter.Milliseconds()
+			event.RetryAfterMs, event.AccountOnly = streamRetryAfter.Milliseconds(), w.wasSettled || errors.Is(w.err, ErrAccountFull)
 		case failure.StatusCode < http.StatusInternalServerError:
 			result.ID = "" // The line is not a valid transfer.
 		}

@@ -123,10 +123,15 @@ func TestStreamRefusesOnlyTransfersThatCannotTakeEffect(t *testing.T) {
 	require.Equal(t, 1, node.GetStatus().PendingTransfers)
 }
 
-func TestStreamEndsAtOversizedLine(t *testing.T) {
-	_, node, _ := startNode(t)
+func TestStreamRefusesOversizedLineAndContinues(t *testing.T) {
+	network, node, _ := startNode(t)
 	stream := openStream(t, node)
-	stream.writeLines(strings.Repeat("x", 16<<10))
-	stream.expectAnswers(map[uint64]string{1: "refused too_large"})
+	// The end of the second line is a valid transfer, which must not be taken for a line of its own.
+	stream.writeLines(strings.Repeat("x", 16<<10), strings.Repeat(" ", 32<<10)+encodeJSON(t, network.Sign(1, 2, 10, 1)), encodeJSON(t, network.Sign(1, 2, 10, 0)))
+	stream.expectAnswers(map[uint64]string{1: "refused too_large", 2: "refused too_large"})
+	node.WaitForPending(t, 1)
+	network.AcceptBlock()
+	stream.expectAnswers(map[uint64]string{3: "accepted"})
+	require.NoError(t, stream.input.Close())
 	stream.expectEnd()
 }

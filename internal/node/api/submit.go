@@ -20,6 +20,11 @@ type submitter struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	workers    sync.WaitGroup
+	// invalidCount is the number of invalid transfers since the last delayForInvalid.
+	invalidCount int
+	// resultSlot, unless nil, is held until close. evicted is closed when another request needs it.
+	resultSlot *slot
+	evicted    chan struct{}
 
 	// mutex guards the fields below.
 	mutex       sync.Mutex
@@ -37,6 +42,9 @@ func (u *submitter) close() {
 	u.cancel()
 	u.workers.Wait()
 	u.server.waiters.removeSubscriber(u.target)
+	if u.resultSlot != nil {
+		u.resultSlot.release()
+	}
 }
 
 // checkSignatures sets the error of each waiter that has none yet and whose signature is invalid.
@@ -60,6 +68,10 @@ func (u *submitter) checkSignatures(waiters []*waiter) {
 // through u.target.
 func (u *submitter) submitTransfers(waiters []*waiter) {
 	s := u.server
+	height := s.getState().AcceptedHeight
+	for _, w := range waiters {
+		w.submittedHeight = height
+	}
 	// The waiters are registered first, so that no decision or change of State can be missed.
 	if waiters = s.waiters.addWaiters(u.target, waiters); len(waiters) == 0 {
 		return

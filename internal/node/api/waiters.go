@@ -15,11 +15,15 @@ type waiter struct {
 	// index is the submission's position in its request. Age was measured at receivedAt.
 	index      uint64
 	receivedAt time.Time
+	// submittedHeight was accepted before Backend.Submit.
+	submittedHeight uint64
 
 	use chain.NonceUse
 	err error
 	// wasPending and wasSettled say that the Backend already held the transfer, or had settled its nonce.
 	wasPending, wasSettled bool
+	// wasRejected says that the node had answered the same transfer with a rejection that no block records.
+	wasRejected bool
 	// isAbandoned says that err ended the wait for a transfer that may still take effect.
 	isAbandoned bool
 
@@ -62,6 +66,8 @@ type waiterTable struct {
 	firstWaiters    map[chain.Payment]*waiter
 	accountCounts   map[uint32]int
 	count, capacity int
+	// rejected has the recent payments that were answered without using their nonce, in two generations.
+	rejected [2]map[chain.Payment]bool
 }
 
 var errWaiterShare = newError(http.StatusTooManyRequests, client.CodeOverloaded,
@@ -87,6 +93,7 @@ func (t *waiterTable) addWaiters(target *subscriber, waiters []*waiter) (added [
 			w.deliver()
 			continue
 		}
+		w.wasRejected = t.rejected[0][payment] || t.rejected[1][payment]
 		if w.next = t.firstWaiters[payment]; w.next != nil {
 			w.next.previous = w
 		}
@@ -160,12 +167,24 @@ func (t *waiterTable) answerWaiter(w *waiter, use chain.NonceUse, err error, isA
 		return
 	}
 	t.unlinkWaiter(w)
+	if err == nil && (!use.Outcome.UsesNonce() || use.Payment != w.Transfer.Payment) {
+		t.recordRejection(w.Transfer.Payment)
+	}
 	if w.use, w.err, w.isAbandoned = use, err, isAbandoned; w.isConfirmed {
 		w.deliver()
 	}
 }
 
+func (t *waiterTable) recordRejection(payment chain.Payment) {
+	if t.rejected[0] == nil || len(t.rejected[0]) >= rejectionsPerGeneration {
+		t.rejected[0], t.rejected[1] = map[chain.Payment]bool{}, t.rejected[0]
+	}
+	t.rejected[0][payment] = true
+}
+
 func (w *waiter) deliver() {
+	// A submission whose nonce was settled has no effect, however its look-up ends.
+	w.isAbandoned = w.isAbandoned && !w.wasSettled
 	if w.target.answers = append(w.target.answers, w); len(w.target.answers) == 1 {
 		sendSignal(w.target.signal)
 	}

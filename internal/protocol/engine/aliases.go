@@ -37,5 +37,6 @@ const (
 // The errors of Submit.
 var (
 	ErrPoolFull     = forward.ErrPoolFull
+	ErrAccountFull  = forward.ErrAccountFull
 	ErrNonceSettled = forward.ErrNonceSettled
 )

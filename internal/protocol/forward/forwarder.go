@@ -8,6 +8,7 @@ package forward
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -22,6 +23,8 @@ import (
 var (
 	ErrPoolFull     = errors.New("the node holds its limit of pending transfers")
 	ErrNonceSettled = errors.New("the transfer's nonce is already used or expired")
+	// ErrAccountFull is an ErrPoolFull after which the node still takes transfers that open no gap.
+	ErrAccountFull = fmt.Errorf("%w that wait for earlier nonces", ErrPoolFull)
 )
 
 // Forwarder holds transfers for clients and for peers.
@@ -34,6 +37,7 @@ type Forwarder struct {
 	// which may be this node. It may drop them, since their entry validators send them again.
 	pending, pool link
 	admission     admission
+	waiting       waitingCounts
 	inbox         inbox
 	stream        stream
 
@@ -70,11 +74,11 @@ func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 		return ErrNonceSettled
 	case f.pending.Contains(transfer.Payment):
 		return nil
-	case !f.pending.HasRoom(transfer.From, 0, isRecent && f.peers.HasQuorum() && state != ledger.NonceWaiting),
-		state == ledger.NonceUnused && !f.admitSubmission(transfer.From, isRecent):
+	}
+	if err := f.checkRoom(transfer.NonceKey(), state, isRecent); err != nil {
 		f.step.Counters.RefusedTransfers++
 		f.lastRefusalAt = now
-		return ErrPoolFull
+		return err
 	}
 	f.pending.Add(now, transfer, now-age)
 	if state == ledger.NonceUsed {

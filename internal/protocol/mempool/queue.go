@@ -94,16 +94,26 @@ func (q *Queue) Contains(payment chain.Payment) bool {
 // HasRoom reports whether account may add a transfer, after reservedCount others. A quarter of the
 // capacity is kept for the transfers that are likely to be answered in time, which isTimely says.
 func (q *Queue) HasRoom(account uint32, reservedCount int, isTimely bool) bool {
-	limit, count, heldCount := q.capacity, q.count+reservedCount, q.accounts[account].count
+	return q.hasRoomAfter(q.accounts[account].count, q.count+reservedCount, isTimely)
+}
+
+// HasRoomWithout is HasRoom as if excludedCount entries, accountExcludedCount of them of account, were
+// absent. It lets the Queue grow to twice its capacity.
+func (q *Queue) HasRoomWithout(account uint32, accountExcludedCount, excludedCount int, isTimely bool) bool {
+	return q.count < 2*q.capacity && q.hasRoomAfter(max(q.accounts[account].count-accountExcludedCount, 0), max(q.count-excludedCount, 0), isTimely)
+}
+
+func (q *Queue) hasRoomAfter(heldCount, count int, isTimely bool) bool {
+	limit := q.capacity
 	if !isTimely {
 		limit -= q.capacity / 4
 	}
 	return heldCount < accountFactor*(limit-count) || heldCount == 0 && count < (limit+q.capacity)/2
 }
 
-// Add adds a waiting entry. The caller has checked HasRoom and Contains.
+// Add adds a waiting entry. The caller has checked Contains, and HasRoom or HasRoomWithout.
 func (q *Queue) Add(now time.Duration, transfer *chain.Transfer, bornAt time.Duration) *Entry {
-	if q.count >= q.capacity {
+	if q.count >= 2*q.capacity {
 		panic("mempool: Add on a full queue")
 	}
 	if q.byNonce == nil {

@@ -133,8 +133,7 @@ func TestResubmissionKeepsItsOutcome(t *testing.T) {
 		if expected = append(expected, n.submitUntilFinal("n0", transfers[index])...); expected[index].Reason != reason {
 			t.Fatalf("expected transfer %d to have the reason %q, got %+v", index, reason, expected[index])
 		}
-		// A node remembers only the transfer that used a nonce, so a conflict's loser is never known.
-		expected[index].AlreadyKnown = reason != client.ReasonNonceConflict
+		expected[index].AlreadyKnown = true
 	}
 	// With these funds, executing the overdraft again would accept it.
 	n.runCommand("transfer --from 3 --to 1 --amount %d", openingBalance)
@@ -144,6 +143,10 @@ func TestResubmissionKeepsItsOutcome(t *testing.T) {
 		}
 		for name := range strings.FieldsSeq(formatNames(0, 3)) {
 			for index, result := range n.submitUntilFinal(name, transfers...) {
+				// No block records a conflict's loser, so only the process that answered it must know it.
+				if result.WinnerID != "" && (name != "n0" || commands != nil) {
+					result.AlreadyKnown = true
+				}
 				if result.AcceptedHeight = expected[index].AcceptedHeight; result != expected[index] {
 					t.Errorf("after %q, %s answers %+v, expected %+v", commands, name, result, expected[index])
 				}

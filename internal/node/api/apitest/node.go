@@ -215,6 +215,9 @@ func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 	return block.Header, block.ID, nil
 }
 
+// RefreshState implements api.Backend. The published State is always current.
+func (n *Node) RefreshState() {}
+
 // GetStatus implements api.Backend.
 func (n *Node) GetStatus() (status client.Status) {
 	n.update(func() {

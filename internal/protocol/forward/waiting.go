@@ -1,0 +1,76 @@
+package forward
+
+import (
+	"math"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+)
+
+// A pending transfer outside its nonce window stays until another transfer is decided. So such
+// transfers never count against one that opens no gap, and they leave room for overdue ones.
+const (
+	maxWaitingPerAccount = 4915
+	maxWaiting           = 5120
+	// waitingCountInterval is the least time between two counts, each of which visits every pending transfer.
+	waitingCountInterval = 250 * time.Millisecond
+)
+
+// waitingCounts counts the pending transfers that were outside their window at countedAt, or when they were added since.
+type waitingCounts struct {
+	total     int
+	byAccount map[uint32]int
+	countedAt time.Duration
+}
+
+func (w *waitingCounts) add(account uint32) {
+	w.total++
+	w.byAccount[account]++
+}
+
+func (f *Forwarder) countWaiting() *waitingCounts {
+	if f.waiting.byAccount == nil || f.step.Now-f.waiting.countedAt >= waitingCountInterval {
+		f.waiting = waitingCounts{byAccount: map[uint32]int{}, countedAt: f.step.Now}
+		for entry := range f.pending.All() {
+			if f.getNonceState(f.chain.GetTip(), entry.NonceKey()) == ledger.NonceWaiting {
+				f.waiting.add(entry.From)
+			}
+		}
+	}
+	return &f.waiting
+}
+
+// checkRoom returns nil if the node takes a client's transfer with key, whose nonce has state.
+func (f *Forwarder) checkRoom(key chain.NonceKey, state ledger.NonceState, isRecent bool) error {
+	account, isTimely := key.Account, isRecent && f.peers.HasQuorum()
+	if state == ledger.NonceWaiting {
+		waiting := f.countWaiting()
+		// Past maxWaiting, an account's transfers that overtake each other in flight still find room.
+		if count := waiting.byAccount[account]; count >= maxWaitingPerAccount || count >= ledger.GuaranteedGaps && waiting.total >= maxWaiting || !f.pending.HasRoom(account, 0, false) {
+			return ErrAccountFull
+		}
+		waiting.add(account)
+		return nil
+	}
+	if !f.pending.HasRoom(account, 0, isTimely) {
+		if waiting := f.countWaiting(); !f.pending.HasRoomWithout(account, waiting.byAccount[account], waiting.total, isTimely) {
+			return ErrPoolFull
+		}
+		if state == ledger.NonceUnused && f.opensGap(key) {
+			return ErrAccountFull // It could become a waiting one too.
+		}
+	}
+	if state == ledger.NonceUnused && !f.admitSubmission(account, isRecent) {
+		return ErrPoolFull
+	}
+	return nil
+}
+
+func (f *Forwarder) opensGap(key chain.NonceKey) bool {
+	isUnused := func(nonce uint64) bool {
+		state := f.getNonceState(f.chain.GetTip(), chain.NonceKey{Account: key.Account, Nonce: nonce})
+		return state == ledger.NonceUnused || state == ledger.NonceWaiting
+	}
+	return key.Nonce > 0 && isUnused(key.Nonce-1) && (key.Nonce == math.MaxUint64 || isUnused(key.Nonce+1))
+}
