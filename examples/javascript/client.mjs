@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
  * Amounts and nonces are decimal strings, because a JavaScript number rounds above 2^53.
  * @typedef {{from: number, to: number, amount: string, nonce: string}} Payment
  * @typedef {Payment & {signature: string}} Transfer
- * @typedef {{id: string, status: string, height?: number, reason?: string, accepted_height: number}} Result
+ * @typedef {{id: string, status: string, height?: number, reason?: string, already_known?: boolean, accepted_height: number}} Result
  * @typedef {{id: string, height: number, transfers: (Payment & {status: string})[]}} Block
  */
 
@@ -57,15 +57,22 @@ export class Client {
   }
 
   /**
-   * Submits `transfer` until it is no longer pending. Resubmission never pays twice.
+   * Submits `transfer` until it is no longer pending. Resubmission never pays twice. The result has
+   * `already_known` only if the node knew the transfer before this call.
    * @param {Transfer} transfer
    * @returns {Promise<Result>}
    */
   async submitTransfer(transfer) {
     const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(transfer) };
+    let wasKnown;
+    // The first submission that the node takes tells. Every later one is known because of that one.
+    const noteResult = (result) => {
+      if (result.status !== "refused") wasKnown ??= result.already_known === true;
+    };
     for (;;) {
-      const result = await (await this.#sendRequest("/v1/transfers?wait=2s", options)).json();
-      if (result.status !== "pending") return result;
+      const result = await (await this.#sendRequest("/v1/transfers?wait=2s", options, noteResult)).json();
+      noteResult(result);
+      if (result.status !== "pending") return { ...result, already_known: wasKnown };
     }
   }
 
@@ -94,13 +101,15 @@ export class Client {
   /**
    * @param {string} path
    * @param {RequestInit} [options]
+   * @param {(result: Result) => void} [noteResult] Receives the results in an error.
    * @returns {Promise<Response>}
    */
-  async #sendRequest(path, options) {
+  async #sendRequest(path, options, noteResult) {
     for (;;) {
       const response = await fetch(new URL(path, this.#nodeURL), { ...options, signal: this.#signal });
       if (response.ok) return response;
-      const { code, message } = await response.json();
+      const { code, message, results } = await response.json();
+      results?.forEach((result) => noteResult?.(result));
       const retryAfter = response.headers.get("Retry-After");
       if (retryAfter === null) throw new Error(`${path}: ${message} (HTTP ${response.status}, ${code})`);
       await sleep(1000 * Number(retryAfter), undefined, { signal: this.#signal });

@@ -16,6 +16,7 @@ async function sendPayment(client, seed, from, to, amount) {
   const transfer = signPayment({ from, to, amount, nonce: account.next_nonce }, seed, network.genesis_hash);
   const result = await client.submitTransfer(transfer);
   if (result.status !== "accepted") throw new Error(`transfer ${result.id} is ${result.status}: ${result.reason}`);
+  if (result.already_known) throw new Error(`nothing was paid: an equal transfer had nonce ${transfer.nonce} already; run this again`);
   console.log(`transfer ${result.id} is accepted at height ${result.height}`);
 
   for await (const block of client.followBlocks(account.accepted_height + 1)) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ func checkReceipt(ctx context.Context, receipt *ledgerclient.Receipt) error {
 		return nil
 	case receipt.Status == client.StatusPending:
 		return fmt.Errorf("%w, and the transfer may still be accepted; to wait for it without paying twice, repeat the command with --nonce %d",
-			context.Cause(ctx), receipt.Nonce)
+			cmp.Or(context.Cause(ctx), client.ErrOutcomeUnknown), receipt.Nonce)
 	case receipt.Status == client.StatusPruned:
 		return newUncheckedError("nonce %d is used, and no node still stores by which transfer", receipt.Nonce)
 	case receipt.WinnerID != "":

@@ -233,7 +233,7 @@ func (g *generator) recordOutcome(jobID uint64, sentAt time.Duration, answer cli
 	result := outcome{JobID: jobID, SentAt: sentAt}
 	if answer.Err == nil {
 		result.Result, result.Node = answer.Result, answer.Node
-	} else if !errors.Is(answer.Err, client.ErrPoolClosed) {
+	} else if _, isRefused := errors.AsType[*client.Error](answer.Err); isRefused {
 		result.Refusal, result.Node = answer.Err.Error(), answer.Node
 	}
 	g.mutex.Lock()

@@ -81,6 +81,8 @@ type Summary struct {
 	// latency. Reordered counts the rejections for funds that the trace's own order would not have had.
 	Unfunded  uint64 `json:"unfunded"`
 	Reordered uint64 `json:"reordered"`
+	// LostNonces counts a trace's payments that were not made because another client used their nonce.
+	LostNonces uint64 `json:"lost_nonces,omitempty"`
 	// HeldMs covers the rows whose scheduled time Options.Ordered moved.
 	HeldMs Latency `json:"held_ms"`
 
@@ -125,6 +127,9 @@ func (s *Summary) Check() error {
 	}
 	if s.Pending > 0 {
 		failures = append(failures, fmt.Errorf("%d of %d transfers are still pending; see `snownet status`, or raise --drain-timeout", s.Pending, s.Submitted))
+	}
+	if s.LostNonces > 0 {
+		failures = append(failures, fmt.Errorf("%d payments of the trace were not made, because another client used their nonces; --results lists them with the reason nonce_conflict", s.LostNonces))
 	}
 	checkLimit := func(name string, latency Latency) {
 		if s.MaxP99Ms > 0 && (latency.P99 == nil || *latency.P99 > s.MaxP99Ms) {

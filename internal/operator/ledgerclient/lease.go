@@ -44,6 +44,8 @@ type conflicts struct {
 	Blocker string `json:"blocker,omitempty"`
 	// IsShared is set if a lease of the other kind has one of the accounts.
 	IsShared bool `json:"is_shared,omitempty"`
+	// SharedIDs identifies those leases.
+	SharedIDs []string `json:"shared_ids,omitempty"`
 }
 
 func (c *conflicts) addLease(live, requested leaseRecord) {
@@ -52,7 +54,7 @@ func (c *conflicts) addLease(live, requested leaseRecord) {
 	case live.IsSingle == requested.IsSingle:
 		c.Blocker = live.Holder
 	default:
-		c.IsShared = true
+		c.IsShared, c.SharedIDs = true, append(c.SharedIDs, live.ID)
 	}
 }
 
@@ -93,6 +95,9 @@ func (c *Client) acquireLease(ctx context.Context, commandName string, isSingle 
 		for _, accounts := range candidates {
 			lease := &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, isSingle}}
 			err := lease.tryAcquire(ctx)
+			if err == nil && !isSingle {
+				err = lease.waitForEarlierTransfers(ctx, deadline)
+			}
 			if err == nil {
 				return lease, nil
 			}
@@ -110,7 +115,7 @@ func (c *Client) acquireLease(ctx context.Context, commandName string, isSingle 
 	}
 }
 
-// tryAcquire registers the lease, and takes over the overlapping ones whose holders have ended.
+// tryAcquire registers the lease, unless it has done so before, and takes over the overlapping ones whose holders have ended.
 func (l *Lease) tryAcquire(ctx context.Context) error {
 	var abandoned []*Lease
 	defer func() {
@@ -119,7 +124,7 @@ func (l *Lease) tryAcquire(ctx context.Context) error {
 		}
 	}()
 	err := l.client.runLocked(ctx, func() (err error) {
-		if abandoned, err = l.inspectLeases(); err != nil || l.Blocker != "" {
+		if abandoned, err = l.inspectLeases(); err != nil || l.Blocker != "" || l.lock != nil {
 			return err
 		}
 		if err := statefile.WriteJSON(l.getPath(leaseExtension), l.record); err != nil {

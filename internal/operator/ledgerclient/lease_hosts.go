@@ -94,6 +94,12 @@ func (l *Lease) acquireOnHosts(ctx context.Context, abandoned []*Lease) error {
 	ctx = context.WithoutCancel(ctx)
 	for _, found := range l.client.callLeaseHosts(ctx, addresses, request) {
 		l.Blocker, l.IsShared = cmp.Or(l.Blocker, found.Blocker), l.IsShared || found.IsShared
+		if l.SharedIDs = append(l.SharedIDs, found.SharedIDs...); found.IsShared && found.SharedIDs == nil {
+			l.SharedIDs = append(l.SharedIDs, unknownLeaseID)
+		}
+	}
+	if l.releaseOnHosts != nil {
+		return nil
 	}
 	renewalCtx, stopRenewal := context.WithCancel(ctx)
 	var renewal sync.WaitGroup

@@ -129,7 +129,8 @@ func (c *Client) resendPayments(ctx context.Context, payments []chain.Payment) (
 		err = errors.Join(err, pool.Submit(transfer, "", func(answer client.Answer) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			isAnswered[index], height = !errors.Is(answer.Err, client.ErrPoolClosed), max(height, answer.Height)
+			// A refusal of this submission says nothing about the earlier holder's.
+			isAnswered[index], height = answer.Err == nil, max(height, answer.Height)
 			if answerCount++; answerCount == len(payments) {
 				close(answered)
 			} else if len(answered) == 0 {

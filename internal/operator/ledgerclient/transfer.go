@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -56,13 +55,17 @@ func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (rec
 		if receipt != nil && receipt.Status == client.StatusPending {
 			return receipt, err
 		}
-		if err := errors.Join(err, lease.SetPending(nil)); err != nil {
-			return receipt, err
+		// An error beside a Receipt concerns only the directory's files, and must not skip the check.
+		if err = errors.Join(err, lease.SetPending(nil)); receipt == nil {
+			return nil, err
 		}
-		if isLost, err := c.hasLostNonce(ctx, receipt); err != nil {
-			return receipt, fmt.Errorf("%w: %w", ErrSenderUnknown, err)
-		} else if !isLost {
-			return receipt, nil
+		switch isLost, checkErr := c.hasLostNonce(ctx, receipt); {
+		case checkErr != nil && receipt.Status == client.StatusAccepted:
+			return receipt, errors.Join(fmt.Errorf("%w: %w", ErrSenderUnknown, checkErr), err)
+		case !isLost:
+			return receipt, err
+		case err != nil:
+			return nil, fmt.Errorf("nothing was paid: another client used nonce %d first, and then: %w", payment.Nonce, err)
 		}
 	}
 	return nil, fmt.Errorf("nothing was paid: another client of account %d took each of %d nonces first; pass --nonce", payment.From, maxNonceAttempts)
@@ -71,23 +74,26 @@ func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (rec
 // hasLostNonce reports whether another client used the nonce, for a different payment or for an equal
 // one. An equal one has the same ID and gets the same answer, so only the signature in the block differs.
 func (c *Client) hasLostNonce(ctx context.Context, receipt *Receipt) (bool, error) {
-	if receipt.Status != client.StatusAccepted {
+	if receipt.Status != client.StatusAccepted && receipt.Reason != client.ReasonInsufficientFunds {
 		return receipt.Reason == client.ReasonNonceConflict, nil
 	}
 	reader, err := c.OpenReader(ctx)
 	if err != nil {
 		return false, err
 	}
-	block, err := readWithFailover(ctx, reader, 0, func(ctx context.Context, node *client.Client) (client.Block, error) {
-		return node.GetSignedBlock(ctx, receipt.Height)
-	})
-	return slices.ContainsFunc(block.Transfers, func(transfer client.BlockTransfer) bool {
-		if transfer.Payment != receipt.Payment || transfer.Status != client.StatusAccepted {
-			return false
+	return readWithFailover(ctx, reader, 0, func(ctx context.Context, node *client.Client) (bool, error) {
+		block, err := node.GetSignedBlock(ctx, receipt.Height)
+		if err != nil {
+			return false, err
 		}
-		// A node of release 1 gives no signatures.
-		return transfer.Signature != nil && *transfer.Signature != receipt.signature
-	}), err
+		for _, transfer := range block.Transfers {
+			if transfer.Payment == receipt.Payment && transfer.Reason == receipt.Reason {
+				// A node of release 1 gives no signatures.
+				return transfer.Signature != nil && *transfer.Signature != receipt.signature, nil
+			}
+		}
+		return false, fmt.Errorf("block %d lacks the transfer", receipt.Height)
+	})
 }
 
 func (l *Lease) chooseNonce(ctx context.Context, index uint32) (uint64, error) {
