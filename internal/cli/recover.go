@@ -25,9 +25,10 @@ func newRecoverCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover [--destroyed HOST...]",
 		Short: "Restart a chain that has lost the disks of a quorum",
-		Long: `Stops every node, extends the longest surviving chain by the survivors' highest locks, begins a new
-epoch whose roster is the survivors, and starts the network. Transfers that only the lost disks knew
-are gone, even if clients were told "accepted", so the command asks first.
+		Long: `Stops every node, extends the longest surviving chain by the blocks that any other disk or running
+validator holds, begins a new epoch whose roster is the survivors, and starts every node on --release.
+Transfers that only the lost disks knew are gone, even if clients were told "accepted", so the
+command asks first.
 
 The command refuses while the nodes that it cannot stop may be a quorum, since two chains would then
 run. --destroyed declares that their hosts never run again.
@@ -45,11 +46,11 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "accept the loss without a prompt")
 	command.Flags().BoolVar(&options.Force, "force", false, "begin a new epoch even if a quorum's disks are intact")
 	command.Flags().StringSliceVar(&options.Destroyed, "destroyed", nil, "`hosts` that do not answer and never run again")
-	command.Flags().StringVar(&options.Release, "release", "", "the correct `release`, which verifies the undecided blocks (default: the only one in use)")
+	command.Flags().StringVar(&options.Release, "release", "", "the correct `release`, which verifies the undecided blocks and runs a new epoch (default: the only one in use)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options.Destroyed = append(options.Destroyed, arguments...)
 		return app.runOnNetwork(command, recoverTimeout, func(ctx context.Context, network *cluster.Network) error {
-			options.Confirm = func(report *recovery.Report) error {
+			options.Confirm = func(ctx context.Context, report *recovery.Report) error {
 				app.reportProgress("%s", formatRecoveryPlan(report))
 				if isConfirmed {
 					return nil
@@ -81,7 +82,7 @@ func newRecoveryTipCommand(app *application) *cobra.Command {
 func formatRecoveryResult(report *recovery.Report) string {
 	switch {
 	case report.Plan == nil:
-		return "a quorum is serving, so there is nothing to recover\n"
+		return "a quorum is serving, so there is nothing to recover; 'snownet up' starts stopped nodes\n"
 	case report.StartsEpoch:
 		return fmt.Sprintf("recovered into epoch %d at height %d with %s\n", report.Epoch, report.Height, inventory.FormatNames(report.Survivors))
 	}
@@ -103,6 +104,8 @@ func formatRecoveryPlan(report *recovery.Report) string {
 		{fmt.Sprintf("Roster of epoch %d", report.Epoch), report.Survivors},
 		{"Empty or far behind, will rejoin", report.Rejoining},
 		{"On another chain, which may be the only copy of acknowledged transfers; they stay out and keep it", report.Forked},
+		{"With accepted blocks above a gap that no disk can fill; those blocks move to quarantine/", report.Truncated},
+		{"Will move to release " + report.Release, report.Moved},
 		{"Unreadable, counted as lost", slices.Sorted(maps.Keys(report.Unreadable))},
 	} {
 		if len(group.names) > 0 {

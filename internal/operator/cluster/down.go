@@ -36,7 +36,7 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	commandCtx, endCommand, err := n.registerCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
 		self.StopsNetwork = true
 		for _, other := range table.Commands {
-			if !other.StopsNetwork {
+			if !other.StopsNetwork && ctx.Value(commandKey{}) != other.ID {
 				other.CanceledBy = self.Description
 			}
 		}

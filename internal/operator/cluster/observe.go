@@ -105,6 +105,9 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 	if err := n.adoptNodes(ctx, found); err != nil {
 		n.ReportProgress("record the nodes that another operator has added: %v", err)
 	}
+	if isMember != nil {
+		n.recordUnmanagedNodes(ctx, current, found)
+	}
 	statuses = append(mergeHostReports(entries, reports, failures), found...)
 	if err := n.recordAddresses(ctx, entries, statuses); err != nil {
 		n.ReportProgress("record the nodes' new addresses: %v", err)

@@ -61,6 +61,8 @@ type state struct {
 	Version     int        `json:"version"`
 	GenesisHash chain.Hash `json:"genesis_hash"`
 	Settings    settings   `json:"settings"`
+	// UnmanagedNodes are the members of the last roster read that no host runs.
+	UnmanagedNodes []Node `json:"unmanaged_nodes,omitempty"`
 	// ReservedEpoch is the greatest epoch that a recovery may have written to a disk.
 	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
 	// Hosts is empty for a one-machine network.

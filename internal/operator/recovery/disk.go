@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
@@ -25,8 +27,20 @@ type Survey struct {
 	Height  uint64            `json:"height"`
 	BlockID chain.Hash        `json:"block_id"`
 	Locks   []Lock            `json:"locks"`
-	// ReservedEpoch is the reservation of the disk's host. TakeSurvey leaves it 0.
+	// Votes has every undecided block of the log, with the ballot of the last vote for it.
+	Votes []Lock `json:"votes,omitempty"`
+	// StoredHeight is that of the highest accepted block. It is above Height if the chain has a gap.
+	StoredHeight uint64 `json:"stored_height,omitempty"`
+	// MissingIDs name accepted blocks in such gaps.
+	MissingIDs []chain.Hash `json:"missing_ids,omitempty"`
+	// ReservedEpoch is the greatest epoch that the disk or its host knows of.
 	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
+
+	// The host sets the remaining fields. VerdictEpoch is that of the lineage.Verdict, if there is one.
+	VerdictEpoch *uint32        `json:"verdict_epoch,omitempty"`
+	Starts       lineage.Starts `json:"starts,omitempty"`
+	// TakesAnnouncements is false if the host's agent lacks announceTask.
+	TakesAnnouncements bool `json:"takes_announcements,omitempty"`
 }
 
 // Disk is the data directory of a stopped node.
@@ -40,14 +54,19 @@ type Disk struct {
 	accepted     []*chain.Block
 	loggedHeight uint64
 	// blocks holds every block after base, on any branch.
-	blocks   map[chain.Hash]*chain.Block
-	locks    []chain.Record
-	sequence uint64
+	blocks      map[chain.Hash]*chain.Block
+	locks       []chain.Record
+	voteBallots map[chain.Hash]uint32
+	// salvaged holds, by height, the accepted blocks above loggedHeight that are in blocks.
+	salvaged   map[uint64]*chain.Block
+	missingIDs []chain.Hash
+	sequence   uint64
 }
 
 // LoadDisk reads an open Store.
 func LoadDisk(source *store.Store, genesis *chain.Genesis) (*Disk, error) {
 	disk := &Disk{store: source, genesis: genesis, base: store.Manifest{BlockID: genesis.Hash}, blocks: map[chain.Hash]*chain.Block{}}
+	disk.voteBallots, disk.salvaged = map[chain.Hash]uint32{}, map[uint64]*chain.Block{}
 	if manifests := source.Snapshots.List(); len(manifests) > 0 {
 		disk.base = manifests[0]
 	}
@@ -55,21 +74,29 @@ func LoadDisk(source *store.Store, genesis *chain.Genesis) (*Disk, error) {
 		return nil, err
 	}
 	disk.loggedHeight, _ = disk.getHead()
-	for height := disk.loggedHeight + 1; ; height++ {
-		block, err := disk.readHistory(height)
-		if block == nil {
+	if err := disk.salvageBlocks(); err != nil {
+		return nil, err
+	}
+	for {
+		height, id := disk.getHead()
+		block, err := disk.readAccepted(height + 1)
+		if block == nil || block.Parent != id {
 			return disk, err
 		}
-		if err := disk.acceptBlock(block); err != nil {
-			return nil, err
-		}
+		disk.accepted = append(disk.accepted, block)
 	}
+}
+
+// isMissing reports whether err says that the history lacks a block, or holds it damaged.
+func isMissing(err error) bool {
+	_, isDamaged := errors.AsType[*store.DamageError](err)
+	return isDamaged || errors.Is(err, store.ErrNotStored)
 }
 
 // readHistory returns nil if the history lacks height, or holds it damaged.
 func (d *Disk) readHistory(height uint64) (*chain.Block, error) {
 	executed, err := d.store.History.ReadBlock(height)
-	if _, isDamaged := errors.AsType[*store.DamageError](err); isDamaged || errors.Is(err, store.ErrNotStored) {
+	if isMissing(err) {
 		return nil, nil
 	}
 	return executed.Block, err
@@ -88,19 +115,24 @@ func (d *Disk) replayRecord(record chain.Record) error {
 	if height, _ := d.getHead(); record.Height <= height {
 		return nil
 	}
+	if d.noteRecord(record); record.Kind != chain.AcceptRecord {
+		return nil
+	}
+	if d.blocks[record.BlockID] == nil {
+		return fmt.Errorf("the log accepts block %d (%s), but does not hold it", record.Height, record.BlockID)
+	}
+	return d.acceptBlock(d.blocks[record.BlockID])
+}
+
+func (d *Disk) noteRecord(record chain.Record) {
 	switch record.Kind {
 	case chain.BlockRecord:
 		d.blocks[record.BlockID] = record.Block
 	case chain.LockRecord:
 		d.locks = append(d.locks, record)
-	case chain.AcceptRecord:
-		if d.blocks[record.BlockID] == nil {
-			return fmt.Errorf("the log accepts block %d (%s), but does not hold it", record.Height, record.BlockID)
-		}
-		return d.acceptBlock(d.blocks[record.BlockID])
-	case chain.VoteRecord: // A vote promises nothing about the next epoch.
+	case chain.VoteRecord:
+		d.voteBallots[record.BlockID] = max(d.voteBallots[record.BlockID], record.Ballot)
 	}
-	return nil
 }
 
 func (d *Disk) acceptBlock(block *chain.Block) error {
@@ -120,6 +152,16 @@ func (d *Disk) TakeSurvey() (Survey, error) {
 			survey.Locks = append(survey.Locks, Lock{lock.Ballot, block.ID, block.Parent})
 		}
 	}
+	for id, block := range d.blocks {
+		if block.Height > survey.Height {
+			survey.Votes = append(survey.Votes, Lock{d.voteBallots[id], id, block.Parent})
+		}
+	}
+	highest := statesync.FindHighestBlock(d.store.History, statesync.Head{})
+	survey.StoredHeight, survey.ReservedEpoch, survey.MissingIDs = highest.Height, highest.Epoch, d.missingIDs
+	for height := range d.salvaged {
+		survey.StoredHeight = max(survey.StoredHeight, height)
+	}
 	if len(d.accepted) > 0 {
 		survey.Epoch = d.accepted[len(d.accepted)-1].Epoch
 	} else if d.base.Height > 0 {
@@ -136,7 +178,7 @@ func (d *Disk) decodeSnapshot(height uint64) (*execution.State, error) {
 	return storedstate.Reader{Genesis: d.genesis, Store: d.store}.DecodeSnapshot(height)
 }
 
-// GetLockedBlock returns the encoded block of one of the Survey's locks.
+// GetLockedBlock returns the encoded block of one of the Survey's locks or votes.
 func (d *Disk) GetLockedBlock(id chain.Hash) ([]byte, error) {
 	if d.blocks[id] == nil {
 		return nil, fmt.Errorf("the log holds no block %s", id)
@@ -148,9 +190,7 @@ func (d *Disk) GetLockedBlock(id chain.Hash) ([]byte, error) {
 func (d *Disk) ListRecentBlocks(fromHeight uint64) (encodings [][]byte, err error) {
 	for height, _ := d.getHead(); height >= max(fromHeight, 1); height-- {
 		var block *chain.Block
-		if height > d.base.Height {
-			block = d.accepted[height-d.base.Height-1]
-		} else if block, err = d.readHistory(height); block == nil {
+		if block, err = d.readAccepted(height); block == nil {
 			break
 		}
 		encodings = append(encodings, block.Bytes())
@@ -172,5 +212,9 @@ func (d *Disk) AcceptBlocks(blocks []*chain.Block) error {
 			return err
 		}
 	}
-	return d.store.Log.CommitAccepted(d.accepted[d.loggedHeight-d.base.Height:], d.sequence)
+	// The log comes first, since it must replace the valid blocks of the files that go to quarantine.
+	if err := d.store.Log.CommitAccepted(d.accepted[d.loggedHeight-d.base.Height:], d.sequence); err != nil {
+		return err
+	}
+	return d.quarantineDroppedBlocks()
 }

@@ -15,8 +15,8 @@ import (
 
 const probeTimeout = 2 * time.Second
 
-// probeUnreachableNodes asks each node whose agent is silent directly, and stores its answer.
-func probeUnreachableNodes(ctx context.Context, nodes []inventory.NodeStatus, genesisHash chain.Hash) {
+// probeNodes asks each node for which isProbed holds directly, and stores its answer.
+func probeNodes(ctx context.Context, nodes []inventory.NodeStatus, genesisHash chain.Hash, isProbed func(inventory.NodeStatus) bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	httpClient := inventory.NewHTTPClient(1)
@@ -24,7 +24,7 @@ func probeUnreachableNodes(ctx context.Context, nodes []inventory.NodeStatus, ge
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for index := range nodes {
-		if node := &nodes[index]; node.HostUnreachable && node.Detail == nil {
+		if node := &nodes[index]; isProbed(*node) {
 			probes.Go(func() {
 				if detail, err := inventory.Probe(ctx, client.New(node.APIURL).WithHTTPClient(httpClient), node.Name, genesisHash); err == nil {
 					node.SetDetail(&detail)
@@ -58,6 +58,7 @@ func listDestroyedNodes(nodes []inventory.NodeStatus, destroyed []string) (names
 // quorumGuard keeps a new epoch from starting beside a chain that is still running.
 type quorumGuard struct {
 	inventory.Inventory
+	genesisHash    chain.Hash
 	destroyedNodes []string
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,10 +26,10 @@ type Options struct {
 	Force bool
 	// Destroyed names the hosts that do not answer and never run again.
 	Destroyed []string
-	// Release verifies the undecided blocks. It may be empty if the nodes can be running only one.
+	// Release verifies the undecided blocks, and runs a new epoch. It may be empty if the nodes can be running only one.
 	Release string
 	// Confirm is called before a new epoch is written. An error cancels the recovery.
-	Confirm func(*Report) error
+	Confirm func(context.Context, *Report) error
 }
 
 // Report describes a recovery.
@@ -37,125 +38,273 @@ type Report struct {
 	*Plan
 	// Release is the one that verified the locked blocks.
 	Release string `json:"release,omitempty"`
+	// Moved nodes ran another release, and now run Release.
+	Moved []string `json:"moved,omitempty"`
 	// Unreadable maps each node whose disk counts as lost, because it could not be read, to the cause.
 	Unreadable map[string]string `json:"unreadable,omitempty"`
+}
+
+// recoverer holds the state of one call of Recover.
+type recoverer struct {
+	network  *cluster.Network
+	genesis  *chain.Genesis
+	options  Options
+	beganAt  time.Time
+	releases []cluster.ReleaseSummary
+	release  host.Release
+	// runningNames are the nodes that had caught up and were not cut off when the recovery began.
+	runningNames []string
+	applyAction  func(context.Context, host.ActionRequest) ([]string, error)
+	disks        hostDisks
+	report       *Report
+
+	// surveyNodes sets the remaining fields. nodes are those of members whose disks could be read.
+	guard          quorumGuard
+	members        []inventory.NodeStatus
+	nodes, drained []Node
 }
 
 // Recover stops the network, makes and applies a Plan, and starts the network again. After an
 // error the nodes may be stopped; calling Recover again finishes the work. A network in which a
 // quorum serves is left alone.
 func Recover(ctx context.Context, network *cluster.Network, options Options) (*Report, error) {
-	beganAt := time.Now()
 	genesis, err := network.GetGenesis()
 	if err != nil {
 		return nil, err
 	}
-	guard, err := newQuorumGuard(ctx, network, genesis.Hash, options.Destroyed)
+	ctx, endRecovery, err := network.BeginRecovery(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if guard.HasServingQuorum() && !options.Force {
+	defer endRecovery()
+	r := &recoverer{network: network, genesis: genesis, options: options, beganAt: time.Now()}
+	if err := r.updateGuard(ctx); err != nil {
+		return nil, err
+	}
+	if r.guard.HasServingQuorum() && !options.Force {
 		return &Report{}, nil
 	}
-	if err := guard.checkBeforeStopping(); err != nil {
+	if err := r.guard.checkBeforeStopping(); err != nil {
 		return nil, err
 	}
-	releases, err := network.ListReleases(ctx)
-	if err != nil {
+	if r.releases, err = network.ListReleases(ctx); err != nil {
 		return nil, err
 	}
-	hasUnknownNodes := slices.ContainsFunc(guard.Nodes, func(node inventory.NodeStatus) bool { return node.IsPresent() && node.Release == "" })
-	release, err := chooseRelease(options.Release, releases, hasUnknownNodes)
-	if err != nil {
+	hasUnknownNodes := slices.ContainsFunc(r.guard.Nodes, func(node inventory.NodeStatus) bool { return node.IsPresent() && node.Release == "" })
+	if r.release, err = chooseRelease(options.Release, r.releases, hasUnknownNodes); err != nil {
 		return nil, err
 	}
+	r.report, r.disks = &Report{Release: r.release.Name}, hostDisks{hosts: map[string]host.Host{}, release: r.release.Name}
+	r.runningNames = inventory.ListNames(r.guard.Filter(func(node inventory.NodeStatus) bool {
+		return isOnChain(node) && node.Detail.FirstServedAtUnixMs != 0 && !node.HasNetworkFault()
+	}))
 
 	network.ReportProgress("stopping all nodes")
 	if _, err := network.Down(ctx, cluster.DownOptions{}); err != nil {
 		network.ReportProgress("%v", err) // The guard decides whether the nodes that were not stopped matter.
 	}
-	if guard, err = newQuorumGuard(ctx, network, genesis.Hash, options.Destroyed); err != nil {
-		return nil, fmt.Errorf("%w; the other nodes stay stopped", err)
-	}
-	members := guard.Filter(func(node inventory.NodeStatus) bool { return node.IsPresent() && !node.Unmanaged })
-	report, disks := &Report{Release: release.Name}, hostDisks{map[string]host.Host{}, release.Name}
-	nodes, err := surveyNodes(ctx, network, members, disks, report)
-	if err != nil {
+	r.guard.waitUntilUnmanagedStall(ctx)
+	err = network.RunWithAllNodes(ctx, func(applyAction func(context.Context, host.ActionRequest) ([]string, error)) error {
+		r.applyAction = applyAction
+		if err := r.planRecovery(ctx); err != nil {
+			return err
+		}
+		return r.applyPlan(ctx)
+	})
+	if cause := context.Cause(ctx); errors.Is(cause, cluster.ErrNetworkStopped) {
+		return nil, cause
+	} else if err != nil {
 		return nil, err
 	}
-	reservedEpoch, err := network.GetReservedEpoch()
-	if err != nil {
-		return nil, err
-	}
-	if report.Plan, err = BuildPlan(ctx, disks, genesis.Parameters, nodes, reservedEpoch, options.Force); err != nil {
-		return nil, fmt.Errorf("%w; %d disks could not be read, and the nodes stay stopped", err, len(report.Unreadable))
-	}
-	if report.StartsEpoch {
-		if err := guard.checkPlan(report.Plan); err != nil {
-			return nil, fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
-		}
-		if err := options.Confirm(report); err != nil {
-			return nil, err
-		}
-		if err := network.ReserveEpoch(ctx, report.Epoch); err != nil {
-			return nil, err
-		}
-		if err := reserveOnHosts(ctx, disks, report.Survivors, report.Epoch); err != nil {
-			return nil, fmt.Errorf("%w; run 'snownet recover' again", err)
-		}
-	}
-	reachable := slices.DeleteFunc(members, func(node inventory.NodeStatus) bool { return node.HostUnreachable })
-	if err := upgradeNodes(ctx, disks, reachable, releases, release); err != nil {
-		return nil, fmt.Errorf("%w; run 'snownet recover' again", err)
-	}
-	applyErrors := runForEach(report.Survivors, func(_ int, name string) error { return report.Apply(ctx, disks, name) })
-	if report.StartsEpoch {
-		event := events.Event{BeginUnixMs: beganAt.UnixMilli(), Action: events.Recover, Nodes: report.Survivors}
-		applyErrors = append(applyErrors, network.RecordEvent(event))
-	}
-	if err := errors.Join(applyErrors...); err != nil {
-		return nil, fmt.Errorf("%w; run 'snownet recover' again", err)
-	}
-	expectedShare := float64(len(nodes)-len(report.Forked)) / float64(len(nodes)+len(report.Unreadable))
+	expectedShare := float64(len(r.nodes)-len(r.report.Forked)) / float64(len(r.members))
 	_, err = network.Up(ctx, cluster.UpOptions{MinReady: cluster.DefaultMinReady * expectedShare})
-	return report, err
+	return r.report, err
 }
 
-func newQuorumGuard(ctx context.Context, network *cluster.Network, genesisHash chain.Hash, destroyed []string) (guard quorumGuard, err error) {
-	if guard.Inventory, err = network.GetInventory(ctx); err != nil {
-		return guard, err
+// planRecovery sets the report's Plan. Before it settles for a new epoch, it collects the accepted blocks
+// that the longest chain lacks.
+func (r *recoverer) planRecovery(ctx context.Context) error {
+	if err := r.surveyNodes(ctx); err != nil {
+		return err
 	}
-	probeUnreachableNodes(ctx, guard.Nodes, genesisHash)
-	guard.destroyedNodes, err = listDestroyedNodes(guard.Nodes, destroyed)
-	return guard, err
-}
-
-// surveyNodes returns the readable nodes, and fills disks and report.Unreadable.
-func surveyNodes(ctx context.Context, network *cluster.Network, members []inventory.NodeStatus, disks hostDisks, report *Report) (nodes []Node, err error) {
-	for _, member := range members {
-		if disks.hosts[member.Name], err = network.ConnectHost(member.Host); err != nil {
-			return nil, err
+	planErr := r.buildPlan(ctx)
+	contactIf := func(isNeeded bool) (bool, error) {
+		if !isNeeded {
+			return false, nil
+		}
+		return true, r.contactPeers(ctx)
+	}
+	for _, collectBlocks := range []func() (hasChanged bool, err error){
+		func() (bool, error) { return mergeChains(ctx, r.disks, r.nodes, r.drained) },
+		func() (bool, error) { return contactIf(r.mayMissValidators()) },
+		func() (bool, error) { return contactIf(len(r.listNodesAhead()) > 0) },
+	} {
+		if len(r.nodes) == 0 || !errors.Is(planErr, ErrNoSurvivors) && (planErr != nil || !r.report.StartsEpoch) {
+			break
+		}
+		if hasChanged, err := collectBlocks(); err != nil {
+			return fmt.Errorf("%w; no epoch was started, and the nodes stay stopped", err)
+		} else if hasChanged {
+			if err := r.surveyNodes(ctx); err != nil {
+				return err
+			}
+			planErr = r.buildPlan(ctx)
 		}
 	}
-	network.ReportProgress("reading %d disks", len(members))
-	surveys := make([]Survey, len(members))
-	surveyErrors := runForEach(members, func(index int, member inventory.NodeStatus) (err error) {
-		if member.HostUnreachable {
+	if planErr != nil {
+		return fmt.Errorf("%w; %d disks could not be read, and the nodes stay stopped", planErr, len(r.report.Unreadable))
+	}
+	return nil
+}
+
+// mayMissValidators reports whether validators may have joined that no disk knows of: the disks are no
+// quorum, and none of their nodes was in touch with the network.
+func (r *recoverer) mayMissValidators() bool {
+	hasQuorum := r.report.Plan != nil && r.guard.IsQuorum(r.report.IntactCount, r.report.RosterSize)
+	return !hasQuorum && !slices.ContainsFunc(r.nodes, func(node Node) bool { return slices.Contains(r.runningNames, node.Name) })
+}
+
+func (r *recoverer) buildPlan(ctx context.Context) error {
+	reservedEpoch, err := r.network.GetReservedEpoch()
+	if err != nil {
+		return err
+	}
+	nodes := slices.Clone(r.nodes)
+	for _, running := range r.guard.listRunningUnmanaged() {
+		if node := (Node{Name: running.Name, IsRunning: true}); node.Key.UnmarshalText([]byte(running.Detail.ValidatorID)) == nil {
+			nodes = append(nodes, node)
+		}
+	}
+	if r.report.Plan, err = BuildPlan(ctx, r.disks, r.genesis.Parameters, nodes, reservedEpoch, r.options.Force); err != nil {
+		return err
+	}
+	for _, member := range slices.Concat(r.report.rosters...) {
+		isMember := func(node Node) bool { return node.Name == member.Name }
+		if r.report.Unreadable[member.Name] == "" && !slices.ContainsFunc(nodes, isMember) && !slices.ContainsFunc(r.drained, isMember) {
+			r.report.Unreadable[member.Name] = "no host of this network holds its disk"
+		}
+	}
+	return nil
+}
+
+// applyPlan asks before a new epoch, and writes the Plan to the hosts and the survivors.
+func (r *recoverer) applyPlan(ctx context.Context) error {
+	plan := r.report.Plan
+	reachable := slices.DeleteFunc(slices.Clone(r.members), func(node inventory.NodeStatus) bool { return node.HostUnreachable })
+	moved := listNodesToMove(reachable, r.releases, r.release, plan.StartsEpoch)
+	r.report.Moved = inventory.ListNames(moved)
+	if plan.StartsEpoch {
+		if err := r.confirmEpoch(ctx); err != nil {
+			return err
+		}
+	}
+	err := upgradeNodes(ctx, r.disks, moved, r.release)
+	if err == nil && plan.StartsEpoch {
+		err = r.reserveEpoch(ctx, reachable)
+	}
+	if err == nil {
+		r.disks.planEpoch = &plan.Epoch
+		err = errors.Join(runForEach(plan.Survivors, func(_ int, name string) error { return plan.Apply(ctx, r.disks, name) })...)
+		if plan.StartsEpoch {
+			err = errors.Join(err, r.network.RecordEvent(events.Event{BeginUnixMs: r.beganAt.UnixMilli(), Action: events.Recover, Nodes: plan.Survivors}))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w; run 'snownet recover' again", err)
+	}
+	return nil
+}
+
+// confirmEpoch checks the running nodes before the operator's answer and, since that may take long, after it.
+func (r *recoverer) confirmEpoch(ctx context.Context) error {
+	checkRunningNodes := func() error {
+		if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.checkNoNodeIsAhead()); err != nil {
+			return fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
+		}
+		return nil
+	}
+	if err := checkRunningNodes(); err != nil {
+		return err
+	}
+	askedAt := time.Now()
+	if err := r.options.Confirm(ctx, r.report); err != nil || time.Since(askedAt) < probeTimeout {
+		return cmp.Or(err, context.Cause(ctx))
+	}
+	if err := r.updateGuard(ctx); err != nil {
+		return err
+	}
+	return checkRunningNodes()
+}
+
+// reserveEpoch records the Plan's epoch in the network's directory, on the survivors' hosts and for each node.
+func (r *recoverer) reserveEpoch(ctx context.Context, reachable []inventory.NodeStatus) error {
+	if err := r.network.ReserveEpoch(ctx, r.report.Epoch); err != nil {
+		return err
+	}
+	if err := reserveOnHosts(ctx, r.disks, r.report.Survivors, r.report.Epoch); err != nil {
+		return err
+	}
+	return r.announceEpoch(ctx, reachable)
+}
+
+// updateGuard observes the listed nodes, and the unmanaged ones that any record names.
+func (r *recoverer) updateGuard(ctx context.Context) (err error) {
+	guard := quorumGuard{genesisHash: r.genesis.Hash}
+	if guard.Inventory, err = r.network.GetInventory(ctx); err != nil {
+		return err
+	}
+	probeNodes(ctx, guard.Nodes, guard.genesisHash, func(node inventory.NodeStatus) bool { return node.HostUnreachable && node.Detail == nil })
+	unmanaged, err := r.network.ListUnmanagedNodes()
+	if err != nil {
+		return err
+	}
+	guard.addUnmanagedNodes(ctx, unmanaged, true)
+	guard.addUnmanagedNodes(ctx, r.readAddressBooks(ctx), false)
+	guard.destroyedNodes, err = listDestroyedNodes(guard.Nodes, r.options.Destroyed)
+	r.guard = guard
+	return err
+}
+
+// surveyNodes reads the disks of the present and the drained nodes, and fills report.Unreadable.
+func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
+	r.members, r.nodes, r.drained, r.report.Unreadable = nil, nil, nil, map[string]string{}
+	if err := r.updateGuard(ctx); err != nil {
+		return fmt.Errorf("%w; the other nodes stay stopped", err)
+	}
+	// A host reports the release of each node whose files it still holds.
+	listed := r.guard.Filter(func(node inventory.NodeStatus) bool {
+		return !node.Unmanaged && (node.IsPresent() || node.State == inventory.Drained && node.Release != "")
+	})
+	for _, node := range listed {
+		if r.disks.hosts[node.Name], err = r.network.ConnectHost(node.Host); err != nil {
+			return err
+		}
+	}
+	r.network.ReportProgress("reading %d disks", len(listed))
+	surveys := make([]Survey, len(listed))
+	surveyErrors := runForEach(listed, func(index int, node inventory.NodeStatus) (err error) {
+		if node.HostUnreachable {
 			return errors.New("the host does not answer")
 		}
-		surveys[index], err = surveyTask.Call(ctx, disks.hosts[member.Name], diskRequest{Name: member.Name})
+		surveys[index], err = r.disks.TakeSurvey(ctx, node.Name)
 		return err
 	})
-	report.Unreadable = map[string]string{}
-	for index, member := range members {
-		if err := surveyErrors[index]; err != nil {
-			network.ReportProgress("%s: %v", member.Name, err)
-			report.Unreadable[member.Name] = err.Error()
-		} else {
-			nodes = append(nodes, Node{member.Name, member.Site, surveys[index]})
+	for index, node := range listed {
+		if node.IsPresent() {
+			r.members = append(r.members, node)
+		}
+		switch surveyed, err := (Node{Name: node.Name, Site: node.Site, Survey: surveys[index]}), surveyErrors[index]; {
+		case err != nil:
+			r.network.ReportProgress("%s: %v", node.Name, err)
+			r.report.Unreadable[node.Name] = err.Error()
+		case node.IsPresent():
+			r.nodes = append(r.nodes, surveyed)
+		default:
+			r.drained = append(r.drained, surveyed)
 		}
 	}
-	return nodes, context.Cause(ctx)
+	r.guard.addUnmanagedNodes(ctx, r.readAddressBooks(ctx), false)
+	return context.Cause(ctx)
 }
 
 // runForEach calls run concurrently, and returns its result for each value.

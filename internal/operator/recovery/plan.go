@@ -1,12 +1,13 @@
 // Package recovery restarts a chain that has lost the disks of a quorum.
 //
-// With every node stopped, it takes the longest surviving chain, extends it by the survivors'
-// highest lock at each further height, and appends the first block of a new epoch, whose roster
+// With every node stopped, it merges the accepted blocks of all disks into the longest surviving chain,
+// extends that by the survivors' highest lock or vote at each further height,
+// and appends the first block of a new epoch, whose roster
 // is the survivors. What only the lost disks knew is gone. A release that the operator trusts does
 // all execution and verification, in a process of its own. No epoch starts while the nodes that
 // could not be stopped may be a quorum.
 //
-// BuildPlan changes no chain. Apply makes one atomic commit to each survivor's log. After an
+// BuildPlan decides no block. Apply makes one atomic commit to each survivor's log. After an
 // interruption the next Plan finds the new epoch as the longest chain, with its quorum intact, and
 // only copies it to the remaining survivors. If the disks that have it are unreadable, the next Plan
 // starts a later epoch: the launcher and the survivors' hosts record each number before any disk gets it.
@@ -17,16 +18,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
 // maxSurvivorLag bounds the blocks that a Plan carries, at 92 MB if all are full. A node that is
 // further behind is left out of the new roster, and catches up and joins once it runs.
 const maxSurvivorLag = 256
+
+// maxTipAttempts bounds the survivors that execute the chain after the source has failed to.
+const maxTipAttempts = 8
 
 // ErrNoSurvivors means that no disk holds a block.
 var ErrNoSurvivors = errors.New("no disk holds an accepted or locked block")
@@ -35,10 +41,16 @@ var ErrNoSurvivors = errors.New("no disk holds an accepted or locked block")
 type Node struct {
 	Name, Site string
 	Survey
+	// IsRunning marks a validator that cannot be stopped. Its Survey has only its Key.
+	IsRunning bool
 }
 
-// Disks reaches the Disk of a node by its name. Each method is that of Disk.
+// Disks reaches the Disk of a node by its name. Each method is that of Disk, or the function of its name.
 type Disks interface {
+	TakeSurvey(ctx context.Context, name string) (Survey, error)
+	ListBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error)
+	ExportPart(ctx context.Context, name string, fromHeight uint64) (Export, error)
+	ImportPart(ctx context.Context, name string, part Export) error
 	GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error)
 	ListRecentBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error)
 	ComputeTip(ctx context.Context, name string, request TipRequest) (Tip, error)
@@ -55,7 +67,7 @@ type Plan struct {
 	// Source has the longest surviving chain, which ends at SurvivingHeight.
 	Source          string `json:"source"`
 	SurvivingHeight uint64 `json:"surviving_height"`
-	// LockedBlockCount is the number of locked blocks that become accepted.
+	// LockedBlockCount is the number of locked or voted blocks that become accepted.
 	LockedBlockCount int `json:"locked_block_count"`
 	// InvalidReason says why the locked blocks after those are left out, if there are any.
 	InvalidReason string `json:"invalid_reason,omitempty"`
@@ -70,6 +82,11 @@ type Plan struct {
 	// Forked nodes have accepted a block that the chain lacks. They stay out and keep their data,
 	// which may be the only copy of acknowledged transfers.
 	Forked []string `json:"forked"`
+	// Truncated survivors hold accepted blocks above a gap that no disk can fill. Apply moves those to quarantine.
+	Truncated []string `json:"truncated,omitempty"`
+
+	// start describes the new epoch.
+	start lineage.Start
 
 	// blocks is the end of the chain. It begins right after the lowest survivor's head.
 	blocks []*chain.Block
@@ -83,12 +100,11 @@ type Plan struct {
 // quorum of intact disks, if no node has reservedEpoch, or if force is set. reservedEpoch is the
 // greatest epoch that an earlier Plan may have written to any disk, unless a node reports a greater one.
 func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, nodes []Node, reservedEpoch uint32, force bool) (*Plan, error) {
-	if len(nodes) == 0 {
+	validators := nodes
+	if nodes = slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.IsRunning }); len(nodes) == 0 {
 		return nil, ErrNoSurvivors
 	}
-	source := slices.MaxFunc(nodes, func(a, b Node) int {
-		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Height, b.Height), cmp.Compare(len(a.Locks), len(b.Locks)))
-	})
+	source := slices.MaxFunc(nodes, compareChains)
 	recentBlocks, err := disks.ListRecentBlocks(ctx, source.Name, findRecentHeight(nodes, source))
 	if err != nil {
 		return nil, fmt.Errorf("read the chain of %s: %w", source.Name, err)
@@ -104,12 +120,12 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	if request.Extension, err = collectLockedBlocks(ctx, disks, nodes, source); err != nil {
 		return nil, err
 	}
-	tip, err := disks.ComputeTip(ctx, source.Name, request)
+	tip, err := plan.computeTip(ctx, disks, request)
 	if err != nil {
-		return nil, fmt.Errorf("execute the chain of %s: %w", source.Name, err)
+		return nil, err
 	}
 	plan.rosters = tip.Rosters
-	if hasQuorum := plan.countIntactDisks(nodes, parameters.Theta); hasQuorum && source.Epoch >= request.ReservedEpoch && !force {
+	if hasQuorum := plan.countIntactDisks(validators, parameters.Theta); hasQuorum && source.Epoch >= request.ReservedEpoch && !force {
 		return plan, nil
 	}
 	if tip.EpochBlock == nil {
@@ -125,22 +141,83 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	}
 	plan.blocks, plan.LockedBlockCount, plan.InvalidReason = append(plan.blocks, added...), tip.ValidCount, tip.InvalidReason
 	plan.StartsEpoch, plan.Epoch, plan.Height = true, added[tip.ValidCount].Epoch, added[tip.ValidCount].Height
+	plan.start = lineage.Start{Epoch: plan.Epoch, Height: plan.Height, BlockID: added[tip.ValidCount].ID, ParentEpoch: source.Epoch}
+	plan.classifyDroppedBlocks(nodes)
 	return plan, nil
+}
+
+// compareChains orders nodes by how well their chain suits as the one to continue.
+func compareChains(a, b Node) int {
+	getRank := func(node Node) int {
+		switch {
+		case node.isEmpty():
+			return 0
+		case node.isForkedInEpoch():
+			return 1
+		}
+		return 2
+	}
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(getRank(a), getRank(b)), cmp.Compare(a.Height, b.Height), cmp.Compare(len(a.Locks), len(b.Locks)))
+}
+
+// computeTip executes the chain on Source. A faulty release may have left that disk without a usable
+// snapshot, so after a failure it copies the accepted blocks to another survivor and tries there.
+func (p *Plan) computeTip(ctx context.Context, disks Disks, request TipRequest) (Tip, error) {
+	tip, sourceErr := disks.ComputeTip(ctx, p.Source, request)
+	if sourceErr == nil {
+		return tip, nil
+	}
+	for _, index := range rand.Perm(len(p.Survivors))[:min(len(p.Survivors), maxTipAttempts)] {
+		if name := p.Survivors[index]; name != p.Source && disks.AcceptBlocks(ctx, name, p.blocks) == nil {
+			if tip, err := disks.ComputeTip(ctx, name, request); err == nil {
+				return tip, nil
+			}
+		}
+	}
+	return Tip{}, fmt.Errorf("execute the chain of %s: %w", p.Source, sourceErr)
+}
+
+// classifyDroppedBlocks finds the nodes that store blocks above a gap which the new epoch replaces.
+func (p *Plan) classifyDroppedBlocks(nodes []Node) {
+	for _, node := range nodes {
+		if node.StoredHeight < p.Height {
+			continue
+		}
+		if index := slices.Index(p.Rejoining, node.Name); index >= 0 {
+			p.Rejoining, p.Forked = slices.Delete(p.Rejoining, index, index+1), append(p.Forked, node.Name)
+		} else if slices.Contains(p.Survivors, node.Name) {
+			p.Truncated = append(p.Truncated, node.Name)
+		}
+	}
+}
+
+// chooseChild returns, of the children of parent that listChoices gives, the one with the highest
+// ballot and then with the most holders. holder is "" if there is none.
+func chooseChild(nodes []Node, parent chain.Hash, listChoices func(Node) []Lock) (highest Lock, holder string) {
+	counts := map[Lock]int{}
+	for _, node := range nodes {
+		for _, choice := range listChoices(node) {
+			if choice.Parent != parent || node.isForkedInEpoch() {
+				continue
+			}
+			if counts[choice]++; holder == "" || cmp.Or(cmp.Compare(choice.Ballot, highest.Ballot), cmp.Compare(counts[choice], counts[highest])) > 0 {
+				highest, holder = choice, node.Name
+			}
+		}
+	}
+	return highest, holder
 }
 
 // collectLockedBlocks follows the highest lock on a child of source's head, then on a child of that
 // block, and so on. If a lost node accepted such a child, any surviving lock of a later ballot
-// names the same one.
+// names the same one. Without a lock it follows the votes: the lost nodes may have been the whole
+// quorum that locked the block.
 func collectLockedBlocks(ctx context.Context, disks Disks, nodes []Node, source Node) (extension []LockedBlock, err error) {
 	for parent := source.BlockID; ; {
-		var highest Lock
-		var holder string
-		for _, node := range nodes {
-			for _, lock := range node.Locks {
-				if lock.Parent == parent && (holder == "" || lock.Ballot > highest.Ballot) {
-					highest, holder = lock, node.Name
-				}
-			}
+		highest, holder := chooseChild(nodes, parent, func(node Node) []Lock { return node.Locks })
+		if holder == "" {
+			highest, holder = chooseChild(nodes, parent, func(node Node) []Lock { return node.Votes })
+			highest.Ballot = 0 // No quorum is known to have verified the block.
 		}
 		if holder == "" {
 			return extension, nil
@@ -154,6 +231,11 @@ func collectLockedBlocks(ctx context.Context, disks Disks, nodes []Node, source 
 }
 
 func (n Node) isEmpty() bool { return n.Height == 0 && len(n.Locks) == 0 }
+
+// isForkedInEpoch reports whether the node has diverged from peers of its own epoch.
+func (n Node) isForkedInEpoch() bool { return n.VerdictEpoch != nil && *n.VerdictEpoch == n.Epoch }
+
+func (n Node) getStoredHeight() uint64 { return max(n.Height, n.StoredHeight) }
 
 // findRecentHeight returns the lowest height that a node within maxSurvivorLag of source lacks.
 func findRecentHeight(nodes []Node, source Node) uint64 {
@@ -175,9 +257,9 @@ func (p *Plan) classifyNodes(nodes []Node, source Node) (survivors []chain.Valid
 	}
 	for _, node := range nodes {
 		switch id, isRecent := chainIDs[node.Height]; {
-		case node.isEmpty() || !isRecent && node.Height < source.Height:
+		case node.VerdictEpoch == nil && (node.isEmpty() || !isRecent && node.Height < source.Height):
 			p.Rejoining = append(p.Rejoining, node.Name)
-		case id != node.BlockID:
+		case id != node.BlockID || node.isEmpty():
 			p.Forked = append(p.Forked, node.Name)
 		default:
 			p.Survivors = append(p.Survivors, node.Name)

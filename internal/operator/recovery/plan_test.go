@@ -104,7 +104,32 @@ func (n *testNetwork) addRecord(index int, kind chain.RecordKind, ballot uint32,
 }
 
 func (n *testNetwork) useDisk(name string, use func(*Disk) error) error {
-	return useDisk(testDirectory, store.Options{Files: n.files[name]}, n.genesis, use)
+	return useStore(testDirectory, store.Options{Files: n.files[name]}, func(opened *store.Store) error {
+		disk, err := LoadDisk(opened, n.genesis)
+		if err != nil {
+			return err
+		}
+		return use(disk)
+	})
+}
+
+func (n *testNetwork) TakeSurvey(_ context.Context, name string) (survey Survey, err error) {
+	err = n.useDisk(name, func(disk *Disk) error { survey, err = disk.TakeSurvey(); return err })
+	return survey, err
+}
+
+func (n *testNetwork) ListBlocks(_ context.Context, name string, fromHeight uint64) (blocks [][]byte, err error) {
+	err = n.useDisk(name, func(disk *Disk) error { blocks, err = disk.ListBlocks(fromHeight); return err })
+	return blocks, err
+}
+
+func (n *testNetwork) ExportPart(_ context.Context, name string, fromHeight uint64) (part Export, err error) {
+	err = n.useDisk(name, func(disk *Disk) error { part, err = exportPart(disk.store, fromHeight); return err })
+	return part, err
+}
+
+func (n *testNetwork) ImportPart(_ context.Context, name string, part Export) error {
+	return n.useDisk(name, func(disk *Disk) error { return importPart(disk.store, part) })
 }
 
 func (n *testNetwork) GetLockedBlock(_ context.Context, name string, id chain.Hash) (block []byte, err error) {
@@ -126,17 +151,18 @@ func (n *testNetwork) AcceptBlocks(_ context.Context, name string, blocks []*cha
 	return n.useDisk(name, func(disk *Disk) error { return disk.AcceptBlocks(blocks) })
 }
 
-func (n *testNetwork) buildPlan(force bool) (*Plan, error) {
-	var nodes []Node
+func (n *testNetwork) surveyNodes() (nodes []Node) {
 	for _, validator := range n.genesis.Validators {
-		require.NoError(n.t, n.useDisk(validator.Name, func(disk *Disk) error {
-			survey, err := disk.TakeSurvey()
-			survey.ReservedEpoch = n.hostReservedEpoch
-			nodes = append(nodes, Node{validator.Name, validator.Site, survey})
-			return err
-		}))
+		survey, err := n.TakeSurvey(n.t.Context(), validator.Name)
+		require.NoError(n.t, err)
+		survey.ReservedEpoch = max(survey.ReservedEpoch, n.hostReservedEpoch)
+		nodes = append(nodes, Node{Name: validator.Name, Site: validator.Site, Survey: survey})
 	}
-	return BuildPlan(n.t.Context(), n, n.genesis.Parameters, nodes, n.reservedEpoch, force)
+	return nodes
+}
+
+func (n *testNetwork) buildPlan(force bool) (*Plan, error) {
+	return BuildPlan(n.t.Context(), n, n.genesis.Parameters, n.surveyNodes(), n.reservedEpoch, force)
 }
 
 func (n *testNetwork) recoverChain(force bool) *Plan {

@@ -93,14 +93,19 @@ func chooseRelease(name string, releases []cluster.ReleaseSummary, hasUnknownNod
 	}
 }
 
-// upgradeNodes moves the nodes whose release has another peer protocol to trusted. They could not
-// read the blocks that it builds.
-func upgradeNodes(ctx context.Context, disks hostDisks, nodes []inventory.NodeStatus, releases []cluster.ReleaseSummary, trusted host.Release) error {
-	return errors.Join(runForEach(nodes, func(_ int, node inventory.NodeStatus) error {
+// listNodesToMove returns the nodes that must run trusted. A release with another peer protocol could not
+// read the blocks that trusted builds. In a new epoch that is every node: its roster begins so small that a
+// minority of the old one, on a faulty release, can be its quorum.
+func listNodesToMove(nodes []inventory.NodeStatus, releases []cluster.ReleaseSummary, trusted host.Release, startsEpoch bool) []inventory.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node inventory.NodeStatus) bool {
 		index := slices.IndexFunc(releases, func(release cluster.ReleaseSummary) bool { return release.Name == node.Release })
-		if index < 0 || releases[index].PeerProtocol == trusted.PeerProtocol {
-			return nil
-		}
+		return index < 0 || node.Release == trusted.Name || !startsEpoch && releases[index].PeerProtocol == trusted.PeerProtocol
+	})
+}
+
+// upgradeNodes moves nodes to trusted.
+func upgradeNodes(ctx context.Context, disks hostDisks, nodes []inventory.NodeStatus, trusted host.Release) error {
+	return errors.Join(runForEach(nodes, func(_ int, node inventory.NodeStatus) error {
 		if _, err := setReleaseTask.Call(ctx, disks.hosts[node.Name], releaseRequest{Name: node.Name, Release: trusted.Name}); err != nil {
 			return fmt.Errorf("move %s to release %q: %w", node.Name, trusted.Name, err)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
@@ -16,15 +17,21 @@ type diskRequest struct {
 	BlockID      chain.Hash `json:"block_id,omitzero"`
 	Blocks       [][]byte   `json:"blocks,omitempty"`
 	RecentHeight uint64     `json:"recent_height,omitempty"`
+	Part         Export     `json:"part,omitzero"`
+	// PlanEpoch is set when Blocks are those of a Plan.
+	PlanEpoch *uint32 `json:"plan_epoch,omitempty"`
 }
 
 var (
-	surveyTask = newDiskTask("recovery-survey", func(disk *Disk, local *host.Local, _ diskRequest) (Survey, error) {
-		survey, err := disk.TakeSurvey()
-		if err == nil {
-			survey.ReservedEpoch, err = readReservedEpoch(local)
-		}
-		return survey, err
+	surveyTask = newDiskTask("recovery-survey", surveyNode)
+	blocksTask = newDiskTask("recovery-blocks", func(disk *Disk, _ *host.Local, request diskRequest) ([][]byte, error) {
+		return disk.ListBlocks(request.RecentHeight)
+	})
+	exportTask = newStoreTask("recovery-export", func(opened *store.Store, _ *host.Local, request diskRequest) (Export, error) {
+		return exportPart(opened, request.RecentHeight)
+	})
+	importTask = newStoreTask("recovery-import", func(opened *store.Store, _ *host.Local, request diskRequest) (struct{}, error) {
+		return struct{}{}, importPart(opened, request.Part)
 	})
 	lockedBlockTask = newDiskTask("recovery-locked-block", func(disk *Disk, _ *host.Local, request diskRequest) ([]byte, error) {
 		return disk.GetLockedBlock(request.BlockID)
@@ -32,26 +39,60 @@ var (
 	recentBlocksTask = newDiskTask("recovery-recent-blocks", func(disk *Disk, _ *host.Local, request diskRequest) ([][]byte, error) {
 		return disk.ListRecentBlocks(request.RecentHeight)
 	})
-	acceptTask = newDiskTask("recovery-accept", func(disk *Disk, _ *host.Local, request diskRequest) (struct{}, error) {
-		blocks, err := chain.DecodeBlocks(request.Blocks)
-		if err != nil {
-			return struct{}{}, err
-		}
-		return struct{}{}, disk.AcceptBlocks(blocks)
+	acceptTask = newDiskTask("recovery-accept", func(disk *Disk, local *host.Local, request diskRequest) (struct{}, error) {
+		return struct{}{}, acceptOnNode(disk, local, request)
 	})
 )
 
 // ListTasks returns the tasks that an agent must run for Recover.
 func ListTasks() []host.AnyTask {
-	return []host.AnyTask{surveyTask, lockedBlockTask, recentBlocksTask, tipTask, reserveTask, setReleaseTask, acceptTask}
+	return []host.AnyTask{
+		surveyTask, peersTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, reserveTask, setReleaseTask, announceTask, acceptTask,
+	}
 }
 
-// newDiskTask returns a task that calls run with the Disk of a node, which cannot start meanwhile.
-func newDiskTask[Response any](name string, run func(*Disk, *host.Local, diskRequest) (Response, error)) host.Task[diskRequest, Response] {
+// surveyNode adds to the Survey of disk what its host knows.
+func surveyNode(disk *Disk, local *host.Local, request diskRequest) (Survey, error) {
+	survey, surveyErr := disk.TakeSurvey()
+	reservedEpoch, reservationErr := readReservedEpoch(local)
+	epochs, lineageErr := openLineage(local, request.Name)
+	dataDirectory, directoryErr := local.GetDataDirectory(request.Name)
+	if err := errors.Join(surveyErr, reservationErr, lineageErr, directoryErr); err != nil {
+		return Survey{}, err
+	}
+	if verdict := lineage.ReadVerdict(dataDirectory); verdict != nil && verdict.Epoch >= survey.Epoch {
+		survey.VerdictEpoch, reservedEpoch = &verdict.Epoch, max(reservedEpoch, verdict.Epoch)
+	}
+	record := epochs.GetRecord()
+	survey.ReservedEpoch, survey.Starts, survey.TakesAnnouncements = max(survey.ReservedEpoch, reservedEpoch, record.Epoch), record.Starts, true
+	return survey, nil
+}
+
+// acceptOnNode refuses the blocks of a Plan that another recovery has superseded.
+func acceptOnNode(disk *Disk, local *host.Local, request diskRequest) error {
+	blocks, decodeErr := chain.DecodeBlocks(request.Blocks)
+	epochs, lineageErr := openLineage(local, request.Name)
+	dataDirectory, directoryErr := local.GetDataDirectory(request.Name)
+	if err := errors.Join(decodeErr, lineageErr, directoryErr); err != nil {
+		return err
+	}
+	if request.PlanEpoch != nil {
+		if err := checkEpochIsLatest(epochs, *request.PlanEpoch); err != nil {
+			return err
+		}
+	}
+	if err := disk.AcceptBlocks(blocks); err != nil || request.PlanEpoch == nil {
+		return err
+	}
+	return lineage.RemoveVerdict(dataDirectory) // A survivor's chain is the network's.
+}
+
+// newStoreTask returns a task that calls run with the Store of a node, which cannot start meanwhile.
+func newStoreTask[Response any](name string, run func(*store.Store, *host.Local, diskRequest) (Response, error)) host.Task[diskRequest, Response] {
 	return host.Task[diskRequest, Response]{Name: name, Run: func(ctx context.Context, local *host.Local, request diskRequest) (response Response, err error) {
 		err = local.RunWhileStopped(ctx, request.Name, func(string) error {
-			return useNodeDisk(local, request.Name, func(disk *Disk) (err error) {
-				response, err = run(disk, local, request)
+			return useNodeStore(local, request.Name, func(opened *store.Store) (err error) {
+				response, err = run(opened, local, request)
 				return err
 			})
 		})
@@ -59,26 +100,57 @@ func newDiskTask[Response any](name string, run func(*Disk, *host.Local, diskReq
 	}}
 }
 
-// useNodeDisk calls use with the Disk of a stopped node. An old disk gets a new key, as it would at a start.
-func useNodeDisk(local *host.Local, name string, use func(*Disk) error) error {
-	genesis, genesisErr := local.ReadGenesis()
-	dataDirectory, directoryErr := local.GetDataDirectory(name)
-	if err := errors.Join(genesisErr, directoryErr); err != nil {
-		return err
-	}
-	return useDisk(dataDirectory, store.Options{MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name)}, genesis, use)
+// newDiskTask is newStoreTask for the node's Disk.
+func newDiskTask[Response any](name string, run func(*Disk, *host.Local, diskRequest) (Response, error)) host.Task[diskRequest, Response] {
+	return newStoreTask(name, func(opened *store.Store, local *host.Local, request diskRequest) (response Response, err error) {
+		disk, err := loadNodeDisk(local, opened)
+		if err != nil {
+			return response, err
+		}
+		return run(disk, local, request)
+	})
 }
 
-// useDisk opens a data directory as its node would, except that it prunes no history.
-func useDisk(dataDirectory string, options store.Options, genesis *chain.Genesis, use func(*Disk) error) error {
-	options.Archive, options.RepairLog = true, true
-	return store.Use(dataDirectory, options, func(opened *store.Store) error {
-		disk, err := LoadDisk(opened, genesis)
+func loadNodeDisk(local *host.Local, opened *store.Store) (*Disk, error) {
+	genesis, err := local.ReadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	return LoadDisk(opened, genesis)
+}
+
+// useNodeDisk is useNodeStore for the node's Disk.
+func useNodeDisk(local *host.Local, name string, use func(*Disk) error) error {
+	return useNodeStore(local, name, func(opened *store.Store) error {
+		disk, err := loadNodeDisk(local, opened)
 		if err != nil {
 			return err
 		}
 		return use(disk)
 	})
+}
+
+// useNodeStore opens the Store of a stopped node. An old disk gets a new key, as it would at a start.
+func useNodeStore(local *host.Local, name string, use func(*store.Store) error) error {
+	epochs, lineageErr := openLineage(local, name)
+	dataDirectory, directoryErr := local.GetDataDirectory(name)
+	if err := errors.Join(lineageErr, directoryErr); err != nil {
+		return err
+	}
+	return useStore(dataDirectory, store.Options{MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name)}, func(opened *store.Store) error {
+		if epochs.IsRetired(opened.GetIdentity()) {
+			if _, err := opened.ReplaceIdentity(); err != nil {
+				return err
+			}
+		}
+		return use(opened)
+	})
+}
+
+// useStore opens a data directory as its node would, except that it prunes no history.
+func useStore(dataDirectory string, options store.Options, use func(*store.Store) error) error {
+	options.Archive, options.RepairLog = true, true
+	return store.Use(dataDirectory, options, use)
 }
 
 // hostDisks implements Disks.
@@ -87,6 +159,25 @@ type hostDisks struct {
 	hosts map[string]host.Host
 	// release runs ComputeTip.
 	release string
+	// planEpoch is nil until the Plan is final.
+	planEpoch *uint32
+}
+
+func (h hostDisks) TakeSurvey(ctx context.Context, name string) (Survey, error) {
+	return surveyTask.Call(ctx, h.hosts[name], diskRequest{Name: name})
+}
+
+func (h hostDisks) ListBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error) {
+	return blocksTask.Call(ctx, h.hosts[name], diskRequest{Name: name, RecentHeight: fromHeight})
+}
+
+func (h hostDisks) ExportPart(ctx context.Context, name string, fromHeight uint64) (Export, error) {
+	return exportTask.Call(ctx, h.hosts[name], diskRequest{Name: name, RecentHeight: fromHeight})
+}
+
+func (h hostDisks) ImportPart(ctx context.Context, name string, part Export) error {
+	_, err := importTask.Call(ctx, h.hosts[name], diskRequest{Name: name, Part: part})
+	return err
 }
 
 func (h hostDisks) GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error) {
@@ -102,6 +193,6 @@ func (h hostDisks) ComputeTip(ctx context.Context, name string, request TipReque
 }
 
 func (h hostDisks) AcceptBlocks(ctx context.Context, name string, blocks []*chain.Block) error {
-	_, err := acceptTask.Call(ctx, h.hosts[name], diskRequest{Name: name, Blocks: encodeBlocks(blocks)})
+	_, err := acceptTask.Call(ctx, h.hosts[name], diskRequest{Name: name, Blocks: encodeBlocks(blocks), PlanEpoch: h.planEpoch})
 	return err
 }

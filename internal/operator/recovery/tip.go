@@ -99,6 +99,9 @@ func (d *Disk) loadBase(accounts chain.Accounts) (*execution.State, error) {
 	if computed, computeErr := states.ComputeNewest(context.Background(), nil); computeErr == nil {
 		return computed, nil
 	}
+	if err == nil && states.IsSuspect(stored) {
+		return nil, fmt.Errorf("a faulty release wrote the snapshots up to height %d, and the history lacks the blocks to compute them again: bring back a node with a correct snapshot", stored.Height)
+	}
 	return stored, err
 }
 

@@ -45,6 +45,8 @@ type Command struct {
 	// StopsNetwork is set for down, and CanceledBy is the Description of one that has canceled this command.
 	StopsNetwork bool   `json:"stops_network,omitempty"`
 	CanceledBy   string `json:"canceled_by,omitempty"`
+	// RecoversNetwork is set for recover, of which only one may run.
+	RecoversNetwork bool `json:"recovers_network,omitempty"`
 	// RolloutRelease is the release to which the command moves the whole network.
 	RolloutRelease string `json:"rollout_release,omitempty"`
 	// JoinRelease is the release of the nodes that the command is adding.

@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/reservation"
+)
+
+// BeginRecovery registers the directory's only recovery. The returned context ends when another
+// command's Down cancels it.
+func (n *Network) BeginRecovery(ctx context.Context) (_ context.Context, endRecovery func(), err error) {
+	ctx, endCommand, err := n.beginCommand(ctx)
+	if err != nil {
+		return ctx, nil, err
+	}
+	err = n.updateCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
+		if other := table.FindCommand(func(other *reservation.Command) bool { return other.RecoversNetwork }); other != nil {
+			return fmt.Errorf("another recovery is running: wait for %s, or cancel it with 'snownet down'", other.Description)
+		}
+		self.RecoversNetwork = true
+		return nil
+	})
+	if err != nil {
+		endCommand()
+		return ctx, nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { cancel(n.sleepUntil(ctx, time.Now().Add(math.MaxInt64))) })
+	return ctx, func() {
+		cancel(nil)
+		watcher.Wait()
+		endCommand()
+	}, nil
+}
+
+// RunWithAllNodes calls run while no other command starts or changes a node. Down waits for run, which
+// must end soon after ctx does. Its argument applies an action to nodes.
+func (n *Network) RunWithAllNodes(ctx context.Context, run func(applyAction func(context.Context, host.ActionRequest) ([]string, error)) error) error {
+	current, err := n.readState()
+	if err != nil {
+		return err
+	}
+	names := mapSlice(current.Nodes, func(entry nodeEntry) string { return entry.Name })
+	return n.runExclusively(ctx, names, admitAfterFaults(nil), func() error { return run(n.callHostsWithAction) })
+}
+
+// ListUnmanagedNodes returns the unmanaged members of the last roster that a command has read.
+func (n *Network) ListUnmanagedNodes() ([]Node, error) {
+	current, err := n.readState()
+	if err != nil {
+		return nil, err
+	}
+	return current.UnmanagedNodes, nil
+}
+
+// recordUnmanagedNodes stores the unmanaged nodes among statuses, which come from a roster. Only a running
+// node can name them, and a recovery may find none.
+func (n *Network) recordUnmanagedNodes(ctx context.Context, current *state, statuses []NodeStatus) {
+	nodes := mapSlice(filterSlice(statuses, func(status NodeStatus) bool { return status.Unmanaged }), func(status NodeStatus) Node {
+		// The roster gives no address for a member that has long been silent.
+		if index := slices.IndexFunc(current.UnmanagedNodes, func(node Node) bool { return node.Name == status.Name }); index >= 0 && status.APIURL == "" {
+			return current.UnmanagedNodes[index]
+		}
+		return status.Node
+	})
+	if slices.Equal(nodes, current.UnmanagedNodes) {
+		return
+	}
+	err := n.updateState(ctx, func(latest *state) error {
+		latest.UnmanagedNodes = nodes
+		return nil
+	})
+	if err != nil {
+		n.ReportProgress("record the validators that no host manages: %v", err)
+	}
+}

@@ -1,0 +1,170 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+const (
+	// maxContactNodes bounds the nodes that look for unmanaged validators, and whose address books are read.
+	maxContactNodes = 16
+	// contactDuration is how long those nodes run after they have read their disks.
+	contactDuration = 3 * time.Second
+	// contactProgressTimeout ends their run if none of them gets any further.
+	contactProgressTimeout = 20 * time.Second
+	// stallTimeout exceeds the 4 s after which a node without new blocks reports a stall.
+	stallTimeout        = 6 * time.Second
+	contactPollInterval = 200 * time.Millisecond
+)
+
+var peersTask = host.Task[string, []p2p.Peer]{Name: "recovery-peers", Run: func(_ context.Context, local *host.Local, name string) ([]p2p.Peer, error) {
+	genesisHash, hashErr := local.GetGenesisHash()
+	dataDirectory, directoryErr := local.GetDataDirectory(name)
+	if err := errors.Join(hashErr, directoryErr); err != nil {
+		return nil, err
+	}
+	return p2p.ReadPeerFile(filepath.Join(dataDirectory, "peers"), genesisHash)
+}}
+
+// addUnmanagedNodes probes those of nodes that g lacks, and adds them. It adds one that does not answer
+// only if areMembers is set: an address book also lists nodes that left long ago.
+func (g *quorumGuard) addUnmanagedNodes(ctx context.Context, nodes []inventory.Node, areMembers bool) {
+	isKnown := map[string]bool{}
+	for _, node := range g.Nodes {
+		isKnown[node.Name] = true
+	}
+	var added []inventory.NodeStatus
+	for _, node := range nodes {
+		if !isKnown[node.Name] {
+			isKnown[node.Name], added = true, append(added, inventory.NodeStatus{Node: node, Health: inventory.HealthUnreachable})
+		}
+	}
+	probeNodes(ctx, added, g.genesisHash, func(inventory.NodeStatus) bool { return true })
+	g.Nodes = append(g.Nodes, slices.DeleteFunc(added, func(node inventory.NodeStatus) bool { return node.Detail == nil && !areMembers })...)
+}
+
+// readAddressBooks returns the peers that the nodes with the longest chains know, and those that ran until the recovery.
+func (r *recoverer) readAddressBooks(ctx context.Context) (nodes []inventory.Node) {
+	running := slices.DeleteFunc(slices.Clone(r.nodes), func(node Node) bool { return !slices.Contains(r.runningNames, node.Name) })
+	names := slices.Compact(slices.Sorted(slices.Values(append(listLongestChains(r.nodes), listLongestChains(running)...))))
+	books := make([][]p2p.Peer, len(names))
+	// A node may have no address book yet, so an error is no failure.
+	_ = runForEach(names, func(index int, name string) (err error) {
+		books[index], err = peersTask.Call(ctx, r.disks.hosts[name], name)
+		return err
+	})
+	for _, peer := range slices.Concat(books...) {
+		nodes = append(nodes, inventory.Node{Name: peer.Name, Site: peer.Site, APIURL: peer.APIURL, PeerAddress: peer.Address, State: inventory.Active, Unmanaged: true})
+	}
+	return nodes
+}
+
+// listLongestChains returns the names of up to maxContactNodes of nodes.
+func listLongestChains(nodes []Node) (names []string) {
+	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(a, b Node) int { return compareChains(b, a) }) {
+		names = append(names, node.Name)
+	}
+	return names[:min(len(names), maxContactNodes)]
+}
+
+// listRunningUnmanaged returns the unmanaged nodes that answer, and have not diverged.
+func (g quorumGuard) listRunningUnmanaged() []inventory.NodeStatus {
+	return g.Filter(func(node inventory.NodeStatus) bool { return node.Unmanaged && isOnChain(node) })
+}
+
+func isOnChain(node inventory.NodeStatus) bool {
+	return node.Detail != nil && node.Health != client.HealthDiverged
+}
+
+// listNodesAhead returns the running nodes that have accepted more than the disks that were read hold.
+func (r *recoverer) listNodesAhead() []inventory.NodeStatus {
+	height := slices.MaxFunc(r.nodes, compareChains).Height
+	return r.guard.Filter(func(node inventory.NodeStatus) bool {
+		isHead := func(block *chain.Block) bool { return block.ID.String() == node.Detail.AcceptedBlockID }
+		return isOnChain(node) && node.AcceptedHeight > height && (r.report.Plan == nil || !slices.ContainsFunc(r.report.blocks, isHead))
+	})
+}
+
+// waitUntilUnmanagedStall gives the unmanaged validators time to notice that the other nodes have stopped.
+// One that serves afterwards has a quorum without them.
+func (g quorumGuard) waitUntilUnmanagedStall(ctx context.Context) {
+	serving := g.listRunningUnmanaged()
+	for startedAt := time.Now(); slices.ContainsFunc(serving, inventory.NodeStatus.IsServing) && time.Since(startedAt) < stallTimeout && clock.Sleep(ctx, contactPollInterval); {
+		probeNodes(ctx, serving, g.genesisHash, inventory.NodeStatus.IsServing)
+	}
+}
+
+// checkNoNodeIsAhead fails if a new epoch would drop blocks that a running node has accepted.
+func (r *recoverer) checkNoNodeIsAhead() error {
+	if ahead := r.listNodesAhead(); len(ahead) > 0 {
+		return fmt.Errorf("refused, because %s has accepted height %d and the survivors could copy its chain only up to height %d: "+
+			"let them reach its peer address %s or, to give those blocks up, stop it", ahead[0].Name, ahead[0].AcceptedHeight, r.report.SurvivingHeight, ahead[0].PeerAddress)
+	}
+	return nil
+}
+
+// contactPeers runs the nodes with the longest chains for a moment, so that they hear of the validators
+// that no host can stop, and copy the blocks of those.
+func (r *recoverer) contactPeers(ctx context.Context) error {
+	nodes := slices.DeleteFunc(slices.Clone(r.nodes), Node.isEmpty)
+	if len(nodes) == 0 {
+		nodes = r.nodes
+	}
+	start := host.ActionRequest{Action: host.Start, Names: listLongestChains(nodes)}
+	peers := r.listNodesAhead()
+	if len(peers) == 0 {
+		peers = r.guard.Filter(isOnChain)
+	}
+	for _, peer := range peers {
+		start.BootstrapAddresses = append(start.BootstrapAddresses, peer.PeerAddress)
+	}
+	r.network.ReportProgress("starting %s, to look for validators that still run", inventory.FormatNames(start.Names))
+	started, err := r.applyAction(ctx, start)
+	if err != nil {
+		r.network.ReportProgress("%v", err)
+	}
+	r.waitForContact(ctx, r.guard.Filter(func(node inventory.NodeStatus) bool { return slices.Contains(started, node.Name) }))
+	_, err = r.applyAction(context.WithoutCancel(ctx), host.ActionRequest{Action: host.Stop, Names: start.Names})
+	return errors.Join(err, context.Cause(ctx))
+}
+
+// waitForContact returns once started have run for contactDuration, and one has the height of listNodesAhead.
+func (r *recoverer) waitForContact(ctx context.Context, started []inventory.NodeStatus) {
+	ahead, restoredAt := r.listNodesAhead(), time.Time{}
+	var height, receivedBytes uint64
+	isAnyNode := func(inventory.NodeStatus) bool { return true }
+	for advancedAt := time.Now(); len(started) > 0 && time.Since(advancedAt) < contactProgressTimeout && clock.Sleep(ctx, contactPollInterval); {
+		probeNodes(ctx, started, r.genesis.Hash, isAnyNode)
+		for _, node := range started {
+			if node.Detail == nil {
+				continue
+			}
+			if restoredAt.IsZero() && node.Detail.AcceptedBlockID != "" {
+				restoredAt = time.Now()
+			}
+			// The height stands still during the download of a snapshot.
+			if bytes := node.Detail.Counters["sync_bytes_received"]; node.AcceptedHeight > height || bytes >= receivedBytes+1<<20 {
+				height, receivedBytes, advancedAt = max(height, node.AcceptedHeight), max(receivedBytes, bytes), time.Now()
+			}
+		}
+		if restoredAt.IsZero() || time.Since(restoredAt) < contactDuration {
+			continue
+		}
+		// The contact may show that a node is ahead only by blocks that an earlier recovery dropped.
+		awaited := slices.DeleteFunc(slices.Clone(ahead), func(node inventory.NodeStatus) bool { return node.AcceptedHeight <= height })
+		if probeNodes(ctx, awaited, r.genesis.Hash, isAnyNode); !slices.ContainsFunc(awaited, isOnChain) {
+			return
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+// The directory's nodes know of no validator that was started by hand once n0 has lost its disk.
+func TestRecoverStartsNoEpochBesideAQuorumThatWasStartedByHand(t *testing.T) {
+	n := startNetwork(t, 3, shortSchedule)
+	n.waitForBlocks("n2", 1)
+	n.runCommand("fault kill n2")
+	for index := range 4 {
+		n.startNodeByHand(fmt.Sprint("extra", index))
+	}
+	n.waitForUnmanagedVoters(4, 0)
+	before := n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]
+	n.runCommand("fault wipe n0 n1")
+	require.False(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
+	n.startCommand("recover --yes --force").expectExit(1, "a quorum may still be running")
+	n.runCommand("fault start n2")
+	require.Equal(t, before.Height, n.waitForResult("n2", before.ID).Height)
+}
+
+func TestRecoverKeepsTheBlocksOfANodeStartedByHandAndMovesToTheNamedRelease(t *testing.T) {
+	n := startNetwork(t, 3, shortSchedule)
+	n.runCommand("release add canary %s", binaryPath)
+	n.runCommand("restart n2 --to-release canary")
+	n.runCommand("fault kill n2")
+	n.startNodeByHand("extra0")
+	n.waitForUnmanagedVoters(1, 0)
+	before := n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]
+	n.waitForUnmanagedVoters(1, before.Height)
+	n.runCommand("fault wipe n0 n1")
+	require.Equal(t, recoveryReport{StartsEpoch: true, Survivors: []string{"n2"}}, decodeOutput[recoveryReport](n.runCommand("recover --yes --release default")))
+	require.Equal(t, "default", n.getStatus("n2").Release)
+	require.Equal(t, before.Height, n.waitForResult("n2", before.ID).Height)
+	n.waitForUnmanagedVoters(1, n.getStatus("n2").AcceptedHeight)
+}
+
+func (n *testNetwork) waitForUnmanagedVoters(expectedCount int, minHeight uint64) {
+	n.waitUntil(func() error {
+		voters := slices.DeleteFunc(n.getReport().Nodes, func(node inventory.NodeStatus) bool {
+			return !node.Unmanaged || !node.IsVotingAndServing() || node.AcceptedHeight < minHeight
+		})
+		if len(voters) != expectedCount {
+			return fmt.Errorf("%d unmanaged nodes vote at height %d or above, expected %d", len(voters), minHeight, expectedCount)
+		}
+		return nil
+	})
+}
