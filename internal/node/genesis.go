@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -11,8 +12,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-// loadGenesis reads and checks the files in directory. The accounts are mapped read-only, so the
-// nodes of a host share one copy; the mapping lasts as long as the process.
+// loadGenesis reads and checks the files in directory. The accounts are a private copy, so a later
+// change of the file cannot alter the keys that were verified. The copy lasts as long as the process.
 func loadGenesis(directory string, expectedHash chain.Hash) (*chain.Genesis, chain.Accounts, error) {
 	path := filepath.Join(directory, chain.GenesisFileName)
 	data, err := os.ReadFile(path)
@@ -39,6 +40,7 @@ func loadGenesis(directory string, expectedHash chain.Hash) (*chain.Genesis, cha
 	return genesis, accounts, nil
 }
 
+// mapFile copies the file into an anonymous mapping, which does not count toward the garbage collector's target.
 func mapFile(path string) (data []byte, err error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -49,5 +51,11 @@ func mapFile(path string) (data []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	if data, err = unix.Mmap(-1, 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
+		return nil, fmt.Errorf("map %d bytes: %w", info.Size(), err)
+	}
+	if _, err = io.ReadFull(file, data); err != nil {
+		return nil, errors.Join(err, unix.Munmap(data))
+	}
+	return data, unix.Mprotect(data, unix.PROT_READ)
 }
