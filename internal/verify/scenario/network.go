@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -103,14 +104,38 @@ func (r *rehearsal) copySavedNetwork(ctx context.Context) error {
 	}
 	r.Network.NodeCount = len(slices.DeleteFunc(statuses.Nodes, func(node inventory.NodeStatus) bool { return !node.IsPresent() }))
 	r.Network.AccountCount, r.inputHashes["network.from"] = genesis.AccountCount, genesis.Hash.String()
-	return fs.WalkDir(os.DirFS(r.SavedDirectory), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+	return copySavedFiles(ctx, r.SavedDirectory, r.network.GetDirectory())
+}
+
+// copySavedFiles copies nothing if that would change a file in targetDirectory.
+func copySavedFiles(ctx context.Context, savedDirectory, targetDirectory string) error {
+	for _, visit := range []func(sourcePath, targetPath string) error{checkOverwrite, copyEntry} {
+		err := fs.WalkDir(os.DirFS(savedDirectory), ".", func(path string, entry fs.DirEntry, err error) error {
+			if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+				return err
+			} else if path == savedReleasesDirectoryName {
+				return fs.SkipDir
+			}
+			return visit(filepath.Join(savedDirectory, path), filepath.Join(targetDirectory, path))
+		})
+		if err != nil {
 			return err
-		} else if path == savedReleasesDirectoryName {
-			return fs.SkipDir
 		}
-		return copyEntry(filepath.Join(r.SavedDirectory, path), filepath.Join(r.network.GetDirectory(), path))
-	})
+	}
+	return nil
+}
+
+// checkOverwrite returns an error if targetPath is a file that differs from the one at sourcePath.
+func checkOverwrite(sourcePath, targetPath string) error {
+	if info, err := os.Stat(targetPath); err != nil || info.IsDir() {
+		return nil // copyEntry reports any error other than a missing target.
+	}
+	source, sourceErr := os.ReadFile(sourcePath)
+	target, targetErr := os.ReadFile(targetPath)
+	if err := errors.Join(sourceErr, targetErr); err != nil || bytes.Equal(source, target) {
+		return err
+	}
+	return fmt.Errorf("a copy of %s would overwrite %s; pass an empty --dir, or move that file", sourcePath, targetPath)
 }
 
 // copyEntry copies a file or creates a directory, with its permissions: keys must stay private.
