@@ -49,7 +49,7 @@ PaySim, IBM AML and Ethereum ETL files are recognized by their headers.`,
 	flags.BoolVar(&options.AllowExponents, "allow-exponents", false, "accept amounts such as 1.2E+11, which a spreadsheet may have rounded")
 	flags.StringVar(&encodingName, "encoding", "", "character set of the export, such as windows-1252 (default: UTF-8 or UTF-16)")
 	flags.StringVar(&options.DecimalSeparator, "decimal-separator", "", `"." or "," (default: detected)`)
-	flags.StringVar((*string)(&options.DateOrder), "date-order", "", "dmy or mdy (default: detected)")
+	flags.StringVar((*string)(&options.DateOrder), "date-order", "", "dmy, mdy or ymd (default: detected)")
 	flags.StringVar(&options.TimeUnit, "time-unit", "", "unit of numeric timestamps: "+trace.TimeUnitNames+" (default: detected for Unix times)")
 	flags.StringVar(&timeZone, "time-zone", "", "time zone of timestamps that name none, such as Europe/Berlin (default UTC)")
 	flags.StringVar(&options.TimeColumn, "time-column", "", "header of the timestamp column")
@@ -117,10 +117,17 @@ func limitNewCustomers(network *cluster.Network, mapping *customers.Mapping) (er
 	}
 	mapping.AccountCount = accounts.Count()
 	for index := range uint32(accounts.Count()) {
-		if len(mapping.Names) == 0 && accounts.GetOpeningBalance(index) != accounts.GetOpeningBalance(0) {
+		if accounts.GetOpeningBalance(index) == accounts.GetOpeningBalance(0) {
+			continue
+		}
+		if len(mapping.Names) == 0 {
 			return fmt.Errorf("the network has opening balances for customers, but %s has none of their names; "+
 				"run `snownet up --balances FILE` with the columns account,balance,name, copy the other operator's %s, or pass another --dir", mapping.Path, customers.FileName)
 		}
+		mapping.IsFunded = func(account uint32) bool {
+			return int(account) < accounts.Count() && accounts.GetOpeningBalance(account) > 0
+		}
+		break
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -36,6 +37,13 @@ const (
 // ErrEncoding is the cause of the error for a name that is not UTF-8.
 var ErrEncoding = errors.New("the text is not UTF-8")
 
+var (
+	// roundedNumberPattern matches what a spreadsheet leaves of a long account number.
+	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
+	addressPattern       = regexp.MustCompile(`^0[xX][0-9a-fA-F]+$`)
+	paddedBankPattern    = regexp.MustCompile(`^0+(\d+/.+)$`)
+)
+
 // Mapping is not safe for concurrent use. The zero value is empty.
 type Mapping struct {
 	Version int `json:"version"`
@@ -50,10 +58,15 @@ type Mapping struct {
 	// AccountCount, unless 0, bounds the accounts of new customers, who also avoid ClientAccounts.
 	AccountCount   int            `json:"-"`
 	ClientAccounts accountset.Set `json:"-"`
+	// IsFunded, unless nil, reports the accounts with an opening balance of their own, which new customers avoid too.
+	IsFunded func(account uint32) bool `json:"-"`
 	// Path is the mapping's file, for messages.
 	Path string `json:"-"`
 
 	indexes map[string]uint32
+	// earlierCount is the length of Names before the first look-up. Only those customers are also found under
+	// other spellings, so two spellings in the file that introduces them stay two customers.
+	earlierCount int
 }
 
 // Read returns the mapping of directory, which is empty if there is none.
@@ -112,10 +125,32 @@ func (m *Mapping) findNormalized(name string) (account uint32, exists bool) {
 		for index, known := range m.Names {
 			m.indexes[known] = uint32(index)
 		}
+		for index, known := range m.Names {
+			if canonical := canonicalizeName(known); canonical != known {
+				if _, isTaken := m.indexes[canonical]; !isTaken {
+					m.indexes[canonical] = uint32(index)
+				}
+			}
+		}
 		delete(m.indexes, "")
+		m.earlierCount = len(m.Names)
 	}
-	account, exists = m.indexes[name]
-	return account, exists
+	if account, exists = m.indexes[name]; exists {
+		return account, true
+	} else if account, exists = m.indexes[canonicalizeName(name)]; exists && int(account) < m.earlierCount {
+		return account, true
+	}
+	return 0, false
+}
+
+// canonicalizeName returns the spelling that an import gives to a hexadecimal address or to BANK/ACCOUNT.
+func canonicalizeName(name string) string {
+	if !strings.HasPrefix(name, "0") {
+		return name
+	} else if addressPattern.MatchString(name) {
+		return strings.ToLower(name)
+	}
+	return paddedBankPattern.ReplaceAllString(name, "$1")
 }
 
 // GetName returns the name of account's customer, or "".
@@ -129,11 +164,14 @@ func (m *Mapping) GetName(account uint32) string {
 // AddCustomer returns the account of name. A new customer takes the one above all others.
 func (m *Mapping) AddCustomer(name string) (uint32, error) {
 	name, err := normalizeName(name)
+	if roundedNumberPattern.MatchString(name) {
+		return 0, errors.New("a spreadsheet has rounded this account number, so it may stand for several customers; export the column as text")
+	}
 	if account, exists := m.findNormalized(name); exists || err != nil {
 		return account, err
 	}
 	account := uint32(len(m.Names))
-	for m.ClientAccounts.Contains(account) {
+	for m.ClientAccounts.Contains(account) || m.IsFunded != nil && m.IsFunded(account) {
 		account++
 	}
 	switch {

@@ -24,8 +24,8 @@ type recordedLoad struct {
 	options Options
 	// accounts are the trace's senders and receivers. An injected rival pays one of them.
 	accounts []uint32
-	// shifts, indexed by account, are added to explicit nonces, so that the lowest is the next one and opens no gap.
-	shifts []uint64
+	// firstNonces, indexed by account, replace the lowest explicit nonce. The others follow without a gap.
+	firstNonces []uint64
 	// nextNonces, indexed by account, are given to rows without a nonce. They lie above the shifted ones.
 	nextNonces []uint64
 	model      *sequentialModel
@@ -35,7 +35,7 @@ type recordedLoad struct {
 func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.AccountTable) (*recordedLoad, error) {
 	l := &recordedLoad{
 		trace: source, options: options, accounts: slices.Collect(source.ListAccounts().All()),
-		nextNonces: table.NextNonces, shifts: make([]uint64, len(source.Senders)),
+		nextNonces: table.NextNonces, firstNonces: make([]uint64, len(source.Senders)),
 		model: newSequentialModel(table.Balances, table.NextNonces),
 	}
 	for account, sender := range source.Senders {
@@ -58,11 +58,13 @@ func (l *recordedLoad) assignNonces(account int, sender trace.Sender) error {
 	if needsShift || !sender.HasNonces {
 		l.model.nextNonces[account] = next
 	}
+	highest, shiftCarry := sender.HighestNonce, uint64(0)
 	if needsShift {
-		l.shifts[account] = next - sender.LowestNonce // It wraps around for a shift downwards.
+		l.firstNonces[account] = next
+		rank, _ := sender.FindRank(highest)
+		highest, shiftCarry = bits.Add64(next, rank, 0)
 	}
 	if sender.HasNonces {
-		highest, shiftCarry := bits.Add64(sender.HighestNonce-sender.LowestNonce, sender.LowestNonce+l.shifts[account], 0)
 		if _, countCarry := bits.Add64(highest, sender.ImplicitCount, 0); shiftCarry|countCarry != 0 {
 			return fmt.Errorf("nonce %d leaves no room below 2^64 for unused nonces", sender.HighestNonce)
 		}
@@ -105,11 +107,12 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				return
 			}
 			position++
-			if row.HasNonce {
-				row.Nonce += l.shifts[row.From]
-			} else {
+			if !row.HasNonce {
 				row.Nonce = l.nextNonces[row.From]
 				l.nextNonces[row.From]++
+			} else if !l.options.KeepNonces {
+				rank, _ := l.trace.Senders[row.From].FindRank(row.Nonce) // ReadRows has checked that it exists.
+				row.Nonce = l.firstNonces[row.From] + rank
 			}
 			next.rows = []plannedRow{{row.Index, row.Payment, row.Labels, l.model.executePayment(row.Payment)}}
 			if len(l.accounts) > 1 && isConflictDue(injectedCount, position+injectedCount+1, l.options.DoubleSpend) {

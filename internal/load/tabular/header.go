@@ -13,6 +13,7 @@ import (
 type headerCandidate struct {
 	line       int
 	fields     []string
+	width      int // the number of fields, with the empty ones at the end
 	positions  []int
 	matchCount int
 	missing    []Column // the required columns that the line lacks
@@ -27,7 +28,7 @@ func matchHeader(line string, lineNumber int, delimiter rune, columns []Column) 
 	for i, field := range fields {
 		fields[i] = strings.TrimSpace(field)
 	}
-	candidate := headerCandidate{line: lineNumber, fields: trimEmptyFields(fields)}
+	candidate := headerCandidate{line: lineNumber, fields: trimEmptyFields(fields), width: len(fields)}
 	for _, column := range columns {
 		positions := column.findPositions(candidate.fields)
 		if len(positions) == 0 {
@@ -45,6 +46,27 @@ func matchHeader(line string, lineNumber int, delimiter rune, columns []Column) 
 		candidate.matchCount++
 	}
 	return candidate
+}
+
+// isTitle reports whether c names one column only by chance, as "Opening balance" does: a header comes
+// in the lines of following before any value of that column.
+func (c headerCandidate) isTitle(following string, delimiter rune, columns []Column) bool {
+	if c.matchCount != 1 {
+		return false
+	}
+	position := slices.Max(c.positions)
+	for _, line := range strings.SplitN(following, "\n", maxTitleLines-c.line) {
+		for _, otherDelimiter := range delimiters {
+			if other := matchHeader(line, 0, otherDelimiter, columns); len(other.missing) == 0 && (other.matchCount > 1 || len(other.fields) == 1) {
+				return true
+			}
+		}
+		if fields := matchHeader(line, 0, delimiter, columns).fields; position < len(fields) &&
+			strings.ContainsFunc(fields[position], unicode.IsDigit) && !strings.ContainsFunc(fields[position], unicode.IsLetter) {
+			break
+		}
+	}
+	return false
 }
 
 func (c Column) adviseChoice() string {

@@ -58,6 +58,8 @@ type Reader struct {
 	titleLines int   // lines that precede the first one given to records
 	record     []string
 	line       int // where record starts, counted from titleLines
+	// The widths count empty fields at the end too. firstWidth and firstLine describe the first data record.
+	headerWidth, firstWidth, firstLine int
 }
 
 // NewReader finds the first line that names every required column.
@@ -80,12 +82,15 @@ func NewReader(input io.Reader, columns []Column) (*Reader, error) {
 		for _, delimiter := range delimiters {
 			candidate := matchHeader(line, lineNumber, delimiter, columns)
 			if len(candidate.missing) == 0 {
+				if following, _ := lines.Peek(lines.Buffered()); candidate.isTitle(string(following), delimiter, columns) {
+					break
+				}
 				if candidate.ambiguity != nil {
 					return nil, candidate.ambiguity
 				}
 				reader := &Reader{
 					source: source, records: newCSVReader(lines, delimiter),
-					header: candidate.fields, positions: candidate.positions, titleLines: lineNumber,
+					header: candidate.fields, positions: candidate.positions, titleLines: lineNumber, headerWidth: candidate.width,
 				}
 				return reader, nil
 			}
@@ -166,8 +171,40 @@ func (r *Reader) Next() error {
 			return fmt.Errorf("line %d, column %d: the row has %d fields but the header has %d; quote a value that contains %q",
 				r.GetLine(), len(r.header)+1, fieldCount, len(r.header), r.records.Comma)
 		}
+		return r.checkWidth()
+	}
+}
+
+// checkWidth accepts empty fields beyond the header only if every record has as many. Otherwise an
+// unquoted delimiter may have shifted the fields of one.
+func (r *Reader) checkWidth() error {
+	line, width := r.GetLine(), max(len(r.record), r.headerWidth)
+	if r.firstWidth == 0 {
+		r.firstLine, r.firstWidth = line, width
+	}
+	if width == r.firstWidth {
+		return nil
+	} else if width < r.firstWidth {
+		line, width = r.firstLine, r.firstWidth
+	}
+	return fmt.Errorf("line %d: the row has %d fields, unlike other rows, and the header has %d; quote a value that contains %q, or remove that character from the end of the row",
+		line, width, r.headerWidth, r.records.Comma)
+}
+
+// splitNumberPattern matches the two fields, joined again, that an unquoted 1,234.50 or 12,50 becomes.
+var splitNumberPattern = regexp.MustCompile(`^\D*\d+(\.\d{3})*,(\d{1,2}|\d{3}(\.\d+)?)\D*$`)
+
+// CheckUnsplitNumber returns an error if the current record is wider than the header, and the number in
+// column may continue in the next field, which no column reads.
+func (r *Reader) CheckUnsplitNumber(column int) error {
+	next := r.positions[column] + 1
+	if len(r.record) <= r.headerWidth || slices.Contains(r.positions, next) {
 		return nil
 	}
+	if joined := r.GetField(column) + string(r.records.Comma) + r.record[next]; splitNumberPattern.MatchString(joined) {
+		return r.WrapError(column, fmt.Errorf("the row has more fields than the header, so the number may be %q; quote it, or remove the comma from the end of each row", joined))
+	}
+	return nil
 }
 
 func (r *Reader) locateError(err error) error {

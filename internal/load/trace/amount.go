@@ -22,6 +22,8 @@ type amountParser struct {
 	scale int
 	// currency is the first symbol or code in an amount. Every later one must equal it.
 	currency string
+	// hasCurrency says whether the last amount had one.
+	hasCurrency bool
 }
 
 // splitExponent separates the exponent from a number such as 1.0E7.
@@ -53,6 +55,7 @@ func (p *amountParser) observeAmount(text string) error {
 // parseAmount returns the exact value of text, in major units.
 func (p *amountParser) parseAmount(text string) (decimal, error) {
 	number, symbol := splitCurrency(text)
+	p.hasCurrency = symbol != ""
 	if p.currency = cmp.Or(p.currency, symbol); symbol != "" && !strings.EqualFold(symbol, p.currency) {
 		return decimal{}, newCurrencyError(p.currency)
 	}
@@ -69,7 +72,9 @@ func (p *amountParser) parseAmount(text string) (decimal, error) {
 		number = mantissa
 	}
 	value, err := parseDecimal(number, separator)
-	if errors.Is(err, errNotDecimal) {
+	if errors.Is(err, errNotDecimal) && strings.ContainsFunc(number, unicode.IsDigit) && strings.ContainsFunc(number, func(character rune) bool { return unicode.In(character, unicode.Letter, unicode.Sc) }) {
+		return value, fmt.Errorf("%w, without a multiplier or a minor unit such as K, T€ or ¢", err)
+	} else if errors.Is(err, errNotDecimal) {
 		return value, fmt.Errorf("%w with %q before its decimals", err, separator)
 	}
 	return value.shiftPoint(exponent - p.scale), err
@@ -86,7 +91,7 @@ func splitCurrency(text string) (number, currency string) {
 		number = strings.TrimRightFunc(text, isCurrency)
 		currency = text[len(number):]
 	}
-	if len(currency) != 3 && strings.IndexFunc(currency, unicode.IsSymbol) < 0 {
+	if !isCurrencyLabel(currency) {
 		return text, "" // A suffix such as K or CR changes the value, so it is not dropped.
 	}
 	return strings.TrimSpace(number), currency

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,15 +59,18 @@ func ReadOpeningBalances(path string, mapping *customers.Mapping) (balances []ui
 // major units, and fixes the mapping's decimals if it has none. With neither column, the rows are
 // accounts 0, 1 and so on, in minor units.
 func ScanBalances(path string, mapping *customers.Mapping, visit func(Balance)) error {
-	reader := &balancesReader{input: inputFile{path: path}, mapping: mapping, amounts: amountParser{currency: mapping.CurrencySymbol}}
+	reader := &balancesReader{input: inputFile{path: path}, mapping: mapping, amounts: amountParser{currency: mapping.CurrencySymbol}, currencies: newCurrencyMatcher(mapping)}
 	if err := reader.detectUnit(); err != nil {
 		return err
 	}
 	var lines []int // for each account, the line that set its balance, or 0
 	var supply, carry uint64
 	err := reader.input.scanTable(context.Background(), balancesColumns, func(table *tabular.Reader) error {
+		if len(lines) == 0 {
+			reader.currencyColumns = addCurrencyColumns(table, balancesColumnBalance)
+		}
 		row, err := reader.parseRow(table, uint32(len(lines)))
-		if err != nil {
+		if err = cmp.Or(err, reader.checkCurrency(table), table.CheckUnsplitNumber(balancesColumnBalance)); err != nil {
 			return err
 		}
 		if lines = append(lines, make([]int, max(0, int(row.Account)+1-len(lines)))...); lines[row.Account] != 0 {
@@ -93,6 +97,23 @@ type balancesReader struct {
 	mapping  *customers.Mapping
 	isByName bool
 	amounts  amountParser
+
+	currencyColumns []int
+	currencies      currencyMatcher
+}
+
+// checkCurrency returns an error unless the parsed record is in the mapping's currency, which the first value fixes.
+func (r *balancesReader) checkCurrency(table *tabular.Reader) error {
+	for _, column := range r.currencyColumns {
+		currency := readCurrency(table, column)
+		if r.mapping.Currency = cmp.Or(r.mapping.Currency, currency); currency != "" && !isSameText(currency, r.mapping.Currency) {
+			return table.WrapError(column, fmt.Errorf("%w; remove the rows in other currencies", newCurrencyError(r.mapping.Currency)))
+		}
+	}
+	if err := r.currencies.checkLabels(r.mapping.Currency, r.amounts.currency, len(r.currencyColumns) > 0 && r.amounts.hasCurrency); err != nil {
+		return table.WrapError(balancesColumnBalance, err)
+	}
+	return nil
 }
 
 // detectUnit settles the decimal separator and the number of decimals of a file that is by name.

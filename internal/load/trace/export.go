@@ -63,14 +63,16 @@ type exportReader struct {
 	filters          []rowFilter
 	reversed, failed rowFilter
 	// currency is the value that every currency column must have: the option's, or else the first.
-	currency string
+	currency        string
+	currencyColumns []int
+	currencies      currencyMatcher
 	// skippedCounts has the rows that the last scan left out, by the option that did so.
 	skippedCounts map[string]uint64
 }
 
 // newExportReader needs valid options.
 func newExportReader(options ImportOptions, currency string) *exportReader {
-	input := inputFile{options.ExportPath, options.Encoding}
+	input := inputFile{path: options.ExportPath, encoding: options.Encoding}
 	detected := detectLayout(input)
 	r := &exportReader{
 		options: options, input: input, layout: detected, columns: slices.Clone(exportColumns), currency: cmp.Or(options.Currency, currency),
@@ -119,17 +121,16 @@ func (r *exportReader) addFilter(text string, isOptional bool) rowFilter {
 
 // scanSelected visits the records that the options select.
 func (r *exportReader) scanSelected(ctx context.Context, visit func(*tabular.Reader) error) error {
-	var currencyColumns []int
 	isFirst := true
 	r.skippedCounts = map[string]uint64{}
 	return r.input.scanTable(ctx, r.columns, func(table *tabular.Reader) error {
 		if isFirst {
-			isFirst, currencyColumns = false, table.AddColumns(isCurrencyHeader)
-			if r.options.Currency != "" && len(currencyColumns) == 0 {
+			isFirst, r.currencyColumns = false, addCurrencyColumns(table, columnAmount)
+			if r.options.Currency != "" && len(r.currencyColumns) == 0 {
 				return errors.New("--currency needs a currency column; select rows by another column with --where COLUMN=VALUE")
 			}
 		}
-		option, err := r.findExcludingOption(table, currencyColumns)
+		option, err := r.findExcludingOption(table, r.currencyColumns)
 		if err != nil {
 			return err
 		} else if option == "" {
@@ -148,7 +149,7 @@ func (r *exportReader) findExcludingOption(table *tabular.Reader, currencyColumn
 		}
 	}
 	for _, column := range currencyColumns {
-		currency := table.GetField(column)
+		currency := readCurrency(table, column)
 		if r.currency == "" {
 			r.currency = strings.Clone(currency)
 		}
@@ -201,6 +202,7 @@ func (r *exportReader) detectFormats(ctx context.Context) error {
 		}
 		return nil
 	})
+	r.timestamps.separator = r.amounts.separator
 	switch {
 	case err != nil && !errors.Is(err, errStopScan):
 		return err
@@ -247,6 +249,12 @@ func (r *exportReader) parseRow(table *tabular.Reader) (row exportRow, err error
 		return row, table.WrapError(columnAmount, fmt.Errorf("%w, or pass --allow-exponents", err))
 	case err != nil:
 		return row, table.WrapError(columnAmount, err)
+	}
+	if err := r.currencies.checkLabels(r.currency, r.amounts.currency, len(r.currencyColumns) > 0 && r.amounts.hasCurrency); err != nil {
+		return row, table.WrapError(columnAmount, err)
+	}
+	if err := table.CheckUnsplitNumber(columnAmount); err != nil {
+		return row, err
 	}
 	if row.hasNonce = table.GetField(columnNonce) != ""; row.hasNonce {
 		row.nonce, err = readInteger(table, columnNonce)

@@ -58,7 +58,7 @@ type importedAccount struct {
 
 // Import converts an export to a trace and opening balances, and adds its new customers to mapping,
 // which it saves. Each account opens with the sum of what it sends, so that its payments succeed in
-// any order. After an error in the export, no file has changed.
+// any order. After an error, no file has changed.
 func Import(ctx context.Context, options ImportOptions, mapping *customers.Mapping) (ImportSummary, error) {
 	if err := cmp.Or(options.Validate(), checkUnit(options, mapping)); err != nil {
 		return ImportSummary{}, err
@@ -67,19 +67,19 @@ func Import(ctx context.Context, options ImportOptions, mapping *customers.Mappi
 		options: options, mapping: mapping, export: newExportReader(options, mapping.Currency), earliestTime: math.MaxInt64,
 		summary: ImportSummary{TracePath: options.TracePath, BalancesPath: options.BalancesPath}, previousCount: len(mapping.Names),
 	}
-	i.export.amounts.currency = mapping.CurrencySymbol
+	i.export.amounts.currency, i.export.currencies = mapping.CurrencySymbol, newCurrencyMatcher(mapping)
 	if err := i.export.detectFormats(ctx); err != nil {
 		return ImportSummary{}, err
 	}
 	if err := i.measureExport(ctx); err != nil {
 		return ImportSummary{}, err
 	}
-	err := tabular.ReplaceFile(options.TracePath, func(records *csv.Writer) error {
-		if err := i.writeTrace(ctx, records); err != nil {
-			return err
-		}
-		return tabular.ReplaceFile(options.BalancesPath, func(records *csv.Writer) error {
+	// All three files are on disk before the first replaces its predecessor.
+	err := tabular.ReplaceFileAfter(options.TracePath, func(records *csv.Writer) error { return i.writeTrace(ctx, records) }, func() error {
+		return tabular.ReplaceFileAfter(options.BalancesPath, func(records *csv.Writer) error {
 			i.writeBalances(records)
+			return nil
+		}, func() error {
 			mapping.Decimals, mapping.Currency, mapping.CurrencySymbol = &i.summary.Decimals, i.export.currency, i.export.amounts.currency
 			return mapping.Save()
 		})
@@ -104,14 +104,23 @@ func checkUnit(options ImportOptions, mapping *customers.Mapping) error {
 // measureExport validates every row, and finds the time range and the number of decimals.
 func (i *importer) measureExport(ctx context.Context) error {
 	neededDecimals, rowCount := minDetectedDecimals, uint64(0)
+	dates := yearFirstCheck{parser: i.export.timestamps, isRuledOut: i.options.DateOrder != ""}
+	dates.parser.order = YearFirst
+	var dateAmbiguity error
 	err := i.export.scanRows(ctx, func(table *tabular.Reader, row exportRow) error {
-		rowCount++
+		if rowCount++; rowCount == 1 {
+			dateAmbiguity = table.WrapError(columnTime, errMayBeYearFirst)
+		}
+		dates.observeTime(table.GetField(columnTime), row.time)
 		i.options.ReportProgress.reportRows("checked", rowCount)
 		i.summary.HasTimes = table.HasColumn(columnTime)
 		i.earliestTime, i.latestTime = min(i.earliestTime, row.time), max(i.latestTime, row.time)
 		neededDecimals = min(max(neededDecimals, len(row.amount.fraction)), maxDecimals)
 		return nil
 	})
+	if err == nil && dates.isAmbiguous() {
+		return fmt.Errorf("%s: %w", i.options.ExportPath, dateAmbiguity)
+	}
 	i.summary.Decimals = *cmp.Or(i.mapping.Decimals, i.options.Decimals, &neededDecimals)
 	i.summary.DurationMs = (i.latestTime - i.earliestTime).Seconds() * 1000
 	return err

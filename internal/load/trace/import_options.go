@@ -57,8 +57,8 @@ func (o ImportOptions) Validate() error {
 		return fmt.Errorf("--scale %d must be 0 to %d", *o.Scale, maxExponent)
 	case o.DecimalSeparator != "" && o.DecimalSeparator != "." && o.DecimalSeparator != ",":
 		return fmt.Errorf(`--decimal-separator %q must be "." or ","`, o.DecimalSeparator)
-	case o.DateOrder != "" && o.DateOrder != DayFirst && o.DateOrder != MonthFirst:
-		return fmt.Errorf("--date-order %q must be %s or %s", o.DateOrder, DayFirst, MonthFirst)
+	case o.DateOrder != "" && o.DateOrder != DayFirst && o.DateOrder != MonthFirst && o.DateOrder != YearFirst:
+		return fmt.Errorf("--date-order %q must be %s, %s or %s", o.DateOrder, DayFirst, MonthFirst, YearFirst)
 	case o.TimeUnit != "" && timeUnits[o.TimeUnit] == 0:
 		return fmt.Errorf("--time-unit %q must be %s", o.TimeUnit, TimeUnitNames)
 	case o.RepeatedTime != "" && o.RepeatedTime != Earlier && o.RepeatedTime != Later:

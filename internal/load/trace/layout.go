@@ -95,10 +95,10 @@ func detectLayout(input inputFile) layout {
 	return layout{}
 }
 
-// isCurrencyHeader reports whether a normalized header name, such as "paymentcurrency", says which
+// isCurrencyHeader reports whether a normalized header name, such as "paymentcurrency", may say which
 // unit a row's amount has.
 func isCurrencyHeader(name string) bool {
 	containsWord := func(word string) bool { return strings.Contains(name, word) }
 	return slices.Contains([]string{"cur", "curr", "asset", "token", "tokenaddress", "coin", "devise", "moneda", "valuta"}, name) ||
-		slices.ContainsFunc([]string{"currency", "ccy", "währung", "waehrung"}, containsWord) && !slices.ContainsFunc([]string{"rate", "amount"}, containsWord)
+		slices.ContainsFunc([]string{"currency", "ccy", "währung", "waehrung"}, containsWord) && !containsWord("rate")
 }

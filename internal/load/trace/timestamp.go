@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,6 +16,7 @@ type DateOrder string
 const (
 	DayFirst   DateOrder = "dmy"
 	MonthFirst DateOrder = "mdy"
+	YearFirst  DateOrder = "ymd"
 )
 
 // RepeatedTime says which instant a local time names when the end of daylight saving repeats it.
@@ -39,7 +41,7 @@ var unixTimeUnits = map[int]time.Duration{10: time.Second, 13: time.Millisecond,
 
 var (
 	errNotTimestamp  = errors.New("expected a timestamp such as 2024-01-31T09:30:00Z, 31/01/2024 09:30 or 1706693400")
-	errAmbiguousDate = errors.New("the date could be day-first or month-first; pass --date-order dmy or --date-order mdy")
+	errAmbiguousDate = errors.New("the date could be day-first or month-first; pass --date-order dmy or --date-order mdy, or ymd if it begins with the year")
 )
 
 type timeLayout struct {
@@ -59,6 +61,7 @@ func buildTimeLayouts() (layouts []timeLayout) {
 		dates = append(dates, timeLayout{text: text})
 	}
 	for _, separator := range []string{"/", ".", "-"} {
+		dates = append(dates, timeLayout{text: "06" + separator + "1" + separator + "2", order: YearFirst})
 		for _, year := range []string{"2006", "06"} {
 			dates = append(dates,
 				timeLayout{text: "2" + separator + "1" + separator + year, order: DayFirst},
@@ -86,6 +89,8 @@ type timestampParser struct {
 	location     *time.Location // nil reads a timestamp without a zone as UTC, unless others have one
 	layout       timeLayout     // the layout that fitted last, which is tried first
 	repeatedTime RepeatedTime
+	// separator is the decimal separator of the file's amounts, or 0 for a point.
+	separator byte
 	// isUnixTime is set if unit was inferred, so that every number must look like a Unix time in that unit.
 	isUnixTime bool
 	// hasZoned and hasUnzoned record which forms have been seen.
@@ -94,6 +99,9 @@ type timestampParser struct {
 
 func (p *timestampParser) parseTimestamp(text string) (time.Duration, error) {
 	if integer, fraction, _ := strings.Cut(strings.Replace(text, ",", ".", 1), "."); integer != "" && hasOnlyDigits(integer) && hasOnlyDigits(fraction) {
+		if _, _, err := detectDecimal(text); errors.Is(err, errAmbiguousSeparator) && strings.IndexByte(text, cmp.Or(p.separator, '.')) < 0 {
+			return 0, fmt.Errorf("%w; write times without a thousands separator, or pass --decimal-separator", err)
+		}
 		return p.convertNumber(decimal{integer, strings.TrimRight(fraction, "0")})
 	}
 	instant, err := p.parseDate(text)

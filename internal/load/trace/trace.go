@@ -4,7 +4,7 @@
 //	balances:  account,balance,name                                         balance is required
 //
 // Files are streamed, once to validate and once to use, so memory depends on the number of
-// accounts and never on the number of rows. No value is rounded or guessed: an error names its
+// accounts and of gaps in their nonces. No value is rounded or guessed: an error names its
 // line, its column and the fix. Package tabular defines which CSV dialects are accepted.
 package trace
 
@@ -37,11 +37,13 @@ type Row struct {
 
 // Sender summarizes the rows that one account sends.
 type Sender struct {
-	// LowestNonce and HighestNonce bound the explicit nonces, if HasNonces.
-	LowestNonce, HighestNonce uint64
-	HasNonces                 bool
+	// HighestNonce bounds the explicit nonces, if HasNonces.
+	HighestNonce uint64
+	HasNonces    bool
 	// ImplicitCount is the number of rows without a nonce.
 	ImplicitCount uint64
+
+	nonces nonceSet
 }
 
 // Trace is a trace file in which every row has been validated.
@@ -53,7 +55,7 @@ type Trace struct {
 	// Senders is indexed by account, and ends at the highest account that sends.
 	Senders []Sender
 
-	path         string
+	input        inputFile
 	accountCount int
 	mapping      *customers.Mapping
 	// isUsed is indexed by account.
@@ -107,7 +109,7 @@ func Open(ctx context.Context, path string, accountCount int, reportProgress Pro
 
 // OpenWithNames is Open, and also checks the trace's names against mapping, unless that is nil.
 func OpenWithNames(ctx context.Context, path string, accountCount int, mapping *customers.Mapping, reportProgress ProgressFunc) (*Trace, error) {
-	trace := &Trace{path: path, mapping: mapping, accountCount: accountCount, isUsed: make([]bool, accountCount), EarliestTime: math.MaxInt64}
+	trace := &Trace{input: inputFile{path: path}, mapping: mapping, accountCount: accountCount, isUsed: make([]bool, accountCount), EarliestTime: math.MaxInt64}
 	err := trace.scanRows(ctx, func(row Row) error {
 		trace.summarizeRow(row)
 		reportProgress.reportRows("checked", trace.RowCount)
@@ -118,6 +120,9 @@ func OpenWithNames(ctx context.Context, path string, accountCount int, mapping *
 	}
 	if trace.RowCount == 0 {
 		return nil, fmt.Errorf("%s: there are no rows below the header", path)
+	}
+	for account := range trace.Senders {
+		trace.Senders[account].nonces.mergeRuns()
 	}
 	if trace.maxDisorder > 0 && trace.RowCount > maxReorderedRows {
 		for _, err := range trace.ReadRows(ctx) {
@@ -137,13 +142,11 @@ func (t *Trace) summarizeRow(row Row) {
 	if missing := int(row.From) + 1 - len(t.Senders); missing > 0 {
 		t.Senders = append(t.Senders, make([]Sender, missing)...)
 	}
-	switch sender := &t.Senders[row.From]; {
-	case !row.HasNonce:
+	if sender := &t.Senders[row.From]; row.HasNonce {
+		sender.HighestNonce, sender.HasNonces = max(sender.HighestNonce, row.Nonce), true
+		sender.nonces.addNonce(row.Nonce)
+	} else {
 		sender.ImplicitCount++
-	case !sender.HasNonces:
-		sender.LowestNonce, sender.HighestNonce, sender.HasNonces = row.Nonce, row.Nonce, true
-	default:
-		sender.LowestNonce, sender.HighestNonce = min(sender.LowestNonce, row.Nonce), max(sender.HighestNonce, row.Nonce)
 	}
 }
 
@@ -162,8 +165,8 @@ func (t *Trace) ListAccounts() accountset.Set {
 func (t *Trace) ReadRows(ctx context.Context) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		sorter := rowSorter{maxDisorder: t.maxDisorder, emit: func(row Row) error {
-			if row.Index >= t.RowCount || int(row.From) >= len(t.Senders) || !t.isUsed[row.From] || !t.isUsed[row.To] {
-				return errors.New("the file was modified after it was validated")
+			if !t.coversRow(row) {
+				return errModified
 			}
 			if !yield(row, nil) {
 				return errStopScan
@@ -180,10 +183,19 @@ func (t *Trace) ReadRows(ctx context.Context) iter.Seq2[Row, error] {
 	}
 }
 
+// coversRow reports whether the summary of the validated file includes row.
+func (t *Trace) coversRow(row Row) bool {
+	if row.Index >= t.RowCount || int(row.From) >= len(t.Senders) || !t.isUsed[row.From] || !t.isUsed[row.To] {
+		return false
+	}
+	_, isKnownNonce := t.Senders[row.From].FindRank(row.Nonce)
+	return isKnownNonce || !row.HasNonce
+}
+
 // scanRows visits the rows in file order.
 func (t *Trace) scanRows(ctx context.Context, visit func(Row) error) error {
 	var row Row
-	return inputFile{path: t.path}.scanTable(ctx, traceColumns, func(table *tabular.Reader) error {
+	return t.input.scanTable(ctx, traceColumns, func(table *tabular.Reader) error {
 		if err := t.parseRow(table, &row); errors.Is(err, errNotInteger) {
 			return fmt.Errorf("%w; `snownet trace import` converts named accounts and decimal amounts", err)
 		} else if err != nil {

@@ -1,0 +1,93 @@
+package trace
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/currency"
+	"golang.org/x/text/unicode/norm"
+
+	"rowena.example/snownet/internal/load/customers"
+	"rowena.example/snownet/internal/load/tabular"
+)
+
+var (
+	// symbolQualifiers are the letters that say which dollar, pound or yen a sign means, as in R$.
+	symbolQualifiers = strings.Fields("A AR AU C CA CAN CL CN CO COL E EC GB HK J JP MEX MX N NT NZ R RD S SG TT U US")
+	// multiplierCodes look like currency codes, but stand for thousands, millions or billions.
+	multiplierCodes = strings.Fields("BIO BLN MIL MIO MLD MLN MRD TSD TYS")
+)
+
+// isCurrencyLabel reports whether label, which stands beside an amount, only names its currency. One
+// such as K, T€ or ¢ changes the value.
+func isCurrencyLabel(label string) bool {
+	letters := strings.TrimFunc(label, unicode.IsSymbol)
+	if letters == label {
+		return len(label) == 3 && !slices.Contains(multiplierCodes, label)
+	}
+	return !strings.ContainsAny(label, "¢￠") && (letters == "" || slices.Contains(symbolQualifiers, letters) || isCurrencyCode(letters))
+}
+
+func isCurrencyCode(text string) bool {
+	_, err := currency.ParseISO(text)
+	return err == nil
+}
+
+// mayHoldNumbers reports whether a currency header is also used for amounts or, in German, for value dates.
+func mayHoldNumbers(header string) bool {
+	return header == "valuta" || strings.Contains(header, "amount")
+}
+
+// addCurrencyColumns returns the columns that give the currency of amountColumn. The table must be at its first record.
+func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
+	columns := slices.DeleteFunc(table.AddColumns(isCurrencyHeader), func(column int) bool { return readCurrency(table, column) != table.GetField(column) })
+	// One such as original_amount_currency describes another amount, unless there is no better one.
+	preferred := slices.DeleteFunc(slices.Clone(columns), func(column int) bool {
+		header := table.GetColumnName(column)
+		return strings.Contains(header, "amount") && !strings.HasPrefix(header, table.GetColumnName(amountColumn))
+	})
+	if len(preferred) > 0 {
+		return preferred
+	}
+	return columns
+}
+
+// readCurrency returns the current record's value of a currency column, or "" if that is a number or a date.
+func readCurrency(table *tabular.Reader, column int) string {
+	value := table.GetField(column)
+	if strings.ContainsFunc(value, unicode.IsDigit) && mayHoldNumbers(table.GetColumnName(column)) {
+		return ""
+	}
+	return value
+}
+
+// currencyMatcher compares the currency of a network's columns with that of its amounts, once it has both.
+type currencyMatcher struct{ isMatched bool }
+
+func newCurrencyMatcher(mapping *customers.Mapping) currencyMatcher {
+	return currencyMatcher{isMatched: mapping.Currency != "" && mapping.CurrencySymbol != ""}
+}
+
+// checkLabels returns an error unless name, from a column, and symbol, from an amount, are one
+// currency. A name such as "Euro" has no known symbol, so only isInOneRow can show that.
+func (m *currencyMatcher) checkLabels(name, symbol string, isInOneRow bool) error {
+	if m.isMatched || name == "" || symbol == "" {
+		return nil
+	}
+	symbol = norm.NFKC.String(symbol)
+	letters := strings.TrimFunc(symbol, unicode.IsSymbol)
+	switch unit, err := currency.ParseISO(name); {
+	case isSameText(name, symbol) || isSameText(name, letters):
+	case err == nil:
+		sign := strings.Replace(symbol, letters, "", 1)
+		if sign == "" || isCurrencyCode(letters) || !strings.Contains(fmt.Sprint(currency.NarrowSymbol(unit)), sign) || !isInOneRow && !strings.Contains(unit.String()+fmt.Sprint(currency.Symbol(unit)), letters) {
+			return fmt.Errorf("a currency column has %.50q and an amount has %.50q, but a network has one currency", name, symbol)
+		}
+	case !isInOneRow:
+		return fmt.Errorf("a currency column has %.50q and an amount has %.50q, which may be two currencies; write the currency as the earlier files did", name, symbol)
+	}
+	m.isMatched = true
+	return nil
+}

@@ -1,0 +1,144 @@
+package trace
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/load/customers"
+)
+
+// loadFile reads contents into the mapping of directory: as balances if it has such a column, or else as an export.
+func loadFile(t *testing.T, directory, contents string) error {
+	if !strings.Contains(contents, "balance") {
+		_, _, err := importInto(t, directory, contents, ImportOptions{})
+		return err
+	}
+	return customers.Update(t.Context(), directory, func(mapping *customers.Mapping) error {
+		if _, err := ReadOpeningBalances(writeFile(t, contents), mapping); err != nil {
+			return err
+		}
+		return mapping.Save()
+	})
+}
+
+// loadFiles returns the error of the last file, and requires that the others load.
+func loadFiles(t *testing.T, directory string, files ...string) error {
+	for _, contents := range files[:len(files)-1] {
+		require.NoError(t, loadFile(t, directory, contents), contents)
+	}
+	return loadFile(t, directory, files[len(files)-1])
+}
+
+func TestMixedCurrenciesAreRefused(t *testing.T) {
+	const euroColumn = "from,to,amount,currency\na,b,10.00,EUR\n"
+	for _, files := range [][]string{
+		{"from,to,amount,amount_currency\na,b,10.00,EUR\nb,a,5000,JPY\n"},
+		{"from,to,amount,fee_currency,Amount Currency\na,b,10.00,EUR,EUR\nb,a,5000,EUR,JPY\n"},
+		{"from,to,amount,valuta\na,b,10.00,EUR\nb,a,5000,JPY\n"},
+		{"from,to,amount,currency\na,b,JPY 5000,EUR\n"},
+		{euroColumn, "from,to,amount\na,b,JPY 5000\n"},
+		{euroColumn, "from,to,amount\na,b,¥5000\n"},
+		{"from,to,amount\na,b,$5\n", euroColumn},
+		{"from,to,amount,currency\na,b,5,USD\n", "from,to,amount\na,b,R$5\n"},
+		{"from,to,amount,currency\na,b,5,Euro\n", "from,to,amount\na,b,JPY 5000\n"},
+		{"name,currency,balance\na,EUR,10.00\nb,JPY,5000\n"},
+		{"account,currency,balance\n0,EUR,10\n1,JPY,5000\n"},
+		{"name,currency,balance\na,JPY,5000\n", euroColumn},
+		{euroColumn, "name,balance\na,JPY 5000\n"},
+	} {
+		assert.ErrorContains(t, loadFiles(t, t.TempDir(), files...), "currenc", files)
+	}
+}
+
+func TestOneCurrencyMayHaveSeveralLabels(t *testing.T) {
+	for _, files := range [][]string{
+		{"from,to,amount,currency\na,b,10.00,eur\n", "from,to,amount\na,b,5 €\n"},
+		{"from,to,amount,currency\na,b,10.00,CAD\n", "from,to,amount\na,b,C$5\n"},
+		{"from,to,amount,currency\na,b,$10.00,US Dollar\n", "from,to,amount\na,b,$5\n"},
+		{"from,to,amount,asset\na,b,0.5 BTC,BTC\n"},
+		{"from,to,amount,amount_in_local_currency\na,b,10.00,11.00\nb,a,5.00,800\n"},
+		{"from,to,amount,currency,original_amount_currency\na,b,10.00,EUR,USD\nb,a,5.00,EUR,JPY\n"},
+		{"Valuta;from;to;amount;Währung\n30.01.2024;a;b;1,50;EUR\n31.01.2024;b;a;2,50;EUR\n"},
+	} {
+		assert.NoError(t, loadFiles(t, t.TempDir(), files...), files)
+	}
+}
+
+func TestUncertainValuesAreRefused(t *testing.T) {
+	for contents, expected := range map[string]string{
+		"from,to,amount,memo\na,b,1,234.50,\nb,a,5.25,rent\n":                   "line 2",
+		"amount,from,to,memo\n5,a,b,rent\n5,Smith, John,b,\n":                   "line 3: the row has 5 fields",
+		"amount,from,to,memo\n5,Smith, John,b,\n5,a,b,rent\n":                   "line 2: the row has 5 fields",
+		"from,to,amount,memo\na,b,12,50,\nb,a,7,25,\n":                          `may be "12,50"`,
+		"name,balance,note\na,1,234.50,\n":                                      `may be "1,234.50"`,
+		"from;to;amount\na;b;1,5 T€\n":                                          "multiplier",
+		"from;to;amount\na;b;1,5 MIO\n":                                         "multiplier",
+		"from,to,amount\na,b,50¢\n":                                             "minor unit",
+		"from,to,amount\n4.00123E+11,b,5.00\n":                                  "rounded this account number",
+		"name;balance\n4,00123E+11;5,00\n":                                      "rounded this account number",
+		"time_ms,from,to,amount\n900,a,b,1.00\n\"1,200\",b,a,1\n":               "thousands",
+		"time_ms;from;to;amount\n900;a;b;1,00\n1.200;b;a;1\n":                   "thousands",
+		"date,from,to,amount\n24-01-31,a,b,1\n24-02-01,b,a,1\n":                 "--date-order ymd",
+		"date,from,to,amount\n22/12/01,a,b,1\n23/02/01,b,a,1\n24/03/01,a,b,1\n": "--date-order ymd",
+	} {
+		assert.ErrorContains(t, loadFile(t, t.TempDir(), contents), expected, contents)
+	}
+}
+
+func TestTwoDigitYearsKeepTheOrderOfPayments(t *testing.T) {
+	for dates, order := range map[[2]string]DateOrder{{"24-01-31", "24-02-01"}: "ymd", {"31/01/24", "01/02/24"}: "", {"31.12.23", "01.01.24"}: ""} {
+		// Every row, but not the header, ends with a delimiter.
+		trace, _, err := importExport(t, "date,from,to,amount\n"+dates[0]+",a,b,1,\n"+dates[1]+",b,a,1,\n", ImportOptions{DateOrder: order})
+		require.NoError(t, err)
+		require.Equal(t, traceHeader+"0,0,1,100,,,a,b\n86400000,1,0,100,,,b,a\n", trace)
+	}
+}
+
+func TestBalancesAndExportShareCustomersInEitherOrder(t *testing.T) {
+	for balances, export := range map[string]string{
+		"name,balance\n0xAbCd,10.00\n0xEf01,20.00\n": "from_address,to_address,value,gas_price\n0xAbCd,0xEf01,1500000000000000000,1\n",
+		"name,balance\n010/8A,10.00\n003/8B,20.00\n": "From Bank,Account,To Bank,Account,Receiving Currency,Amount Paid,Payment Currency\n010,8A,003,8B,Yen,1,Yen\n",
+	} {
+		for _, files := range [][]string{{balances, export}, {export, balances}} {
+			directory := t.TempDir()
+			require.NoError(t, loadFiles(t, directory, files...))
+			mapping, err := customers.Read(directory)
+			require.NoError(t, err)
+			assert.Len(t, mapping.Names, 2)
+		}
+	}
+}
+
+func TestTitleMayNameTheBalanceColumn(t *testing.T) {
+	for _, contents := range []string{
+		"Opening balance\nname,balance\na,1.00\nb,2.00\n", "Opening balance;\nas of 31 January;\n;\nname;balance\na;1,00\nb;2,00\n",
+		"Closing balance\nbalance\n100\n200\n", "balance\n100\nbalance\n200\n", "owner,balance\nBalance,100\nb,200\n",
+	} {
+		balances, err := ReadOpeningBalances(writeFile(t, contents), &customers.Mapping{})
+		assert.NoError(t, err, contents)
+		assert.Equal(t, []uint64{100, 200}, balances, contents)
+	}
+}
+
+func TestTraceThatIsOverwrittenWhileItIsReadFails(t *testing.T) {
+	const rowCount = 50_000
+	for _, replacementCount := range []int{1, 2 * rowCount} {
+		path := writeFile(t, "from,to,amount\n"+strings.Repeat("0,1,77\n", rowCount))
+		opened, err := Open(t.Context(), path, 2, nil)
+		require.NoError(t, err)
+		var row Row
+		for row, err = range opened.ReadRows(t.Context()) {
+			if err != nil {
+				break
+			} else if row.Index == 0 {
+				require.NoError(t, os.WriteFile(path, []byte("from,to,amount\n"+strings.Repeat("0,1,99\n", replacementCount)), 0o600))
+			}
+			require.EqualValues(t, 77, row.Amount)
+		}
+		require.ErrorContains(t, err, "modified")
+	}
+}

@@ -1,0 +1,26 @@
+# A customer got a second account, or somebody's funded one
+
+Found by a model that tested imports and rehearsals.
+
+## How it showed
+
+With the same mixed-case address, or bank `010`, in the balances and the export, the payment came from a new, empty account. And a new customer
+received the account of a balances row that had money and no name.
+
+## Cause
+
+Only the import normalized those names. A new customer took the account above the last named one.
+
+## Fix
+
+A look-up falls back to the canonical spelling, among the customers that earlier files introduced. Normalizing every name was rejected: it would
+rewrite stored mappings, and merge `01/1` with `1/1` inside an ordinary export. In a network with individual opening balances, new customers skip the
+funded accounts. That is read from the genesis, so it also covers existing networks.
+
+## Cost
+
+A mapping that already has both spellings keeps both accounts.
+
+## Test
+
+`TestBalancesAndExportShareCustomersInEitherOrder` and `TestNewCustomerSkipsFundedAccountWithoutName`.
