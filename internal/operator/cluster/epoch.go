@@ -3,7 +3,25 @@ package cluster
 import (
 	"context"
 	"fmt"
+
+	"rowena.example/snownet/internal/chain"
 )
+
+// EpochRoster is the first roster of an epoch.
+type EpochRoster struct {
+	Epoch   uint32            `json:"epoch"`
+	Members []chain.Validator `json:"members"`
+}
+
+// GetReservedRoster returns what ReserveEpoch has recorded last. An earlier release records no roster,
+// so its Epoch may be below GetReservedEpoch.
+func (n *Network) GetReservedRoster() (EpochRoster, error) {
+	current, err := n.readState()
+	if err != nil {
+		return EpochRoster{}, err
+	}
+	return current.ReservedRoster, nil
+}
 
 // GetReservedEpoch returns the greatest epoch that ReserveEpoch has recorded, or 0.
 func (n *Network) GetReservedEpoch() (uint32, error) {
@@ -14,13 +32,13 @@ func (n *Network) GetReservedEpoch() (uint32, error) {
 	return current.ReservedEpoch, nil
 }
 
-// ReserveEpoch durably records that epoch is in use. It succeeds once for each number.
-func (n *Network) ReserveEpoch(ctx context.Context, epoch uint32) error {
+// ReserveEpoch durably records that epoch is in use, and begins with members. It succeeds once for each number.
+func (n *Network) ReserveEpoch(ctx context.Context, epoch uint32, members ...chain.Validator) error {
 	return n.updateState(ctx, func(current *state) error {
 		if epoch <= current.ReservedEpoch {
 			return fmt.Errorf("epoch %d must exceed epoch %d, which another recovery has reserved: run 'snownet recover' again", epoch, current.ReservedEpoch)
 		}
-		current.ReservedEpoch = epoch
+		current.ReservedEpoch, current.ReservedRoster = epoch, EpochRoster{epoch, members}
 		return nil
 	})
 }

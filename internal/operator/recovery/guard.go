@@ -3,13 +3,17 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
@@ -35,7 +39,7 @@ func probeNodes(ctx context.Context, nodes []inventory.NodeStatus, genesisHash c
 }
 
 // listDestroyedNodes returns the nodes on the hosts that the operator names as destroyed. A host may
-// lack its port, and a validator that no host manages stands for itself. It fails if one of them answers.
+// lack its port, and the name of a node stands for that node. It fails if one of them answers.
 func listDestroyedNodes(nodes []inventory.NodeStatus, destroyed []string) (names []string, err error) {
 	for _, text := range destroyed {
 		previousCount := len(names)
@@ -43,7 +47,8 @@ func listDestroyedNodes(nodes []inventory.NodeStatus, destroyed []string) (names
 			if hostName, _, _ := net.SplitHostPort(node.Host); text != node.Host && text != hostName && text != node.Name {
 				continue
 			}
-			if node.Detail != nil || !node.HostUnreachable && !node.Unmanaged && node.IsPresent() {
+			isStoppedNode := text == node.Name && node.PID == 0
+			if node.Detail != nil || !node.HostUnreachable && !node.Unmanaged && node.IsPresent() && !isStoppedNode {
 				return nil, fmt.Errorf("%s is not destroyed: %s or its host answers", text, node.Name)
 			}
 			names = append(names, node.Name)
@@ -60,17 +65,59 @@ type quorumGuard struct {
 	inventory.Inventory
 	genesisHash    chain.Hash
 	destroyedNodes []string
+	// unreadable maps the stopped nodes whose disks could not be read to the cause.
+	unreadable     map[string]string
+	reservedRoster cluster.EpochRoster
 }
 
-// checkRoster fails if the members that are not known to be stopped or destroyed are a quorum.
+func (g quorumGuard) listUnreadable() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.unreadable)), func(name string) bool { return slices.Contains(g.destroyedNodes, name) })
+}
+
+func (g quorumGuard) describeUnreadable(names []string) error {
+	return fmt.Errorf("the disks of %s may be intact, but cannot be read (%s); repair them or free space or, if they are lost, name those nodes with --destroyed",
+		inventory.FormatNames(names), g.unreadable[names[0]])
+}
+
+// listUnreadRosters returns the rosters of the epochs between the plan's chain and its new epoch. No disk
+// that was read has them, but they may be running. If their members are unknown, any node may be one.
+func (g quorumGuard) listUnreadRosters(plan *Plan) [][]chain.Validator {
+	firstEpoch := plan.start.ParentEpoch + 1
+	if plan.start.Epoch <= firstEpoch {
+		return nil
+	}
+	if plan.start.Epoch == firstEpoch+1 && g.reservedRoster.Epoch == firstEpoch {
+		return [][]chain.Validator{g.reservedRoster.Members}
+	}
+	var members []chain.Validator
+	for _, node := range g.Filter(inventory.NodeStatus.IsPresent) {
+		if (node.Health != inventory.HealthStopped || g.unreadable[node.Name] != "") && !slices.Contains(g.destroyedNodes, node.Name) {
+			members = append(members, chain.Validator{Name: node.Name})
+		}
+	}
+	if len(members) == 0 {
+		return nil
+	}
+	return [][]chain.Validator{members}
+}
+
+// checkRoster fails if the members that are not known to be stopped or destroyed are a quorum. A node with
+// an unreadable disk counts as running, since it may start later without knowing of the new epoch.
 func (g quorumGuard) checkRoster(members []string) error {
 	known := g.Inventory
 	known.Nodes = slices.Clone(g.Nodes)
+	// A later entry of a name replaces an earlier one.
+	unreadable := g.listUnreadable()
+	for _, name := range unreadable {
+		known.Nodes = append(known.Nodes, inventory.NodeStatus{Node: inventory.Node{Name: name}, Health: inventory.HealthUnreachable})
+	}
 	for _, name := range g.destroyedNodes {
-		// A later entry of a name replaces an earlier one.
 		known.Nodes = append(known.Nodes, inventory.NodeStatus{Node: inventory.Node{Name: name}, Health: inventory.HealthStopped})
 	}
 	if err := known.CanRecover(members, nil); err != nil {
+		if len(unreadable) > 0 {
+			return fmt.Errorf("%w; %w", err, g.describeUnreadable(unreadable))
+		}
 		var hosts []string
 		for _, node := range g.Filter(func(node inventory.NodeStatus) bool {
 			return node.HostUnreachable && !slices.Contains(g.destroyedNodes, node.Name)
@@ -96,10 +143,17 @@ func (g quorumGuard) checkBeforeStopping() error {
 	return g.checkRoster(inventory.ListNames(g.Nodes))
 }
 
-// checkPlan applies checkRoster to each roster that the surviving disks know. If the other members are
-// a quorum, they may also have evicted the survivors unnoticed, and admitted nodes that no disk knows.
+// checkPlan applies checkRoster to each roster that the surviving disks know, and to listUnreadRosters. If
+// the other members are a quorum, they may also have evicted the survivors unnoticed, and admitted nodes that no disk knows.
 func (g quorumGuard) checkPlan(plan *Plan) error {
-	for _, roster := range plan.rosters {
+	isIntact := func(name string) bool {
+		// An agent passes on only the text of an error.
+		return strings.Contains(g.unreadable[name], syscall.ENOSPC.Error()) || strings.Contains(g.unreadable[name], syscall.EDQUOT.Error())
+	}
+	if full := slices.DeleteFunc(g.listUnreadable(), func(name string) bool { return !isIntact(name) }); len(full) > 0 {
+		return fmt.Errorf("refused, because %w", g.describeUnreadable(full))
+	}
+	for _, roster := range slices.Concat(plan.rosters, g.listUnreadRosters(plan)) {
 		var members, laterMembers []string
 		for _, member := range roster {
 			if members = append(members, member.Name); !slices.Contains(plan.intactKeys, member.ID) {

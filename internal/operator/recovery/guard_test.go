@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,37 @@ func TestNoEpochStartsWhileAQuorumMayRun(t *testing.T) {
 			require.NoError(t, err, letters)
 		}
 	}
+}
+
+func TestNoEpochStartsBesideAnEpochThatNoReadableDiskHas(t *testing.T) {
+	guard, plan := buildSituation("iiiuuu")
+	plan.start.Epoch = 2
+	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum, "the roster of epoch 1 is unknown")
+	guard.reservedRoster = cluster.EpochRoster{Epoch: 1, Members: plan.rosters[0][3:]}
+	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum)
+	guard.destroyedNodes = []string{"n3", "n4", "n5"}
+	require.NoError(t, guard.checkPlan(plan))
+	guard.destroyedNodes, guard.reservedRoster.Members = nil, plan.rosters[0][:3]
+	require.NoError(t, guard.checkPlan(plan), "the first recovery was interrupted")
+}
+
+func TestUnreadableDisksAreLostOnlyIfTheyAreNoQuorumAndNotFull(t *testing.T) {
+	guard, plan := buildSituation("iiwwww")
+	guard.unreadable = map[string]string{"n2": "write: " + syscall.ENOSPC.Error()}
+	require.ErrorContains(t, guard.checkPlan(plan), "free space")
+	names := []string{"n2", "n3", "n4", "n5"}
+	for _, name := range names[:2] {
+		guard.unreadable[name] = syscall.EIO.Error()
+	}
+	require.NoError(t, guard.checkPlan(plan))
+	for _, name := range names {
+		guard.unreadable[name] = syscall.EIO.Error()
+	}
+	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum)
+	var err error
+	guard.destroyedNodes, err = listDestroyedNodes(guard.Nodes, names)
+	require.NoError(t, err)
+	require.NoError(t, guard.checkPlan(plan))
 }
 
 func TestDestroyedHostsCountAsStoppedUnlessTheyAnswer(t *testing.T) {

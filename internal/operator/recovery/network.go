@@ -238,7 +238,7 @@ func (r *recoverer) confirmEpoch(ctx context.Context) error {
 
 // reserveEpoch records the Plan's epoch in the network's directory, on the survivors' hosts and for each node.
 func (r *recoverer) reserveEpoch(ctx context.Context, reachable []inventory.NodeStatus) error {
-	if err := r.network.ReserveEpoch(ctx, r.report.Epoch); err != nil {
+	if err := r.network.ReserveEpoch(ctx, r.report.Epoch, r.report.members...); err != nil {
 		return err
 	}
 	if err := reserveOnHosts(ctx, r.disks, r.report.Survivors, r.report.Epoch); err != nil {
@@ -249,11 +249,15 @@ func (r *recoverer) reserveEpoch(ctx context.Context, reachable []inventory.Node
 
 // updateGuard observes the listed nodes, and the unmanaged ones that any record names.
 func (r *recoverer) updateGuard(ctx context.Context) (err error) {
-	guard := quorumGuard{genesisHash: r.genesis.Hash}
+	guard := quorumGuard{genesisHash: r.genesis.Hash, unreadable: r.guard.unreadable}
+	if guard.reservedRoster, err = r.network.GetReservedRoster(); err != nil {
+		return err
+	}
 	if guard.Inventory, err = r.network.GetInventory(ctx); err != nil {
 		return err
 	}
-	probeNodes(ctx, guard.Nodes, guard.genesisHash, func(node inventory.NodeStatus) bool { return node.HostUnreachable && node.Detail == nil })
+	// A node may run although its agent is silent, or has been restarted with another directory.
+	probeNodes(ctx, guard.Nodes, guard.genesisHash, func(node inventory.NodeStatus) bool { return node.IsPresent() && node.PID == 0 && node.Detail == nil })
 	unmanaged, err := r.network.ListUnmanagedNodes()
 	if err != nil {
 		return err
@@ -271,9 +275,9 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 	if err := r.updateGuard(ctx); err != nil {
 		return fmt.Errorf("%w; the other nodes stay stopped", err)
 	}
-	// A host reports the release of each node whose files it still holds.
+	r.guard.unreadable = map[string]string{}
 	listed := r.guard.Filter(func(node inventory.NodeStatus) bool {
-		return !node.Unmanaged && (node.IsPresent() || node.State == inventory.Drained && node.Release != "")
+		return !node.Unmanaged && (node.IsPresent() || node.State == inventory.Drained && hasFiles(node))
 	})
 	for _, node := range listed {
 		if r.disks.hosts[node.Name], err = r.network.ConnectHost(node.Host); err != nil {
@@ -296,7 +300,9 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 		switch surveyed, err := (Node{Name: node.Name, Site: node.Site, Survey: surveys[index]}), surveyErrors[index]; {
 		case err != nil:
 			r.network.ReportProgress("%s: %v", node.Name, err)
-			r.report.Unreadable[node.Name] = err.Error()
+			if r.report.Unreadable[node.Name] = err.Error(); node.IsPresent() && !node.HostUnreachable && hasFiles(node) {
+				r.guard.unreadable[node.Name] = err.Error()
+			}
 		case node.IsPresent():
 			r.nodes = append(r.nodes, surveyed)
 		default:
@@ -306,6 +312,9 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 	r.guard.addUnmanagedNodes(ctx, r.readAddressBooks(ctx), false)
 	return context.Cause(ctx)
 }
+
+// hasFiles reports whether the host of node holds data of it. It reports a release only then.
+func hasFiles(node inventory.NodeStatus) bool { return node.Release != "" }
 
 // runForEach calls run concurrently, and returns its result for each value.
 func runForEach[T any](values []T, run func(index int, value T) error) []error {

@@ -87,6 +87,8 @@ type Plan struct {
 
 	// start describes the new epoch.
 	start lineage.Start
+	// members are the Survivors with their keys.
+	members []chain.Validator
 
 	// blocks is the end of the chain. It begins right after the lowest survivor's head.
 	blocks []*chain.Block
@@ -124,7 +126,7 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	if err != nil {
 		return nil, err
 	}
-	plan.rosters = tip.Rosters
+	plan.rosters, plan.members = tip.Rosters, request.Survivors
 	if hasQuorum := plan.countIntactDisks(validators, parameters.Theta); hasQuorum && source.Epoch >= request.ReservedEpoch && !force {
 		return plan, nil
 	}
