@@ -8,6 +8,7 @@
 //	height.json    the greatest height in any answer
 //	ID.lease       a holder and its accounts, locked while the holder runs
 //	ID.pending     the holder's transfers that may be undecided
+//	ID.checksums   a checksum for each of those
 //
 // A Client is safe for concurrent use, and so is one directory by several processes.
 package ledgerclient

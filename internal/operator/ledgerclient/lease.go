@@ -36,6 +36,8 @@ type leaseRecord struct {
 	// IsSingle marks the lease of a single transfer. Such leases exclude each other, and so do
 	// those of loads, but a single transfer may share its account with a load.
 	IsSingle bool `json:"is_single,omitempty"`
+	// HasChecksums says that the holder writes a checksum for each pending transfer.
+	HasChecksums bool `json:"has_checksums,omitempty"`
 }
 
 // conflicts is what the live leases mean for a requested one.
@@ -74,9 +76,9 @@ type Lease struct {
 	record leaseRecord
 	lock   *flock.Flock
 	conflicts
-	// pendingFile is nil until the first AddPending. It has pendingCount transfers.
-	pendingFile  *os.File
-	pendingCount int
+	// Both files are nil until the first AddPending. The first has pendingCount transfers.
+	pendingFile, checksumFile *os.File
+	pendingCount              int
 	// releaseOnHosts is nil until the agents have been asked.
 	releaseOnHosts func()
 }
@@ -93,7 +95,7 @@ func (c *Client) acquireLease(ctx context.Context, commandName string, isSingle 
 	for deadline, isFirst := time.Now().Add(leaseTimeout), true; ; isFirst = false {
 		var firstErr error
 		for _, accounts := range candidates {
-			lease := &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, isSingle}}
+			lease := &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, isSingle, true}}
 			err := lease.tryAcquire(ctx)
 			if err == nil && !isSingle {
 				err = lease.waitForEarlierTransfers(ctx, deadline)
@@ -188,7 +190,7 @@ func (l *Lease) tryLock() (bool, error) {
 }
 
 func (l *Lease) removeFiles() error {
-	return errors.Join(os.RemoveAll(l.getPath(pendingExtension)), os.RemoveAll(l.getPath(leaseExtension)))
+	return errors.Join(os.RemoveAll(l.getPath(pendingExtension)), os.RemoveAll(l.getPath(checksumExtension)), os.RemoveAll(l.getPath(leaseExtension)))
 }
 
 // Release ends the lease. If it has pending transfers, its files stay for the next holder.
@@ -196,9 +198,7 @@ func (l *Lease) Release() (err error) {
 	if l.releaseOnHosts != nil {
 		l.releaseOnHosts()
 	}
-	if l.pendingFile != nil {
-		err = l.pendingFile.Close()
-	}
+	err = l.closePendingFiles()
 	if l.pendingCount == 0 {
 		err = errors.Join(err, l.removeFiles())
 	}

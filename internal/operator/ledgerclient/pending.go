@@ -1,13 +1,10 @@
 package ledgerclient
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,7 +22,9 @@ import (
 //
 //	from(4) to(4) amount(8) nonce(8)
 //
-// It is not synced, since it has to outlast only its process. If the machine loses it, the next
+// The file of checksums has the 8-byte CRC-64 of each record, in any order, and is written first.
+//
+// Neither is synced, since each has to outlast only its process. If the machine loses it, the next
 // load sees the transfers as another client's.
 const (
 	pendingExtension = ".pending"
@@ -48,9 +47,14 @@ func (l *Lease) AddPending(payments []chain.Payment) error {
 	if l.pendingFile == nil {
 		return l.SetPending(payments)
 	}
+	if err := appendRecords(l.checksumFile, encodeChecksums(payments)); err != nil {
+		return err
+	}
+	if err := appendRecords(l.pendingFile, encodePayments(payments)); err != nil {
+		return err
+	}
 	l.pendingCount += len(payments)
-	_, err := l.pendingFile.Write(encodePayments(payments))
-	return err
+	return nil
 }
 
 // GetPendingCount returns the number of transfers that the next holder would send again.
@@ -58,31 +62,14 @@ func (l *Lease) GetPendingCount() int { return l.pendingCount }
 
 // SetPending forgets every transfer but payments. The heights of their answers must be recorded.
 func (l *Lease) SetPending(payments []chain.Payment) error {
-	path := l.getPath(pendingExtension)
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
+	if err := replaceRecords(&l.checksumFile, l.getPath(checksumExtension), encodeChecksums(payments)); err != nil {
 		return err
 	}
-	if _, err = file.Write(encodePayments(payments)); err == nil {
-		err = os.Rename(file.Name(), path)
+	if err := replaceRecords(&l.pendingFile, l.getPath(pendingExtension), encodePayments(payments)); err != nil {
+		return err
 	}
-	if err == nil {
-		file, l.pendingFile, l.pendingCount = l.pendingFile, file, len(payments)
-	}
-	if file != nil {
-		err = errors.Join(err, file.Close())
-	}
-	return err
-}
-
-// readPending ignores a torn last record, which was never sent.
-func (l *Lease) readPending() ([]chain.Payment, error) {
-	data, err := os.ReadFile(l.getPath(pendingExtension))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	payments := make([]chain.Payment, len(data)/pendingSize)
-	return payments, binary.Read(bytes.NewReader(data), binary.BigEndian, payments)
+	l.pendingCount = len(payments)
+	return nil
 }
 
 // settlePending returns once every pending transfer of an abandoned lease is decided. After a
