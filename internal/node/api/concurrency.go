@@ -23,7 +23,10 @@ type concurrencyLimit struct {
 	kind        string
 	capacity    int
 	minIdleTime time.Duration
-	slots       *semaphore.Weighted
+	// If sharesTime, a waiter that has found no idle holder for busyEvictionDelay evicts the oldest
+	// one that is at least minIdleTime old, so that holders which never end take turns.
+	sharesTime bool
+	slots      *semaphore.Weighted
 
 	mutex     sync.Mutex
 	evictable map[*slot]struct{}
@@ -33,7 +36,8 @@ type concurrencyLimit struct {
 type slot struct {
 	limit *concurrencyLimit
 	// weight is the part of the limit's capacity that the holder uses.
-	weight int
+	weight     int
+	acquiredAt time.Time
 	// idleSince is nil unless the holder is waiting for its client.
 	idleSince atomic.Pointer[time.Time]
 	// evict makes the holder end and release the slot.
@@ -68,8 +72,12 @@ func (l *concurrencyLimit) waitForSlot(ctx context.Context, weight int, evict fu
 		ctx, cancel := context.WithCancel(ctx)
 		var evictor sync.WaitGroup
 		evictor.Go(func() {
-			for ; ctx.Err() == nil; clock.Sleep(ctx, evictionInterval) {
-				if evicted := l.takeLongestIdle(); evicted != nil {
+			for startedAt := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, evictionInterval) {
+				evicted := l.takeEarliest(func(held *slot) *time.Time { return held.idleSince.Load() })
+				if evicted == nil && l.sharesTime && time.Since(startedAt) >= busyEvictionDelay {
+					evicted = l.takeEarliest(func(held *slot) *time.Time { return &held.acquiredAt })
+				}
+				if evicted != nil {
 					evicted.evict()
 				}
 			}
@@ -80,20 +88,21 @@ func (l *concurrencyLimit) waitForSlot(ctx context.Context, weight int, evict fu
 			return nil
 		}
 	}
-	held := &slot{limit: l, weight: weight, evict: evict}
+	held := &slot{limit: l, weight: weight, acquiredAt: time.Now(), evict: evict}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.evictable[held] = struct{}{}
 	return held
 }
 
-func (l *concurrencyLimit) takeLongestIdle() (longest *slot) {
+// takeEarliest removes the holder for which getTime is earliest, if that is at least minIdleTime ago.
+func (l *concurrencyLimit) takeEarliest(getTime func(*slot) *time.Time) (longest *slot) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	earliest := time.Now().Add(-l.minIdleTime)
 	for held := range l.evictable {
-		if idleSince := held.idleSince.Load(); idleSince != nil && idleSince.Before(earliest) {
-			earliest, longest = *idleSince, held
+		if since := getTime(held); since != nil && since.Before(earliest) {
+			earliest, longest = *since, held
 		}
 	}
 	delete(l.evictable, longest)

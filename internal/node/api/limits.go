@@ -64,6 +64,8 @@ const (
 	minConnectionIdleTime = 250 * time.Millisecond
 	minStreamIdleTime     = 5 * time.Second
 	minRequestIdleTime    = time.Second
+	// busyEvictionDelay is how long a new transfer stream waits before it replaces a busy one.
+	busyEvictionDelay = 500 * time.Millisecond
 	// evictedWriteTimeout is how long the client of an evicted batch has to read its answer.
 	evictedWriteTimeout = 500 * time.Millisecond
 

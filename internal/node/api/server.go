@@ -82,6 +82,7 @@ func NewServer(config Config) *Server {
 		batchResults:    newConcurrencyLimit("results of batches", maxBatchResults, minRequestIdleTime),
 		accountPages:    newConcurrencyLimit("account pages", maxAccountPages, minRequestIdleTime),
 	}
+	s.transferStreams.sharesTime = true
 	if s.logger == nil {
 		s.logger = slog.New(slog.DiscardHandler)
 	}
