@@ -168,6 +168,7 @@ func (p *Pool) sendUrgent(choice **stream, now time.Duration) (isDequeued bool) 
 func (p *Pool) sendBacklog(choice **stream, now time.Duration) (isDequeued bool) {
 	for ; p.failedTurnCount < min(len(p.backlog.turns), maxFailedTurns); p.failedTurnCount++ {
 		if entry := p.backlog.takeTurn(); entry != nil && p.sendQueued(entry, choice, now) {
+			p.backlog.addSends(entry.transfer.From, -1)
 			p.failedTurnCount = 0
 			return true
 		}

@@ -129,7 +129,7 @@ func (c *Client) submitPayment(ctx context.Context, payment chain.Payment) (*Rec
 	defer pool.Close()
 	transfer := client.Transfer{Payment: client.Payment(payment), Signature: signed.Signature}
 	answer, err := pool.SubmitAndWait(ctx, transfer)
-	if answer.Err != nil {
+	if _, isRefused := errors.AsType[*client.Error](err); isRefused {
 		return nil, answer.Err
 	} else if err != nil {
 		answer.Result = client.Result{ID: payment.FormatID(c.Genesis.Hash), Status: client.StatusPending, AcceptedHeight: c.readHeightRecord().AnsweredHeight}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ type Node struct {
 	cancel   context.CancelFunc
 	stopped  chan struct{}
 	isPaused atomic.Bool
+	// hooks maps a Point to its function.
+	hooks sync.Map
 
 	health   string
 	isFrozen bool
@@ -157,6 +160,8 @@ func (n *Node) GetAge(payment client.Payment) (age time.Duration) {
 
 // DescribePending implements api.Backend.
 func (n *Node) DescribePending(payments []chain.Payment) []api.PendingState {
+	n.runHook(BeforeDescribePending)
+	defer n.runHook(AfterDescribePending)
 	states := make([]api.PendingState, len(payments))
 	n.update(func() {
 		for i, payment := range payments {
@@ -172,6 +177,7 @@ func (n *Node) DescribePending(payments []chain.Payment) []api.PendingState {
 
 // FindNonceUse implements api.Backend.
 func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (use chain.NonceUse, err error) {
+	defer n.runHook(AfterLookup)
 	if n.BeforeLookup != nil {
 		n.BeforeLookup(ctx)
 	}

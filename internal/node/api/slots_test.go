@@ -1,0 +1,157 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/payments/signature"
+)
+
+// stalledBackend takes every transfer and decides none.
+type stalledBackend struct{ Backend }
+
+func (stalledBackend) RefreshState() {}
+func (stalledBackend) Submit(submissions []Submission) []error {
+	return make([]error, len(submissions))
+}
+
+func (stalledBackend) DescribePending(payments []chain.Payment) []PendingState {
+	return make([]PendingState, len(payments))
+}
+
+// pipeServer is a Server on unbuffered connections, for a test on synctest's clock.
+type pipeServer struct {
+	*Server
+	t        *testing.T
+	signer   *keys.Signer
+	accepted chan net.Conn
+}
+
+func (p *pipeServer) Accept() (net.Conn, error) {
+	if connection, isOpen := <-p.accepted; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p *pipeServer) Close() error   { close(p.accepted); return nil }
+func (p *pipeServer) Addr() net.Addr { return new(net.TCPAddr) }
+
+func runWithPipeServer(t *testing.T, test func(*testing.T, *pipeServer)) {
+	synctest.Test(t, func(t *testing.T) {
+		var seed keys.Seed
+		accounts := seed.BuildAccounts(2, func(uint32) uint64 { return 1 })
+		genesis, err := chain.NewGenesis(chain.DefaultParameters(), accounts, []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
+		require.NoError(t, err)
+		server := NewServer(Config{Genesis: genesis, Accounts: accounts, Verifier: signature.NewVerifier(genesis.Hash, accounts), Backend: stalledBackend{}})
+		server.PublishState(State{Health: client.HealthServing, ServesReads: true})
+		p, served := &pipeServer{server, t, keys.NewSigner(seed, genesis.Hash), make(chan net.Conn)}, make(chan error)
+		go func() { served <- server.Serve(t.Context(), p) }()
+		t.Cleanup(func() { require.NoError(t, <-served) })
+		test(t, p)
+	})
+}
+
+// writeRequest returns a new connection on which the server has read request.
+func (p *pipeServer) writeRequest(request string) net.Conn {
+	near, far := net.Pipe()
+	context.AfterFunc(p.t.Context(), func() { _ = near.Close() })
+	p.accepted <- far
+	_, err := io.WriteString(near, request)
+	require.NoError(p.t, err)
+	synctest.Wait()
+	return near
+}
+
+func (p *pipeServer) readResponse(connection net.Conn) (statusCode int, err error) {
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	_, err = io.Copy(io.Discard, response.Body)
+	return response.StatusCode, err
+}
+
+const testBatchSize = 50
+
+func (p *pipeServer) postBatch(isValid bool) net.Conn {
+	batch := make([]client.Transfer, testBatchSize)
+	for index := 0; isValid && index < len(batch); index++ {
+		batch[index].Signature = p.signer.Sign(chain.Payment{}).Signature
+	}
+	body, err := json.Marshal(batch)
+	require.NoError(p.t, err)
+	return p.writeRequest(fmt.Sprintf("POST /v1/transfers HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(body), body))
+}
+
+func TestDelayedInvalidBatchHoldsNoUploadSlot(t *testing.T) {
+	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
+		p.budget.delayedCount.Store(2000) // Each delay then exceeds queueTimeout.
+		for range maxLargeBodies {
+			p.postBatch(false)
+		}
+		startedAt := time.Now()
+		statusCode, err := p.readResponse(p.postBatch(true))
+		require.Equal(t, []any{http.StatusOK, nil, time.Duration(0)}, []any{statusCode, err, time.Since(startedAt)})
+	})
+}
+
+func TestUnreadAnswersMakeWayForABatch(t *testing.T) {
+	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
+		require.True(t, p.batchResults.slots.TryAcquire(maxBatchResults-testBatchSize))
+		unread := p.postBatch(true)
+		statusCode, err := p.readResponse(p.postBatch(true))
+		require.Equal(t, []any{http.StatusOK, nil}, []any{statusCode, err})
+		_, err = p.readResponse(unread)
+		require.Error(t, err, "the node must have dropped the unread answer")
+	})
+}
+
+func TestFollowersOfADistantHeightMakeWayForAnother(t *testing.T) {
+	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
+		for range maxBlockStreams + 1 {
+			statusLine, err := bufio.NewReader(p.writeRequest("GET /v1/blocks?from=1000000 HTTP/1.1\r\nHost: node\r\n\r\n")).ReadString('\n')
+			require.NoError(t, err)
+			require.Contains(t, statusLine, "200 OK")
+		}
+	})
+}
+
+func TestStreamEndsCleanlyAfterALongSilence(t *testing.T) {
+	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
+		connection := p.writeRequest("POST /v1/transfers/stream?idle_heartbeat=30s HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\n")
+		time.AfterFunc(2*writeTimeout, func() { _, _ = io.WriteString(connection, "0\r\n\r\n") })
+		_, err := p.readResponse(connection)
+		require.NoError(t, err)
+	})
+}
+
+func TestBusyStreamsTakeTurns(t *testing.T) {
+	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
+		require.True(t, p.transferStreams.slots.TryAcquire(int64(p.transferStreams.capacity-1)))
+		line, err := json.Marshal(client.Transfer{Signature: p.signer.Sign(chain.Payment{}).Signature})
+		require.NoError(t, err)
+		for range 2 {
+			response := bufio.NewReader(p.writeRequest(fmt.Sprintf("POST /v1/transfers/stream HTTP/1.1\r\nHost: node\r\nContent-Length: 9999\r\n\r\n%s\n", line)))
+			statusLine, err := response.ReadString('\n')
+			require.NoError(t, err)
+			require.Contains(t, statusLine, "200 OK")
+			go func() { _, _ = io.Copy(io.Discard, response) }() // It ends with the connection.
+			time.Sleep(minStreamIdleTime)
+		}
+	})
+}

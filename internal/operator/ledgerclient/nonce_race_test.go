@@ -1,0 +1,103 @@
+package ledgerclient
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/api/apitest"
+	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+// sendAfterRivals runs SendNewPayment for sent. rivals enter the first block before it, after beforeBlock.
+func sendAfterRivals(t *testing.T, network *testNetwork, ledger *Client, sent chain.Payment, beforeBlock func(), rivals ...chain.Payment) (receipt *Receipt, err error) {
+	node, done := network.Nodes[0], make(chan struct{})
+	for _, rival := range rivals {
+		node.Submit([]api.Submission{{Transfer: chain.Transfer{Payment: rival}}})
+	}
+	go func() {
+		defer close(done)
+		receipt, err = ledger.SendNewPayment(t.Context(), sent)
+	}()
+	clocktest.WaitUntil(t, apitest.WaitTimeout, "the transfer is sent", func() bool { return node.Server.GetCounters()["api_submitted_transfers"] > 0 })
+	beforeBlock()
+	network.AcceptBlocksEvery(10 * time.Millisecond)
+	<-done
+	return receipt, err
+}
+
+func TestFailedWriteDoesNotHideAnotherClientsPayment(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	receipt, err := sendAfterRivals(t, network, ledger, payment, func() {
+		require.NoError(t, os.Mkdir(ledger.listLeasePaths(pendingExtension)[0]+".new", 0o700))
+	}, payment)
+	require.Nil(t, receipt)
+	require.ErrorContains(t, err, "nothing was paid")
+}
+
+func TestAnotherClientsRejectionIsNotTakenForOwn(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	large := chain.Payment{From: 1, To: 2, Amount: apitest.OpeningBalance + 1}
+	receipt, err := sendAfterRivals(t, network, ledger, large, func() {}, large, chain.Payment{From: 3, To: 1, Amount: 1})
+	require.NoError(t, err)
+	require.Equal(t, "accepted 1", fmt.Sprint(receipt.Status, " ", receipt.Nonce))
+}
+
+func TestEqualPaymentOnRelease1NodesIsNotTakenForOwn(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	router := http.NewServeMux()
+	proxy := interposeProxy(t, network.Nodes[0], router)
+	router.HandleFunc("GET /v1/blocks/{height}", func(writer http.ResponseWriter, request *http.Request) {
+		request.URL.RawQuery = "" // Release 1 ignores the request for signatures.
+		proxy.ServeHTTP(writer, request)
+	})
+	receipt, err := sendAfterRivals(t, network, ledger, payment, func() {}, payment)
+	var violation error
+	if err == nil && receipt.Status == client.StatusAccepted && receipt.Nonce == 0 {
+		violation = fmt.Errorf("the receipt is that of the other client's transfer %s", receipt.ID)
+	}
+	knownissue.ExpectFailure(t, "equal-payment-on-release-1", violation)
+}
+
+func TestLoadWaitsForAnEarlierTransferOnly(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	network.AcceptBlocksEvery(10 * time.Millisecond)
+	acquireSingle := func(account uint32) *Lease {
+		lease, err := ledger.acquireLease(t.Context(), "transfer", true, []accountset.Set{{{First: account, Last: account}}})
+		require.NoError(t, err)
+		return lease
+	}
+	earlier := acquireSingle(payment.From)
+	require.NoError(t, earlier.AddPending([]chain.Payment{payment}))
+	_, err := ledger.Acquire(cancelSoon(t), "replay", accountset.NewPrefix(5))
+	require.ErrorContains(t, err, "`snownet transfer`")
+
+	var load *Lease
+	acquired := make(chan error)
+	go func() {
+		var err error
+		load, err = ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(5))
+		acquired <- err
+	}()
+	clocktest.WaitUntil(t, apitest.WaitTimeout, "the load has registered", func() bool { return len(ledger.listLeasePaths(leaseExtension)) == 2 })
+	later := acquireSingle(3)
+	require.True(t, later.IsShared)
+	require.NoError(t, earlier.Release()) // It ends without an answer, so the load must get its transfer decided.
+	require.NoError(t, <-acquired)
+	requireBalance(t, ledger, payment.To, apitest.OpeningBalance+payment.Amount)
+	require.NoError(t, later.Release())
+	require.NoError(t, load.Release())
+}

@@ -1,0 +1,51 @@
+package forward_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/forward"
+	"rowena.example/snownet/internal/protocol/parttest"
+)
+
+// fillNonceWindow accepts the even nonces of account 1 until it can open no further gap.
+func fillNonceWindow(t *testing.T, v *parttest.Validator) {
+	var transfers []chain.Transfer
+	for index := range uint64(ledger.MaxAccountGaps + 1) {
+		transfers = append(transfers, *newTransfer(1, 2*index))
+	}
+	for part := range slices.Chunk(transfers, chain.MaxBlockTransfers) {
+		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{}, part...)}))
+		v.SyncLog()
+	}
+	v.Now += time.Second
+}
+
+func TestWaitingTransfersLeaveRoomForTheirPredecessors(t *testing.T) {
+	for name, wereUsable := range map[string]bool{"waiting when submitted": false, "waiting since a later block": true} {
+		t.Run(name, func(t *testing.T) {
+			v := parttest.New(t, 1)
+			forwarder := forward.New(v.Context, v.Chain, v.Peers)
+			if !wereUsable {
+				fillNonceWindow(t, v)
+			}
+			for nonce, err := uint64(4*ledger.MaxAccountGaps), error(nil); err == nil; nonce += 2 {
+				err = forwarder.Submit(newTransfer(1, nonce), 0)
+			}
+			if wereUsable {
+				fillNonceWindow(t, v)
+			}
+			waitingCount := forwarder.CountPending()
+			for index := range uint64(500) {
+				require.NoError(t, forwarder.Submit(newTransfer(1, 2*index+1), time.Minute))
+			}
+			require.ErrorIs(t, forwarder.Submit(newTransfer(1, 1<<40), 0), forward.ErrAccountFull)
+			require.True(t, wereUsable || waitingCount == 4915, "the node held %d waiting transfers", waitingCount)
+		})
+	}
+}
