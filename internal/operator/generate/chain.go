@@ -13,6 +13,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/execution"
 )
 
@@ -33,6 +34,9 @@ type Options struct {
 	Seed           uint64 `json:"seed"`
 	// ReportProgress, if set, receives the number of transfers signed so far after each block.
 	ReportProgress func(transferCount int64) `json:"-"`
+
+	// clientAccounts neither send nor receive. They must not be all accounts.
+	clientAccounts accountset.Set
 }
 
 // Validate checks the limits of o.

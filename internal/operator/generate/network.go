@@ -57,8 +57,12 @@ func fillNetwork(ctx context.Context, network *cluster.Network, options Options)
 	sourceHost, hostErr := network.ConnectHost(source.Host)
 	seed, seedErr := network.GetAccountSeed()
 	genesis, genesisErr := network.GetGenesis()
-	if err := errors.Join(hostErr, seedErr, genesisErr); err != nil {
+	options.clientAccounts, err = network.GetClientAccounts()
+	if err := errors.Join(hostErr, seedErr, genesisErr, err); err != nil {
 		return nil, err
+	}
+	if options.clientAccounts.Count() >= genesis.AccountCount {
+		return nil, fmt.Errorf("all %d accounts are client accounts, which generated transfers never use; create the network with more --accounts", genesis.AccountCount)
 	}
 	network.ReportProgress("generating the chain on host %s", source.Host)
 	transfers, closeStream := openTransferStream(ctx, genesis, seed, options)

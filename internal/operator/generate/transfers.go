@@ -7,11 +7,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
 )
 
@@ -75,13 +77,14 @@ func readBatch(stream io.Reader) ([]chain.Transfer, error) {
 // signBatches draws the payments in order, and signs each block's on a goroutine of group.
 func signBatches(ctx context.Context, group *errgroup.Group, batches chan<- chan []chain.Transfer, signer *keys.Signer, accountCount int, options Options) error {
 	random := rand.New(rand.NewPCG(options.Seed, 0))
-	zipf := rand.NewZipf(random, zipfExponent, 1, uint64(accountCount-1))
+	accounts := slices.Collect(accountset.NewPrefix(accountCount).Subtract(options.clientAccounts).All())
+	zipf := rand.NewZipf(random, zipfExponent, 1, uint64(len(accounts)-1))
 	nextNonces := make([]uint64, accountCount)
 	for remaining := options.TransferCount; remaining > 0; remaining -= int64(options.BlockTransfers) {
 		transfers := make([]chain.Transfer, min(remaining, int64(options.BlockTransfers)))
 		for index := range transfers {
-			from := uint32(zipf.Uint64())
-			transfers[index].Payment = chain.Payment{From: from, To: uint32(zipf.Uint64()), Amount: 1 + random.Uint64N(maxAmount), Nonce: nextNonces[from]}
+			from := accounts[zipf.Uint64()]
+			transfers[index].Payment = chain.Payment{From: from, To: accounts[zipf.Uint64()], Amount: 1 + random.Uint64N(maxAmount), Nonce: nextNonces[from]}
 			nextNonces[from]++
 		}
 		signed := make(chan []chain.Transfer, 1)
