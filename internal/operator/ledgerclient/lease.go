@@ -146,6 +146,9 @@ func (l *Lease) tryAcquire(ctx context.Context) error {
 			err = other.settlePending(ctx)
 		}
 		if err == nil {
+			err = other.Refund(ctx)
+		}
+		if err == nil {
 			err = other.removeFiles()
 		}
 	}
@@ -193,13 +196,13 @@ func (l *Lease) removeFiles() error {
 	return errors.Join(os.RemoveAll(l.getPath(pendingExtension)), os.RemoveAll(l.getPath(checksumExtension)), os.RemoveAll(l.getPath(leaseExtension)))
 }
 
-// Release ends the lease. If it has pending transfers, its files stay for the next holder.
+// Release ends the lease. If it has pending or refundable transfers, its files stay for the next holder.
 func (l *Lease) Release() (err error) {
 	if l.releaseOnHosts != nil {
 		l.releaseOnHosts()
 	}
 	err = l.closePendingFiles()
-	if l.pendingCount == 0 {
+	if l.pendingCount == 0 && !statefile.Exists(l.getPath(refundsExtension)) {
 		err = errors.Join(err, l.removeFiles())
 	}
 	if l.lock != nil {

@@ -63,12 +63,15 @@ func (s *session) reserveNonces(payments ...client.Payment) {
 }
 
 // savePending removes the settled payments from the lease. No session may be running.
-func (s *Suite) savePending() {
-	pending := slices.Clone(s.history.gap)
+func (s *Suite) savePending(ctx context.Context) error {
+	pending, height := slices.Clone(s.history.gap), uint64(0)
 	for _, pair := range s.pairs {
-		pending = append(pending, pair.unsettled...)
+		pending, height = append(pending, pair.unsettled...), max(height, pair.height)
 	}
-	_ = s.lease.SetPending(convertPayments(pending)) // After an error the lease keeps more payments, which is harmless.
+	if err := s.ledger.RecordHeight(ctx, height); err != nil {
+		return err
+	}
+	return s.lease.SetPending(convertPayments(pending))
 }
 
 func (s *Suite) signPayment(payment client.Payment) client.Transfer {
@@ -80,6 +83,38 @@ func (s *Suite) signPayments(payments []client.Payment) (transfers []client.Tran
 		transfers = append(transfers, s.signPayment(payment))
 	}
 	return transfers
+}
+
+// signPayment also notes a payment that could move money, so that it is refunded if the check ends early.
+func (s *session) signPayment(payment client.Payment) client.Transfer {
+	return s.signPayments([]client.Payment{payment})[0]
+}
+
+func (s *session) signPayments(payments []client.Payment) []client.Transfer {
+	for _, payment := range payments {
+		if payment.Amount > 0 && (s.pair.accounts == [2]uint32{payment.From, payment.To} || s.pair.accounts == [2]uint32{payment.To, payment.From}) {
+			s.refundable = append(s.refundable, payment)
+		}
+	}
+	return s.Suite.signPayments(payments)
+}
+
+// recordRefundable must precede every request.
+func (s *session) recordRefundable() {
+	if s.err == nil && s.recordedCount < len(s.refundable) {
+		s.leaseMutex.Lock()
+		defer s.leaseMutex.Unlock()
+		s.err, s.recordedCount = s.lease.AddRefundable(s.refundable[s.recordedCount:]), len(s.refundable)
+	}
+}
+
+// forgetRefundable ends a session. One without an error has given back what it moved.
+func (s *session) forgetRefundable() {
+	if s.err == nil && s.recordedCount > 0 {
+		s.leaseMutex.Lock()
+		defer s.leaseMutex.Unlock()
+		s.err = s.lease.RemoveRefundable(s.refundable)
+	}
 }
 
 // settlePair sends the unsettled payments to any nodes, until their nonces are used or ctx ends.

@@ -30,7 +30,7 @@ type response struct {
 
 func (s *session) sendRequest(method, path, body string) response {
 	answer := response{session: s, request: method + " " + path}
-	if s.err != nil {
+	if s.recordRefundable(); s.err != nil {
 		return answer
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)

@@ -46,7 +46,10 @@ type session struct {
 	// sender and receiver are as they were at the beginning. The sender has the higher balance.
 	sender, receiver client.Account
 	nextNonce        uint64
-	err              error
+	// refundable has the signed payments that could move money within the pair. The lease has the first recordedCount.
+	refundable    []client.Payment
+	recordedCount int
+	err           error
 }
 
 func (s *Suite) runSession(ctx context.Context, check check, node inventory.Node, pair *accountPair, knowsLedger bool) error {
@@ -72,6 +75,7 @@ func (s *Suite) runSession(ctx context.Context, check check, node inventory.Node
 	if check.movesMoney {
 		current.refundSender()
 	}
+	current.forgetRefundable()
 	return current.err
 }
 

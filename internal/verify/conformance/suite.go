@@ -50,6 +50,7 @@ var checks = slices.Concat(ledgerChecks, signatureChecks, inputChecks, readCheck
 // Suite runs the checks on one node at a time, and remembers answers from one node to the next.
 // It is not safe for concurrent use.
 type Suite struct {
+	network    *cluster.Network
 	ledger     *ledgerclient.Client
 	genesis    *chain.Genesis
 	seed       keys.Seed
@@ -78,13 +79,17 @@ func Open(ctx context.Context, network *cluster.Network, accounts accountset.Set
 	if err != nil {
 		return nil, err
 	}
+	reader, err := ledger.OpenReader(ctx)
+	if err != nil {
+		return nil, errors.Join(err, lease.Release())
+	}
 	suite := &Suite{
-		ledger: ledger, genesis: ledger.Genesis, seed: seed, signer: keys.NewSigner(seed, ledger.Genesis.Hash),
+		network: network, ledger: ledger, genesis: ledger.Genesis, seed: seed, signer: keys.NewSigner(seed, ledger.Genesis.Hash),
 		httpClient: inventory.NewHTTPClient(AccountCount), lease: lease,
 		hasArchive: slices.ContainsFunc(nodes, func(node inventory.Node) bool { return node.Archive && node.IsPresent() }),
 	}
 	for index := 0; index+1 < len(leased); index += 2 {
-		suite.pairs = append(suite.pairs, &accountPair{accounts: [2]uint32(leased[index:])})
+		suite.pairs = append(suite.pairs, &accountPair{accounts: [2]uint32(leased[index:]), height: reader.MinHeight})
 	}
 	return suite, nil
 }
@@ -125,7 +130,7 @@ func (s *Suite) CheckNode(ctx context.Context, node inventory.NodeStatus) NodeRe
 		})
 	}
 	group.Wait()
-	s.savePending()
+	_ = s.savePending(ctx) // After an error the lease keeps more payments, which is harmless.
 	var verdicts []finding.Verdict
 	for _, result := range report.Results {
 		if !result.IsSkipped {
@@ -160,6 +165,11 @@ func (s *Suite) runCheck(ctx context.Context, check check, node inventory.Node, 
 			return result
 		}
 		violation, isViolation := errors.AsType[*violationError](failure)
+		if !isViolation && check.name == historyCheck.name {
+			if err := s.checkArchivesServe(ctx); err != nil {
+				return newResult(finding.Unchecked, last.AcceptedHeight, "%v: %v", err, failure)
+			}
+		}
 		if !isViolation {
 			clock.Sleep(ctx, retryDelay)
 		}
@@ -176,6 +186,17 @@ func (s *Suite) runCheck(ctx context.Context, check check, node inventory.Node, 
 		}
 		last = current
 	}
+}
+
+// checkArchivesServe returns an error if a node may be right to answer 503 for history that it lacks.
+func (s *Suite) checkArchivesServe(ctx context.Context) error {
+	statuses, err := s.network.GetStatus(ctx, cluster.Selector{})
+	for _, node := range statuses.Nodes {
+		if node.Archive && node.IsPresent() && (!node.IsServing() || node.HasNetworkFault()) {
+			return fmt.Errorf("the archive node %s is %s or has a link fault", node.Name, node.Health)
+		}
+	}
+	return err
 }
 
 // knowsLedger reports whether the node runs a rule version whose transfers move exactly their amount.
@@ -195,14 +216,16 @@ func (s *Suite) getServingStatus(ctx context.Context, api *client.Client, name s
 	return status, err
 }
 
-// Close completes the transfers that interrupted checks left, fills the history check's gap, and
-// releases the accounts. Their next holder completes what ctx cuts short.
+// Close completes the transfers that interrupted checks left, fills the history check's gap, refunds what
+// those checks moved, and releases the accounts. Their next holder completes what ctx cuts short.
 func (s *Suite) Close(ctx context.Context) (err error) {
 	defer s.httpClient.CloseIdleConnections()
 	s.pairs[0].unsettled = append(s.pairs[0].unsettled, s.history.closeGap()...)
 	for _, pair := range s.pairs {
 		err = errors.Join(err, s.settlePair(ctx, pair))
 	}
-	s.savePending()
+	if err = errors.Join(err, s.savePending(ctx)); err == nil {
+		err = s.lease.Refund(ctx)
+	}
 	return errors.Join(err, s.lease.Release())
 }

@@ -1,0 +1,93 @@
+package conformance_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/verify/conformance"
+	"rowena.example/snownet/internal/verify/finding"
+)
+
+func TestInterruptedCheckIsRefundedByCloseOrByNextCommand(t *testing.T) {
+	network, node := startNetwork(t, 1000)
+	requireBalances := func(expected ...string) {
+		page, err := client.New(node.APIURL).ListAccounts(t.Context(), 2, 2)
+		require.NoError(t, err)
+		require.Equal(t, expected, page.Balances)
+	}
+	for _, isCloseInterrupted := range []bool{false, true} {
+		suite, err := conformance.Open(t.Context(), network, accountset.NewPrefix(4))
+		require.NoError(t, err)
+		interrupted, cancel := context.WithCancel(t.Context())
+		suite.RunNamedCheck(interrupted, "exact_balance", startProxy(t, node, func(_ string, answer *response) {
+			if strings.Contains(answer.body, `"status":"accepted"`) {
+				cancel()
+			}
+		}), 1)
+		cancel()
+		requireBalances("0", "2000")
+		if isCloseInterrupted {
+			require.Error(t, suite.Close(interrupted))
+			openSuite(t, network)
+		} else {
+			require.NoError(t, suite.Close(t.Context()))
+		}
+		requireBalances("1000", "1000")
+	}
+}
+
+func TestFirstReadsCoverEarlierCommands(t *testing.T) {
+	network, node := startNetwork(t, 1000)
+	_, exitStatus := runCheckCommand(t, network)
+	require.Zero(t, exitStatus)
+	ledger, err := ledgerclient.New(network)
+	require.NoError(t, err)
+	earlier, err := ledger.ReadAccount(t.Context(), 2)
+	require.NoError(t, err)
+
+	target, err := url.Parse(node.APIURL)
+	require.NoError(t, err)
+	var readCount atomic.Int64
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		if request.SetURL(target); strings.HasPrefix(request.In.URL.Path, "/v1/accounts/") {
+			minHeight, _ := strconv.ParseUint(request.In.URL.Query().Get("min_height"), 10, 64)
+			assert.GreaterOrEqual(t, minHeight, earlier.AcceptedHeight)
+			readCount.Add(1)
+		}
+	}})
+	defer proxy.Close()
+	node.APIURL = proxy.URL
+	require.Equal(t, finding.Pass, openSuite(t, network).RunNamedCheck(t.Context(), "retry", node, 1).Verdict)
+	require.Positive(t, readCount.Load())
+}
+
+func TestUnavailableHistoryFailsOnlyWhileArchiveServes(t *testing.T) {
+	network, node := startNetwork(t, 1000)
+	_, err := network.Add(t.Context(), cluster.AddOptions{Count: 2, Archive: true})
+	require.NoError(t, err)
+	suite := openSuite(t, network)
+	proxy := startProxy(t, node, func(path string, answer *response) {
+		if strings.HasPrefix(path, "/v1/blocks/") {
+			answer.statusCode = http.StatusServiceUnavailable
+		}
+	})
+	require.Equal(t, finding.Fail, suite.RunNamedCheck(t.Context(), "history", proxy, 0).Verdict)
+	_, err = network.Stop(t.Context(), cluster.Selector{Names: []string{"n2"}})
+	require.NoError(t, err)
+	result := suite.RunNamedCheck(t.Context(), "history", proxy, 0)
+	require.Equal(t, finding.Unchecked, result.Verdict, result.Message)
+}
