@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 )
@@ -31,12 +30,12 @@ type diskUsage struct {
 
 // diskWatcher does the periodic disk work in the background, so that a frozen disk does not block the status.
 type diskWatcher struct {
-	storage   *store.Store
-	archives  *statesync.ArchiveRegistry
-	listPeers func() []p2p.Peer
-	timer     coarseTimer
-	health    *healthMonitor
-	forecast  diskForecast
+	storage  *store.Store
+	archives *statesync.ArchiveRegistry
+	network  statesync.Network
+	timer    coarseTimer
+	health   *healthMonitor
+	forecast diskForecast
 }
 
 // run returns an error once files that a restart needs are gone.
@@ -45,7 +44,7 @@ func (w *diskWatcher) run(ctx context.Context) error {
 		if err := w.storage.CheckFiles(); errors.Is(err, store.ErrFileRemoved) {
 			return err
 		}
-		_ = w.archives.Refresh(w.listPeers(), time.Now()) // The next call repeats a failed write.
+		_ = w.archives.Refresh(w.network.GetSelf(), w.network.ListPeers(), time.Now()) // The next call repeats a failed write.
 		usage, err := w.storage.GetUsage()
 		if err != nil {
 			continue // The file system did not report its free space.

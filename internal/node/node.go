@@ -72,10 +72,11 @@ type Node struct {
 	// stopRequested is closed when a graceful shutdown begins.
 	stopRequested <-chan struct{}
 
-	// storage, epochs and archives are set before the first session, and the other three before the first driver.
+	archives *statesync.ArchiveRegistry
+
+	// storage and epochs are set before the first session, and the other three before the first driver.
 	storage  *store.Store
 	epochs   *lineage.File
-	archives *statesync.ArchiveRegistry
 	genesis  *chain.Genesis
 	accounts chain.Accounts
 	verifier *signature.Verifier
@@ -99,6 +100,12 @@ func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential}
+	n.archives, err = statesync.OpenArchiveRegistry(filepath.Join(config.DataDirectory, archiveFileName))
+	if errors.Is(err, statesync.ErrArchiveFileVersion) {
+		return nil, err
+	} else if err != nil {
+		logger.Warn("ignoring the stored list of archive nodes; peers will replace it", "error", err)
+	}
 	firstCheckDone := make(chan struct{})
 	n.firstCheckDone, n.endFirstCheck = firstCheckDone, sync.OnceFunc(func() { close(firstCheckDone) })
 	n.metrics = newMetricSet(n.GetStatus)
@@ -107,17 +114,29 @@ func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 	return n, n.ReloadControl()
 }
 
+// controlFile is a Control that tells a missing "archive" from a false one.
+type controlFile struct {
+	nodeconfig.Control
+	Archive *bool `json:"archive"`
+}
+
 // ReloadControl reads the control file. After an error the previous instruction stays in force.
 func (n *Node) ReloadControl() error {
-	var control nodeconfig.Control
+	var file controlFile
 	if n.config.ControlFile != "" {
 		var err error
-		if control, err = statefile.ReadJSON[nodeconfig.Control](n.config.ControlFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if file, err = statefile.ReadJSON[controlFile](n.config.ControlFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("read control file: %w", err)
 		}
 	}
+	control := file.Control
+	control.Archive = file.Archive != nil && *file.Archive
+	if n.config.Archive || file.Archive != nil {
+		n.archives.SetOwnRole(n.config.Archive || control.Archive)
+	}
+	n.archives.ApplyOperatorNames(control.KnownArchives, control.RetiredArchives)
 	if previous := n.control.Swap(&control); previous != nil && !reflect.DeepEqual(*previous, control) {
-		n.logger.Info("control changed", "partition_side", control.PartitionSide, "drain", control.Drain, "archive", control.Archive)
+		n.logger.Info("control changed", "partition_side", control.PartitionSide, "drain", control.Drain, "archive", n.isArchive())
 	}
 	if s := n.currentSession.Load(); s != nil {
 		s.applyControl()
@@ -125,7 +144,7 @@ func (n *Node) ReloadControl() error {
 	return nil
 }
 
-func (n *Node) isArchive() bool { return n.config.Archive || n.control.Load().Archive }
+func (n *Node) isArchive() bool { return n.archives.IsArchive() }
 
 // Run runs the validator. It returns nil after a drain, or after the graceful shutdown that the end
 // of ctx begins, and an error if the node cannot go on safely. It may be called once.
@@ -195,7 +214,7 @@ func (n *Node) runValidator(ctx context.Context) error {
 func (n *Node) openStorage() (err error) {
 	options := store.Options{
 		Files: cmp.Or[vfs.FileSystem](n.files, vfs.OS{}), LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
-		MinBackfillHeight: n.config.MinBackfillHeight, MarkDirectory: n.config.MarkDirectory,
+		MinBackfillHeight: n.config.MinBackfillHeight, MarkDirectory: n.config.MarkDirectory, RequiresCopies: true,
 		RepairLog: true, ReportDamage: n.health.reportDamage, ReportOldDisk: n.health.reportOldDisk,
 	}
 	if options.MarkDirectory == "" {
@@ -213,9 +232,6 @@ func (n *Node) openStorage() (err error) {
 	}
 	if err := n.openLineage(options.MarkDirectory); err != nil {
 		return err
-	}
-	if n.archives, err = statesync.OpenArchiveRegistry(filepath.Join(n.config.DataDirectory, archiveFileName)); err != nil {
-		n.logger.Warn("ignoring the stored list of archive nodes", "error", err)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/protocol/engine"
@@ -33,6 +35,7 @@ type session struct {
 	syncClient    *statesync.Client
 	backfiller    *statesync.Backfiller
 	remoteHistory *statesync.RemoteHistory
+	pruner        *statesync.Pruner
 	// loader is set before the first driver.
 	loader *stateLoader
 	// controlMutex keeps an older Control from being applied after a newer one.
@@ -59,6 +62,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	s.remoteHistory = statesync.NewRemoteHistory(s.syncClient)
 	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
+	s.pruner = statesync.NewPruner(s.syncClient, n.storage)
 	n.currentSession.Store(s)
 	s.applyControl()
 	statesync.ServeChain(network, n.storage, n.checkChainIsServable, s.getCoverage)
@@ -68,23 +72,15 @@ func (n *Node) runSession(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return network.Run(ctx, n.newHandlers()) })
-	watcher := &diskWatcher{storage: n.storage, archives: n.archives, listPeers: network.ListPeers, timer: network, health: n.health}
+	watcher := &diskWatcher{storage: n.storage, archives: n.archives, network: network, timer: network, health: n.health}
 	group.Go(func() error { return watcher.run(ctx) })
 	group.Go(func() error { return s.watchNamesakes(ctx) })
+	group.Go(func() error { return s.runPruner(ctx) })
+	// The second scrubber reaches recent blocks while peers still hold them, however long the history is.
+	group.Go(func() error { return s.runScrubber(ctx, math.MaxInt64) })
+	group.Go(func() error { return s.runScrubber(ctx, store.DefaultRetentionBytes) })
 	group.Go(func() error { return s.runDrivers(ctx) })
 	return group.Wait()
-}
-
-// checkBackfillIsDone returns an error if the node is an archive that may still obtain blocks that it lacks.
-func (s *session) checkBackfillIsDone() error {
-	if s.node.isArchive() && !s.node.config.DisableBackfill && s.backfiller.HasOpenGaps() {
-		return errors.New("it is still backfilling")
-	}
-	return nil
-}
-
-func (s *session) getCoverage() statesync.Coverage {
-	return statesync.Coverage{Name: s.self.Name, Archives: s.node.archives.ListNames(), IsBackfilling: s.checkBackfillIsDone() != nil}
 }
 
 // newHandlers passes peer traffic to the current driver, and drops it while there is none.

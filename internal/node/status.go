@@ -102,6 +102,9 @@ func (s *session) addSessionStatus(status *client.Status) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("history is lost: this archive node lacks the blocks at heights %d to %d, and no peer holds them (lost ranges in all: %d)",
 			lost[0].First, lost[0].Last, len(lost)))
 	}
+	if warning := s.describeExcessHistory(); warning != "" {
+		status.Warnings = append(status.Warnings, warning)
+	}
 	if !status.Archive {
 		status.RetentionBytes = cmp.Or(n.config.RetentionBytes, store.DefaultRetentionBytes)
 	}

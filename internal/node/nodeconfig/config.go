@@ -169,10 +169,21 @@ type Control struct {
 	LinkFaults []LinkFault `json:"link_faults,omitempty"`
 	// Drain makes the node finish its transfers, leave the roster and exit with status 0.
 	Drain bool `json:"drain,omitempty"`
-	// Archive promotes the node to an archive node.
+	// Archive promotes the node to an archive node. The node stores the role, and only an explicit
+	// "archive": false in the file ends it.
 	Archive bool `json:"archive,omitempty"`
+	// ArchiveNames adds to what the node learns from its peers.
+	ArchiveNames
 	// RuleRequest is passed on to the chain, until a block has applied it or a later request.
 	RuleRequest RuleRequest `json:"rule_request,omitzero"`
+}
+
+// ArchiveNames is what the operator knows of the network's archive nodes.
+type ArchiveNames struct {
+	// KnownArchives count as archive nodes even if they have never run, unless they have been retired.
+	KnownArchives []string `json:"known_archives,omitempty"`
+	// RetiredArchives will not return. The network keeps no blocks for them, and no longer waits for theirs.
+	RetiredArchives []string `json:"retired_archives,omitempty"`
 }
 
 // RuleRequest asks the chain to activate a rule version.

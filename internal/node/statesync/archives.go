@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,89 +18,204 @@ import (
 
 const (
 	archiveFileVersion = 1
-	// archiveExpiry is how long an archive node that has dropped out of the roster without a drain is
-	// expected to return. Until then, what only it may hold does not count as pruned.
-	archiveExpiry = 7 * 24 * time.Hour
-	// archiveRenewal is the precision of the stored times, which spares a write at each Refresh.
+	// archiveRenewal is the greatest age of archiveFile.SeenAt in a running node's file.
 	archiveRenewal = time.Hour
+	// maxRetiredArchives bounds the records of former archive nodes. Refresh drops the oldest.
+	maxRetiredArchives = 128
 )
 
-// ArchiveRegistry remembers the network's archive nodes for longer than the address book and the
-// roster do. It is safe for concurrent use.
+// ErrArchiveFileVersion means that the registry's file has another format version, and must not be overwritten.
+var ErrArchiveFileVersion = errors.New("unsupported format version")
+
+// ArchiveRecord states whether a name was that of an archive node at a position in the chain.
+// Of two records, the later one wins. The zero value is an archive node at an unknown position.
+type ArchiveRecord struct {
+	Epoch     uint32 `json:"epoch,omitempty"`
+	Height    uint64 `json:"height,omitempty"`
+	IsRetired bool   `json:"is_retired,omitempty"`
+}
+
+func comparePositions(a, b ArchiveRecord) int {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Height, b.Height))
+}
+
+// ArchiveRegistry holds the names of the network's archive nodes. Peers exchange their records, so a
+// name outlasts the address book, the roster and any one disk. Silence never removes a name: only a
+// drain, the node's own demotion or the operator does. It is safe for concurrent use.
 type ArchiveRegistry struct {
 	path string
 
-	mutex sync.Mutex
-	// seenAt holds when each archive node, by name, was last a member. isDirty says that the file differs.
-	seenAt  map[string]time.Time
-	isDirty bool
-	members *roster.Roster
+	mutex   sync.Mutex
+	records map[string]ArchiveRecord
+	// isArchive is this node's own role.
+	isArchive bool
+	// retirements holds the names that the operator has given up, and whether each is still to be retired.
+	retirements map[string]bool
+	// isDirty says that the file differs from records or isArchive.
+	isDirty   bool
+	writtenAt time.Time
+	members   *roster.Roster
+	// head has the position of the last executed block.
+	head ArchiveRecord
 }
 
 type archiveFile struct {
-	Version int                  `json:"version"`
-	SeenAt  map[string]time.Time `json:"seen_at"`
+	Version int `json:"version"`
+	// SeenAt has the names that are not retired. A release that reads no Records drops each a week after its time.
+	SeenAt    map[string]time.Time     `json:"seen_at"`
+	Records   map[string]ArchiveRecord `json:"records,omitempty"`
+	IsArchive bool                     `json:"is_archive,omitempty"`
 }
 
-// OpenArchiveRegistry reads the file at path. The registry is usable, and empty, also with an error.
+// OpenArchiveRegistry reads the file at path. After any error but ErrArchiveFileVersion, the registry
+// is usable and empty.
 func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
-	registry := &ArchiveRegistry{path: path, seenAt: map[string]time.Time{}}
-	switch stored, err := statefile.ReadJSON[archiveFile](path); {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
+	registry := &ArchiveRegistry{path: path, records: map[string]ArchiveRecord{}}
+	// The other fields of another version may have other types.
+	if header, err := statefile.ReadJSON[struct{ Version *int }](path); err == nil && header.Version != nil && *header.Version != archiveFileVersion {
+		return nil, fmt.Errorf("%w: %s has version %d, expected %d; start the release that wrote it", ErrArchiveFileVersion, path, *header.Version, archiveFileVersion)
+	}
+	stored, err := statefile.ReadJSON[archiveFile](path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return registry, nil
+	} else if err != nil {
 		return registry, err
-	case stored.Version != archiveFileVersion:
-		return registry, fmt.Errorf("%s has format version %d, expected %d", path, stored.Version, archiveFileVersion)
-	default:
-		maps.Copy(registry.seenAt, stored.SeenAt)
+	}
+	registry.mergeCoverage(Coverage{Archives: slices.Collect(maps.Keys(stored.SeenAt)), ArchiveRecords: stored.Records})
+	registry.isArchive, registry.isDirty = stored.IsArchive, false
+	for _, seenAt := range stored.SeenAt {
+		registry.writtenAt = seenAt
 	}
 	return registry, nil
 }
 
-// ApplyBlocks forgets the nodes that blocks drain. members is the roster after them.
+// mergeRecord stores record unless name has a later one. At equal positions a retirement wins. The
+// caller holds the mutex.
+func (r *ArchiveRegistry) mergeRecord(name string, record ArchiveRecord) {
+	current, isKnown := r.records[name]
+	if order := comparePositions(record, current); !isKnown || order > 0 || order == 0 && record.IsRetired && !current.IsRetired {
+		r.records[name], r.isDirty = record, true
+	}
+}
+
+// mergeCoverage adds what a peer knows.
+func (r *ArchiveRegistry) mergeCoverage(coverage Coverage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for name, record := range coverage.ArchiveRecords {
+		r.mergeRecord(name, record)
+	}
+	for _, name := range coverage.Archives {
+		r.mergeRecord(name, ArchiveRecord{})
+	}
+}
+
+// mergeSummary is mergeCoverage, and also applies the role that peer reports for itself.
+func (r *ArchiveRegistry) mergeSummary(peer chain.ValidatorID, offer summary) {
+	r.mergeCoverage(offer.Coverage)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if offer.IsArchive || offer.ArchiveRecords == nil { // A peer with records retires itself, explicitly.
+		r.applyRole(chain.Validator{ID: peer, Name: offer.Name}, offer.IsArchive)
+	}
+}
+
+// applyRole records the role that node has at present. The caller holds the mutex.
+func (r *ArchiveRegistry) applyRole(node chain.Validator, isArchive bool) {
+	if current, isKnown := r.records[node.Name]; !isArchive {
+		r.retireArchive(node.Name)
+	} else if (!isKnown || current.IsRetired) && r.isStayingMember(node.ID) {
+		r.mergeRecord(node.Name, r.head)
+	}
+}
+
+// retireArchive reports whether name has a record, which is then retired. The caller holds the mutex.
+func (r *ArchiveRegistry) retireArchive(name string) bool {
+	current, isKnown := r.records[name]
+	if isKnown && !current.IsRetired {
+		position := slices.MaxFunc([]ArchiveRecord{current, r.head}, comparePositions)
+		r.mergeRecord(name, ArchiveRecord{position.Epoch, position.Height, true})
+	}
+	return isKnown
+}
+
+// ApplyBlocks retires the archive nodes that blocks drain. members is the roster after them.
 func (r *ArchiveRegistry) ApplyBlocks(blocks []chain.ExecutedBlock, members *roster.Roster) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.members = members
 	for _, block := range blocks {
+		r.head = ArchiveRecord{Epoch: block.Epoch, Height: block.Height}
 		for _, change := range block.Changes {
-			if change.Kind == chain.Leave {
-				r.forgetArchive(change.Validator.Name)
+			// Execution ignores a leave that is stale or over a limit.
+			if _, isKnown := r.records[change.Validator.Name]; isKnown && change.Kind == chain.Leave && !r.isStayingMember(change.Validator.ID) {
+				r.mergeRecord(change.Validator.Name, ArchiveRecord{block.Epoch, block.Height, true})
 			}
 		}
 	}
 }
 
-func (r *ArchiveRegistry) forgetArchive(name string) {
-	if _, isKnown := r.seenAt[name]; isKnown {
-		delete(r.seenAt, name)
-		r.isDirty = true
+// ApplyOperatorNames registers those of knownNames that have no record, and retires each of retiredNames
+// once, as soon as it has a record. An archive node that returns afterwards registers itself again.
+func (r *ArchiveRegistry) ApplyOperatorNames(knownNames, retiredNames []string) {
+	r.mergeCoverage(Coverage{Archives: knownNames})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	retirements := map[string]bool{}
+	for _, name := range retiredNames {
+		isPending, isListed := r.retirements[name]
+		retirements[name] = isPending || !isListed
+	}
+	r.retirements = retirements
+	r.applyRetirements()
+}
+
+// applyRetirements waits for a block, without whose position a retirement would lose against peers' records.
+func (r *ArchiveRegistry) applyRetirements() {
+	for name, isPending := range r.retirements {
+		if isPending && r.head.Height > 0 && r.retireArchive(name) {
+			r.retirements[name] = false
+		}
 	}
 }
 
-// Refresh registers the archive nodes among peers that are staying members, and stores any change.
-// It must not be called concurrently with itself.
-func (r *ArchiveRegistry) Refresh(peers []p2p.Peer, now time.Time) error {
+// SetOwnRole sets the result of IsArchive. Refresh stores it.
+func (r *ArchiveRegistry) SetOwnRole(isArchive bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isArchive, r.isDirty = isArchive, r.isDirty || r.isArchive != isArchive
+}
+
+// IsArchive reports whether this node is an archive node.
+func (r *ArchiveRegistry) IsArchive() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isArchive
+}
+
+// Refresh applies the role of self, registers the new archive nodes among peers that are staying
+// members, and stores any change. It must not be called concurrently with itself.
+func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time) error {
 	r.mutex.Lock()
 	for _, peer := range peers {
-		switch {
-		case !peer.Archive && !r.seenAt[peer.Name].IsZero() && r.isStayingMember(peer.ID):
-			r.forgetArchive(peer.Name)
-		case peer.Archive && r.isStayingMember(peer.ID) && now.Sub(r.seenAt[peer.Name]).Abs() > archiveRenewal:
-			r.seenAt[peer.Name], r.isDirty = now, true
+		// The address book may be outdated, so it changes no existing record.
+		if _, isKnown := r.records[peer.Name]; peer.Archive && !isKnown {
+			r.applyRole(peer.Validator, true)
 		}
 	}
-	for name, seenAt := range r.seenAt {
-		if now.Sub(seenAt) > archiveExpiry {
-			r.forgetArchive(name)
-		}
-	}
-	if !r.isDirty {
+	r.applyRetirements()
+	r.applyRole(self.Validator, self.Archive)
+	r.dropOldestRetired()
+	names := r.listNames(false)
+	if !r.isDirty && (len(names) == 0 || now.Sub(r.writtenAt).Abs() <= archiveRenewal) {
 		r.mutex.Unlock()
 		return nil
 	}
-	stored := archiveFile{archiveFileVersion, maps.Clone(r.seenAt)}
-	r.isDirty = false
+	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive}
+	for _, name := range names {
+		stored.SeenAt[name] = now
+	}
+	r.isDirty, r.writtenAt = false, now
 	r.mutex.Unlock()
 
 	err := statefile.WriteJSON(r.path, stored)
@@ -107,6 +223,14 @@ func (r *ArchiveRegistry) Refresh(peers []p2p.Peer, now time.Time) error {
 	defer r.mutex.Unlock()
 	r.isDirty = r.isDirty || err != nil
 	return err
+}
+
+func (r *ArchiveRegistry) dropOldestRetired() {
+	retired := r.listNames(true)
+	slices.SortStableFunc(retired, func(a, b string) int { return comparePositions(r.records[a], r.records[b]) })
+	for _, name := range retired[:max(0, len(retired)-maxRetiredArchives)] {
+		delete(r.records, name)
+	}
 }
 
 // isStayingMember reports whether id is in the roster and has no end there. The caller holds the mutex.
@@ -118,48 +242,31 @@ func (r *ArchiveRegistry) isStayingMember(id chain.ValidatorID) bool {
 	return isFound && r.members.GetMember(slot).Until == roster.NoEnd
 }
 
+func (r *ArchiveRegistry) listStayingMembers() (staying []chain.Validator) {
+	r.mutex.Lock()
+	members := r.members
+	r.mutex.Unlock()
+	if members == nil {
+		return nil
+	}
+	return members.ListMembers(roster.NoEnd - 1)
+}
+
+// listNames returns the sorted names whose record has this IsRetired. The caller holds the mutex.
+func (r *ArchiveRegistry) listNames(isRetired bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.records)), func(name string) bool { return r.records[name].IsRetired != isRetired })
+}
+
 // ListNames returns the registered archive nodes, sorted.
 func (r *ArchiveRegistry) ListNames() []string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.Sorted(maps.Keys(r.seenAt))
+	return r.listNames(false)
 }
 
-// Coverage is what a node's "not stored here" implies for the rest of the network.
-type Coverage struct {
-	Name string `json:"name,omitempty"`
-	// Archives names the archive nodes that the node knows of, whether they run or not.
-	Archives []string `json:"archives,omitempty"`
-	// IsBackfilling says that the node is an archive with a gap that it has not found to be lost.
-	IsBackfilling bool `json:"is_backfilling,omitempty"`
-}
-
-// checkAllReplied returns nil if replies include every member among asked, and every archive node that
-// this node or a replying one knows of. Otherwise data that no reply holds may still exist.
-func (c *Client) checkAllReplied(asked []chain.ValidatorID, replies map[chain.ValidatorID]Coverage) error {
-	names, hasReplied := c.archives.ListNames(), map[string]bool{c.network.GetSelf().Name: true}
-	for _, reply := range replies {
-		names, hasReplied[reply.Name] = append(names, reply.Archives...), true
-	}
-	if index := slices.IndexFunc(names, func(name string) bool { return !hasReplied[name] }); index >= 0 {
-		return fmt.Errorf("the archive node %s does not answer", names[index])
-	}
-	c.archives.mutex.Lock()
-	defer c.archives.mutex.Unlock()
-	for _, peer := range asked {
-		if _, isAnswered := replies[peer]; !isAnswered && c.archives.isStayingMember(peer) {
-			return fmt.Errorf("validator %s does not answer", peer)
-		}
-	}
-	return nil
-}
-
-// checkAbsenceIsFinal is checkAllReplied, and also fails while an archive node may still obtain the data.
-func (c *Client) checkAbsenceIsFinal(asked []chain.ValidatorID, replies map[chain.ValidatorID]Coverage) error {
-	for _, reply := range replies {
-		if reply.IsBackfilling {
-			return fmt.Errorf("the archive node %s is still backfilling", reply.Name)
-		}
-	}
-	return c.checkAllReplied(asked, replies)
+// NewCoverage returns the Coverage of the node called name, with only the registry's fields set.
+func (r *ArchiveRegistry) NewCoverage(name string) Coverage {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return Coverage{Name: name, Archives: r.listNames(false), ArchiveRecords: maps.Clone(r.records)}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -60,7 +61,7 @@ func NewBackfiller(client *Client, history *store.History, bytesPerSecond float6
 func (b *Backfiller) GetProgress() Progress { return b.progress.getProgress(time.Now()) }
 
 // ListLostRanges returns, in ascending order, the heights that this archive node lacks, and that every
-// other archive node and a sample of the other peers lacked when FillGaps last asked them all.
+// other archive node and every member lacked when FillGaps last asked them all.
 func (b *Backfiller) ListLostRanges() []store.Range {
 	gaps := b.history.ListBackfillRanges()
 	return slices.DeleteFunc(slices.Clone(*b.lostRanges.Load()), func(lost store.Range) bool {
@@ -92,8 +93,8 @@ type backfillRun struct {
 // FillGaps stores the missing blocks that peers hold. It returns nil once there is nothing more to
 // backfill, and can be called again after an error.
 //
-// Every outcome is checked against its block's header or, under version 1, against a replay. Peers
-// that also hold the next depth blocks are asked.
+// Every outcome is checked against its block's header or, under version 1, against a replay that
+// runs depth blocks further.
 func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool) error {
 	defer b.progress.reset()
 	run := backfillRun{Backfiller: b, depth: depth, isArchive: isArchive, maxHeight: math.MaxUint64, isConclusive: true}
@@ -104,6 +105,7 @@ func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool)
 	}
 	if slices.Reverse(run.lostRanges); isArchive && run.isConclusive {
 		b.lostRanges.Store(&run.lostRanges)
+		b.client.hasLostRanges.Store(len(run.lostRanges) > 0)
 	}
 	if run.maxHeight == math.MaxUint64 {
 		return nil
@@ -141,6 +143,9 @@ func (r *backfillRun) shortenGap(ctx context.Context, gap store.Range) error {
 			archiveCount = allArchives
 		}
 		r.peers, _ = r.client.takeSurveyUntil(ctx, r.client.drawSample(archiveCount), requireHolder(gap.Last)) // skipHeights notices silent peers.
+		if r.isArchive && len(r.listHolders(gap.Last)) == 0 {
+			r.searchHolder(ctx, gap)
+		}
 	}
 	holders := r.listHolders(gap.Last)
 	if len(holders) == 0 {
@@ -165,22 +170,24 @@ func (r *backfillRun) recordProgress(now time.Time, gap store.Range) {
 	}
 }
 
-// listHolders returns the peers to fetch height from. An archive node need not hold the depth blocks
-// after it, or the loss of one block would keep the ones below it from being copied.
+// listHolders returns the peers to fetch height from.
 func (r *backfillRun) listHolders(height uint64) []chain.ValidatorID {
-	return r.peers.excludeArchives(r.peers.listPeers(func(offer summary) bool {
-		last := offer.findRange(height).Last
-		return last >= height+r.depth || last >= height && offer.IsArchive && offer.Height >= height+r.depth
-	}))
+	return r.peers.excludeArchives(r.peers.listHolders(height, height))
+}
+
+// searchHolder asks the peers outside the sample for gap.Last, since only a few keep a block that no archive
+// node has. For a gap that is known to be lost it asks one batch, in case a holder has returned.
+func (r *backfillRun) searchHolder(ctx context.Context, gap store.Range) {
+	rankHeight, maxPeerCount := gap.Last, math.MaxInt
+	if len(store.SubtractRanges([]store.Range{gap}, r.ListLostRanges())) == 0 {
+		rankHeight, maxPeerCount = gap.First+rand.N(gap.Last-gap.First+1), holderBatchSize
+	}
+	r.peers = r.client.searchHolder(ctx, r.peers, gap.Last, rankHeight, maxPeerCount)
 }
 
 // skipHeights lowers maxHeight to the next height of gap that a surveyed peer holds.
 func (r *backfillRun) skipHeights(gap store.Range) {
 	r.maxHeight = gap.First - 1
-	if len(r.peers.listHolders(gap.Last, gap.Last)) > 0 { // Its outcomes have not been compared yet.
-		r.isConclusive = false
-		return
-	}
 	for _, offer := range r.peers.summaries {
 		for _, stored := range offer.Ranges {
 			if stored.Last < gap.Last {

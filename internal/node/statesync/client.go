@@ -40,6 +40,9 @@ type Client struct {
 	receivedBytes atomic.Uint64
 	lookupSample  atomic.Pointer[lookupSample]
 	bulk          bulkLimiter
+	verified      *verifiedUses
+	// hasLostRanges says that this node's Backfiller has found blocks to be lost.
+	hasLostRanges atomic.Bool
 
 	mutex sync.Mutex
 	// failedAt holds the last failure of each peer within failurePenalty, so the address book bounds it.
@@ -48,7 +51,10 @@ type Client struct {
 
 // NewClient returns a Client that calls peers through network.
 func NewClient(network Network, archives *ArchiveRegistry) *Client {
-	return &Client{network: network, archives: archives, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, failedAt: map[chain.ValidatorID]time.Time{}}
+	return &Client{
+		network: network, archives: archives, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
+		failedAt: map[chain.ValidatorID]time.Time{},
+	}
 }
 
 // GetReceivedBytes returns the total size of the replies so far.

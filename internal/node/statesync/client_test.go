@@ -78,8 +78,8 @@ func TestLookupAsksArchiveFirstAndNeverGuesses(t *testing.T) {
 	network.intercept = func(to *testPeer, _ string, _ []byte) error { called = append(called, to); return nil }
 	synctest.Test(t, func(t *testing.T) { // On the virtual clock, no call outlasts lookupStagger.
 		report, err := node.client.FindNonceUse(t.Context(), 0, key)
-		if err != nil || report.Use == nil || report.Use.Height != 3 || report.CompleteHeight != 19 || len(called) != 1 || called[0] != archive {
-			t.Errorf("got %+v (%v) from %d peers, %s first; expected height 3 from the archive alone", report, err, len(called), called[0].ID)
+		if err != nil || report.Use == nil || report.Use.Height != 3 || report.CompleteHeight != 19 || !slices.Equal(called, []*testPeer{archive, archive}) {
+			t.Errorf("got %+v (%v) in %d calls, to %s first; expected height 3 and its block from the archive alone", report, err, len(called), called[0].ID)
 		}
 	})
 

@@ -66,6 +66,8 @@ func checkTestSnapshot(_ store.Manifest, data []byte, carrier *chain.Header) err
 type testNetwork struct {
 	t     *testing.T
 	peers []*testPeer
+	// retentionBytes applies to the peers that are added later.
+	retentionBytes int64
 
 	// mutex guards the fields below, and is held during intercept.
 	mutex      sync.Mutex
@@ -87,6 +89,8 @@ type testPeer struct {
 	storage       *store.Store
 	archives      *ArchiveRegistry
 	isBackfilling bool
+	isLeaving     bool
+	pruner        *Pruner
 	client        *Client
 	syncer        *Syncer
 	head          Head
@@ -94,7 +98,7 @@ type testPeer struct {
 
 // addPeer adds a node that holds the blocks first to last of c, and the given snapshots.
 func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights ...uint64) *testPeer {
-	storage, err := store.Open("/data", store.Options{Files: vfs.NewMemory()})
+	storage, err := store.Open("/data", store.Options{Files: vfs.NewMemory(), RetentionBytes: n.retentionBytes, RequiresCopies: true})
 	require.NoError(n.t, err)
 	n.t.Cleanup(func() { require.NoError(n.t, storage.Close()) })
 	peer := &testPeer{network: n, handlers: map[string]p2p.Handler{}, storage: storage}
@@ -102,6 +106,7 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	peer.archives, err = OpenArchiveRegistry(filepath.Join(n.t.TempDir(), "archives"))
 	require.NoError(n.t, err)
 	peer.client = NewClient(peer, peer.archives)
+	peer.pruner = NewPruner(peer.client, storage)
 	epochs, err := lineage.Open(n.t.TempDir(), peer.Name, chain.Hash{})
 	require.NoError(n.t, err)
 	ServeEpochs(peer, epochs)
@@ -113,9 +118,16 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	for _, height := range snapshotHeights {
 		require.NoError(n.t, storage.SaveSnapshot(store.NewManifest(height, c.blocks[height].ID, c.snapshots[height]), c.snapshots[height]))
 	}
-	ServeChain(peer, storage, func() error { return nil }, func() Coverage { return Coverage{peer.Name, peer.archives.ListNames(), peer.isBackfilling} })
+	ServeChain(peer, storage, func() error { return nil }, peer.getCoverage)
 	n.peers = append(n.peers, peer)
 	return peer
+}
+
+func (p *testPeer) getCoverage() Coverage {
+	coverage := p.archives.NewCoverage(p.Name)
+	coverage.IsBackfilling, coverage.IsLeaving, coverage.PrunerState = p.isBackfilling, p.isLeaving, p.pruner.GetState()
+	coverage.HasLostRanges = p.Archive && len(p.storage.History.ListBackfillRanges()) > 0
+	return coverage
 }
 
 func (p *testPeer) Handle(method string, handler p2p.Handler) { p.handlers[method] = handler }

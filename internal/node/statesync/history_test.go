@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/store"
 )
 
@@ -37,7 +35,7 @@ func (n *testNetwork) buildRoster() *roster.Roster {
 // registerPeers makes all peers members, and lets p register the archive nodes among them.
 func (p *testPeer) registerPeers() {
 	p.archives.ApplyBlocks(nil, p.network.buildRoster())
-	require.NoError(p.network.t, p.archives.Refresh(p.ListPeers(), time.Now()))
+	require.NoError(p.network.t, p.archives.Refresh(p.Peer, p.ListPeers(), time.Now()))
 }
 
 // expectAbsence checks that look-ups of block 3 and of its transfer fail with doubt, or say "gone" if doubt is "".
@@ -80,22 +78,6 @@ func TestHistoryIsGoneOnlyIfEveryPossibleHolderSaysSo(t *testing.T) {
 	leave := chain.NewBlock(chain.Header{Rules: chain.Rules2}, []chain.RosterChange{{Kind: chain.Leave, Validator: archive.Validator}}, nil)
 	node.archives.ApplyBlocks([]chain.ExecutedBlock{{Block: leave}}, network.buildRoster())
 	node.expectAbsence("")
-}
-
-func TestArchiveRegistrySurvivesRestartsAndExpires(t *testing.T) {
-	path, now := filepath.Join(t.TempDir(), "archives"), time.Now()
-	member, outsider := chain.Validator{ID: 1, Name: "n1"}, chain.Validator{ID: 2, Name: "n2"}
-	registry, err := OpenArchiveRegistry(path)
-	require.NoError(t, err)
-	registry.ApplyBlocks(nil, roster.New(4, []chain.Validator{member}, 1))
-	require.NoError(t, registry.Refresh([]p2p.Peer{{Validator: member, Archive: true}, {Validator: outsider, Archive: true}}, now))
-
-	registry, err = OpenArchiveRegistry(path)
-	require.NoError(t, err)
-	require.NoError(t, registry.Refresh(nil, now.Add(archiveExpiry-time.Minute)))
-	require.Equal(t, []string{"n1"}, registry.ListNames())
-	require.NoError(t, registry.Refresh(nil, now.Add(archiveExpiry+time.Minute)))
-	require.Empty(t, registry.ListNames())
 }
 
 func TestSequentialRemoteReadsShareCalls(t *testing.T) {

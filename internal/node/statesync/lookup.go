@@ -1,7 +1,9 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -30,14 +32,18 @@ func (c *Client) getLookupPeers() []chain.ValidatorID {
 }
 
 // FindNonceUse asks peers of epoch who used key: one at a time and archive nodes first, so that the
-// common case costs one call. The report has no Use if no peer that answered has one. With such a
-// report, an error means that a peer which did not answer may have it, and nil that it is gone.
+// common case involves one peer. The report has no Use unless a peer's block confirms it. With such a
+// report, an error means that some node may still have it, and nil that it is gone.
 func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.NonceKey) (merged NonceReport, err error) {
 	type result struct {
 		peer   chain.ValidatorID
 		report NonceReport
 		err    error
 	}
+	if use, isCached := c.verified.findUse(epoch, key); isCached {
+		return NonceReport{Epoch: epoch, Use: &use}, nil
+	}
+	var invalidReportErr error
 	asked := c.getLookupPeers()
 	peers, replies := asked, map[chain.ValidatorID]Coverage{}
 	results := make(chan result, len(peers))
@@ -50,7 +56,7 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.Nonce
 	}()
 	askPeer := func(peer chain.ValidatorID) {
 		startedAt := time.Now()
-		report, err := callJSON[NonceReport](ctx, c, peer, methodNonce, key)
+		report, err := c.fetchNonceReport(ctx, peer, epoch, key)
 		if err != nil && (ctx.Err() == nil || time.Since(startedAt) > lookupStagger) {
 			c.recordFailure(peer)
 		}
@@ -67,8 +73,9 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.Nonce
 		case <-stagger:
 		case reply := <-results:
 			switch openCalls--; {
+			case errors.Is(reply.err, errInvalidReport):
+				invalidReportErr = reply.err
 			case reply.err != nil:
-			case reply.report.Epoch != epoch: // Its chain may hold blocks that a recovery dropped.
 			case reply.report.Use != nil:
 				return reply.report, nil
 			default:
@@ -76,5 +83,5 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.Nonce
 			}
 		}
 	}
-	return merged, c.checkAbsenceIsFinal(asked, replies)
+	return merged, cmp.Or(invalidReportErr, c.checkAbsenceIsFinal(asked, replies))
 }

@@ -63,6 +63,8 @@ type summary struct {
 	Ranges []store.Range `json:"ranges"`
 	// Unchecked is the part of Ranges whose outcomes may be wrong.
 	Unchecked []store.Range `json:"unchecked,omitempty"`
+	// Unsynced is the part of Ranges that a power loss may remove.
+	Unsynced  []store.Range `json:"unsynced,omitempty"`
 	Snapshots []uint64      `json:"snapshots"`
 	IsArchive bool          `json:"is_archive,omitempty"`
 }
@@ -81,6 +83,8 @@ func (s summary) excludeUnchecked() summary {
 	return s
 }
 
+func (s summary) listSyncedRanges() []store.Range { return store.SubtractRanges(s.Ranges, s.Unsynced) }
+
 // rangeRequest asks for the heights From to To. Blocks descend if To is below From.
 type rangeRequest struct {
 	From uint64 `json:"from"`
@@ -98,6 +102,8 @@ type NonceReport struct {
 	Coverage
 	// Epoch is that of the node's highest stored block.
 	Epoch uint32 `json:"epoch"`
+	// Key is formatNonceKey of the nonce that the node looked up. It is optional.
+	Key string `json:"key,omitempty"`
 	// Use is nil if the index lacks the nonce.
 	Use *chain.NonceUse `json:"use"`
 	// CompleteHeight is the height up to which the index covers every block since the genesis, all checked.

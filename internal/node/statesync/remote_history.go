@@ -22,7 +22,8 @@ const (
 	maxCachedBatches = 4
 )
 
-// ErrGone means that every archive node and a sample of the other peers lack a block.
+// ErrGone means that every archive node and a sample of the other peers lack a block, and that no
+// archive node can obtain it.
 var ErrGone = errors.New("no node holds it any more")
 
 // RemoteHistory reads from peers the accepted blocks that the local history lacks. A read returns
@@ -61,6 +62,9 @@ func (h *RemoteHistory) readBlock(ctx context.Context, cache *batchCache[chain.E
 		for index, block := range blocks {
 			if expected := height + uint64(index); block.Height != expected {
 				return nil, fmt.Errorf("blocks reply has height %d, expected %d", block.Height, expected)
+			}
+			if index > 0 && block.Parent != blocks[index-1].ID {
+				return nil, fmt.Errorf("blocks reply: height %d does not link to height %d", block.Height, block.Height-1)
 			}
 		}
 		return blocks, err

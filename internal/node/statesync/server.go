@@ -61,6 +61,7 @@ func ServeChain(network Network, storage *store.Store, checkServable func() erro
 func buildSummary(storage *store.Store, coverage Coverage) (summary, error) {
 	result := summary{Coverage: coverage, Ranges: storage.History.ListRanges(), IsArchive: storage.History.IsArchive()}
 	result.Unchecked = storage.History.ListUncheckedRanges()
+	result.Unsynced = store.SubtractRanges(result.Ranges, storage.History.ListSyncedRanges())
 	for _, manifest := range storage.Snapshots.ListScheduled() {
 		result.Snapshots = append(result.Snapshots, manifest.Height)
 	}
@@ -84,13 +85,13 @@ func readHeaders(history *store.History, request rangeRequest) (reply []byte, er
 }
 
 func findStoredUse(storage *store.Store, key chain.NonceKey, coverage Coverage) (report NonceReport, err error) {
-	report.Coverage = coverage
+	report.Coverage, report.Key = coverage, formatNonceKey(key)
 	before, err := buildSummary(storage, coverage)
 	if err != nil {
 		return report, err
 	}
 	if use, err := storage.History.FindCheckedNonceUse(key); err == nil {
-		report.Use = &use
+		report.Use, report.ArchiveRecords = &use, nil
 	} else if !errors.Is(err, store.ErrNotStored) {
 		return report, err
 	}

@@ -29,7 +29,11 @@ func (c *Client) takeSurvey(ctx context.Context, peers []chain.ValidatorID) (sur
 // takeSurveyUntil gives up on silent peers soon after the others' summaries satisfy isSufficient.
 func (c *Client) takeSurveyUntil(ctx context.Context, peers []chain.ValidatorID, isSufficient func(survey) bool) (survey, error) {
 	summaries, err := askUntil(ctx, c, peers, func(ctx context.Context, peer chain.ValidatorID) (summary, error) {
-		return callJSON[summary](ctx, c, peer, methodSummary, struct{}{})
+		offer, err := callJSON[summary](ctx, c, peer, methodSummary, struct{}{})
+		if err == nil {
+			c.archives.mergeSummary(peer, offer)
+		}
+		return offer, err
 	}, func(summaries map[chain.ValidatorID]summary) bool {
 		return isSufficient(buildSurvey(peers, maps.Clone(summaries)))
 	})

@@ -53,6 +53,9 @@ func (n *Network) callHostsWithAction(ctx context.Context, request host.ActionRe
 	if err != nil || len(request.Names) == 0 {
 		return nil, err
 	}
+	if request.Action == host.Start {
+		request.ArchiveNames = current.listArchiveNames(nil)
+	}
 	candidates := request.BootstrapAddresses
 	if len(candidates) == 0 {
 		active := filterSlice(current.listNodes(), func(node Node) bool { return node.State == inventory.Active })

@@ -108,7 +108,7 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 		return err
 	}
 	err = n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.State, entry.Owner = inventory.Drained, process.Identity{} })
-	return errors.Join(err, n.RecordEvent(events.Event{Action: events.Leave, Nodes: names}))
+	return errors.Join(err, n.RecordEvent(events.Event{Action: events.Leave, Nodes: names}), n.retireArchives(ctx, names))
 }
 
 // handOverAndAskToLeave returns the results of handOverHistory, and of the drain action on those

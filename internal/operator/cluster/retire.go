@@ -142,6 +142,10 @@ func (n *Network) forgetHosts(ctx context.Context, current *state, addresses []s
 	if err := joinHostFailures(failures); err != nil {
 		n.ReportProgress("the network's files may remain on %v", err)
 	}
+	removed := filterSlice(current.Nodes, func(entry nodeEntry) bool { return slices.Contains(addresses, entry.Host) })
+	if err := n.retireArchives(ctx, mapSlice(removed, func(entry nodeEntry) string { return entry.Name })); err != nil {
+		return err
+	}
 	var remaining []string
 	err := n.updateState(ctx, func(current *state) error {
 		current.Nodes = filterSlice(current.Nodes, func(entry nodeEntry) bool { return !slices.Contains(addresses, entry.Host) })

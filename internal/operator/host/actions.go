@@ -100,6 +100,9 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	case RequestRules:
 		current.RuleRequest = request.RuleRequest
 		return current.publishControl()
+	case UpdateArchives:
+		current.updateArchiveNames(request.ArchiveNames)
+		return current.publishControl()
 	case Promote:
 		current.Archive = true
 		return current.publishControl()
@@ -137,6 +140,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if len(request.BootstrapAddresses) > 0 {
 		config.BootstrapAddresses = slices.DeleteFunc(slices.Clone(request.BootstrapAddresses), func(address string) bool { return address == current.PeerAddress })
 	}
+	current.updateArchiveNames(request.ArchiveNames)
 	if err := errors.Join(l.writeConfig(current, config), current.writeControl()); err != nil {
 		return err
 	}

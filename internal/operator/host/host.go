@@ -150,6 +150,8 @@ const (
 	Retire Action = "retire"
 	// Promote makes the node an archive node.
 	Promote Action = "promote"
+	// UpdateArchives gives the node ActionRequest.ArchiveNames.
+	UpdateArchives Action = "update_archives"
 	// RequestRules makes the node pass ActionRequest.RuleRequest on to the chain.
 	RequestRules Action = "request_rules"
 	// Delete kills the node and deletes all its files.
@@ -170,6 +172,8 @@ type ActionRequest struct {
 	Release   string               `json:"release,omitempty"`
 	Cut       uint64               `json:"cut,omitempty"`
 	LinkFault nodeconfig.LinkFault `json:"link_fault,omitzero"`
+	// ArchiveNames is the argument of UpdateArchives. A node that starts gets it too.
+	ArchiveNames nodeconfig.ArchiveNames `json:"archive_names,omitzero"`
 	// RuleRequest is the argument of RequestRules.
 	RuleRequest nodeconfig.RuleRequest `json:"rule_request,omitzero"`
 }

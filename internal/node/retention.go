@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/protocol/engine"
+)
+
+const (
+	// minPruneInterval is the least pause between two rounds of the pruner.
+	minPruneInterval = time.Second
+	// reservedDiskBytes is the free space that history beyond the retention leaves to the log, the
+	// snapshots and the blocks that change the roster.
+	reservedDiskBytes = 128 << 20
+	// A scrubber pauses for scrubBatchInterval after each scrubBatchBytes, which makes 4 MiB/s, and for
+	// scrubPassInterval before each pass.
+	scrubBatchBytes    = 1 << 20
+	scrubBatchInterval = 250 * time.Millisecond
+	scrubPassInterval  = 10 * time.Second
+)
+
+// runPruner runs with or without an engine, since a node with a full disk may have to prune before it can start one.
+func (s *session) runPruner(ctx context.Context) error {
+	n := s.node
+	for s.network.Sleep(ctx, minPruneInterval) && s.network.Sleep(ctx, s.pruner.DrawRoundDelay()) {
+		var err error
+		if n.control.Load().Drain || n.health.getReport().health == engine.Diverged {
+			err = n.storage.History.Prune(nil, nil) // Such a node keeps its data.
+		} else {
+			err = s.pruner.RunRound(ctx, n.health.isDiskReserveInUse())
+		}
+		if errors.Is(err, store.ErrSyncFailed) { // The next round repeats the work after any other error.
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *healthMonitor) isDiskReserveInUse() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.usage != nil && h.usage.FreeBytes < reservedDiskBytes
+}
+
+// runScrubber repeatedly reads the newest maxBytes of an archive node's history, so that damage is
+// repaired while another copy exists.
+func (s *session) runScrubber(ctx context.Context, maxBytes int64) error {
+	for s.network.Sleep(ctx, scrubPassInterval) {
+		if !s.node.isArchive() {
+			continue
+		}
+		batchBytes := 0
+		for size := range s.node.storage.History.Scrub(maxBytes) {
+			if batchBytes += size; batchBytes < scrubBatchBytes {
+				continue
+			}
+			if batchBytes = 0; !s.network.Sleep(ctx, scrubBatchInterval) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// checkBackfillIsDone returns an error if the node is an archive that lacks blocks which may still exist.
+func (s *session) checkBackfillIsDone() error {
+	if s.node.isArchive() && s.backfiller.HasOpenGaps() {
+		return errors.New("it is still backfilling")
+	}
+	return nil
+}
+
+func (s *session) getCoverage() statesync.Coverage {
+	n := s.node
+	coverage := n.archives.NewCoverage(s.self.Name)
+	// An archive node that is behind has no gap until it has caught up.
+	coverage.IsBackfilling = n.isArchive() && !client.IsServing(string(n.health.getReport().health)) || s.checkBackfillIsDone() != nil
+	coverage.HasLostRanges = len(s.backfiller.ListLostRanges()) > 0
+	coverage.IsLeaving, coverage.PrunerState = n.control.Load().Drain, s.pruner.GetState()
+	return coverage
+}
+
+// describeExcessHistory says why history is kept beyond the retention, and what ends that. It returns ""
+// unless this node keeps some, or refuses transfers because of it.
+func (s *session) describeExcessHistory() string {
+	effect := "the network keeps blocks beyond its retention"
+	if s.pruner.IsOutOfSpace() {
+		effect = "the network refuses new transfers, since its disks are full of blocks"
+	} else if !s.pruner.GetState().HasExcess {
+		return ""
+	}
+	return fmt.Sprintf("%s that no archive node (%s) is known to store; start that node and give it disk space, run 'snownet add --archive', "+
+		"or give it up with 'snownet drain' or 'snownet host remove --force'", effect, strings.Join(s.node.archives.ListNames(), ", "))
+}

@@ -1,0 +1,116 @@
+package statesync
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+const (
+	// maxVerifiedUses bounds the cache of verified uses at about 5 MB. A full cache is emptied.
+	maxVerifiedUses = 1 << 15
+	// maxVerifications is half of the calls that a peer serves at once. Further downloads wait.
+	maxVerifications = 8
+)
+
+var errInvalidReport = errors.New("a peer's look-up reply is invalid")
+
+// verifiedUses caches the uses in the blocks that look-ups have downloaded, since a resent batch has
+// many transfers of each block.
+type verifiedUses struct {
+	// slots has a capacity of maxVerifications, and one is held during a download.
+	slots chan struct{}
+
+	mutex sync.Mutex
+	epoch uint32
+	uses  map[chain.NonceKey]chain.NonceUse
+}
+
+func newVerifiedUses() *verifiedUses {
+	return &verifiedUses{slots: make(chan struct{}, maxVerifications), uses: map[chain.NonceKey]chain.NonceUse{}}
+}
+
+func (v *verifiedUses) findUse(epoch uint32, key chain.NonceKey) (chain.NonceUse, bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	use, isFound := v.uses[key]
+	return use, isFound && v.epoch == epoch
+}
+
+// addBlock caches the uses in block if expected is one of them, and reports whether it is.
+func (v *verifiedUses) addBlock(epoch uint32, block chain.ExecutedBlock, expected chain.NonceUse) (isFound bool) {
+	getUse := func(index int) chain.NonceUse {
+		return chain.NonceUse{Payment: block.Transfers[index].Payment, Height: block.Height, Outcome: block.Outcomes[index]}
+	}
+	for index := range block.Transfers {
+		isFound = isFound || getUse(index) == expected && expected.Outcome.UsesNonce()
+	}
+	if !isFound {
+		return false
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.epoch != epoch || len(v.uses)+len(block.Transfers) > maxVerifiedUses {
+		clear(v.uses)
+	}
+	v.epoch = epoch
+	for index := range block.Transfers {
+		if use := getUse(index); use.Outcome.UsesNonce() {
+			v.uses[use.Payment.NonceKey()] = use
+		}
+	}
+	return true
+}
+
+// formatNonceKey returns the NonceReport.Key of key. It depends on no field's JSON name.
+func formatNonceKey(key chain.NonceKey) string { return fmt.Sprintf("%d/%d", key.Account, key.Nonce) }
+
+// fetchNonceReport returns peer's report on key. It returns errInvalidReport unless the report is about
+// key, and its Use is in the block that it names.
+func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, epoch uint32, key chain.NonceKey) (NonceReport, error) {
+	// A missing "use" is a reply in another encoding, and only a null one says that the index lacks key.
+	reply, err := callJSON[struct {
+		NonceReport
+		EncodedUse json.RawMessage `json:"use"`
+	}](ctx, c, peer, methodNonce, key)
+	if err != nil {
+		return NonceReport{}, err
+	}
+	report := reply.NonceReport
+	c.archives.mergeCoverage(report.Coverage)
+	switch err := json.Unmarshal(reply.EncodedUse, &report.Use); {
+	case err != nil:
+		return NonceReport{}, fmt.Errorf("%w: the field \"use\" from %s: %w", errInvalidReport, report.Name, err)
+	case report.Key != "" && report.Key != formatNonceKey(key) || report.Use != nil && report.Use.Payment.NonceKey() != key:
+		return NonceReport{}, fmt.Errorf("%w: %s did not look up nonce %d of account %d", errInvalidReport, report.Name, key.Nonce, key.Account)
+	case report.Epoch != epoch: // Its chain may hold blocks that a recovery dropped.
+		return NonceReport{}, fmt.Errorf("%s is in epoch %d, expected %d", report.Name, report.Epoch, epoch)
+	case report.Use == nil:
+		return report, nil
+	}
+	return report, c.verifyUse(ctx, peer, report)
+}
+
+// verifyUse finds report.Use in peer's block. Decoding the block checks its transfers and its outcomes
+// against the hashes in its header.
+func (c *Client) verifyUse(ctx context.Context, peer chain.ValidatorID, report NonceReport) error {
+	select {
+	case c.verified.slots <- struct{}{}:
+		defer func() { <-c.verified.slots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	use := *report.Use
+	if cached, isCached := c.verified.findUse(report.Epoch, use.Payment.NonceKey()); isCached && cached == use {
+		return nil
+	}
+	blocks, err := c.fetchBlocks(ctx, peer, rangeRequest{From: use.Height, To: use.Height})
+	if err == nil && !c.verified.addBlock(report.Epoch, blocks[0], use) {
+		return fmt.Errorf("%w: block %d lacks the transfer and outcome that %s reports", errInvalidReport, use.Height, report.Name)
+	}
+	return err
+}

@@ -1,0 +1,66 @@
+package statesync
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+)
+
+func TestLookupPassesOnNoReplyThatItsBlockContradicts(t *testing.T) {
+	// Each replacement applies to the faulty peer's requests and replies.
+	for name, replacement := range map[string][2]string{
+		"another key":         {`0,"Nonce":3`, `0,"Nonce":4`},
+		"renamed key":         {`"Account":0,"Nonce"`, `"Account":0,"number"`},
+		"another payment":     {`"Amount":0`, `"Amount":9`},
+		"another outcome":     {`"Outcome":1`, `"Outcome":2`},
+		"another height":      {`"Height":3`, `"Height":5`},
+		"renamed reply field": {`"use"`, `"winner"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+				c, key := newTestChain(19, 0), chain.NonceKey{Nonce: 3}
+				node, faulty := network.addPeer(c, 15, 19), network.addPeer(c, 1, 19)
+				replace := func(data []byte) []byte {
+					return bytes.ReplaceAll(data, []byte(replacement[0]), []byte(replacement[1]))
+				}
+				handle := faulty.handlers[methodNonce]
+				faulty.Handle(methodNonce, func(ctx context.Context, from chain.ValidatorID, request []byte) ([]byte, error) {
+					reply, err := handle(ctx, from, replace(request))
+					return replace(reply), err
+				})
+				report, err := node.client.FindNonceUse(t.Context(), 0, key)
+				require.ErrorIs(t, err, errInvalidReport)
+				require.Zero(t, report)
+
+				network.addArchive(c, store.Range{First: 1, Last: 19})
+				report, err = NewClient(node, node.archives).FindNonceUse(t.Context(), 0, key)
+				require.NoError(t, err)
+				require.Equal(t, &chain.NonceUse{Payment: chain.Payment{Nonce: 3}, Height: 3, Outcome: chain.Accepted}, report.Use)
+			})
+		})
+	}
+}
+
+func TestLookupsInOneBlockShareItsDownload(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		c := newTestChain(0, 0)
+		node, archive := network.addPeer(c, 1, 0), network.addArchive(c)
+		transfers, outcomes := make([]chain.Transfer, 1000), make([]chain.Outcome, 1000)
+		for index := range transfers {
+			transfers[index].Nonce, outcomes[index] = uint64(index), chain.Accepted+chain.Outcome(index%2)
+		}
+		block := chain.NewBlock(chain.Header{Rules: chain.Rules2, Height: 1, OutcomesHash: chain.HashOutcomes(outcomes)}, nil, transfers)
+		require.NoError(t, archive.storage.History.Append(chain.ExecutedBlock{Block: block, Outcomes: outcomes}))
+		for index, transfer := range transfers {
+			report, err := node.client.FindNonceUse(t.Context(), 0, transfer.NonceKey())
+			require.NoError(t, err)
+			require.Equal(t, &chain.NonceUse{Payment: transfer.Payment, Height: 1, Outcome: outcomes[index]}, report.Use)
+		}
+		require.Equal(t, map[string]int{methodNonce: 1, methodBlocks: 1}, network.callCounts)
+	})
+}
