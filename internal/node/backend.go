@@ -46,6 +46,9 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 	if fault := n.health.describeDiskFault(); err == nil && fault != "" {
 		err = fmt.Errorf("%w: %s", api.ErrUnavailable, fault)
 	}
+	if err == nil && d.session.pruner.IsOutOfSpace() {
+		err = fmt.Errorf("%w: %s", api.ErrUnavailable, d.session.describeExcessHistory())
+	}
 	if err != nil {
 		return slices.Repeat([]error{err}, len(submissions))
 	}
@@ -162,9 +165,17 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 
 	// searchedFrom is the lowest height from which every block up to height was searched.
 	searchedFrom := n.findFirstStoredHeight(height)
-	use, err := readChecked(ctx, n.firstCheckDone, func() (chain.NonceUse, error) { return n.storage.History.FindCheckedNonceUse(key) })
+	use, err := readChecked(ctx, n.firstCheckDone, func() (use chain.NonceUse, err error) {
+		if budgetErr := n.lookupBudget.RunLookup(ctx, func() { use, err = n.storage.History.FindCheckedNonceUse(key) }); budgetErr != nil {
+			return use, budgetErr
+		}
+		return use, err
+	})
 	if err == nil {
 		return use, nil
+	}
+	if ctx.Err() != nil {
+		return chain.NonceUse{}, ctx.Err()
 	}
 	// doubt is why a use that the search did not find may still be stored somewhere.
 	var doubt error
@@ -185,6 +196,9 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 	// An expired nonce may have been used before, so only a search of the whole chain shows that it was not.
 	if nonceState == ledger.NonceExpired && searchedFrom == 1 {
 		return chain.NonceUse{Height: height, Outcome: chain.NonceExpired}, nil
+	}
+	if searchedFrom == 1 {
+		doubt = cmp.Or(doubt, errors.New("a search of the whole chain missed a nonce that is used"))
 	}
 	return chain.NonceUse{}, convertAbsence(doubt)
 }

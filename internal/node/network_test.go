@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -46,6 +47,8 @@ type testNode struct {
 	config          nodeconfig.Config
 	files           vfs.FileSystem
 	logSegmentBytes int64
+	// retentionBytes, unless 0, replaces that of config, and may be below its minimum.
+	retentionBytes int64
 
 	node *Node
 	api  *client.Client
@@ -148,7 +151,7 @@ func (n *testNode) launch() {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	node.files, n.node, n.cancel, n.exited = n.files, node, cancel, make(chan error, 1)
-	node.logSegmentBytes = n.logSegmentBytes
+	node.logSegmentBytes, node.config.RetentionBytes = n.logSegmentBytes, cmp.Or(n.retentionBytes, n.config.RetentionBytes)
 	go func() { n.exited <- node.Run(ctx) }()
 }
 

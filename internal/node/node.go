@@ -24,6 +24,7 @@ import (
 	"net"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -67,8 +68,9 @@ type Node struct {
 	files           vfs.FileSystem
 	logSegmentBytes int64
 
-	server *api.Server
-	apiURL string
+	server       *api.Server
+	apiURL       string
+	lookupBudget api.LookupBudget
 	// stopRequested is closed when a graceful shutdown begins.
 	stopRequested <-chan struct{}
 
@@ -99,7 +101,7 @@ func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential}
+	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential, lookupBudget: api.NewLookupBudget(runtime.GOMAXPROCS(0))}
 	n.archives, err = statesync.OpenArchiveRegistry(filepath.Join(config.DataDirectory, archiveFileName))
 	if errors.Is(err, statesync.ErrArchiveFileVersion) {
 		return nil, err

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +13,52 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/platform/statefile"
 )
+
+func TestOutageOfTheOnlyArchiveLosesNoBlock(t *testing.T) {
+	network := newTestNetwork(t, 4)
+	archive, others := network.nodes[0], network.nodes[1:]
+	archive.config.Archive = true
+	var disks []*vfs.Memory
+	for index, node := range others {
+		disk := vfs.NewMemory()
+		options := store.Options{Files: disk, InitialID: network.genesis.Validators[index+1].ID}
+		require.NoError(t, store.Use(node.config.DataDirectory, options, func(*store.Store) error { return nil }))
+		node.files, node.retentionBytes, disks = disk, 8<<10, append(disks, disk)
+		require.NoError(t, statefile.WriteJSON(node.config.ControlFile, nodeconfig.ArchiveNames{KnownArchives: []string{archive.config.Name}}))
+	}
+	network.startNodes(network.nodes...)
+	network.stopNodes(archive)
+	accepted := others[0].expectResult(firstPayment, client.StatusAccepted, 0)
+	others[0].startLoad()
+	for _, node := range others {
+		node.waitForStatus("it keeps the expired block", func(status client.Status) bool {
+			return hasWarning(status, "beyond its retention") &&
+				slices.ContainsFunc(node.node.storage.History.ListExpiredRanges(), func(expired store.Range) bool { return expired.Contains(accepted.Height) })
+		})
+	}
+
+	for _, disk := range disks {
+		disk.SetCapacity(reservedDiskBytes)
+	}
+	for _, node := range others {
+		node.waitForStatus("it refuses transfers", func(client.Status) bool {
+			_, err := node.api.Submit(t.Context(), network.signPayment(laterPayment), 0)
+			return client.HasCode(err, client.CodeUnavailable) && strings.Contains(err.Error(), "no archive node (n0)")
+		})
+	}
+
+	network.startNodes(archive)
+	archive.waitForStatus("it holds every block", func(status client.Status) bool { return status.HistoryFromHeight == 1 })
+	for _, node := range others {
+		node.waitForStatus("it prunes", func(client.Status) bool { return !node.node.storage.History.HoldsHeight(accepted.Height) })
+		node.expectResult(firstPayment, client.StatusAccepted, accepted.Height)
+		node.expectResult(laterPayment, client.StatusAccepted, 0)
+	}
+}
 
 func TestArchiveRoleEndsOnlyOnAnExplicitInstruction(t *testing.T) {
 	network := startTestNetwork(t, 1)

@@ -111,9 +111,16 @@ func (u *submitter) startLookups(settled []*waiter) {
 	}
 }
 
+// runLookups restarts the timeout of the queued look-ups at each final answer, for up to maxWait. So a
+// long queue is answered whole, and one whose look-ups fail ends soon.
 func (u *submitter) runLookups() {
+	var answeredAt time.Time
 	for w := u.takeLookup(); w != nil; w = u.takeLookup() {
-		use, err := u.server.findNonceUse(u.ctx, w.Transfer.NonceKey(), w.receivedAt)
+		extension := min(max(0, answeredAt.Sub(w.receivedAt)), maxWait-lookupTimeout)
+		use, err := u.server.findNonceUse(u.ctx, w.Transfer.NonceKey(), w.receivedAt.Add(extension))
+		if err == nil || errors.Is(err, ErrPruned) {
+			answeredAt = time.Now()
+		}
 		if errors.Is(err, ErrNonceUnused) {
 			err = ErrUnavailable // The node has replaced its ledger since Submit.
 		}

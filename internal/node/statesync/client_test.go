@@ -87,6 +87,7 @@ func TestLookupAsksArchiveFirstAndNeverGuesses(t *testing.T) {
 		t.Errorf("from peers of another epoch, got %+v (%v), expected an empty report and an error", report, err)
 	}
 	clear(archive.handlers)
+	node.client = NewClient(node, node.archives) // It has not cached the block.
 	if report, err := node.client.FindNonceUse(t.Context(), 0, key); err == nil || report.Use != nil || report.CompleteHeight > 0 {
 		t.Errorf("without the archive, got %+v (%v), expected an empty report and an error", report, err)
 	}

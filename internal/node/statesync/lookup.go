@@ -43,7 +43,7 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.Nonce
 	if use, isCached := c.verified.findUse(epoch, key); isCached {
 		return NonceReport{Epoch: epoch, Use: &use}, nil
 	}
-	var invalidReportErr error
+	var unverifiedErr error
 	asked := c.getLookupPeers()
 	peers, replies := asked, map[chain.ValidatorID]Coverage{}
 	results := make(chan result, len(peers))
@@ -73,8 +73,8 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.Nonce
 		case <-stagger:
 		case reply := <-results:
 			switch openCalls--; {
-			case errors.Is(reply.err, errInvalidReport):
-				invalidReportErr = reply.err
+			case errors.Is(reply.err, errUnverifiedReport):
+				unverifiedErr = reply.err
 			case reply.err != nil:
 			case reply.report.Use != nil:
 				return reply.report, nil
@@ -83,5 +83,5 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.Nonce
 			}
 		}
 	}
-	return merged, cmp.Or(invalidReportErr, c.checkAbsenceIsFinal(asked, replies))
+	return merged, cmp.Or(unverifiedErr, c.checkAbsenceIsFinal(asked, replies))
 }

@@ -17,7 +17,7 @@ const (
 	maxVerifications = 8
 )
 
-var errInvalidReport = errors.New("a peer's look-up reply is invalid")
+var errUnverifiedReport = errors.New("a peer's look-up reply could not be verified")
 
 // verifiedUses caches the uses in the blocks that look-ups have downloaded, since a resent batch has
 // many transfers of each block.
@@ -69,7 +69,7 @@ func (v *verifiedUses) addBlock(epoch uint32, block chain.ExecutedBlock, expecte
 // formatNonceKey returns the NonceReport.Key of key. It depends on no field's JSON name.
 func formatNonceKey(key chain.NonceKey) string { return fmt.Sprintf("%d/%d", key.Account, key.Nonce) }
 
-// fetchNonceReport returns peer's report on key. It returns errInvalidReport unless the report is about
+// fetchNonceReport returns peer's report on key. It returns errUnverifiedReport unless the report is about
 // key, and its Use is in the block that it names.
 func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, epoch uint32, key chain.NonceKey) (NonceReport, error) {
 	// A missing "use" is a reply in another encoding, and only a null one says that the index lacks key.
@@ -84,9 +84,9 @@ func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, e
 	c.archives.mergeCoverage(report.Coverage)
 	switch err := json.Unmarshal(reply.EncodedUse, &report.Use); {
 	case err != nil:
-		return NonceReport{}, fmt.Errorf("%w: the field \"use\" from %s: %w", errInvalidReport, report.Name, err)
+		return NonceReport{}, fmt.Errorf("%w: the field \"use\" from %s: %w", errUnverifiedReport, report.Name, err)
 	case report.Key != "" && report.Key != formatNonceKey(key) || report.Use != nil && report.Use.Payment.NonceKey() != key:
-		return NonceReport{}, fmt.Errorf("%w: %s did not look up nonce %d of account %d", errInvalidReport, report.Name, key.Nonce, key.Account)
+		return NonceReport{}, fmt.Errorf("%w: %s did not look up nonce %d of account %d", errUnverifiedReport, report.Name, key.Nonce, key.Account)
 	case report.Epoch != epoch: // Its chain may hold blocks that a recovery dropped.
 		return NonceReport{}, fmt.Errorf("%s is in epoch %d, expected %d", report.Name, report.Epoch, epoch)
 	case report.Use == nil:
@@ -109,8 +109,11 @@ func (c *Client) verifyUse(ctx context.Context, peer chain.ValidatorID, report N
 		return nil
 	}
 	blocks, err := c.fetchBlocks(ctx, peer, rangeRequest{From: use.Height, To: use.Height})
-	if err == nil && !c.verified.addBlock(report.Epoch, blocks[0], use) {
-		return fmt.Errorf("%w: block %d lacks the transfer and outcome that %s reports", errInvalidReport, use.Height, report.Name)
+	if err != nil {
+		return fmt.Errorf("%w: fetch block %d from %s: %w", errUnverifiedReport, use.Height, report.Name, err)
 	}
-	return err
+	if !c.verified.addBlock(report.Epoch, blocks[0], use) {
+		return fmt.Errorf("%w: block %d lacks the transfer and outcome that %s reports", errUnverifiedReport, use.Height, report.Name)
+	}
+	return nil
 }

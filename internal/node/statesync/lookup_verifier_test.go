@@ -34,7 +34,7 @@ func TestLookupPassesOnNoReplyThatItsBlockContradicts(t *testing.T) {
 					return replace(reply), err
 				})
 				report, err := node.client.FindNonceUse(t.Context(), 0, key)
-				require.ErrorIs(t, err, errInvalidReport)
+				require.ErrorIs(t, err, errUnverifiedReport)
 				require.Zero(t, report)
 
 				network.addArchive(c, store.Range{First: 1, Last: 19})

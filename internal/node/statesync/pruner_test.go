@@ -125,6 +125,7 @@ func TestNetworkWithoutArchivePrunesEverythingExpired(t *testing.T) {
 func TestTransfersAreRefusedOnlyOnceNoRoomIsLeft(t *testing.T) {
 	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 		f := newPruneFixture(network, 8)
+		f.archive.handlers = nil
 		f.runRounds(f.nodes[minCopyCount-1:]...)
 		f.expectCopyCount(unarchivedHeight, len(f.nodes))
 		f.expectOutOfSpace(true)

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/clock"
+)
+
+func TestLookupsGetAQuarterOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, startedAt := NewLookupBudget(1), time.Now()
+		for range 1000 {
+			require.NoError(t, budget.RunLookup(t.Context(), func() { time.Sleep(time.Millisecond) }))
+		}
+		require.InDelta(t, 4*time.Second, time.Since(startedAt), float64(5*checkBurst))
+	})
+}
+
+// distantBackend answers each look-up after latency.
+type distantBackend struct {
+	Backend
+	latency time.Duration
+}
+
+func (b distantBackend) FindNonceUse(ctx context.Context, _ chain.NonceKey) (chain.NonceUse, error) {
+	clock.Sleep(ctx, b.latency)
+	return chain.NonceUse{Outcome: chain.Accepted}, ctx.Err()
+}
+
+func TestLookupsOfABatchTimeOutOnlyWithoutProgress(t *testing.T) {
+	for latency, expectedErr := range map[time.Duration]error{140 * time.Millisecond: nil, time.Hour: context.DeadlineExceeded} {
+		synctest.Test(t, func(t *testing.T) {
+			server := &Server{backend: distantBackend{latency: latency}, waiters: newWaiterTable(maxWaiters), lookups: newConcurrencyLimit("look-ups", maxLookups, 0)}
+			u := &submitter{server: server, target: newSubscriber(), ctx: context.WithValue(t.Context(), connectionKey{}, &connection{slot: &slot{}})}
+			batch, startedAt := make([]*waiter, maxBatchSize), time.Now()
+			for index := range batch {
+				batch[index] = newWaiter(1, uint64(index))
+				batch[index].receivedAt = startedAt
+			}
+			u.startLookups(server.waiters.addWaiters(u.target, batch))
+			u.workers.Wait()
+			for _, w := range batch {
+				require.True(t, w.isAnswered)
+				require.ErrorIs(t, w.err, expectedErr)
+			}
+			require.Equal(t, expectedErr == nil, time.Since(startedAt) > lookupTimeout)
+		})
+	}
+}
