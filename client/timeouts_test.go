@@ -279,10 +279,7 @@ func TestTransfersLeaveAPreferredSiteThatIsCutOff(t *testing.T) {
 		peer.reportedHealth = HealthStalled
 	}
 	s.advance(time.Second)
-	s.finish(0)
-	lateCount := len(slices.DeleteFunc(slices.Clone(s.records), func(r *record) bool { return r.latency <= promisedLatency }))
-	require.Less(t, lateCount, len(s.records)/100)
-	require.Less(t, s.finish(0), 4*time.Second)
+	require.Less(t, s.finish(0), promisedLatency)
 
 	for _, peer := range localPeers {
 		peer.isCutOff, peer.reportedHealth = false, HealthServing

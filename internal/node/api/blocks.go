@@ -114,7 +114,8 @@ func parseBlockRange(query url.Values) (blocks blockRange, err error) {
 
 // streamBlocks serves GET /v1/blocks. An error after the response has begun is its last line.
 func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request) error {
-	ctx := request.Context()
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
 	blocks, err := parseBlockRange(request.URL.Query())
 	if err != nil {
 		return err
@@ -122,7 +123,10 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 	if _, err := s.admitRead(ctx, blocks.minHeight); err != nil {
 		return err
 	}
-	held, err := s.blockStreams.acquire(ctx)
+	held, err := s.blockStreams.acquireWeighted(ctx, 1, func() {
+		getConnection(ctx).slot.evict()
+		cancel() // net/http does not notice the closed connection if the client has sent further bytes.
+	})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -124,9 +125,13 @@ func TestUnreadAnswersMakeWayForABatch(t *testing.T) {
 func TestFollowersOfADistantHeightMakeWayForAnother(t *testing.T) {
 	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
 		for range maxBlockStreams + 1 {
-			statusLine, err := bufio.NewReader(p.writeRequest("GET /v1/blocks?from=1000000 HTTP/1.1\r\nHost: node\r\n\r\n")).ReadString('\n')
+			connection := p.writeRequest("GET /v1/blocks?from=1000000 HTTP/1.1\r\nHost: node\r\n\r\n")
+			statusLine, err := bufio.NewReader(connection).ReadString('\n')
 			require.NoError(t, err)
 			require.Contains(t, statusLine, "200 OK")
+			// After further input, net/http no longer notices that the connection is closed.
+			_, err = io.WriteString(connection, "\n")
+			require.NoError(t, errors.Join(err, connection.Close()))
 		}
 	})
 }
