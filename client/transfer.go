@@ -95,7 +95,7 @@ const (
 	StatusAccepted = "accepted"
 	// StatusRejected is final and durable: the money will never move. Result.Reason says why.
 	StatusRejected = "rejected"
-	// StatusPruned means that the nonce is settled, and that no node stores the outcome any more.
+	// StatusPruned means that the nonce is settled, and that the network no longer keeps the outcome.
 	StatusPruned = "pruned"
 	// StatusRefused means that this submission will never have an effect. It says nothing about
 	// other submissions of the same transfer. Result.Reason is an error code. It appears only in a

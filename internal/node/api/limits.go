@@ -57,7 +57,7 @@ const (
 	shutdownTimeout = 500 * time.Millisecond
 	// queueTimeout bounds the wait for a concurrencyLimit and for min_height.
 	queueTimeout = 2 * time.Second
-	// lookupTimeout bounds the time from a request to the end of its nonce look-up.
+	// lookupTimeout bounds the time from a request to the end of its first nonce look-up, and from each to the next.
 	lookupTimeout = 4 * time.Second
 	// A full concurrencyLimit evicts a connection, a transfer stream or another request once it has
 	// waited this long for its client.
