@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -53,4 +55,15 @@ func (n *testNetwork) waitForUnmanagedVoters(expectedCount int, minHeight uint64
 		}
 		return nil
 	})
+}
+
+func TestRecoverAsksNodesThatTheirHostHasLost(t *testing.T) {
+	n := startNetwork(t, 3, shortSchedule)
+	n.waitForBlocks("n0", 1)
+	for _, name := range []string{"n1", "n2"} {
+		recordPath := filepath.Join(n.directory, "nodes", name, "record.json")
+		require.NoError(t, os.Rename(recordPath, recordPath+".hidden"))
+		defer func() { require.NoError(t, os.Rename(recordPath+".hidden", recordPath)) }()
+	}
+	n.startCommand("recover --yes --force").expectExit(1, "a quorum may still be running")
 }
