@@ -80,6 +80,12 @@ func (s *session) waitWhileDiverged(ctx context.Context, verdict *lineage.Verdic
 	return lineage.RemoveVerdict(n.config.DataDirectory)
 }
 
+// lacksEpoch reports whether the node has replayed its log without reaching epoch.
+func (n *Node) lacksEpoch(epoch uint32) bool {
+	head := n.health.getReport().head
+	return !head.BlockID.IsZero() && head.Epoch < epoch
+}
+
 // checkChainIsServable keeps peers from copying blocks that are not, or may not be, in the network's chain.
 func (n *Node) checkChainIsServable() error {
 	report, epoch := n.health.getReport(), n.epochs.GetRecord().Epoch

@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	peerFileName    = "peers"
 	archiveFileName = "archives"
 )
 
@@ -52,7 +51,7 @@ func (n *Node) runSession(ctx context.Context) error {
 			APIURL: n.apiURL, Archive: n.isArchive(), Release: n.config.Release,
 		},
 		ListenAddress: n.config.PeerAddress, BootstrapAddresses: n.config.BootstrapAddresses,
-		PeerFile: filepath.Join(n.config.DataDirectory, peerFileName), EmulatedRoundTrips: n.config.GetEmulatedRoundTrips(),
+		PeerFile: filepath.Join(n.config.DataDirectory, nodeconfig.PeerFileName), EmulatedRoundTrips: n.config.GetEmulatedRoundTrips(),
 		ReceiveInterval: n.config.GetReceiveInterval(), GetRoster: n.getCurrentRoster, Logger: n.logger,
 	})
 	if err != nil {
@@ -66,7 +65,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	n.currentSession.Store(s)
 	s.applyControl()
 	statesync.ServeChain(network, n.storage, n.checkChainIsServable, s.getCoverage)
-	statesync.ServeEpochs(network, n.epochs)
+	statesync.ServeEpochs(network, n.epochs, n.lacksEpoch)
 	n.logger.Info("node started", "validator_id", self.ID, "site", self.Site, "release", n.config.Release,
 		"peer_address", network.GetSelf().Address, "api_url", n.apiURL, "archive", n.isArchive())
 

@@ -21,6 +21,9 @@ const DefaultBackfillMiBPerSecond = 16
 // DefaultReceiveIntervalMs trades latency for CPU. journal/cpu.md compares other values.
 const DefaultReceiveIntervalMs = 5
 
+// PeerFileName is the cache of the address book, in the data directory.
+const PeerFileName = "peers"
+
 // Config is the configuration of one validator process. `snownet node --config FILE` reads it as
 // JSON, and each field also has a flag.
 type Config struct {

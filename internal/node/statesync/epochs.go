@@ -24,9 +24,13 @@ type epochsReply struct {
 }
 
 // ServeEpochs tells peers what epochs holds. That is true on any chain, so a diverged node answers too.
-func ServeEpochs(network Network, epochs *lineage.File) {
+// While lacksEpoch holds, the reply leaves out Record.Epoch, whose recovery may have been abandoned.
+func ServeEpochs(network Network, epochs *lineage.File, lacksEpoch func(epoch uint32) bool) {
 	handleJSON(server{network: network, checkServable: func() error { return nil }}, methodEpochs, func(chain.ValidatorID, struct{}) (epochsReply, error) {
 		record := epochs.GetRecord()
+		if lacksEpoch(record.Epoch) {
+			record.Epoch = 0
+		}
 		return epochsReply{record.Epoch, record.Starts}, nil
 	})
 }

@@ -109,7 +109,7 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	peer.pruner = NewPruner(peer.client, storage)
 	epochs, err := lineage.Open(n.t.TempDir(), peer.Name, chain.Hash{})
 	require.NoError(n.t, err)
-	ServeEpochs(peer, epochs)
+	ServeEpochs(peer, epochs, func(uint32) bool { return false })
 	peer.syncer = NewSyncer(peer.client, storage, epochs, testParameters, checkTestSnapshot, slog.New(slog.DiscardHandler))
 	peer.head = Head{last, c.blocks[last].ID, c.blocks[last].Epoch}
 	for _, block := range c.blocks[first : last+1] {

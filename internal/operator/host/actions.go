@@ -136,6 +136,10 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if genesisHash, err := l.GetGenesisHash(); err == nil && !genesisHash.IsZero() && genesisHash != config.GenesisHash {
 		return fmt.Errorf("%s belongs to another network (genesis %.16s): move it away, and 'snownet up' creates the node again", current.directory, config.GenesisHash)
 	}
+	// The file is for the first start, and for Supervise's repetitions of it. Later it may be gone or off the chain.
+	if current.Process.PID != 0 && request.Action != "" {
+		config.SnapshotFile = ""
+	}
 	l.assignAddresses(current, &config, request.AdvertiseHost)
 	if len(request.BootstrapAddresses) > 0 {
 		config.BootstrapAddresses = slices.DeleteFunc(slices.Clone(request.BootstrapAddresses), func(address string) bool { return address == current.PeerAddress })

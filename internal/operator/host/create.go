@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
@@ -107,6 +108,9 @@ func (l *Local) writeConfig(current *record, config nodeconfig.Config) error {
 	config.Release, config.Archive = current.Release, current.Archive
 	config.DataDirectory, config.GenesisDirectory = current.DataDirectory, l.getPath(GenesisDirectoryName)
 	config.CredentialFile = l.options.CredentialFile
+	if config.SnapshotFile != "" {
+		config.SnapshotFile = l.getPath(snapshotsDirectoryName, filepath.Base(config.SnapshotFile))
+	}
 	config.ControlFile, config.LogFile = current.getPath(controlFileName), current.getPath(logFileName)
 	return statefile.WriteJSONReserved(current.getPath(configFileName), config)
 }

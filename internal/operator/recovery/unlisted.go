@@ -10,6 +10,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -34,7 +35,7 @@ var peersTask = host.Task[string, []p2p.Peer]{Name: "recovery-peers", Run: func(
 	if err := errors.Join(hashErr, directoryErr); err != nil {
 		return nil, err
 	}
-	return p2p.ReadPeerFile(filepath.Join(dataDirectory, "peers"), genesisHash)
+	return p2p.ReadPeerFile(filepath.Join(dataDirectory, nodeconfig.PeerFileName), genesisHash)
 }}
 
 // addUnmanagedNodes probes those of nodes that g lacks, and adds them. It adds one that does not answer
