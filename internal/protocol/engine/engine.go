@@ -40,6 +40,8 @@ type Config struct {
 	ClockOrigin time.Time
 	// RootHeader is the header of the block at the state's height, or nil if the node does not store it.
 	RootHeader *chain.Header
+	// IsDiskUnverified says that the machine shows signs of a restore or of damage, which may have cost votes.
+	IsDiskUnverified bool
 }
 
 // Engine is one validator. It passes inputs to its parts, and the effects of one part to the others.
@@ -73,6 +75,9 @@ func New(config Config, state *execution.State) *Engine {
 	e.chain.SetRootHeader(config.RootHeader)
 	e.peers = peers.New(e.step, e.chain)
 	e.gates = readiness.New(e.step, e.chain, e.peers)
+	if config.IsDiskUnverified {
+		e.gates.SetDiskUnverified()
+	}
 	e.fetcher = fetch.New(e.step, e.chain, e.peers)
 	e.aggregator = aggregate.New(e.step, e.chain, e.peers)
 	e.poller = poll.New(e.step, e.chain, e.peers, e.gates, e.fetcher)
@@ -147,7 +152,7 @@ func (e *Engine) setTime(now time.Duration) {
 				e.fetcher.NoteLongPause()
 			}
 		}
-		e.peers.UpdateLiveness(e.gates.IsFit() && e.membership.GetMode() != membership.ShuttingDown)
+		e.peers.UpdateLiveness(e.gates.IsFit() && e.gates.ReceivesAnswers() && e.membership.GetMode() != membership.ShuttingDown)
 		e.peers.Refresh()
 		e.membership.RequestChange()
 	}

@@ -39,6 +39,13 @@ func (e *Engine) ImportAccepted(now time.Duration, blocks []*chain.Block) error 
 	return e.chain.ImportAccepted(blocks)
 }
 
+// SetRosterUnverified says why the stored roster may be obsolete, or with "" that the driver has compared it
+// with the peers outside it. Meanwhile, members that are all starting cannot confirm each other's disks.
+func (e *Engine) SetRosterUnverified(reason string) { e.gates.SetRosterUnverified(reason) }
+
+// IsDiskUnverified returns what the driver stores for the next Config.IsDiskUnverified.
+func (e *Engine) IsDiskUnverified() bool { return e.gates.IsDiskUnverified() }
+
 // BeginDrain makes the node finish its transfers and leave the roster. Status.CanExit reports the end.
 func (e *Engine) BeginDrain(now time.Duration) {
 	e.setTime(now)

@@ -16,9 +16,10 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 	case message.KindQuery:
 		// A query from an earlier epoch is answered too, which tells its sender of this one.
 		e.query.Read(&reader)
-		if heartbeats := reader.ReadRest(); e.admitPacket(&reader, max(epoch, e.step.Epoch)) {
+		if heartbeats := reader.ReadRest(); e.admitPacket(from, &reader, max(epoch, e.step.Epoch)) {
 			if epoch == e.step.Epoch {
 				e.peers.NotePeer(from, e.query.Sequence, heartbeats)
+				e.gates.NoteQuery(from, &e.query)
 			} else {
 				e.query.Branch.Stances = e.query.Branch.Stances[:0]
 			}
@@ -26,12 +27,15 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 		}
 	case message.KindAnswer:
 		e.answer.Read(&reader)
-		if heartbeats := reader.ReadRest(); e.admitPacket(&reader, epoch) {
+		if askedAt, isOwn := e.step.GetStampTime(e.answer.Round); isOwn && epoch == e.step.Epoch {
+			e.gates.RetractEpoch(from, askedAt)
+		}
+		if heartbeats := reader.ReadRest(); e.admitPacket(from, &reader, epoch) {
 			e.peers.NotePeer(from, e.answer.Sequence, heartbeats)
 			e.poller.ReceiveAnswer(from, &e.answer)
 		}
 	case message.KindBackers:
-		if backers := message.ReadBackers(&reader); e.admitPacket(&reader, epoch) {
+		if backers := message.ReadBackers(&reader); e.admitPacket(from, &reader, epoch) {
 			e.aggregator.ReceiveBackers(from, &backers)
 		}
 	case message.KindTransfers:
@@ -39,23 +43,23 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 		if err := e.chain.GetState().CheckAccounts(batch.Transfers); err != nil {
 			reader.Fail("%w", err)
 		}
-		if e.admitPacket(&reader, epoch) {
+		if e.admitPacket(from, &reader, epoch) {
 			e.forwarder.ReceiveTransfers(from, &batch)
 		}
 	case message.KindOffer:
-		if offer := message.ReadOffer(&reader); e.admitPacket(&reader, epoch) {
+		if offer := message.ReadOffer(&reader); e.admitPacket(from, &reader, epoch) {
 			e.proposer.ReceiveOffer(from, offer)
 		}
 	case message.KindAck:
-		if ack := message.ReadAck(&reader); e.admitPacket(&reader, epoch) {
+		if ack := message.ReadAck(&reader); e.admitPacket(from, &reader, epoch) {
 			e.receiveAck(from, ack)
 		}
 	case message.KindFetch:
-		if id := reader.ReadHash(); e.admitPacket(&reader, epoch) {
+		if id := reader.ReadHash(); e.admitPacket(from, &reader, epoch) {
 			e.fetcher.ServeFetch(from, id)
 		}
 	case message.KindChange:
-		if change := chain.ReadRosterChange(&reader); e.admitPacket(&reader, epoch) {
+		if change := chain.ReadRosterChange(&reader); e.admitPacket(from, &reader, epoch) {
 			e.membership.ReceiveChange(change)
 		}
 	default:
@@ -64,12 +68,12 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 }
 
 // admitPacket reports whether a fully read packet is well formed and should be acted on.
-func (e *Engine) admitPacket(reader *wire.Reader, epoch uint32) bool {
+func (e *Engine) admitPacket(from chain.ValidatorID, reader *wire.Reader, epoch uint32) bool {
 	if reader.Finish() != nil {
 		e.step.Counters.MalformedPackets++
 		return false
 	}
-	e.gates.NoteEpoch(epoch)
+	e.gates.NoteEpoch(from, epoch)
 	// Peers in an epoch that a recovery has ended may offer blocks that it dropped.
 	_, networkEpoch := e.gates.GetNetworkHead()
 	return epoch == e.step.Epoch && epoch >= networkEpoch && !e.gates.IsHalted()
@@ -106,7 +110,7 @@ func (e *Engine) ReceiveMessage(now time.Duration, from chain.ValidatorID, paylo
 func (e *Engine) ReceiveBlock(now time.Duration, from chain.ValidatorID, encodedPrefix []byte, block *chain.Block) {
 	e.setTime(now)
 	reader := wire.NewReader(encodedPrefix)
-	if prefix := message.ReadBlockPrefix(&reader); e.admitPacket(&reader, block.Epoch) {
+	if prefix := message.ReadBlockPrefix(&reader); e.admitPacket(from, &reader, block.Epoch) {
 		if e.gates.AwaitsFreshAnswer() {
 			// The block may have waited out a pause in the socket. Its sender reassigns what is not acknowledged.
 			prefix = message.BlockPrefix{}

@@ -38,7 +38,7 @@ type Status struct {
 	Voting bool
 	// NeedsSync asks the driver to fetch accepted blocks for ImportAccepted, or a newer snapshot.
 	NeedsSync bool
-	// NeedsNewKey reports that peers remember votes which the log lacks. The driver must replace
+	// NeedsNewKey reports that a quorum remembers votes which the log lacks. The driver must replace
 	// the ValidatorID and start a new Engine.
 	NeedsNewKey bool
 	// CanExit reports that a BeginDrain or BeginShutdown has finished.
@@ -46,7 +46,7 @@ type Status struct {
 
 	// DurableHeight is the height that clients may hear of. DecidedHeight may be ahead of it.
 	DurableHeight, DecidedHeight uint64
-	// NetworkHeight is the greatest accepted height that a peer has reported.
+	// NetworkHeight is the greatest accepted height that a peer reports and the others do not refute.
 	NetworkHeight uint64
 	// Lag is how long ago a peer first reported a height that is not yet durable here.
 	Lag time.Duration
@@ -128,6 +128,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 // judgeHealth returns the most fundamental problem, so that a cause hides its symptoms.
 func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string) {
 	_, networkEpoch := e.gates.GetNetworkHead()
+	diskWait := e.gates.DescribeDiskWait()
 	switch idleTime, syncDelay := now-e.gates.GetLastProgressAt(), e.chain.GetSyncDelay(now); {
 	case e.chain.GetDivergence() != nil:
 		return Diverged, e.chain.GetDivergence().Error()
@@ -141,6 +142,10 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 		return Draining, "shutting down"
 	case syncDelay >= readiness.MaxSyncDelay:
 		return Lagging, fmt.Sprintf("a write has waited %s for the disk", syncDelay.Round(time.Second))
+	case diskWait != "" && idleTime > stallTimeout:
+		return Stalled, diskWait
+	case diskWait != "" && !status.ServesReads:
+		return CatchingUp, diskWait
 	case !status.ServesReads && status.NetworkHeight > status.DurableHeight:
 		return CatchingUp, fmt.Sprintf("%d blocks behind its peers", status.NetworkHeight-status.DurableHeight)
 	case status.Disagreement != nil:
@@ -159,6 +164,8 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 		return Lagging, fmt.Sprintf("no peer has acknowledged its clients' transfers for %s", e.forwarder.GetUnackedTime(now).Round(100*time.Millisecond))
 	case e.peers.GetLossShare() > maxLossShare:
 		return Lagging, fmt.Sprintf("%.0f%% of its queries get no answer in time", 100*e.peers.GetLossShare())
+	case diskWait != "":
+		return Joining, diskWait
 	case !status.Member:
 		return Joining, "serves clients, and does not count in a quorum yet"
 	default:

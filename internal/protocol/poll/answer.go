@@ -6,7 +6,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/message"
-	"rowena.example/snownet/internal/protocol/readiness"
 )
 
 const (
@@ -22,7 +21,7 @@ type heldQuery struct {
 	receivedAt        time.Duration
 }
 
-// ReceiveQuery answers as soon as the query's condition holds. Under sampled evidence the node acts on
+// ReceiveQuery answers as soon as the query's condition holds. Under sampled evidence a voting node acts on
 // nothing in a query, so being sampled cannot change what it backs.
 func (p *Poller) ReceiveQuery(from chain.ValidatorID, query *message.Query) {
 	if p.step.Parameters.Evidence == chain.CountedEvidence {
@@ -56,7 +55,7 @@ func (p *Poller) answerQuery(held heldQuery) {
 func (p *Poller) buildAnswer(round, fromHeight uint64) message.Answer {
 	return message.Answer{
 		Round: round, Sequence: p.chain.GetSequence(), Branch: p.buildBranch(fromHeight),
-		Report: p.chain.BuildReport(p.gates.GetPhase() > readiness.CheckingDisk),
+		Report: p.chain.BuildReport(p.gates.IsDiskChecked()),
 	}
 }
 

@@ -49,11 +49,11 @@ type Poller struct {
 	fetcher *fetch.Fetcher
 
 	// open is bounded by the query rate, since every round has a deadline.
-	open        []*round
-	held        []heldQuery
-	schedule    schedule
-	lastProbeAt time.Duration
-	stances     []snow.Stance
+	open                       []*round
+	held                       []heldQuery
+	schedule                   schedule
+	lastProbeAt, lastRecheckAt time.Duration
+	stances                    []snow.Stance
 }
 
 // New returns a Poller without rounds.
@@ -84,7 +84,7 @@ func (p *Poller) sendRound(r *round) {
 		slots, p.lastProbeAt = slices.Concat(slots, p.peers.DrawSuspect()), now
 	}
 	p.schedule.budget.spend(len(slots))
-	query := message.Query{Round: r.stamp, Sequence: p.chain.GetSequence(), FromHeight: p.chain.GetRoot().Height + 1, Awaited: r.awaited}
+	query := p.buildQuery(r.stamp, r.awaited)
 	if p.step.Parameters.Evidence == chain.CountedEvidence {
 		query.Branch = p.buildBranch(p.chain.GetState().Height + 1)
 	}
@@ -99,6 +99,24 @@ func (p *Poller) sendRound(r *round) {
 		if len(r.slots) == 1 {
 			p.step.WakeAt(now) // The round is complete.
 		}
+	}
+}
+
+func (p *Poller) buildQuery(stamp uint64, awaited message.Condition) message.Query {
+	return message.Query{Round: stamp, Sequence: p.chain.GetSequence(), FromHeight: p.chain.GetRoot().Height + 1, Awaited: awaited}
+}
+
+// recheckClaimant queries, outside any round, a peer whose claim holds the node back, so that it can retract the claim.
+func (p *Poller) recheckClaimant() {
+	if p.step.Now-p.lastRecheckAt < readiness.RecheckInterval || !p.schedule.budget.has(1) {
+		return
+	}
+	if id, found := p.gates.DrawClaimant(); found {
+		p.lastRecheckAt = p.step.Now
+		p.schedule.budget.spend(1)
+		p.step.Counters.Queries++
+		query := p.buildQuery(p.step.NewStamp(), message.Condition{})
+		p.sendWithHeartbeats(id, message.KindQuery, query.AppendEncoded)
 	}
 }
 
@@ -122,7 +140,7 @@ func (p *Poller) ReceiveAnswer(from chain.ValidatorID, answer *message.Answer) {
 	}
 	p.gates.NoteAnswer(from, askedAt, answer)
 	if from != p.step.Self.ID {
-		p.peers.NoteRoundTrip(p.step.Now-askedAt-answer.HeldTime, p.peers.IsLocal(from))
+		p.peers.NoteRoundTrip(max(p.step.Now-askedAt-answer.HeldTime, 0), p.peers.IsLocal(from))
 	}
 	slot, isMember := p.observeBranch(from, &answer.Branch)
 	index := slices.IndexFunc(p.open, func(r *round) bool { return r.stamp == answer.Round })

@@ -81,8 +81,8 @@ func TestQueryIsHeldUntilTheLockIsDurableOrItsTimeIsUp(t *testing.T) {
 func TestAnswerToAnotherProcessIsIgnored(t *testing.T) {
 	v, poller := newPoller(t, 9)
 	stamp := v.NewStamp()
-	poller.ReceiveAnswer(1, &message.Answer{Round: stamp + 1<<50, HeardSequence: 1})
-	require.False(t, v.Gates.IsHalted())
-	poller.ReceiveAnswer(1, &message.Answer{Round: stamp, HeardSequence: 1})
-	require.True(t, v.Gates.IsHalted())
+	poller.ReceiveAnswer(99, &message.Answer{Round: stamp + 1<<50, HeardSequence: 1})
+	require.False(t, v.Gates.IsDiskUnverified())
+	poller.ReceiveAnswer(99, &message.Answer{Round: stamp, HeardSequence: 1})
+	require.True(t, v.Gates.IsDiskUnverified())
 }

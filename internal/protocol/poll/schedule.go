@@ -120,6 +120,7 @@ func (p *Poller) shouldGossip() bool {
 
 // StartRounds starts the rounds that are due. hasWork says that another part waits for a new block.
 func (p *Poller) StartRounds(hasWork bool) {
+	p.recheckClaimant()
 	s := &p.schedule
 	s.contests = p.chain.AppendContests(s.contests[:0])
 	hasWork = hasWork || len(p.chain.ListUndecided()) > 0 || p.fetcher.HasMissingBlocks() || !p.peers.HasQuorum()

@@ -3,15 +3,13 @@
 package readiness
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/peers"
-	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
@@ -24,10 +22,8 @@ const (
 	PauseThreshold      = 1500 * time.Millisecond
 	// MaxSyncDelay is how long a write may wait for the disk before the node stops voting.
 	MaxSyncDelay = time.Second
-	// In a roster of at least minRosterWithSlack, diskWitnessCount peers get the chance to expose an old disk.
-	minRosterWithSlack, diskWitnessCount = int(1 / chain.ForgetfulShare), 11
-	// maxHeightMarks caps Gates.heightMarks. Past it, newer heights are not marked.
-	maxHeightMarks = 64
+	// maxAnswerGap is three idle rounds. A node that gets no answer for longer cannot answer queries either.
+	maxAnswerGap = 3 * MaxStepGap
 )
 
 // Phase is the gate that the node has to pass next.
@@ -41,12 +37,6 @@ const (
 	Ready
 )
 
-// heightMark says when a peer first reported an accepted height.
-type heightMark struct {
-	height uint64
-	at     time.Duration
-}
-
 // Gates tracks the node's Phase, and how far the network is ahead of it.
 type Gates struct {
 	step  *step.Context
@@ -55,8 +45,6 @@ type Gates struct {
 
 	phase                     Phase
 	startedAt, lastProgressAt time.Duration
-	// witnesses holds the members that have answered, in CheckingDisk.
-	witnesses snow.Set
 	// votingHeight is the chain that FetchingChain waits for.
 	votingHeight uint64
 	reports      progressReports
@@ -66,12 +54,20 @@ type Gates struct {
 	// awaitsFreshAnswer says that no peer has answered a query sent since resumedAt, the end of a pause.
 	awaitsFreshAnswer bool
 	resumedAt         time.Duration
+	// lastAnswerAt is when a peer last answered.
+	lastAnswerAt time.Duration
 
-	networkHeight uint64
-	networkEpoch  uint32
+	// heightClaims and epochClaims have the peers that report more than the durable state's.
+	heightClaims, epochClaims claimList
+	recentReports             []recentReport
+	// requiredEpoch is from the driver, so no peer retracts it.
+	requiredEpoch uint32
 	// heightMarks has the reported heights above the durable one, lowest first.
 	heightMarks []heightMark
-	needsNewKey bool
+
+	disk                          diskEvidence
+	isDiskUnverified, needsNewKey bool
+	unverifiedRosterReason        string
 }
 
 // New returns closed Gates. Call Reset before anything else.
@@ -84,8 +80,10 @@ func (g *Gates) Reset() {
 	now := g.step.Now
 	*g = Gates{
 		step: g.step, chain: g.chain, peers: g.peers, startedAt: now, lastProgressAt: now, reports: progressReports{since: now},
-		keepsReports: g.keepsReports, networkEpoch: g.networkEpoch, needsNewKey: g.needsNewKey,
+		keepsReports: g.keepsReports, epochClaims: g.epochClaims, requiredEpoch: g.requiredEpoch, needsNewKey: g.needsNewKey,
+		isDiskUnverified: g.isDiskUnverified, unverifiedRosterReason: g.unverifiedRosterReason,
 	}
+	g.epochClaims.dropUpTo(uint64(g.step.Epoch))
 }
 
 // GetPhase returns the gate that the node has to pass next.
@@ -105,33 +103,12 @@ func (g *Gates) GetRunningTime(now time.Duration) time.Duration {
 	return now - g.resumedAt
 }
 
-// GetNetworkHead returns the greatest accepted height and epoch that a peer has reported.
-func (g *Gates) GetNetworkHead() (height uint64, epoch uint32) {
-	return g.networkHeight, g.networkEpoch
-}
-
-// GetLag returns how long before now a peer first reported a height that is not yet durable here.
-func (g *Gates) GetLag(now time.Duration) time.Duration {
-	if len(g.heightMarks) == 0 {
-		return 0
-	}
-	return now - g.heightMarks[0].at
-}
-
-// NeedsNewKey reports whether peers remember votes that the log lacks.
-func (g *Gates) NeedsNewKey() bool { return g.needsNewKey }
-
 // IsHalted reports whether the engine has stopped taking part for good.
 func (g *Gates) IsHalted() bool { return g.chain.GetDivergence() != nil || g.needsNewKey }
 
-// IsFarBehind reports whether polls alone cannot bring the node up to date.
-func (g *Gates) IsFarBehind() bool {
-	return g.networkHeight > g.chain.GetHorizon() || g.networkEpoch > g.step.Epoch
-}
-
 // CanVote reports whether the node votes at the heights at which it is a member.
 func (g *Gates) CanVote() bool {
-	return g.phase >= ConfirmingHeight && !g.IsFarBehind() && g.chain.GetSyncDelay(g.step.Now) < MaxSyncDelay
+	return g.IsDiskChecked() && !g.IsFarBehind() && g.chain.GetSyncDelay(g.step.Now) < MaxSyncDelay
 }
 
 // AwaitsFreshAnswer reports whether what the node knows of its peers may predate a pause.
@@ -140,8 +117,11 @@ func (g *Gates) AwaitsFreshAnswer() bool { return g.awaitsFreshAnswer }
 // IsFit reports whether the node can vote and holds every block that its peers have accepted, as far
 // as it can tell. Until then its votes would be missing from their rounds, and its proposals stale.
 func (g *Gates) IsFit() bool {
-	return g.CanVote() && !g.awaitsFreshAnswer && g.chain.GetTip().Height >= g.networkHeight
+	return g.CanVote() && !g.awaitsFreshAnswer && g.chain.GetTip().Height >= g.getNetworkHeight()
 }
+
+// ReceivesAnswers reports whether a peer has answered within maxAnswerGap.
+func (g *Gates) ReceivesAnswers() bool { return g.step.Now-g.lastAnswerAt <= maxAnswerGap }
 
 // closeReadGate makes the node prove again, from new answers, that it has caught up.
 func (g *Gates) closeReadGate(now time.Duration) {
@@ -162,42 +142,40 @@ func (g *Gates) NoteInput(now time.Duration) {
 // NoteProgress records that the durable height has moved.
 func (g *Gates) NoteProgress() {
 	g.lastProgressAt, g.reports.hasChanged = g.step.Now, true
-	g.heightMarks = slices.DeleteFunc(g.heightMarks, func(mark heightMark) bool { return mark.height <= g.chain.GetState().Height })
+	g.pruneHeightClaims()
 }
 
-// NoteEpoch records the epoch of a peer's packet.
-func (g *Gates) NoteEpoch(epoch uint32) { g.networkEpoch = max(g.networkEpoch, epoch) }
-
-// NoteAnswer records what an answer says about its sender's progress and about this node's disk.
+// NoteAnswer records what an answer of this epoch says about its sender's progress and about this node's disk.
 func (g *Gates) NoteAnswer(from chain.ValidatorID, askedAt time.Duration, answer *message.Answer) {
-	// Peers hear only of synced votes, so an intact disk is never behind them.
-	g.needsNewKey = g.needsNewKey || answer.HeardSequence > g.chain.GetSequence()
-	if askedAt >= g.resumedAt && (from != g.step.Self.ID || g.peers.GetSpan().Size == 1) {
-		g.awaitsFreshAnswer = false
+	if from != g.step.Self.ID || g.peers.GetSpan().Size == 1 {
+		g.lastAnswerAt, g.awaitsFreshAnswer = g.step.Now, g.awaitsFreshAnswer && askedAt < g.resumedAt
 	}
-	if answer.AcceptedHeight > g.networkHeight {
-		g.networkHeight = answer.AcceptedHeight
-		if g.networkHeight > g.chain.GetState().Height && len(g.heightMarks) < maxHeightMarks {
-			g.heightMarks = append(g.heightMarks, heightMark{g.networkHeight, g.step.Now})
+	if slot, found := g.peers.GetRoster().FindSlot(from); found {
+		if g.phase == CheckingDisk {
+			g.noteWitness(slot, answer.Report)
+		}
+		if g.NeedsReports() {
+			g.reports.addReport(slot, askedAt, answer.Report)
+		}
+		if g.isActiveMember(slot) {
+			g.noteRecentReport(from, askedAt, answer.Report)
 		}
 	}
-	if slot, found := g.peers.GetRoster().FindSlot(from); found && g.NeedsReports() {
-		g.witnesses.Add(slot)
-		g.reports.addReport(slot, askedAt, answer.Report)
-	}
+	g.noteHeardSequence(from, askedAt, answer.HeardSequence)
+	g.noteHeightClaim(from, askedAt, answer.AcceptedHeight)
 }
 
 // Update passes the gates that it can. It reports whether HasQuorumReporting may have a new result.
 func (g *Gates) Update() (hasNewReports bool) {
-	if g.phase == CheckingDisk && g.hasEnoughWitnesses() {
-		g.phase, g.votingHeight = FetchingChain, g.networkHeight
+	if g.phase == CheckingDisk {
+		g.updateDiskGate()
 	}
 	if g.IsFarBehind() {
 		g.closeReadGate(g.step.Now)
 		return false
 	}
-	if g.phase == FetchingChain && g.chain.GetTip().Height >= g.votingHeight {
-		g.phase, g.reports.hasChanged = ConfirmingHeight, true
+	if g.phase == FetchingChain && g.holdsWitnessedChain() {
+		g.phase, g.reports.hasChanged, g.isDiskUnverified = ConfirmingHeight, true, false
 		g.chain.MarkDirty()
 		g.step.WakeAt(g.step.Now)
 	}
@@ -209,21 +187,8 @@ func (g *Gates) Update() (hasNewReports bool) {
 	isResultConfirmed := height == 0 || g.chain.GetState().Rules != chain.Rules1
 	if hasNewReports && g.phase == ConfirmingHeight && isResultConfirmed && g.HasQuorumReporting(func(peer message.Report) bool { return peer.GreatestHeight <= height }) {
 		g.phase, g.reports = Ready, progressReports{since: g.step.Now}
+		// No earlier process had accepted more, and none votes above its horizon.
+		g.disk.lastVotedHeight = cmp.Or(g.disk.lastVotedHeight, g.chain.GetHorizon())
 	}
 	return hasNewReports
-}
-
-// hasEnoughWitnesses reports whether enough peers have had the chance to expose an old disk. In a
-// roster too small for the slack, that is a quorum and every unsuspected member.
-func (g *Gates) hasEnoughWitnesses() bool {
-	members, size := g.peers.GetRoster(), g.peers.GetSpan().Size
-	if size >= minRosterWithSlack {
-		return g.witnesses.Count() >= min(size/2+1, diskWitnessCount)
-	}
-	for slot := range roster.Slot(members.SlotCount()) {
-		if g.peers.IsLive(slot) && !g.witnesses.Contains(slot) && members.GetMember(slot).IsActive(g.chain.GetRoot().Height+1) {
-			return false
-		}
-	}
-	return g.witnesses.Count() >= snow.GetQuorumSize(g.step.Parameters.Theta, size)
 }

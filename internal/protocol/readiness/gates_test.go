@@ -51,9 +51,16 @@ func TestNodeThatIsBehindDoesNotVote(t *testing.T) {
 	require.False(t, v.Gates.CanVote())
 }
 
-func TestPeerThatRemembersMoreVotesHaltsTheNode(t *testing.T) {
+func TestPeerThatRemembersMoreVotesStopsVotingAndAQuorumHaltsTheNode(t *testing.T) {
 	v := parttest.New(t, 6)
-	answer(v, 1, v.Now, message.Answer{HeardSequence: 1})
+	v.Gates.NoteAnswer(1, v.Now, &message.Answer{HeardSequence: 1})
+	answerFrom(v, current, 2, 3, 4, 5, 6)
+	require.False(t, v.Gates.CanVote() || v.Gates.IsDiskChecked() || v.Gates.NeedsNewKey())
+	require.True(t, v.Gates.IsDiskUnverified())
+
+	answer(v, 3, v.Now, message.Answer{HeardSequence: 1})
+	require.False(t, v.Gates.NeedsNewKey())
+	answer(v, 4, v.Now, message.Answer{HeardSequence: 1})
 	v.Gates.Reset()
 	require.True(t, v.Gates.NeedsNewKey() && v.Gates.IsHalted())
 }

@@ -15,6 +15,8 @@ type disk struct {
 	syncedCount int
 	// acceptedHeight is the greatest height of a durable AcceptRecord or snapshot.
 	acceptedHeight uint64
+	// isUnverified is the stored engine.Status.IsDiskUnverified.
+	isUnverified bool
 
 	snapshot *execution.State
 }

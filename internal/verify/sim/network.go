@@ -64,6 +64,9 @@ func (n *node) sendDatagram(sent engine.Datagram) {
 	if to == nil || !n.canReach(to) || n.drawLoss(to) || n.dropsPacket(sent.Payload) {
 		return
 	}
+	if n.sickness.rewriteDatagram != nil {
+		n.sickness.rewriteDatagram(sent.Payload)
+	}
 	for isDuplicated := true; isDuplicated; isDuplicated = m.drawChance(c.network.duplication) {
 		m.sendEvent(m.getTime()+n.drawDelay(to), event{node: to, datagram: datagram{n.disk.id, m.copyPayload(sent.Payload)}})
 	}

@@ -102,7 +102,7 @@ func (n *node) start() {
 	state.SetRuleTable(n.release.buildRuleTable())
 	random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	n.process = process{
-		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader}, state),
+		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader, IsDiskUnverified: n.disk.isUnverified}, state),
 		readFloor: c.checker.acknowledgedHeight, startClock: n.readClock(), streamOpenAt: map[*node]time.Duration{},
 		streamArrivalAt: map[*node]time.Duration{},
 	}
@@ -158,6 +158,7 @@ func (n *node) readStatus() {
 func (n *node) supervise() {
 	n.scheduleTask(superviseInterval, n.supervise)
 	var action func()
+	n.disk.isUnverified = n.engine.IsDiskUnverified()
 	switch n.readStatus(); {
 	case n.status.NeedsNewKey:
 		action = n.restartWithNewKey

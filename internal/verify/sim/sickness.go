@@ -16,6 +16,8 @@ type sickness struct {
 	// omittedPercent of the transfers that peers forward to the node never reach its pool. It is always the same ones.
 	omittedPercent int
 	syncDelay      time.Duration
+	// rewriteDatagram, unless it is nil, edits each outgoing datagram in place, like a release with another encoding.
+	rewriteDatagram func(payload []byte)
 }
 
 // cutFromPeers cuts the links between n and the peers that match, in one direction or in both.

@@ -1,0 +1,195 @@
+package readiness
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/liveness"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+const (
+	// In a roster of at least minRosterWithSlack, witnessSampleSize peers get the chance to expose an old disk.
+	minRosterWithSlack, witnessSampleSize = int(1 / chain.ForgetfulShare), 11
+	// witnessTimeout bounds the wait for a member whose heartbeat arrives and whose answers do not. It is
+	// the longest wait for one that is entirely silent.
+	witnessTimeout = liveness.MaxTimeout
+	// maxListedNames caps the node names in a health reason.
+	maxListedNames = 5
+)
+
+// diskEvidence is what peers' answers say about whether the node's log is complete.
+type diskEvidence struct {
+	// witnesses have answered in CheckingDisk, and checkedWitnesses had passed their own disk gate by then.
+	witnesses, checkedWitnesses snow.Set
+	// greatestHeight is the greatest height at which a witness has locked or accepted.
+	greatestHeight uint64
+	// witnessDeadline is set once a quorum has answered, and lockDeadline at the end of CheckingDisk.
+	witnessDeadline, lockDeadline time.Duration
+
+	// sequenceClaims has the peers that remember votes which the log lacks. confirmers has the members
+	// that have, in some answer to this process, remembered none.
+	sequenceClaims claimList
+	confirmers     snow.Set
+	// isDisputed says that one of sequenceClaims is not from a confirmer.
+	isDisputed bool
+	// lastVotedHeight bounds the heights at which an earlier process has voted. It is 0 until the node is Ready.
+	lastVotedHeight uint64
+}
+
+// SetDiskUnverified makes the disk gate assume that the log lacks votes, as may those of any number of other members.
+func (g *Gates) SetDiskUnverified() { g.isDiskUnverified = true }
+
+// IsDiskUnverified reports whether the next process, too, must assume that the log lacks votes.
+func (g *Gates) IsDiskUnverified() bool { return g.isDiskUnverified || g.mayRepeatLostVote() }
+
+// IsDiskChecked reports whether peers may rely on the heights that the node states.
+func (g *Gates) IsDiskChecked() bool { return g.phase >= ConfirmingHeight && !g.mayRepeatLostVote() }
+
+// SetRosterUnverified keeps the disk gate closed while reason is not empty, unless a member that has passed its own answers.
+func (g *Gates) SetRosterUnverified(reason string) { g.unverifiedRosterReason = reason }
+
+// NeedsNewKey reports whether too many members for a faulty release remember votes that the log lacks.
+func (g *Gates) NeedsNewKey() bool { return g.needsNewKey }
+
+// mayRepeatLostVote reports whether a peer remembers a vote that may be at an undecided height.
+func (g *Gates) mayRepeatLostVote() bool {
+	return g.disk.isDisputed && (g.disk.lastVotedHeight == 0 || g.chain.GetState().Height < g.disk.lastVotedHeight)
+}
+
+func (g *Gates) noteWitness(slot roster.Slot, report message.Report) {
+	g.disk.witnesses.Add(slot)
+	if g.disk.greatestHeight = max(g.disk.greatestHeight, report.GreatestHeight); report.IsDiskChecked {
+		g.disk.checkedWitnesses.Add(slot)
+	}
+}
+
+// noteHeardSequence compares a peer's memory of this node's votes with the log. Peers hear only of synced
+// votes, so an intact log is never behind them. One peer may be the only witness of a lost vote, or faulty,
+// so it only suspends voting. A new key takes a quorum, which can then also admit that key.
+func (g *Gates) noteHeardSequence(from chain.ValidatorID, askedAt time.Duration, sequence uint64) {
+	disk, members := &g.disk, g.peers.GetRoster()
+	if sequence <= g.chain.GetSequence() {
+		sequence = 0
+		if slot, found := members.FindSlot(from); found {
+			disk.confirmers.Add(slot)
+		}
+	}
+	disk.sequenceClaims.replace(claim{from, sequence, g.step.Now}, askedAt)
+	disk.isDisputed = false
+	memberCount, confirmerCount := 0, 0
+	for _, listed := range disk.sequenceClaims {
+		slot, found := members.FindSlot(listed.from)
+		if found {
+			memberCount++
+		}
+		// A confirmer would have remembered an earlier process's votes the first time.
+		if found && disk.confirmers.Contains(slot) {
+			confirmerCount++
+		} else {
+			disk.isDisputed = true
+		}
+	}
+	if memberCount > 1 {
+		isSampleMajority := memberCount >= witnessSampleSize && memberCount > disk.confirmers.Count()-confirmerCount
+		g.needsNewKey = g.needsNewKey || isSampleMajority || memberCount >= g.chain.GetQuorumSize(g.chain.GetState().Height+1)
+	}
+}
+
+// updateDiskGate ends CheckingDisk if it can.
+func (g *Gates) updateDiskGate() {
+	disk := &g.disk
+	if g.IsFarBehind() { // The witnesses must be of the roster in which the node will vote.
+		disk.witnesses, disk.checkedWitnesses, disk.witnessDeadline = nil, nil, 0
+		return
+	}
+	isRosterVerified := g.unverifiedRosterReason == "" || disk.checkedWitnesses.Count() > 0
+	if g.hasEnoughWitnesses() && isRosterVerified && (!g.isDiskUnverified || g.hasWitnessOfEveryQuorum()) {
+		g.phase, g.votingHeight, disk.lockDeadline = FetchingChain, g.getNetworkHeight(), g.step.Now+witnessTimeout
+	}
+}
+
+// hasEnoughWitnesses reports whether enough peers have had the chance to expose an old disk. In a
+// roster too small for the slack, that is a quorum and, for up to witnessTimeout, every unsuspected member.
+func (g *Gates) hasEnoughWitnesses() bool {
+	disk, members, size := &g.disk, g.peers.GetRoster(), g.peers.GetSpan().Size
+	if size >= minRosterWithSlack {
+		return disk.witnesses.Count() >= min(size/2+1, witnessSampleSize)
+	}
+	if disk.witnesses.Count() < snow.GetQuorumSize(g.step.Parameters.Theta, size) {
+		return false
+	}
+	if disk.witnessDeadline == 0 {
+		disk.witnessDeadline = g.step.Now + witnessTimeout
+	}
+	for slot := range roster.Slot(members.SlotCount()) {
+		if g.peers.IsLive(slot) && !disk.witnesses.Contains(slot) && g.isActiveMember(slot) {
+			return g.step.AwaitDeadline(disk.witnessDeadline)
+		}
+	}
+	return true
+}
+
+func (g *Gates) isActiveMember(slot roster.Slot) bool {
+	return g.peers.GetRoster().GetMember(slot).IsActive(g.chain.GetRoot().Height + 1)
+}
+
+func (g *Gates) isSilentMember(slot roster.Slot) bool {
+	return !g.disk.witnesses.Contains(slot) && !g.peers.IsSelf(slot) && g.isActiveMember(slot)
+}
+
+// hasWitnessOfEveryQuorum reports whether each quorum that the node may have voted in has a member among
+// the checked witnesses. If all members have answered, as after a move of the whole network, no more can be learned.
+func (g *Gates) hasWitnessOfEveryQuorum() bool {
+	uncheckedCount, hasSilentMember := 0, false
+	for slot := range roster.Slot(g.peers.GetRoster().SlotCount()) {
+		if g.isActiveMember(slot) && !g.disk.checkedWitnesses.Contains(slot) {
+			uncheckedCount++
+		}
+		hasSilentMember = hasSilentMember || g.isSilentMember(slot)
+	}
+	return !hasSilentMember || uncheckedCount < snow.GetQuorumSize(g.step.Parameters.Theta, g.peers.GetSpan().Size)
+}
+
+// holdsWitnessedChain reports whether FetchingChain may end. An unverified disk also waits for the blocks
+// that its witnesses have only locked, with a timeout, since those may be on an abandoned branch.
+func (g *Gates) holdsWitnessedChain() bool {
+	tipHeight := g.chain.GetTip().Height
+	return tipHeight >= g.votingHeight && (!g.isDiskUnverified || tipHeight >= g.disk.greatestHeight || g.step.AwaitDeadline(g.disk.lockDeadline))
+}
+
+// DescribeDiskWait names the cause and the remedy if doubt about its disk keeps the node from voting, or returns "".
+func (g *Gates) DescribeDiskWait() string {
+	switch highest := g.heightClaims.getHighest(); {
+	case g.mayRepeatLostVote():
+		return fmt.Sprintf("%s remembers votes that this disk lacks; the node votes again once the others have accepted %d more blocks. "+
+			"If they cannot, roll back that peer's release if it is faulty, or else run `snownet recover`",
+			g.getPeerName(g.disk.sequenceClaims.getHighest().from), g.step.Parameters.Depth)
+	case len(g.heightClaims) == 1 && !g.CanVote() && highest.value > g.chain.GetTip().Height && g.step.Now-highest.receivedAt > reportLifetime:
+		return fmt.Sprintf("%s reported height %d and no longer answers; start it or, if its disk is gone, restart this node", g.getPeerName(highest.from), highest.value)
+	case g.phase != CheckingDisk || g.IsFarBehind() || g.step.Now-g.startedAt < witnessTimeout:
+		return ""
+	case g.isDiskUnverified && !g.hasWitnessOfEveryQuorum():
+		return fmt.Sprintf("the log may lack votes, as after a restore, and members that may remember them do not answer (%s); "+
+			"start them, or run `snownet recover --force` if their disks are gone", g.formatSilentMembers())
+	default:
+		return g.unverifiedRosterReason
+	}
+}
+
+func (g *Gates) formatSilentMembers() string {
+	var names []string
+	for slot := range roster.Slot(g.peers.GetRoster().SlotCount()) {
+		if g.isSilentMember(slot) {
+			names = append(names, g.peers.GetRoster().GetMember(slot).Name)
+		}
+	}
+	if count := len(names); count > maxListedNames {
+		names = append(names[:maxListedNames], fmt.Sprintf("and %d more", count-maxListedNames))
+	}
+	return strings.Join(names, ", ")
+}

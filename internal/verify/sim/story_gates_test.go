@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/protocol/message"
+)
+
+// requireVoting fails the run unless all of nodes serve and vote within timeout.
+func (c *Cluster) requireVoting(timeout time.Duration, nodes ...*node) {
+	c.runUntil(timeout, func() error {
+		for _, n := range nodes {
+			if !n.isServing() || !n.status.Voting {
+				return fmt.Errorf("%s is %s (%s)", n.name, n.status.Health, n.status.Reason)
+			}
+		}
+		return nil
+	})
+}
+
+func TestRestartedNodesVoteAlthoughALiveMemberCannotAnswerThem(t *testing.T) {
+	for name, cutCount := range map[string]int{"from all": 5, "from two": 2} {
+		t.Run(name, func(t *testing.T) {
+			runStory(t, 3, 6, func(t *testing.T, c *Cluster) {
+				sick := c.nodes[5]
+				sick.sickness.cannotHear = map[*node]bool{}
+				for _, n := range c.nodes[:cutCount] {
+					sick.sickness.cannotHear[n] = true
+				}
+				c.runFor(3 * time.Second)
+				if cutCount == 5 {
+					require.Equal(t, 5, c.nodes[0].status.LiveCount, "a node that receives nothing keeps its heartbeat still")
+				}
+				for _, n := range c.nodes[:2] {
+					n.crash()
+					n.start()
+					c.requireVoting(3*time.Second, n)
+				}
+				c.requireProgress(10, 2*time.Second)
+			})
+		})
+	}
+}
+
+func TestFifthWithAnotherEncodingOfAnswersDoesNoLastingHarm(t *testing.T) {
+	const heardSequenceOffset, acceptedHeightOffset = message.HeaderSize + 24, message.HeaderSize + 32
+	for field, offset := range map[string]int{"HeardSequence": heardSequenceOffset, "AcceptedHeight": acceptedHeightOffset} {
+		for _, nodeCount := range []int{5, 70} {
+			t.Run(fmt.Sprintf("%s,nodes=%d", field, nodeCount), func(t *testing.T) {
+				runStory(t, 1, nodeCount, func(t *testing.T, c *Cluster) {
+					c.runFor(4 * time.Second)
+					faulty, correct := c.nodes[:nodeCount/stoppedDivisor], c.nodes[nodeCount/stoppedDivisor:]
+					for _, n := range faulty {
+						n.sickness.rewriteDatagram = func(payload []byte) {
+							if message.Kind(payload[1]) == message.KindAnswer {
+								binary.LittleEndian.PutUint64(payload[offset:], binary.BigEndian.Uint64(payload[offset:]))
+							}
+						}
+					}
+					for range 30 {
+						c.runFor(superviseInterval)
+						c.requireVoting(0, correct...)
+					}
+					correct[0].crash()
+					correct[0].start()
+					c.runFor(2 * time.Second)
+
+					for _, n := range faulty {
+						n.crash()
+						n.endSickness()
+					}
+					c.runUntilRecovered(10 * time.Second)
+					for index, n := range c.nodes {
+						require.Equal(t, c.genesis.Validators[index].ID, n.disk.id, "the key of %s", n.name)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestFalseEpochEndsWithTheRollback(t *testing.T) {
+	runStory(t, 2, 5, func(_ *testing.T, c *Cluster) {
+		faulty := c.nodes[0]
+		faulty.sickness.rewriteDatagram = func(payload []byte) { payload[message.HeaderSize-1] = 1 }
+		c.runFor(2 * time.Second)
+		faulty.crash()
+		faulty.endSickness()
+		c.runUntilRecovered(10 * time.Second)
+	})
+}
+
+// All peers but one have restarted, and so forgotten the restored node's votes.
+func TestOneWitnessKeepsAnOldDiskFromEveryHeightOfItsLostVotes(t *testing.T) {
+	runStory(t, 3, 6, func(t *testing.T, c *Cluster) {
+		restored := c.nodes[0]
+		oldDisk := restored.disk.clone()
+		oldID := oldDisk.id
+		c.runFor(time.Second)
+		horizon := restored.disk.acceptedHeight + c.genesis.Parameters.Depth
+		restored.crash()
+		c.runFor(time.Second)
+		for _, n := range c.nodes[2:] {
+			n.crash()
+			n.start()
+		}
+		restored.restoreUndetected(oldDisk)
+		restored.start()
+		c.requireVoting(15*time.Second, restored)
+		require.GreaterOrEqual(t, restored.status.DurableHeight, horizon)
+		require.Equal(t, oldID, restored.disk.id)
+		require.False(t, restored.disk.isUnverified)
+	})
+}
+
+// restoreTwoOfSix stops n0 and n1, lets the others accept blocks, and then runs n0 and n1 with old disks of n2 and n3.
+func (c *Cluster) restoreTwoOfSix(isRecognizedAsCopy bool) {
+	absent, restored := c.nodes[:2], c.nodes[2:4]
+	for _, n := range absent {
+		n.crash()
+	}
+	oldDisks := []*disk{restored[0].disk.clone(), restored[1].disk.clone()}
+	c.requireProgress(10, 5*time.Second)
+	for _, n := range c.nodes {
+		n.crash()
+	}
+	c.runFor(time.Second)
+	for index, n := range restored {
+		oldDisks[index].isUnverified = isRecognizedAsCopy
+		n.restoreUndetected(oldDisks[index])
+	}
+	for _, n := range slices.Concat(absent, restored) {
+		n.start()
+	}
+}
+
+func TestCopiedDisksWaitForTheMembersThatMayRememberTheirVotes(t *testing.T) {
+	runStory(t, 3, 6, func(t *testing.T, c *Cluster) {
+		c.restoreTwoOfSix(true)
+		c.runFor(5 * time.Second)
+		c.nodes[2].crash()
+		c.nodes[2].start()
+		c.runFor(10 * time.Second)
+		require.Contains(t, c.nodes[2].status.Reason, "do not answer (n4, n5)")
+		c.nodes[4].start()
+		c.requireVoting(10*time.Second, c.nodes[:5]...)
+		c.nodes[5].start()
+		c.runUntilRecovered(10 * time.Second)
+	})
+}
+
+func TestCopyOfAWholeNetworkResumes(t *testing.T) {
+	runStory(t, 1, 30, func(_ *testing.T, c *Cluster) {
+		for _, n := range c.nodes {
+			n.crash()
+		}
+		for _, n := range c.nodes {
+			n.disk.isUnverified = true
+			n.start()
+		}
+		c.runUntilRecovered(10 * time.Second)
+	})
+}
+
+// The disks come back block for block, as from a virtual machine's snapshot, so no file is a copy.
+func TestBlockLevelRestoreOfAThirdOfTheRosterDoesNotFork(t *testing.T) {
+	runStory(t, 1, 6, func(t *testing.T, c *Cluster) {
+		c.restoreTwoOfSix(false)
+		require.NoError(t, c.checker.violation)
+		c.runFor(10 * time.Second)
+		knownissue.ExpectFailure(t, "block-level-restore", c.checker.violation)
+		c.checker.violation = nil
+	})
+}
