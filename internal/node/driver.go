@@ -39,10 +39,12 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	config := engine.Config{Genesis: n.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed)), ClockOrigin: time.Now()}
+	config.IsDiskUnverified = n.storage.Log.IsUnverified()
 	if header, id, err := n.storage.History.ReadHeader(state.Height); err == nil && id == state.BlockID {
 		config.RootHeader = &header
 	}
 	runner := &engineRunner{network: s.network, metrics: n.metrics, queues: newWorkQueues(), startedAt: config.ClockOrigin, engine: engine.New(config, state)}
+	runner.engine.SetRosterUnverified(discoveryReason)
 	if n.genesis.Parameters.IsSnapshotHeight(state.Height) {
 		commitments := state.ComputeCommitments()
 		runner.engine.ConfirmSnapshot(state.Height, commitments)
@@ -94,7 +96,7 @@ func (d *driver) run(ctx context.Context) error {
 func (d *driver) buildWorkers() []func(context.Context) error {
 	s, n, runner, published := d.session, d.session.node, d.runner, d.published
 	parameters := n.genesis.Parameters
-	logWriter := &logWriter{queue: runner.queues.log, log: n.storage.Log, write: &n.health.logWrite, runner: runner, published: published, metrics: n.metrics}
+	logWriter := &logWriter{queue: runner.queues.log, storage: n.storage, write: &n.health.logWrite, runner: runner, published: published, metrics: n.metrics}
 	verifier := &verifier{
 		queue: runner.queues.verifications, checker: blockChecker{verifier: n.verifier, cachesTransfers: parameters.Proposers > 1}, runner: runner, published: published,
 	}
@@ -113,7 +115,9 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		endFirstCheck: n.endFirstCheck, timer: s.network, health: n.health, logger: n.logger,
 	}
 	keeper := &lineageKeeper{key: s.self.ID, epochs: n.epochs, history: n.storage.History, client: s.syncClient, timer: s.network, health: n.health, logger: n.logger}
+	rosterChecker := &rosterChecker{network: s.network, client: s.syncClient, storage: n.storage, runner: runner, published: published}
 	return []func(context.Context) error{
+		rosterChecker.run, logWriter.storeUnverifiedFlag,
 		keeper.recordMembership, keeper.collectStarts,
 		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
 	}

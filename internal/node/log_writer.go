@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/protocol/snow"
 )
 
 const (
@@ -34,7 +37,7 @@ func newLogBatch(output *engine.Output) logBatch {
 // logWriter stores the engine's records.
 type logWriter struct {
 	queue     *workQueue[logBatch]
-	log       *store.Log
+	storage   *store.Store
 	write     *requiredWrite
 	runner    *engineRunner
 	published *publishedHead
@@ -44,6 +47,8 @@ type logWriter struct {
 // run commits everything that was queued during the previous commit with one fsync.
 // Nothing else calls ConfirmSynced, so this is the only path to an acknowledgement.
 func (w *logWriter) run(ctx context.Context) error {
+	var lacksSlack bool
+	w.runner.inspect(func(e *engine.Engine, _ time.Duration) { lacksSlack = hasRosterWithoutSlack(e.GetState()) })
 	for {
 		batches := w.queue.waitForItems(ctx)
 		if batches == nil {
@@ -54,20 +59,47 @@ func (w *logWriter) run(ctx context.Context) error {
 			records = append(records, batch.records...)
 		}
 		startedAt := time.Now()
-		if err := w.write.run(ctx, func() error { return w.log.Commit(records) }); err != nil {
+		if err := w.write.run(ctx, func() error { return w.storage.Log.Commit(records) }); err != nil {
 			return fmt.Errorf("commit %d records to the log: %w", len(records), err)
+		}
+		if lacksSlack {
+			if err := w.write.run(ctx, w.storage.SyncLogEnd); err != nil {
+				return fmt.Errorf("store the end of the log: %w", err)
+			}
 		}
 		w.metrics.logCommitSeconds.Observe(time.Since(startedAt).Seconds())
 
 		var height uint64
 		w.runner.step(func(e *engine.Engine, now time.Duration) {
 			e.ConfirmSynced(now, batches[len(batches)-1].number)
-			height = e.GetState().Height
+			height, lacksSlack = e.GetState().Height, hasRosterWithoutSlack(e.GetState())
 		})
 		if err := w.published.waitForHeight(ctx, height-min(height, maxUnpublishedBlocks)); err != nil {
 			return err
 		}
 	}
+}
+
+// hasRosterWithoutSlack reports whether one lost vote could fork the chain at an undecided height.
+func hasRosterWithoutSlack(state *execution.State) bool {
+	return slices.ContainsFunc(state.Roster.ListSpans(state.Height+1), func(span roster.Span) bool { return span.Size < snow.MinRosterSizeWithSlack })
+}
+
+// storeUnverifiedFlag keeps Log.IsUnverified equal to the engine's verdict, so that a restart ends no doubt about the disk.
+func (w *logWriter) storeUnverifiedFlag(ctx context.Context) error {
+	for isStored := w.storage.Log.IsUnverified(); w.runner.network.Sleep(ctx, superviseInterval); {
+		var isUnverified bool
+		w.runner.inspect(func(e *engine.Engine, _ time.Duration) { isUnverified = e.IsDiskUnverified() })
+		if isUnverified == isStored {
+			continue
+		}
+		if err := w.storage.Log.SetUnverified(isUnverified); err == nil {
+			isStored = isUnverified
+		} else if !store.IsDiskFull(err) {
+			return fmt.Errorf("store whether the log is unverified: %w", err)
+		}
+	}
+	return nil
 }
 
 // requiredWrite runs the writes of one worker that the node cannot go on without, and shows the

@@ -152,11 +152,7 @@ func (n *Network) maintainAddresses() {
 			n.diagnoseSilence(contacts)
 		case isFirst || n.GetVersionConflict() != "":
 			// Several nodes of one version hear each other, and may be unknown to those of another.
-			peers := n.ListPeers()
-			n.diagnoseSilence(slices.DeleteFunc(slices.Clone(bootstrap), func(address netip.AddrPort) bool {
-				text := address.String()
-				return slices.ContainsFunc(peers, func(peer Peer) bool { return peer.Address == text })
-			}))
+			n.diagnoseSilence(n.ListSilentBootstrapAddresses())
 		}
 	}
 }

@@ -41,6 +41,8 @@ type Log struct {
 
 	// acceptedHeightAtOpen is the greatest height that the log had accepted or pruned when it was loaded.
 	acceptedHeightAtOpen uint64
+	// syncedEndAtOpen is the end that the last SyncLogEnd of an earlier process stored, or zero.
+	syncedEndAtOpen position
 
 	// removalMutex keeps prune from removing a segment that Replay is about to read.
 	removalMutex sync.Mutex
@@ -53,6 +55,9 @@ type Log struct {
 	buffer     []byte
 	// mark is nil without Options.MarkDirectory.
 	mark *markFile
+	// nextEndSlot and isEndNameSynced belong to SyncLogEnd.
+	nextEndSlot     int
+	isEndNameSynced bool
 	// failure is ErrSyncFailed or ErrFileRemoved, which fail every later Commit.
 	failure error
 }
@@ -88,7 +93,7 @@ func (l *Log) Commit(records []chain.Record) error {
 }
 
 // CommitAccepted commits blocks as accepted, for tools that extend a stopped node's chain. sequence
-// is the highest vote sequence in the log.
+// is the highest vote sequence in the log. The tool's chain replaces any that the log may have lost.
 func (l *Log) CommitAccepted(blocks []*chain.Block, sequence uint64) error {
 	var records []chain.Record
 	for _, block := range blocks {
@@ -96,7 +101,10 @@ func (l *Log) CommitAccepted(blocks []*chain.Block, sequence uint64) error {
 			chain.Record{Kind: chain.BlockRecord, Height: block.Height, Sequence: sequence, BlockID: block.ID, Block: block},
 			chain.Record{Kind: chain.AcceptRecord, Height: block.Height, Sequence: sequence, BlockID: block.ID})
 	}
-	return l.Commit(records)
+	if err := l.Commit(records); err != nil {
+		return err
+	}
+	return l.SetUnverified(false)
 }
 
 func (l *Log) getActive() *logSegment { return &l.segments[len(l.segments)-1] }

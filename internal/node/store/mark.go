@@ -76,6 +76,7 @@ func readMark(files vfs.FileSystem, path string) (stored *mark, isCopy bool, err
 
 // markFile is an open mark. Its lock keeps a copy of the data directory from running under the same key.
 type markFile struct {
+	path   string
 	file   vfs.File
 	lock   io.Closer
 	mark   mark
@@ -102,7 +103,7 @@ func (s *Store) lockMark(id chain.ValidatorID) (*markFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	opened := &markFile{file: file, lock: lock}
+	opened := &markFile{path: path, file: file, lock: lock}
 	if opened.mark.fileID, err = files.GetFileID(path); err != nil {
 		return nil, errors.Join(err, opened.close())
 	}
@@ -166,6 +167,7 @@ func (s *Store) findForgottenVotes(stored identity) (evidence string, err error)
 	if historyHeight > max(logHeight, stored.inheritedHeight) {
 		evidence = fmt.Sprintf("the log ends at height %d, and the history at height %d", logHeight, historyHeight)
 	}
+	evidence = cmp.Or(evidence, s.Log.compareWithLogEnd())
 	if s.options.MarkDirectory == "" {
 		return evidence, nil
 	}
@@ -192,7 +194,9 @@ func (s *Store) compareWithMark(path string) (evidence string, err error) {
 	case end.isBefore(stored.end):
 		return fmt.Sprintf("the log ends at offset %d of segment %d, and its high-water mark %s at offset %d of segment %d",
 			end.offset, end.fileNumber, path, stored.end.offset, stored.end.fileNumber), nil
-	case stored.isFinal || isMarkCopy: // The log is complete, or was moved or copied together with its mark.
+	case isMarkCopy: // The whole network was copied, or the whole machine restored.
+		return "", writeUnverifiedFlag(files, path, true)
+	case stored.isFinal:
 		return "", nil
 	}
 	// A power loss may have left the mark behind the log, and a copy may date from between the two.

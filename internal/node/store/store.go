@@ -5,6 +5,7 @@
 //	log/identity                           the ValidatorID; valid only beside log segments
 //	log/NUMBER-BASEHEIGHT.log              one frame for each Commit, and an empty marker frame once it is closed
 //	log/NUMBER.spare                       a pruned segment, which a later one overwrites
+//	log/end                                the log's length and last page, as of SyncLogEnd
 //	snapshots/HEIGHT.snapshot, .partial    a manifest frame, then the encoded state
 //	history/HEIGHT.DIRECTION.open          one frame for each accepted block, from HEIGHT up or down
 //	history/HEIGHT.DIRECTION.sealed        the same, then a table frame, the nonce index, length(8)
@@ -167,6 +168,9 @@ func (s *Store) openLog() error {
 	}
 	stored, err := s.readIdentity()
 	if err != nil {
+		return err
+	}
+	if err := s.checkLogEnd(log, stored.id, segments); err != nil {
 		return err
 	}
 	newID := cmp.Or(s.options.InitialID, NewValidatorID())
