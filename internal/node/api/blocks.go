@@ -146,6 +146,9 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 		// A wait for a distant height writes nothing, and so may not notice that the client has gone.
 		held.setIdle(height > s.getState().AcceptedHeight+1)
 		line, err := s.readBlockLine(ctx, height, blocks.headersOnly)
+		if err == nil {
+			line, err = s.encodeLargeRead(ctx, line)
+		}
 		held.setIdle(true)
 		if err != nil && !hasBegun {
 			return err

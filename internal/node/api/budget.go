@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -100,6 +101,16 @@ func (u *submitter) delayForInvalid() {
 		u.connection.slot.setIdle(false)
 		u.invalidCount = 0
 	}
+}
+
+// encodeLargeRead returns the JSON of value, which it encodes in a turn of the read budget. Otherwise
+// each reader would be a goroutine that is always runnable, and consensus only one among them.
+func (s *Server) encodeLargeRead(ctx context.Context, value any) (data json.RawMessage, err error) {
+	if err := s.readBudget.runTurn(ctx, func() { data, err = json.Marshal(value) }); err != nil {
+		return nil, err
+	}
+	runtime.Gosched()
+	return data, err
 }
 
 // recordAdmission applies the errors of Backend.Submit to the connection's share of the budget: its

@@ -9,6 +9,7 @@ import (
 // lineWriter writes a response of JSON documents, one a line. The first error ends all writing.
 type lineWriter struct {
 	controller *http.ResponseController
+	writer     http.ResponseWriter
 	encoder    *json.Encoder
 	// isBuffering is true from the first write after a flush until the next flush.
 	isBuffering bool
@@ -17,7 +18,7 @@ type lineWriter struct {
 
 func newLineWriter(writer http.ResponseWriter) *lineWriter {
 	writer.Header().Set("Content-Type", ndjsonType)
-	return &lineWriter{controller: http.NewResponseController(writer), encoder: json.NewEncoder(writer)}
+	return &lineWriter{controller: http.NewResponseController(writer), writer: writer, encoder: json.NewEncoder(writer)}
 }
 
 // writeLine buffers value. The client must read all lines up to the next flush within writeTimeout.
@@ -25,7 +26,9 @@ func (w *lineWriter) writeLine(value any) {
 	if w.err == nil && !w.isBuffering {
 		w.isBuffering, w.err = true, w.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 	}
-	if w.err == nil {
+	if data, isEncoded := value.(json.RawMessage); isEncoded && w.err == nil {
+		_, w.err = w.writer.Write(append(data, '\n'))
+	} else if w.err == nil {
 		w.err = w.encoder.Encode(value)
 	}
 }

@@ -55,8 +55,13 @@ func (s *Server) buildConfig() huma.Config {
 	config.Info.Description = apiDescription
 	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", nameSchema)
 	config.Transformers = []huma.Transformer{func(ctx huma.Context, _ string, body any) (any, error) {
-		if failure, ok := body.(*apiError); ok {
-			s.completeError(failure, ctx.SetHeader)
+		switch typed := body.(type) {
+		case *apiError:
+			s.completeError(typed, ctx.SetHeader)
+		case client.Block, client.AccountPage, client.Roster:
+			if data, err := s.encodeLargeRead(ctx.Context(), body); err == nil {
+				return data, nil
+			}
 		}
 		return body, nil
 	}}

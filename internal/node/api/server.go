@@ -54,8 +54,9 @@ type Server struct {
 	publishMutex sync.Mutex
 	state        atomic.Pointer[publishedState]
 	waiters      *waiterTable
-	budget       *checkBudget
-	counters     struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
+	// budget is for submissions, and readBudget for blocks and other large reads.
+	budget, readBudget *checkBudget
+	counters           struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
 	connections, transferStreams, lookups, blockStreams, blockReads, largeBodies, batchResults, accountPages *concurrencyLimit
 }
@@ -72,7 +73,7 @@ func NewServer(config Config) *Server {
 	connectionLimit := cmp.Or(config.MaxConnections, descriptors.GetBudget().ClientConnections)
 	s := &Server{
 		name: config.Name, backend: config.Backend, findValidatorName: config.FindValidatorName, logger: config.Logger, router: http.NewServeMux(),
-		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)),
+		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)), readBudget: newCheckBudget(runtime.GOMAXPROCS(0)),
 		transferStreams: newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
 		connections:     newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),
 		lookups:         newConcurrencyLimit("look-ups of settled nonces", maxLookups, minRequestIdleTime),

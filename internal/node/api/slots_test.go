@@ -33,6 +33,12 @@ func (stalledBackend) DescribePending(payments []chain.Payment) []PendingState {
 	return make([]PendingState, len(payments))
 }
 
+func (stalledBackend) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
+	return chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: height}, nil, nil)}, nil
+}
+
+func (stalledBackend) ReadLedger(func(Ledger, uint64)) error { return nil }
+
 // pipeServer is a Server on unbuffered connections, for a test on synctest's clock.
 type pipeServer struct {
 	*Server
@@ -142,6 +148,21 @@ func TestStreamEndsCleanlyAfterALongSilence(t *testing.T) {
 		time.AfterFunc(2*writeTimeout, func() { _, _ = io.WriteString(connection, "0\r\n\r\n") })
 		_, err := p.readResponse(connection)
 		require.NoError(t, err)
+	})
+}
+
+func TestLargeReadsWaitForTheirCPUBudget(t *testing.T) {
+	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
+		p.PublishState(State{AcceptedHeight: 1, Health: client.HealthServing, ServesReads: true})
+		for _, path := range []string{"/v1/blocks?from=1&to=1", "/v1/blocks/1", "/v1/accounts"} {
+			startedAt := time.Now()
+			for range 2 {
+				p.readBudget.cpuTime.ReserveN(startedAt, int(checkBurst))
+			}
+			statusCode, err := p.readResponse(p.writeRequest("GET " + path + " HTTP/1.1\r\nHost: node\r\n\r\n"))
+			require.Equal(t, []any{http.StatusOK, nil}, []any{statusCode, err})
+			require.Positive(t, time.Since(startedAt), path)
+		}
 	})
 }
 
