@@ -42,13 +42,9 @@ def check_outcomes_after_restart(evidence: Evidence) -> Iterator[Case]:
 
 
 def check_decided_transfers_are_known(evidence: Evidence) -> Iterator[Case]:
-    """A node that had a transfer's height when the request began answers neither `pending` nor 404.
-
-    The reason `unavailable` in a 503 states no outcome: the node stopped or had to catch up before it could answer.
-    """
+    """A node that had a transfer's height when the request began answers neither `pending` nor 404."""
     for exchange in evidence.record.exchanges:
-        results = (result for result in exchange.list_results() if (exchange.status, result.get("reason")) != (503, "unavailable"))
-        transfer_ids = [result["id"] for result in results if result["status"] == "pending"]
+        transfer_ids = [result["id"] for result in exchange.list_results() if result["status"] == "pending"]
         for transfer_id in exchange.transfer_ids if exchange.status == 404 else transfer_ids:
             outcome = evidence.ledger.get_outcome(transfer_id)
             is_known = outcome is not None and outcome.height <= (exchange.start_height or 0)
