@@ -15,7 +15,7 @@ a disk which an earlier release left with dropped blocks below a gap. A log that
 The verdict goes to the file `diverged`, and no engine runs while it holds. It ends only if a later epoch keeps the node's chain.
 
 **Rejected.** Treating backfill's `ErrForked` as a divergence: the same error means that one peer sent a wrong block. For the same reason, a mismatch
-that state sync finds within one epoch is not stored.
+that state sync finds within one epoch is not stored, nor one with an epoch whose start no node has recorded.
 
 **Cost.** One header request before a snapshot download, if a peer holds the node's height. A new file, which earlier releases ignore.
 

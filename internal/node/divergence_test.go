@@ -68,6 +68,7 @@ func TestDivergenceLastsUntilALaterEpochKeepsTheChain(t *testing.T) {
 	buildStoredChain(network, 3).appendBlock(1, 0).writeLog(survivor, 1)
 	buildStoredChain(network, 6).writeLog(dropped, 1)
 	network.startNodes(survivor)
+	survivor.waitForStatus("it knows where epoch 1 began", func(client.Status) bool { return survivor.node.epochs.GetRecord().Starts.IsComplete(1) })
 	dropped.start()
 	dropped.waitForStatus("it diverges", func(status client.Status) bool { return status.Health == client.HealthDiverged })
 	network.stopNodes(survivor, dropped)
@@ -81,6 +82,17 @@ func TestDivergenceLastsUntilALaterEpochKeepsTheChain(t *testing.T) {
 	buildStoredChain(network, 6).appendBlock(2, 1).writeLog(dropped, 7)
 	network.startNodes(dropped)
 	require.Nil(t, lineage.ReadVerdict(dropped.config.DataDirectory))
+}
+
+func TestOlderOfTwoEpochsWithDisjointRostersDiverges(t *testing.T) {
+	network := newTestNetwork(t, 2)
+	older, newer := network.nodes[0], network.nodes[1]
+	buildStoredChain(network, 3).appendBlock(1, 0).writeLog(older, 1)
+	buildStoredChain(network, 3).appendBlock(2, 1).writeLog(newer, 1)
+	network.startNodes(older)
+	newer.start()
+	older.waitForStatus("it diverges", func(status client.Status) bool { return status.Health == client.HealthDiverged })
+	newer.waitForHeight(newer.node.GetStatus().AcceptedHeight + 1)
 }
 
 func TestLogThatContradictsTheHistoryIsADivergence(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
@@ -14,6 +15,9 @@ import (
 
 // maxStartSearches bounds one driver's searches for the starts of epochs, which no node may know any more.
 const maxStartSearches = 5
+
+// outsiderInterval is the pause between two checks of a peer outside the roster.
+const outsiderInterval = 5 * time.Second
 
 // openLineage reads the node's lineage.Record and lineage.Verdict, and replaces a retired key.
 func (n *Node) openLineage(markDirectory string) (err error) {
@@ -38,6 +42,7 @@ type lineageKeeper struct {
 	epochs  *lineage.File
 	history *store.History
 	client  *statesync.Client
+	syncer  *statesync.Syncer
 	timer   coarseTimer
 	health  *healthMonitor
 	logger  *slog.Logger
@@ -58,6 +63,20 @@ func (k *lineageKeeper) recordMembership(ctx context.Context) error {
 		hasFailed = err != nil
 	}
 	return nil
+}
+
+// watchOutsiders fails once a later epoch turns out to run beside the node's own. The engine would not
+// notice, since it polls only its own roster.
+func (k *lineageKeeper) watchOutsiders(ctx context.Context) (err error) {
+	for err == nil && k.timer.Sleep(ctx, outsiderInterval) {
+		if view := k.health.rules.Load(); view != nil {
+			err = k.syncer.CheckOutsider(ctx, k.health.getReport().head.Head, func(id chain.ValidatorID) bool {
+				_, isMember := view.members.FindSlot(id)
+				return isMember
+			})
+		}
+	}
+	return err
 }
 
 // collectStarts learns where each epoch of the node's chain began, so that the node can tell its peers

@@ -147,18 +147,40 @@ func (s *Syncer) checkExtension(ctx context.Context, peers survey, head Head) er
 		}
 		return err
 	}
-	if inclusion == lineage.Unknown {
-		starts := s.epochs.GetRecord().Starts.Merge(s.client.fetchEpochs(ctx, slices.Collect(maps.Keys(peers.summaries))).Starts)
-		inclusion = starts.ClassifyBlock(peers.epoch, block.Epoch, block.Height)
-	}
-	switch {
-	case peers.epoch < block.Epoch:
+	if peers.epoch < block.Epoch {
 		return fmt.Errorf("the sampled peers are in epoch %d, and this node stores a block of epoch %d", peers.epoch, block.Epoch)
-	case inclusion == lineage.Dropped || peers.height < block.Height:
+	}
+	if inclusion == lineage.Kept {
+		return nil
+	}
+	starts := s.epochs.GetRecord().Starts.Merge(s.client.fetchEpochs(ctx, slices.Collect(maps.Keys(peers.summaries))).Starts)
+	switch recorded := starts.ClassifyBlock(peers.epoch, block.Epoch, block.Height); {
+	case recorded == lineage.Dropped:
 		return newDroppedError(peers.epoch, block)
-	case inclusion == lineage.Unknown:
+	case inclusion == lineage.Dropped || peers.height < block.Height:
+		// No record of a recovery confirms this, and a faulty release may misreport its epoch, so the verdict is not stored.
+		return errors.Unwrap(newDroppedError(peers.epoch, block))
+	case recorded == lineage.Unknown:
 		return errors.Join(err, fmt.Errorf("epoch %d may not extend this node's chain: no sampled peer holds height %d or knows where that epoch began; start an archive node",
 			peers.epoch, block.Height))
+	}
+	return nil
+}
+
+// CheckOutsider asks one peer for which isMember is false. It returns a *lineage.DivergenceError if that
+// peer is in a later epoch, which dropped head.
+func (s *Syncer) CheckOutsider(ctx context.Context, head Head, isMember func(chain.ValidatorID) bool) error {
+	for _, peer := range s.client.shufflePeers() {
+		if isMember(peer.ID) {
+			continue
+		}
+		peers, _ := s.client.takeSurvey(ctx, []chain.ValidatorID{peer.ID}) // A silent peer shows nothing.
+		if peers.epoch > head.Epoch {
+			if divergence, hasDiverged := errors.AsType[*lineage.DivergenceError](s.checkExtension(ctx, peers, head)); hasDiverged {
+				return divergence
+			}
+		}
+		break
 	}
 	return nil
 }

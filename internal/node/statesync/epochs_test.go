@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
 )
 
@@ -20,7 +21,7 @@ func requireDivergence(t *testing.T, err error) {
 
 func TestDroppedBlocksAboveTheHeadAreNotSkipped(t *testing.T) {
 	network, old := newTestNetwork(t), newTestChain(12, 0)
-	network.addPeer(newTestChain(50, recoveryHeight), 1, 50, 40)
+	require.NoError(t, network.addPeer(newTestChain(50, recoveryHeight), 1, 50, 40).syncer.epochs.RecordEpoch(1, recoveryStarts))
 	for _, headHeight := range []uint64{0, 5} {
 		damaged := network.addPeer(old, 1, 12)
 		damaged.head = Head{Height: headHeight, BlockID: old.blocks[headHeight].ID}
@@ -29,6 +30,16 @@ func TestDroppedBlocksAboveTheHeadAreNotSkipped(t *testing.T) {
 		requireDivergence(t, damaged.syncer.DownloadSnapshot(t.Context(), 20))
 		require.Empty(t, damaged.storage.Snapshots.List())
 	}
+}
+
+func TestEpochWithoutARecordedStartCausesNoStoredVerdict(t *testing.T) {
+	network := newTestNetwork(t)
+	network.addPeer(newTestChain(5, 1), 1, 5)
+	correct := network.addPeer(newTestChain(12, 0), 1, 12)
+	_, err := correct.syncer.Sync(t.Context(), correct)
+	require.Error(t, err)
+	require.NotErrorAs(t, err, new(*lineage.DivergenceError))
+	require.NoError(t, correct.syncer.CheckOutsider(t.Context(), correct.head, func(chain.ValidatorID) bool { return false }))
 }
 
 func TestStartOfEpochClassifiesAPrunedHeight(t *testing.T) {

@@ -46,7 +46,7 @@ const (
 	StoredSnapshot
 )
 
-// Syncer catches a node up. Only GetProgress may be called concurrently with its other methods.
+// Syncer catches a node up. Only GetProgress and CheckOutsider may be called concurrently with its other methods.
 type Syncer struct {
 	client     *Client
 	storage    *store.Store

@@ -51,6 +51,11 @@ func (n *Network) RunWithAllNodes(ctx context.Context, run func(applyAction func
 	return n.runExclusively(ctx, names, admitAfterFaults(nil), func() error { return run(n.callHostsWithAction) })
 }
 
+// RetireArchives tells the other nodes that the archive nodes among names never run again.
+func (n *Network) RetireArchives(ctx context.Context, names []string) error {
+	return n.retireArchives(ctx, names)
+}
+
 // ListUnmanagedNodes returns the unmanaged members of the last roster that a command has read.
 func (n *Network) ListUnmanagedNodes() ([]Node, error) {
 	current, err := n.readState()

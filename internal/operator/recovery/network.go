@@ -212,7 +212,9 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again", err)
 	}
-	return nil
+	return r.network.RetireArchives(ctx, inventory.ListNames(r.guard.Filter(func(node inventory.NodeStatus) bool {
+		return node.HostUnreachable && slices.Contains(r.guard.destroyedNodes, node.Name)
+	})))
 }
 
 // confirmEpoch checks the running nodes before the operator's answer and, since that may take long, after it.
