@@ -149,3 +149,14 @@ func TestArchiveBackfillsFromTheTopOfAPeersRange(t *testing.T) {
 	require.Equal(t, []store.Range{{First: 1, Last: 6}, {First: 15, Last: 19}}, archive.storage.History.ListRanges())
 	require.Equal(t, []store.Range{{First: 7, Last: 14}}, backfiller.ListLostRanges())
 }
+
+func TestArchiveFindsAHolderOutsideItsSample(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	archive := network.addArchive(c, store.Range{First: 15, Last: 19})
+	for range 3 * holderBatchSize {
+		network.addPeer(c, 15, 19)
+	}
+	network.addPeer(c, 1, 19) // A sample is drawn from the first half of the address book.
+	require.NoError(t, NewBackfiller(archive.client, archive.storage.History, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
+	require.Equal(t, []store.Range{{First: 1, Last: 19}}, archive.storage.History.ListRanges())
+}
