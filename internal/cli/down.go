@@ -27,6 +27,8 @@ func newDownCommand(app *application) *cobra.Command {
 				switch {
 				case errors.Is(err, cluster.ErrNoNetwork):
 					text = fmt.Sprintf("there is no network in %s\n", network.GetDirectory())
+				case errors.Is(err, cluster.ErrUnchecked):
+					return newUncheckedError("%w", err)
 				case err != nil:
 					return err
 				case options.Delete:

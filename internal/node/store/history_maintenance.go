@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"rowena.example/snownet/internal/node/store/vfs"
@@ -96,15 +95,11 @@ func (h *History) loadSegments() error {
 // loadSegment lists the segment in a file, or returns it if it is damaged. It ignores other names, and
 // removes an empty segment.
 func (h *History) loadSegment(entry vfs.Entry) (damaged *segment, err error) {
-	path, suffix := filepath.Join(h.directory, entry.Name), filepath.Ext(entry.Name)
-	heightText, order, _ := strings.Cut(strings.TrimSuffix(entry.Name, suffix), ".")
-	loaded := &segment{directory: h.directory, direction: direction(order)}
-	loaded.startHeight, _ = strconv.ParseUint(heightText, 10, 64) // The comparison below rejects a bad number.
-	if path != loaded.formatPath(suffix) || !slices.Contains([]string{openSuffix, sealedSuffix, damagedSuffix}, suffix) ||
-		loaded.direction != ascending && loaded.direction != descending {
+	loaded := parseSegmentName(h.directory, entry.Name)
+	if loaded == nil {
 		return nil, nil
 	}
-	loaded.suffix.Store(suffix)
+	path, suffix := loaded.getPath(), loaded.getSuffix()
 	if err := loaded.openFile(h.files, vfs.ReadWrite); err != nil {
 		return nil, err
 	}

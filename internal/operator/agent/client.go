@@ -124,7 +124,13 @@ func (c *Client) ReadLogs(ctx context.Context, request host.LogRequest) ([]host.
 
 // Uninstall implements host.Host.
 func (c *Client) Uninstall(ctx context.Context) error {
-	_, err := postJSON[struct{}](ctx, c, "calls/"+callUninstall, struct{}{})
+	_, err := postJSON[struct{}](ctx, c, "calls/"+callUninstall, uninstallRequest{})
+	return err
+}
+
+// UninstallDrained implements host.Host. An agent of release 1 or 2 ignores conditions.
+func (c *Client) UninstallDrained(ctx context.Context, conditions host.UninstallConditions) error {
+	_, err := postJSON[struct{}](ctx, c, "calls/"+callUninstall, uninstallRequest{&conditions})
 	return err
 }
 
@@ -194,5 +200,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 		return nil, fmt.Errorf("the agent does not support %s: upgrade it", path)
 	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
-	return nil, errors.New(strings.TrimSpace(string(message)))
+	text := strings.TrimSpace(string(message))
+	if details, isOtherNetwork := strings.CutPrefix(text, host.ErrOtherNetwork.Error()); isOtherNetwork {
+		return nil, fmt.Errorf("%w%s", host.ErrOtherNetwork, details)
+	}
+	return nil, errors.New(text)
 }

@@ -75,6 +75,10 @@ type copyRequest struct {
 	SourceAddress string    `json:"source_address"`
 }
 
+type uninstallRequest struct {
+	Conditions *host.UninstallConditions `json:"conditions,omitempty"`
+}
+
 // Server is one host's agent.
 type Server struct {
 	// Tasks are the only tasks that the agent runs. Set them before calling Serve.
@@ -150,7 +154,12 @@ func (s *Server) buildHandler() http.Handler {
 	})
 	handleCall(mux, callGetStatus, s.local.GetStatus)
 	handleCall(mux, callReadLogs, s.local.ReadLogs)
-	handleCall(mux, callUninstall, func(ctx context.Context, _ struct{}) (struct{}, error) { return struct{}{}, s.local.Uninstall(ctx) })
+	handleCall(mux, callUninstall, func(ctx context.Context, request uninstallRequest) (struct{}, error) {
+		if request.Conditions != nil {
+			return struct{}{}, s.local.UninstallDrained(ctx, *request.Conditions)
+		}
+		return struct{}{}, s.local.Uninstall(ctx)
+	})
 	for _, task := range s.Tasks {
 		mux.Handle("POST /v1/tasks/"+task.GetName(), newJSONHandler(maxTaskSize, func(ctx context.Context, request json.RawMessage) (json.RawMessage, error) {
 			return s.local.RunTask(ctx, task, request)

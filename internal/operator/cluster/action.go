@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,7 @@ func (n *Network) callHostsWithAction(ctx context.Context, request host.ActionRe
 	if request.Action == host.Start {
 		request.ArchiveNames = current.listArchiveNames(nil)
 	}
+	request.Preconditions = cmp.Or(request.Preconditions, getPreconditions(ctx, request.Action))
 	candidates := request.BootstrapAddresses
 	if len(candidates) == 0 {
 		active := filterSlice(current.listNodes(), func(node Node) bool { return node.State == inventory.Active })
@@ -105,7 +107,8 @@ func (n *Network) restartNodes(ctx context.Context, start host.ActionRequest, re
 		names, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: start.Names})
 		var wipeErr, startErr error
 		if resync {
-			names, wipeErr = n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Wipe, Names: names})
+			// A node whose host refuses the wipe starts again with its data.
+			_, wipeErr = n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Wipe, Names: names})
 		}
 		start.Action, start.Names = host.Start, names
 		restarted, startErr = n.callHostsWithAction(ctx, start)

@@ -38,12 +38,19 @@ func describeSilentHosts(report *Report) []string {
 		inventory.FormatNames(slices.Sorted(maps.Keys(report.UnreachableHosts))))}
 }
 
+// listPossibleHolders names the nodes and hosts whose blocks are unknown.
+func listPossibleHolders(current inventory.Inventory) []string {
+	silent := current.Filter(func(status NodeStatus) bool {
+		return status.IsPresent() && !status.HasHistoryReport() && !status.DataLost
+	})
+	return append(inventory.ListNames(silent), current.ListUnknownHosts()...)
+}
+
 func describeMissingHeights(current inventory.Inventory, missing inventory.Heights) string {
-	silent := current.Filter(func(status NodeStatus) bool { return status.IsPresent() && status.Detail == nil && !status.DataLost })
-	if len(silent) > 0 {
-		return fmt.Sprintf("no node that answers holds heights %s; %s may", missing, inventory.FormatNames(inventory.ListNames(silent)))
+	if holders := listPossibleHolders(current); len(holders) > 0 {
+		return fmt.Sprintf("no node that answers holds heights %s; %s may", missing, inventory.FormatNames(holders))
 	}
-	if !hasArchive(current) {
+	if !current.MayHaveArchive() {
 		return fmt.Sprintf("no node holds heights %s, because the network has no archive node", missing)
 	}
 	return fmt.Sprintf("no node holds heights %s: their blocks and answers are lost", missing)
@@ -99,7 +106,10 @@ func adviseRecovery(current inventory.Inventory) string {
 	switch {
 	case len(nodes) == 0 || current.IsQuorum(reachableCount, rosterSize):
 		return ""
-	case current.IsQuorum(len(intact), rosterSize):
+	case len(current.ListUnknownHosts()) == 0 && rosterSize > len(nodes) && current.IsQuorum(reachableCount+rosterSize-len(nodes), rosterSize):
+		return fmt.Sprintf("%d of %d validators are on no host of this directory, and the others are not a quorum: "+
+			"start them or, if their disks are lost, run 'snownet recover'", rosterSize-len(nodes), rosterSize)
+	case current.IsQuorum(len(intact), rosterSize) || len(current.ListUnknownHosts()) > 0:
 		return fmt.Sprintf("%d of %d validators have their disks on a host that answers, which is not a quorum: "+
 			"restore the other hosts or, if their disks are lost, run 'snownet recover'", reachableCount, rosterSize)
 	}

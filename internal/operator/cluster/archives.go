@@ -34,7 +34,7 @@ func (n *Network) handOverHistory(ctx context.Context, leavers []string) (status
 			}
 			return decideDrain(leavers)(current)
 		})
-		if !errors.Is(err, inventory.ErrHistory) && !errors.Is(err, inventory.ErrQuorum) && !errors.Is(err, errReserved) {
+		if !isPolicyRefusal(err) && !errors.Is(err, errReserved) {
 			return nil, err
 		}
 		if isReserved {
@@ -57,14 +57,19 @@ func (n *Network) handOverHistory(ctx context.Context, leavers []string) (status
 // checkHandOver is Inventory.CheckHistoryIsCopied. But a network without archive nodes keeps only what
 // each node's retention allows, so it waits only for the nodes that are still backfilling.
 func checkHandOver(current inventory.Inventory, leavers []string) error {
-	if !hasArchive(current) && !slices.ContainsFunc(current.Nodes, isBackfilling) {
+	if !current.MayHaveArchive() && !slices.ContainsFunc(current.Nodes, isBackfilling) {
 		return nil
 	}
 	return current.CheckHistoryIsCopied(leavers)
 }
 
-func hasArchive(current inventory.Inventory) bool {
-	return slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool { return status.IsPresent() && status.Archive })
+// listCopies is Inventory.ListCopies. But a network without archive nodes has no duty to keep any block.
+func listCopies(current inventory.Inventory, leavers []string) inventory.Copies {
+	copies := current.ListCopies(leavers)
+	if !current.MayHaveArchive() {
+		copies.Held = inventory.AllHeights()
+	}
+	return copies
 }
 
 func isBackfilling(status NodeStatus) bool {
@@ -79,7 +84,7 @@ func chooseArchiveSuccessors(current inventory.Inventory, leavers []string, arch
 		// An archive node that is restarting keeps the role, or every restart would create another.
 		willVote := status.Archive && status.Health != client.HealthDiverged && isRecovering(status, true)
 		return status.State == inventory.Active && !status.Unmanaged && !slices.Contains(leavers, status.Name) &&
-			(status.IsVoter() && status.Reserved != inventory.IntentDelete || willVote)
+			(status.IsVoter() && status.Reserved != inventory.IntentDelete && !status.DeletionAnnounced || willVote)
 	})
 	for _, leaver := range current.Nodes {
 		if !leaver.Archive || !leaver.IsPresent() || !slices.Contains(leavers, leaver.Name) || len(candidates) == 0 {

@@ -100,6 +100,12 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 	wasStarted := map[string]bool{}
 	for _, address := range addresses {
 		description := descriptions[address]
+		if slices.ContainsFunc(current.Hosts, func(earlier inventory.HostRecord) bool {
+			return hostAnswer{description, reports[address]}.isSameHost(hostAnswer{descriptions[earlier.Address], reports[earlier.Address]})
+		}) {
+			n.ReportProgress("host %s is left out, because it is another address of a listed host", address)
+			continue
+		}
 		if hostSettings := decodeSettings(description); hostSettings.NextNodeIndex > current.Settings.NextNodeIndex {
 			current.Settings = hostSettings
 		}
@@ -115,7 +121,7 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 		}
 		current.Hosts = append(current.Hosts, record)
 	}
-	slices.SortFunc(current.Nodes, func(a, b nodeEntry) int { return parseNodeIndex(a.Name) - parseNodeIndex(b.Name) })
+	sortEntries(current.Nodes)
 	if len(failures) > 0 {
 		current.Settings.NextNodeIndex += skippedNameCount
 	}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
@@ -24,6 +25,9 @@ var ReadHeadTask = host.Task[string, StoredHead]{
 		dataDirectory, err := local.GetDataDirectory(name)
 		if err == nil {
 			head.Height, head.ID, err = store.ReadHead(dataDirectory)
+		}
+		if entries, listErr := os.ReadDir(dataDirectory); listErr == nil && len(entries) == 0 {
+			return StoredHead{}, nil
 		}
 		return head, err
 	},
@@ -48,8 +52,10 @@ func (n *Network) checkChainsAreShared(ctx context.Context, current inventory.In
 		if status.Detail != nil && status.Detail.AcceptedBlockID != "" {
 			height, blockID = status.AcceptedHeight, status.Detail.AcceptedBlockID
 		} else if head, err := n.ReadStoredHead(ctx, status.Node); err == nil {
-			// A disk that cannot be read has no blocks to lose.
 			height, blockID = head.Height, head.ID.String()
+		} else if !status.DataLost && status.Reason != host.ReasonNeverStarted {
+			return fmt.Errorf("%w, or it may: the last block of %s cannot be read: %w. Start the node, which repairs its files, or discard them with --force",
+				inventory.ErrFork, status.Name, err)
 		}
 		if height > 0 {
 			if err := n.checkBlockIsShared(ctx, current, height, blockID); err != nil {

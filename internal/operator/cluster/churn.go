@@ -298,6 +298,8 @@ func (c *churner) runTurn(turn *churnTurn, reportProgress func(string, ...any)) 
 	switch {
 	case errors.Is(err, ErrNetworkStopped):
 		reportProgress("%s: %v", description, err)
+	case isPolicyRefusal(err) && turn.action != ChurnDrain:
+		c.report.Skipped++ // Another command has taken the room since the turn began.
 	case isAbandoned:
 		c.report.Abandoned++
 		reportProgress("%s was abandoned: %v", description, err)
@@ -331,9 +333,15 @@ func (c *churner) applyAction(ctx context.Context, action ChurnAction, names []s
 		}
 		return names, c.network.deleteDrainedNodes(ctx, names)
 	case ChurnRestart:
-		_, err = c.network.restartNodes(ctx, host.ActionRequest{Names: names}, false)
+		err = c.network.runAnnouncedStop(ctx, names, func(ctx context.Context) error {
+			_, err := c.network.restartNodes(ctx, host.ActionRequest{Names: names}, false)
+			return err
+		})
 	case ChurnCrash:
-		_, err = c.network.Fault(ctx, FaultOptions{Action: host.Kill, Selector: Selector{Names: names}, Duration: churnCrashDuration})
+		err = c.network.runAnnouncedStop(ctx, names, func(ctx context.Context) error {
+			_, err := c.network.Fault(ctx, FaultOptions{Action: host.Kill, Selector: Selector{Names: names}, Duration: churnCrashDuration})
+			return err
+		})
 	}
 	if err != nil {
 		return names, err

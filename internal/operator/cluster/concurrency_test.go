@@ -241,9 +241,10 @@ func TestOperatorsWithTwoDirectoriesKeepAnArchive(t *testing.T) {
 	checkHistory := func(name string) func(inventory.Inventory) error {
 		return func(current inventory.Inventory) error { return current.CheckHistoryIsCopied([]string{name}) }
 	}
-	deleteSecondArchive := func() error {
-		return second.runAnnounced(t.Context(), []string{"n1"}, checkHistory("n1"), func() error { return nil })
+	nodes := getStatuses(t, first)
+	deleteSecondArchive := func(context.Context) error {
+		return second.runAnnounced(t.Context(), nodes[1:2], checkHistory("n1"), func(context.Context) error { return nil })
 	}
-	require.ErrorIs(t, first.runAnnounced(t.Context(), []string{"n0"}, checkHistory("n0"), deleteSecondArchive), inventory.ErrHistory)
-	require.NoError(t, deleteSecondArchive())
+	require.ErrorIs(t, first.runAnnounced(t.Context(), nodes[:1], checkHistory("n0"), deleteSecondArchive), inventory.ErrHistory)
+	require.NoError(t, deleteSecondArchive(t.Context()))
 }

@@ -95,7 +95,7 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions) error {
 		return newPlacementError("", failures)
 	}
 	n.reportHostFailures(failures)
-	if err := current.placeGenesisNodes(locations, options); err != nil {
+	if err := cmp.Or(checkHostIDsDiffer(current.Hosts), current.placeGenesisNodes(locations, options)); err != nil {
 		return err
 	}
 	n.ReportProgress("creating %s in %s, and %d accounts", FormatNodeCount(len(current.Nodes)), english.Plural(len(current.Settings.Sites), "site", ""), options.GetAccountCount())

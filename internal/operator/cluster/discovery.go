@@ -3,6 +3,8 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"maps"
+	"math/rand/v2"
 	"net/url"
 	"slices"
 	"sync"
@@ -13,8 +15,12 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// maxRosterSources is the number of nodes that are asked for the roster, one after the other.
-const maxRosterSources = 3
+const (
+	// maxRosterSources is the number of nodes that are asked for the roster, one after the other.
+	maxRosterSources = 3
+	// maxProbedSources is the size of a random sample that all but certainly includes a serving quorum's member.
+	maxProbedSources = 32
+)
 
 // discovery finds the members of the roster that network.json does not list: those that were started by
 // hand, and those that an operator with another directory has added. It runs while the hosts are
@@ -24,9 +30,13 @@ type discovery struct {
 	current *state
 	// timeout bounds each request.
 	timeout time.Duration
-	// sources receives the API URL of nodes that can be asked, and drops those that do not fit.
-	sources chan string
+	// sources receives the nodes that probably serve, and drops those that do not fit.
+	sources chan host.NodeStatus
 	worker  sync.WaitGroup
+
+	mutex sync.Mutex
+	// candidates has every node that may answer.
+	candidates []host.NodeStatus
 
 	// The worker sets isMember, if it gets a roster, and found.
 	isMember map[string]bool
@@ -34,10 +44,14 @@ type discovery struct {
 }
 
 func (n *Network) startDiscovery(ctx context.Context, current *state, limits statusLimits) *discovery {
-	d := &discovery{network: n, current: current, timeout: limits.discoveryTimeout, sources: make(chan string, maxRosterSources)}
+	d := &discovery{network: n, current: current, timeout: limits.discoveryTimeout, sources: make(chan host.NodeStatus, maxRosterSources)}
 	d.worker.Go(func() {
 		for range maxRosterSources {
-			if source, isOpen := <-d.sources; !isOpen || d.readRoster(ctx, source) {
+			source, isOpen := <-d.sources
+			if !isOpen {
+				return
+			}
+			if d.probeSource(ctx, &source); isServingSource(source) && d.readRoster(ctx, source.APIURL) {
 				return
 			}
 		}
@@ -47,22 +61,63 @@ func (n *Network) startDiscovery(ctx context.Context, current *state, limits sta
 
 // offerSources is called with each host's reports.
 func (d *discovery) offerSources(reports []host.NodeStatus, wereProbed bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	for _, report := range reports {
-		isCaughtUp := report.Detail != nil && (client.IsServing(report.Detail.Health) || report.Detail.Health == client.HealthStalled)
-		if isCaughtUp || !wereProbed && report.PID != 0 && !report.Paused {
+		if report.Detail == nil && (wereProbed || report.PID == 0 || report.Paused) {
+			continue
+		}
+		if isServingSource(report) || !wereProbed && len(report.Cuts) == 0 {
 			select {
-			case d.sources <- report.APIURL:
+			case d.sources <- report:
 			default:
 			}
 		}
+		d.candidates = append(d.candidates, report)
+	}
+}
+
+// isServingSource excludes a node in a partition, which reports serving for a few seconds after the cut.
+func isServingSource(source host.NodeStatus) bool {
+	return source.Detail != nil && client.IsServing(source.Detail.Health) && len(source.Cuts) == 0
+}
+
+// probeSource sets source.Detail if the host has not, and the node answers.
+func (d *discovery) probeSource(ctx context.Context, source *host.NodeStatus) {
+	if source.Detail != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, d.timeout)
+	defer cancel()
+	if detail, err := inventory.Probe(ctx, d.network.newNodeClient(source.APIURL), source.Name, d.current.GenesisHash); err == nil {
+		source.Detail = &detail
 	}
 }
 
 // finish must be called after the last offerSources.
-func (d *discovery) finish() (found []NodeStatus, isMember map[string]bool) {
+func (d *discovery) finish(ctx context.Context) (found []NodeStatus, isMember map[string]bool) {
 	close(d.sources)
-	d.worker.Wait()
+	if d.worker.Wait(); d.isMember == nil {
+		d.readNewestRoster(ctx)
+	}
 	return d.found, d.isMember
+}
+
+// readNewestRoster asks the most advanced candidate. That is a stalled one only if none serves.
+func (d *discovery) readNewestRoster(ctx context.Context) {
+	var probers sync.WaitGroup
+	for _, index := range rand.Perm(len(d.candidates))[:min(len(d.candidates), maxProbedSources)] {
+		probers.Go(func() { d.probeSource(ctx, &d.candidates[index]) })
+	}
+	probers.Wait()
+	sources := filterSlice(d.candidates, func(source host.NodeStatus) bool {
+		return source.Detail != nil && (client.IsServing(source.Detail.Health) || source.Detail.Health == client.HealthStalled)
+	})
+	if len(sources) > 0 {
+		d.readRoster(ctx, slices.MaxFunc(sources, func(a, b host.NodeStatus) int {
+			return cmp.Or(cmp.Compare(inventory.GetRecency(a.Detail.Health), inventory.GetRecency(b.Detail.Health)), cmp.Compare(a.Detail.AcceptedHeight, b.Detail.AcceptedHeight))
+		}).APIURL)
+	}
 }
 
 // readRoster reports whether the node at apiURL gave a roster. A node of release 1 gives none.
@@ -82,11 +137,7 @@ func (d *discovery) readRoster(ctx context.Context, apiURL string) bool {
 	}
 	workers.Wait()
 	d.isMember = buildSet(mapSlice(roster.Members, func(member client.Member) string { return member.Name }))
-	d.found = filterSlice(statuses, func(status NodeStatus) bool {
-		// The source may lag behind the removal of a node that this directory has named.
-		index, isLauncherName := parseLauncherName(status.Name)
-		return status.Detail != nil || !status.Unmanaged || !isLauncherName || index >= d.current.Settings.NextNodeIndex
-	})
+	d.found = statuses
 	slices.SortFunc(d.found, func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 	return true
 }
@@ -142,22 +193,64 @@ func (d *discovery) findAgent(ctx context.Context, node Node) (address string, r
 	return "", report
 }
 
-// adoptNodes adds to network.json those of found that an agent runs, so that every command can control them.
-func (n *Network) adoptNodes(ctx context.Context, found []NodeStatus) error {
-	managed := filterSlice(found, func(status NodeStatus) bool { return !status.Unmanaged && status.State == inventory.Active })
-	if len(managed) == 0 {
+// addMembers appends those of found that no host has reported. nextNodeIndex is that of network.json.
+func (o *observation) addMembers(found []NodeStatus, nextNodeIndex int) {
+	isReported, hasUnknownHosts := buildSet(inventory.ListNames(o.Nodes)), len(o.ListUnknownHosts()) > 0
+	for _, status := range found {
+		// The roster may lag behind the removal of a node that this directory has named.
+		index, isLauncherName := parseLauncherName(status.Name)
+		isRemoved := status.Detail == nil && isLauncherName && index < nextNodeIndex && !hasUnknownHosts
+		if !isReported[status.Name] && !isRemoved {
+			o.Nodes = append(o.Nodes, status)
+		}
+	}
+}
+
+// findUnlistedNodes returns the undrained nodes that an agent has started and that s lacks. found has
+// the members that the discovery located, which may be newer than reports.
+func (s *state) findUnlistedNodes(reports map[string][]host.NodeStatus, found []NodeStatus) (unlisted []nodeEntry) {
+	isListed := buildSet(mapSlice(s.Nodes, func(entry nodeEntry) string { return entry.Name }))
+	addNode := func(node Node) {
+		if !isListed[node.Name] && node.IsPresent() && !node.Unmanaged && node.Host != inventory.LocalHost {
+			node.State = inventory.Active // The host's reports say whether another operator drains it.
+			unlisted, isListed[node.Name] = append(unlisted, nodeEntry{Node: node}), true
+		}
+	}
+	for _, status := range found {
+		addNode(status.Node)
+	}
+	for _, address := range slices.Sorted(maps.Keys(reports)) {
+		for _, report := range reports[address] {
+			if report.WasStarted {
+				addNode(buildEntry(address, report).Node)
+			}
+		}
+	}
+	return unlisted
+}
+
+// adoptNodes adds unlisted to network.json, so that every command can control them.
+func (n *Network) adoptNodes(ctx context.Context, unlisted []nodeEntry) error {
+	if len(unlisted) == 0 {
 		return nil
 	}
 	return n.updateState(ctx, func(current *state) error {
-		for _, status := range managed {
-			if len(current.findEntries([]string{status.Name})) == 0 {
-				current.Nodes = append(current.Nodes, nodeEntry{Node: status.Node})
-				current.Settings.NextNodeIndex = max(current.Settings.NextNodeIndex, parseNodeIndex(status.Name)+1)
+		isHost := buildSet(n.groupAllHosts(current).addresses)
+		for _, entry := range unlisted {
+			if isHost[entry.Host] && len(current.findEntries([]string{entry.Name})) == 0 {
+				current.Nodes = append(current.Nodes, entry)
+				current.Settings.NextNodeIndex = max(current.Settings.NextNodeIndex, parseNodeIndex(entry.Name)+1)
 			}
 		}
-		slices.SortStableFunc(current.Nodes, func(a, b nodeEntry) int { return parseNodeIndex(a.Name) - parseNodeIndex(b.Name) })
+		sortEntries(current.Nodes)
 		return nil
 	})
+}
+
+// sortEntries puts entries in order of creation, and returns them.
+func sortEntries(entries []nodeEntry) []nodeEntry {
+	slices.SortStableFunc(entries, func(a, b nodeEntry) int { return parseNodeIndex(a.Name) - parseNodeIndex(b.Name) })
+	return entries
 }
 
 func (n *Network) newNodeClient(apiURL string) *client.Client {

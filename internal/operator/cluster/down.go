@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,9 @@ import (
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
 )
+
+// ErrUnchecked is the cause of the error for a Down that has stopped every node that it knows of, but may have missed others.
+var ErrUnchecked = errors.New("the listed nodes are stopped, but others may still run")
 
 // DownOptions modify Down.
 type DownOptions struct {
@@ -52,10 +56,11 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	if err := n.waitForCanceledCommands(commandCtx); err != nil {
 		return nil, err
 	}
-	statuses, _, err := n.queryNodes(ctx, nil, processLimits)
+	observed, err := n.queryNodes(ctx, nil, statusLimits{hostTimeout: processLimits.hostTimeout, discoveryTimeout: reportLimits.discoveryTimeout})
 	if err != nil {
 		return nil, err
 	}
+	statuses := observed.Nodes
 	running := inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.PID != 0 }))
 	if options.Delete {
 		return running, n.deleteNetwork(ctx, options.Force)
@@ -65,7 +70,29 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(present)})
 	partitioned := filterSlice(present, NodeStatus.HasNetworkFault)
 	_, healErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Heal, Names: inventory.ListNames(partitioned)})
-	return running, errors.Join(stopErr, healErr)
+	return running, cmp.Or(errors.Join(stopErr, healErr), n.checkNoNodeIsMissed(observed.Inventory))
+}
+
+// checkNoNodeIsMissed fails with ErrUnchecked if validators that an agent started may run where Down
+// could not stop them. It only reports those that were started by hand, which are their owner's to stop.
+func (n *Network) checkNoNodeIsMissed(current inventory.Inventory) error {
+	if hosts := current.ListUnknownHosts(); len(hosts) > 0 {
+		return fmt.Errorf("%w: host %s does not answer. Start its agent and run 'snownet down' again, or forget it with 'snownet host remove'",
+			ErrUnchecked, inventory.FormatNames(hosts))
+	}
+	unmanaged := current.Filter(func(status NodeStatus) bool { return status.Unmanaged && status.Detail != nil })
+	// Only a host gives a node both a release and such a name.
+	launched := filterSlice(unmanaged, func(status NodeStatus) bool {
+		_, isLauncherName := parseLauncherName(status.Name)
+		return isLauncherName && status.Release != ""
+	})
+	if len(launched) > 0 {
+		return fmt.Errorf("%w: no listed host controls %s. Add their hosts with 'snownet up --hosts', and run 'snownet down' again",
+			ErrUnchecked, inventory.FormatNames(inventory.ListNames(launched)))
+	} else if len(unmanaged) > 0 {
+		n.ReportProgress("validators that were started by hand keep running: %s", inventory.FormatNames(inventory.ListNames(unmanaged)))
+	}
+	return nil
 }
 
 func (n *Network) waitForCanceledCommands(ctx context.Context) error {

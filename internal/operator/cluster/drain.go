@@ -78,11 +78,16 @@ func decideDrain(names []string) decision {
 		}
 		// The blocks of a node that cannot be reached cannot be copied either.
 		absent := filterSlice(leaving, func(status NodeStatus) bool { return isUncontrolled(status) && status.Detail == nil })
-		if missing := current.ListMissingHeights(); len(absent) > 0 && len(missing) > 0 && hasArchive(current) {
-			return nil, fmt.Errorf("%w: no node that answers holds heights %s, and %s may", inventory.ErrHistory, missing, inventory.FormatNames(inventory.ListNames(absent)))
-		}
-		return names, nil
+		return names, checkMissingHeights(current, inventory.ListNames(absent))
 	}
+}
+
+// checkMissingHeights fails if one of silent, which are nodes or hosts, may hold the only copy of a block.
+func checkMissingHeights(current inventory.Inventory, silent []string) error {
+	if missing := current.ListMissingHeights(); len(silent) > 0 && len(missing) > 0 && current.MayHaveArchive() {
+		return fmt.Errorf("%w: no node that answers holds heights %s, and %s may", inventory.ErrHistory, missing, inventory.FormatNames(silent))
+	}
+	return nil
 }
 
 // isUncontrolled reports whether no host can be asked to start or stop the node.
@@ -119,20 +124,28 @@ func (n *Network) handOverAndAskToLeave(ctx context.Context, names []string) (le
 			return nil, nil, err
 		}
 		controlled := filterSlice(leavers, func(status NodeStatus) bool { return !isUncontrolled(status) })
-		askToLeave := func() (err error) {
+		err = n.runAnnounced(ctx, leavers, func(current inventory.Inventory) error { return checkLeaversAgain(current, leavers) }, func(ctx context.Context) (err error) {
+			if err := n.askThroughAPI(ctx, filterSlice(leavers, isUncontrolled)); err != nil {
+				return err
+			}
 			asked, err = n.applyAction(ctx, host.ActionRequest{Action: host.Drain, Names: inventory.ListNames(controlled)})
 			return err
-		}
-		if !slices.ContainsFunc(controlled, func(status NodeStatus) bool { return status.Archive }) {
-			err = askToLeave()
-			return leavers, asked, err
-		}
-		checkHistory := func(current inventory.Inventory) error { return current.CheckHistoryIsCopied(names) }
-		if err = n.runAnnounced(ctx, inventory.ListNames(controlled), checkHistory, askToLeave); !errors.Is(err, inventory.ErrHistory) {
+		})
+		if !errors.Is(err, inventory.ErrHistory) {
 			return leavers, asked, err
 		}
 		clock.Sleep(ctx, rand.N(maxRetryDelay))
 	}
+}
+
+// checkLeaversAgain is checkHandOver. It also fails if another operator has made one of leavers an archive
+// node since they were observed, because that one must hand over its role too.
+func checkLeaversAgain(current inventory.Inventory, leavers []NodeStatus) error {
+	wasPruning := buildSet(inventory.ListNames(filterSlice(leavers, func(status NodeStatus) bool { return !status.Archive })))
+	if promoted := current.Filter(func(status NodeStatus) bool { return status.Archive && wasPruning[status.Name] }); len(promoted) > 0 {
+		return fmt.Errorf("%w: %s has become an archive node", inventory.ErrHistory, promoted[0].Name)
+	}
+	return checkHandOver(current, inventory.ListNames(leavers))
 }
 
 // waitForDepartures waits until the named nodes have left the roster and exited. A node that executes
@@ -161,45 +174,75 @@ func (n *Network) waitForDepartures(ctx context.Context, names []string) error {
 	return err
 }
 
-// drainUncontrolledNodes asks nodes through their API to leave, and waits until the roster no longer
-// has them. The network evicts those that do not answer.
+// askThroughAPI asks those of nodes that answer to leave.
+func (n *Network) askThroughAPI(ctx context.Context, nodes []NodeStatus) error {
+	if len(nodes) == 0 {
+		return nil
+	}
+	current, stateErr := n.readState()
+	credential, err := p2p.ReadCredential(n.getPath(CredentialFileName))
+	if err := errors.Join(stateErr, err); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, decisionLimits.probeTimeout)
+	defer cancel()
+	var requests errgroup.Group
+	for _, node := range nodes {
+		requests.Go(func() error {
+			api := n.newNodeClient(node.APIURL)
+			status, err := inventory.Probe(ctx, api, node.Name, current.GenesisHash)
+			if err == nil && status.Health != client.HealthDraining {
+				_, err = api.Drain(ctx, client.DrainRequest{Token: credential.ComputeDrainToken(status.ValidatorID)})
+			}
+			if client.HasCode(err, client.CodeForbidden) || client.HasCode(err, client.CodeNotFound) {
+				return fmt.Errorf("ask %s to leave: %w", node.Name, err)
+			}
+			return nil
+		})
+	}
+	return requests.Wait()
+}
+
+// drainUncontrolledNodes repeats askThroughAPI until the roster no longer has nodes. The network
+// evicts those that do not answer.
 func (n *Network) drainUncontrolledNodes(ctx context.Context, nodes []NodeStatus) error {
 	if len(nodes) == 0 {
 		return nil
 	}
-	genesis, genesisErr := n.GetGenesis()
-	credential, err := p2p.ReadCredential(n.getPath(CredentialFileName))
-	if err := errors.Join(genesisErr, err, n.RecordEvent(events.Event{Action: events.Drain, Nodes: inventory.ListNames(nodes)})); err != nil {
+	genesis, err := n.GetGenesis()
+	if err := errors.Join(err, n.RecordEvent(events.Event{Action: events.Drain, Nodes: inventory.ListNames(nodes)})); err != nil {
 		return err
-	}
-	askToLeave := func(node NodeStatus) error {
-		ctx, cancel := context.WithTimeout(ctx, decisionLimits.probeTimeout)
-		defer cancel()
-		api := n.newNodeClient(node.APIURL)
-		status, err := inventory.Probe(ctx, api, node.Name, genesis.Hash)
-		if err == nil && status.Health != client.HealthDraining {
-			_, err = api.Drain(ctx, client.DrainRequest{Token: credential.ComputeDrainToken(status.ValidatorID)})
-		}
-		if client.HasCode(err, client.CodeForbidden) || client.HasCode(err, client.CodeNotFound) {
-			return fmt.Errorf("ask %s to leave: %w", node.Name, err)
-		}
-		return nil
 	}
 	progressTimeout := n.progressTimeout + genesis.Parameters.EvictionTimeout()
 	return n.waitUntilObserved(ctx, "leave the roster, or be evicted", nil, progressTimeout, func(observed observation) ([]NodeStatus, error) {
-		var requests errgroup.Group
-		for _, node := range nodes {
-			requests.Go(func() error { return askToLeave(node) })
-		}
-		return filterSlice(nodes, func(node NodeStatus) bool { return observed.isMember == nil || observed.isMember[node.Name] }), requests.Wait()
+		return filterSlice(nodes, func(node NodeStatus) bool { return observed.isMember == nil || observed.isMember[node.Name] }), n.askThroughAPI(ctx, nodes)
 	})
 }
 
 // deleteDrainedNodes deletes the files and the records of drained nodes. Their names stay used.
 func (n *Network) deleteDrainedNodes(ctx context.Context, names []string) error {
-	deleted, err := n.applyAction(ctx, host.ActionRequest{Action: host.Delete, Names: names})
+	var deleted []string
+	err := n.deleteOnceCopied(ctx, func(_ inventory.Inventory, copies inventory.Copies) (err error) {
+		deleted, err = n.applyAction(ctx, host.ActionRequest{Action: host.Delete, Names: names, Preconditions: host.Preconditions{Copies: &copies}})
+		return err
+	})
 	return errors.Join(err, n.updateState(ctx, func(current *state) error {
 		current.Nodes = filterSlice(current.Nodes, func(entry nodeEntry) bool { return !slices.Contains(deleted, entry.Name) })
 		return nil
 	}))
+}
+
+// deleteOnceCopied calls deleteFiles with the heights that the active nodes keep now, which may be fewer
+// than at the time of a drain. After a failure it tries again while an archive node is restarting or backfilling.
+func (n *Network) deleteOnceCopied(ctx context.Context, deleteFiles func(inventory.Inventory, inventory.Copies) error) error {
+	var refusal error
+	err := n.waitUntilObserved(ctx, "hold the blocks of the drained nodes", nil, n.progressTimeout, func(observed observation) ([]NodeStatus, error) {
+		if refusal = deleteFiles(observed.Inventory, listCopies(observed.Inventory, nil)); refusal == nil {
+			return nil, nil
+		}
+		return observed.Filter(func(status NodeStatus) bool {
+			return status.Archive && status.IsPresent() && (isRecovering(status, false) || status.IsServing() && status.HasOpenGaps())
+		}), nil
+	})
+	return errors.Join(err, refusal)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http/httptrace"
 	"slices"
@@ -21,6 +22,8 @@ type statusLimits struct {
 	probeTimeout, hostTimeout, discoveryTimeout time.Duration
 	// connectTimeout, if set, replaces hostTimeout for a host that has not completed its handshake.
 	connectTimeout time.Duration
+	// skipsDeadEmptyHosts keeps a dead host without listed nodes from delaying every poll of a wait.
+	skipsDeadEmptyHosts bool
 }
 
 var (
@@ -30,7 +33,7 @@ var (
 		probeTimeout: time.Second, connectTimeout: 1300 * time.Millisecond, hostTimeout: 1700 * time.Millisecond, discoveryTimeout: 700 * time.Millisecond,
 	}
 	// decisionLimits are longer, so that a busy node is not mistaken for a failed one.
-	decisionLimits = statusLimits{probeTimeout: 2 * time.Second, hostTimeout: queryTimeout, discoveryTimeout: 2 * time.Second}
+	decisionLimits = statusLimits{probeTimeout: 2 * time.Second, hostTimeout: queryTimeout, discoveryTimeout: 2 * time.Second, skipsDeadEmptyHosts: true}
 	// processLimits skip the nodes' APIs.
 	processLimits = statusLimits{hostTimeout: queryTimeout}
 )
@@ -55,7 +58,7 @@ func (n *Network) observeNodes(ctx context.Context, names []string, limits statu
 	if err != nil {
 		return observation{}, err
 	}
-	statuses, isMember, err := n.queryNodes(ctx, names, limits)
+	observed, err := n.queryNodes(ctx, names, limits)
 	if err != nil {
 		return observation{}, err
 	}
@@ -65,7 +68,8 @@ func (n *Network) observeNodes(ctx context.Context, names []string, limits statu
 		return observation{}, err
 	}
 	self, err := findSelf(ctx, after)
-	return observation{inventory.Inventory{Nodes: after.MarkNodes(statuses, before.Sequence, self), Theta: theta}, before.Sequence, isMember}, err
+	observed.Nodes, observed.Theta, observed.sequence = after.MarkNodes(observed.Nodes, before.Sequence, self), theta, before.Sequence
+	return observed, err
 }
 
 // getTheta saves decoding the genesis, which lists every first validator, for each observation.
@@ -84,36 +88,73 @@ func (n *Network) getTheta() (float64, error) {
 	return genesis.Parameters.Theta, nil
 }
 
-// queryNodes looks for the members that network.json does not list if names is empty or has such a name.
-func (n *Network) queryNodes(ctx context.Context, names []string, limits statusLimits) (statuses []NodeStatus, isMember map[string]bool, err error) {
+// queryNodes returns an observation without its Theta and reservations. If names is empty or has a name
+// that network.json does not list, it asks every host for all its nodes, and a node for the roster.
+func (n *Network) queryNodes(ctx context.Context, names []string, limits statusLimits) (observed observation, err error) {
 	current, err := n.readState()
 	if err != nil {
-		return nil, nil, err
+		return observed, err
 	}
 	isNamed := buildSet(names)
-	entries := filterSlice(current.Nodes, func(entry nodeEntry) bool { return len(names) == 0 || isNamed[entry.Name] })
+	entries := filterSlice(current.Nodes, func(entry nodeEntry) bool { return isNamed[entry.Name] })
+	group, namesByHost := n.groupByHost(current, mapSlice(entries, func(entry nodeEntry) Node { return entry.Node }))
 	search := n.startDiscovery(ctx, current, limits)
 	visit := func([]host.NodeStatus) {}
-	if limits.discoveryTimeout > 0 && (len(names) == 0 || len(entries) < len(isNamed)) {
-		entries, visit = current.Nodes, func(reports []host.NodeStatus) { search.offerSources(reports, limits.probeTimeout > 0) }
+	var skipped map[string]error
+	if len(names) == 0 || len(entries) < len(isNamed) {
+		entries, namesByHost = current.Nodes, nil
+		if group, skipped = n.groupValidatorHosts(current, limits); limits.discoveryTimeout > 0 {
+			visit = func(reports []host.NodeStatus) { search.offerSources(reports, limits.probeTimeout > 0) }
+		}
 	}
-	reports, failures := n.queryHosts(ctx, current, entries, limits, visit)
-	found, isMember := search.finish()
+	reports, failures := n.queryHosts(ctx, group, namesByHost, limits, visit)
+	maps.Copy(failures, skipped)
+	found, isMember := search.finish(ctx)
 	if ctx.Err() != nil {
-		return nil, nil, context.Cause(ctx)
+		return observed, context.Cause(ctx)
 	}
-	if err := n.adoptNodes(ctx, found); err != nil {
+	unlisted := current.findUnlistedNodes(reports, found)
+	if err := n.adoptNodes(ctx, unlisted); err != nil {
 		n.ReportProgress("record the nodes that another operator has added: %v", err)
 	}
-	if isMember != nil {
-		n.recordUnmanagedNodes(ctx, current, found)
+	entries = sortEntries(slices.Concat(entries, unlisted))
+	observed.Nodes, observed.isMember = mergeHostReports(entries, reports, failures), isMember
+	observed.ArchiveCount, observed.SilentHosts = current.Settings.ArchiveCount, map[string]string{}
+	for address, err := range failures {
+		if !errors.Is(err, host.ErrOtherNetwork) {
+			observed.SilentHosts[address] = describeSilence(err)
+		}
 	}
-	statuses = append(mergeHostReports(entries, reports, failures), found...)
-	if err := n.recordAddresses(ctx, entries, statuses); err != nil {
+	if err := n.recordAddresses(ctx, entries, observed.Nodes); err != nil {
 		n.ReportProgress("record the nodes' new addresses: %v", err)
 	}
-	return filterSlice(statuses, func(status NodeStatus) bool { return len(names) == 0 || isNamed[status.Name] }), isMember, nil
+	observed.addMembers(found, current.Settings.NextNodeIndex)
+	if isMember != nil {
+		n.recordUnmanagedNodes(ctx, current, observed.Nodes)
+	}
+	markAnnouncedNodes(observed.Nodes, reports)
+	observed.Nodes = observed.Filter(func(status NodeStatus) bool { return len(names) == 0 || isNamed[status.Name] })
+	return observed, nil
 }
+
+// groupValidatorHosts returns the hosts that may hold nodes, whether or not network.json lists any. With
+// limits.skipsDeadEmptyHosts, those without listed nodes whose last call timed out are in skipped instead.
+func (n *Network) groupValidatorHosts(current *state, limits statusLimits) (group hostGroup, skipped map[string]error) {
+	group, namesByHost := n.groupByHost(current, current.listNodes())
+	skipped = map[string]error{}
+	for _, record := range current.Hosts {
+		switch _, hasTimedOut := n.timedOutHosts.Load(record.Address); {
+		case record.LoadOnly || len(namesByHost[record.Address]) > 0:
+		case hasTimedOut && limits.skipsDeadEmptyHosts:
+			skipped[record.Address] = errors.New("its last call timed out")
+		default:
+			group.addresses = append(group.addresses, record.Address)
+		}
+	}
+	return group, skipped
+}
+
+func describeSilence(err error) string { return "the host does not answer: " + err.Error() }
 
 func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus, failures map[string]error) []NodeStatus {
 	return mapSlice(entries, func(entry nodeEntry) NodeStatus {
@@ -124,7 +165,7 @@ func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus,
 		case err != nil && entry.State == inventory.Drained:
 			status.Reason = string(inventory.Drained)
 		case err != nil:
-			status.Health, status.HostUnreachable, status.Reason = inventory.HealthUnreachable, true, "the host does not answer: "+err.Error()
+			status.Health, status.HostUnreachable, status.Reason = inventory.HealthUnreachable, true, describeSilence(err)
 		case index >= 0:
 			mergeHostReport(&status, reports[entry.Host][index])
 		}
@@ -154,9 +195,9 @@ func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 	}
 }
 
-// queryHosts returns the hosts' reports on entries, and passes each one to visit as it arrives.
-func (n *Network) queryHosts(ctx context.Context, current *state, entries []nodeEntry, limits statusLimits, visit func([]host.NodeStatus)) (map[string][]host.NodeStatus, map[string]error) {
-	group, namesByHost := n.groupByHost(current, mapSlice(entries, func(entry nodeEntry) Node { return entry.Node }))
+// queryHosts returns the hosts' reports, and passes each one to visit as it arrives. A host that is not
+// in namesByHost reports on all its nodes.
+func (n *Network) queryHosts(ctx context.Context, group hostGroup, namesByHost map[string][]string, limits statusLimits, visit func([]host.NodeStatus)) (map[string][]host.NodeStatus, map[string]error) {
 	callCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	startedAt := time.Now()

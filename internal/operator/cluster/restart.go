@@ -166,8 +166,8 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 		r.network.ReportProgress("restarting %s; %d left", inventory.FormatNames(batch), pendingCount-len(batch))
 		done, err := r.restartBatch(ctx, batch)
 		r.network.releaseNodes(ctx, batch, kind)
-		if restarted = appendAllUnique(restarted, done); errors.Is(err, inventory.ErrHistory) {
-			// Another command has changed a holder since the decision, which is therefore made again.
+		if restarted = appendAllUnique(restarted, done); isPolicyRefusal(err) {
+			// Another command has changed a node since the decision, which is therefore made again.
 			clock.Sleep(ctx, rand.N(maxRetryDelay))
 			continue
 		} else if err != nil {
@@ -250,16 +250,17 @@ func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted [
 	if err := r.network.setRetention(ctx, batch, r.RetentionBytes); err != nil {
 		return nil, err
 	}
-	restart := func() (err error) {
+	restart := func(ctx context.Context) (err error) {
 		restarted, err = r.network.restartNodes(ctx, host.ActionRequest{Names: batch, Release: r.Release}, r.Resync)
 		return err
 	}
-	if r.Resync && !r.Force {
-		err = r.network.runAnnounced(ctx, batch, func(current inventory.Inventory) error {
-			return cmp.Or(current.CheckHistoryIsCopied(batch), r.network.checkChainsAreShared(ctx, current, batch))
-		}, restart)
-	} else {
-		err = restart()
+	switch {
+	case r.Force:
+		err = restart(ctx)
+	case r.Resync:
+		err = r.network.runAnnouncedResync(ctx, batch, restart)
+	default:
+		err = r.network.runAnnouncedStop(ctx, batch, restart)
 	}
 	for _, name := range restarted {
 		r.isDone[name] = true

@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"rowena.example/snownet/internal/operator/events"
@@ -68,14 +70,14 @@ func (n *Network) RemoveHosts(ctx context.Context, references []string, force bo
 	if removed.Hosts, err = current.resolveHosts(references); err != nil {
 		return removed, err
 	}
-	isOnHosts := func(entry nodeEntry) bool { return slices.Contains(removed.Hosts, entry.Host) }
+	addresses, err := n.forgetHostAliases(ctx, current, removed.Hosts)
+	if err != nil || len(addresses) == 0 {
+		return removed, err
+	}
+	isOnHosts := func(entry nodeEntry) bool { return slices.Contains(addresses, entry.Host) }
 	for err = errHostIsOccupied; errors.Is(err, errHostIsOccupied) && clock.Sleep(ctx, minPollInterval); {
-		if current, err = n.readState(); err != nil {
-			return removed, err
-		}
-		present := filterSlice(current.Nodes, func(entry nodeEntry) bool { return isOnHosts(entry) && entry.IsPresent() })
-		names := mapSlice(present, func(entry nodeEntry) string { return entry.Name })
-		if err = n.vacateHosts(ctx, removed.Hosts, names, force); err != nil {
+		var names []string
+		if names, err = n.vacateHosts(ctx, addresses, force); err != nil {
 			return removed, err
 		}
 		removed.Nodes = appendAllUnique(removed.Nodes, names)
@@ -88,7 +90,36 @@ func (n *Network) RemoveHosts(ctx context.Context, references []string, force bo
 	if err != nil {
 		return removed, errors.Join(err, context.Cause(ctx))
 	}
-	return removed, n.forgetHosts(ctx, current, removed.Hosts)
+	if err := cmp.Or(n.uninstallHosts(ctx, n.newHostGroup(current, addresses), force), context.Cause(ctx)); err != nil {
+		return removed, err
+	}
+	return removed, n.forgetHosts(ctx, addresses)
+}
+
+// forgetHostAliases forgets those of addresses that lead to the same agent as a host that stays, which
+// gets their nodes. It returns the other addresses.
+func (n *Network) forgetHostAliases(ctx context.Context, current *state, addresses []string) ([]string, error) {
+	group := n.groupAllHosts(current)
+	answers, remainingByAlias := collectHostAnswers(ctx, group), map[string]string{}
+	for _, remaining := range filterSlice(group.addresses, func(address string) bool { return !slices.Contains(addresses, address) }) {
+		for _, alias := range filterSlice(addresses, func(address string) bool { return answers[address].isSameHost(answers[remaining]) }) {
+			n.ReportProgress("%s is another address of host %s, which keeps its nodes", alias, remaining)
+			remainingByAlias[alias] = remaining
+		}
+	}
+	if len(remainingByAlias) == 0 {
+		return addresses, nil
+	}
+	err := n.updateState(ctx, func(latest *state) error {
+		for index, entry := range latest.Nodes {
+			latest.Nodes[index].Host = cmp.Or(remainingByAlias[entry.Host], entry.Host)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return filterSlice(addresses, func(address string) bool { return remainingByAlias[address] == "" }), n.forgetHosts(ctx, slices.Collect(maps.Keys(remainingByAlias)))
 }
 
 // resolveHosts returns the address of each reference.
@@ -108,15 +139,28 @@ func (s *state) resolveHosts(references []string) (addresses []string, err error
 	return addresses, nil
 }
 
-// vacateHosts keeps new nodes off the hosts at addresses, and drains names, which are their nodes. A
-// refusal changes nothing.
-func (n *Network) vacateHosts(ctx context.Context, addresses, names []string, force bool) error {
-	if len(names) > 0 && !force {
-		if err := n.reserveLeavers(ctx, names); err != nil {
-			return fmt.Errorf("%w. --force removes the hosts without a drain", err)
+// vacateHosts keeps new nodes off the hosts at addresses, and drains and returns their nodes, those
+// that other operators have added included. A refusal changes nothing.
+func (n *Network) vacateHosts(ctx context.Context, addresses []string, force bool) ([]string, error) {
+	observed, inventoryErr := n.GetInventory(ctx) // This records the unlisted nodes.
+	current, err := n.readState()
+	if err := errors.Join(inventoryErr, err); err != nil {
+		return nil, err
+	}
+	isPresent := buildSet(inventory.ListNames(observed.Filter(NodeStatus.IsPresent)))
+	names := mapSlice(filterSlice(current.Nodes, func(entry nodeEntry) bool {
+		return slices.Contains(addresses, entry.Host) && (entry.IsPresent() || isPresent[entry.Name])
+	}), func(entry nodeEntry) string { return entry.Name })
+	if !force {
+		unknown := filterSlice(observed.ListUnknownHosts(), func(address string) bool { return slices.Contains(addresses, address) })
+		if err = checkMissingHeights(observed, unknown); err == nil && len(names) > 0 {
+			err = n.reserveLeavers(ctx, names)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w. --force removes the hosts without a drain", err)
 		}
 	}
-	err := n.updateState(ctx, func(current *state) error {
+	err = n.updateState(ctx, func(current *state) error {
 		for index, record := range current.Hosts {
 			current.Hosts[index].Retiring = record.Retiring || slices.Contains(addresses, record.Address)
 		}
@@ -124,30 +168,57 @@ func (n *Network) vacateHosts(ctx context.Context, addresses, names []string, fo
 	})
 	switch {
 	case err != nil || len(names) == 0:
-		return err
+		return nil, err
 	case force:
-		return n.RecordEvent(events.Event{Action: events.Leave, Nodes: names})
+		return names, n.RecordEvent(events.Event{Action: events.Leave, Nodes: names})
 	}
-	return n.drainReservedNodes(ctx, names)
+	return names, n.drainReservedNodes(ctx, names)
 }
 
-// forgetHosts uninstalls the network from those hosts that answer, and removes all from the state.
-func (n *Network) forgetHosts(ctx context.Context, current *state, addresses []string) error {
-	_, failures := callHosts(ctx, n.newHostGroup(current, addresses), actionTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
-		return struct{}{}, target.Uninstall(ctx)
+// uninstallHosts deletes the network's files on those hosts of group that answer. Without force, a host
+// refuses unless its nodes have drained and other nodes keep their blocks.
+func (n *Network) uninstallHosts(ctx context.Context, group hostGroup, force bool) error {
+	reports, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, _ string, target host.Host) ([]host.NodeStatus, error) {
+		if force {
+			return nil, target.Uninstall(ctx)
+		}
+		return target.GetStatus(ctx, host.StatusRequest{})
 	})
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
 	if err := joinHostFailures(failures); err != nil {
 		n.ReportProgress("the network's files may remain on %v", err)
+	}
+	if group.addresses = slices.Collect(maps.Keys(reports)); force || len(reports) == 0 {
+		return nil
+	}
+	err := n.deleteOnceCopied(ctx, func(current inventory.Inventory, copies inventory.Copies) error {
+		_, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {
+			drained := current.Filter(func(status NodeStatus) bool { return status.Host == address && status.State == inventory.Drained })
+			conditions := host.UninstallConditions{DrainedNames: inventory.ListNames(drained), Copies: copies}
+			if err := conditions.CheckDrained(reports[address]); err != nil { // An older agent does not check that itself.
+				return struct{}{}, err
+			}
+			return struct{}{}, target.UninstallDrained(ctx, conditions)
+		})
+		return joinHostFailures(failures)
+	})
+	if err != nil {
+		return fmt.Errorf("%w. --force deletes the files all the same", err)
+	}
+	return nil
+}
+
+// forgetHosts removes the hosts at addresses, and their nodes, from the state.
+func (n *Network) forgetHosts(ctx context.Context, addresses []string) error {
+	current, err := n.readState()
+	if err != nil {
+		return err
 	}
 	removed := filterSlice(current.Nodes, func(entry nodeEntry) bool { return slices.Contains(addresses, entry.Host) })
 	if err := n.retireArchives(ctx, mapSlice(removed, func(entry nodeEntry) string { return entry.Name })); err != nil {
 		return err
 	}
 	var remaining []string
-	err := n.updateState(ctx, func(current *state) error {
+	err = n.updateState(ctx, func(current *state) error {
 		current.Nodes = filterSlice(current.Nodes, func(entry nodeEntry) bool { return !slices.Contains(addresses, entry.Host) })
 		current.Hosts = filterSlice(current.Hosts, func(record inventory.HostRecord) bool { return !slices.Contains(addresses, record.Address) })
 		if remaining = mapSlice(current.Hosts, func(record inventory.HostRecord) string { return record.Address }); len(remaining) == 0 {

@@ -94,7 +94,7 @@ func newSimulatedFleet(t testing.TB, hostCount int) *Network {
 func TestStatusWaitsForADeadHostOnlyWhileOthersAnswer(t *testing.T) {
 	t.Parallel()
 	network := newSimulatedFleet(t, 2)
-	// Hosts without nodes are not asked, but they raise the longest wait to its limit.
+	// Hosts without an address fail at once, but they raise the longest wait to its limit.
 	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
 		current.Hosts = append(current.Hosts, make([]inventory.HostRecord, maxExtraTimeout/extraTimeoutPerHost)...)
 		return nil

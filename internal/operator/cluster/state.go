@@ -151,6 +151,11 @@ func (s *state) findEntries(names []string) []*nodeEntry {
 	return entries
 }
 
+// findNodes returns a status with only its Node for each of names that exists.
+func (s *state) findNodes(names []string) []NodeStatus {
+	return mapSlice(s.findEntries(names), func(entry *nodeEntry) NodeStatus { return NodeStatus{Node: entry.Node} })
+}
+
 func (s *state) listNodes() []Node {
 	return mapSlice(s.Nodes, func(entry nodeEntry) Node { return entry.Node })
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"maps"
 
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -39,22 +40,25 @@ func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, er
 	if err := selector.Validate(); err != nil {
 		return nil, err
 	}
+	filters := selector
+	if filters.All = false; filters.IsEmpty() {
+		observed, err := n.observeNodes(ctx, nil, reportLimits)
+		if err != nil {
+			return nil, err
+		}
+		report := buildReport(observed.Nodes)
+		maps.Copy(report.UnreachableHosts, observed.SilentHosts)
+		report.addDiagnosis(observed.Inventory)
+		return report, nil
+	}
 	statuses, err := n.collectCandidates(ctx, selector, reportLimits)
 	if err != nil {
 		return nil, err
 	}
-	if !selector.IsEmpty() {
-		if statuses, err = selector.selectNodes(statuses, matchAnyNode); err != nil {
-			return nil, err
-		}
+	if statuses, err = selector.selectNodes(statuses, matchAnyNode); err != nil {
+		return nil, err
 	}
-	report := buildReport(statuses)
-	if selector.All = false; !selector.IsEmpty() {
-		return report, nil
-	}
-	theta, err := n.getTheta()
-	report.addDiagnosis(inventory.Inventory{Nodes: statuses, Theta: theta})
-	return report, err
+	return buildReport(statuses), nil
 }
 
 func buildReport(statuses []NodeStatus) *Report {

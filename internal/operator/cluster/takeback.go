@@ -44,12 +44,7 @@ func (n *Network) moveHosts(ctx context.Context, addresses []string) error {
 		return err
 	}
 	known := mapSlice(current.Hosts, func(record inventory.HostRecord) string { return record.Address })
-	answers, _ := callHosts(ctx, n.newHostGroup(current, appendAllUnique(known, addresses)), queryTimeout, func(ctx context.Context, _ string, target host.Host) (answer hostAnswer, err error) {
-		if answer.Description, err = target.Describe(ctx); err == nil {
-			answer.nodes, err = target.GetStatus(ctx, host.StatusRequest{ProbeTimeoutMs: reportLimits.probeTimeout.Milliseconds()})
-		}
-		return answer, err
-	})
+	answers := collectHostAnswers(ctx, n.newHostGroup(current, appendAllUnique(known, addresses)))
 	moves, err := current.findMoves(answers)
 	if err != nil || len(moves) == 0 {
 		return err
@@ -97,6 +92,34 @@ type hostAnswer struct {
 	nodes []host.NodeStatus
 }
 
+// collectHostAnswers returns the description and all the nodes of each host of group that answers.
+func collectHostAnswers(ctx context.Context, group hostGroup) map[string]hostAnswer {
+	answers, _ := callHosts(ctx, group, queryTimeout, func(ctx context.Context, _ string, target host.Host) (answer hostAnswer, err error) {
+		if answer.Description, err = target.Describe(ctx); err == nil {
+			answer.nodes, err = target.GetStatus(ctx, host.StatusRequest{ProbeTimeoutMs: reportLimits.probeTimeout.Milliseconds()})
+		}
+		return answer, err
+	})
+	return answers
+}
+
+// isSameHost reports whether two answers come from one agent. A clone of its directory has the same ID, but other nodes.
+func (a hostAnswer) isSameHost(other hostAnswer) bool {
+	return a.ID != "" && a.ID == other.ID && slices.EqualFunc(a.nodes, other.nodes, func(a, b host.NodeStatus) bool { return a.NodeInfo == b.NodeInfo })
+}
+
+// checkHostIDsDiffer fails if two of records have the same ID.
+func checkHostIDsDiffer(records []inventory.HostRecord) error {
+	addressesByID := map[string]string{}
+	for _, record := range records {
+		if other := addressesByID[record.ID]; other != "" && record.ID != "" {
+			return newOptionError("%s and %s have the same host ID: list a host once, and delete host-id.json from an agent's directory that was cloned", other, record.Address)
+		}
+		addressesByID[record.ID] = record.Address
+	}
+	return nil
+}
+
 // findMoves maps the recorded address of each host that answers at another one to that address.
 func (s *state) findMoves(answers map[string]hostAnswer) (map[string]string, error) {
 	addressesByID, hostsByNode := map[string]string{}, map[string]string{}
@@ -106,13 +129,12 @@ func (s *state) findMoves(answers map[string]hostAnswer) (map[string]string, err
 	for _, entry := range s.Nodes {
 		hostsByNode[entry.Name] = entry.Host
 	}
-	moves, answeredAt := map[string]string{}, map[string]string{}
+	moves := map[string]string{}
+	var answered []inventory.HostRecord
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
 		answer, previous := answers[address], ""
-		if other := answeredAt[answer.ID]; other != "" && answer.ID != "" {
-			return nil, newOptionError("%s and %s have the same host ID: list a host once, and delete host-id.json from an agent's directory that was cloned", other, address)
-		} else if answer.ID != "" {
-			answeredAt[answer.ID], previous = address, addressesByID[answer.ID]
+		if answered = append(answered, inventory.HostRecord{ID: answer.ID, Address: address}); answer.ID != "" {
+			previous = addressesByID[answer.ID]
 		}
 		// The first release recorded no IDs. A node that has run exists on one host only.
 		if index := slices.IndexFunc(answer.nodes, func(node host.NodeStatus) bool { return node.WasStarted && hostsByNode[node.Name] != "" }); index >= 0 {
@@ -122,7 +144,7 @@ func (s *state) findMoves(answers map[string]hostAnswer) (map[string]string, err
 			moves[previous] = address
 		}
 	}
-	return moves, nil
+	return moves, checkHostIDsDiffer(answered)
 }
 
 // applyMoves changes the addresses at once, since two hosts may have swapped theirs. A silent host

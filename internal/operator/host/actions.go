@@ -53,7 +53,7 @@ func (l *Local) ApplyAction(ctx context.Context, request ActionRequest) ([]Failu
 	workers.Wait()
 	var failures []Failure
 	for index, err := range results {
-		if isAlreadyDeleted := request.Action == Delete && errors.Is(err, fs.ErrNotExist); err != nil && !isAlreadyDeleted {
+		if needsRecord := request.Action != Delete && request.Action != Stop; err != nil && (needsRecord || !errors.Is(err, fs.ErrNotExist)) {
 			failures = append(failures, Failure{Name: names[index], Reason: err.Error()})
 		}
 	}
@@ -61,6 +61,9 @@ func (l *Local) ApplyAction(ctx context.Context, request ActionRequest) ([]Failu
 }
 
 func (l *Local) applyToNode(ctx context.Context, current *record, request ActionRequest) error {
+	if err := current.checkAnnouncement(request.Preconditions.AnnouncementID); err != nil {
+		return err
+	}
 	switch request.Action {
 	case Start:
 		unchanged := *current
@@ -86,7 +89,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil {
 			return err
 		}
-		if err := current.deleteData(); err != nil || request.Action == Wipe {
+		if err := current.deleteData(request.Preconditions.Copies); err != nil || request.Action == Wipe {
 			return err
 		}
 		releasePorts(current.directory, current.PeerPort)
@@ -206,8 +209,11 @@ func (r *record) endProcess(ctx context.Context, signal syscall.Signal) error {
 }
 
 // deleteData renames the data directory before it deletes it, so that an interruption cannot leave
-// the validator's key without the votes that were cast with it.
-func (r *record) deleteData() error {
+// the validator's key without the votes that were cast with it. copies is nil for a forced deletion.
+func (r *record) deleteData(copies *inventory.Copies) error {
+	if err := r.checkHistoryIsCopied(copies); err != nil {
+		return err
+	}
 	deletedPath := r.DataDirectory + ".deleted"
 	if err := os.RemoveAll(deletedPath); err != nil {
 		return err

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
+
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 const (
@@ -16,42 +17,71 @@ const (
 	// announcementLifetime ends the announcement of a command that died. It covers one observation of
 	// the network and the calls that stop and wipe a node.
 	announcementLifetime = 3 * time.Minute
+	// maxAnnouncementAge leaves an action the time to finish before other commands ignore its announcement.
+	maxAnnouncementAge = announcementLifetime - time.Minute
 )
 
 // DeletionAnnouncement is the argument of AnnounceDeletionTask.
 type DeletionAnnouncement struct {
 	Names []string `json:"names"`
+	// UncontrolledNames lists nodes that have no host on which they could be announced.
+	UncontrolledNames []string `json:"uncontrolled_names,omitempty"`
 	// ID tells concurrent commands apart.
 	ID          uint64 `json:"id"`
 	IsWithdrawn bool   `json:"is_withdrawn"`
 }
 
-// AnnounceDeletionTask sets or clears NodeStatus.DeletionAnnounced, by which operators with different
-// directories see that a node's history is about to go. An announcement is an empty file in the
-// node's directory.
+// AnnounceDeletionTask sets or clears NodeStatus.DeletionAnnounced and NodeStatus.AnnouncedNames, by which
+// operators with different directories see that a node is about to stop or lose its history. An
+// announcement is an empty file in the node's directory. That of UncontrolledNames lists them, in a
+// file beside the nodes' directories.
 var AnnounceDeletionTask = Task[DeletionAnnouncement, struct{}]{Name: "announce-deletion", Run: announceDeletion}
 
 func announceDeletion(_ context.Context, local *Local, request DeletionAnnouncement) (_ struct{}, err error) {
+	updateFile := func(directory, contents string) error {
+		path := formatAnnouncementPath(directory, request.ID)
+		if request.IsWithdrawn || !statefile.Exists(directory) {
+			return os.RemoveAll(path)
+		}
+		return os.WriteFile(path, []byte(contents), 0o600)
+	}
 	for _, name := range request.Names {
 		directory, nameErr := local.getNodeDirectory(name)
 		if nameErr != nil {
 			return struct{}{}, nameErr
 		}
-		path := filepath.Join(directory, fmt.Sprint(announcementPrefix, request.ID))
-		if err = errors.Join(err, os.RemoveAll(path)); !request.IsWithdrawn {
-			err = errors.Join(err, os.WriteFile(path, nil, 0o600))
-		}
+		err = errors.Join(err, updateFile(directory, ""))
+	}
+	if len(request.UncontrolledNames) > 0 {
+		err = errors.Join(err, updateFile(local.getPath(nodesDirectoryName), strings.Join(request.UncontrolledNames, "\n")))
 	}
 	return struct{}{}, err
 }
 
-func (r *record) hasDeletionAnnouncement() bool {
-	entries, _ := os.ReadDir(r.directory)
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+func formatAnnouncementPath(directory string, id uint64) string {
+	return filepath.Join(directory, fmt.Sprint(announcementPrefix, id))
+}
+
+// listAnnouncements returns the paths of the announcements in directory that are younger than maxAge.
+func listAnnouncements(directory string, maxAge time.Duration) (paths []string) {
+	entries, _ := os.ReadDir(directory) // A missing directory has none.
+	for _, entry := range entries {
 		if !strings.HasPrefix(entry.Name(), announcementPrefix) {
-			return false
+			continue
 		}
-		info, err := entry.Info()
-		return err == nil && time.Since(info.ModTime()).Abs() < announcementLifetime
-	})
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()).Abs() < maxAge {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths
+}
+
+// listAnnouncedNames returns the DeletionAnnouncement.UncontrolledNames of all current announcements.
+func (l *Local) listAnnouncedNames() (names []string) {
+	for _, path := range listAnnouncements(l.getPath(nodesDirectoryName), announcementLifetime) {
+		if contents, err := os.ReadFile(path); err == nil {
+			names = append(names, strings.Split(string(contents), "\n")...)
+		}
+	}
+	return names
 }

@@ -9,6 +9,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
+// ErrOtherNetwork is the cause of the error of NewOtherNetworkError.
+var ErrOtherNetwork = errors.New("the host holds another network")
+
 // ReadGenesis returns the genesis of the network that the host holds.
 func (l *Local) ReadGenesis() (*chain.Genesis, error) {
 	data, err := os.ReadFile(l.getPath(GenesisDirectoryName, chain.GenesisFileName))
@@ -47,7 +50,7 @@ func (l *Local) CheckNetwork(genesisHash chain.Hash) error {
 
 // NewOtherNetworkError returns the error for a host that is bound to the network with genesisHash.
 func NewOtherNetworkError(genesisHash chain.Hash) error {
-	return fmt.Errorf("the host holds another network (genesis %.16s): attach to that one and run 'snownet down --delete'", genesisHash)
+	return fmt.Errorf("%w (genesis %.16s): attach to that one and run 'snownet down --delete'", ErrOtherNetwork, genesisHash)
 }
 
 // GetGenesisDirectory returns the directory of the genesis files. Uninstall deletes all that is in it.

@@ -51,6 +51,8 @@ type Host interface {
 	ReadLogs(context.Context, LogRequest) ([]LogChunk, error)
 	// Uninstall kills all nodes and deletes the network's files. The releases stay.
 	Uninstall(context.Context) error
+	// UninstallDrained is Uninstall, but deletes nothing unless all nodes have drained and others keep their blocks.
+	UninstallDrained(context.Context, UninstallConditions) error
 	// RemoveRelease deletes a release, unless a node that has not drained uses it.
 	RemoveRelease(ctx context.Context, name string) error
 	// RunTask runs a Task. Use Task.Call.
@@ -176,6 +178,8 @@ type ActionRequest struct {
 	ArchiveNames nodeconfig.ArchiveNames `json:"archive_names,omitzero"`
 	// RuleRequest is the argument of RequestRules.
 	RuleRequest nodeconfig.RuleRequest `json:"rule_request,omitzero"`
+	// Preconditions are ignored by the agents of releases 1 and 2.
+	Preconditions Preconditions `json:"preconditions,omitzero"`
 }
 
 // Failure says why an action failed on one node.
@@ -207,6 +211,8 @@ type NodeStatus struct {
 	Cuts     []uint64 `json:"cuts,omitempty"`
 	// DeletionAnnounced is set by AnnounceDeletionTask.
 	DeletionAnnounced bool `json:"deletion_announced,omitempty"`
+	// AnnouncedNames lists the DeletionAnnouncement.UncontrolledNames that are announced on the node's host.
+	AnnouncedNames []string `json:"announced_names,omitempty"`
 	// LinkFaults describes each link fault.
 	LinkFaults []string `json:"link_faults,omitempty"`
 	// Detail is the node's own report. If it is nil, Reason says why.

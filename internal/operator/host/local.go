@@ -144,21 +144,24 @@ func (l *Local) writeSettings(settings json.RawMessage) error {
 
 // Uninstall implements Host.
 func (l *Local) Uninstall(ctx context.Context) error {
-	return l.runHostLocked(ctx, func() error {
-		failures, err := l.ApplyAction(ctx, ActionRequest{Action: Delete})
-		if err != nil {
+	return l.runHostLocked(ctx, func() error { return l.deleteNetwork(ctx, Preconditions{}) })
+}
+
+// deleteNetwork must be called under the host's lock.
+func (l *Local) deleteNetwork(ctx context.Context, preconditions Preconditions) error {
+	failures, err := l.ApplyAction(ctx, ActionRequest{Action: Delete, Preconditions: preconditions})
+	if err != nil {
+		return err
+	}
+	if len(failures) > 0 {
+		return fmt.Errorf("delete %s: %s", failures[0].Name, failures[0].Reason)
+	}
+	for _, name := range []string{nodesDirectoryName, snapshotsDirectoryName, settingsFileName, GenesisDirectoryName} {
+		if err := os.RemoveAll(l.getPath(name)); err != nil {
 			return err
 		}
-		if len(failures) > 0 {
-			return fmt.Errorf("delete %s: %s", failures[0].Name, failures[0].Reason)
-		}
-		for _, name := range []string{nodesDirectoryName, snapshotsDirectoryName, settingsFileName, GenesisDirectoryName} {
-			if err := os.RemoveAll(l.getPath(name)); err != nil {
-				return err
-			}
-		}
-		return os.Remove(l.getPath(hostLockName))
-	})
+	}
+	return os.Remove(l.getPath(hostLockName))
 }
 
 // runHostLocked serializes the calls that bind the host to a network and create its nodes.

@@ -116,7 +116,7 @@ func (l *Local) resolveNames(names []string) ([]string, error) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		if statefile.Exists(l.getPath(nodesDirectoryName, entry.Name(), recordFileName)) {
+		if validateNodeName(entry.Name()) == nil && statefile.Exists(l.getPath(nodesDirectoryName, entry.Name(), recordFileName)) {
 			names = append(names, entry.Name())
 		}
 	}

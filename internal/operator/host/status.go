@@ -25,19 +25,29 @@ const (
 	otherNodeTimeout = 2 * time.Second
 )
 
+// Two values of NodeStatus.Reason.
+const (
+	ReasonNeverStarted      = "never started"
+	ReasonStoppedByOperator = "stopped by an operator"
+)
+
 // GetStatus implements Host.
 func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeStatus, error) {
 	names, err := l.resolveNames(request.Names)
 	if err != nil {
 		return nil, err
 	}
-	statuses := make([]NodeStatus, len(names))
+	// Announcements are read first, so that a report which misses a withdrawn one shows its effect.
+	statuses, announcedNames := make([]NodeStatus, len(names)), l.listAnnouncedNames()
 	var workers sync.WaitGroup
 	for index, name := range names {
 		workers.Go(func() {
+			directory, err := l.getNodeDirectory(name)
+			isAnnounced := err == nil && len(listAnnouncements(directory, announcementLifetime)) > 0
 			current, err := l.readRecord(name)
 			if err == nil {
 				statuses[index] = l.inspectNode(ctx, current, time.Duration(request.ProbeTimeoutMs)*time.Millisecond)
+				statuses[index].DeletionAnnounced, statuses[index].AnnouncedNames = isAnnounced, announcedNames
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				statuses[index] = NodeStatus{NodeInfo: NodeInfo{Name: name}, Reason: err.Error()}
 			}
@@ -49,7 +59,6 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 
 func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout time.Duration) NodeStatus {
 	status := NodeStatus{NodeInfo: current.NodeInfo, WasStarted: current.Process.PID != 0, Draining: current.Draining, Cuts: current.Cuts}
-	status.DeletionAnnounced = current.hasDeletionAnnouncement()
 	for _, fault := range current.LinkFaults {
 		status.LinkFaults = append(status.LinkFaults, fault.String())
 	}
@@ -86,9 +95,9 @@ func (r *record) explainExit() string {
 	case r.StartFailure != "":
 		return fmt.Sprintf("could not start: %.*s", maxReasonLength, r.StartFailure)
 	case r.Process.PID == 0:
-		return "never started"
+		return ReasonNeverStarted
 	case !r.ShouldRun:
-		return "stopped by an operator"
+		return ReasonStoppedByOperator
 	}
 	// A fatal error is the last line of the output, and a Go crash report begins with its cause.
 	output, _ := readFileRange(r.getPath(outputFileName), 0, 1<<16)

@@ -3,14 +3,19 @@ package inventory
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
 	"rowena.example/snownet/client"
 )
 
-// maxListedRanges bounds the ranges in one line of text.
-const maxListedRanges = 6
+const (
+	// maxListedRanges bounds the ranges in one line of text.
+	maxListedRanges = 6
+	// maxHeight ends a range without an upper bound. Adding 1 to it does not overflow.
+	maxHeight = math.MaxInt64
+)
 
 // Heights is a set of block heights, as ascending ranges that do not overlap.
 type Heights []client.HeightRange
@@ -35,6 +40,14 @@ func (h Heights) subtractRanges(removed []client.HeightRange) (remaining Heights
 	return remaining
 }
 
+// AllHeights returns the set of every height that a block can have.
+func AllHeights() Heights { return Heights{{First: 1, Last: maxHeight}} }
+
+// NewHeights returns the union of ranges, which may overlap and be in any order.
+func NewHeights(ranges []client.HeightRange) Heights {
+	return AllHeights().subtractRanges(AllHeights().subtractRanges(ranges))
+}
+
 // Contains reports whether height is in h.
 func (h Heights) Contains(height uint64) bool {
 	return slices.ContainsFunc(h, func(heights client.HeightRange) bool { return heights.First <= height && height <= heights.Last })
@@ -53,6 +66,12 @@ func (h Heights) String() string {
 		parts = append(parts, fmt.Sprintf("and %d more ranges", len(h)-maxListedRanges))
 	}
 	return strings.Join(parts, ", ")
+}
+
+// HasHistoryReport reports whether ListHeldHeights is known to be complete. A node's API answers
+// before the node has opened its data directory, and reports no blocks until then.
+func (s NodeStatus) HasHistoryReport() bool {
+	return s.Detail != nil && (len(s.Detail.HistoryRanges) > 0 || s.IsServing() || s.Detail.ValidatorID != "" && s.Detail.RosterSize > 0)
 }
 
 // ListHeldHeights returns the heights of the blocks that the node reports in its history.

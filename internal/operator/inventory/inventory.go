@@ -9,6 +9,7 @@
 package inventory
 
 import (
+	"maps"
 	"slices"
 
 	"rowena.example/snownet/client"
@@ -21,21 +22,73 @@ type Inventory struct {
 	Nodes []NodeStatus
 	// Theta is the share of the roster that a quorum must exceed.
 	Theta float64
+	// ArchiveCount is the number of archive nodes with which the network was created.
+	ArchiveCount int
+	// SilentHosts maps each host that may hold validators, and did not answer, to the cause. It may
+	// hold nodes that are not in Nodes.
+	SilentHosts map[string]string
 }
 
 // GetHead returns the highest accepted height that a node reports, and the roster size at that node.
-// Both are 0 if no node answers.
+// Only the nodes with the highest GetRecency count, because the others may have a longer chain that
+// a recovery has dropped. Both results are 0 if no node answers.
 func (i Inventory) GetHead() (acceptedHeight uint64, rosterSize int) {
+	highestRecency := RecencyDiverged
 	for _, status := range i.Nodes {
-		if status.Detail == nil || status.AcceptedHeight < acceptedHeight {
+		if status.Detail != nil {
+			highestRecency = max(highestRecency, GetRecency(status.Health))
+		}
+	}
+	var rosterHeight uint64
+	for _, status := range i.Nodes {
+		if status.Detail == nil || GetRecency(status.Health) < highestRecency {
 			continue
 		}
 		// A node reports a roster only once it has read its disk.
-		if acceptedHeight = status.AcceptedHeight; status.Detail.RosterSize > 0 {
-			rosterSize = status.Detail.RosterSize
+		if acceptedHeight = max(acceptedHeight, status.AcceptedHeight); status.Detail.RosterSize > 0 && status.AcceptedHeight >= rosterHeight {
+			rosterSize, rosterHeight = status.Detail.RosterSize, status.AcceptedHeight
 		}
 	}
 	return acceptedHeight, rosterSize
+}
+
+// Recency orders nodes by how well their height and roster describe the network's chain.
+type Recency int
+
+const (
+	// RecencyDiverged nodes have stopped following the chain.
+	RecencyDiverged Recency = iota
+	// RecencyUnconfirmed nodes are stalled or catching up.
+	RecencyUnconfirmed
+	// RecencyCurrent nodes follow a quorum.
+	RecencyCurrent
+)
+
+// GetRecency returns the Recency of a node that reports health.
+func GetRecency(health string) Recency {
+	switch {
+	case health == client.HealthDiverged:
+		return RecencyDiverged
+	case client.IsServing(health) || health == client.HealthLagging:
+		return RecencyCurrent
+	}
+	return RecencyUnconfirmed
+}
+
+// ListUnknownHosts returns the silent hosts on which Nodes has no present node.
+func (i Inventory) ListUnknownHosts() []string {
+	unknown := maps.Clone(i.SilentHosts)
+	for _, status := range i.Filter(NodeStatus.IsPresent) {
+		delete(unknown, status.Host)
+	}
+	return slices.Sorted(maps.Keys(unknown))
+}
+
+// MayHaveArchive reports whether an archive node is present, or may be among the nodes whose role is unknown.
+func (i Inventory) MayHaveArchive() bool {
+	return i.ArchiveCount > 0 && len(i.ListUnknownHosts()) > 0 || slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool {
+		return status.IsPresent() && (status.Archive || i.ArchiveCount > 0 && status.Unmanaged && status.Detail == nil)
+	})
 }
 
 // IsQuorum reports whether voterCount validators are a quorum of a roster of rosterSize.

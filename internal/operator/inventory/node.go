@@ -90,7 +90,7 @@ type NodeStatus struct {
 	// Reserved is set while a command may change the node, and ReservedBy describes that command.
 	Reserved   Intent `json:"reserved,omitempty"`
 	ReservedBy string `json:"reserved_by,omitempty"`
-	// DeletionAnnounced means that a command, possibly in another directory, is about to delete the node's data.
+	// DeletionAnnounced means that a command, possibly in another directory, is about to stop the node or delete its data.
 	DeletionAnnounced bool `json:"-"`
 	// Detail is the node's own report, or nil if it gave none.
 	Detail *client.Status `json:"detail,omitempty"`
@@ -122,7 +122,7 @@ func (s NodeStatus) IsVoter() bool {
 // IsAvailable reports whether the node counts towards a quorum, and no command is about to change
 // it. That includes a draining node until its history has been copied and it is told to leave.
 func (s NodeStatus) IsAvailable() bool {
-	return s.Reserved == "" && (s.IsVoter() || s.State == Draining && s.IsVotingAndServing())
+	return s.Reserved == "" && !s.DeletionAnnounced && (s.IsVoter() || s.State == Draining && s.IsVotingAndServing())
 }
 
 // IsCastingVotes differs from IsVoter in that it includes stalled and draining nodes.

@@ -3,7 +3,6 @@ package inventory
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"rowena.example/snownet/client"
@@ -33,8 +32,12 @@ func (i Inventory) CanStop(names []string) error {
 	}
 	isLiveArchive := func(status NodeStatus) bool { return status.Archive && status.IsServing() }
 	stoppingArchives := filterNodes(stopping, isLiveArchive)
-	hasOtherArchive := slices.ContainsFunc(others, func(status NodeStatus) bool { return isLiveArchive(status) && status.Reserved == "" })
-	hasReservedArchive := slices.ContainsFunc(others, func(status NodeStatus) bool { return status.Archive && status.Reserved != "" })
+	hasOtherArchive := slices.ContainsFunc(others, func(status NodeStatus) bool {
+		return isLiveArchive(status) && status.Reserved == "" && !status.DeletionAnnounced
+	})
+	hasReservedArchive := slices.ContainsFunc(others, func(status NodeStatus) bool {
+		return status.Archive && (status.Reserved != "" || status.DeletionAnnounced)
+	})
 	if !hasOtherArchive && (len(stoppingArchives) > 1 || len(stoppingArchives) == 1 && hasReservedArchive) {
 		return fmt.Errorf("%w: none would serve without %s", ErrArchives, FormatNames(ListNames(stoppingArchives)))
 	}
@@ -71,7 +74,11 @@ func (i Inventory) CanDelete(names []string) error {
 
 // CheckHistoryIsCopied returns an error that matches ErrHistory if FindSoleHeights finds any.
 func (i Inventory) CheckHistoryIsCopied(names []string) error {
-	name, heights := i.FindSoleHeights(names)
+	return newHistoryError(i.FindSoleHeights(names))
+}
+
+// newHistoryError returns nil if heights is empty.
+func newHistoryError(name string, heights Heights) error {
 	if len(heights) > 0 {
 		return fmt.Errorf("%w: no other node is known to keep heights %s of %s", ErrHistory, heights, name)
 	}
@@ -80,42 +87,26 @@ func (i Inventory) CheckHistoryIsCopied(names []string) error {
 
 // FindSoleHeights returns the first named node with blocks that the other nodes are not known to
 // keep, and those heights. The blocks of an archive node count as kept only by another archive node,
-// because the rest prune theirs. A named node that does not answer may hold every height.
+// because the rest prune theirs. A named node without HasHistoryReport may hold every height.
 func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights) {
-	leaving, others := i.splitNodes(names)
-	holders := filterNodes(others, func(status NodeStatus) bool {
-		return status.State == Active && status.Detail != nil && status.Health != client.HealthDiverged &&
-			status.Reserved != IntentDelete && status.Reserved != IntentUnknown && !status.DeletionAnnounced
-	})
+	leaving, _ := i.splitNodes(names)
 	acceptedHeight, _ := i.GetHead()
+	reportedCopies, liveCopies := i.listCopies(names, false), i.ListCopies(names)
 	for _, leaver := range leaving {
 		if leaver.DataLost || leaver.State == Drained {
 			continue
 		}
-		heights = leaver.ListHeldHeights()
-		if leaver.Detail == nil {
+		copies := liveCopies
+		if heights = leaver.ListHeldHeights(); !leaver.HasHistoryReport() {
 			heights = Heights{{First: 1, Last: max(1, acceptedHeight)}}
+		} else if !leaver.IsCastingVotes() || leaver.Health == client.HealthStalled {
+			copies = reportedCopies
 		}
-		if heights = heights.subtractRanges(listCopies(leaver, holders)); len(heights) > 0 {
+		if heights = copies.findUncopiedHeights(leaver.Archive, heights); len(heights) > 0 {
 			return leaver.Name, heights
 		}
 	}
 	return "", nil
-}
-
-// listCopies returns the heights of the blocks that holders keep in place of leaver.
-func listCopies(leaver NodeStatus, holders []NodeStatus) (copies []client.HeightRange) {
-	for _, holder := range holders {
-		if leaver.Archive && !holder.Detail.Archive {
-			continue
-		}
-		copies = append(copies, holder.ListHeldHeights()...)
-		// The reports are not simultaneous. A serving holder gets the later blocks of a live chain.
-		if holder.IsServing() && (leaver.Detail == nil || leaver.IsCastingVotes() && leaver.Health != client.HealthStalled) {
-			copies = append(copies, client.HeightRange{First: holder.AcceptedHeight + 1, Last: math.MaxUint64})
-		}
-	}
-	return copies
 }
 
 // CanRecover returns nil if a new epoch cannot run beside the old one: the members that are not

@@ -32,6 +32,8 @@ const (
 	NextProtocolRelease = "next-protocol"
 	// NoBackfillFileName, in a mock's data directory, keeps it from gaining the archived history.
 	NoBackfillFileName = "no-backfill"
+	// StartingFileName, in a mock's data directory, makes it answer like a node that has not opened that directory yet.
+	StartingFileName = "starting"
 
 	// WaitTimeout bounds a test's wait for a process.
 	WaitTimeout = time.Minute
@@ -118,6 +120,9 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 		Member: true, Voting: true, Archive: control.Archive, HistoryFromHeight: prunedHistoryHeight,
 		AcceptedHeight: uint64(time.Now().UnixMilli()), RosterSize: countFiles(filepath.Base(config.LogFile)) - countFiles(nodeconfig.DrainedFileName),
 		Counters: map[string]uint64{"partition_side": control.PartitionSide},
+	}
+	if statefile.Exists(filepath.Join(config.DataDirectory, StartingFileName)) {
+		return client.Status{PID: status.PID, GenesisHash: status.GenesisHash, Name: status.Name, Health: client.HealthCatchingUp, Archive: status.Archive, HistoryFromHeight: 1}
 	}
 	if control.Archive && !statefile.Exists(filepath.Join(config.DataDirectory, NoBackfillFileName)) {
 		status.HistoryFromHeight = 1

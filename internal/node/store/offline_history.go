@@ -1,0 +1,95 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"rowena.example/snownet/internal/node/store/vfs"
+)
+
+// ListStoredRanges returns the heights that the history of a stopped node may hold, in any order. A
+// file that cannot be read counts as every height that its name allows. It takes no lock and writes nothing.
+func ListStoredRanges(dataDirectory string) (ranges []Range, err error) {
+	segments, err := listSegmentFiles(dataDirectory)
+	for _, stored := range segments {
+		switch readErr := stored.useReadOnly(func() error { return nil }); {
+		case readErr != nil:
+			ranges = append(ranges, stored.getMaxRange())
+		case len(stored.offsets) > 1:
+			ranges = append(ranges, stored.getRange())
+		}
+	}
+	return ranges, err
+}
+
+// listSegmentFiles returns the segments of a data directory's history, without opening them.
+func listSegmentFiles(dataDirectory string) (segments []*segment, err error) {
+	directory := filepath.Join(dataDirectory, historyDirectoryName)
+	entries, err := vfs.OS{}.ListFiles(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if parsed := parseSegmentName(directory, entry.Name); parsed != nil {
+			segments = append(segments, parsed)
+		}
+	}
+	return segments, err
+}
+
+// parseSegmentName returns the unopened segment in the named file, or nil if no segment has such a name.
+func parseSegmentName(directory, name string) *segment {
+	suffix := filepath.Ext(name)
+	heightText, order, _ := strings.Cut(strings.TrimSuffix(name, suffix), ".")
+	parsed := &segment{directory: directory, direction: direction(order)}
+	parsed.startHeight, _ = strconv.ParseUint(heightText, 10, 64) // The comparison below rejects a bad number.
+	if filepath.Join(directory, name) != parsed.formatPath(suffix) || !slices.Contains([]string{openSuffix, sealedSuffix, damagedSuffix}, suffix) ||
+		parsed.direction != ascending && parsed.direction != descending {
+		return nil
+	}
+	parsed.suffix.Store(suffix)
+	return parsed
+}
+
+// getMaxRange returns the heights that the segment would hold with maxSegmentBlocks blocks.
+func (s *segment) getMaxRange() Range {
+	if s.direction == descending {
+		return Range{max(s.startHeight, maxSegmentBlocks) - maxSegmentBlocks + 1, s.startHeight}
+	}
+	return Range{s.startHeight, s.startHeight + maxSegmentBlocks - 1}
+}
+
+// useReadOnly loads the offsets of the segment's blocks, and calls use while its file is open.
+func (s *segment) useReadOnly(use func() error) error {
+	if err := s.openFile(vfs.OS{}, vfs.ReadOnly); err != nil {
+		return err
+	}
+	defer func() { _ = s.file.Close() }() // Nothing was written to it.
+	if err := s.loadOffsets(); err != nil {
+		return err
+	}
+	return use()
+}
+
+func (s *segment) loadOffsets() error {
+	size, err := s.file.GetSize()
+	if err != nil {
+		return err
+	} else if s.getSuffix() == sealedSuffix {
+		return s.loadSealed(size)
+	}
+	data, err := readRange(s.file, s.getPath(), 0, size)
+	if err != nil {
+		return err
+	}
+	length, _, err := scanFrames(data, s.getPath(), s.startHeight, func(offset int64, _ []byte) error {
+		s.offsets = append(s.offsets, uint32(offset))
+		return nil
+	})
+	s.offsets = append(s.offsets, uint32(length))
+	return err
+}

@@ -1,0 +1,63 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+func TestRosterAndHeightComeFromAServingNode(t *testing.T) {
+	t.Parallel()
+	network := newSimulatedFleet(t, 0)
+	current, stateErr := network.readState()
+	credential, err := p2p.ReadCredential(network.getPath(CredentialFileName))
+	require.NoError(t, errors.Join(stateErr, err))
+	var reports []host.NodeStatus
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var arguments host.StatusRequest
+		_ = json.NewDecoder(request.Body).Decode(&arguments)
+		_ = json.NewEncoder(writer).Encode(mapSlice(reports, func(report host.NodeStatus) host.NodeStatus {
+			if arguments.ProbeTimeoutMs == 0 {
+				report.Detail = nil
+			}
+			return report
+		}))
+	}))
+	t.Cleanup(server.Close)
+	current.appendHosts([]string{server.Listener.Addr().String()})
+	for index, health := range []string{client.HealthDiverged, client.HealthStalled, client.HealthStalled, client.HealthStalled, client.HealthServing} {
+		status := client.Status{Name: fmt.Sprint("n", index), GenesisHash: current.GenesisHash.String(), Health: health, AcceptedHeight: uint64(100 - index), RosterSize: 10 - index}
+		documents := map[string]any{"/v1/status": status, "/v1/roster": client.Roster{GenesisHash: status.GenesisHash, Members: []client.Member{{Name: health}}}}
+		api := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			_ = json.NewEncoder(writer).Encode(documents[request.URL.Path])
+		}))
+		t.Cleanup(api.Close)
+		reports = append(reports, host.NodeStatus{NodeInfo: host.NodeInfo{Name: status.Name, APIURL: api.URL}, PID: 1, Detail: &status})
+		current.Nodes = append(current.Nodes, nodeEntry{Node: Node{Name: status.Name, Host: current.Hosts[0].Address, State: inventory.Active}})
+	}
+	server.TLS = credential.ServerTLSConfig()
+	server.StartTLS()
+	require.NoError(t, statefile.WriteJSON(network.getPath(stateFileName), current))
+
+	var observed observation
+	for _, probeTimeout := range []time.Duration{0, time.Minute} {
+		observed, err = network.observeNodes(t.Context(), nil, statusLimits{probeTimeout: probeTimeout, hostTimeout: time.Minute, discoveryTimeout: time.Minute})
+		require.NoError(t, err)
+		require.Equal(t, map[string]bool{client.HealthServing: true}, observed.isMember)
+	}
+	height, rosterSize := observed.GetHead()
+	require.EqualValues(t, 96, height)
+	require.Equal(t, 6, rosterSize)
+}

@@ -1,0 +1,130 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// cancelOnWait returns a context that ends once an operation of network reports that it waits for nodes.
+func cancelOnWait(t *testing.T, network *Network) context.Context {
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
+	network.ReportProgress = func(format string, arguments ...any) {
+		if strings.HasPrefix(fmt.Sprintf(format, arguments...), "waiting for") {
+			cancel()
+		}
+	}
+	return ctx
+}
+
+// writeFirstSegment gives a mock a history file that may hold the first blocks, and returns its path.
+func writeFirstSegment(t *testing.T, node NodeStatus) string {
+	t.Helper()
+	path := filepath.Join(node.DataDirectory, "history", "0000000000000001.ascending.sealed")
+	require.NoError(t, statefile.Write(path, []byte("blocks")))
+	return path
+}
+
+func holdsWholeHistory(status NodeStatus) bool {
+	return status.IsVoter() && status.Detail.HistoryFromHeight == 1
+}
+
+func TestStartingArchiveIsNeitherResyncedNorDrained(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 4})
+	nodes := getStatuses(t, network)
+	markerPaths := []string{filepath.Join(nodes[0].DataDirectory, hosttest.StartingFileName), filepath.Join(nodes[1].DataDirectory, hosttest.NoBackfillFileName)}
+	for _, path := range markerPaths {
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+	}
+	_, err := network.Restart(cancelOnWait(t, network), RestartOptions{Selector: selectNames("n0"), Resync: true})
+	require.ErrorIs(t, err, inventory.ErrHistory)
+	current, err := network.GetInventory(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, describeMissingHeights(current, current.ListMissingHeights()), "n0 may")
+	_, err = network.Drain(cancelOnWait(t, network), selectNames("n0"))
+	requireErrorText(t, err, "copy the archived history")
+
+	for _, path := range markerPaths {
+		require.NoError(t, os.Remove(path))
+	}
+	_, err = network.Drain(t.Context(), selectNames("n0"))
+	requireNames(t, findNames(t, network, holdsWholeHistory), err, "n1")
+}
+
+func TestHostRefusesToWipeBlocksThatItsNodeDidNotReport(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 6})
+	applyFault(t, network, host.Kill, "n0")
+	path := writeFirstSegment(t, getStatuses(t, network)[1])
+	resync := RestartOptions{Selector: selectNames("n1"), Resync: true}
+	_, err := network.Restart(t.Context(), resync)
+	requireErrorText(t, err, "keep heights 1-49 of n1")
+	require.FileExists(t, path)
+	require.NotZero(t, getStatuses(t, network)[1].PID)
+
+	applyFault(t, network, host.Start, "n0")
+	_, err = network.Restart(t.Context(), resync)
+	require.NoError(t, err)
+	require.NoFileExists(t, path)
+}
+
+func TestResyncRefusesANodeWhoseLastBlockCannotBeRead(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 4})
+	applyFault(t, network, host.Kill, "n1")
+	require.NoError(t, os.WriteFile(filepath.Join(getStatuses(t, network)[1].DataDirectory, "snapshots"), nil, 0o600))
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1"), Resync: true})
+	require.ErrorIs(t, err, inventory.ErrFork)
+}
+
+func TestHostRemovalKeepsADrainedNodeWithTheOnlyCopy(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	removed := startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, removed, startAgent(t, network, host.Options{}))
+	_, err := network.Drain(t.Context(), selectNames("n0"))
+	require.NoError(t, err)
+	path := writeFirstSegment(t, getStatuses(t, network)[0])
+	applyFault(t, network, host.Kill, "n1")
+	_, err = network.RemoveHosts(t.Context(), []string{removed.address}, false)
+	requireErrorText(t, err, inventory.ErrHistory.Error())
+	require.FileExists(t, path)
+
+	applyFault(t, network, host.Start, "n1")
+	_, err = network.RemoveHosts(t.Context(), []string{removed.address}, false)
+	require.NoError(t, err)
+	require.NoFileExists(t, path)
+}
+
+func TestHostUnderTwoAddressesKeepsItsNodes(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	started := startAgent(t, network, host.Options{})
+	alias := strings.Replace(started.address, "127.0.0.1", "[::ffff:127.0.0.1]", 1)
+	requireErrorText(t, network.Create(t.Context(), UpOptions{AccountCount: 10, HostAddresses: []string{started.address, alias}}), "list a host once")
+
+	// Release 2 accepted such a list.
+	startOnAgents(t, network, 3, started)
+	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
+		current.appendHosts([]string{alias})
+		current.Nodes[2].Host = alias
+		return nil
+	}))
+	attached := newNetwork(t)
+	require.NoError(t, attached.Attach(t.Context(), network.getPath(OperatorFileName), []string{started.address, alias}))
+	requireNames(t, findNames(t, attached, NodeStatus.IsPresent), nil, "n0", "n1", "n2")
+	_, err := network.RemoveHosts(t.Context(), []string{alias}, false)
+	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.IsVoter() && status.Host == started.address }), err, "n0", "n1", "n2")
+}

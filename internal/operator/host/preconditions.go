@@ -1,0 +1,77 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+// Preconditions are what an unforced command has based an action on. The host checks them under the
+// node's lock, against the node's own files. The zero value requires nothing.
+type Preconditions struct {
+	// AnnouncementID, if set, names a DeletionAnnouncement of the node that must not have expired.
+	AnnouncementID uint64 `json:"announcement_id,omitempty"`
+	// Copies, if set, must cover every block that the action deletes.
+	Copies *inventory.Copies `json:"copies,omitempty"`
+}
+
+// UninstallConditions is the argument of Host.UninstallDrained.
+type UninstallConditions struct {
+	// DrainedNames lists the nodes that have left the roster, which a host that was away does not know.
+	DrainedNames []string         `json:"drained_names"`
+	Copies       inventory.Copies `json:"copies"`
+}
+
+// CheckDrained returns an error unless each of statuses is stopped, and has drained or has never run.
+func (c UninstallConditions) CheckDrained(statuses []NodeStatus) error {
+	for _, status := range statuses {
+		if status.PID != 0 || !status.Drained && status.Reason != ReasonNeverStarted && !slices.Contains(c.DrainedNames, status.Name) {
+			return fmt.Errorf("%w: the host holds %s, which has not drained", inventory.ErrHistory, status.Name)
+		}
+	}
+	return nil
+}
+
+// UninstallDrained implements Host.
+func (l *Local) UninstallDrained(ctx context.Context, conditions UninstallConditions) error {
+	return l.runHostLocked(ctx, func() error {
+		statuses, err := l.GetStatus(ctx, StatusRequest{})
+		if err := cmp.Or(err, conditions.CheckDrained(statuses)); err != nil {
+			return err
+		}
+		for _, status := range statuses {
+			if err := l.runNodeLocked(ctx, status.Name, func(current *record) error { return current.checkHistoryIsCopied(&conditions.Copies) }); err != nil {
+				return err
+			}
+		}
+		return l.deleteNetwork(ctx, Preconditions{Copies: &conditions.Copies})
+	})
+}
+
+func (r *record) checkAnnouncement(id uint64) error {
+	if id == 0 || slices.Contains(listAnnouncements(r.directory, maxAnnouncementAge), formatAnnouncementPath(r.directory, id)) {
+		return nil
+	}
+	return fmt.Errorf("the command's checks are over %s old, and another operator may have changed the network since: run it again", maxAnnouncementAge)
+}
+
+// checkHistoryIsCopied returns an error unless copies is nil or covers the history on the node's disk.
+func (r *record) checkHistoryIsCopied(copies *inventory.Copies) error {
+	if copies == nil {
+		return nil
+	}
+	ranges, err := store.ListStoredRanges(r.DataDirectory)
+	if err != nil {
+		return fmt.Errorf("%w: the history of %s cannot be read: %w", inventory.ErrHistory, r.Name, err)
+	}
+	var stored []client.HeightRange
+	for _, heights := range ranges {
+		stored = append(stored, client.HeightRange(heights))
+	}
+	return copies.CheckCovers(r.Name, r.Archive, inventory.NewHeights(stored))
+}
