@@ -66,11 +66,18 @@ func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error)
 	if len(contacts) == 0 {
 		return nil, errors.New("no running node is reachable for a new one: run 'snownet up' or 'snownet fault heal', or pass --partition-of")
 	}
-	if options.Release, err = n.chooseJoinRelease(ctx, options.Release, findMostCommonRelease(statuses, current.Settings.FirstRelease)); err != nil {
+	mostCommonRelease := findMostCommonRelease(statuses, current.Settings.FirstRelease)
+	if options.Release, err = n.chooseJoinRelease(ctx, options.Release, mostCommonRelease); err != nil {
 		return nil, err
 	}
 	if err := n.checkRunsBeside(ctx, options.Release); err != nil {
 		return nil, err
+	}
+	if options.Release != mostCommonRelease {
+		// This records the present release, to which the new nodes can then be rolled back.
+		if _, err := n.classifyReleaseChange(ctx, nil, options.Release); err != nil {
+			return nil, err
+		}
 	}
 	locations, failures := n.surveyHosts(ctx, current, options.Release)
 	names, err := n.allocateNodes(ctx, options, current.Settings.NextNodeIndex, locations, failures)

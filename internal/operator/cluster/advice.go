@@ -59,7 +59,7 @@ func describeMissingHeights(current inventory.Inventory, missing inventory.Heigh
 // describeDisagreement names the lowest height at which releases compute different results, the two
 // results, and the releases on each side.
 func describeDisagreement(current inventory.Inventory) []string {
-	dissenters := current.Filter(func(status NodeStatus) bool { return status.Detail != nil && status.Detail.Disagreement != nil })
+	dissenters := current.Filter(hasDisagreement)
 	if len(dissenters) == 0 {
 		return nil
 	}

@@ -51,16 +51,16 @@ func (n *Network) runAnnounced(ctx context.Context, nodes []NodeStatus, check fu
 	return act(context.WithValue(ctx, preconditionsKey{}, preconditions))
 }
 
-// runAnnouncedStop is runAnnounced for a stop that Inventory.CanStop has admitted. A one-machine network
+// runAnnouncedStop is runAnnounced for a stop that check has admitted. A one-machine network
 // has no other directory, so its reservation is enough.
-func (n *Network) runAnnouncedStop(ctx context.Context, names []string, stop func(context.Context) error) error {
+func (n *Network) runAnnouncedStop(ctx context.Context, names []string, check func(inventory.Inventory, []string) error, stop func(context.Context) error) error {
 	current, err := n.readState()
 	if err != nil {
 		return err
 	} else if len(current.Hosts) == 0 {
 		return stop(ctx)
 	}
-	return n.runAnnounced(ctx, current.findNodes(names), func(latest inventory.Inventory) error { return latest.CanStop(names) }, stop)
+	return n.runAnnounced(ctx, current.findNodes(names), func(latest inventory.Inventory) error { return check(latest, names) }, stop)
 }
 
 // runAnnouncedResync is runAnnounced for a resync that Inventory.CanDelete has admitted.

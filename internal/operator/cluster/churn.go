@@ -333,12 +333,12 @@ func (c *churner) applyAction(ctx context.Context, action ChurnAction, names []s
 		}
 		return names, c.network.deleteDrainedNodes(ctx, names)
 	case ChurnRestart:
-		err = c.network.runAnnouncedStop(ctx, names, func(ctx context.Context) error {
+		err = c.network.runAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
 			_, err := c.network.restartNodes(ctx, host.ActionRequest{Names: names}, false)
 			return err
 		})
 	case ChurnCrash:
-		err = c.network.runAnnouncedStop(ctx, names, func(ctx context.Context) error {
+		err = c.network.runAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
 			_, err := c.network.Fault(ctx, FaultOptions{Action: host.Kill, Selector: Selector{Names: names}, Duration: churnCrashDuration})
 			return err
 		})

@@ -23,14 +23,14 @@ const (
 	defaultBatchShare = 0.1
 	// maxUnverifiedShare bounds the nodes that run a new release before its digests have been checked.
 	maxUnverifiedShare = 0.2
-	// The wait for those checks ends after digestCheckTimeout, or after idleCheckDelay if the chain is
-	// idle: it then grows by one empty block a second, and has no transfers to diverge on.
-	digestCheckTimeout = 15 * time.Second
-	idleCheckDelay     = 1500 * time.Millisecond
 )
 
-// ErrDiverged is the cause of the error for a rollout that stopped because a restarted node diverged.
-var ErrDiverged = errors.New("the rollout stopped, because nodes diverged")
+// The causes of the errors for a rollout that has stopped.
+var (
+	ErrDiverged     = errors.New("the rollout stopped, because nodes diverged")
+	ErrDisagreement = errors.New("the rollout stopped, because the releases disagree")
+	ErrNoProgress   = errors.New("the rollout stopped, because its nodes accept no new blocks")
+)
 
 // forcedCatchUpTimeout covers the start of a node that has missed a few blocks.
 const forcedCatchUpTimeout = 3 * time.Second
@@ -58,11 +58,16 @@ type rollout struct {
 	isSelected, isDone map[string]bool
 	// includesJoiners is set if the nodes that join meanwhile must get Release too.
 	includesJoiners bool
+	// isRollback is set if a quorum ran Release before the releases of the selected nodes.
+	isRollback bool
+	// hasEvidence is set once nodes on Release have been seen to accept new blocks.
+	hasEvidence bool
 }
 
 // Restart restarts the selected nodes in batches, and returns those that it restarted. Each batch
 // begins when the network can spare it, and ends when its nodes vote and serve. Nodes that do not
-// vote go first. If a restarted node diverges, the error matches ErrDiverged.
+// vote go first. With a release, each batch must also accept new blocks, or the error matches
+// ErrDiverged, ErrDisagreement or ErrNoProgress. Only a rollback continues through a disagreement.
 //
 // While it moves the whole network to a release, or all nodes off one, new nodes get the release too,
 // and it ends only when no member is left behind.
@@ -88,6 +93,9 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 	r := &rollout{
 		RestartOptions: options, network: n, isSelected: buildSet(inventory.ListNames(selected)), isDone: map[string]bool{},
 		includesJoiners: options.Release != "" && options.Selector.isNetworkWide(),
+	}
+	if r.isRollback, err = n.classifyReleaseChange(ctx, selected, options.Release); err != nil {
+		return nil, err
 	}
 	if err := r.announceSettings(ctx); err != nil {
 		return nil, err
@@ -149,17 +157,27 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 		kind = reservation.Delete
 	}
 	var unverified []string
-	for isFirst := true; ; isFirst = false {
+	for {
 		if err := r.waitForJoins(ctx); err != nil {
 			return restarted, err
 		}
 		var pendingCount, nodeCount int
+		var unproven []string
 		batch, err := r.network.reserveNodes(ctx, kind, func(current inventory.Inventory) ([]string, error) {
 			pendingCount, nodeCount = len(current.Filter(r.isPending)), len(current.Filter(NodeStatus.IsPresent))
-			return r.chooseBatch(current)
+			batch, err := r.chooseBatch(current)
+			if unproven = r.listUnprovenNodes(current, batch); len(unproven) > 0 {
+				return nil, err
+			}
+			return batch, err
 		})
 		if err != nil {
 			return restarted, r.explainRefusal(ctx, err)
+		} else if len(unproven) > 0 {
+			if err := r.waitForDigestChecks(ctx, unproven); err != nil {
+				return restarted, err
+			}
+			continue
 		} else if len(batch) == 0 {
 			return restarted, r.waitForDigestChecks(ctx, unverified)
 		}
@@ -173,11 +191,13 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 		} else if err != nil {
 			return restarted, err
 		}
-		if unverified = append(unverified, done...); isFirst || float64(len(unverified)+len(batch)) > maxUnverifiedShare*float64(nodeCount) {
+		if unverified = append(unverified, done...); len(restarted) == len(done) || float64(len(unverified)+len(batch)) > maxUnverifiedShare*float64(nodeCount) {
 			if err := r.waitForDigestChecks(ctx, unverified); err != nil {
 				return restarted, err
 			}
 			unverified = nil
+		} else if err := r.waitForBlocks(ctx, done, 1); err != nil {
+			return restarted, err
 		}
 	}
 }
@@ -196,7 +216,7 @@ func (r *rollout) waitForJoins(ctx context.Context) error {
 func (r *rollout) chooseBatch(current inventory.Inventory) ([]string, error) {
 	pending := current.Filter(func(status NodeStatus) bool { return r.isPending(status) && !status.HostUnreachable })
 	batch := filterSlice(pending, func(status NodeStatus) bool { return status.Reserved == "" || r.Force })
-	if err := r.checkDivergence(current.Nodes); err != nil && !r.Force {
+	if err := r.checkAgreement(current); err != nil && !r.Force {
 		return nil, err
 	} else if len(batch) == 0 {
 		return nil, checkUnreserved(pending)
@@ -204,7 +224,7 @@ func (r *rollout) chooseBatch(current inventory.Inventory) ([]string, error) {
 	// Nodes that do not vote cost nothing, and may be able to serve only together. Archive nodes go
 	// last, because their history is the hardest to replace.
 	const idleRank, voterRank, archiveRank = 0, 1, 2
-	isHalted := current.IsHaltedByDisagreement()
+	isHalted := r.isRollback && current.IsHaltedByDisagreement()
 	rankNode := func(status NodeStatus) int {
 		if isNeeded := status.IsCastingVotes() && !isHalted; status.Archive && (isNeeded || r.Resync) {
 			return archiveRank
@@ -231,7 +251,15 @@ func (r *rollout) chooseBatch(current inventory.Inventory) ([]string, error) {
 	case r.Resync:
 		return names, current.CanDelete(names)
 	}
-	return names, current.CanStop(names)
+	return names, r.checkStop(current, names)
+}
+
+// checkStop is Inventory.CanStop, but a rollback may stop any node of a network that a disagreement has halted.
+func (r *rollout) checkStop(current inventory.Inventory, names []string) error {
+	if r.isRollback && current.IsHaltedByDisagreement() {
+		return nil
+	}
+	return current.CanStop(names)
 }
 
 // explainRefusal adds the operator's next step to a refusal of the policy.
@@ -260,7 +288,9 @@ func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted [
 	case r.Resync:
 		err = r.network.runAnnouncedResync(ctx, batch, restart)
 	default:
-		err = r.network.runAnnouncedStop(ctx, batch, restart)
+		err = r.network.runAnnouncedStop(ctx, batch, func(current inventory.Inventory, names []string) error {
+			return cmp.Or(r.checkAgreement(current), r.checkStop(current, names))
+		}, restart)
 	}
 	for _, name := range restarted {
 		r.isDone[name] = true
@@ -274,8 +304,19 @@ func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted [
 	return restarted, r.waitUntilVoting(ctx, batch)
 }
 
-// waitUntilVoting is Network.waitUntilVoting, with ErrDiverged for a node that diverges.
+// waitUntilVoting is Network.waitUntilVoting, with the errors of checkAgreement. It ends early if a
+// rollback must move more nodes before any can serve.
 func (r *rollout) waitUntilVoting(ctx context.Context, names []string) error {
+	if r.Release != "" {
+		isHalted, err := r.waitWhileAgreeing(ctx, "vote and serve", names, func(_ inventory.Inventory, nodes []NodeStatus) ([]NodeStatus, error) {
+			return filterSlice(nodes, func(status NodeStatus) bool {
+				return !status.IsVotingAndServing() && !hasFailed(status) && !status.HostUnreachable
+			}), nil
+		})
+		if isHalted || err != nil {
+			return err
+		}
+	}
 	err := r.network.waitUntilVoting(ctx, names)
 	if err != nil {
 		statuses, _ := r.network.collectStatuses(ctx, nil, decisionLimits)
@@ -318,42 +359,4 @@ func (r *rollout) waitForLastCatchUp(ctx context.Context) error {
 			return r.isDone[status.Name] && status.Health == client.HealthCatchingUp && time.Since(startedAt) < forcedCatchUpTimeout
 		}), nil
 	})
-}
-
-// waitForDigestChecks waits until the named nodes have checked the digests of blocks that they executed
-// themselves. A block carries the digest of Depth blocks earlier, so a ledger bug shows no sooner.
-func (r *rollout) waitForDigestChecks(ctx context.Context, names []string) error {
-	if r.Release == "" || r.Force || len(names) == 0 {
-		return nil
-	}
-	genesis, err := r.network.GetGenesis()
-	if err != nil {
-		return err
-	}
-	startedAt, startHeight := time.Now(), uint64(0)
-	return r.network.waitUntil(ctx, "check their execution digests", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
-		height, _ := inventory.Inventory{Nodes: statuses}.GetHead()
-		startHeight = cmp.Or(startHeight, height)
-		elapsed := time.Since(startedAt)
-		isIdle := elapsed >= idleCheckDelay && height <= startHeight+uint64(elapsed.Seconds())+1
-		awaited := filterSlice(statuses, func(status NodeStatus) bool {
-			isChecking := status.IsPresent() && status.AcceptedHeight < startHeight+genesis.Parameters.Depth+2
-			return slices.Contains(names, status.Name) && isChecking && !isIdle && elapsed < digestCheckTimeout
-		})
-		return awaited, r.checkDivergence(statuses)
-	})
-}
-
-// checkDivergence fails if a node has diverged that the rollout has restarted, or that runs its
-// release and is not pending.
-func (r *rollout) checkDivergence(statuses []NodeStatus) error {
-	diverged := filterSlice(statuses, func(status NodeStatus) bool {
-		isWatched := r.isDone[status.Name] || r.Release != "" && status.Release == r.Release && !r.isPending(status)
-		return isWatched && status.Health == client.HealthDiverged
-	})
-	if len(diverged) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w on release %s. Roll back with 'snownet restart --release %[2]s --to-release PREVIOUS'%s",
-		ErrDiverged, diverged[0].Release, describeOutliers(diverged))
 }

@@ -67,6 +67,8 @@ type state struct {
 	ReservedRoster EpochRoster `json:"reserved_roster,omitzero"`
 	// ReservedEpoch is the greatest epoch that a recovery may have written to a disk.
 	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
+	// EstablishedReleases lists the releases that a quorum has run, oldest first, without those that were rolled back.
+	EstablishedReleases releaseHistory `json:"established_releases,omitempty"`
 	// Hosts is empty for a one-machine network.
 	Hosts []inventory.HostRecord `json:"hosts,omitempty"`
 	// Nodes is in order of creation.

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -71,6 +72,14 @@ func (n *Network) stopOtherReleases(ctx context.Context, release string, statuse
 		return nil, err
 	}
 	outdated := filterSlice(managed, func(status NodeStatus) bool { return status.PID != 0 && status.Release != release })
+	isRollback, classificationErr := n.classifyReleaseChange(ctx, outdated, release)
+	current, err := n.GetInventory(ctx)
+	if err := errors.Join(classificationErr, err); err != nil {
+		return nil, err
+	}
+	if !isRollback && current.IsHaltedByDisagreement() {
+		return nil, newDisagreementError(current, release)
+	}
 	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(outdated)}); err != nil {
 		return nil, err
 	}

@@ -103,7 +103,7 @@ func (i Inventory) HasServingQuorum() bool {
 }
 
 // IsHaltedByDisagreement reports whether releases compute different results and neither side is a
-// quorum. No node is needed then, and a rollback resumes the chain only once enough have been moved.
+// quorum. A rollback then resumes the chain only once enough have been moved.
 func (i Inventory) IsHaltedByDisagreement() bool {
 	return !i.HasServingQuorum() && slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool { return status.Detail != nil && status.Detail.Disagreement != nil })
 }

@@ -26,7 +26,7 @@ func (i Inventory) CanStop(names []string) error {
 	_, rosterSize := i.GetHead()
 	// A roster of one or two has no quorum without any of its nodes. It stalls during a restart.
 	isUnavoidable := len(names) == 1 && voterCount+1 >= rosterSize
-	costsVotes := slices.ContainsFunc(stopping, NodeStatus.IsCastingVotes) && !i.IsHaltedByDisagreement()
+	costsVotes := slices.ContainsFunc(stopping, NodeStatus.IsCastingVotes)
 	if costsVotes && !isUnavoidable && !i.IsQuorum(voterCount, rosterSize) {
 		return i.newQuorumError(names, voterCount, rosterSize)
 	}

@@ -81,7 +81,7 @@ func TestPolicy(t *testing.T) {
 		"stop a stopped node":                 {canStop, []string{"n2"}, changes{stopNodes(2, 3, 4)}, nil},
 		"stop beside two that await a copy":   {canStop, []string{"n2"}, changes{changeNodes(markDraining, 3, 4)}, nil},
 		"stop in a stall":                     {canStop, []string{"n2"}, changes{stallAll}, ErrQuorum},
-		"stop in a disagreement":              {canStop, []string{"n3", "n4", "n5"}, changes{stallAll, disagree}, nil},
+		"stop in a disagreement":              {canStop, []string{"n3", "n4", "n5"}, changes{stallAll, disagree}, ErrQuorum},
 		"stop both archives":                  {canStop, []string{"n0", "n1"}, nil, ErrArchives},
 		"stop an archive beside a reserved":   {canStop, []string{"n0"}, changes{reserveNodes(IntentStop, 1)}, ErrArchives},
 		"drain five of six":                   {canLeave, []string{"n1", "n2", "n3", "n4", "n5"}, nil, nil},

@@ -34,6 +34,8 @@ const (
 	NoBackfillFileName = "no-backfill"
 	// StartingFileName, in a mock's data directory, makes it answer like a node that has not opened that directory yet.
 	StartingFileName = "starting"
+	// HaltFileName, beside the mocks' directories, holds a Halt.
+	HaltFileName = "halt.json"
 
 	// WaitTimeout bounds a test's wait for a process.
 	WaitTimeout = time.Minute
@@ -42,6 +44,24 @@ const (
 	// maxLifetime ends a mock whose test binary was killed before its cleanup.
 	maxLifetime = 10 * time.Minute
 )
+
+// Halt stops the mocks' chain at Height for as long as they have several releases.
+type Halt struct {
+	Height uint64
+	// IsReported makes the mocks report the disagreement, which a real node does only after some seconds.
+	IsReported bool
+}
+
+func hasSeveralReleases(nodesDirectory string) bool {
+	paths, _ := filepath.Glob(filepath.Join(nodesDirectory, "*", "node.json"))
+	releases := map[string]bool{}
+	for _, path := range paths {
+		if config, err := statefile.ReadJSON[nodeconfig.Config](path); err == nil {
+			releases[config.Release] = true
+		}
+	}
+	return len(releases) > 1
+}
 
 // RunTestsOrMock is the body of a TestMain. It runs the mock if the launcher started this binary.
 func RunTestsOrMock(m *testing.M) {
@@ -126,6 +146,12 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 	}
 	if control.Archive && !statefile.Exists(filepath.Join(config.DataDirectory, NoBackfillFileName)) {
 		status.HistoryFromHeight = 1
+	}
+	nodesDirectory := filepath.Join(filepath.Dir(config.ControlFile), "..")
+	if halt, err := statefile.ReadJSON[Halt](filepath.Join(nodesDirectory, HaltFileName)); err == nil && hasSeveralReleases(nodesDirectory) {
+		if status.AcceptedHeight = halt.Height; halt.IsReported {
+			status.Health, status.Disagreement = client.HealthStalled, &client.Disagreement{Height: halt.Height + 1}
+		}
 	}
 	if config.Release == DivergingRelease {
 		status.Health, status.Reason, status.Voting = client.HealthDiverged, "the digest differs", false

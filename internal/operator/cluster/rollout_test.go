@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// startHaltingNetwork returns four mocks whose chain halts while only some of them run the release "candidate".
+func startHaltingNetwork(t *testing.T, isReported bool, earlierRollouts ...string) *Network {
+	t.Helper()
+	network := startNetwork(t, UpOptions{NodeCount: 4})
+	addMockRelease(t, network, "candidate")
+	for _, release := range earlierRollouts {
+		_, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: release})
+		require.NoError(t, err)
+	}
+	require.NoError(t, statefile.WriteJSON(network.getPath("nodes", hosttest.HaltFileName), hosttest.Halt{Height: 100, IsReported: isReported}))
+	return network
+}
+
+func runsCandidate(status NodeStatus) bool { return status.Release == "candidate" }
+
+func TestRolloutGoesOnOnlyAfterANewBlock(t *testing.T) {
+	t.Parallel()
+	network := startHaltingNetwork(t, false)
+	network.progressTimeout = 2 * idleCheckDelay
+	ctx, cancel := context.WithTimeout(t.Context(), hosttest.WaitTimeout)
+	defer cancel()
+	for range 2 {
+		_, err := network.Restart(ctx, RestartOptions{Selector: Selector{All: true}, Release: "candidate"})
+		requireErrorText(t, err, "accept no new blocks")
+		requireNames(t, findNames(t, network, runsCandidate), nil, "n1")
+	}
+}
+
+func TestOnlyARollbackRestartsANetworkThatADisagreementHasHalted(t *testing.T) {
+	t.Parallel()
+	for name, earlierRollouts := range map[string][]string{"first attempt": nil, "after a full rollback": {"candidate", host.DefaultRelease}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startHaltingNetwork(t, true, earlierRollouts...)
+			_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate", Force: true})
+			require.NoError(t, err)
+			for _, selector := range []Selector{{All: true}, {Release: host.DefaultRelease}, selectNames("n3")} {
+				_, err = network.Restart(t.Context(), RestartOptions{Selector: selector, Release: "candidate"})
+				requireErrorText(t, err, "the releases disagree")
+			}
+			_, err = network.Up(t.Context(), UpOptions{ToRelease: "candidate"})
+			requireErrorText(t, err, "the releases disagree")
+			names, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{Release: "candidate"}, Release: host.DefaultRelease})
+			requireNames(t, names, err, "n1", "n2")
+		})
+	}
+}
+
+func TestRollbackContinuesThroughADisagreement(t *testing.T) {
+	t.Parallel()
+	network := startHaltingNetwork(t, true, "candidate")
+	ctx, cancel := context.WithTimeout(t.Context(), hosttest.WaitTimeout)
+	defer cancel()
+	names, err := network.Restart(ctx, RestartOptions{Selector: Selector{All: true}, Release: host.DefaultRelease})
+	requireNames(t, names, err, "n1", "n0", "n2", "n3")
+}
+
+func TestRolloutLeavesTheNodesThatItsReleaseHasOutvoted(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 4})
+	addMockRelease(t, network, "candidate")
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2", "n3"), Release: "candidate"})
+	current, inventoryErr := network.GetInventory(t.Context())
+	require.NoError(t, errors.Join(err, inventoryErr))
+	current.Nodes[0].SetDetail(&client.Status{Health: client.HealthDiverged})
+	_, err = (&rollout{RestartOptions: RestartOptions{Release: "candidate"}, includesJoiners: true}).chooseBatch(current)
+	require.ErrorIs(t, err, ErrDiverged)
+}
