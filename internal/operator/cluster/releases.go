@@ -165,10 +165,16 @@ func (n *Network) checkRunsBeside(ctx context.Context, release string) error {
 	return checkPeerProtocol(common, descriptions, nodes)
 }
 
-// checkPeerProtocol fails if a running node could not talk to one that runs target.
+// checkPeerProtocol fails if a running node could not talk to one that runs target, or target could not
+// read the chain of a node.
 func checkPeerProtocol(target host.Release, descriptions map[string]host.Description, nodes []NodeStatus) error {
 	for _, node := range nodes {
-		running, _ := descriptions[node.Host].FindRelease(node.Release)
+		running, isKnown := descriptions[node.Host].FindRelease(node.Release)
+		if isKnown && !node.DataLost && node.Reason != host.ReasonNeverStarted {
+			if err := host.CheckDowngrade(node.Name, running, target); err != nil {
+				return err
+			}
+		}
 		if node.PID != 0 && running.PeerProtocol != 0 && target.PeerProtocol != 0 && running.PeerProtocol != target.PeerProtocol {
 			return fmt.Errorf("release %q has peer protocol version %d, but %s runs release %q with version %d, and the two cannot run together: run 'snownet down', then 'snownet up --to-release %s'",
 				target.Name, target.PeerProtocol, node.Name, running.Name, running.PeerProtocol, target.Name)

@@ -67,7 +67,9 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	switch request.Action {
 	case Start:
 		unchanged := *current
-		current.Release = cmp.Or(request.Release, current.Release)
+		if err := l.changeRelease(current, cmp.Or(request.Release, current.Release)); err != nil {
+			return err
+		}
 		err := l.startNode(ctx, current, request)
 		if err != nil && !unchanged.isAlive() && !current.isAlive() {
 			unchanged.StartFailure = err.Error()

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -191,9 +193,45 @@ func (l *Local) SetRelease(ctx context.Context, nodeName, release string) error 
 		return err
 	}
 	return l.runNodeLocked(ctx, nodeName, func(current *record) error {
-		current.Release = release
+		if err := l.changeRelease(current, release); err != nil {
+			return err
+		}
 		return current.write()
 	})
+}
+
+// changeRelease sets current.Release, unless that release cannot read the node's data.
+func (l *Local) changeRelease(current *record, name string) error {
+	if name != current.Release && current.hasChainData() {
+		present, _ := l.inspectRelease(current.Release) // CheckDowngrade assumes the worst of a missing binary.
+		target, err := l.inspectRelease(name)
+		if err := cmp.Or(err, CheckDowngrade(current.Name, present, target)); err != nil {
+			return err
+		}
+	}
+	current.Release = name
+	return nil
+}
+
+// hasChainData reports whether a release may have written blocks to the node's data directory.
+func (r *record) hasChainData() bool {
+	if entries, err := os.ReadDir(r.DataDirectory); len(entries) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+		return false
+	} else if r.Process.PID != 0 {
+		return true
+	}
+	snapshotPaths, _ := store.ListSnapshotFiles(r.DataDirectory) // Before the first start, only a generated chain has that directory.
+	return len(snapshotPaths) > 0
+}
+
+// CheckDowngrade fails if target has a lower peer protocol version than present, which has written the
+// named node's data. Such a release takes the newer blocks for damage, and quarantines them.
+func CheckDowngrade(nodeName string, present, target Release) error {
+	if dataVersion := cmp.Or(present.PeerProtocol, p2p.ProtocolVersion); target.PeerProtocol != 0 && target.PeerProtocol < dataVersion {
+		return fmt.Errorf("release %q has peer protocol version %d, and cannot read the chain that %s has stored with version %d: choose a release with version %[4]d, "+
+			"or restore the whole directory from a backup that precedes the upgrade", target.Name, target.PeerProtocol, nodeName, dataVersion)
+	}
+	return nil
 }
 
 // findRelease returns the path of a release's binary.
