@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -78,6 +79,9 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions) error {
 	if n.local.HasNodes() {
 		return fmt.Errorf("%s holds nodes but no %s, like an agent's directory: pass another --dir", n.directory, stateFileName)
 	}
+	if paths := n.listForeignFiles(options); len(paths) > 0 {
+		return newOptionError("the network would replace %s, which snownet did not write: move that away, or pass another --dir", strings.Join(paths, " and "))
+	}
 	current := &state{Version: stateVersion, Settings: settings{
 		RetentionBytes: options.RetentionBytes, ReceiveIntervalMs: convertToMs(options.ReceiveInterval), FirstRelease: cmp.Or(options.Release, host.DefaultRelease),
 	}}
@@ -110,6 +114,18 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions) error {
 		return err
 	}
 	return errors.Join(n.RecordEvent(events.Event{Action: events.Create, Nodes: names}), n.provisionNodes(ctx, names, locations, provisioning{}))
+}
+
+// listForeignFiles returns the user's files that have the name of one of a new network's. An interrupted
+// creation leaves such files too, but only after the account seed.
+func (n *Network) listForeignFiles(options UpOptions) []string {
+	paths := n.local.ListForeignFiles(len(options.HostAddresses) == 0)
+	if statefile.Exists(n.getPath(accountSeedFileName)) {
+		return paths
+	}
+	return appendAllUnique(paths, filterSlice([]string{
+		n.getPath(OperatorFileName), n.getPath(host.GenesisDirectoryName, chain.GenesisFileName), n.getPath(host.GenesisDirectoryName, chain.AccountsFileName),
+	}, statefile.Exists))
 }
 
 // prepareDirectory writes the secrets and the first release of a one-machine network. Agents must

@@ -130,12 +130,12 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 				return fmt.Errorf("host %s may still run %s, so the network is kept: run the command again, or pass --force", entry.Host, entry.Name)
 			}
 		}
-		names := []string{host.GenesisDirectoryName, LeaseDirectoryName, accountSeedFileName, OperatorFileName}
+		names := []string{accountSeedFileName, OperatorFileName}
 		if len(current.Hosts) == 0 {
 			names = append(names, CredentialFileName)
 			err = n.local.RemoveReleases()
 		}
-		err = errors.Join(err, n.GetEventLog().Delete())
+		err = errors.Join(err, n.GetEventLog().Delete(), n.local.RemoveGenesis(), statefile.RemoveMatching(n.getPath(LeaseDirectoryName), leaseEntryPattern))
 		for _, name := range append(names, statefile.GetSparePath(stateFileName), stateFileName, stateLockName, reservationsFileName, creationLockName) {
 			err = errors.Join(err, os.RemoveAll(n.getPath(name)))
 		}

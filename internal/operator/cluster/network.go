@@ -41,6 +41,8 @@ const (
 	OperatorFileName = "operator.json"
 
 	accountSeedFileName = "account-seed"
+	// leaseEntryPattern matches the files in LeaseDirectoryName: those named after a lease's ID, the height, and release 1's.
+	leaseEntryPattern = `[A-Z2-7]{26,}\.[a-z.]+|height\.json|[0-9]{1,3}\.(json|lock)`
 
 	stateLockTimeout = 30 * time.Second
 )

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/payments/accountset"
@@ -21,7 +22,7 @@ import (
 
 const (
 	stateVersion  = 1
-	stateFileName = "network.json"
+	stateFileName = host.OperatorStateFileName
 	stateLockName = "network.lock"
 )
 

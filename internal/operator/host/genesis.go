@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // ErrOtherNetwork is the cause of the error of NewOtherNetworkError.
@@ -53,5 +55,22 @@ func NewOtherNetworkError(genesisHash chain.Hash) error {
 	return fmt.Errorf("%w (genesis %.16s): attach to that one and run 'snownet down --delete'", ErrOtherNetwork, genesisHash)
 }
 
-// GetGenesisDirectory returns the directory of the genesis files. Uninstall deletes all that is in it.
+// RemoveGenesis deletes the files that snownet has written to the genesis directory.
+func (l *Local) RemoveGenesis() error {
+	return statefile.RemoveMatching(l.GetGenesisDirectory(), genesisEntryPattern)
+}
+
+// ListForeignFiles returns the files that a new network would replace, and that no network has written.
+// includesHost adds the files of a root directory that holds nodes.
+func (l *Local) ListForeignFiles(includesHost bool) []string {
+	var paths []string
+	if _, err := l.ReadGenesis(); err != nil {
+		if paths = append(paths, l.getPath(GenesisDirectoryName, chain.GenesisFileName)); includesHost {
+			paths = append(paths, l.getPath(settingsFileName))
+		}
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { return !statefile.Exists(path) })
+}
+
+// GetGenesisDirectory returns the directory of the genesis files. A file that is added there must match genesisEntryPattern.
 func (l *Local) GetGenesisDirectory() string { return l.getPath(GenesisDirectoryName) }

@@ -21,6 +21,8 @@ import (
 const (
 	// GenesisDirectoryName is the directory of the genesis files, under the root directory.
 	GenesisDirectoryName = "genesis"
+	// OperatorStateFileName marks a root directory that is also an operator's.
+	OperatorStateFileName = "network.json"
 
 	settingsFileName       = "settings.json"
 	identityFileName       = "host-id.json"
@@ -28,6 +30,11 @@ const (
 	nodesDirectoryName     = "nodes"
 	releasesDirectoryName  = "releases"
 	snapshotsDirectoryName = "snapshots"
+
+	// These match what snownet writes to its subdirectories. All other files there are the user's.
+	nodeEntryPattern     = `(n|` + announcementPrefix + `)[0-9]+`
+	snapshotEntryPattern = `[0-9a-f]{64}`
+	genesisEntryPattern  = `genesis\.json|accounts\.bin|marks|download\.lock|reserved-epoch\.json(\.lock)?|generate\.(lock|tmp|snapshot\.tmp.*)`
 
 	loopbackHost = "127.0.0.1"
 )
@@ -156,10 +163,16 @@ func (l *Local) deleteNetwork(ctx context.Context, preconditions Preconditions) 
 	if len(failures) > 0 {
 		return fmt.Errorf("delete %s: %s", failures[0].Name, failures[0].Reason)
 	}
-	for _, name := range []string{nodesDirectoryName, snapshotsDirectoryName, settingsFileName, GenesisDirectoryName} {
-		if err := os.RemoveAll(l.getPath(name)); err != nil {
-			return err
-		}
+	err = errors.Join(
+		statefile.RemoveMatching(l.getPath(nodesDirectoryName), nodeEntryPattern),
+		statefile.RemoveMatching(l.getPath(snapshotsDirectoryName), snapshotEntryPattern),
+		os.RemoveAll(l.getPath(settingsFileName)))
+	// An operator who shares the root directory still needs the genesis.
+	if err == nil && !statefile.Exists(l.getPath(OperatorStateFileName)) {
+		err = l.RemoveGenesis()
+	}
+	if err != nil {
+		return err
 	}
 	return os.Remove(l.getPath(hostLockName))
 }

@@ -12,7 +12,10 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -57,7 +60,7 @@ func (l *Local) ListReleases() ([]Release, error) {
 	}
 	var releases []Release
 	for _, entry := range entries {
-		if ValidateLabel("release", entry.Name()) != nil {
+		if ValidateLabel("release", entry.Name()) != nil || entry.IsDir() {
 			continue
 		}
 		if release, err := l.inspectRelease(entry.Name()); err == nil {
@@ -131,7 +134,7 @@ func (l *Local) AddRelease(name, binaryPath string) error {
 		if existingHash, err := HashFile(path); err != nil || existingHash == hash {
 			return err
 		}
-		if l.HasNodes() {
+		if existing, _ := l.inspectRelease(name); l.HasNodes() || !l.wasAdded(existing) {
 			return fmt.Errorf("release %q already exists and differs from %s: choose another name, or run 'snownet release remove %s' first", name, binaryPath, name)
 		}
 	}
@@ -166,8 +169,25 @@ func (l *Local) RemoveRelease(ctx context.Context, name string) error {
 	return errors.Join(os.RemoveAll(l.getPath(releasesDirectoryName, name)), os.RemoveAll(l.getMetadataPath(name)))
 }
 
-// RemoveReleases deletes all releases.
-func (l *Local) RemoveReleases() error { return os.RemoveAll(l.getPath(releasesDirectoryName)) }
+// RemoveReleases deletes the releases that AddRelease has stored.
+func (l *Local) RemoveReleases() error {
+	releases, err := l.ListReleases()
+	if err != nil {
+		return err
+	}
+	var patterns []string
+	for _, release := range releases {
+		if l.wasAdded(release) {
+			patterns = append(patterns, regexp.QuoteMeta(release.Name), regexp.QuoteMeta(filepath.Base(l.getMetadataPath(release.Name))))
+		}
+	}
+	return statefile.RemoveMatching(l.getPath(releasesDirectoryName), strings.Join(patterns, "|"))
+}
+
+// wasAdded tells a release from a file of the user's. The first release stored no metadata.
+func (l *Local) wasAdded(release Release) bool {
+	return statefile.Exists(l.getMetadataPath(release.Name)) || release.Name == DefaultRelease && release.PeerProtocol != 0
+}
 
 // CallRelease runs a command of a release on this host's directory, with request and response as
 // JSON on its standard input and output. arguments must not come from a caller of the agent.
