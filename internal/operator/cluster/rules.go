@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -14,8 +15,12 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// ruleRequestNodeCount is the number of nodes that pass a request on. One is enough if it stays up.
-const ruleRequestNodeCount = 3
+const (
+	// ruleRequestNodeCount is the number of nodes that pass a request on. One is enough if it stays up.
+	ruleRequestNodeCount = 3
+	// ruleRequestLifetime covers a node's last repetition of a request, and the second for which a proposer keeps it.
+	ruleRequestLifetime = 2 * time.Second
+)
 
 // RuleReport describes the rule versions of a network.
 type RuleReport struct {
@@ -66,10 +71,55 @@ func (n *Network) GetRules(ctx context.Context) (*RuleReport, error) {
 	return buildRuleReport(listRuleSources(statuses))
 }
 
-// ActivateRules puts a request for version on the chain, and waits until version is in force. The
-// request outlives ctx. A request for the version in force withdraws an earlier one.
+// ActivateRules puts a request for version on the chain, and waits until version is in force. Once on
+// the chain, the request outlives ctx. A request for the version in force withdraws an earlier one.
 func (n *Network) ActivateRules(ctx context.Context, version chain.RuleVersion) error {
+	current, err := n.GetInventory(ctx)
+	if err != nil {
+		return err
+	}
+	report, err := buildRuleReport(listRuleSources(current.Nodes))
+	if err != nil {
+		return err
+	}
+	if uint8(version) == report.InForce {
+		if err := n.cancelRuleRequests(ctx, current, report); err != nil {
+			return fmt.Errorf("an earlier request may still reach the chain, so run 'snownet rules activate %d' again: %w", version, err)
+		}
+	}
+	return n.requestRules(ctx, version)
+}
+
+// cancelRuleRequests makes all nodes forget their requests. If the chain shows none, it then waits until each
+// request that was under way is in an accepted block or has expired. Otherwise the withdrawal on the chain voids them.
+func (n *Network) cancelRuleRequests(ctx context.Context, current inventory.Inventory, report *RuleReport) error {
+	managed := current.Filter(func(status NodeStatus) bool { return status.IsPresent() && !status.Unmanaged && !hasLostFiles(status) })
+	_, err := n.applyAction(ctx, host.ActionRequest{Action: host.RequestRules, Names: inventory.ListNames(managed)})
+	if report.Requested != 0 {
+		return nil
+	} else if err != nil && report.Highest > report.InForce {
+		return err
+	}
+	canceledAt, targetHeight := time.Now(), uint64(0)
+	return n.waitUntil(ctx, "decide the blocks that may hold a request", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
+		sources := listRuleSources(statuses)
+		switch {
+		case len(sources) == 0:
+			return statuses, nil
+		case targetHeight == 0 && time.Since(canceledAt) >= ruleRequestLifetime:
+			targetHeight = slices.Max(mapSlice(sources, func(status NodeStatus) uint64 { return status.AcceptedHeight + uint64(status.Detail.UndecidedBlocks) })) + 1
+		case targetHeight > 0 && sources[0].AcceptedHeight > targetHeight:
+			return nil, nil
+		}
+		return sources[:1], nil
+	})
+}
+
+// requestRules waits until version is in force and the chain holds no other request. The nodes pass the
+// request on only during the call, so that none takes effect long after the operator has given it up.
+func (n *Network) requestRules(ctx context.Context, version chain.RuleVersion) error {
 	var report *RuleReport
+	var request nodeconfig.RuleRequest
 	var asked []string
 	target := uint8(version)
 	err := n.waitUntil(ctx, fmt.Sprintf("run rule version %d", version), nil, func(statuses []NodeStatus) (awaited []NodeStatus, err error) {
@@ -89,7 +139,9 @@ func (n *Network) ActivateRules(ctx context.Context, version chain.RuleVersion) 
 		case target > report.Highest:
 			return nil, fmt.Errorf("no node runs rule version %d, the highest is %d; roll out a release with 'snownet restart --all --to-release NAME' first", version, report.Highest)
 		default:
-			if asked, err = n.sendRuleRequest(ctx, sources, asked, nodeconfig.RuleRequest{Version: version, Height: report.AcceptedHeight}); err != nil {
+			request = cmp.Or(request, nodeconfig.RuleRequest{Version: version, Height: report.AcceptedHeight})
+			receivers, err := n.sendRuleRequest(ctx, sources, request)
+			if asked = appendAllUnique(asked, receivers); err != nil {
 				return nil, err
 			}
 		}
@@ -98,26 +150,27 @@ func (n *Network) ActivateRules(ctx context.Context, version chain.RuleVersion) 
 		}
 		return awaited, nil
 	})
+	if _, err := n.callHostsWithAction(context.WithoutCancel(ctx), host.ActionRequest{Action: host.RequestRules, Names: asked}); err != nil {
+		n.ReportProgress("some nodes keep the request until they restart: %v", err)
+	}
 	if err != nil && report != nil && target == report.Requested {
 		return fmt.Errorf("rule version %d is not in force: %d of %d validators can run it, and %d must. The request stays on the chain, and 'snownet rules activate %d' withdraws it: %w",
 			version, report.CountAble(target), report.RosterSize, report.RequiredCount, report.InForce, err)
+	} else if err != nil && len(asked) > 0 && target > report.InForce {
+		return fmt.Errorf("the request may be in a block that is not decided yet, so check 'snownet rules' once the chain advances: %w", err)
 	}
 	return err
 }
 
-// sendRuleRequest gives request to serving nodes, unless one of those already asked still serves. It
-// returns the nodes that hold the request.
-func (n *Network) sendRuleRequest(ctx context.Context, sources []NodeStatus, asked []string, request nodeconfig.RuleRequest) ([]string, error) {
+// sendRuleRequest gives request to some serving nodes, and returns those that may hold it.
+func (n *Network) sendRuleRequest(ctx context.Context, sources []NodeStatus, request nodeconfig.RuleRequest) ([]string, error) {
 	names := inventory.ListNames(filterSlice(sources, func(status NodeStatus) bool { return status.IsServing() && !status.Unmanaged }))
 	if len(names) == 0 {
 		return nil, errors.New("no node of this operator is serving, so none can pass the request on; see 'snownet status'")
 	}
-	if slices.ContainsFunc(asked, func(name string) bool { return slices.Contains(names, name) }) {
-		return asked, nil
+	names = names[:min(len(names), ruleRequestNodeCount)]
+	if succeeded, err := n.applyAction(ctx, host.ActionRequest{Action: host.RequestRules, Names: names, RuleRequest: request}); len(succeeded) == 0 {
+		return names, err
 	}
-	asked, err := n.applyAction(ctx, host.ActionRequest{Action: host.RequestRules, Names: names[:min(len(names), ruleRequestNodeCount)], RuleRequest: request})
-	if len(asked) > 0 {
-		return asked, nil
-	}
-	return nil, err
+	return names, nil
 }

@@ -103,6 +103,9 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	case Partition, Degrade, Heal:
 		return current.changeCuts(request)
 	case RequestRules:
+		if current.RuleRequest == request.RuleRequest {
+			return nil
+		}
 		current.RuleRequest = request.RuleRequest
 		return current.publishControl()
 	case UpdateArchives:
@@ -145,6 +148,8 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if current.Process.PID != 0 && request.Action != "" {
 		config.SnapshotFile = ""
 	}
+	// The chain may have been restored to a height before the request. A command that still runs repeats it.
+	current.RuleRequest = nodeconfig.RuleRequest{}
 	l.assignAddresses(current, &config, request.AdvertiseHost)
 	if len(request.BootstrapAddresses) > 0 {
 		config.BootstrapAddresses = slices.DeleteFunc(slices.Clone(request.BootstrapAddresses), func(address string) bool { return address == current.PeerAddress })

@@ -154,7 +154,7 @@ const (
 	Promote Action = "promote"
 	// UpdateArchives gives the node ActionRequest.ArchiveNames.
 	UpdateArchives Action = "update_archives"
-	// RequestRules makes the node pass ActionRequest.RuleRequest on to the chain.
+	// RequestRules makes the node pass ActionRequest.RuleRequest on to the chain, until it gets another or starts again.
 	RequestRules Action = "request_rules"
 	// Delete kills the node and deletes all its files.
 	Delete Action = "delete"

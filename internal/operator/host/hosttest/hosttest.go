@@ -139,6 +139,7 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 		PID: os.Getpid(), GenesisHash: config.GenesisHash.String(), Name: config.Name, Site: config.Site, Release: config.Release, Health: client.HealthServing,
 		Member: true, Voting: true, Archive: control.Archive, HistoryFromHeight: prunedHistoryHeight,
 		AcceptedHeight: uint64(time.Now().UnixMilli()), RosterSize: countFiles(filepath.Base(config.LogFile)) - countFiles(nodeconfig.DrainedFileName),
+		Rules:    &client.RuleStatus{InForce: 2, Highest: 3},
 		Counters: map[string]uint64{"partition_side": control.PartitionSide},
 	}
 	if statefile.Exists(filepath.Join(config.DataDirectory, StartingFileName)) {

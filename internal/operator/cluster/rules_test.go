@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+func listRuleRequestHolders(t *testing.T, network *Network) []string {
+	return findNames(t, network, func(status NodeStatus) bool {
+		control, err := statefile.ReadJSON[nodeconfig.Control](network.getPath("nodes", status.Name, "control.json"))
+		require.NoError(t, err)
+		return control.RuleRequest.Version != 0
+	})
+}
+
+// leaveRuleRequest does what a command does that is killed while it waits.
+func leaveRuleRequest(t *testing.T, network *Network, name string) {
+	_, err := network.applyAction(t.Context(), host.ActionRequest{Action: host.RequestRules, Names: []string{name}, RuleRequest: nodeconfig.RuleRequest{Version: 3}})
+	requireNames(t, listRuleRequestHolders(t, network), err, name)
+}
+
+func TestRuleRequestEndsWithItsCommandOrItsProcess(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	require.ErrorIs(t, network.ActivateRules(cancelOnWait(t, network), 3), context.Canceled)
+	require.Empty(t, listRuleRequestHolders(t, network))
+	leaveRuleRequest(t, network, "n1")
+	applyShortFault(t, network, host.Kill, "n1")
+	require.Empty(t, listRuleRequestHolders(t, network))
+}
+
+func TestRuleWithdrawalWaitsForTheChainAndClearsEveryNode(t *testing.T) {
+	t.Parallel()
+	network := startHaltingNetwork(t, false)
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1"), Release: "candidate", Force: true})
+	require.NoError(t, err)
+	leaveRuleRequest(t, network, "n3")
+	requireErrorText(t, network.ActivateRules(cancelOnWait(t, network), 2), "an earlier request may still reach the chain")
+	require.Empty(t, listRuleRequestHolders(t, network))
+	require.NoError(t, os.Remove(network.getPath("nodes", hosttest.HaltFileName)))
+	require.NoError(t, network.ActivateRules(t.Context(), 2))
+}
