@@ -14,7 +14,7 @@ import (
 // paused node, or height 0 if there is none. It takes no lock and writes nothing.
 func ReadHead(dataDirectory string) (height uint64, blockID chain.Hash, err error) {
 	snapshotPaths, err := ListSnapshotFiles(dataDirectory)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The subdirectories are missing until the first Open.
 		return 0, chain.Hash{}, err
 	}
 	if len(snapshotPaths) > 0 {
@@ -27,18 +27,29 @@ func ReadHead(dataDirectory string) (height uint64, blockID chain.Hash, err erro
 			return 0, chain.Hash{}, err
 		}
 	}
+	err = scanLogHeaders(dataDirectory, func(record chain.Record) {
+		if record.Kind == chain.AcceptRecord && record.Height > height {
+			height, blockID = record.Height, record.BlockID
+		}
+	})
+	return height, blockID, err
+}
+
+// scanLogHeaders calls visit with each readable record of a node's log. Blocks have only their header.
+func scanLogHeaders(dataDirectory string, visit func(chain.Record)) error {
 	log := &Log{files: vfs.OS{}, directory: filepath.Join(dataDirectory, logDirectoryName)}
 	segments, err := log.findSegments()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	for _, segment := range segments {
 		_, _, scanError := log.scanSegment(segment, chain.DecodeRecordHeader, func(record chain.Record) error {
-			if record.Kind == chain.AcceptRecord && record.Height > height {
-				height, blockID = record.Height, record.BlockID
-			}
+			visit(record)
 			return nil
 		})
 		err = errors.Join(err, scanError)
 	}
-	return height, blockID, err
+	return err
 }
 
 // CopyHistory gives the data directory target its own copy of the history of source. Neither may be open.

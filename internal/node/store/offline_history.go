@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store/vfs"
 )
 
@@ -24,6 +26,38 @@ func ListStoredRanges(dataDirectory string) (ranges []Range, err error) {
 		}
 	}
 	return ranges, err
+}
+
+// ReadAcceptedHeader returns the header of the accepted block at height from a node's history, or from
+// its log if a crash has cut the history short. It takes no lock and writes nothing.
+func ReadAcceptedHeader(dataDirectory string, height uint64) (header chain.Header, err error) {
+	segments, err := listSegmentFiles(dataDirectory)
+	for _, stored := range slices.Backward(segments) {
+		if stored.getMaxRange().Contains(height) && stored.useReadOnly(func() error {
+			if len(stored.offsets) < 2 || !stored.getRange().Contains(height) {
+				return ErrNotStored
+			}
+			block, err := stored.readBlock(stored.getOrdinal(height))
+			if err == nil {
+				header = block.Header
+			}
+			return err
+		}) == nil {
+			return header, nil
+		}
+	}
+	headers, acceptedID := map[chain.Hash]chain.Header{}, chain.Hash{}
+	err = errors.Join(err, scanLogHeaders(dataDirectory, func(record chain.Record) {
+		if record.Height == height && record.Kind == chain.BlockRecord {
+			headers[record.Block.ID] = record.Block.Header
+		} else if record.Height == height && record.Kind == chain.AcceptRecord {
+			acceptedID = record.BlockID
+		}
+	}))
+	if header, isFound := headers[acceptedID]; isFound {
+		return header, nil
+	}
+	return chain.Header{}, errors.Join(fmt.Errorf("block at height %d: %w", height, ErrNotStored), err)
 }
 
 // listSegmentFiles returns the segments of a data directory's history, without opening them.

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
@@ -25,9 +24,6 @@ var ReadHeadTask = host.Task[string, StoredHead]{
 		dataDirectory, err := local.GetDataDirectory(name)
 		if err == nil {
 			head.Height, head.ID, err = store.ReadHead(dataDirectory)
-		}
-		if entries, listErr := os.ReadDir(dataDirectory); listErr == nil && len(entries) == 0 {
-			return StoredHead{}, nil
 		}
 		return head, err
 	},
@@ -53,7 +49,7 @@ func (n *Network) checkChainsAreShared(ctx context.Context, current inventory.In
 			height, blockID = status.AcceptedHeight, status.Detail.AcceptedBlockID
 		} else if head, err := n.ReadStoredHead(ctx, status.Node); err == nil {
 			height, blockID = head.Height, head.ID.String()
-		} else if !status.DataLost && status.Reason != host.ReasonNeverStarted {
+		} else {
 			return fmt.Errorf("%w, or it may: the last block of %s cannot be read: %w. Start the node, which repairs its files, or discard them with --force",
 				inventory.ErrFork, status.Name, err)
 		}

@@ -5,18 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/execution"
 )
-
-// maxSnapshotSources is the number of nodes that SaveSnapshot tries before it fails.
-const maxSnapshotSources = 5
 
 // SavedSnapshot describes the file that SaveSnapshot wrote.
 type SavedSnapshot struct {
@@ -71,55 +65,64 @@ func readCommittedSnapshot(_ context.Context, local *host.Local, request snapsho
 
 // SaveSnapshot writes the newest snapshot that the chain has committed to into a portable file, for
 // AddOptions.SnapshotFile. Before the first one that is the genesis state. The nodes may be running
-// or stopped.
+// or stopped. A node's snapshot is used only if it has the hash that the chain carries.
 func (n *Network) SaveSnapshot(ctx context.Context, path string) (*SavedSnapshot, error) {
-	genesis, err := n.GetGenesis()
-	if err != nil {
+	genesis, genesisErr := n.GetGenesis()
+	current, err := n.GetInventory(ctx)
+	if err := errors.Join(genesisErr, err); err != nil {
 		return nil, err
 	}
-	report, err := n.GetStatus(ctx, Selector{})
-	if err != nil {
-		return nil, err
+	sources, unread := n.listChainSources(ctx, current)
+	if len(sources) == 0 {
+		return nil, errors.Join(errors.New("no node has a readable snapshot"), unread)
 	}
-	sources := filterSlice(report.Nodes, func(status NodeStatus) bool {
-		return status.State == inventory.Active && !status.HostUnreachable && !status.Unmanaged && status.Health != client.HealthDiverged
-	})
-	slices.SortStableFunc(sources, func(a, b NodeStatus) int { return cmp.Compare(b.AcceptedHeight, a.AcceptedHeight) })
-	failures := []error{errors.New("no node has a readable snapshot")}
-	for _, source := range sources[:min(len(sources), maxSnapshotSources)] {
-		state, err := n.fetchSnapshot(ctx, genesis, source)
+	parameters, headHeight := genesis.Parameters, sources[0].AcceptedHeight
+	height := (headHeight - min(headHeight, parameters.SnapshotDelay())) / parameters.SnapshotInterval * parameters.SnapshotInterval
+	if unread != nil && height == 0 {
+		return nil, fmt.Errorf("no node that can be read has a committed snapshot, but the others may: %w", unread)
+	} else if unread != nil {
+		n.ReportProgress("nodes that cannot be read may have a newer snapshot: %v", unread)
+	}
+	if height == 0 {
+		accounts, err := n.GetAccounts()
 		if err != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", source.Name, err))
-			continue
-		}
-		encoded := state.Encode()
-		manifest := store.NewManifest(state.Height, state.BlockID, encoded)
-		if err := store.WriteSnapshotFile(path, manifest, encoded); err != nil {
 			return nil, err
 		}
-		return &SavedSnapshot{path, source.Name, state.Height, state.BlockID, state.ComputeCommitment(chain.Rules2), len(encoded)}, nil
+		return writeSnapshot(path, sources[0].Name, execution.NewState(genesis, accounts))
 	}
-	return nil, errors.Join(failures...)
+	carrier, err := n.findHeader(ctx, sources, height+parameters.SnapshotDelay())
+	if err != nil {
+		return nil, fmt.Errorf("read the block that carries the hash of snapshot %d: %w", height, err)
+	}
+	failures := map[string]error{}
+	for _, source := range sources {
+		state, err := n.fetchSnapshot(ctx, genesis, source, &carrier)
+		if err == nil {
+			return writeSnapshot(path, source.Name, state)
+		}
+		failures[source.Name] = err
+	}
+	return nil, fmt.Errorf("no node has the snapshot at height %d that the chain has committed to: %w", height, errors.Join(groupFailures("", failures)...))
 }
 
-func (n *Network) fetchSnapshot(ctx context.Context, genesis *chain.Genesis, source NodeStatus) (*execution.State, error) {
+func writeSnapshot(path, nodeName string, state *execution.State) (*SavedSnapshot, error) {
+	encoded := state.Encode()
+	if err := store.WriteSnapshotFile(path, store.NewManifest(state.Height, state.BlockID, encoded), encoded); err != nil {
+		return nil, err
+	}
+	return &SavedSnapshot{path, nodeName, state.Height, state.BlockID, state.ComputeCommitment(chain.Rules2), len(encoded)}, nil
+}
+
+// fetchSnapshot returns the state of source that carrier commits to.
+func (n *Network) fetchSnapshot(ctx context.Context, genesis *chain.Genesis, source NodeStatus, carrier *chain.Header) (*execution.State, error) {
 	target, err := n.ConnectHost(source.Host)
 	if err != nil {
 		return nil, err
 	}
 	parameters := genesis.Parameters
-	response, err := SnapshotTask.Call(ctx, target, snapshotRequest{source.Name, source.AcceptedHeight, parameters.SnapshotDelay(), parameters.SnapshotInterval})
-	switch {
-	case err != nil:
-		return nil, err
-	case response.State != nil:
-		return execution.DecodeState(genesis, response.State)
-	case response.AcceptedHeight >= parameters.SnapshotInterval+parameters.SnapshotDelay():
-		return nil, fmt.Errorf("it has accepted height %d, but stores no committed snapshot", response.AcceptedHeight)
+	response, err := SnapshotTask.Call(ctx, target, snapshotRequest{source.Name, carrier.Height, parameters.SnapshotDelay(), parameters.SnapshotInterval})
+	if err != nil || response.State == nil {
+		return nil, cmp.Or(err, errors.New("it stores no committed snapshot"))
 	}
-	accounts, err := n.GetAccounts()
-	if err != nil {
-		return nil, err
-	}
-	return execution.NewState(genesis, accounts), nil
+	return execution.DecodeCommittedState(genesis, response.State, carrier)
 }

@@ -1,0 +1,49 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/payments/execution"
+)
+
+func TestSnapshotSaveTakesTheNewestStateThatTheChainCarries(t *testing.T) {
+	n := startNetwork(t, 4, shortSchedule)
+	genesis, err := host.NewLocal(host.Options{RootDirectory: n.directory}).ReadGenesis()
+	require.NoError(t, err)
+	delay := genesis.Parameters.SnapshotDelay()
+	n.runCommand("fault kill n0")
+	load := n.startLoad()
+	n.waitForStatus("n1", "commit to a snapshot", func(status client.Status) bool {
+		return status.AcceptedHeight > genesis.Parameters.SnapshotInterval+delay
+	})
+	load.finishLoad()
+	saveSnapshot := func() cluster.SavedSnapshot {
+		return decodeOutput[cluster.SavedSnapshot](n.runCommand("snapshot save %s", filepath.Join(t.TempDir(), "saved")))
+	}
+	whileRunning := saveSnapshot()
+	require.NotZero(t, whileRunning.Height)
+	n.runCommand("down")
+	whileStopped := saveSnapshot()
+	require.GreaterOrEqual(t, whileStopped.Height, whileRunning.Height)
+
+	// The node that was chosen gets intact files with another state, as a faulty release would write them.
+	paths, err := store.ListSnapshotFiles(n.findNode(whileStopped.Node).DataDirectory)
+	require.NoError(t, err)
+	for _, path := range paths {
+		manifest, encoded, err := store.ReadSnapshotFile(path)
+		require.NoError(t, err)
+		state, err := execution.DecodeState(genesis, encoded)
+		require.NoError(t, err)
+		state.Epoch++
+		encoded = state.Encode()
+		require.NoError(t, store.WriteSnapshotFile(path, store.NewManifest(manifest.Height, manifest.BlockID, encoded), encoded))
+	}
+	require.Equal(t, whileStopped.Hash, saveSnapshot().Hash)
+}
