@@ -84,7 +84,7 @@ func TestResyncRefusesANodeWhoseLastBlockCannotBeRead(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 4})
 	applyFault(t, network, host.Kill, "n1")
-	require.NoError(t, os.WriteFile(filepath.Join(getStatuses(t, network)[1].DataDirectory, "snapshots"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(getStatuses(t, network)[1].DataDirectory, "snapshots", "0000000000000024.snapshot"), nil, 0o600))
 	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1"), Resync: true})
 	require.ErrorIs(t, err, inventory.ErrFork)
 }

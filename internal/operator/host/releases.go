@@ -240,8 +240,8 @@ func (r *record) hasChainData() bool {
 	} else if r.Process.PID != 0 {
 		return true
 	}
-	snapshotPaths, _ := store.ListSnapshotFiles(r.DataDirectory) // Before the first start, only a generated chain has that directory.
-	return len(snapshotPaths) > 0
+	height, _, err := store.ReadHead(r.DataDirectory) // A node that has never run may have a generated chain.
+	return height > 0 || err != nil
 }
 
 // CheckDowngrade fails if target has a lower peer protocol version than present, which has written the

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,11 +20,11 @@ func TestSnapshotSaveTakesTheNewestStateThatTheChainCarries(t *testing.T) {
 	require.NoError(t, err)
 	delay := genesis.Parameters.SnapshotDelay()
 	n.runCommand("fault kill n0")
-	load := n.startLoad()
+	load := n.startCommand("replay --rate 100 --duration %s", commandTimeout)
 	n.waitForStatus("n1", "commit to a snapshot", func(status client.Status) bool {
 		return status.AcceptedHeight > genesis.Parameters.SnapshotInterval+delay
 	})
-	load.finishLoad()
+	load.sendSignal(syscall.SIGINT).waitForExit()
 	saveSnapshot := func() cluster.SavedSnapshot {
 		return decodeOutput[cluster.SavedSnapshot](n.runCommand("snapshot save %s", filepath.Join(t.TempDir(), "saved")))
 	}
