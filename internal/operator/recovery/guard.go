@@ -70,6 +70,13 @@ type quorumGuard struct {
 	reservedRoster cluster.EpochRoster
 }
 
+// isQuorumLasting reports whether a serving quorum outlasts the joins that the chain has scheduled, whose
+// keys may be lost: it is a quorum of all nodes, or the chain has reached settledHeight.
+func (g quorumGuard) isQuorumLasting(settledHeight uint64) bool {
+	height, _ := g.GetHead()
+	return height >= settledHeight || g.IsQuorum(len(g.Filter(inventory.NodeStatus.IsVotingAndServing)), len(g.Filter(inventory.NodeStatus.IsPresent)))
+}
+
 func (g quorumGuard) listUnreadable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.unreadable)), func(name string) bool { return slices.Contains(g.destroyedNodes, name) })
 }

@@ -82,6 +82,15 @@ func TestUnreadableDisksAreLostOnlyIfTheyAreNoQuorumAndNotFull(t *testing.T) {
 	require.NoError(t, guard.checkPlan(plan))
 }
 
+func TestQuorumOfAGrowingRosterMustOutlastItsJoins(t *testing.T) {
+	guard, _ := buildSituation("ssswww")
+	require.False(t, guard.isQuorumLasting(40))
+	guard.Nodes[0].AcceptedHeight = 40
+	require.True(t, guard.isQuorumLasting(40))
+	guard, _ = buildSituation("ssssww")
+	require.True(t, guard.isQuorumLasting(40))
+}
+
 func TestDestroyedHostsCountAsStoppedUnlessTheyAnswer(t *testing.T) {
 	guard, plan := buildSituation("iiuuuu")
 	require.ErrorContains(t, guard.checkBeforeStopping(), "far:7400")

@@ -32,7 +32,7 @@ func TestQuarantinedLogFillsAGapOfTheHistory(t *testing.T) {
 		n.runNode(0, 8)
 		n.damageBlock("n0", "log", 2)
 		n.damageBlock("n0", "history", gapHeight)
-		require.Empty(t, n.recoverChain(false).Truncated)
+		require.EqualValues(t, 8, n.recoverChain(false).SurvivingHeight)
 		n.requireEpoch(1, 9, "n0")
 	}
 }
@@ -47,7 +47,7 @@ func TestAnotherDiskFillsAGap(t *testing.T) {
 		n.addRecord(1, kind, 0, n.blocks[4].Block)
 		_, err := mergeChains(t.Context(), n, n.surveyNodes(), nil)
 		require.NoError(t, err)
-		n.recoverChain(false)
+		require.EqualValues(t, 8, n.recoverChain(false).SurvivingHeight)
 		n.requireEpoch(1, 9, "n0", "n1")
 	}
 }

@@ -15,10 +15,14 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 // maxOpenDisks bounds the disks that are read at once. Each holds its log in memory.
 const maxOpenDisks = 16
+
+// undecidedBlockMargin covers the blocks that were proposed, but not yet accepted, when disks were lost.
+const undecidedBlockMargin = 8
 
 // Options modify Recover.
 type Options struct {
@@ -81,8 +85,14 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 	if err := r.updateGuard(ctx); err != nil {
 		return nil, err
 	}
-	if r.guard.HasServingQuorum() && !options.Force {
-		return &Report{}, nil
+	for firstHeight, _ := r.guard.GetHead(); r.guard.HasServingQuorum() && !options.Force; {
+		if r.guard.isQuorumLasting(firstHeight + genesis.Parameters.Depth + undecidedBlockMargin) {
+			return &Report{}, nil
+		}
+		clock.Sleep(ctx, contactPollInterval)
+		if err := r.updateGuard(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if err := r.guard.checkBeforeStopping(); err != nil {
 		return nil, err
