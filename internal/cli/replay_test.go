@@ -17,7 +17,7 @@ func TestLoadCommandsRefuseBadUsage(t *testing.T) {
 		"replay a.csv --results ./a.csv":          "would overwrite the trace",
 		"transfer --from 1 --to 2":                "required",
 		"transfer --from 1 --to 2 --amount 1.5":   `--amount "1.5"`,
-		"trace import a.csv --date-order ymd":     "--date-order",
+		"trace import a.csv --date-order ydm":     "--date-order",
 		"trace import a.csv --output a.csv":       "three different files",
 		"trace import a.csv --time-zone Nowhere0": "--time-zone",
 	} {

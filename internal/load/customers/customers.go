@@ -164,7 +164,9 @@ func (m *Mapping) GetName(account uint32) string {
 // AddCustomer returns the account of name. A new customer takes the one above all others.
 func (m *Mapping) AddCustomer(name string) (uint32, error) {
 	name, err := normalizeName(name)
-	if roundedNumberPattern.MatchString(name) {
+	if strings.ContainsRune(name, utf8.RuneError) { // A decoder writes it for any byte that it cannot read, which merges names.
+		return 0, ErrEncoding
+	} else if roundedNumberPattern.MatchString(name) {
 		return 0, errors.New("a spreadsheet has rounded this account number, so it may stand for several customers; export the column as text")
 	}
 	if account, exists := m.findNormalized(name); exists || err != nil {

@@ -9,6 +9,7 @@ package tabular
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -60,6 +61,11 @@ type Reader struct {
 	line       int // where record starts, counted from titleLines
 	// The widths count empty fields at the end too. firstWidth and firstLine describe the first data record.
 	headerWidth, firstWidth, firstLine int
+	// minWidth is that of the narrowest record so far, and lines is the input of records.
+	minWidth int
+	lines    *bufio.Reader
+	// requiredNames has the header's names of the required columns.
+	requiredNames []string
 }
 
 // NewReader finds the first line that names every required column.
@@ -90,7 +96,12 @@ func NewReader(input io.Reader, columns []Column) (*Reader, error) {
 				}
 				reader := &Reader{
 					source: source, records: newCSVReader(lines, delimiter),
-					header: candidate.fields, positions: candidate.positions, titleLines: lineNumber, headerWidth: candidate.width,
+					header: candidate.fields, positions: candidate.positions, titleLines: lineNumber, headerWidth: candidate.width, lines: lines,
+				}
+				for index, column := range columns {
+					if !column.Optional {
+						reader.requiredNames = append(reader.requiredNames, candidate.fields[candidate.positions[index]])
+					}
 				}
 				return reader, nil
 			}
@@ -164,15 +175,37 @@ func (r *Reader) Next() error {
 		r.record = record
 		r.line, _ = r.records.FieldPos(0)
 		fieldCount := len(trimEmptyFields(record))
-		if fieldCount == 0 || slices.Equal(record[:fieldCount], r.header) {
+		if fieldCount == 0 || slices.EqualFunc(record[:fieldCount], r.header, strings.EqualFold) {
 			continue
+		}
+		if r.isOtherHeader() {
+			return fmt.Errorf("line %d: this header differs from the one in line %d; save the rows below it as a file of their own", r.GetLine(), r.titleLines)
 		}
 		if fieldCount > len(r.header) {
 			return fmt.Errorf("line %d, column %d: the row has %d fields but the header has %d; quote a value that contains %q",
 				r.GetLine(), len(r.header)+1, fieldCount, len(r.header), r.records.Comma)
 		}
-		return r.checkWidth()
+		return cmp.Or(r.checkWidth(), r.checkTruncation())
 	}
+}
+
+// isOtherHeader reports whether the current record has the names of all required columns, if there are several.
+func (r *Reader) isOtherHeader() bool {
+	return len(r.requiredNames) > 1 && !slices.ContainsFunc(r.requiredNames, func(name string) bool {
+		return !slices.ContainsFunc(r.record, func(field string) bool { return strings.EqualFold(field, name) })
+	})
+}
+
+// checkTruncation refuses a last record that has no line end, and fewer fields than the header and every other record.
+// It leaves one that lacks a required field to the caller, who can name that field.
+func (r *Reader) checkTruncation() error {
+	if len(r.record) < min(r.minWidth, len(r.header)) && r.source.lastByte != '\n' && r.source.lastByte != '\r' && r.lines.Buffered() == 0 &&
+		!slices.ContainsFunc(r.header[len(r.record):], func(name string) bool { return slices.Contains(r.requiredNames, name) }) {
+		return fmt.Errorf("line %d: the file may be cut off, since its last row has %d of %d fields and no line end; end the line if it is complete",
+			r.GetLine(), len(r.record), len(r.header))
+	}
+	r.minWidth = min(cmp.Or(r.minWidth, len(r.record)), len(r.record))
+	return nil
 }
 
 // checkWidth accepts empty fields beyond the header only if every record has as many. Otherwise an
@@ -228,6 +261,16 @@ func (r *Reader) AddColumns(matches func(name string) bool) (columns []int) {
 	return columns
 }
 
+// FindUnusedName returns the first name of the header that belongs to no column, or "".
+func (r *Reader) FindUnusedName() string {
+	for position, name := range r.header {
+		if name != "" && !slices.Contains(r.positions, position) {
+			return name
+		}
+	}
+	return ""
+}
+
 // HasColumn reports whether the header names the column.
 func (r *Reader) HasColumn(column int) bool { return r.positions[column] >= 0 }
 
@@ -260,6 +303,7 @@ func (r *Reader) WrapError(column int, cause error) error {
 type lineSource struct {
 	input      io.Reader
 	afterCR    bool
+	lastByte   byte
 	recordSize int // bytes read since the current record began, to within one buffer
 }
 
@@ -268,7 +312,9 @@ func (s *lineSource) Read(buffer []byte) (int, error) {
 		return 0, errRecordTooLong
 	}
 	count, err := s.input.Read(buffer)
-	s.recordSize += count
+	if s.recordSize += count; count > 0 {
+		s.lastByte = buffer[count-1]
+	}
 	if !s.afterCR && bytes.IndexByte(buffer[:count], '\r') < 0 {
 		return count, err
 	}

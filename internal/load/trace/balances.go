@@ -153,11 +153,13 @@ func (r *balancesReader) parseRow(table *tabular.Reader, nextAccount uint32) (ro
 	}
 	if row.Account = nextAccount; table.HasColumn(balancesColumnAccount) {
 		row.Account, err = readAccount(table, balancesColumnAccount, customers.MaxAccountCount)
+	} else if name := table.FindUnusedName(); name != "" {
+		err = fmt.Errorf("the column %.40q may name the accounts; rename it to account or name, or remove it to fund accounts 0, 1 and so on", name)
 	} else if nextAccount == customers.MaxAccountCount {
 		err = table.WrapError(balancesColumnAccount, fmt.Errorf("more than %d accounts", customers.MaxAccountCount))
 	}
 	if err == nil {
-		row.MinorUnits, err = readInteger(table, balancesColumnBalance)
+		row.MinorUnits, err = readMinorUnits(table, balancesColumnBalance)
 	}
 	if errors.Is(err, errNotInteger) {
 		return row, fmt.Errorf("%w; for names and decimal amounts, use the header name,balance", err)

@@ -116,7 +116,7 @@ func TestBalancesAndExportShareCustomersInEitherOrder(t *testing.T) {
 func TestTitleMayNameTheBalanceColumn(t *testing.T) {
 	for _, contents := range []string{
 		"Opening balance\nname,balance\na,1.00\nb,2.00\n", "Opening balance;\nas of 31 January;\n;\nname;balance\na;1,00\nb;2,00\n",
-		"Closing balance\nbalance\n100\n200\n", "balance\n100\nbalance\n200\n", "owner,balance\nBalance,100\nb,200\n",
+		"Closing balance\nbalance\n100\n200\n", "balance\n100\nbalance\n200\n",
 	} {
 		balances, err := ReadOpeningBalances(writeFile(t, contents), &customers.Mapping{})
 		assert.NoError(t, err, contents)
@@ -141,4 +141,17 @@ func TestTraceThatIsOverwrittenWhileItIsReadFails(t *testing.T) {
 		}
 		require.ErrorContains(t, err, "modified")
 	}
+}
+
+func TestMalformedFilesAreRefused(t *testing.T) {
+	for contents, expected := range map[string]string{
+		"from,to,amount,id\na,b,1.00,1\na,b,12":    "may be cut off",
+		"from,to,amount\nM\uFFFDller,b,1.50\n":     "not UTF-8",
+		"account_id,balance\n2,700\n1,300\n":       "rename it to account or name",
+		"account,name,balance\n0,a,\"1,500.00\"\n": "minor units",
+	} {
+		assert.ErrorContains(t, loadFile(t, t.TempDir(), contents), expected, contents)
+	}
+	_, _, err := importExport(t, "from,to,amount,currency\na,b,1,EUR\nTo,From,amount,currency\nb,a,2,EUR\n", ImportOptions{Currency: "EUR"})
+	assert.ErrorContains(t, err, "line 3: this header differs")
 }

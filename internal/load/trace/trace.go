@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"strings"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -228,7 +229,7 @@ func (t *Trace) parseRow(table *tabular.Reader, row *Row) (err error) {
 	if row.To, err = readAccount(table, columnTo, t.accountCount); err != nil {
 		return err
 	}
-	if row.Amount, err = readInteger(table, columnAmount); err != nil {
+	if row.Amount, err = readMinorUnits(table, columnAmount); err != nil {
 		return err
 	}
 	readText := func(column int) string { return tabular.UnescapeText(table.GetField(column)) }
@@ -258,6 +259,14 @@ func readInteger(table *tabular.Reader, column int) (uint64, error) {
 		return 0, table.WrapError(column, err)
 	}
 	return value, nil
+}
+
+// readMinorUnits refuses 15.00, which is as likely to mean 1,500 minor units as 15.
+func readMinorUnits(table *tabular.Reader, column int) (uint64, error) {
+	if text := table.GetField(column); strings.HasSuffix(text, ".00") || strings.HasSuffix(text, ",00") {
+		return 0, table.WrapError(column, fmt.Errorf("%w in minor units, without decimals", errNotInteger))
+	}
+	return readInteger(table, column)
 }
 
 func readAccount(table *tabular.Reader, column, accountCount int) (uint32, error) {
