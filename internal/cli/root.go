@@ -73,6 +73,9 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 	app := &application{stdin: stdin, stdout: stdout, stderr: stderr, arguments: arguments}
 	root := newRootCommand(app)
 	root.SetArgs(arguments)
+	requested, _, _ := root.Find(arguments) // ExecuteContextC reports an unknown command.
+	ctx, stop := watchOutputSignals(ctx, requested)
+	defer stop()
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0

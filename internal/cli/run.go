@@ -1,15 +1,11 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -101,16 +97,6 @@ func runScenario(app *application, command *cobra.Command, path string, override
 	}
 	ctx, cancel := app.applyTimeout(command, 0)
 	defer cancel()
-	// Neither a closed terminal nor a closed pipe may end the process before it has deleted its network.
-	if !signal.Ignored(syscall.SIGHUP) {
-		var stop context.CancelFunc
-		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-		defer stop()
-	}
-	brokenPipes := make(chan os.Signal, 1)
-	signal.Notify(brokenPipes, syscall.SIGPIPE)
-	defer signal.Stop(brokenPipes)
-
 	run, err := scenario.Run(ctx, parsed, options)
 	if run == nil {
 		return newUsageError("%w", err)
