@@ -122,7 +122,7 @@ func (s *session) addSessionStatus(status *client.Status) {
 	}
 	if conflict := s.network.GetVersionConflict(); conflict != "" {
 		status.Warnings = append(status.Warnings, conflict)
-	} else if cause := s.network.GetIsolationCause(); cause != "" && !client.IsServing(status.Health) {
+	} else if cause := cmp.Or(s.network.GetIsolationCause(), s.network.GetIPVersionConflict()); cause != "" && !client.IsServing(status.Health) {
 		status.Warnings = append(status.Warnings, cause)
 	}
 	skew := s.network.GetClockSkew()

@@ -120,8 +120,8 @@ func (r *datagramReceiver) handleBatch(batch []rawPacket, queueTime time.Duratio
 			r.counters.add(datagramsUnauthenticated, 1)
 		case err != nil:
 			r.counters.add(datagramsMalformed, 1)
-			if version := readOtherVersion(raw.data, r.id); version != 0 {
-				r.reportVersionConflict(raw.address, version)
+			if readOtherVersion(raw.data, r.id) != 0 {
+				r.suspectVersionConflict(raw.address)
 			}
 		case header.sender == r.id: // The node's own address is among its bootstrap addresses.
 		case header.receiver != r.id && (header.receiver != 0 || header.kind != kindGossipRequest):

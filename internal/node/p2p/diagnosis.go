@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -50,6 +51,41 @@ func (n *Network) GetIsolationCause() string {
 	return n.isolationCause.getText(n.getTime())
 }
 
+// GetIPVersionConflict names a bootstrap address that this node cannot reach with its IP version, or returns "".
+func (n *Network) GetIPVersionConflict() string { return n.ipVersionConflict.getText(n.getTime()) }
+
+// describeIPVersionConflict returns "" if all addresses have this node's IP version.
+func (n *Network) describeIPVersionConflict(addresses ...netip.AddrPort) string {
+	self := netip.MustParseAddrPort(n.GetSelf().Address)
+	for _, address := range addresses {
+		if address.Addr().Is4() != self.Addr().Is4() {
+			return fmt.Sprintf("the peer address %s and this node's address %s are of different IP versions", address, self)
+		}
+	}
+	return ""
+}
+
+// suspectVersionConflict takes the source of a datagram of another version, which cannot be
+// authenticated. If that is a known peer's address, a stream confirms it, at most once in probeTimeout.
+func (n *Network) suspectVersionConflict(address netip.AddrPort) {
+	if n.getTime() < n.nextVersionProbeAt {
+		return
+	}
+	n.nextVersionProbeAt = n.getTime() + probeTimeout
+	n.gossipMutex.Lock()
+	isKnown := slices.ContainsFunc(n.gossip.book.entries, func(known *entry) bool { return known.route.address == address })
+	n.gossipMutex.Unlock()
+	if isKnown {
+		n.startTask(func() { n.confirmVersionConflict(address) })
+	}
+}
+
+func (n *Network) confirmVersionConflict(address netip.AddrPort) {
+	if answer, _, err := n.probeAddress(address); err == nil && answer.genesisHash == n.config.GenesisHash && answer.version != ProtocolVersion {
+		n.reportVersionConflict(address, answer.version)
+	}
+}
+
 func (n *Network) reportVersionConflict(address netip.AddrPort, version uint8) {
 	text := fmt.Sprintf("the peer at %s has protocol version %d and this node has version %d, which cannot run together: "+
 		"run 'snownet down', then 'snownet up --to-release' with one release", address, version, ProtocolVersion)
@@ -69,10 +105,9 @@ func (n *Network) diagnoseSilence(addresses []netip.AddrPort) {
 	self := netip.MustParseAddrPort(n.GetSelf().Address)
 	answer, side, err := n.probeAddress(address)
 	_, isOtherCredential := errors.AsType[*tls.CertificateVerificationError](err)
-	var cause string
+	cause := n.describeIPVersionConflict(address)
 	switch {
-	case address.Addr().Is4() != self.Addr().Is4():
-		cause = fmt.Sprintf("the peer address %s and this node's address %s are of different IP versions", address, self)
+	case cause != "":
 	case isOtherCredential:
 		cause = fmt.Sprintf("the peer at %s has another credential", address)
 	case err != nil:

@@ -26,8 +26,13 @@ func waitForText(t *testing.T, getText func() string, expected string) {
 
 // startStreamOnlyPeer returns the address of a peer that has no UDP socket, and answers every hello with one of version.
 func startStreamOnlyPeer(t *testing.T, version uint8) string {
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", testCredential.ServerTLSConfig())
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	return serveHellos(t, listener, version)
+}
+
+func serveHellos(t *testing.T, listener net.Listener, version uint8) string {
+	listener = tls.NewListener(listener, testCredential.ServerTLSConfig())
 	var server sync.WaitGroup
 	t.Cleanup(func() { _ = listener.Close(); server.Wait() })
 	answer := hello{version: version, genesisHash: testGenesis, purpose: purposeCall, sender: newTestRecord(9, "n9", 1, 9)}
@@ -77,10 +82,11 @@ func TestPeerWithAnotherProtocolVersionIsNamed(t *testing.T) {
 	waitForText(t, startNode(t, newTestConfig(2, startStreamOnlyPeer(t, 1))).GetVersionConflict, expected)
 
 	receiver, _ := startPair(t)
-	datagram := newPacketCodec(testCredential, testGenesis).encodePacket(nil, packetHeader{kind: kindPayload, sender: 7, receiver: 1}, nil)
-	datagram[0] = 1
-	_, err := dialTestSocket(t, "udp", receiver.address).Write(datagram)
-	require.NoError(t, err)
+	listener, socket := bindTestPort(t)
+	known := newTestRecord(9, "n9", 1, 9)
+	known.Address = serveHellos(t, listener, 1)
+	receiver.updateGossip(func(now time.Duration) { receiver.gossip.book.mergeRecord(now, agedRecord{record: known}) })
+	sendOtherVersionDatagram(t, socket, receiver)
 	waitForText(t, receiver.GetVersionConflict, expected)
 }
 

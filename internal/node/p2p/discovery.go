@@ -141,6 +141,7 @@ func (n *Network) maintainAddresses() {
 	bootstrap := n.resolveBootstrapAddresses()
 	n.refreshOwnAddress(bootstrap)
 	for isFirst := true; clock.Sleep(n.ctx, resolveInterval); isFirst = false {
+		n.ipVersionConflict.setText(n.getTime(), n.describeIPVersionConflict(bootstrap...))
 		switch {
 		case n.isIsolated():
 			bootstrap = n.resolveBootstrapAddresses()

@@ -86,8 +86,10 @@ type Network struct {
 	// gossipWakeup signals that the gossiper's deadline has moved forward.
 	gossipWakeup chan struct{}
 	// advertiser belongs to maintainAddresses.
-	advertiser                      *advertiser
-	versionConflict, isolationCause finding
+	advertiser                                         *advertiser
+	versionConflict, isolationCause, ipVersionConflict finding
+	// nextVersionProbeAt belongs to the goroutine that receives datagrams.
+	nextVersionProbeAt time.Duration
 	// firstSaveInterval is the delay of the first write of the peer file.
 	firstSaveInterval time.Duration
 
