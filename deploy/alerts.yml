@@ -11,12 +11,11 @@ groups:
         annotations:
           summary: No node answers scrapes, or none is listed. Run snownet status.
       - alert: SnownetChainStalled
-        # An idle network still accepts a block every second.
-        expr: max(snownet_accepted_height) <= max(snownet_accepted_height offset 30s)
-        for: 15s
+        # An idle network still accepts a block every second. With scrapes 15 s apart or less, two fall into any stall of 30 s.
+        expr: max(snownet_accepted_height) <= max(snownet_accepted_height offset 15s)
         labels: {severity: critical}
         annotations:
-          summary: No node has accepted a block for 30 s. Run snownet status.
+          summary: No node has accepted a block since an earlier scrape. Run snownet status.
       - alert: SnownetTooFewValidatorsLive
         expr: quantile(0.5, snownet_live_validators / (snownet_roster_validators > 0)) < 0.8
         for: 30s

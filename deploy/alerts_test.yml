@@ -15,6 +15,14 @@ tests:
       - {series: 'snownet_stage_duration_seconds_bucket{stage="submit_to_durable",le="+Inf"}', values: 0+100x60}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+  - name: a stall of 30 s
+    interval: 10s
+    input_series:
+      - {series: snownet_accepted_height, values: 10 20 30 30 30 40 50}
+    promql_expr_test:
+      - expr: count(count_over_time(ALERTS{alertname="SnownetChainStalled",alertstate="firing"}[1m]))
+        eval_time: 1m
+        exp_samples: [{labels: '{}', value: 1}]
   - name: every symptom of running nodes
     interval: 10s
     input_series:

@@ -6,6 +6,8 @@
   hosts: snownet
   become: true
   gather_facts: false
+  # A later run finds the files unchanged, so the run that changed them restarts the agent even if it fails.
+  force_handlers: true
   tasks:
     - name: Apply the defaults
       ansible.builtin.set_fact:

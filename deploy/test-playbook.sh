@@ -63,6 +63,7 @@ pids=$("$binary" status --json | jq -c '[.nodes[].pid]')
 cp "$binary" snownet-v2
 echo v2 >>snownet-v2
 ! run_playbook -e "snownet_binary=$work_directory/snownet-v2" -e snownet_release=v1 || fail "release v1 was given another binary"
+grep -q 'HANDLER .Restart the agent' playbook.log || fail "the run that replaced the binary did not restart the agents"
 run_playbook -e "snownet_binary=$work_directory/snownet-v2" -e snownet_release=v2 || fail "upgrade: $(cat playbook.log)"
 for host in "${hosts[@]}"; do
   kill "${agent_pids[$host]}"
