@@ -36,6 +36,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/httpserver"
 )
 
@@ -124,7 +125,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	server := &http.Server{
 		Handler: s.buildHandler(), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: serverIdleTimeout,
-		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+		ErrorLog: newErrorLog(s.logger), ConnState: httpserver.LimitUnusedConnections(descriptors.GetBudget().PeerStreams),
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
