@@ -19,7 +19,7 @@ var numberPattern = regexp.MustCompile(`[0-9a-f]{16,}|[0-9][0-9.:]*`)
 // OutlierGroup is a set of nodes that need attention for the same cause.
 type OutlierGroup struct {
 	Health string `json:"health"`
-	// Reason is the first node's. The others' differ at most in numbers and hashes.
+	// Reason is the first node's. The others' differ at most in numbers and hashes, and then it says so.
 	Reason string   `json:"reason"`
 	Nodes  []string `json:"nodes"`
 	Hosts  []string `json:"hosts"`
@@ -92,6 +92,9 @@ func groupOutliers(statuses []NodeStatus) []OutlierGroup {
 		}
 		group := &groups[index]
 		group.Nodes = append(group.Nodes, status.Name)
+		if suffix := "; these are the figures of " + group.Nodes[0]; group.Reason != reason && !strings.HasSuffix(group.Reason, suffix) {
+			group.Reason += suffix
+		}
 		group.Hosts, group.Sites = appendUnique(group.Hosts, status.Host), appendUnique(group.Sites, status.Site)
 	}
 	slices.SortStableFunc(groups, func(a, b OutlierGroup) int { return len(b.Nodes) - len(a.Nodes) })

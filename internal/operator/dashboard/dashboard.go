@@ -26,6 +26,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/platform/descriptors"
+	"rowena.example/snownet/internal/platform/httpserver"
 )
 
 const (
@@ -74,7 +76,7 @@ func (d *Dashboard) Serve(ctx context.Context, listener net.Listener) error {
 	d.latest.Store(d.poller.pollNetwork(ctx, time.Now()))
 	server := &http.Server{
 		Handler: d.newHandler(), BaseContext: func(net.Listener) context.Context { return ctx },
-		ReadTimeout: requestTimeout, WriteTimeout: responseTimeout,
+		ReadTimeout: requestTimeout, WriteTimeout: responseTimeout, ConnState: httpserver.LimitUnusedConnections(descriptors.GetBudget().PeerStreams),
 	}
 	group.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -71,8 +71,12 @@ func (s *fakeSource) update(change func()) {
 	change()
 }
 
-func (s *fakeSource) GetDirectory() string                { return s.directory }
-func (s *fakeSource) GetGenesis() (*chain.Genesis, error) { return s.genesis, nil }
+func (s *fakeSource) GetDirectory() string { return s.directory }
+
+func (s *fakeSource) GetGenesis() (genesis *chain.Genesis, _ error) {
+	s.update(func() { genesis = s.genesis })
+	return genesis, nil
+}
 func (s *fakeSource) ReadEvents() ([]events.Event, error) { return s.events, nil }
 
 func (s *fakeSource) GetStatus(context.Context, cluster.Selector) (report *cluster.Report, err error) {

@@ -32,8 +32,9 @@ const healthStopping = "stopping"
 
 // overview is the document that the page redraws itself from.
 type overview struct {
-	Directory      string `json:"directory"`
-	PollIntervalMs int64  `json:"poll_interval_ms"`
+	Directory      string     `json:"directory"`
+	GenesisHash    chain.Hash `json:"genesis_hash"`
+	PollIntervalMs int64      `json:"poll_interval_ms"`
 	// PolledAtUnixMs is the time of the latest successful poll, which the fields below describe.
 	PolledAtUnixMs int64 `json:"polled_at_unix_ms"`
 	// Error is the cause if a later poll failed.
@@ -92,6 +93,8 @@ type poller struct {
 	report       cluster.Report
 	details      map[string]*client.Status // by node name, from the latest successful poll
 	eventsReadAt time.Time
+	// lastConflictIDs has, by name, what each listed node last reported, also across polls that it missed.
+	lastConflictIDs map[string]string
 	// isolatedAt has, by name, the last poll at which a node was not serving while most others were.
 	isolatedAt map[string]time.Time
 }
@@ -118,7 +121,7 @@ func (p *poller) updateOverview(ctx context.Context, now time.Time) error {
 	}
 	if genesis.Hash != p.genesisHash { // The first poll, or the directory now holds another network.
 		p.genesisHash, p.details, p.overview.Samples, p.overview.ConflictIDs = genesis.Hash, nil, nil, nil
-		p.overview.AcceptedHeight = nil
+		p.overview.GenesisHash, p.overview.AcceptedHeight, p.lastConflictIDs = genesis.Hash, nil, nil
 	}
 	renameStoppingNodes(report)
 	p.report = *report
@@ -136,8 +139,10 @@ func (p *poller) recordTraffic(nodes []inventory.NodeStatus, now time.Time) {
 	details := make(map[string]*client.Status, len(nodes))
 	var changes []statusChange
 	p.recordIsolation(nodes, now)
+	lastConflictIDs := make(map[string]string, len(nodes))
 	for _, node := range nodes {
 		if node.Detail == nil {
+			lastConflictIDs[node.Name] = p.lastConflictIDs[node.Name]
 			continue
 		}
 		previous := p.details[node.Name]
@@ -146,11 +151,11 @@ func (p *poller) recordTraffic(nodes []inventory.NodeStatus, now time.Time) {
 			changes = append(changes, statusChange{previous, node.Detail, !p.isolatedAt[node.Name].IsZero()})
 		}
 		id := node.Detail.Traffic.LastConflictID
-		if id != "" && (previous == nil || previous.Traffic.LastConflictID != id) && !slices.Contains(p.overview.ConflictIDs, id) {
+		if lastConflictIDs[node.Name] = id; id != "" && id != p.lastConflictIDs[node.Name] && !slices.Contains(p.overview.ConflictIDs, id) {
 			p.overview.ConflictIDs = keepNewest(append(p.overview.ConflictIDs, id), maxConflicts)
 		}
 	}
-	p.details = details
+	p.details, p.lastConflictIDs = details, lastConflictIDs
 	next := measureTraffic(changes, now.Sub(time.UnixMilli(p.overview.PolledAtUnixMs)))
 	next.UnixMs = now.UnixMilli()
 	p.overview.Samples = keepNewest(append(p.overview.Samples, next), maxSamples)

@@ -18,6 +18,7 @@ type sample struct {
 	P99Ms             *float64 `json:"p99_ms"`
 	// IsP99Capped means that the p99 is above the histogram's highest bound, which P99Ms then holds.
 	IsP99Capped bool `json:"is_p99_capped,omitempty"`
+	IsP50Capped bool `json:"is_p50_capped,omitempty"`
 }
 
 // statusChange is two consecutive reports of one process.
@@ -65,7 +66,7 @@ func measureTraffic(changes []statusChange, elapsed time.Duration) (result sampl
 	} else if stalledCount > 0 {
 		result.AcceptedPerSecond = computeRate(0)
 	}
-	result.P50Ms, _ = latencies.estimateQuantile(0.5)
+	result.P50Ms, result.IsP50Capped = latencies.estimateQuantile(0.5)
 	result.P99Ms, result.IsP99Capped = latencies.estimateQuantile(0.99)
 	return result
 }

@@ -1,6 +1,6 @@
 // The throughput and latency charts, with a marker at each fault or membership change.
 
-import { createElement, formatCount, formatNumber, formatTime, getElement, updateChildren } from "./dom.js";
+import { createElement, formatCount, formatNumber, formatSample, formatTime, getElement, updateChildren } from "./dom.js";
 
 const CHART_HEIGHT = 150;
 const MIN_TIME_SPAN_SECONDS = 60;
@@ -52,10 +52,14 @@ function drawEventMarkers(plot) {
  */
 function createChart(containerID, series, yScale) {
   const container = getElement(containerID);
+  /** @type {Sample[]} */
+  let drawnSamples = [];
   const axis = { stroke: bindColor("--muted"), grid: { stroke: bindColor("--border"), width: 1 }, ticks: { show: false }, font: "11px system-ui, sans-serif" };
-  /** Without a cursor, the legend shows the latest value. @param {(value: any) => string} format */
-  const formatLegend = (format) => (/** @type {any} */ plot, /** @type {unknown} */ _, /** @type {number} */ seriesIndex, /** @type {number | null} */ index) =>
-    plot.data[0].length === 0 ? "–" : format(plot.data[seriesIndex].at(index ?? -1));
+  /** Without a cursor, the legend shows the latest value. @param {(sample: Sample) => string} format */
+  const formatLegend = (format) => (/** @type {unknown} */ _plot, /** @type {unknown} */ _value, /** @type {number} */ _seriesIndex, /** @type {number | null} */ index) => {
+    const sample = drawnSamples.at(index ?? -1);
+    return sample ? format(sample) : "–";
+  };
   /** @param {(value: number) => string} format */
   const formatTicks = (format) => (/** @type {unknown} */ _, /** @type {number[]} */ ticks) => ticks.map((tick) => (tick == null ? "" : format(tick)));
   const formatSeconds = (/** @type {number} */ seconds) => formatTime(seconds * 1000);
@@ -67,14 +71,17 @@ function createChart(containerID, series, yScale) {
       y: yScale,
     },
     axes: [{ ...axis, size: 24, space: 90, values: formatTicks(formatSeconds) }, { ...axis, size: 54, space: 20, values: formatTicks(formatNumber) }],
-    series: [{ label: "time", value: formatLegend(formatSeconds) }, ...series.map(({ label }, index) => ({
+    series: [{ label: "time", value: formatLegend((sample) => formatTime(sample.unix_ms)) }, ...series.map(({ key, label }, index) => ({
       label, stroke: bindColor(`--series-${index + 1}`), width: 1.5, dash: index > 0 ? [6, 3] : undefined,
-      value: formatLegend(formatNumber), points: { show: false, size: 4, filter: listIsolatedPoints },
+      value: formatLegend((sample) => formatSample(sample, key)), points: { show: false, size: 4, filter: listIsolatedPoints },
     }))],
     hooks: { draw: [drawEventMarkers] },
   }, [[], ...series.map(() => [])], container);
   new ResizeObserver(() => plot.setSize({ width: container.clientWidth, height: CHART_HEIGHT })).observe(container);
-  return (samples) => plot.setData([samples.map((sample) => sample.unix_ms / 1000), ...series.map(({ key }) => samples.map((sample) => sample[key]))]);
+  return (samples) => {
+    drawnSamples = samples;
+    plot.setData([samples.map((sample) => sample.unix_ms / 1000), ...series.map(({ key }) => samples.map((sample) => sample[key]))]);
+  };
 }
 
 /** @param {any} plot @param {number} seriesIndex @returns {number[]} The values between two gaps, which no line shows. */

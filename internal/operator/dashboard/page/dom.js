@@ -88,3 +88,9 @@ export function formatLag(lagBlocks, lagMs) {
 export function formatTime(unixMs) {
   return new Date(unixMs).toTimeString().slice(0, 8);
 }
+
+/** @param {Sample | undefined} sample @param {SeriesKey} key @returns {string} With ">" if the value is only the histogram's highest bound. */
+export function formatSample(sample, key) {
+  const isCapped = key === "p50_ms" ? sample?.is_p50_capped : key === "p99_ms" && sample?.is_p99_capped;
+  return (isCapped ? "> " : "") + formatNumber(sample?.[key]);
+}

@@ -101,8 +101,9 @@ function refreshTransfer() {
     try {
       /** @type {TransferReport} */
       const report = await fetchJSON("api/transfer", { query });
-      // A final answer stays true while the network is down.
-      const current = lookup?.query === query && isFinal(lookup.report) && report.is_unavailable ? lookup : { query, report, unixMs: Date.now() };
+      // A final answer stays true while the network is down, or only a node that lacks its block answers. After a recovery it may be gone.
+      const isUncertain = report.is_unavailable || (!isFinal(report) && !report.answers.some((answer) => answer.status === "unknown"));
+      const current = lookup?.query === query && isFinal(lookup.report) && isUncertain ? lookup : { query, report, unixMs: Date.now() };
       if (query === getOpenPanels().get("transfer")) lookup = current;
       return createTransferReport(current.report);
     } finally {
@@ -127,7 +128,9 @@ function drawConnection(problem) {
 async function refreshOverview() {
   try {
     /** @type {Overview} */
-    const latest = (overview = await fetchJSON("api/overview"));
+    const latest = await fetchJSON("api/overview");
+    if (overview && latest.genesis_hash !== overview.genesis_hash) lookup = undefined;
+    overview = latest;
     getElement("directory").textContent = latest.directory;
     drawConnection(latest.error ? `The network could not be read: ${latest.error}` : "");
     drawSummary(latest);

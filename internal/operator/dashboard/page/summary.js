@@ -1,6 +1,6 @@
 // The headline values, the outliers and the recent conflicts.
 
-import { createElement, createPanelLink, formatCount, formatNumber, getElement, updateChildren } from "./dom.js";
+import { createElement, createPanelLink, formatCount, formatNumber, formatSample, getElement, updateChildren } from "./dom.js";
 import { createSwatch } from "./grid.js";
 
 const MAX_OUTLIER_GROUPS = 8;
@@ -21,14 +21,13 @@ function drawStatistics(overview) {
   const nodes = overview.nodes ?? [];
   const servingCount = nodes.filter((node) => node.health === "serving" || node.health === "joining").length;
   const sample = overview.samples?.at(-1);
-  const p99 = (sample?.is_p99_capped ? "> " : "") + formatNumber(sample?.p99_ms);
   updateChildren(getElement("statistics"), [
     createStatistic("Nodes serving", formatNumber(servingCount), `of ${formatNumber(nodes.length)}`,
       servingCount === nodes.length ? "good" : servingCount >= 0.8 * nodes.length ? "warning" : "bad"),
     createStatistic("Accepted height", formatNumber(overview.accepted_height),
       overview.is_height_stale ? "no node reports it now" : overview.proposer && `proposer ${overview.proposer}`),
     createStatistic("Accepted transfers", formatNumber(sample?.accepted_per_second), "a second"),
-    createStatistic("Latency p50 / p99", `${formatNumber(sample?.p50_ms)} / ${p99}`, "ms"),
+    createStatistic("Latency p50 / p99", `${formatSample(sample, "p50_ms")} / ${formatSample(sample, "p99_ms")}`, "ms"),
     createStatistic("Pending transfers", formatNumber(overview.is_height_stale ? null : overview.pending_transfers), ""),
   ]);
 }

@@ -46,7 +46,7 @@ function createBlockStep(height, block) {
 
 /** @param {TransferReport} report @returns {HTMLElement} */
 function createAnswersStep({ answers, has_disagreement }) {
-  const groups = Map.groupBy(answers, (answer) => JSON.stringify([answer.status, answer.reason, answer.height]));
+  const groups = Map.groupBy(answers, (answer) => JSON.stringify([answer.status, answer.reason, answer.height, answer.message]));
   return createStep(`Answers of ${formatCount(answers.length, "node")}`,
     has_disagreement ? createElement("p", "bad", "The nodes' final answers differ. Run snownet audit.") : "",
     ...[...groups.values()].sort((a, b) => b.length - a.length).map((group) => createElement("p", "",

@@ -5,6 +5,7 @@ declare const uPlot: any;
 
 interface Overview {
   directory: string;
+  genesis_hash: string;
   poll_interval_ms: number;
   polled_at_unix_ms: number;
   error?: string;
@@ -26,7 +27,7 @@ interface OutlierGroup { health: string; reason: string; nodes: string[]; hosts:
 interface EventSummary { unix_ms: number; action: string; node_count: number }
 
 type SeriesKey = "accepted_per_second" | "rejected_per_second" | "p50_ms" | "p99_ms";
-type Sample = Record<SeriesKey, number | null> & { unix_ms: number; is_p99_capped?: boolean };
+type Sample = Record<SeriesKey, number | null> & { unix_ms: number; is_p50_capped?: boolean; is_p99_capped?: boolean };
 
 interface NodeStatus extends Omit<NodeSummary, "lag_blocks"> {
   reason: string;
