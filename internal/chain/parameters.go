@@ -12,9 +12,8 @@ type Rule string
 const (
 	// Locking is the default rule: Snowball preferences, with votes and locks in ballots.
 	Locking Rule = "locking"
-	// Classic is textbook Snowman. It gains nothing: it is slower, stalls when 20% of the roster
-	// is silent, and keeps no locks. Turn it on only as a baseline for comparison. See
-	// journal/consensus-rule.md.
+	// Classic is textbook Snowman. It keeps no locks, so it can fork, and only the simulator runs it,
+	// as a baseline. See journal/bug-classic-rule-forks.md.
 	Classic Rule = "classic"
 )
 
@@ -70,14 +69,13 @@ func DefaultParameters() Parameters {
 }
 
 // Upgrade returns the parameters that a network runs with. Release 1 chose k, ε and the query rate
-// for unpooled tests, so the defaults replace them. The classic rule needs the textbook's k = 20.
+// for unpooled tests, so the defaults replace them. The locking rule replaces the classic one.
 func (p Parameters) Upgrade() Parameters {
-	const classicSampleSize, classicQueryRate = 20, 400
 	if defaults := DefaultParameters(); p.Evidence == "" {
 		p.Evidence, p.SampleSize, p.QueryRate, p.Epsilon = defaults.Evidence, defaults.SampleSize, defaults.QueryRate, min(p.Epsilon, defaults.Epsilon)
 	}
 	if p.Consensus == Classic {
-		p.SampleSize, p.QueryRate = max(p.SampleSize, classicSampleSize), max(p.QueryRate, classicQueryRate)
+		p.Consensus = Locking
 	}
 	return p
 }

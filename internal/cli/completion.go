@@ -25,10 +25,14 @@ func registerCompletions(app *application, command *cobra.Command) {
 		}
 		return names
 	})
+	rules := []string{string(chain.Locking)}
+	if command.Name() == "measure" {
+		rules = append(rules, string(chain.Classic))
+	}
 	for name, complete := range map[string]cobra.CompletionFunc{
 		"dir":        cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 		"health":     cobra.FixedCompletions(cluster.HealthValues, cobra.ShellCompDirectiveNoFileComp),
-		"consensus":  cobra.FixedCompletions([]string{string(chain.Locking), string(chain.Classic)}, cobra.ShellCompDirectiveNoFileComp),
+		"consensus":  cobra.FixedCompletions(rules, cobra.ShellCompDirectiveNoFileComp),
 		"site":       app.completeNodeField(func(node inventory.Node) string { return node.Site }),
 		"host":       app.completeNodeField(func(node inventory.Node) string { return node.Host }),
 		"release":    completeReleases,
