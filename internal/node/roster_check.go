@@ -50,17 +50,23 @@ func (r *rosterChecker) run(ctx context.Context) error {
 		reason = r.findReasonToWait(ctx)
 		r.runner.step(func(e *engine.Engine, _ time.Duration) { e.SetRosterUnverified(reason) })
 	}
+	return r.watchForFork(ctx)
+}
+
+// watchForFork compares chains while most peers are outside the node's roster, or while it accepts no blocks.
+func (r *rosterChecker) watchForFork(ctx context.Context) error {
 	var comparedAt time.Time
 	for lastOutsiderCount := 0; ctx.Err() == nil; {
 		members, outsiders := r.listRecentPeers()
-		if len(outsiders) > len(members)+1 && (len(outsiders) > lastOutsiderCount || time.Since(comparedAt) > maxComparisonInterval) {
+		isSuspicious := len(outsiders) > len(members)+1 || r.runner.getStatus().Health == engine.Stalled
+		if isSuspicious && (len(outsiders) > lastOutsiderCount || time.Since(comparedAt) > maxComparisonInterval) {
 			// Most peers must contradict the node, since one of them may itself be on a fork.
 			if result := r.compareChains(ctx, slices.Concat(members, outsiders)); result.ForkedCount > result.SameCount+1 {
 				return &lineage.DivergenceError{Cause: result.Fork}
 			}
 			comparedAt = time.Now()
 		}
-		// Listing the address book takes time in proportion to its size.
+		// A large network checks less often, since in a stall all of its nodes open streams.
 		lastOutsiderCount = len(outsiders)
 		r.network.Sleep(ctx, rosterCheckInterval*time.Duration(1+len(members)/comparedPeerCount))
 	}

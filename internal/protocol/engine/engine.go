@@ -152,7 +152,12 @@ func (e *Engine) setTime(now time.Duration) {
 				e.fetcher.NoteLongPause()
 			}
 		}
-		e.peers.UpdateLiveness(e.gates.IsFit() && e.gates.ReceivesAnswers() && e.membership.GetMode() != membership.ShuttingDown)
+		isFit := e.gates.IsFit() && e.membership.GetMode() != membership.ShuttingDown
+		if isFit && !e.gates.ReceivesAnswers() {
+			isFit = false
+			e.peers.KeepSelfLive()
+		}
+		e.peers.UpdateLiveness(isFit)
 		e.peers.Refresh()
 		e.membership.RequestChange()
 	}

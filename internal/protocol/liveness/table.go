@@ -89,6 +89,9 @@ func (t *Table) Beat(now time.Duration, slot roster.Slot) {
 	t.setCounter(now, int(slot), max(t.getCounter(int(slot))+1, unknown+1))
 }
 
+// KeepLive keeps the node's own slot unsuspected in this table, and leaves its counter still for its peers.
+func (t *Table) KeepLive(now time.Duration, slot roster.Slot) { t.advancedAt[slot] = now }
+
 // Retract withdraws the node's own counter, whose last beat no peer may have heard. Merge then brings
 // back the value that they know.
 func (t *Table) Retract(slot roster.Slot) { clear(t.counters[int(slot)*counterSize:][:counterSize]) }

@@ -153,6 +153,13 @@ func (v *View) RetractHeartbeat() {
 	}
 }
 
+// KeepSelfLive keeps the node from suspecting itself, without a heartbeat.
+func (v *View) KeepSelfLive() {
+	if v.self != nil {
+		v.table.KeepLive(v.step.Now, v.selfSlot)
+	}
+}
+
 // UpdateLiveness updates the suspicions. Unless isFit, the node keeps its own heartbeat still, so
 // that its peers route around it.
 func (v *View) UpdateLiveness(isFit bool) {

@@ -54,14 +54,14 @@ func TestSampleRefutesAHeightOnlyWhileTheNodeAcceptsBlocks(t *testing.T) {
 	require.True(t, v.Gates.IsFarBehind(), "the minority of a partition hears of the majority")
 }
 
-func TestClaimOfALaterEpochLastsUntilItsSenderRetracts(t *testing.T) {
+func TestClaimOfALaterEpochHoldsAStartingNodeBackUntilItsSenderRetracts(t *testing.T) {
 	v := parttest.NewWithID(t, 6, 1)
-	answer(v, 6, v.Now, current)
 	v.Gates.NoteEpoch(6, 1<<24)
 	v.Now += time.Hour
 	answer(v, 5, v.Now, current)
 	require.False(t, v.Gates.CanVote())
 	v.Gates.RetractEpoch(6, v.Now)
+	answer(v, 6, v.Now, current)
 	require.True(t, v.Gates.CanVote())
 }
 

@@ -167,6 +167,7 @@ func (g *Gates) NoteAnswer(from chain.ValidatorID, askedAt time.Duration, answer
 
 // Update passes the gates that it can. It reports whether HasQuorumReporting may have a new result.
 func (g *Gates) Update() (hasNewReports bool) {
+	g.expireEpochClaims()
 	if g.phase == CheckingDisk {
 		g.updateDiskGate()
 	}

@@ -13,6 +13,8 @@ const (
 	maxHeightMarks = 64
 	// A claimed height is compared with the answers of the last maxRecentReports members, for reportLifetime.
 	maxRecentReports, reportLifetime = 32, 2 * time.Second
+	// epochClaimLifetime leaves the driver time to confirm a later epoch, which it then stores.
+	epochClaimLifetime = 5 * time.Second
 )
 
 // heightMark says when a peer first reported an accepted height.
@@ -59,6 +61,13 @@ func (g *Gates) NoteEpoch(from chain.ValidatorID, epoch uint32) {
 // RetractEpoch records that a peer has answered in this node's epoch.
 func (g *Gates) RetractEpoch(from chain.ValidatorID, askedAt time.Duration) {
 	g.epochClaims.replace(claim{from: from}, askedAt)
+}
+
+// expireEpochClaims drops the claims of peers that have fallen silent, if the node had already served in its epoch.
+func (g *Gates) expireEpochClaims() {
+	if g.disk.lastVotedHeight > 0 {
+		g.epochClaims = slices.DeleteFunc(g.epochClaims, func(listed claim) bool { return g.step.Now-listed.receivedAt > epochClaimLifetime })
+	}
 }
 
 // RequireEpoch keeps the node far behind until it has reached epoch.

@@ -133,11 +133,12 @@ func (c *chaos) needsRecover() bool {
 	return c.lacksQuorumOfKeys(c.checker.getRoster()) && c.lacksQuorumOfKeys(c.checker.rosters[heightAtLoss])
 }
 
-// lacksQuorumOfKeys reports whether too few keys of table's members at the next height still exist.
+// lacksQuorumOfKeys reports whether too few keys of table's members at the next height still exist. The key
+// of an old disk that a peer has exposed counts as lost, whether the node replaces it or only stops voting.
 func (c *Cluster) lacksQuorumOfKeys(table *roster.Roster) bool {
 	members, keptCount := table.ListMembers(c.checker.acknowledgedHeight+1), 0
 	for _, member := range members {
-		if c.nodesByID[member.ID] != nil {
+		if n := c.nodesByID[member.ID]; n != nil && (!n.disk.isUnverified || !c.checker.forgetful[member.ID]) {
 			keptCount++
 		}
 	}

@@ -15,7 +15,7 @@ type disk struct {
 	syncedCount int
 	// acceptedHeight is the greatest height of a durable AcceptRecord or snapshot.
 	acceptedHeight uint64
-	// isUnverified is the stored engine.Status.IsDiskUnverified.
+	// isUnverified is the stored result of Engine.IsDiskUnverified.
 	isUnverified bool
 
 	snapshot *execution.State

@@ -37,6 +37,7 @@ func TestRestartedNodesVoteAlthoughALiveMemberCannotAnswerThem(t *testing.T) {
 				c.runFor(3 * time.Second)
 				if cutCount == 5 {
 					require.Equal(t, 5, c.nodes[0].status.LiveCount, "a node that receives nothing keeps its heartbeat still")
+					require.Equal(t, 1, sick.status.LiveCount)
 				}
 				for _, n := range c.nodes[:2] {
 					n.crash()
@@ -86,14 +87,18 @@ func TestFifthWithAnotherEncodingOfAnswersDoesNoLastingHarm(t *testing.T) {
 	}
 }
 
-func TestFalseEpochEndsWithTheRollback(t *testing.T) {
+func TestFalseEpochEndsWithTheRollbackOrTheStopOfItsSender(t *testing.T) {
 	runStory(t, 2, 5, func(_ *testing.T, c *Cluster) {
 		faulty := c.nodes[0]
-		faulty.sickness.rewriteDatagram = func(payload []byte) { payload[message.HeaderSize-1] = 1 }
-		c.runFor(2 * time.Second)
-		faulty.crash()
-		faulty.endSickness()
-		c.runUntilRecovered(10 * time.Second)
+		for _, isRolledBack := range []bool{true, false} {
+			faulty.sickness.rewriteDatagram = func(payload []byte) { payload[message.HeaderSize-1] = 1 }
+			c.runFor(2 * time.Second)
+			if faulty.crash(); isRolledBack {
+				faulty.endSickness()
+				c.requireVoting(4*time.Second, c.nodes...)
+			}
+		}
+		c.requireVoting(10*time.Second, c.nodes[1:]...)
 	})
 }
 

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+// restartWiped restarts the node on an empty disk.
+func (n *node) restartWiped() {
+	n.crash()
+	n.replaceDisk(&disk{id: n.disk.id})
+	n.replaceKey()
+	n.start()
+}
+
+// runUntilRosterChange returns the height from which the next accepted roster change applies.
+func (c *Cluster) runUntilRosterChange(t *testing.T) (effectiveHeight uint64) {
+	c.checker.onRosterChanged = func([]chain.RosterChange) {
+		effectiveHeight, c.checker.onRosterChanged = uint64(len(c.checker.accepted))+c.genesis.Parameters.Depth, nil
+	}
+	c.runInMilliseconds(t, func() bool { return effectiveHeight > 0 })
+	return effectiveHeight
+}
+
+// runInMilliseconds stops within a millisecond of isDone becoming true.
+func (c *Cluster) runInMilliseconds(t *testing.T, isDone func() bool) {
+	for deadline := c.now + time.Minute; !isDone(); c.runFor(time.Millisecond) {
+		require.NoError(t, c.checker.violation)
+		require.Less(t, c.now, deadline)
+	}
+}
+
+// findStallBelow runs for twice the eviction timeout, and returns an error unless n has then passed height.
+func (c *Cluster) findStallBelow(n *node, height uint64) error {
+	c.setLoad(1)
+	if c.runFor(2 * c.genesis.Parameters.EvictionTimeout()); n.status.DurableHeight <= height {
+		return fmt.Errorf("%s is %s at height %d (%s), expected a height above %d", n.name, n.status.Health, n.status.DurableHeight, n.status.Reason, height)
+	}
+	return nil
+}
+
+func TestChainSurvivesADiskLossDuringADrain(t *testing.T) {
+	runStory(t, 1, 3, func(t *testing.T, c *Cluster) {
+		c.nodes[2].drain()
+		effectiveHeight := c.runUntilRosterChange(t)
+		c.nodes[1].restartWiped()
+		knownissue.ExpectFailure(t, "disk-loss-during-roster-change", c.findStallBelow(c.nodes[0], effectiveHeight))
+	})
+}
+
+func TestChainSurvivesADiskLossAtTheLastHeightOfALostKey(t *testing.T) {
+	runStory(t, 1, 3, func(t *testing.T, c *Cluster) {
+		c.nodes[1].restartWiped()
+		lastHeight := c.runUntilRosterChange(t) - 1
+		first, second := c.nodes[0], c.nodes[2]
+		c.runInMilliseconds(t, func() bool { return uint64(len(c.checker.accepted)) >= lastHeight-3 })
+		if c.findProposer() == second {
+			first, second = second, first
+		}
+		// The second node accepts lastHeight on its own lock, and no peer hears of either.
+		c.runInMilliseconds(t, func() bool { return second.disk.records[len(second.disk.records)-1].Height >= lastHeight })
+		second.sickness.cannotSendTo = map[*node]bool{first: true, c.nodes[1]: true}
+		c.runInMilliseconds(t, func() bool { return second.disk.acceptedHeight >= lastHeight })
+		second.sickness = sickness{}
+		second.restartWiped()
+		knownissue.ExpectFailure(t, "disk-loss-during-roster-change", c.findStallBelow(first, lastHeight))
+	})
+}
+
+func TestChainSurvivesASecondDiskLossOnceTheReplacementVotes(t *testing.T) {
+	runStory(t, 5, 3, func(t *testing.T, c *Cluster) {
+		replaced := c.nodes[1]
+		replaced.restartWiped()
+		c.runInMilliseconds(t, func() bool { return replaced.engine.GetStatus(replaced.readClock()).Voting })
+		c.nodes[2].restartWiped()
+		c.runUntilRecovered(time.Minute)
+	})
+}
