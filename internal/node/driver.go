@@ -114,11 +114,14 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		backfiller: s.backfiller, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, fillsGaps: !n.config.DisableBackfill,
 		endFirstCheck: n.endFirstCheck, timer: s.network, health: n.health, logger: n.logger,
 	}
-	keeper := &lineageKeeper{key: s.self.ID, epochs: n.epochs, history: n.storage.History, client: s.syncClient, syncer: s.loader.syncer, timer: s.network, health: n.health, logger: n.logger}
+	keeper := &lineageKeeper{
+		key: s.self.ID, epochs: n.epochs, history: n.storage.History, client: s.syncClient, syncer: s.loader.syncer,
+		listPeers: s.network.ListPeers, timer: s.network, health: n.health, logger: n.logger,
+	}
 	rosterChecker := &rosterChecker{network: s.network, client: s.syncClient, storage: n.storage, runner: runner, published: published}
 	return []func(context.Context) error{
 		rosterChecker.run, logWriter.storeUnverifiedFlag,
-		keeper.recordMembership, keeper.collectStarts, keeper.watchOutsiders,
+		keeper.recordMembership, keeper.recordMembers, keeper.collectStarts, keeper.watchOutsiders,
 		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
 	}
 }

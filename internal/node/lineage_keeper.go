@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 )
@@ -18,6 +20,9 @@ const maxStartSearches = 5
 
 // outsiderInterval is the pause between two checks of a peer outside the roster.
 const outsiderInterval = 5 * time.Second
+
+// memberIntervalPerPeer keeps the cost of reading the address book independent of its size.
+const memberIntervalPerPeer = 10 * time.Millisecond
 
 // openLineage reads the node's lineage.Record and lineage.Verdict, and replaces a retired key.
 func (n *Node) openLineage(markDirectory string) (err error) {
@@ -38,14 +43,15 @@ func (n *Node) openLineage(markDirectory string) (err error) {
 
 // lineageKeeper keeps the node's lineage.Record up to date.
 type lineageKeeper struct {
-	key     chain.ValidatorID
-	epochs  *lineage.File
-	history *store.History
-	client  *statesync.Client
-	syncer  *statesync.Syncer
-	timer   coarseTimer
-	health  *healthMonitor
-	logger  *slog.Logger
+	key       chain.ValidatorID
+	epochs    *lineage.File
+	history   *store.History
+	client    *statesync.Client
+	syncer    *statesync.Syncer
+	listPeers func() []p2p.Peer
+	timer     coarseTimer
+	health    *healthMonitor
+	logger    *slog.Logger
 }
 
 // recordMembership records the node's epoch and, once it serves as a member, its key. A failed write is
@@ -65,16 +71,30 @@ func (k *lineageKeeper) recordMembership(ctx context.Context) error {
 	return nil
 }
 
+func (k *lineageKeeper) isMember(id chain.ValidatorID) (isMember bool) {
+	if view := k.health.rules.Load(); view != nil {
+		_, isMember = view.members.FindSlot(id)
+	}
+	return isMember
+}
+
+// recordMembers records the addresses of the roster while the node serves.
+func (k *lineageKeeper) recordMembers(ctx context.Context) error {
+	for peerCount := 0; k.timer.Sleep(ctx, 2*superviseInterval+time.Duration(peerCount)*memberIntervalPerPeer); {
+		peers := k.listPeers()
+		peerCount = len(peers)
+		if members := slices.DeleteFunc(peers, func(peer p2p.Peer) bool { return !k.isMember(peer.ID) }); len(members) > 0 && k.health.getReport().servesReads {
+			_ = k.epochs.RecordMembers(members) // The next round repeats a failed write.
+		}
+	}
+	return nil
+}
+
 // watchOutsiders fails once a later epoch turns out to run beside the node's own. The engine would not
 // notice, since it polls only its own roster.
 func (k *lineageKeeper) watchOutsiders(ctx context.Context) (err error) {
 	for err == nil && k.timer.Sleep(ctx, outsiderInterval) {
-		if view := k.health.rules.Load(); view != nil {
-			err = k.syncer.CheckOutsider(ctx, k.health.getReport().head.Head, func(id chain.ValidatorID) bool {
-				_, isMember := view.members.FindSlot(id)
-				return isMember
-			})
-		}
+		err = k.syncer.CheckOutsider(ctx, k.health.getReport().head.Head, k.isMember)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,13 +10,18 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // maxRetiredKeys bounds Record.RetiredKeys. The oldest is dropped.
 const maxRetiredKeys = 256
+
+// maxMembers bounds Record.Members. Keys are random, so the sample misses a quorum with a probability below 2^-32.
+const maxMembers = 32
 
 // Record is what a node knows regardless of its data directory.
 type Record struct {
@@ -27,6 +33,9 @@ type Record struct {
 	// are the earlier ones.
 	MemberKey   chain.ValidatorID   `json:"member_key,omitzero"`
 	RetiredKeys []chain.ValidatorID `json:"retired_keys,omitempty"`
+	// Members is a sample of the roster in which the node last served. It lets a recovery find a running
+	// quorum that no surviving data directory knows of.
+	Members []p2p.Peer `json:"members,omitempty"`
 }
 
 // File is the stored Record of one node. It is safe for concurrent use within one process.
@@ -69,6 +78,17 @@ func (f *File) RecordMemberKey(key chain.ValidatorID) error {
 		}
 		record.MemberKey = key
 	})
+}
+
+// RecordMembers keeps the members with the lowest keys, so that few joins cause a write. It modifies members.
+func (f *File) RecordMembers(members []p2p.Peer) error {
+	slices.SortFunc(members, func(a, b p2p.Peer) int { return cmp.Compare(a.ID, b.ID) })
+	var sample []p2p.Peer
+	for _, member := range members[:min(len(members), maxMembers)] {
+		member.LastHeard = time.Time{}
+		sample = append(sample, member)
+	}
+	return f.updateRecord(func(record *Record) { record.Members = sample })
 }
 
 // IsRetired reports whether a later key of the node has replaced key in the roster.

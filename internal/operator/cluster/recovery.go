@@ -56,6 +56,12 @@ func (n *Network) RetireArchives(ctx context.Context, names []string) error {
 	return n.retireArchives(ctx, names)
 }
 
+// IsLauncherName reports whether name has the form of the names that the launcher gives its nodes.
+func IsLauncherName(name string) bool {
+	_, isLauncherName := parseLauncherName(name)
+	return isLauncherName
+}
+
 // ListUnmanagedNodes returns the unmanaged members of the last roster that a command has read.
 func (n *Network) ListUnmanagedNodes() ([]Node, error) {
 	current, err := n.readState()

@@ -275,7 +275,7 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 		return err
 	}
 	guard.addUnmanagedNodes(ctx, unmanaged, true)
-	guard.addUnmanagedNodes(ctx, r.readAddressBooks(ctx), false)
+	r.addKnownPeers(ctx, &guard)
 	guard.destroyedNodes, err = listDestroyedNodes(guard.Nodes, r.options.Destroyed)
 	r.guard = guard
 	return err
@@ -321,7 +321,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 			r.drained = append(r.drained, surveyed)
 		}
 	}
-	r.guard.addUnmanagedNodes(ctx, r.readAddressBooks(ctx), false)
+	r.addKnownPeers(ctx, &r.guard)
 	return context.Cause(ctx)
 }
 

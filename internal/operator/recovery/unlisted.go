@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
@@ -20,8 +21,9 @@ import (
 const (
 	// maxContactNodes bounds the nodes that look for unmanaged validators, and whose address books are read.
 	maxContactNodes = 16
-	// contactDuration is how long those nodes run after they have read their disks.
-	contactDuration = 3 * time.Second
+	// contactDuration is how long those nodes run after they have read their disks. It exceeds the 5 s
+	// within which a validator calls a peer that it has evicted.
+	contactDuration = 6 * time.Second
 	// contactProgressTimeout ends their run if none of them gets any further.
 	contactProgressTimeout = 20 * time.Second
 	// stallTimeout exceeds the 4 s after which a node without new blocks reports a stall.
@@ -29,13 +31,21 @@ const (
 	contactPollInterval = 200 * time.Millisecond
 )
 
-var peersTask = host.Task[string, []p2p.Peer]{Name: "recovery-peers", Run: func(_ context.Context, local *host.Local, name string) ([]p2p.Peer, error) {
+// addressBook holds the peers that a node has heard of, and its lineage.Record.Members.
+type addressBook struct {
+	Peers   []p2p.Peer `json:"peers"`
+	Members []p2p.Peer `json:"members"`
+}
+
+var peersTask = host.Task[string, addressBook]{Name: "recovery-peers", Run: func(_ context.Context, local *host.Local, name string) (addressBook, error) {
 	genesisHash, hashErr := local.GetGenesisHash()
 	dataDirectory, directoryErr := local.GetDataDirectory(name)
-	if err := errors.Join(hashErr, directoryErr); err != nil {
-		return nil, err
+	epochs, lineageErr := openLineage(local, name)
+	if err := errors.Join(hashErr, directoryErr, lineageErr); err != nil {
+		return addressBook{}, err
 	}
-	return p2p.ReadPeerFile(filepath.Join(dataDirectory, nodeconfig.PeerFileName), genesisHash)
+	peers, _ := p2p.ReadPeerFile(filepath.Join(dataDirectory, nodeconfig.PeerFileName), genesisHash) // A wiped node has none.
+	return addressBook{peers, epochs.GetRecord().Members}, nil
 }}
 
 // addUnmanagedNodes probes those of nodes that g lacks, and adds them. It adds one that does not answer
@@ -47,28 +57,42 @@ func (g *quorumGuard) addUnmanagedNodes(ctx context.Context, nodes []inventory.N
 	}
 	var added []inventory.NodeStatus
 	for _, node := range nodes {
-		if !isKnown[node.Name] {
-			isKnown[node.Name], added = true, append(added, inventory.NodeStatus{Node: node, Health: inventory.HealthUnreachable})
+		// Two records may give different addresses for one name.
+		if key := node.Name + " " + node.APIURL; !isKnown[node.Name] && !isKnown[key] {
+			isKnown[key], added = true, append(added, inventory.NodeStatus{Node: node, Health: inventory.HealthUnreachable})
 		}
 	}
 	probeNodes(ctx, added, g.genesisHash, func(inventory.NodeStatus) bool { return true })
 	g.Nodes = append(g.Nodes, slices.DeleteFunc(added, func(node inventory.NodeStatus) bool { return node.Detail == nil && !areMembers })...)
 }
 
-// readAddressBooks returns the peers that the nodes with the longest chains know, and those that ran until the recovery.
-func (r *recoverer) readAddressBooks(ctx context.Context) (nodes []inventory.Node) {
+// addKnownPeers adds to guard the peers known to the nodes with the longest chains, to those that ran until the
+// recovery, and to wiped ones, whose records may be newer than every surviving disk.
+func (r *recoverer) addKnownPeers(ctx context.Context, guard *quorumGuard) {
 	running := slices.DeleteFunc(slices.Clone(r.nodes), func(node Node) bool { return !slices.Contains(r.runningNames, node.Name) })
-	names := slices.Compact(slices.Sorted(slices.Values(append(listLongestChains(r.nodes), listLongestChains(running)...))))
-	books := make([][]p2p.Peer, len(names))
-	// A node may have no address book yet, so an error is no failure.
+	wiped := slices.DeleteFunc(slices.Clone(r.nodes), func(node Node) bool { return !node.isEmpty() })
+	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(listLongestChains(r.nodes), listLongestChains(running), listLongestChains(wiped)))))
+	books := make([]addressBook, len(names))
+	// An agent of an earlier release lacks the task, so an error is no failure.
 	_ = runForEach(names, func(index int, name string) (err error) {
 		books[index], err = peersTask.Call(ctx, r.disks.hosts[name], name)
 		return err
 	})
-	for _, peer := range slices.Concat(books...) {
-		nodes = append(nodes, inventory.Node{Name: peer.Name, Site: peer.Site, APIURL: peer.APIURL, PeerAddress: peer.Address, State: inventory.Active, Unmanaged: true})
+	var members, others []inventory.Node
+	for index, book := range books {
+		isWiped := slices.ContainsFunc(wiped, func(node Node) bool { return node.Name == names[index] })
+		for peerIndex, peer := range slices.Concat(book.Members, book.Peers) {
+			node := inventory.Node{Name: peer.Name, Site: peer.Site, APIURL: peer.APIURL, PeerAddress: peer.Address, State: inventory.Active, Unmanaged: true}
+			// The Plan has the rosters of the other disks. A node that the launcher named and no longer lists has left.
+			if isWiped && peerIndex < len(book.Members) && !cluster.IsLauncherName(peer.Name) {
+				members = append(members, node)
+			} else {
+				others = append(others, node)
+			}
+		}
 	}
-	return nodes
+	guard.addUnmanagedNodes(ctx, append(others, members...), false)
+	guard.addUnmanagedNodes(ctx, members, true)
 }
 
 // listLongestChains returns the names of up to maxContactNodes of nodes.

@@ -1,32 +1,70 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
-// The directory's nodes know of no validator that was started by hand once n0 has lost its disk.
-func TestRecoverStartsNoEpochBesideAQuorumThatWasStartedByHand(t *testing.T) {
-	n := startNetwork(t, 3, shortSchedule)
+// startUnlistedQuorum returns a network that four validators, started by hand, continue alone. Of the
+// listed nodes only n2 has its disk, which predates them, and network.json does not name them.
+func startUnlistedQuorum(t *testing.T) (n *testNetwork, processes []*command, accepted client.Result) {
+	n = startNetwork(t, 3, shortSchedule)
 	n.waitForBlocks("n2", 1)
 	n.runCommand("fault kill n2")
+	statePath := filepath.Join(n.directory, "network.json")
+	state, err := os.ReadFile(statePath)
+	require.NoError(t, err)
 	for index := range 4 {
-		n.startNodeByHand(fmt.Sprint("extra", index))
+		processes = append(processes, n.startNodeByHand(fmt.Sprint("extra", index)))
 	}
 	n.waitForUnmanagedVoters(4, 0)
-	before := n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]
+	accepted = n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]
+	recordPath := filepath.Join(n.directory, "genesis", "marks", "n0", fmt.Sprintf("n0-%.16s.json", n.getStatus("n0").GenesisHash))
+	n.waitUntil(func() error {
+		if record, _ := os.ReadFile(recordPath); bytes.Count(record, []byte(`"extra`)) != 4 {
+			return fmt.Errorf("the record of n0 is %s, expected 4 unmanaged members", record)
+		}
+		return nil
+	})
 	n.runCommand("fault wipe n0 n1")
-	require.False(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
+	require.NoError(t, os.WriteFile(statePath, state, 0o600))
+	return n, processes, accepted
+}
+
+func TestRecoverStartsNoEpochBesideAQuorumThatWasStartedByHand(t *testing.T) {
+	n, _, accepted := startUnlistedQuorum(t)
 	n.startCommand("recover --yes --force").expectExit(1, "a quorum may still be running")
-	n.runCommand("fault start n2")
-	require.Equal(t, before.Height, n.waitForResult("n2", before.ID).Height)
+	require.False(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
+	n.runCommand("up")
+	require.Equal(t, accepted.Height, n.waitForResult("n2", accepted.ID).Height)
+}
+
+func TestRecoverStartsNoEpochBesideASilentQuorumOfWhichNoRecordIsLeft(t *testing.T) {
+	n, processes, _ := startUnlistedQuorum(t)
+	for _, process := range processes {
+		process.sendSignal(syscall.SIGKILL).waitForExit()
+	}
+	n.startCommand("recover --yes").expectExit(1, "a quorum may still be running", "extra0")
+	for _, name := range []string{"n0", "n1"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "genesis", "marks", name)))
+	}
+	var violation error
+	if recovery := n.startCommand("recover --yes"); recovery.waitForExit() == 0 && decodeOutput[recoveryReport](recovery).StartsEpoch {
+		violation = errors.New("recover started an epoch, although 4 of 7 validators have their disks and can resume the old one")
+	}
+	knownissue.ExpectFailure(t, "recover-beside-unrecorded-quorum", violation)
 }
 
 func TestRecoverKeepsTheBlocksOfANodeStartedByHandAndMovesToTheNamedRelease(t *testing.T) {
