@@ -42,10 +42,7 @@ type rosterChecker struct {
 
 // run opens the engine's disk gate once no such peer is ahead, and then watches for a fork.
 func (r *rosterChecker) run(ctx context.Context) error {
-	// A validator of a new network has no chain that could be old.
-	if r.published.getHead().Height > 0 || r.storage.Log.IsUnverified() {
-		r.network.Sleep(ctx, discoveryTime)
-	}
+	r.network.Sleep(ctx, discoveryTime)
 	for reason := discoveryReason; reason != "" && ctx.Err() == nil; r.network.Sleep(ctx, rosterCheckInterval) {
 		reason = r.findReasonToWait(ctx)
 		r.runner.step(func(e *engine.Engine, _ time.Duration) { e.SetRosterUnverified(reason) })

@@ -53,6 +53,12 @@ func TestBackupOfASmallerRosterCatchesUpBeforeItAnswers(t *testing.T) {
 	restored.expectSameChain(restored.network.nodes[1])
 }
 
+// A backup of height 0 looks like the first start of a network.
+func TestOnlyValidatorListensForPeersBeforeItServes(t *testing.T) {
+	status := startTestNetwork(t, 1).nodes[0].node.GetStatus()
+	require.GreaterOrEqual(t, status.FirstServedAtUnixMs-status.StartedAtUnixMs, discoveryTime.Milliseconds()*9/10)
+}
+
 func TestBackupThatRanAloneDivergesAtItsFirstContact(t *testing.T) {
 	restored, accepted := restoreFirstValidator(t)
 	restored.setControl(nodeconfig.Control{PartitionSide: 1})

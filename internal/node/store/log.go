@@ -93,7 +93,7 @@ func (l *Log) Commit(records []chain.Record) error {
 }
 
 // CommitAccepted commits blocks as accepted, for tools that extend a stopped node's chain. sequence
-// is the highest vote sequence in the log. The tool's chain replaces any that the log may have lost.
+// is the highest vote sequence in the log. A last block that begins an epoch voids any lost votes.
 func (l *Log) CommitAccepted(blocks []*chain.Block, sequence uint64) error {
 	var records []chain.Record
 	for _, block := range blocks {
@@ -101,10 +101,13 @@ func (l *Log) CommitAccepted(blocks []*chain.Block, sequence uint64) error {
 			chain.Record{Kind: chain.BlockRecord, Height: block.Height, Sequence: sequence, BlockID: block.ID, Block: block},
 			chain.Record{Kind: chain.AcceptRecord, Height: block.Height, Sequence: sequence, BlockID: block.ID})
 	}
-	if err := l.Commit(records); err != nil {
+	if err := l.Commit(records); err != nil || len(blocks) == 0 {
 		return err
 	}
-	return l.SetUnverified(false)
+	if changes := blocks[len(blocks)-1].Changes; len(changes) > 0 && changes[0].Kind == chain.Survive {
+		return l.SetUnverified(false)
+	}
+	return nil
 }
 
 func (l *Log) getActive() *logSegment { return &l.segments[len(l.segments)-1] }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store/vfs"
 )
 
@@ -83,12 +84,17 @@ func TestInvalidLastFrameWithoutALogEndLeavesTheLogUnverified(t *testing.T) {
 	disk.expectUnverified(true)
 }
 
-func TestCopyWithItsMarkIsUnverifiedUntilAToolExtendsItsChain(t *testing.T) {
+func TestCopyWithItsMarkIsUnverifiedUntilANewEpochBegins(t *testing.T) {
 	requireCreationTimes(t)
 	disk := newMarkedDisk(t)
 	disk.expectUnverified(false)
 	disk.restoreDirectory(disk.copyDirectory(disk.root), disk.root)
 	disk.expectUnverified(true)
-	require.NoError(t, Use(disk.getPath("data"), disk.getOptions(), func(store *Store) error { return store.Log.CommitAccepted(nil, 0) }))
-	disk.expectUnverified(false)
+	parent := disk.blocks[disk.height].Block
+	for _, changes := range [][]chain.RosterChange{nil, {{Kind: chain.Survive, Validator: chain.Validator{ID: disk.id, Name: "n0", Site: "site0"}}}} {
+		block := chain.NewBlock(chain.Header{Rules: parent.Rules, Height: parent.Height + 1, Parent: parent.ID}, changes, nil)
+		require.NoError(t, Use(disk.getPath("data"), disk.getOptions(), func(store *Store) error { return store.Log.CommitAccepted([]*chain.Block{block}, 0) }))
+		disk.expectUnverified(changes == nil)
+		parent = block
+	}
 }
