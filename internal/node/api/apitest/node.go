@@ -247,4 +247,7 @@ func (n *Node) ListMembers() (members []client.Member, height uint64, err error)
 func (n *Node) BeginDrain(string) error { return api.ErrForbidden }
 
 // ListEndpoints implements api.Backend.
-func (n *Node) ListEndpoints() []client.Endpoint { return n.network.ListEndpoints() }
+func (n *Node) ListEndpoints() (endpoints []client.Endpoint) {
+	n.update(func() { endpoints = n.network.ListEndpoints() })
+	return endpoints
+}
