@@ -42,15 +42,22 @@ func (l *Local) ApplyAction(ctx context.Context, request ActionRequest) ([]Failu
 		}
 	}
 	results := make([]error, len(names))
-	var workers sync.WaitGroup
-	for index, name := range names {
-		workers.Go(func() {
-			results[index] = l.runNodeLocked(ctx, name, func(current *record) error {
-				return l.applyToNode(context.WithoutCancel(ctx), current, request)
+	applyToNodes := func() {
+		var workers sync.WaitGroup
+		for index, name := range names {
+			workers.Go(func() {
+				results[index] = l.runNodeLocked(ctx, name, func(current *record) error {
+					return l.applyToNode(context.WithoutCancel(ctx), current, request)
+				})
 			})
-		})
+		}
+		workers.Wait()
 	}
-	workers.Wait()
+	if request.Action != Start && request.Action != Drain {
+		applyToNodes()
+	} else if err := l.startUnlessCopyRuns(ctx, applyToNodes); err != nil {
+		results = slices.Repeat([]error{err}, len(names))
+	}
 	var failures []Failure
 	for index, err := range results {
 		if needsRecord := request.Action != Delete && request.Action != Stop; err != nil && (needsRecord || !errors.Is(err, fs.ErrNotExist)) {

@@ -218,6 +218,8 @@ type NodeStatus struct {
 	// Detail is the node's own report. If it is nil, Reason says why.
 	Detail *client.Status `json:"detail,omitempty"`
 	Reason string         `json:"reason,omitempty"`
+
+	isReplacedByCopy bool
 }
 
 var (

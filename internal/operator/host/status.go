@@ -25,6 +25,8 @@ const (
 	otherNodeTimeout = 2 * time.Second
 )
 
+var errCopy = errors.New("a node of another directory, such as a copy of this one")
+
 // Two values of NodeStatus.Reason.
 const (
 	ReasonNeverStarted      = "never started"
@@ -74,7 +76,7 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 			// The record is read again, since a process that has just been started is not another node.
 			_, err := l.requestStatus(ctx, current, probeTimeout)
 			if latest, _ := l.readRecord(current.Name); errors.Is(err, inventory.ErrOtherNode) && latest != nil && latest.Process == current.Process {
-				status.Reason = err.Error()
+				status.Reason, status.isReplacedByCopy = err.Error(), errors.Is(err, errCopy)
 			}
 		}
 	case process.Paused:
@@ -131,8 +133,7 @@ func (l *Local) requestStatus(ctx context.Context, current *record, timeout time
 	detail, err := inventory.Probe(ctx, api, current.Name, config.GenesisHash)
 	// The first release reports no PID.
 	if err == nil && (detail.PID != 0 && detail.PID != current.Process.PID || !current.isAlive()) {
-		err = fmt.Errorf("%w: a node of another directory, such as a copy of this one, uses port %d; run 'snownet down' there first",
-			inventory.ErrOtherNode, current.PeerPort+1)
+		err = fmt.Errorf("%w: %w, uses port %d; run 'snownet down' there first", inventory.ErrOtherNode, errCopy, current.PeerPort+1)
 	}
 	return detail, err
 }
