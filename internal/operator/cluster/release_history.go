@@ -76,7 +76,7 @@ func (n *Network) classifyReleaseChange(ctx context.Context, nodes []NodeStatus,
 
 // newDisagreementError returns the refusal to move more nodes to release, which is no rollback.
 func newDisagreementError(current inventory.Inventory, release string) error {
-	return fmt.Errorf("%w, and moving more nodes would let release %s decide. Roll back with 'snownet restart --release %[2]s --to-release PREVIOUS', "+
+	return fmt.Errorf("%w, and moving more nodes would let release %s decide. Roll back with 'snownet restart --release NEW --to-release PREVIOUS', "+
 		"or run 'snownet restart --all --to-release %[2]s --force' if it is the correct one%s", ErrDisagreement, release, describeOutliers(current.Filter(hasDisagreement)))
 }
 

@@ -22,14 +22,14 @@ import (
 const reasonColumn = 9
 
 // findFreePortPair returns an even port that is free, like the next one. Its range lies between the
-// launcher's and the ephemeral one, so only another run of this test can compete for it.
-func findFreePortPair(t *testing.T, isTaken map[int]bool) int {
+// launcher's and the ephemeral one, and differs for each release, so only another run of the same test can compete for it.
+func findFreePortPair(t *testing.T, release uint8, isTaken map[int]bool) int {
 	canBind := func(port int) bool {
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 		return err == nil && listener.Close() == nil
 	}
-	for _, pair := range rand.Perm(380) {
-		if port := 32000 + 2*pair; !isTaken[port] && canBind(port) && canBind(port+1) {
+	for _, pair := range rand.Perm(190) {
+		if port := 32000 + 380*int(release-1) + 2*pair; !isTaken[port] && canBind(port) && canBind(port+1) {
 			isTaken[port] = true
 			return port
 		}
@@ -38,18 +38,18 @@ func findFreePortPair(t *testing.T, isTaken map[int]bool) int {
 	return 0
 }
 
-// extractRelease1Network unpacks what scripts/store-release1-network.sh stored, and returns the rows
+// extractStoredNetwork unpacks what scripts/store-network.sh stored, and returns the rows
 // that its clients recorded. Only the ports change, since the stored ones may be in use.
-func (n *testNetwork) extractRelease1Network() (rows [][]string) {
+func (n *testNetwork) extractStoredNetwork(release uint8) (rows [][]string) {
 	root := filepath.Dir(n.directory)
-	output, err := exec.CommandContext(n.ctx, "tar", "-xzf", "testdata/release1.tar.gz", "-C", root).CombinedOutput()
+	output, err := exec.CommandContext(n.ctx, "tar", "-xzf", fmt.Sprintf("testdata/release%d.tar.gz", release), "-C", root).CombinedOutput()
 	require.NoError(n.t, err, "%s", output)
 	portPattern, newPorts, isTaken := regexp.MustCompile(`(127\.0\.0\.1:|"peer_port": )(\d+)`), map[int]int{}, map[int]bool{}
 	replacePort := func(text []byte) []byte {
 		match := portPattern.FindSubmatch(text)
 		port, _ := strconv.Atoi(string(match[2]))
 		if newPorts[port/2] == 0 {
-			newPorts[port/2] = findFreePortPair(n.t, isTaken)
+			newPorts[port/2] = findFreePortPair(n.t, release, isTaken)
 		}
 		return fmt.Appendf(nil, "%s%d", match[1], newPorts[port/2]+port%2)
 	}
@@ -84,15 +84,23 @@ func (n *testNetwork) expectStoredAnswers(name string, rows [][]string) {
 	require.Greater(n.t, finalCount, 300)
 }
 
-func TestNetworkThatRelease1StoredOpensWholeAndGoesOn(t *testing.T) {
+func TestNetworkThatRelease1StoredOpensWholeAndGoesOn(t *testing.T) { checkStoredNetwork(t, 1) }
+
+func TestNetworkThatRelease2StoredOpensWholeAndGoesOn(t *testing.T) { checkStoredNetwork(t, 2) }
+
+// checkStoredNetwork takes the number of a release, which is also the rule version of its blocks.
+func checkStoredNetwork(t *testing.T, release uint8) {
 	t.Parallel()
 	n := newNetwork(t)
-	rows := n.extractRelease1Network()
+	rows := n.extractStoredNetwork(release)
 	n.runCommand("release add next %s", binaryPath)
 	n.runCommand("up --to-release next")
 	n.waitForVoters(formatNames(0, 4))
 	for index := range 4 {
-		n.expectStoredAnswers(fmt.Sprint("n", index), rows)
+		node := n.findNode(fmt.Sprint("n", index))
+		n.expectStoredAnswers(node.Name, rows)
+		quarantined, _ := filepath.Glob(filepath.Join(node.DataDirectory, "quarantine", "*"))
+		require.Empty(t, quarantined)
 	}
 
 	// The chain passes snapshots, and a new archive node syncs from one and backfills release 1's blocks.
@@ -101,7 +109,7 @@ func TestNetworkThatRelease1StoredOpensWholeAndGoesOn(t *testing.T) {
 	n.runCommand("add --archive")
 	status := n.waitForStatus("n4", "hold the whole chain", func(status client.Status) bool { return status.Voting && status.HistoryFromHeight == 1 })
 	n.expectStoredAnswers("n4", rows)
-	for height, expected := range map[uint64]uint8{1: 1, status.AcceptedHeight: 2} {
+	for height, expected := range map[uint64]uint8{1: release, status.AcceptedHeight: 2} {
 		block, err := n.getClient("n4").GetBlock(n.ctx, height)
 		require.NoError(t, err)
 		require.Equal(t, expected, block.RuleVersion, "height %d", height)

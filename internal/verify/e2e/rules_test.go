@@ -21,14 +21,20 @@ func (n *testNetwork) buildFeeRelease() (releasePath string) {
 	require.NoError(n.t, err)
 	snippets := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(string(page), -1)
 	require.Len(n.t, snippets, 2)
+	return n.buildLedgerRelease(snippets[0][1], "return RuleTable{\n", "return RuleTable{\n"+snippets[1][1])
+}
+
+// buildLedgerRelease builds the project with another file in package ledger, and with newText in place of oldText in its rules.
+func (n *testNetwork) buildLedgerRelease(addedSource, oldText, newText string) (releasePath string) {
 	packageDirectory, err := filepath.Abs("../../payments/ledger")
 	require.NoError(n.t, err)
 	rules, err := os.ReadFile(filepath.Join(packageDirectory, "rules.go"))
 	require.NoError(n.t, err)
+	require.Contains(n.t, string(rules), oldText)
 
 	directory, replacements := n.t.TempDir(), map[string]string{}
 	for name, source := range map[string]string{
-		"fee.go": snippets[0][1], "rules.go": strings.Replace(string(rules), "return RuleTable{\n", "return RuleTable{\n"+snippets[1][1], 1),
+		"added.go": addedSource, "rules.go": strings.Replace(string(rules), oldText, newText, 1),
 	} {
 		replacements[filepath.Join(packageDirectory, name)] = filepath.Join(directory, name)
 		require.NoError(n.t, os.WriteFile(filepath.Join(directory, name), []byte(source), 0o600))
