@@ -30,21 +30,10 @@ func ListStoredRanges(dataDirectory string) (ranges []Range, err error) {
 
 // ReadAcceptedHeader returns the header of the accepted block at height from a node's history, or from
 // its log if a crash has cut the history short. It takes no lock and writes nothing.
-func ReadAcceptedHeader(dataDirectory string, height uint64) (header chain.Header, err error) {
-	segments, err := listSegmentFiles(dataDirectory)
-	for _, stored := range slices.Backward(segments) {
-		if stored.getMaxRange().Contains(height) && stored.useReadOnly(func() error {
-			if len(stored.offsets) < 2 || !stored.getRange().Contains(height) {
-				return ErrNotStored
-			}
-			block, err := stored.readBlock(stored.getOrdinal(height))
-			if err == nil {
-				header = block.Header
-			}
-			return err
-		}) == nil {
-			return header, nil
-		}
+func ReadAcceptedHeader(dataDirectory string, height uint64) (chain.Header, error) {
+	block, err := readStoredBlock(dataDirectory, height)
+	if err == nil {
+		return block.Header, nil
 	}
 	headers, acceptedID := map[chain.Hash]chain.Header{}, chain.Hash{}
 	err = errors.Join(err, scanLogHeaders(dataDirectory, func(record chain.Record) {
@@ -57,7 +46,42 @@ func ReadAcceptedHeader(dataDirectory string, height uint64) (header chain.Heade
 	if header, isFound := headers[acceptedID]; isFound {
 		return header, nil
 	}
-	return chain.Header{}, errors.Join(fmt.Errorf("block at height %d: %w", height, ErrNotStored), err)
+	return chain.Header{}, err
+}
+
+// ReadHistoryHead returns the highest block up to maxHeight in a node's history, or height 0 if there is none.
+// It is above ReadHead once the log has been quarantined. It takes no lock and writes nothing.
+func ReadHistoryHead(dataDirectory string, maxHeight uint64) (height uint64, blockID chain.Hash, err error) {
+	ranges, err := ListStoredRanges(dataDirectory)
+	for _, stored := range ranges {
+		if stored.First <= maxHeight {
+			height = max(height, min(stored.Last, maxHeight))
+		}
+	}
+	if err != nil || height == 0 {
+		return 0, chain.Hash{}, err
+	}
+	block, err := readStoredBlock(dataDirectory, height)
+	if err != nil {
+		return 0, chain.Hash{}, err
+	}
+	return height, block.ID, nil
+}
+
+func readStoredBlock(dataDirectory string, height uint64) (block chain.ExecutedBlock, err error) {
+	segments, err := listSegmentFiles(dataDirectory)
+	for _, stored := range slices.Backward(segments) {
+		if stored.getMaxRange().Contains(height) && stored.useReadOnly(func() (err error) {
+			if len(stored.offsets) < 2 || !stored.getRange().Contains(height) {
+				return ErrNotStored
+			}
+			block, err = stored.readBlock(stored.getOrdinal(height))
+			return err
+		}) == nil {
+			return block, nil
+		}
+	}
+	return chain.ExecutedBlock{}, errors.Join(fmt.Errorf("block at height %d: %w", height, ErrNotStored), err)
 }
 
 // listSegmentFiles returns the segments of a data directory's history, without opening them.

@@ -26,6 +26,9 @@ const (
 	maxErrorSize        = 4 << 10
 )
 
+// ErrUnsupported is the cause of the error for a call that an older agent lacks.
+var ErrUnsupported = errors.New("the agent does not support")
+
 // ParseAddress checks HOST or HOST:PORT, and returns it with a port.
 func ParseAddress(text string) (string, error) {
 	hostName, port, err := net.SplitHostPort(text)
@@ -197,7 +200,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode == http.StatusNotFound {
-		return nil, fmt.Errorf("the agent does not support %s: upgrade it", path)
+		return nil, fmt.Errorf("%w %s: upgrade it", ErrUnsupported, path)
 	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
 	text := strings.TrimSpace(string(message))

@@ -2,11 +2,15 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -29,6 +33,18 @@ var ReadHeadTask = host.Task[string, StoredHead]{
 	},
 }
 
+// ReadHistoryHeadTask reads the highest block of a node's history, up to the requested height.
+var ReadHistoryHeadTask = host.Task[headerRequest, StoredHead]{
+	Name: "read-history-head",
+	Run: func(_ context.Context, local *host.Local, request headerRequest) (head StoredHead, err error) {
+		dataDirectory, err := local.GetDataDirectory(request.Name)
+		if err == nil {
+			head.Height, head.ID, err = store.ReadHistoryHead(dataDirectory, request.Height)
+		}
+		return head, err
+	},
+}
+
 // ReadStoredHead runs ReadHeadTask on the host of node.
 func (n *Network) ReadStoredHead(ctx context.Context, node inventory.Node) (StoredHead, error) {
 	target, err := n.ConnectHost(node.Host)
@@ -43,13 +59,8 @@ func (n *Network) ReadStoredHead(ctx context.Context, node inventory.Node) (Stor
 // have lost their newest blocks, they hold other blocks at the same heights.
 func (n *Network) checkChainsAreShared(ctx context.Context, current inventory.Inventory, names []string) error {
 	for _, status := range current.Filter(func(status NodeStatus) bool { return slices.Contains(names, status.Name) && !status.IsServing() }) {
-		var height uint64
-		var blockID string
-		if status.Detail != nil && status.Detail.AcceptedBlockID != "" {
-			height, blockID = status.AcceptedHeight, status.Detail.AcceptedBlockID
-		} else if head, err := n.ReadStoredHead(ctx, status.Node); err == nil {
-			height, blockID = head.Height, head.ID.String()
-		} else {
+		height, blockID, err := n.findLastBlock(ctx, current, status)
+		if err != nil {
 			return fmt.Errorf("%w, or it may: the last block of %s cannot be read: %w. Start the node, which repairs its files, or discard them with --force",
 				inventory.ErrFork, status.Name, err)
 		}
@@ -61,6 +72,29 @@ func (n *Network) checkChainsAreShared(ctx context.Context, current inventory.In
 		}
 	}
 	return nil
+}
+
+// findLastBlock returns the highest block that node reports or has in its log, or in its history, which outlives a damaged log.
+func (n *Network) findLastBlock(ctx context.Context, current inventory.Inventory, node NodeStatus) (height uint64, blockID string, err error) {
+	if node.Detail != nil && node.Detail.AcceptedBlockID != "" {
+		height, blockID = node.AcceptedHeight, node.Detail.AcceptedBlockID
+	} else if head, err := n.ReadStoredHead(ctx, node.Node); err == nil {
+		height, blockID = head.Height, head.ID.String()
+	} else {
+		return 0, "", err
+	}
+	target, err := n.ConnectHost(node.Host)
+	if err != nil || followsQuorum(node) {
+		return height, blockID, err
+	}
+	request := headerRequest{node.Name, math.MaxUint64}
+	if node.Health == client.HealthCatchingUp { // It may have passed the heights in current by now.
+		request.Height, _ = current.GetHead()
+	}
+	if head, err := ReadHistoryHeadTask.Call(ctx, target, request); head.Height > height || err != nil && !errors.Is(err, agent.ErrUnsupported) {
+		return head.Height, head.ID.String(), err
+	}
+	return height, blockID, nil
 }
 
 func (n *Network) checkBlockIsShared(ctx context.Context, current inventory.Inventory, height uint64, blockID string) error {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -87,6 +89,18 @@ func TestResyncRefusesANodeWhoseLastBlockCannotBeRead(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(getStatuses(t, network)[1].DataDirectory, "snapshots", "0000000000000024.snapshot"), nil, 0o600))
 	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1"), Resync: true})
 	require.ErrorIs(t, err, inventory.ErrFork)
+}
+
+func TestResyncKeepsABlockThatOnlyTheNodesHistoryHas(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 4})
+	applyFault(t, network, host.Kill, "n1")
+	require.NoError(t, store.Use(getStatuses(t, network)[1].DataDirectory, store.Options{}, func(opened *store.Store) error {
+		return opened.History.Append(chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1}, nil, nil)})
+	}))
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1"), Resync: true})
+	require.ErrorIs(t, err, inventory.ErrFork)
+	requireErrorText(t, err, "at height 1, but n0 has block")
 }
 
 func TestHostRemovalKeepsADrainedNodeWithTheOnlyCopy(t *testing.T) {

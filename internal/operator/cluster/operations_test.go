@@ -258,10 +258,12 @@ func TestResyncKeepsAChainThatNoOtherNodeHas(t *testing.T) {
 	defer server.Close()
 	holder := NodeStatus{Node: Node{Name: "n0", APIURL: server.URL}}
 	holder.SetDetail(&client.Status{Health: client.HealthServing, AcceptedHeight: 9, HistoryFromHeight: 1})
+	network := newNetwork(t)
+	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10}))
 	checkHead := func(height uint64, blockID string) error {
-		resynced := NodeStatus{Node: Node{Name: "n1"}}
+		resynced := NodeStatus{Node: Node{Name: "n1", Host: inventory.LocalHost}}
 		resynced.SetDetail(&client.Status{Health: client.HealthDiverged, AcceptedHeight: height, AcceptedBlockID: blockID})
-		return newNetwork(t).checkChainsAreShared(t.Context(), inventory.Inventory{Nodes: []NodeStatus{holder, resynced}}, []string{"n1"})
+		return network.checkChainsAreShared(t.Context(), inventory.Inventory{Nodes: []NodeStatus{holder, resynced}}, []string{"n1"})
 	}
 	require.NoError(t, checkHead(5, "aa"))
 	require.ErrorIs(t, checkHead(5, "bb"), inventory.ErrFork)
