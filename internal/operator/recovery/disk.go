@@ -7,7 +7,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
@@ -157,7 +156,7 @@ func (d *Disk) TakeSurvey() (Survey, error) {
 			survey.Votes = append(survey.Votes, Lock{d.voteBallots[id], id, block.Parent})
 		}
 	}
-	highest := statesync.FindHighestBlock(d.store.History, statesync.Head{})
+	highest := d.readHighestHeader()
 	survey.StoredHeight, survey.ReservedEpoch, survey.MissingIDs = highest.Height, highest.Epoch, d.missingIDs
 	for height := range d.salvaged {
 		survey.StoredHeight = max(survey.StoredHeight, height)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/statesync"
 )
 
 // salvageBlocks finds the accepted blocks above the log's head that the history may lack. A block of the
@@ -57,7 +56,7 @@ func (d *Disk) readAccepted(height uint64) (*chain.Block, error) {
 // quarantineDroppedBlocks moves out of the history what the disk's chain contradicts: blocks above a gap
 // that no disk could fill. The node restores the other blocks of those files from its log.
 func (d *Disk) quarantineDroppedBlocks() error {
-	highest := statesync.FindHighestBlock(d.store.History, statesync.Head{})
+	highest := d.readHighestHeader()
 	index := slices.IndexFunc(d.accepted, func(block *chain.Block) bool {
 		_, id, err := d.store.History.ReadHeader(block.Height)
 		return err == nil && id != block.ID || block.Epoch > highest.Epoch
@@ -66,4 +65,14 @@ func (d *Disk) quarantineDroppedBlocks() error {
 		return nil
 	}
 	return d.store.History.QuarantineFrom(d.accepted[index].Height)
+}
+
+// readHighestHeader returns the highest intact header of the history, or the zero Header.
+func (d *Disk) readHighestHeader() chain.Header {
+	for height := d.store.History.GetNewestRange().Last; height > 0; height-- {
+		if header, _, err := d.store.History.ReadHeader(height); err == nil {
+			return header
+		}
+	}
+	return chain.Header{}
 }
