@@ -1,11 +1,15 @@
 package replay
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/payments/accountset"
 )
 
 func TestTraceFailsIfAnotherClientTakesItsNonce(t *testing.T) {
@@ -24,4 +28,23 @@ func TestTraceFailsIfAnotherClientTakesItsNonce(t *testing.T) {
 	}()
 	summary, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, "time_ms,from,to,amount\n0,1,2,10\n"), Ordered: true})
 	require.ErrorContains(t, summary.Check(), "1 payments of the trace were not made")
+}
+
+func TestLoadWaitsForAnotherOperatorsTransfer(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 8, 100)
+	network.addAgent(inventory.HostRecord{Address: "agent", Site: "site0"}, nil)
+	network.setStalled(true)
+	other, sent := openLedger(t, otherDirectory{network, t.TempDir()}), make(chan error)
+	go func() {
+		_, err := other.SendNewPayment(t.Context(), chain.Payment{From: 1, To: 3, Amount: 1})
+		sent <- err
+	}()
+	network.waitUntil(func() bool { return len(network.pool) > 0 })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := openLedger(t, network).Acquire(ctx, "replay", accountset.NewPrefix(3))
+	network.setStalled(false)
+	require.NoError(t, <-sent)
+	require.ErrorContains(t, err, "`snownet transfer`")
 }
