@@ -105,7 +105,12 @@ func (i Inventory) HasServingQuorum() bool {
 // IsHaltedByDisagreement reports whether releases compute different results and neither side is a
 // quorum. A rollback then resumes the chain only once enough have been moved.
 func (i Inventory) IsHaltedByDisagreement() bool {
-	return !i.HasServingQuorum() && slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool { return status.Detail != nil && status.Detail.Disagreement != nil })
+	// A diverged node keeps its report, while the others may only be lagging.
+	followers := i.Filter(func(status NodeStatus) bool {
+		return status.IsCastingVotes() && GetRecency(status.Health) == RecencyCurrent
+	})
+	_, rosterSize := i.GetHead()
+	return !i.IsQuorum(len(followers), rosterSize) && slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool { return status.Detail != nil && status.Detail.Disagreement != nil })
 }
 
 // Filter returns the nodes for which keep holds.

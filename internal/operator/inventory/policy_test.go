@@ -108,6 +108,13 @@ func TestPolicy(t *testing.T) {
 	}
 }
 
+func TestLaggingQuorumIsNotHaltedByADivergedNode(t *testing.T) {
+	disagree := changeNodes(func(s *NodeStatus) { s.Detail.Disagreement = &client.Disagreement{Height: headHeight} }, 5)
+	for health, expected := range map[string]bool{client.HealthLagging: false, client.HealthStalled: true} {
+		require.Equal(t, expected, buildInventory(setHealth(health, 0, 1, 2, 3, 4), setHealth(client.HealthDiverged, 5), disagree).IsHaltedByDisagreement(), health)
+	}
+}
+
 func TestRecoveryNeedsTheUnstoppedMembersToBeNoQuorum(t *testing.T) {
 	members := ListNames(buildInventory().Nodes)
 	buildCutOff := func(indexes ...int) Inventory {
