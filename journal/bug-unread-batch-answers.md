@@ -2,7 +2,8 @@
 
 Found by a model that tested the API and the SDK.
 
-**How it showed.** 2,500 connections each posted a batch of 1,000 and read nothing.
+**How it showed.** 2,500 connections each posted a batch of 1,000 and read nothing. Another model got the same with
+batches of 999 settled transfers and one that waited.
 
 **Cause.** From its submission to the end of its write, a batch's memory counted against no limit.
 
@@ -13,4 +14,4 @@ and 0.5 s to be read. That also covers a batch that waits for one member. The pe
 
 **Cost.** While the limit is full, a batch can get its 503 before `wait` has passed.
 
-**Tests.** `TestUnreadAnswersMakeWayForABatch`.
+**Tests.** `TestUnreadAnswersMakeWayForABatch`, `TestWaitingBatchMakesWayForAnother`.

@@ -95,24 +95,24 @@ func (p *pipeServer) readResponse(connection net.Conn) (statusCode int, err erro
 
 const testBatchSize = 50
 
-func (p *pipeServer) postBatch(isValid bool) net.Conn {
+func (p *pipeServer) postBatch(isValid bool, wait time.Duration) net.Conn {
 	batch := make([]client.Transfer, testBatchSize)
 	for index := 0; isValid && index < len(batch); index++ {
 		batch[index].Signature = p.signer.Sign(chain.Payment{}).Signature
 	}
 	body, err := json.Marshal(batch)
 	require.NoError(p.t, err)
-	return p.writeRequest(fmt.Sprintf("POST /v1/transfers HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(body), body))
+	return p.writeRequest(fmt.Sprintf("POST /v1/transfers?wait=%s HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", wait, len(body), body))
 }
 
 func TestDelayedInvalidBatchHoldsNoUploadSlot(t *testing.T) {
 	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
 		p.budget.delayedCount.Store(2000) // Each delay then exceeds queueTimeout.
 		for range maxLargeBodies {
-			p.postBatch(false)
+			p.postBatch(false, 0)
 		}
 		startedAt := time.Now()
-		statusCode, err := p.readResponse(p.postBatch(true))
+		statusCode, err := p.readResponse(p.postBatch(true, 0))
 		require.Equal(t, []any{http.StatusOK, nil, time.Duration(0)}, []any{statusCode, err, time.Since(startedAt)})
 	})
 }
@@ -120,11 +120,22 @@ func TestDelayedInvalidBatchHoldsNoUploadSlot(t *testing.T) {
 func TestUnreadAnswersMakeWayForABatch(t *testing.T) {
 	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
 		require.True(t, p.batchResults.slots.TryAcquire(maxBatchResults-testBatchSize))
-		unread := p.postBatch(true)
-		statusCode, err := p.readResponse(p.postBatch(true))
+		unread := p.postBatch(true, 0)
+		statusCode, err := p.readResponse(p.postBatch(true, 0))
 		require.Equal(t, []any{http.StatusOK, nil}, []any{statusCode, err})
 		_, err = p.readResponse(unread)
 		require.Error(t, err, "the node must have dropped the unread answer")
+	})
+}
+
+func TestWaitingBatchMakesWayForAnother(t *testing.T) {
+	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
+		require.True(t, p.batchResults.slots.TryAcquire(maxBatchResults-testBatchSize))
+		waiting, next := p.postBatch(true, maxWait), p.postBatch(true, 0)
+		statusCode, err := p.readResponse(waiting)
+		require.Equal(t, []any{http.StatusServiceUnavailable, nil}, []any{statusCode, err})
+		statusCode, err = p.readResponse(next)
+		require.Equal(t, []any{http.StatusOK, nil}, []any{statusCode, err})
 	})
 }
 

@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,27 @@ func TestDamagedPendingFileGivesNoOtherPayment(t *testing.T) {
 			require.Equal(t, test.expected, actual)
 		})
 	}
+}
+
+// The limit on file sizes applies to the whole process, so this test is not parallel.
+func TestFailedAppendLeavesNoPendingTransfer(t *testing.T) {
+	const maxFileBytes = 4 << 20
+	_, ledger := startNetwork(t)
+	lease, err := ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(5))
+	require.NoError(t, err)
+	sent := []chain.Payment{{From: 1, Nonce: 1}, {From: 1, Nonce: 2}}
+	require.NoError(t, lease.AddPending(sent[:1]))
+
+	var limit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: maxFileBytes, Max: limit.Max}))
+	err = lease.AddPending(slices.Repeat([]chain.Payment{payment}, maxFileBytes/pendingSize+1))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
+	require.ErrorIs(t, err, syscall.EFBIG)
+
+	require.NoError(t, lease.AddPending(sent[1:]))
+	require.NoError(t, lease.Release())
+	actual, err := lease.readPending()
+	require.NoError(t, err)
+	require.True(t, slices.Equal(sent, actual), "the lease lists %d transfers, expected %v", len(actual), sent)
 }
