@@ -20,8 +20,8 @@ var commandBugs = []plantedBug{
 		"operator/inventory", "TestPolicy", "delete_the_blocks_below_a_gap",
 	},
 	{
-		"ignoring another directory's deletion", "operator/inventory/policy.go",
-		" && !status.DeletionAnnounced", "",
+		"ignoring another directory's deletion", "operator/inventory/copies.go",
+		" && !s.DeletionAnnounced", "",
 		"operator/cluster", "TestOperatorsWithTwoDirectories", "only copy",
 	},
 	{
