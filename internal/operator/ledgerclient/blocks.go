@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -56,7 +59,44 @@ func (c *Client) listHolders(ctx context.Context, height uint64) (urls []string,
 	} else if report.HealthCounts[inventory.HealthStopped] == len(report.Nodes) {
 		return nil, ErrNetworkStopped
 	}
-	nodes := slices.DeleteFunc(report.Nodes, func(node inventory.NodeStatus) bool {
+	if urls, err = selectHolders(report.Nodes, height); err == nil {
+		return urls, nil
+	}
+	c.probeWithoutAgents(ctx, report.Nodes)
+	if urls, err = selectHolders(report.Nodes, height); err != nil && len(report.UnreachableHosts) > 0 {
+		err = fmt.Errorf("%w (hosts that do not answer: %s)", err, strings.Join(slices.Sorted(maps.Keys(report.UnreachableHosts)), ", "))
+	}
+	return urls, err
+}
+
+// probeWithoutAgents requests the status of up to probeCount nodes whose agent does not answer,
+// archive nodes first, and stores it in nodes.
+func (c *Client) probeWithoutAgents(ctx context.Context, nodes []inventory.NodeStatus) {
+	var archives, others []*inventory.NodeStatus
+	for index := range nodes {
+		switch node := &nodes[index]; {
+		case !node.HostUnreachable || node.Detail != nil || !node.IsPresent():
+		case node.Archive:
+			archives = append(archives, node)
+		default:
+			others = append(others, node)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	for _, node := range slices.Concat(archives, others)[:min(len(archives)+len(others), probeCount)] {
+		probes.Go(func() {
+			if status, err := inventory.Probe(ctx, c.connectNode(node.APIURL), node.Name, c.Genesis.Hash); err == nil {
+				node.SetDetail(&status)
+			}
+		})
+	}
+	probes.Wait()
+}
+
+func selectHolders(nodes []inventory.NodeStatus, height uint64) (urls []string, err error) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node inventory.NodeStatus) bool {
 		return node.Detail == nil || node.Health == client.HealthDiverged || node.Detail.AcceptedHeight < height
 	})
 	if len(nodes) == 0 {
@@ -66,7 +106,7 @@ func (c *Client) listHolders(ctx context.Context, height uint64) (urls []string,
 		return cmp.Compare(b.Detail.AcceptedHeight, a.Detail.AcceptedHeight)
 	})
 	for _, node := range nodes {
-		if node.Detail.HistoryFromHeight <= height {
+		if node.Detail.HistoryFromHeight <= height || node.ListHeldHeights().Contains(height) {
 			urls = append(urls, node.APIURL)
 		}
 	}
@@ -78,10 +118,8 @@ func (c *Client) listHolders(ctx context.Context, height uint64) (urls []string,
 
 // streamFromNode calls visit for each block until it returns false, or the node is silent for attemptTimeout.
 func streamFromNode(ctx context.Context, node *client.Client, from, to uint64, visit func(client.Block) bool) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, silence, cancel := withIdleTimeout(ctx)
 	defer cancel()
-	silence := time.AfterFunc(attemptTimeout, cancel)
-	defer silence.Stop()
 	for block, err := range node.StreamBlocks(ctx, from, to) {
 		if silence.Stop(); err != nil || !visit(block) {
 			return err

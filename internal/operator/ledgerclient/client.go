@@ -80,7 +80,9 @@ func New(network Network) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{Genesis: genesis, ReportProgress: func(string, ...any) {}, network: network, httpClient: inventory.NewHTTPClient(concurrentAccountPages)}, nil
+	httpClient := inventory.NewHTTPClient(concurrentLookups)
+	httpClient.Transport = idleTransport{httpClient.Transport}
+	return &Client{Genesis: genesis, ReportProgress: func(string, ...any) {}, network: network, httpClient: httpClient}, nil
 }
 
 // NewSigner returns a signer for all accounts.

@@ -26,7 +26,7 @@ const (
 	probeGracePeriod = 150 * time.Millisecond
 	// readTimeout bounds the search for a node that serves a read.
 	readTimeout = 15 * time.Second
-	// attemptTimeout bounds one read from one node.
+	// attemptTimeout bounds the silence of a node during one read.
 	attemptTimeout = 5 * time.Second
 	retryInterval  = 200 * time.Millisecond
 
@@ -149,11 +149,18 @@ func (c *Client) probeNode(ctx context.Context, endpoint client.Endpoint) probed
 }
 
 // readWithFailover calls read on one node after another, starting at nodeIndex, until it succeeds.
+// An answer that is still arriving gets readTimeout, in case only that node's link is slow, and
+// each further one four times as long.
 func readWithFailover[T any](ctx context.Context, r *Reader, nodeIndex int, read func(context.Context, *client.Client) (T, error)) (T, error) {
-	for deadline := time.Now().Add(readTimeout); ; nodeIndex++ {
-		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	for deadline, totalTimeout := time.Now().Add(readTimeout), readTimeout; ; nodeIndex++ {
+		totalCtx, cancelTotal := context.WithTimeout(ctx, totalTimeout)
+		attemptCtx, _, cancel := withIdleTimeout(totalCtx)
 		value, err := read(attemptCtx, r.nodes[nodeIndex%len(r.nodes)].WithMinHeight(r.MinHeight))
+		if totalCtx.Err() != nil {
+			deadline, totalTimeout = time.Now().Add(readTimeout), 4*totalTimeout
+		}
 		cancel()
+		cancelTotal()
 		if err == nil {
 			return value, nil
 		}

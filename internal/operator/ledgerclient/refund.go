@@ -142,13 +142,7 @@ func (l *Lease) computeRefunds(ctx context.Context) (refunds []client.Payment, e
 }
 
 func (r *Reader) isAccepted(ctx context.Context, id string) (bool, error) {
-	result, err := readWithFailover(ctx, r, 0, func(ctx context.Context, node *client.Client) (client.Result, error) {
-		result, err := node.GetTransfer(ctx, id)
-		if client.HasCode(err, client.CodeNotFound) {
-			return result, nil
-		}
-		return result, err
-	})
+	result, err := r.readTransfer(ctx, 0, id)
 	if result.Status == client.StatusPruned {
 		return false, fmt.Errorf("no node stores the outcome of transfer %s", id)
 	}
