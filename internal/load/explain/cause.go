@@ -2,13 +2,10 @@ package explain
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/events"
-	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // maxListedEvents bounds Explanation.Events. The latest are kept.
@@ -48,20 +45,6 @@ func describeFault(node *events.NodeState, largestSide string) string {
 	return ""
 }
 
-// findLargestSide returns the side with the most running members, their number, and the roster's size.
-func findLargestSide(nodes map[string]*events.NodeState) (side string, voterCount, rosterSize int) {
-	counts := map[string]int{"": 0}
-	for _, node := range nodes {
-		if node.Member {
-			if rosterSize++; node.Running && !node.Paused {
-				counts[node.Side]++
-			}
-		}
-	}
-	side = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return counts[a] - counts[b] })
-	return side, counts[side], rosterSize
-}
-
 func (e *Explainer) findFaults(beginUnixMs, endUnixMs int64) faultSet {
 	faults := faultSet{byNode: map[string]string{}}
 	// lastEventIndexes has each node's latest event among visited.
@@ -80,10 +63,7 @@ func (e *Explainer) findFaults(beginUnixMs, endUnixMs int64) faultSet {
 		if phase.EndUnixMs <= beginUnixMs-aftermathMs {
 			return
 		}
-		side, voterCount, rosterSize := findLargestSide(phase.Nodes)
-		if rosterSize > 0 && !(inventory.Inventory{Theta: e.ledger.Genesis.Parameters.Theta}).IsQuorum(voterCount, rosterSize) {
-			faults.quorumLossMs += max(0, min(phase.EndUnixMs, endUnixMs)-max(phase.BeginUnixMs, beginUnixMs))
-		}
+		side, _, _ := findLargestSide(phase.Nodes, nil)
 		for name, node := range phase.Nodes {
 			fault := describeFault(node, side)
 			if fault == "" || !node.Member {

@@ -56,7 +56,7 @@ func New(ctx context.Context, network Network) (*Explainer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Explainer{ledger: ledger, timeline: timeline, nodes: report.Nodes}, nil
+	return &Explainer{ledger: ledger, timeline: addUnloggedNodes(timeline, report.Nodes), nodes: report.Nodes}, nil
 }
 
 // ExplainID explains the transfer with an ID, or the one that used ACCOUNT:NONCE. Only a results
@@ -104,8 +104,12 @@ func (e *Explainer) buildExplanation(row results.Row, blocks []Block) *Explanati
 	}
 	// The interval runs from the send, or else from the previous block, to the answer or the transfer's block.
 	begin, end := row.SentUnixMilli, row.AnsweredUnixMilli
+	var proposedUnixMs int64
 	if len(blocks) > 0 {
 		last := blocks[len(blocks)-1]
+		if row.AnsweredUnixMilli != 0 {
+			proposedUnixMs = last.TimeUnixMs
+		}
 		x.Block, begin, end = &last, cmp.Or(begin, blocks[0].TimeUnixMs), cmp.Or(end, last.TimeUnixMs)
 	}
 	if end == 0 {
@@ -116,6 +120,7 @@ func (e *Explainer) buildExplanation(row results.Row, blocks []Block) *Explanati
 	}
 	x.Stages = listStages(row, x.Block)
 	faults := e.findFaults(cmp.Or(begin, end), end)
+	faults.quorumLossMs = e.measureQuorumLoss(cmp.Or(begin, end), proposedUnixMs, end)
 	x.Events = faults.events
 	for _, block := range blocks {
 		x.RosterChanges = append(x.RosterChanges, block.rosterChanges...)
