@@ -34,7 +34,8 @@ func newReconcileCommand(app *application) *cobra.Command {
 		Use:   "reconcile --results FILE",
 		Short: "Compare a trace's expected outcomes and balances with the chain",
 		Long: `Lists the rows and balances in which the chain differs from executing the replayed traces one row
-at a time. The exit status is 1 if there is a difference, and 3 if the chain could not be read.`,
+at a time. The exit status is 1 if there is a difference, and 3 if the chain could not be read or a
+results file lacks rows of its trace.`,
 		Example: `  snownet reconcile --results day1.results.csv --results day2.results.csv
   snownet reconcile --results results.csv --balances closing.csv`,
 		Args: cobra.NoArgs,
@@ -53,10 +54,14 @@ at a time. The exit status is 1 if there is a difference, and 3 if the chain cou
 			if err != nil {
 				return newUncheckedError("%w", err)
 			}
-			if err := app.printResult(report, report.Format()); err != nil || report.DifferenceCount == 0 {
+			if err := app.printResult(report, report.Format()); err != nil {
 				return err
+			} else if report.DifferenceCount > 0 {
+				return fmt.Errorf("the chain differs from the expectation in %d outcomes and balances", report.DifferenceCount)
+			} else if len(report.MissingEvidence) > 0 {
+				return newUncheckedError("%s", report.MissingEvidence[0])
 			}
-			return fmt.Errorf("the chain differs from the expectation in %d outcomes and balances", report.DifferenceCount)
+			return nil
 		})
 	}
 	return command

@@ -36,6 +36,8 @@ type Options struct {
 // paymentState is a payment's expected outcome and the chain's.
 type paymentState struct {
 	expected results.ExpectedOutcome
+	// replay has the row that expects it.
+	replay *replayState
 	// status is "" while no block has used the nonce for this payment.
 	status   results.ExpectedOutcome
 	height   uint64
@@ -44,8 +46,8 @@ type paymentState struct {
 
 // accountState is what the results say about one account, and what else the chain did to it.
 type accountState struct {
-	// opening is the balance before the earliest replay that names the account, whose first answer is at openingHeight.
-	opening, openingHeight uint64
+	// opening is the balance before the earliest replay that names the account.
+	opening uint64
 	// change is the net of the expected payments.
 	change big.Int
 	// otherCount counts the accepted transfers that are in no results file, from firstOtherHeight on.
@@ -57,7 +59,8 @@ type reconciler struct {
 	report   Report
 	payments map[chain.Payment]paymentState
 	accounts map[uint32]*accountState
-	// firstHeight is the lowest height in an answer.
+	replays  []*replayState
+	// firstHeight is the first block to read.
 	firstHeight uint64
 }
 
@@ -86,6 +89,7 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 		}
 		r.applyBlock(block)
 	}
+	r.setOpeningBalances()
 	r.report.Height, r.report.AccountCount = height, len(accounts)
 	for _, path := range options.ResultsPaths {
 		if err := results.ScanFile(path, func(row results.Row) error { r.compareRow(path, row); return nil }); err != nil {
@@ -121,7 +125,7 @@ func readClosingBalances(path string, mapping *customers.Mapping, accountCount i
 }
 
 func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error {
-	firstHeight, openings := uint64(math.MaxUint64), map[uint32]uint64{}
+	firstIndex, replays := len(r.replays), map[replayKey]*replayState{}
 	err := results.ScanFile(path, func(row results.Row) error {
 		switch _, isSameNetwork, _ := chain.ParseID(row.ID, genesis.Hash); {
 		case row.Expected.Outcome == "":
@@ -131,23 +135,36 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 		}
 		r.report.RowCount++
 		r.report.LastAnswerHeight = max(r.report.LastAnswerHeight, row.Height)
-		openings[row.From], openings[row.To] = row.Expected.FromOpening, row.Expected.ToOpening
-		if row.Height > 0 && row.Expected.Outcome != results.ExpectUsedNonce {
-			firstHeight = min(firstHeight, row.Height)
+		key := replayKey{row.StartHeight, row.ScheduledRowCount}
+		if replays[key] == nil {
+			replays[key] = &replayState{replayKey: key, openings: map[uint32]uint64{}}
+			r.replays = append(r.replays, replays[key])
 		}
-		r.addExpectation(row)
+		replays[key].addRow(row)
+		r.addExpectation(row, replays[key])
 		return nil
 	})
-	for account, opening := range openings {
-		if state := r.getAccount(account); state.openingHeight == 0 || firstHeight < state.openingHeight {
-			state.opening, state.openingHeight = opening, firstHeight
+	if err == nil && len(replays) == 0 {
+		r.report.MissingEvidence = append(r.report.MissingEvidence, path+" has no rows")
+	}
+	for _, replay := range r.replays[firstIndex:] {
+		r.firstHeight = min(r.firstHeight, replay.getScanHeight())
+		if replay.rowCount < replay.scheduledRowCount {
+			r.report.MissingEvidence = append(r.report.MissingEvidence,
+				fmt.Sprintf("%s has only %d of its trace's %d rows: the replay was interrupted, or the file was cut off", path, replay.rowCount, replay.scheduledRowCount))
 		}
 	}
-	if firstHeight == math.MaxUint64 {
-		firstHeight = 1 // Without an answer, nothing bounds the heights at which the rows were decided.
-	}
-	r.firstHeight = min(r.firstHeight, firstHeight)
 	return err
+}
+
+// setOpeningBalances runs after the blocks are applied, which order the replays that have no height of their own.
+func (r *reconciler) setOpeningBalances() {
+	slices.SortStableFunc(r.replays, func(a, b *replayState) int { return cmp.Compare(a.getFirstHeight(), b.getFirstHeight()) })
+	for _, replay := range slices.Backward(r.replays) {
+		for account, opening := range replay.openings {
+			r.accounts[account].opening = opening
+		}
+	}
 }
 
 func (r *reconciler) getAccount(account uint32) *accountState {
@@ -158,13 +175,15 @@ func (r *reconciler) getAccount(account uint32) *accountState {
 }
 
 // addExpectation counts a payment once, however many rows repeat it.
-func (r *reconciler) addExpectation(row results.Row) {
-	if known := r.payments[row.Payment].expected; known != "" && known != results.ExpectUsedNonce {
+func (r *reconciler) addExpectation(row results.Row, replay *replayState) {
+	from, to := r.getAccount(row.From), r.getAccount(row.To)
+	if known, exists := r.payments[row.Payment]; exists && (known.expected != results.ExpectUsedNonce ||
+		row.Expected.Outcome == results.ExpectUsedNonce && known.replay.getFirstHeight() <= replay.getFirstHeight()) {
 		return
 	}
-	r.payments[row.Payment] = paymentState{expected: row.Expected.Outcome}
+	r.payments[row.Payment] = paymentState{expected: row.Expected.Outcome, replay: replay}
 	if row.Expected.Outcome == results.ExpectAccepted {
-		from, to, amount := r.getAccount(row.From), r.getAccount(row.To), new(big.Int).SetUint64(row.Amount)
+		amount := new(big.Int).SetUint64(row.Amount)
 		from.change.Sub(&from.change, amount)
 		to.change.Add(&to.change, amount)
 	}
@@ -174,10 +193,14 @@ func (r *reconciler) applyBlock(block client.Block) {
 	for _, transfer := range block.Transfers {
 		payment, isAccepted := chain.Payment(transfer.Payment), transfer.Status == client.StatusAccepted
 		state, isExpected := r.payments[payment]
+		if state.expected == results.ExpectUsedNonce && block.Height < state.replay.getFirstHeight() {
+			isExpected = false // The row repeats this transfer, which is older than its replay.
+		}
 		switch {
 		case isExpected && (isAccepted || transfer.Reason == client.ReasonInsufficientFunds):
 			state.status, state.height = results.ExpectedOutcome(cmp.Or(transfer.Reason, transfer.Status)), block.Height
 			r.payments[payment] = state
+			state.replay.recordDecision(block.Height)
 		case isAccepted && payment.Amount > 0 && payment.From != payment.To:
 			for _, account := range []uint32{payment.From, payment.To} {
 				if touched := r.accounts[account]; touched != nil {

@@ -74,6 +74,8 @@ type Report struct {
 	// DifferenceCount also counts those that Differences omits.
 	DifferenceCount uint64       `json:"difference_count"`
 	Differences     []Difference `json:"differences,omitempty"`
+	// MissingEvidence names each results file that lacks rows of its trace.
+	MissingEvidence []string `json:"missing_evidence,omitempty"`
 
 	countByKind map[Kind]int
 }
@@ -102,6 +104,9 @@ func (r *Report) Format() string {
 	}
 	if hasLaterTransfers {
 		fmt.Fprintf(&text, "the chain has later transfers; to leave them out, pass --height %d, or add their --results\n", r.LastAnswerHeight)
+	}
+	for _, missing := range r.MissingEvidence {
+		fmt.Fprintln(&text, "not checked:", missing)
 	}
 	fmt.Fprintf(&text, "reconcile: %d differences in %d rows and %d accounts, at height %d\n", r.DifferenceCount, r.RowCount, r.AccountCount, r.Height)
 	return text.String()

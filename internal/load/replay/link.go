@@ -45,7 +45,11 @@ type link struct {
 	mutex     sync.Mutex
 	jobs      []job // unsigned
 	endpoints []client.Endpoint
-	stats     client.PoolStats
+	// hasNewEndpoints is set until a request has taken endpoints.
+	hasNewEndpoints bool
+	// stats are the current generator's counters, and lostStats the sums of the lostCount earlier ones.
+	stats, lostStats client.PoolStats
+	lostCount        int
 	// err is the error of the last call, or nil if it succeeded.
 	err error
 	// callStart is zero between calls.
@@ -57,12 +61,31 @@ type delivery struct {
 	outcomes []outcome
 	// maxClockOffset bounds how much later than the run's time zero the generator's is.
 	maxClockOffset time.Duration
+	// lostLink, unless nil, has lost its generator with all jobs.
+	lostLink *link
 }
 
 // connect makes the generator open its streams to endpoints.
 func (l *link) connect(ctx context.Context, endpoints []client.Endpoint) error {
+	l.endpoints = endpoints
 	_, err := l.callGenerator(ctx, exchangeRequest{Endpoints: endpoints})
 	return err
+}
+
+// reconnect replaces a lost generator, and returns false if ctx ends first.
+func (l *link) reconnect(ctx context.Context) bool {
+	stats, _ := l.getState()
+	l.mutex.Lock()
+	l.sequence, l.stats, l.lostStats = 0, client.PoolStats{}, stats
+	l.lostCount++
+	request := exchangeRequest{Endpoints: l.endpoints}
+	l.mutex.Unlock()
+	for clock.Sleep(ctx, retryInterval) {
+		if _, err := l.callGenerator(context.WithoutCancel(ctx), request); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *link) callGenerator(ctx context.Context, request exchangeRequest) (exchangeResponse, error) {
@@ -96,14 +119,24 @@ func (l *link) assignRow(row *trackedRow) {
 func (l *link) setEndpoints(endpoints []client.Endpoint) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.endpoints = endpoints
+	l.endpoints, l.hasNewEndpoints = endpoints, true
+}
+
+func (l *link) clearJobs() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.jobs = nil
 }
 
 // getState returns the generator's last counters, and the error of the last call.
 func (l *link) getState() (client.PoolStats, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.stats, l.err
+	stats := l.stats
+	stats.Throttled += l.lostStats.Throttled
+	stats.Failovers += l.lostStats.Failovers
+	stats.Resent += l.lostStats.Resent
+	return stats, l.err
 }
 
 func (l *link) isResponsive() bool {
@@ -115,15 +148,18 @@ func (l *link) isResponsive() bool {
 // takeRequest moves one batch of the queue into a request, and reports whether jobs remain.
 func (l *link) takeRequest(signer *keys.Signer, previousJobCount int) (request exchangeRequest, hasBacklog bool) {
 	l.mutex.Lock()
-	request = exchangeRequest{Jobs: takeBatch(&l.jobs, previousJobCount), Endpoints: l.endpoints}
-	l.endpoints, hasBacklog = nil, len(l.jobs) > 0
+	request = exchangeRequest{Jobs: takeBatch(&l.jobs, previousJobCount)}
+	if l.hasNewEndpoints {
+		request.Endpoints = l.endpoints
+	}
+	l.hasNewEndpoints, hasBacklog = false, len(l.jobs) > 0
 	l.mutex.Unlock()
 	signJobs(signer, request.Jobs)
 	return request, hasBacklog
 }
 
 // runExchanges calls the generator until ctx ends, and then closes it and collects its last
-// outcomes. It gives up on a generator that is lost, or that is unreachable after ctx has ended.
+// outcomes. It replaces a generator that is lost, and gives up on one that is unreachable after ctx has ended.
 func (l *link) runExchanges(ctx context.Context, signer *keys.Signer, timeZero time.Time, deliveries chan<- delivery) {
 	maxClockOffset, previousJobCount := time.Duration(math.MaxInt64), 0
 	for {
@@ -132,11 +168,18 @@ func (l *link) runExchanges(ctx context.Context, signer *keys.Signer, timeZero t
 			request, hasBacklog = l.takeRequest(signer, previousJobCount)
 		}
 		response, err := l.callWithRetries(ctx, request, timeZero)
+		if errors.Is(err, errGeneratorLost) && ctx.Err() == nil {
+			deliveries <- delivery{lostLink: l}
+			if l.reconnect(ctx) {
+				maxClockOffset, previousJobCount = math.MaxInt64, 0
+				continue
+			}
+		}
 		if err != nil {
 			return // getState reports it.
 		}
 		maxClockOffset, previousJobCount = min(maxClockOffset, time.Since(timeZero)-response.Elapsed), len(request.Jobs)
-		deliveries <- delivery{response.Outcomes, maxClockOffset}
+		deliveries <- delivery{outcomes: response.Outcomes, maxClockOffset: maxClockOffset}
 		switch {
 		case hasBacklog || response.HasBacklog:
 		case request.Close:

@@ -15,6 +15,8 @@ type sequentialModel struct {
 	// grows only with the nonces that the trace uses out of order.
 	nextNonces []uint64
 	usedAbove  map[chain.NonceKey]bool
+	// unusedBelow has the exceptions: the trace's nonces that lie in a gap below nextNonces.
+	unusedBelow map[chain.NonceKey]bool
 }
 
 func newSequentialModel(balances, nextNonces []uint64) *sequentialModel {
@@ -41,6 +43,10 @@ func (m *sequentialModel) executePayment(payment chain.Payment) results.Expectat
 
 // useNonce reports whether key was unused.
 func (m *sequentialModel) useNonce(key chain.NonceKey) bool {
+	if m.unusedBelow[key] {
+		delete(m.unusedBelow, key)
+		return true
+	}
 	next := chain.NonceKey{Account: key.Account, Nonce: m.nextNonces[key.Account]}
 	if key.Nonce < next.Nonce || m.usedAbove[key] {
 		return false

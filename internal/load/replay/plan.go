@@ -12,11 +12,7 @@ import (
 // planRows hands the steps that are due within lookahead to the generators, in turn.
 func (r *run) planRows() {
 	horizon := r.getElapsed() + lookahead
-	r.targets = slices.DeleteFunc(slices.Clone(r.links), func(candidate *link) bool { return !candidate.isResponsive() })
-	if len(r.targets) == 0 {
-		r.targets = r.links
-	}
-	r.reassignRows(r.targets)
+	r.reassignRows(nil)
 	steps := r.takeSteps(horizon)
 	var payments []chain.Payment
 	for _, next := range steps {
@@ -91,18 +87,23 @@ func (r *run) abortOnError(err error) bool {
 	return err != nil
 }
 
-// reassignRows moves the unanswered rows of all other generators to targets. Sending a transfer
-// twice is harmless, and the first answer counts.
-func (r *run) reassignRows(targets []*link) {
+// reassignRows sets r.targets, and moves to them the unanswered rows of all other generators and of
+// lostLink, which may be nil. Sending a transfer twice is harmless, and the first answer counts.
+func (r *run) reassignRows(lostLink *link) {
+	r.targets = slices.DeleteFunc(slices.Clone(r.links), func(candidate *link) bool { return !candidate.isResponsive() })
+	if len(r.targets) == 0 {
+		r.targets = r.links
+	}
 	for _, silent := range r.links {
-		if !silent.hasAssignedRows || slices.Contains(targets, silent) {
+		if !silent.hasAssignedRows || silent != lostLink && slices.Contains(r.targets, silent) {
 			continue
 		}
 		silent.hasAssignedRows = false
+		silent.clearJobs()
 		for _, row := range r.tracker.listUnanswered() {
 			if row.link == silent {
 				row.wasReassigned = true
-				targets[r.reassignedCount%len(targets)].assignRow(row)
+				r.targets[r.reassignedCount%len(r.targets)].assignRow(row)
 				r.reassignedCount++
 			}
 		}

@@ -53,6 +53,7 @@ func Run(ctx context.Context, network ledgerclient.Network, options Options) (su
 		writer = results.NewWriter(file)
 	}
 	r.tracker = newTracker(r.ledger.Genesis.Hash, r.load, r.startHeight, writer)
+	r.tracker.scheduledRowCount = r.scheduledRowCount
 	if options.Ordered {
 		r.tracker.gate = newDependencyGate(r.load.(*recordedLoad).model.openingBalances, r.sendGatedRow)
 	}
@@ -133,6 +134,16 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.load, err = newRecordedLoad(r.options, source, table)
+	recorded, err := newRecordedLoad(r.options, source, table)
+	if err != nil {
+		return err
+	}
+	r.load = recorded
+	if r.options.KeepNonces {
+		if recorded.model.unusedBelow, err = r.ledger.FindUnusedNonces(ctx, recorded.listOldNonces(ctx)); err != nil {
+			return fmt.Errorf("--keep-nonces: look up which of the trace's nonces are used; nothing was sent, see `snownet status`: %w", err)
+		}
+	}
+	r.scheduledRowCount, err = recorded.countScheduledRows(ctx)
 	return err
 }

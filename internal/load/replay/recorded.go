@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/operator/ledgerclient"
@@ -93,6 +94,48 @@ func (l *recordedLoad) getDuration() time.Duration {
 	return min(duration, cmp.Or(l.options.Duration, duration))
 }
 
+func (l *recordedLoad) exceedsDuration(dueAt time.Duration) bool {
+	return l.options.Duration > 0 && dueAt >= l.options.Duration
+}
+
+// isRivalDue reports whether a rival follows the first rowCount rows, which have had injectedCount.
+func (l *recordedLoad) isRivalDue(rowCount, injectedCount uint64) bool {
+	return len(l.accounts) > 1 && isConflictDue(injectedCount, rowCount+injectedCount+1, l.options.DoubleSpend)
+}
+
+// countScheduledRows returns the number of rows that listSteps yields.
+func (l *recordedLoad) countScheduledRows(ctx context.Context) (uint64, error) {
+	rowCount, injectedCount := l.trace.RowCount, uint64(0)
+	if l.exceedsDuration(l.getDuration()) {
+		rowCount = 0
+		for row, err := range l.trace.ReadRows(ctx) {
+			if err != nil {
+				return 0, err
+			} else if l.exceedsDuration(l.getDueTime(rowCount, row.Time)) {
+				break
+			}
+			rowCount++
+		}
+	}
+	for position := range rowCount {
+		if l.isRivalDue(position+1, injectedCount) {
+			injectedCount++
+		}
+	}
+	return rowCount + injectedCount, nil
+}
+
+// listOldNonces yields the trace's explicit nonces that are below their account's next nonce.
+func (l *recordedLoad) listOldNonces(ctx context.Context) iter.Seq2[chain.NonceKey, error] {
+	return func(yield func(chain.NonceKey, error) bool) {
+		for row, err := range l.trace.ReadRows(ctx) {
+			if (err != nil || row.HasNonce && row.Nonce < l.model.nextNonces[row.From]) && !yield(row.NonceKey(), err) {
+				return
+			}
+		}
+	}
+}
+
 func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 	return func(yield func(step, error) bool) {
 		random := rand.New(rand.NewPCG(l.options.Seed, 0))
@@ -103,7 +146,7 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				return
 			}
 			next := step{dueAt: l.getDueTime(position, row.Time)}
-			if l.options.Duration > 0 && next.dueAt >= l.options.Duration {
+			if l.exceedsDuration(next.dueAt) {
 				return
 			}
 			position++
@@ -115,7 +158,7 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				row.Nonce = l.firstNonces[row.From] + rank
 			}
 			next.rows = []plannedRow{{row.Index, row.Payment, row.Labels, l.model.executePayment(row.Payment)}}
-			if len(l.accounts) > 1 && isConflictDue(injectedCount, position+injectedCount+1, l.options.DoubleSpend) {
+			if l.isRivalDue(position, injectedCount) {
 				rival := row.Payment
 				receiverIndex, _ := slices.BinarySearch(l.accounts, row.To)
 				rival.To = l.accounts[(receiverIndex+1+random.IntN(len(l.accounts)-1))%len(l.accounts)]

@@ -46,6 +46,8 @@ type run struct {
 	lease   *ledgerclient.Lease
 	// startHeight is the accepted height before the load's accounts were read.
 	startHeight uint64
+	// scheduledRowCount is the number of rows in a trace's schedule.
+	scheduledRowCount uint64
 
 	options Options
 	load    load
@@ -122,7 +124,7 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	r.loadErr = errors.Join(r.loadErr, r.recordPending(ctx))
 	r.tracker.endUnanswered()
 	r.resolveSuspicions(ctx)
-	for !r.hasScheduleEnded && ctx.Err() == nil && r.peekStep() { // The network never made room for these rows.
+	for !r.hasScheduleEnded && ctx.Err() == nil && r.tracker.writeErr == nil && r.peekStep() { // The network never made room for these rows.
 		r.tracker.addStep(*r.nextStep, func(*trackedRow) {})
 		r.tracker.endUnanswered()
 		r.nextStep = nil
@@ -144,11 +146,10 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
 	interrupted, stopped := ctx.Done(), r.options.Stop
 	for r.planRows(); !r.isOver(); {
 		select {
-		case delivered, isOpen := <-deliveries:
-			if !isOpen {
-				return // Every generator is lost.
+		case delivered := <-deliveries:
+			if r.tracker.endJobs(delivered); delivered.lostLink != nil {
+				r.reassignRows(delivered.lostLink)
 			}
-			r.tracker.endJobs(delivered)
 		case <-planTicker.C:
 			r.planRows()
 		case <-refreshTicker.C:
@@ -227,6 +228,8 @@ func (r *run) buildSummary(ctx context.Context) *Summary {
 		}
 		if err != nil {
 			r.addWarning("%v", err)
+		} else if active.lostCount > 0 {
+			r.addWarning("load generator on %s: %v; new sessions opened: %d", active.host, errGeneratorLost, active.lostCount)
 		}
 	}
 	if summary.Bottleneck, summary.OverloadedSeconds = r.overload.summarize(); summary.Bottleneck != "" {

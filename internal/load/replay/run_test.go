@@ -310,7 +310,7 @@ func TestRunEndsWhenItsOnlyAgentRestarts(t *testing.T) {
 	network := startFakeNetwork(t, 2, 100, 1e6)
 	network.setStalled(true)
 	network.addAgent(inventory.HostRecord{Address: "restarted", Site: "site0"}, restartAgent)
-	summary, _ := network.runLoad(t.Context(), Options{Rate: 100, Duration: 2 * time.Second, FromSites: true})
+	summary, _ := network.runLoad(t.Context(), Options{Rate: 100, Duration: 2 * time.Second, DrainTimeout: 5 * time.Second, FromSites: true})
 	requireEqual(t, "counts", summary.Counts, Counts{Submitted: 200, Pending: 200})
 	requireErrorContains(t, errors.New(summary.Format()), "the agent has restarted")
 }

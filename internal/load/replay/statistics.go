@@ -130,10 +130,11 @@ func (s *statistics) recordRow(row *trackedRow, wasDecided bool) {
 		} else {
 			second.latencies = append(second.latencies, row.Latency)
 		}
-	case row.Group == 0 && row.Kind == results.KindOverdraft:
-		s.summary.Unfunded++
-	case row.Group == 0:
+	case row.Group == 0 && row.Kind != results.KindOverdraft:
 		s.conflictLatencies.record(row.Latency, isPending)
+	}
+	if isFromTrace := row.Expected.Outcome != ""; isFromTrace && row.Reason == client.ReasonInsufficientFunds {
+		s.summary.Unfunded++
 	}
 	if row.Expected.Outcome == results.ExpectAccepted && row.Reason == client.ReasonInsufficientFunds && !wasDecided {
 		s.summary.Reordered++

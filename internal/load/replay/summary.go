@@ -77,8 +77,8 @@ type Summary struct {
 	LatencyMs         Latency `json:"latency_ms"`
 	ConflictLatencyMs Latency `json:"conflict_latency_ms"`
 
-	// Unfunded counts a trace's rows that were rejected for insufficient funds. They are in no
-	// latency. Reordered counts the rejections for funds that the trace's own order would not have had.
+	// Unfunded counts a trace's rows that were rejected for insufficient funds. They are not in
+	// LatencyMs. Reordered counts the rejections for funds that the trace's own order would not have had.
 	Unfunded  uint64 `json:"unfunded"`
 	Reordered uint64 `json:"reordered"`
 	// LostNonces counts a trace's payments that were not made because another client used their nonce.

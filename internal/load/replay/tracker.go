@@ -62,6 +62,8 @@ type tracker struct {
 	// startHeight is the accepted height before the run, and answeredHeight the greatest since.
 	startHeight, answeredHeight uint64
 	observeAnswer               func(*results.Row)
+	// scheduledRowCount is 0 for a generated load.
+	scheduledRowCount uint64
 	// gate is nil unless the replay is ordered and its generators run.
 	gate *dependencyGate
 	// writer is nil without a results file. After writeErr, nothing more is written.
@@ -156,7 +158,7 @@ func (t *tracker) endJobs(delivered delivery) {
 		} else if result.Refusal != "" {
 			t.recordViolation(row, "%s refused it: %s", result.Node, result.Refusal)
 		} else {
-			t.undecided = append(t.undecided, row.Payment)
+			t.undecided, row.AbandonedUnixMilli = append(t.undecided, row.Payment), t.timeZero.Add(result.AnsweredAt).UnixMilli()
 		}
 		if t.endRow(row); t.gate != nil {
 			t.gate.endRow(row)
@@ -168,6 +170,7 @@ func (t *tracker) endJobs(delivered delivery) {
 // endUnanswered ends every remaining row as pending.
 func (t *tracker) endUnanswered() {
 	for _, row := range t.listUnanswered() {
+		row.AbandonedUnixMilli = time.Now().UnixMilli()
 		t.endRow(row)
 	}
 	t.writeEndedRows()
@@ -247,6 +250,7 @@ func (t *tracker) writeRow(row *trackedRow) {
 	if row.ID == "" {
 		row.ID = row.FormatID(t.genesisHash)
 	}
+	row.StartHeight, row.ScheduledRowCount = t.startHeight, t.scheduledRowCount
 	t.writeErr = t.writer.Write(row.Row)
 }
 

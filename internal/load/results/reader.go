@@ -68,7 +68,9 @@ func (r *Reader) Read() (Row, error) {
 	row.FirstNode = r.getText(columnFirstNode)
 	row.AttemptCount = r.parseOptionalInteger(columnAttempts)
 	row.ResentUnixMilli = int64(r.parseOptionalInteger(columnResent))
-	return row, r.err
+	row.StartHeight, row.ScheduledRowCount = r.parseOptionalInteger(columnStartHeight), r.parseOptionalInteger(columnScheduledRows)
+	row.AbandonedUnixMilli = int64(r.parseOptionalInteger(columnAbandoned))
+	return row, cmp.Or(r.err, r.table.CheckLastRecord())
 }
 
 func (r *Reader) recordError(column int, cause error) {

@@ -3,7 +3,8 @@
 // The file is CSV with one line for each transfer of the load:
 //
 //	row,status,height,latency_ms,id,from,to,amount,nonce,reason,node,sent_unix_ms,answered_unix_ms,kind,group,winner_id,
-//	payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms
+//	payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms,
+//	start_height,scheduled_rows,abandoned_unix_ms
 //
 // The header is the format's version: columns are found by name, and those after node are optional.
 // A value that does not exist, such as the height of a pending transfer, is an empty field. Readers
@@ -114,6 +115,11 @@ type Row struct {
 	AttemptCount    uint64
 	FirstNode       string
 	ResentUnixMilli int64
+	// ScheduledRowCount is the number of rows that the complete replay of a trace has, or 0 if
+	// unknown. Unless it is 0, StartHeight is the accepted height before that replay.
+	StartHeight, ScheduledRowCount uint64
+	// AbandonedUnixMilli is when the client stopped waiting for a Pending row, or 0 if unknown.
+	AbandonedUnixMilli int64
 }
 
 const (
@@ -143,6 +149,9 @@ const (
 	columnFirstNode
 	columnAttempts
 	columnResent
+	columnStartHeight
+	columnScheduledRows
+	columnAbandoned
 	columnCount
 )
 
@@ -150,4 +159,5 @@ var columnNames = [columnCount]string{
 	"row", "status", "height", "latency_ms", "id", "from", "to", "amount", "nonce", "reason", "node",
 	"sent_unix_ms", "answered_unix_ms", "kind", "group", "winner_id", "payment_id", "from_name", "to_name",
 	"expected", "from_opening", "to_opening", "held_ms", "first_node", "attempts", "resent_unix_ms",
+	"start_height", "scheduled_rows", "abandoned_unix_ms",
 }

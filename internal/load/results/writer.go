@@ -48,6 +48,10 @@ func (w *Writer) Write(row Row) error {
 		columnFirstNode: tabular.EscapeText(row.FirstNode),
 		columnAttempts:  formatOptional(row.AttemptCount),
 		columnResent:    formatOptional(uint64(row.ResentUnixMilli)),
+		columnAbandoned: formatOptional(uint64(row.AbandonedUnixMilli)),
+	}
+	if row.ScheduledRowCount > 0 {
+		fields[columnStartHeight], fields[columnScheduledRows] = strconv.FormatUint(row.StartHeight, 10), strconv.FormatUint(row.ScheduledRowCount, 10)
 	}
 	if expected := row.Expected; expected.Outcome != "" {
 		fields[columnExpected] = string(expected.Outcome)

@@ -199,12 +199,20 @@ func (r *Reader) isOtherHeader() bool {
 // checkTruncation refuses a last record that has no line end, and fewer fields than the header and every other record.
 // It leaves one that lacks a required field to the caller, who can name that field.
 func (r *Reader) checkTruncation() error {
-	if len(r.record) < min(r.minWidth, len(r.header)) && r.source.lastByte != '\n' && r.source.lastByte != '\r' && r.lines.Buffered() == 0 &&
-		!slices.ContainsFunc(r.header[len(r.record):], func(name string) bool { return slices.Contains(r.requiredNames, name) }) {
+	isNarrowest := len(r.record) < min(r.minWidth, len(r.header))
+	r.minWidth = min(cmp.Or(r.minWidth, len(r.record)), len(r.record))
+	if isNarrowest && !slices.ContainsFunc(r.header[len(r.record):], func(name string) bool { return slices.Contains(r.requiredNames, name) }) {
+		return r.CheckLastRecord()
+	}
+	return nil
+}
+
+// CheckLastRecord returns an error if the current record has no line end, and fewer fields than the header.
+func (r *Reader) CheckLastRecord() error {
+	if len(r.record) < len(r.header) && r.source.lastByte != '\n' && r.source.lastByte != '\r' && r.lines.Buffered() == 0 {
 		return fmt.Errorf("line %d: the file may be cut off, since its last row has %d of %d fields and no line end; end the line if it is complete",
 			r.GetLine(), len(r.record), len(r.header))
 	}
-	r.minWidth = min(cmp.Or(r.minWidth, len(r.record)), len(r.record))
 	return nil
 }
 

@@ -1,0 +1,59 @@
+package reconcile
+
+import (
+	"cmp"
+	"math"
+
+	"rowena.example/snownet/internal/load/results"
+)
+
+// replayKey identifies one replay within a results file, which may be a concatenation. It is zero
+// for a file without the columns start_height and scheduled_rows.
+type replayKey struct{ startHeight, scheduledRowCount uint64 }
+
+// replayState summarizes the rows of one replay.
+type replayState struct {
+	replayKey
+	rowCount uint64
+	// openings has each account's balance before the replay.
+	openings map[uint32]uint64
+	// hasNewRows is true if a row is expected to use its nonce. firstDecisionHeight is the lowest
+	// known height of such a row, or 0.
+	hasNewRows                            bool
+	firstDecisionHeight, lastAnswerHeight uint64
+}
+
+func (s *replayState) addRow(row results.Row) {
+	s.rowCount++
+	s.lastAnswerHeight = max(s.lastAnswerHeight, row.Height)
+	s.openings[row.From], s.openings[row.To] = row.Expected.FromOpening, row.Expected.ToOpening
+	if row.Expected.Outcome != results.ExpectUsedNonce {
+		s.hasNewRows = true
+		s.recordDecision(row.Height)
+	}
+}
+
+func (s *replayState) recordDecision(height uint64) {
+	if height > 0 {
+		s.firstDecisionHeight = min(cmp.Or(s.firstDecisionHeight, height), height)
+	}
+}
+
+// getFirstHeight returns the first height that the replay can have affected, or math.MaxUint64 if none is known.
+func (s *replayState) getFirstHeight() uint64 {
+	if s.scheduledRowCount > 0 {
+		return s.startHeight + 1
+	}
+	return cmp.Or(s.firstDecisionHeight, math.MaxUint64)
+}
+
+// getScanHeight returns the height from which the blocks must be read.
+func (s *replayState) getScanHeight() uint64 {
+	switch height := s.getFirstHeight(); {
+	case height != math.MaxUint64:
+		return height
+	case s.hasNewRows:
+		return 1 // Without an answer, nothing bounds the heights at which the rows were decided.
+	}
+	return s.lastAnswerHeight + 1
+}

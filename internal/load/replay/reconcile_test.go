@@ -1,0 +1,117 @@
+package replay
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/customers"
+	"rowena.example/snownet/internal/load/reconcile"
+)
+
+// replayTrace returns the path of the results file.
+func (n *fakeNetwork) replayTrace(ctx context.Context, contents string, options Options) string {
+	n.tb.Helper()
+	options.TracePath, options.ResultsPath = writeTrace(n.tb, contents), filepath.Join(n.tb.TempDir(), "results.csv")
+	_, err := Run(ctx, n, options)
+	require.NoError(n.tb, err)
+	return options.ResultsPath
+}
+
+func (n *fakeNetwork) reconcileResults(paths ...string) *reconcile.Report {
+	n.tb.Helper()
+	report, err := reconcile.Run(n.tb.Context(), openLedger(n.tb, n), &customers.Mapping{}, reconcile.Options{ResultsPaths: paths})
+	require.NoError(n.tb, err)
+	return report
+}
+
+// requireReconciled checks the files as they are, and then without the columns that release 2 lacks.
+func (n *fakeNetwork) requireReconciled(paths ...string) {
+	n.tb.Helper()
+	require.Regexp(n.tb, "^reconcile: 0 differences", n.reconcileResults(paths...).Format())
+	var oldPaths []string
+	for _, path := range paths {
+		contents, err := os.ReadFile(path)
+		require.NoError(n.tb, err)
+		oldPaths = append(oldPaths, writeTrace(n.tb, regexp.MustCompile(`(?m)(,[^,\n]*){3}$`).ReplaceAllString(string(contents), "")))
+	}
+	require.Regexp(n.tb, "^reconcile: 0 differences", n.reconcileResults(oldPaths...).Format())
+}
+
+func TestReconcileNamesTheRowsThatAnInterruptionLeftOut(t *testing.T) {
+	t.Parallel()
+	const contents = "time_ms,from,to,amount\n0,0,1,5\n1,2,1,5\n3600000,0,1,5\n"
+	network := startFakeNetwork(t, 1, 4, 100)
+	ctx, cancel := context.WithCancel(t.Context())
+	network.runUntilCleanup(func(context.Context) {
+		network.waitUntilUsed(2)
+		cancel()
+	})
+	report := network.reconcileResults(network.replayTrace(ctx, contents, Options{}))
+	require.Contains(t, report.Format(), "has only 2 of its trace's 3 rows")
+
+	network.requireReconciled(network.replayTrace(t.Context(), contents, Options{Duration: time.Second}))
+	_, rows := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, contents), Rate: 1000, DoubleSpend: 0.5})
+	require.Len(t, rows, int(rows[0].ScheduledRowCount))
+}
+
+func TestReconcileOrdersAReplayWithoutAnswers(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 4, 100)
+	network.setStalled(true)
+	network.blocks[1] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1}, nil, nil)}
+	ctx, cancel := context.WithCancel(t.Context())
+	network.runUntilCleanup(func(context.Context) {
+		network.waitUntil(func() bool { return len(network.pool) > 0 })
+		cancel()
+	})
+	first := network.replayTrace(ctx, "from,to,amount\n0,1,20\n", Options{})
+	network.setStalled(false)
+	network.waitUntilUsed(1)
+	second := network.replayTrace(t.Context(), "from,to,amount\n0,1,3\n", Options{})
+	network.requireReconciled(second, first)
+
+	network.replayTrace(t.Context(), "from,to,amount\n0,1,1\n", Options{})
+	require.EqualValues(t, 2, network.reconcileResults(first, second).DifferenceCount)
+}
+
+func TestKeptNonceInAGapIsExpectedToBeAccepted(t *testing.T) {
+	t.Parallel()
+	network, options := startFakeNetwork(t, 2, 4, 100), Options{KeepNonces: true, Ordered: true}
+	first := network.replayTrace(t.Context(), "from,to,amount,nonce\n0,3,1,0\n0,3,1,2\n", options)
+	second := network.replayTrace(t.Context(), "from,to,amount,nonce\n0,1,50,1\n0,2,50,1\n0,1,7,2\n1,2,150,0\n", options)
+	network.requireReconciled(first, second)
+}
+
+func TestReconcileAcceptsARepeatedTrace(t *testing.T) {
+	t.Parallel()
+	const contents = "from,to,amount,nonce\n0,1,5,0\n0,1,6,1\n"
+	network, options := startFakeNetwork(t, 1, 4, 100), Options{KeepNonces: true}
+	unrelated := network.replayTrace(t.Context(), "from,to,amount\n2,3,1\n", Options{})
+	first, second := network.replayTrace(t.Context(), contents, options), network.replayTrace(t.Context(), contents, options)
+	network.requireReconciled(second)
+	network.requireReconciled(second, first)
+	network.requireReconciled(unrelated, second)
+}
+
+func TestUnfundedCountsRowsWithARival(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 4, 100)
+	summary, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, "time_ms,from,to,amount,nonce\n0,0,1,500,0\n0,0,2,500,0\n0,1,2,500,0\n0,2,3,5,0\n")})
+	require.EqualValues(t, 2, summary.Unfunded)
+}
+
+func TestPendingRowRecordsTheEndOfItsWait(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 4, 100)
+	network.setStalled(true)
+	summary, rows := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, "from,to,amount\n0,1,5\n"), DrainTimeout: 2 * time.Second})
+	require.Greater(t, rows[0].AbandonedUnixMilli, summary.StartUnixMs+1000)
+	require.LessOrEqual(t, rows[0].AbandonedUnixMilli, time.Now().UnixMilli()+1)
+}
