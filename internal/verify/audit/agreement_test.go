@@ -220,9 +220,7 @@ func TestUnknownRuleVersion(t *testing.T) {
 		return n
 	}
 	report := newNetworkWithFee().runAudit()
-	if report.Verdict != finding.Pass || !strings.Contains(report.Format(), "omitted: funds, balances and the supply from height 4 on") {
-		t.Errorf("expected a pass that names its omission, got:\n%s", report.Format())
-	}
+	checkIncomplete(t, report, agreement, "funds, balances and the supply from height 4 on")
 
 	n := newNetworkWithFee()
 	n.appendBlock(n.nodes, newTransfer(0, 2, 1, 0, ""))

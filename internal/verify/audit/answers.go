@@ -31,8 +31,9 @@ type answerLog struct {
 	rowCount     uint64
 	lowestHeight uint64 // 0 if no row has a height
 	hasTimes     bool
-	// endUnixMs is when the client stopped waiting for the pending rows.
-	endUnixMs int64
+	// The client waited for a pending row without abandoned_unix_ms at least until lastUnixMs, the
+	// latest time in any row, and at most until the file was modified.
+	lastUnixMs, modifiedUnixMs int64
 	// The conflicts in a file that has no kind column. They grow with the number of conflicts.
 	contestedNonces   map[chain.NonceKey]bool
 	overdrawnAccounts map[uint32]bool
@@ -47,7 +48,7 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 		return log, nil
 	}
 	if info, err := os.Stat(path); err == nil {
-		log.endUnixMs = info.ModTime().UnixMilli()
+		log.modifiedUnixMs = info.ModTime().UnixMilli()
 	}
 	pendingPayments := map[chain.NonceKey]chain.Payment{}
 	isOtherNetwork := true
@@ -57,7 +58,8 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 			_, isSameNetwork, err := chain.ParseID(row.ID, genesisHash)
 			isOtherNetwork = err == nil && !isSameNetwork
 		}
-		log.hasTimes = log.hasTimes || row.SentUnixMilli != 0
+		log.hasTimes = log.hasTimes || row.SentUnixMilli != 0 || row.AbandonedUnixMilli != 0
+		log.lastUnixMs = max(log.lastUnixMs, row.SentUnixMilli, row.ResentUnixMilli, row.AnsweredUnixMilli)
 		if row.Height != 0 {
 			log.lowestHeight = min(cmp.Or(log.lowestHeight, row.Height), row.Height)
 		}

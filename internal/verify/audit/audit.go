@@ -82,6 +82,8 @@ type auditor struct {
 	nodes atomic.Pointer[[]*auditedNode]
 	// unmanagedNodes are the roster members that ListNodes omits.
 	unmanagedNodes []inventory.Node
+	// linkFaultNodes are the nodes whose host reports a partition or a slow link.
+	linkFaultNodes []string
 	// departedCount is the number of nodes that were compared and have since left the network.
 	departedCount int
 	// activeAccount is a recent sender, whose balance is the one that polls read.
@@ -145,6 +147,7 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 	}
 	a.finishUnixMs = time.Now().UnixMilli()
 	a.compareNodes(ctx)
+	a.readRoster(ctx)
 	if err := a.compareAllChains(ctx); err != nil {
 		return nil, err
 	}
@@ -172,14 +175,16 @@ func (a *auditor) checkTimedPromises(log *answerLog, coverage *Coverage) error {
 	if err != nil {
 		return err
 	}
-	stalls, roster := listStalls(timeline, a.genesis.Parameters)
+	views := a.getViews()
+	timeline = a.completeTimeline(timeline, views)
+	stalls, roster := listStalls(timeline, a.reference.roster)
 	availability, err := a.buildAvailabilityBounds(timeline, roster, log)
 	if err != nil {
 		return err
 	}
 	latencyCheck := &latencyCheck{findings: a.findings, log: log, availability: availability}
 	partitionCheck := newPartitionCheck(timeline, stalls, a.genesis.Parameters.Depth, a.findings)
-	freshnessCheck := newFreshnessCheck(timeline, a.findings)
+	freshnessCheck := newFreshnessCheck(timeline, views, a.findings)
 	err = log.scanAnswers(func(answer answer) {
 		latencyCheck.checkAnswer(answer)
 		partitionCheck.recordAnswer(answer)
@@ -199,11 +204,8 @@ func (a *auditor) checkTimedPromises(log *answerLog, coverage *Coverage) error {
 	if err != nil {
 		return err
 	}
-	views := map[string]nodeView{}
-	for _, node := range a.listNodes() {
-		views[node.Name] = node.getView()
-	}
 	coverage.Latency = latencyCheck.recordSummary()
+	partitionCheck.recordUncertainPartitions(timeline)
 	partitionCheck.checkStalls(views, availability.certain)
 	coverage.ReadCount, err = freshnessCheck.checkReads(&a.observations, a.followUnixMs)
 	return err

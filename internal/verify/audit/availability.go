@@ -52,20 +52,21 @@ func (a *auditor) buildAvailabilityBounds(timeline events.Timeline, roster *rost
 	}
 	knownOutages := slices.DeleteFunc(slices.Clone(outages), func(span outage) bool { return span.IsAssumed })
 	bounds.certain = buildAvailability(slices.Concat(latestReady, timeline,
-		listSpanEvents(outages, events.OutageBegin, events.OutageEnd), listSpanEvents(roster.rejoins, events.RejoinBegin, events.RejoinEnd)))
+		listSpanEvents(outages, events.OutageBegin, events.OutageEnd), listSpanEvents(roster.rejoins, events.RejoinBegin, events.RejoinEnd)), false)
 	bounds.possible = buildAvailability(slices.Concat(earliestReady, timeline,
-		listSpanEvents(knownOutages, events.OutageBegin, events.OutageEnd), listSpanEvents(roster.evictions, events.Evict, events.Join)))
-	if bounds.knownFromUnixMs = math.MaxInt64; len(timeline) > 0 {
-		bounds.knownFromUnixMs = timeline[0].BeginUnixMs
+		listSpanEvents(knownOutages, events.OutageBegin, events.OutageEnd), listSpanEvents(roster.evictions, events.Evict, events.Join)), true)
+	bounds.knownFromUnixMs = math.MaxInt64
+	for _, event := range timeline {
+		bounds.knownFromUnixMs = min(bounds.knownFromUnixMs, event.BeginUnixMs)
 	}
 	return bounds, nil
 }
 
-func buildAvailability(timeline events.Timeline) availability {
+func buildAvailability(timeline events.Timeline, isUpperBound bool) availability {
 	var intervals availability
 	timeline.ScanPhases(events.LongestFaults, func(current events.Phase) {
 		switch last := len(intervals) - 1; {
-		case current.BeginUnixMs == current.EndUnixMs || !hasAvailableSide(current):
+		case current.BeginUnixMs == current.EndUnixMs || !hasAvailableSide(current, isUpperBound):
 		case last >= 0 && intervals[last].endUnixMs == current.BeginUnixMs:
 			intervals[last].endUnixMs = current.EndUnixMs
 		default:
@@ -85,12 +86,12 @@ func listSpanEvents(spans []outage, beginAction, endAction events.Action) (timel
 }
 
 // hasAvailableSide reports whether minUpPercent of the roster is up on one side. A rejoining node
-// that is up is either an up member or no member. The second gives the lower share.
-func hasAvailableSide(current events.Phase) bool {
+// may be no member. That gives the lower share if the node is up, and the higher one if it is down.
+func hasAvailableSide(current events.Phase, isUpperBound bool) bool {
 	memberCount, upCounts := 0, map[string]int{}
 	for _, node := range current.Nodes {
 		isUp := node.Ready && !node.Paused && node.OutageCount == 0 && len(node.LinkFaults) == 0
-		if !node.Member || node.Left || isUp && node.RejoinCount > 0 {
+		if !node.Member || node.Left || isUp != isUpperBound && node.RejoinCount > 0 {
 			continue
 		}
 		if memberCount++; isUp {

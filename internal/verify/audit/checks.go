@@ -54,6 +54,7 @@ var (
 	checkNextNonce    = defineCheck(agreement, "next_nonce")
 	checkStoredBlock  = defineCheck(agreement, "stored_block")
 	checkSupply       = defineCheck(agreement, "supply")
+	checkRuleVersion  = defineCheck(agreement, "rule_version")
 
 	checkLatencyLimit    = defineCheck(latency, "latency_limit")
 	checkConflictLatency = defineCheck(latency, "conflict_latency")

@@ -70,6 +70,8 @@ type fakeNetwork struct {
 	nodes       []*fakeNode
 	events      events.Timeline
 	rows        []results.Row
+	// Unless omitsAbandonedColumn, the client waits for a pending row until the results are written.
+	omitsAbandonedColumn bool
 }
 
 func newFakeNetwork(t testing.TB, nodeCount int) *fakeNetwork {
@@ -146,6 +148,9 @@ func (n *fakeNetwork) writeResults() string {
 	writer := results.NewWriter(&text)
 	var err error
 	for _, row := range n.rows {
+		if row.Status == results.Pending && row.SentUnixMilli != 0 && !n.omitsAbandonedColumn {
+			row.AbandonedUnixMilli = cmp.Or(row.AbandonedUnixMilli, time.Now().UnixMilli())
+		}
 		err = errors.Join(err, writer.Write(row))
 	}
 	path := filepath.Join(n.t.TempDir(), "results.csv")
@@ -331,6 +336,12 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		}}
 	case node.health == client.HealthCatchingUp || node.health == client.HealthDiverged:
 		return []any{client.Error{StatusCode: http.StatusServiceUnavailable, Code: client.CodeUnavailable}}
+	case resource == "roster":
+		roster := client.Roster{AcceptedHeight: height}
+		for _, member := range n.nodes {
+			roster.Members = append(roster.Members, client.Member{Name: member.name})
+		}
+		return []any{roster}
 	case resource == "blocks" && argument != "":
 		requested, _ := strconv.Atoi(argument)
 		return []any{node.blocks[requested-1]}

@@ -2,15 +2,17 @@ package audit
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sort"
 	"time"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
-// nodeStart is one EventStart.
+// nodeStart is one start that a command recorded, or that polling saw.
 type nodeStart struct {
 	unixMs int64
 	// acknowledgedHeight is the highest height in any read or answer that was received before unixMs.
@@ -26,9 +28,14 @@ type freshnessCheck struct {
 	startsByNode map[string][]*nodeStart
 }
 
-func newFreshnessCheck(timeline events.Timeline, findings *findings) *freshnessCheck {
+func newFreshnessCheck(timeline events.Timeline, views map[string]nodeView, findings *findings) *freshnessCheck {
 	check := &freshnessCheck{findings: findings, startsByNode: map[string][]*nodeStart{}}
 	timeline = slices.DeleteFunc(slices.Clone(timeline), func(event events.Event) bool { return event.Action != events.Start || event.Checkpoint })
+	for name, view := range views {
+		for _, unixMs := range view.startTimes {
+			timeline = append(timeline, events.Event{BeginUnixMs: unixMs, Nodes: []string{name}})
+		}
+	}
 	slices.SortStableFunc(timeline, func(x, y events.Event) int { return cmp.Compare(x.BeginUnixMs, y.BeginUnixMs) })
 	for _, event := range timeline {
 		start := &nodeStart{unixMs: event.BeginUnixMs}
@@ -38,6 +45,22 @@ func newFreshnessCheck(timeline events.Timeline, findings *findings) *freshnessC
 		}
 	}
 	return check
+}
+
+// recordSilence records a request that failed with err, unless that is the node's own answer.
+func (v *nodeView) recordSilence(sentUnixMs int64, err error) {
+	if _, isAnswer := errors.AsType[*client.Error](err); !isAnswer {
+		v.silence = interval{max(v.statusUnixMs, v.readUnixMs), sentUnixMs - 1}
+	}
+}
+
+// recordStart runs before a status is stored, and adds to startTimes if it is a new process's. The
+// node's clock may be wrong, so startedUnixMs counts only within the node's silence.
+func (v *nodeView) recordStart(startedUnixMs int64) {
+	silence := cmp.Or(v.silence, interval{beginUnixMs: max(v.statusUnixMs, v.readUnixMs)})
+	if v.silence = (interval{}); startedUnixMs != v.status.StartedAtUnixMs && silence != (interval{}) {
+		v.startTimes = append(slices.Clip(v.startTimes), max(silence.beginUnixMs, min(startedUnixMs, silence.endUnixMs)))
+	}
 }
 
 // countStartsUntil returns the number of starts at or before unixMs.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -41,7 +42,7 @@ func (c *latencyCheck) getWait(answer answer) interval {
 	case answer.Status == results.Pending && answer.isProbe:
 		return interval{answer.SentUnixMilli, answer.SentUnixMilli + answer.Latency.Milliseconds()}
 	case answer.Status == results.Pending:
-		return interval{answer.SentUnixMilli, c.log.endUnixMs}
+		return interval{answer.SentUnixMilli, cmp.Or(answer.AbandonedUnixMilli, c.log.lastUnixMs)}
 	case answer.AnsweredUnixMilli != 0:
 		return interval{answer.AnsweredUnixMilli - answer.Latency.Milliseconds(), answer.AnsweredUnixMilli}
 	}
@@ -62,8 +63,12 @@ func (c *latencyCheck) checkAnswer(answer answer) {
 		return
 	}
 	wait := c.getWait(answer)
+	longestWait := wait
+	if isPending && !answer.isProbe && answer.AbandonedUnixMilli == 0 {
+		longestWait.endUnixMs = max(wait.endUnixMs, c.log.modifiedUnixMs)
+	}
 	switch limit := (interval{wait.beginUnixMs, wait.beginUnixMs + latencyLimit.Milliseconds()}); {
-	case c.availability.explainsDelay(limit) && c.availability.certain.exceedsBacklogTime(wait):
+	case c.availability.explainsDelay(limit) && c.availability.certain.exceedsBacklogTime(longestWait):
 		c.overdue.addAnswer(answer)
 	case c.availability.explainsDelay(limit):
 		c.coverage.ExemptCount++

@@ -41,6 +41,10 @@ type nodeView struct {
 	statusUnixMs int64
 	// processes are those that gave a status, oldest first.
 	processes []observedProcess
+	// silence runs from the node's previous answer to the last request that got none. A status clears it.
+	silence interval
+	// startTimes has a lower bound, on the audit's clock, for each start of a process that the audit saw.
+	startTimes []int64
 	// account is the last successful read, answered at readUnixMs.
 	account    client.Account
 	readUnixMs int64
@@ -89,8 +93,11 @@ func (v nodeView) isAnswering() bool { return v.statusUnixMs != 0 && v.statusErr
 // every host and node, so it runs only at the beginning and at the end of following.
 func (a *auditor) findUnmanagedNodes(ctx context.Context) error {
 	current, err := a.network.GetInventory(ctx)
-	a.unmanagedNodes = nil
+	a.unmanagedNodes, a.linkFaultNodes = nil, nil
 	for _, status := range current.Nodes {
+		if status.HasNetworkFault() {
+			a.linkFaultNodes = append(a.linkFaultNodes, status.Name)
+		}
 		if status.Unmanaged {
 			a.unmanagedNodes = append(a.unmanagedNodes, status.Node)
 		}
@@ -138,6 +145,14 @@ func (a *auditor) listNodes() []*auditedNode {
 	return nil
 }
 
+func (a *auditor) getViews() map[string]nodeView {
+	views := map[string]nodeView{}
+	for _, node := range a.listNodes() {
+		views[node.Name] = node.getView()
+	}
+	return views
+}
+
 // listServingNodes returns, in random order, the nodes whose last status was serving or joining.
 func (a *auditor) listServingNodes() []*auditedNode {
 	var serving []*auditedNode
@@ -161,7 +176,10 @@ func (a *auditor) pollStatus(ctx context.Context, node *auditedNode) {
 	}
 	now, previous := time.Now().UnixMilli(), node.getView()
 	if err != nil {
-		node.updateView(func(view *nodeView) { view.statusError = err })
+		node.updateView(func(view *nodeView) {
+			view.statusError = err
+			view.recordSilence(sent, err)
+		})
 		return
 	}
 	if previous.statusError != nil && previous.statusUnixMs != 0 {
@@ -171,6 +189,7 @@ func (a *auditor) pollStatus(ctx context.Context, node *auditedNode) {
 		a.outages.appendValue(outage{Node: node.Name, BeginUnixMs: int64(begin), EndUnixMs: int64(status.Counters[suspensionEndCounter])})
 	}
 	node.updateView(func(view *nodeView) {
+		view.recordStart(status.StartedAtUnixMs)
 		view.status, view.statusError, view.statusUnixMs, view.height = status, nil, now, status.AcceptedHeight
 		view.processes = recordProcess(view.processes, status, sent)
 	})
@@ -188,6 +207,7 @@ func (a *auditor) pollAccount(ctx context.Context, node *auditedNode) bool {
 	sent, index := time.Now().UnixMilli(), a.activeAccount.Load()
 	account, err := node.api.GetAccount(ctx, index)
 	if err != nil {
+		node.updateView(func(view *nodeView) { view.recordSilence(sent, err) })
 		return false
 	}
 	now := time.Now().UnixMilli()

@@ -37,10 +37,7 @@ func recordProcess(processes []observedProcess, status client.Status, sentUnixMs
 // listOutages returns the outages that the audit observed or that nodes reported, and infers those
 // of nodes that died without an event.
 func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
-	views := map[string]nodeView{}
-	for _, node := range a.listNodes() {
-		views[node.Name] = node.getView()
-	}
+	views := a.getViews()
 	var outages []outage
 	startUnixMs := map[string]int64{} // holds the nodes that run according to the events
 	endRun := func(name string, end events.Event) {

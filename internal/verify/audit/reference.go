@@ -26,6 +26,7 @@ type decision struct {
 type referenceChain struct {
 	findings *findings
 	model    *model
+	roster   *rosterHistory
 	// blockIDs ends at height.
 	blockIDs []chain.Hash
 	height   uint64
@@ -41,7 +42,7 @@ type referenceChain struct {
 
 func newReferenceChain(genesis *chain.Genesis, accounts chain.Accounts, findings *findings) *referenceChain {
 	return &referenceChain{
-		findings: findings, model: newModel(accounts, genesis.Supply),
+		findings: findings, model: newModel(accounts, genesis.Supply), roster: newRosterHistory(genesis),
 		blockIDs: []chain.Hash{genesis.Hash}, linkedFrom: 1, replayedFrom: 1,
 	}
 }
@@ -88,12 +89,15 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 	}
 	if r.replayedHeight != block.Height-1 {
 		r.model.forgetBalances(block.Height - 1)
+		r.roster.forgetChanges()
 		r.replayedFrom = block.Height
 	}
+	r.roster.applyBlock(block)
 	r.replayedHeight = block.Height
 	if block.RuleVersion > highestKnownRules && r.model.knowsRules {
 		r.model.knowsRules = false
-		r.findings.recordOmission(agreement, "funds, balances and the supply from height %d on, because this program does not know the ledger of rule version %d",
+		r.findings.recordOmission(checkRuleVersion, finding.Location{Height: block.Height},
+			"funds, balances and the supply from height %d on, because this program does not know the ledger of rule version %d",
 			block.Height, block.RuleVersion)
 	}
 	r.model.allowsExpiry = block.RuleVersion <= uint8(chain.Rules1) || r.model.allowsExpiry || !r.model.complete

@@ -24,7 +24,7 @@ type Promise struct {
 	// Violations and MissingEvidence are the messages of those two kinds of Findings.
 	Violations      []string `json:"violations,omitempty"`
 	MissingEvidence []string `json:"missing_evidence,omitempty"`
-	// Omissions names the checks beyond the promise's wording that this audit cannot make. They do not affect the verdict.
+	// Omissions repeats the MissingEvidence about checks that this program cannot make.
 	Omissions []string `json:"omissions,omitempty"`
 }
 
@@ -67,9 +67,6 @@ func (r *Report) Format() string {
 			}
 			lines = append(lines, fmt.Sprintf("    %s: %s", label, found))
 		}
-		for _, omission := range promise.Omissions {
-			lines = append(lines, "    omitted: "+omission)
-		}
 		if omitted := promise.ViolationCount - len(promise.Violations); omitted > 0 {
 			lines = append(lines, fmt.Sprintf("    and %d more violations", omitted))
 		}
@@ -111,10 +108,11 @@ func (f *findings) recordMissingEvidence(check check, location finding.Location,
 	}
 }
 
-func (f *findings) recordOmission(index promiseIndex, format string, arguments ...any) {
+func (f *findings) recordOmission(check check, location finding.Location, format string, arguments ...any) {
+	f.recordMissingEvidence(check, location, format, arguments...)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.promises[index].Omissions = append(f.promises[index].Omissions, fmt.Sprintf(format, arguments...))
+	f.promises[check.promise].Omissions = append(f.promises[check.promise].Omissions, fmt.Sprintf(format, arguments...))
 }
 
 // recordDetail sets a promise's Detail, and whether there is enough evidence for it to pass.

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/events"
 )
 
@@ -29,7 +28,7 @@ type stall struct {
 // rosterBounds tracks which nodes may be in the roster and which must be. Evictions and joins are
 // not events, and happen only while some side has a quorum.
 type rosterBounds struct {
-	parameters chain.Parameters
+	history *rosterHistory
 	// mayHaveJoined holds the nodes that have run on a side with a quorum.
 	mayHaveJoined map[string]bool
 	// absentSince holds the nodes that are down or are not on a side with a quorum.
@@ -47,7 +46,7 @@ type rosterBounds struct {
 func (b *rosterBounds) findQuorumSides(current events.Phase) map[string]bool {
 	certainCount, voterCounts, uncertainVoterCounts := 0, map[string]int{}, map[string]int{}
 	for name, node := range current.Nodes {
-		isCertain := node.Member && !node.Draining && b.evictedUntil[name] <= current.BeginUnixMs
+		isCertain := node.Member && !node.Draining && node.RejoinCount == 0 && b.evictedUntil[name] <= current.BeginUnixMs
 		if isCertain {
 			certainCount++
 		}
@@ -59,7 +58,7 @@ func (b *rosterBounds) findQuorumSides(current events.Phase) map[string]bool {
 	}
 	quorumSides := map[string]bool{}
 	for side, voterCount := range voterCounts {
-		if float64(voterCount) > b.parameters.Theta*float64(certainCount+uncertainVoterCounts[side]) {
+		if float64(voterCount) > b.history.genesis.Parameters.Theta*float64(certainCount+uncertainVoterCounts[side]) {
 			quorumSides[side] = true
 		}
 	}
@@ -79,10 +78,10 @@ func (b *rosterBounds) applyPhase(current events.Phase, quorumSides map[string]b
 			absentUntil, b.mayHaveJoined[name] = current.BeginUnixMs, true
 			delete(b.absentSince, name)
 		}
-		if wasAbsent && len(quorumSides) > 0 && absentUntil-since >= int64(b.parameters.EvictionTimeoutMs)-cutDelayMs {
+		if wasAbsent && len(quorumSides) > 0 && absentUntil >= b.history.getEvictionTime(name, since)-cutDelayMs {
 			b.evictedUntil[name] = max(absentUntil, absentUntil+rejoinTimeMs) // The sum overflows in the last phase.
 			if !isPresent && node.Member {
-				b.recordEviction(name, interval{max(current.BeginUnixMs, since+int64(b.parameters.EvictionTimeoutMs)), current.EndUnixMs})
+				b.recordEviction(name, interval{max(current.BeginUnixMs, b.history.getEvictionTime(name, since)), current.EndUnixMs})
 			}
 		} else if len(quorumSides) == 0 && b.evictedUntil[name] > current.BeginUnixMs {
 			b.evictedUntil[name] = max(current.EndUnixMs, current.EndUnixMs+rejoinTimeMs)
@@ -105,9 +104,9 @@ func (b *rosterBounds) recordEviction(name string, span interval) {
 
 // listStalls returns every stall that the events imply, in order of beginning, and what they imply
 // about the roster.
-func listStalls(timeline events.Timeline, parameters chain.Parameters) (stalls []*stall, bounds *rosterBounds) {
+func listStalls(timeline events.Timeline, history *rosterHistory) (stalls []*stall, bounds *rosterBounds) {
 	bounds = &rosterBounds{
-		parameters: parameters, mayHaveJoined: map[string]bool{}, absentSince: map[string]int64{},
+		history: history, mayHaveJoined: map[string]bool{}, absentSince: map[string]int64{},
 		evictedUntil: map[string]int64{}, lastEvictionIndexes: map[string]int{},
 	}
 	openStalls := map[string]*stall{}
