@@ -84,11 +84,17 @@ func (r *rehearsal) recordLoggedExercises(node string, records []logRecord) {
 	// isRestoring holds from a start until the node has loaded its disk, or has resorted to a download.
 	isRestoring, isAfterCrash := false, false
 	for _, record := range records {
-		recordExercise := func(done exercise) { r.monitor.exercises.recordExercise(process.Release, done, node, record.Time) }
+		recordExercise := func(done exercise) {
+			if !record.Time.Before(r.startedAt) { // A saved network brings its old logs.
+				r.monitor.exercises.recordExercise(process.Release, done, node, record.Time)
+			}
+		}
 		switch record.Message {
 		case logStarted:
 			if record.ValidatorID != process.ValidatorID {
 				snapshotRelease = "" // The data directory is new.
+			} else if process.Time.Before(r.startedAt) && snapshotRelease == record.Release {
+				snapshotRelease = "" // In a saved network, that name may have meant another binary.
 			}
 			isAfterCrash = record.ValidatorID == process.ValidatorID && r.hasEvent(node, process.Time, record.Time, events.Kill)
 			process, isRestoring = record, true

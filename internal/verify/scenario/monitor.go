@@ -29,6 +29,8 @@ const (
 	exitMargin = 2 * time.Second
 	// rosterChangeTimeout is how long after its cause a roster change may take effect.
 	rosterChangeTimeout = 15 * time.Second
+	// earlyEvictionTimeout replaces the eviction timeout while a join waits.
+	earlyEvictionTimeout = 3 * time.Second
 )
 
 // observation is the latest status of a node whose host answered.
@@ -63,6 +65,8 @@ type rosterDecrease struct {
 	size int
 	// longestAbsence is an upper bound on that of any node within rosterChangeTimeout.
 	longestAbsence time.Duration
+	// hasWaitingJoin is true if a node may have been waiting to join since the previous sample.
+	hasWaitingJoin bool
 }
 
 // monitor samples the status of every node. One goroutine uses it at a time, but any may call
@@ -78,6 +82,7 @@ type monitor struct {
 	storageViolations map[string]finding.Finding
 	exits, keyChanges []nodeChange
 	rosterDecreases   []rosterDecrease
+	stoppedSamples    []stoppedSample
 	// longestAbsences has, for each sample, the longest time since a node last voted and served without a fault.
 	longestAbsences []time.Duration
 	exercises       exerciseLog
@@ -141,7 +146,8 @@ func (m *monitor) recordStatuses(statuses *cluster.Report, requestedAt, answered
 		HealthCounts: map[string]int{}, ReleaseCounts: map[string]int{},
 	}
 	var heights, cpuCores, memoryBytes, diskBytes []float64
-	observations := map[string]observation{}
+	observations, stopped := map[string]observation{}, stoppedSample{after: requestedAt, before: answeredAt}
+	hasWaitingJoin := slices.ContainsFunc(m.listLatestStatuses(), isWaitingToJoin)
 	for _, status := range statuses.Nodes {
 		if status.State == inventory.Drained || status.State == inventory.Creating {
 			continue
@@ -150,7 +156,11 @@ func (m *monitor) recordStatuses(statuses *cluster.Report, requestedAt, answered
 		if status.Release != "" {
 			sample.ReleaseCounts[status.Release]++
 		}
-		previous := m.observations[status.Name]
+		if status.State == inventory.Active && status.Health == inventory.HealthStopped {
+			stopped.nodes = append(stopped.nodes, status.Name)
+		}
+		previous, wasSeen := m.observations[status.Name]
+		hasWaitingJoin = hasWaitingJoin || !wasSeen || isWaitingToJoin(status)
 		current := m.observeNode(status, previous, requestedAt, answeredAt)
 		observations[status.Name] = current
 		if status.Detail == nil {
@@ -169,7 +179,8 @@ func (m *monitor) recordStatuses(statuses *cluster.Report, requestedAt, answered
 	}
 	sample.Height, sample.CPUCores = report.NewSpread(heights), report.NewSpread(cpuCores)
 	sample.MemoryBytes, sample.DiskBytes = report.NewSpread(memoryBytes), report.NewSpread(diskBytes)
-	m.recordRosterSize(sample, answeredAt)
+	m.recordRosterSize(sample, answeredAt, hasWaitingJoin)
+	m.stoppedSamples = append(m.stoppedSamples, stopped)
 	m.samples, m.observations = append(m.samples, sample), observations
 	m.latest.Store(statuses)
 	if voters := conformance.SelectByRelease(slices.DeleteFunc(slices.Clone(statuses.Nodes), isNotVoting)); len(voters) > 1 {
@@ -181,7 +192,7 @@ func (m *monitor) recordStatuses(statuses *cluster.Report, requestedAt, answered
 
 // recordRosterSize runs before sample and its observations are stored. It ignores a network with
 // under 80% serving, in which a join may replace a silent member early.
-func (m *monitor) recordRosterSize(sample report.Sample, answeredAt time.Time) {
+func (m *monitor) recordRosterSize(sample report.Sample, answeredAt time.Time, hasWaitingJoin bool) {
 	var longest time.Duration
 	for _, observed := range m.observations {
 		longest = max(longest, answeredAt.Sub(observed.presentAt))
@@ -194,8 +205,12 @@ func (m *monitor) recordRosterSize(sample report.Sample, answeredAt time.Time) {
 		firstIndex := slices.IndexFunc(m.samples, func(earlier report.Sample) bool {
 			return earlier.Seconds >= sample.Seconds-rosterChangeTimeout.Seconds()
 		})
-		m.rosterDecreases = append(m.rosterDecreases, rosterDecrease{answeredAt, sample.RosterSize, slices.Max(m.longestAbsences[max(firstIndex, 0):])})
+		m.rosterDecreases = append(m.rosterDecreases, rosterDecrease{answeredAt, sample.RosterSize, slices.Max(m.longestAbsences[max(firstIndex, 0):]), hasWaitingJoin})
 	}
+}
+
+func isWaitingToJoin(status inventory.NodeStatus) bool {
+	return status.State == inventory.Active && status.IsServing() && !status.Detail.Voting
 }
 
 func isNotVoting(status inventory.NodeStatus) bool { return !status.IsVotingAndServing() }
@@ -272,19 +287,3 @@ func isAbsent(status inventory.NodeStatus) bool {
 }
 
 func hasFault(status inventory.NodeStatus) bool { return isAbsent(status) || status.HasNetworkFault() }
-
-// findUnrecovered describes the nodes that run and do not serve, diverged ones excepted.
-// isExcused reports whether some node still has a fault, which may be the cause.
-func (m *monitor) findUnrecovered() (unrecovered []finding.Finding, isExcused bool) {
-	for _, status := range m.listLatestStatuses() {
-		switch {
-		case status.State != inventory.Active || status.Health == client.HealthDiverged:
-		case hasFault(status):
-			isExcused = true
-		case !status.IsServing():
-			unrecovered = append(unrecovered, finding.New("recovery", finding.Fail, finding.Location{Node: status.Name, Height: status.AcceptedHeight},
-				"%s (%s, release %s) is %s: %s", status.Name, status.Site, status.Release, status.Health, status.Reason))
-		}
-	}
-	return unrecovered, isExcused
-}

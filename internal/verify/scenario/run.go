@@ -187,7 +187,7 @@ func (r *rehearsal) runLoaded(ctx context.Context) {
 	timelineCtx, cancelTimeline := context.WithCancelCause(ctx)
 	defer cancelTimeline(nil)
 	load := r.Load
-	if load.TracePath == "" {
+	if load.Duration = 0; load.TracePath == "" { // A trace has its own length.
 		load.Duration = replay.MaxDuration
 	}
 	started, stopLoad, loadEnd := make(chan time.Time, 1), make(chan struct{}), make(chan struct{})
@@ -232,6 +232,9 @@ func (r *rehearsal) runLoaded(ctx context.Context) {
 	stopMonitor()
 	sampler.Wait()
 	r.waitForRecovery(ctx)
+	if r.getRecoveryTimeout() == recoveryTimeout {
+		r.waitForBackfill(ctx, func() { r.monitor.takeSample(ctx, r.network) })
+	}
 }
 
 func (r *rehearsal) getRecoveryTimeout() time.Duration {
@@ -241,12 +244,12 @@ func (r *rehearsal) getRecoveryTimeout() time.Duration {
 	return recoveryTimeout
 }
 
-// waitForRecovery samples until every running node serves, unless the timeline left a fault in place.
+// waitForRecovery samples until every running node serves, unless the timeline left no quorum.
 func (r *rehearsal) waitForRecovery(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, r.getRecoveryTimeout())
 	defer cancel()
 	for r.monitor.takeSample(ctx, r.network); ctx.Err() == nil && r.monitor.latest.Load() != nil; r.monitor.takeSample(ctx, r.network) {
-		unrecovered, isExcused := r.monitor.findUnrecovered()
+		unrecovered, isExcused := r.findUnrecovered()
 		if len(unrecovered) == 0 || isExcused {
 			return
 		}

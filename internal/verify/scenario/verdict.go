@@ -15,7 +15,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
-	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
@@ -135,9 +134,6 @@ func (r *rehearsal) checkPromises() (checks []report.Check) {
 		if promise.ViolationCount > 0 {
 			check.Detail = english.Plural(promise.ViolationCount, "violation", "") + "; " + promise.Detail
 		}
-		for _, omission := range promise.Omissions {
-			check.Detail += "; omitted: " + omission
-		}
 		checks = append(checks, check)
 	}
 	return checks
@@ -181,7 +177,8 @@ func (r *rehearsal) findEarlyEvictions() (findings []finding.Finding) {
 			return slices.Contains([]events.Action{events.Drain, events.Leave, events.Wipe, events.Recover}, event.Action) &&
 				event.BeginUnixMs <= decrease.at.UnixMilli() && event.EndUnixMs >= decrease.at.Add(-rosterChangeTimeout).UnixMilli()
 		})
-		if !isRequested && decrease.longestAbsence < timeout {
+		isReplacement := decrease.hasWaitingJoin && decrease.longestAbsence >= earlyEvictionTimeout
+		if !isRequested && !isReplacement && decrease.longestAbsence < timeout {
 			findings = append(findings, finding.New("early_eviction", finding.Fail, finding.Location{Time: decrease.at},
 				"the roster shrank to %d, and no node had been absent for over %s; the eviction timeout is %s", decrease.size, decrease.longestAbsence.Round(100*time.Millisecond), timeout))
 		}
@@ -206,22 +203,13 @@ func (r *rehearsal) checkNodes() []report.Check {
 	}
 	checks := []report.Check{
 		newNodeCheck("No node diverges", "diverged", slices.Collect(maps.Values(r.monitor.divergences))),
-		newNodeCheck("No node crashes by itself", "crashed",
-			r.listUnexplained(r.monitor.exits, "crash", "exited by itself", exitMargin, events.Stop, events.Kill, events.Wipe, events.Drain, events.Leave)),
+		newNodeCheck("No node crashes by itself", "crashed", r.findCrashes()),
 		newNodeCheck("No intact node loses its key or its membership", "did", append(r.findEarlyEvictions(),
 			r.listUnexplained(r.monitor.keyChanges, "key_change", "replaced its key, as after a damaged or restored disk", exitMargin, events.Wipe, events.Recover)...)),
 		newNodeCheck("Every disk keeps what it should", "did not", slices.AppendSeq(r.findLostHeights(), maps.Values(r.monitor.storageViolations))),
 		logCheck,
 	}
-	recovery := report.Check{Group: report.RunGroup, Name: "The other nodes serve at the end", Detail: "the rehearsal ended early"}
-	if latest := r.monitor.latest.Load(); r.interruptErr == nil && latest != nil {
-		if unrecovered, isExcused := r.monitor.findUnrecovered(); isExcused && len(unrecovered) > 0 {
-			recovery.Detail = "some nodes are still paused, partitioned or stopped"
-		} else if recovery = newNodeCheck(recovery.Name, fmt.Sprintf("did not serve within %s", r.getRecoveryTimeout()), unrecovered); len(unrecovered) == 0 {
-			recovery.Detail = fmt.Sprintf("%d nodes serve", len(slices.DeleteFunc(slices.Clone(latest.Nodes), func(node inventory.NodeStatus) bool { return !node.IsServing() })))
-		}
-	}
-	return append(checks, recovery)
+	return append(checks, r.checkRecovery())
 }
 
 // checkSteps returns a check for each step but a plain wait that ran to its end.
