@@ -9,7 +9,7 @@ network:
   nodes: 6
   site_rtt: [30ms, 50ms, 70ms]
   balance: 10_000_000_000_000 # amounts need more than 32 bits
-  generate: 60_000 # more history than a node retains
+  generate: 900_000 # more than the 64 MiB that a node backfills unless it is an archive
   retention: 4MiB
   # These make snapshots, joins and evictions take seconds instead of minutes.
   depth: 16
