@@ -191,12 +191,15 @@ func (s *Suite) runCheck(ctx context.Context, check check, node inventory.Node, 
 // checkArchivesServe returns an error if a node may be right to answer 503 for history that it lacks.
 func (s *Suite) checkArchivesServe(ctx context.Context) error {
 	statuses, err := s.network.GetStatus(ctx, cluster.Selector{})
+	if err != nil {
+		return err
+	}
 	for _, node := range statuses.Nodes {
 		if node.Archive && node.IsPresent() && (!node.IsServing() || node.HasNetworkFault()) {
 			return fmt.Errorf("the archive node %s is %s or has a link fault", node.Name, node.Health)
 		}
 	}
-	return err
+	return nil
 }
 
 // knowsLedger reports whether the node runs a rule version whose transfers move exactly their amount.
