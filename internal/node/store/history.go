@@ -73,6 +73,10 @@ func (h *History) findSegment(height uint64) *segment {
 	if index < len(segments) && segments[index].getRange().Contains(height) {
 		return segments[index]
 	}
+	// Segments that were copied from another directory may overlap, and the search can then miss.
+	if index = slices.IndexFunc(segments, func(s *segment) bool { return s.getRange().Contains(height) }); index >= 0 {
+		return segments[index]
+	}
 	return nil
 }
 
@@ -82,13 +86,9 @@ func (h *History) HoldsHeight(height uint64) bool { return h.findSegment(height)
 // ListRanges returns the stored heights as maximal ranges, in ascending order.
 func (h *History) ListRanges() (ranges []Range) {
 	for _, segment := range h.listSegments() {
-		if next, last := segment.getRange(), len(ranges)-1; last >= 0 && ranges[last].Last+1 == next.First {
-			ranges[last].Last = next.Last
-		} else {
-			ranges = append(ranges, next)
-		}
+		ranges = append(ranges, segment.getRange())
 	}
-	return ranges
+	return MergeRanges(ranges)
 }
 
 // ListSyncedRanges returns the stored heights that survive a power loss, in ascending order: the
@@ -319,10 +319,6 @@ func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unseale
 			return err
 		}
 	}
-	if h.bytesUntilSync -= int64(len(h.buffer)); h.bytesUntilSync < 0 {
-		h.bytesUntilSync = drawSyncInterval()
-		h.requestMaintenance()
-	}
 	unsynced := h.unsynced.Load()
 	if order == descending {
 		h.unsynced.Store(new(MergeRanges(*unsynced, []Range{{block.Height, block.Height}})))
@@ -332,15 +328,25 @@ func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unseale
 	} else {
 		err = h.startSegment(block, order)
 	}
-	if err == nil {
-		h.lastID, h.lastHeight = block.ID, block.Height
-	} else {
+	if err != nil {
 		h.unsynced.Store(unsynced)
+		h.requestMaintenance() // Pruning may free space.
+		return err
 	}
-	if err == nil && order == ascending {
-		h.appendedBytes.Add(int64(len(h.buffer) + len(block.Transfers)*bucketSize/meanBucketLoad))
+	h.countStoredBlock(block, order, len(h.buffer))
+	return nil
+}
+
+// countStoredBlock updates the counters for block, which was written as a frame of frameSize bytes.
+func (h *History) countStoredBlock(block chain.ExecutedBlock, order direction, frameSize int) {
+	h.lastID, h.lastHeight = block.ID, block.Height
+	if h.bytesUntilSync -= int64(frameSize); h.bytesUntilSync < 0 {
+		h.bytesUntilSync = drawSyncInterval()
+		h.requestMaintenance()
 	}
-	return err
+	if order == ascending {
+		h.appendedBytes.Add(int64(frameSize + len(block.Transfers)*bucketSize/meanBucketLoad))
+	}
 }
 
 // checkBlockID returns ErrForked if another block than expected is readable at height.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
@@ -63,7 +62,22 @@ func (h *History) load() error {
 	if err := h.loadSegments(); err != nil {
 		return err
 	}
+	if err := h.salvageSuperseded(); err != nil {
+		return err
+	}
 	return errors.Join(h.loadConfirmed(), h.loadVersion1Height())
+}
+
+// salvageSuperseded salvages each open segment whose sealed name is taken, as after one backup was copied
+// over another. Sealing it would replace the sealed file.
+func (h *History) salvageSuperseded() error {
+	segments := h.listSegments()
+	for _, open := range segments {
+		if !open.isSealed() && slices.ContainsFunc(segments, func(other *segment) bool { return other.getPath() == open.formatPath(sealedSuffix) }) {
+			open.damage.Store(&DamageError{open.getPath(), 0, "a sealed segment starts at the same height"})
+		}
+	}
+	return h.salvageDamaged()
 }
 
 // loadSegments lists the intact segments, and then salvages the blocks that only damaged ones hold.
@@ -148,12 +162,21 @@ func (h *History) Sync() error {
 	if failure := h.syncFailed.Load(); failure != nil {
 		return *failure
 	}
-	// Pruning comes first, since it needs no space and frees some.
-	err := errors.Join(h.pruneSegments(h.prunableRanges), h.salvageDamaged(), h.syncHeights(), h.releaseOldDescriptors())
+	err := h.maintainSegments()
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrSyncFailed) { // A file was deleted since the last CheckFiles.
+		if err = h.unlistDeletedLocked(); err == nil {
+			err = h.maintainSegments()
+		}
+	}
 	if errors.Is(err, ErrSyncFailed) {
 		h.syncFailed.Store(&err)
 	}
 	return err
+}
+
+func (h *History) maintainSegments() error {
+	// Pruning comes first, since it needs no space and frees some.
+	return errors.Join(h.pruneSegments(h.prunableRanges), h.salvageDamaged(), h.syncHeights(), h.releaseOldDescriptors())
 }
 
 // releaseOldDescriptors closes the files of the sealed segments below the newest maxOpenSegments.
@@ -171,12 +194,16 @@ func (h *History) releaseOldDescriptors() (err error) {
 func (h *History) unlistDeleted() error {
 	h.maintenanceMutex.Lock()
 	defer h.maintenanceMutex.Unlock()
+	return h.unlistDeletedLocked()
+}
+
+func (h *History) unlistDeletedLocked() error {
 	segments := h.listSegments()
 	entries, err := h.files.ListFiles(h.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	} else if err != nil {
-		return fmt.Errorf("%w: %s", ErrFileRemoved, h.directory)
+		return newFileRemovedError(h.directory)
 	}
 	for _, segment := range segments {
 		_, isFound := slices.BinarySearchFunc(entries, filepath.Base(segment.getPath()), func(entry vfs.Entry, name string) int { return strings.Compare(entry.Name, name) })

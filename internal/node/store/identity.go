@@ -42,13 +42,19 @@ func CreateIdentity(directory string, id chain.ValidatorID) error {
 // GetIdentity returns the validator's key.
 func (s *Store) GetIdentity() chain.ValidatorID { return chain.ValidatorID(s.identity.Load()) }
 
-// ReplaceIdentity durably replaces the key with a random one. The log keeps its records.
+// ReplaceIdentity durably replaces the key with a random one. The log keeps its records. After an
+// error that IsDiskFull, call it again.
 func (s *Store) ReplaceIdentity() (chain.ValidatorID, error) {
-	id := NewValidatorID()
-	if err := s.writeIdentity(id); err != nil {
-		return 0, err
+	s.pruneMutex.Lock()
+	defer s.pruneMutex.Unlock()
+	if !s.isReplacingIdentity {
+		if err := s.writeIdentity(NewValidatorID()); err != nil {
+			return 0, err
+		}
 	}
-	return id, s.attachMark()
+	err := s.attachMark()
+	s.isReplacingIdentity = err != nil
+	return s.GetIdentity(), err
 }
 
 // identity is the contents of identityFileName: id(8) inheritedHeight(8). Release 1 wrote only id.
@@ -69,14 +75,20 @@ func (s *Store) writeIdentity(id chain.ValidatorID) error {
 	if err := vfs.WriteAtomically(s.options.Files, s.getIdentityPath(), finishFrame(encoded, identityFrame, position{}, 0)); err != nil {
 		return err
 	}
+	return s.setIdentity(id)
+}
+
+// setIdentity makes id, which the key's file holds, the current key.
+func (s *Store) setIdentity(id chain.ValidatorID) (err error) {
 	s.identity.Store(uint64(id))
-	return nil
+	s.identityFileID, err = s.options.Files.GetFileID(s.getIdentityPath())
+	return err
 }
 
 // readIdentity returns the zero identity if there is no key.
 func (s *Store) readIdentity() (stored identity, err error) {
 	path := s.getIdentityPath()
-	data, err := vfs.ReadFile(s.options.Files, path)
+	data, err := readRequiredFile(s.options.Files, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return identity{}, nil
 	} else if err != nil {
@@ -98,8 +110,7 @@ func (s *Store) adoptIdentity(stored identity) error {
 		return err
 	}
 	if evidence == "" {
-		s.identity.Store(uint64(stored.id))
-		return nil
+		return s.setIdentity(stored.id)
 	}
 	if err := s.writeIdentity(NewValidatorID()); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
@@ -59,7 +60,10 @@ type Log struct {
 	nextEndSlot     int
 	isEndNameSynced bool
 	// failure is ErrSyncFailed or ErrFileRemoved, which fail every later Commit.
-	failure error
+	failure atomic.Pointer[error]
+	// stableFrame is the newest frame whose first page no Commit writes again, and probedFrame its value
+	// at the last checkFiles.
+	stableFrame, probedFrame position
 }
 
 type logSegment struct {
@@ -68,6 +72,8 @@ type logSegment struct {
 	baseHeight, maxHeight uint64
 	length                int64
 	fileID                vfs.FileID
+	// version is that of the file when the Log last wrote or verified it.
+	version vfs.FileVersion
 }
 
 func (s logSegment) getEnd() position { return position{s.number, s.length} }
@@ -82,14 +88,26 @@ func (l *Log) formatPath(segment logSegment) string {
 func (l *Log) Commit(records []chain.Record) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.failure != nil || len(records) == 0 {
-		return l.failure
+	if failure := l.getFailure(); failure != nil || len(records) == 0 {
+		return failure
 	}
 	err := l.writeBatch(records)
-	if errors.Is(err, ErrSyncFailed) || errors.Is(err, ErrFileRemoved) {
-		l.failure = err
-	}
+	l.recordFailure(err)
 	return err
+}
+
+// recordFailure makes every later Commit fail if err is ErrSyncFailed or ErrFileRemoved.
+func (l *Log) recordFailure(err error) {
+	if errors.Is(err, ErrSyncFailed) || errors.Is(err, ErrFileRemoved) {
+		l.failure.CompareAndSwap(nil, new(err))
+	}
+}
+
+func (l *Log) getFailure() error {
+	if failure := l.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }
 
 // CommitAccepted commits blocks as accepted, for tools that extend a stopped node's chain. sequence
@@ -113,6 +131,9 @@ func (l *Log) CommitAccepted(blocks []*chain.Block, sequence uint64) error {
 func (l *Log) getActive() *logSegment { return &l.segments[len(l.segments)-1] }
 
 func (l *Log) writeBatch(records []chain.Record) error {
+	if err := l.checkSegmentContents(l.getActive()); err != nil {
+		return err
+	}
 	if l.getActive().length >= l.segmentBytes {
 		if err := l.rotateSegment(); err != nil {
 			return err
@@ -132,14 +153,16 @@ func (l *Log) writeBatch(records []chain.Record) error {
 	if cap(batch) <= maxRetainedBufferBytes {
 		l.buffer = batch
 	}
-	if err := l.file.write(finishFrame(batch, dataFrame, active.getEnd(), active.length)); err != nil {
+	if err := l.writeActive(finishFrame(batch, dataFrame, active.getEnd(), active.length)); err != nil {
 		return err
 	}
 	// An fsync also succeeds on a deleted file.
 	if err := l.checkSegmentFile(*active); err != nil {
 		return err
 	}
-	l.file.advance(batch)
+	if l.file.advance(batch); active.length/vfs.PageSize < l.file.end/vfs.PageSize {
+		l.stableFrame = active.getEnd()
+	}
 	active.length, active.maxHeight = l.file.end, maxHeight
 	if l.mark == nil {
 		return nil
@@ -148,29 +171,33 @@ func (l *Log) writeBatch(records []chain.Record) error {
 	return l.mark.advance(active.getEnd(), active.fileID, false)
 }
 
-// checkSegmentFile returns ErrFileRemoved unless the segment's path still names its file.
-func (l *Log) checkSegmentFile(segment logSegment) error {
-	path := l.formatPath(segment)
-	id, err := l.files.GetFileID(path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && id.Inode != segment.fileID.Inode {
-		return fmt.Errorf("%w: %s", ErrFileRemoved, path)
+// writeActive is logFile.write for the active segment, whose version it updates.
+func (l *Log) writeActive(encoded []byte) error {
+	active, err := l.getActive(), l.file.write(encoded)
+	active.version, _ = l.files.GetFileVersion(l.formatPath(*active)) // The zero version causes a verification.
+	return err
+}
+
+// identifyFile sets the fileID and the version of segment.
+func (l *Log) identifyFile(segment *logSegment) (err error) {
+	if segment.fileID, err = l.files.GetFileID(l.formatPath(*segment)); err == nil {
+		segment.version, err = l.files.GetFileVersion(l.formatPath(*segment))
 	}
 	return err
 }
 
-// checkFiles is checkSegmentFile for every segment. It must not run during prune.
-func (l *Log) checkFiles() (err error) {
-	for _, segment := range l.listSegments() {
-		err = cmp.Or(err, l.checkSegmentFile(segment))
-	}
-	return err
-}
-
-// replaceMark durably stores the log's end in opened, which every Commit then advances. The Log owns
-// opened, also after an error.
-func (l *Log) replaceMark(opened *markFile) (err error) {
+// replaceMark durably stores the log's end in the mark at path, which every Commit then advances. It calls
+// openMark unless an earlier call has opened that mark.
+func (l *Log) replaceMark(path string, openMark func() (*markFile, error)) (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.mark != nil && l.mark.path == path {
+		return l.syncMark(false)
+	}
+	opened, err := openMark()
+	if err != nil {
+		return err
+	}
 	if l.mark != nil {
 		err = l.mark.close()
 	}
@@ -194,7 +221,7 @@ func (l *Log) rotateSegment() error {
 	if err != nil {
 		return err
 	}
-	if err := l.file.write(encodeMarker(continuedFrame, active.getEnd())); err != nil {
+	if err := l.writeActive(encodeMarker(continuedFrame, active.getEnd())); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	previous := l.file
@@ -214,7 +241,7 @@ func (l *Log) createSegment(segment *logSegment) (*logFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if segment.fileID, err = l.files.GetFileID(l.formatPath(*segment)); err == nil {
+	if err = l.identifyFile(segment); err == nil {
 		err = l.files.SyncDirectory(l.directory)
 	}
 	if err != nil {
@@ -273,7 +300,7 @@ func decodeRecordCopy(data []byte) (chain.Record, error) {
 // records with a length prefix.
 func (l *Log) scanSegment(segment logSegment, decode func([]byte) (chain.Record, error), visit func(chain.Record) error) (int64, frameKind, error) {
 	path := l.formatPath(segment)
-	data, err := vfs.ReadFile(l.files, path)
+	data, err := readRequiredFile(l.files, path)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -334,7 +361,7 @@ func (l *Log) retireOldestSegment(oldest logSegment) (err error) {
 func (l *Log) close() (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.failure == nil {
+	if l.getFailure() == nil {
 		// The marker only improves the detection of damage, so a full disk is no error.
 		if err = l.file.write(encodeMarker(syncedFrame, l.getActive().getEnd())); IsDiskFull(err) {
 			err = nil

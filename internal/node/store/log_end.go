@@ -37,7 +37,7 @@ func (e logEnd) encodeFrame(buffer []byte) []byte {
 
 // readLogEnd returns the newest logEnd of the key id, or the zero logEnd, and sets nextEndSlot to the other slot.
 func (l *Log) readLogEnd(id chain.ValidatorID) (newest logEnd, err error) {
-	data, err := vfs.ReadFile(l.files, filepath.Join(l.directory, logEndFileName))
+	data, err := readRedundantFile(l.files, filepath.Join(l.directory, logEndFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return logEnd{}, nil
 	}

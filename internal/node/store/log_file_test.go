@@ -24,7 +24,7 @@ func TestRecycledSegmentsReplayOnlyTheirNewRecords(t *testing.T) {
 				fileIDs[active.fileID], segmentCount = true, active.number
 			}
 			if random.IntN(2) == 0 {
-				store.Log.failure = ErrSyncFailed // Close then writes no marker, like a crash.
+				store.Log.recordFailure(ErrSyncFailed) // Close then writes no marker, like a crash.
 			}
 			return store.SaveSnapshot(NewManifest(height, blocks[height].ID, nil), nil)
 		}))

@@ -63,9 +63,6 @@ func (l *Log) load(segments []logSegment) error {
 		if err != nil {
 			return err
 		}
-		if segment.fileID, err = l.files.GetFileID(path); err != nil {
-			return err
-		}
 		segment.length = length
 		l.segments = append(l.segments, segment)
 		if last == continuedFrame {
@@ -88,7 +85,7 @@ func (l *Log) removeUnusedSuccessor(last logSegment, later []logSegment) error {
 	if len(later) == 0 {
 		return nil
 	}
-	data, err := vfs.ReadFile(l.files, l.formatPath(later[0]))
+	data, err := readRequiredFile(l.files, l.formatPath(later[0]))
 	if err != nil {
 		return err
 	}
@@ -110,7 +107,7 @@ func (l *Log) openActive() error {
 		}
 	}
 	active := l.getActive()
-	data, err := vfs.ReadFile(l.files, l.formatPath(*active))
+	data, err := readRequiredFile(l.files, l.formatPath(*active))
 	if err != nil {
 		return err
 	}
@@ -120,6 +117,12 @@ func (l *Log) openActive() error {
 	}
 	if err := errors.Join(trimTail(file, data, active.getEnd()), file.Close()); err != nil {
 		return err
+	}
+	// On overlayfs, the first open for writing copies a file up and changes its ID, so this comes after it.
+	for index := range l.segments {
+		if err := l.identifyFile(&l.segments[index]); err != nil {
+			return err
+		}
 	}
 	l.file, err = openLogFile(l.files, l.formatPath(*active), data[:active.length], l.segmentBytes)
 	return err

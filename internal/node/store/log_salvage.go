@@ -1,14 +1,12 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
-	"rowena.example/snownet/internal/node/store/vfs"
 )
 
 // ReplayQuarantined calls visit for each intact record of the logs in quarantine. Any of their records may be missing.
@@ -20,12 +18,8 @@ func (s *Store) ReplayQuarantined(visit func(chain.Record)) error {
 		if _, err := fmt.Sscanf(entry.Name, "%d-"+logNameFormat, &incident, &number, &baseHeight); err != nil {
 			continue
 		}
-		file, err := s.options.Files.Open(filepath.Join(directory, entry.Name), vfs.ReadOnly)
+		data, _, err := readFileAroundErrors(s.options.Files, filepath.Join(directory, entry.Name))
 		if err != nil {
-			return err
-		}
-		data, err := readAroundErrors(file)
-		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
 		for parsed := range findValidFrames(data, position{number, 0}) {

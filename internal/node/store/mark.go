@@ -53,7 +53,7 @@ func readFileID(reader *wire.Reader) vfs.FileID {
 // readMark returns the mark at path and whether its file is a copy. It returns nil for a file that is
 // missing or invalid, as after a crash during its creation.
 func readMark(files vfs.FileSystem, path string) (stored *mark, isCopy bool, err error) {
-	data, err := vfs.ReadFile(files, path)
+	data, err := readRedundantFile(files, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, false, nil
 	} else if err != nil {
@@ -125,11 +125,8 @@ func (s *Store) attachMark() error {
 	if s.options.MarkDirectory == "" {
 		return nil
 	}
-	opened, err := s.lockMark(s.GetIdentity())
-	if err != nil {
-		return err
-	}
-	if err := s.Log.replaceMark(opened); err != nil {
+	id := s.GetIdentity()
+	if err := s.Log.replaceMark(s.formatMarkPath(id), func() (*markFile, error) { return s.lockMark(id) }); err != nil {
 		return err
 	}
 	if err := s.options.Files.SyncDirectory(s.options.MarkDirectory); err != nil {

@@ -56,7 +56,7 @@ func (d *markedDisk) acceptBlocks(store *Store, count int) {
 
 // crashStore closes store, and leaves its mark as the end of its process would.
 func (d *markedDisk) crashStore(store *Store) {
-	store.Log.failure = ErrSyncFailed
+	store.Log.recordFailure(ErrSyncFailed)
 	require.NoError(d.t, store.Close())
 }
 

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store/vfs"
@@ -69,10 +70,11 @@ func installHistory(source, target string, linksSealed bool) error {
 	for _, entry := range entries {
 		sourcePath, targetPath := filepath.Join(source, entry.Name), filepath.Join(target, entry.Name)
 		if linksSealed && filepath.Ext(entry.Name) == sealedSuffix {
-			if err := os.Link(sourcePath, targetPath); err != nil && !errors.Is(err, fs.ErrExist) {
+			if err := os.Link(sourcePath, targetPath); err == nil || errors.Is(err, fs.ErrExist) {
+				continue
+			} else if !errors.Is(err, syscall.EXDEV) {
 				return err
 			}
-			continue
 		}
 		data, err := vfs.ReadFile(files, sourcePath)
 		if err != nil {

@@ -36,7 +36,7 @@ func (q *quarantine) moveFiles(damage *DamageError, paths ...string) error {
 	}
 	for _, path := range paths {
 		name := fmt.Sprintf("%04d-%s", lastIncident+1, filepath.Base(path))
-		if err := vfs.RenameDurably(q.files, path, filepath.Join(q.directory, name)); err != nil {
+		if err := moveFile(q.files, path, filepath.Join(q.directory, name)); err != nil {
 			return fmt.Errorf("quarantine %s: %w", path, err)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
-	"rowena.example/snownet/internal/node/store/vfs"
 )
 
 // salvageDamaged replaces each segment in which a read found damage by segments of its intact blocks.
@@ -37,7 +36,7 @@ func (h *History) salvageSegment(damaged *segment, corrections Corrections) erro
 	if err := h.files.SyncDirectory(h.directory); err != nil {
 		return err
 	}
-	data, err := readAroundErrors(damaged.file)
+	data, _, err := readAroundErrors(damaged.file)
 	if err != nil {
 		return err
 	}
@@ -53,32 +52,15 @@ func (h *History) salvageSegment(damaged *segment, corrections Corrections) erro
 	return errors.Join(h.replaceSegment(damaged, runs...), h.quarantine.moveFiles(damaged.damage.Load(), path))
 }
 
-// readAroundErrors returns the contents of file, with zeros for the pages that cannot be read.
-func readAroundErrors(file vfs.File) ([]byte, error) {
-	size, err := file.GetSize()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, size)
-	for offset := int64(0); offset < size; offset += vfs.PageSize {
-		page := data[offset:min(offset+vfs.PageSize, size)]
-		if _, err := file.ReadAt(page, offset); isUnreadable(err) {
-			clear(page)
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return data, nil
-}
-
 // copyIntactBlocks durably writes the blocks in data, the contents of damaged, that no other segment
 // holds, with corrections applied. It returns the new segments, which are not listed yet, also with an error.
 func (h *History) copyIntactBlocks(damaged *segment, data []byte, corrections Corrections) (runs []*segment, err error) {
+	segments := h.listSegments()
 	isHeldElsewhere := func(block chain.ExecutedBlock) bool {
-		holder := h.findSegment(block.Height)
-		return holder != nil && holder != damaged
+		return slices.ContainsFunc(segments, func(holder *segment) bool { return holder != damaged && holder.getRange().Contains(block.Height) })
 	}
-	var buffer []byte
+	var blockRuns [][]chain.ExecutedBlock
+	nextOrdinal := -1
 	for parsed := range findValidFrames(data, position{damaged.startHeight, 0}) {
 		if parsed.kind != dataFrame {
 			continue
@@ -91,28 +73,47 @@ func (h *History) copyIntactBlocks(damaged *segment, data []byte, corrections Co
 		if outcomes, isCorrected := corrections[block.Height]; isCorrected {
 			block.Outcomes = outcomes
 		}
-		buffer = appendExecuted(beginFrame(buffer), block)
-		if len(runs) == 0 || !runs[len(runs)-1].canAppend(block.Height) {
-			run, err := h.createSegment(block.Height, damaged.direction, int64(len(data)))
-			if err != nil {
-				return runs, err
-			}
-			runs = append(runs, run)
+		ordinal := damaged.getOrdinal(block.Height)
+		if ordinal != nextOrdinal {
+			blockRuns = append(blockRuns, nil)
 		}
-		if err := runs[len(runs)-1].appendBlock(block, buffer); err != nil {
-			return runs, err
-		}
+		blockRuns[len(blockRuns)-1], nextOrdinal = append(blockRuns[len(blockRuns)-1], block), ordinal+1
 	}
-	for _, run := range runs {
-		run.isFinished.Store(true)
-		if err := run.syncBlocks(); err != nil {
+	for _, blocks := range blockRuns {
+		run, err := h.createSegment(blocks[0].Height, damaged.direction, 0)
+		if err != nil {
 			return runs, err
 		}
-		if err := run.seal(h.files); err != nil {
+		runs = append(runs, run)
+		if err = h.writeRun(run, blocks); err == nil && len(runs) > maxOpenSegments {
+			err = run.file.releaseDescriptor()
+		}
+		if err != nil {
 			return runs, err
 		}
 	}
 	return runs, h.files.SyncDirectory(h.directory)
+}
+
+// writeRun writes consecutive blocks to the empty segment run, and seals it with an index sized for them.
+func (h *History) writeRun(run *segment, blocks []chain.ExecutedBlock) error {
+	var transferCount int64
+	for _, block := range blocks {
+		transferCount += int64(len(block.Transfers))
+	}
+	run.index = newNonceIndex(transferCount)
+	var buffer []byte
+	for _, block := range blocks {
+		buffer = appendExecuted(beginFrame(buffer), block)
+		if err := run.appendBlock(block, buffer); err != nil {
+			return err
+		}
+	}
+	run.isFinished.Store(true)
+	if err := run.syncBlocks(); err != nil {
+		return err
+	}
+	return run.seal(h.files)
 }
 
 // replaceSegment unlists and closes removed, and lists added in the same step.

@@ -126,13 +126,22 @@ func (s *segment) getRange() Range {
 // canAppend reports whether the block at height is next, and there is room for it.
 func (s *segment) canAppend(height uint64) bool {
 	blockCount, length := s.getExtent()
-	return !s.isFinished.Load() && height == s.getHeight(blockCount) && length < s.capacityBytes && blockCount < maxSegmentBlocks
+	return !s.isFinished.Load() && height == s.getHeight(blockCount) && s.hasRoom(blockCount, length)
+}
+
+// hasRoom reports whether another block may follow blockCount blocks of length bytes.
+func (s *segment) hasRoom(blockCount int, length int64) bool {
+	return length < s.capacityBytes && blockCount < maxSegmentBlocks
+}
+
+func (s *segment) finishBlockFrame(unfinishedFrame []byte, offset int64) []byte {
+	return finishFrame(unfinishedFrame, dataFrame, position{s.startHeight, offset}, s.syncedLength.Load())
 }
 
 // appendBlock writes block without a sync. unfinishedFrame holds its encoding.
 func (s *segment) appendBlock(block chain.ExecutedBlock, unfinishedFrame []byte) error {
 	_, length := s.getExtent()
-	encoded := finishFrame(unfinishedFrame, dataFrame, position{s.startHeight, length}, s.syncedLength.Load())
+	encoded := s.finishBlockFrame(unfinishedFrame, length)
 	if _, err := s.file.WriteAt(encoded, length); err != nil {
 		return err
 	}

@@ -29,8 +29,9 @@ type Snapshots struct {
 	directory  string
 	quarantine *quarantine
 
-	// changeMutex serializes changes of the directory, which are slow.
+	// changeMutex serializes changes of the directory, which are slow, and guards fileIDs.
 	changeMutex sync.Mutex
+	fileIDs     map[uint64]vfs.FileID // By height.
 	mutex       sync.Mutex
 	manifests   []Manifest // Newest first.
 	// parameters is nil until Store.SetSchedule.
@@ -38,7 +39,7 @@ type Snapshots struct {
 }
 
 func openSnapshots(files vfs.FileSystem, directory string, quarantine *quarantine) (*Snapshots, error) {
-	s := &Snapshots{files: files, directory: directory, quarantine: quarantine}
+	s := &Snapshots{files: files, directory: directory, quarantine: quarantine, fileIDs: map[uint64]vfs.FileID{}}
 	if err := s.removeFiles(vfs.TemporarySuffix, ""); err != nil {
 		return nil, err
 	}
@@ -52,6 +53,7 @@ func openSnapshots(files vfs.FileSystem, directory string, quarantine *quarantin
 			err = quarantine.moveFiles(damage, path)
 		} else if err == nil {
 			s.manifests = append(s.manifests, manifest)
+			s.fileIDs[manifest.Height], err = files.GetFileID(path)
 		}
 		if err != nil {
 			return nil, err
@@ -102,7 +104,7 @@ func (s *Snapshots) removeFiles(suffix, keptPath string) error {
 	entries, err := s.files.ListFiles(s.directory)
 	for _, entry := range entries {
 		if path := filepath.Join(s.directory, entry.Name); filepath.Ext(path) == suffix && path != keptPath {
-			err = errors.Join(err, s.files.Remove(path))
+			err = errors.Join(err, removeIfExists(s.files, path))
 		}
 	}
 	return err
@@ -180,8 +182,9 @@ func (s *Snapshots) readFile(height uint64, read func(*snapshotFile) ([]byte, er
 	return data, err
 }
 
-// unlistSnapshot drops height from the list and reports whether it was there.
+// unlistSnapshot drops height from the list and reports whether it was there. The caller holds changeMutex.
 func (s *Snapshots) unlistSnapshot(height uint64) bool {
+	delete(s.fileIDs, height)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	count := len(s.manifests)
@@ -193,7 +196,12 @@ func (s *Snapshots) unlistSnapshot(height uint64) bool {
 func (s *Snapshots) addSnapshot(manifest Manifest, createFile func(path string) error) error {
 	s.changeMutex.Lock()
 	defer s.changeMutex.Unlock()
-	if err := createFile(s.formatPath(manifest.Height, snapshotSuffix)); err != nil {
+	path := s.formatPath(manifest.Height, snapshotSuffix)
+	err := createFile(path)
+	if err == nil {
+		s.fileIDs[manifest.Height], err = s.files.GetFileID(path)
+	}
+	if err != nil {
 		return fmt.Errorf("store snapshot at height %d: %w", manifest.Height, err)
 	}
 	manifests := slices.DeleteFunc(s.List(), func(other Manifest) bool { return other.Height == manifest.Height })
@@ -203,9 +211,9 @@ func (s *Snapshots) addSnapshot(manifest Manifest, createFile func(path string) 
 	s.mutex.Lock()
 	s.manifests = retained
 	s.mutex.Unlock()
-	var err error
 	for _, removed := range expired {
-		err = errors.Join(err, s.files.Remove(s.formatPath(removed.Height, snapshotSuffix)))
+		delete(s.fileIDs, removed.Height)
+		err = errors.Join(err, removeIfExists(s.files, s.formatPath(removed.Height, snapshotSuffix)))
 	}
 	return err
 }

@@ -32,7 +32,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -47,6 +46,7 @@ const (
 
 	defaultLogSegmentBytes = 8 << 20
 
+	lockFileName            = "lock"
 	logDirectoryName        = "log"
 	snapshotDirectoryName   = "snapshots"
 	historyDirectoryName    = "history"
@@ -93,8 +93,12 @@ type Store struct {
 	options   Options
 	lock      io.Closer
 	identity  atomic.Uint64
-	// pruneMutex keeps CheckFiles from missing a file that a new snapshot has made obsolete.
-	pruneMutex sync.Mutex
+	// pruneMutex keeps CheckFiles from missing a file that a new snapshot has made obsolete, or a
+	// key that ReplaceIdentity is writing. It guards the fields below.
+	pruneMutex     sync.Mutex
+	identityFileID vfs.FileID
+	// isReplacingIdentity says that ReplaceIdentity has stored a key, and failed to attach its mark.
+	isReplacingIdentity bool
 }
 
 // Open locks a data directory, creating it if necessary, and recovers from any crash. A directory
@@ -128,7 +132,7 @@ func (s *Store) openParts() (err error) {
 	if err := files.MakeDirectory(s.directory); err != nil {
 		return err
 	}
-	if s.lock, err = files.Lock(filepath.Join(s.directory, "lock")); err != nil {
+	if s.lock, err = files.Lock(filepath.Join(s.directory, lockFileName)); err != nil {
 		return err
 	}
 	for _, name := range subdirectoryNames {
@@ -215,7 +219,9 @@ func (s *Store) SaveSnapshot(manifest Manifest, data []byte) error {
 	})
 }
 
-func (s *Store) installSnapshot(manifest Manifest, createFile func(path string) error) error {
+// installSnapshot passes ErrSyncFailed on to Commit and CheckFiles, so the node stops even if the caller retries.
+func (s *Store) installSnapshot(manifest Manifest, createFile func(path string) error) (err error) {
+	defer func() { s.Log.recordFailure(err) }()
 	if err := s.History.Sync(); err != nil {
 		return err
 	}
@@ -227,45 +233,23 @@ func (s *Store) installSnapshot(manifest Manifest, createFile func(path string) 
 	return s.Log.prune(s.Snapshots.getNewestHeight())
 }
 
-// CheckFiles returns ErrFileRemoved if the key, the log or the snapshot that the log extends is no
-// longer in the data directory. It unlists deleted history segments, which leaves gaps for Backfill.
-func (s *Store) CheckFiles() error {
-	s.pruneMutex.Lock()
-	defer s.pruneMutex.Unlock()
-	if err := s.checkRequiredFiles(); err != nil {
-		return err
-	}
-	return s.History.unlistDeleted()
-}
-
-func (s *Store) checkRequiredFiles() error {
-	s.Snapshots.changeMutex.Lock()
-	defer s.Snapshots.changeMutex.Unlock()
-	paths := []string{s.getIdentityPath()}
-	if height := s.Snapshots.getNewestHeight(); height > 0 {
-		paths = append(paths, s.Snapshots.formatPath(height, snapshotSuffix))
-	}
-	for _, path := range paths {
-		if _, err := s.options.Files.GetFileID(path); errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: %s", ErrFileRemoved, path)
-		}
-	}
-	return s.Log.checkFiles()
-}
-
-// Usage is the size of a data directory and the space left on its file system, in bytes.
+// Usage is the size of a data directory and the space left on the fullest of its file systems, in bytes.
 type Usage struct{ UsedBytes, FreeBytes int64 }
 
 // GetUsage measures the data directory, quarantine included. It lists every file. A subdirectory that
 // cannot be listed adds nothing to UsedBytes, so that FreeBytes never depends on a listing.
 func (s *Store) GetUsage() (usage Usage, err error) {
+	usage.FreeBytes, err = s.options.Files.GetFreeBytes(s.directory)
 	for _, name := range subdirectoryNames {
-		entries, _ := s.options.Files.ListFiles(filepath.Join(s.directory, name))
+		path := filepath.Join(s.directory, name)
+		entries, _ := s.options.Files.ListFiles(path)
 		for _, entry := range entries {
 			usage.UsedBytes += entry.Size
 		}
+		if freeBytes, err := s.options.Files.GetFreeBytes(path); err == nil {
+			usage.FreeBytes = min(usage.FreeBytes, freeBytes)
+		}
 	}
-	usage.FreeBytes, err = s.options.Files.GetFreeBytes(s.directory)
 	return usage, err
 }
 

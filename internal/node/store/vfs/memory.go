@@ -50,6 +50,8 @@ var lastInodeNumber atomic.Uint64
 type inode struct {
 	number            uint64
 	data, durableData []byte
+	// writeCount stands in for the modification time.
+	writeCount int64
 	// droppedSectors holds the offsets of the sectors that a Sync failed to write with EIO. As on
 	// Linux, reads still return their data, but no later Sync stores it unless it is written again.
 	droppedSectors map[int]bool
@@ -278,6 +280,16 @@ func (m *Memory) GetFileID(path string) (FileID, error) {
 	return FileID{Inode: m.names[path].number, BirthUnixNano: 1}, nil
 }
 
+// GetFileVersion implements FileSystem.
+func (m *Memory) GetFileVersion(path string) (FileVersion, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if file := m.names[path]; file != nil {
+		return FileVersion{int64(len(file.data)), file.writeCount}, nil
+	}
+	return FileVersion{}, &fs.PathError{Op: "stat", Path: path, Err: fs.ErrNotExist}
+}
+
 // GetFreeBytes implements FileSystem.
 func (m *Memory) GetFreeBytes(string) (int64, error) {
 	m.mutex.Lock()
@@ -318,6 +330,7 @@ func (f *memoryFile) WriteAt(buffer []byte, offset int64) (count int, err error)
 		if growth := offset + int64(len(buffer)-len(f.data)); growth > 0 {
 			f.data = resizeBytes(f.data, len(f.data)+int(min(growth, f.memory.countFreeBytes())))
 		}
+		f.writeCount++
 		count = copy(f.data[min(offset, int64(len(f.data))):], buffer)
 		maps.DeleteFunc(f.droppedSectors, func(start int, _ bool) bool {
 			return max(start, int(offset)) < min(start+SectorSize, int(offset)+count)

@@ -133,6 +133,15 @@ func getInodeID(path string) (FileID, error) {
 	return FileID{Inode: info.Sys().(*syscall.Stat_t).Ino}, nil
 }
 
+// GetFileVersion implements FileSystem.
+func (OS) GetFileVersion(path string) (FileVersion, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return FileVersion{}, err
+	}
+	return FileVersion{info.Size(), info.ModTime().UnixNano()}, nil
+}
+
 // GetFreeBytes implements FileSystem.
 func (OS) GetFreeBytes(directory string) (int64, error) {
 	var statistics unix.Statfs_t

@@ -59,6 +59,9 @@ func (id FileID) ProvesCopyOf(original FileID) bool {
 	return id != original && id.BirthUnixNano != 0 && original.BirthUnixNano != 0
 }
 
+// FileVersion changes when a file is written, within the resolution of the file system's clock.
+type FileVersion struct{ Size, ModifiedUnixNano int64 }
+
 // FileSystem is the set of directory operations that the store uses.
 type FileSystem interface {
 	Open(path string, mode OpenMode) (File, error)
@@ -72,6 +75,7 @@ type FileSystem interface {
 	// Lock takes an exclusive lock that ends with Close or with the process, or returns ErrLocked.
 	Lock(path string) (io.Closer, error)
 	GetFileID(path string) (FileID, error)
+	GetFileVersion(path string) (FileVersion, error)
 	GetFreeBytes(directory string) (int64, error)
 }
 
