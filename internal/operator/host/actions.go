@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -95,14 +96,15 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	case Kill:
 		return current.stopProcess(ctx, syscall.SIGKILL)
 	case Wipe, Delete:
-		if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil {
+		// A record that is about to be deleted needs no update, for which a full disk may have no space.
+		if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil && (request.Action == Wipe || !statefile.IsDiskFull(err)) {
 			return err
 		}
 		if err := current.deleteData(request.Preconditions.Copies); err != nil || request.Action == Wipe {
 			return err
 		}
 		releasePorts(current.directory, current.PeerPort)
-		return errors.Join(os.RemoveAll(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), current.Name)), os.RemoveAll(current.directory))
+		return errors.Join(os.RemoveAll(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), current.Name)), statefile.RemoveTree(current.directory))
 	case Pause:
 		return current.Process.Pause(ctx)
 	case Resume:
@@ -222,21 +224,24 @@ func (r *record) endProcess(ctx context.Context, signal syscall.Signal) error {
 	return nil
 }
 
-// deleteData renames the data directory before it deletes it, so that an interruption cannot leave
-// the validator's key without the votes that were cast with it. copies is nil for a forced deletion.
+// deleteData deletes the node's chain data in place, since its directories may be mount points or links.
+// copies is nil for a forced deletion.
 func (r *record) deleteData(copies *inventory.Copies) error {
 	if err := r.checkHistoryIsCopied(copies); err != nil {
 		return err
 	}
-	deletedPath := r.DataDirectory + ".deleted"
-	if err := os.RemoveAll(deletedPath); err != nil {
+	if err := store.DeleteFiles(r.DataDirectory); err != nil {
 		return err
 	}
-	if err := os.Rename(r.DataDirectory, deletedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// The record of a divergence must outlast the blocks that it is about.
+	if err := statefile.RemoveMatching(r.DataDirectory, nodeFilePattern); err != nil {
 		return err
 	}
-	return errors.Join(os.Mkdir(r.DataDirectory, 0o700), os.RemoveAll(deletedPath))
+	return statefile.ResetDirectory(r.DataDirectory)
 }
+
+// nodeFilePattern matches the files that a node keeps in its data directory beside those of its store.
+const nodeFilePattern = nodeconfig.PeerFileName + "|archives|diverged"
 
 func (r *record) changeCuts(request ActionRequest) error {
 	isReplaced := func(id uint64) bool { return id == request.Cut || request.Action == Heal && request.Cut == 0 }

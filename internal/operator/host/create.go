@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
@@ -73,7 +72,7 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 	if statefile.Exists(created.getPath(outputFileName)) {
 		return nil, fmt.Errorf("%s belongs to a node that has run, but has no %s: move it away", created.directory, recordFileName)
 	}
-	if err := errors.Join(os.RemoveAll(created.directory), statefile.MakeDirectory(dataDirectory)); err != nil {
+	if err := errors.Join(statefile.RemoveTree(created.directory), statefile.MakeDirectory(dataDirectory)); err != nil {
 		return nil, err
 	}
 	peerPort, err := l.claimPorts(ctx, created.directory, isUsed)

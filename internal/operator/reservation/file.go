@@ -77,6 +77,9 @@ func (f File) overwrite(encoded []byte, storedBytes int) error {
 		return err
 	}
 	padded := bytes.Repeat([]byte{' '}, max(storedBytes, (len(encoded)/allocationBytes+1)*allocationBytes))
+	if storedBytes == 0 {
+		statefile.DisableCopyOnWrite(file)
+	}
 	if _, err = file.WriteAt(padded[storedBytes:], int64(storedBytes)); err == nil {
 		copy(padded, encoded)
 		_, err = file.WriteAt(padded, 0)

@@ -24,9 +24,50 @@ func RemoveMatching(directory, namePattern string) error {
 	}
 	for _, entry := range entries {
 		if pattern.MatchString(entry.Name()) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+			err = errors.Join(err, RemoveTree(filepath.Join(directory, entry.Name())))
 		}
 	}
 	_ = syscall.Rmdir(directory) // This fails, as intended, for other files, a mount point or a symbolic link.
+	return err
+}
+
+// RemoveTree is os.RemoveAll, except that mount points stay, with the directories that lead to them.
+// The contents of those below path stay too.
+func RemoveTree(path string) error {
+	if info, err := os.Lstat(path); err == nil && info.IsDir() {
+		if err := removeChildren(path, false); err != nil {
+			return err
+		}
+	}
+	return removeUnlessMounted(path, false)
+}
+
+// ResetDirectory deletes what is in the directory at path, and creates it if necessary. Mount points and
+// symbolic links, path included, stay with their contents, so that the same disks are used afterwards.
+func ResetDirectory(path string) error {
+	return errors.Join(removeUnlessMounted(path, true), MakeDirectory(path))
+}
+
+func removeUnlessMounted(path string, keepsLinks bool) error {
+	if _, err := os.Readlink(path); err == nil && keepsLinks {
+		return nil
+	}
+	err := os.Remove(path) // A mount point fails with EBUSY, even if it is not empty.
+	if errors.Is(err, syscall.ENOTEMPTY) {
+		if err = removeChildren(path, keepsLinks); err == nil {
+			err = os.Remove(path)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.ENOTEMPTY) {
+		return nil
+	}
+	return err
+}
+
+func removeChildren(directory string, keepsLinks bool) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		err = errors.Join(err, removeUnlessMounted(filepath.Join(directory, entry.Name()), keepsLinks))
+	}
 	return err
 }

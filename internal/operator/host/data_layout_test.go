@@ -1,0 +1,37 @@
+package host
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/lineage"
+)
+
+// Mounting needs root, so links stand in for mount points. Neither may be renamed or replaced.
+func TestWipeDeletesInPlaceOnAnotherDisk(t *testing.T) {
+	for _, linkedName := range []string{".", "log"} {
+		local := newInstalledHost(t, Options{})
+		_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease, GenesisID: 7}}})
+		require.NoError(t, err)
+		dataDirectory, otherDisk := local.getPath(nodesDirectoryName, "n0", dataDirectoryName), filepath.Join(t.TempDir(), "disk")
+		linkPath := filepath.Join(dataDirectory, linkedName)
+		require.NoError(t, os.Rename(linkPath, otherDisk))
+		require.NoError(t, os.Symlink(otherDisk, linkPath))
+		require.NoError(t, os.WriteFile(filepath.Join(otherDisk, "notes.txt"), nil, 0o600))
+		require.NoError(t, lineage.WriteVerdict(dataDirectory, lineage.Verdict{}))
+
+		applyAction(t, local, Wipe, "n0")
+		require.FileExists(t, filepath.Join(linkPath, "notes.txt"))
+		remaining, err := filepath.Glob(filepath.Join(dataDirectory, "log", "[0i]*"))
+		require.NoError(t, err)
+		require.Empty(t, remaining)
+		require.Nil(t, lineage.ReadVerdict(dataDirectory))
+
+		applyAction(t, local, Delete, "n0")
+		require.NoDirExists(t, filepath.Dir(dataDirectory))
+		require.FileExists(t, filepath.Join(otherDisk, "notes.txt"))
+	}
+}

@@ -1,0 +1,46 @@
+package host
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+// A file size limit of 0 refuses even an overwrite, as a full ZFS does. It applies to the whole process,
+// so the case runs in a child.
+func TestStopOnADiskThatRefusesEveryWrite(t *testing.T) {
+	const childVariable = "SNOWNET_TEST_FILE_SIZE_LIMIT"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=0")
+		output, err := child.CombinedOutput()
+		t.Logf("%s", output)
+		require.NoError(t, err)
+		return
+	}
+	local := newInstalledHost(t, Options{})
+	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
+	require.NoError(t, err)
+	applyAction(t, local, Start, "n0")
+
+	var limit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: limit.Max}))
+	failures, err := local.ApplyAction(t.Context(), ActionRequest{Action: Stop, Names: []string{"n0"}})
+	require.NoError(t, errors.Join(err, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)))
+
+	stopped, err := local.readRecord("n0")
+	require.NoError(t, err)
+	require.False(t, stopped.isAlive())
+	var violation error
+	if len(failures) > 0 {
+		violation = errors.New(failures[0].Reason)
+	}
+	knownissue.ExpectFailure(t, "stop-on-unwritable-disk", violation)
+}
