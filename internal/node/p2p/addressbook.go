@@ -62,12 +62,14 @@ type addressBook struct {
 	buckets [bucketCount][]*entry
 	digest  digest
 	random  *rand.Rand
-	// revision increases whenever the set of records changes.
+	// revision increases whenever the set of records or of absences changes.
 	revision uint64
 	// namesake is the last received Peer with the node's own name and another address.
 	namesake Peer
 	// members is the current roster, or nil if the node does not know it.
 	members *roster.Roster
+	// absences holds the absent peers, most recent first. Their entries do not expire.
+	absences []absence
 }
 
 func newAddressBook(self record, random *rand.Rand) *addressBook {
@@ -127,6 +129,9 @@ func (b *addressBook) mergeRecord(now time.Duration, received agedRecord) *entry
 	target := b.getOrCreateEntry(now, received.ID)
 	if target.record == nil || received.Version > target.record.Version {
 		b.setRecord(target, received.record)
+	}
+	if received.age >= absentAgeOffset {
+		b.addAbsence(now, received.ID, now-(received.age-absentAgeOffset))
 	}
 	if b.markHeard(now, target, now-received.age) {
 		return target
@@ -233,11 +238,12 @@ func (b *addressBook) removeFromBucket(target *entry) {
 // expireEntries takes silent peers out of the digest and, if mayDelete is set, deletes unused ones.
 func (b *addressBook) expireEntries(now time.Duration, mayDelete bool) {
 	if mayDelete && b.members != nil {
+		b.addSilentMembers(now)
 		b.trimDepartedEntries(now)
 	}
 	for index := len(b.entries) - 1; index > 0; index-- {
 		switch target := b.entries[index]; {
-		case mayDelete && now-target.getActiveAt() >= routeExpiry:
+		case mayDelete && now-target.getActiveAt() >= routeExpiry && !b.isAbsent(target):
 			b.deleteEntry(target)
 		case target.fingerprint != 0 && !b.isGossiped(now, target):
 			b.removeFromBucket(target)
@@ -248,7 +254,7 @@ func (b *addressBook) expireEntries(now time.Duration, mayDelete bool) {
 // trimDepartedEntries keeps the most recently heard departed peers, as many as the roster has members.
 // So the book's size does not depend on the rate of churn, and an evicted minority still fits.
 func (b *addressBook) trimDepartedEntries(now time.Duration) {
-	departed := slices.DeleteFunc(slices.Clone(b.entries[1:]), func(e *entry) bool { return !b.hasDeparted(now, e) })
+	departed := slices.DeleteFunc(slices.Clone(b.entries[1:]), func(e *entry) bool { return !b.hasDeparted(now, e) || b.isAbsent(e) })
 	slices.SortFunc(departed, func(first, second *entry) int { return cmp.Compare(second.heardAt, first.heardAt) })
 	for _, target := range departed[min(len(departed), b.members.SlotCount()):] {
 		b.deleteEntry(target)

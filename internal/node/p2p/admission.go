@@ -15,6 +15,8 @@ const (
 	// allowance for a round trip. handshakeGrace covers two round trips on a busy machine.
 	silentGrace    = 50 * time.Millisecond
 	handshakeGrace = time.Second
+	// failuresPerSuccess is the ratio of failed to completed handshakes above which failureExcess grows.
+	failuresPerSuccess = 4
 )
 
 type pendingHandshake struct {
@@ -37,7 +39,8 @@ func (p pendingHandshake) isSilent() bool {
 
 // handshakeTable bounds the accepted connections that have not authenticated yet. While it is full,
 // a new connection replaces one that has had its grace period, so idle connections cannot keep peers
-// out. A burst of real peers waits in the kernel's accept queue instead.
+// out. A burst of real peers waits in the kernel's accept queue instead. While nearly all handshakes
+// fail, every grace period is silentGrace, so that the queue moves faster than a dial times out.
 type handshakeTable struct {
 	capacity int
 	// removed signals that pending has become shorter.
@@ -46,6 +49,8 @@ type handshakeTable struct {
 	mutex sync.Mutex
 	// pending is in order of arrival.
 	pending []pendingHandshake
+	// failureExcess is from 0 to twice the capacity. From capacity on, it shortens the grace period.
+	failureExcess int
 }
 
 func newHandshakeTable(capacity int) *handshakeTable {
@@ -91,14 +96,23 @@ func (t *handshakeTable) findEvictable() int {
 			busiest = candidate.source
 		}
 	}
+	grace := handshakeGrace
+	if t.failureExcess >= t.capacity {
+		grace = silentGrace
+	}
 	return slices.IndexFunc(t.pending, func(candidate pendingHandshake) bool {
-		return candidate.source == busiest && now.Sub(candidate.acceptedAt) >= handshakeGrace
+		return candidate.source == busiest && now.Sub(candidate.acceptedAt) >= grace
 	})
 }
 
-func (t *handshakeTable) removeStream(s *stream) {
+func (t *handshakeTable) removeStream(s *stream, isAuthenticated bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if isAuthenticated {
+		t.failureExcess = max(0, t.failureExcess-failuresPerSuccess)
+	} else {
+		t.failureExcess = min(2*t.capacity, t.failureExcess+1)
+	}
 	t.pending = slices.DeleteFunc(t.pending, func(candidate pendingHandshake) bool { return candidate.stream == s })
 	select {
 	case t.removed <- struct{}{}:

@@ -141,7 +141,7 @@ func FuzzReadStream(f *testing.F) {
 }
 
 func FuzzParsePeerFile(f *testing.F) {
-	f.Add(requireValue(json.Marshal(peerFile{peerFileVersion, testGenesis, []record{newTestRecord(2, "n2", 5, 2)}})))
+	f.Add(requireValue(json.Marshal(peerFile{Version: peerFileVersion, GenesisHash: testGenesis, Peers: []record{newTestRecord(2, "n2", 5, 2)}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		book := newAddressBook(newTestRecord(1, "n1", 5, 1), rand.New(rand.NewPCG(1, 2)))
 		records, _ := parsePeerFile(data, testGenesis)

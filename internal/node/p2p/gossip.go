@@ -44,7 +44,7 @@ const (
 	expiryInterval = 10 * time.Second
 )
 
-// packet is a datagram before authentication. A gossip request to a bootstrap address has receiver 0.
+// packet is a datagram before authentication. A gossip request to a bootstrap address or an absent peer has receiver 0.
 type packet struct {
 	kind     packetKind
 	receiver chain.ValidatorID
@@ -177,6 +177,9 @@ func (g *gossiper) startRound(now time.Duration) []packet {
 	body, _ = g.appendRecords(now, body, pushed)
 
 	requests := g.chooseTargets(now)
+	if absent := g.book.drawAbsentPeer(now); absent != nil {
+		requests = append(requests, packet{address: absent.route.address}) // It may return with another key.
+	}
 	for index := range requests {
 		requests[index].kind, requests[index].body = kindGossipRequest, body
 	}
@@ -255,6 +258,9 @@ func (g *gossiper) buildReply(now time.Duration, wallClock time.Time, request *g
 	var replies []packet
 	for {
 		reply.body, entries = g.appendRecords(now, reply.body, entries)
+		if len(entries) == 0 {
+			reply.body = g.book.appendAbsentRecords(now, reply.body)
+		}
 		replies = append(replies, reply)
 		if len(entries) == 0 || !g.continuations.AllowN(time.Unix(0, int64(now)), 1) {
 			return replies

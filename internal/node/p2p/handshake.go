@@ -120,7 +120,7 @@ func (n *Network) acceptStreams() {
 		n.startTask(func() {
 			defer n.streams.closeStream(s)
 			err := n.acceptHandshake(s)
-			pending.removeStream(s)
+			pending.removeStream(s, err == nil)
 			switch {
 			case err != nil:
 				n.counters.add(streamsRefused, 1)

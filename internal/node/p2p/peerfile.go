@@ -30,6 +30,8 @@ type peerFile struct {
 	Version     int        `json:"version"`
 	GenesisHash chain.Hash `json:"genesis_hash"`
 	Peers       []record   `json:"peers"`
+	// AbsenceMs has, by name, how long each absent peer had been absent when the file was written.
+	AbsenceMs map[string]uint32 `json:"absence_ms,omitempty"`
 }
 
 func parsePeerFile(data []byte, genesisHash chain.Hash) ([]record, error) {
@@ -62,8 +64,13 @@ func (n *Network) loadPeerFile() {
 	if n.firstSaveInterval = minSaveInterval; len(records) > 0 {
 		n.firstSaveInterval = restartSaveInterval
 	}
+	var file peerFile
+	_ = json.Unmarshal(data, &file) // After an error there are no records.
 	for _, cached := range records {
 		n.gossip.mergeRecord(0, agedRecord{cached, listExpiry})
+		if absenceMs, isAbsent := file.AbsenceMs[cached.Name]; isAbsent {
+			n.gossip.book.addAbsence(0, cached.ID, -time.Duration(absenceMs)*time.Millisecond)
+		}
 	}
 }
 
@@ -94,7 +101,13 @@ func (n *Network) savePeerFile() error {
 	if _, err := os.Stat(filepath.Dir(n.config.PeerFile)); err != nil {
 		return err
 	}
-	file := peerFile{Version: peerFileVersion, GenesisHash: n.config.GenesisHash}
+	file := peerFile{Version: peerFileVersion, GenesisHash: n.config.GenesisHash, AbsenceMs: map[string]uint32{}}
+	n.updateGossip(func(now time.Duration) {
+		n.gossip.book.deleteEndedAbsences(now)
+		for _, absent := range n.gossip.book.absences {
+			file.AbsenceMs[absent.record.Name] = encodeMilliseconds(now - absent.since)
+		}
+	})
 	for _, listed := range n.listRecords() {
 		file.Peers = append(file.Peers, listed.record)
 	}
