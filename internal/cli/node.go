@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -48,6 +50,7 @@ stop the node gracefully, and SIGHUP makes it read its control file again.`,
 				return newUsageError("%w", err)
 			}
 			if err := runNode(app, command, config, hangups); err != nil {
+				app.stderr = node.NewQueuedWriter(app.stderr, node.LogFlushTimeout) // A blocked output must not prevent the exit.
 				return err
 			}
 			return app.printResult(map[string]string{"name": config.Name, "health": "stopped"}, "")
@@ -85,7 +88,28 @@ func runNode(app *application, command *cobra.Command, config nodeconfig.Config,
 	})
 	ctx, cancel := app.applyTimeout(command, 0)
 	defer cancel()
-	return validator.Run(ctx)
+	return runWithExitTimeout(ctx, validator.Run)
+}
+
+// nodeExitTimeout is far above the 3 s that a graceful shutdown may take.
+const nodeExitTimeout = 10 * time.Second
+
+// runWithExitTimeout returns the result of run, or abandons it nodeExitTimeout after ctx has ended. A
+// call on a hung disk cannot be canceled, and exiting is as safe as a crash.
+func runWithExitTimeout(ctx context.Context, run func(context.Context) error) error {
+	result := make(chan error, 1)
+	go func() { result <- run(ctx) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(nodeExitTimeout):
+		return fmt.Errorf("the node has not stopped after %s; check whether the disk of its data directory hangs", nodeExitTimeout)
+	}
 }
 
 // nodeFlags holds a flag for each field of nodeconfig.Config, named after the field's JSON key.

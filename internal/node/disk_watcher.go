@@ -38,10 +38,10 @@ type diskWatcher struct {
 	forecast diskForecast
 }
 
-// run returns an error once files that a restart needs are gone.
+// run returns an error once files that a restart needs are gone, or any fsync of the store has failed.
 func (w *diskWatcher) run(ctx context.Context) error {
 	for ; ctx.Err() == nil; w.timer.Sleep(ctx, diskUsageInterval) {
-		if err := w.storage.CheckFiles(); errors.Is(err, store.ErrFileRemoved) {
+		if err := w.storage.CheckFiles(); errors.Is(err, store.ErrFileRemoved) || errors.Is(err, store.ErrSyncFailed) {
 			return err
 		}
 		_ = w.archives.Refresh(w.network.GetSelf(), w.network.ListPeers(), time.Now()) // The next call repeats a failed write.

@@ -68,7 +68,7 @@ func (s *supervisor) run(ctx context.Context) error {
 		}
 		status := s.runner.getStatus()
 		s.noteReadiness(status.ServesReads)
-		if err := errors.Join(s.checkErrorBound(status), s.rules.superviseRules(status.ServesReads)); err != nil {
+		if err := errors.Join(s.checkErrorBound(status), s.rules.superviseRules(status.ServesReads), s.checkOwnName(status)); err != nil {
 			return err
 		}
 		s.health.reportEngineStatus(status, s.catchUp.syncer.GetProgress(), tick)
@@ -112,6 +112,16 @@ func (s *supervisor) checkErrorBound(status engine.Status) error {
 		return fmt.Errorf("cannot join the roster: %w. Both are fixed at genesis, so drain a node or create a new network", err)
 	}
 	s.checkedRosterSize = status.RosterSize
+	return nil
+}
+
+// checkOwnName stops a member that was restarted under another name. The tools find a node by its name in the roster.
+func (s *supervisor) checkOwnName(status engine.Status) error {
+	self, members := s.rules.self, s.health.rules.Load().members
+	if slot, isFound := members.FindSlot(self.ID); isFound && status.Member && members.GetMember(slot).Name != self.Name {
+		return fmt.Errorf("the data directory belongs to the member %s, not %s: start the node with --name %[1]s; to rename it, drain it and start %[2]s with an empty data directory",
+			members.GetMember(slot).Name, self.Name)
+	}
 	return nil
 }
 
