@@ -15,6 +15,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	queryTimeout = 2 * time.Second
 	// stragglerTimeout is how long a sample waits for the other peers once its replies suffice.
 	stragglerTimeout = 250 * time.Millisecond
+	// busyRetryInterval is the mean pause before a peer that serves too many downloads is asked again.
+	busyRetryInterval = 50 * time.Millisecond
 	// failurePenalty is how long a peer that failed a call is drawn only after all others.
 	failurePenalty = 10 * time.Second
 )
@@ -128,8 +131,31 @@ func callJSON[Reply any](ctx context.Context, c *Client, peer chain.ValidatorID,
 }
 
 // askAny calls ask for one peer after another until it succeeds. It starts at the index rotation,
-// so that parallel callers spread over the peers.
+// so that parallel callers spread over the peers. For queryTimeout, it returns to those that were busy.
 func askAny[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID, rotation int, ask func(chain.ValidatorID) (Reply, error)) (reply Reply, err error) {
+	for deadline := time.Now().Add(queryTimeout); ; {
+		var busyPeers []chain.ValidatorID
+		reply, err = askInTurn(ctx, c, peers, rotation, func(peer chain.ValidatorID) (Reply, error) {
+			reply, err := ask(peer)
+			if isRefusal(err, errTooManyDownloads) {
+				busyPeers = append(busyPeers, peer)
+			}
+			return reply, err
+		})
+		if peers = busyPeers; err == nil || len(peers) == 0 || time.Now().After(deadline) || !clock.Sleep(ctx, busyRetryInterval/2+rand.N(busyRetryInterval)) {
+			return reply, err
+		}
+	}
+}
+
+// isRefusal reports whether err is a peer's answer with the text of refusal.
+func isRefusal(err, refusal error) bool {
+	remote, isRemote := errors.AsType[*p2p.RemoteError](err)
+	return isRemote && remote.Message == refusal.Error()
+}
+
+// askInTurn is one pass of askAny over peers.
+func askInTurn[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID, rotation int, ask func(chain.ValidatorID) (Reply, error)) (reply Reply, err error) {
 	if len(peers) == 0 {
 		return reply, errNoPeers
 	}

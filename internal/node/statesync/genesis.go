@@ -2,7 +2,6 @@ package statesync
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -103,7 +101,7 @@ func (c *Client) fetchAccounts(ctx context.Context, peer chain.ValidatorID, gene
 func (c *Client) fetchAccountsChunk(ctx context.Context, peer chain.ValidatorID, index int) ([]byte, error) {
 	for {
 		chunk, err := c.callBulk(ctx, peer, methodAccountsChunk, chunkRequest{Index: index})
-		if refusal, isRemote := errors.AsType[*p2p.RemoteError](err); !isRemote || refusal.Message != errBusy.Error() || !clock.Sleep(ctx, genesisRetryInterval) {
+		if !isRefusal(err, errBusy) || !clock.Sleep(ctx, genesisRetryInterval) {
 			return chunk, err
 		}
 	}

@@ -157,3 +157,19 @@ func TestSlowModeStartsOnlyOnceEveryHolderTimesOut(t *testing.T) {
 		require.False(t, local.client.bulk.isInSlowMode())
 	})
 }
+
+func TestReadWaitsForBusyHolder(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		c := newTestChain(5, 0)
+		_, local := network.addArchive(c, store.Range{First: 1, Last: 5}), network.addPeer(c, 5, 5)
+		busyUntil := time.Now().Add(time.Second)
+		local.client.network = slowLink{local, func(_ context.Context, _ chain.ValidatorID, method string) error {
+			if method == methodBlocks && time.Now().Before(busyUntil) {
+				return &p2p.RemoteError{Message: errTooManyDownloads.Error()}
+			}
+			return nil
+		}}
+		_, err := NewRemoteHistory(local.client).ReadBlock(t.Context(), 0, 1)
+		require.NoError(t, err)
+	})
+}
