@@ -13,6 +13,7 @@ Any remaining fault excused every node that did not serve, and the skipped check
 ## Fix
 
 Faults excuse the others only if no fault-free node serves and the fault-free members are no quorum. `stalled` is then the correct state, and any other is missing evidence.
+So is a node that is itself on a slow link, and has not served since its start.
 
 ## Cost
 

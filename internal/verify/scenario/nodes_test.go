@@ -86,6 +86,14 @@ func TestOnlyALostQuorumExcusesANodeThatDoesNotServe(t *testing.T) {
 	}
 }
 
+func TestSlowNodeThatNeverServesIsMissingEvidence(t *testing.T) {
+	for health, expected := range map[string]finding.Verdict{client.HealthLagging: finding.Pass, client.HealthCatchingUp: finding.Unchecked} {
+		r := newPassingRehearsal(t)
+		recordSample(r, func(status *inventory.NodeStatus) { status.Health, status.LinkFaults = health, []string{"delay"} })
+		requireVerdict(t, r, expected, "it is unknown whether n0")
+	}
+}
+
 func TestOldLogLinesAreNoExercises(t *testing.T) {
 	for offset, expected := range map[time.Duration]finding.Verdict{-time.Hour: finding.Fail, time.Second: finding.Pass} {
 		r := newPassingRehearsal(t)

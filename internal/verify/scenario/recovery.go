@@ -40,6 +40,14 @@ func (r *rehearsal) findUnrecovered() (unrecovered []inventory.NodeStatus, isExc
 	return slices.DeleteFunc(faultFree, inventory.NodeStatus.IsServing), isExcused
 }
 
+// listDegradedStartingNodes returns the nodes on a degraded link whose process has not served yet.
+func (m *monitor) listDegradedStartingNodes() []inventory.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(m.listLatestStatuses()), func(status inventory.NodeStatus) bool {
+		return status.State != inventory.Active || isAbsent(status) || !status.HasNetworkFault() ||
+			status.Health != client.HealthCatchingUp || status.Detail.FirstServedAtUnixMs != 0
+	})
+}
+
 func (r *rehearsal) checkRecovery() report.Check {
 	check := report.Check{Group: report.RunGroup, Name: "The other nodes serve at the end", Detail: "the rehearsal ended early"}
 	if r.interruptErr != nil || r.monitor.latest.Load() == nil {
@@ -61,13 +69,13 @@ func (r *rehearsal) checkRecovery() report.Check {
 			servingCount++
 		}
 	}
-	switch {
+	switch unrecovered = append(unrecovered, r.monitor.listDegradedStartingNodes()...); {
 	case len(violations) > 0:
 		return newFindingsCheck(check.Group, check.Name, fmt.Sprintf("%s did not serve within %s", cluster.FormatNodeCount(len(violations)), r.getRecoveryTimeout()), violations)
 	case len(unrecovered) == 0:
 		return newFindingsCheck(check.Group, check.Name, fmt.Sprintf("%d nodes serve", servingCount), nil)
 	}
-	check.Detail = "some nodes are still paused, partitioned or stopped"
+	check.Detail = "some nodes are still paused, partitioned, slow or stopped"
 	// A correct node stalls without a quorum. Whether one in another state would serve is unknown.
 	if index := slices.IndexFunc(unrecovered, func(status inventory.NodeStatus) bool { return status.Health != client.HealthStalled }); index >= 0 {
 		check.Detail += fmt.Sprintf(", so it is unknown whether %s, which is %s, would serve", unrecovered[index].Name, unrecovered[index].Health)

@@ -250,7 +250,7 @@ func (r *rehearsal) waitForRecovery(ctx context.Context) {
 	defer cancel()
 	for r.monitor.takeSample(ctx, r.network); ctx.Err() == nil && r.monitor.latest.Load() != nil; r.monitor.takeSample(ctx, r.network) {
 		unrecovered, isExcused := r.findUnrecovered()
-		if len(unrecovered) == 0 || isExcused {
+		if unrecovered = append(unrecovered, r.monitor.listDegradedStartingNodes()...); len(unrecovered) == 0 || isExcused {
 			return
 		}
 		r.network.ReportProgress("waiting for %d nodes to serve", len(unrecovered))
