@@ -83,8 +83,10 @@ func (d *driver) restoreLog(ctx context.Context) error {
 
 // run starts the engine and its workers, and returns the first error of one of them.
 func (d *driver) run(ctx context.Context) error {
-	d.runner.start()
-	defer d.runner.stop()
+	n := d.session.node
+	d.runner.start(n.pendingTransfers)
+	n.pendingTransfers = nil
+	defer func() { n.pendingTransfers = d.runner.stop() }()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range d.buildWorkers() {
 		group.Go(func() error { return run(ctx) })

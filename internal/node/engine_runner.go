@@ -63,18 +63,21 @@ func (r *engineRunner) readClock() time.Duration {
 	return now - r.bootOrigin
 }
 
-func (r *engineRunner) start() {
+func (r *engineRunner) start(pending []engine.PendingTransfer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isRunning = true
 	r.engine.Start(r.readClock())
+	r.engine.AdoptPending(pending)
 	r.network.SetAlarm(0)
 }
 
-func (r *engineRunner) stop() {
+// stop returns the transfers that the engine has not answered.
+func (r *engineRunner) stop() []engine.PendingTransfer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isRunning = false
+	return r.engine.ListPending(r.readClock())
 }
 
 // outbox holds copies of one step's datagrams, so that they are sent after the mutex is released.

@@ -43,6 +43,7 @@ import (
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // shutdownTimeout bounds the wait for pending transfers and the hand-over of roles.
@@ -86,6 +87,8 @@ type Node struct {
 	currentSession atomic.Pointer[session]
 	currentDriver  atomic.Pointer[driver]
 	health         *healthMonitor
+	// pendingTransfers passes the transfers without an answer from one driver to the next.
+	pendingTransfers []engine.PendingTransfer
 
 	// endFirstCheck closes firstCheckDone, once the process has tried to check release 1's outcomes.
 	firstCheckDone <-chan struct{}

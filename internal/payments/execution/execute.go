@@ -200,8 +200,20 @@ func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
 // GetNonceState returns the state of a nonce for the first transfer of a child of parent, which
 // must extend s. A nil or committed parent stands for s itself.
 func (s *State) GetNonceState(parent *Result, key chain.NonceKey) ledger.NonceState {
+	overlay, rules := s.getChildBase(parent)
+	return s.Ledger.GetNextNonceState(overlay, rules, key)
+}
+
+// HasGapMargin is ledger.Ledger.HasGapMargin for a child of parent, as in GetNonceState.
+func (s *State) HasGapMargin(parent *Result, account uint32, accountMargin, sharedMargin int) bool {
+	overlay, rules := s.getChildBase(parent)
+	return s.Ledger.HasGapMargin(overlay, rules, account, accountMargin, sharedMargin)
+}
+
+// getChildBase returns the overlay, or nil, and the rules with which a child of parent is executed.
+func (s *State) getChildBase(parent *Result) (*ledger.Overlay, ledger.Rules) {
 	if s.isSpeculative(parent) {
-		return s.Ledger.GetNextNonceState(parent.overlay, s.ruleTable[parent.Schedule.InForce], key)
+		return parent.overlay, s.ruleTable[parent.Schedule.InForce]
 	}
-	return s.Ledger.GetNextNonceState(nil, s.ruleTable[s.Schedule.InForce], key)
+	return nil, s.ruleTable[s.Schedule.InForce]
 }

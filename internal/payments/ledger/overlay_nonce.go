@@ -32,7 +32,7 @@ func (o *Overlay) inspectNonce(key chain.NonceKey, nextNonce uint64) (state Nonc
 	} else if key.Nonce < nextNonce {
 		gapDelta = unusedNeighborCount - 1 // The gap is replaced by one for each unused neighbor.
 	}
-	if gapDelta > 0 && !o.rules.expiresGaps && !o.canOpenGap(key.Account) {
+	if gapDelta > 0 && !o.rules.expiresGaps && !o.canOpenGap(key.Account, 0, 0) {
 		return NonceWaiting, 0
 	}
 	return NonceUnused, gapDelta
@@ -91,9 +91,9 @@ func (o *Overlay) getGapCount(index uint32) (count int) {
 	return count
 }
 
-func (o *Overlay) canOpenGap(index uint32) bool {
-	count := o.getGapCount(index)
-	return count < GuaranteedGaps || count < o.rules.MaxAccountGaps && o.totals.borrowed < o.rules.MaxSharedGaps
+func (o *Overlay) canOpenGap(index uint32, accountMargin, sharedMargin int) bool {
+	count := o.getGapCount(index) + accountMargin
+	return count < GuaranteedGaps || count < o.rules.MaxAccountGaps && o.totals.borrowed+sharedMargin < o.rules.MaxSharedGaps
 }
 
 // useNonce marks an unused nonce as used. It returns the state that the nonce had before.

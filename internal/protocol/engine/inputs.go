@@ -50,6 +50,7 @@ func (e *Engine) IsDiskUnverified() bool { return e.gates.IsDiskUnverified() }
 func (e *Engine) BeginDrain(now time.Duration) {
 	e.setTime(now)
 	e.membership.SetMode(membership.Draining)
+	e.forwarder.BeginDelegation(drainDelegationTimeout)
 }
 
 // BeginShutdown makes the node finish its transfers and lets its peers route around it. It stays in
@@ -57,6 +58,7 @@ func (e *Engine) BeginDrain(now time.Duration) {
 func (e *Engine) BeginShutdown(now time.Duration) {
 	e.setTime(now)
 	e.membership.SetMode(membership.ShuttingDown)
+	e.forwarder.BeginDelegation(shutdownDelegationTimeout)
 }
 
 // SubmitChange sends change to the proposers once. The caller repeats it until a block applies it.

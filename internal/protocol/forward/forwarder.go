@@ -40,6 +40,7 @@ type Forwarder struct {
 	waiting       waitingCounts
 	inbox         inbox
 	stream        stream
+	delegation    delegation
 
 	// proposers are those that pool was last routed to.
 	proposers []chain.ValidatorID
@@ -92,16 +93,6 @@ func (f *Forwarder) IsPending(payment chain.Payment) bool { return f.pending.Con
 
 // CountPending returns the number of transfers that clients wait for.
 func (f *Forwarder) CountPending() int { return f.pending.Len() }
-
-// HasFinished reports whether every pending transfer has its answer, or waits for nonces that may never come.
-func (f *Forwarder) HasFinished() bool {
-	for entry := range f.pending.All() {
-		if f.getNonceState(f.chain.GetTip(), entry.NonceKey()) != ledger.NonceWaiting {
-			return false
-		}
-	}
-	return true
-}
 
 // CountPooled returns the number of transfers that the node holds for the proposer.
 func (f *Forwarder) CountPooled() int { return f.pool.Len() }
@@ -190,5 +181,8 @@ func (f *Forwarder) Step() {
 	}
 	f.sendPending()
 	f.sendPooled()
+	f.pending.resetIfIdle(f.step.Now)
+	f.pool.resetIfIdle(f.step.Now)
+	f.delegateWaiting()
 	f.requestVerification()
 }

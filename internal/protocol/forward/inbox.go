@@ -24,9 +24,9 @@ const (
 // arrival is an unverified transfer, and how it came.
 type arrival struct {
 	chain.Transfer
-	bornAt     time.Duration
-	omittedBy  chain.ValidatorID
-	isFirstHop bool
+	bornAt                  time.Duration
+	omittedBy               chain.ValidatorID
+	isFirstHop, isDelegated bool
 }
 
 // inbox holds the transfers of peers until their signatures are checked. A peer's release may have
@@ -95,16 +95,21 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 			class = &box.recent
 		}
 		switch {
+		case batch.IsDelegated:
+			if !f.admitDelegated(transfer, batch.Ages[i]) {
+				ack.Refused = append(ack.Refused, uint16(i))
+			}
 		case f.pool.Contains(transfer.Payment):
 			if batch.OmittedBy != 0 {
 				f.noteOmission(transfer, batch.OmittedBy)
 			}
 		case f.isSettled(transfer.NonceKey()):
 		case len(*class) >= maxInboxSize || !f.pool.HasRoom(transfer.From, unverifiedCount, isRecent),
-			!isRecent && f.isProposer() && f.pool.Len()+unverifiedCount >= maxProposerBacklog:
+			!isRecent && f.isProposer() && f.pool.Len()+unverifiedCount >= maxProposerBacklog,
+			f.pool.Len()+unverifiedCount >= maxPooledForWaiting && f.isOutsideWindow(transfer.NonceKey()):
 			ack.Refused = append(ack.Refused, uint16(i))
 		default:
-			*class = append(*class, arrival{*transfer, f.step.Now - batch.Ages[i], batch.OmittedBy, batch.IsFirstHop})
+			*class = append(*class, arrival{*transfer, f.step.Now - batch.Ages[i], batch.OmittedBy, batch.IsFirstHop, false})
 		}
 	}
 	return ack
@@ -134,7 +139,11 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) {
 	var firstHops []*mempool.Entry
 	for index, arrived := range box.verifying {
 		transfer := &box.verifying[index].Transfer
-		if _, isInvalid := slices.BinarySearch(invalidIndexes, index); isInvalid || f.pool.Contains(transfer.Payment) || f.isSettled(transfer.NonceKey()) {
+		_, isInvalid := slices.BinarySearch(invalidIndexes, index)
+		if arrived.isDelegated && !isInvalid {
+			f.AdoptPending(transfer, now-arrived.bornAt)
+		}
+		if isInvalid || arrived.isDelegated || f.pool.Contains(transfer.Payment) || f.isSettled(transfer.NonceKey()) {
 			continue
 		}
 		if entry := f.pool.Add(now, transfer, arrived.bornAt); arrived.isFirstHop && f.isProposer() && len(f.proposers) > 1 {

@@ -37,7 +37,7 @@ func (f *Forwarder) parkEntry(l *link, entry *mempool.Entry, state ledger.NonceS
 	if state == ledger.NonceWaiting {
 		delay = f.peers.GetBlockInterval()
 	}
-	entry.Route = mempool.Route{IsProposed: entry.Route.IsProposed}
+	entry.Route = mempool.Route{IsProposed: entry.Route.IsProposed, AwaitsNonces: state == ledger.NonceWaiting}
 	l.scheduleCheck(entry, f.step.Now+delay)
 }
 
@@ -99,7 +99,7 @@ func (f *Forwarder) checkEntries(l *link) {
 			f.parkEntry(l, entry, state)
 		case route.To == 0:
 			l.Requeue(now, entry)
-		case isPromised && isPool && route.To == tip.GetHeader().Proposer && route.PromisedHeight > f.crowdedHeight:
+		case isPromised && isPool && route.To == tip.GetHeader().Proposer && route.PromisedHeight > f.crowdedHeight && f.isOmittedFromTip(entry.NonceKey()):
 			route.PromisedHeight, omitted = 0, append(omitted, entry)
 			l.scheduleCheck(entry, route.CheckAt)
 		case now < route.CheckAt:
@@ -146,10 +146,10 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 	}
 }
 
-// requeuePool makes every pooled transfer wait that a child of parent could hold.
+// requeuePool makes every pooled transfer wait that a child of parent could hold, perhaps after its predecessor.
 func (f *Forwarder) requeuePool(parent *consensus.Node) {
 	for entry := range f.pool.All() {
-		if entry.IsTaken() && f.getNonceState(parent, entry.NonceKey()) == ledger.NonceUnused {
+		if entry.IsTaken() && f.isForwardable(entry, f.getNonceState(parent, entry.NonceKey())) {
 			entry.Route.ResendCount = 0
 			f.pool.Requeue(f.step.Now, entry)
 		}

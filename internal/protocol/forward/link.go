@@ -53,6 +53,16 @@ func (l *link) getUnackedTime(now time.Duration) time.Duration {
 	return min(now, l.sentAt) - l.unackedSince
 }
 
+// resetIfIdle ends the wait for an acknowledgement once nothing is in flight and nothing is left to send.
+func (l *link) resetIfIdle(now time.Duration) {
+	if l.unackedSince == 0 || len(l.unacked) > 0 {
+		return
+	}
+	if hasRecent, hasOverdue := l.HasWaiting(now); !hasRecent && !hasOverdue {
+		l.unackedSince = 0
+	}
+}
+
 func (l *link) scheduleCheck(entry *mempool.Entry, at time.Duration) {
 	entry.Route.CheckAt, l.nextCheckAt = at, min(l.nextCheckAt, at)
 }
@@ -194,7 +204,8 @@ func (f *Forwarder) sendWindowOfCopies(l *link, entries []*mempool.Entry, ids []
 	}
 }
 
-// takeBatch takes up to size of the transfers that a child of the tip could hold.
+// takeBatch takes up to size of the transfers that a child of the tip could hold. It also takes a recent one
+// that is outside its nonce window, since the nonce before it may be on its way from another validator.
 func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.Entry {
 	if l.CountWaiting() == 0 || !f.step.AwaitDeadline(l.recentAt) {
 		return nil
@@ -204,12 +215,16 @@ func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.
 		overdueLimit = max(l.overdueLimit, message.TransfersPerDatagram)
 	}
 	return l.Take(f.step.Now, size, overdueLimit, func(entry *mempool.Entry) bool {
-		state := f.getNonceState(tip, entry.NonceKey())
-		if state != ledger.NonceUnused {
+		state, isUsable := f.checkUsable(l, tip, entry)
+		if isUsable = isUsable || f.isForwardable(entry, state); !isUsable {
 			f.parkEntry(l, entry, state)
 		}
-		return state == ledger.NonceUnused
+		return isUsable
 	})
+}
+
+func (f *Forwarder) isForwardable(entry *mempool.Entry, state ledger.NonceState) bool {
+	return state == ledger.NonceUnused || state == ledger.NonceWaiting && !entry.IsOverdue(f.step.Now)
 }
 
 func (f *Forwarder) buildBatch(l *link, entries []*mempool.Entry, stamp uint64) message.Transfers {
@@ -235,6 +250,7 @@ func (f *Forwarder) NoteAck(ack message.Ack) {
 		}
 	}
 	f.stream.noteAck(ack.Stamp)
+	f.delegation.noteAck(f.step.Now, ack)
 }
 
 func (f *Forwarder) applyAck(l *link, entries []*mempool.Entry, ack message.Ack) {
@@ -248,6 +264,8 @@ func (f *Forwarder) applyAck(l *link, entries []*mempool.Entry, ack message.Ack)
 			}
 			entry.Route.Stamp, entry.Route.PromisedHeight = 0, ack.NextHeight
 			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
+		case f.isOutsideWindow(entry.NonceKey()):
+			f.parkEntry(l, entry, ledger.NonceWaiting) // The receiver may have room for the others.
 		case entry.IsOverdue(now):
 			l.overdueAt = now + f.peers.GetBlockInterval()
 			l.Requeue(now, entry)

@@ -38,7 +38,7 @@ func (f *Forwarder) reportOmission(omitted []*mempool.Entry, accused chain.Valid
 
 // noteOmission takes a transfer of the pool that accused is said to have left out.
 func (f *Forwarder) noteOmission(pooled *chain.Transfer, accused chain.ValidatorID) {
-	if f.getNonceState(f.chain.GetTip(), pooled.NonceKey()) != ledger.NonceUnused {
+	if !f.isOmittedFromTip(pooled.NonceKey()) {
 		return
 	}
 	if f.omission.accused = accused; f.omission.entry != nil {
@@ -64,7 +64,7 @@ func (f *Forwarder) TakeOmission() (accused chain.ValidatorID) {
 	}
 	// A block that arrives within two round trips may have been built before its proposer was shown the entry.
 	index := slices.Index(o.witnesses, tip.GetHeader().Proposer)
-	if index < 0 || tip.ArrivedAt < o.shownAt+2*f.peers.GetRoundTrip() || len(tip.Block.Transfers) == chain.MaxBlockTransfers {
+	if index < 0 || tip.ArrivedAt < o.shownAt+2*f.peers.GetRoundTrip() || len(tip.Block.Transfers) == chain.MaxBlockTransfers || !f.isOmittedFromTip(o.entry.NonceKey()) {
 		return 0
 	}
 	o.witnesses = slices.Delete(o.witnesses, index, index+1)

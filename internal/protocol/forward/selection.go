@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/mempool"
 )
@@ -49,9 +48,12 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize int) (sel
 	selection.Flags, box.seal = box.seal.flags, seal{}
 	f.requeuePool(parent)
 	isUsable := func(entry *mempool.Entry) bool {
-		state := f.getNonceState(parent, entry.NonceKey())
-		f.parkEntry(&f.pool, entry, state)
-		return state == ledger.NonceUnused
+		state, isSelected := f.checkUsable(&f.pool, parent, entry)
+		if f.parkEntry(&f.pool, entry, state); isSelected {
+			// The block skips the entry if earlier transfers take the last gaps, and may close one after it.
+			f.pool.scheduleCheck(entry, f.step.Now+f.peers.GetBlockInterval())
+		}
+		return isSelected
 	}
 	entries := f.pool.Take(f.step.Now, chain.MaxBlockTransfers, minOverdueCount, isUsable)
 	spareCount := min(max(targetSize-len(entries), (len(entries)-minOverdueCount)/backlogDivisor), chain.MaxBlockTransfers-len(entries))

@@ -34,8 +34,9 @@ type Entry struct {
 	chain.Transfer
 	// BornAt is when its client first sent it, and AddedAt when this Queue got it.
 	BornAt, AddedAt time.Duration
-	// Route belongs to the Queue's user.
-	Route Route
+	// Route and IsDelegated belong to the Queue's user. IsDelegated says that a peer has taken the entry over.
+	Route       Route
+	IsDelegated bool
 
 	// turn orders the recent entries, so that accounts alternate. It is 0 in an overdue one.
 	turn                 uint64
@@ -51,6 +52,9 @@ type Route struct {
 	SentAt, CheckAt time.Duration
 	ResendCount     int
 	IsProposed      bool
+	// AwaitsNonces says that it was set aside as outside its nonce window, and FollowsPredecessor that
+	// a usable entry with the nonce before its own has been taken.
+	AwaitsNonces, FollowsPredecessor bool
 }
 
 // IsOverdue reports whether the transfer has missed its promised time at now.
@@ -134,6 +138,11 @@ func (q *Queue) Add(now time.Duration, transfer *chain.Transfer, bornAt time.Dur
 
 func (q *Queue) compact() {
 	q.order = slices.DeleteFunc(q.order, func(entry *Entry) bool { return entry.isRemoved })
+	q.rebuildHeaps()
+}
+
+// rebuildHeaps drops the stale heap items. It leaves order as it is, over which All may be iterating.
+func (q *Queue) rebuildHeaps() {
 	q.recent, q.oldest, q.newest = nil, nil, nil
 	for _, entry := range q.order {
 		if entry.isWaiting {
@@ -155,6 +164,9 @@ func (q *Queue) pushEntry(entry *Entry) {
 func (q *Queue) Requeue(now time.Duration, entry *Entry) {
 	if !entry.IsTaken() {
 		return
+	}
+	if max(len(q.oldest), len(q.newest)) > 2*q.count {
+		q.rebuildHeaps()
 	}
 	if entry.isWaiting, entry.Route.Stamp, entry.Route.PromisedHeight = true, 0, 0; entry.IsOverdue(now) {
 		entry.turn = 0

@@ -16,6 +16,8 @@ const (
 	TransfersPerMessage = 512
 )
 
+const delegatedFlag = 1 << 1
+
 // Transfers is a batch on its way to the proposer.
 type Transfers struct {
 	// Stamp, unless it is 0, asks for an Ack.
@@ -24,14 +26,20 @@ type Transfers struct {
 	OmittedBy chain.ValidatorID
 	// IsFirstHop says that the sender has them from its own clients.
 	IsFirstHop bool
-	Transfers  []chain.Transfer
+	// IsDelegated says that the sender is leaving, and asks the receiver to hold them until they are decided.
+	// It shares a byte with IsFirstHop, so a release without delegation takes the batch as a first hop.
+	IsDelegated bool
+	Transfers   []chain.Transfer
 	// Ages holds the time since each transfer's client first sent it. The encoding saturates at 65 s.
 	Ages []time.Duration
 }
 
 // AppendEncoded appends the packet's body.
 func (t *Transfers) AppendEncoded(buffer []byte, _ int) []byte {
-	buffer = chain.AppendTransfers(appendBool(appendUint64s(buffer, t.Stamp, uint64(t.OmittedBy)), t.IsFirstHop), t.Transfers)
+	if buffer = appendBool(appendUint64s(buffer, t.Stamp, uint64(t.OmittedBy)), t.IsFirstHop); t.IsDelegated {
+		buffer[len(buffer)-1] |= delegatedFlag
+	}
+	buffer = chain.AppendTransfers(buffer, t.Transfers)
 	for _, age := range t.Ages {
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(min(age.Milliseconds(), math.MaxUint16)))
 	}
@@ -40,7 +48,9 @@ func (t *Transfers) AppendEncoded(buffer []byte, _ int) []byte {
 
 // ReadTransfers reads what Transfers.AppendEncoded wrote.
 func ReadTransfers(reader *wire.Reader) Transfers {
-	t := Transfers{Stamp: reader.ReadUint64(), OmittedBy: chain.ValidatorID(reader.ReadUint64()), IsFirstHop: reader.ReadUint8() != 0}
+	t := Transfers{Stamp: reader.ReadUint64(), OmittedBy: chain.ValidatorID(reader.ReadUint64())}
+	flags := reader.ReadUint8()
+	t.IsFirstHop, t.IsDelegated = flags&^delegatedFlag != 0, flags&delegatedFlag != 0
 	t.Transfers = chain.ReadTransfers(reader)
 	if len(t.Transfers) > TransfersPerMessage {
 		reader.Fail("%d transfers exceed the limit of %d", len(t.Transfers), TransfersPerMessage)

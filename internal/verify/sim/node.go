@@ -177,10 +177,16 @@ func (n *node) supervise() {
 	})
 }
 
-func (n *node) restartWithNewKey() {
+func (n *node) restartWithNewKey() { n.rebuildEngine(n.replaceKey) }
+
+// rebuildEngine replaces the engine within the process, which keeps its pending transfers.
+func (n *node) rebuildEngine(changeDisk func()) {
+	pending := n.engine.ListPending(n.readClock())
 	n.crash()
-	n.replaceKey()
-	n.start()
+	changeDisk()
+	if n.start(); n.engine != nil {
+		n.engine.AdoptPending(pending)
+	}
 }
 
 func (n *node) exit() {
@@ -198,9 +204,7 @@ func (n *node) syncFromPeer() {
 		return
 	}
 	if snapshot := peer.disk.snapshot; snapshot != nil && snapshot.Height > height+c.genesis.Parameters.Depth {
-		n.crash()
-		n.disk.storeSnapshot(snapshot)
-		n.start()
+		n.rebuildEngine(func() { n.disk.storeSnapshot(snapshot) })
 		return
 	}
 	if err := n.engine.ImportAccepted(n.readClock(), c.checker.accepted[height:min(peerHeight, height+importBatchSize)]); err != nil {

@@ -1,0 +1,128 @@
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/mempool"
+	"rowena.example/snownet/internal/protocol/message"
+)
+
+// A pending transfer outlives its engine. The next engine of the process adopts it, and a node that leaves
+// delegates those that wait for earlier nonces to its peers, which hold them as their own clients' transfers.
+
+// delegationRoundTrips allows for the handshakes of a new stream, and for its congestion window to grow.
+const delegationRoundTrips = 6
+
+// PendingTransfer is a client's transfer without an answer. Age is the time since the client first sent it.
+type PendingTransfer struct {
+	chain.Transfer
+	Age time.Duration
+}
+
+// ListPending returns the transfers that clients wait for at now.
+func (f *Forwarder) ListPending(now time.Duration) (transfers []PendingTransfer) {
+	for entry := range f.pending.All() {
+		transfers = append(transfers, PendingTransfer{entry.Transfer, now - entry.BornAt})
+	}
+	return transfers
+}
+
+// AdoptPending makes a verified transfer pending that was admitted earlier, unless its nonce is settled.
+func (f *Forwarder) AdoptPending(transfer *chain.Transfer, age time.Duration) {
+	switch {
+	case f.isSettled(transfer.NonceKey()) || f.pending.Contains(transfer.Payment):
+	case f.pending.Len() < 2*mempool.MaxPending:
+		f.pending.Add(f.step.Now, transfer, f.step.Now-age)
+	default:
+		f.step.Counters.DroppedTransfers++
+	}
+}
+
+// delegation is the state of a node that drains or shuts down.
+type delegation struct {
+	// The node exits with undelegated transfers once no peer has taken any for timeout after progressAt. A node that stays has no timeout.
+	timeout, progressAt time.Duration
+	// entries were sent in the packet stamp. The next packet follows at nextSendAt.
+	entries    []*mempool.Entry
+	stamp      uint64
+	nextSendAt time.Duration
+}
+
+// BeginDelegation starts to pass the transfers that wait for earlier nonces to peers, and to refuse those of
+// peers. HasFinished waits for that until no peer has taken any for timeout.
+func (f *Forwarder) BeginDelegation(timeout time.Duration) {
+	f.delegation.timeout, f.delegation.progressAt = timeout, f.step.Now
+}
+
+// HasFinished reports whether every pending transfer has its answer, or waits for earlier nonces at a peer if one has room.
+func (f *Forwarder) HasFinished() bool {
+	hasTimedOut := f.step.Now-f.delegation.progressAt >= f.delegation.timeout
+	for entry := range f.pending.All() {
+		if !f.isOutsideWindow(entry.NonceKey()) || !entry.IsDelegated && !hasTimedOut {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *Forwarder) isOutsideWindow(key chain.NonceKey) bool {
+	return f.getNonceState(f.chain.GetTip(), key) == ledger.NonceWaiting
+}
+
+// delegateWaiting sends one batch at a time, each to a random live peer.
+func (f *Forwarder) delegateWaiting() {
+	d := &f.delegation
+	if d.timeout == 0 || f.pending.Len() == 0 || !f.step.AwaitDeadline(d.nextSendAt) {
+		return
+	}
+	d.entries, d.stamp, d.nextSendAt = nil, 0, f.step.Now+collectorInterval
+	f.step.WakeAt(d.nextSendAt)
+	slots := f.peers.DrawStratified(1)
+	if len(slots) == 0 || f.peers.IsSelf(slots[0]) {
+		return
+	}
+	for entry := range f.pending.All() {
+		if !entry.IsDelegated && f.isOutsideWindow(entry.NonceKey()) {
+			d.entries = append(d.entries, entry)
+		}
+	}
+	if len(d.entries) == 0 {
+		return
+	}
+	// The order is random, so that an account for which no peer has room does not block the others.
+	f.step.Random.Shuffle(len(d.entries), func(i, j int) { d.entries[i], d.entries[j] = d.entries[j], d.entries[i] })
+	d.entries, d.stamp = d.entries[:min(len(d.entries), message.TransfersPerMessage)], f.step.NewStamp()
+	batch := f.buildBatch(&f.pending, d.entries, d.stamp)
+	batch.IsDelegated, d.nextSendAt = true, f.step.Now+delegationRoundTrips*f.peers.GetAnswerTimeout()
+	f.step.SendLargePacket(f.peers.GetID(slots[0]), message.KindTransfers, batch.AppendEncoded)
+}
+
+func (d *delegation) noteAck(now time.Duration, ack message.Ack) {
+	if d.stamp == 0 || ack.Stamp != d.stamp {
+		return
+	}
+	for i, entry := range d.entries {
+		if _, isRefused := slices.BinarySearch(ack.Refused, uint16(i)); !isRefused {
+			entry.IsDelegated, d.progressAt = true, now
+		}
+	}
+	d.entries, d.stamp, d.nextSendAt = nil, 0, now+collectorInterval
+}
+
+// admitDelegated reports whether the node takes over a leaving peer's transfer, which becomes pending once it is verified.
+func (f *Forwarder) admitDelegated(transfer *chain.Transfer, age time.Duration) bool {
+	key, box := transfer.NonceKey(), &f.inbox
+	switch {
+	case f.delegation.timeout != 0:
+		return false
+	case f.isSettled(key) || f.pending.Contains(transfer.Payment):
+		return true
+	case len(box.overdue) >= maxInboxSize || f.checkRoom(key, f.getNonceState(f.chain.GetTip(), key), false) != nil:
+		return false
+	}
+	box.overdue = append(box.overdue, arrival{Transfer: *transfer, bornAt: f.step.Now - age, isDelegated: true})
+	return true
+}

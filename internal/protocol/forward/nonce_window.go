@@ -1,0 +1,49 @@
+package forward
+
+import (
+	"math"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/mempool"
+)
+
+// A transfer outside its nonce window enters the pool only while that holds fewer than maxPooledForWaiting.
+const maxPooledForWaiting = mempool.MaxPooled / 4
+
+// checkUsable reports whether a child of parent can hold entry, which l has just taken, after the entries that l took
+// before it. If so, the entry with the next nonce opens no gap either, and is taken too.
+func (f *Forwarder) checkUsable(l *link, parent *consensus.Node, entry *mempool.Entry) (state ledger.NonceState, isUsable bool) {
+	state = f.getNonceState(parent, entry.NonceKey())
+	isUsable = state == ledger.NonceUnused || state == ledger.NonceWaiting && entry.Route.FollowsPredecessor
+	entry.Route.AwaitsNonces = false
+	// Only the first of the rivals for a nonce releases the successors, or a block would get them twice.
+	if !isUsable || entry.Nonce == math.MaxUint64 || l.Find(entry.NonceKey())[0] != entry {
+		return state, isUsable
+	}
+	for _, successor := range l.Find(chain.NonceKey{Account: entry.From, Nonce: entry.Nonce + 1}) {
+		if successor.Route.FollowsPredecessor = true; successor.Route.AwaitsNonces {
+			l.Requeue(f.step.Now, successor)
+		}
+	}
+	return state, true
+}
+
+// isOmittedFromTip reports whether key was usable at every position of the tip's block, and still is. A nonce that
+// is usable after a block may have been outside its window when the proposer tried it.
+func (f *Forwarder) isOmittedFromTip(key chain.NonceKey) bool {
+	tip := f.chain.GetTip()
+	if isUnused := f.getNonceState(tip, key) == ledger.NonceUnused; !isUnused || tip.Block == nil {
+		return isUnused
+	}
+	accountTransferCount, usesAdjacentNonce := 0, false
+	for i := range tip.Block.Transfers {
+		if transfer := &tip.Block.Transfers[i]; transfer.From == key.Account {
+			accountTransferCount++
+			usesAdjacentNonce = usesAdjacentNonce || transfer.Nonce+1 == key.Nonce || transfer.Nonce == key.Nonce+1
+		}
+	}
+	// Each transfer of the block has closed at most one gap.
+	return f.chain.GetState().HasGapMargin(tip.Result, key.Account, accountTransferCount, len(tip.Block.Transfers)) || !usesAdjacentNonce && !f.opensGap(key)
+}
