@@ -53,7 +53,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	d := &driver{session: s, runner: runner, published: new(publishedHead)}
 	d.publisher = &publisher{
 		queue: runner.queues.publications, history: n.storage.History, archives: n.archives,
-		published: d.published, health: n.health, server: n.server, metrics: n.metrics,
+		published: d.published, health: n.health, server: n.server, metrics: n.metrics, noteEvictions: s.network.NoteEvictions,
 	}
 	return d, nil
 }

@@ -26,6 +26,8 @@ const (
 const (
 	// slowWriteTimeout is how long one disk write may take before the node reports itself not ready.
 	slowWriteTimeout = 2 * time.Second
+	// maxPublicationDelay is the same for the time that an executed block waits for the history.
+	maxPublicationDelay = time.Second
 	// maxDamageWarnings bounds the damage reports in the status. The oldest is dropped.
 	maxDamageWarnings = 4
 )
@@ -55,6 +57,8 @@ type healthMonitor struct {
 
 	// logWrite and historyWrite belong to the log writer and to the publisher.
 	logWrite, historyWrite requiredWrite
+	// unpublishedSince is when the oldest block that the publisher is appending was executed, or nil.
+	unpublishedSince atomic.Pointer[time.Time]
 	// syncError is the failure of the last sync step, or nil.
 	syncError      atomic.Pointer[error]
 	lastSuspension atomic.Pointer[suspension]
@@ -170,6 +174,9 @@ func (h *healthMonitor) describeDiskFault() string {
 	}
 	if duration := max(h.logWrite.getDuration(), h.historyWrite.getDuration()); duration > slowWriteTimeout {
 		return fmt.Sprintf("a write to %s has not finished after %s", h.dataDirectory, duration.Truncate(time.Second))
+	}
+	if since := h.unpublishedSince.Load(); since != nil && time.Since(*since) > maxPublicationDelay {
+		return fmt.Sprintf("slow writes to %s delay answers by more than %s", h.dataDirectory, maxPublicationDelay)
 	}
 	return ""
 }

@@ -210,7 +210,10 @@ func (n *Node) runValidator(ctx context.Context) error {
 	for err == nil {
 		if err = n.runSession(ctx); errors.Is(err, errReplaceKey) {
 			n.health.reportOldDisk(n.storage.GetIdentity(), errReplaceKey.Error())
-			_, err = n.storage.ReplaceIdentity()
+			err = n.health.logWrite.run(ctx, func() error {
+				_, err := n.storage.ReplaceIdentity()
+				return err
+			})
 		}
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
@@ -22,21 +23,23 @@ type publication struct {
 	decided  []engine.Decision
 	head     chainHead
 	members  *roster.Roster
+	queuedAt time.Time
 }
 
 func newPublication(output *engine.Output, state *execution.State) publication {
-	return publication{slices.Clone(output.Executed), slices.Clone(output.Decided), newChainHead(state), state.Roster}
+	return publication{slices.Clone(output.Executed), slices.Clone(output.Decided), newChainHead(state), state.Roster, time.Now()}
 }
 
 // publisher makes decisions visible to clients.
 type publisher struct {
-	queue     *workQueue[publication]
-	history   *store.History
-	archives  *statesync.ArchiveRegistry
-	published *publishedHead
-	health    *healthMonitor
-	server    *api.Server
-	metrics   *metricSet
+	queue         *workQueue[publication]
+	history       *store.History
+	archives      *statesync.ArchiveRegistry
+	published     *publishedHead
+	health        *healthMonitor
+	server        *api.Server
+	metrics       *metricSet
+	noteEvictions func([]chain.RosterChange)
 }
 
 // run appends executed blocks to the history, and only then tells clients of them. So
@@ -47,10 +50,20 @@ func (p *publisher) run(ctx context.Context) error {
 		if publications == nil {
 			return nil
 		}
+		var blocks []chain.ExecutedBlock
 		for _, next := range publications {
-			if err := p.appendHistory(ctx, next.executed); err != nil {
-				return err
-			}
+			blocks = append(blocks, next.executed...)
+		}
+		for _, block := range blocks {
+			p.noteEvictions(block.Changes)
+		}
+		p.health.unpublishedSince.Store(&publications[0].queuedAt)
+		err := p.appendHistory(ctx, blocks)
+		p.health.unpublishedSince.Store(nil)
+		if err != nil {
+			return err
+		}
+		for _, next := range publications {
 			p.archives.ApplyBlocks(next.executed, next.members)
 			p.health.reportHead(next.head)
 			p.published.advance(next.head)
@@ -66,8 +79,12 @@ func (p *publisher) run(ctx context.Context) error {
 }
 
 func (p *publisher) appendHistory(ctx context.Context, blocks []chain.ExecutedBlock) error {
-	for _, block := range blocks {
-		err := p.health.historyWrite.run(ctx, func() error { return p.history.Append(block) })
+	for count := 0; len(blocks) > 0; blocks = blocks[count:] {
+		block := blocks[0]
+		err := p.health.historyWrite.run(ctx, func() (err error) {
+			count, err = p.history.AppendPrefix(blocks)
+			return err
+		})
 		if errors.Is(err, store.ErrOutcomesDiffer) {
 			p.health.reportFork(fmt.Errorf("block %d: %w", block.Height, err))
 			continue

@@ -15,6 +15,8 @@ const (
 	// Beyond maxAbsentPeers, the one that has been absent longest is forgotten.
 	maxAbsentPeers = 32
 	absenceExpiry  = 14 * 24 * time.Hour
+	// maxAgeError covers the time in transit, which a gossiped age omits.
+	maxAgeError = 10 * time.Second
 	// absentRecordsPerReply fit in the first packet of a reply.
 	absentRecordsPerReply = 4
 	// absentProbeFactor is about how many nodes of a large network contact one absent peer in a round.
@@ -41,7 +43,7 @@ func (n *Network) NoteEvictions(changes []chain.RosterChange) {
 // hasEnded reports whether the absence has expired, or the peer was heard from during it. A heardAt
 // that is older than gossipExpiry may be only the initial value of a new entry.
 func (a absence) hasEnded(now time.Duration) bool {
-	return now-a.since >= absenceExpiry || a.heardAt > a.since && now-a.heardAt < gossipExpiry
+	return now-a.since >= absenceExpiry || a.heardAt > a.since+maxAgeError && now-a.heardAt < gossipExpiry
 }
 
 // addAbsence does nothing for a peer that has no record, or is absent already.
