@@ -62,7 +62,9 @@ func (n *Network) classifyReleaseChange(ctx context.Context, nodes []NodeStatus,
 		if hasQuorum {
 			history = history.establishRelease(common)
 		}
-		current.EstablishedReleases = history
+		if current.EstablishedReleases = history; len(filterByRelease(allNodes, current.RejectedRelease)) == 0 {
+			current.RejectedRelease = ""
+		}
 		return nil
 	})
 	targetID, _ := findRelease(target)

@@ -62,6 +62,8 @@ type rollout struct {
 	isRollback bool
 	// hasEvidence is set once nodes on Release have been seen to accept new blocks.
 	hasEvidence bool
+	// movedAtHeights has the accepted height at which the rollout chose each node that had another release.
+	movedAtHeights map[string]uint64
 }
 
 // Restart restarts the selected nodes in batches, and returns those that it restarted. Each batch
@@ -91,17 +93,20 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 		return nil, err
 	}
 	r := &rollout{
-		RestartOptions: options, network: n, isSelected: buildSet(inventory.ListNames(selected)), isDone: map[string]bool{},
+		RestartOptions: options, network: n, isSelected: buildSet(inventory.ListNames(selected)), isDone: map[string]bool{}, movedAtHeights: map[string]uint64{},
 		includesJoiners: options.Release != "" && options.Selector.isNetworkWide(),
 	}
 	if r.isRollback, err = n.classifyReleaseChange(ctx, selected, options.Release); err != nil {
+		return nil, err
+	}
+	if err := r.checkEarlierRejection(); err != nil {
 		return nil, err
 	}
 	if err := r.announceSettings(ctx); err != nil {
 		return nil, err
 	}
 	if restarted, err = r.restartBatches(ctx); err != nil {
-		return restarted, err
+		return restarted, r.recordRejection(ctx, err)
 	}
 	return restarted, r.checkCompletion(ctx)
 }
@@ -168,6 +173,11 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 			batch, err := r.chooseBatch(current)
 			if unproven = r.listUnprovenNodes(current, batch); len(unproven) > 0 {
 				return nil, err
+			}
+			for _, status := range current.Filter(func(status NodeStatus) bool {
+				return status.Release != r.Release && slices.Contains(batch, status.Name)
+			}) {
+				r.movedAtHeights[status.Name], _ = current.GetHead()
 			}
 			return batch, err
 		})

@@ -112,7 +112,7 @@ func (r *rollout) waitWhileAgreeing(ctx context.Context, goal string, names []st
 }
 
 // checkAgreement is checkDivergence. Unless the rollout is a rollback, it also fails if its release
-// disagrees with another, or has outvoted nodes that it would go on to move.
+// disagrees with another, proposes blocks that another rejects, or has outvoted nodes that it would go on to move.
 func (r *rollout) checkAgreement(current inventory.Inventory) error {
 	if err := r.checkDivergence(current.Nodes); err != nil || r.Release == "" || r.isRollback {
 		return err
@@ -120,6 +120,9 @@ func (r *rollout) checkAgreement(current inventory.Inventory) error {
 	upgraded := filterByRelease(current.Nodes, r.Release)
 	if current.IsHaltedByDisagreement() || slices.ContainsFunc(upgraded, hasDisagreement) {
 		return newDisagreementError(current, r.Release)
+	}
+	if err := r.checkProposals(current); err != nil {
+		return err
 	}
 	outvoted := current.Filter(func(status NodeStatus) bool {
 		return r.includesJoiners && status.Health == client.HealthDiverged && status.Release != r.Release && r.isPending(status)

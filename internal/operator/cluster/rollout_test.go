@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/protocol/peers"
 )
 
 // startHaltingNetwork returns four mocks whose chain halts while only some of them run the release "candidate".
@@ -80,4 +83,25 @@ func TestRolloutLeavesTheNodesThatItsReleaseHasOutvoted(t *testing.T) {
 	current.Nodes[0].SetDetail(&client.Status{Health: client.HealthDiverged})
 	_, err = (&rollout{RestartOptions: RestartOptions{Release: "candidate"}, includesJoiners: true}).chooseBatch(current)
 	require.ErrorIs(t, err, ErrDiverged)
+}
+
+func TestRolloutStopsForACanaryThatProposedAnInvalidBlock(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 4})
+	addMockRelease(t, network, "candidate")
+	moveNodes := func(selector Selector, release string) error {
+		_, err := network.Restart(t.Context(), RestartOptions{Selector: selector, Release: release})
+		return err
+	}
+	path := filepath.Join(getStatuses(t, network)[0].DataDirectory, hosttest.DemotionsFileName)
+	demotions := []client.Demotion{{Name: "n1", Fault: string(peers.Invalid), Height: 7}}
+	require.NoError(t, errors.Join(moveNodes(selectNames("n1"), "candidate"), statefile.WriteJSON(path, demotions)))
+	for range 2 { // The demotion has expired by the second attempt.
+		requireErrorText(t, moveNodes(Selector{All: true}, "candidate"), "reject what its release proposes")
+		requireNames(t, findNames(t, network, runsCandidate), os.RemoveAll(path), "n1")
+	}
+
+	// A demotion from a node's previous release stops no rollout.
+	require.NoError(t, errors.Join(statefile.WriteJSON(path, demotions), moveNodes(selectNames("n1"), host.DefaultRelease)))
+	require.NoError(t, moveNodes(Selector{All: true}, "candidate"))
 }

@@ -70,6 +70,8 @@ type state struct {
 	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
 	// EstablishedReleases lists the releases that a quorum has run, oldest first, without those that were rolled back.
 	EstablishedReleases releaseHistory `json:"established_releases,omitempty"`
+	// RejectedRelease has proposed an invalid block. It is cleared once no node runs it.
+	RejectedRelease string `json:"rejected_release,omitempty"`
 	// Hosts is empty for a one-machine network.
 	Hosts []inventory.HostRecord `json:"hosts,omitempty"`
 	// Nodes is in order of creation.

@@ -34,6 +34,8 @@ const (
 	NoBackfillFileName = "no-backfill"
 	// StartingFileName, in a mock's data directory, makes it answer like a node that has not opened that directory yet.
 	StartingFileName = "starting"
+	// DemotionsFileName, in a mock's data directory, holds the demotions that it reports.
+	DemotionsFileName = "demotions.json"
 	// HaltFileName, beside the mocks' directories, holds a Halt.
 	HaltFileName = "halt.json"
 
@@ -140,7 +142,7 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 		Member: true, Voting: true, Archive: control.Archive, HistoryFromHeight: prunedHistoryHeight,
 		AcceptedHeight: uint64(time.Now().UnixMilli()), RosterSize: countFiles(filepath.Base(config.LogFile)) - countFiles(nodeconfig.DrainedFileName),
 		Rules:    &client.RuleStatus{InForce: 2, Highest: 3},
-		Counters: map[string]uint64{"partition_side": control.PartitionSide},
+		Counters: map[string]uint64{"partition_side": control.PartitionSide, "proposed_blocks": 1},
 	}
 	if statefile.Exists(filepath.Join(config.DataDirectory, StartingFileName)) {
 		return client.Status{PID: status.PID, GenesisHash: status.GenesisHash, Name: status.Name, Health: client.HealthCatchingUp, Archive: status.Archive, HistoryFromHeight: 1}
@@ -148,6 +150,7 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 	if control.Archive && !statefile.Exists(filepath.Join(config.DataDirectory, NoBackfillFileName)) {
 		status.HistoryFromHeight = 1
 	}
+	status.Demotions, _ = statefile.ReadJSON[[]client.Demotion](filepath.Join(config.DataDirectory, DemotionsFileName))
 	nodesDirectory := filepath.Join(filepath.Dir(config.ControlFile), "..")
 	if halt, err := statefile.ReadJSON[Halt](filepath.Join(nodesDirectory, HaltFileName)); err == nil && hasSeveralReleases(nodesDirectory) {
 		if status.AcceptedHeight = halt.Height; halt.IsReported {
