@@ -74,6 +74,22 @@ func (r *Roster) ApplyUnder(rules chain.RuleVersion, height uint64, changes []ch
 	return next.buildIndex(), applied
 }
 
+// CountAllowedRequests returns how many limited joins and leaves the block at height may apply.
+func (r *Roster) CountAllowedRequests(height uint64) int {
+	count := max(1, r.GetSize(height)/requestDivisor)
+	for _, changeHeight := range r.requested {
+		if changeHeight+r.depth > height {
+			count--
+		}
+	}
+	return count
+}
+
+// IsLimitedRequest reports whether Apply counts change against the limit on joins and leaves.
+func (r *Roster) IsLimitedRequest(height uint64, change chain.RosterChange) bool {
+	return change.Kind == chain.Join && r.findFormerSlot(height, change.Validator.Name) < 0 || change.Kind == chain.Leave && r.isStaying(change.Validator.ID)
+}
+
 // findFormerSlot returns a slot that name has departed from, or -1 if it has none or is a member at
 // height or later.
 func (r *Roster) findFormerSlot(height uint64, name string) int {

@@ -169,6 +169,7 @@ func (e *Engine) applyChanges() {
 	if len(changes.Committed) > 0 {
 		e.adoptRoster()
 		e.gates.NoteProgress()
+		e.membership.NoteCommitted(changes.Committed)
 	}
 	e.forwarder.NoteChanges(&changes)
 	e.proposer.NoteChanges(&changes)

@@ -92,8 +92,12 @@ func (m *Membership) selectSafeChanges(parent *consensus.Node, requests []chain.
 // tryChanges returns the changes that take effect in a child of parent, and whether they keep the quorum.
 func (m *Membership) tryChanges(parent *consensus.Node, requests, evictions []chain.RosterChange) (effective []chain.RosterChange, isSafe bool) {
 	// Evictions follow the joins, so that one block can replace a silent member of a roster of three.
-	next, effective := m.chain.GetRoster(parent).Apply(parent.Height+1, slices.Concat(requests, evictions))
-	return effective, len(effective) == 0 || m.keepsLiveQuorum(next, parent.Height+1)
+	members, height := m.chain.GetRoster(parent), parent.Height+1
+	next, effective := members.Apply(height, slices.Concat(requests, evictions))
+	if allowed := m.limitRequests(members, height, effective); len(allowed) < len(effective) {
+		next, effective = members.Apply(height, allowed)
+	}
+	return effective, len(effective) == 0 || m.keepsLiveQuorum(next, height)
 }
 
 // keepsLiveQuorum reports whether, in next, the members that are confirmed to run are a quorum even if
