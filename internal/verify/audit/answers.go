@@ -13,6 +13,9 @@ import (
 	"rowena.example/snownet/internal/verify/finding"
 )
 
+// progressRowCount is the number of rows between two calls of answerLog.reportProgress.
+const progressRowCount = 1024
+
 // errEndOfAnswers stops a scan at the rows that were appended after the file was first read.
 var errEndOfAnswers = errors.New("end of the rows first read")
 
@@ -28,6 +31,9 @@ type answerLog struct {
 	path   string
 	probes *spool[results.Row]
 
+	reportProgress func(format string, arguments ...any)
+	scanCount      int
+
 	rowCount     uint64
 	lowestHeight uint64 // 0 if no row has a height
 	hasTimes     bool
@@ -42,8 +48,8 @@ type answerLog struct {
 // readAnswerLog summarizes the results file at path, which may be "". After an error the log holds
 // the probes and the rows before the error. A file in which every ID has another genesis hash is an
 // error, and contributes no rows.
-func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Row]) (*answerLog, error) {
-	log := &answerLog{path: path, probes: probes, contestedNonces: map[chain.NonceKey]bool{}, overdrawnAccounts: map[uint32]bool{}}
+func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Row], reportProgress func(string, ...any)) (*answerLog, error) {
+	log := &answerLog{path: path, probes: probes, reportProgress: reportProgress, contestedNonces: map[chain.NonceKey]bool{}, overdrawnAccounts: map[uint32]bool{}}
 	if path == "" {
 		return log, nil
 	}
@@ -53,7 +59,9 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 	pendingPayments := map[chain.NonceKey]chain.Payment{}
 	isOtherNetwork := true
 	err := results.ScanFile(path, func(row results.Row) error {
-		log.rowCount++
+		if log.rowCount++; log.rowCount%progressRowCount == 0 {
+			reportProgress("read %d rows of the results file", log.rowCount)
+		}
 		if isOtherNetwork {
 			_, isSameNetwork, err := chain.ParseID(row.ID, genesisHash)
 			isOtherNetwork = err == nil && !isSameNetwork
@@ -89,9 +97,13 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 // scanAnswers visits the summarized rows of the file, and then the probes.
 func (l *answerLog) scanAnswers(visit func(answer)) error {
 	if remaining := l.rowCount; remaining > 0 {
+		l.scanCount++
 		err := results.ScanFile(l.path, func(row results.Row) error {
 			visit(answer{Row: row})
-			if remaining--; remaining == 0 {
+			if remaining--; (l.rowCount-remaining)%progressRowCount == 0 {
+				l.reportProgress("checked %d of %d rows of the results file, in pass %d", l.rowCount-remaining, l.rowCount, l.scanCount)
+			}
+			if remaining == 0 {
 				return errEndOfAnswers
 			}
 			return nil

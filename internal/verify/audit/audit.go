@@ -131,7 +131,7 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 
 func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 	defer a.releaseResources()
-	log, logError := readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes)
+	log, logError := readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes, a.reportThrottledProgress)
 	if err := errors.Join(a.findUnmanagedNodes(ctx), a.pollAllNodes(ctx)); err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 		if err := errors.Join(a.followNetwork(ctx), a.findUnmanagedNodes(ctx)); err != nil {
 			return nil, err
 		}
-		log, logError = readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes)
+		log, logError = readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes, a.reportThrottledProgress)
 	}
 	if logError != nil {
 		a.findings.recordMissingEvidence(checkResultsFile, finding.Location{}, "%v", logError)

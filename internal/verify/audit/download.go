@@ -167,8 +167,13 @@ func (a *auditor) setRequiredHeight(lowestAnswerHeight uint64) {
 }
 
 func (a *auditor) reportPeriodicProgress() {
+	a.reportThrottledProgress("checked up to height %d, %d transfers", a.reference.height, a.reference.transferCount)
+}
+
+// reportThrottledProgress reports at most one line in each progressInterval.
+func (a *auditor) reportThrottledProgress(format string, arguments ...any) {
 	if time.Since(a.lastProgressTime) >= progressInterval {
 		a.lastProgressTime = time.Now()
-		a.findings.reportProgress("checked up to height %d, %d transfers", a.reference.height, a.reference.transferCount)
+		a.findings.reportProgress(format, arguments...)
 	}
 }
