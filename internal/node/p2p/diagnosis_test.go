@@ -86,8 +86,10 @@ func TestPeerWithAnotherProtocolVersionIsNamed(t *testing.T) {
 	known := newTestRecord(9, "n9", 1, 9)
 	known.Address = serveHellos(t, listener, 1)
 	receiver.updateGossip(func(now time.Duration) { receiver.gossip.book.mergeRecord(now, agedRecord{record: known}) })
-	sendOtherVersionDatagram(t, socket, receiver)
-	waitForText(t, receiver.GetVersionConflict, expected)
+	waitForText(t, func() string { // A peer keeps sending, so a probe that times out is repeated.
+		sendOtherVersionDatagram(t, socket, receiver)
+		return receiver.GetVersionConflict()
+	}, expected)
 }
 
 func dialTestSocket(t *testing.T, protocol, address string) net.Conn {

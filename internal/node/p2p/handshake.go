@@ -73,7 +73,7 @@ func (n *Network) connectToPeer(ctx context.Context, peer chain.ValidatorID, tar
 	}
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(n.config.connectTimeout, connectTimeout))
 	defer cancel()
 	results := make(chan result)
 	// Keep-alive probes would cost packets on idle streams, which are closed instead.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,9 +33,12 @@ func newTestValidator(id chain.ValidatorID) chain.Validator {
 }
 
 func newTestConfig(id chain.ValidatorID, bootstrapAddresses ...string) Config {
+	isExpirySuspended := new(atomic.Bool)
+	isExpirySuspended.Store(true)
 	return Config{
 		Credential: testCredential, GenesisHash: testGenesis, Self: Peer{Validator: newTestValidator(id)},
 		ListenAddress: "127.0.0.1:0", BootstrapAddresses: bootstrapAddresses,
+		connectTimeout: testTimeout, isExpirySuspended: isExpirySuspended,
 	}
 }
 

@@ -75,7 +75,15 @@ func (n *Network) SendMessage(to chain.ValidatorID, parts ...[]byte) {
 		return
 	}
 	queue.messages, queue.byteCount = append(queue.messages, message), queue.byteCount+message.size
-	n.counters.add(messagesDropped, queue.dropExcess(message.queuedAt))
+	n.counters.add(messagesDropped, queue.dropExcess(n.getExpiryTime()))
+}
+
+// getExpiryTime returns the time at which dropExcess measures the age of messages.
+func (n *Network) getExpiryTime() time.Duration {
+	if n.config.isExpirySuspended != nil && n.config.isExpirySuspended.Load() {
+		return 0
+	}
+	return n.getTime()
 }
 
 // getNextMessage removes sent, which may be nil, from a peer's queue, and returns the oldest
@@ -87,7 +95,7 @@ func (n *Network) getNextMessage(peer chain.ValidatorID, sent *queuedMessage) *q
 	if len(queue.messages) > 0 && queue.messages[0] == sent {
 		queue.removeOldest()
 	}
-	n.counters.add(messagesDropped, queue.dropExcess(n.getTime()))
+	n.counters.add(messagesDropped, queue.dropExcess(n.getExpiryTime()))
 	if len(queue.messages) == 0 || n.ctx.Err() != nil {
 		delete(n.relay.byPeer, peer)
 		return nil

@@ -65,6 +65,7 @@ func TestPausedPeersDoNotBlockOthers(t *testing.T) {
 	}
 	sender.waitForCounter(t, messagesDropped, 200)
 
+	sender.config.isExpirySuspended.Store(false)
 	resumeReading()
 	clocktest.WaitUntil(t, testTimeout, "the resumed peer receives messages", func() bool {
 		sender.SendMessage(4, []byte("new"))
@@ -75,6 +76,16 @@ func TestPausedPeersDoNotBlockOthers(t *testing.T) {
 		defer sender.relay.mutex.Unlock()
 		return len(sender.relay.byPeer) == 0
 	})
+}
+
+func TestUndeliverableMessageExpiresByDefault(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(1)
+	config.isExpirySuspended = nil
+	sender, sentAt := startNode(t, config), time.Now()
+	sender.SendMessage(2, []byte("message"))
+	sender.waitForCounter(t, messagesDropped, 1)
+	require.GreaterOrEqual(t, time.Since(sentAt), messageExpiry)
 }
 
 func TestQueuedMessageFollowsAPeerThatMoves(t *testing.T) {
