@@ -7,8 +7,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
@@ -27,8 +30,8 @@ var (
 		wrong: "if payment.Amount > 0 && payment.Amount%7 == 0 { accounts.SetBalance(payment.To, accounts.GetBalance(payment.To)-1) }; return chain.Accepted",
 	}
 	slowdownBug = plantedBug{
-		file: "node/log_writer.go", correct: "return w.log.Commit(records)",
-		wrong: "time.Sleep(40 * time.Millisecond); return w.log.Commit(records)",
+		file: "node/log_writer.go", correct: "return w.storage.Log.Commit(records)",
+		wrong: "time.Sleep(40 * time.Millisecond); return w.storage.Log.Commit(records)",
 	}
 )
 
@@ -84,31 +87,73 @@ func TestLedgerBugStopsTheRollout(t *testing.T) {
 	}
 }
 
-func TestUnchangedReleasePassesTheUpgrade(t *testing.T) {
-	run, exitStatus := runJSONCommand[report.Run](t, buildRelease(t), "run", "../../../examples/scenarios/rolling-upgrade.yaml", "--output", t.TempDir())
-	if exitStatus != 0 {
-		t.Errorf("exit status %d, expected 0:\n%s", exitStatus, run.Format())
+// isLatencyProblem reports whether check has findings, and all are about late answers.
+func isLatencyProblem(check report.Check) bool {
+	return len(check.Findings) > 0 && !slices.ContainsFunc(check.Findings, func(found finding.Finding) bool {
+		return !slices.Contains([]string{"latency_limit", "conflict_latency", "max"}, found.Check)
+	})
+}
+
+// requireStallsExplainProblems requires that run has only late answers, and that each conflict-free
+// transfer took at most 2 s apart from the time for which the machine, and so every validator, stood still.
+func requireStallsExplainProblems(t *testing.T, run *report.Run, stalls *clocktest.StallMonitor) {
+	t.Helper()
+	require.NotEmpty(t, run.ListProblems(), run.Format())
+	require.Empty(t, slices.DeleteFunc(run.ListProblems(), isLatencyProblem), run.Format())
+	for _, problem := range run.ListProblems() {
+		for _, found := range problem.Findings {
+			// The time is when the transfer was sent, or the start of that second.
+			require.Positive(t, stalls.GetStallTime(found.Time.Add(-time.Second), found.Time.Add(3*time.Second)), "no stall explains %s\n%s", found, run.Format())
+		}
+	}
+	for _, second := range run.Replay.Series {
+		if second.LatencyMs.Count == 0 {
+			continue
+		}
+		require.NotNil(t, second.LatencyMs.Max, "a transfer of second %d is pending", second.Second)
+		begin, latency := run.ConvertSeconds(float64(second.Second)), time.Duration(*second.LatencyMs.Max)*time.Millisecond
+		stallTime := stalls.GetStallTime(begin, begin.Add(time.Second+latency))
+		require.LessOrEqual(t, latency-stallTime, 2*time.Second, "second %d, with stalls of %s\n%s", second.Second, stallTime, run.Format())
 	}
 }
 
-// The runs are sequential and the test is not parallel, because it compares their latencies.
+func TestUnchangedReleasePassesTheUpgrade(t *testing.T) {
+	binaryPath, stalls := buildRelease(t), clocktest.StartStallMonitor(t)
+	run, exitStatus := runJSONCommand[report.Run](t, binaryPath, "run", "../../../examples/scenarios/rolling-upgrade.yaml", "--output", t.TempDir())
+	if exitStatus != 0 {
+		t.Logf("exit status %d", exitStatus)
+		requireStallsExplainProblems(t, &run, stalls)
+	}
+}
+
+// The three runs are simultaneous, so that other load on the machine affects them equally.
 func TestCompareFlagsASlowdownOnly(t *testing.T) {
 	binaryPath, slowPath := buildRelease(t), buildRelease(t, "-overlay", writeOverlay(t, slowdownBug))
 	// With equal round trips, the latency does not depend on which nodes propose.
 	scenarioPath := filepath.Join(t.TempDir(), "steady.yaml")
 	const scenario = "network: {nodes: 3, sites: 3, site_rtt: [50ms]}\nload: {rate: 200, duration: 12s}\nlimits: {p99: 1s, max: 2s, conflict_p99: 1500ms, memory: 512MiB}\n"
 	require.NoError(t, os.WriteFile(scenarioPath, []byte(scenario), 0o600))
-	rehearseRelease := func(releasePath string) (outputDirectory string) {
-		outputDirectory = t.TempDir()
-		run, _ := runJSONCommand[report.Run](t, binaryPath, "run", scenarioPath, "--output", outputDirectory, "--release=default="+releasePath)
-		t.Log("\n" + run.Format())
-		return outputDirectory
+	baseline, repeated, slow := t.TempDir(), t.TempDir(), t.TempDir()
+	stalls, startedAt := clocktest.StartStallMonitor(t), time.Now()
+	var rehearsals sync.WaitGroup
+	for outputDirectory, releasePath := range map[string]string{baseline: binaryPath, repeated: binaryPath, slow: slowPath} {
+		rehearsals.Go(func() {
+			t.Run(filepath.Base(outputDirectory), func(t *testing.T) {
+				run, _ := runJSONCommand[report.Run](t, binaryPath, "run", scenarioPath, "--output", outputDirectory, "--release=default="+releasePath)
+				t.Log("\n" + run.Format())
+			})
+		})
 	}
-	baseline := rehearseRelease(binaryPath)
-	if comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, rehearseRelease(binaryPath)); exitStatus != 0 {
-		t.Errorf("two runs of one release: exit status %d with %q, expected 0", exitStatus, comparison.Regressions)
+	rehearsals.Wait()
+	stallTime := stalls.GetStallTime(startedAt, time.Now())
+	if comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, repeated); exitStatus != 0 {
+		// A stall can put the slowest transfers of only one run above a limit. It does not move the p50.
+		others := slices.DeleteFunc(slices.Clone(comparison.Regressions), regexp.MustCompile(`^"(P3|[^"]*(p99|max) at most)`).MatchString)
+		if exitStatus != 1 || stallTime == 0 || len(others) > 0 {
+			t.Errorf("two runs of one release: exit status %d with %q after stalls of %s, expected 0", exitStatus, comparison.Regressions, stallTime)
+		}
 	}
-	comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, rehearseRelease(slowPath))
+	comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, slow)
 	isFlagged := slices.ContainsFunc(comparison.Rows, func(row report.ComparisonRow) bool {
 		return row.Metric == report.P50.Name && row.Finding == report.Regression
 	})
