@@ -2,6 +2,7 @@
 """Kills every validator whenever one begins to write a checkpoint, under a load that fills the log, and audits the answers."""
 
 import pathlib
+import sys
 import time
 
 import harness
@@ -22,7 +23,10 @@ def list_checkpoints(nodes: list[harness.Document]) -> set[tuple[str, int]]:
 
 def main() -> None:
     arguments = harness.parse_arguments(__doc__, nodes=7, rate=20000, seconds=120)
-    with harness.start_network(arguments, "--proposers", 3, "--snapshot-interval", SNAPSHOT_INTERVAL) as network:
+    if arguments.nodes < 2:
+        sys.exit(f"--nodes {arguments.nodes} must be at least 2: one archive, and one node whose disk is limited")
+    archive_count = min(3, arguments.nodes - 1)
+    with harness.start_network(arguments, "--proposers", 3, "--snapshot-interval", SNAPSHOT_INTERVAL, "--archive", archive_count) as network:
         nodes = network.list_nodes()
         samples = network.sample_statuses(nodes, 0.5)
         audit = network.start_audit()
