@@ -14,8 +14,8 @@ import (
 func TestTransfersBeyondTheWindowWaitAndDelayNobody(t *testing.T) {
 	n := startNetwork(t, 3)
 	wallet := n.openWallet()
-	// Each odd nonce opens a gap. More transfers wait than one block holds, and fewer than a node takes of one account.
-	const waitingCount = 4800
+	// Each odd nonce opens a gap. More transfers wait than one block holds, or than one node takes of one account.
+	const waitingCount = 5000
 	transfers := make([]client.Transfer, ledger.MaxAccountGaps+waitingCount)
 	for index := range transfers {
 		transfers[index] = wallet.signTransfer(0, 2, 1, 2*uint64(index)+1)
@@ -25,7 +25,11 @@ func TestTransfersBeyondTheWindowWaitAndDelayNobody(t *testing.T) {
 	}
 	var waiting []client.Result
 	for batch := range slices.Chunk(transfers[ledger.MaxAccountGaps:], batchSize) {
-		results, err := n.getClient("n1").SubmitBatch(n.ctx, batch, 0)
+		entryNode := "n1"
+		if len(waiting)+len(batch) == waitingCount {
+			entryNode = "n0"
+		}
+		results, err := n.getClient(entryNode).SubmitBatch(n.ctx, batch, 0)
 		require.NoError(t, err)
 		waiting = append(waiting, results...)
 	}

@@ -10,6 +10,11 @@ var commandBugs = []plantedBug{
 		"operator/reservation", "TestCommandSeesOnlyTheReservationsOfOthers", "the other command's reservation",
 	},
 	{
+		"resyncing an archive while the other is reserved", "operator/reservation/table.go",
+		"if command != self && marks", "if false && marks",
+		"operator/cluster", "TestResyncWaitsForAReservedArchive", "the operation ended with <nil>",
+	},
+	{
 		"trusting an outdated observation", "operator/reservation/table.go",
 		"status.Reserved = inventory.IntentUnknown", "",
 		"operator/reservation", "TestObservationIsStale", "unknown",

@@ -82,13 +82,13 @@ func (c *chaos) run() {
 		return
 	}
 
-	// P3 is promised for the default depth and one proposer, with 80% of the roster up. Other settings need only finish.
+	// P3 is promised with 80% of the roster up, at every depth and with racing proposers too.
 	loadedAt, isPromised := c.now, c.countStoppable() >= 0
 	c.runFor(500 * time.Millisecond)
 	c.pauseNodes(c.countStoppable())
 	c.runFor(500 * time.Millisecond)
 	c.finishLoad(recoveryTimeout)
-	if parameters := &c.genesis.Parameters; isPromised && parameters.Depth == chain.DefaultParameters().Depth && parameters.Proposers == 1 {
+	if isPromised {
 		c.checkPromisedLatency(loadedAt)
 	}
 }

@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// configureOverload puts each site's validators on one machine, on which each gets a third of a reference core.
+// configureOverload puts each site's validators on one machine, on which each gets a quarter of a reference core.
 func configureOverload(config *clusterConfig, _ *rand.Rand, _ SeedOptions) {
 	perMachine := (config.nodeCount + siteCount - 1) / siteCount
-	config.hardware = Hardware{ValidatorsPerMachine: perMachine, CostScale: 3 / float64(perMachine), ReceiveInterval: 10 * time.Millisecond}
+	config.hardware = Hardware{ValidatorsPerMachine: perMachine, CostScale: 4 / float64(perMachine), ReceiveInterval: 10 * time.Millisecond}
 	config.hasZipfAccounts = true
 }
 

@@ -13,7 +13,7 @@ import (
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
-var outageNodeCount = flag.Int("outage-nodes", 30, "validators in TestChainResumesAfterAStreamOutage")
+var outageNodeCount = flag.Int("outage-nodes", 60, "validators in TestChainResumesAfterAStreamOutage")
 
 // requireProgress fails the run unless blockCount more blocks are accepted within timeout.
 func (c *Cluster) requireProgress(blockCount int, timeout time.Duration) {
