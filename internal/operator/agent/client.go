@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -62,6 +63,9 @@ type Client struct {
 	httpClient  *http.Client
 	address     string
 	genesisHash chain.Hash
+	// hostID and findAddress are the arguments of ExpectHost.
+	hostID      string
+	findAddress func(hostID string) string
 }
 
 // NewClient returns a client of the agent at address. Unless genesisHash is zero, an agent that
@@ -188,12 +192,12 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	if !c.genesisHash.IsZero() {
 		request.Header.Set(genesisHeader, c.genesisHash.String())
 	}
-	response, err := c.httpClient.Do(request)
+	response, err := c.sendToExpectedHost(request)
 	if _, isOtherCredential := errors.AsType[*tls.CertificateVerificationError](err); isOtherCredential {
 		return nil, errors.New("the agent has another credential: install this network's credential.pem there, and restart it")
 	} else if err != nil {
 		// The URL adds nothing to the host's name, which the caller reports.
-		return nil, errors.Unwrap(err)
+		return nil, cmp.Or(errors.Unwrap(err), err)
 	}
 	if response.StatusCode == http.StatusOK {
 		return response.Body, nil

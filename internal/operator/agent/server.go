@@ -10,7 +10,8 @@
 //	PUT  /v1/files/KIND/HASH    host.Host.WriteFile
 //
 // A failed call has a status other than 200 and its message as the body. The Snownet-Genesis
-// header names the caller's network, and an agent that holds another network refuses the call. No
+// header names the caller's network, and an agent that holds another network refuses the call. The
+// Snownet-Host header names a host ID, and an agent with another one answers 412 with its own. No
 // call carries a command, a program or a path.
 package agent
 
@@ -86,6 +87,7 @@ type Server struct {
 	Tasks []host.AnyTask
 
 	local      *host.Local
+	hostID     string
 	credential *p2p.Credential
 	logger     *slog.Logger
 }
@@ -117,7 +119,8 @@ func NewServer(options host.Options, logger *slog.Logger) (*Server, error) {
 	if _, err := local.ListReleases(); err != nil {
 		return nil, err
 	}
-	return &Server{local: local, credential: credential, logger: logger}, nil
+	hostID, _ := local.ReadID() // Describe reports a damaged file, and the validators still need their agent.
+	return &Server{local: local, hostID: hostID, credential: credential, logger: logger}, nil
 }
 
 // Serve answers calls and supervises the host's validators until ctx ends. They keep running afterwards.
@@ -149,6 +152,9 @@ func (s *Server) buildHandler() http.Handler {
 		return struct{}{}, s.local.RemoveRelease(ctx, name)
 	})
 	handleCall(mux, callApplyAction, func(ctx context.Context, request host.ActionRequest) ([]host.Failure, error) {
+		if len(request.Names) == 0 {
+			return nil, fmt.Errorf("action %q has no names: list the nodes that it applies to", request.Action)
+		}
 		s.logger.Info("apply action", "action", request.Action, "nodes", request.Names)
 		request.AdvertiseHost = replaceLoopbackName(ctx, request.AdvertiseHost)
 		return s.local.ApplyAction(ctx, request)
@@ -174,6 +180,13 @@ func (s *Server) buildHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := s.checkCallerNetwork(request.Header.Get(genesisHeader)); err != nil {
 			http.Error(writer, err.Error(), http.StatusConflict)
+			return
+		}
+		if expectedID := request.Header.Get(hostIDHeader); expectedID != "" && s.hostID != "" && expectedID != s.hostID {
+			// A caller that is still sending could otherwise get a reset in place of the response.
+			_, _ = io.Copy(io.Discard, io.LimitReader(request.Body, maxTaskSize))
+			writer.Header().Set(hostIDHeader, s.hostID)
+			writer.WriteHeader(http.StatusPreconditionFailed)
 			return
 		}
 		mux.ServeHTTP(writer, request)

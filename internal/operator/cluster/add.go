@@ -80,20 +80,18 @@ func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error)
 		}
 	}
 	locations, failures := n.surveyHosts(ctx, current, options.Release)
-	names, err := n.allocateNodes(ctx, options, current.Settings.NextNodeIndex, locations, failures)
+	names, err := n.allocateNodes(ctx, options, current.Settings, statuses, locations, failures)
 	if err != nil {
 		return nil, err
 	}
 	n.reportHostFailures(failures)
 	n.ReportProgress("adding %s", inventory.FormatNames(names))
-	if err := n.createReservedNodes(ctx, names, locations, inputs); err != nil {
+	if err := n.createReservedNodes(ctx, names, locations, inputs, contacts); err != nil {
 		return names, err
 	}
 	addresses := mapSlice(contacts, func(status NodeStatus) string { return status.PeerAddress })
-	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: names, BootstrapAddresses: addresses}); err != nil {
-		return names, err
-	}
-	if !options.NoWait {
+	_, err = n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: names, BootstrapAddresses: addresses})
+	if err == nil && !options.NoWait {
 		err = n.waitUntilVoting(ctx, names)
 	}
 	if ctx.Err() != nil || errors.Is(err, ErrNetworkStopped) {
@@ -118,12 +116,22 @@ func (n *Network) chooseJoinRelease(ctx context.Context, requested, mostCommon s
 }
 
 // createReservedNodes reserves the named nodes until the end of the command, and provisions them.
-func (n *Network) createReservedNodes(ctx context.Context, names []string, locations []location, inputs provisioning) error {
+// Some hosts of contacts also store that the names are used, in case the nodes' own hosts are lost.
+func (n *Network) createReservedNodes(ctx context.Context, names []string, locations []location, inputs provisioning, contacts []NodeStatus) error {
+	var counterHosts []string
+	for _, contact := range contacts {
+		if len(counterHosts) < nameCounterCopyCount && contact.Host != inventory.LocalHost {
+			counterHosts = appendUnique(counterHosts, contact.Host)
+		}
+	}
 	admit := func(_ *reservation.Table, self *reservation.Command) *reservation.Command {
 		self.Reserve(reservation.Stop, names)
 		return nil
 	}
-	if err := n.runExclusively(ctx, names, admit, func() error { return n.provisionNodes(ctx, names, locations, inputs) }); err != nil {
+	err := n.runExclusively(ctx, names, admit, func() error {
+		return cmp.Or(n.provisionNodes(ctx, names, locations, inputs), n.publishSettings(ctx, counterHosts))
+	})
+	if err != nil {
 		return err
 	}
 	return n.updateCommand(ctx, func(_ *reservation.Table, self *reservation.Command) error {
@@ -153,25 +161,32 @@ func buildProvisioning(options AddOptions, statuses []NodeStatus) (inputs provis
 }
 
 // allocateNodes takes over orphaned nodes, gives names and locations to the rest, and returns all names.
-func (n *Network) allocateNodes(ctx context.Context, options AddOptions, minNodeIndex int, locations []location, failures map[string]error) (names []string, err error) {
+// surveyed has the settings that the hosts have stored.
+func (n *Network) allocateNodes(ctx context.Context, options AddOptions, surveyed settings, statuses []NodeStatus, locations []location, failures map[string]error) (names []string, err error) {
 	genesis, err := n.GetGenesis()
 	if err != nil {
 		return nil, err
 	}
 	owner := process.IdentifySelf()
+	isUnusable := buildSet(inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool {
+		if status.State == inventory.Creating { // It can move to another host of its site.
+			return !slices.ContainsFunc(locations, func(candidate location) bool { return candidate.site == status.Site })
+		}
+		return isUncontrolled(status)
+	})))
 	err = n.updateState(ctx, func(current *state) error {
 		for index := range current.Nodes {
 			entry := &current.Nodes[index]
 			isMatch := (entry.State == inventory.Creating || entry.State == inventory.Active) && entry.Archive == options.Archive &&
 				entry.FirstRelease == options.Release && cmp.Or(options.Site, entry.Site) == entry.Site
-			if len(names) < options.Count && isMatch && entry.isOrphaned() {
+			if len(names) < options.Count && isMatch && entry.isOrphaned() && !isUnusable[entry.Name] {
 				entry.Owner, names = owner, append(names, entry.Name)
 			}
 		}
 		if err := current.checkGrowth(genesis, options.Count-len(names)); err != nil {
 			return err
 		}
-		current.Settings.NextNodeIndex = max(current.Settings.NextNodeIndex, minNodeIndex)
+		current.Settings.mergeChanges(surveyed)
 		placer := newPlacer(current.excludeRetiringHosts(locations), current.Nodes)
 		for len(names) < options.Count {
 			chosen, found := placer.placeNode(options.Site)

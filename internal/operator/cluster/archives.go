@@ -43,7 +43,9 @@ func (n *Network) handOverHistory(ctx context.Context, leavers []string) (status
 			isReserved = false
 		}
 		// A stopped node neither says which blocks it has nor serves them.
-		stopped := filterSlice(statuses, func(status NodeStatus) bool { return status.Health == inventory.HealthStopped && status.Reserved == "" })
+		stopped := filterSlice(statuses, func(status NodeStatus) bool {
+			return status.Health == inventory.HealthStopped && status.Reserved == "" && !isUncontrolled(status)
+		})
 		if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: inventory.ListNames(stopped)}); err != nil {
 			return nil, fmt.Errorf("start the nodes whose blocks must be copied: %w", err)
 		}
@@ -112,6 +114,27 @@ func chooseArchiveSuccessors(current inventory.Inventory, leavers []string, arch
 		}
 	}
 	return successors
+}
+
+// restoreArchiveCount chooses the successors of leavers again, after they were told to leave. Drains that ran
+// at the same time, in any directory, may have chosen one successor or counted on each other's leavers.
+// The last of them to get here sees all those leavers.
+func (n *Network) restoreArchiveCount(ctx context.Context, leavers []NodeStatus) error {
+	names := inventory.ListNames(leavers)
+	for isNeeded := slices.ContainsFunc(leavers, func(status NodeStatus) bool { return status.Archive }); isNeeded; {
+		current, err := n.GetInventory(ctx)
+		if err != nil {
+			return err
+		}
+		// Their earlier statuses are used, because they may have left by now.
+		current.Nodes = append(current.Filter(func(status NodeStatus) bool { return !slices.Contains(names, status.Name) }), leavers...)
+		added := filterSlice(chooseArchiveSuccessors(current, names, current.ArchiveCount), func(status NodeStatus) bool { return !status.Archive && !status.Detail.Archive })
+		if err := n.promoteNodes(ctx, added); err != nil {
+			return err
+		}
+		isNeeded = len(added) > 0
+	}
+	return nil
 }
 
 // promoteNodes makes archive nodes of those among statuses that do not report the role yet.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
@@ -80,14 +81,21 @@ func (n *Network) restoreLostState(ctx context.Context) error {
 // collectState downloads the genesis, and returns the state that the hosts describe. The nodes of a
 // silent host are taken from existing.
 func (n *Network) collectState(ctx context.Context, addresses []string, existing *state) (*state, error) {
-	group := n.newHostGroup(existing, addresses)
+	group := n.newHostGroup(existing, addresses).ignoreHostIDs()
 	descriptions, failures := describeHosts(ctx, group)
 	group.addresses = filterSlice(addresses, func(address string) bool { return descriptions[address].HasAccounts })
 	if len(group.addresses) == 0 {
 		return nil, errors.Join(errors.New("no agent that answers holds a network"), joinHostFailures(failures))
 	}
+	group.genesisHash = n.chooseGenesis(ctx, group, descriptions)
+	for address, description := range descriptions {
+		if !description.GenesisHash.IsZero() && description.GenesisHash != group.genesisHash {
+			failures[address] = host.NewOtherNetworkError(description.GenesisHash)
+			delete(descriptions, address)
+		}
+	}
 	n.reportHostFailures(failures)
-	group.genesisHash = descriptions[group.addresses[0]].GenesisHash
+	group.addresses = filterSlice(group.addresses, func(address string) bool { return failures[address] == nil })
 	reports, statusFailures := callHosts(ctx, group, queryTimeout, func(ctx context.Context, _ string, target host.Host) ([]host.NodeStatus, error) {
 		return target.GetStatus(ctx, host.StatusRequest{})
 	})
@@ -95,9 +103,10 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 		return nil, err
 	}
 
-	current := &state{Version: stateVersion, GenesisHash: group.genesisHash, Settings: existing.Settings}
+	current := existing.clone()
+	current.Version, current.GenesisHash, current.Hosts = stateVersion, group.genesisHash, nil
 	current.Nodes = filterSlice(existing.Nodes, func(entry nodeEntry) bool { return failures[entry.Host] != nil })
-	wasStarted := map[string]bool{}
+	chosenReports := map[string]host.NodeStatus{}
 	for _, address := range addresses {
 		description := descriptions[address]
 		if slices.ContainsFunc(current.Hosts, func(earlier inventory.HostRecord) bool {
@@ -106,26 +115,60 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 			n.ReportProgress("host %s is left out, because it is another address of a listed host", address)
 			continue
 		}
-		if hostSettings := decodeSettings(description); hostSettings.NextNodeIndex > current.Settings.NextNodeIndex {
-			current.Settings = hostSettings
+		otherSettings := decodeSettings(description)
+		if otherSettings.NextNodeIndex > current.Settings.NextNodeIndex {
+			current.Settings, otherSettings = otherSettings, current.Settings
 		}
+		current.Settings.mergeChanges(otherSettings)
 		record := inventory.HostRecord{ID: description.ID, Address: address, Site: description.Site, LoadOnly: description.LoadOnly}
 		for _, report := range reports[address] {
 			record.Site = cmp.Or(record.Site, report.Site)
-			// A node that moved during creation also has a copy that never ran.
-			if report.WasStarted || !wasStarted[report.Name] {
-				current.Nodes = slices.DeleteFunc(current.Nodes, func(entry nodeEntry) bool { return entry.Name == report.Name && !wasStarted[report.Name] })
+			// A node that moved during creation also has a copy that never ran, and a replaced one a superseded copy.
+			if chosen := chosenReports[report.Name]; !chosen.WasStarted || report.PID != 0 && chosen.Reason == host.ReasonStoppedByOperator {
+				current.Nodes = slices.DeleteFunc(current.Nodes, func(entry nodeEntry) bool { return entry.Name == report.Name })
 				current.Nodes = append(current.Nodes, buildEntry(address, report))
-				wasStarted[report.Name] = report.WasStarted
+				chosenReports[report.Name] = report
 			}
 		}
 		current.Hosts = append(current.Hosts, record)
 	}
 	sortEntries(current.Nodes)
-	if len(failures) > 0 {
+	if slices.ContainsFunc(addresses, func(address string) bool {
+		return failures[address] != nil && !errors.Is(failures[address], host.ErrOtherNetwork)
+	}) {
 		current.Settings.NextNodeIndex += skippedNameCount
 	}
 	return current, nil
+}
+
+// chooseGenesis returns the hash of the network that the account seed belongs to, or else that of the first
+// host of group. A host that missed the deletion of an earlier network still holds that one.
+func (n *Network) chooseGenesis(ctx context.Context, group hostGroup, descriptions map[string]host.Description) chain.Hash {
+	firstHash := descriptions[group.addresses[0]].GenesisHash
+	seed, err := n.GetAccountSeed()
+	if err != nil || !slices.ContainsFunc(group.addresses, func(address string) bool { return descriptions[address].GenesisHash != firstHash }) {
+		return firstHash
+	}
+	isChecked := map[chain.Hash]bool{}
+	for _, address := range group.addresses {
+		genesisHash := descriptions[address].GenesisHash
+		if isChecked[genesisHash] {
+			continue
+		}
+		firstAccount := make(chain.Accounts, chain.AccountSize)
+		err := group.callHost(ctx, address, queryTimeout, func(ctx context.Context, target host.Host) error {
+			contents, err := target.ReadFile(ctx, host.File{Kind: host.AccountsFile})
+			if err != nil {
+				return err
+			}
+			_, err = io.ReadFull(contents, firstAccount)
+			return errors.Join(err, contents.Close())
+		})
+		if isChecked[genesisHash] = err == nil; err == nil && isSeedOfAccounts(seed, firstAccount) {
+			return genesisHash
+		}
+	}
+	return firstHash
 }
 
 func buildEntry(address string, report host.NodeStatus) nodeEntry {

@@ -121,13 +121,18 @@ func (n *Network) updateIfExists(change func(*reservation.Table)) {
 // sleepUntil returns nil at deadline, or an error as soon as ctx ends or Down cancels its command.
 func (n *Network) sleepUntil(ctx context.Context, deadline time.Time) error {
 	for clock.Sleep(ctx, min(cancellationPollInterval, time.Until(deadline))) && time.Now().Before(deadline) {
-		table, err := n.getReservations().Read()
-		if err == nil {
-			_, err = findSelf(ctx, table)
-		}
-		if err != nil {
+		if err := n.checkNotCanceled(ctx); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// checkNotCanceled fails if Down has canceled the command of ctx.
+func (n *Network) checkNotCanceled(ctx context.Context) error {
+	table, err := n.getReservations().Read()
+	if err == nil {
+		_, err = findSelf(ctx, table)
+	}
+	return err
 }

@@ -25,12 +25,13 @@ const creationLockName = "creation.lock"
 // Create makes the network's genesis and the files of its nodes, without starting them. On an
 // existing network it checks that options agree with it, and finishes an interrupted creation.
 func (n *Network) Create(ctx context.Context, options UpOptions) error {
-	_, err := n.ensureNetwork(ctx, options)
+	_, err := n.ensureNetwork(ctx, options, func() error { return nil })
 	return err
 }
 
 // ensureNetwork is Create. It also returns the error of each host that could not create its lost nodes again.
-func (n *Network) ensureNetwork(ctx context.Context, options UpOptions) (hostFailures map[string]error, err error) {
+// It calls registerCommand before each long step, and at least once while the network exists.
+func (n *Network) ensureNetwork(ctx context.Context, options UpOptions, registerCommand func() error) (hostFailures map[string]error, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
@@ -41,11 +42,16 @@ func (n *Network) ensureNetwork(ctx context.Context, options UpOptions) (hostFai
 		if err := options.ValidateForCreation(); err != nil {
 			return nil, err
 		}
+	} else if err := registerCommand(); err != nil {
+		return nil, err
 	}
 	err = n.runCreationLocked(ctx, func() error {
+		if err := registerCommand(); err != nil && !errors.Is(err, ErrNoNetwork) {
+			return err
+		}
 		err := n.moveHosts(ctx, options.HostAddresses)
 		if errors.Is(err, ErrNoNetwork) {
-			return n.createNetwork(ctx, options)
+			return n.createNetwork(ctx, options, registerCommand)
 		} else if err != nil {
 			return err
 		}
@@ -75,7 +81,7 @@ func (n *Network) runCreationLocked(ctx context.Context, run func() error) error
 }
 
 // createNetwork commits the network by writing its state. Until then, a second attempt starts afresh.
-func (n *Network) createNetwork(ctx context.Context, options UpOptions) error {
+func (n *Network) createNetwork(ctx context.Context, options UpOptions, registerCommand func() error) error {
 	if n.local.HasNodes() {
 		return fmt.Errorf("%s holds nodes but no %s, like an agent's directory: pass another --dir", n.directory, stateFileName)
 	}
@@ -113,7 +119,7 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions) error {
 	if err := statefile.WriteJSONReserved(n.getPath(stateFileName), current); err != nil {
 		return err
 	}
-	return errors.Join(n.RecordEvent(events.Event{Action: events.Create, Nodes: names}), n.provisionNodes(ctx, names, locations, provisioning{}))
+	return errors.Join(registerCommand(), n.RecordEvent(events.Event{Action: events.Create, Nodes: names}), n.provisionNodes(ctx, names, locations, provisioning{}))
 }
 
 // listForeignFiles returns the user's files that have the name of one of a new network's. An interrupted

@@ -56,7 +56,14 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	if err := n.waitForCanceledCommands(commandCtx); err != nil {
 		return nil, err
 	}
-	observed, err := n.queryNodes(ctx, nil, statusLimits{hostTimeout: processLimits.hostTimeout, discoveryTimeout: reportLimits.discoveryTimeout})
+	limits := statusLimits{hostTimeout: processLimits.hostTimeout, discoveryTimeout: reportLimits.discoveryTimeout}
+	observed, err := n.queryNodes(ctx, nil, limits)
+	if observed.hasMovedHosts {
+		if err := n.runCreationLocked(ctx, func() error { return n.moveHosts(ctx, nil) }); err != nil {
+			n.ReportProgress("record the hosts' new addresses: %v", err)
+		}
+		observed, err = n.queryNodes(ctx, nil, limits)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +75,7 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	// Stopped nodes are included, so that no agent starts one that has crashed.
 	present := filterSlice(statuses, NodeStatus.IsPresent)
 	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(present)})
+	stopErr = errors.Join(stopErr, n.stopSupersededCopies(ctx, observed, func(NodeStatus) bool { return true }))
 	partitioned := filterSlice(present, NodeStatus.HasNetworkFault)
 	_, healErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Heal, Names: inventory.ListNames(partitioned)})
 	return running, cmp.Or(errors.Join(stopErr, healErr), n.checkNoNodeIsMissed(observed.Inventory))

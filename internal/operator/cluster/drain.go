@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -91,7 +92,9 @@ func checkMissingHeights(current inventory.Inventory, silent []string) error {
 }
 
 // isUncontrolled reports whether no host can be asked to start or stop the node.
-func isUncontrolled(status NodeStatus) bool { return status.Unmanaged || status.HostUnreachable }
+func isUncontrolled(status NodeStatus) bool {
+	return status.Unmanaged || status.HostUnreachable || hasLostFiles(status) || status.Reason == missingLeaverFilesReason
+}
 
 // drainReservedNodes drains nodes that decideDrain has admitted.
 func (n *Network) drainReservedNodes(ctx context.Context, names []string) error {
@@ -108,7 +111,7 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 	if err != nil && len(asked) == 0 {
 		return err
 	}
-	err = errors.Join(err, n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForDepartures(ctx, asked))
+	err = errors.Join(err, n.restoreArchiveCount(ctx, leavers), n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForDepartures(ctx, asked))
 	if err != nil {
 		return err
 	}
@@ -150,10 +153,12 @@ func checkLeaversAgain(current inventory.Inventory, leavers []NodeStatus) error 
 
 // waitForDepartures waits until the named nodes have left the roster and exited. A node that executes
 // no blocks, as on a full disk, never learns that it has left, so it is retired once its peers say so.
+// So is one that has diverged or exited, which the network evicts.
 func (n *Network) waitForDepartures(ctx context.Context, names []string) error {
 	heights, advancedAt, isRetired := map[string]uint64{}, map[string]time.Time{}, map[string]bool{}
 	var isMember map[string]bool
 	var rosterReadAt time.Time
+	latest := map[string]NodeStatus{}
 	err := n.waitForEach(ctx, "leave the roster", names, func(status NodeStatus) bool {
 		if height, isKnown := heights[status.Name]; !isKnown || status.Detail == nil || status.AcceptedHeight != height {
 			heights[status.Name], advancedAt[status.Name] = status.AcceptedHeight, time.Now()
@@ -165,12 +170,21 @@ func (n *Network) waitForDepartures(ctx context.Context, names []string) error {
 			}
 			isRetired[status.Name] = isMember != nil && !isMember[status.Name]
 		}
-		return status.State == inventory.Drained || isRetired[status.Name]
+		latest[status.Name] = status
+		return status.State == inventory.Drained || isRetired[status.Name] || hasFailed(status)
 	})
 	if err != nil {
 		return err
 	}
-	_, err = n.applyAction(ctx, host.ActionRequest{Action: host.Retire, Names: filterSlice(names, func(name string) bool { return isRetired[name] })})
+	remaining := filterSlice(slices.Collect(maps.Values(latest)), NodeStatus.IsPresent)
+	diverged := filterSlice(remaining, func(status NodeStatus) bool { return status.Health == client.HealthDiverged })
+	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(diverged)}); err != nil {
+		return err
+	}
+	if err := n.waitForEviction(ctx, filterSlice(remaining, hasFailed)); err != nil {
+		return err
+	}
+	_, err = n.applyAction(ctx, host.ActionRequest{Action: host.Retire, Names: inventory.ListNames(remaining)})
 	return err
 }
 
@@ -203,14 +217,25 @@ func (n *Network) askThroughAPI(ctx context.Context, nodes []NodeStatus) error {
 	return requests.Wait()
 }
 
-// drainUncontrolledNodes repeats askThroughAPI until the roster no longer has nodes. The network
-// evicts those that do not answer.
+// drainUncontrolledNodes records the drain of nodes, which no host has done, and waits for their eviction.
 func (n *Network) drainUncontrolledNodes(ctx context.Context, nodes []NodeStatus) error {
 	if len(nodes) == 0 {
 		return nil
 	}
+	if err := n.RecordEvent(events.Event{Action: events.Drain, Nodes: inventory.ListNames(nodes)}); err != nil {
+		return err
+	}
+	return n.waitForEviction(ctx, nodes)
+}
+
+// waitForEviction repeats askThroughAPI until the roster no longer has nodes. The network
+// evicts those that do not answer.
+func (n *Network) waitForEviction(ctx context.Context, nodes []NodeStatus) error {
+	if len(nodes) == 0 {
+		return nil
+	}
 	genesis, err := n.GetGenesis()
-	if err := errors.Join(err, n.RecordEvent(events.Event{Action: events.Drain, Nodes: inventory.ListNames(nodes)})); err != nil {
+	if err != nil {
 		return err
 	}
 	progressTimeout := n.progressTimeout + genesis.Parameters.EvictionTimeout()

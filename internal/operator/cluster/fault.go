@@ -36,7 +36,7 @@ var faultRules = map[host.Action]faultRule{
 		return applyIf(!status.Paused && status.PID != 0)
 	}},
 	host.Resume: {kind: reservation.Pause, classify: func(status NodeStatus) applicability {
-		if status.PID == 0 {
+		if status.PID == 0 && status.Reserved == "" {
 			return inapplicable
 		}
 		return applyIf(status.Paused)
@@ -176,7 +176,10 @@ func (n *Network) beginPermanentFault(ctx context.Context, request host.ActionRe
 	return n.callAdmitted(ctx, request, func(table *reservation.Table, _ *reservation.Command) *reservation.Command {
 		for _, command := range table.Commands {
 			if permanentKind, canBeShared := permanentKinds[kind]; canBeShared {
-				command.Reserve(permanentKind, filterSlice(request.Names, func(name string) bool { return command.HasReserved(name, kind) }))
+				command.Reserve(permanentKind, filterSlice(request.Names, func(name string) bool {
+					// The command that starts a killed node again also renews its pause.
+					return command.HasReserved(name, kind, reservation.Kill)
+				}))
 			}
 		}
 		return nil
@@ -194,14 +197,14 @@ func (n *Network) beginTimedFault(ctx context.Context, request host.ActionReques
 				return err
 			}
 		}
-		faulted := inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool {
-			return request.Action == host.Pause && status.Paused || request.Action == host.Kill && status.Health == inventory.HealthStopped
-		}))
 		err := n.updateCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
 			self.Reserve(kind, request.Names)
-			for _, name := range faulted {
-				if names := []string{name}; table.FindHolder(self, names, kind) == nil || table.FindHolder(self, names, permanentKinds[kind]) != nil {
-					self.Reserve(permanentKinds[kind], names)
+			for _, status := range statuses {
+				if kind != reservation.Partition {
+					inheritPermanentFault(table, self, status.Name, reservation.Pause, status.Paused)
+				}
+				if kind == reservation.Kill && status.Health == inventory.HealthStopped {
+					inheritPermanentFault(table, self, status.Name, reservation.Kill, true)
 				}
 			}
 			return nil
@@ -212,6 +215,14 @@ func (n *Network) beginTimedFault(ctx context.Context, request host.ActionReques
 		return err
 	})
 	return affected, err
+}
+
+// inheritPermanentFault marks the named node for self if it has a fault of kind without a duration: another
+// command has that mark, or the fault is in effect and no command will undo it.
+func inheritPermanentFault(table *reservation.Table, self *reservation.Command, name string, kind reservation.Kind, isInEffect bool) {
+	if names := []string{name}; isInEffect && table.FindHolder(self, names, kind) == nil || table.FindHolder(self, names, permanentKinds[kind]) != nil {
+		self.Reserve(permanentKinds[kind], names)
+	}
 }
 
 // undoTimedFault applies undo to those of its nodes that have no other fault of the same kind.
@@ -226,9 +237,9 @@ func (n *Network) undoTimedFault(ctx context.Context, undo host.ActionRequest) e
 			return self.HasReserved(name, kind) && !self.HasReserved(name, permanentKinds[kind]) && !isShared
 		})
 		paused = filterSlice(undo.Names, func(name string) bool {
-			return kind == reservation.Kill && table.FindHolder(self, []string{name}, reservation.Pause) != nil
+			return kind == reservation.Kill && (self.HasReserved(name, reservation.StayPaused) || table.FindHolder(self, []string{name}, reservation.Pause) != nil)
 		})
-		table.Release(self, names, kind, permanentKinds[kind])
+		table.Release(self, names, kind, reservation.StayPaused, reservation.StayKilled)
 		return nil
 	}
 	err := n.runExclusively(ctx, names, admit, func() (err error) {

@@ -35,11 +35,13 @@ type hostGroup struct {
 	addresses   []string
 	// extraTimeout is added to every timeout. It depends on the size of the network, not of the group.
 	extraTimeout time.Duration
+	// records has the host ID that each address must answer with. Without them, any agent is served.
+	records []inventory.HostRecord
 }
 
 func (n *Network) newHostGroup(current *state, addresses []string) hostGroup {
 	hostCount := max(len(current.Hosts), len(addresses))
-	return hostGroup{n, current.GenesisHash, addresses, min(maxExtraTimeout, time.Duration(hostCount)*extraTimeoutPerHost)}
+	return hostGroup{n, current.GenesisHash, addresses, min(maxExtraTimeout, time.Duration(hostCount)*extraTimeoutPerHost), slices.Clone(current.Hosts)}
 }
 
 // ConnectHost returns the host that Node.Host or HostRecord.Address names. It sends nothing yet.
@@ -69,7 +71,25 @@ func (g hostGroup) connectAgent(address string) (*agent.Client, error) {
 		}
 		n.agentClient = agent.NewHTTPClient(credential, connectTimeout+g.extraTimeout)
 	}
-	return agent.NewClient(n.agentClient, address, g.genesisHash), nil
+	target := agent.NewClient(n.agentClient, address, g.genesisHash)
+	if index := slices.IndexFunc(g.records, func(record inventory.HostRecord) bool { return record.Address == address }); index >= 0 {
+		target.ExpectHost(g.records[index].ID, func(hostID string) string { return findHostAddress(g.records, hostID) })
+	}
+	return target, nil
+}
+
+// findHostAddress returns the address that records have for hostID, or "".
+func findHostAddress(records []inventory.HostRecord, hostID string) string {
+	if index := slices.IndexFunc(records, func(record inventory.HostRecord) bool { return record.ID == hostID }); index >= 0 && hostID != "" {
+		return records[index].Address
+	}
+	return ""
+}
+
+// ignoreHostIDs returns the group for a caller that finds out which host has each address.
+func (g hostGroup) ignoreHostIDs() hostGroup {
+	g.records = nil
+	return g
 }
 
 // extendTimeout returns the timeout of one call to address. A host whose previous call timed out

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
@@ -44,6 +45,10 @@ type observation struct {
 	sequence uint64
 	// isMember holds the names in the roster. It is nil if no node listed them.
 	isMember map[string]bool
+	// supersededCopies is the result of findSupersededCopies.
+	supersededCopies map[string][]string
+	// hasMovedHosts means that a host has answered at the recorded address of another.
+	hasMovedHosts bool
 }
 
 // collectStatuses returns the statuses of the named nodes that exist, or of all if names is empty.
@@ -119,8 +124,10 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 	}
 	entries = sortEntries(slices.Concat(entries, unlisted))
 	observed.Nodes, observed.isMember = mergeHostReports(entries, reports, failures), isMember
+	observed.supersededCopies = current.findSupersededCopies(reports)
 	observed.ArchiveCount, observed.SilentHosts = current.Settings.ArchiveCount, map[string]string{}
 	for address, err := range failures {
+		observed.hasMovedHosts = observed.hasMovedHosts || errors.Is(err, agent.ErrOtherHost)
 		if !errors.Is(err, host.ErrOtherNetwork) {
 			observed.SilentHosts[address] = describeSilence(err)
 		}
@@ -168,6 +175,8 @@ func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus,
 			status.Health, status.HostUnreachable, status.Reason = inventory.HealthUnreachable, true, describeSilence(err)
 		case index >= 0:
 			mergeHostReport(&status, reports[entry.Host][index])
+		case entry.State == inventory.Draining:
+			status.Reason = missingLeaverFilesReason
 		}
 		return status
 	})
@@ -175,7 +184,7 @@ func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus,
 
 func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 	s.PID, s.Reason, s.Release, s.Paused, s.Cuts, s.Detail = report.PID, report.Reason, report.Release, report.Paused, report.Cuts, report.Detail
-	s.LinkFaults, s.DeletionAnnounced = report.LinkFaults, report.DeletionAnnounced
+	s.LinkFaults, s.DeletionAnnounced, s.WasStarted = report.LinkFaults, report.DeletionAnnounced, report.WasStarted
 	// An operator with another directory may have promoted or drained the node.
 	if s.Archive = s.Archive || report.Archive; report.Draining && s.State == inventory.Active {
 		s.State = inventory.Draining
@@ -185,9 +194,11 @@ func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 	switch {
 	case report.Drained:
 		s.State = inventory.Drained
-	case s.State == inventory.Drained && report.PID != 0:
-		// It was drained while its host was away, and has been started again.
-		s.State, s.Orphaned, s.Health, s.Reason = inventory.Draining, true, client.HealthDraining, "it runs again after its drain: run 'snownet drain' on it"
+	case s.State == inventory.Drained && report.WasStarted:
+		s.State, s.Orphaned, s.MissedDrain, s.Reason = inventory.Draining, true, true, "its host missed its drain: run 'snownet up', or 'snownet drain' on it"
+		if report.PID != 0 {
+			s.Health, s.Reason = client.HealthDraining, "it runs again after its drain: run 'snownet drain' on it"
+		}
 	case report.Detail != nil:
 		s.SetDetail(report.Detail)
 	case report.PID != 0:

@@ -17,7 +17,7 @@ type location struct{ host, site string }
 
 // surveyHosts describes every host, and returns the locations that can run release and the
 // reason why each other host cannot. It updates current with the sites of hosts that answer for the
-// first time, and with the node names that another operator's directory has used.
+// first time, and with the settings that another operator's directory has changed.
 func (n *Network) surveyHosts(ctx context.Context, current *state, release string) ([]location, map[string]error) {
 	descriptions, failures := describeHosts(ctx, n.groupAllHosts(current))
 	_, releaseFailures := host.CheckRelease(descriptions, release)
@@ -44,7 +44,7 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 			record.ID = description.ID
 			record.Site, record.LoadOnly = cmp.Or(description.Site, record.Site, unnamedSite), description.LoadOnly
 			if description.GenesisHash == current.GenesisHash {
-				current.Settings.NextNodeIndex = max(current.Settings.NextNodeIndex, decodeSettings(description).NextNodeIndex)
+				current.Settings.mergeChanges(decodeSettings(description))
 			}
 		}
 		if canRun(record.Address) {

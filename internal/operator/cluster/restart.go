@@ -112,8 +112,12 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 }
 
 func (o RestartOptions) classifyNode(status NodeStatus) applicability {
-	if status.State == inventory.Draining {
-		return satisfied
+	switch {
+	case status.MissedDrain:
+		return inapplicable
+	case status.State == inventory.Draining && o.needsRestart(status):
+		// Such a node restarts if it is named or matched, but a draw takes another.
+		return uncertain
 	}
 	return applyIf(o.needsRestart(status))
 }
@@ -139,21 +143,18 @@ func (r *rollout) announceSettings(ctx context.Context) error {
 	if r.RetentionBytes == 0 || !r.Selector.isNetworkWide() || r.Selector.Release != "" {
 		return nil
 	}
-	return r.network.updateState(ctx, func(current *state) error {
-		current.Settings.RetentionBytes = r.RetentionBytes
-		return nil
-	})
+	return r.network.setDefaultRetention(ctx, r.RetentionBytes)
 }
 
 // isPending reports whether the rollout has yet to restart the node, or to see it leave.
 func (r *rollout) isPending(status NodeStatus) bool {
 	switch {
-	case !status.IsPresent() || status.Unmanaged || status.Release == "" && !r.isSelected[status.Name]:
+	case !status.IsPresent() || status.Unmanaged || status.MissedDrain || status.Release == "" && !r.isSelected[status.Name]:
 		return false
 	case r.includesJoiners && status.Release != "" && status.Release != r.Release && r.Selector.matchesFilters(status):
 		return true
 	}
-	return r.isSelected[status.Name] && !r.isDone[status.Name] && status.State == inventory.Active && r.needsRestart(status)
+	return r.isSelected[status.Name] && !r.isDone[status.Name] && r.needsRestart(status)
 }
 
 func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err error) {
@@ -343,7 +344,7 @@ func (r *rollout) checkCompletion(ctx context.Context) error {
 		return err
 	}
 	skipped := current.Filter(func(status NodeStatus) bool {
-		isLeftBehind := r.includesJoiners && status.Unmanaged && status.Release != r.Release && r.Selector.matchesFilters(status)
+		isLeftBehind := r.includesJoiners && (status.Unmanaged || status.MissedDrain && status.PID != 0) && status.Release != r.Release && r.Selector.matchesFilters(status)
 		return isLeftBehind || status.HostUnreachable && r.isPending(status)
 	})
 	if len(skipped) > 0 {

@@ -90,6 +90,11 @@ func (n *Network) RemoveHosts(ctx context.Context, references []string, force bo
 	if err != nil {
 		return removed, errors.Join(err, context.Cause(ctx))
 	}
+	// The removed hosts may be the only ones that store which names are used.
+	remaining := filterSlice(n.groupAllHosts(current).addresses, func(address string) bool { return !slices.Contains(addresses, address) })
+	if err := n.publishSettings(ctx, remaining); err != nil {
+		return removed, err
+	}
 	if err := cmp.Or(n.uninstallHosts(ctx, n.newHostGroup(current, addresses), force), context.Cause(ctx)); err != nil {
 		return removed, err
 	}
@@ -192,7 +197,10 @@ func (n *Network) uninstallHosts(ctx context.Context, group hostGroup, force boo
 	}
 	err := n.deleteOnceCopied(ctx, func(current inventory.Inventory, copies inventory.Copies) error {
 		_, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {
-			drained := current.Filter(func(status NodeStatus) bool { return status.Host == address && status.State == inventory.Drained })
+			drained := current.Filter(func(status NodeStatus) bool {
+				// A superseded copy needs no drain, because its node runs on another host.
+				return status.Host == address && status.State == inventory.Drained || status.Host != address && status.PID != 0 && status.IsServing()
+			})
 			conditions := host.UninstallConditions{DrainedNames: inventory.ListNames(drained), Copies: copies}
 			if err := conditions.CheckDrained(reports[address]); err != nil { // An older agent does not check that itself.
 				return struct{}{}, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/payments/keys"
@@ -51,11 +52,14 @@ func (n *Network) checkAccountSeed() error {
 	if err := errors.Join(seedErr, accountsErr); err != nil {
 		return err
 	}
-	derived := seed.BuildAccounts(1, func(uint32) uint64 { return 0 })
-	if *derived.GetPublicKey(0) == *accounts.GetPublicKey(0) {
+	if isSeedOfAccounts(seed, accounts) {
 		return nil
 	}
 	return fmt.Errorf("the account seed in %s belongs to an earlier network of these hosts: attach another --dir with the current %s", n.directory, OperatorFileName)
+}
+
+func isSeedOfAccounts(seed keys.Seed, accounts chain.Accounts) bool {
+	return *seed.BuildAccounts(1, func(uint32) uint64 { return 0 }).GetPublicKey(0) == *accounts.GetPublicKey(0)
 }
 
 func (n *Network) writeOperatorFile(hostAddresses []string) error {

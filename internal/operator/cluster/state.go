@@ -53,6 +53,8 @@ type settings struct {
 	ArchiveCount      int       `json:"archive_count"`
 	FirstRelease      string    `json:"first_release"`
 	NextNodeIndex     int       `json:"next_node_index"`
+	// RetentionSetAtUnixMs orders the changes of RetentionBytes, which any directory may make.
+	RetentionSetAtUnixMs int64 `json:"retention_set_at_unix_ms,omitempty"`
 
 	ClientAccounts accountset.Set `json:"client_accounts,omitempty"`
 }

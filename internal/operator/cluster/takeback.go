@@ -6,17 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
-	"strings"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-const missingFilesReason = "the host has no files for this node: 'snownet up' creates it again, with a new key"
+const (
+	missingFilesReason       = "the host has no files for this node: 'snownet up' creates it again, with a new key"
+	missingLeaverFilesReason = "the host has no files for this node: 'snownet drain' finishes its drain"
+)
 
 // addHosts adds the addresses that the network lacks, and learns the sites of those that answer.
 func (n *Network) addHosts(ctx context.Context, addresses []string) error {
@@ -36,37 +38,52 @@ func (n *Network) addHosts(ctx context.Context, addresses []string) error {
 	return errors.Join(err, n.writeOperatorFile(mapSlice(surveyed.Hosts, func(record inventory.HostRecord) string { return record.Address })))
 }
 
-// moveHosts records the new address of each known host that answers at one of addresses, and of its
-// nodes. It stops those that must start again to be found.
+// moveHosts records the new address of each known host that answers at another host's or at one of
+// addresses, and of its nodes. It stops those that must start again to be found.
 func (n *Network) moveHosts(ctx context.Context, addresses []string) error {
 	current, err := n.readState()
-	if err != nil || len(addresses) == 0 || len(current.Hosts) == 0 {
+	if err != nil || len(current.Hosts) == 0 {
 		return err
 	}
-	known := mapSlice(current.Hosts, func(record inventory.HostRecord) string { return record.Address })
-	answers := collectHostAnswers(ctx, n.newHostGroup(current, appendAllUnique(known, addresses)))
+	answers := collectHostAnswers(ctx, n.newHostGroup(current, appendAllUnique(n.groupAllHosts(current).addresses, addresses)).ignoreHostIDs())
 	moves, err := current.findMoves(answers)
-	if err != nil || len(moves) == 0 {
+	if err != nil && len(addresses) > 0 {
 		return err
+	} else if err != nil {
+		// Release 2 created networks with repeated IDs, which must still start.
+		n.ReportProgress("%v", err)
+		return nil
+	}
+	hasNewID := func(record inventory.HostRecord) bool {
+		return cmp.Or(answers[record.Address].ID, record.ID) != record.ID
+	}
+	if len(moves) == 0 && !slices.ContainsFunc(current.Hosts, hasNewID) {
+		return nil
 	}
 	err = n.updateState(ctx, func(latest *state) error {
 		latest.applyMoves(moves)
+		for index, record := range latest.Hosts {
+			latest.Hosts[index].ID = cmp.Or(answers[record.Address].ID, record.ID)
+		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	var moved, isolated []string
+	var moved, unconnected []string
 	for _, previous := range slices.Sorted(maps.Keys(moves)) {
 		n.ReportProgress("host %s is now at %s", previous, moves[previous])
 		for _, node := range answers[moves[previous]].nodes {
+			if entries := current.findEntries([]string{node.Name}); len(entries) == 0 || entries[0].Host != previous {
+				continue
+			}
 			// If all hosts have moved, such a node knows no peer's address.
-			if moved = append(moved, node.Name); node.Detail != nil && node.Detail.LiveCount <= 1 && node.Detail.RosterSize > 1 {
-				isolated = append(isolated, node.Name)
+			if moved = append(moved, node.Name); node.PID != 0 && (node.Detail == nil || !client.IsServing(node.Detail.Health)) {
+				unconnected = append(unconnected, node.Name)
 			}
 		}
 	}
-	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: isolated})
+	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: unconnected})
 	_, err = n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Readdress, Names: moved})
 	return errors.Join(stopErr, err)
 }
@@ -120,30 +137,30 @@ func checkHostIDsDiffer(records []inventory.HostRecord) error {
 	return nil
 }
 
-// findMoves maps the recorded address of each host that answers at another one to that address.
+// findMoves maps the recorded address of each host that answers at another one to that address. If two
+// machines match one host, as a spare and the machine that it replaced do, the one at the recorded
+// address is that host, or else the one with the recorded ID.
 func (s *state) findMoves(answers map[string]hostAnswer) (map[string]string, error) {
-	addressesByID, hostsByNode := map[string]string{}, map[string]string{}
-	for _, record := range s.Hosts {
-		addressesByID[record.ID] = record.Address
-	}
+	hostsByNode := map[string]string{}
 	for _, entry := range s.Nodes {
 		hostsByNode[entry.Name] = entry.Host
 	}
 	moves := map[string]string{}
 	var answered []inventory.HostRecord
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
-		answer, previous := answers[address], ""
-		if answered = append(answered, inventory.HostRecord{ID: answer.ID, Address: address}); answer.ID != "" {
-			previous = addressesByID[answer.ID]
-		}
-		// The first release recorded no IDs. A node that has run exists on one host only.
-		if index := slices.IndexFunc(answer.nodes, func(node host.NodeStatus) bool { return node.WasStarted && hostsByNode[node.Name] != "" }); index >= 0 {
+		answer := answers[address]
+		answered = append(answered, inventory.HostRecord{ID: answer.ID, Address: address})
+		previous := findHostAddress(s.Hosts, answer.ID)
+		hasKnownID := previous != ""
+		// The first release recorded no IDs, and an agent gets a new one if its file is deleted.
+		if index := slices.IndexFunc(answer.nodes, func(node host.NodeStatus) bool { return node.WasStarted && hostsByNode[node.Name] != "" }); index >= 0 && !hasKnownID {
 			previous = hostsByNode[answer.nodes[index].Name]
 		}
-		if previous != "" && previous != address {
+		if rival := moves[previous]; previous != "" && (rival == "" || address == previous || hasKnownID && rival != previous) {
 			moves[previous] = address
 		}
 	}
+	maps.DeleteFunc(moves, func(previous, address string) bool { return previous == address })
 	return moves, checkHostIDsDiffer(answered)
 }
 
@@ -154,7 +171,7 @@ func (s *state) applyMoves(moves map[string]string) {
 	taken := buildSet(slices.Collect(maps.Values(moves)))
 	for index, record := range s.Hosts {
 		if moves[record.Address] == "" && taken[record.Address] {
-			moves[record.Address] = net.JoinHostPort(strings.ToLower(cmp.Or(record.ID, fmt.Sprint("host", index)))+".invalid", agent.DefaultPort)
+			moves[record.Address] = agent.FormatPlaceholderAddress(cmp.Or(record.ID, fmt.Sprint("host", index)))
 		}
 		s.Hosts[index].Address = cmp.Or(moves[record.Address], record.Address)
 	}

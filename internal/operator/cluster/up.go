@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/operator/events"
@@ -18,6 +19,8 @@ const (
 	stragglerTimeout = 3 * time.Second
 	// maxStartAttempts bounds the calls that Up makes to start one node.
 	maxStartAttempts = 2
+	// isolationTimeout is how long Up lets a running node look for its peers.
+	isolationTimeout = 5 * time.Second
 )
 
 // Up creates the network if there is none, starts or resumes all its nodes, and returns when
@@ -29,25 +32,42 @@ func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
 			return nil, err
 		}
 	}
-	creationFailures, err := n.ensureNetwork(ctx, options)
+	// The command is registered as soon as the network exists, so that Down also cancels it while it prepares the hosts.
+	var commandCtx context.Context
+	endCommand := func() {}
+	defer func() { endCommand() }()
+	creationFailures, err := n.ensureNetwork(ctx, options, func() error {
+		if commandCtx != nil {
+			return n.checkNotCanceled(commandCtx)
+		}
+		registeredCtx, end, err := n.beginCommand(ctx)
+		if err == nil {
+			commandCtx, endCommand = registeredCtx, end
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	ctx, endCommand, err := n.beginCommand(ctx)
+	return n.startNetwork(commandCtx, options, creationFailures)
+}
+
+// startNetwork is the part of Up that follows ensureNetwork.
+func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationFailures map[string]error) (*Report, error) {
+	observed, err := n.observeNodes(ctx, nil, processLimits)
 	if err != nil {
 		return nil, err
 	}
-	defer endCommand()
-	statuses, err := n.collectStatuses(ctx, nil, processLimits)
-	if err != nil {
-		return nil, err
+	if err := n.stopSupersededCopies(ctx, observed, func(status NodeStatus) bool { return !isUncontrolled(status) }); err != nil {
+		n.ReportProgress("%v", err)
 	}
+	statuses := observed.Nodes
 	if options.ToRelease != "" {
 		if statuses, err = n.stopOtherReleases(ctx, options.ToRelease, statuses); err != nil {
 			return nil, err
 		}
 	}
-	starter := nodeStarter{network: n, release: options.ToRelease, attemptCounts: map[string]int{}, creationFailures: creationFailures}
+	starter := nodeStarter{network: n, release: options.ToRelease, attemptCounts: map[string]int{}, creationFailures: creationFailures, isStarted: map[string]bool{}, isolatedSince: map[string]time.Time{}}
 	for _, advice := range describeSilentHosts(buildReport(statuses)) {
 		n.ReportProgress("%s", advice)
 	}
@@ -95,6 +115,10 @@ type nodeStarter struct {
 	attemptCounts map[string]int
 	// creationFailures holds the error of each host that could not create its lost nodes again.
 	creationFailures map[string]error
+	// isStarted holds the nodes that this call has started, and so given the present bootstrap addresses.
+	isStarted map[string]bool
+	// isolatedSince holds the time since which each other node has heard none of its running peers.
+	isolatedSince map[string]time.Time
 }
 
 // startNodes starts or resumes the nodes that need it and have attempts left, and reports whether there were any.
@@ -102,9 +126,12 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 	namesByAction := map[host.Action][]string{}
 	for _, status := range statuses {
 		switch {
-		case s.attemptCounts[status.Name] >= maxStartAttempts || status.Reserved != "" || hasLostFiles(status):
+		case s.attemptCounts[status.Name] >= maxStartAttempts || status.Reserved != "" || isUncontrolled(status):
 		case status.Paused:
 			namesByAction[host.Resume] = append(namesByAction[host.Resume], status.Name)
+		case status.MissedDrain && status.PID == 0:
+			// If it is a member again, the quorum may need it until it has left.
+			namesByAction[host.Drain] = append(namesByAction[host.Drain], status.Name)
 		case classifyMember(classifyStart)(status) == applicable:
 			namesByAction[host.Start] = append(namesByAction[host.Start], status.Name)
 		case status.PID != 0:
@@ -114,7 +141,7 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 	if stopped := namesByAction[host.Start]; len(stopped) > 0 {
 		s.network.ReportProgress("starting %s", FormatNodeCount(len(stopped)))
 	}
-	for _, action := range []host.Action{host.Resume, host.Start} {
+	for _, action := range []host.Action{host.Resume, host.Start, host.Drain} {
 		succeeded, err := s.network.applyAction(ctx, host.ActionRequest{Action: action, Names: namesByAction[action], Release: s.release})
 		if err != nil {
 			s.network.ReportProgress("%v", err)
@@ -123,10 +150,36 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 			s.attemptCounts[name]++
 		}
 		for _, name := range succeeded {
-			s.attemptCounts[name] = maxStartAttempts
+			s.attemptCounts[name], s.isStarted[name] = maxStartAttempts, action != host.Resume
 		}
 	}
 	return len(namesByAction) > 0
+}
+
+// restartIsolatedNodes restarts, once, each node that was already running and hears no peer although
+// no fault explains that. All the addresses that it knows may be outdated.
+func (s nodeStarter) restartIsolatedNodes(ctx context.Context, statuses []NodeStatus) {
+	answeringCount := len(filterSlice(statuses, func(status NodeStatus) bool { return status.Detail != nil && !hasFailed(status) }))
+	expectsPeers := answeringCount > 1 && !slices.ContainsFunc(statuses, NodeStatus.HasNetworkFault)
+	var names []string
+	for _, status := range statuses {
+		isIsolated := status.Detail != nil && status.Detail.LiveCount <= 1 && status.Detail.RosterSize > 1 && !status.IsServing() && !hasFailed(status)
+		switch since, wasIsolated := s.isolatedSince[status.Name]; {
+		case !expectsPeers || !isIsolated || s.isStarted[status.Name] || status.Reserved != "":
+			delete(s.isolatedSince, status.Name)
+		case !wasIsolated:
+			s.isolatedSince[status.Name] = time.Now()
+		case time.Since(since) >= isolationTimeout:
+			names, s.isStarted[status.Name] = append(names, status.Name), true
+		}
+	}
+	if len(names) == 0 {
+		return
+	}
+	s.network.ReportProgress("restarting %s with the present addresses, because they hear no peer", inventory.FormatNames(names))
+	if _, err := s.network.restartNodes(ctx, host.ActionRequest{Names: names}, false); err != nil {
+		s.network.ReportProgress("%v", err)
+	}
 }
 
 func (s nodeStarter) explainLostFiles(status NodeStatus) NodeStatus {
@@ -138,6 +191,8 @@ func (s nodeStarter) explainLostFiles(status NodeStatus) NodeStatus {
 
 func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64) (latest []NodeStatus, err error) {
 	var enoughSince time.Time
+	_, hasDeadline := ctx.Deadline()
+	hostsAnsweredAt := time.Now()
 	// Under churn, all nodes may never serve at the same time.
 	hasServed := map[string]bool{}
 	err = s.network.waitUntil(ctx, "serve", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
@@ -155,6 +210,12 @@ func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64)
 		if failed := filterSlice(awaited, hasFailed); len(failed) > allowedCount {
 			return nil, newNodeFailure("serve", failed)
 		}
+		if silent := filterSlice(awaited, func(status NodeStatus) bool { return status.HostUnreachable }); len(silent) <= allowedCount {
+			hostsAnsweredAt = time.Now()
+		} else if !hasDeadline && time.Since(hostsAnsweredAt) >= min(hostLossTimeout, s.network.progressTimeout) {
+			return nil, fmt.Errorf("%w\n--timeout waits longer, and --min-ready accepts a share of failures", newHostLossError("serve", silent))
+		}
+		s.restartIsolatedNodes(ctx, active)
 		if len(awaited) > allowedCount {
 			enoughSince = time.Time{}
 		} else if enoughSince.IsZero() {

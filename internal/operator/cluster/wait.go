@@ -110,7 +110,7 @@ func (n *Network) waitForEach(ctx context.Context, goal string, names []string, 
 		if slices.ContainsFunc(awaited, func(status NodeStatus) bool { return !status.HostUnreachable }) {
 			hostsAnsweredAt = time.Now()
 		} else if len(awaited) > 0 && time.Since(hostsAnsweredAt) >= min(hostLossTimeout, n.progressTimeout) {
-			return nil, fmt.Errorf("%s cannot %s: %w%s", FormatNodeCount(len(awaited)), goal, errHostLost, describeOutliers(awaited))
+			return nil, newHostLossError(goal, awaited)
 		}
 		if failed := filterSlice(awaited, hasFailed); len(failed) > 0 {
 			return nil, newNodeFailure(goal, failed)
@@ -139,4 +139,8 @@ func hasFailed(status NodeStatus) bool {
 
 func newNodeFailure(goal string, failed []NodeStatus) error {
 	return fmt.Errorf("%s cannot %s; see 'snownet logs %s'%s", FormatNodeCount(len(failed)), goal, failed[0].Name, describeOutliers(failed))
+}
+
+func newHostLossError(goal string, silent []NodeStatus) error {
+	return fmt.Errorf("%s cannot %s: %w%s", FormatNodeCount(len(silent)), goal, errHostLost, describeOutliers(silent))
 }

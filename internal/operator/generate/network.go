@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -49,7 +50,7 @@ func CreateNetwork(ctx context.Context, network *cluster.Network, upOptions clus
 }
 
 func fillNetwork(ctx context.Context, network *cluster.Network, options Options) (*Report, error) {
-	nodes, err := listUnstartedNodes(network)
+	nodes, err := listUnstartedNodes(ctx, network)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +77,7 @@ func fillNetwork(ctx context.Context, network *cluster.Network, options Options)
 	}
 	// A node may have been started meanwhile.
 	var report *Report
-	if nodes, err = listUnstartedNodes(network); err == nil {
+	if nodes, err = listUnstartedNodes(ctx, network); err == nil {
 		// The installation is not canceled, since nodes that are left at the genesis could start another chain.
 		ctx = context.WithoutCancel(ctx)
 		if report, err = installChain(ctx, network, staged.Head, source, nodes); err != nil {
@@ -91,13 +92,23 @@ func fillNetwork(ctx context.Context, network *cluster.Network, options Options)
 	return report, nil
 }
 
-func listUnstartedNodes(network *cluster.Network) ([]inventory.Node, error) {
-	timeline, err := network.ReadEvents()
-	if err != nil {
+// listUnstartedNodes returns all nodes, and fails if one has ever run. It asks the hosts too, because
+// the timeline lacks what other directories did.
+func listUnstartedNodes(ctx context.Context, network *cluster.Network) ([]inventory.Node, error) {
+	timeline, timelineErr := network.ReadEvents()
+	current, err := network.GetInventory(ctx)
+	if err := errors.Join(timelineErr, err); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(timeline, func(event events.Event) bool { return event.Action != events.Create }) {
+	hasEvent := func(action events.Action) bool {
+		return slices.ContainsFunc(timeline, func(event events.Event) bool { return event.Action == action })
+	}
+	if hasEvent(events.Start) || slices.ContainsFunc(current.Nodes, func(status inventory.NodeStatus) bool { return status.WasStarted }) {
 		return nil, fmt.Errorf("the network in %s has already run: pass another --dir, or run 'snownet down --delete' first", network.GetDirectory())
+	}
+	if !hasEvent(events.Create) && len(current.SilentHosts) > 0 {
+		return nil, fmt.Errorf("the network may have run on host %s, which does not answer: start its agent, or forget it with 'snownet host remove'",
+			inventory.FormatNames(slices.Sorted(maps.Keys(current.SilentHosts))))
 	}
 	return network.ListNodes()
 }

@@ -52,7 +52,7 @@ func (l *Local) CheckNetwork(genesisHash chain.Hash) error {
 
 // NewOtherNetworkError returns the error for a host that is bound to the network with genesisHash.
 func NewOtherNetworkError(genesisHash chain.Hash) error {
-	return fmt.Errorf("%w (genesis %.16s): attach to that one and run 'snownet down --delete'", ErrOtherNetwork, genesisHash)
+	return fmt.Errorf("%w (genesis %.16s): attach to that one and run 'snownet down --delete', or stop the host's agent and validators and delete its genesis and nodes directories", ErrOtherNetwork, genesisHash)
 }
 
 // RemoveGenesis deletes the files that snownet has written to the genesis directory.

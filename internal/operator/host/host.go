@@ -163,7 +163,7 @@ const (
 // ActionRequest is the argument of Host.ApplyAction.
 type ActionRequest struct {
 	Action Action `json:"action"`
-	// Names lists the nodes. If it is empty, the action applies to every node of the host.
+	// Names lists the nodes. If it is empty, Local applies the action to all its nodes, and an agent refuses it.
 	Names []string `json:"names"`
 	// BootstrapAddresses, if any, replace those of a node that starts.
 	BootstrapAddresses []string `json:"bootstrap_addresses,omitempty"`

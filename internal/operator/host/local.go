@@ -102,6 +102,12 @@ func (l *Local) CreateID() error {
 	return nil
 }
 
+// ReadID returns the ID that CreateID stored.
+func (l *Local) ReadID() (string, error) {
+	identity, err := statefile.ReadJSON[hostIdentity](l.getPath(identityFileName))
+	return identity.ID, err
+}
+
 // Describe implements Host.
 func (l *Local) Describe(context.Context) (Description, error) {
 	genesisHash, err := l.GetGenesisHash()
@@ -116,12 +122,12 @@ func (l *Local) Describe(context.Context) (Description, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Description{}, err
 	}
-	identity, err := statefile.ReadJSON[hostIdentity](l.getPath(identityFileName))
+	hostID, err := l.ReadID()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Description{}, err
 	}
 	return Description{
-		ID: identity.ID, AgentVersion: GetProgramVersion().Version,
+		ID: hostID, AgentVersion: GetProgramVersion().Version,
 		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases,
 		GenesisHash: genesisHash, Settings: settings,
 		HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),

@@ -95,6 +95,11 @@ type NodeStatus struct {
 	// Detail is the node's own report, or nil if it gave none.
 	Detail *client.Status `json:"detail,omitempty"`
 
+	// WasStarted means that the node's host has started it at least once.
+	WasStarted bool `json:"-"`
+	// MissedDrain means that the node was drained while its host was away. It may have joined again since.
+	MissedDrain bool `json:"-"`
+
 	// Owned means that a command is adding or draining the node, and Orphaned that one was interrupted.
 	Owned    bool `json:"-"`
 	Orphaned bool `json:"-"`

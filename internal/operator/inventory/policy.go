@@ -22,7 +22,7 @@ var (
 // archive node keeps running if there are several. Reserved nodes count as down.
 func (i Inventory) CanStop(names []string) error {
 	stopping, others := i.splitNodes(names)
-	voterCount := len(filterNodes(others, NodeStatus.IsAvailable))
+	voterCount, _ := countVoters(others)
 	_, rosterSize := i.GetHead()
 	// A roster of one or two has no quorum without any of its nodes. It stalls during a restart.
 	isUnavoidable := len(names) == 1 && voterCount+1 >= rosterSize
@@ -45,13 +45,14 @@ func (i Inventory) CanStop(names []string) error {
 }
 
 // CanLeave returns nil if the other voters are a quorum of the roster that remains without the named
-// nodes and those that are draining. A leaver shrinks the roster only if it reports being a member.
+// nodes and those that are draining. A leaver shrinks the roster only if it reports being a member,
+// and no fault separates it from those voters.
 func (i Inventory) CanLeave(names []string) error {
 	leaving, others := i.splitNodes(names)
 	leaving = append(leaving, filterNodes(others, func(status NodeStatus) bool { return status.State == Draining })...)
-	voterCount := len(filterNodes(others, func(status NodeStatus) bool { return status.State == Active && status.IsAvailable() }))
+	voterCount, side := countVoters(filterNodes(others, func(status NodeStatus) bool { return status.State == Active }))
 	_, rosterSize := i.GetHead()
-	rosterSize -= len(filterNodes(leaving, func(status NodeStatus) bool { return status.Detail != nil && status.Detail.Member }))
+	rosterSize -= len(filterNodes(listConnectedNodes(leaving, side), func(status NodeStatus) bool { return status.Detail != nil && status.Detail.Member }))
 	if rosterSize = max(rosterSize, voterCount); !i.IsQuorum(voterCount, rosterSize) {
 		return i.newQuorumError(names, voterCount, rosterSize)
 	}
@@ -62,7 +63,7 @@ func (i Inventory) CanLeave(names []string) error {
 // other voters are a quorum that can admit the new keys, and other nodes hold all their blocks.
 func (i Inventory) CanDelete(names []string) error {
 	_, others := i.splitNodes(names)
-	voterCount := len(filterNodes(others, NodeStatus.IsAvailable))
+	voterCount, _ := countVoters(others)
 	if _, rosterSize := i.GetHead(); !i.IsQuorum(voterCount, rosterSize) {
 		return i.newQuorumError(names, voterCount, rosterSize)
 	}
@@ -125,6 +126,12 @@ func (i Inventory) CanRecover(members, destroyedHosts []string) error {
 }
 
 func (i Inventory) newQuorumError(names []string, voterCount, rosterSize int) error {
-	return fmt.Errorf("%w: without %s, %d of %d validators would vote, and a quorum is %d",
-		ErrQuorum, FormatNames(names), voterCount, rosterSize, snow.GetQuorumSize(i.Theta, rosterSize))
+	var cutAdvice string
+	if slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool {
+		return status.IsPresent() && (len(status.Cuts) > 0 || status.hasLinkCut())
+	}) {
+		cutAdvice = " (nodes behind a partition or a cut count only after 'snownet fault heal')"
+	}
+	return fmt.Errorf("%w: without %s, %d of %d validators would vote, and a quorum is %d%s",
+		ErrQuorum, FormatNames(names), voterCount, rosterSize, snow.GetQuorumSize(i.Theta, rosterSize), cutAdvice)
 }

@@ -36,6 +36,8 @@ const (
 	StartingFileName = "starting"
 	// DemotionsFileName, in a mock's data directory, holds the demotions that it reports.
 	DemotionsFileName = "demotions.json"
+	// IsolatedFileName, in a mock's data directory, holds the ID of a process that reports hearing no peer.
+	IsolatedFileName = "isolated.json"
 	// HaltFileName, beside the mocks' directories, holds a Halt.
 	HaltFileName = "halt.json"
 
@@ -156,6 +158,9 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 		if status.AcceptedHeight = halt.Height; halt.IsReported {
 			status.Health, status.Disagreement = client.HealthStalled, &client.Disagreement{Height: halt.Height + 1}
 		}
+	}
+	if pid, _ := statefile.ReadJSON[int](filepath.Join(config.DataDirectory, IsolatedFileName)); pid == status.PID {
+		status.Health, status.LiveCount = client.HealthStalled, 1
 	}
 	if config.Release == DivergingRelease {
 		status.Health, status.Reason, status.Voting = client.HealthDiverged, "the digest differs", false

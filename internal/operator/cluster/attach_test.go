@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+func TestAttachSkipsAHostOfAnEarlierNetwork(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	foreign, second := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 3, foreign, second)
+	foreign.stop()
+	_, err := network.Down(t.Context(), DownOptions{Delete: true, Force: true})
+	require.NoError(t, err)
+	foreign.serve(t)
+	startOnAgents(t, network, 1, foreign, second)
+	attached := attachNetwork(t, network)
+	require.Equal(t, []string{"n0"}, findNames(t, attached, NodeStatus.IsPresent))
+	names, err := attached.Add(t.Context(), AddOptions{})
+	requireNames(t, names, err, "n1")
+}
+
+func TestAttachReusesNoNameOfAnEmptiedHost(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	first, emptied := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 1, first, emptied)
+	names, err := network.Add(t.Context(), AddOptions{})
+	requireNames(t, names, err, "n1")
+	require.NoError(t, host.NewLocal(emptied.options).Uninstall(t.Context()))
+	names, err = attachNetwork(t, network).Add(t.Context(), AddOptions{})
+	requireNames(t, names, err, "n2")
+}
+
+func TestEveryDirectoryAddsNodesWithTheLatestRetention(t *testing.T) {
+	t.Parallel()
+	const retentionBytes = 64 << 20
+	network := newNetwork(t)
+	started := startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 1, started)
+	earlier := attachNetwork(t, network)
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, RetentionBytes: retentionBytes})
+	require.NoError(t, err)
+	for _, attached := range []*Network{earlier, attachNetwork(t, network)} {
+		names, err := attached.Add(t.Context(), AddOptions{})
+		require.NoError(t, err)
+		config, err := statefile.ReadJSON[nodeconfig.Config](filepath.Join(started.options.RootDirectory, "nodes", names[0], "node.json"))
+		require.NoError(t, err)
+		require.EqualValues(t, retentionBytes, config.RetentionBytes)
+	}
+}
+
+func TestAttachingAgainKeepsTheReservedEpoch(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	startOnAgents(t, network, 1, startAgent(t, network, host.Options{}))
+	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
+		current.ReservedEpoch = 3
+		return nil
+	}))
+	require.NoError(t, network.Attach(t.Context(), network.getPath(OperatorFileName), nil))
+	current, err := network.readState()
+	require.NoError(t, err)
+	require.EqualValues(t, 3, current.ReservedEpoch)
+}
