@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -207,12 +208,23 @@ func (r *Reader) ReadAccounts(ctx context.Context, accounts accountset.Set) (Acc
 	table.pageHeights = make([]uint64, count/accountPageSize+1)
 	pages, ctx := errgroup.WithContext(ctx)
 	pages.SetLimit(concurrentAccountPages)
+	slots := semaphore.NewWeighted(concurrentAccountPages)
 	for pageIndex := int(accounts[0].First) / accountPageSize; pageIndex*accountPageSize < count; pageIndex++ {
 		from, to := max(pageIndex*accountPageSize, int(accounts[0].First)), min((pageIndex+1)*accountPageSize, count)
 		pages.Go(func() error {
-			page, err := readWithFailover(ctx, r, pageIndex%concurrentAccountPages, func(ctx context.Context, node *client.Client) (client.AccountPage, error) {
-				return node.ListAccounts(ctx, uint32(from), to-from)
-			})
+			readPage := func(weight int64) (client.AccountPage, error) {
+				if err := slots.Acquire(ctx, weight); err != nil {
+					return client.AccountPage{}, context.Cause(ctx)
+				}
+				defer slots.Release(weight)
+				return readWithFailover(ctx, r, pageIndex%concurrentAccountPages, func(ctx context.Context, node *client.Client) (client.AccountPage, error) {
+					return node.ListAccounts(ctx, uint32(from), to-from)
+				})
+			}
+			page, err := readPage(1)
+			if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+				page, err = readPage(concurrentAccountPages) // On a slow link, the other pages may have starved it.
+			}
 			if err != nil {
 				return err
 			}

@@ -2,9 +2,13 @@ package ledgerclient
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -53,4 +58,27 @@ func TestReadTimesOutOnlyWithoutProgress(t *testing.T) {
 			require.LessOrEqual(t, time.Since(startedAt), test.maxDuration, name)
 		})
 	}
+}
+
+// congestedTransport answers a request for a page only if no other is in flight a second later.
+type congestedTransport struct{ requestCount atomic.Int32 }
+
+func (t *congestedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	t.requestCount.Add(1)
+	defer t.requestCount.Add(-1)
+	if time.Sleep(time.Second); t.requestCount.Load() > 1 {
+		<-request.Context().Done()
+		return nil, context.Cause(request.Context())
+	}
+	recorder, zeros := httptest.NewRecorder(), slices.Repeat([]string{"0"}, accountPageSize)
+	err := json.NewEncoder(recorder).Encode(client.AccountPage{Balances: zeros, NextNonces: zeros})
+	return recorder.Result(), err
+}
+
+func TestPagesThatStarveEachOtherAreReadInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader := &Reader{nodes: []probedNode{{Client: client.New("http://127.0.0.1").WithHTTPClient(&http.Client{Transport: &congestedTransport{}})}}}
+		_, err := reader.ReadAccounts(t.Context(), accountset.NewPrefix(2*accountPageSize))
+		require.NoError(t, err)
+	})
 }
