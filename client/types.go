@@ -126,7 +126,7 @@ type Status struct {
 	Health      string `json:"health" enum:"serving,joining,lagging,catching_up,stalled,draining,diverged"`
 	Reason      string `json:"reason" doc:"Why the node is not serving."`
 
-	Disagreement *Disagreement `json:"disagreement,omitempty" doc:"Present while the node is stalled at a block whose result it does not reproduce."`
+	Disagreement *Disagreement `json:"disagreement,omitempty" doc:"Present while the node is stalled at a block that it finds invalid."`
 
 	AcceptedHeight  uint64 `json:"accepted_height"`
 	AcceptedBlockID string `json:"accepted_block_id"`
@@ -180,13 +180,14 @@ type Demotion struct {
 	Height uint64 `json:"height"`
 }
 
-// Disagreement describes an undecided block whose proposer computed another result than the reporting node.
+// Disagreement describes an undecided block that the reporting node finds invalid.
 type Disagreement struct {
 	Height         uint64 `json:"height"`
 	BlockID        string `json:"block_id"`
 	Proposer       string `json:"proposer" doc:"The proposer's name."`
 	ClaimedResult  string `json:"claimed_result" doc:"The result in the block's header."`
 	ComputedResult string `json:"computed_result" doc:"The result that this node computed."`
+	Cause          string `json:"cause,omitempty" doc:"Present if the block has another fault than its result, such as a signature. Both results are then zero."`
 }
 
 // HeightRange is the block heights from First to Last, both included.

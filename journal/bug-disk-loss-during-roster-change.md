@@ -16,6 +16,6 @@ A safe withdrawal must first empty the pipeline, and changes the state's digest,
 **What no protocol avoids.** A change is final from some moment, and a disk can be lost just after it, or too shortly before it for anyone to know. Two validators then tolerate no loss. A withdrawal would only move that moment by the 3 to 5 s of the delay.
 In the second case the survivor sees exactly what it would see had the two lost keys decided another block at that height, so it must not decide alone. Once the replacement reports that it votes, it holds that height itself, and a second loss is survived.
 
-The simulator excuses a stall only if the change was proposed before the loss or within a second after it. That includes the avoidable 3 to 5 s.
+The simulator excuses a stall only if the change was proposed before the loss or within a second after it. That includes the avoidable 3 to 5 s. The second case has no excuse, and fails `churn` seed 300518 (`--max-nodes 20`) on the previous release too.
 
 **Tests.** `TestChainSurvivesADiskLossDuringADrain` and `TestChainSurvivesADiskLossAtTheLastHeightOfALostKey` are the expected failure `disk-loss-during-roster-change`. `TestChainSurvivesASecondDiskLossOnceTheReplacementVotes` passes.

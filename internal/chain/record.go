@@ -18,13 +18,17 @@ const (
 	AcceptRecord
 )
 
+// RejectedSignatureBallot marks the AcceptRecord of a block that the network accepted, although this
+// validator found one of its signatures invalid. A replay checks no other block's signatures.
+const RejectedSignatureBallot = 1
+
 // Record is one entry of a validator's log.
 type Record struct {
 	Kind   RecordKind
 	Height uint64
 	// Sequence is the number of votes and locks that the validator has made up to this record.
 	Sequence uint64
-	// Ballot is set in a VoteRecord and a LockRecord.
+	// Ballot is set in a VoteRecord and a LockRecord. In an AcceptRecord it is 0 or RejectedSignatureBallot.
 	Ballot  uint32
 	BlockID Hash
 	// Block is set in a BlockRecord.

@@ -44,6 +44,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 		config.RootHeader = &header
 	}
 	runner := &engineRunner{network: s.network, metrics: n.metrics, queues: newWorkQueues(), startedAt: config.ClockOrigin, engine: engine.New(config, state)}
+	runner.engine.SetSignatureCheck(n.verifier.VerifyAll)
 	runner.engine.SetRosterUnverified(discoveryReason)
 	if n.genesis.Parameters.IsSnapshotHeight(state.Height) {
 		commitments := state.ComputeCommitments()

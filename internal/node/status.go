@@ -40,7 +40,7 @@ func (n *Node) GetStatus() client.Status {
 	if found := report.engine.Disagreement; found != nil {
 		status.Disagreement = &client.Disagreement{
 			Height: found.Height, BlockID: found.BlockID.String(), Proposer: found.Proposer,
-			ClaimedResult: found.Claimed.String(), ComputedResult: found.Computed.String(),
+			ClaimedResult: found.Claimed.String(), ComputedResult: found.Computed.String(), Cause: found.Cause,
 		}
 	}
 	for _, demotion := range report.engine.Demotions {

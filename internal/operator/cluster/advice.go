@@ -56,8 +56,8 @@ func describeMissingHeights(current inventory.Inventory, missing inventory.Heigh
 	return fmt.Sprintf("no node holds heights %s: their blocks and answers are lost", missing)
 }
 
-// describeDisagreement names the lowest height at which releases compute different results, the two
-// results, and the releases on each side.
+// describeDisagreement names the lowest height at which releases disagree, what they
+// disagree on, and the releases on each side.
 func describeDisagreement(current inventory.Inventory) []string {
 	dissenters := current.Filter(hasDisagreement)
 	if len(dissenters) == 0 {
@@ -72,10 +72,14 @@ func describeDisagreement(current inventory.Inventory) []string {
 		proposerRelease = cmp.Or(proposer.Release, proposerRelease)
 	}
 	releases := slices.Compact(slices.Sorted(slices.Values(mapSlice(dissenters, func(status NodeStatus) string { return status.Release }))))
-	return []string{fmt.Sprintf("releases disagree at height %d: %s on release %s proposed result %s, but %s on release %s computed %s. "+
+	proposal, objection := "result "+first.ClaimedResult, "computed "+first.ComputedResult
+	if first.Cause != "" {
+		proposal, objection = "a block", "rejected it: "+first.Cause
+	}
+	return []string{fmt.Sprintf("releases disagree at height %d: %s on release %s proposed %s, but %s on release %s %s. "+
 		"Move one side to the other's release with 'snownet restart --release FAULTY --to-release CORRECT'",
-		first.Height, first.Proposer, proposerRelease, first.ClaimedResult,
-		inventory.FormatNames(inventory.ListNames(dissenters)), strings.Join(releases, ", "), first.ComputedResult)}
+		first.Height, first.Proposer, proposerRelease, proposal,
+		inventory.FormatNames(inventory.ListNames(dissenters)), strings.Join(releases, ", "), objection)}
 }
 
 // describeDiskForecast names the archive node whose disk will be full first.

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -70,7 +69,7 @@ func (c *Chain) ConfirmVerified(blockID chain.Hash, isValid bool) {
 	case isValid:
 		node.status, c.isDirty = verified, true
 	default:
-		c.rejectBlock(node, errors.New("a transfer's signature is invalid"))
+		c.rejectBlock(node, errInvalidSignature)
 	}
 }
 

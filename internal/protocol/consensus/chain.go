@@ -7,7 +7,6 @@
 package consensus
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -27,6 +26,8 @@ type Chain struct {
 	snapshots snapshotHashes
 	// rootHeader is the header of the root that New creates, or nil.
 	rootHeader *chain.Header
+	// areSignaturesValid is nil unless SetSignatureCheck was called.
+	areSignaturesValid func([]chain.Transfer) bool
 
 	// isDirty says that Advance may have something to do.
 	isDirty bool
@@ -121,6 +122,16 @@ func (c *Chain) GetDecisionTime() time.Duration {
 	return c.decisionTime
 }
 
+// GetDecisionAge returns a lower bound on how long ago height was decided here. It is 0 for an undecided height.
+func (c *Chain) GetDecisionAge(height uint64) time.Duration {
+	for _, node := range c.tree.decided {
+		if node.Height >= height {
+			return c.step.Now - node.decidedAt
+		}
+	}
+	return 0
+}
+
 // MarkUrgent says that a client or a role of this node waits for height. It and its ancestors get
 // more queries, and its acceptance gets a sync of its own.
 func (c *Chain) MarkUrgent(height uint64) {
@@ -147,14 +158,4 @@ func (c *Chain) diverge(cause error) {
 	if c.divergence == nil {
 		c.divergence = cause
 	}
-}
-
-// FindMismatch returns the lowest undecided block whose result this node does not reproduce, or nil.
-func (c *Chain) FindMismatch() (*Node, *execution.MismatchError) {
-	for _, node := range c.tree.rejected {
-		if mismatch, found := errors.AsType[*execution.MismatchError](node.fault); found && mismatch.Height == node.Height {
-			return node, mismatch
-		}
-	}
-	return nil, nil
 }

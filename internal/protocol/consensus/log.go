@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -100,7 +101,11 @@ func (c *Chain) logChoice(kind snow.ClaimKind, choice snow.Choice, decision *sno
 
 func (c *Chain) logAcceptance(node *Node) {
 	c.logBlock(node)
-	c.appendRecord(chain.Record{Kind: chain.AcceptRecord, Height: node.Height, Sequence: c.log.issued.sequence, BlockID: node.ID})
+	record := chain.Record{Kind: chain.AcceptRecord, Height: node.Height, Sequence: c.log.issued.sequence, BlockID: node.ID}
+	if errors.Is(node.fault, errInvalidSignature) {
+		record.Ballot = chain.RejectedSignatureBallot
+	}
+	c.appendRecord(record)
 }
 
 // FlushLog issues the buffered records as a batch if a peer or a client waits for one of them, or if
@@ -137,6 +142,11 @@ func (c *Chain) ConfirmSynced(batchNumber uint64) {
 
 // GetSequence returns the number of durable votes and locks.
 func (c *Chain) GetSequence() uint64 { return c.log.durable.sequence }
+
+// SkipToSequence makes the next record's sequence at least sequence, so that it also counts votes that the log has lost.
+func (c *Chain) SkipToSequence(sequence uint64) {
+	c.log.issued.sequence = max(c.log.issued.sequence, sequence)
+}
 
 // GetSyncDelay returns how long the oldest unsynced batch has waited for the disk at now.
 func (c *Chain) GetSyncDelay(now time.Duration) time.Duration {
@@ -179,7 +189,7 @@ func (c *Chain) Restore(record chain.Record) error {
 		if node == nil || node.Block.Parent != c.tree.root.ID {
 			return fmt.Errorf("the log accepts block %d (%s), but holds no such child of block %d", record.Height, record.BlockID, c.tree.root.Height)
 		}
-		if !c.attachBlock(node, c.tree.root) {
+		if !c.recheckSignatures(node, record) || !c.attachBlock(node, c.tree.root) {
 			c.diverge(describeInvalidAcceptance(node))
 			break
 		}

@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/membership"
 	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/proposer"
@@ -51,7 +53,7 @@ type Status struct {
 	// Lag is how long ago a peer first reported a height that is not yet durable here.
 	Lag time.Duration
 
-	// Disagreement is set while the node is stalled at a block whose result it does not reproduce.
+	// Disagreement is set while the node is stalled at a block that it finds invalid.
 	Disagreement *Disagreement
 
 	RosterSize, LiveCount int
@@ -68,12 +70,14 @@ type Status struct {
 	Counters                                                       Counters
 }
 
-// Disagreement describes a block whose proposer computed another result than this node.
+// Disagreement describes a block that its proposer finds valid, and this node does not.
 type Disagreement struct {
 	Height            uint64
 	BlockID           chain.Hash
 	Proposer          string
 	Claimed, Computed chain.Hash
+	// Cause is set instead of the two results if the block has another fault, such as a signature.
+	Cause string
 }
 
 const (
@@ -148,6 +152,9 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 		return CatchingUp, diskWait
 	case !status.ServesReads && status.NetworkHeight > status.DurableHeight:
 		return CatchingUp, fmt.Sprintf("%d blocks behind its peers", status.NetworkHeight-status.DurableHeight)
+	case status.Disagreement != nil && status.Disagreement.Cause != "":
+		d := status.Disagreement
+		return Stalled, fmt.Sprintf("releases disagree at height %d: %s proposed a block that is invalid here: %s", d.Height, d.Proposer, d.Cause)
 	case status.Disagreement != nil:
 		d := status.Disagreement
 		return Stalled, fmt.Sprintf("releases disagree at height %d: %s proposed result %s, and this node computed %s", d.Height, d.Proposer, d.Claimed, d.Computed)
@@ -193,13 +200,18 @@ func (e *Engine) findBottleneck(now time.Duration) string {
 	}
 }
 
-// findDisagreement returns the lowest undecided block whose result this node does not reproduce, or nil.
+// findDisagreement returns the lowest undecided block that is invalid here, or nil.
 func (e *Engine) findDisagreement() *Disagreement {
-	node, mismatch := e.chain.FindMismatch()
+	node, fault := e.chain.FindRejected()
 	if node == nil {
 		return nil
 	}
-	disagreement := &Disagreement{node.Height, node.ID, node.Block.Proposer.String(), mismatch.Claimed, mismatch.Computed}
+	disagreement := &Disagreement{Height: node.Height, BlockID: node.ID, Proposer: node.Block.Proposer.String()}
+	if mismatch, found := errors.AsType[*execution.MismatchError](fault); found {
+		disagreement.Claimed, disagreement.Computed = mismatch.Claimed, mismatch.Computed
+	} else {
+		disagreement.Cause = fault.Error()
+	}
 	if slot, found := e.peers.GetRoster().FindSlot(node.Block.Proposer); found {
 		disagreement.Proposer = e.peers.GetRoster().GetMember(slot).Name
 	}

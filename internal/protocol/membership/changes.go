@@ -97,12 +97,17 @@ func (m *Membership) tryChanges(parent *consensus.Node, requests, evictions []ch
 	if allowed := m.limitRequests(members, height, effective); len(allowed) < len(effective) {
 		next, effective = members.Apply(height, allowed)
 	}
-	return effective, len(effective) == 0 || m.keepsLiveQuorum(next, height)
+	return effective, len(effective) == 0 || m.keepsLiveQuorum(next, height, !slices.ContainsFunc(effective, m.isOldJoin))
+}
+
+// isOldJoin reports whether change is a join that may have been delayed, and so is no evidence that its key still exists.
+func (m *Membership) isOldJoin(change chain.RosterChange) bool {
+	return change.Kind == chain.Join && m.chain.GetDecisionAge(change.RequestHeight+1) > requestLifetime
 }
 
 // keepsLiveQuorum reports whether, in next, the members that are confirmed to run are a quorum even if
-// every validator whose join is not yet active fails. It also holds if all other members are confirmed.
-func (m *Membership) keepsLiveQuorum(next *roster.Roster, height uint64) bool {
+// every validator whose join is not yet active fails. With trustsJoiners, it also holds if all other members are confirmed.
+func (m *Membership) keepsLiveQuorum(next *roster.Roster, height uint64, trustsJoiners bool) bool {
 	members, validators := m.peers.GetRoster(), next.ListMembers(height+m.step.Parameters.Depth)
 	confirmedCount, unconfirmedCount := 0, 0
 	for _, validator := range validators {
@@ -115,7 +120,7 @@ func (m *Membership) keepsLiveQuorum(next *roster.Roster, height uint64) bool {
 			confirmedCount++
 		}
 	}
-	return unconfirmedCount == 0 || confirmedCount >= snow.GetQuorumSize(m.step.Parameters.Theta, len(validators))
+	return trustsJoiners && unconfirmedCount == 0 || confirmedCount >= snow.GetQuorumSize(m.step.Parameters.Theta, len(validators))
 }
 
 // listEvictions names the members that have been silent for timeout. Silence counts only while this

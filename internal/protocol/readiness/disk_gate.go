@@ -18,6 +18,8 @@ const (
 	// witnessTimeout bounds the wait for a member whose heartbeat arrives and whose answers do not. It is
 	// the longest wait for one that is entirely silent.
 	witnessTimeout = liveness.MaxTimeout
+	// maxSkippedSequence is beyond any real count of votes. It keeps a faulty peer from making the sequence overflow.
+	maxSkippedSequence = 1 << 48
 	// maxListedNames caps the node names in a health reason.
 	maxListedNames = 5
 )
@@ -97,6 +99,19 @@ func (g *Gates) noteHeardSequence(from chain.ValidatorID, askedAt time.Duration,
 	if memberCount > 1 {
 		isSampleMajority := memberCount >= witnessSampleSize && memberCount > disk.confirmers.Count()-confirmerCount
 		g.needsNewKey = g.needsNewKey || isSampleMajority || memberCount >= g.chain.GetQuorumSize(g.chain.GetState().Height+1)
+	}
+}
+
+// settleDispute adopts the disputed sequences once the lost votes are at decided heights. Otherwise
+// every later start would be disputed again.
+func (g *Gates) settleDispute() {
+	if !g.disk.isDisputed || g.mayRepeatLostVote() {
+		return
+	}
+	for _, listed := range g.disk.sequenceClaims {
+		if listed.value <= maxSkippedSequence {
+			g.chain.SkipToSequence(listed.value)
+		}
 	}
 }
 

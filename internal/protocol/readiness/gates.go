@@ -168,6 +168,7 @@ func (g *Gates) NoteAnswer(from chain.ValidatorID, askedAt time.Duration, answer
 // Update passes the gates that it can. It reports whether HasQuorumReporting may have a new result.
 func (g *Gates) Update() (hasNewReports bool) {
 	g.expireEpochClaims()
+	g.settleDispute()
 	if g.phase == CheckingDisk {
 		g.updateDiskGate()
 	}

@@ -97,7 +97,7 @@ var plantedBugs = []plantedBug{
 	{
 		"detail 5: judging an eviction by the voter's liveness table", "protocol/consensus/blocks.go",
 		"if node.Result == nil {",
-		`if len(node.Block.Changes) > 0 { c.rejectBlock(node, errors.New("live")); return false }; if node.Result == nil {`,
+		`if len(node.Block.Changes) > 0 { c.rejectBlock(node, fmt.Errorf("live")); return false }; if node.Result == nil {`,
 		"protocol/engine", "TestScripts/detail5", "evict=p2",
 	},
 }

@@ -109,6 +109,7 @@ func (n *node) start() {
 	if n.disk.snapshot != nil {
 		n.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())
 	}
+	n.engine.SetSignatureCheck(n.release.acceptsSignatures)
 	for _, record := range n.disk.records {
 		output, err := n.engine.Restore(record)
 		if err != nil {

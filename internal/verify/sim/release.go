@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/ledger"
 )
@@ -67,6 +69,10 @@ func (r *release) acceptsSignature(transfer *chain.Transfer) bool {
 		return r.acceptsForgeries
 	}
 	return !r.rejectsSomeSignatures || transfer.Nonce%faultPeriod != 0
+}
+
+func (r *release) acceptsSignatures(transfers []chain.Transfer) bool {
+	return !slices.ContainsFunc(transfers, func(transfer chain.Transfer) bool { return !r.acceptsSignature(&transfer) })
 }
 
 // switchRelease restarts the node on next. A stopped node stays stopped.

@@ -108,7 +108,7 @@ func TestOneWitnessKeepsAnOldDiskFromEveryHeightOfItsLostVotes(t *testing.T) {
 		restored := c.nodes[0]
 		oldDisk := restored.disk.clone()
 		oldID := oldDisk.id
-		c.runFor(time.Second)
+		c.runFor(20 * time.Second)
 		horizon := restored.disk.acceptedHeight + c.genesis.Parameters.Depth
 		restored.crash()
 		c.runFor(time.Second)
@@ -122,6 +122,14 @@ func TestOneWitnessKeepsAnOldDiskFromEveryHeightOfItsLostVotes(t *testing.T) {
 		require.GreaterOrEqual(t, restored.status.DurableHeight, horizon)
 		require.Equal(t, oldID, restored.disk.id)
 		require.False(t, restored.disk.isUnverified)
+
+		// The next start must not reopen the dispute, since a bare quorum cannot accept blocks without this node.
+		c.runFor(time.Second)
+		for _, n := range []*node{c.nodes[4], c.nodes[5], restored} {
+			n.crash()
+		}
+		restored.start()
+		c.requireProgress(10, 10*time.Second)
 	})
 }
 

@@ -82,3 +82,16 @@ func TestChainSurvivesASecondDiskLossOnceTheReplacementVotes(t *testing.T) {
 		c.runUntilRecovered(time.Minute)
 	})
 }
+
+func TestDelayedJoinOfAWipedNodeDoesNotStopTheOnlyValidator(t *testing.T) {
+	runStory(t, 2, 1, func(_ *testing.T, c *Cluster) {
+		member, joiner := c.nodes[0], c.createNode()
+		join := chain.RosterChange{Kind: chain.Join, RequestHeight: c.checker.acknowledgedHeight, Validator: joiner.getValidator()}
+		joiner.replaceKey()
+		c.runFor(3 * time.Second)
+		member.engine.SubmitChange(member.readClock(), join)
+		c.runFor(time.Second)
+		joiner.start()
+		c.runUntilRecovered(20 * time.Second)
+	})
+}

@@ -1,0 +1,8 @@
+package engine
+
+import "rowena.example/snownet/internal/chain"
+
+// SetSignatureCheck must precede Restore, which calls areValid only for a block over whose signatures the node has diverged.
+func (e *Engine) SetSignatureCheck(areValid func([]chain.Transfer) bool) {
+	e.chain.SetSignatureCheck(areValid)
+}

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/protocol/engine"
+)
+
+func TestDivergenceOverASignatureOutlastsARestart(t *testing.T) {
+	runStory(t, 3, 6, func(t *testing.T, c *Cluster) {
+		faulty := c.nodes[0]
+		faulty.switchRelease(&release{rejectsSomeSignatures: true})
+		c.runFor(5 * time.Second)
+		require.Equal(t, engine.Diverged, faulty.status.Health)
+		reason := faulty.status.Reason
+		faulty.crash()
+		faulty.start()
+		c.runFor(3 * time.Second)
+		require.Equal(t, reason, faulty.status.Reason)
+		faulty.rollBackRelease()
+		c.runUntilRecovered(10 * time.Second)
+	})
+}
+
+func TestStallOverASignatureIsReportedAsADisagreement(t *testing.T) {
+	runStory(t, 3, 5, func(t *testing.T, c *Cluster) {
+		c.repeat(forgeryInterval, c.sendForgery)
+		proposer := c.findProposer()
+		for _, n := range append(c.drawNodes(1, func(n *node) bool { return n != proposer }), proposer) {
+			n.switchRelease(&release{acceptsForgeries: true})
+		}
+		c.runFor(30 * time.Second)
+		status := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.release == correctRelease })].status
+		require.Equal(t, engine.Stalled, status.Health)
+		require.Regexp(t, "releases disagree.*signature", status.Reason)
+	})
+}
