@@ -126,7 +126,8 @@ func (e *Engine) Step(now time.Duration) *Output {
 		e.forwarder.Step()
 		e.proposer.Step()
 		e.fetcher.Step()
-		e.poller.StartRounds(e.forwarder.CountPending() > 0 || e.membership.HasWork())
+		_, hasPooledWork := e.forwarder.GetWork()
+		e.poller.StartRounds(hasPooledWork || e.forwarder.CountPending() > 0 || e.membership.HasWork())
 	}
 	e.chain.FlushLog(e.getMaxLogDelay())
 	return e.step.TakeOutput()

@@ -73,11 +73,13 @@ type Fetcher struct {
 	handover *chain.Block
 	// failedStamps are those of the latest delegations, which have all timed out. A late acknowledgement clears them too.
 	failedStamps []uint64
+	// slowUntil has the time until which each slow root counts as such.
+	slowUntil map[chain.ValidatorID]time.Duration
 }
 
 // New returns a Fetcher that misses nothing.
 func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Fetcher {
-	return &Fetcher{step: context, chain: blocks, peers: view, copies: map[chain.Hash]*blockCopies{}}
+	return &Fetcher{step: context, chain: blocks, peers: view, copies: map[chain.Hash]*blockCopies{}, slowUntil: map[chain.ValidatorID]time.Duration{}}
 }
 
 // HasMissingBlocks reports whether a block is being fetched.

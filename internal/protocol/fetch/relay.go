@@ -29,14 +29,18 @@ type blockCopies struct {
 	delta          []byte
 	// servedUntil is when the copies sent in answer to fetches will have fitted their rate.
 	servedUntil time.Duration
+	// isAcknowledged says that a delegate has acknowledged the block, so the silence of others is their own fault.
+	isAcknowledged bool
 }
 
 // delegation is a block that was sent to a peer on whom others depend.
 type delegation struct {
 	relay.Hop
-	block    *chain.Block
-	stamp    uint64
-	deadline time.Duration
+	block            *chain.Block
+	stamp            uint64
+	sentAt, deadline time.Duration
+	// isDuplicated says that the next validator already has the assignment too.
+	isDuplicated bool
 }
 
 func (f *Fetcher) getCopies(block *chain.Block) *blockCopies {
@@ -131,7 +135,10 @@ func (f *Fetcher) sendHop(block *chain.Block, hop relay.Hop, probesLeaf bool) {
 	}
 	f.sendCopy(to, message.BlockPrefix{Assignment: hop.Assignment, Stamp: stamp}, block)
 	deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to)) + f.estimateTransmissionTime(block)
-	f.unacked = append(f.unacked, delegation{hop, block, stamp, deadline})
+	extra, isDuplicated := f.findExtraRoot(block, hop)
+	if f.unacked = append(f.unacked, delegation{hop, block, stamp, f.step.Now, deadline, isDuplicated}); isDuplicated {
+		f.sendHop(block, extra, false)
+	}
 }
 
 // NoteAck ends the delegation that ack answers, if there is one. A refused one is reassigned at once.
@@ -144,6 +151,8 @@ func (f *Fetcher) NoteAck(ack message.Ack) {
 		return
 	}
 	sent := f.unacked[index]
+	f.getCopies(sent.block).isAcknowledged = true
+	f.noteRootDelay(sent, false)
 	if f.unacked = slices.Delete(f.unacked, index, index+1); len(ack.Refused) > 0 {
 		f.peers.Avoid(f.peers.GetID(sent.To))
 		f.reassign(sent)
@@ -162,8 +171,11 @@ func (f *Fetcher) reassignUnacked() {
 		}
 		f.unacked = slices.Delete(f.unacked, index, index+1)
 		f.step.Counters.RelayTimeouts++
-		f.failedStamps = append(f.failedStamps[max(0, len(f.failedStamps)-maxTrackedBlocks):], failed.stamp)
+		if !f.getCopies(failed.block).isAcknowledged {
+			f.failedStamps = append(f.failedStamps[max(0, len(f.failedStamps)-maxTrackedBlocks):], failed.stamp)
+		}
 		f.peers.NoteMissingAck(f.peers.GetID(failed.To))
+		f.noteRootDelay(failed, true)
 		f.reassign(failed)
 	}
 	if !f.peers.HasQuorum() {
@@ -174,7 +186,7 @@ func (f *Fetcher) reassignUnacked() {
 func (f *Fetcher) reassign(failed delegation) {
 	// In a partition every delegate of a site fails in turn, so a block is given up once it is old.
 	isCurrent := failed.block.Height >= f.chain.GetRoot().Height && f.peers.HasQuorum()
-	if replacement, found := f.peers.GetTopology().Reassign(failed.Hop); found && isCurrent {
+	if replacement, found := f.peers.GetTopology().Reassign(failed.Hop); found && isCurrent && !failed.isDuplicated {
 		f.sendHop(failed.block, replacement, false)
 	}
 }

@@ -42,6 +42,9 @@ type Forwarder struct {
 	stream        stream
 	delegation    delegation
 
+	// backupProbes wait for their acknowledgements. No further ones are sent before nextProbeAt.
+	backupProbes []packet
+	nextProbeAt  time.Duration
 	// proposers are those that pool was last routed to.
 	proposers []chain.ValidatorID
 	// nextHeight is the block for which this node promises the transfers that it acknowledges, or 0.
@@ -179,6 +182,7 @@ func (f *Forwarder) Step() {
 		f.expirePackets(l)
 		f.checkEntries(l)
 	}
+	f.probeBackups()
 	f.sendPending()
 	f.sendPooled()
 	f.pending.resetIfIdle(f.step.Now)

@@ -144,7 +144,7 @@ func (f *Forwarder) sendPooled() {
 	}
 	to, found := f.findResponsive(roles.Proposers, max(0, slices.IndexFunc(f.proposers, f.peers.IsLocal)))
 	if !found {
-		if to, found = f.findResponsive(roles.Backups, 0); !found {
+		if to, found = f.findBackup(); !found {
 			to = f.proposers[0]
 		}
 	}
@@ -249,6 +249,7 @@ func (f *Forwarder) NoteAck(ack message.Ack) {
 			l.unacked, l.unackedSince = slices.Delete(l.unacked, index, index+1), 0
 		}
 	}
+	f.backupProbes = slices.DeleteFunc(f.backupProbes, func(sent packet) bool { return sent.stamp == ack.Stamp })
 	f.stream.noteAck(ack.Stamp)
 	f.delegation.noteAck(f.step.Now, ack)
 }

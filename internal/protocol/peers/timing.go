@@ -69,14 +69,16 @@ type Timing struct {
 	step           *step.Context
 	local, all     path
 	hasRemoteSites bool
-	penalties      map[chain.ValidatorID]penalty
+	// isSiteQuorum says that the live members of this site are a quorum by themselves.
+	isSiteQuorum bool
+	penalties    map[chain.ValidatorID]penalty
 
 	// closedQueryCount counts the queries that were answered or timed out, and lossShare is the recent share without an answer.
 	closedQueryCount uint64
 	lastClosedAt     time.Duration
 	lossShare        float64
 	recentRounds     []closedRound
-	// reachedAt is when the latest query was sent that a peer answered, from another site if there is one.
+	// reachedAt is when the latest query was sent that a peer answered, from another site if a quorum needs one.
 	reachedAt time.Duration
 }
 
@@ -97,6 +99,8 @@ func (t *Timing) NoteRoundTrip(roundTrip time.Duration, isLocal bool) {
 	// Nearby peers are asked more often than the others, and must not drag the wider estimate down.
 	if !isLocal || !t.hasRemoteSites {
 		t.all.observeRoundTrip(roundTrip)
+	}
+	if !isLocal || !t.hasRemoteSites || t.isSiteQuorum {
 		t.reachedAt = max(t.reachedAt, t.step.Now-roundTrip)
 	}
 	if isLocal {
@@ -117,7 +121,8 @@ func (t *Timing) NoteRound(queryCount, answerCount int) {
 }
 
 // IsConnected reports whether most queries of the latest rounds were answered in time, and one that
-// was sent to another site after since. If so, a peer's silence since then is no fault of this node or its site.
+// was sent after since, to another site if a quorum needs one.
+// If so, a peer's silence since then is no fault of this node or its site.
 func (t *Timing) IsConnected(since time.Duration) bool {
 	surplus := 0
 	for _, round := range t.recentRounds {

@@ -26,6 +26,7 @@ type View struct {
 	step  *step.Context
 	chain *consensus.Chain
 	*Timing
+	roundTripLimit roundTripLimit
 
 	// roster is the one that the arrays below are indexed by.
 	roster *roster.Roster
@@ -249,4 +250,5 @@ func (v *View) rebuildSites() {
 			}
 		}
 	}
+	v.isSiteQuorum = len(v.localPopulation)+1 >= snow.GetQuorumSize(v.step.Parameters.Theta, v.spans[0].Size)
 }

@@ -140,7 +140,7 @@ func (p *Poller) ReceiveAnswer(from chain.ValidatorID, answer *message.Answer) {
 	}
 	p.gates.NoteAnswer(from, askedAt, answer)
 	if from != p.step.Self.ID {
-		p.peers.NoteRoundTrip(max(p.step.Now-askedAt-answer.HeldTime, 0), p.peers.IsLocal(from))
+		p.peers.NotePeerRoundTrip(from, max(p.step.Now-askedAt-answer.HeldTime, 0))
 	}
 	slot, isMember := p.observeBranch(from, &answer.Branch)
 	index := slices.IndexFunc(p.open, func(r *round) bool { return r.stamp == answer.Round })

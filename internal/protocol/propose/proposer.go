@@ -124,14 +124,21 @@ func (p *Proposer) chooseParent() (parent *consensus.Node, isDue bool) {
 
 // getProposalTimes returns when the node may extend parent if it has work, and if it has none.
 func (p *Proposer) getProposalTimes(parent *consensus.Node, rank int, workSince time.Duration) (busyAt, idleAt time.Duration) {
-	interval := p.peers.GetBlockInterval()
+	interval, progressAt := p.peers.GetBlockInterval(), parent.ArrivedAt
+	if rank > 1 && p.haveBetterRanksFailed() {
+		rank = min(rank, len(p.peers.GetRoles().Backups)+1)
+		// Without load, suspicion is slow and few validators hold transfers. A proposer that receives nothing still sends empty blocks.
+		if parent.Block == nil || len(parent.Block.Transfers) == 0 {
+			rank, progressAt = min(rank, peers.StandbyCount+1), 0
+		}
+	}
 	switch previous := parent.GetHeader().Successor; {
 	case p.peers.IsFenced(previous):
 		takeoverAt := p.getTakeoverTime(previous, rank)
 		return takeoverAt, takeoverAt
 	case rank > 0:
 		delay := p.getSilenceTimeout() + proposer.GetBackupDelay(rank)
-		return max(parent.ArrivedAt+interval, p.blockedAt+interval, workSince) + delay, max(parent.ArrivedAt+proposer.IdleInterval, p.blockedAt) + delay
+		return max(progressAt+interval, p.blockedAt+interval, workSince) + delay, max(parent.ArrivedAt+proposer.IdleInterval, p.blockedAt) + delay
 	case p.isRacing():
 		return p.getRacingTimes(parent)
 	case previous != 0 && previous != p.step.Self.ID:

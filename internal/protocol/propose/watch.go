@@ -58,6 +58,8 @@ type watch struct {
 	// successor is the one that the last committed block names.
 	successor       chain.ValidatorID
 	overloadedUntil time.Duration
+	// ownDemotion is that of the last notice that this node sent.
+	ownDemotion peers.Demotion
 }
 
 // NoteAck records an acknowledgement, which may be that of an offer.
@@ -218,7 +220,19 @@ func (p *Proposer) getTakeoverTime(fenced chain.ValidatorID, rank int) time.Dura
 	if fenced == p.step.Self.ID {
 		return demotion.At
 	}
+	if p.watch.ownDemotion == demotion && p.haveBetterRanksFailed() {
+		rank = 1 // The node has waited for its rank before it sent the notice.
+	}
 	return max(demotion.At+p.peers.GetAnswerTimeout(), p.blockedAt) + proposer.GetBackupDelay(max(rank, 1)) + p.getUnfitDelay()
+}
+
+// haveBetterRanksFailed reports whether the proposer and every backup that precedes this node have missed an acknowledgement.
+// The validators behind the backups get no transfers, so none of them would step in sooner.
+func (p *Proposer) haveBetterRanksFailed() bool {
+	roles := p.peers.GetRoles()
+	return p.peers.HasMissedAck(p.watch.incumbent) && !slices.ContainsFunc(roles.Backups[:min(max(roles.Rank-1, 0), len(roles.Backups))], func(slot roster.Slot) bool {
+		return !p.peers.HasMissedAck(p.peers.GetID(slot))
+	})
 }
 
 // confirmTurn reports whether a proposal that isDue goes ahead. One that would replace the parent's
@@ -268,6 +282,7 @@ func (p *Proposer) sendNotice(accused chain.ValidatorID, fault chain.BlockFlags)
 	if demotion, _ := p.peers.FindDemotion(accused); demotion == previous {
 		return false
 	}
+	p.watch.ownDemotion, _ = p.peers.FindDemotion(accused)
 	p.step.SendBlock(accused, message.BlockPrefix{}, notice)
 	p.fetcher.Publish(notice)
 	p.step.WakeAt(p.step.Now)

@@ -10,6 +10,7 @@ package relay
 
 import (
 	"math"
+	"math/big"
 	"slices"
 
 	"rowena.example/snownet/internal/chain/roster"
@@ -25,7 +26,7 @@ const (
 
 // Assignment is what the receiver of a block must do with it. The zero Assignment is nothing.
 type Assignment struct {
-	// Root, if not 0, makes the receiver pass the block to the Root-th live member of each other site.
+	// Root, if not 0, makes the receiver pass the block to the Root-th root of each other site.
 	Root uint8
 	// The receiver covers the members of its site with First <= slot < End.
 	First, End roster.Slot
@@ -36,10 +37,15 @@ func (a Assignment) HasWork() bool { return a.First < a.End }
 
 var wholeSite = Assignment{End: math.MaxUint16}
 
+// CoversSite reports whether the receiver acts as a root.
+func (a Assignment) CoversSite() bool { return a.End == wholeSite.End }
+
 // Hop is one transmission of a block.
 type Hop struct {
 	To         roster.Slot
 	Assignment Assignment
+	// FailureCount is the number of members that had the Assignment before.
+	FailureCount int
 }
 
 // Member is a validator that should receive blocks.
@@ -61,9 +67,9 @@ type Topology struct {
 func (t *Topology) PlanProposal() (hops []Hop) {
 	for root := uint8(1); root <= rootCount; root++ {
 		assignment := Assignment{Root: root, End: wholeSite.End}
-		switch slot, found := findLive(t.LocalSite, int(root)); {
+		switch slot, found := findRoot(t.LocalSite, root); {
 		case found && slot != t.Self:
-			hops = append(hops, Hop{slot, assignment})
+			hops = append(hops, Hop{To: slot, Assignment: assignment})
 		case found || root == 1:
 			hops = append(hops, t.PlanAssignment(assignment)...)
 		}
@@ -75,8 +81,8 @@ func (t *Topology) PlanProposal() (hops []Hop) {
 func (t *Topology) PlanAssignment(assignment Assignment) (hops []Hop) {
 	if assignment.Root != 0 {
 		for _, site := range t.RemoteSites {
-			if slot, found := findLive(site, int(assignment.Root)); found {
-				hops = append(hops, Hop{slot, wholeSite})
+			if slot, found := findRoot(site, assignment.Root); found {
+				hops = append(hops, Hop{To: slot, Assignment: wholeSite})
 			}
 		}
 	}
@@ -86,7 +92,7 @@ func (t *Topology) PlanAssignment(assignment Assignment) (hops []Hop) {
 	members := slices.DeleteFunc(slices.Clone(t.LocalSite), func(member Member) bool {
 		return member.Slot < assignment.First || member.Slot >= assignment.End
 	})
-	roots := listFirstLive(t.LocalSite, rootCount)
+	roots := listRoots(t.LocalSite, 1)
 	for index, member := range members {
 		// A root already has an assignment of its own, so it gets a copy and no range.
 		isRoot := slices.Contains(roots, member.Slot)
@@ -96,40 +102,53 @@ func (t *Topology) PlanAssignment(assignment Assignment) (hops []Hop) {
 		members[index].Live = member.Live && !isRoot && member.Slot != t.Self
 	}
 	// Splitting live and suspected members alike keeps the tree, and so its connections, stable.
-	for part := range slices.Chunk(members, max(1, (len(members)+Fanout-1)/Fanout)) {
-		if slot, found := findLive(part, 1); found {
-			hops = append(hops, Hop{slot, Assignment{First: slot + 1, End: part[len(part)-1].Slot + 1}})
+	for part := range slices.Chunk(members, getPartSize(len(members))) {
+		for _, slot := range listFirstLive(part, 1) {
+			hops = append(hops, Hop{To: slot, Assignment: Assignment{First: slot + 1, End: part[len(part)-1].Slot + 1}})
 		}
 	}
 	return hops
 }
 
-// Reassign returns a hop that gives the work of failed to the next live member that can do it.
+// Reassign returns a hop that gives the assignment of failed to another live member of its range. Successive
+// calls try each such member once.
 func (t *Topology) Reassign(failed Hop) (replacement Hop, found bool) {
 	isFailed := func(member Member) bool { return member.Slot == failed.To }
 	site := t.LocalSite
 	if index := slices.IndexFunc(t.RemoteSites, func(site []Member) bool { return slices.ContainsFunc(site, isFailed) }); index >= 0 {
 		site = t.RemoteSites[index]
 	}
-	roots := listFirstLive(site, rootCount)
+	roots := listRoots(site, 1)
+	var candidates []roster.Slot
 	for _, member := range site {
-		if member.Live && member.Slot > failed.To && member.Slot < failed.Assignment.End && member.Slot != t.Self && !slices.Contains(roots, member.Slot) {
-			if replacement = (Hop{member.Slot, failed.Assignment}); failed.Assignment.End != wholeSite.End {
-				replacement.Assignment.First = member.Slot + 1
-			}
-			return replacement, true
+		if member.Live && member.Slot >= failed.Assignment.First && member.Slot < failed.Assignment.End && member.Slot != t.Self && !slices.Contains(roots, member.Slot) {
+			candidates = append(candidates, member.Slot)
 		}
 	}
-	return Hop{}, false
+	if failed.FailureCount >= len(candidates) {
+		return Hop{}, false
+	}
+	failureCount := failed.FailureCount + 1
+	return Hop{candidates[failureCount*computeStride(len(candidates))%len(candidates)], failed.Assignment, failureCount}, true
+}
+
+// computeStride returns a step of at least three eighths of count that visits all of count indexes. Consecutive
+// slots often fail together, since they share a host or a release, and one such step leaves a failed fifth.
+func computeStride(count int) int {
+	for stride := (3*count + 7) / 8; ; stride++ {
+		if new(big.Int).GCD(nil, nil, big.NewInt(int64(stride)), big.NewInt(int64(count))).Int64() == 1 {
+			return stride
+		}
+	}
 }
 
 // ListRootPeers returns the members of other sites to which the node passes blocks as a root, now
 // or after a root has failed in either site.
 func (t *Topology) ListRootPeers() (slots []roster.Slot) {
-	const candidateCount = rootCount + 1
-	if slices.Contains(listFirstLive(t.LocalSite, candidateCount), t.Self) {
+	const candidateCount = 2
+	if slices.Contains(listRoots(t.LocalSite, candidateCount), t.Self) {
 		for _, site := range t.RemoteSites {
-			slots = append(slots, listFirstLive(site, candidateCount)...)
+			slots = append(slots, listRoots(site, candidateCount)...)
 		}
 	}
 	return slots
@@ -145,9 +164,24 @@ func listFirstLive(members []Member, count int) (slots []roster.Slot) {
 	return slots
 }
 
-// findLive returns the slot of the ordinal-th live member, counting from 1.
-func findLive(members []Member, ordinal int) (roster.Slot, bool) {
-	if slots := listFirstLive(members, ordinal); len(slots) == ordinal {
+// listRoots returns the first count live members of site, and count others from the start of its middle part
+// on. So the roots, for which count is 1, are not both in one fifth of consecutive slots.
+func listRoots(site []Member, count int) []roster.Slot {
+	slots, partSize := listFirstLive(site, count), getPartSize(len(site))
+	middle := len(site) / 2 / partSize * partSize
+	for offset := 0; offset < len(site) && len(slots) < rootCount*count; offset++ {
+		if member := site[(middle+offset)%len(site)]; member.Live && !slices.Contains(slots, member.Slot) {
+			slots = append(slots, member.Slot)
+		}
+	}
+	return slots
+}
+
+func getPartSize(memberCount int) int { return max(1, (memberCount+Fanout-1)/Fanout) }
+
+// findRoot returns the slot of the ordinal-th root of site, counting from 1.
+func findRoot(site []Member, ordinal uint8) (roster.Slot, bool) {
+	if slots := listRoots(site, 1); len(slots) >= int(ordinal) {
 		return slots[ordinal-1], true
 	}
 	return 0, false

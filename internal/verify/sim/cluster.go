@@ -35,6 +35,8 @@ type clusterConfig struct {
 	hasZipfAccounts bool
 	// isParallel spreads the machines over shards, which run on all cores.
 	isParallel bool
+	// sites has the site of each of the first nodes. It needs a machine for each validator.
+	sites []int
 }
 
 // Cluster is a simulated network with its validators, clients and checker.
@@ -44,6 +46,7 @@ type Cluster struct {
 	machineShards []*shard
 
 	hardware     Hardware
+	sites        []int
 	genesis      *chain.Genesis
 	genesisState *execution.State
 
@@ -66,7 +69,7 @@ func NewCluster(seed uint64, nodeCount int, parameters chain.Parameters) (*Clust
 func newCluster(config clusterConfig) (*Cluster, error) {
 	c := &Cluster{
 		shard:    &shard{random: rand.New(rand.NewPCG(config.seed, uint64(config.nodeCount)))},
-		hardware: config.hardware, nodesByID: map[chain.ValidatorID]*node{}, keyLostAt: map[chain.ValidatorID]time.Duration{},
+		hardware: config.hardware, sites: config.sites, nodesByID: map[chain.ValidatorID]*node{}, keyLostAt: map[chain.ValidatorID]time.Duration{},
 	}
 	if config.isParallel {
 		c.machineShards = newMachineShards(config.nodeCount/config.hardware.ValidatorsPerMachine, c.random)
@@ -102,6 +105,9 @@ func newCluster(config clusterConfig) (*Cluster, error) {
 func (c *Cluster) createNode() *node {
 	index := len(c.nodes)
 	n := &node{cluster: c, name: fmt.Sprintf("n%d", index), site: index % siteCount, release: correctRelease}
+	if index < len(c.sites) {
+		n.site = c.sites[index]
+	}
 	if index/siteCount%c.hardware.ValidatorsPerMachine == 0 {
 		n.machine = c.createMachine()
 	} else {

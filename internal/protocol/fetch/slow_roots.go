@@ -1,0 +1,39 @@
+package fetch
+
+import (
+	"maps"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/relay"
+)
+
+// A slow root still acknowledges, and stretches the timeout for its acknowledgements, but delays its whole site.
+// So its sender gives a further validator the same assignment. The delegates of both relay the block only once.
+const (
+	// A root is slow if its acknowledgement takes slowRootMargin longer than a usual round trip and the block's bytes.
+	slowRootMargin = 75 * time.Millisecond
+	// It then counts as slow for slowRootMemory.
+	slowRootMemory = 3 * time.Second
+	// maxExtraRoots caps the further validators for one root, since every root is slow under overload.
+	maxExtraRoots = 2
+)
+
+// noteRootDelay records whether the receiver of sent, which is acknowledged now or has timed out, is a slow root.
+func (f *Fetcher) noteRootDelay(sent delegation, hasTimedOut bool) {
+	now := f.step.Now
+	if sent.Assignment.CoversSite() && (hasTimedOut || now-sent.sentAt > f.peers.GetUsualRoundTrip()+slowRootMargin+f.estimateTransmissionTime(sent.block)) {
+		maps.DeleteFunc(f.slowUntil, func(_ chain.ValidatorID, until time.Duration) bool { return until <= now })
+		f.slowUntil[f.peers.GetID(sent.To)] = now + slowRootMemory
+	}
+}
+
+// findExtraRoot returns a hop that duplicates the one to a root, if that is slow. A notice always gets one: it is
+// small, and its sender has not measured the roots.
+func (f *Fetcher) findExtraRoot(block *chain.Block, hop relay.Hop) (extra relay.Hop, found bool) {
+	isNeeded := f.step.Now < f.slowUntil[f.peers.GetID(hop.To)] || block.Flags.Has(chain.FlagNotice) && hop.FailureCount == 0
+	if !isNeeded || !hop.Assignment.CoversSite() || hop.FailureCount >= maxExtraRoots {
+		return relay.Hop{}, false
+	}
+	return f.peers.GetTopology().Reassign(hop)
+}
