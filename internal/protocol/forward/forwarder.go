@@ -45,6 +45,8 @@ type Forwarder struct {
 	// backupProbes wait for their acknowledgements. No further ones are sent before nextProbeAt.
 	backupProbes []packet
 	nextProbeAt  time.Duration
+	// detoured holds pooled entries that went to a backup instead of the proposer.
+	detoured []*mempool.Entry
 	// proposers are those that pool was last routed to.
 	proposers []chain.ValidatorID
 	// nextHeight is the block for which this node promises the transfers that it acknowledges, or 0.

@@ -245,7 +245,9 @@ func (f *Forwarder) noteSent(entries []*mempool.Entry, to chain.ValidatorID, sta
 func (f *Forwarder) NoteAck(ack message.Ack) {
 	for _, l := range [...]*link{&f.pending, &f.pool} {
 		if index := slices.IndexFunc(l.unacked, func(sent packet) bool { return sent.stamp == ack.Stamp }); index >= 0 {
-			f.applyAck(l, l.unacked[index].entries, ack)
+			if f.applyAck(l, l.unacked[index].entries, ack); l == &f.pool {
+				f.followDetours(l.unacked[index])
+			}
 			l.unacked, l.unackedSince = slices.Delete(l.unacked, index, index+1), 0
 		}
 	}

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/nodeconfig"
+)
+
+// A cancelled drain replaces the engine, as a catch-up from a snapshot does.
+func TestPendingTransferOutlivesItsEngine(t *testing.T) {
+	network := startTestNetwork(t, 4)
+	entry, other, transfer := network.nodes[3], network.nodes[0], network.signPayment(laterPayment)
+	entry.setControl(nodeconfig.Control{PartitionSide: 1})
+	var result client.Result
+	entry.waitForStatus("it takes the transfer", func(client.Status) bool {
+		var err error
+		result, err = entry.api.Submit(t.Context(), transfer, 0)
+		return err == nil
+	})
+	require.Equal(t, client.StatusPending, result.Status)
+
+	firstDriver := entry.node.currentDriver.Load()
+	entry.setControl(nodeconfig.Control{PartitionSide: 1, Drain: true})
+	entry.waitForStatus("it drains", func(status client.Status) bool { return status.Health == client.HealthDraining })
+	entry.setControl(nodeconfig.Control{PartitionSide: 1})
+	entry.waitForStatus("its engine is replaced", func(client.Status) bool { return entry.node.currentDriver.Load() != firstDriver })
+	entry.setControl(nodeconfig.Control{})
+	other.waitForStatus("the transfer is accepted", func(client.Status) bool {
+		use, err := other.node.FindNonceUse(t.Context(), laterPayment.NonceKey())
+		return err == nil && use.Payment == laterPayment
+	})
+}
