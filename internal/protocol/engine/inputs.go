@@ -20,7 +20,9 @@ func (e *Engine) Submit(now time.Duration, transfer chain.Transfer, age time.Dur
 // Output.VerifyTransfers.
 func (e *Engine) ConfirmTransfers(now time.Duration, invalidIndexes []int) {
 	e.setTime(now)
-	e.forwarder.ConfirmTransfers(invalidIndexes)
+	for _, notice := range e.forwarder.ConfirmTransfers(invalidIndexes) {
+		e.proposer.ReceiveNotice(notice)
+	}
 }
 
 // ConfirmVerified reports whether every signature of a block from Output.Verify is valid.

@@ -115,7 +115,8 @@ func (e *Engine) ReceiveBlock(now time.Duration, from chain.ValidatorID, encoded
 			// The block may have waited out a pause in the socket. Its sender reassigns what is not acknowledged.
 			prefix = message.BlockPrefix{}
 		}
-		if e.fetcher.ReceiveBlock(from, prefix, block); block.Flags.Has(chain.FlagNotice) {
+		e.fetcher.ReceiveBlock(from, prefix, block)
+		if block.Flags.Has(chain.FlagNotice) && e.chain.GetState().CheckAccounts(block.Transfers) == nil && e.forwarder.VerifyNotice(block) {
 			e.proposer.ReceiveNotice(&block.Header)
 		}
 	}

@@ -57,10 +57,11 @@ type Forwarder struct {
 	// Until fullUntil, recent transfers may be waiting for room too.
 	fullUntil time.Duration
 	// workSince is when the pool got its oldest transfer that the preferred chain lacks, if hasWork.
-	workSince     time.Duration
-	hasWork       bool
-	omission      omission
-	lastRefusalAt time.Duration
+	workSince        time.Duration
+	hasWork          bool
+	omission         omission
+	omissionEvidence chain.Transfer
+	lastRefusalAt    time.Duration
 }
 
 // New returns a Forwarder without transfers.
@@ -78,7 +79,7 @@ func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 	switch {
 	case f.isSettled(transfer.NonceKey()):
 		return ErrNonceSettled
-	case f.pending.Contains(transfer.Payment):
+	case f.updateSignature(&f.pending, transfer):
 		return nil
 	}
 	if err := f.checkRoom(transfer.NonceKey(), state, isRecent); err != nil {

@@ -27,6 +27,8 @@ type arrival struct {
 	bornAt                  time.Duration
 	omittedBy               chain.ValidatorID
 	isFirstHop, isDelegated bool
+	// notice, unless it is nil, carries the transfer as its evidence.
+	notice *chain.Header
 }
 
 // inbox holds the transfers of peers until their signatures are checked. A peer's release may have
@@ -99,7 +101,7 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 			if !f.admitDelegated(transfer, batch.Ages[i]) {
 				ack.Refused = append(ack.Refused, uint16(i))
 			}
-		case f.pool.Contains(transfer.Payment):
+		case f.pool.containsSigned(transfer):
 			if batch.OmittedBy != 0 {
 				f.noteOmission(transfer, batch.OmittedBy)
 			}
@@ -109,7 +111,7 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 			f.pool.Len()+unverifiedCount >= maxPooledForWaiting && f.isOutsideWindow(transfer.NonceKey()):
 			ack.Refused = append(ack.Refused, uint16(i))
 		default:
-			*class = append(*class, arrival{*transfer, f.step.Now - batch.Ages[i], batch.OmittedBy, batch.IsFirstHop, false})
+			*class = append(*class, arrival{*transfer, f.step.Now - batch.Ages[i], batch.OmittedBy, batch.IsFirstHop, false, nil})
 		}
 	}
 	return ack
@@ -126,24 +128,30 @@ func (f *Forwarder) requestVerification() {
 		return
 	}
 	isCollector := !f.isProposer() || len(f.proposers) > 1 && slices.ContainsFunc(box.recent, func(a arrival) bool { return a.isFirstHop })
-	if box.countWaiting() >= minBatchSize || isCollector && f.step.AwaitDeadline(box.flushedAt+collectorInterval) {
+	hasNotice := len(box.recent) > 0 && box.recent[0].notice != nil
+	if hasNotice || box.countWaiting() >= minBatchSize || isCollector && f.step.AwaitDeadline(box.flushedAt+collectorInterval) {
 		f.step.Output.VerifyTransfers, box.flushedAt = box.takeBatch(maxBatchSize), f.step.Now
 	}
 }
 
 // ConfirmTransfers reports the indexes, in rising order, of the invalid signatures in the last
-// Output.VerifyTransfers.
-func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) {
+// Output.VerifyTransfers. It returns the notices whose evidence is valid.
+func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Header) {
 	box, now := &f.inbox, f.step.Now
 	f.step.Counters.InvalidTransfers += uint64(len(invalidIndexes))
 	var firstHops []*mempool.Entry
 	for index, arrived := range box.verifying {
 		transfer := &box.verifying[index].Transfer
-		_, isInvalid := slices.BinarySearch(invalidIndexes, index)
-		if arrived.isDelegated && !isInvalid {
+		switch _, isInvalid := slices.BinarySearch(invalidIndexes, index); {
+		case isInvalid:
+			continue
+		case arrived.notice != nil:
+			notices = append(notices, arrived.notice)
+			continue
+		case arrived.isDelegated:
 			f.AdoptPending(transfer, now-arrived.bornAt)
-		}
-		if isInvalid || arrived.isDelegated || f.pool.Contains(transfer.Payment) || f.isSettled(transfer.NonceKey()) {
+			continue
+		case f.updateSignature(&f.pool, transfer) || f.isSettled(transfer.NonceKey()):
 			continue
 		}
 		if entry := f.pool.Add(now, transfer, arrived.bornAt); arrived.isFirstHop && f.isProposer() && len(f.proposers) > 1 {
@@ -161,4 +169,5 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) {
 		f.sendCopies(f.buildBatch(&f.pool, entries, 0), f.proposers, 0)
 	}
 	box.verifying, box.seal.awaitsBatch = nil, false
+	return notices
 }

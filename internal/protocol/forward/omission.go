@@ -41,7 +41,7 @@ func (f *Forwarder) noteOmission(pooled *chain.Transfer, accused chain.Validator
 	if !f.isOmittedFromTip(pooled.NonceKey()) {
 		return
 	}
-	if f.omission.accused = accused; f.omission.entry != nil {
+	if f.omission.accused, f.omissionEvidence = accused, *pooled; f.omission.entry != nil {
 		return // The oldest evidence is the most likely to have reached the witnesses.
 	}
 	f.omission = omission{accused: accused, entry: f.pool.Find(pooled.NonceKey())[0], shownAt: f.step.Now}
@@ -67,6 +67,6 @@ func (f *Forwarder) TakeOmission() (accused chain.ValidatorID) {
 	if index < 0 || tip.ArrivedAt < o.shownAt+2*f.peers.GetRoundTrip() || len(tip.Block.Transfers) == chain.MaxBlockTransfers || !f.isOmittedFromTip(o.entry.NonceKey()) {
 		return 0
 	}
-	o.witnesses = slices.Delete(o.witnesses, index, index+1)
+	o.witnesses, f.omissionEvidence = slices.Delete(o.witnesses, index, index+1), o.entry.Transfer
 	return tip.Block.Proposer
 }

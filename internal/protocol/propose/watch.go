@@ -268,6 +268,18 @@ func (p *Proposer) makeRoomAmongRacers(parent *consensus.Node) {
 	}
 }
 
+// findEvidence returns the transfer on which a notice for fault rests, if it rests on one. A proposer that
+// acknowledges owes a block at once only for a valid transfer.
+func (p *Proposer) findEvidence(fault chain.BlockFlags) []chain.Transfer {
+	switch {
+	case fault == chain.FlagOmitting:
+		return []chain.Transfer{p.forwarder.GetOmissionEvidence()}
+	case fault == chain.FlagSilent && !p.peers.HasMissedAck(p.watch.incumbent):
+		return p.forwarder.FindWorkEvidence()
+	}
+	return nil
+}
+
 // sendNotice tells every validator, accused first, that accused is demoted. It reports whether that is news.
 func (p *Proposer) sendNotice(accused chain.ValidatorID, fault chain.BlockFlags) (isSent bool) {
 	previous, isDemoted := p.peers.FindDemotion(accused)
@@ -277,7 +289,7 @@ func (p *Proposer) sendNotice(accused chain.ValidatorID, fault chain.BlockFlags)
 	notice := chain.NewBlock(chain.Header{
 		Rules: chain.Rules2, Height: p.chain.GetTip().Height, Epoch: p.step.Epoch, Proposer: p.step.Self.ID, Process: p.step.Process,
 		Flags: chain.FlagNotice | fault, Successor: accused,
-	}, nil, nil)
+	}, nil, p.findEvidence(fault))
 	p.ReceiveNotice(&notice.Header)
 	if demotion, _ := p.peers.FindDemotion(accused); demotion == previous {
 		return false

@@ -46,6 +46,8 @@ type Hop struct {
 	Assignment Assignment
 	// FailureCount is the number of members that had the Assignment before.
 	FailureCount int
+	// isReversed gives the second root other replacements than the first.
+	isReversed bool
 }
 
 // Member is a validator that should receive blocks.
@@ -69,7 +71,7 @@ func (t *Topology) PlanProposal() (hops []Hop) {
 		assignment := Assignment{Root: root, End: wholeSite.End}
 		switch slot, found := findRoot(t.LocalSite, root); {
 		case found && slot != t.Self:
-			hops = append(hops, Hop{To: slot, Assignment: assignment})
+			hops = append(hops, Hop{To: slot, Assignment: assignment, isReversed: root > 1})
 		case found || root == 1:
 			hops = append(hops, t.PlanAssignment(assignment)...)
 		}
@@ -82,7 +84,7 @@ func (t *Topology) PlanAssignment(assignment Assignment) (hops []Hop) {
 	if assignment.Root != 0 {
 		for _, site := range t.RemoteSites {
 			if slot, found := findRoot(site, assignment.Root); found {
-				hops = append(hops, Hop{To: slot, Assignment: wholeSite})
+				hops = append(hops, Hop{To: slot, Assignment: wholeSite, isReversed: assignment.Root > 1})
 			}
 		}
 	}
@@ -128,8 +130,12 @@ func (t *Topology) Reassign(failed Hop) (replacement Hop, found bool) {
 	if failed.FailureCount >= len(candidates) {
 		return Hop{}, false
 	}
-	failureCount := failed.FailureCount + 1
-	return Hop{candidates[failureCount*computeStride(len(candidates))%len(candidates)], failed.Assignment, failureCount}, true
+	if replacement = failed; failed.isReversed {
+		slices.Reverse(candidates)
+	}
+	replacement.FailureCount++
+	replacement.To = candidates[replacement.FailureCount*computeStride(len(candidates))%len(candidates)]
+	return replacement, true
 }
 
 // computeStride returns a step of at least three eighths of count that visits all of count indexes. Consecutive

@@ -1,0 +1,56 @@
+package forward
+
+import (
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/mempool"
+)
+
+// A validator on a release with a wrong signature check holds transfers that every correct proposer leaves
+// out. So a notice that rests on a transfer carries it, and its receivers verify it before they obey.
+
+// GetOmissionEvidence returns the transfer on which the last result of TakeOmission rests.
+func (f *Forwarder) GetOmissionEvidence() chain.Transfer { return f.omissionEvidence }
+
+// FindWorkEvidence returns the oldest pooled transfer that a child of the tip could hold, or nothing.
+func (f *Forwarder) FindWorkEvidence() []chain.Transfer {
+	for entry := range f.pool.All() {
+		if f.getNonceState(f.chain.GetTip(), entry.NonceKey()) == ledger.NonceUnused {
+			return []chain.Transfer{entry.Transfer}
+		}
+	}
+	return nil
+}
+
+// VerifyNotice reports whether notice, whose accounts the caller has checked, can be obeyed at once. If not,
+// ConfirmTransfers returns it once its transfer has proved valid.
+func (f *Forwarder) VerifyNotice(notice *chain.Block) (isVerified bool) {
+	if len(notice.Transfers) == 0 || f.pool.containsSigned(&notice.Transfers[0]) {
+		return true
+	}
+	if box := &f.inbox; len(box.recent) <= maxInboxSize {
+		box.recent = slices.Insert(box.recent, 0, arrival{Transfer: notice.Transfers[0], notice: &notice.Header})
+	}
+	return false
+}
+
+func (l *link) containsSigned(transfer *chain.Transfer) bool {
+	return slices.ContainsFunc(l.Find(transfer.NonceKey()), func(entry *mempool.Entry) bool { return entry.Transfer == *transfer })
+}
+
+// updateSignature reports whether l holds the payment of transfer. If the signatures differ, it sends the
+// payment again with the new one, since the peers may have found the old one invalid.
+func (f *Forwarder) updateSignature(l *link, transfer *chain.Transfer) (isHeld bool) {
+	for _, entry := range l.Find(transfer.NonceKey()) {
+		if entry.Payment == transfer.Payment {
+			if entry.Signature != transfer.Signature {
+				entry.Signature = transfer.Signature
+				l.Requeue(f.step.Now, entry)
+			}
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+// findViolatingSeed returns the violation of the first seed that has one. So an unrelated change of the random
+// draws does not hide a miss that shows only in a share of the seeds.
+func findViolatingSeed(seedCount uint64, run func(seed uint64) error) error {
+	for seed := uint64(1); seed <= seedCount; seed++ {
+		if err := run(seed); err != nil {
+			return fmt.Errorf("seed %d: %w", seed, err)
+		}
+	}
+	return nil
+}
+
+func TestP3OnSaturatedCores(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault                string
+		proposerCount        int
+		validatorsPerMachine int
+	}{
+		"after a heal":        {"three-way", 1, 6},
+		"a fifth is paused":   {"pause-fifth", 1, 6},
+		"a racer is paused":   {"pause-fifth", 3, 6},
+		"load above capacity": {"burst", 1, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownissue.ExpectFailure(t, "late-on-saturated-cores", findViolatingSeed(40, func(seed uint64) error {
+				config := newReferenceConfig(seed, 36)
+				config.hasZipfAccounts, config.parameters.Proposers, config.hardware.ValidatorsPerMachine = true, test.proposerCount, test.validatorsPerMachine
+				c, err := newCluster(config)
+				require.NoError(t, err)
+				c.startLoad(5000, 2*time.Second)
+				since, undo := c.now, loadFaults[test.fault](c, &LoadOptions{Rate: 5000, BurstRate: 5000})
+				c.runFor(4 * time.Second)
+				if undo(); test.fault == "three-way" {
+					since = c.now
+					c.runFor(3 * time.Second)
+				}
+				return c.findLateTransfer(t, since)
+			}))
+		})
+	}
+}
+
+func TestP3UnderTheClassicRuleWithAFifthPaused(t *testing.T) {
+	t.Parallel()
+	parameters := chain.DefaultParameters()
+	parameters.Consensus = chain.Classic
+	measurement, violation := Measure(1, findCase("paused-unsuspected"), 60, 100, parameters)
+	require.NoError(t, violation)
+	if measurement.Pending > 0 || measurement.TransferMs.Max > float64(promisedLatency.Milliseconds()) {
+		violation = errors.New("a conflict-free transfer took over 2 s")
+	}
+	knownissue.ExpectFailure(t, "late-under-classic-rule", violation)
+}
