@@ -33,19 +33,23 @@ func findBottleneck(current inventory.Inventory) (bottleneck string, findings []
 }
 
 // describeDemotions names each proposer that a serving node passes over, with its release and fault.
-// A node that is cut off demotes proposers for its own fault, so its report is left out.
+// A node that is cut off demotes proposers for its own fault, so its report is left out. So is a demotion
+// that at most a fifth of the serving nodes report, since those may run a faulty release.
 func describeDemotions(current inventory.Inventory) (findings []string) {
 	latest, counts, releases := map[string]client.Demotion{}, map[string]int{}, map[string]string{}
+	servingCount := 0
 	for _, status := range current.Nodes {
 		if releases[status.Name] = status.Release; !status.IsServing() {
 			continue
 		}
+		servingCount++
 		for _, demotion := range status.Detail.Demotions {
 			if counts[demotion.Name]++; demotion.Height >= latest[demotion.Name].Height {
 				latest[demotion.Name] = demotion
 			}
 		}
 	}
+	maps.DeleteFunc(latest, func(name string, _ client.Demotion) bool { return 5*counts[name] <= servingCount })
 	sorted := slices.SortedFunc(maps.Values(latest), func(a, b client.Demotion) int {
 		return cmp.Or(cmp.Compare(b.Height, a.Height), cmp.Compare(a.Name, b.Name))
 	})

@@ -25,20 +25,19 @@ func findViolatingSeed(seedCount uint64, run func(seed uint64) error) error {
 
 func TestP3OnSaturatedCores(t *testing.T) {
 	for name, test := range map[string]struct {
-		fault                string
-		proposerCount        int
-		validatorsPerMachine int
+		fault         string
+		proposerCount int
 	}{
-		"after a heal":        {"three-way", 1, 6},
-		"a fifth is paused":   {"pause-fifth", 1, 6},
-		"a racer is paused":   {"pause-fifth", 3, 6},
-		"load above capacity": {"burst", 1, 6},
+		"after a heal":        {"three-way", 1},
+		"a fifth is paused":   {"pause-fifth", 1},
+		"a racer is paused":   {"pause-fifth", 3},
+		"load above capacity": {"burst", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			knownissue.ExpectFailure(t, "late-on-saturated-cores", findViolatingSeed(40, func(seed uint64) error {
 				config := newReferenceConfig(seed, 36)
-				config.hasZipfAccounts, config.parameters.Proposers, config.hardware.ValidatorsPerMachine = true, test.proposerCount, test.validatorsPerMachine
+				config.hasZipfAccounts, config.parameters.Proposers, config.hardware.ValidatorsPerMachine = true, test.proposerCount, 6
 				c, err := newCluster(config)
 				require.NoError(t, err)
 				c.startLoad(5000, 2*time.Second)

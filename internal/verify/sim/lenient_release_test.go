@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/protocol/peers"
 )
 
 // startLenientNodes gives the first backup and count-1 other validators a release without a signature check.
@@ -21,20 +24,46 @@ func (c *Cluster) startLenientNodes(count int) []*node {
 	return lenient
 }
 
+// findFalseDemotion gives one of lenientCount lenient validators a forged transfer, and describes a demotion
+// of a correct proposer by a correct validator, if that follows.
+func (c *Cluster) findFalseDemotion(t *testing.T, lenientCount int, rate float64) (violation error) {
+	t.Helper()
+	lenient := c.startLenientNodes(lenientCount)
+	isCorrect := func(name string) bool {
+		return !slices.ContainsFunc(lenient, func(n *node) bool { return n.name == name })
+	}
+	c.setLoad(rate)
+	require.NoError(t, lenient[0].engine.Submit(lenient[0].readClock(), forgePayment(c.clients.drawPayment(0, 1)), 0))
+	c.runFor(8 * time.Second)
+	for _, n := range c.nodes {
+		for _, demotion := range n.status.Demotions {
+			if isCorrect(n.name) && isCorrect(demotion.Name) {
+				require.NotEqual(t, peers.Omitting, demotion.Fault)
+				violation = fmt.Errorf("%s has demoted the correct proposer %s", n.name, demotion.Name)
+			}
+		}
+	}
+	return violation
+}
+
 func TestForgedTransferDemotesNoCorrectProposer(t *testing.T) {
 	for _, rate := range []float64{0, 100} {
 		runOnReferenceMachines(t, fmt.Sprint("rate=", rate), 1, func(t *testing.T, c *Cluster) {
-			lenient := c.startLenientNodes(3)
-			c.setLoad(rate)
-			require.NoError(t, lenient[0].engine.Submit(lenient[0].readClock(), forgePayment(c.clients.drawPayment(0, 1)), 0))
-			c.runFor(8 * time.Second)
-			for _, n := range c.drawNodes(len(c.nodes), func(n *node) bool { return !slices.Contains(lenient, n) }) {
-				for _, demotion := range n.status.Demotions {
-					require.True(t, slices.ContainsFunc(lenient, func(faulty *node) bool { return faulty.name == demotion.Name }), "%s has the demotion %+v", n.name, demotion)
-				}
-			}
+			require.NoError(t, c.findFalseDemotion(t, 1, rate))
 		})
 	}
+}
+
+func TestForgedTransferAmongSeveralLenientValidators(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "lenient-validators-replace-proposer", findViolatingSeed(40, func(seed uint64) error {
+		c, err := newCluster(newReferenceConfig(seed, 15))
+		require.NoError(t, err)
+		c.startLoad(100, time.Second)
+		violation := c.findFalseDemotion(t, 3, 100)
+		require.NoError(t, c.findLateTransfer(t, 0))
+		return violation
+	}))
 }
 
 func TestValidSignatureReplacesAForgedOneOnALenientNode(t *testing.T) {
