@@ -123,7 +123,7 @@ func (t *Topology) Reassign(failed Hop) (replacement Hop, found bool) {
 	roots := listRoots(site, 1)
 	var candidates []roster.Slot
 	for _, member := range site {
-		if member.Live && member.Slot >= failed.Assignment.First && member.Slot < failed.Assignment.End && member.Slot != t.Self && !slices.Contains(roots, member.Slot) {
+		if member.Live && member.Slot >= failed.Assignment.First && member.Slot < failed.Assignment.End && !slices.Contains(roots, member.Slot) {
 			candidates = append(candidates, member.Slot)
 		}
 	}
@@ -134,7 +134,10 @@ func (t *Topology) Reassign(failed Hop) (replacement Hop, found bool) {
 		slices.Reverse(candidates)
 	}
 	replacement.FailureCount++
-	replacement.To = candidates[replacement.FailureCount*computeStride(len(candidates))%len(candidates)]
+	// The node itself is skipped only here, so that all senders choose the same members, whose streams stay open.
+	if replacement.To = candidates[replacement.FailureCount*computeStride(len(candidates))%len(candidates)]; replacement.To == t.Self {
+		return t.Reassign(replacement)
+	}
 	return replacement, true
 }
 
@@ -151,10 +154,21 @@ func computeStride(count int) int {
 // ListRootPeers returns the members of other sites to which the node passes blocks as a root, now
 // or after a root has failed in either site.
 func (t *Topology) ListRootPeers() (slots []roster.Slot) {
-	const candidateCount = 2
-	if slices.Contains(listRoots(t.LocalSite, candidateCount), t.Self) {
+	if slices.Contains(listRootCandidates(t.LocalSite), t.Self) {
 		for _, site := range t.RemoteSites {
-			slots = append(slots, listRoots(site, candidateCount)...)
+			slots = append(slots, listRootCandidates(site)...)
+		}
+	}
+	return slots
+}
+
+// listRootCandidates returns the roots of site, the members that follow them once they are suspected, and
+// their first replacements.
+func listRootCandidates(site []Member) []roster.Slot {
+	slots, outsider := listRoots(site, 2), Topology{Self: wholeSite.End, LocalSite: site}
+	for _, root := range outsider.PlanProposal() {
+		if replacement, found := outsider.Reassign(root); found && !slices.Contains(slots, replacement.To) {
+			slots = append(slots, replacement.To)
 		}
 	}
 	return slots
