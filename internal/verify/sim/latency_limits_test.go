@@ -64,3 +64,18 @@ func TestP3UnderTheClassicRuleWithAFifthPaused(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "late-under-classic-rule", violation)
 }
+
+// The proposer's delay is too short for a prompt demotion, and stretches the block interval and every timeout.
+func TestP3WithAProposerThatBarelyPassesItsProbes(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "late-behind-borderline-proposer", findViolatingSeed(200, func(seed uint64) error {
+		c, err := newCluster(newReferenceConfig(seed, 60))
+		require.NoError(t, err)
+		c.startLoad(300, c.drawDuration(3*time.Second, 4*time.Second))
+		for _, n := range c.listRelayRootFifth() {
+			n.sickness = sickness{delay: 90 * time.Millisecond, loss: 0.15}
+		}
+		c.runFor(6 * time.Second)
+		return c.findLateTransfer(t, 0)
+	}))
+}

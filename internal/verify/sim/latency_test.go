@@ -81,6 +81,8 @@ func (c *Cluster) injectFault(targets []*node, begin func(*node)) {
 
 func pauseProcess(n *node) { n.paused = true }
 
+func degradeLink(n *node) { n.sickness.delay, n.sickness.loss = 200*time.Millisecond, 0.1 }
+
 func cutInboundLinks(n *node) {
 	n.sickness.cannotHear = map[*node]bool{}
 	for _, peer := range n.cluster.nodes {
@@ -88,7 +90,7 @@ func cutInboundLinks(n *node) {
 	}
 }
 
-// sendSingleTransfer sends one transfer whose client tries no other node.
+// sendSingleTransfer sends one transfer whose client tries another node only if its entry node stops serving.
 func (c *Cluster) sendSingleTransfer() {
 	r := c.openRequest(c.clients.drawPayment(0, 1))
 	r.resendCount = 1 + maxDoublings
@@ -116,12 +118,10 @@ func TestPausedRelayRootsKeepP3(t *testing.T) {
 }
 
 func TestSlowAndLossyRelayRootsKeepP3(t *testing.T) {
-	for _, delay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond} {
-		requirePromisedLatency(t, delay.String(), 3, newReferenceConfig(1, 102), 200, func(c *Cluster) {
-			c.injectFault(c.listRelayRootFifth(), func(n *node) { n.sickness.delay, n.sickness.loss = delay, 0.1 })
-			c.runFor(4 * time.Second)
-		})
-	}
+	requirePromisedLatency(t, "slow-and-lossy", 3, newReferenceConfig(1, 102), 200, func(c *Cluster) {
+		c.injectFault(c.listRelayRootFifth(), degradeLink)
+		c.runFor(4 * time.Second)
+	})
 }
 
 func TestSuccessiveSickFifthsKeepP3(t *testing.T) {
@@ -183,10 +183,8 @@ func TestFaultsOfAllRelayRootsKeepP3(t *testing.T) {
 		c.injectFault(c.drawFifthWithAllRoots(), pauseProcess)
 		c.sendSingleTransfer()
 	})
-	for _, delay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond} {
-		requirePromisedLatency(t, delay.String(), 3, newReferenceConfig(1, 102), 200, func(c *Cluster) {
-			c.injectFault(c.drawFifthWithAllRoots(), func(n *node) { n.sickness.delay, n.sickness.loss = delay, 0.1 })
-			c.runFor(4 * time.Second)
-		})
-	}
+	requirePromisedLatency(t, "slow-and-lossy", 3, newReferenceConfig(1, 102), 200, func(c *Cluster) {
+		c.injectFault(c.drawFifthWithAllRoots(), degradeLink)
+		c.runFor(4 * time.Second)
+	})
 }

@@ -1,0 +1,17 @@
+# A paused or slow fifth that held the relay's roots delayed everybody
+
+Found by a model that tested large networks: 2 to 4 s with the oldest fifth of 2,000 validators paused, and up to 2.9 s with slow, lossy links on the oldest fifth of about 100.
+
+**Causes.** Both roots of a site were its lowest slots, and a replacement was the next slot, so the relay walked through the failed fifth one timeout at a time. Those timeouts made healthy senders conclude that they could not relay. A slow root still acknowledges, so it was never replaced for long. A transfer that detoured through a sick backup waited for that backup's timeouts.
+
+**Fix.** The second root is in the middle of its site. Replacements stride over three eighths of the range, are the same for all senders, and have open streams. A timeout counts against the sender only if nobody acknowledged the block. A slow root's assignment is duplicated, as is that of a notice or a takeover's first block. Detoured transfers are copied to the proposer once it acknowledges again.
+
+**Failed attempts.** The stride alone cured the pause, but left 10 of 40 seeds with slow links late. Moving the second root left 13 of 40 late once the fault was aimed at the new roots. Copying every detoured transfer to the proposer at once broke the rule that a resend takes another route.
+
+**Cost.** Up to two more copies of a block for each slow root, and a few more open streams between sites. Releases may disagree on the roots, which costs only copies.
+
+**Tests.** `TestPausedRelayRootsKeepP3`, `TestSlowAndLossyRelayRootsKeepP3`, `TestFaultsOfAllRelayRootsKeepP3`, `TestDetouredTransferIsCopiedOnceTheProposerAcknowledgesAgain`.
+
+## Still open: `late-behind-borderline-proposer`
+
+With 90 to 100 ms of delay each way and 10 to 15% loss on that fifth, the proposer passes its probes for seconds. It doubles the block interval and the timeouts that follow it. A transfer that loses a packet and then meets the late demotion takes up to 2.3 s, in 2 to 8% of the simulator's seeds, against 8 of 12 before. A shorter probe timeout would risk demoting healthy proposers on busy cores, and we did not try it. `TestP3WithAProposerThatBarelyPassesItsProbes` is the expected failure.
