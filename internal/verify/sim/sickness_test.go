@@ -38,15 +38,17 @@ func runOnReferenceMachines(t *testing.T, name string, proposerCount int, story 
 
 // requireDemotion fails the run unless most nodes have demoted target within timeout.
 func (c *Cluster) requireDemotion(target *node, timeout time.Duration) {
-	c.runUntil(timeout, func() error {
-		demoters := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
-			return !slices.ContainsFunc(n.status.Demotions, func(demotion peers.Demotion) bool { return demotion.Name == target.name })
-		})
-		if 2*len(demoters) <= len(c.nodes) {
-			return fmt.Errorf("only [%s] have demoted %s", formatNodes(demoters), target.name)
-		}
-		return nil
+	c.runUntil(timeout, func() error { return c.checkDemotion(target) })
+}
+
+func (c *Cluster) checkDemotion(target *node) error {
+	demoters := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
+		return !slices.ContainsFunc(n.status.Demotions, func(demotion peers.Demotion) bool { return demotion.Name == target.name })
 	})
+	if 2*len(demoters) <= len(c.nodes) {
+		return fmt.Errorf("only [%s] have demoted %s", formatNodes(demoters), target.name)
+	}
+	return nil
 }
 
 func TestSickProposerIsReplacedInTime(t *testing.T) {
@@ -76,12 +78,20 @@ func TestOmittingRacerIsDemoted(t *testing.T) {
 	})
 }
 
+// The racer that makes room is one whose acknowledgement the backup has missed, which depends on the backup's site.
 func TestRacersThatAllCannotRelayMakeRoom(t *testing.T) {
-	runOnReferenceMachines(t, "all", siteCount, func(_ *testing.T, c *Cluster) {
-		for _, n := range c.drawNodes(len(c.nodes), func(n *node) bool { return n.status.Counters.ProposedBlocks > 0 }) {
+	runOnReferenceMachines(t, "all", siteCount, func(t *testing.T, c *Cluster) {
+		racers, since := c.drawNodes(len(c.nodes), func(n *node) bool { return n.status.Counters.ProposedBlocks > 0 }), c.now
+		for _, n := range racers {
 			n.sickness.dropsMessages = true
 		}
-		c.requireDemotion(c.findProposer(), 2*time.Second)
+		c.runUntil(2*time.Second, func() error {
+			if !slices.ContainsFunc(racers, func(racer *node) bool { return c.checkDemotion(racer) == nil }) {
+				return fmt.Errorf("no racer of [%s] is demoted by most nodes", formatNodes(racers))
+			}
+			return nil
+		})
+		require.NoError(t, c.findLateTransfer(t, since))
 	})
 }
 
