@@ -99,9 +99,14 @@ func (c *clients) drawPayment(from uint32, amount uint64) chain.Payment {
 }
 
 func (c *Cluster) openRequest(payment chain.Payment) *request {
+	r := c.createRequest(payment)
+	c.submitRequest(r)
+	return r
+}
+
+func (c *Cluster) createRequest(payment chain.Payment) *request {
 	r := &request{Transfer: signPayment(payment, len(c.clients.requests)), sentAt: c.now}
 	c.clients.requests, c.clients.open, c.clients.byPayment[payment] = append(c.clients.requests, r), append(c.clients.open, r), r
-	c.submitRequest(r)
 	return r
 }
 
