@@ -18,7 +18,7 @@ than two have room, nodes refuse transfers. An archive's backfill searches all m
 - Refusing transfers when any one holder is full lets one disk stop the network.
 
 **Cost.** At most 20 rounds a second in the whole network, each usually two small calls. Pruning starts a second or two after a start, and at 2,000 validators up to 200 s after it.
-During an outage, disks exceed `--retention`. Copies are not replenished: if all three holders lose their disks before an archive returns, the block is lost.
+During an outage, disks exceed `--retention`. A [later fix](bug-copies-not-replaced.md) replaces lost copies.
 Summaries have new optional fields. Nodes of the previous release prune as before.
 
 **Tests.** `TestOutageOfTheOnlyArchiveLosesNoBlock`, `TestFewNodesKeepWhatAnAbsentArchiveLacks`, `TestTransfersAreRefusedOnlyOnceNoRoomIsLeft`, `TestLeavingNodesCountAsNoCopy`, `TestPruningRequiresCopies`.

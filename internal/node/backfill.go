@@ -25,7 +25,7 @@ type backfillWorker struct {
 	history       *store.History
 	depth         uint64
 	isArchive     func() bool
-	fillsGaps     bool
+	canBackfill   func() bool
 	endFirstCheck func()
 	timer         coarseTimer
 	health        *healthMonitor
@@ -48,7 +48,7 @@ func (w *backfillWorker) run(ctx context.Context) error {
 			needsCheck = checkErr != nil
 		}
 		w.endFirstCheck()
-		w.timer.Sleep(ctx, interval)
+		w.waitForWork(ctx, interval)
 		switch err := errors.Join(checkErr, w.fillGaps(ctx)); {
 		case err == nil || ctx.Err() != nil:
 			interval = backfillInterval
@@ -64,11 +64,24 @@ func (w *backfillWorker) run(ctx context.Context) error {
 	return nil
 }
 
+// waitForWork sleeps for interval, or until the first multiple of backfillInterval at which a peer waits for a copy.
+func (w *backfillWorker) waitForWork(ctx context.Context, interval time.Duration) {
+	for range interval / backfillInterval {
+		if !w.timer.Sleep(ctx, backfillInterval) || w.backfiller.HasCopyRequests() {
+			return
+		}
+	}
+}
+
 func (w *backfillWorker) fillGaps(ctx context.Context) error {
-	if !w.fillsGaps || !client.IsServing(string(w.health.getReport().health)) || w.health.isDiskLow() {
+	if !w.canBackfill() {
 		return nil
 	}
-	return w.backfiller.FillGaps(ctx, w.depth, w.isArchive())
+	return errors.Join(w.backfiller.CopyRequestedBlocks(ctx, w.canBackfill), w.backfiller.FillGaps(ctx, w.depth, w.isArchive()))
+}
+
+func (n *Node) canBackfill() bool {
+	return !n.config.DisableBackfill && client.IsServing(string(n.health.getReport().health)) && !n.health.isDiskLow()
 }
 
 func (w *backfillWorker) checkOutcomes(ctx context.Context) error {

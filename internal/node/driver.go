@@ -111,10 +111,10 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 	supervisor := &supervisor{
 		genesis: n.genesis, runner: runner, published: published, catchUp: catchUp, timer: s.network, health: n.health,
 		rules:   &ruleSupervisor{self: s.self, runner: runner, control: &n.control, health: n.health},
-		control: &n.control, stopRequested: n.stopRequested, logger: n.logger,
+		control: &n.control, handOver: s.handOver, stopRequested: n.stopRequested, logger: n.logger,
 	}
 	backfill := &backfillWorker{
-		backfiller: s.backfiller, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, fillsGaps: !n.config.DisableBackfill,
+		backfiller: s.backfiller, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, canBackfill: n.canBackfill,
 		endFirstCheck: n.endFirstCheck, timer: s.network, health: n.health, logger: n.logger,
 	}
 	keeper := &lineageKeeper{

@@ -84,6 +84,7 @@ func (s *session) getCoverage() statesync.Coverage {
 	coverage.IsBackfilling = n.isArchive() && !client.IsServing(string(n.health.getReport().health)) || s.checkBackfillIsDone() != nil
 	coverage.HasLostRanges = len(s.backfiller.ListLostRanges()) > 0
 	coverage.IsLeaving, coverage.PrunerState = n.control.Load().Drain, s.pruner.GetState()
+	coverage.AcceptsCopies = n.canBackfill() && !n.isArchive() // An archive node backfills in its own order.
 	return coverage
 }
 

@@ -35,6 +35,7 @@ type session struct {
 	backfiller    *statesync.Backfiller
 	remoteHistory *statesync.RemoteHistory
 	pruner        *statesync.Pruner
+	handOver      *handOver
 	// loader is set before the first driver.
 	loader *stateLoader
 	// controlMutex keeps an older Control from being applied after a newer one.
@@ -62,6 +63,8 @@ func (n *Node) runSession(ctx context.Context) error {
 	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
 	s.pruner = statesync.NewPruner(s.syncClient, n.storage)
+	s.handOver = &handOver{pruner: s.pruner, history: n.storage.History, archives: n.archives}
+	s.backfiller.ServeCopyRequests(s.pruner)
 	n.currentSession.Store(s)
 	s.applyControl()
 	statesync.ServeChain(network, n.storage, n.checkChainIsServable, s.getCoverage)

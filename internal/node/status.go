@@ -92,6 +92,9 @@ func (h *healthMonitor) addDiskStatus(status *client.Status) {
 	}
 }
 
+// maxAwaitedNames bounds the names of evicted nodes in a warning.
+const maxAwaitedNames = 10
+
 func (s *session) addSessionStatus(status *client.Status) {
 	n := s.node
 	status.ValidatorID = s.self.ID.String()
@@ -104,6 +107,13 @@ func (s *session) addSessionStatus(status *client.Status) {
 	}
 	if warning := s.describeExcessHistory(); warning != "" {
 		status.Warnings = append(status.Warnings, warning)
+	}
+	if names := s.backfiller.ListAwaitedNodes(); len(names) > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("this archive node lacks blocks that the evicted nodes %s may hold (%d in all); start them, "+
+			"or give them up with 'snownet drain', 'snownet host remove --force' or retired_archives", strings.Join(names[:min(len(names), maxAwaitedNames)], ", "), len(names)))
+	}
+	if warning := s.handOver.warning.Load(); warning != nil {
+		status.Warnings = append(status.Warnings, *warning)
 	}
 	if !status.Archive {
 		status.RetentionBytes = cmp.Or(n.config.RetentionBytes, store.DefaultRetentionBytes)

@@ -38,6 +38,7 @@ type supervisor struct {
 	timer     coarseTimer
 	rules     *ruleSupervisor
 	health    *healthMonitor
+	handOver  *handOver
 	control   *atomic.Pointer[nodeconfig.Control]
 	// stopRequested is closed when a graceful shutdown begins.
 	stopRequested <-chan struct{}
@@ -52,6 +53,7 @@ type supervisor struct {
 // instructions to the engine, and ends the driver when the engine asks for that.
 func (s *supervisor) run(ctx context.Context) error {
 	stopRequested, isStopping, isDraining := s.stopRequested, false, false
+	defer s.handOver.reset()
 	for lastTick := clock.ReadBootTime(); ; {
 		tick := clock.ReadBootTime()
 		if gap := tick - lastTick; gap > suspensionThreshold {
@@ -62,9 +64,11 @@ func (s *supervisor) run(ctx context.Context) error {
 		lastTick = tick
 		switch drain := s.control.Load().Drain; {
 		case drain && !isDraining && !isStopping:
-			isDraining = s.runner.step((*engine.Engine).BeginDrain)
+			isDraining = s.handOver.pollCompletion(ctx) && s.runner.step((*engine.Engine).BeginDrain)
 		case !drain && isDraining && !isStopping:
 			return errRebuildEngine // An engine cannot cancel its drain.
+		case !drain:
+			s.handOver.reset()
 		}
 		status := s.runner.getStatus()
 		s.noteReadiness(status.ServesReads)

@@ -33,19 +33,25 @@ func (b distantBackend) FindNonceUse(ctx context.Context, _ chain.NonceKey) (cha
 	return chain.NonceUse{Outcome: chain.Accepted}, ctx.Err()
 }
 
+// lookUpBatch returns the waiters of a full batch of settled transfers, after their look-ups.
+func lookUpBatch(t *testing.T, backend Backend) []*waiter {
+	server := &Server{backend: backend, waiters: newWaiterTable(maxWaiters), lookups: newConcurrencyLimit("look-ups", maxLookups, 0)}
+	u := &submitter{server: server, target: newSubscriber(), ctx: context.WithValue(t.Context(), connectionKey{}, &connection{slot: &slot{}})}
+	batch, startedAt := make([]*waiter, maxBatchSize), time.Now()
+	for index := range batch {
+		batch[index] = newWaiter(1, uint64(index))
+		batch[index].receivedAt = startedAt
+	}
+	u.startLookups(server.waiters.addWaiters(u.target, batch))
+	u.workers.Wait()
+	return batch
+}
+
 func TestLookupsOfABatchTimeOutOnlyWithoutProgress(t *testing.T) {
 	for latency, expectedErr := range map[time.Duration]error{140 * time.Millisecond: nil, time.Hour: context.DeadlineExceeded} {
 		synctest.Test(t, func(t *testing.T) {
-			server := &Server{backend: distantBackend{latency: latency}, waiters: newWaiterTable(maxWaiters), lookups: newConcurrencyLimit("look-ups", maxLookups, 0)}
-			u := &submitter{server: server, target: newSubscriber(), ctx: context.WithValue(t.Context(), connectionKey{}, &connection{slot: &slot{}})}
-			batch, startedAt := make([]*waiter, maxBatchSize), time.Now()
-			for index := range batch {
-				batch[index] = newWaiter(1, uint64(index))
-				batch[index].receivedAt = startedAt
-			}
-			u.startLookups(server.waiters.addWaiters(u.target, batch))
-			u.workers.Wait()
-			for _, w := range batch {
+			startedAt := time.Now()
+			for _, w := range lookUpBatch(t, distantBackend{latency: latency}) {
 				require.True(t, w.isAnswered)
 				require.ErrorIs(t, w.err, expectedErr)
 			}

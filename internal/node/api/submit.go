@@ -27,9 +27,9 @@ type submitter struct {
 	evicted    chan struct{}
 
 	// mutex guards the fields below.
-	mutex       sync.Mutex
-	lookups     []*waiter
-	workerCount int
+	mutex           sync.Mutex
+	lookups         []*waiter
+	isWorkerRunning [maxLookupsPerRequest]bool
 }
 
 // newSubmitter returns a submitter for request. The caller must call close.
@@ -105,17 +105,20 @@ func (u *submitter) startLookups(settled []*waiter) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.lookups = append(u.lookups, settled...)
-	for range min(len(settled), maxLookupsPerRequest-u.workerCount) {
-		u.workerCount++
-		u.workers.Go(u.runLookups)
+	startedCount := 0
+	for workerIndex, isRunning := range u.isWorkerRunning {
+		if !isRunning && startedCount < len(settled) {
+			u.isWorkerRunning[workerIndex], startedCount = true, startedCount+1
+			u.workers.Go(func() { u.runLookups(workerIndex) })
+		}
 	}
 }
 
 // runLookups restarts the timeout of the queued look-ups at each final answer, for up to maxWait. So a
 // long queue is answered whole, and one whose look-ups fail ends soon.
-func (u *submitter) runLookups() {
+func (u *submitter) runLookups(workerIndex int) {
 	var answeredAt time.Time
-	for w := u.takeLookup(); w != nil; w = u.takeLookup() {
+	for w := u.takeLookup(workerIndex); w != nil; w = u.takeLookup(workerIndex) {
 		extension := min(max(0, answeredAt.Sub(w.receivedAt)), maxWait-lookupTimeout)
 		use, err := u.server.findNonceUse(u.ctx, w.Transfer.NonceKey(), w.receivedAt.Add(extension))
 		if err == nil || errors.Is(err, ErrPruned) {
@@ -128,17 +131,23 @@ func (u *submitter) runLookups() {
 	}
 }
 
-// takeLookup returns the oldest queued look-up. If there is none, the calling worker must end.
-func (u *submitter) takeLookup() (first *waiter) {
+// takeLookup removes a look-up from the queue. If there is none, the calling worker must end.
+//
+// Worker 0 takes the oldest, and the others spread evenly over the next maxBatchSize. Adjacent transfers are usually in one
+// block, whose download answers them all, so workers on adjacent transfers would wait for the same block.
+func (u *submitter) takeLookup(workerIndex int) *waiter {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if len(u.lookups) == 0 {
 		u.lookups = nil
-		u.workerCount--
+		u.isWorkerRunning[workerIndex] = false
 		return nil
 	}
-	first, u.lookups = u.lookups[0], u.lookups[1:]
-	return first
+	index := workerIndex * min(len(u.lookups), maxBatchSize) / maxLookupsPerRequest
+	taken := u.lookups[index]
+	copy(u.lookups[1:], u.lookups[:index])
+	u.lookups = u.lookups[1:]
+	return taken
 }
 
 // countBacklog returns the number of submissions that wait for a look-up or for the client to read.

@@ -186,6 +186,7 @@ type ArchiveNames struct {
 	// KnownArchives count as archive nodes even if they have never run, unless they have been retired.
 	KnownArchives []string `json:"known_archives,omitempty"`
 	// RetiredArchives will not return. The network keeps no blocks for them, and no longer waits for theirs.
+	// It may also name other nodes, which count as possible holders of blocks after their eviction.
 	RetiredArchives []string `json:"retired_archives,omitempty"`
 }
 

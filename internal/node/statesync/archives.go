@@ -45,8 +45,9 @@ func comparePositions(a, b ArchiveRecord) int {
 type ArchiveRegistry struct {
 	path string
 
-	mutex   sync.Mutex
-	records map[string]ArchiveRecord
+	mutex     sync.Mutex
+	records   map[string]ArchiveRecord
+	evictions EvictionLog
 	// isArchive is this node's own role.
 	isArchive bool
 	// retirements holds the names that the operator has given up, and whether each is still to be retired.
@@ -65,12 +66,13 @@ type archiveFile struct {
 	SeenAt    map[string]time.Time     `json:"seen_at"`
 	Records   map[string]ArchiveRecord `json:"records,omitempty"`
 	IsArchive bool                     `json:"is_archive,omitempty"`
+	Evictions EvictionLog              `json:"evictions,omitzero"`
 }
 
 // OpenArchiveRegistry reads the file at path. After any error but ErrArchiveFileVersion, the registry
 // is usable and empty.
 func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
-	registry := &ArchiveRegistry{path: path, records: map[string]ArchiveRecord{}}
+	registry := &ArchiveRegistry{path: path, records: map[string]ArchiveRecord{}, evictions: EvictionLog{Records: map[string]ArchiveRecord{}}}
 	// The other fields of another version may have other types.
 	if header, err := statefile.ReadJSON[struct{ Version *int }](path); err == nil && header.Version != nil && *header.Version != archiveFileVersion {
 		return nil, fmt.Errorf("%w: %s has version %d, expected %d; start the release that wrote it", ErrArchiveFileVersion, path, *header.Version, archiveFileVersion)
@@ -81,7 +83,7 @@ func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
 	} else if err != nil {
 		return registry, err
 	}
-	registry.mergeCoverage(Coverage{Archives: slices.Collect(maps.Keys(stored.SeenAt)), ArchiveRecords: stored.Records})
+	registry.mergeCoverage(Coverage{Archives: slices.Collect(maps.Keys(stored.SeenAt)), ArchiveRecords: stored.Records, Evictions: stored.Evictions})
 	registry.isArchive, registry.isDirty = stored.IsArchive, false
 	for _, seenAt := range stored.SeenAt {
 		registry.writtenAt = seenAt
@@ -92,9 +94,13 @@ func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
 // mergeRecord stores record unless name has a later one. At equal positions a retirement wins. The
 // caller holds the mutex.
 func (r *ArchiveRegistry) mergeRecord(name string, record ArchiveRecord) {
-	current, isKnown := r.records[name]
+	r.mergeRecordInto(r.records, name, record)
+}
+
+func (r *ArchiveRegistry) mergeRecordInto(records map[string]ArchiveRecord, name string, record ArchiveRecord) {
+	current, isKnown := records[name]
 	if order := comparePositions(record, current); !isKnown || order > 0 || order == 0 && record.IsRetired && !current.IsRetired {
-		r.records[name], r.isDirty = record, true
+		records[name], r.isDirty = record, true
 	}
 }
 
@@ -108,6 +114,7 @@ func (r *ArchiveRegistry) mergeCoverage(coverage Coverage) {
 	for _, name := range coverage.Archives {
 		r.mergeRecord(name, ArchiveRecord{})
 	}
+	r.mergeEvictions(coverage.Evictions)
 }
 
 // mergeSummary is mergeCoverage, and also applies the role that peer reports for itself.
@@ -123,23 +130,23 @@ func (r *ArchiveRegistry) mergeSummary(peer chain.ValidatorID, offer summary) {
 // applyRole records the role that node has at present. The caller holds the mutex.
 func (r *ArchiveRegistry) applyRole(node chain.Validator, isArchive bool) {
 	if current, isKnown := r.records[node.Name]; !isArchive {
-		r.retireArchive(node.Name)
+		r.retireRecord(r.records, node.Name)
 	} else if (!isKnown || current.IsRetired) && r.isStayingMember(node.ID) {
 		r.mergeRecord(node.Name, r.head)
 	}
 }
 
-// retireArchive reports whether name has a record, which is then retired. The caller holds the mutex.
-func (r *ArchiveRegistry) retireArchive(name string) bool {
-	current, isKnown := r.records[name]
+// retireRecord reports whether name has a record, which is then retired. The caller holds the mutex.
+func (r *ArchiveRegistry) retireRecord(records map[string]ArchiveRecord, name string) bool {
+	current, isKnown := records[name]
 	if isKnown && !current.IsRetired {
 		position := slices.MaxFunc([]ArchiveRecord{current, r.head}, comparePositions)
-		r.mergeRecord(name, ArchiveRecord{position.Epoch, position.Height, true})
+		r.mergeRecordInto(records, name, ArchiveRecord{position.Epoch, position.Height, true})
 	}
 	return isKnown
 }
 
-// ApplyBlocks retires the archive nodes that blocks drain. members is the roster after them.
+// ApplyBlocks retires the archive nodes that blocks drain, and records their evictions. members is the roster after them.
 func (r *ArchiveRegistry) ApplyBlocks(blocks []chain.ExecutedBlock, members *roster.Roster) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -147,6 +154,7 @@ func (r *ArchiveRegistry) ApplyBlocks(blocks []chain.ExecutedBlock, members *ros
 	for _, block := range blocks {
 		r.head = ArchiveRecord{Epoch: block.Epoch, Height: block.Height}
 		for _, change := range block.Changes {
+			r.applyEvictionChange(change)
 			// Execution ignores a leave that is stale or over a limit.
 			if _, isKnown := r.records[change.Validator.Name]; isKnown && change.Kind == chain.Leave && !r.isStayingMember(change.Validator.ID) {
 				r.mergeRecord(change.Validator.Name, ArchiveRecord{block.Epoch, block.Height, true})
@@ -157,6 +165,7 @@ func (r *ArchiveRegistry) ApplyBlocks(blocks []chain.ExecutedBlock, members *ros
 
 // ApplyOperatorNames registers those of knownNames that have no record, and retires each of retiredNames
 // once, as soon as it has a record. An archive node that returns afterwards registers itself again.
+// The evictions of retiredNames are retired too.
 func (r *ArchiveRegistry) ApplyOperatorNames(knownNames, retiredNames []string) {
 	r.mergeCoverage(Coverage{Archives: knownNames})
 	r.mutex.Lock()
@@ -173,7 +182,8 @@ func (r *ArchiveRegistry) ApplyOperatorNames(knownNames, retiredNames []string) 
 // applyRetirements waits for a block, without whose position a retirement would lose against peers' records.
 func (r *ArchiveRegistry) applyRetirements() {
 	for name, isPending := range r.retirements {
-		if isPending && r.head.Height > 0 && r.retireArchive(name) {
+		r.retireRecord(r.evictions.Records, name)
+		if isPending && r.head.Height > 0 && r.retireRecord(r.records, name) {
 			r.retirements[name] = false
 		}
 	}
@@ -205,13 +215,14 @@ func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time
 	}
 	r.applyRetirements()
 	r.applyRole(self.Validator, self.Archive)
-	r.dropOldestRetired()
 	names := r.listNames(false)
+	limitRecords(r.records, len(names)+maxRetiredArchives)
+	limitRecords(r.evictions.Records, maxEvictionRecords)
 	if !r.isDirty && (len(names) == 0 || now.Sub(r.writtenAt).Abs() <= archiveRenewal) {
 		r.mutex.Unlock()
 		return nil
 	}
-	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive}
+	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive, r.evictions.clone()}
 	for _, name := range names {
 		stored.SeenAt[name] = now
 	}
@@ -225,11 +236,15 @@ func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time
 	return err
 }
 
-func (r *ArchiveRegistry) dropOldestRetired() {
-	retired := r.listNames(true)
-	slices.SortStableFunc(retired, func(a, b string) int { return comparePositions(r.records[a], r.records[b]) })
-	for _, name := range retired[:max(0, len(retired)-maxRetiredArchives)] {
-		delete(r.records, name)
+// limitRecords deletes all but maxCount of records: the retired ones first, and the oldest first.
+func limitRecords(records map[string]ArchiveRecord, maxCount int) {
+	names := slices.SortedStableFunc(slices.Values(slices.Sorted(maps.Keys(records))), func(a, b string) int { return comparePositions(records[a], records[b]) })
+	for _, isRetired := range []bool{true, false} {
+		for _, name := range names {
+			if len(records) > maxCount && records[name].IsRetired == isRetired {
+				delete(records, name)
+			}
+		}
 	}
 }
 
@@ -268,5 +283,5 @@ func (r *ArchiveRegistry) ListNames() []string {
 func (r *ArchiveRegistry) NewCoverage(name string) Coverage {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return Coverage{Name: name, Archives: r.listNames(false), ArchiveRecords: maps.Clone(r.records)}
+	return Coverage{Name: name, Archives: r.listNames(false), ArchiveRecords: maps.Clone(r.records), Evictions: r.evictions.clone()}
 }

@@ -48,11 +48,17 @@ type Backfiller struct {
 	hasCheckedFromSnapshot bool
 	// uncheckedHeight is the highest block whose outcomes a node that is not an archive gave up checking.
 	uncheckedHeight uint64
+	// awaitedNodes is the result of ListAwaitedNodes.
+	awaitedNodes atomic.Pointer[[]string]
+	// pruner is nil until ServeCopyRequests.
+	pruner       *Pruner
+	copyRequests chan copyRequest
 }
 
 // NewBackfiller returns a Backfiller that stores at most bytesPerSecond on an archive node.
 func NewBackfiller(client *Client, history *store.History, bytesPerSecond float64) *Backfiller {
-	b := &Backfiller{client: client, history: history, bytesPerSecond: bytesPerSecond}
+	b := &Backfiller{client: client, history: history, bytesPerSecond: bytesPerSecond, copyRequests: make(chan copyRequest, maxCopyRequests)}
+	b.awaitedNodes.Store(new([]string))
 	b.lostRanges.Store(new([]store.Range))
 	return b
 }
@@ -61,13 +67,16 @@ func NewBackfiller(client *Client, history *store.History, bytesPerSecond float6
 func (b *Backfiller) GetProgress() Progress { return b.progress.getProgress(time.Now()) }
 
 // ListLostRanges returns, in ascending order, the heights that this archive node lacks, and that every
-// other archive node and every member lacked when FillGaps last asked them all.
+// other archive node, every member and every node in the EvictionLog lacked when FillGaps last asked them all.
 func (b *Backfiller) ListLostRanges() []store.Range {
 	gaps := b.history.ListBackfillRanges()
 	return slices.DeleteFunc(slices.Clone(*b.lostRanges.Load()), func(lost store.Range) bool {
 		return !slices.ContainsFunc(gaps, func(gap store.Range) bool { return gap.Contains(lost.First) && gap.Contains(lost.Last) })
 	})
 }
+
+// ListAwaitedNodes returns the silent, evicted nodes that may hold blocks which this archive node found nowhere else.
+func (b *Backfiller) ListAwaitedNodes() []string { return *b.awaitedNodes.Load() }
 
 // HasOpenGaps reports whether the history has a gap that is not known to be lost.
 func (b *Backfiller) HasOpenGaps() bool {
@@ -80,10 +89,13 @@ type backfillRun struct {
 	*Backfiller
 	depth     uint64
 	isArchive bool
-	peers     survey
+	// trustsOutcomes says that the holders have checked the outcomes of version-1 blocks, which then need no replay.
+	trustsOutcomes bool
+	peers          survey
 	// maxHeight is the greatest height that the run has not skipped for want of a holder.
-	maxHeight  uint64
-	lostRanges []store.Range
+	maxHeight     uint64
+	lostRanges    []store.Range
+	silentEvicted []string
 	// isConclusive says that every peer that may hold a skipped height has answered.
 	isConclusive               bool
 	requestCount, storedBlocks uint64
@@ -91,22 +103,33 @@ type backfillRun struct {
 }
 
 // FillGaps stores the missing blocks that peers hold. It returns nil once there is nothing more to
-// backfill, and can be called again after an error.
+// backfill or, unless isArchive, once HasCopyRequests. It can be called again after an error.
 //
 // Every outcome is checked against its block's header or, under version 1, against a replay that
 // runs depth blocks further.
 func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool) error {
 	defer b.progress.reset()
 	run := backfillRun{Backfiller: b, depth: depth, isArchive: isArchive, maxHeight: math.MaxUint64, isConclusive: true}
+	// The history may trail the executed blocks after a snapshot, and its gap would then be unknown.
+	head := b.client.archives.getHead()
+	holdsHead := b.history.HoldsHeight(head.Height)
 	for gap, ok := run.findNextGap(); ok; gap, ok = run.findNextGap() {
 		if err := run.shortenGap(ctx, gap); err != nil {
 			return fmt.Errorf("backfill from height %d: %w", gap.Last, err)
+		}
+		if !isArchive && b.HasCopyRequests() {
+			return nil
 		}
 	}
 	if slices.Reverse(run.lostRanges); isArchive && run.isConclusive {
 		b.lostRanges.Store(&run.lostRanges)
 		b.client.hasLostRanges.Store(len(run.lostRanges) > 0)
 	}
+	if isArchive && holdsHead && !b.HasOpenGaps() {
+		b.client.archives.settleEvictions(head)
+	}
+	slices.Sort(run.silentEvicted)
+	b.awaitedNodes.Store(new(slices.Compact(run.silentEvicted)))
 	if run.maxHeight == math.MaxUint64 {
 		return nil
 	}
@@ -179,10 +202,14 @@ func (r *backfillRun) listHolders(height uint64) []chain.ValidatorID {
 // node has. For a gap that is known to be lost it asks one batch, in case a holder has returned.
 func (r *backfillRun) searchHolder(ctx context.Context, gap store.Range) {
 	rankHeight, maxPeerCount := gap.Last, math.MaxInt
-	if len(store.SubtractRanges([]store.Range{gap}, r.ListLostRanges())) == 0 {
+	if r.isKnownLost(gap) {
 		rankHeight, maxPeerCount = gap.First+rand.N(gap.Last-gap.First+1), holderBatchSize
 	}
 	r.peers = r.client.searchHolder(ctx, r.peers, gap.Last, rankHeight, maxPeerCount)
+}
+
+func (r *backfillRun) isKnownLost(heights store.Range) bool {
+	return len(store.SubtractRanges([]store.Range{heights}, r.ListLostRanges())) == 0
 }
 
 // skipHeights lowers maxHeight to the next height of gap that a surveyed peer holds.
@@ -195,8 +222,12 @@ func (r *backfillRun) skipHeights(gap store.Range) {
 			}
 		}
 	}
-	r.lostRanges = append(r.lostRanges, store.Range{First: r.maxHeight + 1, Last: gap.Last})
-	r.isConclusive = r.isConclusive && r.client.checkAllReplied(r.peers.asked, r.peers.listCoverage()) == nil
+	skipped := store.Range{First: r.maxHeight + 1, Last: gap.Last}
+	if r.isArchive && !r.isKnownLost(skipped) {
+		r.silentEvicted = append(r.silentEvicted, r.client.listSilentEvicted(skipped.First, r.peers.listCoverage())...)
+	}
+	r.lostRanges = append(r.lostRanges, skipped)
+	r.isConclusive = r.isConclusive && len(r.silentEvicted) == 0 && r.client.checkAllReplied(r.peers.asked, r.peers.listCoverage()) == nil
 }
 
 // storeBlocks returns the size of the blocks that it stored.
@@ -213,7 +244,7 @@ func (r *backfillRun) storeBlocks(ctx context.Context, holders []chain.Validator
 	}
 	blocks, err := askAny(ctx, r.client, holders, int(r.requestCount), func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
 		blocks, err := r.client.fetchBlocks(ctx, peer, rangeRequest{From: gap.Last, To: gap.First})
-		if err == nil {
+		if err == nil && !r.trustsOutcomes {
 			blocks, err = r.correctOutcomes(ctx, blocks)
 		}
 		if err != nil || len(blocks) == 0 {

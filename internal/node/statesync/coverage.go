@@ -14,12 +14,15 @@ type Coverage struct {
 	// has the retired ones too.
 	Archives       []string                 `json:"archives,omitempty"`
 	ArchiveRecords map[string]ArchiveRecord `json:"archive_records,omitempty"`
+	Evictions      EvictionLog              `json:"evictions,omitzero"`
 	// IsBackfilling says that the node is an archive that is catching up, or has a gap that it has not
 	// found to be lost. HasLostRanges says that it has found one to be lost.
 	IsBackfilling bool `json:"is_backfilling,omitempty"`
 	HasLostRanges bool `json:"has_lost_ranges,omitempty"`
 	// IsLeaving says that the node is draining, so its blocks count as no copy.
 	IsLeaving bool `json:"is_leaving,omitempty"`
+	// AcceptsCopies says that the node would store the blocks of a methodCopy request.
+	AcceptsCopies bool `json:"accepts_copies,omitempty"`
 	PrunerState
 }
 

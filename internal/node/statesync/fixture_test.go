@@ -126,6 +126,7 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 func (p *testPeer) getCoverage() Coverage {
 	coverage := p.archives.NewCoverage(p.Name)
 	coverage.IsBackfilling, coverage.IsLeaving, coverage.PrunerState = p.isBackfilling, p.isLeaving, p.pruner.GetState()
+	coverage.AcceptsCopies = p.handlers[methodCopy] != nil
 	coverage.HasLostRanges = p.Archive && len(p.storage.History.ListBackfillRanges()) > 0
 	return coverage
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
 )
 
 const (
@@ -29,6 +30,17 @@ func rankHolders(nodes []chain.Validator, height uint64) []chain.Validator {
 	return slices.SortedFunc(slices.Values(nodes), func(a, b chain.Validator) int {
 		return cmp.Or(cmp.Compare(scores[a.Name], scores[b.Name]), cmp.Compare(a.Name, b.Name))
 	})
+}
+
+// splitSpans divides ranges into parts that have one ranking each.
+func splitSpans(ranges []store.Range) (spans []store.Range) {
+	for _, rest := range ranges {
+		for rest.First <= rest.Last {
+			next := (rest.First/rankSpan + 1) * rankSpan
+			spans, rest.First = append(spans, store.Range{First: rest.First, Last: min(rest.Last, next-1)}), next
+		}
+	}
+	return spans
 }
 
 // searchHolder extends peers until it has a holder of height. It asks at most maxPeerCount further members

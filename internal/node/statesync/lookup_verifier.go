@@ -28,10 +28,42 @@ type verifiedUses struct {
 	mutex sync.Mutex
 	epoch uint32
 	uses  map[chain.NonceKey]chain.NonceUse
+	// downloads has a channel for each download in progress, which is closed at its end.
+	downloads map[blockSource]chan struct{}
+}
+
+type blockSource struct {
+	peer   chain.ValidatorID
+	height uint64
 }
 
 func newVerifiedUses() *verifiedUses {
-	return &verifiedUses{slots: make(chan struct{}, maxVerifications), uses: map[chain.NonceKey]chain.NonceUse{}}
+	return &verifiedUses{slots: make(chan struct{}, maxVerifications), uses: map[chain.NonceKey]chain.NonceUse{}, downloads: map[blockSource]chan struct{}{}}
+}
+
+// lockSource waits until no other look-up downloads from source. It fails only if ctx ends first.
+func (v *verifiedUses) lockSource(ctx context.Context, source blockSource) (unlock func(), err error) {
+	for {
+		v.mutex.Lock()
+		done, isLocked := v.downloads[source]
+		if !isLocked {
+			break
+		}
+		v.mutex.Unlock()
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	defer v.mutex.Unlock()
+	v.downloads[source] = make(chan struct{})
+	return func() {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		close(v.downloads[source])
+		delete(v.downloads, source)
+	}, nil
 }
 
 func (v *verifiedUses) findUse(epoch uint32, key chain.NonceKey) (chain.NonceUse, bool) {
@@ -98,17 +130,25 @@ func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, e
 // verifyUse finds report.Use in peer's block. Decoding the block checks its transfers and its outcomes
 // against the hashes in its header.
 func (c *Client) verifyUse(ctx context.Context, peer chain.ValidatorID, report NonceReport) error {
+	use := *report.Use
+	unlock, err := c.verified.lockSource(ctx, blockSource{peer, use.Height})
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if cached, isCached := c.verified.findUse(report.Epoch, use.Payment.NonceKey()); isCached && cached == use {
+		return nil
+	}
 	select {
 	case c.verified.slots <- struct{}{}:
 		defer func() { <-c.verified.slots }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	use := *report.Use
-	if cached, isCached := c.verified.findUse(report.Epoch, use.Payment.NonceKey()); isCached && cached == use {
-		return nil
-	}
-	blocks, err := c.fetchBlocks(ctx, peer, rangeRequest{From: use.Height, To: use.Height})
+	// A peer that ignores IsLookup may refuse the request, and askAny then repeats it.
+	blocks, err := askAny(ctx, c, []chain.ValidatorID{peer}, 0, func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
+		return c.fetchBlocks(ctx, peer, rangeRequest{From: use.Height, To: use.Height, IsLookup: true})
+	})
 	if err != nil {
 		return fmt.Errorf("%w: fetch block %d from %s: %w", errUnverifiedReport, use.Height, report.Name, err)
 	}

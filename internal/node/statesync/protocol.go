@@ -37,6 +37,7 @@ const (
 	methodGenesis       = "sync1.genesis"
 	methodAccountsChunk = "sync1.accounts_chunk"
 	methodNonce         = "sync1.nonce"
+	methodCopy          = "sync1.copy"
 )
 
 const (
@@ -89,6 +90,9 @@ func (s summary) listSyncedRanges() []store.Range { return store.SubtractRanges(
 type rangeRequest struct {
 	From uint64 `json:"from"`
 	To   uint64 `json:"to"`
+	// IsLookup exempts a single block from the pacer, so that look-ups and catch-ups do not displace each
+	// other. It costs about as much as methodNonce, which reads a block too.
+	IsLookup bool `json:"is_lookup,omitempty"`
 }
 
 // chunkRequest names a chunk of the snapshot at Height, or of the accounts file.

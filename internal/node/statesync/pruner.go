@@ -26,6 +26,8 @@ const (
 
 // PrunerState is what peers need to know of a node's Pruner.
 type PrunerState struct {
+	// RequiresCopies is false on a node without a Pruner, which deletes whatever exceeds its retention.
+	RequiresCopies bool `json:"requires_copies,omitempty"`
 	// IsDiskLow says that the node has no room for history beyond its retention.
 	IsDiskLow bool `json:"is_disk_low,omitempty"`
 	// HasExcess says that two consecutive rounds found expired blocks that the node may not prune.
@@ -43,27 +45,37 @@ type PrunerState struct {
 //   - This node's disk is low, and minCopyCount members with room hold it. One that follows this node
 //     counts only between its own rounds, and its next round does not count this node.
 //
-// Only one call of RunRound may run at a time.
+// A round also asks members to copy the blocks that have too few holders. Only one call of RunRound may run at a time.
 type Pruner struct {
 	client  *Client
 	storage *store.Store
 	state   atomic.Pointer[PrunerState]
 	// isOutOfSpace is the result of IsOutOfSpace.
 	isOutOfSpace atomic.Bool
+	// archived is the last round's result of findArchivedRanges, and lastArchived the last one that was not empty.
+	archived     atomic.Pointer[[]store.Range]
+	lastArchived []store.Range
 	// hasHeardPeer says that the registry includes a peer's records, so that an empty one is evidence.
 	hasHeardPeer bool
 	hadExcess    bool
+	// previousRanges were stored in the last round. Peers may not have received later blocks yet.
+	previousRanges []store.Range
 }
 
 // NewPruner returns the Pruner of storage, which was opened with RequiresCopies.
 func NewPruner(client *Client, storage *store.Store) *Pruner {
 	p := &Pruner{client: client, storage: storage}
 	p.state.Store(new(PrunerState))
+	p.archived.Store(new([]store.Range))
 	return p
 }
 
 // GetState returns the state for this node's Coverage.
-func (p *Pruner) GetState() PrunerState { return *p.state.Load() }
+func (p *Pruner) GetState() PrunerState {
+	state := *p.state.Load()
+	state.RequiresCopies = true
+	return state
+}
 
 // IsOutOfSpace reports whether too few members have room for the blocks that no archive node has.
 func (p *Pruner) IsOutOfSpace() bool { return p.isOutOfSpace.Load() }
@@ -81,25 +93,36 @@ type pruneRound struct {
 	isDiskLow bool
 	// otherMembers are the staying members but self.
 	otherMembers []chain.Validator
+	isOnlyMember bool
 	// replies has an entry for each peer that was asked: nil if it is silent, leaving or in another epoch.
 	replies map[chain.ValidatorID]*summary
 }
 
-// RunRound exchanges archive records with peers, and prunes what their replies allow.
+func (p *Pruner) newRound(isDiskLow bool) (*pruneRound, error) {
+	own, err := buildSummary(p.storage, Coverage{})
+	r := &pruneRound{Pruner: p, self: p.client.network.GetSelf().Validator, own: own, isDiskLow: isDiskLow, replies: map[chain.ValidatorID]*summary{}}
+	members := p.client.archives.listStayingMembers()
+	r.otherMembers = slices.DeleteFunc(slices.Clone(members), func(member chain.Validator) bool { return member.Name == r.self.Name })
+	r.isOnlyMember = len(members) > 0 && len(r.otherMembers) == 0
+	return r, err
+}
+
+// RunRound exchanges archive records with peers, prunes what their replies allow, and replaces lost copies.
 func (p *Pruner) RunRound(ctx context.Context, isDiskLow bool) error {
 	history := p.storage.History
-	own, err := buildSummary(p.storage, Coverage{})
+	r, err := p.newRound(isDiskLow)
 	if err != nil {
 		return err
 	}
-	r := pruneRound{Pruner: p, self: p.client.network.GetSelf().Validator, own: own, isDiskLow: isDiskLow, replies: map[chain.ValidatorID]*summary{}}
-	members := p.client.archives.listStayingMembers()
-	r.otherMembers = slices.DeleteFunc(slices.Clone(members), func(member chain.Validator) bool { return member.Name == r.self.Name })
 	sample := p.client.drawSample(0)
-	if len(r.askPeers(ctx, sample[:min(len(sample), 1)])) > 0 || len(members) > 0 && len(r.otherMembers) == 0 {
+	if len(r.askPeers(ctx, sample[:min(len(sample), 1)])) > 0 || r.isOnlyMember {
 		p.hasHeardPeer = true
 	}
 	archived := r.findArchivedRanges(ctx)
+	previouslyArchived := *p.archived.Swap(&archived)
+	if len(archived) > 0 {
+		p.lastArchived = archived
+	}
 	excess := store.SubtractRanges(history.ListExpiredRanges(), archived)
 
 	// Peers must see this state before any reply that counts as a copy is requested.
@@ -119,6 +142,13 @@ func (p *Pruner) RunRound(ctx context.Context, isDiskLow bool) error {
 	isFull := state.HasExcess && isDiskLow
 	needsCheck := state.HasExcess || hasFullPeer || p.IsOutOfSpace()
 	p.isOutOfSpace.Store(needsCheck && !r.findMembersWithRoom(ctx) && (isFull || r.hasFullPeer()))
+
+	// The holders of a block may all have a retention that it does not exceed.
+	if isArchiveSilent := !r.own.IsArchive && len(archived)+len(previouslyArchived) == 0; isArchiveSilent || state.HasExcess {
+		excess = store.SubtractRanges(history.ListExpiredRanges(), archived)
+		r.replicateRanges(ctx, store.MergeRanges(excess, store.SubtractRanges(intersectRanges(history.ListRanges(), p.previousRanges), p.lastArchived)))
+	}
+	p.previousRanges = r.own.Ranges
 	return err
 }
 
@@ -140,35 +170,44 @@ func (r *pruneRound) askPeers(ctx context.Context, peers []chain.ValidatorID) (o
 	return offers
 }
 
-// findArchivedRanges returns the heights that need no other copy. It asks one archive node after another,
-// until they cover the expired heights.
-func (r *pruneRound) findArchivedRanges(ctx context.Context) (archived []store.Range) {
+// askHolders is askPeers without the peers that would delete the last copy of a block.
+func (r *pruneRound) askHolders(ctx context.Context, peers []chain.ValidatorID) []summary {
+	return slices.DeleteFunc(r.askPeers(ctx, peers), func(offer summary) bool { return !offer.RequiresCopies && !offer.IsArchive })
+}
+
+// findArchivedRanges returns the heights that need no other copy.
+func (r *pruneRound) findArchivedRanges(ctx context.Context) []store.Range {
 	if r.own.IsArchive {
 		return nil
 	}
-	for _, peer := range r.client.shufflePeers() {
-		if !peer.Archive || !slices.Contains(r.client.archives.ListNames(), peer.Name) && !slices.Contains(r.otherMembers, peer.Validator) {
-			continue
-		}
-		if offers := r.askPeers(ctx, []chain.ValidatorID{peer.ID}); len(offers) > 0 && offers[0].IsArchive {
-			archived = store.MergeRanges(archived, offers[0].listSyncedRanges())
-			if len(store.SubtractRanges(r.storage.History.ListExpiredRanges(), archived)) == 0 {
-				break
-			}
-		}
-	}
+	archived := r.askArchives(ctx, r.storage.History.ListExpiredRanges())
 	if r.hasHeardPeer && len(r.client.archives.ListNames()) == 0 {
 		return []store.Range{store.AllHeights}
 	}
 	return archived
 }
 
+// askArchives returns the synced heights of one archive node after another, until they cover required.
+func (r *pruneRound) askArchives(ctx context.Context, required []store.Range) (archived []store.Range) {
+	for _, peer := range r.client.shufflePeers() {
+		if !peer.Archive || !slices.Contains(r.client.archives.ListNames(), peer.Name) && !slices.Contains(r.otherMembers, peer.Validator) {
+			continue
+		}
+		if offers := r.askPeers(ctx, []chain.ValidatorID{peer.ID}); len(offers) > 0 && offers[0].IsArchive {
+			archived = store.MergeRanges(archived, offers[0].listSyncedRanges())
+			if len(store.SubtractRanges(required, archived)) == 0 {
+				break
+			}
+		}
+	}
+	return archived
+}
+
 // findCopiedRanges returns the heights of excess that enough other members keep.
 func (r *pruneRound) findCopiedRanges(ctx context.Context, excess []store.Range) (copied []store.Range) {
-	for _, heights := range slices.Backward(excess) {
-		for last := heights.Last; last >= heights.First && len(r.replies) < maxRoundCalls && ctx.Err() == nil; {
-			span := store.Range{First: max(heights.First, last/rankSpan*rankSpan), Last: last}
-			copied, last = append(copied, r.findCopiesInSpan(ctx, span)...), span.First-1
+	for _, span := range slices.Backward(splitSpans(excess)) {
+		if len(r.replies) < maxRoundCalls && ctx.Err() == nil {
+			copied = append(copied, r.findCopiesInSpan(ctx, span)...)
 		}
 	}
 	return copied
@@ -186,24 +225,19 @@ func (r *pruneRound) findCopiesInSpan(ctx context.Context, span store.Range) []s
 	if len(candidates) < requiredCount {
 		return nil
 	}
-	// heldByAtLeast[count] holds the heights of span with that many copies.
-	heldByAtLeast := make([][]store.Range, requiredCount+1)
-	heldByAtLeast[0] = []store.Range{span}
+	counter := newCopyCounter(span, requiredCount)
 	for batch := range slices.Chunk(listIDs(candidates[:min(len(candidates), maxCandidateCount)]), targetCopyCount) {
-		for _, offer := range r.askPeers(ctx, batch) {
+		for _, offer := range r.askHolders(ctx, batch) {
 			if offer.IsDiskLow || offer.IsPruning && !slices.ContainsFunc(preceding, func(member chain.Validator) bool { return member.Name == offer.Name }) {
 				continue
 			}
-			missing := store.SubtractRanges(heldByAtLeast[0], offer.listSyncedRanges())
-			for count := requiredCount; count > 0; count-- {
-				heldByAtLeast[count] = store.MergeRanges(heldByAtLeast[count], store.SubtractRanges(heldByAtLeast[count-1], missing))
-			}
+			counter.addCopy(offer.listSyncedRanges())
 		}
-		if slices.Equal(heldByAtLeast[requiredCount], heldByAtLeast[0]) {
+		if len(counter.listHeightsBelow(requiredCount)) == 0 {
 			break
 		}
 	}
-	return heldByAtLeast[requiredCount]
+	return counter[requiredCount]
 }
 
 // findMembersWithRoom reports whether minCopyCount members can keep the newest blocks, or all that
@@ -215,7 +249,7 @@ func (r *pruneRound) findMembersWithRoom(ctx context.Context) bool {
 		if countsByIsDiskLow[false] >= minCopyCount {
 			break
 		}
-		for _, offer := range r.askPeers(ctx, batch) {
+		for _, offer := range r.askHolders(ctx, batch) {
 			countsByIsDiskLow[offer.IsDiskLow]++
 		}
 	}

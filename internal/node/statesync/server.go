@@ -51,10 +51,16 @@ func ServeChain(network Network, storage *store.Store, checkServable func() erro
 	handleBytes(s, methodHeaders, func(_ context.Context, _ chain.ValidatorID, request rangeRequest) ([]byte, error) {
 		return readHeaders(storage.History, request)
 	})
-	handleBytes(bulk, methodBlocks, func(ctx context.Context, _ chain.ValidatorID, request rangeRequest) ([]byte, error) {
-		buffer := replyBuffers.Get().(*replyBuffer)
-		p2p.AfterReply(ctx, func() { replyBuffers.Put(buffer) })
-		return storage.History.ReadEncoded(buffer[:], request.From, request.To, maxBlocksReplySize)
+	handleBytes(s, methodBlocks, func(ctx context.Context, _ chain.ValidatorID, request rangeRequest) ([]byte, error) {
+		readBlocks := func() ([]byte, error) {
+			buffer := replyBuffers.Get().(*replyBuffer)
+			p2p.AfterReply(ctx, func() { replyBuffers.Put(buffer) })
+			return storage.History.ReadEncoded(buffer[:], request.From, request.To, maxBlocksReplySize)
+		}
+		if request.IsLookup && request.From == request.To {
+			return readBlocks()
+		}
+		return bulk.pacer.buildReply(ctx, readBlocks)
 	})
 }
 
@@ -91,7 +97,7 @@ func findStoredUse(storage *store.Store, key chain.NonceKey, coverage Coverage) 
 		return report, err
 	}
 	if use, err := storage.History.FindCheckedNonceUse(key); err == nil {
-		report.Use, report.ArchiveRecords = &use, nil
+		report.Use, report.ArchiveRecords, report.Evictions = &use, nil, EvictionLog{}
 	} else if !errors.Is(err, store.ErrNotStored) {
 		return report, err
 	}

@@ -23,14 +23,24 @@ func (s *state) listArchiveNames(leavers []string) (names nodeconfig.ArchiveName
 	return names
 }
 
-// retireArchives tells the other nodes that the archive nodes among leavers will not return. The chain
-// does not say so of one that was evicted. Nodes that cannot be told learn it from their peers.
+// retireArchives tells the other nodes that leavers will not return, so that they wait for none of their blocks.
+// The chain does not say so of a node that was evicted. Nodes that cannot be told learn it from their peers.
 func (n *Network) retireArchives(ctx context.Context, leavers []string) error {
 	current, err := n.readState()
-	if err != nil || !slices.ContainsFunc(current.findEntries(leavers), func(entry *nodeEntry) bool { return entry.Archive }) {
+	if err != nil {
 		return err
 	}
+	// The drain of any other node has retired it already.
+	retired := filterSlice(current.findEntries(leavers), func(entry *nodeEntry) bool { return entry.Archive || entry.State != inventory.Drained })
+	if len(retired) == 0 {
+		return nil
+	}
 	request := host.ActionRequest{Action: host.UpdateArchives, ArchiveNames: current.listArchiveNames(leavers)}
+	for _, entry := range retired {
+		if !entry.Archive {
+			request.ArchiveNames.RetiredArchives = append(request.ArchiveNames.RetiredArchives, entry.Name)
+		}
+	}
 	for _, entry := range current.Nodes {
 		if entry.State == inventory.Active && !entry.Unmanaged && !slices.Contains(leavers, entry.Name) {
 			request.Names = append(request.Names, entry.Name)

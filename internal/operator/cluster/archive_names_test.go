@@ -6,8 +6,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/statefile"
 )
+
+func TestNodesAreToldOfTheDrainOfAStoppedNode(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 5, ArchiveCount: new(0)})
+	applyFault(t, network, host.Kill, "n1")
+	_, err := network.Drain(t.Context(), selectNames("n1"))
+	require.NoError(t, err)
+	control, err := statefile.ReadJSON[nodeconfig.Control](network.getPath("nodes", "n3", "control.json"))
+	require.NoError(t, err)
+	require.Equal(t, []string{"n1"}, control.RetiredArchives)
+}
 
 func TestNodesAreToldOfArchivesAndTheirDrains(t *testing.T) {
 	t.Parallel()

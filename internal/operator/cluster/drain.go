@@ -115,8 +115,12 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 	if err != nil {
 		return err
 	}
+	// The chain has the leave of each other node.
+	retireErr := n.retireArchives(ctx, inventory.ListNames(filterSlice(leavers, func(status NodeStatus) bool {
+		return !status.Archive && (!status.IsCastingVotes() || isUncontrolled(status))
+	})))
 	err = n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.State, entry.Owner = inventory.Drained, process.Identity{} })
-	return errors.Join(err, n.RecordEvent(events.Event{Action: events.Leave, Nodes: names}), n.retireArchives(ctx, names))
+	return errors.Join(err, retireErr, n.RecordEvent(events.Event{Action: events.Leave, Nodes: names}), n.retireArchives(ctx, names))
 }
 
 // handOverAndAskToLeave returns the results of handOverHistory, and of the drain action on those
@@ -185,7 +189,10 @@ func (n *Network) waitForDepartures(ctx context.Context, names []string) error {
 		return err
 	}
 	_, err = n.applyAction(ctx, host.ActionRequest{Action: host.Retire, Names: inventory.ListNames(remaining)})
-	return err
+	if err != nil {
+		return err
+	}
+	return n.retireArchives(ctx, inventory.ListNames(remaining))
 }
 
 // askThroughAPI asks those of nodes that answer to leave.

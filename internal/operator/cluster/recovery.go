@@ -51,7 +51,7 @@ func (n *Network) RunWithAllNodes(ctx context.Context, run func(applyAction func
 	return n.runExclusively(ctx, names, admitAfterFaults(nil), func() error { return run(n.callHostsWithAction) })
 }
 
-// RetireArchives tells the other nodes that the archive nodes among names never run again.
+// RetireArchives tells the other nodes that the named ones never run again.
 func (n *Network) RetireArchives(ctx context.Context, names []string) error {
 	return n.retireArchives(ctx, names)
 }

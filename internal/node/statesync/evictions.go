@@ -1,0 +1,76 @@
+package statesync
+
+import (
+	"maps"
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+// maxEvictionRecords bounds an EvictionLog. Refresh drops the oldest records, retired ones first.
+const maxEvictionRecords = 2048
+
+// EvictionLog names the evicted nodes that may hold blocks which no archive node has. An eviction shows
+// only that a node is silent, so an archive node must hear from these too before it reports a loss.
+type EvictionLog struct {
+	// Records has the position of each name's eviction. A retired one has joined again, drained or been given up.
+	Records map[string]ArchiveRecord `json:"records,omitempty"`
+	// SettledAt is the last position at which an archive node needed no older block. Records has only later ones.
+	SettledAt ArchiveRecord `json:"settled_at,omitzero"`
+}
+
+func (l *EvictionLog) clone() EvictionLog { return EvictionLog{maps.Clone(l.Records), l.SettledAt} }
+
+// mergeEvictions adds what other knows. The caller holds the mutex.
+func (r *ArchiveRegistry) mergeEvictions(other EvictionLog) {
+	if own := &r.evictions; comparePositions(other.SettledAt, own.SettledAt) > 0 {
+		recordCount := len(own.Records)
+		maps.DeleteFunc(own.Records, func(_ string, record ArchiveRecord) bool { return comparePositions(record, other.SettledAt) <= 0 })
+		own.SettledAt, r.isDirty = other.SettledAt, r.isDirty || len(own.Records) < recordCount
+	}
+	for name, record := range other.Records {
+		r.mergeEviction(name, record)
+	}
+}
+
+// mergeEviction is mergeRecord for the EvictionLog. The caller holds the mutex.
+func (r *ArchiveRegistry) mergeEviction(name string, record ArchiveRecord) {
+	if comparePositions(record, r.evictions.SettledAt) > 0 {
+		r.mergeRecordInto(r.evictions.Records, name, record)
+	}
+}
+
+// applyEvictionChange applies a roster change of the head block. The caller holds the mutex.
+func (r *ArchiveRegistry) applyEvictionChange(change chain.RosterChange) {
+	isStaying := r.isStayingMember(change.Validator.ID)
+	switch {
+	case change.Kind == chain.Evict && !isStaying && len(r.listNames(false)) > 0:
+		r.mergeEviction(change.Validator.Name, r.head)
+	case change.Kind == chain.Join && isStaying, change.Kind == chain.Leave && !isStaying:
+		r.retireRecord(r.evictions.Records, change.Validator.Name)
+	}
+}
+
+func (r *ArchiveRegistry) getHead() ArchiveRecord {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.head
+}
+
+// settleEvictions records that this archive node needs no block up to position.
+func (r *ArchiveRegistry) settleEvictions(position ArchiveRecord) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.mergeEvictions(EvictionLog{SettledAt: position})
+}
+
+// listSilentEvicted returns the sorted names of the evicted nodes that may hold height, and are not among replies.
+func (c *Client) listSilentEvicted(height uint64, replies map[chain.ValidatorID]Coverage) []string {
+	records := c.archives.NewCoverage("").Evictions.Records
+	maps.DeleteFunc(records, func(_ string, record ArchiveRecord) bool { return record.IsRetired || record.Height < height })
+	delete(records, c.network.GetSelf().Name)
+	for _, reply := range replies {
+		delete(records, reply.Name)
+	}
+	return slices.Sorted(maps.Keys(records))
+}

@@ -1,0 +1,64 @@
+package statesync
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+)
+
+// startLookup looks up nonce 3 in group.
+func startLookup(t *testing.T, group *sync.WaitGroup, client *Client) {
+	group.Go(func() {
+		report, err := client.FindNonceUse(t.Context(), 0, chain.NonceKey{Nonce: 3})
+		assert.NoError(t, err)
+		assert.NotNil(t, report.Use)
+	})
+}
+
+func TestLookupsOfManyNodesAreAllAnswered(t *testing.T) {
+	for name, ignoresIsLookup := range map[string]bool{"unpaced": false, "paced": true} {
+		t.Run(name, func(t *testing.T) {
+			runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+				c := newTestChain(19, 0)
+				node, archive := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 19})
+				if handle := archive.handlers[methodBlocks]; ignoresIsLookup {
+					archive.Handle(methodBlocks, func(ctx context.Context, from chain.ValidatorID, request []byte) ([]byte, error) {
+						return handle(ctx, from, bytes.ReplaceAll(request, []byte("is_lookup"), []byte("unknown")))
+					})
+				}
+				link := slowLink{node, func(context.Context, chain.ValidatorID, string) error { return nil }}
+				var group sync.WaitGroup
+				defer group.Wait()
+				for range 3 * maxPacedRequests {
+					startLookup(t, &group, NewClient(link, node.archives))
+				}
+				synctest.Wait()
+				_, err := node.client.fetchBlocks(t.Context(), archive.ID, rangeRequest{From: 14, To: 1})
+				require.Equal(t, ignoresIsLookup, err != nil, "error of a concurrent backfill request: %v", err)
+			})
+		})
+	}
+}
+
+func TestConcurrentLookupsDownloadTheirBlockOnce(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		c := newTestChain(19, 0)
+		node, _ := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 19})
+		node.client.network = slowLink{node, func(context.Context, chain.ValidatorID, string) error { time.Sleep(time.Millisecond); return nil }}
+		var group sync.WaitGroup
+		for range maxVerifications {
+			startLookup(t, &group, node.client)
+		}
+		group.Wait()
+		require.Equal(t, 1, network.callCounts[methodBlocks])
+	})
+}
