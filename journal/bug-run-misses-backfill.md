@@ -16,7 +16,7 @@ The example starts from 900,000 transfers. Every run ends by waiting for the arc
 
 ## Cost
 
-The rolling upgrade takes longer and needs about 400 MB more disk. A run that ends during a backfill waits for it.
+The rolling upgrade takes about 2 minutes, and up to 100 MiB of disk for each node. A run that ends during a backfill waits for it.
 
 ## Test
 
