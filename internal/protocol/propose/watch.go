@@ -102,7 +102,11 @@ func (p *Proposer) ReceiveNotice(notice *chain.Header) {
 	case notice.Flags.Has(chain.FlagSilent):
 		fault, lifetime = peers.Silent, 1
 	}
-	if notice.Height+lifetime >= p.chain.GetTip().Height {
+	height := p.chain.GetTip().Height
+	if !p.fetcher.CanRelay() {
+		height = p.chain.GetRoot().Height // The blocks above it may be its own, which reach nobody.
+	}
+	if notice.Height+lifetime >= height {
 		p.peers.Demote(notice.Successor, fault, notice.Height)
 	}
 }
