@@ -33,8 +33,15 @@ func TestStallOverASignatureIsReportedAsADisagreement(t *testing.T) {
 		for _, n := range append(c.drawNodes(1, func(n *node) bool { return n != proposer }), proposer) {
 			n.switchRelease(&release{acceptsForgeries: true})
 		}
-		c.runFor(30 * time.Second)
-		status := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.release == correctRelease })].status
+		// The chain stalls only once both lenient validators have locked a forged block, which takes a random number of terms.
+		observer := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.release == correctRelease })]
+		for deadline := c.now + 20*time.Minute; c.now < deadline && !c.checker.isStopped(); {
+			height := observer.status.DecidedHeight
+			if c.runFor(10 * time.Second); observer.status.DecidedHeight == height {
+				break
+			}
+		}
+		status := observer.status
 		require.Equal(t, engine.Stalled, status.Health)
 		require.Regexp(t, "releases disagree.*signature", status.Reason)
 	})
