@@ -15,6 +15,9 @@ const (
 	requestLifetime = time.Second
 	// A join expires as soon as one repetition is missing, since a dead joiner counts against the quorum.
 	joinLifetime = requestInterval * 3 / 2
+	// An activation cannot be undone, so its request counts only once it has been repeated for this long. Those that
+	// waited in the socket of a paused proposer arrive together, and the operator may have withdrawn them since.
+	activationRepeatTime = 200 * time.Millisecond
 	// maxChanges caps the requests that a proposer keeps, and a block's evictions. The rest are repeated.
 	maxChanges = 256
 	// replacementTimeout is the eviction timeout while silent members keep a join or leave waiting.
@@ -23,7 +26,7 @@ const (
 
 type request struct {
 	chain.RosterChange
-	receivedAt time.Duration
+	firstReceivedAt, receivedAt time.Duration
 }
 
 // ReceiveChange keeps a request for this node's next block.
@@ -32,7 +35,10 @@ func (m *Membership) ReceiveChange(change chain.RosterChange) {
 	index := slices.IndexFunc(m.requests, func(other request) bool {
 		return other.Validator.Name == change.Validator.Name && (other.Kind == change.Kind || !other.Kind.HasRules() && !change.Kind.HasRules())
 	})
-	if received := (request{change, m.step.Now}); index >= 0 {
+	if received := (request{change, m.step.Now, m.step.Now}); index >= 0 {
+		if m.requests[index].RosterChange == change {
+			received.firstReceivedAt = m.requests[index].firstReceivedAt
+		}
 		m.requests[index] = received
 	} else if len(m.requests) < maxChanges {
 		m.requests = append(m.requests, received)
@@ -57,10 +63,10 @@ func (m *Membership) SelectChanges(parent *consensus.Node) []chain.RosterChange 
 	m.hasNewRequest = false
 	var requests, ruleChanges []chain.RosterChange
 	for _, kept := range m.requests {
-		if kept.Kind.HasRules() {
-			ruleChanges = append(ruleChanges, kept.RosterChange)
-		} else {
+		if !kept.Kind.HasRules() {
 			requests = append(requests, kept.RosterChange)
+		} else if kept.Kind != chain.Activate || kept.receivedAt-kept.firstReceivedAt >= activationRepeatTime {
+			ruleChanges = append(ruleChanges, kept.RosterChange)
 		}
 	}
 	effective, isSafe := m.tryChanges(parent, requests, m.listEvictions(m.step.Parameters.EvictionTimeout()))
