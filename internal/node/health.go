@@ -66,6 +66,8 @@ type healthMonitor struct {
 	newestSnapshot atomic.Pointer[snapshotHash]
 	// rules is nil until the first driver runs.
 	rules atomic.Pointer[ruleView]
+	// snapshotProofHeight is that of the block which carries the hash of a snapshot that was loaded unchecked, or 0.
+	snapshotProofHeight atomic.Uint64
 	// firstServedAtUnixMs is 0 until the process serves reads, and constant afterwards.
 	firstServedAtUnixMs atomic.Int64
 
@@ -135,6 +137,12 @@ func (h *healthMonitor) reportEngineStatus(status engine.Status, progress states
 	diskFault := h.describeDiskFault()
 	h.updateReport(func(report *healthReport) {
 		*report = decideHealth(*report, status, progress, diskFault)
+		// The node votes meanwhile, since the chain may need it to get there. With a wrong snapshot it rejects that block.
+		if height := h.snapshotProofHeight.Load(); report.servesReads && report.head.Height < height {
+			report.health, report.servesReads = engine.CatchingUp, false
+			report.reason = fmt.Sprintf("no archive node supplied the blocks to check the stored snapshot, so reads wait for block %d, which carries its hash", height)
+			report.progress = statesync.Progress{Phase: phaseConfirm, LagBlocks: height - report.head.Height}
+		}
 		report.checkedAt = checkedAt
 	})
 }

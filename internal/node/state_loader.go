@@ -60,10 +60,12 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 // recomputeState returns the right state in place of stored, the unproven state of the newest snapshot, and
 // replaces that snapshot if it is wrong. One that was downloaded has been checked already. The node waits
 // for peers to supply the blocks or the snapshot: without a limit if a faulty release may have written stored.
+// If none helps, it returns stored, and the node serves no reads until a block has proven it.
 func (l *stateLoader) recomputeState(ctx context.Context, stored *execution.State) (*execution.State, error) {
 	state, err := l.states.ComputeNewest(ctx, nil)
 	isSuspect := err != nil && l.states.IsSuspect(stored)
-	needsPeers := isSuspect || l.storage.History.HoldsHeight(stored.Height)
+	isComputedLocally := l.storage.History.HoldsHeight(stored.Height)
+	needsPeers := isSuspect || isComputedLocally
 	for startedAt := time.Now(); err != nil && needsPeers; {
 		l.health.reportStarting(phaseRestore, fmt.Sprintf("the snapshot at height %d may be wrong, so the node waits for a peer's snapshot or an archive node's blocks: %v", stored.Height, err))
 		if err := l.syncer.DownloadSnapshot(ctx, stored.Height); err == nil {
@@ -79,6 +81,9 @@ func (l *stateLoader) recomputeState(ctx context.Context, stored *execution.Stat
 	}
 	switch {
 	case err != nil:
+		if isComputedLocally {
+			l.health.snapshotProofHeight.Store(stored.Height + l.states.Genesis.Parameters.SnapshotDelay())
+		}
 		return stored, ctx.Err()
 	case state.ComputeCommitments() == stored.ComputeCommitments():
 		return stored, nil
