@@ -133,6 +133,7 @@ type Status struct {
 	Digest          string `json:"digest" doc:"Execution digest at accepted_height."`
 	LagMs           int64  `json:"lag_ms" doc:"How long ago a peer first reported a height that this node lacks."`
 
+	Epoch uint32      `json:"epoch,omitempty" doc:"Number of operator recoveries before the accepted block."`
 	Rules *RuleStatus `json:"rules,omitempty" doc:"Absent until the node has loaded its state."`
 
 	Member     bool     `json:"member" doc:"Whether the node is in the roster."`
@@ -144,11 +145,13 @@ type Status struct {
 	Backup     string   `json:"backup"`
 	Collectors []string `json:"collectors,omitempty"`
 
-	Demotions  []Demotion `json:"demotions,omitempty" doc:"The proposers that this node passes over, oldest first."`
-	Bottleneck string     `json:"bottleneck,omitempty" doc:"While the network or this node is overloaded, the stage that holds transfers back, in English."`
+	Demotions        []Demotion        `json:"demotions,omitempty" doc:"The proposers that this node passes over, oldest first."`
+	InvalidProposals []InvalidProposal `json:"invalid_proposals,omitempty" doc:"The last invalid block of each of up to 16 proposers, oldest first. Unlike demotions, these do not expire."`
+	Bottleneck       string            `json:"bottleneck,omitempty" doc:"While the network or this node is overloaded, the stage that holds transfers back, in English."`
 
 	HistoryFromHeight uint64        `json:"history_from_height" doc:"Lowest height from which the node stores every block up to accepted_height."`
 	HistoryRanges     []HeightRange `json:"history_ranges,omitempty" doc:"The heights whose blocks the node stores, in ascending order."`
+	KnownArchives     []string      `json:"known_archives,omitempty" doc:"The archive nodes for which this node keeps blocks, whether or not they run."`
 	LostRanges        []HeightRange `json:"lost_ranges,omitempty" doc:"The heights that this archive node lacks and that no peer that it asked could supply."`
 	SnapshotHeight    uint64        `json:"snapshot_height"`
 	SnapshotHash      string        `json:"snapshot_hash"`
@@ -178,6 +181,13 @@ type Demotion struct {
 	Name   string `json:"name"`
 	Fault  string `json:"fault" doc:"What the proposer did, in English."`
 	Height uint64 `json:"height"`
+}
+
+// InvalidProposal describes a block that the reporting node has rejected.
+type InvalidProposal struct {
+	Proposer   string `json:"proposer"`
+	Height     uint64 `json:"height"`
+	TimeUnixMs int64  `json:"time_unix_ms" doc:"The block's time, by its proposer's clock."`
 }
 
 // Disagreement describes an undecided block that the reporting node finds invalid.

@@ -11,6 +11,7 @@ all leavers.
 
 **Rejected.** Choosing under the directory's lock would not cover two operators.
 
-**Cost.** One more observation for each drain of an archive node. A drain that is killed between the two steps may still leave one archive too few.
+**Cost.** One more observation for each drain of an archive node. A drain that is killed between the two steps at first left one archive too few even when it was run again,
+because the second run ignored leavers that had gone. It now counts them (`TestRepeatedDrainRestoresTheArchiveCount`).
 
 **Tests.** `TestOverlappingDrainsKeepTheArchiveCount` in `internal/operator/cluster`.

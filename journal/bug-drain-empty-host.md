@@ -11,7 +11,7 @@ reason.
 **Fix.** A node without files is treated like one on a silent host: the drain waits for its eviction. It does the same for a leaver that has diverged
 or exited, after the usual check of its history.
 
-**Cost.** Such a drain takes the eviction timeout. A leaver whose process cannot be launched at all, as without its release, still fails the drain
-with that cause.
+**Cost.** Such a drain takes the eviction timeout. A leaver whose process cannot be launched at all, as without its release, at first still failed the drain.
+Its host now records the cause, and it is evicted too (`TestLeaverThatCannotBeLaunchedIsRetired`).
 
 **Tests.** `TestHostThatReturnedEmptyCanBeRemoved`, `TestLeaverThatHasDivergedOrExitedIsRetired` in `internal/operator/cluster`.

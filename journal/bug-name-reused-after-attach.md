@@ -9,5 +9,6 @@ Found by a model that tested the operator's tools.
 **Fix.** `add` also stores it on up to three hosts of running nodes, and `host remove` on all hosts that remain.
 
 **Cost.** Two more calls to each of those hosts. The counter is still lost if all its holders return empty and the directory is lost too.
+No host can then know of the name, and the roster forgets an evicted one. `TestAttachReusesNoNameAfterLosingEveryCounter` shows that as an expected failure.
 
 **Tests.** `TestAttachReusesNoNameOfAnEmptiedHost` in `internal/operator/cluster`.

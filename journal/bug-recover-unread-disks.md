@@ -15,4 +15,7 @@ It refuses while a running node that has not diverged is still ahead. The plan l
 
 **Cost.** The time of the copy. The undecided blocks of a validator that was started by hand are not read, nor is its disk while it is stopped.
 
+**Still open.** No agent knows where such a disk is, so `recover` cannot read it, and names the validator before it asks for confirmation. Starting that validator first keeps its blocks.
+`TestRecoverKeepsTheBlocksOfAStoppedNodeStartedByHand` shows the loss as an expected failure.
+
 **Tests.** `TestChainOfADrainedNodeIsKept`, `TestRecoverKeepsTheBlocksOfANodeStartedByHandAndMovesToTheNamedRelease`.

@@ -10,7 +10,7 @@ then failed, and `down` exited 0 with the spare's validators running.
 **Fix.** Names identify only a machine with an unknown ID, and the machine at the recorded address wins a tie. `up` records new IDs. `up` and `down`
 stop the superseded copies, `attach` lists each name once, and `host remove` deletes a copy whose blocks other nodes keep.
 
-**Cost.** None. If the spare is silent when the repaired machine is added, the repaired one still takes the nodes back, and the spare's become the
-superseded copies.
+**Cost.** None. If the spare is silent when the repaired machine is added, the repaired one at first still took the nodes back.
+`network.json` now keeps the IDs of replaced machines (`TestRepairedMachineLeavesItsNodesToASilentSpare`).
 
 **Tests.** `TestRepairedMachineLeavesItsNodesToTheSpare` in `internal/operator/cluster`.

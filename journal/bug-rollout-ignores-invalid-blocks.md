@@ -10,7 +10,7 @@ release went on until the release had a quorum, and the forged transfer was acce
 **Fix.** The rollout stops if a node on another release has demoted a node on the new one for an invalid block, unless that block is from before the node moved. Demotions
 expire after a minute, so `network.json` remembers the release until no node runs it.
 
-**Limit.** As with a ledger bug, the rollout sees only what transfers trigger while it runs, or in the minute before.
+**Limit.** As with a ledger bug, the rollout sees only what transfers trigger while a canary runs. [A later fix](bug-invalid-proposals-forgotten.md) covers blocks that are over a minute old.
 
 **Cost.** A release that is meant to accept more needs `--force` once it has proposed such a block.
 

@@ -11,6 +11,6 @@ Waiting only for the download, the first idea, would deadlock a chain that needs
 `recover` had the same fallback. It now executes the chain on another survivor, and fails if none has a usable state.
 
 **Cost.** Such a node stays `catching_up` until an archive answers or the chain commits to the snapshot. A node with a gap in its history
-and no contradicted snapshot tries its peers for about 2 s, and then starts from its file as before, since it may be the only node.
+and no contradicted snapshot tries its peers for about 2 s, and then starts from its file, since it may be the only node. [A later fix](bug-unchecked-snapshot-served.md) holds its reads back.
 
 **Tests.** `TestPrunedNodeReplacesTheLastOfSeveralWrongSnapshots`, `TestEpochIsNotBuiltOnTheSnapshotOfAFaultyRelease`.

@@ -140,6 +140,9 @@ func (n *Node) ReloadControl() error {
 		n.archives.SetOwnRole(n.config.Archive || control.Archive)
 	}
 	n.archives.ApplyOperatorNames(control.KnownArchives, control.RetiredArchives)
+	for name, position := range control.LostArchives {
+		n.archives.RetireAtPosition(name, position.Epoch, position.Height)
+	}
 	if previous := n.control.Swap(&control); previous != nil && !reflect.DeepEqual(*previous, control) {
 		n.logger.Info("control changed", "partition_side", control.PartitionSide, "drain", control.Drain, "archive", n.isArchive())
 	}

@@ -27,7 +27,7 @@ func (n *Node) GetStatus() client.Status {
 	status := client.Status{
 		Name: n.config.Name, Site: n.config.Site, Release: n.config.Release, GenesisHash: n.config.GenesisHash.String(),
 		Health: string(report.health), Reason: report.reason,
-		AcceptedHeight: report.head.Height, LagMs: report.engine.Lag.Milliseconds(),
+		Epoch: report.head.Epoch, AcceptedHeight: report.head.Height, LagMs: report.engine.Lag.Milliseconds(),
 		Member: report.engine.Member, Voting: report.engine.Voting, Archive: n.isArchive(),
 		RosterSize: report.engine.RosterSize, LiveCount: report.engine.LiveCount,
 		Proposer: report.engine.Proposer, Backup: report.engine.Backup, Collectors: report.engine.Collectors,
@@ -45,6 +45,9 @@ func (n *Node) GetStatus() client.Status {
 	}
 	for _, demotion := range report.engine.Demotions {
 		status.Demotions = append(status.Demotions, client.Demotion{Name: demotion.Name, Fault: string(demotion.Fault), Height: demotion.Height})
+	}
+	for _, proposal := range report.engine.InvalidProposals {
+		status.InvalidProposals = append(status.InvalidProposals, client.InvalidProposal(proposal))
 	}
 	status.MemoryBytes, status.PeakMemoryBytes = readResidentBytes()
 	if !report.head.BlockID.IsZero() {
@@ -99,7 +102,7 @@ func (s *session) addSessionStatus(status *client.Status) {
 	n := s.node
 	status.ValidatorID = s.self.ID.String()
 	synced := n.storage.History.ListSyncedRanges()
-	status.HistoryRanges = convertRanges(synced)
+	status.HistoryRanges, status.KnownArchives = convertRanges(synced), n.archives.ListNames()
 	status.LostRanges = convertRanges(s.backfiller.ListLostRanges())
 	if lost := status.LostRanges; len(lost) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("history is lost: this archive node lacks the blocks at heights %d to %d, and no peer holds them (lost ranges in all: %d)",

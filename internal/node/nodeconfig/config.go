@@ -188,6 +188,14 @@ type ArchiveNames struct {
 	// RetiredArchives will not return. The network keeps no blocks for them, and no longer waits for theirs.
 	// It may also name other nodes, which count as possible holders of blocks after their eviction.
 	RetiredArchives []string `json:"retired_archives,omitempty"`
+	// LostArchives are retired only up to a position, so a node that takes such a name later counts again.
+	LostArchives map[string]ChainPosition `json:"lost_archives,omitempty"`
+}
+
+// ChainPosition orders blocks across recoveries.
+type ChainPosition struct {
+	Epoch  uint32 `json:"epoch"`
+	Height uint64 `json:"height"`
 }
 
 // RuleRequest asks the chain to activate a rule version.

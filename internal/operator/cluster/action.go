@@ -73,6 +73,7 @@ func (n *Network) callHostsWithAction(ctx context.Context, request host.ActionRe
 	event.BeginUnixMs = time.Now().UnixMilli()
 	nodeFailures, hostFailures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]host.Failure, error) {
 		hostRequest := request
+		hostRequest.CommandStart = getStopWatch(ctx).getCommandStart(address)
 		hostRequest.Names, hostRequest.BootstrapAddresses = namesByHost[address], drawBootstrapAddresses(candidates)
 		return target.ApplyAction(ctx, hostRequest)
 	})

@@ -66,7 +66,10 @@ func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error)
 	if len(contacts) == 0 {
 		return nil, errors.New("no running node is reachable for a new one: run 'snownet up' or 'snownet fault heal', or pass --partition-of")
 	}
-	mostCommonRelease := findMostCommonRelease(statuses, current.Settings.FirstRelease)
+	mostCommonRelease, err := n.chooseDefaultRelease(ctx, statuses, options.Release, current.Settings.FirstRelease)
+	if err != nil {
+		return nil, err
+	}
 	if options.Release, err = n.chooseJoinRelease(ctx, options.Release, mostCommonRelease); err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func (a *testAgent) serve(t testing.TB) {
 	t.Helper()
 	server, err := agent.NewServer(a.options, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.SetRetentionTask}
+	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.SetRetentionTask, host.RecordStopTask}
 	listener, err := net.Listen("tcp", a.address)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/process"
 )
 
 // maxRetryDelay bounds the random delay after which two operators who saw each other try again.
@@ -17,6 +19,34 @@ const maxRetryDelay = time.Second
 
 // preconditionsKey is the context key of the host.Preconditions that runAnnounced has established.
 type preconditionsKey struct{}
+
+// announcementEntry lets a later command withdraw the announcement of one that was killed.
+type announcementEntry struct {
+	ID    uint64           `json:"id"`
+	Owner process.Identity `json:"owner"`
+	Nodes []Node           `json:"nodes"`
+}
+
+// withdrawAnnouncement ignores failures, because an announcement that is not withdrawn expires.
+func (n *Network) withdrawAnnouncement(ctx context.Context, current *state, entry announcementEntry) {
+	nodes := mapSlice(entry.Nodes, func(node Node) NodeStatus { return NodeStatus{Node: node} })
+	_ = n.sendAnnouncement(context.WithoutCancel(ctx), current, nodes, host.DeletionAnnouncement{ID: entry.ID, IsWithdrawn: true})
+	_ = n.updateState(ctx, func(latest *state) error {
+		latest.Announcements = filterSlice(latest.Announcements, func(other announcementEntry) bool { return other.ID != entry.ID })
+		return nil
+	})
+}
+
+// withdrawOrphanedAnnouncements withdraws the announcements whose process has exited.
+func (n *Network) withdrawOrphanedAnnouncements(ctx context.Context) {
+	if current, err := n.readState(); err == nil {
+		for _, entry := range current.Announcements {
+			if entry.Owner.GetState() == process.Exited {
+				n.withdrawAnnouncement(ctx, current, entry)
+			}
+		}
+	}
+}
 
 // runAnnounced calls act, which stops the named nodes, deletes their data or makes them leave, unless
 // check fails on a fresh inventory. The reservations cover one directory, so on a network with agents it
@@ -33,9 +63,20 @@ func (n *Network) runAnnounced(ctx context.Context, nodes []NodeStatus, check fu
 	var preconditions host.Preconditions
 	if len(current.Hosts) > 0 {
 		preconditions.AnnouncementID = 1 + rand.Uint64N(maxCutID)
-		defer func() { // An announcement that is not withdrawn expires.
-			_ = n.sendAnnouncement(context.WithoutCancel(ctx), current, nodes, host.DeletionAnnouncement{ID: preconditions.AnnouncementID, IsWithdrawn: true})
-		}()
+		entry := announcementEntry{ID: preconditions.AnnouncementID, Owner: process.IdentifySelf()}
+		for _, status := range nodes {
+			if status.Unmanaged || !isUncontrolled(status) {
+				entry.Nodes = append(entry.Nodes, status.Node)
+			}
+		}
+		err := n.updateState(ctx, func(latest *state) error {
+			latest.Announcements = append(slices.Clip(latest.Announcements), entry)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		defer n.withdrawAnnouncement(ctx, current, entry)
 		if err := n.sendAnnouncement(ctx, current, nodes, host.DeletionAnnouncement{ID: preconditions.AnnouncementID}); err != nil {
 			return err
 		}

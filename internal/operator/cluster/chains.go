@@ -15,6 +15,8 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
+var errNoHolder = errors.New("no serving node holds")
+
 // StoredHead is the highest accepted block in a data directory. Height is 0 if there is none.
 type StoredHead struct {
 	Height uint64     `json:"height"`
@@ -74,6 +76,19 @@ func (n *Network) checkChainsAreShared(ctx context.Context, current inventory.In
 	return nil
 }
 
+// checkDrainedChains is checkChainsAreShared for the drained nodes for which isMatch holds. A drain compares only
+// heights, since it deletes nothing. Whether a height that no serving node holds may go is for the host to decide.
+func (n *Network) checkDrainedChains(ctx context.Context, current inventory.Inventory, isMatch func(NodeStatus) bool) error {
+	for _, status := range current.Filter(func(status NodeStatus) bool {
+		return status.State == inventory.Drained && status.WasStarted && !status.DataLost && isMatch(status)
+	}) {
+		if err := n.checkChainsAreShared(ctx, current, []string{status.Name}); err != nil && !errors.Is(err, errNoHolder) && !errors.Is(err, agent.ErrUnsupported) {
+			return err
+		}
+	}
+	return nil
+}
+
 // findLastBlock returns the highest block that node reports or has in its log, or in its history, which outlives a damaged log.
 func (n *Network) findLastBlock(ctx context.Context, current inventory.Inventory, node NodeStatus) (height uint64, blockID string, err error) {
 	if node.Detail != nil && node.Detail.AcceptedBlockID != "" {
@@ -98,7 +113,7 @@ func (n *Network) findLastBlock(ctx context.Context, current inventory.Inventory
 }
 
 func (n *Network) checkBlockIsShared(ctx context.Context, current inventory.Inventory, height uint64, blockID string) error {
-	err := fmt.Errorf("no serving node holds height %d", height)
+	err := fmt.Errorf("%w height %d", errNoHolder, height)
 	for _, holder := range current.Filter(func(status NodeStatus) bool { return status.IsServing() && status.ListHeldHeights().Contains(height) }) {
 		readCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 		block, readErr := n.newNodeClient(holder.APIURL).GetBlock(readCtx, height)

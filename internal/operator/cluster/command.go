@@ -3,12 +3,12 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"time"
 
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/platform/clock"
@@ -21,7 +21,7 @@ const (
 )
 
 // ErrNetworkStopped is the cause of the error for an operation that Down has canceled.
-var ErrNetworkStopped = errors.New("canceled, because the network was stopped")
+var ErrNetworkStopped = host.ErrNetworkStopped
 
 // commandKey is the context key of the ID of the reservation.Command that an operation runs as.
 type commandKey struct{}
@@ -34,6 +34,7 @@ func (n *Network) getReservations() reservation.File {
 // endCommand releases all its reservations. If ctx belongs to another command, the new one has its
 // own reservations, and is refused once the other is canceled.
 func (n *Network) beginCommand(ctx context.Context) (_ context.Context, endCommand func(), err error) {
+	n.withdrawOrphanedAnnouncements(ctx)
 	return n.registerCommand(ctx, func(table *reservation.Table, _ *reservation.Command) error {
 		if down := table.FindCommand(func(other *reservation.Command) bool { return other.StopsNetwork }); down != nil {
 			return fmt.Errorf("%w by %s", ErrNetworkStopped, down.Description)
@@ -57,7 +58,7 @@ func (n *Network) registerCommand(ctx context.Context, admit func(*reservation.T
 	if err != nil {
 		return ctx, nil, err
 	}
-	return context.WithValue(ctx, commandKey{}, self.ID), func() {
+	return context.WithValue(withStopWatch(ctx), commandKey{}, self.ID), func() {
 		n.updateIfExists(func(table *reservation.Table) {
 			table.RemoveCommands(func(command *reservation.Command) bool { return command.ID == self.ID })
 		})

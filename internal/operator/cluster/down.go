@@ -56,7 +56,7 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	if err := n.waitForCanceledCommands(commandCtx); err != nil {
 		return nil, err
 	}
-	limits := statusLimits{hostTimeout: processLimits.hostTimeout, discoveryTimeout: reportLimits.discoveryTimeout}
+	limits := statusLimits{hostTimeout: processLimits.hostTimeout, discoveryTimeout: reportLimits.discoveryTimeout, recordsStop: true}
 	observed, err := n.queryNodes(ctx, nil, limits)
 	if observed.hasMovedHosts {
 		if err := n.runCreationLocked(ctx, func() error { return n.moveHosts(ctx, nil) }); err != nil {

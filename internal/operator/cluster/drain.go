@@ -34,6 +34,11 @@ func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error
 		return nil, err
 	}
 	defer endCommand()
+	evicted, err := n.drainUnlistedArchives(ctx, selector.Names)
+	selector.Names = filterSlice(selector.Names, func(name string) bool { return !slices.Contains(evicted, name) })
+	if err != nil || len(evicted) > 0 && len(selector.Names) == 0 {
+		return evicted, err
+	}
 	selected, err := n.resolveSelector(ctx, selector, classifyDrain)
 	if err != nil {
 		return nil, err
@@ -42,7 +47,10 @@ func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error
 	if err := n.reserveLeavers(ctx, names); err != nil {
 		return nil, err
 	}
-	return names, n.drainReservedNodes(ctx, names)
+	if err = n.drainReservedNodes(ctx, names); err == nil {
+		_, err = n.drainUnlistedArchives(ctx, names)
+	}
+	return append(names, evicted...), err
 }
 
 func classifyDrain(status NodeStatus) applicability {
@@ -98,9 +106,11 @@ func isUncontrolled(status NodeStatus) bool {
 
 // drainReservedNodes drains nodes that decideDrain has admitted.
 func (n *Network) drainReservedNodes(ctx context.Context, names []string) error {
+	var unfinished []NodeStatus
 	err := n.updateNodes(ctx, names, func(entry *nodeEntry) {
 		if entry.State != inventory.Drained {
 			entry.State, entry.Owner = inventory.Draining, process.IdentifySelf()
+			unfinished = append(unfinished, NodeStatus{Node: entry.Node})
 		}
 	})
 	if err != nil {
@@ -111,7 +121,9 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 	if err != nil && len(asked) == 0 {
 		return err
 	}
-	err = errors.Join(err, n.restoreArchiveCount(ctx, leavers), n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForDepartures(ctx, asked))
+	// An interrupted drain may have made these leave, and not have restored the archive count.
+	departed := filterSlice(unfinished, func(status NodeStatus) bool { return !slices.Contains(inventory.ListNames(leavers), status.Name) })
+	err = errors.Join(err, n.restoreArchiveCount(ctx, slices.Concat(leavers, departed)), n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForDepartures(ctx, asked))
 	if err != nil {
 		return err
 	}
@@ -254,7 +266,10 @@ func (n *Network) waitForEviction(ctx context.Context, nodes []NodeStatus) error
 // deleteDrainedNodes deletes the files and the records of drained nodes. Their names stay used.
 func (n *Network) deleteDrainedNodes(ctx context.Context, names []string) error {
 	var deleted []string
-	err := n.deleteOnceCopied(ctx, func(_ inventory.Inventory, copies inventory.Copies) (err error) {
+	err := n.deleteOnceCopied(ctx, func(current inventory.Inventory, copies inventory.Copies) (err error) {
+		if err := n.checkDrainedChains(ctx, current, func(status NodeStatus) bool { return slices.Contains(names, status.Name) }); err != nil {
+			return err
+		}
 		deleted, err = n.applyAction(ctx, host.ActionRequest{Action: host.Delete, Names: names, Preconditions: host.Preconditions{Copies: &copies}})
 		return err
 	})

@@ -25,6 +25,8 @@ type statusLimits struct {
 	connectTimeout time.Duration
 	// skipsDeadEmptyHosts keeps a dead host without listed nodes from delaying every poll of a wait.
 	skipsDeadEmptyHosts bool
+	// recordsStop runs host.RecordStopTask on each agent first, so that no earlier command starts a node after its report.
+	recordsStop bool
 }
 
 var (
@@ -112,11 +114,17 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 			visit = func(reports []host.NodeStatus) { search.offerSources(reports, limits.probeTimeout > 0) }
 		}
 	}
+	requestedAt := time.Now()
 	reports, failures := n.queryHosts(ctx, group, namesByHost, limits, visit)
 	maps.Copy(failures, skipped)
 	found, isMember := search.finish(ctx)
 	if ctx.Err() != nil {
 		return observed, context.Cause(ctx)
+	}
+	if limits.recordsStop {
+		getStopWatch(ctx).ignoreEarlierStops()
+	} else if err := getStopWatch(ctx).checkReports(requestedAt, reports); err != nil {
+		return observed, cmp.Or(n.checkNotCanceled(ctx), err)
 	}
 	unlisted := current.findUnlistedNodes(reports, found)
 	if err := n.adoptNodes(ctx, unlisted); err != nil {
@@ -223,6 +231,10 @@ func (n *Network) queryHosts(ctx context.Context, group hostGroup, namesByHost m
 	}
 	reports, failures := callHosts(callCtx, group, limits.hostTimeout, func(ctx context.Context, address string, target host.Host) ([]host.NodeStatus, error) {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { cutoff.recordConnection(address) }})
+		if limits.recordsStop && address != inventory.LocalHost {
+			// The nodes must also stop on a full disk, and under an agent that lacks the task.
+			_, _ = host.RecordStopTask.Call(ctx, target, struct{}{})
+		}
 		reports, err := target.GetStatus(ctx, host.StatusRequest{Names: namesByHost[address], ProbeTimeoutMs: limits.probeTimeout.Milliseconds()})
 		visit(reports)
 		cutoff.recordResult(time.Since(startedAt), address, err)

@@ -51,11 +51,6 @@ func (n *Network) RunWithAllNodes(ctx context.Context, run func(applyAction func
 	return n.runExclusively(ctx, names, admitAfterFaults(nil), func() error { return run(n.callHostsWithAction) })
 }
 
-// RetireArchives tells the other nodes that the named ones never run again.
-func (n *Network) RetireArchives(ctx context.Context, names []string) error {
-	return n.retireArchives(ctx, names)
-}
-
 // IsLauncherName reports whether name has the form of the names that the launcher gives its nodes.
 func IsLauncherName(name string) bool {
 	_, isLauncherName := parseLauncherName(name)

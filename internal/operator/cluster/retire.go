@@ -98,6 +98,9 @@ func (n *Network) RemoveHosts(ctx context.Context, references []string, force bo
 	if err := cmp.Or(n.uninstallHosts(ctx, n.newHostGroup(current, addresses), force), context.Cause(ctx)); err != nil {
 		return removed, err
 	}
+	if err := n.retireArchivesOfHosts(ctx, addresses, force); err != nil {
+		return removed, err
+	}
 	return removed, n.forgetHosts(ctx, addresses)
 }
 
@@ -196,6 +199,9 @@ func (n *Network) uninstallHosts(ctx context.Context, group hostGroup, force boo
 		return nil
 	}
 	err := n.deleteOnceCopied(ctx, func(current inventory.Inventory, copies inventory.Copies) error {
+		if err := n.checkDrainedChains(ctx, current, func(status NodeStatus) bool { return slices.Contains(group.addresses, status.Host) }); err != nil {
+			return err
+		}
 		_, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {
 			drained := current.Filter(func(status NodeStatus) bool {
 				// A superseded copy needs no drain, because its node runs on another host.
@@ -227,6 +233,8 @@ func (n *Network) forgetHosts(ctx context.Context, addresses []string) error {
 	}
 	var remaining []string
 	err = n.updateState(ctx, func(current *state) error {
+		archives := appendAllUnique(slices.Clone(current.RemovedArchives), mapSlice(filterSlice(removed, func(entry nodeEntry) bool { return entry.Archive }), func(entry nodeEntry) string { return entry.Name }))
+		current.RemovedArchives = archives[max(0, len(archives)-maxRemovedArchives):]
 		current.Nodes = filterSlice(current.Nodes, func(entry nodeEntry) bool { return !slices.Contains(addresses, entry.Host) })
 		current.Hosts = filterSlice(current.Hosts, func(record inventory.HostRecord) bool { return !slices.Contains(addresses, record.Address) })
 		if remaining = mapSlice(current.Hosts, func(record inventory.HostRecord) string { return record.Address }); len(remaining) == 0 {

@@ -133,11 +133,11 @@ func (r *rollout) checkAgreement(current inventory.Inventory) error {
 	return nil
 }
 
-// checkDivergence fails if a node has diverged that the rollout has restarted, or that runs its
-// release and is not pending.
+// checkDivergence fails if a node has diverged that the rollout has restarted. Unless it is a rollback,
+// which nothing else could replace, it also fails for one that runs its release and is not pending.
 func (r *rollout) checkDivergence(statuses []NodeStatus) error {
 	diverged := filterSlice(statuses, func(status NodeStatus) bool {
-		isWatched := r.isDone[status.Name] || r.Release != "" && status.Release == r.Release && !r.isPending(status)
+		isWatched := r.isDone[status.Name] || r.Release != "" && !r.isRollback && status.Release == r.Release && !r.isPending(status)
 		return isWatched && status.Health == client.HealthDiverged
 	})
 	if len(diverged) == 0 {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,12 @@ func (r *rollout) checkProposals(current inventory.Inventory) error {
 	hasProposed := buildSet(inventory.ListNames(current.Filter(func(status NodeStatus) bool {
 		return status.Release == r.Release && status.Detail != nil && status.Detail.Counters["proposed_blocks"] > 0
 	})))
+	startTimes := map[string]int64{}
+	for _, status := range filterByRelease(current.Nodes, r.Release) {
+		if status.Detail != nil {
+			startTimes[status.Name] = status.Detail.StartedAtUnixMs
+		}
+	}
 	witnesses := current.Filter(func(status NodeStatus) bool { return status.Release != r.Release && status.IsCastingVotes() })
 	for _, witness := range witnesses {
 		for _, demotion := range witness.Detail.Demotions {
@@ -26,12 +33,50 @@ func (r *rollout) checkProposals(current inventory.Inventory) error {
 				return newInvalidProposalError(r.Release, fmt.Sprintf("%s reports that %s %s at height %d", witness.Name, demotion.Name, demotion.Fault, demotion.Height))
 			}
 		}
+		for _, proposal := range witness.Detail.InvalidProposals {
+			// Both times are from the proposer's clock.
+			if startedAt, isOnRelease := startTimes[proposal.Proposer]; isOnRelease && proposal.TimeUnixMs >= startedAt {
+				return newInvalidProposalError(r.Release, fmt.Sprintf("%s reports that %s %s at height %d", witness.Name, proposal.Proposer, peers.Invalid, proposal.Height))
+			}
+		}
 	}
 	return nil
 }
 
+// checkReleaseProposals applies a rollout's checks of proposals to another command that puts nodes on
+// release. One that a quorum has is the network's, and passes.
+func (n *Network) checkReleaseProposals(ctx context.Context, current inventory.Inventory, release string) error {
+	if hasQuorumOnRelease(current, release) || len(filterByRelease(current.Filter(NodeStatus.IsPresent), release)) == 0 {
+		return nil
+	}
+	r := &rollout{RestartOptions: RestartOptions{Release: release}, network: n}
+	return cmp.Or(r.recordRejection(ctx, r.checkProposals(current)), r.checkEarlierRejection())
+}
+
+// chooseDefaultRelease returns the most common release that passes checkReleaseProposals. It fails if
+// requested, which may be empty, does not pass.
+func (n *Network) chooseDefaultRelease(ctx context.Context, statuses []NodeStatus, requested, fallback string) (string, error) {
+	mostCommon := findMostCommonRelease(statuses, fallback)
+	theta, err := n.getTheta()
+	if err != nil || hasQuorumOnRelease(inventory.Inventory{Nodes: statuses, Theta: theta}, cmp.Or(requested, mostCommon)) {
+		return mostCommon, err
+	}
+	// A faulty release may in turn reject the blocks of the established one.
+	if isRollback, err := n.classifyReleaseChange(ctx, statuses, cmp.Or(requested, mostCommon)); isRollback || err != nil {
+		return mostCommon, err
+	}
+	current, err := n.GetInventory(ctx)
+	if err == nil {
+		err = n.checkReleaseProposals(ctx, current, cmp.Or(requested, mostCommon))
+	}
+	if requested == "" && errors.Is(err, ErrInvalidProposal) {
+		return findMostCommonRelease(filterSlice(statuses, func(status NodeStatus) bool { return status.Release != mostCommon }), fallback), nil
+	}
+	return mostCommon, err
+}
+
 func newInvalidProposalError(release, evidence string) error {
-	return fmt.Errorf("%w: %s. Roll back with 'snownet restart --release %s --to-release PREVIOUS', or pass --force if that release is the correct one", ErrInvalidProposal, evidence, release)
+	return fmt.Errorf("%w: %s. Roll back with 'snownet restart --release %s --to-release PREVIOUS', or run 'snownet restart --all --to-release %[3]s --force' if that release is the correct one", ErrInvalidProposal, evidence, release)
 }
 
 // recordRejection stores the rollout's release if err matches ErrInvalidProposal, because the nodes forget a demotion after a minute.

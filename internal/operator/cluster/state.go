@@ -74,6 +74,12 @@ type state struct {
 	EstablishedReleases releaseHistory `json:"established_releases,omitempty"`
 	// RejectedRelease has proposed an invalid block. It is cleared once no node runs it.
 	RejectedRelease string `json:"rejected_release,omitempty"`
+	// RemovedArchives are the last archive nodes whose hosts were removed. Its elements are never modified.
+	RemovedArchives []string `json:"removed_archives,omitempty"`
+	// Announcements are those that this directory's commands have not withdrawn yet. Its elements are never modified.
+	Announcements []announcementEntry `json:"announcements,omitempty"`
+	// ReplacedHostIDs are those of the machines whose address and nodes another one has taken.
+	ReplacedHostIDs []string `json:"replaced_host_ids,omitempty"`
 	// Hosts is empty for a one-machine network.
 	Hosts []inventory.HostRecord `json:"hosts,omitempty"`
 	// Nodes is in order of creation.

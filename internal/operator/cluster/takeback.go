@@ -63,6 +63,9 @@ func (n *Network) moveHosts(ctx context.Context, addresses []string) error {
 	err = n.updateState(ctx, func(latest *state) error {
 		latest.applyMoves(moves)
 		for index, record := range latest.Hosts {
+			if record.ID != "" && hasNewID(record) {
+				latest.ReplacedHostIDs = appendUnique(slices.Clip(latest.ReplacedHostIDs), record.ID)
+			}
 			latest.Hosts[index].ID = cmp.Or(answers[record.Address].ID, record.ID)
 		}
 		return nil
@@ -151,7 +154,7 @@ func (s *state) findMoves(answers map[string]hostAnswer) (map[string]string, err
 		answer := answers[address]
 		answered = append(answered, inventory.HostRecord{ID: answer.ID, Address: address})
 		previous := findHostAddress(s.Hosts, answer.ID)
-		hasKnownID := previous != ""
+		hasKnownID := previous != "" || slices.Contains(s.ReplacedHostIDs, answer.ID)
 		// The first release recorded no IDs, and an agent gets a new one if its file is deleted.
 		if index := slices.IndexFunc(answer.nodes, func(node host.NodeStatus) bool { return node.WasStarted && hostsByNode[node.Name] != "" }); index >= 0 && !hasKnownID {
 			previous = hostsByNode[answer.nodes[index].Name]

@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -62,6 +61,7 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 		n.ReportProgress("%v", err)
 	}
 	statuses := observed.Nodes
+	n.refreshArchiveNames(ctx, statuses)
 	if options.ToRelease != "" {
 		if statuses, err = n.stopOtherReleases(ctx, options.ToRelease, statuses); err != nil {
 			return nil, err
@@ -91,16 +91,29 @@ func (n *Network) stopOtherReleases(ctx context.Context, release string, statuse
 	if err := n.checkReleaseIsPresent(ctx, release, managed); err != nil {
 		return nil, err
 	}
-	outdated := filterSlice(managed, func(status NodeStatus) bool { return status.PID != 0 && status.Release != release })
-	isRollback, classificationErr := n.classifyReleaseChange(ctx, outdated, release)
-	current, err := n.GetInventory(ctx)
-	if err := errors.Join(classificationErr, err); err != nil {
+	outdated := filterSlice(managed, func(status NodeStatus) bool { return status.Release != "" && status.Release != release })
+	isRollback, err := n.classifyReleaseChange(ctx, outdated, release)
+	if err == nil && !isRollback {
+		err = n.checkStoppedNodesAgree(ctx, managed, release)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if !isRollback && current.IsHaltedByDisagreement() {
-		return nil, newDisagreementError(current, release)
+	current, err := n.GetInventory(ctx)
+	if err != nil {
+		return nil, err
 	}
-	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(outdated)}); err != nil {
+	if !isRollback {
+		if current.IsHaltedByDisagreement() {
+			return nil, newDisagreementError(current, release)
+		} else if err := n.checkReleaseProposals(ctx, current, release); err != nil {
+			return nil, err
+		}
+	}
+	running := current.Filter(func(status NodeStatus) bool {
+		return status.IsPresent() && status.PID != 0 && status.Release != release
+	})
+	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(running)}); err != nil {
 		return nil, err
 	}
 	return n.collectStatuses(ctx, nil, processLimits)

@@ -78,9 +78,9 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		if err := l.changeRelease(current, cmp.Or(request.Release, current.Release)); err != nil {
 			return err
 		}
-		err := l.startNode(ctx, current, request)
+		err := l.startUnlessCanceled(ctx, current, request)
 		if err != nil && !unchanged.isAlive() && !current.isAlive() {
-			unchanged.StartFailure = err.Error()
+			unchanged.StartFailure, unchanged.ShouldRun = err.Error(), unchanged.ShouldRun && current.ShouldRun
 			_ = unchanged.write() // The caller gets the cause in any case.
 		}
 		return err
@@ -118,8 +118,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		current.RuleRequest = request.RuleRequest
 		return current.publishControl()
 	case UpdateArchives:
-		current.updateArchiveNames(request.ArchiveNames)
-		return current.publishControl()
+		return current.publishArchiveNames(request.ArchiveNames)
 	case Promote:
 		current.Archive = true
 		return current.publishControl()
@@ -128,7 +127,12 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		if err := current.publishControl(); err != nil {
 			return err
 		}
-		return l.startNode(ctx, current, request)
+		err := l.startUnlessCanceled(ctx, current, request)
+		if err == nil || current.isAlive() || errors.Is(err, inventory.ErrOtherNode) || errors.Is(err, ErrNetworkStopped) {
+			return err
+		}
+		current.StartFailure = err.Error() // The network evicts a leaver that cannot be launched.
+		return current.write()
 	}
 	return fmt.Errorf("unknown action %q", request.Action)
 }

@@ -9,6 +9,7 @@
 //	settings.json            the launcher's settings, stored for a later attach
 //	releases/NAME            one binary for each release; .NAME.json has its version
 //	snapshots/HASH           snapshot files for new nodes
+//	nodes/stopped-at         when the network was last stopped
 //	nodes/nX/record.json     ports, release, intended state and process identity
 //	nodes/nX/node.json       the validator's configuration
 //	nodes/nX/control.json    the validator's standing instructions
@@ -178,6 +179,8 @@ type ActionRequest struct {
 	ArchiveNames nodeconfig.ArchiveNames `json:"archive_names,omitzero"`
 	// RuleRequest is the argument of RequestRules.
 	RuleRequest nodeconfig.RuleRequest `json:"rule_request,omitzero"`
+	// CommandStart, if it is before the host's last RecordStopTask, keeps any node from starting.
+	CommandStart CommandStart `json:"command_start,omitzero"`
 	// Preconditions are ignored by the agents of releases 1 and 2.
 	Preconditions Preconditions `json:"preconditions,omitzero"`
 }
@@ -213,6 +216,8 @@ type NodeStatus struct {
 	DeletionAnnounced bool `json:"deletion_announced,omitempty"`
 	// AnnouncedNames lists the DeletionAnnouncement.UncontrolledNames that are announced on the node's host.
 	AnnouncedNames []string `json:"announced_names,omitempty"`
+	// LastStop is the same for all nodes of the host.
+	LastStop NetworkStop `json:"last_stop,omitzero"`
 	// LinkFaults describes each link fault.
 	LinkFaults []string `json:"link_faults,omitempty"`
 	// Detail is the node's own report. If it is nil, Reason says why.

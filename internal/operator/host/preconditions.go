@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -64,6 +65,9 @@ func (r *record) checkAnnouncement(id uint64) error {
 func (r *record) checkHistoryIsCopied(copies *inventory.Copies) error {
 	if copies == nil {
 		return nil
+	}
+	if lineage.ReadVerdict(r.DataDirectory) != nil {
+		return fmt.Errorf("%w: %s has diverged, and other nodes have other blocks at its heights", inventory.ErrFork, r.Name)
 	}
 	ranges, err := store.ListStoredRanges(r.DataDirectory)
 	if err != nil {

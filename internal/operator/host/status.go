@@ -56,6 +56,11 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 		})
 	}
 	workers.Wait()
+	// It is read last, so that a report of a stopped node also shows the stop.
+	lastStop := l.readLastStop()
+	for index := range statuses {
+		statuses[index].LastStop = lastStop
+	}
 	return slices.DeleteFunc(statuses, func(status NodeStatus) bool { return status.Name == "" }), nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
@@ -222,9 +223,13 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again", err)
 	}
-	return r.network.RetireArchives(ctx, inventory.ListNames(r.guard.Filter(func(node inventory.NodeStatus) bool {
-		return node.HostUnreachable && slices.Contains(r.guard.destroyedNodes, node.Name)
-	})))
+	destroyed := inventory.ListNames(r.guard.Filter(func(node inventory.NodeStatus) bool {
+		return (node.HostUnreachable || node.Unmanaged) && slices.Contains(r.guard.destroyedNodes, node.Name)
+	}))
+	if err := r.network.RetireLostNodes(ctx, destroyed, nodeconfig.ChainPosition{Epoch: plan.Epoch, Height: plan.Height}); err != nil {
+		r.network.ReportProgress("%v. Upgrade the agents, and run 'snownet host remove'", err)
+	}
+	return context.Cause(ctx)
 }
 
 // confirmEpoch checks the running nodes before the operator's answer and, since that may take long, after it.

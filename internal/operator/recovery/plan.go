@@ -165,18 +165,38 @@ func compareChains(a, b Node) int {
 // computeTip executes the chain on Source. A faulty release may have left that disk without a usable
 // snapshot, so after a failure it copies the accepted blocks to another survivor and tries there.
 func (p *Plan) computeTip(ctx context.Context, disks Disks, request TipRequest) (Tip, error) {
-	tip, sourceErr := disks.ComputeTip(ctx, p.Source, request)
+	tip, sourceErr := p.computeTipOn(ctx, disks, p.Source, request)
 	if sourceErr == nil {
 		return tip, nil
 	}
+	// Source is tried again, because release 2 finds salvaged blocks only once they are in the log.
+	names := []string{p.Source}
 	for _, index := range rand.Perm(len(p.Survivors))[:min(len(p.Survivors), maxTipAttempts)] {
-		if name := p.Survivors[index]; name != p.Source && disks.AcceptBlocks(ctx, name, p.blocks) == nil {
-			if tip, err := disks.ComputeTip(ctx, name, request); err == nil {
+		if p.Survivors[index] != p.Source {
+			names = append(names, p.Survivors[index])
+		}
+	}
+	for _, name := range names {
+		if disks.AcceptBlocks(ctx, name, p.blocks) == nil {
+			if tip, err := p.computeTipOn(ctx, disks, name, request); err == nil {
 				return tip, nil
 			}
 		}
 	}
 	return Tip{}, fmt.Errorf("execute the chain of %s: %w", p.Source, sourceErr)
+}
+
+// computeTipOn is Disks.ComputeTip, but fails unless the release has executed the whole surviving chain.
+func (p *Plan) computeTipOn(ctx context.Context, disks Disks, name string, request TipRequest) (Tip, error) {
+	tip, err := disks.ComputeTip(ctx, name, request)
+	if err != nil || tip.EpochBlock == nil {
+		return tip, err
+	}
+	block, err := chain.DecodeBlock(tip.EpochBlock)
+	if expected := p.SurvivingHeight + uint64(tip.ValidCount) + 1; err == nil && block.Height != expected {
+		err = fmt.Errorf("the release starts the epoch at height %d, expected %d: pass a newer one as --release", block.Height, expected)
+	}
+	return tip, err
 }
 
 // classifyDroppedBlocks finds the nodes that store blocks above a gap which the new epoch replaces.

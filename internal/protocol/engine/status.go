@@ -63,6 +63,8 @@ type Status struct {
 
 	// Demotions lists the proposers that this node passes over, oldest first.
 	Demotions []peers.Demotion
+	// InvalidProposals outlast their demotions.
+	InvalidProposals []peers.InvalidProposal
 	// Bottleneck names the stage that limits an overloaded network, or is empty.
 	Bottleneck string
 
@@ -104,7 +106,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 
 		DurableHeight: height, DecidedHeight: e.chain.GetRoot().Height, NetworkHeight: max(networkHeight, height), Lag: e.gates.GetLag(now),
 		RosterSize: span.Size, LiveCount: span.LiveCount, Collectors: e.peers.ListNames(roles.Collectors),
-		Demotions: e.peers.ListDemotions(), Bottleneck: e.findBottleneck(now),
+		Demotions: e.peers.ListDemotions(), InvalidProposals: e.peers.ListInvalidProposals(), Bottleneck: e.findBottleneck(now),
 
 		PendingTransfers: e.forwarder.CountPending(), PooledTransfers: e.forwarder.CountPooled(),
 		UndecidedBlocks: len(e.chain.ListUndecided()), OpenRounds: e.poller.CountOpenRounds(), Counters: e.step.Counters,

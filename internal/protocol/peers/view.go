@@ -49,8 +49,9 @@ type View struct {
 	quorumSince time.Duration
 	topology    relay.Topology
 
-	roles     roleState
-	demotions map[chain.ValidatorID]Demotion
+	roles            roleState
+	demotions        map[chain.ValidatorID]Demotion
+	invalidProposals []InvalidProposal
 }
 
 // New returns a View without a roster. Call AdoptRoster before anything else.

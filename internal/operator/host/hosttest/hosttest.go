@@ -36,6 +36,8 @@ const (
 	StartingFileName = "starting"
 	// DemotionsFileName, in a mock's data directory, holds the demotions that it reports.
 	DemotionsFileName = "demotions.json"
+	// InvalidProposalsFileName is DemotionsFileName for the invalid proposals.
+	InvalidProposalsFileName = "invalid-proposals.json"
 	// IsolatedFileName, in a mock's data directory, holds the ID of a process that reports hearing no peer.
 	IsolatedFileName = "isolated.json"
 	// HaltFileName, beside the mocks' directories, holds a Halt.
@@ -48,6 +50,8 @@ const (
 	// maxLifetime ends a mock whose test binary was killed before its cleanup.
 	maxLifetime = 10 * time.Minute
 )
+
+var startedAt = time.Now()
 
 // Halt stops the mocks' chain at Height for as long as they have several releases.
 type Halt struct {
@@ -141,7 +145,7 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 	}
 	status := client.Status{
 		PID: os.Getpid(), GenesisHash: config.GenesisHash.String(), Name: config.Name, Site: config.Site, Release: config.Release, Health: client.HealthServing,
-		Member: true, Voting: true, Archive: control.Archive, HistoryFromHeight: prunedHistoryHeight,
+		Member: true, Voting: true, Archive: control.Archive, HistoryFromHeight: prunedHistoryHeight, KnownArchives: control.KnownArchives,
 		AcceptedHeight: uint64(time.Now().UnixMilli()), RosterSize: countFiles(filepath.Base(config.LogFile)) - countFiles(nodeconfig.DrainedFileName),
 		Rules:    &client.RuleStatus{InForce: 2, Highest: 3},
 		Counters: map[string]uint64{"partition_side": control.PartitionSide, "proposed_blocks": 1},
@@ -153,6 +157,8 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 		status.HistoryFromHeight = 1
 	}
 	status.Demotions, _ = statefile.ReadJSON[[]client.Demotion](filepath.Join(config.DataDirectory, DemotionsFileName))
+	status.InvalidProposals, _ = statefile.ReadJSON[[]client.InvalidProposal](filepath.Join(config.DataDirectory, InvalidProposalsFileName))
+	status.StartedAtUnixMs = startedAt.UnixMilli()
 	nodesDirectory := filepath.Join(filepath.Dir(config.ControlFile), "..")
 	if halt, err := statefile.ReadJSON[Halt](filepath.Join(nodesDirectory, HaltFileName)); err == nil && hasSeveralReleases(nodesDirectory) {
 		if status.AcceptedHeight = halt.Height; halt.IsReported {

@@ -1,0 +1,87 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/process"
+)
+
+func identifyExitedProcess() process.Identity {
+	exited := process.IdentifySelf()
+	exited.StartTime += "0"
+	return exited
+}
+
+func TestAnnouncementOfAKilledCommandIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	startOnAgents(t, network, 2, startAgent(t, network, host.Options{}))
+	isAnnounced := func(status NodeStatus) bool { return status.DeletionAnnounced }
+	err := network.runAnnounced(t.Context(), getStatuses(t, network)[1:], func(inventory.Inventory) error { return nil }, func(context.Context) error {
+		err := network.updateState(t.Context(), func(current *state) error {
+			current.Announcements = slices.Clone(current.Announcements)
+			current.Announcements[0].Owner = identifyExitedProcess()
+			return nil
+		})
+		requireNames(t, findNames(t, network, isAnnounced), err, "n1")
+		runUp(t, network)
+		require.Empty(t, findNames(t, network, isAnnounced))
+		return nil
+	})
+	require.NoError(t, err)
+}
+
+func TestRepeatedDrainRestoresTheArchiveCount(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 4, ArchiveCount: new(2)})
+	require.NoError(t, network.updateNodes(t.Context(), []string{"n0"}, func(entry *nodeEntry) {
+		entry.State, entry.Owner = inventory.Draining, identifyExitedProcess()
+	}))
+	asked, err := network.applyAction(t.Context(), host.ActionRequest{Action: host.Drain, Names: []string{"n0"}})
+	require.NoError(t, errors.Join(err, network.waitForDepartures(t.Context(), asked)))
+	_, err = network.Drain(t.Context(), selectNames("n0"))
+	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.Archive && status.IsPresent() }), err, "n1", "n2")
+}
+
+func TestLeaverThatCannotBeLaunchedIsRetired(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 5})
+	applyFault(t, network, host.Kill, "n2")
+	require.NoError(t, os.Remove(network.getPath("nodes", "n2", "node.json")))
+	_, err := network.Drain(t.Context(), selectNames("n2"))
+	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.State == inventory.Drained }), err, "n2")
+}
+
+func TestDownCancelsTheCommandsOfAnotherDirectory(t *testing.T) {
+	t.Parallel()
+	for name, runCommand := range map[string]func(*Network) ([]string, error){
+		"restart": func(network *Network) ([]string, error) {
+			return network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1"), Force: true})
+		},
+		"add": func(network *Network) ([]string, error) { return network.Add(t.Context(), AddOptions{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			first := newNetwork(t)
+			startOnAgents(t, first, 2, startAgent(t, first, host.Options{}))
+			second := attachNetwork(t, first)
+			ctx, endCommand, err := second.beginCommand(t.Context())
+			require.NoError(t, err)
+			defer endCommand()
+			interceptFirstAction(second, func() { runDown(t, first) })
+			_, err = runCommand(second)
+			require.ErrorContains(t, err, ErrNetworkStopped.Error())
+			require.Empty(t, findNames(t, first, isRunning))
+			_, err = second.GetInventory(ctx)
+			require.ErrorIs(t, err, ErrNetworkStopped)
+			runUp(t, second)
+		})
+	}
+}

@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// startWithDeadArchive returns four mocks. The host of the archive node n0, which has no other node, is silent.
+func startWithDeadArchive(t *testing.T) (network *Network, dead, kept *testAgent) {
+	network = newNetwork(t)
+	dead, kept = startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, dead, kept)
+	dead.stop()
+	_, err := network.Add(t.Context(), AddOptions{Count: 2})
+	require.NoError(t, err)
+	return network, dead, kept
+}
+
+func readArchiveNames(t *testing.T, hosting *testAgent) nodeconfig.ArchiveNames {
+	control, err := statefile.ReadJSON[nodeconfig.Control](filepath.Join(hosting.options.RootDirectory, "nodes", "n1", "control.json"))
+	require.NoError(t, err)
+	return control.ArchiveNames
+}
+
+func TestDestroyedArchiveIsRetiredOnlyUpToAPosition(t *testing.T) {
+	t.Parallel()
+	network, _, kept := startWithDeadArchive(t)
+	position := nodeconfig.ChainPosition{Epoch: 1, Height: 9}
+	require.NoError(t, network.RetireLostNodes(t.Context(), []string{"n0"}, position))
+	applyShortFault(t, network, host.Kill, "n1")
+	require.Equal(t, nodeconfig.ArchiveNames{KnownArchives: []string{"n0"}, LostArchives: map[string]nodeconfig.ChainPosition{"n0": position}}, readArchiveNames(t, kept))
+}
+
+func TestArchiveOfAHostThatIsAddedAgainIsNoLongerRetired(t *testing.T) {
+	t.Parallel()
+	network, dead, kept := startWithDeadArchive(t)
+	_, err := network.RemoveHosts(t.Context(), []string{dead.address}, true)
+	requireNames(t, readArchiveNames(t, kept).RetiredArchives, err, "n0")
+	dead.serve(t)
+	runUp(t, network, kept.address, dead.address)
+	require.Empty(t, readArchiveNames(t, kept).RetiredArchives)
+}
+
+func TestHostRemovalRetiresAnUnlistedArchive(t *testing.T) {
+	t.Parallel()
+	network, dead, kept := startWithDeadArchive(t)
+	attached := attachNetwork(t, network)
+	_, err := attached.Drain(t.Context(), selectNames("n0"))
+	require.ErrorIs(t, err, inventory.ErrHistory)
+	_, err = attached.RemoveHosts(t.Context(), []string{dead.address}, true)
+	require.NoError(t, err)
+	require.Contains(t, readArchiveNames(t, kept).LostArchives, "n0")
+}
+
+func TestDrainHandsOverTheRoleOfAnUnlistedArchive(t *testing.T) {
+	t.Parallel()
+	network, _, kept := startWithDeadArchive(t)
+	attached := newNetwork(t)
+	require.NoError(t, attached.Attach(t.Context(), network.getPath(OperatorFileName), []string{kept.address}))
+	names, err := attached.Drain(t.Context(), selectNames("n0"))
+	requireNames(t, names, err, "n0")
+	require.Contains(t, readArchiveNames(t, kept).LostArchives, "n0")
+	require.Equal(t, []string{"n1"}, readArchiveNames(t, kept).KnownArchives)
+}
+
+func TestUpRepeatsARetirementThatNoNodeGot(t *testing.T) {
+	t.Parallel()
+	network, dead, kept := startWithDeadArchive(t)
+	kept.stop()
+	_, err := network.RemoveHosts(t.Context(), []string{dead.address}, true)
+	kept.serve(t)
+	runUp(t, network)
+	requireNames(t, readArchiveNames(t, kept).RetiredArchives, err, "n0")
+}

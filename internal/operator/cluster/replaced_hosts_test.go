@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+func TestRepairedMachineLeavesItsNodesToASilentSpare(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	first, repaired, spare := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, first, repaired)
+	applyFault(t, network, host.Kill, "n1")
+	swapAddresses(t, repaired, spare)
+	runUp(t, network)
+	spare.stop()
+	require.NoError(t, network.Create(t.Context(), UpOptions{HostAddresses: []string{first.address, spare.address, repaired.address}}))
+	spare.serve(t)
+	require.Equal(t, spare.address, getStatuses(t, network)[1].Host)
+}
+
+func TestAttachReusesNoNameAfterLosingEveryCounter(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	away, emptied := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, away, emptied)
+	away.stop()
+	used, err := network.Add(t.Context(), AddOptions{})
+	require.NoError(t, errors.Join(err, host.NewLocal(emptied.options).Uninstall(t.Context())))
+	away.serve(t)
+	added, err := attachNetwork(t, network).Add(t.Context(), AddOptions{})
+	require.NoError(t, err)
+	var violation error
+	if slices.Equal(added, used) {
+		violation = fmt.Errorf("add has used the name %s twice", added[0])
+	}
+	knownissue.ExpectFailure(t, "name-reused-after-losing-counter", violation)
+}
+
+func TestUnforcedHostRemovalKeepsADivergedChain(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	first, removed := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 3, first, removed)
+	dataDirectory := getStatuses(t, network)[1].DataDirectory
+	require.NoError(t, lineage.WriteVerdict(dataDirectory, lineage.Verdict{Epoch: 1}))
+	_, err := network.RemoveHosts(t.Context(), []string{removed.address}, false)
+	require.ErrorContains(t, err, inventory.ErrFork.Error())
+	require.NotNil(t, lineage.ReadVerdict(dataDirectory))
+	_, err = network.RemoveHosts(t.Context(), []string{removed.address}, true)
+	require.NoError(t, err)
+}

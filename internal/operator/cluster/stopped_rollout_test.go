@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+func TestStoppingTheNetworkSettlesNoDisagreement(t *testing.T) {
+	t.Parallel()
+	network := startHaltingNetwork(t, true)
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate", Force: true})
+	require.NoError(t, err)
+	runDown(t, network)
+	_, err = network.Up(t.Context(), UpOptions{ToRelease: "candidate"})
+	require.ErrorIs(t, err, ErrDisagreement)
+	runDown(t, network)
+	_, err = network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: "candidate"})
+	require.ErrorIs(t, err, ErrDisagreement)
+	requireNames(t, findNames(t, network, runsCandidate), os.Remove(network.getPath("nodes", hosttest.HaltFileName)), "n1", "n2")
+	runDown(t, network)
+	_, err = network.Up(t.Context(), UpOptions{ToRelease: "candidate"})
+	requireNames(t, findNames(t, network, runsCandidate), err, "n0", "n1", "n2", "n3")
+}
+
+// startWithInvalidProposal returns five mocks, three on the release "candidate". n0 has rejected a block of n1, whose demotion has expired.
+func startWithInvalidProposal(t *testing.T) *Network {
+	network := startNetwork(t, UpOptions{NodeCount: 5})
+	addMockRelease(t, network, "candidate")
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2", "n3"), Release: "candidate"})
+	statuses := getStatuses(t, network)
+	proposals := []client.InvalidProposal{{Proposer: "n1", Height: 7, TimeUnixMs: statuses[1].Detail.StartedAtUnixMs}}
+	require.NoError(t, errors.Join(err, statefile.WriteJSON(filepath.Join(statuses[0].DataDirectory, hosttest.InvalidProposalsFileName), proposals)))
+	return network
+}
+
+func TestNoUnforcedCommandSpreadsAReleaseThatProposedAnInvalidBlock(t *testing.T) {
+	t.Parallel()
+	network := startWithInvalidProposal(t)
+	_, err := network.Add(t.Context(), AddOptions{Release: "candidate"})
+	require.ErrorIs(t, err, ErrInvalidProposal)
+	_, err = network.Up(t.Context(), UpOptions{ToRelease: "candidate"})
+	require.ErrorIs(t, err, ErrInvalidProposal)
+	_, err = network.Add(t.Context(), AddOptions{})
+	requireNames(t, findNames(t, network, runsCandidate), err, "n1", "n2", "n3")
+	// A block of an earlier process counts against no release that the node gets later.
+	for _, release := range []string{host.DefaultRelease, "candidate"} {
+		_, err = network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: release})
+		require.NoError(t, err)
+	}
+}
+
+func TestRolloutStopsForAnInvalidBlockFromBeforeACrash(t *testing.T) {
+	t.Parallel()
+	network := startWithInvalidProposal(t)
+	applyShortFault(t, network, host.Kill, "n1")
+	var violation error
+	if _, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: "candidate"}); !errors.Is(err, ErrInvalidProposal) {
+		require.NoError(t, err)
+		violation = errors.New("the rollout finished, although its release has proposed an invalid block")
+	}
+	knownissue.ExpectFailure(t, "invalid-proposal-before-restart", violation)
+}
+
+func TestRollbackIgnoresANodeThatHadDivergedOnItsRelease(t *testing.T) {
+	statuses := []NodeStatus{{Node: Node{Name: "n5", State: inventory.Active}, Release: host.DefaultRelease, Health: client.HealthDiverged}}
+	r := &rollout{RestartOptions: RestartOptions{Release: host.DefaultRelease}, isRollback: true}
+	require.NoError(t, r.checkDivergence(statuses))
+	r.isDone = map[string]bool{"n5": true}
+	require.ErrorIs(t, r.checkDivergence(statuses), ErrDiverged)
+}

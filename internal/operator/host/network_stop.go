@@ -1,0 +1,66 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// stopFileName, beside the nodes' directories, holds NetworkStop.UnixNs.
+const stopFileName = "stopped-at"
+
+// ErrNetworkStopped refuses a start for a command that began before the network was stopped.
+var ErrNetworkStopped = errors.New("canceled, because the network was stopped")
+
+// RecordStopTask cancels the commands of every directory that have begun by now.
+var RecordStopTask = Task[struct{}, struct{}]{Name: "record-stop", Run: func(_ context.Context, local *Local, _ struct{}) (struct{}, error) {
+	if genesisHash, err := local.GetGenesisHash(); err != nil || genesisHash.IsZero() {
+		return struct{}{}, err
+	}
+	return struct{}{}, statefile.WriteJSON(local.getPath(nodesDirectoryName, stopFileName), time.Now().UnixNano())
+}}
+
+// NetworkStop describes a host's last RecordStopTask, by the host's clock. The zero value means none.
+type NetworkStop struct {
+	UnixNs int64         `json:"unix_ns"`
+	Age    time.Duration `json:"age_ns"`
+}
+
+// CommandStart says when a command began, in terms that do not need the machines' clocks to agree.
+type CommandStart struct {
+	Age time.Duration `json:"age_ns"`
+	// KnownStopUnixNs is the first NetworkStop.UnixNs that the host has reported to the command, if any.
+	// Unlike Age, it stays exact however long a request is delayed.
+	KnownStopUnixNs *int64 `json:"known_stop_unix_ns,omitempty"`
+}
+
+// IsBefore reports whether the command began before stop.
+func (c CommandStart) IsBefore(stop NetworkStop) bool {
+	if c.KnownStopUnixNs != nil {
+		return stop.UnixNs != 0 && stop.UnixNs != *c.KnownStopUnixNs
+	}
+	return 0 < stop.Age && stop.Age < c.Age
+}
+
+func (l *Local) readLastStop() NetworkStop {
+	unixNs, err := statefile.ReadJSON[int64](l.getPath(nodesDirectoryName, stopFileName))
+	if err != nil {
+		return NetworkStop{}
+	}
+	return NetworkStop{unixNs, time.Since(time.Unix(0, unixNs))}
+}
+
+// startUnlessCanceled is startNode for a command that no stop has canceled. It checks again after the launch,
+// because a stop in between may have listed the nodes before this one had ever run.
+func (l *Local) startUnlessCanceled(ctx context.Context, current *record, request ActionRequest) error {
+	if request.CommandStart.IsBefore(l.readLastStop()) {
+		return ErrNetworkStopped
+	}
+	if err := l.startNode(ctx, current, request); err != nil || !request.CommandStart.IsBefore(l.readLastStop()) {
+		return err
+	}
+	return errors.Join(ErrNetworkStopped, current.stopProcess(ctx, syscall.SIGTERM))
+}

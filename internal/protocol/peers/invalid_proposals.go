@@ -1,0 +1,30 @@
+package peers
+
+import (
+	"slices"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+// maxInvalidProposals bounds the proposers whose last invalid block is kept. The oldest is dropped.
+const maxInvalidProposals = 16
+
+// InvalidProposal is for the operator, whose rollout may begin long after the Demotion has expired.
+type InvalidProposal struct {
+	Proposer   string
+	Height     uint64
+	TimeUnixMs int64
+}
+
+// NoteInvalidBlock demotes the proposer of an invalid block, and records the block.
+func (v *View) NoteInvalidBlock(header *chain.Header) {
+	v.Demote(header.Proposer, Invalid, header.Height)
+	if slot, isMember := v.roster.FindSlot(header.Proposer); isMember {
+		name := v.roster.GetMember(slot).Name
+		others := slices.DeleteFunc(slices.Clone(v.invalidProposals), func(earlier InvalidProposal) bool { return earlier.Proposer == name })
+		v.invalidProposals = slices.Concat(others[max(0, len(others)+1-maxInvalidProposals):], []InvalidProposal{{name, header.Height, header.TimeMs}})
+	}
+}
+
+// ListInvalidProposals returns the last invalid block of each proposer, oldest first. The result is immutable.
+func (v *View) ListInvalidProposals() []InvalidProposal { return v.invalidProposals }
