@@ -10,4 +10,7 @@ Found by the model that made the first fix, which left it open.
 
 **Cost.** In that case, reads wait for up to twice `--depth` blocks: 64 s on an idle chain.
 
+**Still open.** `recover` builds on such a snapshot, a drained node's included, if the disk that has the longest chain also lacks a block since the previous snapshot. No block that could check it exists yet, and refusing would drop accepted transfers.
+`TestWrongSnapshotOfADrainedNodeIsComputedAgain` shows that as an expected failure.
+
 **Tests.** `TestUncheckedSnapshotServesNoReadsUntilABlockProvesIt`.

@@ -82,7 +82,7 @@ func (p *Proposer) NoteChanges(changes *consensus.Changes) {
 	}
 	for _, node := range changes.Rejected {
 		if parent := p.chain.FindNode(node.Block.Parent); parent != nil && parent.IsAttached() {
-			p.peers.Demote(node.Block.Proposer, peers.Invalid, node.Height)
+			p.peers.NoteInvalidBlock(&node.Block.Header)
 		}
 	}
 	for _, node := range changes.Committed {
