@@ -50,7 +50,7 @@ var plantedBugs = []plantedBug{
 	{
 		"sampling only reachable peers as if they were all", "protocol/peers/draw.go",
 		"restricted.PopulationSize = span.LiveCount", "restricted.PopulationSize = 4 * span.Size",
-		"verify/sim", "TestChaosWithFixedRoster", "without a quorum of durable",
+		"protocol/peers", "TestDrawsAreNoEvidenceForLessThanAQuorum", "without a quorum of backers",
 	},
 	{
 		"serving reads before catch-up", "protocol/readiness/gates.go",
