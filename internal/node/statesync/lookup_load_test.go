@@ -62,3 +62,17 @@ func TestConcurrentLookupsDownloadTheirBlockOnce(t *testing.T) {
 		require.Equal(t, 1, network.callCounts[methodBlocks])
 	})
 }
+
+func TestLookupDoesNotWaitForADownloadInSlowMode(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		c := newTestChain(19, 0)
+		node, _ := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 19})
+		node.client.bulk.enterSlowMode()
+		node.client.bulk.slot <- struct{}{}
+		ctx, cancel := context.WithTimeout(t.Context(), queryTimeout)
+		defer cancel()
+		report, err := node.client.FindNonceUse(ctx, 0, chain.NonceKey{Nonce: 3})
+		require.NoError(t, err)
+		require.NotNil(t, report.Use)
+	})
+}
