@@ -86,8 +86,12 @@ func TestPeerWithAnotherProtocolVersionIsNamed(t *testing.T) {
 	known := newTestRecord(9, "n9", 1, 9)
 	known.Address = serveHellos(t, listener, 1)
 	receiver.updateGossip(func(now time.Duration) { receiver.gossip.book.mergeRecord(now, agedRecord{record: known}) })
-	waitForText(t, func() string { // A peer keeps sending, so a probe that times out is repeated.
-		sendOtherVersionDatagram(t, socket, receiver)
+	sendOtherVersionDatagram(t, socket, receiver)
+	waitForText(t, func() string {
+		// One datagram must suffice, unless a stall of this process may have timed out the probe.
+		if stallTime := receiver.getTime() - receiver.getExpiryTime(); stallTime > probeTimeout/2 {
+			sendOtherVersionDatagram(t, socket, receiver)
+		}
 		return receiver.GetVersionConflict()
 	}, expected)
 }

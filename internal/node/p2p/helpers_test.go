@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,18 +34,38 @@ func newTestValidator(id chain.ValidatorID) chain.Validator {
 }
 
 func newTestConfig(id chain.ValidatorID, bootstrapAddresses ...string) Config {
-	isExpirySuspended := new(atomic.Bool)
-	isExpirySuspended.Store(true)
 	return Config{
 		Credential: testCredential, GenesisHash: testGenesis, Self: Peer{Validator: newTestValidator(id)},
 		ListenAddress: "127.0.0.1:0", BootstrapAddresses: bootstrapAddresses,
-		connectTimeout: testTimeout, isExpirySuspended: isExpirySuspended,
+		connectTimeout: testTimeout,
 	}
+}
+
+// startRunningClock returns a clock that follows real time, but stands still while the process does,
+// since a Ticker drops the ticks that its reader misses.
+func startRunningClock(t *testing.T) func() time.Duration {
+	const interval = 50 * time.Millisecond
+	var tickCount atomic.Int64
+	var counter sync.WaitGroup
+	counter.Go(func() {
+		for ticks := time.Tick(interval); ; tickCount.Add(1) {
+			select {
+			case <-ticks:
+			case <-t.Context().Done():
+				return
+			}
+		}
+	})
+	t.Cleanup(counter.Wait)
+	return func() time.Duration { return time.Duration(tickCount.Load()) * interval }
 }
 
 // listenNode returns a node that is bound but does not run, like a paused process.
 func listenNode(t testing.TB, config Config) *testNode {
 	t.Helper()
+	if test, isTest := t.(*testing.T); isTest {
+		config.readExpiryClock = startRunningClock(test)
+	}
 	network, err := Listen(config)
 	require.NoError(t, err)
 	t.Cleanup(network.Close)

@@ -52,8 +52,8 @@ type Config struct {
 	// readWallClock replaces time.Now in tests.
 	readWallClock func() time.Time
 	// Tests set these so that a stall of the machine neither fails a dial nor expires a message.
-	connectTimeout    time.Duration
-	isExpirySuspended *atomic.Bool
+	connectTimeout  time.Duration
+	readExpiryClock func() time.Duration
 }
 
 // Handlers receive traffic from peers. A nil handler discards it.

@@ -27,9 +27,10 @@ const (
 )
 
 type queuedMessage struct {
-	parts    [][]byte
-	size     int
-	queuedAt time.Duration
+	parts [][]byte
+	size  int
+	// queuedAt is on the clock of getExpiryTime, and sentAt on that of getTime.
+	queuedAt, sentAt time.Duration
 }
 
 // relayQueue holds the messages that wait for one peer, oldest first.
@@ -62,7 +63,7 @@ type relayQueues struct {
 // SendMessage queues the concatenation of parts for a peer and never blocks. It does not copy the
 // bytes, so the caller must not modify them afterwards. Undeliverable messages are dropped and counted.
 func (n *Network) SendMessage(to chain.ValidatorID, parts ...[]byte) {
-	message := &queuedMessage{parts: slices.Clone(parts), size: sumLengths(parts), queuedAt: n.getTime()}
+	message := &queuedMessage{parts: slices.Clone(parts), size: sumLengths(parts), queuedAt: n.getExpiryTime(), sentAt: n.getTime()}
 	n.relay.mutex.Lock()
 	defer n.relay.mutex.Unlock()
 	queue := n.relay.byPeer[to]
@@ -75,13 +76,13 @@ func (n *Network) SendMessage(to chain.ValidatorID, parts ...[]byte) {
 		return
 	}
 	queue.messages, queue.byteCount = append(queue.messages, message), queue.byteCount+message.size
-	n.counters.add(messagesDropped, queue.dropExcess(n.getExpiryTime()))
+	n.counters.add(messagesDropped, queue.dropExcess(message.queuedAt))
 }
 
-// getExpiryTime returns the time at which dropExcess measures the age of messages.
+// getExpiryTime reads the clock by which messages expire.
 func (n *Network) getExpiryTime() time.Duration {
-	if n.config.isExpirySuspended != nil && n.config.isExpirySuspended.Load() {
-		return 0
+	if n.config.readExpiryClock != nil {
+		return n.config.readExpiryClock()
 	}
 	return n.getTime()
 }
@@ -110,7 +111,7 @@ func (n *Network) drainQueue(peer chain.ValidatorID) {
 	for message := n.getNextMessage(peer, nil); message != nil; {
 		var sent *queuedMessage
 		if delay := n.outboundLink.Load().getDelay(); delay > 0 {
-			clock.Sleep(n.ctx, message.queuedAt+delay-n.getTime())
+			clock.Sleep(n.ctx, message.sentAt+delay-n.getTime())
 		}
 		s := n.streams.acquireStream(peer, purposeRelay, n.findRoute(peer).version)
 		switch {

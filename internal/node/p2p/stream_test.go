@@ -65,7 +65,6 @@ func TestPausedPeersDoNotBlockOthers(t *testing.T) {
 	}
 	sender.waitForCounter(t, messagesDropped, 200)
 
-	sender.config.isExpirySuspended.Store(false)
 	resumeReading()
 	clocktest.WaitUntil(t, testTimeout, "the resumed peer receives messages", func() bool {
 		sender.SendMessage(4, []byte("new"))
@@ -80,9 +79,8 @@ func TestPausedPeersDoNotBlockOthers(t *testing.T) {
 
 func TestUndeliverableMessageExpiresByDefault(t *testing.T) {
 	t.Parallel()
-	config := newTestConfig(1)
-	config.isExpirySuspended = nil
-	sender, sentAt := startNode(t, config), time.Now()
+	sender, sentAt := listenNode(t, newTestConfig(1)), time.Now()
+	sender.config.readExpiryClock = nil
 	sender.SendMessage(2, []byte("message"))
 	sender.waitForCounter(t, messagesDropped, 1)
 	require.GreaterOrEqual(t, time.Since(sentAt), messageExpiry)
