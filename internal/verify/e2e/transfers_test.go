@@ -142,13 +142,13 @@ func TestResubmissionKeepsItsOutcome(t *testing.T) {
 			n.runCommand("%s", line)
 		}
 		for name := range strings.FieldsSeq(formatNames(0, 3)) {
-			for index, result := range n.submitUntilFinal(name, transfers...) {
-				// No block records a conflict's loser, so only the process that answered it must know it.
-				if result.WinnerID != "" && (name != "n0" || commands != nil) {
-					result.AlreadyKnown = true
-				}
-				if result.AcceptedHeight = expected[index].AcceptedHeight; result != expected[index] {
-					t.Errorf("after %q, %s answers %+v, expected %+v", commands, name, result, expected[index])
+			// No block records a conflict's loser, so a process knows it exactly if it has answered it before.
+			for _, isLoserKnown := range []bool{name == "n0" && commands == nil, true} {
+				for index, result := range n.submitUntilFinal(name, transfers...) {
+					expected[index].AlreadyKnown = expected[index].WinnerID == "" || isLoserKnown
+					if result.AcceptedHeight = expected[index].AcceptedHeight; result != expected[index] {
+						t.Errorf("after %q, %s answers %+v, expected %+v", commands, name, result, expected[index])
+					}
 				}
 			}
 		}
