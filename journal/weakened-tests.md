@@ -1,0 +1,49 @@
+# A review of the tests that had been weakened
+
+A model that read the history listed the changes that loosened a test or a checker. Another, which had written none of them, restored each or judged it.
+
+## Restored
+
+| Change | Result |
+| --- | --- |
+| fb3a1f0: one link delay in the log excused every mismatch in `OneVerdict…` | Weaker. A mismatch is now excused only during that logged verdict, or beside a [measured stall](bug-tests-fail-on-stalls.md). The original demand, never to stop serving, is wrong on a busy machine; `TestNodesKeepServingThroughSnapshotsAndIdleness` makes it on the simulator's clock |
+| `chaos` and `churn` checked P3 only at the default depth with one proposer | Not needed, and removed. No transfer was late in 2,900 runs of `chaos` and 500 of `churn` |
+| a324d71: `overload` gave a validator a third of a core, not a quarter | Restored, and it had hidden a failure: see below. Ten seeds with 10 to 20 validators pass |
+| 924cc88: the stream outage had 30 validators, not 60 | Restored; it passes |
+| 7ef966d: 4,800 waiting transfers, not 5,000 | 5,000 again. A node's share for one account is a deliberate cap with a test of its own, so the last batch enters through a second node |
+| 1bd27e7: the planted reservation bug met only a unit test | Weaker, though the old test caught it only by a race. `TestResyncWaitsForAReservedArchive` forces the order of two real commands, and must catch it too |
+| 1b97f83: the store left the race detector | Restored; it passes in 43 s |
+| `ResubmissionKeepsItsOutcome` ignored a loser's `already_known` on other nodes and after restarts | It must now be false in a process's first answer, and true in the next |
+
+## Open, with an expected failure
+
+| Change | What it hid |
+| --- | --- |
+| a324d71 | With three racing proposers, 2 of 150 `overload` seeds miss the 30 s for the backlog. After 8 s at 20,000 transfers/s, six validators needed under 30, 34, 41 and 60 s; with one proposer, 13 to 17 s. Every transfer got its answer. We did not find where the race loses that capacity, and tried no fix. `TestRacingProposersAnswerTheBacklogOfLongBurstsInTime` |
+| 862e2c6: a restored node counts among the stopped fifth | Without it, 3 of 2,000 seeds stall, all with five validators. One is paused and one loses its key, so three keys remain of a quorum of four until the paused one returns. Admitting the new key needs that quorum, and a smaller one would let an old disk fork the chain. `TestChainSurvivesAnOldDiskBesideAPausedFifth` |
+
+## Confirmed
+
+| Change | Why it stands |
+| --- | --- |
+| The 60 s for recovery grow while joins and leaves are accepted | The documented rate limit can need more. The wait is bounded, and ends after 10 s without such a change. 500 `churn` seeds also pass without it |
+| `chaos` checks P3 only after recovery, at 40 transfers/s | Its faults exceed P3's conditions. `heal` checks from the instant of healing, and `sickness` throughout. None checks P3 at the reference load |
+| b6c660a: equal round trips in the slowdown test | The planted delay and the threshold are the same. It no longer shows that the proposers' sites alone cause no false regression |
+| 0ab7f03: the demo sends for 5 s | A default of the product. Its test sets its own duration |
+| The end-to-end and scenario tests only log latency | A limit on a shared machine fails by chance. The simulator, one rehearsal under `mutation` and the fault scripts enforce it |
+| promises.py sends timed transfers around faulty links | Those nodes are the fifth that is not connected. `sickness` sends through them |
+| checkpoints.py ignores P3 | It kills every node repeatedly, at four times the reference load |
+
+## Gaps
+
+- **A flood** had no timed check. `TestFloodOfOneAccountDelaysNoOtherBeyondP3` adds one in the simulator: the slowest other transfer took 0.7 to 1.4 s in six seeds.
+  That needs a client with its own connection, which the node reads first. Sharing the flood's Pool took 10 s, and queueing behind its unread input 4 s.
+- scale.py still misses a node that is killed for memory outside its pause phase. It needs many machines, so we left it unchanged.
+- The simulator still has no state sync, memory, handshakes or `recover`.
+
+## Planted bugs and the error bound
+
+Every planted bug is caught. One no longer found its source text, and was updated. promises.py, with 20 validators at 400 transfers/s, built its faulty release, saw four nodes diverge, and passed its 28 checks.
+
+Two assumptions of the error bound now have tests, and both hold. `TestSecondFirstRoundAtMostDoublesAFactorsMean` enumerates the draws of a peer on an old disk, in a roster of ten.
+`TestErrorRateIsBelowEpsilonWhenLocksSpreadThroughFirstRounds` models a race without its tree: 0.17 to 0.27% of the tests err at ε = 0.05. Its answers arrive in random order, so it says nothing about an adversarial one.
