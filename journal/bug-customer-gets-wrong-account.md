@@ -17,6 +17,9 @@ A look-up falls back to the canonical spelling, among the customers that earlier
 rewrite stored mappings, and merge `01/1` with `1/1` inside an ordinary export. In a network with individual opening balances, new customers skip the
 funded accounts. That is read from the genesis, so it also covers existing networks.
 
+A model that tested the fix showed that `1/23` in a later export still became the earlier `01/23`. Zeros are now ignored only before the nine
+hexadecimal digits of that data set's accounts.
+
 ## Cost
 
 A mapping that already has both spellings keeps both accounts.

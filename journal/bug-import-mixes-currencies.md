@@ -17,6 +17,9 @@ reader looked for no such column.
 Such a header counts unless its values are numbers, or it names another amount beside a better column. An ISO code is compared with an amount's code
 or sign. A name such as `Euro` has no known sign, so it matches only a symbol in the same row. Balances files get the same checks.
 
+The first fix went too far. A model that compared 347 imports with the previous release found that `balance_in_reporting_currency` and a lone
+`original_amount_currency` passed for the currency, and that `GH₵` and `₼` were refused. Headers of converted amounts and fees are now left out.
+
 ## Cost
 
 A network that has seen only `Euro` in a column refuses a later file that has only `€` in its amounts. A bare `$` or `¥` matches every code that uses

@@ -40,8 +40,8 @@ var ErrEncoding = errors.New("the text is not UTF-8")
 var (
 	// roundedNumberPattern matches what a spreadsheet leaves of a long account number.
 	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
-	addressPattern       = regexp.MustCompile(`^0[xX][0-9a-fA-F]+$`)
-	paddedBankPattern    = regexp.MustCompile(`^0+(\d+/.+)$`)
+	addressPattern       = regexp.MustCompile(`^0[xX][0-9a-fA-F]{40}$`)
+	paddedBankPattern    = regexp.MustCompile(`^0+(\d+/[0-9A-F]{9})$`)
 )
 
 // Mapping is not safe for concurrent use. The zero value is empty.

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -15,7 +16,7 @@ import (
 
 var (
 	// symbolQualifiers are the letters that say which dollar, pound or yen a sign means, as in R$.
-	symbolQualifiers = strings.Fields("A AR AU C CA CAN CL CN CO COL E EC GB HK J JP MEX MX N NT NZ R RD S SG TT U US")
+	symbolQualifiers = strings.Fields("A AR AU BD BDS BZ C CA CAN CI CL CN CO COL E EC FJ GB GH GY HK J JP MEX MX N NT NZ R RD S SG SI TT U US WS Z")
 	// multiplierCodes look like currency codes, but stand for thousands, millions or billions.
 	multiplierCodes = strings.Fields("BIO BLN MIL MIO MLD MLN MRD TSD TYS")
 )
@@ -35,18 +36,25 @@ func isCurrencyCode(text string) bool {
 	return err == nil
 }
 
-// mayHoldNumbers reports whether a currency header is also used for amounts or, in German, for value dates.
-func mayHoldNumbers(header string) bool {
-	return header == "valuta" || strings.Contains(header, "amount")
+// namesAmount reports whether a currency header also names an amount, which the column may hold instead.
+func namesAmount(header string) bool {
+	return strings.Contains(header, "amount") || strings.Contains(header, "balance")
 }
+
+// otherAmountPattern matches the words that mark a converted amount or a fee.
+var otherAmountPattern = regexp.MustCompile(`original|foreign|local|reporting|fee|^in`)
 
 // addCurrencyColumns returns the columns that give the currency of amountColumn. The table must be at its first record.
 func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
-	columns := slices.DeleteFunc(table.AddColumns(isCurrencyHeader), func(column int) bool { return readCurrency(table, column) != table.GetField(column) })
-	// One such as original_amount_currency describes another amount, unless there is no better one.
+	amountHeader := table.GetColumnName(amountColumn)
+	columns := slices.DeleteFunc(table.AddColumns(isCurrencyHeader), func(column int) bool {
+		header := table.GetColumnName(column)
+		return readCurrency(table, column) != table.GetField(column) || namesAmount(header) && otherAmountPattern.MatchString(strings.TrimPrefix(header, amountHeader))
+	})
+	// One such as settlement_amount_currency describes another amount, unless there is no better one.
 	preferred := slices.DeleteFunc(slices.Clone(columns), func(column int) bool {
 		header := table.GetColumnName(column)
-		return strings.Contains(header, "amount") && !strings.HasPrefix(header, table.GetColumnName(amountColumn))
+		return namesAmount(header) && !strings.HasPrefix(header, amountHeader)
 	})
 	if len(preferred) > 0 {
 		return preferred
@@ -57,7 +65,8 @@ func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 // readCurrency returns the current record's value of a currency column, or "" if that is a number or a date.
 func readCurrency(table *tabular.Reader, column int) string {
 	value := table.GetField(column)
-	if strings.ContainsFunc(value, unicode.IsDigit) && mayHoldNumbers(table.GetColumnName(column)) {
+	// In German, "Valuta" is the value date.
+	if strings.ContainsFunc(value, unicode.IsDigit) && (table.GetColumnName(column) == "valuta" || namesAmount(table.GetColumnName(column))) {
 		return ""
 	}
 	return value
@@ -76,10 +85,12 @@ func (m *currencyMatcher) checkLabels(name, symbol string, isInOneRow bool) erro
 	if m.isMatched || name == "" || symbol == "" {
 		return nil
 	}
+	isRareSign := strings.ContainsFunc(symbol, unicode.IsSymbol) && !strings.ContainsAny(symbol, "$€£")
 	symbol = norm.NFKC.String(symbol)
 	letters := strings.TrimFunc(symbol, unicode.IsSymbol)
 	switch unit, err := currency.ParseISO(name); {
 	case isSameText(name, symbol) || isSameText(name, letters):
+	case err == nil && isInOneRow && isRareSign && !strings.ContainsFunc(fmt.Sprint(currency.NarrowSymbol(unit)), unicode.IsSymbol): // The library has no sign for it.
 	case err == nil:
 		sign := strings.Replace(symbol, letters, "", 1)
 		if sign == "" || isCurrencyCode(letters) || !strings.Contains(fmt.Sprint(currency.NarrowSymbol(unit)), sign) || !isInOneRow && !strings.Contains(unit.String()+fmt.Sprint(currency.Symbol(unit)), letters) {

@@ -59,6 +59,11 @@ func TestOneCurrencyMayHaveSeveralLabels(t *testing.T) {
 		{"from,to,amount,currency\na,b,10.00,eur\n", "from,to,amount\na,b,5 €\n"},
 		{"from,to,amount,currency\na,b,10.00,CAD\n", "from,to,amount\na,b,C$5\n"},
 		{"from,to,amount,currency\na,b,$10.00,US Dollar\n", "from,to,amount\na,b,$5\n"},
+		{"name,balance,currency,balance_in_reporting_currency\na,1.00,EUR,1.10\nb,2.00,EUR,2.20\n"},
+		{"from,to,amount,original_amount_currency\na,b,1.00,USD\nb,a,1.00,GBP\n"},
+		{"from,to,amount,currency,amount_in_foreign_currency\na,b,1.00,EUR,N/A\n"},
+		{"from,to,amount,currency\na,b,5 ₼,AZN\n"},
+		{"time_ms;from;to;amount\n0.5;a;b;GH₵12,50\n1.250;b;a;GH₵1\n"},
 		{"from,to,amount,asset\na,b,0.5 BTC,BTC\n"},
 		{"from,to,amount,amount_in_local_currency\na,b,10.00,11.00\nb,a,5.00,800\n"},
 		{"from,to,amount,currency,original_amount_currency\na,b,10.00,EUR,USD\nb,a,5.00,EUR,JPY\n"},
@@ -100,8 +105,8 @@ func TestTwoDigitYearsKeepTheOrderOfPayments(t *testing.T) {
 
 func TestBalancesAndExportShareCustomersInEitherOrder(t *testing.T) {
 	for balances, export := range map[string]string{
-		"name,balance\n0xAbCd,10.00\n0xEf01,20.00\n": "from_address,to_address,value,gas_price\n0xAbCd,0xEf01,1500000000000000000,1\n",
-		"name,balance\n010/8A,10.00\n003/8B,20.00\n": "From Bank,Account,To Bank,Account,Receiving Currency,Amount Paid,Payment Currency\n010,8A,003,8B,Yen,1,Yen\n",
+		"name,balance\n0xAbCd000000000000000000000000000000000001,10.00\nb,20.00\n": "from_address,to_address,value,gas_price\n0xAbCd000000000000000000000000000000000001,b,1500000000000000000,1\n",
+		"name,balance\n010/8000EBD30,10.00\n003/8000F4580,20.00\n":                  "From Bank,Account,To Bank,Account,Receiving Currency,Amount Paid,Payment Currency\n010,8000EBD30,003,8000F4580,Yen,1,Yen\n",
 	} {
 		for _, files := range [][]string{{balances, export}, {export, balances}} {
 			directory := t.TempDir()

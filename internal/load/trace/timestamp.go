@@ -89,7 +89,7 @@ type timestampParser struct {
 	location     *time.Location // nil reads a timestamp without a zone as UTC, unless others have one
 	layout       timeLayout     // the layout that fitted last, which is tried first
 	repeatedTime RepeatedTime
-	// separator is the decimal separator of the file's amounts, or 0 for a point.
+	// separator is the decimal separator of an earlier time or else of the file's amounts, or 0 for a point.
 	separator byte
 	// isUnixTime is set if unit was inferred, so that every number must look like a Unix time in that unit.
 	isUnixTime bool
@@ -99,7 +99,9 @@ type timestampParser struct {
 
 func (p *timestampParser) parseTimestamp(text string) (time.Duration, error) {
 	if integer, fraction, _ := strings.Cut(strings.Replace(text, ",", ".", 1), "."); integer != "" && hasOnlyDigits(integer) && hasOnlyDigits(fraction) {
-		if _, _, err := detectDecimal(text); errors.Is(err, errAmbiguousSeparator) && strings.IndexByte(text, cmp.Or(p.separator, '.')) < 0 {
+		if _, separator, err := detectDecimal(text); err == nil && separator != 0 {
+			p.separator = separator
+		} else if errors.Is(err, errAmbiguousSeparator) && strings.IndexByte(text, cmp.Or(p.separator, '.')) < 0 {
 			return 0, fmt.Errorf("%w; write times without a thousands separator, or pass --decimal-separator", err)
 		}
 		return p.convertNumber(decimal{integer, strings.TrimRight(fraction, "0")})
