@@ -13,12 +13,13 @@ Only `run` handled SIGPIPE and SIGHUP.
 
 ## Fix
 
-Every command does. SIGHUP interrupts it, except `node`, which reloads its control file. After SIGPIPE the command goes on without its output.
+Every command does. SIGHUP interrupts it, except `node`, which reloads its control file. A line of progress that fails with EPIPE interrupts it too,
+except `node` and `agent`. The first fix let a command go on without its output. A model that tested it found that `churn 2>&1 | head` then never ended.
 
 ## Cost
 
-`replay | head` runs to its end. `status --watch` and `logs --follow` end with an error instead of a signal.
+A command with a closed output ends with an error instead of a signal.
 
 ## Test
 
-`TestHangupEndsTimedFault` and `TestClosedOutputEndsWatchButNotTimedFault`.
+`TestHangupEndsTimedFault` and `TestClosedOutputInterruptsCommandsWithCleanup`.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,6 +36,8 @@ type application struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 	progressMutex  sync.Mutex
+	// interrupt, unless nil, ends the command once nobody reads its progress.
+	interrupt context.CancelCauseFunc
 
 	// arguments is the command line, and origin is set once it has been parsed.
 	arguments []string
@@ -123,7 +126,9 @@ func (a *application) runOnNetwork(command *cobra.Command, defaultTimeout time.D
 func (a *application) reportProgress(format string, arguments ...any) {
 	a.progressMutex.Lock()
 	defer a.progressMutex.Unlock()
-	_, _ = fmt.Fprintf(a.stderr, format+"\n", arguments...)
+	if _, err := fmt.Fprintf(a.stderr, format+"\n", arguments...); errors.Is(err, syscall.EPIPE) && a.interrupt != nil {
+		a.interrupt(err)
+	}
 }
 
 // printResult prints document if --json is set, and otherwise text.

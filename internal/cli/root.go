@@ -76,6 +76,11 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 	requested, _, _ := root.Find(arguments) // ExecuteContextC reports an unknown command.
 	ctx, stop := watchOutputSignals(ctx, requested)
 	defer stop()
+	ctx, interrupt := context.WithCancelCause(ctx)
+	defer interrupt(nil)
+	if name := requested.Name(); name != "node" && name != "agent" { // A server outlives the reader of its log.
+		app.interrupt = interrupt
+	}
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0

@@ -11,7 +11,7 @@ import (
 
 // watchOutputSignals keeps a closed terminal or pipe from ending the process before command has cleaned up.
 // SIGHUP interrupts it like Ctrl-C, unless nohup ignores that signal or it is a node's request to reload.
-// SIGPIPE cannot: a write to a closed socket raises it too. So the command finishes without its output.
+// SIGPIPE cannot: a write to a closed socket raises it too. So reportProgress interrupts the command instead.
 func watchOutputSignals(ctx context.Context, command *cobra.Command) (context.Context, context.CancelFunc) {
 	brokenPipes := make(chan os.Signal, 1)
 	signal.Notify(brokenPipes, syscall.SIGPIPE)

@@ -23,13 +23,13 @@ func TestHangupEndsTimedFault(t *testing.T) {
 	require.NotZero(t, network.findNode("n0").PID, "the process ID of n0")
 }
 
-func TestClosedOutputEndsWatchButNotTimedFault(t *testing.T) {
+func TestClosedOutputInterruptsCommandsWithCleanup(t *testing.T) {
 	network := startNetwork(t, 1)
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	require.NoError(t, reader.Close())
 	defer func() { require.NoError(t, writer.Close()) }()
-	for _, arguments := range [][]string{{"fault", "kill", "n0", "--for", "10ms"}, {"status", "--watch"}} {
+	for _, arguments := range [][]string{{"fault", "kill", "n0", "--for", "1h"}, {"status", "--watch"}} {
 		command := exec.CommandContext(network.ctx, binaryPath, append(arguments, "--dir", network.directory)...)
 		command.Stdout, command.Stderr = writer, writer
 		_ = command.Run() // The exit status may report the failed write.
