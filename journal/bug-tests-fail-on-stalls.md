@@ -13,7 +13,7 @@ The unchanged rolling upgrade exits 1 when all its processes stop for 2.2 s. The
 | --- | --- |
 | Peer network | Messages still expire after 2 s, but on a clock that counts a ticker's ticks and so stands still with the process. A loopback dial has 15 s. The version test repeats its datagram only after that clock has lost a second. `TestUndeliverableMessageExpiresByDefault` covers the real clock |
 | `UnchangedReleasePassesTheUpgrade` | `clocktest.StallMonitor` times a sleep and a synced write in the test's own process. A failed run may have only late answers, each beside a measured stall, and within 2 s once that is subtracted |
-| `CompareFlagsASlowdownOnly` | The three rehearsals run at once. After a measured stall, a limit on the slowest transfers may fail in one run alone. No regression of a metric is excused |
+| `CompareFlagsASlowdownOnly` | The three rehearsals run at once. A latency limit may fail in one run alone only if, without the stalls that it met, every transfer took at most 1 s and every conflict 1.5 s. No regression of a metric is excused |
 
 With stops of 2.2 s, the upgrade passed its one run, the comparison three of three, and the peer network's suite one run with a stop every 5 s. Validators that themselves slept
 for 2.3 s still failed the upgrade test.

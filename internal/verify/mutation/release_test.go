@@ -90,31 +90,39 @@ func TestLedgerBugStopsTheRollout(t *testing.T) {
 // isLatencyProblem reports whether check has findings, and all are about late answers.
 func isLatencyProblem(check report.Check) bool {
 	return len(check.Findings) > 0 && !slices.ContainsFunc(check.Findings, func(found finding.Finding) bool {
-		return !slices.Contains([]string{"latency_limit", "conflict_latency", "max"}, found.Check)
+		return !slices.Contains([]string{"latency_limit", "conflict_latency", "max", "p99", "conflict_p99"}, found.Check)
 	})
 }
 
 // requireStallsExplainProblems requires that run has only late answers, and that each conflict-free
-// transfer took at most 2 s apart from the time for which the machine, and so every validator, stood still.
-func requireStallsExplainProblems(t *testing.T, run *report.Run, stalls *clocktest.StallMonitor) {
+// transfer took at most limit, and each conflict conflictLimit, apart from the time for which the machine stood still.
+func requireStallsExplainProblems(t *testing.T, run *report.Run, stalls *clocktest.StallMonitor, limit, conflictLimit time.Duration) {
 	t.Helper()
 	require.NotEmpty(t, run.ListProblems(), run.Format())
 	require.Empty(t, slices.DeleteFunc(run.ListProblems(), isLatencyProblem), run.Format())
 	for _, problem := range run.ListProblems() {
+		if problem.Group == report.LimitGroup {
+			continue // The bounds below cover the limits.
+		}
 		for _, found := range problem.Findings {
-			// The time is when the transfer was sent, or the start of that second.
+			// The time is when the transfer was sent.
 			require.Positive(t, stalls.GetStallTime(found.Time.Add(-time.Second), found.Time.Add(3*time.Second)), "no stall explains %s\n%s", found, run.Format())
 		}
 	}
-	for _, second := range run.Replay.Series {
-		if second.LatencyMs.Count == 0 {
-			continue
-		}
-		require.NotNil(t, second.LatencyMs.Max, "a transfer of second %d is pending", second.Second)
-		begin, latency := run.ConvertSeconds(float64(second.Second)), time.Duration(*second.LatencyMs.Max)*time.Millisecond
-		stallTime := stalls.GetStallTime(begin, begin.Add(time.Second+latency))
-		require.LessOrEqual(t, latency-stallTime, 2*time.Second, "second %d, with stalls of %s\n%s", second.Second, stallTime, run.Format())
+	// subtractStalls returns the latency of a transfer of that second, without the stalls that it can have met.
+	subtractStalls := func(second int64, latencyMs *float64) time.Duration {
+		require.NotNil(t, latencyMs, "a transfer is pending")
+		begin, latency := run.ConvertSeconds(float64(second)), time.Duration(*latencyMs)*time.Millisecond
+		return latency - stalls.GetStallTime(begin, begin.Add(time.Second+latency))
 	}
+	var conflictLatencies []time.Duration // The report does not say in which second the slowest conflict began.
+	for _, second := range run.Replay.Series {
+		if second.LatencyMs.Count > 0 {
+			require.LessOrEqual(t, subtractStalls(second.Second, second.LatencyMs.Max), limit, "second %d\n%s", second.Second, run.Format())
+		}
+		conflictLatencies = append(conflictLatencies, subtractStalls(second.Second, run.Total.ConflictLatencyMs.Max))
+	}
+	require.LessOrEqual(t, slices.Min(conflictLatencies), conflictLimit, "the slowest conflict\n%s", run.Format())
 }
 
 func TestUnchangedReleasePassesTheUpgrade(t *testing.T) {
@@ -122,7 +130,7 @@ func TestUnchangedReleasePassesTheUpgrade(t *testing.T) {
 	run, exitStatus := runJSONCommand[report.Run](t, binaryPath, "run", "../../../examples/scenarios/rolling-upgrade.yaml", "--output", t.TempDir())
 	if exitStatus != 0 {
 		t.Logf("exit status %d", exitStatus)
-		requireStallsExplainProblems(t, &run, stalls)
+		requireStallsExplainProblems(t, &run, stalls, 2*time.Second, 2*time.Second)
 	}
 }
 
@@ -134,7 +142,7 @@ func TestCompareFlagsASlowdownOnly(t *testing.T) {
 	const scenario = "network: {nodes: 3, sites: 3, site_rtt: [50ms]}\nload: {rate: 200, duration: 12s}\nlimits: {p99: 1s, max: 2s, conflict_p99: 1500ms, memory: 512MiB}\n"
 	require.NoError(t, os.WriteFile(scenarioPath, []byte(scenario), 0o600))
 	baseline, repeated, slow := t.TempDir(), t.TempDir(), t.TempDir()
-	stalls, startedAt := clocktest.StartStallMonitor(t), time.Now()
+	stalls := clocktest.StartStallMonitor(t)
 	var rehearsals sync.WaitGroup
 	for outputDirectory, releasePath := range map[string]string{baseline: binaryPath, repeated: binaryPath, slow: slowPath} {
 		rehearsals.Go(func() {
@@ -145,13 +153,15 @@ func TestCompareFlagsASlowdownOnly(t *testing.T) {
 		})
 	}
 	rehearsals.Wait()
-	stallTime := stalls.GetStallTime(startedAt, time.Now())
 	if comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, repeated); exitStatus != 0 {
 		// A stall can put the slowest transfers of only one run above a limit. It does not move the p50.
 		others := slices.DeleteFunc(slices.Clone(comparison.Regressions), regexp.MustCompile(`^"(P3|[^"]*(p99|max) at most)`).MatchString)
-		if exitStatus != 1 || stallTime == 0 || len(others) > 0 {
-			t.Errorf("two runs of one release: exit status %d with %q after stalls of %s, expected 0", exitStatus, comparison.Regressions, stallTime)
+		if exitStatus != 1 || len(others) > 0 {
+			t.Fatalf("two runs of one release: exit status %d with %q, expected 0", exitStatus, comparison.Regressions)
 		}
+		run, err := report.Read(repeated)
+		require.NoError(t, err)
+		requireStallsExplainProblems(t, run, stalls, time.Second, 1500*time.Millisecond)
 	}
 	comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, slow)
 	isFlagged := slices.ContainsFunc(comparison.Rows, func(row report.ComparisonRow) bool {
