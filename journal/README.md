@@ -3,6 +3,9 @@
 One entry for each design decision: the problem, the options with their measurements, and what failed. The figures are those of
 their day; [docs/performance.md](../docs/performance.md) has the current ones.
 
+Each `bug-*.md` file records one bug: who found it, how it showed, its cause, the fix with its cost, and its test.
+[cost-of-fixes](cost-of-fixes.md) measures them together, and [weakened-tests](weakened-tests.md) reviews the checks that had been loosened.
+
 | Area | Entry | Decides |
 | --- | --- | --- |
 | Protocol | [consensus-rule](consensus-rule.md) | Votes and locks instead of the textbook rule; the thresholds and the error bound |
