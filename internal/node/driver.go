@@ -121,7 +121,10 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		key: s.self.ID, epochs: n.epochs, history: n.storage.History, client: s.syncClient, syncer: s.loader.syncer,
 		listPeers: s.network.ListPeers, timer: s.network, health: n.health, logger: n.logger,
 	}
-	rosterChecker := &rosterChecker{network: s.network, client: s.syncClient, storage: n.storage, runner: runner, published: published}
+	rosterChecker := &rosterChecker{
+		network: s.network, client: s.syncClient, storage: n.storage, runner: runner, published: published,
+		parameters: parameters, isAutomaticStart: n.config.IsAutomaticStart,
+	}
 	return []func(context.Context) error{
 		rosterChecker.run, logWriter.storeUnverifiedFlag,
 		keeper.recordMembership, keeper.recordMembers, keeper.collectStarts, keeper.watchOutsiders,

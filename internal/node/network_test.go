@@ -55,6 +55,8 @@ type testNode struct {
 	// cancel is nil while the node is stopped. exited receives the result of Run.
 	cancel context.CancelFunc
 	exited chan error
+	// defaultBootstrapAddresses apply if no other testNode runs.
+	defaultBootstrapAddresses []string
 }
 
 // newTestNetwork creates a genesis with a snapshot every 12 blocks, and starts no node.
@@ -141,7 +143,7 @@ func (network *testNetwork) stopNodes(nodes ...*testNode) {
 // launch calls Run in the background. The node is given the address of one running node.
 func (n *testNode) launch() {
 	t := n.network.t
-	n.config.BootstrapAddresses = nil
+	n.config.BootstrapAddresses = n.defaultBootstrapAddresses
 	for _, other := range n.network.nodes {
 		if other.cancel != nil && other.node.currentSession.Load() != nil {
 			n.config.BootstrapAddresses = []string{other.getPeerAddress()}

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/protocol/snow"
 )
 
 const (
@@ -27,7 +28,8 @@ const (
 	// maxComparisonInterval is the pause between comparisons, unless more peers outside the roster are heard.
 	maxComparisonInterval = 5 * time.Second
 
-	discoveryReason = "comparing its chain with the peers outside its roster"
+	discoveryReason  = "comparing its chain with the peers outside its roster"
+	unverifiedPrefix = "the log may lack votes, as after a restore, and "
 )
 
 // rosterChecker compares the node's chain with those of the peers outside its roster. The engine polls only
@@ -38,6 +40,9 @@ type rosterChecker struct {
 	storage   *store.Store
 	runner    *engineRunner
 	published *publishedHead
+
+	parameters       chain.Parameters
+	isAutomaticStart bool
 }
 
 // run opens the engine's disk gate once no such peer is ahead, and then watches for a fork.
@@ -57,8 +62,9 @@ func (r *rosterChecker) watchForFork(ctx context.Context) error {
 		members, outsiders := r.listRecentPeers()
 		isSuspicious := len(outsiders) > len(members)+1 || r.runner.getStatus().Health == engine.Stalled
 		if isSuspicious && (len(outsiders) > lastOutsiderCount || time.Since(comparedAt) > maxComparisonInterval) {
-			// Most peers must contradict the node, since one of them may itself be on a fork.
-			if result := r.compareChains(ctx, slices.Concat(members, outsiders)); result.ForkedCount > result.SameCount+1 {
+			table, nextHeight := r.getRoster()
+			peers, quorumSize := slices.Concat(members, outsiders), snow.GetQuorumSize(r.parameters.Theta, table.GetSize(nextHeight))
+			if result := r.compareChains(ctx, drawComparedPeers(peers)); isOutvoted(result, len(peers), quorumSize) {
 				return &lineage.DivergenceError{Cause: result.Fork}
 			}
 			comparedAt = time.Now()
@@ -75,21 +81,45 @@ func (r *rosterChecker) findReasonToWait(ctx context.Context) string {
 	if status := r.runner.getStatus(); status.Voting || status.ServesReads {
 		return "" // A running member has confirmed the roster.
 	}
-	if _, outsiders := r.listRecentPeers(); len(outsiders) > 0 {
-		if result := r.compareChains(ctx, outsiders); result.AheadCount > 0 {
-			return fmt.Sprintf("%d peers outside its roster are ahead, so the node first fetches their chain", result.AheadCount)
+	_, peers := r.listRecentPeers()
+	peers = drawComparedPeers(peers)
+	isUnverified := r.storage.Log.IsUnverified()
+	bootstrapPeers, hasAllBootstrapPeers := r.network.ListBootstrapPeers()
+	table, nextHeight := r.getRoster()
+	for _, peer := range bootstrapPeers {
+		// The engine itself waits for the answers of active members.
+		slot, found := table.FindSlot(peer.ID)
+		if isActive := found && table.GetMember(slot).IsActive(nextHeight); isUnverified && !isActive && !slices.Contains(peers, peer.ID) {
+			peers = append(peers, peer.ID)
 		}
 	}
-	if silent := r.network.ListSilentBootstrapAddresses(); len(silent) > 0 && r.storage.Log.IsUnverified() {
-		return fmt.Sprintf("the log may lack votes, as after a restore, and the bootstrap addresses %v do not answer; "+
-			"start those nodes or, if they are gone, restart this node without their addresses", silent)
+	switch result := r.compareChains(ctx, peers); {
+	case result.AheadCount > 0:
+		return fmt.Sprintf("%d peers outside its roster are ahead, so the node first fetches their chain", result.AheadCount)
+	case !isUnverified:
+		return ""
+	case r.isAutomaticStart:
+		return unverifiedPrefix + "the node was started automatically, so its peer addresses may be obsolete too; " +
+			"if no running member reaches it, run `snownet restart --force` on it"
+	case !hasAllBootstrapPeers:
+		return fmt.Sprintf(unverifiedPrefix+"some bootstrap addresses do not resolve or do not answer (silent: %v); "+
+			"start those nodes or, if they are gone, restart this node without their addresses", r.network.ListSilentBootstrapAddresses())
+	case len(result.Unanswered) > 0:
+		return fmt.Sprintf(unverifiedPrefix+"the validators %v outside its roster have not stated their height; start them, or repair the links to them", result.Unanswered)
+	default:
+		return ""
 	}
-	return ""
+}
+
+func (r *rosterChecker) getRoster() (table *roster.Roster, nextHeight uint64) {
+	r.runner.inspect(func(e *engine.Engine, _ time.Duration) {
+		table, nextHeight = e.GetState().Roster, e.GetState().Height+1
+	})
+	return table, nextHeight
 }
 
 func (r *rosterChecker) listRecentPeers() (members, outsiders []chain.ValidatorID) {
-	var table *roster.Roster
-	r.runner.inspect(func(e *engine.Engine, _ time.Duration) { table = e.GetState().Roster })
+	table, _ := r.getRoster()
 	for _, peer := range r.network.ListPeers() {
 		if time.Since(peer.LastHeard) > recentPeerAge {
 			break
@@ -103,7 +133,21 @@ func (r *rosterChecker) listRecentPeers() (members, outsiders []chain.ValidatorI
 	return members, outsiders
 }
 
-func (r *rosterChecker) compareChains(ctx context.Context, peers []chain.ValidatorID) statesync.Comparison {
+// drawComparedPeers shuffles peers, and returns the first comparedPeerCount.
+func drawComparedPeers(peers []chain.ValidatorID) []chain.ValidatorID {
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return r.client.CompareChains(ctx, peers[:min(len(peers), comparedPeerCount)], r.storage.History, r.published.getHead().Head)
+	return peers[:min(len(peers), comparedPeerCount)]
+}
+
+func (r *rosterChecker) compareChains(ctx context.Context, peers []chain.ValidatorID) statesync.Comparison {
+	if len(peers) == 0 {
+		return statesync.Comparison{}
+	}
+	return r.client.CompareChains(ctx, peers, r.storage.History, r.published.getHead().Head)
+}
+
+// isOutvoted reports whether result, from a sample of peerCount peers, shows that the node is the one on a fork.
+// Most peers must contradict it, and as many as a quorum of its roster, since fewer may be on a fork themselves.
+func isOutvoted(result statesync.Comparison, peerCount, quorumSize int) bool {
+	return result.ForkedCount > result.SameCount+1 && result.ForkedCount*peerCount >= quorumSize*min(peerCount, comparedPeerCount)
 }

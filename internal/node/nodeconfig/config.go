@@ -24,8 +24,12 @@ const DefaultReceiveIntervalMs = 5
 // PeerFileName is the cache of the address book, in the data directory.
 const PeerFileName = "peers"
 
+// AutomaticStartVariable names the environment variable that sets Config.IsAutomaticStart if it is not empty.
+// Unlike a flag or a field of the file, it is ignored by releases that do not know it.
+const AutomaticStartVariable = "SNOWNET_AUTOMATIC_START"
+
 // Config is the configuration of one validator process. `snownet node --config FILE` reads it as
-// JSON, and each field also has a flag.
+// JSON, and each field of that file also has a flag.
 type Config struct {
 	Name string `json:"name"`
 	Site string `json:"site"`
@@ -56,6 +60,8 @@ type Config struct {
 	AdvertiseHost string `json:"advertise_host,omitempty"`
 	// BootstrapAddresses are peer addresses of other nodes. One live address is enough.
 	BootstrapAddresses []string `json:"bootstrap_addresses,omitempty"`
+	// IsAutomaticStart says that no operator started the process, so BootstrapAddresses may be as old as the disk.
+	IsAutomaticStart bool `json:"-"`
 
 	// Archive keeps and backfills all history, instead of RetentionBytes of it.
 	Archive        bool  `json:"archive,omitempty"`

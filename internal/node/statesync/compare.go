@@ -16,11 +16,14 @@ type Comparison struct {
 	SameCount, ForkedCount int
 	// Fork wraps ErrForked for one of the latter.
 	Fork error
+	// Unanswered has the peers that gave no summary of their chain.
+	Unanswered []chain.ValidatorID
 }
 
 // CompareChains compares the chain in history, which ends at head, with that of each of peers.
 func (c *Client) CompareChains(ctx context.Context, peers []chain.ValidatorID, history *store.History, head Head) (result Comparison) {
-	sample, _ := c.takeSurvey(ctx, peers) // Peers that fail are not counted.
+	sample, _ := c.takeSurvey(ctx, peers) // Unanswered reports the failures.
+	result.Unanswered = sample.unanswered
 	for peer, offer := range sample.summaries {
 		if (survey{epoch: offer.Epoch, height: offer.Height}).isAheadOf(head) {
 			result.AheadCount++

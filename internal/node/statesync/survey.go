@@ -14,9 +14,9 @@ const minOtherHolders = 2
 
 // survey holds the summaries of a sample of peers, all of the newest epoch that any of them reported.
 type survey struct {
-	asked     []chain.ValidatorID
-	summaries map[chain.ValidatorID]summary
-	epoch     uint32
+	asked, unanswered []chain.ValidatorID
+	summaries         map[chain.ValidatorID]summary
+	epoch             uint32
 	// height is the greatest accepted height among the summaries.
 	height uint64
 }
@@ -43,6 +43,11 @@ func (c *Client) takeSurveyUntil(ctx context.Context, peers []chain.ValidatorID,
 // buildSurvey takes ownership of summaries.
 func buildSurvey(peers []chain.ValidatorID, summaries map[chain.ValidatorID]summary) survey {
 	result := survey{asked: peers, summaries: summaries}
+	for _, peer := range peers {
+		if _, found := summaries[peer]; !found {
+			result.unanswered = append(result.unanswered, peer)
+		}
+	}
 	for _, offer := range summaries {
 		result.epoch = max(result.epoch, offer.Epoch)
 	}

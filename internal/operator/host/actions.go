@@ -181,6 +181,9 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 		Arguments:   []string{binaryPath, "node", "--config", current.getPath(configFileName)},
 		Environment: l.buildEnvironment(), Output: output, TimerSlack: nodeTimerSlack,
 	}
+	if request.Action == "" {
+		command.Environment = append(command.Environment, nodeconfig.AutomaticStartVariable+"=1")
+	}
 	err = process.StartDetached(command, func(identity process.Identity) error {
 		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""
 		return current.write()
