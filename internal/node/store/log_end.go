@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ const (
 	logEndFileName = "end"
 	// The file has two slots, which are written in turn, so a torn write leaves the previous logEnd.
 	logEndSlotSize, logEndSlotCount = 2 * vfs.PageSize, 2
+	// minSectorSize is the smallest unit that a disk writes.
+	minSectorSize = 512
 )
 
 // logEnd is a second, synced copy of the log's last page. Each commit writes that page again, so a power
@@ -76,7 +79,7 @@ func (s *Store) SyncLogEnd() error {
 }
 
 // checkLogEnd runs before Log.load trims the last of segments. It repairs that segment from its logEnd if it can.
-// If no logEnd covers an invalid last frame, that may have been acknowledged, and the log becomes unverified.
+// If no logEnd covers an invalid last frame that is not merely torn, it may have been acknowledged, and the log becomes unverified.
 func (s *Store) checkLogEnd(log *Log, id chain.ValidatorID, segments []logSegment) error {
 	stored, err := log.readLogEnd(id)
 	if err != nil || id == 0 || len(segments) == 0 {
@@ -92,11 +95,25 @@ func (s *Store) checkLogEnd(log *Log, id chain.ValidatorID, segments []logSegmen
 	if end.fileNumber == stored.end.fileNumber && end.isBefore(stored.end) {
 		return log.repairLastPage(last, data, stored)
 	}
-	_, hasHeader := getFrameSize(data[end.offset:], end)
+	frameSize, hasHeader := getFrameSize(data[end.offset:], end)
 	if _, err := parseFrame(data[end.offset:], "", end); !hasHeader || !isDamage(err) || end == stored.end || s.options.MarkDirectory == "" {
 		return nil
 	}
+	if isTornFrame(data, end.offset+frameSize) {
+		return nil
+	}
 	return errors.Join(log.files.MakeDirectory(s.options.MarkDirectory), writeUnverifiedFlag(log.files, s.formatMarkPath(id), true))
+}
+
+// isTornFrame reports whether the invalid frame that ends at frameEnd was never completely written to data, and
+// so never acknowledged: its last sectors are missing or zero. Zeros that begin at its last page prove nothing,
+// since the next commit writes that page again, and a power loss during that write can destroy it.
+func isTornFrame(data []byte, frameEnd int64) bool {
+	if frameEnd > int64(len(data)) {
+		return len(data)%minSectorSize == 0
+	}
+	writtenLength := int64(len(bytes.TrimRight(data, "\x00"))+minSectorSize-1) / minSectorSize * minSectorSize
+	return writtenLength < frameEnd && writtenLength != frameEnd/vfs.PageSize*vfs.PageSize
 }
 
 // findFramesEnd returns the end of the valid data frames at the start of a segment's contents.
