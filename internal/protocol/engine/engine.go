@@ -58,8 +58,9 @@ type Engine struct {
 	proposer   *propose.Proposer
 
 	// epoch is that of the roster in peers.
-	epoch      uint32
-	nextTickAt time.Duration
+	epoch       uint32
+	nextTickAt  time.Duration
+	undecodable undecodableBlock
 	// query and answer are decoded into, to reuse their memory.
 	query  message.Query
 	answer message.Answer

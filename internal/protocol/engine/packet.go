@@ -101,6 +101,7 @@ func (e *Engine) ReceiveMessage(now time.Duration, from chain.ValidatorID, paylo
 	prefix := payload[:min(len(payload), message.BlockPrefixSize)]
 	if block, err := e.decodeBlock(payload[len(prefix):]); err != nil {
 		e.step.Counters.MalformedPackets++
+		e.undecodable = undecodableBlock{from, now, err}
 	} else if block != nil {
 		e.ReceiveBlock(now, from, prefix, block)
 	}

@@ -206,7 +206,7 @@ func (e *Engine) findBottleneck(now time.Duration) string {
 func (e *Engine) findDisagreement() *Disagreement {
 	node, fault := e.chain.FindRejected()
 	if node == nil {
-		return nil
+		return e.findUndecodableBlock()
 	}
 	disagreement := &Disagreement{Height: node.Height, BlockID: node.ID, Proposer: node.Block.Proposer.String()}
 	if mismatch, found := errors.AsType[*execution.MismatchError](fault); found {
