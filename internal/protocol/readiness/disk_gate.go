@@ -30,6 +30,12 @@ type diskEvidence struct {
 	witnesses, checkedWitnesses snow.Set
 	// greatestHeight is the greatest height at which a witness has locked or accepted.
 	greatestHeight uint64
+	// chainHeldAt is when an unverified disk's tip reached greatestHeight, or 0. hasHeardLocks says that a member
+	// with that height has answered a later query. Earlier answers lacked the locks on blocks that the node lacked.
+	chainHeldAt   time.Duration
+	hasHeardLocks bool
+	// retakenHeight is the height up to which a disk that was in doubt has to lock or accept again.
+	retakenHeight uint64
 	// witnessDeadline is set once a quorum has answered, and lockDeadline at the end of CheckingDisk.
 	witnessDeadline, lockDeadline time.Duration
 
@@ -41,16 +47,31 @@ type diskEvidence struct {
 	isDisputed bool
 	// lastVotedHeight bounds the heights at which an earlier process has voted. It is 0 until the node is Ready.
 	lastVotedHeight uint64
+	census          memberCensus
 }
 
 // SetDiskUnverified makes the disk gate assume that the log lacks votes, as may those of any number of other members.
-func (g *Gates) SetDiskUnverified() { g.isDiskUnverified = true }
+func (g *Gates) SetDiskUnverified() { g.isDiskUnverified, g.hasStartedUnverified = true, true }
 
 // IsDiskUnverified reports whether the next process, too, must assume that the log lacks votes.
-func (g *Gates) IsDiskUnverified() bool { return g.isDiskUnverified || g.mayRepeatLostVote() }
+func (g *Gates) IsDiskUnverified() bool {
+	return g.isDiskUnverified || g.mayRepeatLostVote() || g.lacksWitnessedLocks()
+}
 
 // IsDiskChecked reports whether peers may rely on the heights that the node states.
-func (g *Gates) IsDiskChecked() bool { return g.phase >= ConfirmingHeight && !g.mayRepeatLostVote() }
+// The wait for its witnesses' locks has a timeout, since those may be on an abandoned branch.
+func (g *Gates) IsDiskChecked() bool {
+	return g.hasPassedDiskGate() && (!g.lacksWitnessedLocks() || g.step.Now >= g.disk.lockDeadline)
+}
+
+func (g *Gates) hasPassedDiskGate() bool {
+	return g.phase >= ConfirmingHeight && !g.mayRepeatLostVote()
+}
+
+// lacksWitnessedLocks reports whether the log may still lack a lock that an earlier process had taken.
+func (g *Gates) lacksWitnessedLocks() bool { return g.getOwnGreatestHeight() < g.disk.retakenHeight }
+
+func (g *Gates) getOwnGreatestHeight() uint64 { return g.chain.BuildReport(false).GreatestHeight }
 
 // SetRosterUnverified keeps the disk gate closed while reason is not empty, unless a member that has passed its own answers.
 func (g *Gates) SetRosterUnverified(reason string) { g.unverifiedRosterReason = reason }
@@ -105,9 +126,12 @@ func (g *Gates) noteHeardSequence(from chain.ValidatorID, askedAt time.Duration,
 // settleDispute adopts the disputed sequences once the lost votes are at decided heights. Otherwise
 // every later start would be disputed again.
 func (g *Gates) settleDispute() {
-	if !g.disk.isDisputed || g.mayRepeatLostVote() {
-		return
+	if g.disk.isDisputed && !g.mayRepeatLostVote() {
+		g.adoptDisputedSequences()
 	}
+}
+
+func (g *Gates) adoptDisputedSequences() {
 	for _, listed := range g.disk.sequenceClaims {
 		if listed.value <= maxSkippedSequence {
 			g.chain.SkipToSequence(listed.value)
@@ -153,28 +177,45 @@ func (g *Gates) isActiveMember(slot roster.Slot) bool {
 	return g.peers.GetRoster().GetMember(slot).IsActive(g.chain.GetRoot().Height + 1)
 }
 
-func (g *Gates) isSilentMember(slot roster.Slot) bool {
-	return !g.disk.witnesses.Contains(slot) && !g.peers.IsSelf(slot) && g.isActiveMember(slot)
+func (g *Gates) isMemberOutside(slots snow.Set, slot roster.Slot) bool {
+	return !slots.Contains(slot) && !g.peers.IsSelf(slot) && g.isActiveMember(slot)
 }
 
 // hasWitnessOfEveryQuorum reports whether each quorum that the node may have voted in has a member among
 // the checked witnesses. If all members have answered, as after a move of the whole network, no more can be learned.
 func (g *Gates) hasWitnessOfEveryQuorum() bool {
-	uncheckedCount, hasSilentMember := 0, false
-	for slot := range roster.Slot(g.peers.GetRoster().SlotCount()) {
-		if g.isActiveMember(slot) && !g.disk.checkedWitnesses.Contains(slot) {
-			uncheckedCount++
-		}
-		hasSilentMember = hasSilentMember || g.isSilentMember(slot)
+	return g.countMembersOutside(g.disk.witnesses) == 0 || g.intersectsEveryQuorum(g.disk.checkedWitnesses)
+}
+
+// intersectsEveryQuorum reports whether this node and the other members outside slots are no quorum.
+func (g *Gates) intersectsEveryQuorum(slots snow.Set) bool {
+	outsideCount := g.countMembersOutside(slots)
+	if g.peers.IsMember(g.chain.GetRoot().Height + 1) {
+		outsideCount++
 	}
-	return !hasSilentMember || uncheckedCount < snow.GetQuorumSize(g.step.Parameters.Theta, g.peers.GetSpan().Size)
+	return outsideCount < snow.GetQuorumSize(g.step.Parameters.Theta, g.peers.GetSpan().Size)
+}
+
+// countMembersOutside returns the number of active members, other than this node, that slots lacks.
+func (g *Gates) countMembersOutside(slots snow.Set) (count int) {
+	for slot := range roster.Slot(g.peers.GetRoster().SlotCount()) {
+		if g.isMemberOutside(slots, slot) {
+			count++
+		}
+	}
+	return count
 }
 
 // holdsWitnessedChain reports whether FetchingChain may end. An unverified disk also waits for the blocks
-// that its witnesses have only locked, with a timeout, since those may be on an abandoned branch.
+// that its witnesses have only locked, and for those locks, with a timeout, since they may be on an abandoned branch.
 func (g *Gates) holdsWitnessedChain() bool {
-	tipHeight := g.chain.GetTip().Height
-	return tipHeight >= g.votingHeight && (!g.isDiskUnverified || tipHeight >= g.disk.greatestHeight || g.step.AwaitDeadline(g.disk.lockDeadline))
+	disk, tipHeight := &g.disk, g.chain.GetTip().Height
+	holdsLockedBlocks := tipHeight >= disk.greatestHeight
+	if holdsLockedBlocks && disk.chainHeldAt == 0 {
+		disk.chainHeldAt, disk.lockDeadline = g.step.Now, g.step.Now+witnessTimeout
+	}
+	knowsLocks := holdsLockedBlocks && (disk.hasHeardLocks || g.getOwnGreatestHeight() >= disk.greatestHeight)
+	return tipHeight >= g.votingHeight && (!g.isDiskUnverified || knowsLocks || g.step.AwaitDeadline(disk.lockDeadline))
 }
 
 // DescribeDiskWait names the cause and the remedy if doubt about its disk keeps the node from voting, or returns "".
@@ -199,7 +240,7 @@ func (g *Gates) DescribeDiskWait() string {
 func (g *Gates) formatSilentMembers() string {
 	var names []string
 	for slot := range roster.Slot(g.peers.GetRoster().SlotCount()) {
-		if g.isSilentMember(slot) {
+		if g.isMemberOutside(g.disk.witnesses, slot) {
 			names = append(names, g.peers.GetRoster().GetMember(slot).Name)
 		}
 	}

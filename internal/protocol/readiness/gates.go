@@ -68,6 +68,8 @@ type Gates struct {
 	disk                          diskEvidence
 	isDiskUnverified, needsNewKey bool
 	unverifiedRosterReason        string
+	// hasStartedUnverified stays true when the witnesses clear isDiskUnverified.
+	hasStartedUnverified bool
 }
 
 // New returns closed Gates. Call Reset before anything else.
@@ -81,7 +83,7 @@ func (g *Gates) Reset() {
 	*g = Gates{
 		step: g.step, chain: g.chain, peers: g.peers, startedAt: now, lastProgressAt: now, reports: progressReports{since: now},
 		keepsReports: g.keepsReports, epochClaims: g.epochClaims, requiredEpoch: g.requiredEpoch, needsNewKey: g.needsNewKey,
-		isDiskUnverified: g.isDiskUnverified, unverifiedRosterReason: g.unverifiedRosterReason,
+		isDiskUnverified: g.isDiskUnverified, hasStartedUnverified: g.hasStartedUnverified, unverifiedRosterReason: g.unverifiedRosterReason,
 	}
 	g.epochClaims.dropUpTo(uint64(g.step.Epoch))
 }
@@ -108,7 +110,7 @@ func (g *Gates) IsHalted() bool { return g.chain.GetDivergence() != nil || g.nee
 
 // CanVote reports whether the node votes at the heights at which it is a member.
 func (g *Gates) CanVote() bool {
-	return g.IsDiskChecked() && !g.IsFarBehind() && g.chain.GetSyncDelay(g.step.Now) < MaxSyncDelay
+	return g.hasPassedDiskGate() && !g.IsFarBehind() && g.chain.GetSyncDelay(g.step.Now) < MaxSyncDelay
 }
 
 // AwaitsFreshAnswer reports whether what the node knows of its peers may predate a pause.
@@ -154,6 +156,10 @@ func (g *Gates) NoteAnswer(from chain.ValidatorID, askedAt time.Duration, answer
 		if g.phase == CheckingDisk {
 			g.noteWitness(slot, answer.Report)
 		}
+		if disk := &g.disk; disk.chainHeldAt > 0 && askedAt >= disk.chainHeldAt && answer.GreatestHeight >= disk.greatestHeight {
+			disk.hasHeardLocks = true
+		}
+		g.noteCensusAnswer(slot, answer.Report)
 		if g.NeedsReports() {
 			g.reports.addReport(slot, askedAt, answer.Report)
 		}
@@ -169,6 +175,7 @@ func (g *Gates) NoteAnswer(from chain.ValidatorID, askedAt time.Duration, answer
 func (g *Gates) Update() (hasNewReports bool) {
 	g.expireEpochClaims()
 	g.settleDispute()
+	g.dismissStalledDispute()
 	if g.phase == CheckingDisk {
 		g.updateDiskGate()
 	}
@@ -177,6 +184,9 @@ func (g *Gates) Update() (hasNewReports bool) {
 		return false
 	}
 	if g.phase == FetchingChain && g.holdsWitnessedChain() {
+		if g.isDiskUnverified {
+			g.disk.retakenHeight = min(g.disk.greatestHeight, g.chain.GetHorizon())
+		}
 		g.phase, g.reports.hasChanged, g.isDiskUnverified = ConfirmingHeight, true, false
 		g.chain.MarkDirty()
 		g.step.WakeAt(g.step.Now)
