@@ -172,7 +172,6 @@ func (f *nodeFlags) buildConfig(flags *pflag.FlagSet) (config nodeconfig.Config,
 			target.FieldByIndex(field.Index).Set(value)
 		}
 	}
-	config.IsAutomaticStart = os.Getenv(nodeconfig.AutomaticStartVariable) != ""
 	return config, config.Validate()
 }
 

@@ -123,7 +123,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 	}
 	rosterChecker := &rosterChecker{
 		network: s.network, client: s.syncClient, storage: n.storage, runner: runner, published: published,
-		parameters: parameters, isAutomaticStart: n.config.IsAutomaticStart,
+		parameters: parameters, isAutomaticStart: n.isAutomaticStart,
 	}
 	return []func(context.Context) error{
 		rosterChecker.run, logWriter.storeUnverifiedFlag,

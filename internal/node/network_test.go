@@ -57,6 +57,7 @@ type testNode struct {
 	exited chan error
 	// defaultBootstrapAddresses apply if no other testNode runs.
 	defaultBootstrapAddresses []string
+	isAutomaticStart          bool
 }
 
 // newTestNetwork creates a genesis with a snapshot every 12 blocks, and starts no node.
@@ -153,6 +154,7 @@ func (n *testNode) launch() {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	node.files, n.node, n.cancel, n.exited = n.files, node, cancel, make(chan error, 1)
+	node.isAutomaticStart = n.isAutomaticStart
 	node.logSegmentBytes, node.config.RetentionBytes = n.logSegmentBytes, cmp.Or(n.retentionBytes, n.config.RetentionBytes)
 	go func() { n.exited <- node.Run(ctx) }()
 }

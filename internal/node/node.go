@@ -22,6 +22,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"reflect"
 	"runtime"
@@ -64,7 +65,9 @@ type Node struct {
 	metrics    *metricSet
 	startedAt  time.Time
 	credential *p2p.Credential
-	control    atomic.Pointer[nodeconfig.Control]
+	// isAutomaticStart says that config.BootstrapAddresses may be as old as the disk.
+	isAutomaticStart bool
+	control          atomic.Pointer[nodeconfig.Control]
 	// Tests set files and logSegmentBytes, which replace the store's defaults.
 	files           vfs.FileSystem
 	logSegmentBytes int64
@@ -105,6 +108,7 @@ func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential, lookupBudget: api.NewLookupBudget(runtime.GOMAXPROCS(0))}
+	n.isAutomaticStart = os.Getenv(nodeconfig.AutomaticStartVariable) != ""
 	n.archives, err = statesync.OpenArchiveRegistry(filepath.Join(config.DataDirectory, archiveFileName))
 	if errors.Is(err, statesync.ErrArchiveFileVersion) {
 		return nil, err

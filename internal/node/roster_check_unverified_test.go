@@ -51,11 +51,11 @@ func TestCopyOfTheOnlyValidatorWaitsForAnOperatorsStart(t *testing.T) {
 	network := startTestNetwork(t, 1)
 	node := network.nodes[0]
 	network.stopNodes(node)
-	node.config.IsAutomaticStart = true
+	node.isAutomaticStart = true
 	node.startUnverified(t, "started automatically")
 
 	network.stopNodes(node)
-	node.config.IsAutomaticStart = false
+	node.isAutomaticStart = false
 	node.start()
 	node.expectResult(firstPayment, client.StatusAccepted, 0)
 }

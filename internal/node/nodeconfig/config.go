@@ -24,7 +24,7 @@ const DefaultReceiveIntervalMs = 5
 // PeerFileName is the cache of the address book, in the data directory.
 const PeerFileName = "peers"
 
-// AutomaticStartVariable names the environment variable that sets Config.IsAutomaticStart if it is not empty.
+// AutomaticStartVariable names the environment variable that is not empty if no operator started the node.
 // Unlike a flag or a field of the file, it is ignored by releases that do not know it.
 const AutomaticStartVariable = "SNOWNET_AUTOMATIC_START"
 
@@ -60,8 +60,6 @@ type Config struct {
 	AdvertiseHost string `json:"advertise_host,omitempty"`
 	// BootstrapAddresses are peer addresses of other nodes. One live address is enough.
 	BootstrapAddresses []string `json:"bootstrap_addresses,omitempty"`
-	// IsAutomaticStart says that no operator started the process, so BootstrapAddresses may be as old as the disk.
-	IsAutomaticStart bool `json:"-"`
 
 	// Archive keeps and backfills all history, instead of RetentionBytes of it.
 	Archive        bool  `json:"archive,omitempty"`
