@@ -123,14 +123,21 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 		record := inventory.HostRecord{ID: description.ID, Address: address, Site: description.Site, LoadOnly: description.LoadOnly}
 		for _, report := range reports[address] {
 			record.Site = cmp.Or(record.Site, report.Site)
+		}
+		current.Hosts = append(current.Hosts, record)
+	}
+	for _, record := range current.Hosts {
+		for _, report := range reports[record.Address] {
+			if current.isStoppedSupersededCopy(record.Address, report) {
+				continue
+			}
 			// A node that moved during creation also has a copy that never ran, and a replaced one a superseded copy.
 			if chosen := chosenReports[report.Name]; !chosen.WasStarted || report.PID != 0 && chosen.Reason == host.ReasonStoppedByOperator {
 				current.Nodes = slices.DeleteFunc(current.Nodes, func(entry nodeEntry) bool { return entry.Name == report.Name })
-				current.Nodes = append(current.Nodes, buildEntry(address, report))
+				current.Nodes = append(current.Nodes, buildEntry(record.Address, report))
 				chosenReports[report.Name] = report
 			}
 		}
-		current.Hosts = append(current.Hosts, record)
 	}
 	sortEntries(current.Nodes)
 	if slices.ContainsFunc(addresses, func(address string) bool {

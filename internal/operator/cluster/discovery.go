@@ -221,7 +221,7 @@ func (s *state) findUnlistedNodes(reports map[string][]host.NodeStatus, found []
 	}
 	for _, address := range slices.Sorted(maps.Keys(reports)) {
 		for _, report := range reports[address] {
-			if report.WasStarted {
+			if report.WasStarted && !s.isStoppedSupersededCopy(address, report) {
 				addNode(buildEntry(address, report).Node)
 			}
 		}

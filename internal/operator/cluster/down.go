@@ -67,6 +67,16 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	if err != nil {
 		return nil, err
 	}
+	// Only running nodes show which copy of a node is the current one.
+	moved, err := n.selectNodeCopies(ctx, observed)
+	if err != nil {
+		n.ReportProgress("record which copies of the nodes serve: %v", err)
+	}
+	if len(moved) > 0 {
+		if observed, err = n.queryNodes(ctx, nil, limits); err != nil {
+			return nil, err
+		}
+	}
 	statuses := observed.Nodes
 	running := inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.PID != 0 }))
 	if options.Delete {
@@ -75,7 +85,7 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	// Stopped nodes are included, so that no agent starts one that has crashed.
 	present := filterSlice(statuses, NodeStatus.IsPresent)
 	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(present)})
-	stopErr = errors.Join(stopErr, n.stopSupersededCopies(ctx, observed, func(NodeStatus) bool { return true }))
+	stopErr = errors.Join(stopErr, n.stopCopies(ctx, observed.unlistedCopies))
 	partitioned := filterSlice(present, NodeStatus.HasNetworkFault)
 	_, healErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Heal, Names: inventory.ListNames(partitioned)})
 	return running, cmp.Or(errors.Join(stopErr, healErr), n.checkNoNodeIsMissed(observed.Inventory))

@@ -47,8 +47,8 @@ type observation struct {
 	sequence uint64
 	// isMember holds the names in the roster. It is nil if no node listed them.
 	isMember map[string]bool
-	// supersededCopies is the result of findSupersededCopies.
-	supersededCopies map[string][]string
+	// unlistedCopies is the result of findUnlistedCopies.
+	unlistedCopies []nodeCopy
 	// hasMovedHosts means that a host has answered at the recorded address of another.
 	hasMovedHosts bool
 }
@@ -132,7 +132,7 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 	}
 	entries = sortEntries(slices.Concat(entries, unlisted))
 	observed.Nodes, observed.isMember = mergeHostReports(entries, reports, failures), isMember
-	observed.supersededCopies = current.findSupersededCopies(reports)
+	observed.unlistedCopies = findUnlistedCopies(entries, reports)
 	observed.ArchiveCount, observed.SilentHosts = current.Settings.ArchiveCount, map[string]string{}
 	for address, err := range failures {
 		observed.hasMovedHosts = observed.hasMovedHosts || errors.Is(err, agent.ErrOtherHost)

@@ -19,6 +19,9 @@ func (s *settings) mergeChanges(other settings) {
 	if other.RetentionSetAtUnixMs > s.RetentionSetAtUnixMs {
 		s.RetentionBytes, s.RetentionSetAtUnixMs = other.RetentionBytes, other.RetentionSetAtUnixMs
 	}
+	for name, value := range other.ServingCopies {
+		s.mergeServingCopy(name, value)
+	}
 }
 
 // setDefaultRetention sets the retention of the nodes that any directory adds from now on.

@@ -55,6 +55,8 @@ type settings struct {
 	NextNodeIndex     int       `json:"next_node_index"`
 	// RetentionSetAtUnixMs orders the changes of RetentionBytes, which any directory may make.
 	RetentionSetAtUnixMs int64 `json:"retention_set_at_unix_ms,omitempty"`
+	// ServingCopies has the name of each node that was created again or has several copies. It is replaced, never modified.
+	ServingCopies map[string]servingCopy `json:"serving_copies,omitempty"`
 
 	ClientAccounts accountset.Set `json:"client_accounts,omitempty"`
 }

@@ -10,40 +10,58 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// findSupersededCopies returns, for each host, its nodes that may run although the directory lists them on
-// another machine. A repaired machine has such copies of the nodes that were created again on its spare.
-func (s *state) findSupersededCopies(reports map[string][]host.NodeStatus) map[string][]string {
-	idsByAddress, hostIDsByNode, copies := map[string]string{}, map[string]string{}, map[string][]string{}
-	for _, record := range s.Hosts {
-		idsByAddress[record.Address] = record.ID
+// resolveNodeCopies runs selectNodeCopies, stops each copy that the listed one is known to supersede, and returns
+// a new observation. A repaired machine has such copies of the nodes that were created again on its spare.
+func (n *Network) resolveNodeCopies(ctx context.Context) (observation, error) {
+	observed, err := n.observeNodes(ctx, nil, processLimits)
+	if err != nil {
+		return observed, err
 	}
-	for _, entry := range s.Nodes {
-		hostIDsByNode[entry.Name] = idsByAddress[entry.Host]
+	moved, err := n.selectNodeCopies(ctx, observed)
+	if err != nil {
+		return observed, err
 	}
-	for address, hostReports := range reports {
-		for _, report := range hostReports {
-			hostID, listedID := idsByAddress[address], hostIDsByNode[report.Name]
-			mayRun := report.WasStarted && !report.Drained && report.Reason != host.ReasonStoppedByOperator
-			if mayRun && hostID != "" && listedID != "" && hostID != listedID {
-				copies[address] = append(copies[address], report.Name)
-			}
+	if len(moved) > 0 {
+		if _, err := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Readdress, Names: moved}); err != nil {
+			return observed, err
+		}
+		if observed, err = n.observeNodes(ctx, nil, processLimits); err != nil {
+			return observed, err
 		}
 	}
-	return copies
+	current, err := n.readState()
+	if err != nil {
+		return observed, err
+	}
+	hasServedLast := buildSet(inventory.ListNames(observed.Filter(func(status NodeStatus) bool {
+		servingID := current.Settings.ServingCopies[status.Name].HostID
+		return !isUncontrolled(status) && servingID != "" && servingID == current.getHostID(status.Host)
+	})))
+	superseded := filterSlice(observed.unlistedCopies, func(found nodeCopy) bool {
+		// A host with the same ID may be another address of the listed one.
+		hostID := current.getHostID(found.address)
+		return hasServedLast[found.Name] && hostID != "" && hostID != current.Settings.ServingCopies[found.Name].HostID
+	})
+	if err := n.stopCopies(ctx, superseded); err != nil {
+		n.ReportProgress("%v", err)
+	}
+	return observed, nil
 }
 
-// stopSupersededCopies stops the superseded copies of the nodes for which isMatch holds. Their data stays.
-func (n *Network) stopSupersededCopies(ctx context.Context, observed observation, isMatch func(NodeStatus) bool) error {
+// stopCopies stops those of copies that may run. Their data stays.
+func (n *Network) stopCopies(ctx context.Context, copies []nodeCopy) error {
 	current, err := n.readState()
 	if err != nil {
 		return err
 	}
-	isMatched, namesByHost := buildSet(inventory.ListNames(observed.Filter(isMatch))), map[string][]string{}
-	for address, copies := range observed.supersededCopies {
-		if names := filterSlice(copies, func(name string) bool { return isMatched[name] }); len(names) > 0 {
-			n.ReportProgress("stopping the superseded copies of %s on host %s", inventory.FormatNames(names), address)
-			namesByHost[address] = names
+	namesByHost := map[string][]string{}
+	for _, found := range copies {
+		if !found.Drained && found.Reason != host.ReasonStoppedByOperator {
+			namesByHost[found.address] = append(namesByHost[found.address], found.Name)
 		}
+	}
+	for address, names := range namesByHost {
+		n.ReportProgress("stopping the superseded copies of %s on host %s", inventory.FormatNames(names), address)
 	}
 	group := n.newHostGroup(current, slices.Collect(maps.Keys(namesByHost)))
 	_, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {

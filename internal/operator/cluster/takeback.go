@@ -65,6 +65,7 @@ func (n *Network) moveHosts(ctx context.Context, addresses []string) error {
 		for index, record := range latest.Hosts {
 			if record.ID != "" && hasNewID(record) {
 				latest.ReplacedHostIDs = appendUnique(slices.Clip(latest.ReplacedHostIDs), record.ID)
+				latest.recordReplacedCopies(record, answers[record.Address])
 			}
 			latest.Hosts[index].ID = cmp.Or(answers[record.Address].ID, record.ID)
 		}
@@ -89,6 +90,16 @@ func (n *Network) moveHosts(ctx context.Context, addresses []string) error {
 	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: unconnected})
 	_, err = n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Readdress, Names: moved})
 	return errors.Join(stopErr, err)
+}
+
+// recordReplacedCopies records that the replaced machine holds the nodes that its successor lacks. Its
+// copies stay the current ones until the new ones serve, because the quorum may need their keys.
+func (s *state) recordReplacedCopies(replaced inventory.HostRecord, successor hostAnswer) {
+	for _, entry := range s.Nodes {
+		if entry.Host == replaced.Address && entry.IsPresent() && !slices.ContainsFunc(successor.nodes, func(node host.NodeStatus) bool { return node.Name == entry.Name }) {
+			s.Settings.mergeServingCopy(entry.Name, servingCopy{HostID: replaced.ID})
+		}
+	}
 }
 
 // recordAddresses stores the addresses that the hosts report, where they differ from those of entries.
@@ -142,13 +153,9 @@ func checkHostIDsDiffer(records []inventory.HostRecord) error {
 
 // findMoves maps the recorded address of each host that answers at another one to that address. If two
 // machines match one host, as a spare and the machine that it replaced do, the one at the recorded
-// address is that host, or else the one with the recorded ID.
+// address is that host, or else the one with the recorded ID. selectNodeCopies then decides for each node.
 func (s *state) findMoves(answers map[string]hostAnswer) (map[string]string, error) {
-	hostsByNode := map[string]string{}
-	for _, entry := range s.Nodes {
-		hostsByNode[entry.Name] = entry.Host
-	}
-	moves := map[string]string{}
+	hostsByNode, moves := buildHostsByNode(s.Nodes), map[string]string{}
 	var answered []inventory.HostRecord
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
 		answer := answers[address]
@@ -186,10 +193,11 @@ func (s *state) applyMoves(moves map[string]string) {
 // replaceMissingNodes creates the nodes again whose files are gone from a host that answers, as if they
 // had been wiped. release may be empty. It returns the error of each host that failed.
 func (n *Network) replaceMissingNodes(ctx context.Context, release string) (map[string]error, error) {
-	statuses, err := n.collectStatuses(ctx, nil, processLimits)
+	observed, err := n.resolveNodeCopies(ctx)
 	if err != nil {
 		return nil, err
 	}
+	statuses := observed.Nodes
 	missing := filterSlice(statuses, hasLostFiles)
 	if len(missing) == 0 {
 		return nil, nil
@@ -219,6 +227,15 @@ func (n *Network) replaceMissingNodes(ctx context.Context, release string) (map[
 		entry.FirstRelease = release
 		return *entry
 	})
+	err = n.updateState(ctx, func(latest *state) error {
+		for _, name := range names {
+			latest.Settings.mergeServingCopy(name, current.Settings.ServingCopies[name])
+		}
+		return nil
+	})
+	if err != nil {
+		return failures, err
+	}
 	// The entries stay active throughout, so that an interrupted call is repeated by the next one.
 	created, creationFailures, err := n.createOnHosts(ctx, current, entries, provisioning{})
 	maps.Copy(failures, creationFailures)

@@ -53,12 +53,9 @@ func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
 
 // startNetwork is the part of Up that follows ensureNetwork.
 func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationFailures map[string]error) (*Report, error) {
-	observed, err := n.observeNodes(ctx, nil, processLimits)
+	observed, err := n.resolveNodeCopies(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if err := n.stopSupersededCopies(ctx, observed, func(status NodeStatus) bool { return !isUncontrolled(status) }); err != nil {
-		n.ReportProgress("%v", err)
 	}
 	statuses := observed.Nodes
 	n.refreshArchiveNames(ctx, statuses)
@@ -74,6 +71,12 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	starter.startNodes(ctx, statuses)
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
 		return nil, err
+	}
+	// The nodes that serve now are the evidence against their other copies.
+	if current, err := n.readState(); err == nil && current.needsCopySelection(statuses, observed.unlistedCopies) {
+		if _, err := n.resolveNodeCopies(ctx); err != nil {
+			return nil, err
+		}
 	}
 	err = n.RecordEvent(events.Event{Action: events.Ready, Nodes: inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.IsServing() && status.Reserved == "" }))})
 	failed := filterSlice(statuses, func(status NodeStatus) bool {

@@ -286,7 +286,7 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 	return err
 }
 
-// surveyNodes reads the disks of the present and the drained nodes, and fills report.Unreadable.
+// surveyNodes reads the disks of the present nodes, the drained ones and the unlisted copies, and fills report.Unreadable.
 func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 	r.members, r.nodes, r.drained, r.report.Unreadable = nil, nil, nil, map[string]string{}
 	if err := r.updateGuard(ctx); err != nil {
@@ -296,6 +296,15 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 	listed := r.guard.Filter(func(node inventory.NodeStatus) bool {
 		return !node.Unmanaged && (node.IsPresent() || node.State == inventory.Drained && hasFiles(node))
 	})
+	// An unlisted copy of a node may hold the only copy of a block. Like a drained node, it gets no vote.
+	copies, err := r.network.ListUnlistedCopies(ctx)
+	if err != nil {
+		return err
+	}
+	for _, node := range copies {
+		node.Name, node.State = node.Name+copyHostSeparator+node.Host, inventory.Drained
+		listed = append(listed, inventory.NodeStatus{Node: node})
+	}
 	for _, node := range listed {
 		if r.disks.hosts[node.Name], err = r.network.ConnectHost(node.Host); err != nil {
 			return err

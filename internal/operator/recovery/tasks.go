@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
@@ -153,9 +154,18 @@ func useStore(dataDirectory string, options store.Options, use func(*store.Store
 	return store.Use(dataDirectory, options, use)
 }
 
+// copyHostSeparator joins a node's name and a host's address into the disk name of an unlisted copy. No node's name contains it.
+const copyHostSeparator = "@"
+
+// parseNodeName returns the name under which its host knows the disk.
+func parseNodeName(diskName string) string {
+	name, _, _ := strings.Cut(diskName, copyHostSeparator)
+	return name
+}
+
 // hostDisks implements Disks.
 type hostDisks struct {
-	// hosts is indexed by a node's name.
+	// hosts is indexed by a node's name, or by the disk name of an unlisted copy.
 	hosts map[string]host.Host
 	// release runs ComputeTip.
 	release string
@@ -164,28 +174,28 @@ type hostDisks struct {
 }
 
 func (h hostDisks) TakeSurvey(ctx context.Context, name string) (Survey, error) {
-	return surveyTask.Call(ctx, h.hosts[name], diskRequest{Name: name})
+	return surveyTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name)})
 }
 
 func (h hostDisks) ListBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error) {
-	return blocksTask.Call(ctx, h.hosts[name], diskRequest{Name: name, RecentHeight: fromHeight})
+	return blocksTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), RecentHeight: fromHeight})
 }
 
 func (h hostDisks) ExportPart(ctx context.Context, name string, fromHeight uint64) (Export, error) {
-	return exportTask.Call(ctx, h.hosts[name], diskRequest{Name: name, RecentHeight: fromHeight})
+	return exportTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), RecentHeight: fromHeight})
 }
 
 func (h hostDisks) ImportPart(ctx context.Context, name string, part Export) error {
-	_, err := importTask.Call(ctx, h.hosts[name], diskRequest{Name: name, Part: part})
+	_, err := importTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), Part: part})
 	return err
 }
 
 func (h hostDisks) GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error) {
-	return lockedBlockTask.Call(ctx, h.hosts[name], diskRequest{Name: name, BlockID: id})
+	return lockedBlockTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), BlockID: id})
 }
 
 func (h hostDisks) ListRecentBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error) {
-	return recentBlocksTask.Call(ctx, h.hosts[name], diskRequest{Name: name, RecentHeight: fromHeight})
+	return recentBlocksTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), RecentHeight: fromHeight})
 }
 
 func (h hostDisks) ComputeTip(ctx context.Context, name string, request TipRequest) (Tip, error) {
@@ -193,6 +203,6 @@ func (h hostDisks) ComputeTip(ctx context.Context, name string, request TipReque
 }
 
 func (h hostDisks) AcceptBlocks(ctx context.Context, name string, blocks []*chain.Block) error {
-	_, err := acceptTask.Call(ctx, h.hosts[name], diskRequest{Name: name, Blocks: encodeBlocks(blocks), PlanEpoch: h.planEpoch})
+	_, err := acceptTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), Blocks: encodeBlocks(blocks), PlanEpoch: h.planEpoch})
 	return err
 }
