@@ -13,4 +13,6 @@ stop the superseded copies, `attach` lists each name once, and `host remove` del
 **Cost.** None. If the spare is silent when the repaired machine is added, the repaired one at first still took the nodes back.
 `network.json` now keeps the IDs of replaced machines (`TestRepairedMachineLeavesItsNodesToASilentSpare`).
 
+The tie rule caused two more bugs: [bug-spare-displaced.md](bug-spare-displaced.md) and [bug-attach-superseded-copies.md](bug-attach-superseded-copies.md).
+
 **Tests.** `TestRepairedMachineLeavesItsNodesToTheSpare` in `internal/operator/cluster`.

@@ -15,7 +15,7 @@ import (
 // servingCopy identifies the copy of a node that served last. The zero value means that it is unknown.
 type servingCopy struct {
 	HostID string `json:"host_id,omitempty"`
-	// SeenAtUnixMs orders the values of one node. It is 0 if only network.json listed the node on HostID.
+	// SeenAtUnixMs orders the values of one node. It is 0 if HostID was inferred from network.json or from the heights on disk.
 	SeenAtUnixMs int64 `json:"seen_at_unix_ms,omitempty"`
 }
 
@@ -99,9 +99,10 @@ func (n *Network) selectNodeCopies(ctx context.Context, observed observation) (m
 	}
 	addresses := filterSlice(n.groupAllHosts(current).addresses, func(address string) bool { return observed.SilentHosts[address] == "" })
 	answers := collectHostAnswers(ctx, n.newHostGroup(current, addresses))
+	highestHosts := n.findHighestCopies(ctx, current, observed.unlistedCopies, answers)
 	var outdated []string
 	err = n.updateState(ctx, func(latest *state) error {
-		moved = latest.applyCopyEvidence(answers, time.Now())
+		moved = latest.applyCopyEvidence(answers, highestHosts, time.Now())
 		outdated = filterSlice(slices.Collect(maps.Keys(answers)), func(address string) bool {
 			return !maps.Equal(decodeSettings(answers[address].Description).ServingCopies, latest.Settings.ServingCopies)
 		})
@@ -116,8 +117,40 @@ func (n *Network) selectNodeCopies(ctx context.Context, observed observation) (m
 	return moved, n.publishSettings(ctx, outdated)
 }
 
-// applyCopyEvidence is the change that selectNodeCopies makes to s.
-func (s *state) applyCopyEvidence(answers map[string]hostAnswer, now time.Time) (moved []string) {
+// findHighestCopies maps each name in copies that lacks a servingCopy to the host whose disk has the highest
+// accepted block of that node. It leaves a name out after a tie, or if the disk of one copy cannot be read.
+func (n *Network) findHighestCopies(ctx context.Context, current *state, copies []nodeCopy, answers map[string]hostAnswer) map[string]string {
+	copies = filterSlice(copies, func(found nodeCopy) bool { return current.Settings.ServingCopies[found.Name].HostID == "" })
+	isCompared := buildSet(mapSlice(copies, func(found nodeCopy) string { return found.Name }))
+	group := n.newHostGroup(current, slices.Collect(maps.Keys(answers)))
+	heightsByHost, _ := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (map[string]uint64, error) {
+		heights := map[string]uint64{}
+		for _, report := range filterSlice(answers[address].nodes, func(report host.NodeStatus) bool {
+			return isCompared[report.Name] && report.WasStarted && !report.DataLost
+		}) {
+			head, err := ReadHeadTask.Call(ctx, target, report.Name)
+			if err != nil {
+				return nil, err
+			}
+			heights[report.Name] = head.Height
+		}
+		return heights, nil
+	})
+	highestHosts := map[string]string{}
+	for _, entry := range current.findEntries(slices.Collect(maps.Keys(isCompared))) {
+		others := filterSlice(copies, func(found nodeCopy) bool { return found.Name == entry.Name })
+		addresses := append(mapSlice(others, func(found nodeCopy) string { return found.address }), entry.Host)
+		getHeight := func(address string) uint64 { return heightsByHost[address][entry.Name] }
+		slices.SortFunc(addresses, func(a, b string) int { return cmp.Compare(getHeight(b), getHeight(a)) })
+		if getHeight(addresses[0]) > getHeight(addresses[1]) && !slices.ContainsFunc(addresses, func(address string) bool { return heightsByHost[address] == nil }) {
+			highestHosts[entry.Name] = addresses[0]
+		}
+	}
+	return highestHosts
+}
+
+// applyCopyEvidence is the change that selectNodeCopies makes to s. highestHosts is the result of findHighestCopies.
+func (s *state) applyCopyEvidence(answers map[string]hostAnswer, highestHosts map[string]string, now time.Time) (moved []string) {
 	copiesByName := map[string][]nodeCopy{}
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
 		if answer := answers[address]; answer.GenesisHash == s.GenesisHash {
@@ -126,6 +159,9 @@ func (s *state) applyCopyEvidence(answers map[string]hostAnswer, now time.Time) 
 				copiesByName[report.Name] = append(copiesByName[report.Name], nodeCopy{report, address})
 			}
 		}
+	}
+	for name, address := range highestHosts {
+		s.Settings.mergeServingCopy(name, servingCopy{HostID: answers[address].ID})
 	}
 	for index := range s.Nodes {
 		entry := &s.Nodes[index]
@@ -139,14 +175,10 @@ func (s *state) applyCopyEvidence(answers map[string]hostAnswer, now time.Time) 
 		hasServedLast := func(candidate nodeCopy) bool {
 			return stored.HostID != "" && answers[candidate.address].ID == stored.HostID
 		}
-		_, hasHostAnswered := answers[entry.Host]
-		isOnlyCopy := func(nodeCopy) bool {
-			return hasHostAnswered && stored.HostID == "" && len(copiesByName[entry.Name]) == 1
-		}
 		// An old copy that its agent has restarted also serves, so an unlisted one must vote.
 		isListedAndServing := func(candidate nodeCopy) bool { return isListed(candidate) && candidate.isServing() }
 		// The strongest evidence comes first.
-		for _, isCurrent := range []func(nodeCopy) bool{isVoting, isListedAndServing, hasServedLast, isOnlyCopy} {
+		for _, isCurrent := range []func(nodeCopy) bool{isVoting, hasServedLast, isListedAndServing} {
 			candidates := filterSlice(copies, isCurrent)
 			if len(candidates) == 0 {
 				continue

@@ -8,19 +8,50 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRecoverKeepsTheBlocksOfAnUnlistedCopy(t *testing.T) {
+// startNetworkOnThreeAgents runs n0 on the first agent, n1 on the second, and no node on the third.
+func startNetworkOnThreeAgents(t *testing.T) (n *testNetwork, first, second, third *testAgent) {
 	t.Parallel()
-	n := newNetwork(t)
-	hostsPath, agents := n.startAgents("east", "west")
+	n = newNetwork(t)
+	hostsPath, agents := n.startAgents("east", "east", "east")
 	n.runCommand("up --hosts %s --nodes 2 --accounts %d %s", hostsPath, accountCount, shortSchedule)
+	return n, agents[0], agents[1], agents[2]
+}
+
+func copyNodeFiles(t *testing.T, name string, source, target *testAgent) {
+	for _, path := range []string{"genesis", filepath.Join("nodes", name)} {
+		require.NoError(t, os.RemoveAll(filepath.Join(target.directory, path)))
+		require.NoError(t, os.CopyFS(filepath.Join(target.directory, path), os.DirFS(filepath.Join(source.directory, path))))
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(target.directory, "settings.json"), []byte("{}"), 0o600))
+}
+
+func clearDataDirectory(t *testing.T, name string, hosting *testAgent) {
+	dataDirectory := filepath.Join(hosting.directory, "nodes", name, "data")
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+}
+
+func TestRecoverKeepsTheBlocksOfAnUnlistedCopy(t *testing.T) {
+	n, first, second, third := startNetworkOnThreeAgents(t)
 	accepted := n.submitUntilFinal("n1", n.openWallet().signTransfer(1, 2, 10, 0))[0]
 	n.runCommand("down")
-	require.NoError(t, os.CopyFS(filepath.Join(agents[0].directory, "nodes", "n1"), os.DirFS(filepath.Join(agents[1].directory, "nodes", "n1"))))
-	for index, name := range []string{"n0", "n1"} {
-		dataDirectory := filepath.Join(agents[index].directory, "nodes", name, "data")
-		require.NoError(t, os.RemoveAll(dataDirectory))
-		require.NoError(t, os.Mkdir(dataDirectory, 0o700))
-	}
+	copyNodeFiles(t, "n1", second, third)
+	// The copy is superseded once n1 has served again on second.
+	n.runCommand("up")
+	n.runCommand("down")
+	clearDataDirectory(t, "n0", first)
+	clearDataDirectory(t, "n1", second)
 	n.runCommand("recover --yes")
+	require.Contains(t, n.findNode("n1").DataDirectory, second.directory)
 	require.Equal(t, accepted.Height, n.waitForResult("n0", accepted.ID).Height)
+}
+
+func TestCopyWithTheHighestBlockIsListedIfNoneIsKnownToHaveServed(t *testing.T) {
+	n, _, second, third := startNetworkOnThreeAgents(t)
+	n.waitForBlocks("n1", 1)
+	n.runCommand("down")
+	copyNodeFiles(t, "n1", second, third)
+	clearDataDirectory(t, "n1", second)
+	n.runCommand("up")
+	require.Contains(t, n.findNode("n1").DataDirectory, third.directory)
 }
