@@ -20,7 +20,7 @@ const (
 	archiveFileVersion = 1
 	// archiveRenewal is the greatest age of archiveFile.SeenAt in a running node's file.
 	archiveRenewal = time.Hour
-	// maxRetiredArchives bounds the records of former archive nodes. Refresh drops the oldest.
+	// maxRetiredArchives bounds the records of former archive nodes. Refresh drops the oldest, except those of knownNames.
 	maxRetiredArchives = 128
 )
 
@@ -50,6 +50,8 @@ type ArchiveRegistry struct {
 	evictions EvictionLog
 	// isArchive is this node's own role.
 	isArchive bool
+	// knownNames are the operator's. Each keeps its record, without which the next ApplyOperatorNames would register it again.
+	knownNames []string
 	// retirements holds the names that the operator has given up, and whether each is still to be retired.
 	retirements map[string]bool
 	// isDirty says that the file differs from records or isArchive.
@@ -175,7 +177,7 @@ func (r *ArchiveRegistry) ApplyOperatorNames(knownNames, retiredNames []string) 
 		isPending, isListed := r.retirements[name]
 		retirements[name] = isPending || !isListed
 	}
-	r.retirements = retirements
+	r.knownNames, r.retirements = knownNames, retirements
 	r.applyRetirements()
 }
 
@@ -216,7 +218,11 @@ func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time
 	r.applyRetirements()
 	r.applyRole(self.Validator, self.Archive)
 	names := r.listNames(false)
-	limitRecords(r.records, len(names)+maxRetiredArchives)
+	shared := r.copySharedRecords(len(names))
+	maps.DeleteFunc(r.records, func(name string, _ ArchiveRecord) bool {
+		_, isShared := shared[name]
+		return !isShared && !slices.Contains(r.knownNames, name)
+	})
 	limitRecords(r.evictions.Records, maxEvictionRecords)
 	if !r.isDirty && (len(names) == 0 || now.Sub(r.writtenAt).Abs() <= archiveRenewal) {
 		r.mutex.Unlock()
@@ -236,8 +242,19 @@ func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time
 	return err
 }
 
+// copySharedRecords returns the records that peers keep too: the registeredCount that are not retired, and the
+// latest maxRetiredArchives others. The caller holds the mutex.
+func (r *ArchiveRegistry) copySharedRecords(registeredCount int) map[string]ArchiveRecord {
+	records := maps.Clone(r.records)
+	limitRecords(records, registeredCount+maxRetiredArchives)
+	return records
+}
+
 // limitRecords deletes all but maxCount of records: the retired ones first, and the oldest first.
 func limitRecords(records map[string]ArchiveRecord, maxCount int) {
+	if len(records) <= maxCount {
+		return
+	}
 	names := slices.SortedStableFunc(slices.Values(slices.Sorted(maps.Keys(records))), func(a, b string) int { return comparePositions(records[a], records[b]) })
 	for _, isRetired := range []bool{true, false} {
 		for _, name := range names {
@@ -283,5 +300,6 @@ func (r *ArchiveRegistry) ListNames() []string {
 func (r *ArchiveRegistry) NewCoverage(name string) Coverage {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return Coverage{Name: name, Archives: r.listNames(false), ArchiveRecords: maps.Clone(r.records), Evictions: r.evictions.clone()}
+	names := r.listNames(false)
+	return Coverage{Name: name, Archives: names, ArchiveRecords: r.copySharedRecords(len(names)), Evictions: r.evictions.clone()}
 }

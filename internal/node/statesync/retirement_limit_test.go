@@ -1,0 +1,55 @@
+package statesync
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+const firstDrainedArchive = "archive0"
+
+// exceedRetirementLimit lets p execute the drain of firstDrainedArchive, and then over maxRetiredArchives others.
+func (p *testPeer) exceedRetirementLimit() {
+	for index := range uint64(maxRetiredArchives + 10) {
+		archive := chain.Validator{ID: chain.ValidatorID(1000 + index), Name: fmt.Sprint("archive", index)}
+		p.archives.mergeCoverage(Coverage{Archives: []string{archive.Name}})
+		p.applyBlock(20+index, chain.RosterChange{Kind: chain.Leave, Validator: archive})
+	}
+	require.NoError(p.network.t, p.archives.Refresh(p.Peer, nil, time.Now()))
+	require.Empty(p.network.t, p.archives.ListNames())
+}
+
+func TestRetirementIsKeptWhileTheControlFileNamesTheArchive(t *testing.T) {
+	node, knownNames := newTestNetwork(t).addPeer(newTestChain(19, 0), 15, 19), []string{firstDrainedArchive}
+	node.archives.ApplyOperatorNames(knownNames, nil)
+	node.exceedRetirementLimit()
+	reopened, err := OpenArchiveRegistry(node.archives.path)
+	require.NoError(t, err)
+
+	for _, registry := range []*ArchiveRegistry{node.archives, reopened} {
+		registry.ApplyOperatorNames(knownNames, nil)
+		require.Empty(t, registry.ListNames())
+		require.Len(t, registry.records, maxRetiredArchives+len(knownNames))
+		require.Len(t, registry.NewCoverage(node.Name).ArchiveRecords, maxRetiredArchives)
+	}
+}
+
+func TestNodeThatMissedEveryRetirementRegistersNoDrainedArchive(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	witness, outdated := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19)
+	witness.exceedRetirementLimit()
+	outdated.archives.ApplyOperatorNames([]string{firstDrainedArchive}, nil)
+	_, err := witness.client.takeSurvey(t.Context(), []chain.ValidatorID{outdated.ID})
+	require.NoError(t, err)
+
+	var violation error
+	if names := witness.archives.ListNames(); len(names) > 0 {
+		violation = fmt.Errorf("the registered archive nodes are %v, expected none", names)
+	}
+	knownissue.ExpectFailure(t, "expired-archive-retirement", violation)
+}
