@@ -56,21 +56,26 @@ func isVoter(node *events.NodeState, side string) bool {
 // quorum. proposedUnixMs, unless 0, is the time of a block that was accepted by endUnixMs.
 //
 // Evictions are no events, so a member counts as evicted after the eviction timeout. An earlier
-// eviction shows in a block that is proposed and accepted while the events imply no quorum.
+// eviction shows in a block that is proposed and accepted while the events imply no quorum. If they
+// still imply none, it also shows in the roster that a serving quorum reports.
 func (e *Explainer) measureQuorumLoss(beginUnixMs, proposedUnixMs, endUnixMs int64) (lossMs int64) {
 	parameters := e.ledger.Genesis.Parameters
 	absentMs, evicted := map[string]int64{}, map[string]bool{}
 	// lastLossMs is the part of lossMs since the last quorum, which ended at lossBeginUnixMs.
 	var lastLossMs, lossBeginUnixMs int64
-	isChanging := false
+	// refutedMs is the part of lastLossMs in which the voters were a quorum of the present roster.
+	var refutedMs int64
+	current := inventory.Inventory{Nodes: e.nodes, Theta: parameters.Theta}
+	_, currentRosterSize := current.GetHead()
+	isChanging, hasLaterEvent := false, false
 	e.timeline.ScanPhases(events.LongestFaults, func(phase events.Phase) {
 		if phase.BeginUnixMs > endUnixMs {
-			isChanging = isChanging || phase.Cause.BeginUnixMs <= endUnixMs
+			isChanging, hasLaterEvent = isChanging || phase.Cause.BeginUnixMs <= endUnixMs, true
 			return
 		}
 		phaseEndUnixMs := min(phase.EndUnixMs, endUnixMs)
 		side, voterCount, rosterSize := findLargestSide(phase.Nodes, evicted)
-		hasQuorum := rosterSize == 0 || inventory.Inventory{Theta: parameters.Theta}.IsQuorum(voterCount, rosterSize)
+		hasQuorum := rosterSize == 0 || current.IsQuorum(voterCount, rosterSize)
 		for name, node := range phase.Nodes {
 			if isVoter(node, side) {
 				absentMs[name], evicted[name] = 0, false
@@ -80,7 +85,7 @@ func (e *Explainer) measureQuorumLoss(beginUnixMs, proposedUnixMs, endUnixMs int
 			}
 		}
 		if hasQuorum {
-			lastLossMs, lossBeginUnixMs = 0, 0
+			lastLossMs, lossBeginUnixMs, refutedMs = 0, 0, 0
 			return
 		}
 		if clear(absentMs); lossBeginUnixMs == 0 {
@@ -88,9 +93,14 @@ func (e *Explainer) measureQuorumLoss(beginUnixMs, proposedUnixMs, endUnixMs int
 		}
 		overlapMs := max(0, phaseEndUnixMs-max(phase.BeginUnixMs, beginUnixMs))
 		lossMs, lastLossMs = lossMs+overlapMs, lastLossMs+overlapMs
+		if current.IsQuorum(voterCount, currentRosterSize) {
+			refutedMs += overlapMs
+		}
 	})
 	if proposedUnixMs > lossBeginUnixMs && !isChanging {
 		return lossMs - lastLossMs
+	} else if !hasLaterEvent && current.HasServingQuorum() {
+		return lossMs - refutedMs
 	}
 	return lossMs
 }
