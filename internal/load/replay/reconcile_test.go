@@ -31,33 +31,47 @@ func (n *fakeNetwork) reconcileResults(paths ...string) *reconcile.Report {
 	return report
 }
 
+// convertToRelease2 returns the path of a copy of a results file, without the columns that release 2 lacks.
+func (n *fakeNetwork) convertToRelease2(path string) string {
+	n.tb.Helper()
+	contents, err := os.ReadFile(path)
+	require.NoError(n.tb, err)
+	return writeTrace(n.tb, regexp.MustCompile(`(?m)(,[^,\n]*){3}$`).ReplaceAllString(string(contents), ""))
+}
+
+// interruptedTrace has two immediate rows, and a third after an hour.
+const interruptedTrace = "time_ms,from,to,amount\n0,0,1,5\n1,2,1,5\n3600000,0,1,5\n"
+
+// replayInterruptedTrace cancels the replay of interruptedTrace after two rows, and returns the path of the results file.
+func (n *fakeNetwork) replayInterruptedTrace() string {
+	n.tb.Helper()
+	ctx, cancel := context.WithCancel(n.tb.Context())
+	n.runUntilCleanup(func(context.Context) {
+		n.waitUntilUsed(2)
+		cancel()
+	})
+	return n.replayTrace(ctx, interruptedTrace, Options{})
+}
+
 // requireReconciled checks the files as they are, and then without the columns that release 2 lacks.
 func (n *fakeNetwork) requireReconciled(paths ...string) {
 	n.tb.Helper()
 	require.Regexp(n.tb, "^reconcile: 0 differences", n.reconcileResults(paths...).Format())
 	var oldPaths []string
 	for _, path := range paths {
-		contents, err := os.ReadFile(path)
-		require.NoError(n.tb, err)
-		oldPaths = append(oldPaths, writeTrace(n.tb, regexp.MustCompile(`(?m)(,[^,\n]*){3}$`).ReplaceAllString(string(contents), "")))
+		oldPaths = append(oldPaths, n.convertToRelease2(path))
 	}
 	require.Regexp(n.tb, "^reconcile: 0 differences", n.reconcileResults(oldPaths...).Format())
 }
 
 func TestReconcileNamesTheRowsThatAnInterruptionLeftOut(t *testing.T) {
 	t.Parallel()
-	const contents = "time_ms,from,to,amount\n0,0,1,5\n1,2,1,5\n3600000,0,1,5\n"
 	network := startFakeNetwork(t, 1, 4, 100)
-	ctx, cancel := context.WithCancel(t.Context())
-	network.runUntilCleanup(func(context.Context) {
-		network.waitUntilUsed(2)
-		cancel()
-	})
-	report := network.reconcileResults(network.replayTrace(ctx, contents, Options{}))
+	report := network.reconcileResults(network.replayInterruptedTrace())
 	require.Contains(t, report.Format(), "has only 2 of its trace's 3 rows")
 
-	network.requireReconciled(network.replayTrace(t.Context(), contents, Options{Duration: time.Second}))
-	_, rows := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, contents), Rate: 1000, DoubleSpend: 0.5})
+	network.requireReconciled(network.replayTrace(t.Context(), interruptedTrace, Options{Duration: time.Second}))
+	_, rows := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, interruptedTrace), Rate: 1000, DoubleSpend: 0.5})
 	require.Len(t, rows, int(rows[0].ScheduledRowCount))
 }
 

@@ -41,6 +41,7 @@ type fakeNode struct {
 	digestSuffix  string
 	historyFrom   uint64
 	balanceOffset uint64
+	disagreement  *client.Disagreement
 	// isDown closes every connection, hasNoDisk fails ReadStoredHead, and hasNoIndex answers 404 to look-ups.
 	isDown, hasNoDisk, hasNoIndex bool
 	readCount                     int
@@ -329,7 +330,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 			historyFrom, ranges = node.lostHeight+1, []client.HeightRange{{First: historyFrom, Last: node.lostHeight - 1}}
 		}
 		return []any{client.Status{
-			Archive: node.isArchive, HistoryRanges: ranges,
+			Archive: node.isArchive, HistoryRanges: ranges, Disagreement: node.disagreement,
 			Name: node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
 			AcceptedHeight: height, AcceptedBlockID: n.getHeadID(node), Digest: n.getHeadID(node) + node.digestSuffix,
 			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting,
