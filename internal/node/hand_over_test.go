@@ -10,6 +10,15 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 )
 
+// waitUntilPruned waits until the block at height has reached the history, and has been deleted from it.
+func (n *testNode) waitUntilPruned(height uint64) {
+	n.network.t.Helper()
+	history := n.node.storage.History
+	n.waitForStatus("it prunes", func(client.Status) bool {
+		return history.GetNewestRange().Last > height && !history.HoldsHeight(height)
+	})
+}
+
 func TestDrainingNodeHandsOverBlocksThatNoArchiveHas(t *testing.T) {
 	network := newTestNetwork(t, 4)
 	leaver, others := network.nodes[0], network.nodes[1:]
@@ -21,7 +30,7 @@ func TestDrainingNodeHandsOverBlocksThatNoArchiveHas(t *testing.T) {
 	stopLoad := others[0].startLoad()
 	holdsBlock := func(node *testNode) bool { return node.node.storage.History.HoldsHeight(accepted.Height) }
 	for _, node := range others {
-		node.waitForStatus("it prunes", func(client.Status) bool { return !holdsBlock(node) })
+		node.waitUntilPruned(accepted.Height)
 	}
 	names := nodeconfig.ArchiveNames{KnownArchives: []string{"stopped"}}
 	for _, node := range others {

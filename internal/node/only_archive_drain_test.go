@@ -22,7 +22,7 @@ func TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive(t *testing.T) {
 	accepted := archive.expectResult(firstPayment, client.StatusAccepted, 0)
 	stopLoad := others[0].startLoad()
 	for _, node := range others {
-		node.waitForStatus("it prunes", func(client.Status) bool { return !node.node.storage.History.HoldsHeight(accepted.Height) })
+		node.waitUntilPruned(accepted.Height)
 	}
 	stopLoad()
 	others[1].expectResult(firstPayment, client.StatusAccepted, accepted.Height) // That node now caches the outcome.
