@@ -6,7 +6,7 @@ Found by a model that tested the fixes of the operator's tools.
 
 **Cause.** The name stayed in every survivor's `retired_archives`, and each start applied that list at the present height.
 
-**Fix.** `recover` retires a name at the block where the chain continues (`lost_archives`), so a later registration wins however often that is applied. A removed host that is added again had the same defect: a record now drops a retired name that is known again, and `up` updates the running nodes.
+**Fix.** `recover` retires a name at the block where the chain continues (`lost_archives`), so a later registration wins however often that is applied. A removed host that is added again had the same defect: a record now drops a retired name that is known again, and `up` updates the running nodes. That half was [later replaced by a position too](bug-returned-archive-retired.md).
 
 **Rejected.** Only dropping known names. The destroyed node stays listed, so the recovery's own `up` would have undone the retirement.
 

@@ -191,6 +191,7 @@ type ArchiveNames struct {
 	KnownArchives []string `json:"known_archives,omitempty"`
 	// RetiredArchives will not return. The network keeps no blocks for them, and no longer waits for theirs.
 	// It may also name other nodes, which count as possible holders of blocks after their eviction.
+	// Each node applies a name once, at its own height, so the launcher writes LostArchives instead.
 	RetiredArchives []string `json:"retired_archives,omitempty"`
 	// LostArchives are retired only up to a position, so a node that takes such a name later counts again.
 	LostArchives map[string]ChainPosition `json:"lost_archives,omitempty"`

@@ -33,6 +33,8 @@ type ArchiveRecord struct {
 	Epoch     uint32 `json:"epoch,omitempty"`
 	Height    uint64 `json:"height,omitempty"`
 	IsRetired bool   `json:"is_retired,omitempty"`
+	// CoversNextEviction marks, in an EvictionLog, a node that the operator may have given up before its eviction.
+	CoversNextEviction bool `json:"covers_next_eviction,omitempty"`
 }
 
 func comparePositions(a, b ArchiveRecord) int {
@@ -54,7 +56,9 @@ type ArchiveRegistry struct {
 	knownNames []string
 	// retirements holds the names that the operator has given up, and whether each is still to be retired.
 	retirements map[string]bool
-	// isDirty says that the file differs from records or isArchive.
+	// lostAt holds the latest arguments of RetireAtPosition, for the names whose record arrives afterwards.
+	lostAt map[string]ArchiveRecord
+	// isDirty says that the file differs from records, evictions, retirements or isArchive.
 	isDirty   bool
 	writtenAt time.Time
 	members   *roster.Roster
@@ -69,12 +73,14 @@ type archiveFile struct {
 	Records   map[string]ArchiveRecord `json:"records,omitempty"`
 	IsArchive bool                     `json:"is_archive,omitempty"`
 	Evictions EvictionLog              `json:"evictions,omitzero"`
+	// Retirements keeps a restart from applying a retirement again, at a later position.
+	Retirements map[string]bool `json:"retirements,omitempty"`
 }
 
 // OpenArchiveRegistry reads the file at path. After any error but ErrArchiveFileVersion, the registry
 // is usable and empty.
 func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
-	registry := &ArchiveRegistry{path: path, records: map[string]ArchiveRecord{}, evictions: EvictionLog{Records: map[string]ArchiveRecord{}}}
+	registry := &ArchiveRegistry{path: path, lostAt: map[string]ArchiveRecord{}, records: map[string]ArchiveRecord{}, evictions: EvictionLog{Records: map[string]ArchiveRecord{}}}
 	// The other fields of another version may have other types.
 	if header, err := statefile.ReadJSON[struct{ Version *int }](path); err == nil && header.Version != nil && *header.Version != archiveFileVersion {
 		return nil, fmt.Errorf("%w: %s has version %d, expected %d; start the release that wrote it", ErrArchiveFileVersion, path, *header.Version, archiveFileVersion)
@@ -86,7 +92,7 @@ func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
 		return registry, err
 	}
 	registry.mergeCoverage(Coverage{Archives: slices.Collect(maps.Keys(stored.SeenAt)), ArchiveRecords: stored.Records, Evictions: stored.Evictions})
-	registry.isArchive, registry.isDirty = stored.IsArchive, false
+	registry.isArchive, registry.retirements, registry.isDirty = stored.IsArchive, stored.Retirements, false
 	for _, seenAt := range stored.SeenAt {
 		registry.writtenAt = seenAt
 	}
@@ -143,12 +149,12 @@ func (r *ArchiveRegistry) retireRecord(records map[string]ArchiveRecord, name st
 	current, isKnown := records[name]
 	if isKnown && !current.IsRetired {
 		position := slices.MaxFunc([]ArchiveRecord{current, r.head}, comparePositions)
-		r.mergeRecordInto(records, name, ArchiveRecord{position.Epoch, position.Height, true})
+		r.mergeRecordInto(records, name, position.toRetirement())
 	}
 	return isKnown
 }
 
-// ApplyBlocks retires the archive nodes that blocks drain, and records their evictions. members is the roster after them.
+// ApplyBlocks retires the archive nodes that blocks drain, and records joins and evictions. members is the roster after them.
 func (r *ArchiveRegistry) ApplyBlocks(blocks []chain.ExecutedBlock, members *roster.Roster) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -157,9 +163,13 @@ func (r *ArchiveRegistry) ApplyBlocks(blocks []chain.ExecutedBlock, members *ros
 		r.head = ArchiveRecord{Epoch: block.Epoch, Height: block.Height}
 		for _, change := range block.Changes {
 			r.applyEvictionChange(change)
-			// Execution ignores a leave that is stale or over a limit.
-			if _, isKnown := r.records[change.Validator.Name]; isKnown && change.Kind == chain.Leave && !r.isStayingMember(change.Validator.ID) {
-				r.mergeRecord(change.Validator.Name, ArchiveRecord{block.Epoch, block.Height, true})
+			// Execution ignores a change that is stale or over a limit.
+			switch current, isKnown := r.records[change.Validator.Name]; {
+			case !isKnown:
+			case change.Kind == chain.Leave && !r.isStayingMember(change.Validator.ID):
+				r.mergeRecord(change.Validator.Name, r.head.toRetirement())
+			case change.Kind == chain.Join && !current.IsRetired && r.isStayingMember(change.Validator.ID):
+				r.mergeRecord(change.Validator.Name, r.head) // An earlier retirement may still be undelivered.
 			}
 		}
 	}
@@ -177,16 +187,23 @@ func (r *ArchiveRegistry) ApplyOperatorNames(knownNames, retiredNames []string) 
 		isPending, isListed := r.retirements[name]
 		retirements[name] = isPending || !isListed
 	}
+	r.isDirty = r.isDirty || !maps.Equal(r.retirements, retirements)
 	r.knownNames, r.retirements = knownNames, retirements
 	r.applyRetirements()
 }
 
-// applyRetirements waits for a block, without whose position a retirement would lose against peers' records.
+// applyRetirements applies lostAt, and each pending retirement that has a registration or an eviction to end.
+// One of a registration waits for a block, without whose position it would lose against peers' records.
 func (r *ArchiveRegistry) applyRetirements() {
+	for name, position := range r.lostAt {
+		r.retireUpTo(name, position)
+	}
 	for name, isPending := range r.retirements {
-		r.retireRecord(r.evictions.Records, name)
-		if isPending && r.head.Height > 0 && r.retireRecord(r.records, name) {
-			r.retirements[name] = false
+		registration, isKnown := r.records[name]
+		eviction, isEvicted := r.evictions.Records[name]
+		if isPending && (isKnown && r.head.Height > 0 || !isKnown && isEvicted && !eviction.IsRetired) {
+			r.retireUpTo(name, slices.MaxFunc([]ArchiveRecord{registration, eviction, r.head}, comparePositions))
+			r.retirements[name], r.isDirty = false, true
 		}
 	}
 }
@@ -228,7 +245,7 @@ func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time
 		r.mutex.Unlock()
 		return nil
 	}
-	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive, r.evictions.clone()}
+	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive, r.evictions.clone(), maps.Clone(r.retirements)}
 	for _, name := range names {
 		stored.SeenAt[name] = now
 	}

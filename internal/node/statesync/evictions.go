@@ -44,11 +44,20 @@ func (r *ArchiveRegistry) mergeEviction(name string, record ArchiveRecord) {
 func (r *ArchiveRegistry) applyEvictionChange(change chain.RosterChange) {
 	isStaying := r.isStayingMember(change.Validator.ID)
 	switch {
+	case r.evictions.Records[change.Validator.Name].CoversNextEviction && (change.Kind == chain.Evict && !isStaying || change.Kind == chain.Join && isStaying):
+		r.mergeEviction(change.Validator.Name, r.head.toRetirement())
 	case change.Kind == chain.Evict && !isStaying && len(r.listNames(false)) > 0:
 		r.mergeEviction(change.Validator.Name, r.head)
 	case change.Kind == chain.Join && isStaying, change.Kind == chain.Leave && !isStaying:
 		r.retireRecord(r.evictions.Records, change.Validator.Name)
 	}
+}
+
+// ListEvictedNames returns the evicted nodes that may hold blocks which no archive node has, sorted.
+func (r *ArchiveRegistry) ListEvictedNames() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.evictions.Records)), func(name string) bool { return r.evictions.Records[name].IsRetired })
 }
 
 func (r *ArchiveRegistry) getHead() ArchiveRecord {

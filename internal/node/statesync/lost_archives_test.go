@@ -3,9 +3,54 @@ package statesync
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
 )
+
+func TestRepeatedRetirementSparesAnArchiveThatHasReturned(t *testing.T) {
+	for name, retireArchive := range map[string]func(*ArchiveRegistry, string){
+		"by name":     func(registry *ArchiveRegistry, name string) { registry.ApplyOperatorNames(nil, []string{name}) },
+		"by position": func(registry *ArchiveRegistry, name string) { registry.RetireAtPosition(name, 0, 10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, c := newTestNetwork(t), newTestChain(19, 0)
+			witness, _ := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 15, Last: 19})
+			archive := network.addArchive(c, store.Range{First: 1, Last: 19})
+			witness.registerPeers()
+			witness.applyBlock(10)
+			retireArchive(witness.archives, archive.Name)
+			witness.evictLastPeer(11)
+			require.NotContains(t, witness.archives.ListNames(), archive.Name)
+			require.Empty(t, witness.archives.ListEvictedNames())
+
+			network.peers = append(network.peers, archive)
+			witness.applyBlock(12, chain.RosterChange{Kind: chain.Join, Validator: archive.Validator})
+			witness.archives.mergeSummary(archive.ID, summary{Coverage: Coverage{Name: archive.Name}, IsArchive: true})
+			witness.evictLastPeer(13)
+			require.NoError(t, witness.archives.Refresh(witness.Peer, nil, time.Now()))
+			var err error
+			witness.archives, err = OpenArchiveRegistry(witness.archives.path)
+			require.NoError(t, err)
+			witness.applyBlock(14)
+			retireArchive(witness.archives, archive.Name)
+			require.Contains(t, witness.archives.ListNames(), archive.Name)
+			require.Equal(t, []string{archive.Name}, witness.archives.ListEvictedNames())
+		})
+	}
+}
+
+func TestDelayedRetirementSparesAnArchiveThatHasJoinedSince(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	witness, archive := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 19})
+	witness.registerPeers()
+	witness.applyBlock(12, chain.RosterChange{Kind: chain.Join, Validator: archive.Validator})
+	witness.archives.RetireAtPosition(archive.Name, 0, 10)
+	require.Equal(t, []string{archive.Name}, witness.archives.ListNames())
+}
 
 func TestRetirementAtAPositionSparesALaterRegistration(t *testing.T) {
 	registry, err := OpenArchiveRegistry(filepath.Join(t.TempDir(), "archives"))

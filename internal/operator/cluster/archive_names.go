@@ -3,29 +3,68 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// maxRemovedArchives bounds state.RemovedArchives. The oldest is dropped.
-const maxRemovedArchives = 32
-
-// listArchiveNames returns the archive nodes. The removed and the drained ones, and those among leavers, are retired.
-func (s *state) listArchiveNames(leavers []string) (names nodeconfig.ArchiveNames) {
-	names.RetiredArchives = filterSlice(s.RemovedArchives, func(name string) bool { return len(s.findEntries([]string{name})) == 0 })
+// listArchiveNames returns the archive nodes, with the given retirements added to the stored ones. Each retirement
+// has a fixed position, so that repeating it does not affect a node that has returned.
+func (s *state) listArchiveNames(retirements map[string]nodeconfig.ChainPosition) (names nodeconfig.ArchiveNames) {
+	lost := map[string]nodeconfig.ChainPosition{}
 	for _, entry := range s.Nodes {
 		switch {
 		case !entry.Archive:
-		case entry.State == inventory.Drained || slices.Contains(leavers, entry.Name):
-			names.RetiredArchives = append(names.RetiredArchives, entry.Name)
+		case entry.State == inventory.Drained:
+			lost[entry.Name] = nodeconfig.ChainPosition{} // Another directory or an older release may have drained it.
 		case entry.State == inventory.Active:
 			names.KnownArchives = append(names.KnownArchives, entry.Name)
 		}
 	}
+	maps.Copy(lost, s.LostArchives)
+	if maps.Copy(lost, retirements); len(lost) > 0 {
+		names.LostArchives = lost
+	}
 	return names
+}
+
+// findHeadPosition returns the last block of the nodes that answer and have not diverged. Without one it returns
+// the zero position, at which a retirement ends only a registration from KnownArchives.
+func findHeadPosition(current inventory.Inventory) (head nodeconfig.ChainPosition) {
+	for _, status := range current.Filter(func(status NodeStatus) bool { return status.Detail != nil && status.Health != client.HealthDiverged }) {
+		if position := (nodeconfig.ChainPosition{Epoch: status.Detail.Epoch, Height: status.AcceptedHeight}); position.Compare(head) > 0 {
+			head = position
+		}
+	}
+	return head
+}
+
+func buildRetirements(names []string, position nodeconfig.ChainPosition) map[string]nodeconfig.ChainPosition {
+	retirements := map[string]nodeconfig.ChainPosition{}
+	for _, name := range names {
+		retirements[name] = position
+	}
+	return retirements
+}
+
+// retireAtHead is RetireLostNodes at the head of observed. It stores the retirements of archiveNames, which are
+// among names, so that Up and every start repeat them.
+func (n *Network) retireAtHead(ctx context.Context, observed inventory.Inventory, names, archiveNames []string) error {
+	head := findHeadPosition(observed)
+	if len(archiveNames) > 0 {
+		err := n.updateState(ctx, func(current *state) error {
+			current.LostArchives = nodeconfig.MergePositions(current.LostArchives, buildRetirements(archiveNames, head))
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return n.RetireLostNodes(ctx, names, head)
 }
 
 // retireArchives tells the other nodes that leavers will not return, so that they wait for none of their blocks.
@@ -40,13 +79,13 @@ func (n *Network) retireArchives(ctx context.Context, leavers []string) error {
 	if len(retired) == 0 {
 		return nil
 	}
-	names := current.listArchiveNames(leavers)
-	for _, entry := range retired {
-		if !entry.Archive {
-			names.RetiredArchives = append(names.RetiredArchives, entry.Name)
-		}
+	observed, err := n.GetInventory(ctx)
+	if err != nil {
+		return err
 	}
-	if err := n.sendArchiveNames(ctx, current, names, leavers); err != nil {
+	getName := func(entry *nodeEntry) string { return entry.Name }
+	archives := filterSlice(retired, func(entry *nodeEntry) bool { return entry.Archive })
+	if err := n.retireAtHead(ctx, observed, mapSlice(retired, getName), mapSlice(archives, getName)); err != nil {
 		n.ReportProgress("%v. Run 'snownet up' once the agents answer and are upgraded", err)
 	}
 	return context.Cause(ctx)
@@ -83,10 +122,5 @@ func (n *Network) RetireLostNodes(ctx context.Context, lostNames []string, posit
 	if err != nil || len(lostNames) == 0 {
 		return err
 	}
-	names := current.listArchiveNames(nil)
-	names.LostArchives = map[string]nodeconfig.ChainPosition{}
-	for _, name := range lostNames {
-		names.LostArchives[name] = position
-	}
-	return n.sendArchiveNames(ctx, current, names, lostNames)
+	return n.sendArchiveNames(ctx, current, current.listArchiveNames(buildRetirements(lostNames, position)), lostNames)
 }

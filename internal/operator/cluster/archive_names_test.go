@@ -18,7 +18,7 @@ func TestNodesAreToldOfTheDrainOfAStoppedNode(t *testing.T) {
 	require.NoError(t, err)
 	control, err := statefile.ReadJSON[nodeconfig.Control](network.getPath("nodes", "n3", "control.json"))
 	require.NoError(t, err)
-	require.Equal(t, []string{"n1"}, control.RetiredArchives)
+	require.Equal(t, []string{"n1"}, listLostNames(control.ArchiveNames))
 }
 
 func TestNodesAreToldOfArchivesAndTheirDrains(t *testing.T) {
@@ -33,5 +33,9 @@ func TestNodesAreToldOfArchivesAndTheirDrains(t *testing.T) {
 	requireArchiveNames(nodeconfig.ArchiveNames{KnownArchives: []string{"n0", "n1"}})
 	_, err := network.Drain(t.Context(), selectNames("n0"))
 	require.NoError(t, err)
-	requireArchiveNames(nodeconfig.ArchiveNames{KnownArchives: []string{"n1", "n2"}, RetiredArchives: []string{"n0"}})
+	stored, err := network.readState()
+	require.NoError(t, err)
+	expected := nodeconfig.ArchiveNames{KnownArchives: []string{"n1", "n2"}, LostArchives: stored.LostArchives}
+	require.Equal(t, []string{"n0"}, listLostNames(expected))
+	requireArchiveNames(expected)
 }

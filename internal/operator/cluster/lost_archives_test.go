@@ -1,13 +1,16 @@
 package cluster
 
 import (
+	"maps"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -29,6 +32,35 @@ func readArchiveNames(t *testing.T, hosting *testAgent) nodeconfig.ArchiveNames 
 	return control.ArchiveNames
 }
 
+func listLostNames(names nodeconfig.ArchiveNames) []string {
+	return slices.Sorted(maps.Keys(names.LostArchives))
+}
+
+func TestRemovedArchiveIsRetiredAtOnePosition(t *testing.T) {
+	t.Parallel()
+	network, dead, kept := startWithDeadArchive(t)
+	_, err := network.RemoveHosts(t.Context(), []string{dead.address}, true)
+	require.NoError(t, err)
+	expected := readArchiveNames(t, kept).LostArchives
+	require.NotZero(t, expected["n0"].Height)
+	runUp(t, network)
+	applyShortFault(t, network, host.Kill, "n1")
+	require.Equal(t, expected, readArchiveNames(t, kept).LostArchives)
+	require.Empty(t, readArchiveNames(t, kept).RetiredArchives)
+}
+
+func TestUnlistedEvictedNodeCanBeGivenUp(t *testing.T) {
+	t.Parallel()
+	network, dead, kept := startWithDeadArchive(t)
+	path := filepath.Join(kept.options.RootDirectory, "nodes", "n1", "data", hosttest.EvictedNodesFileName)
+	require.NoError(t, statefile.WriteJSON(path, []string{"manual", "n9"}))
+	attached := attachNetwork(t, network)
+	_, err := attached.RemoveHosts(t.Context(), []string{dead.address}, true)
+	requireNames(t, listLostNames(readArchiveNames(t, kept)), err, "n0", "n9")
+	_, err = attached.Drain(t.Context(), selectNames("manual"))
+	requireNames(t, listLostNames(readArchiveNames(t, kept)), err, "manual", "n0", "n9")
+}
+
 func TestDestroyedArchiveIsRetiredOnlyUpToAPosition(t *testing.T) {
 	t.Parallel()
 	network, _, kept := startWithDeadArchive(t)
@@ -42,9 +74,11 @@ func TestArchiveOfAHostThatIsAddedAgainIsNoLongerRetired(t *testing.T) {
 	t.Parallel()
 	network, dead, kept := startWithDeadArchive(t)
 	_, err := network.RemoveHosts(t.Context(), []string{dead.address}, true)
-	requireNames(t, readArchiveNames(t, kept).RetiredArchives, err, "n0")
+	requireNames(t, listLostNames(readArchiveNames(t, kept)), err, "n0")
+	expected := readArchiveNames(t, kept).LostArchives
 	dead.serve(t)
 	runUp(t, network, kept.address, dead.address)
+	require.Equal(t, expected, readArchiveNames(t, kept).LostArchives, "the position precedes the return")
 	require.Empty(t, readArchiveNames(t, kept).RetiredArchives)
 }
 
@@ -64,6 +98,10 @@ func TestDrainHandsOverTheRoleOfAnUnlistedArchive(t *testing.T) {
 	network, _, kept := startWithDeadArchive(t)
 	attached := newNetwork(t)
 	require.NoError(t, attached.Attach(t.Context(), network.getPath(OperatorFileName), []string{kept.address}))
+	_, err := attached.Drain(t.Context(), selectNames("n0"))
+	require.ErrorIs(t, err, inventory.ErrHistory)
+	require.Empty(t, readArchiveNames(t, kept).LostArchives)
+	require.NoError(t, statefile.WriteJSON(filepath.Join(kept.options.RootDirectory, "nodes", "n1", "data", hosttest.FullHistoryFileName), true))
 	names, err := attached.Drain(t.Context(), selectNames("n0"))
 	requireNames(t, names, err, "n0")
 	require.Contains(t, readArchiveNames(t, kept).LostArchives, "n0")
@@ -77,5 +115,5 @@ func TestUpRepeatsARetirementThatNoNodeGot(t *testing.T) {
 	_, err := network.RemoveHosts(t.Context(), []string{dead.address}, true)
 	kept.serve(t)
 	runUp(t, network)
-	requireNames(t, readArchiveNames(t, kept).RetiredArchives, err, "n0")
+	requireNames(t, listLostNames(readArchiveNames(t, kept)), err, "n0")
 }

@@ -233,8 +233,6 @@ func (n *Network) forgetHosts(ctx context.Context, addresses []string) error {
 	}
 	var remaining []string
 	err = n.updateState(ctx, func(current *state) error {
-		archives := appendAllUnique(slices.Clone(current.RemovedArchives), mapSlice(filterSlice(removed, func(entry nodeEntry) bool { return entry.Archive }), func(entry nodeEntry) string { return entry.Name }))
-		current.RemovedArchives = archives[max(0, len(archives)-maxRemovedArchives):]
 		current.Nodes = filterSlice(current.Nodes, func(entry nodeEntry) bool { return !slices.Contains(addresses, entry.Host) })
 		current.Hosts = filterSlice(current.Hosts, func(record inventory.HostRecord) bool { return !slices.Contains(addresses, record.Address) })
 		if remaining = mapSlice(current.Hosts, func(record inventory.HostRecord) string { return record.Address }); len(remaining) == 0 {

@@ -1,35 +1,42 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// listUnlistedArchives returns the names for which the nodes keep blocks, although no host is known to have
-// such a node and none answers: it was started by hand, or its host died before this directory was attached.
-func listUnlistedArchives(current inventory.Inventory) (names []string) {
+// listUnlistedHolders returns the archive nodes and the evicted nodes that the network waits for, although no host is known
+// to have such a node and none answers: it was started by hand, or its host died before this directory was attached.
+func listUnlistedHolders(current inventory.Inventory) (names []string) {
 	isListed := buildSet(inventory.ListNames(current.Filter(func(status NodeStatus) bool { return !status.Unmanaged || status.Detail != nil })))
 	for _, status := range current.Filter(NodeStatus.IsServing) {
-		names = appendAllUnique(names, filterSlice(status.Detail.KnownArchives, func(name string) bool { return !isListed[name] }))
+		names = appendAllUnique(names, filterSlice(slices.Concat(status.Detail.KnownArchives, status.Detail.EvictedNodes), func(name string) bool { return !isListed[name] }))
 	}
 	return names
 }
 
-// drainUnlistedArchives hands over the role of each unlisted archive node among candidates that has left
-// the roster, and retires it. It returns those nodes.
+// filterArchiveNames returns those of names that a serving node of current knows as archive nodes.
+func filterArchiveNames(current inventory.Inventory, names []string) []string {
+	return filterSlice(names, func(name string) bool {
+		return slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool {
+			return status.IsServing() && slices.Contains(status.Detail.KnownArchives, name)
+		})
+	})
+}
+
+// drainUnlistedArchives retires and returns those of listUnlistedHolders among candidates that have left the
+// roster. It hands over the role of an archive node, and refuses one that may hold the only copy of a block.
 func (n *Network) drainUnlistedArchives(ctx context.Context, candidates []string) ([]string, error) {
 	stored, err := n.readState()
 	if err != nil || len(stored.findEntries(candidates)) == len(candidates) {
 		return nil, err
 	}
 	current, err := n.GetInventory(ctx)
-	names := filterSlice(listUnlistedArchives(current), func(name string) bool {
+	names := filterSlice(listUnlistedHolders(current), func(name string) bool {
 		return slices.Contains(candidates, name) && !slices.Contains(inventory.ListNames(current.Nodes), name)
 	})
 	if err != nil || len(names) == 0 {
@@ -39,28 +46,34 @@ func (n *Network) drainUnlistedArchives(ctx context.Context, candidates []string
 		return nil, fmt.Errorf("%w. 'snownet host remove --force' gives that host up", err)
 	}
 	var leavers []NodeStatus
-	for _, name := range names {
-		if !slices.Contains(stored.RemovedArchives, name) { // The removal has given up its role.
+	archiveNames := filterArchiveNames(current, names)
+	for _, name := range archiveNames {
+		if _, isLost := stored.LostArchives[name]; !isLost { // Otherwise its role and its blocks have been given up.
 			leavers = append(leavers, NodeStatus{Node: Node{Name: name, State: inventory.Draining, Archive: true}})
 		}
+	}
+	withLeavers := current
+	withLeavers.Nodes = slices.Concat(current.Nodes, leavers)
+	if err := checkMissingHeights(withLeavers, inventory.ListNames(leavers)); err != nil {
+		return nil, fmt.Errorf("%w. Start it, or give it up with retired_archives, or with 'snownet host remove --force' in a directory that lists its host ('snownet attach --hosts')", err)
 	}
 	if err := n.restoreArchiveCount(ctx, leavers); err != nil {
 		return nil, err
 	}
-	return names, n.retireAtHead(ctx, current, names)
+	return names, n.retireAtHead(ctx, current, names, archiveNames)
 }
 
-// retireArchivesOfHosts retires the unlisted archive nodes that the launcher has named, if the hosts at
+// retireArchivesOfHosts retires those of listUnlistedHolders that the launcher has named, if the hosts at
 // addresses, which are being removed, are the only silent ones that may hold them.
 func (n *Network) retireArchivesOfHosts(ctx context.Context, addresses []string, force bool) error {
 	current, err := n.GetInventory(ctx)
-	names := filterSlice(listUnlistedArchives(current), IsLauncherName)
+	names := filterSlice(listUnlistedHolders(current), IsLauncherName)
 	unknown := current.ListUnknownHosts()
 	if err != nil || len(names) == 0 || len(unknown) == 0 || slices.ContainsFunc(unknown, func(address string) bool { return !slices.Contains(addresses, address) }) {
 		return err
 	}
 	if force {
-		err = n.retireAtHead(ctx, current, names)
+		err = n.retireAtHead(ctx, current, names, filterArchiveNames(current, names))
 	} else if err = n.waitForEviction(ctx, current.Filter(func(status NodeStatus) bool { return slices.Contains(names, status.Name) })); err == nil {
 		_, err = n.drainUnlistedArchives(ctx, names)
 	}
@@ -68,10 +81,4 @@ func (n *Network) retireArchivesOfHosts(ctx context.Context, addresses []string,
 		n.ReportProgress("%v. The nodes keep blocks until 'snownet drain %s'", err, strings.Join(names, " "))
 	}
 	return context.Cause(ctx)
-}
-
-// retireAtHead is RetireLostNodes at the highest block that a serving node of current has.
-func (n *Network) retireAtHead(ctx context.Context, current inventory.Inventory, names []string) error {
-	source := slices.MaxFunc(current.Filter(NodeStatus.IsServing), func(a, b NodeStatus) int { return cmp.Compare(a.AcceptedHeight, b.AcceptedHeight) })
-	return n.RetireLostNodes(ctx, names, nodeconfig.ChainPosition{Epoch: source.Detail.Epoch, Height: source.AcceptedHeight})
 }

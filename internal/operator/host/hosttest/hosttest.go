@@ -138,6 +138,13 @@ func runMock(configPath string) error {
 	}
 }
 
+const (
+	// FullHistoryFileName, in the data directory, makes a mock report every block, whatever its role.
+	FullHistoryFileName = "full-history"
+	// EvictedNodesFileName, in the data directory, holds the JSON of the mock's Status.EvictedNodes.
+	EvictedNodesFileName = "evicted-nodes.json"
+)
+
 func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.Status {
 	countFiles := func(name string) int {
 		paths, _ := filepath.Glob(filepath.Join(filepath.Dir(config.ControlFile), "..", "*", name))
@@ -153,9 +160,10 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 	if statefile.Exists(filepath.Join(config.DataDirectory, StartingFileName)) {
 		return client.Status{PID: status.PID, GenesisHash: status.GenesisHash, Name: status.Name, Health: client.HealthCatchingUp, Archive: status.Archive, HistoryFromHeight: 1}
 	}
-	if control.Archive && !statefile.Exists(filepath.Join(config.DataDirectory, NoBackfillFileName)) {
+	if control.Archive && !statefile.Exists(filepath.Join(config.DataDirectory, NoBackfillFileName)) || statefile.Exists(filepath.Join(config.DataDirectory, FullHistoryFileName)) {
 		status.HistoryFromHeight = 1
 	}
+	status.EvictedNodes, _ = statefile.ReadJSON[[]string](filepath.Join(config.DataDirectory, EvictedNodesFileName))
 	status.Demotions, _ = statefile.ReadJSON[[]client.Demotion](filepath.Join(config.DataDirectory, DemotionsFileName))
 	status.InvalidProposals, _ = statefile.ReadJSON[[]client.InvalidProposal](filepath.Join(config.DataDirectory, InvalidProposalsFileName))
 	status.StartedAtUnixMs = startedAt.UnixMilli()
