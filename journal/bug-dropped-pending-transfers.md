@@ -6,6 +6,6 @@ The first was known from [the promise check](promise-check.md). A model that tes
 
 **Fix.** Each engine adopts the unsettled transfers of the one before. A node that drains or stops delegates its waiting transfers to random peers, which verify them and hold them as their own clients' transfers, within the same limits.
 
-**Cost.** One new bit in the transfers packet. A release without it reads the batch as a first hop, acknowledges it, and keeps it for only about 30 s. A drain takes up to 10 s longer, and a stop 1 s, if no peer takes the transfers. They are then dropped: waiting for ever would let one client block every drain.
+**Cost.** One new bit in the transfers packet. A release without it reads the batch as a first hop, acknowledges it, and keeps it for only about 30 s ([which the sender now detects](bug-delegation-to-old-release.md)). A drain takes up to 10 s longer, and a stop 1 s, if no peer takes the transfers. They are then dropped: waiting for ever would let one client block every drain.
 
 **Tests.** `TestPendingTransferOutlivesItsEngine`, `TestLeavingNodeDelegatesItsWaitingTransfers`.

@@ -45,10 +45,13 @@ func (f *Forwarder) AdoptPending(transfer *chain.Transfer, age time.Duration) {
 type delegation struct {
 	// The node exits with undelegated transfers once no peer has taken any for timeout after progressAt. A node that stays has no timeout.
 	timeout, progressAt time.Duration
-	// entries were sent in the packet stamp. The next packet follows at nextSendAt.
+	// entries were sent to receiver in the packet stamp. The next packet follows at nextSendAt.
 	entries    []*mempool.Entry
 	stamp      uint64
+	receiver   chain.ValidatorID
 	nextSendAt time.Duration
+	// unsupported holds the peers that run a release without delegation. Each gets only one batch.
+	unsupported []chain.ValidatorID
 }
 
 // BeginDelegation starts to pass the transfers that wait for earlier nonces to peers, and to refuse those of
@@ -81,7 +84,7 @@ func (f *Forwarder) delegateWaiting() {
 	d.entries, d.stamp, d.nextSendAt = nil, 0, f.step.Now+collectorInterval
 	f.step.WakeAt(d.nextSendAt)
 	slots := f.peers.DrawStratified(1)
-	if len(slots) == 0 || f.peers.IsSelf(slots[0]) {
+	if len(slots) == 0 || f.peers.IsSelf(slots[0]) || slices.Contains(d.unsupported, f.peers.GetID(slots[0])) {
 		return
 	}
 	for entry := range f.pending.All() {
@@ -97,12 +100,16 @@ func (f *Forwarder) delegateWaiting() {
 	d.entries, d.stamp = d.entries[:min(len(d.entries), message.TransfersPerMessage)], f.step.NewStamp()
 	batch := f.buildBatch(&f.pending, d.entries, d.stamp)
 	batch.IsDelegated, d.nextSendAt = true, f.step.Now+delegationRoundTrips*f.peers.GetAnswerTimeout()
-	f.step.SendLargePacket(f.peers.GetID(slots[0]), message.KindTransfers, batch.AppendEncoded)
+	d.receiver = f.peers.GetID(slots[0])
+	f.step.SendLargePacket(d.receiver, message.KindTransfers, batch.AppendEncoded)
 }
 
 func (d *delegation) noteAck(now time.Duration, ack message.Ack) {
 	if d.stamp == 0 || ack.Stamp != d.stamp {
 		return
+	}
+	if ack.NextHeight != message.DelegatedHeight { // The peer has taken the batch as a first hop, which expires.
+		d.unsupported, d.entries = append(d.unsupported, d.receiver), nil
 	}
 	for i, entry := range d.entries {
 		if _, isRefused := slices.BinarySearch(ack.Refused, uint16(i)); !isRefused {

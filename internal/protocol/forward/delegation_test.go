@@ -10,21 +10,45 @@ import (
 	"rowena.example/snownet/internal/protocol/message"
 )
 
-// runDelegation delivers the stream messages of leaver to peer, and the acknowledgements back, for duration.
+// deliverTransfers delivers the stream messages of leaver to peer, and the acknowledgements back. It reports whether
+// any was a delegation. Unless hasDelegation is set, peer reads them as a release without delegation does.
+func deliverTransfers(leaver, peer *holder, hasDelegation bool) (wasDelegated bool) {
+	for _, sent := range leaver.PopOutput().Messages {
+		reader := wire.NewReader(sent.Prefix)
+		if kind, _ := message.ReadHeader(&reader); len(sent.Prefix) > 0 && kind == message.KindTransfers {
+			batch := message.ReadTransfers(&reader)
+			wasDelegated, batch.IsDelegated = wasDelegated || batch.IsDelegated, batch.IsDelegated && hasDelegation
+			peer.ReceiveTransfers(leaver.Self.ID, &batch)
+			_, acks := peer.PopPackets(message.KindAck)
+			leaver.NoteAck(message.ReadAck(acks[0]))
+		}
+	}
+	return wasDelegated
+}
+
+// runDelegation runs leaver and peer for duration, and delivers the transfers of leaver.
 func runDelegation(leaver, peer *holder, duration time.Duration) {
 	const stepInterval = 25 * time.Millisecond
 	for endAt := leaver.Now + duration; leaver.Now < endAt; leaver.Now += stepInterval {
 		leaver.Step()
-		for _, sent := range leaver.PopOutput().Messages {
-			reader := wire.NewReader(sent.Prefix)
-			if kind, _ := message.ReadHeader(&reader); len(sent.Prefix) > 0 && kind == message.KindTransfers {
-				peer.ReceiveTransfers(leaver.Self.ID, new(message.ReadTransfers(&reader)))
-				_, acks := peer.PopPackets(message.KindAck)
-				leaver.NoteAck(message.ReadAck(acks[0]))
-			}
-		}
+		deliverTransfers(leaver, peer, true)
 		runForwarder(peer.Validator, peer.Forwarder, stepInterval)
 	}
+}
+
+func TestPeerWithoutDelegationTakesNoTransfersOver(t *testing.T) {
+	leaver, peer := newHolderAtGapLimit(t, 4), newHolderAtGapLimit(t, 4)
+	require.NoError(t, leaver.Submit(newTransfer(1, nextNonceAtLimit+1), overdueAge))
+	leaver.BeginDelegation(time.Minute)
+	for isAnswered := false; !isAnswered; leaver.Now += time.Millisecond {
+		require.False(t, leaver.HasFinished())
+		leaver.Step()
+		isAnswered = deliverTransfers(leaver, peer, false)
+	}
+	require.False(t, leaver.HasFinished())
+	runDelegation(leaver, peer, 5*time.Second)
+	require.True(t, leaver.HasFinished())
+	require.Equal(t, 1, peer.CountPending())
 }
 
 func TestLeavingNodeDelegatesItsWaitingTransfers(t *testing.T) {
