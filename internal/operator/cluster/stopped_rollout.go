@@ -11,11 +11,12 @@ import (
 
 // checkStoppedNodesAgree must precede the move of moved to release, unless that is a rollback. A disagreement
 // shows only while the nodes run, and stopped ones move all at once. So if they would give release a quorum
-// on a network with several releases, it starts them on their own, and waits for a new block.
+// on a network with several releases, it starts them on their own, with those that have release already, and waits for a new block.
 func (n *Network) checkStoppedNodesAgree(ctx context.Context, moved []NodeStatus, release string) error {
-	stopped := filterSlice(moved, func(status NodeStatus) bool {
+	isStopped := func(status NodeStatus) bool {
 		return status.PID == 0 && status.WasStarted && !isUncontrolled(status) && !status.MissedDrain
-	})
+	}
+	stopped := filterSlice(moved, isStopped)
 	if len(stopped) == len(filterByRelease(stopped, release)) {
 		return nil
 	}
@@ -42,6 +43,9 @@ func (n *Network) checkStoppedNodesAgree(ctx context.Context, moved []NodeStatus
 	if !current.IsQuorum(len(present)-len(remaining), len(present)) || current.HasServingQuorum() {
 		return nil
 	}
+	stopped = append(stopped, filterSlice(filterByRelease(present, release), func(status NodeStatus) bool {
+		return !isMoved[status.Name] && isStopped(status) && status.Reserved == ""
+	})...)
 	n.ReportProgress("starting %s without a change of release, to check that the releases agree", FormatNodeCount(len(stopped)))
 	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: inventory.ListNames(stopped)}); err != nil {
 		n.ReportProgress("%v", err)

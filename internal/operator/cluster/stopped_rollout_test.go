@@ -33,6 +33,17 @@ func TestStoppingTheNetworkSettlesNoDisagreement(t *testing.T) {
 	requireNames(t, findNames(t, network, runsCandidate), err, "n0", "n1", "n2", "n3")
 }
 
+func TestAgreementCheckStartsTheNodesThatHaveMovedAlready(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 4})
+	addMockRelease(t, network, "candidate")
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate"})
+	require.NoError(t, err)
+	runDown(t, network)
+	_, err = network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0", "n3"), Release: "candidate"})
+	requireNames(t, findNames(t, network, runsCandidate), err, "n0", "n1", "n2", "n3")
+}
+
 // startWithInvalidProposal returns five mocks, three on the release "candidate". n0 has rejected a block of n1, whose demotion has expired.
 func startWithInvalidProposal(t *testing.T) *Network {
 	network := startNetwork(t, UpOptions{NodeCount: 5})
