@@ -12,6 +12,6 @@ Found by a model that tested the fixes of the operator's tools.
 
 **Cost.** One more status survey for each retirement, and optional fields in the archive file and in peers' summaries. A removal while no node answers retires only an archive node that never joined after the genesis. The nodes wait for the host's other nodes until `drain NAME`.
 
-**Remaining, by reading.** If no node got the retirement, and the archive node returns before its eviction, nothing in the chain shows the return. The first delivery then retires it, even during an outage.
+**Open.** If no node got the retirement, and the archive node returns before its eviction, nothing in the chain shows the return. The first delivery then retires it, even during an outage. Renewing a running node's registration would close that, but a removal while no node answers would then retire nothing; it was not tried. `TestDelayedRetirementSparesAnArchiveThatReturnedWithoutAJoin` is an expected failure.
 
 **Tests.** `TestRemovedArchiveIsRetiredAtOnePosition`, `TestRepeatedRetirementSparesAnArchiveThatHasReturned`, `TestDelayedRetirementSparesAnArchiveThatHasJoinedSince`.

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestRepeatedRetirementSparesAnArchiveThatHasReturned(t *testing.T) {
@@ -50,6 +52,23 @@ func TestDelayedRetirementSparesAnArchiveThatHasJoinedSince(t *testing.T) {
 	witness.applyBlock(12, chain.RosterChange{Kind: chain.Join, Validator: archive.Validator})
 	witness.archives.RetireAtPosition(archive.Name, 0, 10)
 	require.Equal(t, []string{archive.Name}, witness.archives.ListNames())
+}
+
+func TestDelayedRetirementSparesAnArchiveThatReturnedWithoutAJoin(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	witness, archive := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 19})
+	witness.applyBlock(5)
+	witness.registerPeers()
+	witness.applyBlock(12)
+	archive.applyBlock(12)
+	archive.expectArchivesAfterSurvey(witness, archive.Name)
+	witness.expectArchivesAfterSurvey(archive, archive.Name)
+	witness.archives.RetireAtPosition(archive.Name, 0, 10)
+	var violation error
+	if len(witness.archives.ListNames()) == 0 {
+		violation = errors.New("a retirement at height 10 ended the registration of an archive node that answered at height 12")
+	}
+	knownissue.ExpectFailure(t, "returned-archive-retired", violation)
 }
 
 func TestRetirementAtAPositionSparesALaterRegistration(t *testing.T) {
