@@ -161,7 +161,8 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 		d := status.Disagreement
 		return Stalled, fmt.Sprintf("releases disagree at height %d: %s proposed result %s, and this node computed %s", d.Height, d.Proposer, d.Claimed, d.Computed)
 	case !e.peers.HasQuorum() && (status.ServesReads || idleTime > stallTimeout):
-		return Stalled, fmt.Sprintf("%d of %d validators are reachable, and a quorum is %d",
+		// LiveCount excludes a peer that answers but cannot vote, since its heartbeat does not advance.
+		return Stalled, fmt.Sprintf("%d of %d validators are reachable and ready to vote, and a quorum is %d",
 			status.LiveCount, status.RosterSize, snow.GetQuorumSize(e.step.Parameters.Theta, status.RosterSize))
 	case !status.ServesReads:
 		return CatchingUp, "confirming its height with a quorum"

@@ -47,11 +47,10 @@ type diskEvidence struct {
 	isDisputed bool
 	// lastVotedHeight bounds the heights at which an earlier process has voted. It is 0 until the node is Ready.
 	lastVotedHeight uint64
-	census          memberCensus
 }
 
 // SetDiskUnverified makes the disk gate assume that the log lacks votes, as may those of any number of other members.
-func (g *Gates) SetDiskUnverified() { g.isDiskUnverified, g.hasStartedUnverified = true, true }
+func (g *Gates) SetDiskUnverified() { g.isDiskUnverified = true }
 
 // IsDiskUnverified reports whether the next process, too, must assume that the log lacks votes.
 func (g *Gates) IsDiskUnverified() bool {
@@ -126,12 +125,9 @@ func (g *Gates) noteHeardSequence(from chain.ValidatorID, askedAt time.Duration,
 // settleDispute adopts the disputed sequences once the lost votes are at decided heights. Otherwise
 // every later start would be disputed again.
 func (g *Gates) settleDispute() {
-	if g.disk.isDisputed && !g.mayRepeatLostVote() {
-		g.adoptDisputedSequences()
+	if !g.disk.isDisputed || g.mayRepeatLostVote() {
+		return
 	}
-}
-
-func (g *Gates) adoptDisputedSequences() {
 	for _, listed := range g.disk.sequenceClaims {
 		if listed.value <= maxSkippedSequence {
 			g.chain.SkipToSequence(listed.value)

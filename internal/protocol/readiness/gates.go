@@ -68,8 +68,6 @@ type Gates struct {
 	disk                          diskEvidence
 	isDiskUnverified, needsNewKey bool
 	unverifiedRosterReason        string
-	// hasStartedUnverified stays true when the witnesses clear isDiskUnverified.
-	hasStartedUnverified bool
 }
 
 // New returns closed Gates. Call Reset before anything else.
@@ -83,7 +81,7 @@ func (g *Gates) Reset() {
 	*g = Gates{
 		step: g.step, chain: g.chain, peers: g.peers, startedAt: now, lastProgressAt: now, reports: progressReports{since: now},
 		keepsReports: g.keepsReports, epochClaims: g.epochClaims, requiredEpoch: g.requiredEpoch, needsNewKey: g.needsNewKey,
-		isDiskUnverified: g.isDiskUnverified, hasStartedUnverified: g.hasStartedUnverified, unverifiedRosterReason: g.unverifiedRosterReason,
+		isDiskUnverified: g.isDiskUnverified, unverifiedRosterReason: g.unverifiedRosterReason,
 	}
 	g.epochClaims.dropUpTo(uint64(g.step.Epoch))
 }
@@ -159,7 +157,6 @@ func (g *Gates) NoteAnswer(from chain.ValidatorID, askedAt time.Duration, answer
 		if disk := &g.disk; disk.chainHeldAt > 0 && askedAt >= disk.chainHeldAt && answer.GreatestHeight >= disk.greatestHeight {
 			disk.hasHeardLocks = true
 		}
-		g.noteCensusAnswer(slot, answer.Report)
 		if g.NeedsReports() {
 			g.reports.addReport(slot, askedAt, answer.Report)
 		}
@@ -175,7 +172,6 @@ func (g *Gates) NoteAnswer(from chain.ValidatorID, askedAt time.Duration, answer
 func (g *Gates) Update() (hasNewReports bool) {
 	g.expireEpochClaims()
 	g.settleDispute()
-	g.dismissStalledDispute()
 	if g.phase == CheckingDisk {
 		g.updateDiskGate()
 	}

@@ -12,14 +12,14 @@ import (
 	"rowena.example/snownet/internal/protocol/readiness"
 )
 
-func TestStallEndsOnlyADisputeThatNothingCorroborates(t *testing.T) {
+func TestStallDoesNotEndADispute(t *testing.T) {
 	type ids = []chain.ValidatorID
 	for name, test := range map[string]struct {
-		claimants, others   ids
-		lockedHeight        uint64
-		isCopy, expectsVote bool
+		claimants, others ids
+		lockedHeight      uint64
+		isCopy            bool
 	}{
-		"one claimant":         {claimants: ids{5}, others: ids{1, 2, 3, 4}, expectsVote: true},
+		"one claimant":         {claimants: ids{5}, others: ids{1, 2, 3, 4}},
 		"two claimants":        {claimants: ids{4, 5}, others: ids{1, 2, 3}},
 		"silent member":        {claimants: ids{5}, others: ids{1, 2, 3}},
 		"missing locked block": {claimants: ids{5}, others: ids{1, 2, 3, 4}, lockedHeight: 1},
@@ -29,14 +29,13 @@ func TestStallEndsOnlyADisputeThatNothingCorroborates(t *testing.T) {
 		if test.isCopy {
 			v.Gates.SetDiskUnverified()
 		}
-		for second := range 10 {
+		for range 10 {
 			answerFrom(v, message.Answer{HeardSequence: 9, Report: message.Report{GreatestHeight: test.lockedHeight}}, test.claimants...)
 			answerFrom(v, message.Answer{}, test.others...)
-			require.False(t, second < 3 && v.Gates.CanVote(), name)
+			require.False(t, v.Gates.CanVote(), name)
 			v.Now += time.Second
 		}
-		require.Equal(t, test.expectsVote, v.Gates.CanVote(), name)
-		require.Equal(t, !test.expectsVote, v.Gates.IsDiskUnverified(), name)
+		require.True(t, v.Gates.IsDiskUnverified(), name)
 	}
 }
 

@@ -10,28 +10,57 @@ import (
 	"rowena.example/snownet/internal/protocol/message"
 )
 
-func TestFalseClaimOfLostVotesDoesNotStopRestartedNodes(t *testing.T) {
+func restartNodes(nodes []*node) {
+	for _, n := range nodes {
+		n.crash()
+		n.start()
+	}
+}
+
+// runFalseClaimStory runs story on five nodes, of which some have restarted beside a canary that overstates
+// HeardSequence. The canary is stopped when story begins.
+func runFalseClaimStory(t *testing.T, story func(t *testing.T, c *Cluster, canary *node)) {
 	for _, restartedCount := range []int{1, 4} {
 		t.Run(fmt.Sprint("restarted=", restartedCount), func(t *testing.T) {
-			runStory(t, 3, 5, func(_ *testing.T, c *Cluster) {
+			runStory(t, 3, 5, func(t *testing.T, c *Cluster) {
 				const heardSequenceOffset = message.HeaderSize + 24
-				faulty := c.nodes[4]
-				faulty.sickness.rewriteDatagram = func(payload []byte) {
+				canary := c.nodes[4]
+				canary.sickness.rewriteDatagram = func(payload []byte) {
 					if message.Kind(payload[1]) == message.KindAnswer {
 						binary.BigEndian.PutUint64(payload[heardSequenceOffset:], 1<<60)
 					}
 				}
-				restartNodes := func() {
-					for _, n := range c.nodes[:restartedCount] {
-						n.crash()
-						n.start()
-					}
-				}
-				restartNodes()
+				restartNodes(c.nodes[:restartedCount])
 				c.runFor(time.Second)
-				faulty.crash()
-				c.requireProgress(10, 10*time.Second)
-				restartNodes()
+				canary.crash()
+				story(t, c, canary)
+			})
+		})
+	}
+}
+
+func TestFalseClaimOfLostVotesDoesNotStopRestartedNodes(t *testing.T) {
+	runFalseClaimStory(t, func(t *testing.T, c *Cluster, _ *node) {
+		expectedHeight := len(c.checker.accepted) + 10
+		c.runFor(10 * time.Second)
+		var violation error
+		if height := len(c.checker.accepted); height < expectedHeight {
+			violation = fmt.Errorf("the height is %d, expected %d; n0 reports: %s", height, expectedHeight, c.nodes[0].status.Reason)
+		}
+		knownissue.ExpectFailure(t, "false-claim-outlasts-restart", violation)
+	})
+}
+
+func TestRollbackEndsTheStallOverAFalseClaimOfLostVotes(t *testing.T) {
+	for _, restartsAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("restartsAgain=", restartsAgain), func(t *testing.T) {
+			runFalseClaimStory(t, func(_ *testing.T, c *Cluster, canary *node) {
+				if c.runFor(5 * time.Second); restartsAgain {
+					restartNodes(c.nodes[:4])
+					c.runFor(5 * time.Second)
+				}
+				canary.endSickness()
+				c.requireVoting(10*time.Second, c.nodes...)
 				c.requireProgress(10, 10*time.Second)
 			})
 		})
