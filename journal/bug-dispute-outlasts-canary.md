@@ -1,17 +1,16 @@
-# A canary's false claim stopped the nodes that restarted
+# A canary's false claim stops the nodes that restart
 
-Found by a model that tried to break the fix for [single peers' claims](bug-one-peer-closes-gates.md).
+Found by a model that tried to break the fix for [single peers' claims](bug-one-peer-closes-gates.md). **It is open.**
 
-**How it showed.** One of five validators overstated the votes that it had heard. After `down` and `up`, the other four stalled, also once it was killed and they had restarted again.
+**How it shows.** One of five validators overstates the votes that it has heard. After `down` and `up`, the other four stall, also once it is killed and they have restarted again.
 
-**Cause.** A disputed node abstains for 32 blocks, which never come if the quorum needs it. The stored doubt outlived the claimant.
+**Cause.** A disputed node abstains for 32 blocks, which never come if the quorum needs it. The stored doubt outlives the claimant.
 
-**Fix.** After 3 s of a stall, a node dismisses a claim that nothing corroborates, if it has the evidence on which a known copy may vote. [Membership](../docs/membership.md#claims-of-single-peers) lists the conditions.
+**An attempt, undone.** After 3 s of a stall, a node dismissed a claim that came from at most a fifth of the roster, if no member was over 32 blocks ahead. That ended the stall, and caused a worse bug.
+A quorum restored from block-level snapshots sees the same evidence, if its only witness fell behind soon after the snapshot. It dismissed that witness, and in the simulator accepted a rival at height 8 of 25 accepted blocks.
+Votes carry no signature that a witness could show, so nothing tells a true claim from a false one. The stall is the safe outcome.
 
-**Rejected.** Ignoring a peer that disputes a whole quorum would also ignore the only witness of a restore of that quorum, however far ahead it is.
+**Remedy.** `snownet restart NAME --to-release RELEASE` on the canary, whose next answers retract the claim. On real processes that ended the stall with the canary running, with it killed, and after the other nodes had restarted again.
 
-**Cost.** One case that used to stall now continues: a block-level restore of a whole quorum, whose only witnesses are at most a fifth of the roster and stopped within 32 blocks of the snapshot.
-The blocks that only the restored disks held are then lost without a `recover`. It belongs to `block-level-restore`.
-A node that restarts before the dismissal is unverified, and needs the witnesses of a copy.
-
-**Tests.** `TestFalseClaimOfLostVotesDoesNotStopRestartedNodes` in the simulator, and `TestStallEndsOnlyADisputeThatNothingCorroborates` in `readiness`.
+**Tests.** In the simulator, `TestFalseClaimOfLostVotesDoesNotStopRestartedNodes` is the expected failure `false-claim-outlasts-restart`, and `TestRollbackEndsTheStallOverAFalseClaimOfLostVotes` checks the remedy.
+`TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects` fails with the dismissal.
