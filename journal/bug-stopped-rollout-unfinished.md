@@ -6,7 +6,7 @@ Found by a model that tested the fixes of the operator's tools.
 
 **Cause.** The check that the releases agree started only the selected nodes, which were no quorum and all ran one release.
 
-**Fix.** It also starts the stopped nodes that have the target release.
+**Fix.** It starts every stopped node.
 
 **Cost.** The command starts nodes that were not selected.
 

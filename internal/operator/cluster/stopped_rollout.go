@@ -11,7 +11,8 @@ import (
 
 // checkStoppedNodesAgree must precede the move of moved to release, unless that is a rollback. A disagreement
 // shows only while the nodes run, and stopped ones move all at once. So if they would give release a quorum
-// on a network with several releases, it starts them on their own, with those that have release already, and waits for a new block.
+// on a network with several releases, or if release is a third one and may side with either of the others,
+// it starts the stopped nodes on their own releases, and waits for a new block.
 func (n *Network) checkStoppedNodesAgree(ctx context.Context, moved []NodeStatus, release string) error {
 	isStopped := func(status NodeStatus) bool {
 		return status.PID == 0 && status.WasStarted && !isUncontrolled(status) && !status.MissedDrain
@@ -40,10 +41,12 @@ func (n *Network) checkStoppedNodesAgree(ctx context.Context, moved []NodeStatus
 	remaining := filterSlice(present, func(status NodeStatus) bool {
 		return status.Release != release && !isMoved[status.Name] && !isUncontrolled(status)
 	})
-	if !current.IsQuorum(len(present)-len(remaining), len(present)) || current.HasServingQuorum() {
+	delete(releases, release)
+	mayBreakTie := len(releases) > 1 && !hasQuorumOnRelease(current, findMostCommonRelease(present, release))
+	if !mayBreakTie && !current.IsQuorum(len(present)-len(remaining), len(present)) || current.HasServingQuorum() {
 		return nil
 	}
-	stopped = append(stopped, filterSlice(filterByRelease(present, release), func(status NodeStatus) bool {
+	stopped = append(stopped, filterSlice(present, func(status NodeStatus) bool {
 		return !isMoved[status.Name] && isStopped(status) && status.Reserved == ""
 	})...)
 	n.ReportProgress("starting %s without a change of release, to check that the releases agree", FormatNodeCount(len(stopped)))

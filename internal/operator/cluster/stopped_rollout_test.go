@@ -44,6 +44,18 @@ func TestAgreementCheckStartsTheNodesThatHaveMovedAlready(t *testing.T) {
 	requireNames(t, findNames(t, network, runsCandidate), err, "n0", "n1", "n2", "n3")
 }
 
+func TestThirdReleaseSettlesNoDisagreementOfAStoppedNetwork(t *testing.T) {
+	t.Parallel()
+	network := startHaltingNetwork(t, true)
+	addMockRelease(t, network, "third")
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate", Force: true})
+	require.NoError(t, err)
+	runDown(t, network)
+	_, err = network.Restart(t.Context(), RestartOptions{Selector: selectNames("n3"), Release: "third"})
+	require.ErrorIs(t, err, ErrDisagreement)
+	require.Empty(t, filterByRelease(getStatuses(t, network), "third"))
+}
+
 // startWithInvalidProposal returns five mocks, three on the release "candidate". n0 has rejected a block of n1, whose demotion has expired.
 func startWithInvalidProposal(t *testing.T) *Network {
 	network := startNetwork(t, UpOptions{NodeCount: 5})
