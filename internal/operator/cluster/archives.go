@@ -39,6 +39,9 @@ func (n *Network) handOverHistory(ctx context.Context, leavers []string) (status
 		}
 		if isReserved {
 			n.ReportProgress("not yet: %v", err)
+			if errors.Is(err, inventory.ErrHistory) && observed.MayHaveArchive() && !slices.ContainsFunc(observed.Nodes, func(status NodeStatus) bool { return status.Archive && status.Detail != nil }) {
+				n.ReportProgress("no archive node answers: if no node copies those heights, start one, or run 'snownet add --archive'")
+			}
 			n.releaseNodes(ctx, leavers, reservation.Delete)
 			isReserved = false
 		}
