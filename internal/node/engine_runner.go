@@ -19,6 +19,8 @@ type engineRunner struct {
 	metrics   *metricSet
 	queues    *workQueues
 	startedAt time.Time
+	// epochFilter is applied under the mutex, so that no packet renews a claim after its retraction.
+	epochFilter *epochFilter
 
 	mutex  sync.Mutex
 	engine *engine.Engine
@@ -99,6 +101,7 @@ func (r *engineRunner) step(feed func(e *engine.Engine, now time.Duration)) bool
 	now := r.readClock()
 	feed(r.engine, now)
 	output := r.engine.Step(now)
+	r.epochFilter.raiseOwnEpoch(r.engine.GetEpoch())
 	if r.stepDueAt != 0 && now >= r.stepDueAt {
 		r.metrics.stepDelaySeconds.Observe((now - r.stepDueAt).Seconds())
 	}
@@ -153,11 +156,17 @@ func (r *engineRunner) getStatus() (status engine.Status) {
 func (r *engineRunner) receiveDatagrams(datagrams []p2p.Datagram) {
 	r.step(func(e *engine.Engine, now time.Duration) {
 		for _, datagram := range datagrams {
-			e.ReceiveDatagram(now, datagram.Peer, datagram.Payload)
+			if r.epochFilter.admitDatagram(datagram) {
+				e.ReceiveDatagram(now, datagram.Peer, datagram.Payload)
+			}
 		}
 	})
 }
 
 func (r *engineRunner) receiveMessage(from chain.ValidatorID, payload []byte) {
-	r.step(func(e *engine.Engine, now time.Duration) { e.ReceiveMessage(now, from, payload) })
+	r.step(func(e *engine.Engine, now time.Duration) {
+		if r.epochFilter.admitMessage(from, payload) {
+			e.ReceiveMessage(now, from, payload)
+		}
+	})
 }

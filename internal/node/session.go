@@ -40,6 +40,7 @@ type session struct {
 	loader *stateLoader
 	// controlMutex keeps an older Control from being applied after a newer one.
 	controlMutex sync.Mutex
+	epochFilter  epochFilter
 }
 
 // runSession joins the peer network and runs one driver after another. It never returns nil.
@@ -69,6 +70,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	s.applyControl()
 	statesync.ServeChain(network, n.storage, n.checkChainIsServable, s.getCoverage)
 	statesync.ServeEpochs(network, n.epochs, n.lacksEpoch)
+	statesync.ServeProcessEpoch(network, s.getProcessEpoch)
 	n.logger.Info("node started", "validator_id", self.ID, "site", self.Site, "release", n.config.Release,
 		"peer_address", network.GetSelf().Address, "api_url", n.apiURL, "archive", n.isArchive())
 
@@ -77,6 +79,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	watcher := &diskWatcher{storage: n.storage, archives: n.archives, network: network, timer: network, health: n.health}
 	group.Go(func() error { return watcher.run(ctx) })
 	group.Go(func() error { return s.watchNamesakes(ctx) })
+	group.Go(func() error { return s.verifyEpochClaims(ctx) })
 	group.Go(func() error { return s.runPruner(ctx) })
 	// The second scrubber reaches recent blocks while peers still hold them, however long the history is.
 	group.Go(func() error { return s.runScrubber(ctx, math.MaxInt64) })

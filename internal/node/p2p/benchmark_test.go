@@ -68,7 +68,7 @@ func runPacedPolls(b *testing.B, roundTrip time.Duration, burstSize int) {
 		}
 	}})
 	payload := make([]byte, MaxDatagramSize)
-	queries := slices.Repeat([]Datagram{{2, payload}}, burstSize)
+	queries := slices.Repeat([]Datagram{{Peer: 2, Payload: payload}}, burstSize)
 	ticker := time.NewTicker(time.Duration(burstSize) * time.Second / 400)
 	defer ticker.Stop()
 	report := measureProcess(b, "datagram")

@@ -15,7 +15,13 @@ import (
 type Datagram struct {
 	Peer    chain.ValidatorID
 	Payload []byte
+	// SenderVersion is, in an incoming datagram, the sender's GetRecordVersion.
+	SenderVersion uint64
 }
+
+// GetRecordVersion returns the version of the node's own record. It starts at the wall clock's
+// microseconds, so it distinguishes the processes that have used one key.
+func (n *Network) GetRecordVersion() uint64 { return n.getOwnRecord().Version }
 
 // datagramSender holds the buffers for outgoing datagrams. Its mutex is taken before gossipMutex.
 type datagramSender struct {
@@ -196,7 +202,7 @@ func (r *datagramReceiver) dispatchReady(now time.Duration) {
 		r.gossip.observeSource(now, incoming.header.sender, r.confirmRoute(incoming))
 		if incoming.header.kind == kindPayload {
 			r.gossip.isPolled = true
-			r.datagrams = append(r.datagrams, Datagram{incoming.header.sender, incoming.body})
+			r.datagrams = append(r.datagrams, Datagram{incoming.header.sender, incoming.body, incoming.header.recordVersion})
 		}
 	}
 	r.gossipMutex.Unlock()

@@ -85,7 +85,7 @@ func (n *testNode) runWithHandlers(t testing.TB, handlers Handlers) {
 func (n *testNode) runRecording(t testing.TB) *testNode {
 	recordPayload := func(destination chan Datagram, from chain.ValidatorID, payload []byte) {
 		select {
-		case destination <- Datagram{from, append([]byte(nil), payload...)}:
+		case destination <- Datagram{Peer: from, Payload: append([]byte(nil), payload...)}:
 		default:
 		}
 	}
@@ -122,7 +122,7 @@ func (n *testNode) introducePeer(peer *testNode) {
 }
 
 func (n *testNode) sendText(to chain.ValidatorID, text string) {
-	n.SendDatagrams([]Datagram{{to, []byte(text)}})
+	n.SendDatagrams([]Datagram{{Peer: to, Payload: []byte(text)}})
 }
 
 func (n *testNode) findPeer(name string) Peer {

@@ -126,7 +126,7 @@ func TestInvalidDatagramsAreDroppedAndCounted(t *testing.T) {
 	receiver.waitForCounter(t, datagramsMisaddressed, 2)
 
 	largest := strings.Repeat("x", MaxDatagramSize)
-	sender.SendDatagrams([]Datagram{{1, []byte(largest + "x")}, {42, nil}, {1, []byte(largest)}})
+	sender.SendDatagrams([]Datagram{{Peer: 1, Payload: []byte(largest + "x")}, {Peer: 42}, {Peer: 1, Payload: []byte(largest)}})
 	requireNextPayload(t, receiver.datagrams, 2, largest)
 	sender.waitForCounter(t, datagramsUnsent, 1)
 	sender.waitForCounter(t, datagramsUnroutable, 1)
@@ -137,7 +137,7 @@ func TestBurstLongerThanABatchArrivesWithoutAllocation(t *testing.T) {
 	sender.introducePeer(receiver)
 	var burst []Datagram
 	for index := range 2*batchSize + 3 {
-		burst = append(burst, Datagram{1, []byte(fmt.Sprint(index))})
+		burst = append(burst, Datagram{Peer: 1, Payload: []byte(fmt.Sprint(index))})
 	}
 	sender.SendDatagrams(burst)
 	receiver.runRecording(t)
@@ -148,7 +148,7 @@ func TestBurstLongerThanABatchArrivesWithoutAllocation(t *testing.T) {
 	silent, delivered := listenNode(t, newTestConfig(3)), make(chan struct{})
 	sender.introducePeer(silent)
 	silent.runWithHandlers(t, Handlers{ReceiveDatagrams: func([]Datagram) { delivered <- struct{}{} }})
-	single := []Datagram{{3, make([]byte, MaxDatagramSize)}}
+	single := []Datagram{{Peer: 3, Payload: make([]byte, MaxDatagramSize)}}
 	requireEqual(t, testing.AllocsPerRun(2000, func() { sender.SendDatagrams(single); <-delivered }), 0)
 }
 
@@ -159,7 +159,7 @@ func TestReceiveIntervalLosesNoDatagram(t *testing.T) {
 		receiver, sender := startNode(t, config), listenNode(t, newTestConfig(2))
 		sender.introducePeer(receiver)
 		for burstSize := range 2 * batchSize {
-			sender.SendDatagrams(slices.Repeat([]Datagram{{1, []byte(fmt.Sprint(burstSize))}}, burstSize))
+			sender.SendDatagrams(slices.Repeat([]Datagram{{Peer: 1, Payload: []byte(fmt.Sprint(burstSize))}}, burstSize))
 			for range burstSize {
 				requireNextPayload(t, receiver.datagrams, 2, fmt.Sprint(burstSize))
 			}

@@ -48,7 +48,7 @@ func TestPausedPeersDoNotBlockOthers(t *testing.T) {
 	resume := make(chan struct{})
 	unreading.runWithHandlers(t, Handlers{ReceiveMessage: func(from chain.ValidatorID, payload []byte) {
 		if <-resume; len(payload) < 100 {
-			unreading.messages <- Datagram{from, payload}
+			unreading.messages <- Datagram{Peer: from, Payload: payload}
 		}
 	}})
 	resumeReading := sync.OnceFunc(func() { close(resume) })

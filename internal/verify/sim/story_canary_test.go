@@ -66,17 +66,3 @@ func TestRollbackEndsTheStallOverAFalseClaimOfLostVotes(t *testing.T) {
 		})
 	}
 }
-
-func TestRunningNodeWithAFalseEpochStopsNoOther(t *testing.T) {
-	runStory(t, 1, 5, func(t *testing.T, c *Cluster) {
-		c.nodes[0].sickness.rewriteDatagram = func(payload []byte) { payload[message.HeaderSize-1] = 1 }
-		c.runFor(15 * time.Second)
-		var violation error
-		for _, n := range c.nodes[1:] {
-			if !n.status.Voting {
-				violation = fmt.Errorf("%s does not vote: %s", n.name, n.status.Reason)
-			}
-		}
-		knownissue.ExpectFailure(t, "false-epoch", violation)
-	})
-}

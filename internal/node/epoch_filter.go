@@ -1,0 +1,131 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/protocol/message"
+)
+
+// Every epochCheckInterval, up to maxEpochChecks peers whose packets state a later epoch are asked to confirm it.
+const epochCheckInterval, maxEpochChecks = 2 * superviseInterval, 8
+
+// epochClaim is a later epoch in the datagrams of one process.
+type epochClaim struct {
+	senderVersion uint64
+	epoch         uint32
+	isRefuted     bool
+}
+
+// epochFilter drops the packets that state a later epoch which their own sender has denied. A correct
+// process never does that, so no survivor of a recovery is ignored. The zero value is ready for use.
+type epochFilter struct {
+	// ownEpoch is the greatest epoch of the session's engines.
+	ownEpoch atomic.Uint32
+
+	mutex  sync.Mutex
+	claims map[chain.ValidatorID]epochClaim
+}
+
+// readPacketEpoch returns the epoch in payload's header, or 0 for a block, which has none.
+func readPacketEpoch(payload []byte) uint32 {
+	if message.IsBlock(payload) {
+		return 0
+	}
+	reader := wire.NewReader(payload)
+	_, epoch := message.ReadHeader(&reader)
+	return epoch
+}
+
+// raiseOwnEpoch is called by each step of the engine, before its packets are sent.
+func (f *epochFilter) raiseOwnEpoch(epoch uint32) { f.ownEpoch.Store(max(f.ownEpoch.Load(), epoch)) }
+
+// admitDatagram records datagram's claim of a later epoch, and returns false if that is refuted.
+func (f *epochFilter) admitDatagram(datagram p2p.Datagram) bool {
+	peer, claim := datagram.Peer, epochClaim{senderVersion: datagram.SenderVersion, epoch: readPacketEpoch(datagram.Payload)}
+	if claim.epoch <= f.ownEpoch.Load() {
+		return true
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if known := f.claims[peer]; known.senderVersion == claim.senderVersion && known.epoch == claim.epoch {
+		return !known.isRefuted
+	}
+	if f.claims == nil {
+		f.claims = map[chain.ValidatorID]epochClaim{}
+	}
+	f.claims[peer] = claim
+	return true
+}
+
+// admitMessage returns false if a stream message repeats the refuted claim of peer's datagrams.
+func (f *epochFilter) admitMessage(peer chain.ValidatorID, payload []byte) bool {
+	epoch := readPacketEpoch(payload)
+	if epoch <= f.ownEpoch.Load() {
+		return true
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.claims[peer].isRefuted || f.claims[peer].epoch != epoch
+}
+
+// selectOpenClaims returns up to maxEpochChecks unrefuted claims, and deletes those of at most ownEpoch.
+func (f *epochFilter) selectOpenClaims(ownEpoch uint32) map[chain.ValidatorID]epochClaim {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	selected := map[chain.ValidatorID]epochClaim{}
+	for peer, claim := range f.claims {
+		if claim.epoch <= ownEpoch {
+			delete(f.claims, peer)
+		} else if !claim.isRefuted && len(selected) < maxEpochChecks {
+			selected[peer] = claim
+		}
+	}
+	return selected
+}
+
+// refuteClaim marks claim as refuted if it is still peer's latest, and the same process denies it in reply.
+// reply must have been requested after the claim arrived.
+func (f *epochFilter) refuteClaim(peer chain.ValidatorID, claim epochClaim, reply statesync.ProcessEpoch, ownEpoch uint32) (isRefuted bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.claims[peer] != claim || reply.RecordVersion != claim.senderVersion || reply.GreatestEpoch > ownEpoch {
+		return false
+	}
+	claim.isRefuted = true
+	f.claims[peer] = claim
+	return true
+}
+
+// getProcessEpoch includes the recorded epoch, so that a node which knows of a recovery never denies it.
+func (s *session) getProcessEpoch() statesync.ProcessEpoch {
+	return statesync.ProcessEpoch{RecordVersion: s.network.GetRecordVersion(), GreatestEpoch: max(s.epochFilter.ownEpoch.Load(), s.node.epochs.GetRecord().Epoch)}
+}
+
+// verifyEpochClaims asks the senders of later epochs to confirm them. Without a reply, a claim stays in force.
+func (s *session) verifyEpochClaims(ctx context.Context) error {
+	for s.network.Sleep(ctx, epochCheckInterval) {
+		ownEpoch := s.epochFilter.ownEpoch.Load()
+		claims, d := s.epochFilter.selectOpenClaims(ownEpoch), s.node.currentDriver.Load()
+		if len(claims) == 0 || d == nil {
+			continue
+		}
+		for peer, reply := range s.syncClient.FetchProcessEpochs(ctx, slices.Collect(maps.Keys(claims))) {
+			d.runner.step(func(e *engine.Engine, now time.Duration) {
+				if s.epochFilter.refuteClaim(peer, claims[peer], reply, ownEpoch) {
+					e.RetractEpochClaim(now, peer)
+				}
+			})
+		}
+	}
+	return nil
+}
