@@ -10,7 +10,8 @@ Found by a model that tried to break the fix for [single peers' claims](bug-one-
 A quorum restored from block-level snapshots sees the same evidence, if its only witness fell behind soon after the snapshot. It dismissed that witness, and in the simulator accepted a rival at height 8 of 25 accepted blocks.
 Votes carry no signature that a witness could show, so nothing tells a true claim from a false one. The stall is the safe outcome.
 
-**Remedy.** `snownet restart NAME --to-release RELEASE` on the canary, whose next answers retract the claim. On real processes that ended the stall with the canary running, with it killed, and after the other nodes had restarted again.
+**Remedy.** `snownet restart NAME --to-release RELEASE` on the canary, whose next answers retract the claim. The command at first refused to stop a running canary, for lack of a quorum. A rollback of a node that stalled peers name as the claimant now proceeds (`TestOnlyARollbackOfTheClaimantProceedsThroughADispute`).
+On real processes it ends the stall with the canary running, with it killed, and after the other nodes had restarted again.
 
 **Tests.** In the simulator, `TestFalseClaimOfLostVotesDoesNotStopRestartedNodes` is the expected failure `false-claim-outlasts-restart`, and `TestRollbackEndsTheStallOverAFalseClaimOfLostVotes` checks the remedy.
 `TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects` fails with the dismissal.

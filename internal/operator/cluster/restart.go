@@ -240,7 +240,7 @@ func (r *rollout) chooseBatch(current inventory.Inventory) ([]string, error) {
 	// Nodes that do not vote cost nothing, and may be able to serve only together. Archive nodes go
 	// last, because their history is the hardest to replace.
 	const idleRank, voterRank, archiveRank = 0, 1, 2
-	isHalted := r.isRollback && current.IsHaltedByDisagreement()
+	isHalted := r.mayResumeHaltedChain(current)
 	rankNode := func(status NodeStatus) int {
 		if isNeeded := status.IsCastingVotes() && !isHalted; status.Archive && (isNeeded || r.Resync) {
 			return archiveRank
@@ -270,9 +270,9 @@ func (r *rollout) chooseBatch(current inventory.Inventory) ([]string, error) {
 	return names, r.checkStop(current, names)
 }
 
-// checkStop is Inventory.CanStop, but a rollback may stop any node of a network that a disagreement has halted.
+// checkStop is Inventory.CanStop, but a rollback may stop any node of a network that it may resume.
 func (r *rollout) checkStop(current inventory.Inventory, names []string) error {
-	if r.isRollback && current.IsHaltedByDisagreement() {
+	if r.mayResumeHaltedChain(current) {
 		return nil
 	}
 	return current.CanStop(names)
