@@ -186,7 +186,7 @@ func (r *recoverer) buildPlan(ctx context.Context) error {
 			nodes = append(nodes, node)
 		}
 	}
-	if r.report.Plan, err = BuildPlan(ctx, r.disks, r.genesis.Parameters, nodes, reservedEpoch, r.options.Force); err != nil {
+	if r.report.Plan, err = BuildPlan(ctx, r.disks, r.genesis.Parameters, nodes, r.drained, reservedEpoch, r.options.Force); err != nil {
 		return err
 	}
 	for _, member := range slices.Concat(r.report.rosters...) {

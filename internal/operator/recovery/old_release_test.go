@@ -24,7 +24,7 @@ func TestEpochOfAnOlderReleaseFollowsTheSalvagedBlocks(t *testing.T) {
 	n.runNode(0, 8)
 	n.damageBlock("n0", "log", 2)
 	n.damageBlock("n0", "history", 4)
-	plan, err := BuildPlan(t.Context(), unsalvagingDisks{n}, n.genesis.Parameters, n.surveyNodes(), 0, false)
+	plan, err := BuildPlan(t.Context(), unsalvagingDisks{n}, n.genesis.Parameters, n.surveyNodes(), nil, 0, false)
 	require.NoError(t, err)
 	require.NoError(t, plan.Apply(t.Context(), n, "n0"))
 	n.requireEpoch(1, 9, "n0")

@@ -1,7 +1,7 @@
 // Package recovery restarts a chain that has lost the disks of a quorum.
 //
 // With every node stopped, it merges the accepted blocks of all disks into the longest surviving chain,
-// extends that by the survivors' highest lock or vote at each further height,
+// extends that by the highest lock or vote on any disk at each further height,
 // and appends the first block of a new epoch, whose roster
 // is the survivors. What only the lost disks knew is gone. A release that the operator trusts does
 // all execution and verification, in a process of its own. No epoch starts while the nodes that
@@ -101,7 +101,8 @@ type Plan struct {
 // BuildPlan decides how to continue from nodes. It starts an epoch only if some roster lacks a
 // quorum of intact disks, if no node has reservedEpoch, or if force is set. reservedEpoch is the
 // greatest epoch that an earlier Plan may have written to any disk, unless a node reports a greater one.
-func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, nodes []Node, reservedEpoch uint32, force bool) (*Plan, error) {
+// drained contributes only locks and votes, which may be the last copy of a block that a lost disk had accepted.
+func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, nodes, drained []Node, reservedEpoch uint32, force bool) (*Plan, error) {
 	validators := nodes
 	if nodes = slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.IsRunning }); len(nodes) == 0 {
 		return nil, ErrNoSurvivors
@@ -119,7 +120,7 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	for _, node := range nodes {
 		request.ReservedEpoch = max(request.ReservedEpoch, node.ReservedEpoch)
 	}
-	if request.Extension, err = collectLockedBlocks(ctx, disks, nodes, source); err != nil {
+	if request.Extension, err = collectLockedBlocks(ctx, disks, slices.Concat(nodes, drained), source); err != nil {
 		return nil, err
 	}
 	tip, err := plan.computeTip(ctx, disks, request)

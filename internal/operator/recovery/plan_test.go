@@ -162,7 +162,7 @@ func (n *testNetwork) surveyNodes() (nodes []Node) {
 }
 
 func (n *testNetwork) buildPlan(force bool) (*Plan, error) {
-	return BuildPlan(n.t.Context(), n, n.genesis.Parameters, n.surveyNodes(), n.reservedEpoch, force)
+	return BuildPlan(n.t.Context(), n, n.genesis.Parameters, n.surveyNodes(), nil, n.reservedEpoch, force)
 }
 
 func (n *testNetwork) recoverChain(force bool) *Plan {
