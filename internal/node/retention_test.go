@@ -54,7 +54,7 @@ func TestOutageOfTheOnlyArchiveLosesNoBlock(t *testing.T) {
 	network.startNodes(archive)
 	archive.waitForStatus("it holds every block", func(status client.Status) bool { return status.HistoryFromHeight == 1 })
 	for _, node := range others {
-		node.waitForStatus("it prunes", func(client.Status) bool { return !node.node.storage.History.HoldsHeight(accepted.Height) })
+		node.waitUntilPruned(accepted.Height)
 		node.expectResult(firstPayment, client.StatusAccepted, accepted.Height)
 		node.expectResult(laterPayment, client.StatusAccepted, 0)
 	}
