@@ -18,8 +18,7 @@ spare's new address was listed, or if the directory lacked those IDs.
 **Cost.** The optional field `serving_copies` in the settings, with one entry for each node that was ever created again. While a replaced machine is listed, `up` and `down`
 query the hosts a few more times.
 
-**Limits.** Heights, which decide only for replacements by an earlier release, are compared without their epochs. `recover` takes accepted blocks from an
-unlisted copy, but not its locks.
+**Left for later fixes.** [Heights were compared without their epochs](bug-copy-epochs.md), and `recover` [ignored the locks of an unlisted copy](bug-recover-ignored-drained-locks.md).
 
 **Tests.** `TestSpareKeepsItsNodesWhenTheRepairedMachineTakesItsAddress` and `TestCopyThatNeverServedSupersedesNothing` in `internal/operator/cluster`;
 `TestRecoverKeepsTheBlocksOfAnUnlistedCopy` and `TestCopyWithTheHighestBlockIsListedIfNoneIsKnownToHaveServed` in `internal/verify/e2e`.

@@ -34,6 +34,8 @@ type testAgent struct {
 	address string
 	options host.Options
 	stop    func()
+	// extraTasks are served from the next call of serve on.
+	extraTasks []host.AnyTask
 }
 
 func startAgent(t testing.TB, network *Network, options host.Options) *testAgent {
@@ -54,6 +56,7 @@ func (a *testAgent) serve(t testing.TB) {
 	server, err := agent.NewServer(a.options, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.SetRetentionTask, host.RecordStopTask}
+	server.Tasks = append(server.Tasks, a.extraTasks...)
 	listener, err := net.Listen("tcp", a.address)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())

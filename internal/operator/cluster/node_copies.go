@@ -117,32 +117,59 @@ func (n *Network) selectNodeCopies(ctx context.Context, observed observation) (m
 	return moved, n.publishSettings(ctx, outdated)
 }
 
-// findHighestCopies maps each name in copies that lacks a servingCopy to the host whose disk has the highest
-// accepted block of that node. It leaves a name out after a tie, or if the disk of one copy cannot be read.
+// copyHead is the last accepted block of one copy of a node. epoch is nil if the block's header cannot be
+// read: the agent lacks ReadHeaderTask, or the disk has only a snapshot at height.
+type copyHead struct {
+	height uint64
+	epoch  *uint32
+}
+
+func readCopyHead(ctx context.Context, target host.Host, name string) (copyHead, error) {
+	head, err := ReadHeadTask.Call(ctx, target, name)
+	if err != nil || head.Height == 0 {
+		return copyHead{}, err
+	}
+	result := copyHead{height: head.Height}
+	if header, err := ReadHeaderTask.Call(ctx, target, headerRequest{name, head.Height}); err == nil {
+		result.epoch = &header.Epoch
+	}
+	return result, context.Cause(ctx)
+}
+
+// compareCopyHeads orders a and b by epoch, if both are known, and then by height.
+func compareCopyHeads(a, b copyHead) int {
+	if a.epoch != nil && b.epoch != nil && *a.epoch != *b.epoch {
+		return cmp.Compare(*a.epoch, *b.epoch)
+	}
+	return cmp.Compare(a.height, b.height)
+}
+
+// findHighestCopies maps each name in copies that lacks a servingCopy to the host whose disk has the greatest
+// copyHead of that node. It leaves a name out after a tie, or if the disk of one copy cannot be read.
 func (n *Network) findHighestCopies(ctx context.Context, current *state, copies []nodeCopy, answers map[string]hostAnswer) map[string]string {
 	copies = filterSlice(copies, func(found nodeCopy) bool { return current.Settings.ServingCopies[found.Name].HostID == "" })
 	isCompared := buildSet(mapSlice(copies, func(found nodeCopy) string { return found.Name }))
 	group := n.newHostGroup(current, slices.Collect(maps.Keys(answers)))
-	heightsByHost, _ := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (map[string]uint64, error) {
-		heights := map[string]uint64{}
+	headsByHost, _ := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (map[string]copyHead, error) {
+		heads := map[string]copyHead{}
 		for _, report := range filterSlice(answers[address].nodes, func(report host.NodeStatus) bool {
 			return isCompared[report.Name] && report.WasStarted && !report.DataLost
 		}) {
-			head, err := ReadHeadTask.Call(ctx, target, report.Name)
+			head, err := readCopyHead(ctx, target, report.Name)
 			if err != nil {
 				return nil, err
 			}
-			heights[report.Name] = head.Height
+			heads[report.Name] = head
 		}
-		return heights, nil
+		return heads, nil
 	})
 	highestHosts := map[string]string{}
 	for _, entry := range current.findEntries(slices.Collect(maps.Keys(isCompared))) {
 		others := filterSlice(copies, func(found nodeCopy) bool { return found.Name == entry.Name })
 		addresses := append(mapSlice(others, func(found nodeCopy) string { return found.address }), entry.Host)
-		getHeight := func(address string) uint64 { return heightsByHost[address][entry.Name] }
-		slices.SortFunc(addresses, func(a, b string) int { return cmp.Compare(getHeight(b), getHeight(a)) })
-		if getHeight(addresses[0]) > getHeight(addresses[1]) && !slices.ContainsFunc(addresses, func(address string) bool { return heightsByHost[address] == nil }) {
+		getHead := func(address string) copyHead { return headsByHost[address][entry.Name] }
+		slices.SortFunc(addresses, func(a, b string) int { return compareCopyHeads(getHead(b), getHead(a)) })
+		if compareCopyHeads(getHead(addresses[0]), getHead(addresses[1])) > 0 && !slices.ContainsFunc(addresses, func(address string) bool { return headsByHost[address] == nil }) {
 			highestHosts[entry.Name] = addresses[0]
 		}
 	}
