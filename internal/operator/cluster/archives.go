@@ -83,7 +83,7 @@ func isBackfilling(status NodeStatus) bool {
 
 // chooseArchiveSuccessors returns a successor for each archive node among leavers: another archive
 // node of its site, or else a voter of that site, or else any archive node or voter. While fewer than
-// archiveCount archive nodes would remain, it prefers a voter.
+// archiveCount archive nodes would remain, it prefers a voter, first of all in a site without an archive node.
 func chooseArchiveSuccessors(current inventory.Inventory, leavers []string, archiveCount int) (successors []NodeStatus) {
 	candidates := current.Filter(func(status NodeStatus) bool {
 		// An archive node that is restarting keeps the role, or every restart would create another.
@@ -97,12 +97,17 @@ func chooseArchiveSuccessors(current inventory.Inventory, leavers []string, arch
 		}
 		isChosen := buildSet(inventory.ListNames(successors))
 		isArchive := func(candidate NodeStatus) bool { return candidate.Archive || isChosen[candidate.Name] }
-		needsAnother := archiveCount > len(current.Filter(func(status NodeStatus) bool {
+		remainingArchives := current.Filter(func(status NodeStatus) bool {
 			return status.State == inventory.Active && !slices.Contains(leavers, status.Name) && isArchive(status)
-		}))
+		})
+		needsAnother := archiveCount > len(remainingArchives)
+		hasArchive := buildSet(mapSlice(remainingArchives, func(status NodeStatus) string { return status.Site }))
 		rankCandidate := func(candidate NodeStatus) (rank int) {
 			if needsAnother && !isArchive(candidate) {
 				rank += 4
+				if !hasArchive[candidate.Site] {
+					rank += 8
+				}
 			}
 			if candidate.Site == leaver.Site {
 				rank += 2

@@ -123,7 +123,9 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 	}
 	// An interrupted drain may have made these leave, and not have restored the archive count.
 	departed := filterSlice(unfinished, func(status NodeStatus) bool { return !slices.Contains(inventory.ListNames(leavers), status.Name) })
-	err = errors.Join(err, n.restoreArchiveCount(ctx, slices.Concat(leavers, departed)), n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForDepartures(ctx, asked))
+	allLeavers := slices.Concat(leavers, departed)
+	err = errors.Join(err, n.restoreArchiveCount(ctx, allLeavers), n.restoreSiteArchives(ctx, allLeavers))
+	err = errors.Join(err, n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForDepartures(ctx, asked))
 	if err != nil {
 		return err
 	}

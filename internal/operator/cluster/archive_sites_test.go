@@ -1,0 +1,58 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+func TestDrainPromotesAStoppedNodeIfItsSiteHasNoVoter(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 6, SiteCount: 3})
+	applyFault(t, network, host.Kill, "n3")
+	_, err := network.Drain(t.Context(), selectNames("n0"))
+	require.NoError(t, err)
+	require.Len(t, findNames(t, network, holdsWholeHistory), 3, "running archive nodes")
+	runUp(t, network)
+	require.Contains(t, findNames(t, network, holdsWholeHistory), "n3")
+}
+
+func TestDrainPrefersASiteWithoutAnArchive(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 9, SiteCount: 3, ArchiveCount: new(2)})
+	// site0 gets both archive nodes, n0 and n3, and keeps the voter n6.
+	require.NoError(t, network.promoteNodes(t.Context(), getStatuses(t, network)[3:4]))
+	_, err := network.Drain(t.Context(), selectNames("n1", "n4", "n7"))
+	requireNames(t, findNames(t, network, holdsWholeHistory), err, "n0", "n3")
+
+	_, err = network.Drain(t.Context(), selectNames("n0"))
+	requireNames(t, findNames(t, network, holdsWholeHistory), err, "n2", "n3")
+}
+
+func TestSiteKeepsAnArchiveIfItsOtherHostIsUnreachableDuringTheDrain(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	agents := mapSlice([]string{"east", "east", "west", "west", "west"}, func(site string) *testAgent {
+		return startAgent(t, network, host.Options{Site: site})
+	})
+	startOnAgents(t, network, len(agents), agents...)
+	eastNodes := filterSlice(getStatuses(t, network), func(status NodeStatus) bool { return status.Site == "east" })
+	require.True(t, eastNodes[0].Archive)
+	require.Equal(t, agents[1].address, eastNodes[1].Host)
+	agents[1].stop()
+	_, err := network.Drain(t.Context(), selectNames(eastNodes[0].Name))
+	agents[1].serve(t)
+	require.NoError(t, err)
+	runUp(t, network)
+
+	var violation error
+	if archives := findNames(t, network, holdsWholeHistory); !slices.Contains(archives, eastNodes[1].Name) {
+		violation = fmt.Errorf("archive nodes are %v, expected %s of site east among them", archives, eastNodes[1].Name)
+	}
+	knownissue.ExpectFailure(t, "site-without-archive", violation)
+}
