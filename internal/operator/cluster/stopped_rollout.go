@@ -10,9 +10,9 @@ import (
 )
 
 // checkStoppedNodesAgree must precede the move of moved to release, unless that is a rollback. A disagreement
-// shows only while the nodes run, and stopped ones move all at once. So if they would give release a quorum
-// on a network with several releases, or if release is a third one and may side with either of the others,
-// it starts the stopped nodes on their own releases, and waits for a new block.
+// shows only while the nodes run, and stopped ones move all at once. So on a network with several releases and
+// no serving quorum, it starts the stopped nodes on their own releases, and waits for a new block. Any of them
+// may have been evicted, so no count of nodes shows that the move cannot decide a disputed block.
 func (n *Network) checkStoppedNodesAgree(ctx context.Context, moved []NodeStatus, release string) error {
 	isStopped := func(status NodeStatus) bool {
 		return status.PID == 0 && status.WasStarted && !isUncontrolled(status) && !status.MissedDrain
@@ -34,18 +34,10 @@ func (n *Network) checkStoppedNodesAgree(ctx context.Context, moved []NodeStatus
 		}
 	}
 	// Releases with different peer protocols have never run together.
-	if len(releases) < 2 || len(protocols) > 1 || hasQuorumOnRelease(current, release) {
+	if len(releases) <= len(protocols) || current.HasServingQuorum() {
 		return nil
 	}
 	isMoved := buildSet(inventory.ListNames(moved))
-	remaining := filterSlice(present, func(status NodeStatus) bool {
-		return status.Release != release && !isMoved[status.Name] && !isUncontrolled(status)
-	})
-	delete(releases, release)
-	mayBreakTie := len(releases) > 1 && !hasQuorumOnRelease(current, findMostCommonRelease(present, release))
-	if !mayBreakTie && !current.IsQuorum(len(present)-len(remaining), len(present)) || current.HasServingQuorum() {
-		return nil
-	}
 	stopped = append(stopped, filterSlice(present, func(status NodeStatus) bool {
 		return !isMoved[status.Name] && isStopped(status) && status.Reserved == ""
 	})...)
