@@ -14,9 +14,9 @@ import (
 func listUnlistedHolders(current inventory.Inventory) (names []string) {
 	isListed := buildSet(inventory.ListNames(current.Filter(func(status NodeStatus) bool { return !status.Unmanaged || status.Detail != nil })))
 	for _, status := range current.Filter(NodeStatus.IsServing) {
-		names = appendAllUnique(names, filterSlice(slices.Concat(status.Detail.KnownArchives, status.Detail.EvictedNodes), func(name string) bool { return !isListed[name] }))
+		names = appendAllUnique(appendAllUnique(names, status.Detail.KnownArchives), status.Detail.EvictedNodes)
 	}
-	return names
+	return filterSlice(names, func(name string) bool { return !isListed[name] })
 }
 
 // filterArchiveNames returns those of names that a serving node of current knows as archive nodes.
@@ -45,13 +45,11 @@ func (n *Network) drainUnlistedArchives(ctx context.Context, candidates []string
 	if err := checkMissingHeights(current, current.ListUnknownHosts()); err != nil {
 		return nil, fmt.Errorf("%w. 'snownet host remove --force' gives that host up", err)
 	}
-	var leavers []NodeStatus
+	// A name in stored.LostArchives is checked too: its node may have returned and archived blocks since.
 	archiveNames := filterArchiveNames(current, names)
-	for _, name := range archiveNames {
-		if _, isLost := stored.LostArchives[name]; !isLost { // Otherwise its role and its blocks have been given up.
-			leavers = append(leavers, NodeStatus{Node: Node{Name: name, State: inventory.Draining, Archive: true}})
-		}
-	}
+	leavers := mapSlice(archiveNames, func(name string) NodeStatus {
+		return NodeStatus{Node: Node{Name: name, State: inventory.Draining, Archive: true}}
+	})
 	withLeavers := current
 	withLeavers.Nodes = slices.Concat(current.Nodes, leavers)
 	if err := checkMissingHeights(withLeavers, inventory.ListNames(leavers)); err != nil {
