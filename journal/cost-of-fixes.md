@@ -10,3 +10,15 @@ Every audit passed.
 
 The median CPU time rose by 11%, and the latency by no more than its spread. The rise was not traced to single fixes.
 The peak counts the accounts in both builds, but the nodes of a machine used to share those 38 MiB and no longer do.
+
+## The long fault tests
+
+These ran once each at their full size, on a41387e, on five to eight cores of a machine whose load average was 20 to 160. No answer was lost or wrong.
+
+| Script | Result |
+| --- | --- |
+| `checkpoints.py` | Passes, with seven kills of all nodes and at most 353 MiB of disk |
+| `churn.py` | **Fails P3**: the slowest of 1.8 million transfers took 2,492 ms. None of 1,799 actions failed. |
+| `soak.py` | **Fails P3**: transfers that were sent after the heal took up to 90 s, behind a backlog of 1.5 million, and others 3.4 s six minutes later. Memory and pools stayed within their caps. |
+
+The first late transfers of `churn.py` and the last of `soak.py` fall within the same ten seconds, which suggests a stall of the machine. No run on an idle one has confirmed that.
