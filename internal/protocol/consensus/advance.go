@@ -46,7 +46,7 @@ func (c *Chain) advanceDecision(parent *Node, policy Policy) {
 		return
 	}
 	for _, node := range c.tree.rejected { // A block can be rejected before its parent arrives.
-		if c.isOwnedChild(parent, node) && !node.hasUnknownRules() {
+		if c.isOwnedChild(parent, node) && !node.HasUnknownRules() {
 			parent.decision.RejectOwnedChild(node.ID)
 		}
 	}
@@ -117,14 +117,14 @@ func (c *Chain) acceptDecidedChild(policy Policy) bool {
 // acceptance is logged, so every restart executes the block again, until a release reproduces it.
 // A block of an unknown rule version is no divergence: the driver stops a node that is too old.
 func (c *Chain) divergeAt(node *Node) {
-	if !node.hasUnknownRules() {
+	if !node.HasUnknownRules() {
 		c.logAcceptance(node)
 		c.diverge(describeInvalidAcceptance(node))
 	}
 }
 
-// hasUnknownRules reports whether the block was rejected only because this release is too old to judge it.
-func (n *Node) hasUnknownRules() bool {
+// HasUnknownRules reports whether the block was rejected only because this release is too old to judge it.
+func (n *Node) HasUnknownRules() bool {
 	_, isTooOld := errors.AsType[*execution.UnknownRulesError](n.fault)
 	return isTooOld
 }

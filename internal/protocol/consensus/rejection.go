@@ -26,7 +26,7 @@ func (c *Chain) recheckSignatures(node *Node, acceptance chain.Record) (areValid
 // FindRejected returns the lowest undecided block that is invalid here and the reason, or nil. A block of an
 // unknown rule version does not count.
 func (c *Chain) FindRejected() (*Node, error) {
-	if index := slices.IndexFunc(c.tree.rejected, func(node *Node) bool { return !node.hasUnknownRules() }); index >= 0 {
+	if index := slices.IndexFunc(c.tree.rejected, func(node *Node) bool { return !node.HasUnknownRules() }); index >= 0 {
 		return c.tree.rejected[index], c.tree.rejected[index].fault
 	}
 	return nil, nil

@@ -81,7 +81,7 @@ func (p *Proposer) NoteChanges(changes *consensus.Changes) {
 		}
 	}
 	for _, node := range changes.Rejected {
-		if parent := p.chain.FindNode(node.Block.Parent); parent != nil && parent.IsAttached() {
+		if parent := p.chain.FindNode(node.Block.Parent); parent != nil && parent.IsAttached() && !node.HasUnknownRules() {
 			p.peers.NoteInvalidBlock(&node.Block.Header)
 		}
 	}

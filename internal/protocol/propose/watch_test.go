@@ -160,3 +160,16 @@ func TestStarvedRacerStartsEarly(t *testing.T) {
 	require.Less(t, getDelay(0), usualDelay)
 	require.Equal(t, usualDelay, getDelay(chain.FlagBacklog), "in a backlog every racer holds old transfers")
 }
+
+func TestReleaseThatIsTooOldAccusesNoProposer(t *testing.T) {
+	b := newBackup(t, 6)
+	header := b.BuildBlock(b.Chain.GetTip(), chain.Header{Proposer: b.incumbent}).Header
+	header.Rules = chain.Rules2 + 1
+	b.Chain.GetState().Schedule.InForce = header.Rules
+	b.Chain.HoldBlock(chain.NewBlock(header, nil, nil), false)
+	b.Chain.Advance(b.Validator)
+	changes := b.Chain.TakeChanges()
+	require.Len(t, changes.Rejected, 1)
+	b.proposer.NoteChanges(&changes)
+	require.Empty(t, b.Peers.ListInvalidProposals())
+}
