@@ -62,7 +62,9 @@ func (s *Store) SyncLogEnd() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	file, err := l.files.Open(filepath.Join(l.directory, logEndFileName), vfs.Create)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return newFileRemovedError(l.directory)
+	} else if err != nil {
 		return err
 	}
 	l.buffer = logEnd{s.GetIdentity(), l.getActive().getEnd(), l.file.tail}.encodeFrame(l.buffer)

@@ -98,3 +98,11 @@ func TestCopyWithItsMarkIsUnverifiedUntilANewEpochBegins(t *testing.T) {
 		parent = block
 	}
 }
+
+func TestLogEndReportsADeletedDirectory(t *testing.T) {
+	disk := newMarkedDisk(t)
+	require.ErrorIs(t, Use(disk.getPath("data"), disk.getOptions(), func(store *Store) error {
+		require.NoError(t, os.RemoveAll(store.Log.directory))
+		return store.SyncLogEnd()
+	}), ErrFileRemoved)
+}
