@@ -225,7 +225,7 @@ func (r *rehearsal) runLoaded(ctx context.Context) {
 	}
 	<-loadEnd
 	for _, node := range conformance.SelectByRelease(r.monitor.listLatestStatuses()) {
-		if node.IsServing() && r.hasFinishedTimeline() {
+		if node.IsServing() {
 			r.conformance.waitForRelease(ctx, node.Release)
 		}
 	}
