@@ -36,6 +36,9 @@ func TestLookupsOfManyNodesAreAllAnswered(t *testing.T) {
 					})
 				}
 				link := slowLink{node, func(context.Context, chain.ValidatorID, string) error { return nil }}
+				// The pause after this reply keeps any look-up from freeing its slot before the fake clock advances.
+				_, firstErr := node.client.fetchBlocks(t.Context(), archive.ID, rangeRequest{From: 14, To: 1})
+				require.NoError(t, firstErr)
 				var group sync.WaitGroup
 				defer group.Wait()
 				for range 3 * maxPacedRequests {
