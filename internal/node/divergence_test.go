@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -115,7 +116,7 @@ func TestQuorumOfAnEndedEpochDoesNotServe(t *testing.T) {
 	require.NoError(t, epochs.RecordEpoch(1, lineage.Starts{{Epoch: 1, Height: 4}}))
 	node.start()
 	status := node.waitForStatus("it serves or fails to sync", func(status client.Status) bool {
-		return status.Health == client.HealthServing || node.node.health.syncError.Load() != nil
+		return status.Health == client.HealthServing || node.node.health.syncError.Load() != nil && strings.Contains(status.Reason, "epoch")
 	})
 	require.Contains(t, status.Reason, "recovered into epoch 1")
 	require.False(t, status.Voting)
