@@ -91,7 +91,8 @@ func splitCurrency(text string) (number, currency string) {
 		number = strings.TrimRightFunc(text, isCurrency)
 		currency = text[len(number):]
 	}
-	if !isCurrencyLabel(currency) {
+	// B$ is the dollar of the Bahamas or Brunei before a number, but may mean billions after one.
+	if !isCurrencyLabel(currency) && (currency != "B$" || !strings.HasPrefix(text, currency)) {
 		return text, "" // A suffix such as K or CR changes the value, so it is not dropped.
 	}
 	return strings.TrimSpace(number), currency

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -19,6 +20,8 @@ var (
 	symbolQualifiers = strings.Fields("A AR AU BD BDS BZ C CA CAN CI CL CN CO COL E EC FJ GB GH GY HK J JP MEX MX N NT NZ R RD S SG SI TT U US WS Z")
 	// multiplierCodes look like currency codes, but stand for thousands, millions or billions.
 	multiplierCodes = strings.Fields("BIO BLN MIL MIO MLD MLN MRD TSD TYS")
+	// codeAliases maps customary abbreviations to their ISO 4217 codes.
+	codeAliases = map[string]string{"CDN": "CAD", "NIS": "ILS", "NTD": "TWD", "RMB": "CNY", "SFR": "CHF", "STG": "GBP", "UKP": "GBP"}
 )
 
 // isCurrencyLabel reports whether label, which stands beside an amount, only names its currency. One
@@ -86,7 +89,7 @@ func (m *currencyMatcher) checkLabels(name, symbol string, isInOneRow bool) erro
 		return nil
 	}
 	isRareSign := strings.ContainsFunc(symbol, unicode.IsSymbol) && !strings.ContainsAny(symbol, "$€£")
-	symbol = norm.NFKC.String(symbol)
+	name, symbol = cmp.Or(codeAliases[name], name), cmp.Or(codeAliases[symbol], norm.NFKC.String(symbol))
 	letters := strings.TrimFunc(symbol, unicode.IsSymbol)
 	switch unit, err := currency.ParseISO(name); {
 	case isSameText(name, symbol) || isSameText(name, letters):
