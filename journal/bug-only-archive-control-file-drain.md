@@ -1,17 +1,18 @@
-# A control-file drain of the only archive hands over no history (open)
+# A control-file drain of the only archive handed over no history
 
 Found by reading, by the model that fixed [unreplaced copies](bug-copies-not-replaced.md).
 
-**Symptom.** After `{"drain": true}`, the only archive node leaves at once, and an accepted transfer that only it stored is `pruned`. Its data directory keeps the blocks.
+**Symptom.** After `{"drain": true}`, the only archive node left at once, and an accepted transfer that only it stored was `pruned`.
 
-**Cause.** The archive role is the operator's choice, and only `snownet drain` assigns a successor. Without one, the network keeps what each node's retention allows.
+**Cause.** Only `snownet drain` assigned a successor. Without one, the network keeps what each node's retention allows.
 
-**Why it is open.** Three designs were considered, and none was built:
+**Fix.** The node does what the command does: it promotes one member, of its own site if possible, and leaves once that one has synced every block.
+It first asks every member for its role, so that it adds no second successor to one that the command has chosen. The successor stores the role before any peer sees it,
+and creates the file `promoted`, from which its host learns of it.
 
-- Copies on other nodes are pruned as soon as the last archive name is retired.
-- If the node waited for a successor, an operator who wants no archive any more would have to demote it first, which deletes its history.
-- If it promoted a peer, that peer's disk use would become unbounded without the operator's consent.
+**Rejected.** Copies on other nodes are pruned as soon as the last archive name is retired. Waiting for the operator to choose a successor would leave a plain drain unfinished.
 
-Use `snownet drain`, or first write `{"archive": true}` to another node's control file and wait until the old archive lists that node in `known_archives`.
+**Cost.** The successor's disk use becomes unbounded, as after `snownet drain`. A node with `"archive": false` in its control file refuses, and so does one of release 2.
+If all refuse, the drain waits and names the remedies. The peer call `sync1.promote` is new and optional.
 
-**Test.** `TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive`, an expected failure.
+**Tests.** `TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive`, `TestOnlyArchivePromotesOneMemberBeforeItLeaves`, `TestOnlyArchiveLeavesWithoutASuccessorOnceItIsDemoted`.

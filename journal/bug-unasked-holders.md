@@ -1,17 +1,24 @@
-# `pruned` although a node that was not asked holds the block (open)
+# `pruned` although a node that was not asked holds the block (partly open)
 
-Found by reading, by the models that fixed [archive outages](bug-archive-outage.md) and [evicted holders](bug-evicted-holders.md). No fix was built for either case.
+Found by reading, by the models that fixed [archive outages](bug-archive-outage.md) and [evicted holders](bug-evicted-holders.md).
 
 ## Without an archive node
 
-**Symptom.** With eight nodes, one of which has a larger retention, a look-up is `pruned` and a block is 410.
+**Symptom.** With eight nodes, one of which had a larger retention, a look-up was `pruned` and a block was 410.
 
-**Cause.** A node asks six peers.
+**Cause.** A node asked six peers.
 
-**Why it is open.** Only an answer from every member proves an absence. Among 2,000 that takes as many connections, on any client's request, and one silent member
-turns every `pruned` into 503. A larger sample only moves the limit. Nodes would have to publish their ranges in gossip, which nodes of release 2 do not.
+**Fix.** If those lack the data, the node fetches the stored ranges of every other member, and asks those whose ranges have heights that no answer has covered.
+Look-ups share the ranges for 4 s plus 50 ms for each member, so a look-up usually adds two calls to one member.
 
-**Test.** `TestHistoryIsNotGoneWhileAMemberOutsideTheSampleHoldsIt`, an expected failure.
+**Rejected.** A larger sample only moves the limit. Nodes of release 2 would publish no ranges in gossip.
+
+**Cost.** Without an archive node, one silent member turns `pruned` into 503 until it answers or is evicted. Among 2,000 members, a node with such look-ups calls
+each one every 104 s, and the first look-ups may get 503 until it has asked all. That size was not run.
+
+**Limit.** The ranges are not a simultaneous view: a block that a member has backfilled since its cached reply is missed if its source has pruned it meanwhile. Evicted nodes are not asked.
+
+**Tests.** `TestHistoryIsNotGoneWhileAMemberOutsideTheSampleHoldsIt`, `TestLookupsShareOneSummaryOfEachMember`, `TestLookupAsksAnotherMemberIfTheFirstHasPrunedSinceItsSummary`.
 
 ## After an eviction under release 2
 

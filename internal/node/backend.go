@@ -185,7 +185,7 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 	if searchedFrom > 1 {
 		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 		defer cancel()
-		report, err := d.session.syncClient.FindNonceUse(ctx, d.published.getHead().Epoch, key)
+		report, err := d.session.syncClient.FindNonceUse(ctx, d.published.getHead().Epoch, searchedFrom-1, key)
 		if report.Use != nil {
 			return *report.Use, nil
 		}

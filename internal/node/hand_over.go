@@ -69,6 +69,9 @@ func (h *handOver) run(ctx context.Context) {
 			h.warning.Store(new(fmt.Sprintf("the drain waits, because the history cannot be read: %v", err)))
 		case len(pending) == 0:
 			return
+		case h.history.IsArchive() && len(h.archives.ListNames()) <= 1:
+			h.warning.Store(new(`the drain waits until a member accepts the archive role; run 'snownet add --archive', ` +
+				`or give up the old history with "archive": false in this node's control file and without --archive`))
 		default:
 			h.warning.Store(new(fmt.Sprintf("the drain waits until other nodes have copied heights %d to %d; if none can, start the archive nodes (%s), "+
 				"run 'snownet add --archive', or give up those that are lost", pending[0].First, pending[0].Last, strings.Join(h.archives.ListNames(), ", "))))

@@ -68,6 +68,8 @@ type Node struct {
 	// isAutomaticStart says that config.BootstrapAddresses may be as old as the disk.
 	isAutomaticStart bool
 	control          atomic.Pointer[nodeconfig.Control]
+	// refusesPromotion says that the control file has an explicit "archive": false.
+	refusesPromotion atomic.Bool
 	// Tests set files and logSegmentBytes, which replace the store's defaults.
 	files           vfs.FileSystem
 	logSegmentBytes int64
@@ -140,6 +142,7 @@ func (n *Node) ReloadControl() error {
 	}
 	control := file.Control
 	control.Archive = file.Archive != nil && *file.Archive
+	n.refusesPromotion.Store(file.Archive != nil && !*file.Archive)
 	if n.config.Archive || file.Archive != nil {
 		n.archives.SetOwnRole(n.config.Archive || control.Archive)
 	}

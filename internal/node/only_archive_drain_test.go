@@ -1,14 +1,15 @@
 package node
 
 import (
-	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive(t *testing.T) {
@@ -29,10 +30,26 @@ func TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive(t *testing.T) {
 
 	archive.setControl(nodeconfig.Control{Drain: true, Archive: true})
 	require.NoError(t, archive.waitForExit())
-	var violation error
-	if result := others[0].submit(firstPayment); result.Status != client.StatusAccepted {
-		require.Equal(t, client.StatusPruned, result.Status)
-		violation = fmt.Errorf("the transfer of height %d has status %s, expected %s", accepted.Height, result.Status, client.StatusAccepted)
+	others[0].expectResult(firstPayment, client.StatusAccepted, accepted.Height)
+	successors := slices.DeleteFunc(slices.Clone(others), func(node *testNode) bool { return !node.node.isArchive() })
+	require.Len(t, successors, 1)
+	require.True(t, successors[0].node.storage.History.HoldsHeight(accepted.Height))
+	require.FileExists(t, filepath.Join(filepath.Dir(successors[0].config.ControlFile), nodeconfig.PromotedFileName))
+}
+
+func TestOnlyArchiveLeavesWithoutASuccessorOnceItIsDemoted(t *testing.T) {
+	network := startTestNetwork(t, 2)
+	archive, other := network.nodes[0], network.nodes[1]
+	writeControl := func(node *testNode, text string) {
+		require.NoError(t, os.WriteFile(node.config.ControlFile, []byte(text), 0o600))
+		require.NoError(t, node.node.ReloadControl())
 	}
-	knownissue.ExpectFailure(t, "only-archive-control-file-drain", violation)
+	writeControl(other, `{"archive": false}`)
+	writeControl(archive, `{"archive": true}`)
+	archive.expectResult(firstPayment, client.StatusAccepted, 0)
+	writeControl(archive, `{"drain": true}`)
+	archive.waitForStatus("it names the remedy", func(status client.Status) bool { return hasWarning(status, `"archive": false`) })
+	writeControl(archive, `{"drain": true, "archive": false}`)
+	require.NoError(t, archive.waitForExit())
+	require.False(t, other.node.isArchive())
 }

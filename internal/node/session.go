@@ -69,6 +69,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	n.currentSession.Store(s)
 	s.applyControl()
 	statesync.ServeChain(network, n.storage, n.checkChainIsServable, s.getCoverage)
+	statesync.ServePromotions(network, n.checkChainIsServable, s.acceptPromotion)
 	statesync.ServeEpochs(network, n.epochs, n.lacksEpoch)
 	statesync.ServeProcessEpoch(network, s.getProcessEpoch)
 	n.logger.Info("node started", "validator_id", self.ID, "site", self.Site, "release", n.config.Release,

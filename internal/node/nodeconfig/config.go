@@ -168,6 +168,9 @@ func convertMilliseconds(milliseconds float64) time.Duration {
 // DrainedFileName is the empty file that a node creates beside its control file after a drain.
 const DrainedFileName = "drained"
 
+// PromotedFileName is the empty file that a node creates beside its control file when a peer makes it an archive node.
+const PromotedFileName = "promoted"
+
 // Control is the operator's standing instruction to a running node.
 type Control struct {
 	// PartitionSide emulates a partition: nodes exchange peer traffic only if their values are equal.

@@ -46,6 +46,8 @@ func comparePositions(a, b ArchiveRecord) int {
 // drain, the node's own demotion or the operator does. It is safe for concurrent use.
 type ArchiveRegistry struct {
 	path string
+	// refreshMutex keeps an older state from overwriting a newer one in the file.
+	refreshMutex sync.Mutex
 
 	mutex     sync.Mutex
 	records   map[string]ArchiveRecord
@@ -223,8 +225,10 @@ func (r *ArchiveRegistry) IsArchive() bool {
 }
 
 // Refresh applies the role of self, registers the new archive nodes among peers that are staying
-// members, and stores any change. It must not be called concurrently with itself.
+// members, and stores any change.
 func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time) error {
+	r.refreshMutex.Lock()
+	defer r.refreshMutex.Unlock()
 	r.mutex.Lock()
 	for _, peer := range peers {
 		// The address book may be outdated, so it changes no existing record.
@@ -299,6 +303,11 @@ func (r *ArchiveRegistry) listStayingMembers() (staying []chain.Validator) {
 		return nil
 	}
 	return members.ListMembers(roster.NoEnd - 1)
+}
+
+// listOtherMembers returns the staying members that are not called ownName.
+func (r *ArchiveRegistry) listOtherMembers(ownName string) []chain.Validator {
+	return slices.DeleteFunc(r.listStayingMembers(), func(member chain.Validator) bool { return member.Name == ownName })
 }
 
 // listNames returns the sorted names whose record has this IsRetired. The caller holds the mutex.

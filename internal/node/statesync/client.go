@@ -44,6 +44,7 @@ type Client struct {
 	lookupSample  atomic.Pointer[lookupSample]
 	bulk          bulkLimiter
 	verified      *verifiedUses
+	memberRanges  memberRangeCache
 	// hasLostRanges says that this node's Backfiller has found blocks to be lost.
 	hasLostRanges atomic.Bool
 
@@ -56,7 +57,7 @@ type Client struct {
 func NewClient(network Network, archives *ArchiveRegistry) *Client {
 	return &Client{
 		network: network, archives: archives, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
-		failedAt: map[chain.ValidatorID]time.Time{},
+		failedAt: map[chain.ValidatorID]time.Time{}, memberRanges: memberRangeCache{fetchSlot: make(chan struct{}, 1), entries: map[chain.ValidatorID]memberRanges{}},
 	}
 }
 

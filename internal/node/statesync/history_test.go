@@ -43,7 +43,7 @@ func (p *testPeer) expectAbsence(doubt string) {
 	t := p.network.t
 	t.Helper()
 	client := NewClient(p, p.archives)
-	report, lookupErr := client.FindNonceUse(t.Context(), 0, chain.NonceKey{Nonce: 3})
+	report, lookupErr := client.FindNonceUse(t.Context(), 0, store.AllHeights.Last, chain.NonceKey{Nonce: 3})
 	require.Nil(t, report.Use)
 	_, blockErr := NewRemoteHistory(client).ReadBlock(t.Context(), 0, 3)
 	if doubt == "" {

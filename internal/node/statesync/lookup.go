@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
 )
 
 const (
@@ -33,8 +34,9 @@ func (c *Client) getLookupPeers() []chain.ValidatorID {
 
 // FindNonceUse asks peers of epoch who used key: one at a time and archive nodes first, so that the
 // common case involves one peer. The report has no Use unless a peer's block confirms it. With such a
-// report, an error means that some node may still have it, and nil that it is gone.
-func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.NonceKey) (merged NonceReport, err error) {
+// report, an error means that some node may still have it, and nil that it is gone. The caller has searched
+// the blocks above maxHeight.
+func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, maxHeight uint64, key chain.NonceKey) (merged NonceReport, err error) {
 	type result struct {
 		peer   chain.ValidatorID
 		report NonceReport
@@ -83,5 +85,15 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, key chain.Nonce
 			}
 		}
 	}
-	return merged, cmp.Or(unverifiedErr, c.checkAbsenceIsFinal(asked, replies))
+	isFound, doubt := c.searchMembers(ctx, epoch, store.Range{First: 1, Last: maxHeight}, asked, func(holder memberRanges) (bool, error) {
+		report, err := c.fetchNonceReport(ctx, holder.member.ID, epoch, key)
+		if err == nil {
+			merged.Use, merged.CompleteHeight = report.Use, max(merged.CompleteHeight, report.CompleteHeight)
+		}
+		return merged.Use != nil, err
+	})
+	if isFound {
+		return merged, nil
+	}
+	return merged, cmp.Or(unverifiedErr, c.checkAbsenceIsFinal(asked, replies), doubt)
 }

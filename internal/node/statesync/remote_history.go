@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +23,7 @@ const (
 	maxCachedBatches = 4
 )
 
-// ErrGone means that every archive node and a sample of the other peers lack a block, and that no
-// archive node can obtain it.
+// ErrGone means that every archive node and every member lacks a block, and that no archive node can obtain it.
 var ErrGone = errors.New("no node holds it any more")
 
 // RemoteHistory reads from peers the accepted blocks that the local history lacks. A read returns
@@ -96,28 +96,40 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 			return item, fmt.Errorf("block %d at its holders: %w", height, store.ErrUnchecked)
 		}
 	}
-	holders := peers.excludeArchives(peers.listHolders(height, height))
-	if len(holders) == 0 {
-		if err := h.client.checkAbsenceIsFinal(peers.asked, peers.listCoverage()); err != nil {
-			return item, err
-		}
-		if len(peers.summaries) > 0 && peers.height < height {
-			return item, fmt.Errorf("the sampled peers have reached only height %d", peers.height)
-		}
-		return item, ErrGone
-	}
 	batchSize := uint64(1)
 	if _, isSequential := cache.findItem(height - 1); isSequential {
 		batchSize = readAheadBlocks
 	}
-	items, err := askAny(ctx, h.client, holders, rand.Int(), func(peer chain.ValidatorID) ([]T, error) {
-		return fetch(peer, min(height+batchSize-1, peers.summaries[peer].findRange(height).Last))
+	fetchItem := func(peer chain.ValidatorID, offer summary) (first T, err error) {
+		items, err := fetch(peer, min(height+batchSize-1, max(height, offer.findRange(height).Last)))
+		if err != nil {
+			return first, err
+		}
+		cache.addBatch(height, items)
+		return items[0], nil
+	}
+	if holders := peers.excludeArchives(peers.listHolders(height, height)); len(holders) > 0 {
+		return askAny(ctx, h.client, holders, rand.Int(), func(peer chain.ValidatorID) (T, error) { return fetchItem(peer, peers.summaries[peer]) })
+	}
+	isFound, doubt := h.client.searchMembers(ctx, epoch, store.Range{First: height, Last: height}, peers.asked, func(holder memberRanges) (bool, error) {
+		if cache.needsOutcomes {
+			if holder.offer = holder.offer.excludeUnchecked(); height <= holder.offer.Height && holder.offer.findRange(height).Last == 0 {
+				return false, fmt.Errorf("block %d at %s: %w", height, holder.member.Name, store.ErrUnchecked)
+			}
+		}
+		item, err = fetchItem(holder.member.ID, holder.offer)
+		return err == nil, err
 	})
-	if err != nil {
+	if isFound {
+		return item, nil
+	}
+	if err := cmp.Or(h.client.checkAbsenceIsFinal(peers.asked, peers.listCoverage()), doubt); err != nil {
 		return item, err
 	}
-	cache.addBatch(height, items)
-	return items[0], nil
+	if len(peers.summaries) > 0 && peers.height < height {
+		return item, fmt.Errorf("the sampled peers have reached only height %d", peers.height)
+	}
+	return item, ErrGone
 }
 
 // sharedSurvey is the survey that concurrent reads share.

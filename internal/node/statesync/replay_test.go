@@ -109,7 +109,7 @@ func TestArchiveWithAGapChecksItsOutcomesWithItsPeersBlocks(t *testing.T) {
 	archive, reader := network.addPeer(misexecuted, 5, 30), NewRemoteHistory(network.addPeer(c, 21, 30).client)
 	_, err := reader.ReadBlock(t.Context(), 0, 10)
 	require.ErrorIs(t, err, store.ErrUnchecked)
-	report, _ := reader.client.FindNonceUse(t.Context(), 0, c.blocks[10].Transfers[0].NonceKey())
+	report, _ := reader.client.FindNonceUse(t.Context(), 0, store.AllHeights.Last, c.blocks[10].Transfers[0].NonceKey())
 	require.Nil(t, report.Use)
 
 	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)

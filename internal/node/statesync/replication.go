@@ -35,7 +35,7 @@ func intersectRanges(a, b []store.Range) []store.Range {
 
 // HandOver asks members to copy those of this leaving node's blocks up to lastHeight that have too few
 // other copies. It returns the heights for which the node must still stay. The blocks of an archive node
-// need another archive node, unless the network has none. It may run concurrently with RunRound.
+// need another archive node, so the only one promotes a member. It may run concurrently with RunRound.
 //
 // Peers must see Coverage.IsLeaving before the call, so that two leaving nodes cannot count on each other.
 func (p *Pruner) HandOver(ctx context.Context, lastHeight uint64) ([]store.Range, error) {
@@ -50,6 +50,7 @@ func (p *Pruner) HandOver(ctx context.Context, lastHeight uint64) ([]store.Range
 	case !p.NeedsHandOver():
 		return nil, nil
 	case r.own.IsArchive:
+		r.promoteSuccessor(ctx)
 		return unarchived, nil
 	}
 	return r.replicateRanges(ctx, unarchived), nil
@@ -57,6 +58,11 @@ func (p *Pruner) HandOver(ctx context.Context, lastHeight uint64) ([]store.Range
 
 // NeedsHandOver reports whether the network keeps all blocks after this node has left.
 func (p *Pruner) NeedsHandOver() bool {
+	isArchive := p.storage.History.IsArchive()
+	return p.hasOtherArchive() || isArchive && len(p.client.archives.listOtherMembers(p.client.network.GetSelf().Name)) > 0
+}
+
+func (p *Pruner) hasOtherArchive() bool {
 	ownName := p.client.network.GetSelf().Name
 	return slices.ContainsFunc(p.client.archives.ListNames(), func(name string) bool { return name != ownName })
 }

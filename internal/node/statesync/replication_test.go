@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 )
 
@@ -101,6 +102,34 @@ func TestLeavingArchiveWaitsForAnotherOnlyIfThereIsOne(t *testing.T) {
 	leaver.registerPeers()
 	require.Equal(t, []store.Range{{First: 1, Last: 14}}, leaver.listPendingHandOver())
 	require.NoError(t, NewBackfiller(successor.client, successor.storage.History, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
+	require.Empty(t, leaver.listPendingHandOver())
+}
+
+func TestOnlyArchivePromotesOneMemberBeforeItLeaves(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	leaver := network.addArchive(c, store.Range{First: 1, Last: 19})
+	for _, site := range []string{"remote", "remote", leaver.Site, "remote"} {
+		network.addPeer(c, 15, 19).Site = site
+	}
+	leaver.registerPeers()
+	require.Equal(t, []store.Range{{First: 1, Last: 19}}, leaver.listPendingHandOver(), "no member accepts a promotion")
+
+	var promoted []*testPeer
+	for _, member := range network.peers[1:] {
+		NewBackfiller(member.client, member.storage.History, 1<<30).ServeCopyRequests(member.pruner)
+		ServePromotions(member, func() error { return nil }, func(chain.ValidatorID) error {
+			member.storage.History.SetArchive(true)
+			promoted = append(promoted, member)
+			return errPeerDown // The reply is lost.
+		})
+	}
+	for range 3 {
+		require.NotEmpty(t, leaver.listPendingHandOver())
+	}
+	require.Len(t, promoted, 1)
+	promoted[0].Archive = true // Gossip announces the role.
+	require.Equal(t, leaver.Site, promoted[0].Site)
+	require.NoError(t, NewBackfiller(promoted[0].client, promoted[0].storage.History, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
 	require.Empty(t, leaver.listPendingHandOver())
 }
 

@@ -1,9 +1,9 @@
 package statesync
 
 import (
-	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,15 +21,54 @@ func TestHistoryIsNotGoneWhileAMemberOutsideTheSampleHoldsIt(t *testing.T) {
 	holder := network.addPeer(c, 1, 19) // A sample prefers the start of the address book.
 	node.registerPeers()
 
-	var lookupViolation, blockViolation error
-	if report, err := node.client.FindNonceUse(t.Context(), 0, chain.NonceKey{Nonce: 3}); report.Use == nil && err == nil {
-		lookupViolation = fmt.Errorf("FindNonceUse reports nonce 3 as gone, although %s holds its block", holder.Name)
-	}
-	if _, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 3); errors.Is(err, ErrGone) {
-		blockViolation = fmt.Errorf("ReadBlock returns ErrGone for height 3, although %s holds it", holder.Name)
-	}
-	knownissue.ExpectFailure(t, "pruned-from-peer-sample", lookupViolation)
-	knownissue.ExpectFailure(t, "pruned-from-peer-sample", blockViolation)
+	report, err := node.client.FindNonceUse(t.Context(), 0, 14, chain.NonceKey{Nonce: 3})
+	require.NoError(t, err)
+	require.NotNil(t, report.Use)
+	block, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 3)
+	require.NoError(t, err)
+	require.Equal(t, c.blocks[3].ID, block.ID)
+
+	holder.handlers = nil
+	node.expectAbsence("the member n8 does not answer")
+}
+
+func TestLookupsShareOneSummaryOfEachMember(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		const memberCount, lookupCount = 200, 10
+		c := newTestChain(19, 0)
+		node := network.addPeer(c, 15, 19)
+		for index := range uint64(memberCount) {
+			network.addPeer(c, 10+index%5, 19)
+		}
+		node.registerPeers()
+		for range lookupCount {
+			time.Sleep(time.Millisecond)
+			report, err := node.client.FindNonceUse(t.Context(), 0, 14, chain.NonceKey{Nonce: 3})
+			require.NoError(t, err)
+			require.Nil(t, report.Use)
+		}
+		require.Equal(t, lookupCount*(sampleSize+1), network.callCounts[methodNonce])
+		require.LessOrEqual(t, network.callCounts[methodSummary], memberCount-sampleSize+lookupCount)
+	})
+}
+
+func TestLookupAsksAnotherMemberIfTheFirstHasPrunedSinceItsSummary(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		c := newTestChain(19, 0)
+		for range 1 + sampleSize {
+			network.addPeer(c, 15, 19)
+		}
+		node, first, _ := network.peers[0], network.addPeer(c, 2, 19), network.addPeer(c, 3, 19)
+		node.registerPeers()
+		_, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 1)
+		require.ErrorIs(t, err, ErrGone)
+
+		time.Sleep(time.Millisecond)
+		first.handlers = network.peers[1].handlers
+		report, err := node.client.FindNonceUse(t.Context(), 0, 14, chain.NonceKey{Nonce: 3})
+		require.NoError(t, err)
+		require.NotNil(t, report.Use)
+	})
 }
 
 // A node of release 2 stores no eviction record. After its upgrade, only the address book lists the evicted node.

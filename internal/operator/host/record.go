@@ -82,6 +82,7 @@ func (l *Local) readRecord(name string) (*record, error) {
 		current.Process.StartTime = ""
 	}
 	current.DataDirectory = current.getPath(dataDirectoryName)
+	current.Archive = current.Archive || statefile.Exists(current.getPath(nodeconfig.PromotedFileName))
 	return &current, nil
 }
 
