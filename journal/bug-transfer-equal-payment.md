@@ -10,10 +10,14 @@ skipped for `insufficient_funds`, and passed if the block lacked the transfer.
 
 **Fix.** Every receipt that used the nonce is compared. A block without the transfer is a failed read, which ends in exit status 3.
 
-**Attempts and limits.** **Open on nodes of release 1.** They report neither signatures nor `already_known`, so both clients see identical
-answers whoever paid. Refusing there would disable `transfer` until the upgrade, and a random nonce opens a gap each time, which that
-release later expires. The known issue is `equal-payment-on-release-1`.
+**Nodes of release 1.** They report neither signatures nor `already_known`, and the first fix passed a block without signatures. On real nodes, 8 commands and 8 rivals
+then reported 16 payments, and made 8. A block's ID covers its signatures, though, and the operator has every account's key. So `transfer` rebuilds the block with deterministic signatures,
+tries both its own and the deterministic one for its payment, and searches the proposer's position, the only other field that the API omits. The same run now makes 16 payments.
+If neither yields the ID, the exit status is 3.
 
-**Cost.** One more block read for a transfer without funds.
+**Rejected.** Exit status 3 for every block without signatures would disable `transfer` until the upgrade. A random nonce opens a gap each time, which that release later expires.
 
-**Tests.** `ledgerclient/nonce_race_test.go`. Its test for release 1 is an expected failure.
+**Cost.** One more block read for a transfer without funds. On release 1, one signature for each transfer in the block, and exit status 3 if the block has a roster change or
+another randomized signature, such as that of a simultaneous `transfer`.
+
+**Tests.** `ledgerclient/nonce_race_test.go`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -81,19 +82,25 @@ func (c *Client) hasLostNonce(ctx context.Context, receipt *Receipt) (bool, erro
 	if err != nil {
 		return false, err
 	}
-	return readWithFailover(ctx, reader, 0, func(ctx context.Context, node *client.Client) (bool, error) {
+	var transferIndex int
+	block, err := readWithFailover(ctx, reader, 0, func(ctx context.Context, node *client.Client) (client.Block, error) {
 		block, err := node.GetSignedBlock(ctx, receipt.Height)
-		if err != nil {
-			return false, err
+		transferIndex = slices.IndexFunc(block.Transfers, func(transfer client.BlockTransfer) bool {
+			return transfer.Payment == receipt.Payment && transfer.Reason == receipt.Reason
+		})
+		if err == nil && transferIndex < 0 {
+			err = fmt.Errorf("block %d lacks the transfer", receipt.Height)
 		}
-		for _, transfer := range block.Transfers {
-			if transfer.Payment == receipt.Payment && transfer.Reason == receipt.Reason {
-				// A node of release 1 gives no signatures.
-				return transfer.Signature != nil && *transfer.Signature != receipt.signature, nil
-			}
-		}
-		return false, fmt.Errorf("block %d lacks the transfer", receipt.Height)
+		return block, err
 	})
+	if err != nil {
+		return false, err
+	}
+	if signature := block.Transfers[transferIndex].Signature; signature != nil {
+		return *signature != receipt.signature, nil
+	}
+	signature, err := c.inferSignature(block, transferIndex, receipt.signature)
+	return err == nil && signature != receipt.signature, err
 }
 
 func (l *Lease) chooseNonce(ctx context.Context, index uint32) (uint64, error) {
