@@ -17,7 +17,7 @@ the remaining rows at an interruption would not.
 
 ## Cost
 
-One more column. Older files lack it, and count as complete.
+One more column. Older files lack it, and [need their trace](bug-incomplete-release-2-results.md).
 
 ## Test
 

@@ -35,12 +35,13 @@ func newReconcileCommand(app *application) *cobra.Command {
 		Short: "Compare a trace's expected outcomes and balances with the chain",
 		Long: `Lists the rows and balances in which the chain differs from executing the replayed traces one row
 at a time. The exit status is 1 if there is a difference, and 3 if the chain could not be read or a
-results file lacks rows of its trace.`,
+results file lacks rows of its trace. A results file of release 2 needs --trace to show that it is complete.`,
 		Example: `  snownet reconcile --results day1.results.csv --results day2.results.csv
   snownet reconcile --results results.csv --balances closing.csv`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringArrayVar(&options.ResultsPaths, "results", nil, "results `file` of a trace; may be repeated")
+	command.Flags().StringArrayVar(&options.TracePaths, "trace", nil, "trace `file` of each results file of release 2, in their order")
 	command.Flags().StringVar(&options.BalancesPath, "balances", "", "`file` with closing balances to compare as well, in the format of up --balances")
 	command.Flags().Uint64Var(&options.Height, "height", 0, "compare at this height (default: the accepted height)")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -27,6 +27,8 @@ import (
 type Options struct {
 	// ResultsPaths are the results files of traces, in any order.
 	ResultsPaths []string
+	// TracePaths is empty, or has the trace of each results file without the column scheduled_rows, in their order.
+	TracePaths []string
 	// BalancesPath, unless empty, has further balances that the chain must have.
 	BalancesPath string
 	// Height is the height to compare at. 0 means the accepted height.
@@ -60,6 +62,8 @@ type reconciler struct {
 	payments map[chain.Payment]paymentState
 	accounts map[uint32]*accountState
 	replays  []*replayState
+	// uncountedPaths are the results files with rows that lack scheduled_rows.
+	uncountedPaths []string
 	// firstHeight is the first block to read.
 	firstHeight uint64
 }
@@ -71,6 +75,9 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 		if err := r.readExpectations(path, ledger.Genesis); err != nil {
 			return nil, err
 		}
+	}
+	if err := r.checkUncountedFiles(ctx, options.TracePaths, ledger.Genesis.AccountCount); err != nil {
+		return nil, err
 	}
 	closing, err := readClosingBalances(options.BalancesPath, mapping, ledger.Genesis.AccountCount)
 	if err != nil {
@@ -149,7 +156,9 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 	}
 	for _, replay := range r.replays[firstIndex:] {
 		r.firstHeight = min(r.firstHeight, replay.getScanHeight())
-		if replay.rowCount < replay.scheduledRowCount {
+		if replay.scheduledRowCount == 0 {
+			r.uncountedPaths = append(r.uncountedPaths, path)
+		} else if replay.rowCount < replay.scheduledRowCount {
 			r.report.MissingEvidence = append(r.report.MissingEvidence,
 				fmt.Sprintf("%s has only %d of its trace's %d rows: the replay was interrupted, or the file was cut off", path, replay.rowCount, replay.scheduledRowCount))
 		}

@@ -3,8 +3,8 @@ package replay
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,10 +15,13 @@ import (
 	"rowena.example/snownet/internal/load/reconcile"
 )
 
-// replayTrace returns the path of the results file.
+const resultsSuffix = ".results.csv"
+
+// replayTrace returns the path of the results file, which is the trace's plus resultsSuffix.
 func (n *fakeNetwork) replayTrace(ctx context.Context, contents string, options Options) string {
 	n.tb.Helper()
-	options.TracePath, options.ResultsPath = writeTrace(n.tb, contents), filepath.Join(n.tb.TempDir(), "results.csv")
+	options.TracePath = writeTrace(n.tb, contents)
+	options.ResultsPath = options.TracePath + resultsSuffix
 	_, err := Run(ctx, n, options)
 	require.NoError(n.tb, err)
 	return options.ResultsPath
@@ -26,7 +29,12 @@ func (n *fakeNetwork) replayTrace(ctx context.Context, contents string, options 
 
 func (n *fakeNetwork) reconcileResults(paths ...string) *reconcile.Report {
 	n.tb.Helper()
-	report, err := reconcile.Run(n.tb.Context(), openLedger(n.tb, n), &customers.Mapping{}, reconcile.Options{ResultsPaths: paths})
+	return n.runReconcile(reconcile.Options{ResultsPaths: paths})
+}
+
+func (n *fakeNetwork) runReconcile(options reconcile.Options) *reconcile.Report {
+	n.tb.Helper()
+	report, err := reconcile.Run(n.tb.Context(), openLedger(n.tb, n), &customers.Mapping{}, options)
 	require.NoError(n.tb, err)
 	return report
 }
@@ -57,11 +65,12 @@ func (n *fakeNetwork) replayInterruptedTrace() string {
 func (n *fakeNetwork) requireReconciled(paths ...string) {
 	n.tb.Helper()
 	require.Regexp(n.tb, "^reconcile: 0 differences", n.reconcileResults(paths...).Format())
-	var oldPaths []string
+	var options reconcile.Options
 	for _, path := range paths {
-		oldPaths = append(oldPaths, n.convertToRelease2(path))
+		options.ResultsPaths = append(options.ResultsPaths, n.convertToRelease2(path))
+		options.TracePaths = append(options.TracePaths, strings.TrimSuffix(path, resultsSuffix))
 	}
-	require.Regexp(n.tb, "^reconcile: 0 differences", n.reconcileResults(oldPaths...).Format())
+	require.Regexp(n.tb, "^reconcile: 0 differences", n.runReconcile(options).Format())
 }
 
 func TestReconcileNamesTheRowsThatAnInterruptionLeftOut(t *testing.T) {
@@ -70,7 +79,9 @@ func TestReconcileNamesTheRowsThatAnInterruptionLeftOut(t *testing.T) {
 	report := network.reconcileResults(network.replayInterruptedTrace())
 	require.Contains(t, report.Format(), "has only 2 of its trace's 3 rows")
 
-	network.requireReconciled(network.replayTrace(t.Context(), interruptedTrace, Options{Duration: time.Second}))
+	shortened := network.replayTrace(t.Context(), interruptedTrace, Options{Duration: time.Second})
+	require.Regexp(t, "^reconcile: 0 differences", network.reconcileResults(shortened).Format())
+	require.Regexp(t, "^reconcile: 0 differences", network.reconcileWithTrace(network.convertToRelease2(shortened), "from,to,amount\n0,1,5\n2,1,5\n"))
 	_, rows := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, interruptedTrace), Rate: 1000, DoubleSpend: 0.5})
 	require.Len(t, rows, int(rows[0].ScheduledRowCount))
 }
