@@ -1,4 +1,4 @@
-# Blocked look-ups delay the new transfers of their stream (open)
+# Blocked look-ups delayed the new transfers of their stream
 
 Found by reading, by the model that fixed [the Pool's starvation](bug-pool-starvation.md).
 
@@ -6,7 +6,10 @@ Found by reading, by the model that fixed [the Pool's starvation](bug-pool-starv
 
 **Cause.** Queued look-ups count towards the 1,024 entries at which a node stops reading a stream.
 
-**Why it is open.** No fix was built. That pause is the stream's flow control, and bounds its memory. To read on, the node would have to refuse the excess with 429,
-also for a client whose large resend is answered whole today. Send such repeats on a stream of their own.
+**Fix.** They count only until 1 s has passed without a final answer. The node then reads on, and refuses the look-ups that exceed the queue, so its memory stays bounded.
 
-**Test.** `TestNewTransferDoesNotWaitForBlockedLookupsOfItsStream`, an expected failure.
+**Rejected.** Always refusing the excess would also hit a large resend that a healthy archive answers whole. A longer queue only moves the limit, and lets one stream take more of the node's waiters.
+
+**Cost.** While an archive is silent, the excess gets `overloaded` at once instead of `unavailable` after 4 s. A stream is still read in order, so a new transfer waits behind look-ups that are being answered.
+
+**Test.** `TestNewTransferDoesNotWaitForBlockedLookupsOfItsStream`.

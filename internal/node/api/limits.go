@@ -37,7 +37,7 @@ const (
 	// transfer to answer for minStreamIdleTime makes way for a new one.
 	maxTransferStreams = 256
 	// maxStreamBacklog is the number of a stream's unwritten answers and queued look-ups at which
-	// the node stops reading that stream.
+	// the node stops reading that stream. While the look-ups are stalled, it reads on and refuses further ones.
 	maxStreamBacklog = 1024
 	// A block stream, a block read and a body over smallBodyBytes each hold about 1 MB at most.
 	maxBlockStreams = 64
@@ -59,6 +59,9 @@ const (
 	queueTimeout = 2 * time.Second
 	// lookupTimeout bounds the time from a request to the end of its first nonce look-up, and from each to the next.
 	lookupTimeout = 4 * time.Second
+	// lookupStallTimeout is the time without a final answer after which a stream's look-ups count as stalled.
+	// It leaves a new transfer behind them half of its 2 s.
+	lookupStallTimeout = time.Second
 	// A full concurrencyLimit evicts a connection, a transfer stream or another request once it has
 	// waited this long for its client.
 	minConnectionIdleTime = 250 * time.Millisecond

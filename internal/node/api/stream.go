@@ -127,14 +127,23 @@ func (t *transferStream) skipLinePart(hasMoreParts bool) []*waiter {
 
 // waitForBacklog waits until the stream may read more, and reports false if it has ended first.
 func (t *transferStream) waitForBacklog() bool {
-	for t.countBacklog() >= maxStreamBacklog {
+	for {
+		backlog := t.server.waiters.countAnswers(t.target)
+		lookupCount, timeUntilStall := t.getLookupBacklog()
+		var stalled <-chan time.Time
+		if backlog < maxStreamBacklog {
+			if backlog+lookupCount < maxStreamBacklog || timeUntilStall <= 0 {
+				return true
+			}
+			stalled = time.After(timeUntilStall)
+		}
 		select {
 		case <-t.written:
+		case <-stalled:
 		case <-t.ctx.Done():
 			return false
 		}
 	}
-	return true
 }
 
 // checkLines decodes and verifies line, and the further lines in reader's buffer that fit in one turn.

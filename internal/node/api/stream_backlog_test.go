@@ -2,27 +2,22 @@ package api_test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestNewTransferDoesNotWaitForBlockedLookupsOfItsStream(t *testing.T) {
 	const repeatCount = 1500
 	network, node, nodeClient := startNode(t)
-	var hasLookupEnded atomic.Bool
-	node.BeforeLookup = func(ctx context.Context) {
-		<-ctx.Done()
-		hasLookupEnded.Store(true)
-	}
+	released := make(chan struct{})
+	defer close(released)
+	node.BeforeLookup = func(context.Context) { <-released }
 	settled := network.Sign(1, 2, 10, 0)
 	_, err := nodeClient.Submit(t.Context(), settled, 0)
 	require.NoError(t, err)
@@ -35,10 +30,8 @@ func TestNewTransferDoesNotWaitForBlockedLookupsOfItsStream(t *testing.T) {
 	clocktest.WaitUntil(t, 3*apitest.WaitTimeout, "the new transfer is submitted", func() bool {
 		return node.Server.GetCounters()["api_submitted_transfers"] == 1+repeatCount+1
 	})
-	var violation error
-	if hasLookupEnded.Load() {
-		violation = fmt.Errorf("a new transfer behind %d repeats was submitted only after their look-ups had timed out", repeatCount)
-	}
+	clocktest.WaitUntil(t, apitest.WaitTimeout, "the repeats beyond the queue's limit are refused", func() bool {
+		return node.Server.GetCounters()["api_refused_transfers"] > 0
+	})
 	network.AcceptBlock() // The stream ends only after its last answer.
-	knownissue.ExpectFailure(t, "stream-blocked-by-lookups", violation)
 }

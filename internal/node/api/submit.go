@@ -30,7 +30,12 @@ type submitter struct {
 	mutex           sync.Mutex
 	lookups         []*waiter
 	isWorkerRunning [maxLookupsPerRequest]bool
+	// stallDeadline is lookupStallTimeout after the last final answer, or after the start of the first worker.
+	stallDeadline time.Time
 }
+
+var errLookupsStalled = newError(http.StatusTooManyRequests, client.CodeOverloaded,
+	"the nonce is settled, and %d earlier look-ups of this stream still have no answer", maxStreamBacklog)
 
 // newSubmitter returns a submitter for request. The caller must call close.
 func (s *Server) newSubmitter(request *http.Request) *submitter {
@@ -100,10 +105,20 @@ func classifySubmitError(err error) (wasPending, wasSettled bool) {
 }
 
 // startLookups defers the look-ups to workers, because they may wait for a disk or a peer. Each
-// request has its own queue, and the queues take turns at the Server's slots.
+// request has its own queue, and the queues take turns at the Server's slots. A stalled queue
+// refuses the look-ups beyond maxStreamBacklog, which only a stream can reach.
 func (u *submitter) startLookups(settled []*waiter) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	if now := time.Now(); !slices.Contains(u.isWorkerRunning[:], true) {
+		u.stallDeadline = now.Add(lookupStallTimeout)
+	} else if !now.Before(u.stallDeadline) {
+		admittedCount := min(len(settled), max(0, maxStreamBacklog-len(u.lookups)))
+		for _, w := range settled[admittedCount:] {
+			u.server.waiters.answerLookup(w, chain.NonceUse{}, errLookupsStalled)
+		}
+		settled = settled[:admittedCount]
+	}
 	u.lookups = append(u.lookups, settled...)
 	startedCount := 0
 	for workerIndex, isRunning := range u.isWorkerRunning {
@@ -123,12 +138,19 @@ func (u *submitter) runLookups(workerIndex int) {
 		use, err := u.server.findNonceUse(u.ctx, w.Transfer.NonceKey(), w.receivedAt.Add(extension))
 		if err == nil || errors.Is(err, ErrPruned) {
 			answeredAt = time.Now()
+			u.extendStallDeadline()
 		}
 		if errors.Is(err, ErrNonceUnused) {
 			err = ErrUnavailable // The node has replaced its ledger since Submit.
 		}
 		u.server.waiters.answerLookup(w, use, err)
 	}
+}
+
+func (u *submitter) extendStallDeadline() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.stallDeadline = time.Now().Add(lookupStallTimeout)
 }
 
 // takeLookup removes a look-up from the queue. If there is none, the calling worker must end.
@@ -150,11 +172,11 @@ func (u *submitter) takeLookup(workerIndex int) *waiter {
 	return taken
 }
 
-// countBacklog returns the number of submissions that wait for a look-up or for the client to read.
-func (u *submitter) countBacklog() int {
+// getLookupBacklog returns the number of queued look-ups, and the time until they count as stalled.
+func (u *submitter) getLookupBacklog() (lookupCount int, timeUntilStall time.Duration) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return len(u.lookups) + u.server.waiters.countAnswers(u.target)
+	return len(u.lookups), time.Until(u.stallDeadline)
 }
 
 // findNonceUse is Backend.FindNonceUse within the limit on look-ups, for a request of receivedAt.
