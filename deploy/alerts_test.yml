@@ -23,6 +23,15 @@ tests:
       - expr: count(count_over_time(ALERTS{alertname="SnownetChainStalled",alertstate="firing"}[1m]))
         eval_time: 1m
         exp_samples: [{labels: '{}', value: 1}]
+  - name: scrapes a minute apart, and a stall from minute 10 on
+    interval: 1m
+    input_series:
+      - {series: snownet_accepted_height, values: 0+60x10 600x10}
+    promql_expr_test:
+      - expr: &stallAlertCount sum(count_over_time(ALERTS{alertname="SnownetChainStalled"}[295s]))
+        eval_time: 10m
+        exp_samples: []
+      - {expr: *stallAlertCount, eval_time: 20m, exp_samples: [{labels: '{}', value: 30}]}
   - name: every symptom of running nodes
     interval: 10s
     input_series:

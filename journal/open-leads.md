@@ -11,4 +11,3 @@ Models that tested or fixed the system found these by reading. None has a test. 
 - Under agents of release 2, or if a disk ends in a snapshot, two copies of a node are compared by height alone.
 - A drain drops transfers that await earlier nonces, without a message, if no peer takes them within 10 s.
 - A host with a read-only disk may fail the announcement of its whole batch of restarts.
-- `SnownetChainStalled` may fire on a healthy network that is scraped less often than every 15 s.
