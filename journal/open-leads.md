@@ -2,7 +2,7 @@
 
 Models that tested or fixed the system found these by reading. None has a test. The [README](../README.md#known-issues) lists the confirmed ones.
 
-- A witness keeps its claim of lost votes in memory. Restarting or rolling back a truthful witness would release a restored quorum.
+- A node that is restored with its memory does not pass the disk gate again, and ignores a witness that had confirmed its log before the snapshot.
 - `checkReleaseProposals`, `chooseDefaultRelease` and `classifyReleaseChange` count evicted nodes towards a release's quorum. The same mistake in the [check of a stopped network](bug-agreement-check-counts-evicted.md) let an overdraft through.
 - A repaired machine's stale copies can rejoin while the spare is down. They have then served last, although the spare may hold the only archive.
 - `CoversNextEviction` may hide a removed holder of blocks that returns before its eviction.

@@ -85,11 +85,15 @@ func (d *driver) restoreLog(ctx context.Context) error {
 // run starts the engine and its workers, and returns the first error of one of them.
 func (d *driver) run(ctx context.Context) error {
 	n := d.session.node
-	d.runner.start(n.pendingTransfers)
+	receipts := &receiptWriter{storage: n.storage, runner: d.runner, logger: n.logger}
+	d.runner.start(n.pendingTransfers, receipts.readReceipts())
 	n.pendingTransfers = nil
-	defer func() { n.pendingTransfers = d.runner.stop() }()
+	defer func() {
+		n.pendingTransfers = d.runner.stop()
+		receipts.writeReceipts(true)
+	}()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range d.buildWorkers() {
+	for _, run := range append(d.buildWorkers(), receipts.run) {
 		group.Go(func() error { return run(ctx) })
 	}
 	return group.Wait()

@@ -65,11 +65,12 @@ func (r *engineRunner) readClock() time.Duration {
 	return now - r.bootOrigin
 }
 
-func (r *engineRunner) start(pending []engine.PendingTransfer) {
+func (r *engineRunner) start(pending []engine.PendingTransfer, receipts []engine.PeerReceipt) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isRunning = true
 	r.engine.Start(r.readClock())
+	r.engine.AdoptReceipts(receipts)
 	r.engine.AdoptPending(pending)
 	r.network.SetAlarm(0)
 }

@@ -33,6 +33,7 @@ const (
 	identityFrame
 	markFrame
 	checkedFrame
+	receiptFrame
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

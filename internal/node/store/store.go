@@ -13,7 +13,8 @@
 //	history/checked                        the heights of version 1 whose outcomes are proven
 //	quarantine/                            damaged files, which only an operator deletes
 //
-// Options.MarkDirectory holds the high-water mark of each key's log, which exposes an old disk.
+// Options.MarkDirectory holds the high-water mark of each key's log, which exposes an old disk, and the
+// file receipts, with one frame for each member, which exposes the old disks of peers.
 //
 // A frame is:
 //

@@ -18,7 +18,8 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 		e.query.Read(&reader)
 		if heartbeats := reader.ReadRest(); e.admitPacket(from, &reader, max(epoch, e.step.Epoch)) {
 			if epoch == e.step.Epoch {
-				e.peers.NotePeer(from, e.query.Sequence, heartbeats)
+				e.peers.MergeHeartbeats(heartbeats)
+				e.noteSequence(from, e.query.Sequence, payload)
 				e.gates.NoteQuery(from, &e.query)
 			} else {
 				e.query.Branch.Stances = e.query.Branch.Stances[:0]
@@ -31,8 +32,18 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 			e.gates.RetractEpoch(from, askedAt)
 		}
 		if heartbeats := reader.ReadRest(); e.admitPacket(from, &reader, epoch) {
-			e.peers.NotePeer(from, e.answer.Sequence, heartbeats)
+			e.peers.MergeHeartbeats(heartbeats)
+			e.noteSequence(from, e.answer.Sequence, payload)
 			e.poller.ReceiveAnswer(from, &e.answer)
+			e.requestReceipt(from)
+		}
+	case message.KindReceiptRequest:
+		if stamp := reader.ReadUint64(); e.admitPacket(from, &reader, epoch) {
+			e.step.SendPacket(from, message.KindReceiptReply, message.ReceiptReply{Stamp: stamp, Receipt: e.peers.GetReceipt(from)}.AppendEncoded)
+		}
+	case message.KindReceiptReply:
+		if reply := message.ReadReceiptReply(&reader); e.admitPacket(from, &reader, epoch) {
+			e.receiveReceipt(from, reply)
 		}
 	case message.KindBackers:
 		if backers := message.ReadBackers(&reader); e.admitPacket(from, &reader, epoch) {

@@ -31,7 +31,7 @@ func TestMalformedInputIsCountedAndDropped(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	for kind := message.KindQuery; kind <= message.KindChange; kind++ {
+	for kind := message.KindQuery; kind <= message.KindReceiptReply; kind++ {
 		f.Add(append([]byte{message.Version, byte(kind)}, make([]byte, 100)...))
 	}
 	prefix := message.BlockPrefix{Stamp: 1}

@@ -119,7 +119,7 @@ func (v *Validator) PassTime(duration time.Duration, liveCount int) {
 		for range liveCount {
 			segment = binary.BigEndian.AppendUint16(segment, v.heartbeat)
 		}
-		v.Peers.NotePeer(0, 0, segment)
+		v.Peers.MergeHeartbeats(segment)
 		for range 10 {
 			v.Peers.NoteAnswer()
 		}

@@ -1,5 +1,5 @@
 // Package peers owns what one validator knows about the others: who is live, how fast they answer,
-// and who has which role. All of it affects speed only.
+// and who has which role. All of it but the receipts affects speed only.
 package peers
 
 import (
@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/liveness"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/relay"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
@@ -32,8 +33,8 @@ type View struct {
 	roster *roster.Roster
 	table  liveness.Table
 	live   []bool
-	// heardSequence is the highest vote sequence heard from each member. It exposes an old disk.
-	heardSequence []uint64
+	// receipts has the highest vote sequence heard from each member. It exposes an old disk.
+	receipts map[chain.ValidatorID]message.Receipt
 	// selfSlot is valid if self is not nil.
 	self     *roster.Member
 	selfSlot roster.Slot
@@ -56,7 +57,10 @@ type View struct {
 
 // New returns a View without a roster. Call AdoptRoster before anything else.
 func New(context *step.Context, blocks *consensus.Chain) *View {
-	return &View{step: context, chain: blocks, Timing: newTiming(context), demotions: map[chain.ValidatorID]Demotion{}}
+	return &View{
+		step: context, chain: blocks, Timing: newTiming(context),
+		receipts: map[chain.ValidatorID]message.Receipt{}, demotions: map[chain.ValidatorID]Demotion{},
+	}
 }
 
 // AdoptRoster resizes the per-slot arrays to the state's roster, and returns the slots that changed
@@ -68,11 +72,12 @@ func (v *View) AdoptRoster(isNewEpoch bool) (replaced []roster.Slot) {
 	previous, next := v.roster, v.chain.GetState().Roster
 	for slot := range roster.Slot(next.SlotCount()) {
 		if int(slot) == len(v.live) {
-			v.live, v.heardSequence = append(v.live, true), append(v.heardSequence, 0)
+			v.live = append(v.live, true)
 		} else if previous.GetMember(slot).From == next.GetMember(slot).From {
 			continue
 		} else if previous.GetMember(slot).ID != next.GetMember(slot).ID {
-			v.heardSequence[slot], replaced = 0, append(replaced, slot)
+			delete(v.receipts, previous.GetMember(slot).ID)
+			replaced = append(replaced, slot)
 		}
 		v.table.ResetSlot(v.step.Now, slot)
 	}
@@ -127,21 +132,8 @@ func (v *View) GetSilence(slot roster.Slot) time.Duration {
 // GetTopology returns the validators that should receive blocks.
 func (v *View) GetTopology() *relay.Topology { return &v.topology }
 
-// NotePeer records what every query and answer says about its sender and about who is live.
-func (v *View) NotePeer(from chain.ValidatorID, sequence uint64, heartbeats []byte) {
-	v.table.Merge(v.step.Now, heartbeats)
-	if slot, found := v.roster.FindSlot(from); found {
-		v.heardSequence[slot] = max(v.heardSequence[slot], sequence)
-	}
-}
-
-// GetHeardSequence returns the highest vote sequence heard from id, or 0.
-func (v *View) GetHeardSequence(id chain.ValidatorID) uint64 {
-	if slot, found := v.roster.FindSlot(id); found {
-		return v.heardSequence[slot]
-	}
-	return 0
-}
+// MergeHeartbeats records what a query or an answer says about who is live.
+func (v *View) MergeHeartbeats(heartbeats []byte) { v.table.Merge(v.step.Now, heartbeats) }
 
 // AppendHeartbeats appends a segment of the liveness table, in at most maxSize bytes.
 func (v *View) AppendHeartbeats(buffer []byte, maxSize int) []byte {

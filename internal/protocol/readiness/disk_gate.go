@@ -2,6 +2,7 @@ package readiness
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -90,10 +91,15 @@ func (g *Gates) noteWitness(slot roster.Slot, report message.Report) {
 	}
 }
 
-// noteHeardSequence compares a peer's memory of this node's votes with the log. Peers hear only of synced
+// IsDisputedBy reports whether peer's claim of lost votes keeps the node from voting.
+func (g *Gates) IsDisputedBy(peer chain.ValidatorID) bool {
+	return g.mayRepeatLostVote() && slices.ContainsFunc(g.disk.sequenceClaims, func(listed claim) bool { return listed.from == peer })
+}
+
+// NoteHeardSequence compares a peer's memory of this node's votes with the log. Peers hear only of synced
 // votes, so an intact log is never behind them. One peer may be the only witness of a lost vote, or faulty,
 // so it only suspends voting. A new key takes a quorum, which can then also admit that key.
-func (g *Gates) noteHeardSequence(from chain.ValidatorID, askedAt time.Duration, sequence uint64) {
+func (g *Gates) NoteHeardSequence(from chain.ValidatorID, askedAt time.Duration, sequence uint64) {
 	disk, members := &g.disk, g.peers.GetRoster()
 	if sequence <= g.chain.GetSequence() {
 		sequence = 0
@@ -224,7 +230,7 @@ func (g *Gates) DescribeDiskWait() string {
 	switch highest := g.heightClaims.getHighest(); {
 	case g.mayRepeatLostVote():
 		return fmt.Sprintf("%s; the node votes again once the others have accepted %d more blocks. "+
-			"If they cannot, roll back that peer's release if it is faulty, or else run `snownet recover`",
+			"If they cannot, roll back that peer's release if it is faulty, or else run `snownet recover --force`",
 			FormatDispute(g.getPeerName(g.disk.sequenceClaims.getHighest().from)), g.step.Parameters.Depth)
 	case len(g.heightClaims) == 1 && !g.CanVote() && highest.value > g.chain.GetTip().Height && g.step.Now-highest.receivedAt > reportLifetime:
 		return fmt.Sprintf("%s reported height %d and no longer answers; start it or, if its disk is gone, restart this node", g.getPeerName(highest.from), highest.value)

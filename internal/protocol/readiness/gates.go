@@ -164,7 +164,7 @@ func (g *Gates) NoteAnswer(from chain.ValidatorID, askedAt time.Duration, answer
 			g.noteRecentReport(from, askedAt, answer.Report)
 		}
 	}
-	g.noteHeardSequence(from, askedAt, answer.HeardSequence)
+	g.NoteHeardSequence(from, askedAt, answer.HeardSequence)
 	g.noteHeightClaim(from, askedAt, answer.AcceptedHeight)
 }
 

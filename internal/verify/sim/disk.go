@@ -5,6 +5,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // disk is what survives a crash: the validator's key, its log and its newest snapshot.
@@ -17,6 +18,8 @@ type disk struct {
 	acceptedHeight uint64
 	// isUnverified is the stored result of Engine.IsDiskUnverified.
 	isUnverified bool
+	// receipts is the result of Engine.ListReceipts at the last crash.
+	receipts []engine.PeerReceipt
 
 	snapshot *execution.State
 }

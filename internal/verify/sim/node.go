@@ -114,12 +114,14 @@ func (n *node) start() {
 		output, err := n.engine.Restore(record)
 		if err != nil {
 			c.checker.fail("P1: %s cannot replay its log: %w", n.name, err)
+			n.process = process{}
 			return
 		}
 		n.takeSnapshots(output)
 		n.queueVerification(output)
 	}
 	n.engine.Start(n.readClock())
+	n.engine.AdoptReceipts(n.disk.receipts)
 	if n.mustDrain {
 		n.engine.BeginDrain(n.readClock())
 	}
@@ -130,6 +132,9 @@ func (n *node) start() {
 
 // crash kills the process. Of the unsynced records, a random prefix reaches the disk.
 func (n *node) crash() {
+	if n.engine != nil {
+		n.disk.receipts = n.engine.ListReceipts()
+	}
 	n.process = process{}
 	n.cluster.checker.checkSynced(n, n.disk.syncRecords(n.cluster.random.IntN(len(n.disk.records)-n.disk.syncedCount+1)))
 	n.disk.records = n.disk.records[:n.disk.syncedCount]

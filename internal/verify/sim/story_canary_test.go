@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/message"
 )
@@ -18,16 +20,18 @@ func restartNodes(nodes []*node) {
 }
 
 // runFalseClaimStory runs story on five nodes, of which some have restarted beside a canary that overstates
-// HeardSequence. The canary is stopped when story begins.
-func runFalseClaimStory(t *testing.T, story func(t *testing.T, c *Cluster, canary *node)) {
+// HeardSequence. Its receipts are invalid unless hasValidReceipts. The canary is stopped when story begins.
+func runFalseClaimStory(t *testing.T, hasValidReceipts bool, story func(t *testing.T, c *Cluster, canary *node)) {
 	for _, restartedCount := range []int{1, 4} {
 		t.Run(fmt.Sprint("restarted=", restartedCount), func(t *testing.T) {
 			runStory(t, 3, 5, func(t *testing.T, c *Cluster) {
 				const heardSequenceOffset = message.HeaderSize + 24
 				canary := c.nodes[4]
 				canary.sickness.rewriteDatagram = func(payload []byte) {
-					if message.Kind(payload[1]) == message.KindAnswer {
+					if kind := message.Kind(payload[1]); kind == message.KindAnswer {
 						binary.BigEndian.PutUint64(payload[heardSequenceOffset:], 1<<60)
+					} else if kind == message.KindReceiptReply && !hasValidReceipts {
+						clear(payload[len(payload)-len(message.Receipt{}):])
 					}
 				}
 				restartNodes(c.nodes[:restartedCount])
@@ -40,21 +44,29 @@ func runFalseClaimStory(t *testing.T, story func(t *testing.T, c *Cluster, canar
 }
 
 func TestFalseClaimOfLostVotesDoesNotStopRestartedNodes(t *testing.T) {
-	runFalseClaimStory(t, func(t *testing.T, c *Cluster, _ *node) {
-		expectedHeight := len(c.checker.accepted) + 10
-		c.runFor(10 * time.Second)
-		var violation error
-		if height := len(c.checker.accepted); height < expectedHeight {
-			violation = fmt.Errorf("the height is %d, expected %d; n0 reports: %s", height, expectedHeight, c.nodes[0].status.Reason)
-		}
-		knownissue.ExpectFailure(t, "false-claim-outlasts-restart", violation)
-	})
+	for _, hasValidReceipts := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasValidReceipts=", hasValidReceipts), func(t *testing.T) {
+			runFalseClaimStory(t, hasValidReceipts, func(t *testing.T, c *Cluster, _ *node) {
+				expectedHeight := len(c.checker.accepted) + 10
+				c.runFor(10 * time.Second)
+				var violation error
+				if height := len(c.checker.accepted); height < expectedHeight {
+					violation = fmt.Errorf("the height is %d, expected %d; n0 reports: %s", height, expectedHeight, c.nodes[0].status.Reason)
+				}
+				if hasValidReceipts {
+					require.NoError(t, violation)
+				} else {
+					knownissue.ExpectFailure(t, "false-claim-outlasts-restart", violation)
+				}
+			})
+		})
+	}
 }
 
 func TestRollbackEndsTheStallOverAFalseClaimOfLostVotes(t *testing.T) {
 	for _, restartsAgain := range []bool{false, true} {
 		t.Run(fmt.Sprint("restartsAgain=", restartsAgain), func(t *testing.T) {
-			runFalseClaimStory(t, func(_ *testing.T, c *Cluster, canary *node) {
+			runFalseClaimStory(t, false, func(_ *testing.T, c *Cluster, canary *node) {
 				if c.runFor(5 * time.Second); restartsAgain {
 					restartNodes(c.nodes[:4])
 					c.runFor(5 * time.Second)

@@ -102,7 +102,7 @@ func TestFalseEpochEndsWithTheRollbackOrTheStopOfItsSender(t *testing.T) {
 	})
 }
 
-// All peers but one have restarted, and so forgotten the restored node's votes.
+// All peers but one have lost their receipts of the restored node's votes.
 func TestOneWitnessKeepsAnOldDiskFromEveryHeightOfItsLostVotes(t *testing.T) {
 	runStory(t, 3, 6, func(t *testing.T, c *Cluster) {
 		restored := c.nodes[0]
@@ -114,6 +114,7 @@ func TestOneWitnessKeepsAnOldDiskFromEveryHeightOfItsLostVotes(t *testing.T) {
 		c.runFor(time.Second)
 		for _, n := range c.nodes[2:] {
 			n.crash()
+			n.disk.receipts = nil
 			n.start()
 		}
 		restored.restoreUndetected(oldDisk)
@@ -162,8 +163,20 @@ func TestCopiedDisksWaitForTheMembersThatMayRememberTheirVotes(t *testing.T) {
 		c.nodes[2].start()
 		c.runFor(10 * time.Second)
 		require.Contains(t, c.nodes[2].status.Reason, "do not answer (n4, n5)")
+		c.nodes[4].disk.receipts, c.nodes[5].disk.receipts = nil, nil // As in release 2.
 		c.nodes[4].start()
 		c.requireVoting(10*time.Second, c.nodes[:5]...)
+		c.nodes[5].start()
+		c.runUntilRecovered(10 * time.Second)
+	})
+}
+
+func TestCopiedDisksThatARestartedWitnessExposesWaitForAQuorumOfOthers(t *testing.T) {
+	runStory(t, 3, 6, func(t *testing.T, c *Cluster) {
+		c.restoreTwoOfSix(true)
+		c.nodes[4].start()
+		c.runFor(10 * time.Second)
+		require.Contains(t, c.nodes[2].status.Reason, "n4 remembers votes that this disk lacks")
 		c.nodes[5].start()
 		c.runUntilRecovered(10 * time.Second)
 	})

@@ -33,11 +33,14 @@ func TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects(t *testi
 			n.start()
 		}
 		witness.sickness.cannotHear = nil
-		c.runFor(30 * time.Second)
-		require.NoError(t, c.checker.violation)
-		for _, n := range restored {
-			require.False(t, n.status.Voting, n.name)
-			require.Contains(t, n.status.Reason, "n4 remembers votes that this disk lacks")
+		for _, restarted := range [][]*node{nil, {witness}, c.nodes} {
+			restartNodes(restarted)
+			c.runFor(30 * time.Second)
+			require.NoError(t, c.checker.violation)
+			for _, n := range restored {
+				require.False(t, n.status.Voting, n.name)
+				require.Contains(t, n.status.Reason, "n4 remembers votes that this disk lacks")
+			}
 		}
 	})
 }
