@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -41,9 +40,12 @@ func (n *Network) classifyReleaseChange(ctx context.Context, nodes []NodeStatus,
 	if target == "" {
 		return false, nil
 	}
-	_, descriptions, allNodes, surveyErr := n.surveyReleases(ctx)
-	theta, err := n.getTheta()
-	if err := errors.Join(surveyErr, err); err != nil {
+	_, descriptions, allNodes, err := n.surveyReleases(ctx)
+	if err != nil {
+		return false, err
+	}
+	observed, err := n.buildReleaseInventory(ctx, allNodes)
+	if err != nil {
 		return false, err
 	}
 	findRelease := func(name string) (releaseID, time.Time) {
@@ -53,8 +55,8 @@ func (n *Network) classifyReleaseChange(ctx context.Context, nodes []NodeStatus,
 	var history releaseHistory
 	err = n.updateState(ctx, func(current *state) error {
 		first, firstAddedAt := findRelease(current.Settings.FirstRelease)
-		common, commonAddedAt := findRelease(findMostCommonRelease(allNodes, first.Name))
-		hasQuorum := inventory.Inventory{Theta: theta}.IsQuorum(len(filterByRelease(allNodes, common.Name)), len(allNodes))
+		common, commonAddedAt := findRelease(findQuorumRelease(observed))
+		hasQuorum := common.Name != ""
 		// If the first release's name was added after a quorum's release, it may name another binary by now.
 		if history = current.EstablishedReleases; len(history) == 0 && (!hasQuorum || firstAddedAt.Before(commonAddedAt)) {
 			history = releaseHistory{first}

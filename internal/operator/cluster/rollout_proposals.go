@@ -46,31 +46,37 @@ func (r *rollout) checkProposals(current inventory.Inventory) error {
 // checkReleaseProposals applies a rollout's checks of proposals to another command that puts nodes on
 // release. One that a quorum has is the network's, and passes.
 func (n *Network) checkReleaseProposals(ctx context.Context, current inventory.Inventory, release string) error {
-	if hasQuorumOnRelease(current, release) || len(filterByRelease(current.Filter(NodeStatus.IsPresent), release)) == 0 {
+	if findQuorumRelease(current) == release || len(filterByRelease(current.Filter(NodeStatus.IsPresent), release)) == 0 {
 		return nil
 	}
 	r := &rollout{RestartOptions: RestartOptions{Release: release}, network: n}
 	return cmp.Or(r.recordRejection(ctx, r.checkProposals(current)), r.checkEarlierRejection())
 }
 
-// chooseDefaultRelease returns the most common release that passes checkReleaseProposals. It fails if
+// chooseDefaultRelease returns the voters' most common release that passes checkReleaseProposals. It fails if
 // requested, which may be empty, does not pass.
 func (n *Network) chooseDefaultRelease(ctx context.Context, statuses []NodeStatus, requested, fallback string) (string, error) {
-	mostCommon := findMostCommonRelease(statuses, fallback)
-	theta, err := n.getTheta()
-	if err != nil || hasQuorumOnRelease(inventory.Inventory{Nodes: statuses, Theta: theta}, cmp.Or(requested, mostCommon)) {
-		return mostCommon, err
+	current, err := n.buildReleaseInventory(ctx, statuses)
+	if err != nil {
+		return "", err
+	}
+	// The hosts may lack the release of a node that was started by hand.
+	counted := current.Filter(func(status NodeStatus) bool { return status.IsVoter() && !status.Unmanaged })
+	if len(counted) == 0 {
+		counted = statuses
+	}
+	mostCommon := findMostCommonRelease(counted, fallback)
+	release := cmp.Or(requested, mostCommon)
+	if findQuorumRelease(current) == release {
+		return mostCommon, nil
 	}
 	// A faulty release may in turn reject the blocks of the established one.
-	if isRollback, err := n.classifyReleaseChange(ctx, statuses, cmp.Or(requested, mostCommon)); isRollback || err != nil {
+	if isRollback, err := n.classifyReleaseChange(ctx, statuses, release); isRollback || err != nil {
 		return mostCommon, err
 	}
-	current, err := n.GetInventory(ctx)
-	if err == nil {
-		err = n.checkReleaseProposals(ctx, current, cmp.Or(requested, mostCommon))
-	}
+	err = n.checkReleaseProposals(ctx, current, release)
 	if requested == "" && errors.Is(err, ErrInvalidProposal) {
-		return findMostCommonRelease(filterSlice(statuses, func(status NodeStatus) bool { return status.Release != mostCommon }), fallback), nil
+		return findMostCommonRelease(filterSlice(counted, func(status NodeStatus) bool { return status.Release != mostCommon }), fallback), nil
 	}
 	return mostCommon, err
 }

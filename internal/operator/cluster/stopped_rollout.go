@@ -45,7 +45,12 @@ func (n *Network) checkStoppedNodesAgree(ctx context.Context, moved []NodeStatus
 	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: inventory.ListNames(stopped)}); err != nil {
 		n.ReportProgress("%v", err)
 	}
-	return n.waitForAgreedBlock(ctx, release)
+	if err := n.waitForAgreedBlock(ctx, release); err != nil {
+		return err
+	}
+	// This records the quorum's release, which the stopped nodes did not show.
+	_, err = n.classifyReleaseChange(ctx, nil, release)
+	return err
 }
 
 // waitForAgreedBlock waits until a quorum serves and accepts a new block, and fails on a disagreement.
@@ -67,10 +72,4 @@ func (n *Network) waitForAgreedBlock(ctx context.Context, release string) error 
 		return fmt.Errorf("%w\nNo node was moved, because the releases may disagree. Run 'snownet restart --all --to-release %s --force' if that one is correct", err, release)
 	}
 	return err
-}
-
-// hasQuorumOnRelease reports whether a quorum of the present nodes has release, running or not.
-func hasQuorumOnRelease(current inventory.Inventory, release string) bool {
-	present := current.Filter(NodeStatus.IsPresent)
-	return current.IsQuorum(len(filterByRelease(present, release)), len(present))
 }

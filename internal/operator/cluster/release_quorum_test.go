@@ -1,0 +1,56 @@
+package cluster
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// startWithEvictedNodes returns a roster of three mocks, and six evicted ones that have evictedRelease.
+func startWithEvictedNodes(t *testing.T, evictedRelease string) *Network {
+	network := startNetwork(t, UpOptions{NodeCount: 9})
+	addMockRelease(t, network, "candidate")
+	evicted := []string{"n3", "n4", "n5", "n6", "n7", "n8"}
+	applyFault(t, network, host.Kill, evicted...)
+	for _, name := range evicted { // The mocks count their roster by the log files.
+		require.NoError(t, errors.Join(os.Remove(network.getPath("nodes", name, "node.log")), network.local.SetRelease(t.Context(), name, evictedRelease)))
+	}
+	return network
+}
+
+func TestEvictedNodesGiveNoReleaseAQuorum(t *testing.T) {
+	t.Parallel()
+	network := startWithEvictedNodes(t, "candidate")
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1"), Release: "candidate", Force: true})
+	require.NoError(t, err)
+	_, err = network.Add(t.Context(), AddOptions{})
+	require.NoError(t, err)
+	statuses := getStatuses(t, network)
+	require.Equal(t, host.DefaultRelease, statuses[9].Release)
+
+	proposals := []client.InvalidProposal{{Proposer: "n1", Height: 7, TimeUnixMs: statuses[1].Detail.StartedAtUnixMs}}
+	require.NoError(t, statefile.WriteJSON(filepath.Join(statuses[0].DataDirectory, hosttest.InvalidProposalsFileName), proposals))
+	_, err = network.Add(t.Context(), AddOptions{Release: "candidate"})
+	require.ErrorIs(t, err, ErrInvalidProposal)
+}
+
+func TestEvictedNodesDoNotHideTheReleaseOfTheRoster(t *testing.T) {
+	t.Parallel()
+	network := startWithEvictedNodes(t, host.DefaultRelease)
+	addMockRelease(t, network, "third")
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0", "n1", "n2"), Release: "candidate", Force: true})
+	require.NoError(t, err)
+	_, err = network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1"), Release: "third", Force: true})
+	require.NoError(t, err)
+	isRollback, err := network.classifyReleaseChange(t.Context(), getStatuses(t, network)[1:2], "candidate")
+	require.NoError(t, err)
+	require.True(t, isRollback)
+}
