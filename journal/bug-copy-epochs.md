@@ -11,6 +11,6 @@ was chosen over one at height 5 of epoch 1, although a recovery had dropped its 
 
 **Cost.** One more call to the host for each such copy.
 
-**Limit.** The heights alone still decide if a header cannot be read: the agent is of release 2, or the disk has only a snapshot at its last height.
+**Second fix.** The heights alone still decided if the agent was of release 2, or the disk had only a snapshot at its last height. The epoch then comes from the task with which `recover` surveys a disk, which release 2 has too. That needs a stopped node, so a running copy without a readable header is still compared by height.
 
 **Test.** `TestCopyInALaterEpochPrecedesAHigherCopy` in `internal/operator/cluster`.

@@ -26,6 +26,9 @@ Without that call it still forked: the five had evicted n2, and rarely contacted
 **What is left.** No record exists if no command read the roster after the joins, and every machine that knew of them is lost, marks included. If those validators
 also do not call a survivor within the 6 s, nothing tells this case from a real loss. `TestRecoverStartsNoEpochBesideASilentQuorumOfWhichNoRecordIsLeft` is its expected failure.
 
+**Why no check can close it.** Take a second history in which those validators never joined, and the same machines were lost. Every file that `recover` can read and every answer that it gets can be the same in both.
+It must start an epoch in the second, which is its purpose, so it starts one in the first. Only a registry that every join must reach and that is never lost would separate them, and the network has no such member list.
+
 **Cost.** About 7 s and one more reading of the disks when all survivors were stopped. Up to 6 s while unmanaged validators notice the stop.
 
 **Test.** `TestRecoverStartsNoEpochBesideAQuorumThatWasStartedByHand` and `TestRecoverAsksNodesThatTheirHostHasLost` in `internal/verify/e2e`.

@@ -15,7 +15,7 @@ It refuses while a running node that has not diverged is still ahead. The plan l
 
 **Cost.** The time of the copy. The undecided blocks of a validator that was started by hand are not read, nor is its disk while it is stopped.
 
-**Still open.** No agent knows where such a disk is, so `recover` cannot read it, and names the validator before it asks for confirmation. Starting that validator first keeps its blocks.
-`TestRecoverKeepsTheBlocksOfAStoppedNodeStartedByHand` shows the loss as an expected failure.
+**A stopped validator that was started by hand.** No agent knows where its disk is. `recover --yes` dropped its blocks, and did not even name it if it had joined after the survivors' last block.
+Now no epoch starts until each such validator that any record names reports its chain, or is named with `--destroyed`. Scripts that recover without them must add that flag.
 
-**Tests.** `TestChainOfADrainedNodeIsKept`, `TestRecoverKeepsTheBlocksOfANodeStartedByHandAndMovesToTheNamedRelease`.
+**Tests.** `TestRecoverKeepsTheBlocksOfAStoppedNodeStartedByHand`, `TestEveryUnreadValidatorStartedByHandMustBeDestroyed`, `TestChainOfADrainedNodeIsKept`, `TestRecoverKeepsTheBlocksOfANodeStartedByHandAndMovesToTheNamedRelease`.

@@ -1,4 +1,4 @@
-# Evicted nodes gave a faulty release a quorum
+# Evicted nodes counted towards a faulty release's quorum
 
 Suspected by the model that fixed [the same mistake](bug-agreement-check-counts-evicted.md) elsewhere, and reproduced by another.
 

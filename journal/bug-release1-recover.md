@@ -11,6 +11,8 @@ node's key, log and history to `quarantine/`.
 record, the locks, and the store's file names and frames. Everything that release 1 refuses there, release 2 refuses too. Raising a version would therefore end
 rollbacks to release 2, which are far more common than this mistake.
 
+A second model looked for a JSON field that only release 1 decodes, where a value of the wrong type would stop release 1 alone. `network.json` and the node's record have none: release 2 kept every field.
+
 **State.** The answers are no longer lost, because this release's `recover` copies the blocks from the quarantined logs: 20 of 20 transfers were readable afterwards.
 That was not tried with blocks older than the logs. Delete release 1's binary after the upgrade.
 

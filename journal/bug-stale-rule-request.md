@@ -14,4 +14,6 @@ Found by the model that made the first fix, which left it open.
 
 **Still open.** A request in an undecided block takes effect with that block. Voiding it would change how released nodes execute the chain. No command claims otherwise: the withdrawal exits with status 1 during the stall, and then says that the version is in force.
 
+**Why no fix exists.** During a stall, a silent node may already have accepted that block, and the next one under the new version. The nodes that the withdrawal reaches cannot tell this from a block that nobody has accepted. If they dropped the block or executed it differently, their chain could contradict that node's answers. A delay between request and effect would leave room for a withdrawal, but is itself a new rule version, whose activation has this limit.
+
 **Tests.** `TestActivationIsProposedOnlyWhileItsRequestIsRepeated`, and the expected failure `TestWithdrawalVoidsARequestInAnUndecidedBlock`.

@@ -10,7 +10,7 @@ Found by the model that made the first fix, which left it open.
 
 **Cost.** In that case, reads wait for up to twice `--depth` blocks: 64 s on an idle chain.
 
-**Still open.** `recover` builds on such a snapshot, a drained node's included, if the disk that has the longest chain also lacks a block since the previous snapshot. No block that could check it exists yet, and refusing would drop accepted transfers.
-`TestWrongSnapshotOfADrainedNodeIsComputedAgain` shows that as an expected failure.
+**In `recover`.** It also built on such a snapshot, if the disk with the longest chain lacked a block since the previous one.
+[A later fix](bug-recover-unprovable-snapshot.md) ended that.
 
 **Tests.** `TestUncheckedSnapshotServesNoReadsUntilABlockProvesIt`.

@@ -31,7 +31,8 @@ Transfers that only the lost disks knew are gone, even if clients were told "acc
 command asks first.
 
 The command refuses while the nodes that it cannot stop may be a quorum, since two chains would then
-run. --destroyed declares that their hosts never run again.
+run, and while a validator that was started by hand does not answer, since its disk may hold newer
+blocks. --destroyed declares that the named hosts or nodes never run again.
 
 If a quorum's disks are intact, the network is only restarted. If a quorum is serving, nothing changes.`,
 		Example: "  snownet recover\n  snownet recover --yes --destroyed 10.0.3.7 10.0.3.8 --release v1",
@@ -45,7 +46,8 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 	command.AddCommand(newRecoveryTipCommand(app))
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "accept the loss without a prompt")
 	command.Flags().BoolVar(&options.Force, "force", false, "begin a new epoch even if a quorum's disks are intact")
-	command.Flags().StringSliceVar(&options.Destroyed, "destroyed", nil, "`hosts` that do not answer and never run again")
+	command.Flags().StringSliceVar(&options.Destroyed, "destroyed", nil, "`hosts` or nodes that do not answer and never run again")
+	command.Flags().BoolVar(&options.TrustSnapshot, "trust-snapshot", false, "begin a new epoch even on a snapshot that the surviving blocks cannot prove")
 	command.Flags().StringVar(&options.Release, "release", "", "the correct `release`, which verifies the undecided blocks and runs a new epoch (default: the only one in use)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options.Destroyed = append(options.Destroyed, arguments...)

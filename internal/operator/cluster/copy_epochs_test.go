@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,6 +44,12 @@ func TestCopyInALaterEpochPrecedesAHigherCopy(t *testing.T) {
 		require.NoError(t, err)
 		return network.findHighestCopies(t.Context(), current, observed.unlistedCopies, collectHostAnswers(t.Context(), network.groupAllHosts(current)))
 	}
-	require.Equal(t, map[string]string{"n1": f.repaired.address}, compareCopies(ReadHeadTask), "agents of release 2 report only heights")
+	require.Equal(t, map[string]string{"n1": f.repaired.address}, compareCopies(ReadHeadTask), "without epochs, the heights decide")
 	require.Equal(t, map[string]string{"n1": f.spare.address}, compareCopies(ReadHeadTask, ReadHeaderTask))
+	surveyTask := host.Task[headerRequest, surveyedEpoch]{Name: SurveyTaskName, Run: func(ctx context.Context, local *host.Local, request headerRequest) (surveyedEpoch, error) {
+		head, headErr := ReadHeadTask.Run(ctx, local, request.Name)
+		header, err := ReadHeaderTask.Run(ctx, local, headerRequest{request.Name, head.Height})
+		return surveyedEpoch{header.Epoch}, errors.Join(headErr, err)
+	}}
+	require.Equal(t, map[string]string{"n1": f.spare.address}, compareCopies(ReadHeadTask, surveyTask), "agents of release 2 read no header")
 }

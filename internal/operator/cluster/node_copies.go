@@ -117,14 +117,21 @@ func (n *Network) selectNodeCopies(ctx context.Context, observed observation) (m
 	return moved, n.publishSettings(ctx, outdated)
 }
 
-// copyHead is the last accepted block of one copy of a node. epoch is nil if the block's header cannot be
-// read: the agent lacks ReadHeaderTask, or the disk has only a snapshot at height.
+// SurveyTaskName names the task with which package recovery reads the disk of a stopped node.
+const SurveyTaskName = "recovery-survey"
+
+// surveyedEpoch is the part of that task's result that readCopyHead needs.
+type surveyedEpoch struct {
+	Epoch uint32 `json:"epoch"`
+}
+
+// copyHead is the last accepted block of one copy of a node. epoch is nil if it cannot be read.
 type copyHead struct {
 	height uint64
 	epoch  *uint32
 }
 
-func readCopyHead(ctx context.Context, target host.Host, name string) (copyHead, error) {
+func readCopyHead(ctx context.Context, target host.Host, hostID, name string) (copyHead, error) {
 	head, err := ReadHeadTask.Call(ctx, target, name)
 	if err != nil || head.Height == 0 {
 		return copyHead{}, err
@@ -132,6 +139,12 @@ func readCopyHead(ctx context.Context, target host.Host, name string) (copyHead,
 	result := copyHead{height: head.Height}
 	if header, err := ReadHeaderTask.Call(ctx, target, headerRequest{name, head.Height}); err == nil {
 		result.epoch = &header.Epoch
+	} else if hostID != "" { // An agent without an ID is of release 1, whose survey would quarantine newer blocks.
+		// The agent lacks ReadHeaderTask, or the disk has only a snapshot at that height.
+		surveyTask := host.Task[headerRequest, surveyedEpoch]{Name: SurveyTaskName}
+		if survey, err := surveyTask.Call(ctx, target, headerRequest{Name: name}); err == nil {
+			result.epoch = &survey.Epoch
+		}
 	}
 	return result, context.Cause(ctx)
 }
@@ -155,7 +168,7 @@ func (n *Network) findHighestCopies(ctx context.Context, current *state, copies 
 		for _, report := range filterSlice(answers[address].nodes, func(report host.NodeStatus) bool {
 			return isCompared[report.Name] && report.WasStarted && !report.DataLost
 		}) {
-			head, err := readCopyHead(ctx, target, report.Name)
+			head, err := readCopyHead(ctx, target, answers[address].ID, report.Name)
 			if err != nil {
 				return nil, err
 			}

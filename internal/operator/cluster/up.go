@@ -74,8 +74,17 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	}
 	// The nodes that serve now are the evidence against their other copies.
 	if current, err := n.readState(); err == nil && current.needsCopySelection(statuses, observed.unlistedCopies) {
-		if _, err := n.resolveNodeCopies(ctx); err != nil {
+		if observed, err = n.resolveNodeCopies(ctx); err != nil {
 			return nil, err
+		}
+		hasCopied, err := n.archiveBlocksOfCopies(ctx, observed.unlistedCopies)
+		if err != nil {
+			n.ReportProgress("%v", err)
+		}
+		if hasCopied {
+			if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	err = n.RecordEvent(events.Event{Action: events.Ready, Nodes: inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.IsServing() && status.Reserved == "" }))})

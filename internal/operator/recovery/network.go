@@ -31,6 +31,8 @@ type Options struct {
 	Force bool
 	// Destroyed names the hosts that do not answer and never run again.
 	Destroyed []string
+	// TrustSnapshot allows an epoch although Plan.UncheckedSnapshotHeight is set.
+	TrustSnapshot bool
 	// Release verifies the undecided blocks, and runs a new epoch. It may be empty if the nodes can be running only one.
 	Release string
 	// Confirm is called before a new epoch is written. An error cancels the recovery.
@@ -235,7 +237,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 // confirmEpoch checks the running nodes before the operator's answer and, since that may take long, after it.
 func (r *recoverer) confirmEpoch(ctx context.Context) error {
 	checkRunningNodes := func() error {
-		if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.checkNoNodeIsAhead()); err != nil {
+		if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.checkSnapshotIsTrusted()); err != nil {
 			return fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
 		}
 		return nil

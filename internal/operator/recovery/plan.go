@@ -51,6 +51,7 @@ type Disks interface {
 	ListBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error)
 	ExportPart(ctx context.Context, name string, fromHeight uint64) (Export, error)
 	ImportPart(ctx context.Context, name string, part Export) error
+	CopyIntoGaps(ctx context.Context, source, target string, minHeight uint64) error
 	GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error)
 	ListRecentBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error)
 	ComputeTip(ctx context.Context, name string, request TipRequest) (Tip, error)
@@ -71,6 +72,8 @@ type Plan struct {
 	LockedBlockCount int `json:"locked_block_count"`
 	// InvalidReason says why the locked blocks after those are left out, if there are any.
 	InvalidReason string `json:"invalid_reason,omitempty"`
+	// UncheckedSnapshotHeight, unless 0, is that of a snapshot on which the chain was executed, and which no disk proves.
+	UncheckedSnapshotHeight uint64 `json:"unchecked_snapshot_height,omitempty"`
 	// IntactCount of the RosterSize validators still have their key and log.
 	IntactCount int `json:"intact_count"`
 	RosterSize  int `json:"roster_size"`
@@ -124,10 +127,14 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 		return nil, err
 	}
 	tip, err := plan.computeTip(ctx, disks, request)
+	if err != nil || tip.UncheckedSnapshotHeight != 0 {
+		fillRecentGaps(ctx, disks, parameters, source, slices.Concat(nodes, drained))
+		tip, err = plan.computeTip(ctx, disks, request)
+	}
 	if err != nil {
 		return nil, err
 	}
-	plan.rosters, plan.members = tip.Rosters, request.Survivors
+	plan.rosters, plan.members, plan.UncheckedSnapshotHeight = tip.Rosters, request.Survivors, tip.UncheckedSnapshotHeight
 	if hasQuorum := plan.countIntactDisks(validators, parameters.Theta); hasQuorum && source.Epoch >= request.ReservedEpoch && !force {
 		return plan, nil
 	}

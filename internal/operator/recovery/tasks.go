@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 )
 
@@ -24,7 +25,7 @@ type diskRequest struct {
 }
 
 var (
-	surveyTask = newDiskTask("recovery-survey", surveyNode)
+	surveyTask = newDiskTask(cluster.SurveyTaskName, surveyNode)
 	blocksTask = newDiskTask("recovery-blocks", func(disk *Disk, _ *host.Local, request diskRequest) ([][]byte, error) {
 		return disk.ListBlocks(request.RecentHeight)
 	})
@@ -188,6 +189,10 @@ func (h hostDisks) ExportPart(ctx context.Context, name string, fromHeight uint6
 func (h hostDisks) ImportPart(ctx context.Context, name string, part Export) error {
 	_, err := importTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), Part: part})
 	return err
+}
+
+func (h hostDisks) CopyIntoGaps(ctx context.Context, source, target string, minHeight uint64) error {
+	return cluster.CopyHistory(ctx, h.hosts[source], parseNodeName(source), h.hosts[target], parseNodeName(target), minHeight)
 }
 
 func (h hostDisks) GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error) {

@@ -36,6 +36,8 @@ type Tip struct {
 	InvalidReason string `json:"invalid_reason,omitempty"`
 	// EpochBlock encodes the first block of a new epoch, on top of that prefix. It is nil without survivors.
 	EpochBlock []byte `json:"epoch_block"`
+	// UncheckedSnapshotHeight, unless 0, is that of a snapshot which was used although nothing proves it.
+	UncheckedSnapshotHeight uint64 `json:"unchecked_snapshot_height,omitempty"`
 }
 
 // tipBuilder executes the blocks after a Disk's snapshot.
@@ -54,8 +56,11 @@ type tipBuilder struct {
 // invalid, the release is the faulty one.
 func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip, err error) {
 	builder := tipBuilder{disk: d, commitments: map[uint64]execution.Commitments{}}
-	if builder.state, err = d.loadBase(accounts); err != nil {
+	var isChecked bool
+	if builder.state, isChecked, err = d.loadBase(accounts); err != nil {
 		return Tip{}, err
+	} else if !isChecked {
+		tip.UncheckedSnapshotHeight = d.base.Height
 	}
 	builder.noteSnapshot()
 	for _, block := range d.accepted {
@@ -90,19 +95,27 @@ func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip,
 
 // loadBase returns the state at the newest snapshot's height. The disk may be that of a node which ran a
 // faulty release, so a snapshot that no block proves is computed again if the history allows.
-func (d *Disk) loadBase(accounts chain.Accounts) (*execution.State, error) {
+func (d *Disk) loadBase(accounts chain.Accounts) (_ *execution.State, isChecked bool, err error) {
 	states := storedstate.Reader{Genesis: d.genesis, Accounts: accounts, Store: d.store}
 	stored, err := states.DecodeSnapshot(d.base.Height)
 	if err == nil && states.IsProven(stored) {
-		return stored, nil
+		return stored, true, nil
 	}
 	if computed, computeErr := states.ComputeNewest(context.Background(), nil); computeErr == nil {
-		return computed, nil
+		return computed, true, nil
+	} else if err != nil {
+		return nil, false, err
 	}
-	if err == nil && states.IsSuspect(stored) {
-		return nil, fmt.Errorf("a faulty release wrote the snapshots up to height %d, and the history lacks the blocks to compute them again: bring back a node with a correct snapshot", stored.Height)
+	// The block that carries the snapshot's hash may be in the log only.
+	carrier, err := d.readAccepted(stored.Height + d.genesis.Parameters.SnapshotDelay())
+	hasCarrier := carrier != nil && !carrier.SnapshotHash.IsZero()
+	if hasCarrier && carrier.SnapshotHash == stored.ComputeCommitment(carrier.Rules) {
+		return stored, true, nil
 	}
-	return stored, err
+	if hasCarrier || states.IsSuspect(stored) {
+		return nil, false, fmt.Errorf("a faulty release wrote the snapshots up to height %d, and the history lacks the blocks to compute them again: bring back a node with a correct snapshot", stored.Height)
+	}
+	return stored, false, err
 }
 
 func (b *tipBuilder) noteSnapshot() {

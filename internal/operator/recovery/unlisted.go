@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -135,6 +136,28 @@ func (r *recoverer) checkNoNodeIsAhead() error {
 	if ahead := r.listNodesAhead(); len(ahead) > 0 {
 		return fmt.Errorf("refused, because %s has accepted height %d and the survivors could copy its chain only up to height %d: "+
 			"let them reach its peer address %s or, to give those blocks up, stop it", ahead[0].Name, ahead[0].AcceptedHeight, r.report.SurvivingHeight, ahead[0].PeerAddress)
+	}
+	return nil
+}
+
+// checkUnmanagedAnswer fails if a validator that was started by hand neither reports its chain nor is
+// destroyed. No host can read its disk, which may hold blocks that plan would drop.
+func (g quorumGuard) checkUnmanagedAnswer(plan *Plan) error {
+	names := inventory.ListNames(g.Filter(func(node inventory.NodeStatus) bool { return node.Unmanaged }))
+	for _, member := range slices.Concat(plan.rosters...) {
+		if !cluster.IsLauncherName(member.Name) {
+			names = append(names, member.Name)
+		}
+	}
+	answering := inventory.ListNames(g.Filter(func(node inventory.NodeStatus) bool {
+		return node.Detail != nil && (node.Detail.AcceptedBlockID != "" || node.Health == client.HealthDiverged)
+	}))
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return slices.Contains(answering, name) || slices.Contains(g.destroyedNodes, name)
+	})
+	if slices.Sort(names); len(names) > 0 {
+		return fmt.Errorf("refused, because no host can read the disks of %s, which may hold newer blocks: start those validators or, to give their disks up, name them with --destroyed",
+			strings.Join(slices.Compact(names), " "))
 	}
 	return nil
 }

@@ -18,10 +18,14 @@ import (
 
 // startNodeByHand runs `snownet node` as the documentation describes, on ports that the kernel chooses.
 func (n *testNetwork) startNodeByHand(name string) *command {
+	return n.startNodeByHandAt(name, "127.0.0.1:0")
+}
+
+func (n *testNetwork) startNodeByHandAt(name, address string) *command {
 	directory := n.t.TempDir()
 	return startCommand(n.ctx, n.t, "node", "--name", name, "--site", "site0", "--data-directory", filepath.Join(directory, "data"),
 		"--genesis-directory", filepath.Join(directory, "genesis"), "--genesis-hash", n.getStatus("n0").GenesisHash,
-		"--credential-file", filepath.Join(n.directory, "credential.pem"), "--peer-address", "127.0.0.1:0", "--api-address", "127.0.0.1:0",
+		"--credential-file", filepath.Join(n.directory, "credential.pem"), "--peer-address", address, "--api-address", address,
 		"--bootstrap-addresses", n.findNode("n0").PeerAddress)
 }
 

@@ -1,0 +1,48 @@
+package store
+
+import "errors"
+
+// maxGapPartBytes bounds one result of ReadGapPart.
+const maxGapPartBytes = 32 << 20
+
+// ReadGapPart returns the highest blocks of gap, which another history lacks, for FillGapPart. The
+// result is empty if h has no intact block at gap.Last.
+func (h *History) ReadGapPart(gap Range) ([]byte, error) {
+	encoded, err := h.ReadEncoded(nil, gap.Last, gap.First, maxGapPartBytes)
+	if _, isDamaged := errors.AsType[*DamageError](err); isDamaged || errors.Is(err, ErrNotStored) {
+		return nil, nil
+	}
+	return encoded, err
+}
+
+// FillGapPart stores a result of ReadGapPart, and returns ListBackfillRanges. It ignores blocks that are no
+// ancestors of the stored block above them, such as those that a recovery has dropped.
+func (h *History) FillGapPart(encoded []byte) (gaps []Range, err error) {
+	blocks, err := DecodeBlocks(encoded)
+	if err != nil || len(blocks) == 0 {
+		return h.ListBackfillRanges(), err
+	}
+	child, _, err := h.ReadHeader(blocks[0].Height + 1)
+	if err == nil && child.Parent == blocks[0].ID {
+		err = h.BackfillFrom(child.Parent, blocks)
+	}
+	return h.ListBackfillRanges(), err
+}
+
+// CopyIntoGaps fills the gaps of one history down to minHeight from another, as far as that has their blocks.
+// readPart calls ReadGapPart on the source, and fillPart calls FillGapPart on the target.
+func CopyIntoGaps(minHeight uint64, readPart func(Range) ([]byte, error), fillPart func([]byte) ([]Range, error)) error {
+	gaps, err := fillPart(nil)
+	for maxHeight := AllHeights.Last; err == nil && len(gaps) > 0 && gaps[0].Last >= minHeight; {
+		gap := Range{First: max(gaps[0].First, minHeight), Last: gaps[0].Last}
+		if gaps = gaps[1:]; gap.Last > maxHeight {
+			continue
+		}
+		maxHeight = gap.Last - 1
+		var encoded []byte
+		if encoded, err = readPart(gap); len(encoded) > 0 {
+			gaps, err = fillPart(encoded)
+		}
+	}
+	return err
+}

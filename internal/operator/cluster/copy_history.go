@@ -1,0 +1,132 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/reservation"
+)
+
+// gapRequest names a stopped node, and holds the argument of the store.History method that its task calls.
+type gapRequest[Argument any] struct {
+	Name     string   `json:"name"`
+	Argument Argument `json:"argument"`
+}
+
+// The tasks of CopyHistory.
+var (
+	ReadGapTask = newGapTask("read-gap", (*store.History).ReadGapPart)
+	FillGapTask = newGapTask("fill-gap", (*store.History).FillGapPart)
+)
+
+func newGapTask[Argument, Response any](name string, run func(*store.History, Argument) (Response, error)) host.Task[gapRequest[Argument], Response] {
+	return host.Task[gapRequest[Argument], Response]{Name: name, Run: func(ctx context.Context, local *host.Local, request gapRequest[Argument]) (response Response, err error) {
+		options := store.Options{Archive: true, RepairLog: true, MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), request.Name)}
+		err = local.RunWhileStopped(ctx, request.Name, func(dataDirectory string) error {
+			return store.Use(dataDirectory, options, func(opened *store.Store) (err error) {
+				response, err = run(opened.History, request.Argument)
+				return err
+			})
+		})
+		return response, err
+	}}
+}
+
+// CopyHistory is store.CopyIntoGaps for two stopped nodes.
+func CopyHistory(ctx context.Context, sourceHost host.Host, sourceName string, targetHost host.Host, targetName string, minHeight uint64) error {
+	return store.CopyIntoGaps(minHeight, func(gap store.Range) ([]byte, error) {
+		return ReadGapTask.Call(ctx, sourceHost, gapRequest[store.Range]{sourceName, gap})
+	}, func(encoded []byte) ([]store.Range, error) {
+		return FillGapTask.Call(ctx, targetHost, gapRequest[[]byte]{targetName, encoded})
+	})
+}
+
+// archiveBlocksOfCopies gives an archive node the blocks that only one of copies holds. Such a copy
+// cannot serve them, because the listed node has its name. hasCopied includes failed attempts.
+func (n *Network) archiveBlocksOfCopies(ctx context.Context, copies []nodeCopy) (hasCopied bool, err error) {
+	var current inventory.Inventory
+	var failures []error
+	for _, found := range copies {
+		if current.Nodes == nil {
+			if current, err = n.GetInventory(ctx); err != nil {
+				return hasCopied, err
+			}
+		}
+		missing := current.ListMissingHeights()
+		index := slices.IndexFunc(current.Nodes, func(status NodeStatus) bool {
+			return status.Archive && status.IsServing() && !isUncontrolled(status) && n.canFillGap(ctx, found, status, missing)
+		})
+		if index < 0 {
+			continue
+		}
+		if err := n.fillArchive(ctx, found, current.Nodes[index].Node); err != nil {
+			failures = append(failures, fmt.Errorf("the copy of %s on host %s holds blocks that no node serves, and the next 'snownet up' copies them: %w", found.Name, found.address, err))
+		}
+		current.Nodes, hasCopied = nil, true
+	}
+	return hasCopied, errors.Join(failures...)
+}
+
+// canFillGap reports whether source holds the highest block of a gap of archive that overlaps missing.
+func (n *Network) canFillGap(ctx context.Context, source nodeCopy, archive NodeStatus, missing inventory.Heights) bool {
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	sourceHost, sourceErr := n.ConnectHost(source.address)
+	archiveHost, archiveErr := n.ConnectHost(archive.Host)
+	firstHeight := uint64(1)
+	return sourceErr == nil && archiveErr == nil && slices.ContainsFunc(archive.ListHeldHeights(), func(held client.HeightRange) bool {
+		isMissing := slices.ContainsFunc(missing, func(heights client.HeightRange) bool {
+			return firstHeight <= heights.First && heights.Last < held.First
+		})
+		if firstHeight = held.Last + 1; !isMissing {
+			return false
+		}
+		head, headErr := ReadHistoryHeadTask.Call(ctx, sourceHost, headerRequest{source.Name, held.First - 1})
+		child, childErr := ReadHeaderTask.Call(ctx, archiveHost, headerRequest{archive.Name, held.First})
+		return headErr == nil && childErr == nil && head.ID == child.Parent
+	})
+}
+
+// fillArchive stops archive if the network can spare it, calls CopyHistory, and starts it again.
+func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node) error {
+	sourceHost, sourceErr := n.ConnectHost(source.address)
+	archiveHost, archiveErr := n.ConnectHost(archive.Host)
+	if err := errors.Join(sourceErr, archiveErr); err != nil {
+		return err
+	}
+	// This reads no block, and fails before the stop if source runs or cannot be opened.
+	if _, err := ReadGapTask.Call(ctx, sourceHost, gapRequest[store.Range]{Name: source.Name}); err != nil {
+		return err
+	}
+	names, err := n.reserveNodes(ctx, reservation.Stop, func(current inventory.Inventory) ([]string, error) {
+		names := []string{archive.Name}
+		if err := checkUnreserved(current.Filter(func(status NodeStatus) bool { return status.Name == archive.Name })); err != nil {
+			return nil, err
+		}
+		return names, current.CanStop(names)
+	})
+	if err != nil {
+		return err
+	}
+	defer n.releaseNodes(ctx, names, reservation.Stop)
+	n.ReportProgress("restarting %s, to give it the blocks that only the copy of %s on host %s holds", archive.Name, source.Name, source.address)
+	err = n.runAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
+		_, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: names})
+		if err == nil {
+			err = CopyHistory(ctx, sourceHost, source.Name, archiveHost, archive.Name, 1)
+		}
+		_, startErr := n.applyAction(context.WithoutCancel(ctx), host.ActionRequest{Action: host.Start, Names: names})
+		return errors.Join(err, startErr)
+	})
+	if err != nil {
+		return err
+	}
+	return n.waitUntilVoting(ctx, names)
+}
