@@ -10,8 +10,22 @@ Found by a model that tested the fixes of the operator's tools.
 
 **Rejected.** Taking the position at the next `up` if no node answers during the removal. The archive node may have returned by then.
 
-**Cost.** One more status survey for each retirement, and optional fields in the archive file and in peers' summaries. A removal while no node answers retires only an archive node that never joined after the genesis. The nodes wait for the host's other nodes until `drain NAME`.
-
-**Open.** If no node got the retirement, and the archive node returns before its eviction, nothing in the chain shows the return. The first delivery then retires it, even during an outage. Renewing a running node's registration would close that, but a removal while no node answers would then retire nothing; it was not tried. `TestDelayedRetirementSparesAnArchiveThatReturnedWithoutAJoin` is an expected failure.
+**Cost.** One more status survey for each retirement, and optional fields in the archive file and in peers' summaries.
 
 **Tests.** `TestRemovedArchiveIsRetiredAtOnePosition`, `TestRepeatedRetirementSparesAnArchiveThatHasReturned`, `TestDelayedRetirementSparesAnArchiveThatHasJoinedSince`.
+
+## A return before the eviction
+
+Found by reading, by the model that made the fix above.
+
+**Symptom.** If no node got the retirement, and the archive node returned before its eviction, the first delivery retired it, even during its next outage.
+Likewise, a removed holder that returned before its eviction was not awaited after a later one, so an archive could report its blocks as lost.
+
+**Cause.** Only a join counted as a return, and such a node needs none.
+
+**Fix.** A member's summary counts too. Each one moves an archive node's registration to the receiver's head, and ends the cover of the sender's next eviction.
+A retirement at the zero position therefore no longer affects an archive node that has run, so the removal from a stopped network reads its position from the nodes' disks.
+
+**Cost.** A node rewrites its `archives` file up to every 2 s. A removal while neither a node nor a disk can be read retires nothing; it says so, and `drain NAME` finishes it.
+
+**Tests.** `TestDelayedRetirementSparesAnArchiveThatReturnedWithoutAJoin`, `TestRetirementCoversNoEvictionOfAHolderThatHasAnsweredSince`, `TestRemovalFromAStoppedNetworkRetiresAtTheStoredHead`.

@@ -127,13 +127,23 @@ func (r *ArchiveRegistry) mergeCoverage(coverage Coverage) {
 	r.mergeEvictions(coverage.Evictions)
 }
 
-// mergeSummary is mergeCoverage, and also applies the role that peer reports for itself.
+// mergeSummary is mergeCoverage, and also applies the role that peer reports for itself. A member's reply
+// overrides every retirement at an earlier position, also one that has not been delivered yet.
 func (r *ArchiveRegistry) mergeSummary(peer chain.ValidatorID, offer summary) {
 	r.mergeCoverage(offer.Coverage)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if offer.IsArchive || offer.ArchiveRecords == nil { // A peer with records retires itself, explicitly.
-		r.applyRole(chain.Validator{ID: peer, Name: offer.Name}, offer.IsArchive)
+	if !offer.IsArchive && offer.ArchiveRecords == nil { // A peer with records retires itself, explicitly.
+		r.retireRecord(r.records, offer.Name)
+	}
+	if !r.isStayingMember(peer) {
+		return
+	}
+	if offer.IsArchive {
+		r.mergeRecord(offer.Name, r.head)
+	}
+	if r.evictions.Records[offer.Name].CoversNextEviction {
+		r.mergeEviction(offer.Name, r.head.toRetirement())
 	}
 }
 

@@ -1,7 +1,7 @@
 package statesync
 
 // RetireAtPosition retires the registration and the eviction of name, unless they are later than the given
-// block. It also covers the next eviction, unless name joins first. A repeated call has no further effect.
+// block. It also covers the next eviction, unless name joins or answers first. A repeated call has no further effect.
 func (r *ArchiveRegistry) RetireAtPosition(name string, epoch uint32, height uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

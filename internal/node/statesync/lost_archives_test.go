@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"errors"
 	"path/filepath"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestRepeatedRetirementSparesAnArchiveThatHasReturned(t *testing.T) {
@@ -63,12 +61,26 @@ func TestDelayedRetirementSparesAnArchiveThatReturnedWithoutAJoin(t *testing.T) 
 	archive.applyBlock(12)
 	archive.expectArchivesAfterSurvey(witness, archive.Name)
 	witness.expectArchivesAfterSurvey(archive, archive.Name)
-	witness.archives.RetireAtPosition(archive.Name, 0, 10)
-	var violation error
-	if len(witness.archives.ListNames()) == 0 {
-		violation = errors.New("a retirement at height 10 ended the registration of an archive node that answered at height 12")
+	restarted, err := OpenArchiveRegistry(witness.archives.path)
+	require.NoError(t, err)
+	for _, registry := range []*ArchiveRegistry{witness.archives, restarted} {
+		registry.RetireAtPosition(archive.Name, 0, 10)
+		require.Equal(t, []string{archive.Name}, registry.ListNames())
+		registry.RetireAtPosition(archive.Name, 0, 12)
+		require.Empty(t, registry.ListNames())
 	}
-	knownissue.ExpectFailure(t, "returned-archive-retired", violation)
+}
+
+func TestRetirementCoversNoEvictionOfAHolderThatHasAnsweredSince(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	witness, archive := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 2})
+	holder := network.addPeer(c, 1, 19)
+	witness.registerPeers()
+	witness.archives.RetireAtPosition(holder.Name, 0, 10)
+	witness.applyBlock(12)
+	witness.expectArchivesAfterSurvey(holder, archive.Name)
+	witness.evictLastPeer(18)
+	require.Equal(t, []string{holder.Name}, witness.archives.ListEvictedNames())
 }
 
 func TestRetirementAtAPositionSparesALaterRegistration(t *testing.T) {

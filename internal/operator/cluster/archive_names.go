@@ -33,12 +33,21 @@ func (s *state) listArchiveNames(retirements map[string]nodeconfig.ChainPosition
 }
 
 // findHeadPosition returns the last block of the nodes that answer and have not diverged. Without one it returns
-// the zero position, at which a retirement ends only a registration from KnownArchives.
+// the zero position, at which a retirement affects only an archive node that has never answered.
 func findHeadPosition(current inventory.Inventory) (head nodeconfig.ChainPosition) {
 	for _, status := range current.Filter(func(status NodeStatus) bool { return status.Detail != nil && status.Health != client.HealthDiverged }) {
 		if position := (nodeconfig.ChainPosition{Epoch: status.Detail.Epoch, Height: status.AcceptedHeight}); position.Compare(head) > 0 {
 			head = position
 		}
+	}
+	return head
+}
+
+// readStoppedChainHead returns the last block on the disks that can be read, or the zero position while a node follows a quorum.
+func (n *Network) readStoppedChainHead(ctx context.Context, current inventory.Inventory) (head nodeconfig.ChainPosition) {
+	// An unread disk can only lower the position, which retires less.
+	if sources, _ := n.listChainSources(ctx, current); len(sources) > 0 && !followsQuorum(sources[0]) {
+		head.Height, head.Epoch, _ = n.readStoredPosition(ctx, sources[0])
 	}
 	return head
 }
@@ -56,6 +65,12 @@ func buildRetirements(names []string, position nodeconfig.ChainPosition) map[str
 func (n *Network) retireAtHead(ctx context.Context, observed inventory.Inventory, names, archiveNames []string) error {
 	head := findHeadPosition(observed)
 	if len(archiveNames) > 0 {
+		if stored := n.readStoppedChainHead(ctx, observed); stored.Compare(head) > 0 {
+			head = stored
+		}
+		if head.Height == 0 {
+			n.ReportProgress("no node's height can be read: if 'snownet status' later names %s, run 'snownet drain' on it", inventory.FormatNames(archiveNames))
+		}
 		err := n.updateState(ctx, func(current *state) error {
 			current.LostArchives = nodeconfig.MergePositions(current.LostArchives, buildRetirements(archiveNames, head))
 			return nil
