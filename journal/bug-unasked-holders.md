@@ -22,10 +22,17 @@ each one every 104 s, and the first look-ups may get 503 until it has asked all.
 
 ## After an eviction under release 2
 
-**Symptom.** An upgraded archive with a gap reports it in `lost_ranges` while its holder, which was evicted before the upgrade, is silent.
+**Symptom.** An upgraded archive with a gap reported it in `lost_ranges` while its holder, which was evicted before the upgrade, was silent.
 
 **Cause.** Release 2 stores no record of an eviction, and the block that contains it may be in the gap.
 
-**Why it is open.** Only the address book may still list the node, and it does not tell an evicted node from a drained one, for which the archive would wait in vain.
+**Fix.** Before it reports a loss, an archive looks for departed nodes in the roster's table, which keeps each until a join takes its slot, and in the address book.
+It records each as evicted, unless a record or the stored block shows a drain, the departure precedes the gap, or an archive was complete afterwards. For that, nodes now record drains too.
 
-**Test.** `TestBlocksAreNotLostAfterAnEvictionUnderRelease2`, an expected failure.
+**Cost.** If blocks are really lost, a node that drained under release 2 within the gap keeps look-ups at 503 until the operator repeats `drain NAME`. The archive's warning names it.
+
+**Still open.** If a join has taken the slot, and the node has been silent for ten minutes, neither source lists it. An eviction above the gap could still be found by reading every later block,
+which was not built. Of one within the gap, no running node has any record.
+
+**Tests.** `TestBlocksAreNotLostAfterAnEvictionUnderRelease2`, `TestArchiveWaitsForADepartedMemberUnlessItsDepartureIsExplained`, `TestDrainedNodeCanBeGivenUpWhileAnArchiveWaitsForIt`,
+and the expected failure `TestBlocksAreNotLostAfterAnEvictionOfWhichNoRecordRemains`.

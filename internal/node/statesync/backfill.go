@@ -223,11 +223,15 @@ func (r *backfillRun) skipHeights(gap store.Range) {
 		}
 	}
 	skipped := store.Range{First: r.maxHeight + 1, Last: gap.Last}
+	haveAllReplied := r.client.checkAllReplied(r.peers.asked, r.peers.listCoverage()) == nil
 	if r.isArchive && !r.isKnownLost(skipped) {
+		if haveAllReplied {
+			r.recordUnexplainedDepartures(skipped.First)
+		}
 		r.silentEvicted = append(r.silentEvicted, r.client.listSilentEvicted(skipped.First, r.peers.listCoverage())...)
 	}
 	r.lostRanges = append(r.lostRanges, skipped)
-	r.isConclusive = r.isConclusive && len(r.silentEvicted) == 0 && r.client.checkAllReplied(r.peers.asked, r.peers.listCoverage()) == nil
+	r.isConclusive = r.isConclusive && len(r.silentEvicted) == 0 && haveAllReplied
 }
 
 // storeBlocks returns the size of the blocks that it stored.

@@ -15,7 +15,7 @@ const maxEvictionRecords = 2048
 type EvictionLog struct {
 	// Records has the position of each name's eviction. A retired one has joined again, drained or been given up.
 	Records map[string]ArchiveRecord `json:"records,omitempty"`
-	// SettledAt is the last position at which an archive node needed no older block. Records has only later ones.
+	// SettledAt is the last position at which an archive node, or a network without one, needed no older block. Records has only later ones.
 	SettledAt ArchiveRecord `json:"settled_at,omitzero"`
 }
 
@@ -26,7 +26,7 @@ func (r *ArchiveRegistry) mergeEvictions(other EvictionLog) {
 	if own := &r.evictions; comparePositions(other.SettledAt, own.SettledAt) > 0 {
 		recordCount := len(own.Records)
 		maps.DeleteFunc(own.Records, func(_ string, record ArchiveRecord) bool { return comparePositions(record, other.SettledAt) <= 0 })
-		own.SettledAt, r.isDirty = other.SettledAt, r.isDirty || len(own.Records) < recordCount
+		own.SettledAt, r.isDirty = other.SettledAt, r.isDirty || len(own.Records) < recordCount || own.SettledAt.Height == 0
 	}
 	for name, record := range other.Records {
 		r.mergeEviction(name, record)
@@ -43,11 +43,13 @@ func (r *ArchiveRegistry) mergeEviction(name string, record ArchiveRecord) {
 // applyEvictionChange applies a roster change of the head block. The caller holds the mutex.
 func (r *ArchiveRegistry) applyEvictionChange(change chain.RosterChange) {
 	isStaying := r.isStayingMember(change.Validator.ID)
-	switch {
-	case r.evictions.Records[change.Validator.Name].CoversNextEviction && (change.Kind == chain.Evict && !isStaying || change.Kind == chain.Join && isStaying):
+	switch current, isRecorded := r.evictions.Records[change.Validator.Name]; {
+	case current.CoversNextEviction && (change.Kind == chain.Evict && !isStaying || change.Kind == chain.Join && isStaying):
 		r.mergeEviction(change.Validator.Name, r.head.toRetirement())
 	case change.Kind == chain.Evict && !isStaying && len(r.listNames(false)) > 0:
 		r.mergeEviction(change.Validator.Name, r.head)
+	case change.Kind == chain.Leave && !isStaying && !isRecorded && len(r.listNames(false)) > 0:
+		r.mergeEviction(change.Validator.Name, r.head.toRetirement()) // An archive node that lacks this block cannot tell it from an eviction.
 	case change.Kind == chain.Join && isStaying, change.Kind == chain.Leave && !isStaying:
 		r.retireRecord(r.evictions.Records, change.Validator.Name)
 	}
@@ -66,7 +68,7 @@ func (r *ArchiveRegistry) getHead() ArchiveRecord {
 	return r.head
 }
 
-// settleEvictions records that this archive node needs no block up to position.
+// settleEvictions records that no evicted node is needed for a block up to position.
 func (r *ArchiveRegistry) settleEvictions(position ArchiveRecord) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -182,6 +182,10 @@ func (r *pruneRound) findArchivedRanges(ctx context.Context) []store.Range {
 	}
 	archived := r.askArchives(ctx, r.storage.History.ListExpiredRanges())
 	if r.hasHeardPeer && len(r.client.archives.ListNames()) == 0 {
+		// A later archive node must not wait for the nodes that depart, unrecorded, in the meantime.
+		if archives := r.client.archives; len(archives.ListEvictedNames()) == 0 {
+			archives.settleEvictions(archives.getHead())
+		}
 		return []store.Range{store.AllHeights}
 	}
 	return archived

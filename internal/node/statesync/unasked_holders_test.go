@@ -84,9 +84,61 @@ func TestBlocksAreNotLostAfterAnEvictionUnderRelease2(t *testing.T) {
 
 	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)
 	require.Error(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
+	require.Empty(t, backfiller.ListLostRanges())
+	require.Equal(t, []string{evicted.Name}, backfiller.ListAwaitedNodes())
+
+	witness.archives.RetireAtPosition(evicted.Name, 0, 19)
+	require.Error(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
+	require.Equal(t, []store.Range{{First: 3, Last: 14}}, backfiller.ListLostRanges())
+}
+
+// listLostRangesAfterDeparture returns the lost ranges of an archive node that lacks heights 3 to 14. The block at
+// departureHeight has removed their holder, which no address book lists. prepareWitness runs on the other member.
+func listLostRangesAfterDeparture(t *testing.T, departureHeight uint64, isSlotReused bool, prepareWitness func(*testPeer, chain.RosterChange)) []store.Range {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	archive := network.addArchive(c, store.Range{First: 1, Last: 2}, store.Range{First: 15, Last: 19})
+	witness, holder := network.addPeer(c, 15, 19), network.addPeer(c, 1, 14)
+	members := network.buildRoster()
+	members.GetMember(2).Until = departureHeight + testParameters.Depth
+	if network.peers = network.peers[:2]; isSlotReused {
+		members = network.buildRoster()
+	}
+	if prepareWitness != nil {
+		prepareWitness(witness, chain.RosterChange{Kind: chain.Leave, Validator: holder.Validator})
+	}
+	archive.archives.ApplyBlocks(c.blocks[19:], members)
+	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)
+	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
+	return backfiller.ListLostRanges()
+}
+
+func TestArchiveWaitsForADepartedMemberUnlessItsDepartureIsExplained(t *testing.T) {
+	t.Run("unrecorded", func(t *testing.T) { require.Empty(t, listLostRangesAfterDeparture(t, 12, false, nil)) })
+	t.Run("below the gap", func(t *testing.T) { require.NotEmpty(t, listLostRangesAfterDeparture(t, 2, false, nil)) })
+	t.Run("stored block without an eviction", func(t *testing.T) {
+		require.NotEmpty(t, listLostRangesAfterDeparture(t, 16, false, nil))
+	})
+	t.Run("recorded drain", func(t *testing.T) {
+		require.NotEmpty(t, listLostRangesAfterDeparture(t, 12, false, func(witness *testPeer, leave chain.RosterChange) {
+			witness.registerPeers()
+			witness.applyBlock(12, leave)
+		}))
+	})
+	t.Run("drain before the first archive node", func(t *testing.T) {
+		require.NotEmpty(t, listLostRangesAfterDeparture(t, 12, false, func(witness *testPeer, leave chain.RosterChange) {
+			history := witness.network.peers[0].storage.History
+			history.SetArchive(false)
+			defer history.SetArchive(true)
+			witness.applyBlock(12, leave)
+			require.NoError(t, witness.pruner.RunRound(t.Context(), false))
+		}))
+	})
+}
+
+func TestBlocksAreNotLostAfterAnEvictionOfWhichNoRecordRemains(t *testing.T) {
 	var violation error
-	if lost := backfiller.ListLostRanges(); len(lost) > 0 {
-		violation = fmt.Errorf("the lost ranges are %v, expected none until %s answers or is given up", lost, evicted.Name)
+	if lost := listLostRangesAfterDeparture(t, 12, true, nil); len(lost) > 0 {
+		violation = fmt.Errorf("the lost ranges are %v, expected none until their holder answers or is given up", lost)
 	}
 	knownissue.ExpectFailure(t, "unrecorded-release-2-eviction", violation)
 }

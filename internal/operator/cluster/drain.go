@@ -48,7 +48,7 @@ func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error
 		return nil, err
 	}
 	if err = n.drainReservedNodes(ctx, names); err == nil {
-		_, err = n.drainUnlistedArchives(ctx, names)
+		_, err = n.drainUnlistedArchives(ctx, inventory.ListNames(filterSlice(selected, func(status NodeStatus) bool { return status.Unmanaged })))
 	}
 	return append(names, evicted...), err
 }

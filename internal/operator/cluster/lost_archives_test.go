@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -47,6 +49,36 @@ func TestRemovedArchiveIsRetiredAtOnePosition(t *testing.T) {
 	applyShortFault(t, network, host.Kill, "n1")
 	require.Equal(t, expected, readArchiveNames(t, kept).LostArchives)
 	require.Empty(t, readArchiveNames(t, kept).RetiredArchives)
+}
+
+func TestRemovalFromAStoppedNetworkRetiresAtTheStoredHead(t *testing.T) {
+	t.Parallel()
+	network, dead, kept := startWithDeadArchive(t)
+	kept.stop()
+	kept.extraTasks = []host.AnyTask{ReadHeadTask, ReadHeaderTask}
+	kept.serve(t)
+	applyFault(t, network, host.Kill, "n1", "n2", "n3")
+	block := chain.NewBlock(chain.Header{Rules: chain.Rules2, Epoch: 1, Height: 7}, nil, nil)
+	require.NoError(t, store.Use(filepath.Join(kept.options.RootDirectory, "nodes", "n2", "data"), store.Options{}, func(opened *store.Store) error {
+		return opened.Log.Commit([]chain.Record{
+			{Kind: chain.BlockRecord, Height: block.Height, BlockID: block.ID, Block: block}, {Kind: chain.AcceptRecord, Height: block.Height, BlockID: block.ID},
+		})
+	}))
+	_, err := network.RemoveHosts(t.Context(), []string{dead.address}, true)
+	require.NoError(t, err)
+	require.Equal(t, nodeconfig.ChainPosition{Epoch: 1, Height: 7}, readArchiveNames(t, kept).LostArchives["n0"])
+}
+
+func TestDrainedNodeCanBeGivenUpWhileAnArchiveWaitsForIt(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 4})
+	_, err := network.Drain(t.Context(), selectNames("n1"))
+	require.NoError(t, err)
+	require.NoError(t, statefile.WriteJSON(network.getPath("nodes", "n0", "data", hosttest.EvictedNodesFileName), []string{"n1"}))
+	_, err = network.Drain(t.Context(), selectNames("n1"))
+	require.NoError(t, err)
+	control, err := statefile.ReadJSON[nodeconfig.Control](network.getPath("nodes", "n0", "control.json"))
+	requireNames(t, listLostNames(control.ArchiveNames), err, "n1")
 }
 
 func TestUnlistedEvictedNodeCanBeGivenUp(t *testing.T) {

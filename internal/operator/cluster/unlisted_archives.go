@@ -10,9 +10,11 @@ import (
 )
 
 // listUnlistedHolders returns the archive nodes and the evicted nodes that the network waits for, although no host is known
-// to have such a node and none answers: it was started by hand, or its host died before this directory was attached.
+// to have such a node and none answers: it has drained, it was started by hand, or its host died before this directory was attached.
 func listUnlistedHolders(current inventory.Inventory) (names []string) {
-	isListed := buildSet(inventory.ListNames(current.Filter(func(status NodeStatus) bool { return !status.Unmanaged || status.Detail != nil })))
+	isListed := buildSet(inventory.ListNames(current.Filter(func(status NodeStatus) bool {
+		return status.State != inventory.Drained && (!status.Unmanaged || status.Detail != nil)
+	})))
 	for _, status := range current.Filter(NodeStatus.IsServing) {
 		names = appendAllUnique(appendAllUnique(names, status.Detail.KnownArchives), status.Detail.EvictedNodes)
 	}
@@ -32,12 +34,12 @@ func filterArchiveNames(current inventory.Inventory, names []string) []string {
 // roster. It hands over the role of an archive node, and refuses one that may hold the only copy of a block.
 func (n *Network) drainUnlistedArchives(ctx context.Context, candidates []string) ([]string, error) {
 	stored, err := n.readState()
-	if err != nil || len(stored.findEntries(candidates)) == len(candidates) {
+	if err != nil || len(filterSlice(stored.findEntries(candidates), func(entry *nodeEntry) bool { return entry.State != inventory.Drained })) == len(candidates) {
 		return nil, err
 	}
 	current, err := n.GetInventory(ctx)
 	names := filterSlice(listUnlistedHolders(current), func(name string) bool {
-		return slices.Contains(candidates, name) && !slices.Contains(inventory.ListNames(current.Nodes), name)
+		return slices.Contains(candidates, name) && !slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool { return status.Name == name && status.State != inventory.Drained })
 	})
 	if err != nil || len(names) == 0 {
 		return nil, err
