@@ -3,8 +3,6 @@
 Models that tested or fixed the system found these by reading. None has a test. The [README](../README.md#known-issues) lists the confirmed ones.
 
 - A node that is restored with its memory does not pass the disk gate again, and ignores a witness that had confirmed its log before the snapshot.
-- `CoversNextEviction` may hide a removed holder of blocks that returns before its eviction.
-- A block that checks a look-up is compared with its own header, and not linked by hashes to the node's chain.
 - A release that misstates its epoch both in its packets and in `sync1.process_epoch` would still stop its peers.
 - A drain drops transfers that await earlier nonces, without a message, if no peer takes them within 10 s.
 - A host with a read-only disk may fail the announcement of its whole batch of restarts.

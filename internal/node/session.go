@@ -60,6 +60,7 @@ func (n *Node) runSession(ctx context.Context) error {
 		return err
 	}
 	s := &session{node: n, self: self, network: network, syncClient: statesync.NewClient(network, n.archives)}
+	s.syncClient.RequireSharedChain(n.storage.History)
 	s.remoteHistory = statesync.NewRemoteHistory(s.syncClient)
 	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)

@@ -45,6 +45,8 @@ type Client struct {
 	bulk          bulkLimiter
 	verified      *verifiedUses
 	memberRanges  memberRangeCache
+	// peerChains is nil until RequireSharedChain.
+	peerChains *peerChains
 	// hasLostRanges says that this node's Backfiller has found blocks to be lost.
 	hasLostRanges atomic.Bool
 

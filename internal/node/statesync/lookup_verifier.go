@@ -145,6 +145,9 @@ func (c *Client) verifyUse(ctx context.Context, peer chain.ValidatorID, report N
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if _, err := c.findSharedHeight(ctx, peer, report.Epoch, use.Height); err != nil {
+		return fmt.Errorf("%w: %w", errUnverifiedReport, err)
+	}
 	// A peer that ignores IsLookup may refuse the request, and askAny then repeats it.
 	blocks, err := askAny(ctx, c, []chain.ValidatorID{peer}, 0, func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
 		return c.fetchBlocks(ctx, peer, rangeRequest{From: use.Height, To: use.Height, IsLookup: true})

@@ -41,7 +41,7 @@ type RemoteHistory struct {
 
 // NewRemoteHistory returns a RemoteHistory that asks peers through client.
 func NewRemoteHistory(client *Client) *RemoteHistory {
-	return &RemoteHistory{client: client, blocks: batchCache[chain.ExecutedBlock]{needsOutcomes: true}}
+	return &RemoteHistory{client: client, blocks: batchCache[chain.ExecutedBlock]{needsOutcomes: true}, bodies: batchCache[chain.ExecutedBlock]{isLinkedByCaller: true}}
 }
 
 // ReadBlock returns the block at a height that this node, which is in epoch, has accepted. It asks only
@@ -50,7 +50,7 @@ func (h *RemoteHistory) ReadBlock(ctx context.Context, epoch uint32, height uint
 	return h.readBlock(ctx, &h.blocks, epoch, height)
 }
 
-// ReadBody is ReadBlock without the outcomes, which any holder can serve.
+// ReadBody is ReadBlock without the outcomes, which any holder can serve. The caller must link the block to its chain.
 func (h *RemoteHistory) ReadBody(ctx context.Context, epoch uint32, height uint64) (*chain.Block, error) {
 	block, err := h.readBlock(ctx, &h.bodies, epoch, height)
 	return block.Block, err
@@ -101,7 +101,15 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 		batchSize = readAheadBlocks
 	}
 	fetchItem := func(peer chain.ValidatorID, offer summary) (first T, err error) {
-		items, err := fetch(peer, min(height+batchSize-1, max(height, offer.findRange(height).Last)))
+		last := min(height+batchSize-1, max(height, offer.findRange(height).Last))
+		if !cache.isLinkedByCaller {
+			sharedHeight, err := h.client.findSharedHeight(ctx, peer, epoch, height)
+			if err != nil {
+				return first, err
+			}
+			last = min(last, sharedHeight)
+		}
+		items, err := fetch(peer, last)
 		if err != nil {
 			return first, err
 		}
@@ -166,6 +174,8 @@ func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64) survey {
 type batchCache[T any] struct {
 	// needsOutcomes says that only peers which have checked an item's outcomes may supply it.
 	needsOutcomes bool
+	// isLinkedByCaller says that the reader links the items to its own chain, so any peer may supply them.
+	isLinkedByCaller bool
 
 	mutex   sync.Mutex
 	batches []cachedBatch[T]

@@ -1,0 +1,51 @@
+package statesync
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+)
+
+// buildForkedChain returns a chain in the epoch of c whose transfers have the same nonces and another amount.
+func buildForkedChain(c *testChain) *testChain {
+	forked := &testChain{blocks: c.blocks[:1:1]}
+	for _, original := range c.blocks[1:] {
+		header := original.Header
+		header.Parent = forked.blocks[header.Height-1].ID
+		block := chain.NewBlock(header, nil, []chain.Transfer{{Payment: chain.Payment{Nonce: header.Height, Amount: 9}}})
+		forked.blocks = append(forked.blocks, chain.ExecutedBlock{Block: block, Outcomes: original.Outcomes})
+	}
+	return forked
+}
+
+func TestLookupsIgnoreAPeerOnAForkOfTheSameEpoch(t *testing.T) {
+	for expectedError, forkedHeight := range map[string]uint64{"is on another chain": 19, "shares no stored height": 10} {
+		t.Run(expectedError, func(t *testing.T) {
+			runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+				c, key := newTestChain(19, 0), chain.NonceKey{Nonce: 3}
+				node := network.addPeer(c, 15, 19)
+				network.addArchive(buildForkedChain(c), store.Range{First: 1, Last: forkedHeight})
+				node.client.RequireSharedChain(node.storage.History)
+				report, err := node.client.FindNonceUse(t.Context(), 0, 14, key)
+				require.Nil(t, report.Use)
+				require.ErrorContains(t, err, expectedError)
+				_, err = NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 3)
+				require.ErrorContains(t, err, expectedError)
+				_, _, err = NewRemoteHistory(node.client).ReadHeader(t.Context(), 0, 3)
+				require.ErrorContains(t, err, expectedError)
+
+				network.addPeer(c, 1, 19)
+				node.client.lookupSample.Store(nil)
+				report, err = node.client.FindNonceUse(t.Context(), 0, 14, key)
+				require.NoError(t, err)
+				require.Equal(t, c.blocks[3].Transfers[0].Payment, report.Use.Payment)
+				block, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 3)
+				require.NoError(t, err)
+				require.Equal(t, c.blocks[3].ID, block.ID)
+			})
+		})
+	}
+}
