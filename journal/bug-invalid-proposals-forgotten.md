@@ -10,6 +10,6 @@ Found by the model that made the first fix, which left it open.
 
 **Cost.** The optional status field `invalid_proposals`.
 
-**Still open.** Blocks do not name their release. So once the proposer has restarted, an older block that no command has recorded could be from any release, and is ignored. Counting it would block the corrected release. The evidence is also lost once all other nodes have restarted.
+**Second fix.** The evidence was still lost if the proposer restarted, or all other nodes did, so `down` and `up` let the rollout through. Counting every older block would have blocked the corrected release. The host now records when the node first started on its release, and blocks count from then. Each node stores its list in `invalid-proposals` within 2 s and when it exits, and drops it when its own release changes, since the accuser may be the faulty one. An agent of release 2 records no such time.
 
-**Tests.** `TestNoUnforcedCommandSpreadsAReleaseThatProposedAnInvalidBlock`, `TestInvalidProposalOutlastsItsDemotion`, and the expected failure `TestRolloutStopsForAnInvalidBlockFromBeforeACrash`.
+**Tests.** `TestNoUnforcedCommandSpreadsAReleaseThatProposedAnInvalidBlock`, `TestInvalidProposalOutlastsItsDemotion`, `TestInvalidProposalOutlastsARestartButNotAChangeOfRelease` and `TestRolloutStopsForAnInvalidBlockFromBeforeACrash`.

@@ -45,6 +45,7 @@ func (w *diskWatcher) run(ctx context.Context) error {
 			return err
 		}
 		_ = w.archives.Refresh(w.network.GetSelf(), w.network.ListPeers(), time.Now()) // The next call repeats a failed write.
+		w.health.invalidProposals.save()
 		usage, err := w.storage.GetUsage()
 		if err != nil {
 			continue // The file system did not report its free space.

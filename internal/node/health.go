@@ -70,6 +70,7 @@ type healthMonitor struct {
 	snapshotProofHeight atomic.Uint64
 	// firstServedAtUnixMs is 0 until the process serves reads, and constant afterwards.
 	firstServedAtUnixMs atomic.Int64
+	invalidProposals    invalidProposalFile
 
 	mutex  sync.Mutex
 	report healthReport
@@ -134,6 +135,7 @@ func (h *healthMonitor) reportStarting(phase statesync.Phase, reason string) {
 
 // reportEngineStatus sets the verdict of a node with a running engine.
 func (h *healthMonitor) reportEngineStatus(status engine.Status, progress statesync.Progress, checkedAt time.Duration) {
+	h.invalidProposals.addProposals(status.InvalidProposals)
 	diskFault := h.describeDiskFault()
 	h.updateReport(func(report *healthReport) {
 		*report = decideHealth(*report, status, progress, diskFault)

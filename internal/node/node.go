@@ -122,6 +122,7 @@ func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 	n.metrics = newMetricSet(n.GetStatus)
 	n.server = api.NewServer(api.Config{Name: config.Name, Backend: n, FindValidatorName: n.findValidatorName, Metrics: n.metrics.newHandler(), Logger: logger})
 	n.health = &healthMonitor{dataDirectory: config.DataDirectory, server: n.server, metrics: n.metrics, logger: logger}
+	n.health.invalidProposals.load(config)
 	return n, n.ReloadControl()
 }
 
@@ -182,6 +183,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	err = group.Wait()
 	if n.storage != nil {
+		n.health.invalidProposals.save()
 		// Every acknowledged write is synced already, so a failure here loses nothing.
 		if err := n.storage.Close(); err != nil {
 			n.logger.Warn("closing the data directory failed", "error", err)

@@ -46,9 +46,7 @@ func (n *Node) GetStatus() client.Status {
 	for _, demotion := range report.engine.Demotions {
 		status.Demotions = append(status.Demotions, client.Demotion{Name: demotion.Name, Fault: string(demotion.Fault), Height: demotion.Height})
 	}
-	for _, proposal := range report.engine.InvalidProposals {
-		status.InvalidProposals = append(status.InvalidProposals, client.InvalidProposal(proposal))
-	}
+	status.InvalidProposals = n.health.invalidProposals.listProposals()
 	status.MemoryBytes, status.PeakMemoryBytes = readResidentBytes()
 	if !report.head.BlockID.IsZero() {
 		status.AcceptedBlockID, status.Digest = report.head.BlockID.String(), report.head.digest.String()

@@ -21,8 +21,10 @@ func (r *rollout) checkProposals(current inventory.Inventory) error {
 		return status.Release == r.Release && status.Detail != nil && status.Detail.Counters["proposed_blocks"] > 0
 	})))
 	startTimes := map[string]int64{}
-	for _, status := range filterByRelease(current.Nodes, r.Release) {
-		if status.Detail != nil {
+	for _, status := range filterByRelease(current.Filter(NodeStatus.IsPresent), r.Release) {
+		if status.ReleaseStartedAtUnixMs != 0 {
+			startTimes[status.Name] = status.ReleaseStartedAtUnixMs
+		} else if status.Detail != nil {
 			startTimes[status.Name] = status.Detail.StartedAtUnixMs
 		}
 	}

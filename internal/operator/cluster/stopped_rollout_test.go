@@ -12,7 +12,6 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -87,12 +86,8 @@ func TestRolloutStopsForAnInvalidBlockFromBeforeACrash(t *testing.T) {
 	t.Parallel()
 	network := startWithInvalidProposal(t)
 	applyShortFault(t, network, host.Kill, "n1")
-	var violation error
-	if _, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: "candidate"}); !errors.Is(err, ErrInvalidProposal) {
-		require.NoError(t, err)
-		violation = errors.New("the rollout finished, although its release has proposed an invalid block")
-	}
-	knownissue.ExpectFailure(t, "invalid-proposal-before-restart", violation)
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: "candidate"})
+	require.ErrorIs(t, err, ErrInvalidProposal)
 }
 
 func TestRollbackIgnoresANodeThatHadDivergedOnItsRelease(t *testing.T) {

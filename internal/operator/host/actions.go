@@ -184,6 +184,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if request.Action == "" {
 		command.Environment = append(command.Environment, nodeconfig.AutomaticStartVariable+"=1")
 	}
+	current.ReleaseStartedAtUnixMs = cmp.Or(current.ReleaseStartedAtUnixMs, time.Now().UnixMilli())
 	err = process.StartDetached(command, func(identity process.Identity) error {
 		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""
 		return current.write()
@@ -248,7 +249,7 @@ func (r *record) deleteData(copies *inventory.Copies) error {
 }
 
 // nodeFilePattern matches the files that a node keeps in its data directory beside those of its store.
-const nodeFilePattern = nodeconfig.PeerFileName + "|archives|diverged"
+const nodeFilePattern = nodeconfig.PeerFileName + "|archives|diverged|invalid-proposals"
 
 func (r *record) changeCuts(request ActionRequest) error {
 	isReplaced := func(id uint64) bool { return id == request.Cut || request.Action == Heal && request.Cut == 0 }

@@ -207,6 +207,8 @@ type NodeStatus struct {
 	Paused bool `json:"paused,omitempty"`
 	// WasStarted is false for a node that has never run.
 	WasStarted bool `json:"was_started"`
+	// ReleaseStartedAtUnixMs is the time since which the node has run only Release, or 0 if that is unknown.
+	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
 	// DataLost means that the node has run, is stopped, and has an empty data directory.
 	DataLost bool     `json:"data_lost,omitempty"`
 	Draining bool     `json:"draining,omitempty"`

@@ -34,6 +34,8 @@ type record struct {
 	PeerPort int `json:"peer_port"`
 	// ShouldRun is the intended state, which Supervise restores after a crash or a reboot.
 	ShouldRun bool `json:"should_run"`
+	// ReleaseStartedAtUnixMs is the time of the first start on Release, or 0 before it.
+	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
 	// StartFailure says why the last start failed, if it did.
 	StartFailure string `json:"start_failure,omitempty"`
 	// Process is the most recently started process, which may have exited.

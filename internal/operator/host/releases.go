@@ -222,14 +222,17 @@ func (l *Local) SetRelease(ctx context.Context, nodeName, release string) error 
 
 // changeRelease sets current.Release, unless that release cannot read the node's data.
 func (l *Local) changeRelease(current *record, name string) error {
-	if name != current.Release && current.hasChainData() {
+	if name == current.Release {
+		return nil
+	}
+	if current.hasChainData() {
 		present, _ := l.inspectRelease(current.Release) // CheckDowngrade assumes the worst of a missing binary.
 		target, err := l.inspectRelease(name)
 		if err := cmp.Or(err, CheckDowngrade(current.Name, present, target)); err != nil {
 			return err
 		}
 	}
-	current.Release = name
+	current.Release, current.ReleaseStartedAtUnixMs = name, 0
 	return nil
 }
 

@@ -66,6 +66,7 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 
 func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout time.Duration) NodeStatus {
 	status := NodeStatus{NodeInfo: current.NodeInfo, WasStarted: current.Process.PID != 0, Draining: current.Draining, Cuts: current.Cuts}
+	status.ReleaseStartedAtUnixMs = current.ReleaseStartedAtUnixMs
 	for _, fault := range current.LinkFaults {
 		status.LinkFaults = append(status.LinkFaults, fault.String())
 	}

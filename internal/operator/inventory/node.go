@@ -97,6 +97,8 @@ type NodeStatus struct {
 
 	// WasStarted means that the node's host has started it at least once.
 	WasStarted bool `json:"-"`
+	// ReleaseStartedAtUnixMs is the time since which the node has run only Release, or 0 if its host does not say.
+	ReleaseStartedAtUnixMs int64 `json:"-"`
 	// MissedDrain means that the node was drained while its host was away. It may have joined again since.
 	MissedDrain bool `json:"-"`
 

@@ -20,10 +20,14 @@ type InvalidProposal struct {
 func (v *View) NoteInvalidBlock(header *chain.Header) {
 	v.Demote(header.Proposer, Invalid, header.Height)
 	if slot, isMember := v.roster.FindSlot(header.Proposer); isMember {
-		name := v.roster.GetMember(slot).Name
-		others := slices.DeleteFunc(slices.Clone(v.invalidProposals), func(earlier InvalidProposal) bool { return earlier.Proposer == name })
-		v.invalidProposals = slices.Concat(others[max(0, len(others)+1-maxInvalidProposals):], []InvalidProposal{{name, header.Height, header.TimeMs}})
+		v.invalidProposals = AppendInvalidProposal(v.invalidProposals, InvalidProposal{v.roster.GetMember(slot).Name, header.Height, header.TimeMs})
 	}
+}
+
+// AppendInvalidProposal returns a copy of proposals that ends with added, and has no other block of its proposer.
+func AppendInvalidProposal(proposals []InvalidProposal, added InvalidProposal) []InvalidProposal {
+	others := slices.DeleteFunc(slices.Clone(proposals), func(earlier InvalidProposal) bool { return earlier.Proposer == added.Proposer })
+	return slices.Concat(others[max(0, len(others)+1-maxInvalidProposals):], []InvalidProposal{added})
 }
 
 // ListInvalidProposals returns the last invalid block of each proposer, oldest first. The result is immutable.
