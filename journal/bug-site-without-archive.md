@@ -15,8 +15,7 @@ A successor that is needed only for the archive count now comes from a site with
 
 **Cost.** After such a drain the network has one archive node more than `--archive` gave, until one in a site with two is drained. The drain of an archive node reads the inventory once more.
 
-**Open.** A node cannot be promoted while its host is silent, its files are lost or it is being wiped. If that holds for all other nodes of the site, or the site gets a node only later, it has no archive node until
-`add --archive --site SITE` or a later drain gives it one. A fix needs a pending promotion in the shared settings, and was not attempted.
+**Silent hosts.** A node cannot be promoted while its host is silent or has lost its files. If the site has no other, the drain records the promotion in `network.json`, and the next `up` in that directory applies it.
+A site whose nodes are all being wiped, or that gets a node only later, needs `add --archive --site SITE`.
 
-**Tests.** `TestDrainPromotesAStoppedNodeIfItsSiteHasNoVoter` and `TestDrainPrefersASiteWithoutAnArchive` in `internal/operator/cluster`.
-`TestSiteKeepsAnArchiveIfItsOtherHostIsUnreachableDuringTheDrain` is the expected failure `site-without-archive`.
+**Tests.** `TestDrainPromotesAStoppedNodeIfItsSiteHasNoVoter`, `TestDrainPrefersASiteWithoutAnArchive` and `TestSiteKeepsAnArchiveIfItsOtherHostIsUnreachableDuringTheDrain`.

@@ -1,14 +1,11 @@
 package cluster
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestDrainPromotesAStoppedNodeIfItsSiteHasNoVoter(t *testing.T) {
@@ -50,9 +47,5 @@ func TestSiteKeepsAnArchiveIfItsOtherHostIsUnreachableDuringTheDrain(t *testing.
 	require.NoError(t, err)
 	runUp(t, network)
 
-	var violation error
-	if archives := findNames(t, network, holdsWholeHistory); !slices.Contains(archives, eastNodes[1].Name) {
-		violation = fmt.Errorf("archive nodes are %v, expected %s of site east among them", archives, eastNodes[1].Name)
-	}
-	knownissue.ExpectFailure(t, "site-without-archive", violation)
+	require.Contains(t, findNames(t, network, holdsWholeHistory), eastNodes[1].Name)
 }

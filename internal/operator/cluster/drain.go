@@ -47,7 +47,7 @@ func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error
 	if err := n.reserveLeavers(ctx, names); err != nil {
 		return nil, err
 	}
-	if err = n.drainReservedNodes(ctx, names); err == nil {
+	if err = n.drainInStages(ctx, names); err == nil {
 		_, err = n.drainUnlistedArchives(ctx, inventory.ListNames(filterSlice(selected, func(status NodeStatus) bool { return status.Unmanaged })))
 	}
 	return append(names, evicted...), err

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestDrainOfAllHoldersStartsACopyInAnArchiveOutage(t *testing.T) {
@@ -23,9 +21,6 @@ func TestDrainOfAllHoldersStartsACopyInAnArchiveOutage(t *testing.T) {
 	_, err := network.Drain(cancelOnWait(t, network), selectNames("n1", "n2", "n3"))
 	// A copy starts once a holder is told to leave, or another node becomes an archive node.
 	copying := findNames(t, network, func(status NodeStatus) bool { return status.Name != "n0" && (status.Archive || status.PID == 0) })
-	var violation error
-	if len(copying) == 0 {
-		violation = fmt.Errorf("the drain waits for a copy that no node makes: %w", err)
-	}
-	knownissue.ExpectFailure(t, "joint-drain-waits", violation)
+	require.NotEmpty(t, copying, "the drain waits for a copy that no node makes: %v", err)
+	require.NotContains(t, copying, "n3", "mocks copy no block, so the last holder must stay")
 }

@@ -180,7 +180,7 @@ func (n *Network) vacateHosts(ctx context.Context, addresses []string, force boo
 	case force:
 		return names, n.RecordEvent(events.Event{Action: events.Leave, Nodes: names})
 	}
-	return names, n.drainReservedNodes(ctx, names)
+	return names, n.drainInStages(ctx, names)
 }
 
 // uninstallHosts deletes the network's files on those hosts of group that answer. Without force, a host

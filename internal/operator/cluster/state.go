@@ -39,6 +39,8 @@ type nodeEntry struct {
 	FirstRelease string `json:"first_release,omitempty"`
 	// Owner is the process that waits for the node to join or to drain.
 	Owner process.Identity `json:"owner,omitzero"`
+	// IsPromotionPending says that a drain chose the node as its site's archive node while no host controlled it.
+	IsPromotionPending bool `json:"is_promotion_pending,omitempty"`
 }
 
 // isOrphaned reports whether the node's Add or Drain was interrupted, so that the next one takes over.

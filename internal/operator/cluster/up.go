@@ -72,6 +72,7 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
 		return nil, err
 	}
+	n.applyPendingPromotions(ctx, statuses)
 	// The nodes that serve now are the evidence against their other copies.
 	if current, err := n.readState(); err == nil && current.needsCopySelection(statuses, observed.unlistedCopies) {
 		if observed, err = n.resolveNodeCopies(ctx); err != nil {
