@@ -26,6 +26,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -189,6 +190,7 @@ func (n *Node) Run(ctx context.Context) error {
 			n.logger.Warn("closing the data directory failed", "error", err)
 		}
 	}
+	n.logDroppedTransfers()
 	switch {
 	case errors.Is(err, errStopped):
 		err = nil
@@ -201,6 +203,15 @@ func (n *Node) Run(ctx context.Context) error {
 		n.logger.Info("node stopped", "height", n.health.getReport().head.Height)
 	}
 	return err
+}
+
+// logDroppedTransfers reports the pending transfers that no peer has taken over.
+func (n *Node) logDroppedTransfers() {
+	dropped := slices.DeleteFunc(slices.Clone(n.pendingTransfers), func(transfer engine.PendingTransfer) bool { return transfer.IsDelegated })
+	if len(dropped) > 0 {
+		n.logger.Warn("dropped pending transfers that no peer took over; their clients must resend them",
+			"transfer_count", len(dropped), "first_account", dropped[0].From, "first_nonce", dropped[0].Nonce)
+	}
 }
 
 // enforceShutdownTimeout stops a node whose engine does not finish its shutdown, or is not running.

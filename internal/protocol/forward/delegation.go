@@ -20,12 +20,14 @@ const delegationRoundTrips = 6
 type PendingTransfer struct {
 	chain.Transfer
 	Age time.Duration
+	// IsDelegated says that a peer has taken the transfer over.
+	IsDelegated bool
 }
 
 // ListPending returns the transfers that clients wait for at now.
 func (f *Forwarder) ListPending(now time.Duration) (transfers []PendingTransfer) {
 	for entry := range f.pending.All() {
-		transfers = append(transfers, PendingTransfer{entry.Transfer, now - entry.BornAt})
+		transfers = append(transfers, PendingTransfer{entry.Transfer, now - entry.BornAt, entry.IsDelegated})
 	}
 	return transfers
 }

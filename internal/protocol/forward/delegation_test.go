@@ -1,12 +1,14 @@
 package forward_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/message"
 )
 
@@ -49,6 +51,22 @@ func TestPeerWithoutDelegationTakesNoTransfersOver(t *testing.T) {
 	runDelegation(leaver, peer, 5*time.Second)
 	require.True(t, leaver.HasFinished())
 	require.Equal(t, 1, peer.CountPending())
+}
+
+func TestDrainKeepsAWaitingTransferThatNoPeerTakes(t *testing.T) {
+	leaver, peer := newHolderAtGapLimit(t, 4), newHolderAtGapLimit(t, 4)
+	require.NoError(t, leaver.Submit(newTransfer(1, nextNonceAtLimit+1), overdueAge))
+	nonce := uint64(nextNonceAtLimit + 3)
+	for peer.Submit(newTransfer(1, nonce), overdueAge) == nil {
+		nonce++
+	}
+	leaver.BeginDelegation(time.Second)
+	runDelegation(leaver, peer, 2*time.Second)
+	var violation error
+	if leaver.HasFinished() && !leaver.ListPending(leaver.Now)[0].IsDelegated {
+		violation = errors.New("the drain ends with a pending transfer that no peer holds")
+	}
+	knownissue.ExpectFailure(t, "drain-drops-waiting-transfers", violation)
 }
 
 func TestLeavingNodeDelegatesItsWaitingTransfers(t *testing.T) {
