@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
 	"time"
 
 	"rowena.example/snownet/internal/operator/host"
@@ -46,7 +45,7 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 		}
 		return nil
 	})
-	if errors.Is(err, syscall.ENOSPC) {
+	if statefile.IsDiskFull(err) {
 		n.ReportProgress("other commands cannot be canceled: %v", err)
 	} else if err != nil {
 		return nil, err

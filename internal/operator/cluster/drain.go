@@ -129,6 +129,7 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 	if err != nil {
 		return err
 	}
+	n.retireUnwritableLeavers(ctx, leavers)
 	// The chain has the leave of each other node.
 	retireErr := n.retireArchives(ctx, inventory.ListNames(filterSlice(leavers, func(status NodeStatus) bool {
 		return !status.Archive && (!status.IsCastingVotes() || isUncontrolled(status))
@@ -142,6 +143,9 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 func (n *Network) handOverAndAskToLeave(ctx context.Context, names []string) (leavers []NodeStatus, asked []string, err error) {
 	for {
 		if leavers, err = n.handOverHistory(ctx, names); err != nil {
+			return nil, nil, err
+		}
+		if err := n.markUnwritableLeavers(ctx, leavers); err != nil {
 			return nil, nil, err
 		}
 		controlled := filterSlice(leavers, func(status NodeStatus) bool { return !isUncontrolled(status) })

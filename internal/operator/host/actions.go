@@ -185,6 +185,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 		command.Environment = append(command.Environment, nodeconfig.AutomaticStartVariable+"=1")
 	}
 	current.ReleaseStartedAtUnixMs = cmp.Or(current.ReleaseStartedAtUnixMs, time.Now().UnixMilli())
+	current.createRunMarker()
 	err = process.StartDetached(command, func(identity process.Identity) error {
 		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""
 		return current.write()
@@ -211,8 +212,7 @@ func (r *record) stopProcess(ctx context.Context, signal syscall.Signal) error {
 	if err := r.endProcess(ctx, signal); err != nil || !r.ShouldRun {
 		return err
 	}
-	r.ShouldRun = false
-	return r.write()
+	return r.recordStop()
 }
 
 // endProcess sends signal, then SIGKILL if necessary, and waits until the process has exited.

@@ -11,6 +11,7 @@
 //	snapshots/HASH           snapshot files for new nodes
 //	nodes/stopped-at         when the network was last stopped
 //	nodes/nX/record.json     ports, release, intended state and process identity
+//	nodes/nX/should-run      deleted by a stop that cannot write the record
 //	nodes/nX/node.json       the validator's configuration
 //	nodes/nX/control.json    the validator's standing instructions
 //	nodes/nX/node.log        the validator's log; output.log has its standard error

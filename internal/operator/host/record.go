@@ -34,6 +34,8 @@ type record struct {
 	PeerPort int `json:"peer_port"`
 	// ShouldRun is the intended state, which Supervise restores after a crash or a reboot.
 	ShouldRun bool `json:"should_run"`
+	// HasRunMarker means that ShouldRun holds only while runMarkerFileName exists.
+	HasRunMarker bool `json:"has_run_marker,omitempty"`
 	// ReleaseStartedAtUnixMs is the time of the first start on Release, or 0 before it.
 	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
 	// StartFailure says why the last start failed, if it did.
@@ -85,6 +87,7 @@ func (l *Local) readRecord(name string) (*record, error) {
 	}
 	current.DataDirectory = current.getPath(dataDirectoryName)
 	current.Archive = current.Archive || statefile.Exists(current.getPath(nodeconfig.PromotedFileName))
+	current.ShouldRun = current.ShouldRun && (!current.HasRunMarker || statefile.Exists(current.getPath(runMarkerFileName)))
 	return &current, nil
 }
 

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // A file size limit of 0 refuses even an overwrite, as a full ZFS does. It applies to the whole process,
@@ -32,15 +30,22 @@ func TestStopOnADiskThatRefusesEveryWrite(t *testing.T) {
 	var limit syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: limit.Max}))
+	unwritable, probeErr := ListUnwritableTask.Run(t.Context(), local, []string{"n0"})
 	failures, err := local.ApplyAction(t.Context(), ActionRequest{Action: Stop, Names: []string{"n0"}})
-	require.NoError(t, errors.Join(err, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)))
+	require.NoError(t, errors.Join(err, probeErr, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)))
 
 	stopped, err := local.readRecord("n0")
 	require.NoError(t, err)
 	require.False(t, stopped.isAlive())
-	var violation error
-	if len(failures) > 0 {
-		violation = errors.New(failures[0].Reason)
-	}
-	knownissue.ExpectFailure(t, "stop-on-unwritable-disk", violation)
+	require.Empty(t, failures)
+	require.False(t, stopped.ShouldRun)
+	require.Equal(t, []string{"n0"}, unwritable)
+
+	applyAction(t, local, Start, "n0")
+	started, err := local.readRecord("n0")
+	require.NoError(t, err)
+	require.True(t, started.ShouldRun)
+	unwritable, err = ListUnwritableTask.Run(t.Context(), local, []string{"n0"})
+	require.NoError(t, err)
+	require.Empty(t, unwritable)
 }
