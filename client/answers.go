@@ -30,7 +30,7 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 			p.expireStream(s, now)
 			sendSignal(p.refreshSignal)
 		} else if s.isHealthy() && !wasHealthy {
-			s.suspendedUntil, s.suspensionCount = 0, 0 // Its health explained its lateness.
+			s.suspendedUntil, s.suspensionCount, s.throttle = 0, 0, throttle{} // Its health explained its lateness and its refusals.
 			p.isSiteStuck = p.isSiteStuck && s.node.Site != p.options.PreferredSite
 		}
 		p.requestCheck(now)
@@ -39,10 +39,13 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 		s.removeSend(event.Index)
 		entry := sent.entry
 		if event.RetryAfterMs > 0 {
+			limit := throttle{now + time.Duration(event.RetryAfterMs)*time.Millisecond, len(s.unanswered)}
 			if p.stats.Throttled++; event.AccountOnly {
 				p.backlog.limitAccount(entry.transfer.From, now)
+			} else if sent.isBacklog {
+				s.backlogThrottle = limit
 			} else {
-				s.resumeAt, s.window = now+time.Duration(event.RetryAfterMs)*time.Millisecond, len(s.unanswered)
+				s.throttle = limit
 			}
 		}
 		if entry.callback != nil {

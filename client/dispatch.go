@@ -119,11 +119,10 @@ func (p *Pool) getFallbackRank() rank {
 
 // canSend reports whether s has at least worstRank, and room for entry.
 func (p *Pool) canSend(s *stream, entry *submission, worstRank rank, now time.Duration) bool {
-	if s == nil || now < s.resumeAt || p.getRank(s, now) > worstRank || !s.hasRoom(entry, now) || entry.excludes(s, now) {
+	if s == nil || p.getRank(s, now) > worstRank || !s.hasRoom(entry, now) || entry.excludes(s, now) {
 		return false
 	}
-	doublingCount := min((now-s.resumeAt)/heartbeatInterval, 16)
-	return len(s.unanswered) < s.window+probeCount<<doublingCount
+	return s.throttle.allowsSend(len(s.unanswered), now) && (!entry.isBacklog(now) || s.backlogThrottle.allowsSend(len(s.unanswered), now))
 }
 
 func (s *submission) isBacklog(now time.Duration) bool { return now-s.createdAt >= urgentAge }

@@ -48,8 +48,10 @@ type scriptedNode struct {
 	isPaused, isCutOff bool
 	// capacity is the number of held transfers at which the node answers 429.
 	capacity, readCount, refusalCount int
-	held                              []heldTransfer
-	lastWrite                         time.Duration
+	// reservedCapacity is the part of capacity that only young transfers get, and only outside a stall.
+	reservedCapacity int
+	held             []heldTransfer
+	lastWrite        time.Duration
 }
 
 type heldTransfer struct {
@@ -150,9 +152,13 @@ func (s *script) runNode(peer *scriptedNode) {
 	peer.unwritten, peer.needsProbe = nil, false
 	for _, transfer := range transfers {
 		peer.readCount++
+		capacity := peer.capacity
+		if s.isStalled || time.Duration(transfer.AgeMs)*time.Millisecond >= promisedLatency-scriptMinLatency {
+			capacity -= peer.reservedCapacity
+		}
 		if len(peer.held) == 0 {
 			peer.lastWrite = s.now
-		} else if len(peer.held) >= peer.capacity {
+		} else if len(peer.held) >= capacity {
 			peer.refusalCount++
 			s.writeEvent(peer, StreamEvent{Index: uint64(peer.readCount), RetryAfterMs: 200, Result: &Result{Status: StatusRefused, Reason: CodePoolFull}})
 			continue

@@ -55,13 +55,12 @@ type stream struct {
 	isLineDue, isSilent bool
 	suspendedUntil      time.Duration
 	suspensionCount     int
-	// resumeAt is the end of the delay that the node's last 429 asked for, and window what it held then.
-	resumeAt time.Duration
-	window   int
+	// A node keeps room for new transfers, so its 429 for an old one sets only backlogThrottle.
+	throttle, backlogThrottle throttle
 }
 
 func (p *Pool) newStream(ctx context.Context, target *node) *stream {
-	s := &stream{pool: p, node: target, writeSignal: make(chan struct{}, 1), window: maxUnanswered}
+	s := &stream{pool: p, node: target, writeSignal: make(chan struct{}, 1)}
 	s.unanswered, s.backlogCountByAccount = map[uint64]send{}, map[uint32]int{}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	return s

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newStalledScript returns a script whose nodes have stalled for so long that they refuse every transfer.
+func newStalledScript(t *testing.T) *script {
+	s := newScript(t, 2, 1000)
+	s.isStalled, s.capacity = true, 1200
+	for _, peer := range s.peers {
+		peer.reportedHealth, peer.capacity = HealthStalled, 2000
+	}
+	s.advance(10 * time.Second)
+	require.Positive(t, s.stats.Throttled)
+	s.isStalled = false
+	for _, peer := range s.peers {
+		peer.reportedHealth, peer.capacity, peer.reservedCapacity = HealthServing, 4000, 2500
+	}
+	return s
+}
+
+func TestRefusedBacklogDoesNotThrottleNewTransfers(t *testing.T) {
+	s := newStalledScript(t)
+	healedAt, throttledCount := s.now, s.stats.Throttled
+	s.advance(5 * time.Second)
+	require.Greater(t, s.stats.Throttled, throttledCount)
+	require.Less(t, s.finish(healedAt), promisedLatency)
+	require.Zero(t, s.stats.Outstanding)
+}
+
+func TestThrottleOfAStallEndsWithTheStall(t *testing.T) {
+	s := newStalledScript(t)
+	require.Greater(t, len(s.urgent), 500)
+	s.advance(scriptBlockInterval)
+	require.Less(t, len(s.urgent), 10)
+}
