@@ -8,7 +8,10 @@ Found by a model that tested the operator's tools.
 
 **Fix.** `add` also stores it on up to three hosts of running nodes, and `host remove` on all hosts that remain.
 
-**Cost.** Two more calls to each of those hosts. The counter is still lost if all its holders return empty and the directory is lost too.
-No host can then know of the name, and the roster forgets an evicted one. `TestAttachReusesNoNameAfterLosingEveryCounter` shows that as an expected failure.
+**Cost.** Two more calls to each of those hosts.
 
-**Tests.** `TestAttachReusesNoNameOfAnEmptiedHost` in `internal/operator/cluster`.
+**Second fix.** The counter was still lost if all its holders returned empty and the directory was lost too. The roster is no substitute, since it forgets an evicted name.
+But an empty host shows that a counter may be gone, so `attach` now skips 1,000 names for it, as for a silent one. That also happens needlessly, as when the list still has a removed host.
+A list that omits every holder of the newest counter gives no such sign.
+
+**Tests.** `TestAttachReusesNoNameOfAnEmptiedHost` and `TestAttachReusesNoNameAfterLosingEveryCounter` in `internal/operator/cluster`.

@@ -14,7 +14,8 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-// skippedNameCount names are left unused if a host is silent during Attach: it may hold newer nodes.
+// skippedNameCount names are left unused if a host is silent or empty during Attach: it may have, or have
+// lost, the only record of newer nodes.
 const skippedNameCount = 1000
 
 // Attach rebuilds the directory from the agents of a running network. path is an operator file,
@@ -141,7 +142,10 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 	}
 	sortEntries(current.Nodes)
 	if slices.ContainsFunc(addresses, func(address string) bool {
-		return failures[address] != nil && !errors.Is(failures[address], host.ErrOtherNetwork)
+		if description, hasAnswered := descriptions[address]; hasAnswered {
+			return description.GenesisHash.IsZero() && !description.LoadOnly
+		}
+		return !errors.Is(failures[address], host.ErrOtherNetwork)
 	}) {
 		current.Settings.NextNodeIndex += skippedNameCount
 	}

@@ -36,7 +36,7 @@ func TestAttachReusesNoNameOfAnEmptiedHost(t *testing.T) {
 	requireNames(t, names, err, "n1")
 	require.NoError(t, host.NewLocal(emptied.options).Uninstall(t.Context()))
 	names, err = attachNetwork(t, network).Add(t.Context(), AddOptions{})
-	requireNames(t, names, err, "n2")
+	requireNames(t, names, err, "n1002")
 }
 
 func TestEveryDirectoryAddsNodesWithTheLatestRetention(t *testing.T) {

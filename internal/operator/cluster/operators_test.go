@@ -99,7 +99,7 @@ func TestHostRemovalDrainsAnotherOperatorsNodes(t *testing.T) {
 	_, drainErr := second.Drain(t.Context(), selectNames("n0"))
 	require.NoError(t, errors.Join(addErr, drainErr))
 	result, err := first.RemoveHosts(t.Context(), []string{removed.address}, false)
-	requireNames(t, result.Nodes, err, "n3")
+	requireNames(t, result.Nodes, err, "n1003")
 	requireNames(t, findNames(t, first, holdsWholeHistory), nil, "n1")
 }
 

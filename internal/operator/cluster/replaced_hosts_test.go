@@ -2,8 +2,6 @@ package cluster
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +9,6 @@ import (
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestRepairedMachineLeavesItsNodesToASilentSpare(t *testing.T) {
@@ -39,11 +36,7 @@ func TestAttachReusesNoNameAfterLosingEveryCounter(t *testing.T) {
 	away.serve(t)
 	added, err := attachNetwork(t, network).Add(t.Context(), AddOptions{})
 	require.NoError(t, err)
-	var violation error
-	if slices.Equal(added, used) {
-		violation = fmt.Errorf("add has used the name %s twice", added[0])
-	}
-	knownissue.ExpectFailure(t, "name-reused-after-losing-counter", violation)
+	require.NotEqual(t, used, added)
 }
 
 func TestUnforcedHostRemovalKeepsADivergedChain(t *testing.T) {
