@@ -1,11 +1,13 @@
-# A start discards an edit of `retired_archives` (open)
+# A start discarded an edit of `retired_archives`
 
 Found by a model that tested the fixes of the operator's tools.
 
-**Symptom.** `drain` refused an unlisted archive node and suggested `retired_archives`. An edit of a managed node's control file, followed by `restart`, had no effect. No data is lost: the nodes keep waiting for the archive node.
+**Symptom.** `drain` refused an unlisted archive node and suggested `retired_archives`. An edit of a managed node's control file, followed by `restart`, had no effect. No data was lost: the nodes kept waiting for the archive node.
 
-**Cause.** The launcher derives the control file from its own record at each start.
+**Cause.** The launcher derived the control file from its own record at each start.
 
-**State.** No fix was tried, for lack of time. The edit works if SIGHUP follows it, and so does `host remove --force`.
+**Fix.** It carries the list over while the node has its `archives` file, which records the names that it has applied. A node with a new disk loses the list, since it would retire an archive node that has returned.
 
-**Test.** `TestStartKeepsManuallyRetiredArchives` is the expected failure `control-edit-overwritten`.
+**Cost.** One more read at each write of a control file.
+
+**Test.** `TestStartKeepsManuallyRetiredArchives`.

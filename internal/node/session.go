@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	archiveFileName = "archives"
+	archiveFileName = nodeconfig.ArchiveFileName
 )
 
 // session is the node's life under one validator key.

@@ -168,6 +168,9 @@ func convertMilliseconds(milliseconds float64) time.Duration {
 // DrainedFileName is the empty file that a node creates beside its control file after a drain.
 const DrainedFileName = "drained"
 
+// ArchiveFileName is the file in the data directory that stores the archive nodes, and the applied retirements.
+const ArchiveFileName = "archives"
+
 // PromotedFileName is the empty file that a node creates beside its control file when a peer makes it an archive node.
 const PromotedFileName = "promoted"
 

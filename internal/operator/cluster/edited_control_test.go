@@ -1,14 +1,12 @@
 package cluster
 
 import (
-	"errors"
-	"slices"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -16,6 +14,8 @@ func TestStartKeepsManuallyRetiredArchives(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 1})
 	runDown(t, network)
+	archivePath := network.getPath("nodes", "n0", "data", nodeconfig.ArchiveFileName)
+	require.NoError(t, statefile.Write(archivePath, nil))
 	path := network.getPath("nodes", "n0", "control.json")
 	control, err := statefile.ReadJSON[nodeconfig.Control](path)
 	require.NoError(t, err)
@@ -24,9 +24,12 @@ func TestStartKeepsManuallyRetiredArchives(t *testing.T) {
 	runUp(t, network)
 	control, err = statefile.ReadJSON[nodeconfig.Control](path)
 	require.NoError(t, err)
-	var violation error
-	if !slices.Contains(control.RetiredArchives, "manual") {
-		violation = errors.New("the start removed a name from retired_archives before the node could read it")
-	}
-	knownissue.ExpectFailure(t, "control-edit-overwritten", violation)
+	require.Equal(t, []string{"manual"}, control.RetiredArchives)
+
+	runDown(t, network)
+	require.NoError(t, os.Remove(archivePath))
+	runUp(t, network)
+	control, err = statefile.ReadJSON[nodeconfig.Control](path)
+	require.NoError(t, err)
+	require.Empty(t, control.RetiredArchives, "a node with a new disk would apply the name again")
 }

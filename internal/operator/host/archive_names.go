@@ -1,6 +1,7 @@
 package host
 
 import (
+	"path/filepath"
 	"reflect"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
@@ -12,6 +13,16 @@ func (r *record) updateArchiveNames(names nodeconfig.ArchiveNames) {
 	if len(names.KnownArchives)+len(names.LostArchives) > 0 {
 		r.ArchiveNames = nodeconfig.ArchiveNames{KnownArchives: names.KnownArchives, LostArchives: nodeconfig.MergePositions(r.ArchiveNames.LostArchives, names.LostArchives)}
 	}
+}
+
+// readRetiredArchives returns the names that the operator has written to the control file. It returns none once the
+// node has lost the file that says which it has applied: it would retire them again, although they may have returned.
+func (r *record) readRetiredArchives() []string {
+	control, err := statefile.ReadJSON[nodeconfig.Control](r.getPath(controlFileName))
+	if err != nil || !statefile.Exists(filepath.Join(r.DataDirectory, nodeconfig.ArchiveFileName)) {
+		return nil
+	}
+	return control.RetiredArchives
 }
 
 // publishArchiveNames is updateArchiveNames, and passes any change on to the node.

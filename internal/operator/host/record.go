@@ -181,6 +181,7 @@ func (r *record) hasDrained() bool { return statefile.Exists(r.getPath(nodeconfi
 // same sum only if they are in the same cuts.
 func (r *record) writeControl() error {
 	control := nodeconfig.Control{LinkFaults: r.LinkFaults, Drain: r.Draining, Archive: r.Archive, RuleRequest: r.RuleRequest, ArchiveNames: r.ArchiveNames}
+	control.RetiredArchives = r.readRetiredArchives()
 	for _, cut := range r.Cuts {
 		control.PartitionSide += cut
 	}
