@@ -98,8 +98,14 @@ type command struct {
 // startCommand starts the binary. The end of ctx or of the test kills it.
 func startCommand(ctx context.Context, t *testing.T, arguments ...string) *command {
 	t.Helper()
+	return startProgram(ctx, t, binaryPath, arguments...)
+}
+
+// startProgram is startCommand for the binary at programPath.
+func startProgram(ctx context.Context, t *testing.T, programPath string, arguments ...string) *command {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
-	c := &command{t: t, process: exec.CommandContext(ctx, binaryPath, arguments...), exited: make(chan struct{})}
+	c := &command{t: t, process: exec.CommandContext(ctx, programPath, arguments...), exited: make(chan struct{})}
 	c.process.Stdout, c.process.Stderr = &c.stdout, &c.stderr
 	if err := c.process.Start(); err != nil {
 		cancel()

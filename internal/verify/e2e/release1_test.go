@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,18 +21,24 @@ import (
 	"rowena.example/snownet/client"
 )
 
-const reasonColumn = 9
+const (
+	reasonColumn    = 9
+	storedNodeNames = "n0 n1 n2 n3"
+)
+
+// assignedPorts holds the results of findFreePortPair, since a stopped node does not bind its ports.
+var assignedPorts sync.Map
 
 // findFreePortPair returns an even port that is free, like the next one. Its range lies between the
-// launcher's and the ephemeral one, and differs for each release, so only another run of the same test can compete for it.
-func findFreePortPair(t *testing.T, release uint8, isTaken map[int]bool) int {
+// launcher's and the ephemeral one, so only another run of this package can compete for it.
+func findFreePortPair(t *testing.T) int {
 	canBind := func(port int) bool {
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 		return err == nil && listener.Close() == nil
 	}
-	for _, pair := range rand.Perm(190) {
-		if port := 32000 + 380*int(release-1) + 2*pair; !isTaken[port] && canBind(port) && canBind(port+1) {
-			isTaken[port] = true
+	for _, pair := range rand.Perm(380) {
+		port := 32000 + 2*pair
+		if _, isAssigned := assignedPorts.LoadOrStore(port, true); !isAssigned && canBind(port) && canBind(port+1) {
 			return port
 		}
 	}
@@ -44,12 +52,12 @@ func (n *testNetwork) extractStoredNetwork(release uint8) (rows [][]string) {
 	root := filepath.Dir(n.directory)
 	output, err := exec.CommandContext(n.ctx, "tar", "-xzf", fmt.Sprintf("testdata/release%d.tar.gz", release), "-C", root).CombinedOutput()
 	require.NoError(n.t, err, "%s", output)
-	portPattern, newPorts, isTaken := regexp.MustCompile(`(127\.0\.0\.1:|"peer_port": )(\d+)`), map[int]int{}, map[int]bool{}
+	portPattern, newPorts := regexp.MustCompile(`(127\.0\.0\.1:|"peer_port": )(\d+)`), map[int]int{}
 	replacePort := func(text []byte) []byte {
 		match := portPattern.FindSubmatch(text)
 		port, _ := strconv.Atoi(string(match[2]))
 		if newPorts[port/2] == 0 {
-			newPorts[port/2] = findFreePortPair(n.t, release, isTaken)
+			newPorts[port/2] = findFreePortPair(n.t)
 		}
 		return fmt.Appendf(nil, "%s%d", match[1], newPorts[port/2]+port%2)
 	}
@@ -84,6 +92,25 @@ func (n *testNetwork) expectStoredAnswers(name string, rows [][]string) {
 	require.Greater(n.t, finalCount, 300)
 }
 
+// upgradeStoredNetwork is extractStoredNetwork, and starts the nodes on this build as the release "next".
+func (n *testNetwork) upgradeStoredNetwork(release uint8) (rows [][]string) {
+	rows = n.extractStoredNetwork(release)
+	n.runCommand("release add next %s", binaryPath)
+	n.runCommand("up --to-release next")
+	n.waitForVoters(storedNodeNames)
+	return rows
+}
+
+// expectStoredNetworkWhole checks that each stored node repeats the final answers of rows, and has quarantined no file.
+func (n *testNetwork) expectStoredNetworkWhole(rows [][]string) {
+	n.t.Helper()
+	for name := range strings.FieldsSeq(storedNodeNames) {
+		n.expectStoredAnswers(name, rows)
+		quarantined, _ := filepath.Glob(filepath.Join(n.findNode(name).DataDirectory, "quarantine", "*"))
+		require.Empty(n.t, quarantined)
+	}
+}
+
 func TestNetworkThatRelease1StoredOpensWholeAndGoesOn(t *testing.T) { checkStoredNetwork(t, 1) }
 
 func TestNetworkThatRelease2StoredOpensWholeAndGoesOn(t *testing.T) { checkStoredNetwork(t, 2) }
@@ -92,16 +119,8 @@ func TestNetworkThatRelease2StoredOpensWholeAndGoesOn(t *testing.T) { checkStore
 func checkStoredNetwork(t *testing.T, release uint8) {
 	t.Parallel()
 	n := newNetwork(t)
-	rows := n.extractStoredNetwork(release)
-	n.runCommand("release add next %s", binaryPath)
-	n.runCommand("up --to-release next")
-	n.waitForVoters(formatNames(0, 4))
-	for index := range 4 {
-		node := n.findNode(fmt.Sprint("n", index))
-		n.expectStoredAnswers(node.Name, rows)
-		quarantined, _ := filepath.Glob(filepath.Join(node.DataDirectory, "quarantine", "*"))
-		require.Empty(t, quarantined)
-	}
+	rows := n.upgradeStoredNetwork(release)
+	n.expectStoredNetworkWhole(rows)
 
 	// The chain passes snapshots, and a new archive node syncs from one and backfills release 1's blocks.
 	n.runReplay(100, "2s")
