@@ -75,6 +75,9 @@ func TestDownCancelsTheCommandsOfAnotherDirectory(t *testing.T) {
 			ctx, endCommand, err := second.beginCommand(t.Context())
 			require.NoError(t, err)
 			defer endCommand()
+			// Like every command, this one observes the host first. TestFirstReportCancelsOnlyACommandThatIsOlderThanTheStop covers an earlier stop.
+			_, err = second.GetInventory(ctx)
+			require.NoError(t, err)
 			interceptFirstAction(second, func() { runDown(t, first) })
 			_, err = runCommand(second)
 			require.ErrorContains(t, err, ErrNetworkStopped.Error())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"testing"
 
@@ -12,6 +13,8 @@ import (
 
 func TestHangupEndsTimedFault(t *testing.T) {
 	network := startNetwork(t, 1)
+	// Under nohup the command would inherit an ignored SIGHUP. A handled signal is reset to its default in a child.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	fault := network.startCommand("fault kill n0 --for 1h")
 	network.waitUntil(func() error {
 		if network.findNode("n0").PID != 0 {
