@@ -2,11 +2,13 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // A cancelled drain replaces the engine, as a catch-up from a snapshot does.
@@ -27,6 +29,13 @@ func TestPendingTransferOutlivesItsEngine(t *testing.T) {
 	entry.waitForStatus("it drains", func(status client.Status) bool { return status.Health == client.HealthDraining })
 	entry.setControl(nodeconfig.Control{PartitionSide: 1})
 	entry.waitForStatus("its engine is replaced", func(client.Status) bool { return entry.node.currentDriver.Load() != firstDriver })
+	// The transfer's acceptance alone proves nothing, since the first engine has already sent it.
+	entry.waitForStatus("the new engine holds the transfer", func(client.Status) (isPending bool) {
+		if d := entry.node.currentDriver.Load(); d != nil {
+			d.runner.inspect(func(e *engine.Engine, _ time.Duration) { isPending = e.IsPending(laterPayment) })
+		}
+		return isPending
+	})
 	entry.setControl(nodeconfig.Control{})
 	other.waitForStatus("the transfer is accepted", func(client.Status) bool {
 		use, err := other.node.FindNonceUse(t.Context(), laterPayment.NonceKey())
