@@ -81,19 +81,16 @@ func TestPeerWithAnotherProtocolVersionIsNamed(t *testing.T) {
 	const expected = "has protocol version 1 and this node has version 2"
 	waitForText(t, startNode(t, newTestConfig(2, startStreamOnlyPeer(t, 1))).GetVersionConflict, expected)
 
-	receiver, _ := startPair(t)
+	config := newTestConfig(1)
+	config.probeTimeout = testTimeout
+	receiver := startNode(t, config)
+	waitForFullMesh(t, receiver, startNode(t, newTestConfig(2, receiver.address)))
 	listener, socket := bindTestPort(t)
 	known := newTestRecord(9, "n9", 1, 9)
 	known.Address = serveHellos(t, listener, 1)
 	receiver.updateGossip(func(now time.Duration) { receiver.gossip.book.mergeRecord(now, agedRecord{record: known}) })
 	sendOtherVersionDatagram(t, socket, receiver)
-	waitForText(t, func() string {
-		// One datagram must suffice, unless a stall of this process may have timed out the probe.
-		if stallTime := receiver.getTime() - receiver.getExpiryTime(); stallTime > probeTimeout/2 {
-			sendOtherVersionDatagram(t, socket, receiver)
-		}
-		return receiver.GetVersionConflict()
-	}, expected)
+	waitForText(t, receiver.GetVersionConflict, expected)
 }
 
 func dialTestSocket(t *testing.T, protocol, address string) net.Conn {

@@ -51,8 +51,9 @@ type Config struct {
 
 	// readWallClock replaces time.Now in tests.
 	readWallClock func() time.Time
-	// Tests set these so that a stall of the machine neither fails a dial nor expires a message.
+	// Tests set these so that a stall of the machine neither fails a dial or a probe nor expires a message.
 	connectTimeout  time.Duration
+	probeTimeout    time.Duration
 	readExpiryClock func() time.Duration
 }
 

@@ -132,21 +132,14 @@ func (w wallet) signBatch(to uint32, firstNonce uint64, count int) []client.Tran
 // submitUntilFinal submits transfers to one node until each has a final answer.
 func (n *testNetwork) submitUntilFinal(name string, transfers ...client.Transfer) (results []client.Result) {
 	n.t.Helper()
-	results, _ = n.submitAndCountAttempts(name, transfers)
-	return results
-}
-
-func (n *testNetwork) submitAndCountAttempts(name string, transfers []client.Transfer) (results []client.Result, attemptCount int) {
-	n.t.Helper()
 	n.waitUntil(func() (err error) {
-		attemptCount++
 		results, err = n.getClient(name).SubmitBatch(n.ctx, transfers, 2*time.Second)
 		if index := slices.IndexFunc(results, func(result client.Result) bool { return !result.IsFinal() }); index >= 0 {
 			err = fmt.Errorf("%s answers %+v", name, results[index])
 		}
 		return err
 	})
-	return results, attemptCount
+	return results
 }
 
 // waitForResult polls one node, without resubmitting, until a transfer has a final answer.

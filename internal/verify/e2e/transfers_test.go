@@ -141,14 +141,17 @@ func TestResubmissionKeepsItsOutcome(t *testing.T) {
 			n.runCommand("%s", line)
 		}
 		for name := range strings.FieldsSeq(formatNames(0, 3)) {
-			// No block records a conflict's loser, so a process knows it exactly if it has answered it before.
-			for _, isLoserKnown := range []bool{name == "n0" && commands == nil, true} {
-				results, attemptCount := n.submitAndCountAttempts(name, transfers)
-				for index, result := range results {
-					expected[index].AlreadyKnown = expected[index].WinnerID == "" || isLoserKnown || attemptCount > 1 && result.AlreadyKnown
-					if result.AcceptedHeight = expected[index].AcceptedHeight; result != expected[index] {
-						t.Errorf("after %q, %s answers %+v, expected %+v", commands, name, result, expected[index])
-					}
+			// Each is first sent alone, so that no retry of another transfer repeats the loser.
+			var results []client.Result
+			for _, transfer := range transfers {
+				results = append(results, n.submitUntilFinal(name, transfer)...)
+			}
+			for index, result := range append(results, n.submitUntilFinal(name, transfers...)...) {
+				expectedResult := expected[index%len(transfers)]
+				// No block records a conflict's loser, so a process knows it exactly if it has answered it before.
+				expectedResult.AlreadyKnown = expectedResult.WinnerID == "" || index >= len(transfers) || name == "n0" && commands == nil
+				if result.AcceptedHeight = expectedResult.AcceptedHeight; result != expectedResult {
+					t.Errorf("after %q, answer %d of %s is %+v, expected %+v", commands, index, name, result, expectedResult)
 				}
 			}
 		}

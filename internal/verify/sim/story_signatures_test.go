@@ -31,17 +31,12 @@ func TestStallOverASignatureIsReportedAsADisagreement(t *testing.T) {
 		c.repeat(forgeryInterval, c.sendForgery)
 		proposer := c.findProposer()
 		for _, n := range append(c.drawNodes(1, func(n *node) bool { return n != proposer }), proposer) {
-			n.switchRelease(&release{acceptsForgeries: true})
+			// switchRelease restarts the node, which can end the proposer's term before it has proposed a forgery.
+			n.release, n.hasRunFaultyRelease, c.checker.hasSeenFaultyRelease = &release{acceptsForgeries: true}, true, true
+			n.engine.SetSignatureCheck(n.release.acceptsSignatures)
 		}
-		// The chain stalls only once both lenient validators have locked a forged block, which takes a random number of terms.
-		observer := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.release == correctRelease })]
-		for deadline := c.now + 20*time.Minute; c.now < deadline && !c.checker.isStopped(); {
-			height := observer.status.DecidedHeight
-			if c.runFor(10 * time.Second); observer.status.DecidedHeight == height {
-				break
-			}
-		}
-		status := observer.status
+		c.runFor(30 * time.Second)
+		status := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.release == correctRelease })].status
 		require.Equal(t, engine.Stalled, status.Health)
 		require.Regexp(t, "releases disagree.*signature", status.Reason)
 	})

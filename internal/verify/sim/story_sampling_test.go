@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// Most of the reachable validators lock each block at once, but they are one fewer than a quorum. The
+// checker fails the run if a node takes its draws for evidence before a slow disk has synced a lock.
+func TestBackersJustBelowAQuorumWaitForASlowDisk(t *testing.T) {
+	const pausedCount = 6
+	runStory(t, 5, 20, func(t *testing.T, c *Cluster) {
+		c.pauseNodes(pausedCount)
+		c.runFor(2 * time.Second)
+		proposer, quorumSize := c.findProposer(), snow.GetQuorumSize(c.genesis.Parameters.Theta, len(c.nodes))
+		for _, n := range c.drawNodes(len(c.nodes)-pausedCount-(quorumSize-1), func(n *node) bool { return n != proposer && n.isRunning() }) {
+			n.sickness.syncDelay = 600 * time.Millisecond
+		}
+		c.runFor(5 * time.Second)
+		height := c.checker.acknowledgedHeight
+		c.runFor(5 * time.Second)
+		require.Greater(t, c.checker.acknowledgedHeight, height)
+	})
+}
