@@ -96,10 +96,11 @@ func (c *Client) hasLostNonce(ctx context.Context, receipt *Receipt) (bool, erro
 	if err != nil {
 		return false, err
 	}
-	if signature := block.Transfers[transferIndex].Signature; signature != nil {
-		return *signature != receipt.signature, nil
+	signature, err := c.findSignature(block, transferIndex, receipt.signature)
+	if err == nil && signature == receipt.signature && receipt.AlreadyKnown {
+		// A node replaces the signature of a transfer that the blocks have left out. Only some clients notice that, and pay again.
+		err = errors.New("an equal transfer was pending before it")
 	}
-	signature, err := c.inferSignature(block, transferIndex, receipt.signature)
 	return err == nil && signature != receipt.signature, err
 }
 

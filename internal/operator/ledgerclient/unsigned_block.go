@@ -12,11 +12,14 @@ import (
 // maxProposerPosition exceeds the size of any roster, and so any chain.Header.Position.
 const maxProposerPosition = 1 << 16
 
-// inferSignature returns the signature of the transfer at transferIndex, in a block from a node of
-// release 1. Such a node omits the signatures, but the block's ID covers them. The candidates are
+// findSignature returns the signature of the transfer at transferIndex. A node of
+// release 1 omits the signatures, but the block's ID covers them. The candidates are then
 // ownSignature and the deterministic Ed25519 signature. It fails if neither yields the ID, which
 // also happens if the block has a roster change or another randomized signature.
-func (c *Client) inferSignature(block client.Block, transferIndex int, ownSignature client.Signature) (client.Signature, error) {
+func (c *Client) findSignature(block client.Block, transferIndex int, ownSignature client.Signature) (client.Signature, error) {
+	if signature := block.Transfers[transferIndex].Signature; signature != nil {
+		return *signature, nil
+	}
 	signer, signerErr := c.NewSigner()
 	header, id, headerErr := parseRules1Header(block.BlockHeader)
 	if err := errors.Join(signerErr, headerErr); err != nil {

@@ -40,12 +40,13 @@ func (l *link) containsSigned(transfer *chain.Transfer) bool {
 	return slices.ContainsFunc(l.Find(transfer.NonceKey()), func(entry *mempool.Entry) bool { return entry.Transfer == *transfer })
 }
 
-// updateSignature reports whether l holds the payment of transfer. If the signatures differ, it sends the
-// payment again with the new one, since the peers may have found the old one invalid.
+// updateSignature reports whether l holds the payment of transfer. If that was left out of the blocks, it sends the
+// payment again with the new signature, since the peers may have found the old one invalid. Otherwise the first
+// signature stays, by which a later client sees that the payment is not its own.
 func (f *Forwarder) updateSignature(l *link, transfer *chain.Transfer) (isHeld bool) {
 	for _, entry := range l.Find(transfer.NonceKey()) {
 		if entry.Payment == transfer.Payment {
-			if entry.Signature != transfer.Signature {
+			if entry.Signature != transfer.Signature && f.isLeftOut(entry) {
 				entry.Signature = transfer.Signature
 				l.Requeue(f.step.Now, entry)
 			}
@@ -53,4 +54,9 @@ func (f *Forwarder) updateSignature(l *link, transfer *chain.Transfer) (isHeld b
 		}
 	}
 	return false
+}
+
+// isLeftOut reports whether entry is undecided although the chain has had room for it for several blocks.
+func (f *Forwarder) isLeftOut(entry *mempool.Entry) bool {
+	return !entry.Route.AwaitsNonces && min(f.step.Now-entry.AddedAt, f.getRoomTime()) >= mempool.OverdueAge/2
 }
