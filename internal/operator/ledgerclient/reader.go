@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/clock"
@@ -236,7 +237,8 @@ func (r *Reader) ReadAccounts(ctx context.Context, accounts accountset.Set) (Acc
 }
 
 // ReadBalancesAt returns the balances of accounts at one height, indexed by account, and that height:
-// the given one, or the accepted height if that is 0. It undoes the later blocks, which a node must store.
+// the given one, or the accepted height if that is 0. It undoes the later blocks, which a node must store,
+// and fails if one of them accepts a transfer under a rule version above chain.Rules2.
 func (c *Client) ReadBalancesAt(ctx context.Context, accounts accountset.Set, height uint64) ([]uint64, uint64, error) {
 	reader, err := c.OpenReader(ctx)
 	if err != nil {
@@ -244,11 +246,14 @@ func (c *Client) ReadBalancesAt(ctx context.Context, accounts accountset.Set, he
 	} else if height > reader.MinHeight {
 		return nil, 0, fmt.Errorf("height %d is above the accepted height, %d", height, reader.MinHeight)
 	}
-	height = cmp.Or(height, reader.MinHeight)
 	table, err := reader.ReadAccounts(ctx, accounts)
 	if err != nil {
 		return nil, 0, err
 	}
+	if height == 0 && len(accounts) > 0 {
+		height = slices.Min(table.pageHeights[accounts[0].First/accountPageSize:])
+	}
+	height = cmp.Or(height, reader.MinHeight)
 	for block, err := range c.StreamBlocks(ctx, height+1, slices.Max(append(table.pageHeights, height))) {
 		if err != nil {
 			return nil, 0, err
@@ -259,7 +264,10 @@ func (c *Client) ReadBalancesAt(ctx context.Context, accounts accountset.Set, he
 			}
 		}
 		for _, transfer := range block.Transfers {
-			if transfer.Status == client.StatusAccepted {
+			if transfer.Status == client.StatusAccepted && chain.RuleVersion(block.RuleVersion) > chain.Rules2 {
+				return nil, 0, fmt.Errorf("the balances at height %d are unknown, since the transfers of block %d ran under rule version %d, "+
+					"which this command cannot undo; repeat it without --height while no load runs", height, block.Height, block.RuleVersion)
+			} else if transfer.Status == client.StatusAccepted {
 				addAmount(transfer.From, transfer.Amount)
 				addAmount(transfer.To, -transfer.Amount) // The sum is exact modulo 2^64, in any order.
 			}
