@@ -1,7 +1,9 @@
 package scenario
 
 import (
+	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 	"time"
 
@@ -11,6 +13,9 @@ import (
 
 // exitActions end a node's process.
 var exitActions = []events.Action{events.Stop, events.Kill, events.Wipe, events.Drain, events.Leave}
+
+// stackDumpPattern matches the heading of a goroutine in the dump that the Go runtime prints when a process crashes.
+var stackDumpPattern = regexp.MustCompile(`^goroutine \d+ .*\]:$`)
 
 // stoppedSample lists the active nodes that had no process at some time between after and before.
 type stoppedSample struct {
@@ -82,6 +87,20 @@ func (r *rehearsal) findExtraStart(nodeEvents events.Timeline, records []logReco
 	return last, startCount-max(0, keyChangeCount-eventCounts[events.Wipe]) > max(1, eventCounts[events.Start])
 }
 
+// findStackDump returns the last record before a stack dump in the rehearsal. No event excuses such
+// an exit, not even that of a node which was draining or stopping.
+func (r *rehearsal) findStackDump(records []logRecord) (last logRecord, exists bool) {
+	last.Time = r.startedAt // A long dump fills all the lines that were read.
+	for _, record := range records {
+		if !record.Time.IsZero() {
+			last = logRecord{Time: record.Time, Release: cmp.Or(record.Release, last.Release)}
+		} else if !last.Time.Before(r.startedAt) && stackDumpPattern.MatchString(record.line) {
+			return last, true
+		}
+	}
+	return last, false
+}
+
 // findCrashes returns a finding for each node with a process that ended without a command.
 func (r *rehearsal) findCrashes() []finding.Finding {
 	byNode, eventsByNode := map[string]finding.Finding{}, groupEventsByNode(r.events)
@@ -107,6 +126,9 @@ func (r *rehearsal) findCrashes() []finding.Finding {
 	for node, records := range r.logs {
 		if start, exists := r.findExtraStart(eventsByNode[node], records); exists {
 			recordCrash(node, start.Release, start.Time)
+		}
+		if last, exists := r.findStackDump(records); exists {
+			recordCrash(node, last.Release, last.Time)
 		}
 	}
 	return slices.Collect(maps.Values(byNode))

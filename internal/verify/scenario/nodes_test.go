@@ -58,6 +58,16 @@ func TestCrashAfterARestart(t *testing.T) {
 	}
 }
 
+func TestStackDumpOfADrainingNodeIsACrash(t *testing.T) {
+	for offset, expected := range map[time.Duration]finding.Verdict{-time.Hour: finding.Pass, time.Second: finding.Fail} {
+		r := newPassingRehearsal(t)
+		r.startedAt = r.timeZero
+		recordEvent(r, 0, events.Drain)
+		r.logs["n0"] = []logRecord{{Time: r.startedAt.Add(offset)}, {line: "panic: test"}, {line: "goroutine 7 [running]:"}}
+		requireVerdict(t, r, expected, "exited by itself")
+	}
+}
+
 func TestOnlyACommandExcusesAPause(t *testing.T) {
 	r := newPassingRehearsal(t)
 	recordEvent(r, -time.Second, events.Start)
