@@ -1,4 +1,4 @@
-# `explain` blamed the quorum for a pending transfer after an early eviction (partly open)
+# `explain` blamed the quorum for a pending transfer after an early eviction
 
 Found by the model that fixed [the same for answered transfers](bug-explain-false-no-quorum.md).
 
@@ -9,8 +9,9 @@ Found by the model that fixed [the same for answered transfers](bug-explain-fals
 **Fix.** If the events still imply no quorum although a quorum serves, that period is judged by the roster size that the nodes report. Health alone would not do: it lags
 the beginning of a stall, and says nothing about a real stall earlier in the period.
 
-**Cost.** None.
+The present roster says nothing about a period that has ended. So before it names `no_quorum`, `explain` finds the blocks since the absences began, by a binary search on their times,
+and counts each eviction from the height at which it takes effect. If those blocks cannot be read, a note says so.
 
-**Still open.** The present roster says nothing about a period that has ended. That needs a search of the blocks by time, which was not built.
+**Cost.** It reads the blocks between an earlier fault and the one that seems to cost the quorum, usually at most one eviction timeout's worth.
 
-**Tests.** `TestReportedRosterShowsAnEarlyEviction`, and the expected failure `TestEarlyEvictionCountsAfterTheRosterHasGrownAgain`.
+**Tests.** `TestReportedRosterShowsAnEarlyEviction`, `TestEarlyEvictionCountsAfterTheRosterHasGrownAgain`.

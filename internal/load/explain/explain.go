@@ -36,10 +36,14 @@ type Network interface {
 }
 
 // Explainer explains transfers of one network, with the events and nodes as they were at New.
+// It is not safe for concurrent use.
 type Explainer struct {
 	ledger   *ledgerclient.Client
 	timeline events.Timeline
 	nodes    []inventory.NodeStatus
+	// evictionTimes has, by node, what loadEvictions has found, and searchErrors its result for each span.
+	evictionTimes map[string][]int64
+	searchErrors  map[interval]error
 }
 
 // New reads the event log and the nodes' status.
@@ -56,7 +60,10 @@ func New(ctx context.Context, network Network) (*Explainer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Explainer{ledger: ledger, timeline: addUnloggedNodes(timeline, report.Nodes), nodes: report.Nodes}, nil
+	return &Explainer{
+		ledger: ledger, timeline: addUnloggedNodes(timeline, report.Nodes), nodes: report.Nodes,
+		evictionTimes: map[string][]int64{}, searchErrors: map[interval]error{},
+	}, nil
 }
 
 // ExplainID explains the transfer with an ID, or the one that used ACCOUNT:NONCE. Only a results
@@ -87,12 +94,39 @@ func (e *Explainer) ExplainRow(ctx context.Context, row results.Row) (*Explanati
 }
 
 func (e *Explainer) explainRow(ctx context.Context, row results.Row) *Explanation {
+	if row.Status == results.Pending && row.SentUnixMilli != 0 && row.AbandonedUnixMilli == 0 {
+		row.AbandonedUnixMilli = e.estimateDecisionTime(ctx, row)
+	}
 	blocks, err := e.readBlocksSince(ctx, row.Height, row.SentUnixMilli)
 	explanation := e.buildExplanation(row, blocks)
+	if explanation.Cause.Kind == CauseNoQuorum && explanation.searchSpan != (interval{}) {
+		searchErr := e.loadEvictions(ctx, explanation.searchSpan)
+		if explanation = e.buildExplanation(row, blocks); searchErr != nil {
+			explanation.Notes = append(explanation.Notes, fmt.Sprintf("an early eviction may have left a quorum, but the search for one failed: %v", searchErr))
+		}
+	}
 	if err != nil {
 		explanation.Notes = append(explanation.Notes, fmt.Sprintf("the blocks could not be read: %v", err))
 	}
 	return explanation
+}
+
+// estimateDecisionTime returns aftermathMs after the proposal of the block that has since decided row, or 0
+// if none is known. A results file of release 2 does not say when the client stopped waiting.
+func (e *Explainer) estimateDecisionTime(ctx context.Context, row results.Row) int64 {
+	query, err := ledgerclient.ParseTransferQuery(row.ID, e.ledger.Genesis.Hash)
+	if err != nil {
+		return 0
+	}
+	subject := ledgerclient.LookUpTransfer(ctx, e.nodes, e.ledger.Genesis.Hash, query).Subject
+	if subject == nil || subject.Height == 0 {
+		return 0
+	}
+	blocks, err := e.readBlocks(ctx, subject.Height, subject.Height)
+	if err != nil {
+		return 0
+	}
+	return max(blocks[0].TimeUnixMs, row.SentUnixMilli) + aftermathMs
 }
 
 // buildExplanation takes the blocks of readBlocksSince.
@@ -102,8 +136,8 @@ func (e *Explainer) buildExplanation(row results.Row, blocks []Block) *Explanati
 		SentUnixMs: row.SentUnixMilli, AnsweredUnixMs: row.AnsweredUnixMilli, LatencyMs: convertToMs(row.Latency),
 		FirstNode: cmp.Or(row.FirstNode, row.Node), Node: row.Node, AttemptCount: row.AttemptCount,
 	}
-	// The interval runs from the send, or else from the previous block, to the answer or the transfer's block.
-	begin, end := row.SentUnixMilli, row.AnsweredUnixMilli
+	// The interval runs from the send, or else from the previous block, to the end of the client's wait or the transfer's block.
+	begin, end := row.SentUnixMilli, cmp.Or(row.AnsweredUnixMilli, row.AbandonedUnixMilli)
 	var proposedUnixMs int64
 	if len(blocks) > 0 {
 		last := blocks[len(blocks)-1]
@@ -120,7 +154,7 @@ func (e *Explainer) buildExplanation(row results.Row, blocks []Block) *Explanati
 	}
 	x.Stages = listStages(row, x.Block)
 	faults := e.findFaults(cmp.Or(begin, end), end)
-	faults.quorumLossMs = e.measureQuorumLoss(cmp.Or(begin, end), proposedUnixMs, end)
+	faults.quorumLossMs, x.searchSpan = e.measureQuorumLoss(cmp.Or(begin, end), proposedUnixMs, end)
 	x.Events = faults.events
 	for _, block := range blocks {
 		x.RosterChanges = append(x.RosterChanges, block.rosterChanges...)

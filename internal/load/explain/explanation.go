@@ -37,6 +37,9 @@ type Explanation struct {
 	RosterChanges []RosterChange `json:"roster_changes,omitempty"`
 	Cause         Cause          `json:"cause"`
 	Notes         []string       `json:"notes,omitempty"`
+
+	// searchSpan is the result of measureQuorumLoss.
+	searchSpan interval
 }
 
 // Block summarizes an accepted block.

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -57,10 +58,11 @@ func isVoter(node *events.NodeState, side string) bool {
 //
 // Evictions are no events, so a member counts as evicted after the eviction timeout. An earlier
 // eviction shows in a block that is proposed and accepted while the events imply no quorum. If they
-// still imply none, it also shows in the roster that a serving quorum reports.
-func (e *Explainer) measureQuorumLoss(beginUnixMs, proposedUnixMs, endUnixMs int64) (lossMs int64) {
+// still imply none, it also shows in the roster that a serving quorum reports. Any other that would
+// lower lossMs lies within searchSpan, and counts once loadEvictions has read it.
+func (e *Explainer) measureQuorumLoss(beginUnixMs, proposedUnixMs, endUnixMs int64) (lossMs int64, searchSpan interval) {
 	parameters := e.ledger.Genesis.Parameters
-	absentMs, evicted := map[string]int64{}, map[string]bool{}
+	absentMs, absentSince, evicted := map[string]int64{}, map[string]int64{}, map[string]bool{}
 	// lastLossMs is the part of lossMs since the last quorum, which ended at lossBeginUnixMs.
 	var lastLossMs, lossBeginUnixMs int64
 	// refutedMs is the part of lastLossMs in which the voters were a quorum of the present roster.
@@ -74,12 +76,18 @@ func (e *Explainer) measureQuorumLoss(beginUnixMs, proposedUnixMs, endUnixMs int
 			return
 		}
 		phaseEndUnixMs := min(phase.EndUnixMs, endUnixMs)
+		for name, sinceUnixMs := range absentSince {
+			evicted[name] = evicted[name] || e.wasEvicted(name, interval{sinceUnixMs, phase.BeginUnixMs})
+		}
 		side, voterCount, rosterSize := findLargestSide(phase.Nodes, evicted)
 		hasQuorum := rosterSize == 0 || current.IsQuorum(voterCount, rosterSize)
 		for name, node := range phase.Nodes {
 			if isVoter(node, side) {
 				absentMs[name], evicted[name] = 0, false
-			} else if hasQuorum {
+				delete(absentSince, name)
+				continue
+			}
+			if absentSince[name] = cmp.Or(absentSince[name], phase.BeginUnixMs); hasQuorum {
 				absentMs[name] += phaseEndUnixMs - phase.BeginUnixMs
 				evicted[name] = evicted[name] || absentMs[name] >= int64(parameters.EvictionTimeoutMs)
 			}
@@ -96,11 +104,16 @@ func (e *Explainer) measureQuorumLoss(beginUnixMs, proposedUnixMs, endUnixMs int
 		if current.IsQuorum(voterCount, currentRosterSize) {
 			refutedMs += overlapMs
 		}
+		for name, sinceUnixMs := range absentSince {
+			if overlapMs > 0 && sinceUnixMs < phase.BeginUnixMs && phase.Nodes[name].Member && !evicted[name] {
+				searchSpan = interval{min(cmp.Or(searchSpan.beginUnixMs, sinceUnixMs), sinceUnixMs), phase.BeginUnixMs}
+			}
+		}
 	})
 	if proposedUnixMs > lossBeginUnixMs && !isChanging {
-		return lossMs - lastLossMs
+		return lossMs - lastLossMs, searchSpan
 	} else if !hasLaterEvent && current.HasServingQuorum() {
-		return lossMs - refutedMs
+		return lossMs - refutedMs, searchSpan
 	}
-	return lossMs
+	return lossMs, searchSpan
 }
