@@ -1,4 +1,4 @@
-# `audit` fails P3 for a stall between disagreeing releases (open)
+# `audit` failed P3 for a stall between disagreeing releases
 
 Found by the model that fixed [rollouts through a disagreement](bug-rollout-through-disagreement.md).
 
@@ -7,7 +7,13 @@ although those nodes count as not up. The log of `TestRollbackEndsADisagreementU
 
 **Cause.** The audit counts a node as up if it runs and is connected.
 
-**Why it is open.** No fix was built. The dissenters' status is the evidence, and their restart erases it, so commands would have to log a new kind of event.
-Also, these findings may be all that the audit reports about such a release. An exemption needs a new check that fails the disagreement itself, or the release would pass.
+**Fix.** The dissenters' status is the evidence, and their restart erases it. So a command that changes nodes logs a `disagree` event when it sees one. From the last block below
+the disputed height until the first answer at it, late transfers are missing evidence. A disagreement that the audit sees itself fails `divergence`, as a `diverged` node does.
 
-**Test.** `TestStallOfDisagreeingReleasesDoesNotViolateP3`, an expected failure.
+**Rejected.** An exemption would let the faulty release pass, and the audit cannot tell which side is faulty.
+
+**Limit.** Nodes report a disagreement after 4 s, so the waits of a shorter stall still fail P3. Without `--follow`, so do those of a stall that another directory ended.
+
+**Cost.** One more action in the event log, which release 2 ignores.
+
+**Tests.** `internal/verify/audit/disagreement_test.go`, `TestRollbackLogsTheDisagreementOnce`.

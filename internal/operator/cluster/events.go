@@ -26,5 +26,22 @@ func (n *Network) RecordEvent(event events.Event) error {
 	return err
 }
 
+// recordDisagreement logs each disputed height once, since a restart erases a node's report of it.
+// A failed write must not stop the rollback that ends the disagreement.
+func (n *Network) recordDisagreement(statuses []NodeStatus) {
+	event, hasNewHeight := events.Event{Action: events.Disagree, Heights: map[string]uint64{}}, false
+	for _, status := range filterSlice(statuses, hasDisagreement) {
+		height := status.Detail.Disagreement.Height
+		_, isRecorded := n.disputedHeights.LoadOrStore(height, true)
+		event.Nodes, event.Heights[status.Name], hasNewHeight = append(event.Nodes, status.Name), height, hasNewHeight || !isRecorded
+	}
+	if !hasNewHeight {
+		return
+	}
+	if err := n.RecordEvent(event); err != nil {
+		n.ReportProgress("warning: %v", err)
+	}
+}
+
 // ReadEvents returns every event that the log still has, in the order of writing.
 func (n *Network) ReadEvents() ([]events.Event, error) { return n.GetEventLog().ReadAll() }

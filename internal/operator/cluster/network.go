@@ -78,6 +78,8 @@ type Network struct {
 	// lastRead saves decoding the state file again while its contents are the same.
 	lastRead    atomic.Pointer[decodedState]
 	lastGenesis atomic.Pointer[chain.Genesis]
+	// disputedHeights holds each height for which recordDisagreement has written an event.
+	disputedHeights sync.Map
 }
 
 // New returns a handle on directory, which need not hold a network yet.

@@ -76,6 +76,9 @@ func (n *Network) observeNodes(ctx context.Context, names []string, limits statu
 	}
 	self, err := findSelf(ctx, after)
 	observed.Nodes, observed.Theta, observed.sequence = after.MarkNodes(observed.Nodes, before.Sequence, self), theta, before.Sequence
+	if self != nil {
+		n.recordDisagreement(observed.Nodes)
+	}
 	return observed, err
 }
 

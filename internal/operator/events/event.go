@@ -40,6 +40,8 @@ const (
 	Heal Action = "heal"
 	// Recover starts a new epoch whose roster is the nodes.
 	Recover Action = "recover"
+	// Disagree means that a command saw the nodes stalled at a block that they find invalid. It changes no node's state.
+	Disagree Action = "disagree"
 )
 
 // The actions that an observer adds to a Timeline, for changes that no command caused.
@@ -79,6 +81,7 @@ type Event struct {
 	// Heal without a Cut removes its nodes from all cuts.
 	Cut uint64 `json:"cut,omitempty"`
 	// Heights holds each reachable node's accepted height just after a partition or before a heal.
+	// For Disagree, it holds the height of each node's invalid block.
 	Heights map[string]uint64 `json:"heights,omitempty"`
 	Origin
 	// Checkpoint marks an event that restates the effect of older events, which have been deleted.

@@ -54,6 +54,7 @@ func (a *auditor) compareNodes(ctx context.Context) {
 			continue
 		}
 		status := view.status
+		a.recordDisagreement(node, status)
 		if status.Health == client.HealthDiverged {
 			node.forked = true
 			a.findings.recordViolation(checkDivergence, node.getLocation(status.AcceptedHeight), "%s reports that it has diverged at height %d: %s", node.Name, status.AcceptedHeight, status.Reason)

@@ -84,6 +84,10 @@ type auditor struct {
 	unmanagedNodes []inventory.Node
 	// linkFaultNodes are the nodes whose host reports a partition or a slow link.
 	linkFaultNodes []string
+	// linkHealthTimes has, by node, the span of each query in which its host reported neither.
+	linkHealthTimes map[string][]interval
+	// disputedHeights holds each height at which a node was stalled at a block that it finds invalid.
+	disputedHeights map[uint64]bool
 	// departedCount is the number of nodes that were compared and have since left the network.
 	departedCount int
 	// activeAccount is a recent sender, whose balance is the one that polls read.
@@ -126,6 +130,7 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 		httpClient:            inventory.NewHTTPClient(idleConnectionCount),
 		optionalTransferLimit: maxOptionalTransfers, indexedDecisionLimit: maxIndexedDecisions, comparisonTimeout: comparisonTimeout,
 		reference: newReferenceChain(genesis, accounts, findings), lastProgressTime: time.Now(),
+		linkHealthTimes: map[string][]interval{}, disputedHeights: map[uint64]bool{},
 	}, nil
 }
 
@@ -159,7 +164,7 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 	if coverage.AnswerCount, err = a.checkDurability(ctx, log); err != nil {
 		return nil, err
 	}
-	if err := a.checkTimedPromises(log, &coverage); err != nil {
+	if err := a.checkTimedPromises(ctx, log, &coverage); err != nil {
 		return nil, err
 	}
 	if err := context.Cause(ctx); err != nil {
@@ -170,19 +175,25 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 
 // checkTimedPromises checks P3, P4 and P5, which relate answers to faults, and completes coverage.
 // It runs last, because a command writes its event only after the fault has taken effect.
-func (a *auditor) checkTimedPromises(log *answerLog, coverage *Coverage) error {
+func (a *auditor) checkTimedPromises(ctx context.Context, log *answerLog, coverage *Coverage) error {
 	timeline, err := a.network.ReadEvents()
 	if err != nil {
 		return err
 	}
 	views := a.getViews()
-	timeline = a.completeTimeline(timeline, views)
+	if timeline, err = a.addUnloggedRepairs(a.completeTimeline(timeline, views), log); err != nil {
+		return err
+	}
 	stalls, roster := listStalls(timeline, a.reference.roster)
+	disputedSpans, err := a.listDisputedSpans(ctx, timeline, log)
+	if err != nil {
+		return err
+	}
 	availability, err := a.buildAvailabilityBounds(timeline, roster, log)
 	if err != nil {
 		return err
 	}
-	latencyCheck := &latencyCheck{findings: a.findings, log: log, availability: availability}
+	latencyCheck := &latencyCheck{findings: a.findings, log: log, availability: availability, disputedSpans: disputedSpans}
 	partitionCheck := newPartitionCheck(timeline, stalls, a.genesis.Parameters.Depth, a.findings)
 	freshnessCheck := newFreshnessCheck(timeline, views, a.findings)
 	err = log.scanAnswers(func(answer answer) {

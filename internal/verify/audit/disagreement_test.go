@@ -1,13 +1,14 @@
 package audit
 
 import (
-	"fmt"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/events"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -25,9 +26,20 @@ func TestStallOfDisagreeingReleasesDoesNotViolateP3(t *testing.T) {
 		}
 	}
 
-	var violation error
-	if promise := n.runAudit().Promises[latency]; promise.Verdict == finding.Fail {
-		violation = fmt.Errorf("P3 fails with 60%% of the nodes up: %v", promise.Findings)
-	}
-	knownissue.ExpectFailure(t, "audit-counts-faulty-release-as-up", violation)
+	report := n.runAudit()
+	checkVerdict(t, report, latency, finding.Unchecked, "releases disagreed")
+	checkVerdict(t, report, agreement, finding.Fail, "block 2 of n0")
+}
+
+// The chain stalls at height 2 from 100 s to 112 s.
+func TestLoggedDisagreementCoversOnlyItsStall(t *testing.T) {
+	n := newFakeNetwork(t, 5)
+	n.addAnswer(99_000, "n0", 100*time.Millisecond)
+	n.addAnswer(100_000, "n0", 12*time.Second)
+	n.addEvent(110_000, events.Event{Action: events.Disagree, Nodes: []string{"n3", "n4"}, Heights: map[string]uint64{"n3": 2, "n4": 2}})
+	checkIncomplete(t, n.runAudit(), latency, "releases disagreed")
+
+	n.addAnswer(113_000, "n0", 3*time.Second)
+	n.addRow(90_000, newTransfer(1, 0, 1, 0, ""), 0, results.KindFree).Status = results.Pending
+	assert.Equal(t, 2, n.runAudit().Promises[latency].ViolationCount)
 }

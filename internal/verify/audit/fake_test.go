@@ -73,6 +73,8 @@ type fakeNetwork struct {
 	rows        []results.Row
 	// Unless omitsAbandonedColumn, the client waits for a pending row until the results are written.
 	omitsAbandonedColumn bool
+	// hasUnloggedRepairs makes the nodes answer that the events leave paused or stopped.
+	hasUnloggedRepairs bool
 }
 
 func newFakeNetwork(t testing.TB, nodeCount int) *fakeNetwork {
@@ -306,10 +308,21 @@ func (node *fakeNode) findResult(payment chain.Payment) (client.Result, bool) {
 	return client.Result{}, false
 }
 
+// isSilenced reports whether the last event about the node's process paused or ended it.
+func (n *fakeNetwork) isSilenced(node *fakeNode) (isSilenced bool) {
+	for _, event := range n.events {
+		isFault := slices.Contains([]events.Action{events.Pause, events.Stop, events.Kill, events.Wipe}, event.Action)
+		if (isFault || isSilenced && (event.Action == events.Start || event.Action == events.Resume)) && slices.Contains(event.Nodes, node.name) {
+			isSilenced = isFault
+		}
+	}
+	return isSilenced && !n.hasUnloggedRepairs
+}
+
 func (n *fakeNetwork) serveRequest(node *fakeNode, writer http.ResponseWriter, request *http.Request) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if node.isDown {
+	if node.isDown || n.isSilenced(node) {
 		panic(http.ErrAbortHandler)
 	}
 	for _, document := range n.buildAnswer(node, request) {

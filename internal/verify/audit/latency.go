@@ -30,10 +30,12 @@ type latencyCheck struct {
 	findings     *findings
 	log          *answerLog
 	availability availabilityBounds
+	// disputedSpans is the result of listDisputedSpans.
+	disputedSpans map[uint64]*interval
 
 	coverage LatencyCoverage
 	// The late or pending answers that are neither violations nor exempt, by cause.
-	untimed, abandoned, uncertain, overdue, lateConflicts answerTally
+	untimed, abandoned, disputed, uncertain, overdue, lateConflicts answerTally
 }
 
 // getWait returns the span from a timed answer's scheduled time until the client stopped waiting.
@@ -72,6 +74,8 @@ func (c *latencyCheck) checkAnswer(answer answer) {
 		c.overdue.addAnswer(answer)
 	case c.availability.explainsDelay(limit):
 		c.coverage.ExemptCount++
+	case c.isDisputed(limit):
+		c.disputed.addAnswer(answer)
 	case !c.availability.certain.coversInterval(limit):
 		c.uncertain.addAnswer(answer)
 	case isPending && wait.endUnixMs < limit.endUnixMs:
@@ -129,6 +133,7 @@ func (c *latencyCheck) recordSummary() LatencyCoverage {
 	}
 	recordTally(c.untimed, checkLatencyLimit, "transfers were late or pending, and without sent_unix_ms it is unknown whether %d%% of the nodes were up", minUpPercent)
 	recordTally(c.abandoned, checkLatencyLimit, "transfers are pending, and the client did not send them or did not wait for %s", latencyLimit)
+	recordTally(c.disputed, checkLatencyLimit, "transfers were late or pending while releases disagreed on a block, and nodes on a faulty release do not count as up")
 	recordTally(c.uncertain, checkLatencyLimit, "transfers were late or pending while it is unknown whether %d%% of the roster was up; --follow times crashes and starts", minUpPercent)
 	recordTally(c.overdue, checkLatencyLimit, "transfers were sent during a fault, and still had no answer over %d s after it had ended", resumeTimeoutMs/1000)
 	recordTally(c.lateConflicts, checkConflictLatency, "conflicting or repeated transfers had no answer within %s, and no fault explains that", latencyLimit)

@@ -92,11 +92,15 @@ func (v nodeView) isAnswering() bool { return v.statusUnixMs != 0 && v.statusErr
 // findUnmanagedNodes lists the nodes that were started by hand or by another operator. It asks
 // every host and node, so it runs only at the beginning and at the end of following.
 func (a *auditor) findUnmanagedNodes(ctx context.Context) error {
+	sentUnixMs := time.Now().UnixMilli()
 	current, err := a.network.GetInventory(ctx)
+	query := interval{sentUnixMs, time.Now().UnixMilli()}
 	a.unmanagedNodes, a.linkFaultNodes = nil, nil
 	for _, status := range current.Nodes {
 		if status.HasNetworkFault() {
 			a.linkFaultNodes = append(a.linkFaultNodes, status.Name)
+		} else if !status.HostUnreachable && !status.Unmanaged && status.IsPresent() {
+			a.linkHealthTimes[status.Name] = append(a.linkHealthTimes[status.Name], query)
 		}
 		if status.Unmanaged {
 			a.unmanagedNodes = append(a.unmanagedNodes, status.Node)

@@ -1,0 +1,86 @@
+package audit
+
+import (
+	"context"
+	"math"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/events"
+)
+
+// While releases disagree on a block, the nodes on the faulty one are not up. Nothing tells the audit
+// which those are, so the availability during such a stall is uncertain.
+
+const maxBlockTimeRequests = 3
+
+// recordDisagreement reports the first node that is stalled at an invalid block of each height.
+func (a *auditor) recordDisagreement(node *auditedNode, status client.Status) {
+	if found := status.Disagreement; found != nil && !a.disputedHeights[found.Height] {
+		a.disputedHeights[found.Height] = true
+		a.findings.recordViolation(checkDivergence, node.getLocation(found.Height),
+			"the releases disagree: %s is stalled at block %d of %s, which it finds invalid", node.Name, found.Height, found.Proposer)
+	}
+}
+
+// listDisputedSpans returns, for each height at which the audit or a command saw a disagreement, a span
+// that encloses the stall. It adds an assumed outage of every node for each.
+func (a *auditor) listDisputedSpans(ctx context.Context, timeline events.Timeline, log *answerLog) (map[uint64]*interval, error) {
+	for _, event := range timeline {
+		for _, height := range event.Heights {
+			if event.Action == events.Disagree {
+				a.disputedHeights[height] = true
+			}
+		}
+	}
+	spans := map[uint64]*interval{}
+	if len(a.disputedHeights) == 0 {
+		return spans, nil
+	}
+	for height := range a.disputedHeights {
+		spans[height] = &interval{max(0, a.readBlockTime(ctx, height-1)-blockClockMarginMs), math.MaxInt64}
+		// At most Depth blocks are undecided.
+		if unixMs := a.readBlockTime(ctx, height+a.genesis.Parameters.Depth+1); unixMs != 0 {
+			spans[height].endUnixMs = unixMs + blockClockMarginMs
+		}
+	}
+	err := log.scanAnswers(func(answer answer) {
+		for height, span := range spans {
+			if answer.isFinal() && answer.Height >= height && answer.AnsweredUnixMilli > span.beginUnixMs {
+				span.endUnixMs = min(span.endUnixMs, answer.AnsweredUnixMilli)
+			}
+		}
+	})
+	for name := range timeline.GetLastStates() {
+		for _, span := range spans {
+			a.outages.appendValue(outage{name, span.beginUnixMs, max(span.beginUnixMs, span.endUnixMs), true})
+		}
+	}
+	return spans, err
+}
+
+// readBlockTime returns when the accepted block at height was proposed, or 0 if no node tells.
+func (a *auditor) readBlockTime(ctx context.Context, height uint64) (unixMs int64) {
+	requestCount := 0
+	for _, node := range a.listNodes() {
+		if view := node.getView(); !view.isAnswering() || node.forked || height < max(1, view.status.HistoryFromHeight) || height > view.height {
+			continue
+		}
+		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		block, err := node.api.GetBlock(requestContext, height)
+		cancel()
+		if requestCount++; err == nil || requestCount == maxBlockTimeRequests {
+			return block.TimeUnixMs
+		}
+	}
+	return 0
+}
+
+// isDisputed reports whether span overlaps a stall between disagreeing releases.
+func (c *latencyCheck) isDisputed(span interval) bool {
+	for _, disputed := range c.disputedSpans {
+		if disputed.beginUnixMs <= span.endUnixMs && span.beginUnixMs <= disputed.endUnixMs {
+			return true
+		}
+	}
+	return false
+}
