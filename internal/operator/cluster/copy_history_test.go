@@ -18,6 +18,11 @@ import (
 func storeHistory(t *testing.T, hosting *testAgent, proposer chain.ValidatorID, heights store.Range) (dataDirectory string) {
 	dataDirectory, err := host.NewLocal(hosting.options).GetDataDirectory("n0")
 	require.NoError(t, err)
+	appendHistory(t, dataDirectory, proposer, heights)
+	return dataDirectory
+}
+
+func appendHistory(t *testing.T, dataDirectory string, proposer chain.ValidatorID, heights store.Range) {
 	require.NoError(t, store.Use(dataDirectory, store.Options{Archive: true}, func(opened *store.Store) (err error) {
 		for header := (chain.Header{Rules: chain.Rules1, Proposer: proposer, Height: 1}); header.Height <= heights.Last; header.Height++ {
 			block := chain.NewBlock(header, nil, nil)
@@ -27,7 +32,6 @@ func storeHistory(t *testing.T, hosting *testAgent, proposer chain.ValidatorID, 
 		}
 		return err
 	}))
-	return dataDirectory
 }
 
 func TestUpArchivesTheBlocksThatOnlyASupersededCopyHolds(t *testing.T) {

@@ -102,6 +102,11 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 	if err := r.checkEarlierRejection(); err != nil {
 		return nil, err
 	}
+	if r.Release != "" && !r.Force {
+		if err := n.checkReleaseKeepsHistory(ctx, selected, r.Release); err != nil {
+			return nil, err
+		}
+	}
 	if r.Release != "" && !r.Force && !r.isRollback {
 		if err := n.checkStoppedNodesAgree(ctx, selected, r.Release); err != nil {
 			return nil, err

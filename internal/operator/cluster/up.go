@@ -105,6 +105,9 @@ func (n *Network) stopOtherReleases(ctx context.Context, release string, statuse
 		return nil, err
 	}
 	outdated := filterSlice(managed, func(status NodeStatus) bool { return status.Release != "" && status.Release != release })
+	if err := n.checkReleaseKeepsHistory(ctx, outdated, release); err != nil {
+		return nil, err
+	}
 	isRollback, err := n.classifyReleaseChange(ctx, outdated, release)
 	if err == nil && !isRollback {
 		err = n.checkStoppedNodesAgree(ctx, managed, release)

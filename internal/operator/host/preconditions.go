@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -73,9 +72,5 @@ func (r *record) checkHistoryIsCopied(copies *inventory.Copies) error {
 	if err != nil {
 		return fmt.Errorf("%w: the history of %s cannot be read: %w", inventory.ErrHistory, r.Name, err)
 	}
-	var stored []client.HeightRange
-	for _, heights := range ranges {
-		stored = append(stored, client.HeightRange(heights))
-	}
-	return copies.CheckCovers(r.Name, r.Archive, inventory.NewHeights(stored))
+	return copies.CheckCovers(r.Name, r.Archive, convertRanges(ranges))
 }

@@ -44,6 +44,8 @@ type Release struct {
 	Version      string `json:"version,omitempty"`
 	Platform     string `json:"platform,omitempty"`
 	PeerProtocol int    `json:"peer_protocol,omitempty"`
+	// KeepsUnarchivedBlocks is that of the ProgramVersion. It is also false if release 2 has added or reports the binary.
+	KeepsUnarchivedBlocks bool `json:"keeps_unarchived_blocks,omitempty"`
 }
 
 // inspectedRelease is valid while the file has the same identity, size and modification time.
@@ -92,6 +94,7 @@ func (l *Local) inspectRelease(name string) (Release, error) {
 		stored.Program = identifyProgram(path) // The first release stored no metadata.
 	}
 	release.Version, release.Platform, release.PeerProtocol = stored.Program.Version, stored.Program.Platform, stored.Program.PeerProtocol
+	release.KeepsUnarchivedBlocks = stored.Program.KeepsUnarchivedBlocks
 	l.inspectedReleases.Store(name, inspectedRelease{release, file})
 	return release, nil
 }

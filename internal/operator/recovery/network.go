@@ -29,7 +29,7 @@ const undecidedBlockMargin = 8
 type Options struct {
 	// Force starts an epoch even if a quorum's disks are intact.
 	Force bool
-	// Destroyed names the hosts that do not answer and never run again.
+	// Destroyed names the hosts that do not answer and never run again, and nodes that are no survivors.
 	Destroyed []string
 	// TrustSnapshot allows an epoch although Plan.UncheckedSnapshotHeight is set.
 	TrustSnapshot bool
@@ -223,7 +223,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%w; run 'snownet recover' again", err)
+		return fmt.Errorf("%w; run 'snownet recover' again, and name a node whose disk cannot be repaired with --destroyed", err)
 	}
 	destroyed := inventory.ListNames(r.guard.Filter(func(node inventory.NodeStatus) bool {
 		return (node.HostUnreachable || node.Unmanaged) && slices.Contains(r.guard.destroyedNodes, node.Name)
@@ -331,7 +331,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 			if r.report.Unreadable[node.Name] = err.Error(); node.IsPresent() && !node.HostUnreachable && hasFiles(node) {
 				r.guard.unreadable[node.Name] = err.Error()
 			}
-		case node.IsPresent():
+		case node.IsPresent() && !slices.Contains(r.guard.destroyedNodes, node.Name):
 			r.nodes = append(r.nodes, surveyed)
 		default:
 			r.drained = append(r.drained, surveyed)

@@ -175,6 +175,10 @@ func (b *tipBuilder) buildEpochBlock(request TipRequest) ([]byte, error) {
 	for _, survivor := range request.Survivors {
 		changes = append(changes, chain.RosterChange{Kind: chain.Survive, RequestHeight: acceptedHeight, Validator: survivor})
 	}
+	// The survivors' announcements could activate a waiting request at once, although they all move to this release.
+	if schedule := b.state.Schedule; schedule.Requested > b.state.GetHighestRules() {
+		changes = append(changes, chain.RosterChange{Kind: chain.Activate, RequestHeight: b.state.Height, Validator: request.Survivors[0], Rules: schedule.InForce})
+	}
 	block, _ := b.state.Build(nil, chain.Header{
 		Epoch: max(b.state.Epoch, request.ReservedEpoch) + 1, Proposer: b.disk.store.GetIdentity(), SnapshotHash: commitment, TimeMs: request.TimeMs,
 	}, changes, nil)
