@@ -24,11 +24,19 @@ const (
 	importTimeout = 30 * time.Second
 )
 
+// chainSyncer is the part of statesync.Syncer that catches a node up.
+type chainSyncer interface {
+	ProbePeers(ctx context.Context, head statesync.Head) bool
+	Sync(ctx context.Context, replica statesync.Replica) (statesync.Step, error)
+	GetProgress() statesync.Progress
+	ResetProgress()
+}
+
 // catchUp fetches the blocks or the snapshot that the engine's polls cannot bring.
 type catchUp struct {
 	// wakeup is signaled by the supervisor while the engine may need blocks from peers.
 	wakeup    chan engine.Status
-	syncer    *statesync.Syncer
+	syncer    chainSyncer
 	runner    *engineRunner
 	published *publishedHead
 	health    *healthMonitor
@@ -38,6 +46,8 @@ type catchUp struct {
 // run takes sync steps while the supervisor asks for them.
 func (c *catchUp) run(ctx context.Context) error {
 	backoff, step := minSyncBackoff, statesync.NoStep
+	// failedHeight is the NetworkHeight of the last step that brought nothing. It does not rise during a partition.
+	var failedHeight uint64
 	for {
 		var status engine.Status
 		waitingSince := time.Now()
@@ -47,12 +57,13 @@ func (c *catchUp) run(ctx context.Context) error {
 		case status = <-c.wakeup:
 		}
 		if time.Since(waitingSince) > maxStartBackoff { // The previous catch-up has ended.
-			backoff, step = minSyncBackoff, statesync.NoStep
+			backoff, step, failedHeight = minSyncBackoff, statesync.NoStep, 0
 		}
+		hasNewHeight := isBehindPeers(status) && status.NetworkHeight != failedHeight
 		var err error
 		// In a stall every node gets here and no peer is ahead, so a cheap probe comes first.
-		needsStep := step != statesync.NoStep || isBehindPeers(status) || isNewValidator(status)
-		if !needsStep && c.runUntilBehind(ctx, func(ctx context.Context) { needsStep = c.syncer.ProbePeers(ctx, c.GetHead()) }) {
+		needsStep := step != statesync.NoStep || hasNewHeight || isNewValidator(status)
+		if !needsStep && c.runUntilBehind(ctx, status.NetworkHeight, func(ctx context.Context) { needsStep = c.syncer.ProbePeers(ctx, c.GetHead()) }) {
 			backoff = minSyncBackoff
 			continue
 		}
@@ -68,7 +79,7 @@ func (c *catchUp) run(ctx context.Context) error {
 			if c.health.syncError.Swap(&err) == nil || backoff >= maxStartBackoff {
 				c.logger.Warn("sync step failed", "error", err)
 			}
-		default:
+		case needsStep || !isBehindPeers(status):
 			c.health.syncError.Store(nil)
 		}
 		switch {
@@ -83,9 +94,9 @@ func (c *catchUp) run(ctx context.Context) error {
 			if backoff = min(2*backoff, maxSyncBackoff); !status.ServesReads {
 				backoff = min(backoff, maxStartBackoff)
 			}
-			if isBehindPeers(status) {
+			if failedHeight = status.NetworkHeight; hasNewHeight {
 				clock.Sleep(ctx, delay)
-			} else if c.runUntilBehind(ctx, func(ctx context.Context) { clock.Sleep(ctx, delay) }) {
+			} else if c.runUntilBehind(ctx, status.NetworkHeight, func(ctx context.Context) { clock.Sleep(ctx, delay) }) {
 				backoff = minSyncBackoff
 			}
 		}
@@ -94,10 +105,10 @@ func (c *catchUp) run(ctx context.Context) error {
 
 func isBehindPeers(status engine.Status) bool { return status.NetworkHeight > status.DecidedHeight }
 
-// runUntilBehind calls wait, cancels its context if the engine hears of a height that it lacks, and
-// reports whether that happened. Otherwise a node whose partition heals would first wait out the
+// runUntilBehind calls wait, cancels its context if the engine hears of a height above knownHeight that it lacks,
+// and reports whether that happened. Otherwise a node whose partition heals would first wait out the
 // timeout of a probe across the partition, and then its back-off.
-func (c *catchUp) runUntilBehind(ctx context.Context, wait func(context.Context)) (isBehind bool) {
+func (c *catchUp) runUntilBehind(ctx context.Context, knownHeight uint64, wait func(context.Context)) (isBehind bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan struct{})
@@ -110,7 +121,7 @@ func (c *catchUp) runUntilBehind(ctx context.Context, wait func(context.Context)
 		case <-done:
 			return isBehind
 		case status := <-c.wakeup:
-			if isBehindPeers(status) {
+			if isBehindPeers(status) && status.NetworkHeight > knownHeight {
 				isBehind = true
 				cancel()
 			}

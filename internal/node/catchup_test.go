@@ -12,7 +12,7 @@ func TestOnlyAHigherPeerInterruptsTheSyncBackoff(t *testing.T) {
 	stalled := engine.Status{NeedsSync: true, DecidedHeight: 98, NetworkHeight: 98}
 	healed := engine.Status{NeedsSync: true, DecidedHeight: 98, NetworkHeight: 700}
 
-	isBehind := worker.runUntilBehind(t.Context(), func(ctx context.Context) {
+	isBehind := worker.runUntilBehind(t.Context(), 0, func(ctx context.Context) {
 		// The second send completes only after the first status has been handled.
 		worker.wakeup <- stalled
 		worker.wakeup <- stalled
@@ -24,7 +24,7 @@ func TestOnlyAHigherPeerInterruptsTheSyncBackoff(t *testing.T) {
 		t.Error("runUntilBehind returned true although no peer is ahead")
 	}
 
-	isBehind = worker.runUntilBehind(t.Context(), func(ctx context.Context) {
+	isBehind = worker.runUntilBehind(t.Context(), 0, func(ctx context.Context) {
 		worker.wakeup <- healed
 		<-ctx.Done()
 	})

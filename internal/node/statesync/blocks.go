@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 // At most parallelBatches * importBatchSize blocks wait in memory: 6 MB at the reference load and
@@ -19,6 +20,9 @@ const (
 	importBatchSize = 16
 	parallelBatches = 8
 )
+
+// batchStartInterval orders the first downloads, so that the lowest batches get the open streams and the others dial.
+const batchStartInterval = 2 * time.Millisecond
 
 // syncBlocks imports the blocks from head to target. It first fetches their headers, so that each
 // batch can be checked, and imported, before the later ones have arrived.
@@ -62,6 +66,9 @@ func (s *Syncer) importBatches(ctx context.Context, replica Replica, holders []c
 			download := make(chan result, 1)
 			downloads = append(downloads, download)
 			group.Go(func() {
+				if index == 0 {
+					clock.Sleep(ctx, time.Duration(next)*batchStartInterval)
+				}
 				blocks, err := askAny(ctx, s.client, holders, next, func(peer chain.ValidatorID) ([]*chain.Block, error) {
 					return s.client.fetchBatch(ctx, peer, batches[next])
 				})

@@ -51,15 +51,21 @@ type Client struct {
 	hasLostRanges atomic.Bool
 
 	mutex sync.Mutex
-	// failedAt holds the last failure of each peer within failurePenalty, so the address book bounds it.
-	failedAt map[chain.ValidatorID]time.Time
+	// failures holds the last failure of each peer within failurePenalty, so the address book bounds it.
+	failures map[chain.ValidatorID]peerFailure
+}
+
+type peerFailure struct {
+	at time.Time
+	// isFromSample says that the peer failed in askUntil, so its next reply there ends the penalty.
+	isFromSample bool
 }
 
 // NewClient returns a Client that calls peers through network.
 func NewClient(network Network, archives *ArchiveRegistry) *Client {
 	return &Client{
 		network: network, archives: archives, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
-		failedAt: map[chain.ValidatorID]time.Time{}, memberRanges: memberRangeCache{fetchSlot: make(chan struct{}, 1), entries: map[chain.ValidatorID]memberRanges{}},
+		failures: map[chain.ValidatorID]peerFailure{}, memberRanges: memberRangeCache{fetchSlot: make(chan struct{}, 1), entries: map[chain.ValidatorID]memberRanges{}},
 	}
 }
 
@@ -103,14 +109,26 @@ func (c *Client) sortIDsFailedLast(peers []chain.ValidatorID) []chain.ValidatorI
 func sortFailedLast[Peer any](c *Client, peers []Peer, getID func(Peer) chain.ValidatorID) []Peer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.failedAt, func(_ chain.ValidatorID, failedAt time.Time) bool { return time.Since(failedAt) > failurePenalty })
-	return slices.SortedStableFunc(slices.Values(peers), func(a, b Peer) int { return c.failedAt[getID(a)].Compare(c.failedAt[getID(b)]) })
+	maps.DeleteFunc(c.failures, func(_ chain.ValidatorID, failure peerFailure) bool { return time.Since(failure.at) > failurePenalty })
+	return slices.SortedStableFunc(slices.Values(peers), func(a, b Peer) int { return c.failures[getID(a)].at.Compare(c.failures[getID(b)].at) })
 }
 
 func (c *Client) recordFailure(peer chain.ValidatorID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.failedAt[peer] = time.Now()
+	c.failures[peer] = peerFailure{at: time.Now()}
+}
+
+// recordSampleResult takes the result of a call in askUntil. After a partition every distant peer has failed, and
+// parallel downloads would all go to the one whose failure is oldest.
+func (c *Client) recordSampleResult(peer chain.ValidatorID, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil {
+		c.failures[peer] = peerFailure{at: time.Now(), isFromSample: true}
+	} else if c.failures[peer].isFromSample {
+		delete(c.failures, peer)
+	}
 }
 
 func (c *Client) callBytes(ctx context.Context, timeout time.Duration, peer chain.ValidatorID, method string, request any) ([]byte, error) {
@@ -202,8 +220,7 @@ func askUntil[Reply any](ctx context.Context, c *Client, peers []chain.Validator
 			reply, err := ask(ctx, peer)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err != nil {
-				c.recordFailure(peer)
+			if c.recordSampleResult(peer, err); err != nil {
 				lastError = fmt.Errorf("none of %d peers answered, the last one (%s) failed with: %w", len(peers), peer, err)
 				return
 			}
