@@ -1,4 +1,4 @@
-# Racing proposers answer a large backlog slowly (open)
+# Racing proposers answer a large backlog slowly (partly fixed)
 
 Found by the simulator: `snownet sim --family overload --seed 400112 --seeds 1 --max-nodes 9`.
 
@@ -14,6 +14,20 @@ Found by the simulator: `snownet sim --family overload --seed 400112 --seeds 1 -
 **Failed attempt.** Not resending an overdue transfer that a remaining racer has acknowledged shortened this seed to about 60 s, and eight other runs by 0 to 5 s of 15 to 29 s.
 It was not kept, because it misses the limit and leaves the new racer without those transfers.
 
-**Not evaluated.** A delay before a lagging validator races again, and streams for the racers' copies. Both change the timing of every failover in a race.
+We tried it again together with the fix below, and it gained nothing.
 
-**Test.** `TestRacingProposersAnswerTheBacklogOfLongBurstsInTime`, an expected failure.
+**Fix.** During a backlog the collectors use streams to all racers, and the racers take turns. Their blocks had held different parts of the backlog, so every validator fetched and verified three full blocks a height.
+These are the seconds until the backlog of 8 s at 20,000 transfers/s is answered, in 16 seeds with five or six validators.
+
+| | Median | Worst |
+| --- | --- | --- |
+| Before | 44 | Over 100 |
+| Streams | 33 | 54 |
+| Turns | 36 | 50 |
+| Both | 28 | 34 |
+
+**Cost.** A race has no rival blocks during a backlog, and for 3 s after it.
+
+**Still open.** Three of those seeds exceed 30 s. The racers no longer change, and the backlog falls evenly on saturated cores. One seed that takes 32 s takes 24 s with one proposer: the rest is the cost of three copies and of a ballot at each height.
+
+**Tests.** `TestRacingProposersAnswerTheBacklogOfABurst`. `TestRacingProposersAnswerTheBacklogOfLongBurstsInTime` is an expected failure.

@@ -167,7 +167,11 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Hea
 		}
 	}
 	// A racer's own blocks may all lose, so the others get what it has collected.
-	for entries := range slices.Chunk(firstHops, message.TransfersPerDatagram) {
+	batchSize := message.TransfersPerDatagram
+	if f.chain.GetTip().GetHeader().Flags.Has(chain.FlagBacklog) {
+		batchSize = message.TransfersPerMessage
+	}
+	for entries := range slices.Chunk(firstHops, batchSize) {
 		f.sendCopies(f.buildBatch(&f.pool, entries, 0), f.proposers, 0)
 	}
 	box.verifying, box.seal.awaitsBatch = nil, false

@@ -154,7 +154,10 @@ func (f *Forwarder) sendPooled() {
 		racers = f.proposers
 	}
 	window := min(max(proposerWindow/max(roles.SenderCount, 1), minWindow), maxWindow)
-	f.fillWindow(&f.pool, window, to, racers, len(f.proposers) == 1 && to == f.proposers[0] && f.prepareStream(to))
+	// Only the stream to one racer is probed, so a race keeps to datagrams until it has a backlog.
+	_, hasOverdue := f.pool.HasWaiting(f.step.Now)
+	usesStream := slices.Contains(f.proposers, to) && (len(f.proposers) == 1 || hasOverdue)
+	f.fillWindow(&f.pool, window, to, racers, usesStream && f.prepareStream(to))
 }
 
 // fillWindow sends packets to one peer, and copies of them to others, while window allows. Overdue
@@ -174,10 +177,8 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 		isStreamed := len(entries) > message.TransfersPerDatagram
 		if isStreamed {
 			timeout *= 2 // A congestion window may have to grow first.
-			f.step.SendLargePacket(to, message.KindTransfers, batch.AppendEncoded)
-		} else {
-			f.step.SendPacket(to, message.KindTransfers, batch.AppendEncoded)
 		}
+		f.sendBatch(to, batch)
 		f.noteSent(entries, to, batch.Stamp)
 		l.unacked, l.sentAt = append(l.unacked, packet{to, batch.Stamp, f.step.Now + timeout, entries, isStreamed}), f.step.Now
 		if f.step.WakeAt(f.step.Now + timeout); l.unackedSince == 0 {
@@ -187,12 +188,21 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 	}
 }
 
+// sendBatch sends batch in a datagram if it fits in one, and otherwise on a stream.
+func (f *Forwarder) sendBatch(to chain.ValidatorID, batch message.Transfers) {
+	if len(batch.Transfers) > message.TransfersPerDatagram {
+		f.step.SendLargePacket(to, message.KindTransfers, batch.AppendEncoded)
+	} else {
+		f.step.SendPacket(to, message.KindTransfers, batch.AppendEncoded)
+	}
+}
+
 // sendCopies sends batch, with no request for an acknowledgement, to each peer in ids but excluded.
 func (f *Forwarder) sendCopies(batch message.Transfers, ids []chain.ValidatorID, excluded chain.ValidatorID) {
 	batch.Stamp, batch.IsFirstHop = 0, false
 	for _, id := range ids {
 		if id != excluded && id != f.step.Self.ID {
-			f.step.SendPacket(id, message.KindTransfers, batch.AppendEncoded)
+			f.sendBatch(id, batch)
 		}
 	}
 }

@@ -92,7 +92,8 @@ func (p *Proposer) defersSmallBlock(parent *consensus.Node) bool {
 }
 
 // A large roster suspends its race while it is short of validators or of CPU. A quorum then needs most of
-// the remaining votes, so rivals split ballot after ballot, and each costs its relay and its sync.
+// the remaining votes, so rivals split ballot after ballot, and each costs its relay and its sync. Any roster
+// suspends it during a backlog, from which the racers would fill their blocks with different transfers.
 const (
 	minSuspendedRoster = 100
 	// The race is suspended once maxMissingShare of the roster is suspected, or of the queries unanswered.
@@ -106,7 +107,8 @@ const (
 func (p *Proposer) yieldsToBetterRacer(parent *consensus.Node) bool {
 	span := p.peers.GetSpan()
 	missingShare := max(1-float64(span.LiveCount)/float64(span.Size), p.peers.GetLossShare())
-	if span.Size >= minSuspendedRoster && (missingShare >= maxMissingShare || p.chain.GetDecisionTime() > proposer.GetTargetDecisionTime(p.step.Parameters)) {
+	isDegraded := missingShare >= maxMissingShare || p.chain.GetDecisionTime() > proposer.GetTargetDecisionTime(p.step.Parameters)
+	if span.Size >= minSuspendedRoster && isDegraded || parent.GetHeader().Flags.Has(chain.FlagBacklog) {
 		p.suspendedUntil = p.step.Now + suspensionTime
 	}
 	if p.step.Now >= p.suspendedUntil {

@@ -27,6 +27,12 @@ func TestChainSurvivesAnOldDiskBesideAPausedFifth(t *testing.T) {
 	})
 }
 
+// In this seed, a racer on a saturated machine falls behind unless the race is suspended and the backlog is streamed.
+func TestRacingProposersAnswerTheBacklogOfABurst(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, RunSeed(400112, SeedOptions{Family: "overload", MinNodes: 3, MaxNodes: 9}))
+}
+
 // These are the longest and highest bursts that runOverload draws.
 func TestRacingProposersAnswerTheBacklogOfLongBurstsInTime(t *testing.T) {
 	t.Parallel()
