@@ -81,7 +81,14 @@ func (w *backfillWorker) fillGaps(ctx context.Context) error {
 }
 
 func (n *Node) canBackfill() bool {
-	return !n.config.DisableBackfill && client.IsServing(string(n.health.getReport().health)) && !n.health.isDiskLow()
+	return !n.config.DisableBackfill && client.IsServing(string(n.health.getReport().health)) && n.hasBackfillSpace()
+}
+
+func (n *Node) hasBackfillSpace() bool {
+	if n.isArchive() {
+		return !n.health.isFreeSpaceBelow(minArchiveBackfillBytes)
+	}
+	return !n.health.isDiskLow()
 }
 
 func (w *backfillWorker) checkOutcomes(ctx context.Context) error {

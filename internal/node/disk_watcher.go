@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// lowDiskBytes is the free space below which the node warns and pauses its backfill. At the
+	// lowDiskBytes is the free space below which the node warns and, unless it is an archive, pauses its backfill. At the
 	// reference load, the log and the history fill it in about five minutes.
 	lowDiskBytes      = 256 << 20
 	diskUsageInterval = 2 * time.Second

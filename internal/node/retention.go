@@ -19,6 +19,9 @@ const (
 	// reservedDiskBytes is the free space that history beyond the retention leaves to the log, the
 	// snapshots and the blocks that change the roster.
 	reservedDiskBytes = 128 << 20
+	// minArchiveBackfillBytes is the free space below which an archive node pauses its backfill. It is less than
+	// reservedDiskBytes, since on a shared disk only that backfill lets the other nodes free any space.
+	minArchiveBackfillBytes = reservedDiskBytes / 2
 	// A scrubber pauses for scrubBatchInterval after each scrubBatchBytes, which makes 4 MiB/s, and for
 	// scrubPassInterval before each pass.
 	scrubBatchBytes    = 1 << 20
@@ -34,7 +37,7 @@ func (s *session) runPruner(ctx context.Context) error {
 		if n.control.Load().Drain || n.health.getReport().health == engine.Diverged {
 			err = n.storage.History.Prune(nil, nil) // Such a node keeps its data.
 		} else {
-			err = s.pruner.RunRound(ctx, n.health.isDiskReserveInUse())
+			err = s.pruner.RunRound(ctx, n.health.isFreeSpaceBelow(reservedDiskBytes))
 		}
 		if errors.Is(err, store.ErrSyncFailed) { // The next round repeats the work after any other error.
 			return err
@@ -43,10 +46,10 @@ func (s *session) runPruner(ctx context.Context) error {
 	return nil
 }
 
-func (h *healthMonitor) isDiskReserveInUse() bool {
+func (h *healthMonitor) isFreeSpaceBelow(minFreeBytes int64) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.usage != nil && h.usage.FreeBytes < reservedDiskBytes
+	return h.usage != nil && h.usage.FreeBytes < minFreeBytes
 }
 
 // runScrubber repeatedly reads the newest maxBytes of an archive node's history, so that damage is

@@ -22,6 +22,9 @@ func TestOutageOfTheOnlyArchiveLosesNoBlock(t *testing.T) {
 	network := newTestNetwork(t, 4)
 	archive, others := network.nodes[0], network.nodes[1:]
 	archive.config.Archive = true
+	archiveDisk := vfs.NewMemory()
+	archive.files = archiveDisk
+	require.NoError(t, store.Use(archive.config.DataDirectory, store.Options{Files: archiveDisk, InitialID: network.genesis.Validators[0].ID}, func(*store.Store) error { return nil }))
 	var disks []*vfs.Memory
 	for index, node := range others {
 		disk := vfs.NewMemory()
@@ -51,6 +54,7 @@ func TestOutageOfTheOnlyArchiveLosesNoBlock(t *testing.T) {
 		})
 	}
 
+	archiveDisk.SetCapacity(reservedDiskBytes) // As on a disk that all nodes share.
 	network.startNodes(archive)
 	archive.waitForStatus("it holds every block", func(status client.Status) bool { return status.HistoryFromHeight == 1 })
 	for _, node := range others {

@@ -66,6 +66,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
 	s.pruner = statesync.NewPruner(s.syncClient, n.storage)
 	s.handOver = &handOver{pruner: s.pruner, history: n.storage.History, archives: n.archives}
+	s.backfiller.SetSpaceCheck(n.hasBackfillSpace)
 	s.backfiller.ServeCopyRequests(s.pruner)
 	n.currentSession.Store(s)
 	s.applyControl()

@@ -53,6 +53,8 @@ type Backfiller struct {
 	// pruner is nil until ServeCopyRequests.
 	pruner       *Pruner
 	copyRequests chan copyRequest
+	// hasSpace is nil until SetSpaceCheck.
+	hasSpace func() bool
 }
 
 // NewBackfiller returns a Backfiller that stores at most bytesPerSecond on an archive node.
@@ -62,6 +64,9 @@ func NewBackfiller(client *Client, history *store.History, bytesPerSecond float6
 	b.lostRanges.Store(new([]store.Range))
 	return b
 }
+
+// SetSpaceCheck makes FillGaps return once hasSpace returns false. It must precede FillGaps.
+func (b *Backfiller) SetSpaceCheck(hasSpace func() bool) { b.hasSpace = hasSpace }
 
 // GetProgress reports on the gap that is being filled.
 func (b *Backfiller) GetProgress() Progress { return b.progress.getProgress(time.Now()) }
@@ -117,7 +122,7 @@ func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool)
 		if err := run.shortenGap(ctx, gap); err != nil {
 			return fmt.Errorf("backfill from height %d: %w", gap.Last, err)
 		}
-		if !isArchive && b.HasCopyRequests() {
+		if !isArchive && b.HasCopyRequests() || b.hasSpace != nil && !b.hasSpace() {
 			return nil
 		}
 	}
