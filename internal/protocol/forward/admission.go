@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/proposer"
 )
 
@@ -85,17 +86,21 @@ func (f *Forwarder) isCongested() bool {
 // admitSubmission reports whether the node has room for a client's transfer, and counts it if so.
 func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 	a, now, window := &f.admission, f.step.Now, max(networkWindow/f.peers.GetSpan().Size, minNodeWindow)
-	if f.pending.Len() < window {
+	// Transfers outside their nonce window are no load, since no block can take them.
+	hasRoom := f.pending.Len() < window || f.pending.Len()-f.countWaiting().total < window
+	if hasRoom {
 		a.hadRoomAt = now
 	}
-	if f.pending.Len() < window || !f.isCongested() {
+	if hasRoom || !f.isCongested() {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, 0
 		return true
 	}
 	if a.countedAt == 0 || now-a.countedAt > proposer.BlockInterval {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, now
 		for entry := range f.pending.All() {
-			a.add(entry.From, !entry.IsOverdue(now))
+			if f.waiting.byAccount[entry.From] == 0 || f.getNonceState(f.chain.GetTip(), entry.NonceKey()) != ledger.NonceWaiting {
+				a.add(entry.From, !entry.IsOverdue(now))
+			}
 		}
 	}
 	counted := &a.all

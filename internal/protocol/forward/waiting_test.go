@@ -49,3 +49,14 @@ func TestWaitingTransfersLeaveRoomForTheirPredecessors(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitingTransfersAreNoCongestion(t *testing.T) {
+	v := parttest.New(t, 6)
+	forwarder := forward.New(v.Context, v.Chain, v.Peers)
+	fillNonceWindow(t, v)
+	for index := range uint64(3000) {
+		require.NoError(t, forwarder.Submit(newTransfer(1, 4*ledger.MaxAccountGaps+2*index), 0))
+	}
+	v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{Flags: chain.FlagBacklog}))
+	require.NoError(t, forwarder.Submit(newTransfer(1, 1), 2*time.Second))
+}
