@@ -12,12 +12,14 @@ groups:
           summary: No node answers scrapes, or none is listed. Run snownet status.
       - alert: SnownetChainStalled
         # An idle network still accepts a block every second. With scrapes 15 s apart or less, two fall into any stall of 30 s.
-        # With longer intervals both sides may be the same scrape, which the timestamps rule out. The last line covers those intervals.
+        # With longer intervals both sides may be the same scrape, which the timestamps rule out. The offset of 5m covers those intervals.
+        # The last line covers an outage of every node, until SnownetNetworkDown fires.
         expr: |
           max(snownet_accepted_height) <= max(snownet_accepted_height offset 15s)
             and max(timestamp(snownet_accepted_height)) > max(timestamp(snownet_accepted_height offset 15s)) + 4
             and quantile(0.5, timestamp(snownet_accepted_height)) > time() - 15
           or max(snownet_accepted_height) == max(snownet_accepted_height offset 5m)
+          or max(max_over_time(snownet_accepted_height[50s])) unless max(snownet_accepted_height)
         labels: {severity: critical}
         annotations:
           summary: No node has accepted a block since an earlier scrape. Run snownet status.

@@ -19,10 +19,15 @@ tests:
     interval: 10s
     input_series:
       - {series: snownet_accepted_height, values: 10 20 30 30 30 40 50}
-    promql_expr_test:
+    promql_expr_test: &stallHasFired
       - expr: count(count_over_time(ALERTS{alertname="SnownetChainStalled",alertstate="firing"}[1m]))
         eval_time: 1m
         exp_samples: [{labels: '{}', value: 1}]
+  - name: every node is down for 30 s
+    interval: 10s
+    input_series:
+      - {series: snownet_accepted_height, values: 10 20 30 stale _ 40 50}
+    promql_expr_test: *stallHasFired
   - name: scrapes a minute apart, and a stall from minute 10 on
     interval: 1m
     input_series:
