@@ -3,7 +3,7 @@
 Found by a model that tested verdicts and reports.
 
 **Symptom.** One operator ran `down` or `fault partition`, and another `up` or `fault heal`. The first one's audit then failed P4 on a healthy network. After a pause that the other
-had resumed, it exempted every late transfer.
+had resumed, or that a reboot had ended, it exempted every late transfer.
 
 **Cause.** Only an event of the same directory ended a fault.
 

@@ -54,6 +54,8 @@ type ChurnOptions struct {
 	// Duration 0 continues until ctx ends.
 	Duration time.Duration
 	Seed     uint64
+	// BeforeDelete, unless nil, is called before the files of drained nodes are deleted. Calls may overlap.
+	BeforeDelete func(ctx context.Context, names []string) `json:"-"`
 }
 
 // Validate checks the options without contacting the network. A zero field means its default.
@@ -93,7 +95,8 @@ type churner struct {
 	random     *rand.Rand
 	targetSize int
 	// downLimit is ChurnOptions.MaxDown as a number of nodes.
-	downLimit int
+	downLimit    int
+	beforeDelete func(context.Context, []string)
 
 	mutex sync.Mutex
 	// joinCount includes the finishedJoinCount joins that the last observation may not show.
@@ -171,7 +174,7 @@ func (n *Network) newChurner(options ChurnOptions) (*churner, error) {
 	quietNetwork.Origin, quietNetwork.progressTimeout = n.Origin, n.progressTimeout
 	size := len(filterSlice(nodes, func(node Node) bool { return node.State == inventory.Active }))
 	return &churner{
-		network: quietNetwork, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		network: quietNetwork, random: rand.New(rand.NewPCG(options.Seed, 0)), beforeDelete: options.BeforeDelete,
 		targetSize: size, downLimit: max(1, int(options.MaxDown*float64(size))),
 		report: ChurnReport{Completed: map[ChurnAction]int{}, Failures: []string{}},
 	}, nil
@@ -330,6 +333,9 @@ func (c *churner) applyAction(ctx context.Context, action ChurnAction, names []s
 	case ChurnDrain:
 		if err := c.network.drainReservedNodes(ctx, names); err != nil {
 			return names, err
+		}
+		if c.beforeDelete != nil {
+			c.beforeDelete(ctx, names)
 		}
 		return names, c.network.deleteDrainedNodes(ctx, names)
 	case ChurnRestart:

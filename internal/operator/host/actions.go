@@ -171,6 +171,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if err := errors.Join(l.writeConfig(current, config), current.writeControl()); err != nil {
 		return err
 	}
+	current.logPreviousCrash()
 	// The previous run's output is kept, because it may explain a crash.
 	_ = os.Rename(current.getPath(outputFileName), current.getPath(outputFileName+".1"))
 	output, err := os.OpenFile(current.getPath(outputFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

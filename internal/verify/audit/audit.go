@@ -105,7 +105,7 @@ type auditor struct {
 // Run audits network, and reports progress through network.ReportProgress. Violations and missing
 // evidence are in the Report. An error means that the audit itself failed, or that ctx ended.
 func Run(ctx context.Context, network *cluster.Network, options Options) (*Report, error) {
-	auditor, err := newAuditor(clusterNetwork{network}, options, network.ReportProgress)
+	auditor, err := newAuditor(clusterNetwork{network, events.NewFollower(network.GetEventLog())}, options, network.ReportProgress)
 	if err != nil {
 		return nil, err
 	}
@@ -231,9 +231,12 @@ func (a *auditor) releaseResources() {
 }
 
 // clusterNetwork is the network of a real directory.
-type clusterNetwork struct{ *cluster.Network }
+type clusterNetwork struct {
+	*cluster.Network
+	follower *events.Follower
+}
 
-func (n clusterNetwork) ReadEvents() (events.Timeline, error) { return n.GetEventLog().ReadAll() }
+func (n clusterNetwork) ReadEvents() (events.Timeline, error) { return n.follower.ReadAll() }
 
 // GetProbeAccount returns the highest account that is not a client account.
 func (n clusterNetwork) GetProbeAccount() (uint32, error) {

@@ -55,6 +55,7 @@ func (a *auditor) followNetwork(ctx context.Context) error {
 			}
 		}
 		a.compareNodes(ctx)
+		_, _ = a.network.ReadEvents() // This keeps the events that the log will drop. The last checks report an error.
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)

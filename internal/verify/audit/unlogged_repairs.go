@@ -38,7 +38,8 @@ func newSilenceTable(timeline events.Timeline) silenceTable {
 			continue
 		}
 		for _, name := range event.Nodes {
-			if spans := table[name]; len(spans) > 0 {
+			// Ready leaves a node paused in the timeline.
+			if spans := table[name]; len(spans) > 0 && (event.Action != events.Ready || timeline[spans[len(spans)-1].eventIndex].Action != events.Pause) {
 				spans[len(spans)-1].endUnixMs = min(spans[len(spans)-1].endUnixMs, event.BeginUnixMs-cutDelayMs)
 			}
 			if isFault {

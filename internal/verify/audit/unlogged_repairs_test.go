@@ -8,6 +8,7 @@ import (
 
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/verify/finding"
 )
 
 // addAnswer appends a block with one transfer, which node answers latency after offsetMs.
@@ -38,6 +39,16 @@ func TestAnswerEndsAFaultThatAnotherOperatorHasRepaired(t *testing.T) {
 		assert.Equal(t, 1, report.Promises[latency].ViolationCount, report.Format())
 		assert.EqualValues(t, 1, report.Coverage.Latency.UnexplainedCount, report.Format())
 	}
+}
+
+func TestAnswerEndsAPauseThatARebootHasEnded(t *testing.T) {
+	n := newFakeNetwork(t, 5)
+	n.hasUnloggedRepairs = true
+	n.addEvents([]timedEvent{{10_000, events.Pause, "n0 n1"}, {20_000, events.Ready, "n0 n1"}})
+	n.addAnswer(60_000, "n0", 100*time.Millisecond)
+	n.addAnswer(60_500, "n1", 100*time.Millisecond)
+	n.addAnswer(100_000, "n4", 3*time.Second)
+	checkVerdict(t, n.runAudit(), latency, finding.Fail, "took 3000 ms")
 }
 
 func TestHostEndsOnlyAPartitionThatACommandBegan(t *testing.T) {

@@ -211,7 +211,7 @@ func (*ChurnAction) validateDuration(step Step) error {
 
 func (a *ChurnAction) applyAction(ctx context.Context, r *rehearsal, step Step, seed uint64) (string, error) {
 	options := a.ChurnOptions
-	options.Duration, options.Seed = step.Duration, seed
+	options.Duration, options.Seed, options.BeforeDelete = step.Duration, seed, r.keepFailedLogs
 	churned, err := r.network.Churn(ctx, options)
 	if churned == nil {
 		return "", err

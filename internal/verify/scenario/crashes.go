@@ -3,19 +3,16 @@ package scenario
 import (
 	"cmp"
 	"maps"
-	"regexp"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
 // exitActions end a node's process.
 var exitActions = []events.Action{events.Stop, events.Kill, events.Wipe, events.Drain, events.Leave}
-
-// stackDumpPattern matches the heading of a goroutine in the dump that the Go runtime prints when a process crashes.
-var stackDumpPattern = regexp.MustCompile(`^goroutine \d+ .*\]:$`)
 
 // stoppedSample lists the active nodes that had no process at some time between after and before.
 type stoppedSample struct {
@@ -94,7 +91,7 @@ func (r *rehearsal) findStackDump(records []logRecord) (last logRecord, exists b
 	for _, record := range records {
 		if !record.Time.IsZero() {
 			last = logRecord{Time: record.Time, Release: cmp.Or(record.Release, last.Release)}
-		} else if !last.Time.Before(r.startedAt) && stackDumpPattern.MatchString(record.line) {
+		} else if !last.Time.Before(r.startedAt) && host.StackDumpPattern.MatchString(record.line) {
 			return last, true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -79,22 +80,44 @@ func (r *rehearsal) readLogs(ctx context.Context) {
 		return 3
 	}
 	slices.SortStableFunc(nodes, func(x, y inventory.NodeStatus) int { return cmp.Compare(getRank(x), getRank(y)) })
-	r.loggedNodes, r.logs = inventory.ListNames(nodes[:min(len(nodes), maxReadLogCount)]), map[string][]logRecord{}
-	options := cluster.LogOptions{Selector: cluster.Selector{Names: r.loggedNodes}, LineCount: readLogLineCount}
-	err = r.network.ReadLogs(ctx, options, func(name, line string) error {
-		record := logRecord{line: line}
-		_ = json.Unmarshal([]byte(line), &record) // A panic is not JSON, and is only saved.
-		r.logs[name] = append(r.logs[name], record)
-		return nil
-	})
-	if err != nil {
-		r.network.ReportProgress("read the nodes' logs: %v", err)
-	}
+	r.loggedNodes = inventory.ListNames(nodes[:min(len(nodes), maxReadLogCount)])
+	r.logs = r.readNodeLogs(ctx, r.loggedNodes)
+	maps.Copy(r.logs, r.deletedLogs)
 	for name, records := range r.logs {
 		if r.monitor != nil {
 			r.recordLoggedExercises(name, records)
 		}
 	}
+}
+
+func (r *rehearsal) readNodeLogs(ctx context.Context, names []string) map[string][]logRecord {
+	logs, options := map[string][]logRecord{}, cluster.LogOptions{Selector: cluster.Selector{Names: names}, LineCount: readLogLineCount}
+	err := r.network.ReadLogs(ctx, options, func(name, line string) error {
+		record := logRecord{line: line}
+		_ = json.Unmarshal([]byte(line), &record) // A stack dump is not JSON.
+		logs[name] = append(logs[name], record)
+		return nil
+	})
+	if err != nil {
+		r.network.ReportProgress("read the nodes' logs: %v", err)
+	}
+	return logs
+}
+
+// keepFailedLogs adds to r.deletedLogs the logs of those named nodes that have logged an error or crashed.
+func (r *rehearsal) keepFailedLogs(ctx context.Context, names []string) {
+	logs := r.readNodeLogs(ctx, names)
+	r.deletedLogsMutex.Lock()
+	defer r.deletedLogsMutex.Unlock()
+	for name, records := range logs {
+		if _, hasCrashed := r.findStackDump(records); (hasCrashed || slices.ContainsFunc(records, r.isLoggedError)) && len(r.deletedLogs) < maxSavedLogCount {
+			r.deletedLogs[name] = records
+		}
+	}
+}
+
+func (r *rehearsal) isLoggedError(record logRecord) bool {
+	return record.Level == "ERROR" && !record.Time.Before(r.startedAt)
 }
 
 // explainSlowestRow asks the network, while it still runs, where the slowest transfer's time went.
@@ -120,7 +143,7 @@ func (r *rehearsal) explainSlowestRow(ctx context.Context) {
 // findLoggedErrors returns the first error that each node has logged during the rehearsal.
 func (r *rehearsal) findLoggedErrors() (findings []finding.Finding) {
 	for name, records := range r.logs {
-		if index := slices.IndexFunc(records, func(record logRecord) bool { return record.Level == "ERROR" && !record.Time.Before(r.startedAt) }); index >= 0 {
+		if index := slices.IndexFunc(records, r.isLoggedError); index >= 0 {
 			findings = append(findings, finding.New("logged_error", finding.Fail, finding.Location{Time: records[index].Time, Node: name}, "%s logged %.600s", name, records[index].line))
 		}
 	}

@@ -85,6 +85,9 @@ type rehearsal struct {
 	// logs has the log of each of loggedNodes, which begins with the most telling.
 	loggedNodes []string
 	logs        map[string][]logRecord
+	// deletedLogs has up to maxSavedLogCount logs with a failure, of nodes that churn has deleted.
+	deletedLogs      map[string][]logRecord
+	deletedLogsMutex sync.Mutex
 
 	startErr, loadErr, auditErr, interruptErr, cleanupErr error
 }
@@ -115,7 +118,7 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (*report.Run,
 	}
 	network.ReportProgress, network.Origin = options.ReportProgress, options.Origin
 	r := &rehearsal{Scenario: *scenario, network: network, outputDirectory: options.OutputDirectory, inputHashes: inputHashes, startedAt: time.Now()}
-	r.Seed = cmp.Or(r.Seed, 1+rand.Uint64N(maxDrawnSeed))
+	r.Seed, r.deletedLogs = cmp.Or(r.Seed, 1+rand.Uint64N(maxDrawnSeed)), map[string][]logRecord{}
 	if network.Origin.Seed = &r.Seed; !r.SkipsConformance {
 		r.conformance = &conformanceRunner{}
 	}
@@ -163,6 +166,7 @@ func (r *rehearsal) runAudited(ctx context.Context) {
 			ResultsFile: r.getResultsPath(), Follow: true, Stop: stopFollowing, ProbeRate: audit.DefaultProbeRate,
 		})
 	}()
+	finishFollowing := r.followEvents()
 	r.runLoaded(ctx)
 	r.network.ReportProgress("checking the chains and the answers")
 	close(stopFollowing)
@@ -176,8 +180,25 @@ func (r *rehearsal) runAudited(ctx context.Context) {
 		r.monitor.takeSample(ctx, r.network)
 	}
 	var err error
-	r.events, err = r.network.GetEventLog().ReadAll()
+	r.events, err = finishFollowing()
 	r.auditErr = errors.Join(r.auditErr, err)
+}
+
+// followEvents reads the event log before it drops old segments, until finish is called.
+func (r *rehearsal) followEvents() (finish func() (events.Timeline, error)) {
+	follower := events.NewFollower(r.network.GetEventLog())
+	ctx, cancel := context.WithCancel(context.Background())
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for clock.Sleep(ctx, minSampleInterval) {
+			_, _ = follower.ReadAll() // The next call repeats a failed read.
+		}
+	})
+	return func() (events.Timeline, error) {
+		cancel()
+		reader.Wait()
+		return follower.ReadAll()
+	}
 }
 
 func (r *rehearsal) getResultsPath() string { return filepath.Join(r.outputDirectory, ResultsFileName) }

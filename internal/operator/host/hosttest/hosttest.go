@@ -110,7 +110,8 @@ func runMock(configPath string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(config.LogFile, []byte("starting\nstarted "+config.Name+"\n"), 0o600); err != nil {
+	earlierLines, _ := os.ReadFile(config.LogFile) // The file is missing at the first start.
+	if err := os.WriteFile(config.LogFile, append(earlierLines, "starting\nstarted "+config.Name+"\n"...), 0o600); err != nil {
 		return err
 	}
 	var control atomic.Pointer[nodeconfig.Control]
