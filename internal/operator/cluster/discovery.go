@@ -129,6 +129,13 @@ func (d *discovery) readRoster(ctx context.Context, apiURL string) bool {
 		return false
 	}
 	isListed := buildSet(mapSlice(d.current.Nodes, func(entry nodeEntry) string { return entry.Name }))
+	d.isMember = buildSet(mapSlice(roster.Members, func(member client.Member) string { return member.Name }))
+	// A diverged node cannot rejoin after its eviction, so no later roster names it.
+	for _, node := range slices.Concat(d.current.UnmanagedNodes, d.current.DivergedNodes) {
+		if !d.isMember[node.Name] {
+			roster.Members = append(roster.Members, client.Member{Name: node.Name, Site: node.Site, APIURL: node.APIURL, PeerAddress: node.PeerAddress})
+		}
+	}
 	unlisted := filterSlice(roster.Members, func(member client.Member) bool { return !isListed[member.Name] })
 	statuses := make([]NodeStatus, len(unlisted))
 	var workers sync.WaitGroup
@@ -136,8 +143,7 @@ func (d *discovery) readRoster(ctx context.Context, apiURL string) bool {
 		workers.Go(func() { statuses[index] = d.inspectMember(ctx, member) })
 	}
 	workers.Wait()
-	d.isMember = buildSet(mapSlice(roster.Members, func(member client.Member) string { return member.Name }))
-	d.found = statuses
+	d.found = filterSlice(statuses, func(status NodeStatus) bool { return d.isMember[status.Name] || status.Health == client.HealthDiverged })
 	slices.SortFunc(d.found, func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 	return true
 }

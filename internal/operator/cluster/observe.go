@@ -148,7 +148,7 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 	}
 	observed.addMembers(found, current.Settings.NextNodeIndex)
 	if isMember != nil {
-		n.recordUnmanagedNodes(ctx, current, observed.Nodes)
+		n.recordUnmanagedNodes(ctx, current, observed.Nodes, isMember)
 	}
 	markAnnouncedNodes(observed.Nodes, reports)
 	observed.Nodes = observed.Filter(func(status NodeStatus) bool { return len(names) == 0 || isNamed[status.Name] })

@@ -68,7 +68,7 @@ func (n *Network) ListUnmanagedNodes() ([]Node, error) {
 
 // recordUnmanagedNodes stores the unmanaged nodes among statuses, which come from a roster. Only a running
 // node can name them, and a recovery may find none.
-func (n *Network) recordUnmanagedNodes(ctx context.Context, current *state, statuses []NodeStatus) {
+func (n *Network) recordUnmanagedNodes(ctx context.Context, current *state, statuses []NodeStatus, isMember map[string]bool) {
 	nodes := mapSlice(filterSlice(statuses, func(status NodeStatus) bool { return status.Unmanaged }), func(status NodeStatus) Node {
 		// The roster gives no address for a member that has long been silent.
 		if index := slices.IndexFunc(current.UnmanagedNodes, func(node Node) bool { return node.Name == status.Name }); index >= 0 && status.APIURL == "" {
@@ -76,11 +76,13 @@ func (n *Network) recordUnmanagedNodes(ctx context.Context, current *state, stat
 		}
 		return status.Node
 	})
-	if slices.Equal(nodes, current.UnmanagedNodes) {
+	members := filterSlice(nodes, func(node Node) bool { return isMember[node.Name] })
+	diverged := filterSlice(nodes, func(node Node) bool { return !isMember[node.Name] })
+	if slices.Equal(members, current.UnmanagedNodes) && slices.Equal(diverged, current.DivergedNodes) {
 		return
 	}
 	err := n.updateState(ctx, func(latest *state) error {
-		latest.UnmanagedNodes = nodes
+		latest.UnmanagedNodes, latest.DivergedNodes = members, diverged
 		return nil
 	})
 	if err != nil {

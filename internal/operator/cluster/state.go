@@ -71,6 +71,8 @@ type state struct {
 	Settings    settings   `json:"settings"`
 	// UnmanagedNodes are the members of the last roster read that no host runs.
 	UnmanagedNodes []Node `json:"unmanaged_nodes,omitempty"`
+	// DivergedNodes are former UnmanagedNodes that the roster has evicted, and that still answer as diverged.
+	DivergedNodes []Node `json:"diverged_nodes,omitempty"`
 	// ReservedRoster is the first roster of the epoch that was reserved last.
 	ReservedRoster EpochRoster `json:"reserved_roster,omitzero"`
 	// ReservedEpoch is the greatest epoch that a recovery may have written to a disk.

@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+func TestChurnOffersALogBeforeItDeletesTheNode(t *testing.T) {
+	t.Parallel()
+	network, lineCount := startNetwork(t, UpOptions{NodeCount: 5}), 0
+	ctx, endCommand, err := network.beginCommand(t.Context())
+	require.NoError(t, err)
+	defer endCommand()
+	c := &churner{network: network, beforeDelete: func(ctx context.Context, names []string) {
+		require.NoError(t, network.ReadLogs(ctx, LogOptions{Selector: Selector{Names: names}, LineCount: 1}, func(string, string) error {
+			lineCount++
+			return nil
+		}))
+	}}
+	_, err = c.applyAction(ctx, ChurnDrain, []string{"n4"})
+	require.NoError(t, err)
+	require.Positive(t, lineCount)
+	require.NoDirExists(t, network.getPath("nodes", "n4"))
+}
+
+func TestEvictedUnmanagedNodeIsListedWhileItIsDiverged(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 1})
+	genesis, err := network.GetGenesis()
+	require.NoError(t, err)
+	var health atomic.Value
+	// The status is also a valid roster without members.
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		assert.NoError(t, json.NewEncoder(writer).Encode(client.Status{Name: "extra", GenesisHash: genesis.Hash.String(), Health: health.Load().(string)}))
+	}))
+	defer server.Close()
+	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
+		current.UnmanagedNodes = []Node{{Name: "extra", APIURL: server.URL, State: inventory.Active, Unmanaged: true}}
+		return nil
+	}))
+	discoverNodes := func(reportedHealth string) []NodeStatus {
+		health.Store(reportedHealth)
+		current, err := network.readState()
+		require.NoError(t, err)
+		search := &discovery{network: network, current: current, timeout: hosttest.WaitTimeout}
+		require.True(t, search.readRoster(t.Context(), server.URL))
+		network.recordUnmanagedNodes(t.Context(), current, search.found, search.isMember)
+		return search.found
+	}
+
+	for range 2 {
+		require.Len(t, discoverNodes(client.HealthDiverged), 1)
+	}
+	members, err := network.ListUnmanagedNodes()
+	require.NoError(t, err)
+	require.Empty(t, members, "a recovery must not wait for the node")
+	require.Empty(t, discoverNodes(client.HealthDraining))
+}
