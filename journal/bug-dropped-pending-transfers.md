@@ -8,4 +8,4 @@ The first was known from [the promise check](promise-check.md). A model that tes
 
 **Cost.** One new bit in the transfers packet. A release without it reads the batch as a first hop, acknowledges it, and keeps it for only about 30 s ([which the sender now detects](bug-delegation-to-old-release.md)). A drain takes up to 10 s longer, and a stop 1 s, if no peer takes the transfers. They are then dropped: waiting for ever would let one client block every drain.
 
-**Tests.** `TestPendingTransferOutlivesItsEngine`, `TestLeavingNodeDelegatesItsWaitingTransfers`.
+**Tests.** `TestPendingTransferOutlivesItsEngine`, `TestLeavingNodeDelegatesItsWaitingTransfers`, `TestWaitingTransferOutlivesTheDrainOfItsNode`.

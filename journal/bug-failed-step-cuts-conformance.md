@@ -20,4 +20,4 @@ A failed rehearsal can take up to 45 s longer for each release.
 
 ## Test
 
-`TestViolatedLimitAndFailedStepFailTheRun` and `TestSavedNetworkAndCommandSteps`, which show it only on a slow machine.
+`TestFailedStepWaitsForTheFirstConformanceResult` blocks the first check until the load has ended.

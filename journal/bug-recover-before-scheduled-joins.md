@@ -10,4 +10,4 @@
 
 **Cost.** In that situation it takes up to 40 blocks to report that nothing is needed.
 
-**Test.** `TestQuorumOfAGrowingRosterMustOutlastItsJoins`.
+**Test.** `TestQuorumOfAGrowingRosterMustOutlastItsJoins`, `TestRecoverWaitsUntilScheduledJoinsAreInForce`.

@@ -23,4 +23,6 @@ for 2.3 s still failed the upgrade test.
 **Left.** Three tests of the peer network fail when it is stopped for 98% of the time, since a handshake has 5 s and a wait 15 s. A stall can still time out the scenario's step of 3 s.
 Sustained starvation without any gap of 200 ms is not excused.
 
-**Cost.** Two unexported fields in `p2p.Config`.
+**Cost.** Three unexported fields in `p2p.Config`.
+
+**Later.** Other models judged the excuses for measured stalls weaker than the original tests. The monitor, those excuses and the repeated datagram are [gone](weakened-tests.md#second-pass).

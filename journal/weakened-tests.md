@@ -6,7 +6,7 @@ A model that read the history listed the changes that loosened a test or a check
 
 | Change | Result |
 | --- | --- |
-| fb3a1f0: one link delay in the log excused every mismatch in `OneVerdict…` | Weaker. A mismatch is now excused only during that logged verdict, or beside a [measured stall](bug-tests-fail-on-stalls.md). The original demand, never to stop serving, is wrong on a busy machine; `TestNodesKeepServingThroughSnapshotsAndIdleness` makes it on the simulator's clock |
+| fb3a1f0: one link delay in the log excused every mismatch in `OneVerdict…` | Weaker. Restored in the [second pass](#second-pass). `TestNodesKeepServingThroughSnapshotsAndIdleness` makes the same demand on the simulator's clock |
 | `chaos` and `churn` checked P3 only at the default depth with one proposer | Not needed, and removed. No transfer was late in 2,900 runs of `chaos` and 500 of `churn` |
 | a324d71: `overload` gave a validator a third of a core, not a quarter | Restored, and it had hidden a failure: see below. Ten seeds with 10 to 20 validators pass |
 | 924cc88: the stream outage had 30 validators, not 60 | Restored; it passes |
@@ -47,3 +47,26 @@ Every planted bug is caught. One no longer found its source text, and was update
 
 Two assumptions of the error bound now have tests, and both hold. `TestSecondFirstRoundAtMostDoublesAFactorsMean` enumerates the draws of a peer on an old disk, in a roster of ten.
 `TestErrorRateIsBelowEpsilonWhenLocksSpreadThroughFirstRounds` models a race without its tree: 0.17 to 0.27% of the tests err at ε = 0.05. Its answers arrive in random order, so it says nothing about an adversarial one.
+
+## Second pass
+
+Models that read the fixes judged seven more changes weaker than the originals. A model that had written none of them changed each.
+
+| Test | Weakness | Now |
+| --- | --- | --- |
+| `UnchangedReleasePassesTheUpgrade`, `CompareFlagsASlowdownOnly` | A measured stall of the machine excused late answers | The original assertions: exit status 0. The three compared runs stay simultaneous |
+| `OneVerdict…` | Stalls and logged link delays excused a verdict | The original assertion: `serving` at every poll. It passed 30 of 30 runs beside three other suites on four cores. It runs before the parallel tests |
+| `StallOverASignature…` | It waited 20 simulated minutes for the stall | 30 s again. With a restart onto the faulty release, 4 of 30 seeds had not stalled by then. The test now changes the release in place, so that the proposer keeps its term, and 40 of 40 seeds pass |
+| The planted sampling bug | Only a unit test caught it | The simulator's checker must catch it too, in `TestBackersJustBelowAQuorumWaitForASlowDisk`. It does in each of the five seeds. A partition did not show it, and neither did 30 validators with four paused |
+| `PeerWithAnotherProtocolVersionIsNamed` | It sent its datagram again after a stall | One datagram. The probe that confirms it has the test's timeout. The sender must be a known peer, because a stranger's datagram must not raise the warning |
+| `ResubmissionKeepsItsOutcome` | After a retry, a loser could have either `already_known` | One value in every answer. Each transfer is first sent alone, so the retry of another does not repeat the loser |
+
+## Tests that had never failed
+
+We undid the essential lines of the fixes whose tests nobody had seen fail. Three gaps showed.
+
+| Undone | Gap | Now |
+| --- | --- | --- |
+| The next engine adopts pending transfers | `TestPendingTransferOutlivesItsEngine` passed, since the transfer was accepted anyway | It also asks the new engine, before the partition ends |
+| `recover` waits for scheduled joins | Only the predicate had a test | `TestRecoverWaitsUntilScheduledJoinsAreInForce` |
+| A drain begins the delegation | Only the forwarder had a test | `TestWaitingTransferOutlivesTheDrainOfItsNode`. The same call in a shutdown has none |

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -17,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
 func TestPausedFifthLeavesRestServing(t *testing.T) {
@@ -131,44 +127,13 @@ func (n *testNetwork) compareVerdicts(name, health string) error {
 	return nil
 }
 
-// timedError is an unexpected verdict, and the interval in which it was observed or in force.
-type timedError struct {
-	err        error
-	begin, end time.Time
-}
-
-// listOutages returns the verdicts other than serving in the log of a node, after its first serving.
-func (n *testNetwork) listOutages(name string) (outages []timedError) {
-	n.t.Helper()
-	log, err := os.ReadFile(filepath.Join(filepath.Dir(n.findNode(name).DataDirectory), "node.log"))
-	require.NoError(n.t, err)
-	changes := regexp.MustCompile(`"time":"(.*?)".*"msg":"health changed".*"health":"(\w+)","reason":"(.*?)"`).FindAllStringSubmatch(string(log), -1)
-	firstIndex := slices.IndexFunc(changes, func(change []string) bool { return change[2] == client.HealthServing })
-	require.GreaterOrEqual(n.t, firstIndex, 0, "%s", log)
-	end := time.Now()
-	for _, change := range slices.Backward(changes[firstIndex:]) {
-		begin, err := time.Parse(time.RFC3339Nano, change[1])
-		require.NoError(n.t, err)
-		if change[2] != client.HealthServing {
-			outages = append(outages, timedError{fmt.Errorf("%s: %s", change[2], change[3]), begin, end})
-		}
-		end = begin
-	}
-	return outages
-}
-
-// A busy machine can delay packets enough for a correct verdict of lagging. That an undisturbed node
-// never stops serving is checked on the simulator's clock, by TestNodesKeepServingThroughSnapshotsAndIdleness.
+// The test is not parallel, since a node whose peers get no processor time for 300 ms correctly reports lagging.
 func TestOneVerdictThroughSnapshotsAndIdleness(t *testing.T) {
-	n := startNetwork(t, 3, shortSchedule)
-	stalls := clocktest.StartStallMonitor(t)
-	var mismatches []timedError
+	n := newNetwork(t)
+	n.runCommand("up --nodes 3 --accounts %d %s", accountCount, shortSchedule)
 	expectServingUntil := func(isDone func(client.Status) bool) {
 		n.waitForStatus("n0", "make progress", func(status client.Status) bool {
-			begin := time.Now()
-			if err := n.compareVerdicts("n1", client.HealthServing); err != nil {
-				mismatches = append(mismatches, timedError{err, begin, time.Now()})
-			}
+			require.NoError(t, n.compareVerdicts("n1", client.HealthServing))
 			return isDone(status)
 		})
 	}
@@ -177,21 +142,6 @@ func TestOneVerdictThroughSnapshotsAndIdleness(t *testing.T) {
 	load.finishLoad()
 	idleHeight := n.getStatus("n0").AcceptedHeight + 4
 	expectServingUntil(func(status client.Status) bool { return status.AcceptedHeight >= idleHeight })
-	n.waitUntil(func() error { return n.compareVerdicts("n1", client.HealthServing) })
-	// No timeout behind a verdict, other than those of the links, is below a second.
-	followsStall := func(event timedError) bool {
-		return stalls.GetStallTime(event.begin.Add(-2*time.Second), event.begin.Add(2*time.Second)) >= 800*time.Millisecond
-	}
-	outages := n.listOutages("n1")
-	for _, outage := range slices.DeleteFunc(slices.Clone(outages), followsStall) {
-		require.Regexp(t, "no peer has acknowledged|get no answer in time", outage.err.Error())
-	}
-	for _, mismatch := range slices.DeleteFunc(mismatches, followsStall) {
-		const maxLogDelay = 800 * time.Millisecond // A node publishes a verdict before it logs it.
-		require.True(t, slices.ContainsFunc(outages, func(outage timedError) bool {
-			return mismatch.begin.Before(outage.end) && outage.begin.Before(mismatch.end.Add(maxLogDelay))
-		}), "at %s the log of n1 says serving: %v", mismatch.begin, mismatch.err)
-	}
 
 	n.runCommand("fault kill n0 n2")
 	n.waitUntil(func() error { return n.compareVerdicts("n1", client.HealthStalled) })

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -18,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
@@ -87,50 +85,10 @@ func TestLedgerBugStopsTheRollout(t *testing.T) {
 	}
 }
 
-// isLatencyProblem reports whether check has findings, and all are about late answers.
-func isLatencyProblem(check report.Check) bool {
-	return len(check.Findings) > 0 && !slices.ContainsFunc(check.Findings, func(found finding.Finding) bool {
-		return !slices.Contains([]string{"latency_limit", "conflict_latency", "max", "p99", "conflict_p99"}, found.Check)
-	})
-}
-
-// requireStallsExplainProblems requires that run has only late answers, and that each conflict-free
-// transfer took at most limit, and each conflict conflictLimit, apart from the time for which the machine stood still.
-func requireStallsExplainProblems(t *testing.T, run *report.Run, stalls *clocktest.StallMonitor, limit, conflictLimit time.Duration) {
-	t.Helper()
-	require.NotEmpty(t, run.ListProblems(), run.Format())
-	require.Empty(t, slices.DeleteFunc(run.ListProblems(), isLatencyProblem), run.Format())
-	for _, problem := range run.ListProblems() {
-		if problem.Group == report.LimitGroup {
-			continue // The bounds below cover the limits.
-		}
-		for _, found := range problem.Findings {
-			// The time is when the transfer was sent.
-			require.Positive(t, stalls.GetStallTime(found.Time.Add(-time.Second), found.Time.Add(3*time.Second)), "no stall explains %s\n%s", found, run.Format())
-		}
-	}
-	// subtractStalls returns the latency of a transfer of that second, without the stalls that it can have met.
-	subtractStalls := func(second int64, latencyMs *float64) time.Duration {
-		require.NotNil(t, latencyMs, "a transfer is pending")
-		begin, latency := run.ConvertSeconds(float64(second)), time.Duration(*latencyMs)*time.Millisecond
-		return latency - stalls.GetStallTime(begin, begin.Add(time.Second+latency))
-	}
-	var conflictLatencies []time.Duration // The report does not say in which second the slowest conflict began.
-	for _, second := range run.Replay.Series {
-		if second.LatencyMs.Count > 0 {
-			require.LessOrEqual(t, subtractStalls(second.Second, second.LatencyMs.Max), limit, "second %d\n%s", second.Second, run.Format())
-		}
-		conflictLatencies = append(conflictLatencies, subtractStalls(second.Second, run.Total.ConflictLatencyMs.Max))
-	}
-	require.LessOrEqual(t, slices.Min(conflictLatencies), conflictLimit, "the slowest conflict\n%s", run.Format())
-}
-
 func TestUnchangedReleasePassesTheUpgrade(t *testing.T) {
-	binaryPath, stalls := buildRelease(t), clocktest.StartStallMonitor(t)
-	run, exitStatus := runJSONCommand[report.Run](t, binaryPath, "run", "../../../examples/scenarios/rolling-upgrade.yaml", "--output", t.TempDir())
+	run, exitStatus := runJSONCommand[report.Run](t, buildRelease(t), "run", "../../../examples/scenarios/rolling-upgrade.yaml", "--output", t.TempDir())
 	if exitStatus != 0 {
-		t.Logf("exit status %d", exitStatus)
-		requireStallsExplainProblems(t, &run, stalls, 2*time.Second, 2*time.Second)
+		t.Errorf("exit status %d, expected 0:\n%s", exitStatus, run.Format())
 	}
 }
 
@@ -142,7 +100,6 @@ func TestCompareFlagsASlowdownOnly(t *testing.T) {
 	const scenario = "network: {nodes: 3, sites: 3, site_rtt: [50ms]}\nload: {rate: 200, duration: 12s}\nlimits: {p99: 1s, max: 2s, conflict_p99: 1500ms, memory: 512MiB}\n"
 	require.NoError(t, os.WriteFile(scenarioPath, []byte(scenario), 0o600))
 	baseline, repeated, slow := t.TempDir(), t.TempDir(), t.TempDir()
-	stalls := clocktest.StartStallMonitor(t)
 	var rehearsals sync.WaitGroup
 	for outputDirectory, releasePath := range map[string]string{baseline: binaryPath, repeated: binaryPath, slow: slowPath} {
 		rehearsals.Go(func() {
@@ -154,14 +111,7 @@ func TestCompareFlagsASlowdownOnly(t *testing.T) {
 	}
 	rehearsals.Wait()
 	if comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, repeated); exitStatus != 0 {
-		// A stall can put the slowest transfers of only one run above a limit. It does not move the p50.
-		others := slices.DeleteFunc(slices.Clone(comparison.Regressions), regexp.MustCompile(`^"(P3|[^"]*(p99|max) at most)`).MatchString)
-		if exitStatus != 1 || len(others) > 0 {
-			t.Fatalf("two runs of one release: exit status %d with %q, expected 0", exitStatus, comparison.Regressions)
-		}
-		run, err := report.Read(repeated)
-		require.NoError(t, err)
-		requireStallsExplainProblems(t, run, stalls, time.Second, 1500*time.Millisecond)
+		t.Errorf("two runs of one release: exit status %d with %q, expected 0", exitStatus, comparison.Regressions)
 	}
 	comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, slow)
 	isFlagged := slices.ContainsFunc(comparison.Rows, func(row report.ComparisonRow) bool {
