@@ -44,7 +44,9 @@ func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error
 		return nil, err
 	}
 	names := inventory.ListNames(selected)
-	if err := n.reserveLeavers(ctx, names); err != nil {
+	if err := n.reserveLeavers(ctx, names); errors.Is(err, inventory.ErrHistory) {
+		return nil, fmt.Errorf("%w. Start it, or give up a dead host with 'snownet host remove --force'", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err = n.drainInStages(ctx, names); err == nil {

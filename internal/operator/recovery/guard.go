@@ -81,6 +81,13 @@ func (g quorumGuard) listUnreadable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.unreadable)), func(name string) bool { return slices.Contains(g.destroyedNodes, name) })
 }
 
+// listLostNodes returns the destroyed nodes whose disks were not read.
+func (g quorumGuard) listLostNodes() []string {
+	return inventory.ListNames(g.Filter(func(node inventory.NodeStatus) bool {
+		return (node.HostUnreachable || node.Unmanaged || g.unreadable[node.Name] != "") && slices.Contains(g.destroyedNodes, node.Name)
+	}))
+}
+
 func (g quorumGuard) describeUnreadable(names []string) error {
 	return fmt.Errorf("the disks of %s may be intact, but cannot be read (%s); repair them or free space or, if they are lost, name those nodes with --destroyed",
 		inventory.FormatNames(names), g.unreadable[names[0]])

@@ -37,6 +37,13 @@ func buildSituation(letters string) (guard quorumGuard, plan *Plan) {
 	return guard, plan
 }
 
+func TestDestroyedNodeIsLostUnlessItsDiskWasRead(t *testing.T) {
+	guard, _ := buildSituation("iiwwuu")
+	guard.unreadable = map[string]string{"n2": syscall.EIO.Error(), "n3": syscall.EIO.Error()}
+	guard.destroyedNodes = []string{"n0", "n2", "n4"}
+	require.Equal(t, []string{"n2", "n4"}, guard.listLostNodes())
+}
+
 func TestNoEpochStartsWhileAQuorumMayRun(t *testing.T) {
 	for letters, isRefused := range map[string]bool{
 		"iiuuuu": true, "iiwuuu": true, "iiwwuujj": true, "iiwwws": true,

@@ -225,10 +225,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again, and name a node whose disk cannot be repaired with --destroyed", err)
 	}
-	destroyed := inventory.ListNames(r.guard.Filter(func(node inventory.NodeStatus) bool {
-		return (node.HostUnreachable || node.Unmanaged) && slices.Contains(r.guard.destroyedNodes, node.Name)
-	}))
-	if err := r.network.RetireLostNodes(ctx, destroyed, nodeconfig.ChainPosition{Epoch: plan.Epoch, Height: plan.Height}); err != nil {
+	if err := r.network.RetireLostNodes(ctx, r.guard.listLostNodes(), nodeconfig.ChainPosition{Epoch: plan.Epoch, Height: plan.Height}); err != nil {
 		r.network.ReportProgress("%v. Upgrade the agents, and run 'snownet host remove'", err)
 	}
 	return context.Cause(ctx)
