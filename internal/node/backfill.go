@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -49,7 +50,10 @@ func (w *backfillWorker) run(ctx context.Context) error {
 		}
 		w.endFirstCheck()
 		w.waitForWork(ctx, interval)
-		switch err := errors.Join(checkErr, w.fillGaps(ctx)); {
+		unchecked := w.history.ListUncheckedRanges()
+		err := errors.Join(checkErr, w.fillGaps(ctx))
+		needsCheck = needsCheck || w.isArchive() && !slices.Equal(unchecked, w.history.ListUncheckedRanges())
+		switch {
 		case err == nil || ctx.Err() != nil:
 			interval = backfillInterval
 		case errors.Is(err, store.ErrSyncFailed):

@@ -254,7 +254,7 @@ func (r *backfillRun) storeBlocks(ctx context.Context, holders []chain.Validator
 	blocks, err := askAny(ctx, r.client, holders, int(r.requestCount), func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
 		blocks, err := r.client.fetchBlocks(ctx, peer, rangeRequest{From: gap.Last, To: gap.First})
 		if err == nil && !r.trustsOutcomes {
-			blocks, err = r.correctOutcomes(ctx, blocks)
+			blocks, err = r.correctOutcomes(ctx, blocks, r.peers.summaries[peer])
 		}
 		if err != nil || len(blocks) == 0 {
 			return nil, err

@@ -73,8 +73,8 @@ func (p *replay) listProven() ([]store.Range, store.Corrections) {
 }
 
 // correctOutcomes gives the version-1 blocks among blocks, which descend, the outcomes of a replay.
-// It returns the prefix of blocks whose outcomes are certain.
-func (r *backfillRun) correctOutcomes(ctx context.Context, blocks []chain.ExecutedBlock) ([]chain.ExecutedBlock, error) {
+// It returns the prefix of blocks that may be stored. source is the summary of their sender.
+func (r *backfillRun) correctOutcomes(ctx context.Context, blocks []chain.ExecutedBlock, source summary) ([]chain.ExecutedBlock, error) {
 	first := slices.IndexFunc(blocks, func(block chain.ExecutedBlock) bool { return !block.HasResult() })
 	if first < 0 {
 		return blocks, nil
@@ -86,7 +86,9 @@ func (r *backfillRun) correctOutcomes(ctx context.Context, blocks []chain.Execut
 		}
 		return blocks[:first], ctx.Err()
 	}
-	if err := r.replayFromGenesis(ctx, height); err != nil {
+	if err := r.replayFromGenesis(ctx, height); errors.Is(err, errNoPeers) {
+		return r.adoptOutcomes(blocks, height, source)
+	} else if err != nil {
 		return nil, fmt.Errorf("replay the chain to check the outcomes of version-1 block %d: %w", height, err)
 	}
 	fingerprints := r.genesisReplay.fingerprints
@@ -100,6 +102,17 @@ func (r *backfillRun) correctOutcomes(ctx context.Context, blocks []chain.Execut
 		}
 	}
 	return blocks, nil
+}
+
+// adoptOutcomes is correctOutcomes for the version-1 blocks up to lastHeight that a gap keeps genesisReplay from
+// proving. Their outcomes count as checked only where source has proven them.
+func (r *backfillRun) adoptOutcomes(blocks []chain.ExecutedBlock, lastHeight uint64, source summary) ([]chain.ExecutedBlock, error) {
+	blocks = slices.DeleteFunc(blocks, func(block chain.ExecutedBlock) bool { return block.Height <= r.genesisReplay.provenHeight })
+	heights := store.Range{First: blocks[len(blocks)-1].Height, Last: lastHeight}
+	if heights.First <= r.genesisReplay.state.Height {
+		r.genesisReplay = nil // If it resumed, it would confirm stored outcomes that it has not compared.
+	}
+	return blocks, r.history.ReplaceConfirmations(heights, intersectRanges([]store.Range{heights}, source.excludeUnchecked().Ranges))
 }
 
 // replayFromGenesis extends genesisReplay until it proves height, and confirms in the history what it

@@ -64,7 +64,7 @@ func TestBackfillCorrectsVersion1OutcomesThatEveryPeerHasWrong(t *testing.T) {
 	}
 }
 
-func TestBackfillStoresNoVersion1BlockThatItCannotReplay(t *testing.T) {
+func TestBackfillServesNoVersion1OutcomeThatNoNodeHasProven(t *testing.T) {
 	network := newTestNetwork(t)
 	c, newGenesisState := buildUpgradedChain(t)
 	network.addPeer(c, 5, 30)
@@ -72,12 +72,29 @@ func TestBackfillStoresNoVersion1BlockThatItCannotReplay(t *testing.T) {
 	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
 	backfiller.SetStateSource(newGenesisState)
 	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false))
-	require.ErrorContains(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), "version-1 block 15: fetch block 1")
 	require.Equal(t, []store.Range{{First: 16, Last: 30}}, node.storage.History.ListRanges())
+	require.NoError(t, node.storage.History.ConfirmOutcomes([]store.Range{{First: 9, Last: 12}}, nil)) // As for blocks that it has pruned since.
+	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
+	require.Equal(t, []store.Range{{First: 16, Last: 30}}, node.storage.History.ListCheckedRanges())
 
 	network.addPeer(c, 1, 30)
 	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
-	require.Equal(t, []store.Range{{First: 1, Last: 30}}, node.storage.History.ListRanges())
+	require.NoError(t, backfiller.CheckOutcomes(t.Context(), testParameters.Depth, true))
+	require.Equal(t, []store.Range{{First: 1, Last: 30}}, node.storage.History.ListCheckedRanges())
+}
+
+func TestArchiveCopiesTheVersion1BlocksOfAnArchiveWithAGap(t *testing.T) {
+	network := newTestNetwork(t)
+	c, newGenesisState := buildUpgradedChain(t)
+	source := network.addArchive(c, store.Range{First: 1, Last: 7}, store.Range{First: 10, Last: 30}).storage.History
+	require.NoError(t, source.ConfirmOutcomes([]store.Range{{First: 12, Last: 15}}, nil))
+	successor := network.addArchive(c, store.Range{First: 21, Last: 30})
+	backfiller := NewBackfiller(successor.client, successor.storage.History, 1<<30)
+	backfiller.SetStateSource(newGenesisState)
+	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
+	require.Equal(t, source.ListRanges(), successor.storage.History.ListRanges())
+	require.Equal(t, []store.Range{{First: 1, Last: 3}, {First: 12, Last: 30}}, successor.storage.History.ListCheckedRanges())
+	require.False(t, backfiller.HasOpenGaps())
 }
 
 // The digests of the chain judge the replay too, since this node's own release may be the faulty one.

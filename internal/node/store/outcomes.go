@@ -193,6 +193,14 @@ func (h *History) ConfirmOutcomes(ranges []Range, corrections Corrections) error
 	return h.storeConfirmed(MergeRanges(*h.confirmed.Load(), ranges))
 }
 
+// ReplaceConfirmations durably marks checked, and no other part of heights, as checked. It precedes the backfill
+// of heights with a peer's outcomes, since an earlier confirmation may have outlasted its pruned block.
+func (h *History) ReplaceConfirmations(heights Range, checked []Range) error {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	return h.storeConfirmed(MergeRanges(SubtractRanges(*h.confirmed.Load(), []Range{heights}), checked))
+}
+
 // correctSegment rewrites the segment that holds height, unless that block's outcomes are right.
 func (h *History) correctSegment(height uint64, corrections Corrections) error {
 	h.maintenanceMutex.Lock()
