@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -41,14 +42,28 @@ stopped serving during the checks.`,
 	return command
 }
 
+// selectCheckedNodes returns one node of each release, also of a release none of whose nodes answers,
+// or nothing if no node answers.
+func selectCheckedNodes(nodes []inventory.NodeStatus) []inventory.NodeStatus {
+	selected := conformance.SelectByRelease(nodes)
+	for _, node := range nodes {
+		if len(selected) > 0 && node.Release != "" && !slices.ContainsFunc(selected, func(other inventory.NodeStatus) bool { return other.Release == node.Release }) {
+			selected = append(selected, node)
+		}
+	}
+	return selected
+}
+
 func runConformanceChecks(ctx context.Context, app *application, network *cluster.Network, selector cluster.Selector) error {
 	statuses, err := network.GetStatus(ctx, selector)
-	if err != nil {
+	if _, isOptionError := errors.AsType[cluster.OptionError](err); isOptionError {
 		return err
+	} else if err != nil {
+		return newUncheckedError("%w", err)
 	}
 	nodes := slices.DeleteFunc(statuses.Nodes, func(status inventory.NodeStatus) bool { return !status.IsPresent() })
 	if selector.IsEmpty() {
-		nodes = conformance.SelectByRelease(nodes)
+		nodes = selectCheckedNodes(nodes)
 	}
 	if len(nodes) == 0 {
 		return newUncheckedError("no node answers: run 'snownet up'")

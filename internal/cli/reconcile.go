@@ -49,6 +49,8 @@ results file lacks rows of its trace. A results file of release 2 needs --trace 
 			return newUsageError("--results or --balances is required")
 		} else if err := refuseZeroFlags(command, "height"); err != nil {
 			return err
+		} else if _, err := app.openNetwork(); err != nil {
+			return newUncheckedError("%w", err)
 		}
 		return app.runOnLedger(command, func(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Mapping) error {
 			report, err := reconcile.Run(ctx, ledger, mapping, options)

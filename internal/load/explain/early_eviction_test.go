@@ -107,3 +107,8 @@ func TestFaultAfterTheClientsWaitExplainsNothing(t *testing.T) {
 		assert.Equal(t, expected, explainer.buildExplanation(row, nil).Cause.Kind == CauseNoQuorum)
 	}
 }
+
+func TestNonceIsNotCalledUnusedWhileNoNodeAnswers(t *testing.T) {
+	_, err := newExplainerAfterKill(0, 5).ExplainID(t.Context(), "1:0")
+	assert.ErrorContains(t, err, "no node can tell")
+}

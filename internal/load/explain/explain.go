@@ -73,11 +73,12 @@ func (e *Explainer) ExplainID(ctx context.Context, text string) (*Explanation, e
 	if err != nil {
 		return nil, err
 	}
-	subject := ledgerclient.LookUpTransfer(ctx, e.nodes, e.ledger.Genesis.Hash, query).Subject
-	if subject == nil || subject.Status == ledgerclient.StatusUnknown {
-		return nil, fmt.Errorf("no queried node knows the transfer %s; it was never submitted, or it is pending at another node", text)
-	} else if subject.Status == ledgerclient.StatusUnavailable {
+	report := ledgerclient.LookUpTransfer(ctx, e.nodes, e.ledger.Genesis.Hash, query)
+	subject := report.Subject
+	if report.IsUnavailable {
 		return nil, fmt.Errorf("no node can tell now what became of the transfer %s; see `snownet status`", text)
+	} else if subject == nil || subject.Status == ledgerclient.StatusUnknown {
+		return nil, fmt.Errorf("no queried node knows the transfer %s; it was never submitted, it is pending at another node, or its block is pruned", text)
 	}
 	row := results.Row{Status: results.Status(subject.Status), Height: subject.Height, ID: subject.ID, Payment: chain.Payment(subject.Payment), Reason: subject.Reason}
 	return e.explainRow(ctx, row), nil

@@ -136,7 +136,7 @@ func (n *NodeState) applyEvent(event Event) {
 	case Evict:
 		n.Member = false
 	case Start:
-		n.Running, n.Ready, n.Paused = true, false, false
+		n.Running, n.Ready, n.Paused, n.Left = true, false, false, false
 	case Ready:
 		n.Member, n.Running, n.Ready = true, true, true
 	case ImpliedReady:

@@ -311,7 +311,7 @@ func (node *fakeNode) findResult(payment chain.Payment) (client.Result, bool) {
 // isSilenced reports whether the last event about the node's process paused or ended it.
 func (n *fakeNetwork) isSilenced(node *fakeNode) (isSilenced bool) {
 	for _, event := range n.events {
-		isFault := slices.Contains([]events.Action{events.Pause, events.Stop, events.Kill, events.Wipe}, event.Action)
+		isFault := slices.Contains([]events.Action{events.Pause, events.Stop, events.Kill, events.Wipe, events.Leave}, event.Action)
 		if (isFault || isSilenced && (event.Action == events.Start || event.Action == events.Resume)) && slices.Contains(event.Nodes, node.name) {
 			isSilenced = isFault
 		}

@@ -16,7 +16,7 @@ import (
 
 // repairsByFault has the action that ends each fault during which a node cannot answer.
 var repairsByFault = map[events.Action]events.Action{
-	events.Stop: events.Start, events.Kill: events.Start, events.Wipe: events.Start, events.Pause: events.Resume,
+	events.Stop: events.Start, events.Kill: events.Start, events.Wipe: events.Start, events.Leave: events.Start, events.Pause: events.Resume,
 }
 
 // loggedSilence is a span in which a node cannot answer, according to the event at eventIndex.
@@ -38,16 +38,22 @@ func newSilenceTable(timeline events.Timeline) silenceTable {
 			continue
 		}
 		for _, name := range event.Nodes {
-			// Ready leaves a node paused in the timeline.
-			if spans := table[name]; len(spans) > 0 && (event.Action != events.Ready || timeline[spans[len(spans)-1].eventIndex].Action != events.Pause) {
+			if spans := table[name]; len(spans) > 0 && (event.Action != events.Ready || !outlastsReady(timeline[spans[len(spans)-1].eventIndex].Action)) {
 				spans[len(spans)-1].endUnixMs = min(spans[len(spans)-1].endUnixMs, event.BeginUnixMs-cutDelayMs)
 			}
-			if isFault {
+			if spans := table[name]; event.Action == events.Ready && len(spans) > 0 && timeline[spans[len(spans)-1].eventIndex].Action == events.Leave {
+				table.recordAnswer(name, event.EndUnixMs, event.EndUnixMs)
+			} else if isFault {
 				table[name] = append(table[name], loggedSilence{interval{event.EndUnixMs + cutDelayMs, math.MaxInt64}, index, math.MaxInt64})
 			}
 		}
 	}
 	return table
+}
+
+// outlastsReady reports whether the effect of action remains in a timeline after events.Ready.
+func outlastsReady(action events.Action) bool {
+	return action == events.Pause || action == events.Leave
 }
 
 func (t silenceTable) recordAnswer(node string, sentUnixMs, answeredUnixMs int64) {
@@ -78,7 +84,9 @@ func (a *auditor) addUnloggedRepairs(timeline events.Timeline, log *answerLog) (
 	}
 	for name, spans := range silences {
 		for _, span := range spans {
-			if span.firstAnswerUnixMs != math.MaxInt64 {
+			// A node that has left may still answer. One of a removed host may also have rejoined.
+			hasLeft := timeline[span.eventIndex].Action == events.Leave && !a.reference.roster.members[name]
+			if span.firstAnswerUnixMs != math.MaxInt64 && !hasLeft {
 				addRepair(span.eventIndex, name, span.firstAnswerUnixMs)
 			}
 		}

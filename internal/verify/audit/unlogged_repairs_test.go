@@ -51,6 +51,16 @@ func TestAnswerEndsAPauseThatARebootHasEnded(t *testing.T) {
 	checkVerdict(t, n.runAudit(), latency, finding.Fail, "took 3000 ms")
 }
 
+func TestNodesOfARemovedHostCountAfterTheirReturn(t *testing.T) {
+	n := newFakeNetwork(t, 6)
+	n.hasUnloggedRepairs = true
+	n.addEvents([]timedEvent{{10_000, events.Leave, "n0 n1"}, {20_000, events.Ready, "n0 n1"}, {99_000, events.Pause, "n2"}})
+	n.addAnswer(60_000, "n0", 100*time.Millisecond)
+	n.addAnswer(60_500, "n1", 100*time.Millisecond)
+	n.addAnswer(100_000, "n4", 3*time.Second)
+	checkVerdict(t, n.runAudit(), latency, finding.Fail, "took 3000 ms")
+}
+
 func TestHostEndsOnlyAPartitionThatACommandBegan(t *testing.T) {
 	for command, expected := range map[string]string{"fault partition n4": "healed from another directory", "": "left a side of 1 nodes without a quorum"} {
 		n := newFakeNetwork(t, 5)
