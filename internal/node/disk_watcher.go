@@ -36,6 +36,8 @@ type diskWatcher struct {
 	timer    coarseTimer
 	health   *healthMonitor
 	forecast diskForecast
+	// resumeArchiveRole is the session's method of that name.
+	resumeArchiveRole func()
 }
 
 // run returns an error once files that a restart needs are gone, or any fsync of the store has failed.
@@ -45,6 +47,7 @@ func (w *diskWatcher) run(ctx context.Context) error {
 			return err
 		}
 		_ = w.archives.Refresh(w.network.GetSelf(), w.network.ListPeers(), time.Now()) // The next call repeats a failed write.
+		w.resumeArchiveRole()
 		w.health.invalidProposals.save()
 		usage, err := w.storage.GetUsage()
 		if err != nil {

@@ -145,6 +145,7 @@ func (n *Node) ReloadControl() error {
 	control := file.Control
 	control.Archive = file.Archive != nil && *file.Archive
 	n.refusesPromotion.Store(file.Archive != nil && !*file.Archive)
+	n.archives.SetKeepsOwnRecord(!n.refusesPromotion.Load())
 	if n.config.Archive || file.Archive != nil {
 		n.archives.SetOwnRole(n.config.Archive || control.Archive)
 	}

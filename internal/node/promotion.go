@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -10,8 +11,21 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-// acceptPromotion makes this node an archive node at the request of leaver. Peers see the role only once it is stored.
+// acceptPromotion makes this node an archive node at the request of leaver.
 func (s *session) acceptPromotion(leaver chain.ValidatorID) error {
+	return s.takeArchiveRole("took over the role of the only archive node, which is draining", "leaver", leaver)
+}
+
+// resumeArchiveRole makes this node an archive node if the network has it registered as one. Its files may be
+// older than its promotion, or may have been created by an operator who does not know of it.
+func (s *session) resumeArchiveRole() {
+	if slices.Contains(s.node.archives.ListNames(), s.self.Name) {
+		_ = s.takeArchiveRole("resumed the archive role, which this node's files lacked") // The next call repeats a failed write.
+	}
+}
+
+// takeArchiveRole logs message and attributes if it changes the role. Peers see the role only once it is stored.
+func (s *session) takeArchiveRole(message string, attributes ...any) error {
 	n := s.node
 	if n.isArchive() {
 		return nil
@@ -28,7 +42,7 @@ func (s *session) acceptPromotion(leaver chain.ValidatorID) error {
 		n.archives.SetOwnRole(n.control.Load().Archive)
 		return fmt.Errorf("store the archive role: %w", err)
 	}
-	n.logger.Warn("took over the role of the only archive node, which is draining", "leaver", leaver)
+	n.logger.Warn(message, attributes...)
 	s.applyControl()
 	return nil
 }

@@ -79,7 +79,7 @@ func (n *Node) runSession(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return network.Run(ctx, n.newHandlers()) })
-	watcher := &diskWatcher{storage: n.storage, archives: n.archives, network: network, timer: network, health: n.health}
+	watcher := &diskWatcher{storage: n.storage, archives: n.archives, network: network, timer: network, health: n.health, resumeArchiveRole: s.resumeArchiveRole}
 	group.Go(func() error { return watcher.run(ctx) })
 	group.Go(func() error { return s.watchNamesakes(ctx) })
 	group.Go(func() error { return s.verifyEpochClaims(ctx) })

@@ -54,6 +54,8 @@ type ArchiveRegistry struct {
 	evictions EvictionLog
 	// isArchive is this node's own role.
 	isArchive bool
+	// keepsOwnRecord is the last argument of SetKeepsOwnRecord.
+	keepsOwnRecord bool
 	// knownNames are the operator's. Each keeps its record, without which the next ApplyOperatorNames would register it again.
 	knownNames []string
 	// retirements holds the names that the operator has given up, and whether each is still to be retired.
@@ -227,6 +229,13 @@ func (r *ArchiveRegistry) SetOwnRole(isArchive bool) {
 	r.isArchive, r.isDirty = isArchive, r.isDirty || r.isArchive != isArchive
 }
 
+// SetKeepsOwnRecord sets whether Refresh leaves this node's name registered although the node lacks the role.
+func (r *ArchiveRegistry) SetKeepsOwnRecord(keepsOwnRecord bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.keepsOwnRecord = keepsOwnRecord
+}
+
 // IsArchive reports whether this node is an archive node.
 func (r *ArchiveRegistry) IsArchive() bool {
 	r.mutex.Lock()
@@ -247,7 +256,9 @@ func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time
 		}
 	}
 	r.applyRetirements()
-	r.applyRole(self.Validator, self.Archive)
+	if self.Archive || !r.keepsOwnRecord {
+		r.applyRole(self.Validator, self.Archive)
+	}
 	names := r.listNames(false)
 	shared := r.copySharedRecords(len(names))
 	maps.DeleteFunc(r.records, func(name string, _ ArchiveRecord) bool {

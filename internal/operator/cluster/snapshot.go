@@ -90,7 +90,26 @@ func (n *Network) SaveSnapshot(ctx context.Context, path string) (*SavedSnapshot
 		}
 		return writeSnapshot(path, sources[0].Name, execution.NewState(genesis, accounts))
 	}
-	carrier, err := n.findHeader(ctx, sources, height+parameters.SnapshotDelay())
+	saved, newestErr := n.saveSnapshotAt(ctx, path, genesis, sources, height)
+	if newestErr == nil {
+		return saved, nil
+	}
+	// A node skips a snapshot for which its disk has no space.
+	for count := uint64(1); count <= maxSkippedSnapshots && count*parameters.SnapshotInterval < height; count++ {
+		if saved, err := n.saveSnapshotAt(ctx, path, genesis, sources, height-count*parameters.SnapshotInterval); err == nil {
+			n.ReportProgress("saving an earlier snapshot: %v", newestErr)
+			return saved, nil
+		}
+	}
+	return nil, newestErr
+}
+
+// maxSkippedSnapshots bounds the earlier snapshots that SaveSnapshot tries.
+const maxSkippedSnapshots = 3
+
+// saveSnapshotAt writes the snapshot at height from the first of sources whose state the chain carries.
+func (n *Network) saveSnapshotAt(ctx context.Context, path string, genesis *chain.Genesis, sources []NodeStatus, height uint64) (*SavedSnapshot, error) {
+	carrier, err := n.findHeader(ctx, sources, height+genesis.Parameters.SnapshotDelay())
 	if err != nil {
 		return nil, fmt.Errorf("read the block that carries the hash of snapshot %d: %w", height, err)
 	}

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -13,6 +15,24 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/execution"
 )
+
+func TestSnapshotSaveTakesAnEarlierStateIfEveryNodeSkippedTheNewest(t *testing.T) {
+	n := startNetwork(t, 1, shortSchedule)
+	snapshotDirectory := filepath.Join(n.findNode("n0").DataDirectory, "snapshots")
+	load := n.startCommand("replay --rate 100 --duration %s", commandTimeout)
+	n.waitForStatus("n0", "store three snapshots", func(client.Status) bool {
+		paths, _ := filepath.Glob(filepath.Join(snapshotDirectory, "*.snapshot"))
+		return len(paths) > 2
+	})
+	load.sendSignal(syscall.SIGINT).waitForExit()
+	n.runCommand("down")
+	path := filepath.Join(t.TempDir(), "saved")
+	newest := decodeOutput[cluster.SavedSnapshot](n.runCommand("snapshot save %s", path))
+	require.NoError(t, os.Remove(filepath.Join(snapshotDirectory, fmt.Sprintf("%016d.snapshot", newest.Height))))
+	earlier := decodeOutput[cluster.SavedSnapshot](n.runCommand("snapshot save %s", path))
+	require.NotZero(t, earlier.Height)
+	require.Less(t, earlier.Height, newest.Height)
+}
 
 func TestSnapshotSaveTakesTheNewestStateThatTheChainCarries(t *testing.T) {
 	n := startNetwork(t, 4, shortSchedule)
