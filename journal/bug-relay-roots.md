@@ -16,4 +16,14 @@ Found by a model that tested large networks: 2 to 4 s with the oldest fifth of 2
 
 With 90 to 100 ms of delay each way and 10 to 15% loss on that fifth, the proposer passes its probes for seconds. It doubles the block interval and the timeouts that follow it. A transfer that loses a packet and then meets the late demotion takes up to 2.3 s, in 2 to 8% of the simulator's seeds, against 8 of 12 before. The `sickness` family shows such a miss, by up to 0.2 s, about once in 4,000 seeds, before and after these changes: a proposer with a lossy link or a slow core. A shorter probe timeout would risk demoting healthy proposers on busy cores, and we did not try it. `TestP3WithAProposerThatBarelyPassesItsProbes` is the expected failure.
 
-On real processes, 102 validators with the slow, lossy fifth stayed under 1.5 s in 42 faults. But 20 validators at 2,000 transfers/s, whose proposer, backup and two others got delay and then 20% loss 13 times each, still missed 2 s in two of three runs: 4 of 276,360 transfers each time, the slowest at 2.14 s, against 2.2 to 2.4 s before. We did not trace those, and `TestSuccessiveSickFifthsKeepP3` does not reproduce them.
+On real processes, 102 validators with the slow, lossy fifth stayed under 1.5 s in 42 faults. But 20 validators at 2,000 transfers/s, whose proposer, backup and two others got delay and then 20% loss 13 times each, still missed 2 s in two of three runs: 4 of 276,360 transfers each time, the slowest at 2.14 s, against 2.2 to 2.4 s before. `TestSuccessiveSickFifthsKeepP3` does not reproduce them.
+
+We traced those later. All follow the 20% loss: every stream of the proposer stalls on retransmissions, and its blocks queue up. Its demotion takes 0.6 to 1 s. It then often hands over to the backup with the same fault, which costs that time again. About one such fault in 25 makes transfers late, by up to 1 s. Two attempts failed, and were not kept:
+
+| | Late seeds in the simulator | Late faults of 50, on real processes | Slowest |
+| --- | --- | --- | --- |
+| Unchanged | 12 of 240 | 2 | 2.56 s |
+| After a missing acknowledgement, each datagram is sent twice for 2 s, and detours are copied to the proposer | 5 of 480 | 0, but 4 of 26 in two other runs | 2.99 s |
+| Also, a backup that loses over 18% of its queries lets the next two go first | Not run | 4 | 2.66 s |
+
+The first repairs lost datagrams, but not stalled streams. In the second, the backup's estimate of its own loss probably rises too late for the handover; we did not measure that.
