@@ -12,7 +12,8 @@ the disputed height until the first answer at it, late transfers are missing evi
 
 **Rejected.** An exemption would let the faulty release pass, and the audit cannot tell which side is faulty.
 
-**Limit.** Nodes report a disagreement after 4 s, so the waits of a shorter stall still fail P3. Without `--follow`, so do those of a stall that another directory ended.
+**Still open: `audit-misses-unreported-disagreement`.** Nodes report a disagreement after 4 s, so the waits of a shorter stall still fail P3. Without `--follow`, so do those of a stall that another directory ended.
+Doubting every period with mixed releases would close that, but no rolling upgrade could then fail P3.
 
 **Cost.** One more action in the event log, which release 2 ignores.
 

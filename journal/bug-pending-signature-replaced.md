@@ -13,4 +13,4 @@ Found by a model that checked clients' histories. [An earlier fix](bug-lenient-r
 
 **Cost.** On a node without a signature check, a valid copy that follows a forged one within 750 ms must be sent again.
 
-**Tests.** `internal/protocol/forward/signature_test.go`.
+**Tests.** `internal/protocol/forward/signature_test.go`, `TestOwnSignatureOnAnAlreadyKnownTransferProvesNothing`.

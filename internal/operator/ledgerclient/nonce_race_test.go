@@ -57,6 +57,16 @@ func TestAnotherClientsRejectionIsNotTakenForOwn(t *testing.T) {
 	require.Equal(t, "accepted 1", fmt.Sprint(receipt.Status, " ", receipt.Nonce))
 }
 
+func TestOwnSignatureOnAnAlreadyKnownTransferProvesNothing(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	receipt, err := sendAfterRivals(t, network, ledger, payment, func() {})
+	require.NoError(t, err)
+	receipt.AlreadyKnown = true
+	_, err = ledger.hasLostNonce(t.Context(), receipt)
+	require.ErrorContains(t, err, "was pending before it")
+}
+
 func TestEqualPaymentOnRelease1NodesIsNotTakenForOwn(t *testing.T) {
 	t.Parallel()
 	network, ledger := startNetwork(t)

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -42,4 +44,16 @@ func TestLoggedDisagreementCoversOnlyItsStall(t *testing.T) {
 	n.addAnswer(113_000, "n0", 3*time.Second)
 	n.addRow(90_000, newTransfer(1, 0, 1, 0, ""), 0, results.KindFree).Status = results.Pending
 	assert.Equal(t, 2, n.runAudit().Promises[latency].ViolationCount)
+}
+
+// Two of five nodes ran a faulty release, and were rolled back before any node reported the disagreement.
+func TestUnreportedDisagreementDoesNotViolateP3(t *testing.T) {
+	n := newFakeNetwork(t, 5)
+	n.addAnswer(100_000, "n0", 3500*time.Millisecond)
+	n.addEvents([]timedEvent{{102_500, events.Stop, "n3 n4"}, {103_000, events.Start, "n3 n4"}, {103_400, events.Ready, "n3 n4"}})
+	var violation error
+	if promise := n.runAudit().Promises[latency]; promise.Verdict == finding.Fail {
+		violation = fmt.Errorf("P3 fails with 60%% of the nodes up: %v", promise.Findings)
+	}
+	knownissue.ExpectFailure(t, "audit-misses-unreported-disagreement", violation)
 }
