@@ -1,21 +1,51 @@
 # A disk that is lost during a roster change stalls the chain
 
-Found by the simulator, and reproduced on real processes by a model that tested the clients' history. **It is open.** No answer is wrong, and `snownet recover` ends the stall.
+Found by the simulator, and reproduced on real processes by a model that tested the clients' history. **Part of it is open.** No answer is wrong, and `snownet recover` ends the stall.
 
-**How it shows.** With three validators:
-
-1. One is drained. Its leave is in a block when a second is wiped. The chain stops 32 blocks later, where the roster is two keys and one of them is lost.
-2. One is wiped and joins again. A second is wiped when it alone has accepted the last height of the old roster. That height has one key of three left.
+| Case | State |
+| --- | --- |
+| 1. One of three validators is drained, and a second is wiped once the leave is in a block. The chain stops 32 blocks later, where one of two keys is lost | Fixed |
+| 2. One of three is wiped and joins again. A second is wiped when it alone has accepted the old roster's last height, which has one key of three left | Cannot be fixed |
+| 3. A second validator joins the only one, and is wiped before it votes | Open |
+| 4. One of five has lost its key, and another is stopped. The chain resumes when that one returns | Open |
 
 **Cause.** The state at height h fixes the rosters up to h + 32, which is what lets validators vote on 32 heights at once. No later block can change them.
 
-**The attempt.** A proposer that saw no live quorum in the coming roster withdrew the pending departures of running members. That cured the first case. But a withdrawal changes the roster of heights that are already being polled,
+## Two attempts that failed
+
+**Withdrawal.** A proposer that saw no live quorum in the coming roster withdrew the pending departures of running members. That cured case 1. But a withdrawal changes the roster of heights that are already being polled,
 so validators with different accepted heights count different quorums. In 2,000 `churn` seeds of up to 12 validators, seed 606 accepted a block without a quorum of locks, and seed 1630 admitted a roster without a quorum of keys.
-A safe withdrawal must first empty the pipeline, and changes the state's digest, so it needs a new rule version, which earlier releases cannot read. We dropped it.
+A safe withdrawal must first empty the pipeline, and changes the state's digest, so it needs a new rule version, which earlier releases cannot read.
 
-**What no protocol avoids.** A change is final from some moment, and a disk can be lost just after it, or too shortly before it for anyone to know. Two validators then tolerate no loss. A withdrawal would only move that moment by the 3 to 5 s of the delay.
-In the second case the survivor sees exactly what it would see had the two lost keys decided another block at that height, so it must not decide alone. Once the replacement reports that it votes, it holds that height itself, and a second loss is survived.
+**Prevention.** A proposer admitted a change only if the next roster kept one confirmed voter beyond its quorum. A roster of two never has one, so this helps none of the four cases.
+In 2,000 `churn` seeds it lowered the stalls that began only after the losses from 23 to 16. It also makes more drains wait for the early eviction of a silent member, so we dropped it.
 
-The simulator excuses a stall only if the change was proposed before the loss or within a second after it. That includes the avoidable 3 to 5 s. The second case has no excuse, and fails `churn` seed 300518 (`--max-nodes 20`) on the previous release too.
+## The fix for case 1
 
-**Tests.** `TestChainSurvivesADiskLossDuringADrain` and `TestChainSurvivesADiskLossAtTheLastHeightOfALostKey` are the expected failure `disk-loss-during-roster-change`. `TestChainSurvivesASecondDiskLossOnceTheReplacementVotes` passes.
+The drained validator still runs, since its drain waits for both members. Any two of the three share a validator with any other two, and the new roster's only quorum is one of those pairs.
+So the drained one, the **spare**, can go on voting without any change to the roster. Unlike a withdrawal, that is safe whether or not a node knows of it, release 2 included.
+
+The spare votes only while a member's name is joining with another key. A member that is merely stopped still stalls the chain, so no other block comes to rest on a disk that is about to be retired.
+The wiped node asks to join before its read gate opens. The first version waited, and deadlocked in 90 of 400 seeds: the survivor's lock on the next height kept that gate closed.
+
+**Cost.** No format changes. It works only if all three nodes are upgraded. The spare's disk is then trusted like a member's, and a member with an unverified log does not wait for its answer.
+
+## What is left
+
+In case 2 the survivor sees exactly what it would see if the two old keys still ran behind a partition and had decided another block at that height. So it must not decide.
+Two of that roster's three disks are lost, which is the case for `recover`. Once the replacement reports that it votes, it holds that height itself, and a second loss is survived.
+
+Likewise, a change is final from some moment, and a loss just after it counts against the new roster. A protocol can only move that moment by the 3 to 5 s of the delay, as the spare does.
+
+Cases 3 and 4 are not proved impossible. In case 3 the first validator is in every quorum, and could decide alone. In case 4, three of the four other keys would intersect every quorum, if they all agreed durably on which key is lost.
+Both would lower a quorum's size in the disk gate, the read gate and the tests of evidence, on the word of a namesake. We did not build that.
+
+## The simulator's excuse
+
+A stall is excused only if lost keys leave the next height without a quorum, and the change was proposed before the last loss or within a second after it. That covers case 3, and several losses during one change.
+A spare that has not left counts towards that quorum, so case 1 is not excused. An exposed old disk counts as lost only for the 32 blocks of its abstention; it used to count for as long as it was unverified, which could have hidden an abstention that never ends. Case 2 has no excuse.
+
+## Tests
+
+`TestChainSurvivesADiskLossDuringADrain`, `TestSpareVotesBesideARunningNamesakeDoNotFork` and `TestDrainedValidatorCastsNoVoteForAStoppedMember` each passed 500 seeds. `TestChainSurvivesASecondDiskLossOnceTheReplacementVotes` passes too.
+`TestChainSurvivesADiskLossAtTheLastHeightOfALostKey` and `TestChainSurvivesADiskLossDuringTheSecondValidatorsJoin` are the expected failure `disk-loss-during-roster-change`, and `TestChainSurvivesAnOldDiskBesideAPausedFifth` is `lost-key-beside-stopped-fifth`.

@@ -72,12 +72,13 @@ func (c *Chain) AddLaterRound(slots []roster.Slot, lastHeight uint64) {
 	}
 }
 
-// Observe records the stances of the member in slot, at the heights at which it is a member.
+// Observe records the stances of the member in slot, at the heights at which it is a member or the spare.
 func (c *Chain) Observe(slot roster.Slot, branch *message.Branch) {
 	member, parentID := c.state.Roster.GetMember(slot), branch.Parent
 	for i := range branch.Stances {
 		height := branch.FromHeight + uint64(i)
-		if decision := c.tree.findDecision(parentID, height); decision != nil && height <= c.GetHorizon() && member.IsActive(height) {
+		isVoter := member.IsActive(height) || c.state.Roster.IsSpare(slot, height)
+		if decision := c.tree.findDecision(parentID, height); decision != nil && height <= c.GetHorizon() && isVoter {
 			decision.Observe(slot, &branch.Stances[i])
 			c.isDirty = true
 		}

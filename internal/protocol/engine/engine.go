@@ -160,6 +160,7 @@ func (e *Engine) setTime(now time.Duration) {
 			e.peers.KeepSelfLive()
 		}
 		e.peers.UpdateLiveness(isFit)
+		e.membership.UpdateSpare()
 		e.peers.Refresh()
 		e.membership.RequestChange()
 	}

@@ -109,7 +109,7 @@ func (m *Membership) UpdateDeparture() {
 		return
 	}
 	switch leaver := m.findLeaver(); {
-	case leaver != nil && leaver.Until > m.chain.GetState().Height+1:
+	case leaver != nil && leaver.Until > m.chain.GetState().Height+1, m.peers.IsSelfVoter(m.chain.GetState().Height + 1):
 		m.hasLeft = false
 	case !m.hasLeft:
 		m.gates.KeepReports()
@@ -120,7 +120,11 @@ func (m *Membership) UpdateDeparture() {
 // RequestChange asks to join if the node has caught up and is not a member, as after an eviction, and
 // to leave if it is draining. A node that is not a member leaves too, which cancels its joins.
 func (m *Membership) RequestChange() {
-	if m.gates.GetPhase() != readiness.Ready || m.step.Now-m.askedAt < requestInterval || m.mode == ShuttingDown {
+	if m.step.Now-m.askedAt < requestInterval || m.mode == ShuttingDown {
+		return
+	}
+	if m.gates.GetPhase() != readiness.Ready {
+		m.requestJoinThroughSpare()
 		return
 	}
 	change := chain.RosterChange{Kind: chain.Leave, RequestHeight: m.chain.GetState().Height, Validator: m.step.Self}
@@ -145,6 +149,9 @@ func (m *Membership) SubmitChange(change chain.RosterChange) {
 	// This node may pass over a proposer that the others still follow.
 	if slot, found := m.peers.GetRoster().FindSlot(m.chain.GetTip().GetHeader().Successor); found && !slices.Contains(slots, slot) {
 		slots = append(slices.Clip(slots), slot)
+	}
+	if voters := m.peers.ListVotersWithSpare(m.chain.GetRoot().Height + 1); voters != nil {
+		slots = voters
 	}
 	for _, slot := range slots {
 		if m.peers.IsSelf(slot) {

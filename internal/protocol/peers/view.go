@@ -38,6 +38,8 @@ type View struct {
 	// selfSlot is valid if self is not nil.
 	self     *roster.Member
 	selfSlot roster.Slot
+	// isSpareNeeded makes the roster's spare a voter.
+	isSpareNeeded bool
 
 	// Refresh rebuilds the fields below if isStale, or if the first undecided height has left the first span.
 	isStale bool
@@ -188,7 +190,7 @@ func (v *View) rebuildPopulation() {
 	}
 	for slot := range roster.Slot(v.roster.SlotCount()) {
 		switch member := v.roster.GetMember(slot); {
-		case member.Until <= firstHeight:
+		case member.Until <= firstHeight && !v.IsVoter(slot, firstHeight):
 		case !v.live[slot]:
 			v.suspects = append(v.suspects, slot)
 		default:
@@ -200,8 +202,11 @@ func (v *View) rebuildPopulation() {
 			}
 		}
 	}
-	hadQuorum := v.hasQuorum
-	if v.hasQuorum = v.spans[0].LiveCount >= snow.GetQuorumSize(v.step.Parameters.Theta, v.spans[0].Size); v.hasQuorum && !hadQuorum {
+	hadQuorum, voterCount := v.hasQuorum, v.spans[0].LiveCount
+	if spare, found := v.FindSpare(firstHeight); found && v.live[spare] {
+		voterCount++
+	}
+	if v.hasQuorum = voterCount >= snow.GetQuorumSize(v.step.Parameters.Theta, v.spans[0].Size); v.hasQuorum && !hadQuorum {
 		v.quorumSince = v.step.Now
 	}
 	// Without a quorum, rounds ask everyone, to find the peers that come back. The spans still

@@ -59,7 +59,7 @@ func (p *Poller) Start() {
 func (p *Poller) UsesGossip() bool { return p.schedule.usesGossip }
 
 // CanVote implements consensus.Policy.
-func (p *Poller) CanVote(height uint64) bool { return p.gates.CanVote() && p.peers.IsMember(height) }
+func (p *Poller) CanVote(height uint64) bool { return p.gates.CanVote() && p.peers.IsSelfVoter(height) }
 
 // GetShortcutTime implements consensus.Policy. In a large and steady network, the node's own test gets
 // its time first.

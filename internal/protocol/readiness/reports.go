@@ -58,7 +58,7 @@ func (g *Gates) HasQuorumReporting(matches func(message.Report) bool) bool {
 	members, height, parameters := g.peers.GetRoster(), g.chain.GetState().Height+1, g.step.Parameters
 	var backers snow.Set
 	for slot, report := range g.reports.bySlot {
-		if members.GetMember(slot).IsActive(height) && matches(report) {
+		if g.peers.IsVoter(slot, height) && matches(report) {
 			backers.Add(slot)
 		}
 	}

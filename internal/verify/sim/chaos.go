@@ -133,16 +133,31 @@ func (c *chaos) needsRecover() bool {
 	return c.lacksQuorumOfKeys(c.checker.getRoster()) && c.lacksQuorumOfKeys(c.checker.rosters[heightAtLoss])
 }
 
-// lacksQuorumOfKeys reports whether too few keys of table's members at the next height still exist. The key
-// of an old disk that a peer has exposed counts as lost, whether the node replaces it or only stops voting.
+// lacksQuorumOfKeys reports whether too few keys of table's members at the next height can still vote.
+// The spare's key counts if a member's node stays under another key.
 func (c *Cluster) lacksQuorumOfKeys(table *roster.Roster) bool {
-	members, keptCount := table.ListMembers(c.checker.acknowledgedHeight+1), 0
-	for _, member := range members {
-		if n := c.nodesByID[member.ID]; n != nil && (!n.disk.isUnverified || !c.checker.forgetful[member.ID]) {
+	height := c.checker.acknowledgedHeight + 1
+	members, keptCount := table.ListMembers(height), 0
+	voters := members
+	if spare, found := table.FindSpare(height); found && slices.ContainsFunc(members, c.hasReplacement) {
+		voters = append(slices.Clip(members), table.GetMember(spare).Validator)
+	}
+	for _, voter := range voters {
+		if n := c.nodesByID[voter.ID]; n != nil && !n.mustAbstain() && (!n.hasLeft || slices.Contains(members, voter)) {
 			keptCount++
 		}
 	}
 	return keptCount < c.checker.getQuorumSize(len(members))
+}
+
+func (c *Cluster) hasReplacement(member chain.Validator) bool {
+	return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.name == member.Name && n.disk.id != member.ID && !n.mustDrain })
+}
+
+// mustAbstain reports whether a peer has exposed the node's old disk, and its lost votes may be at the next height.
+func (n *node) mustAbstain() bool {
+	k := &n.cluster.checker
+	return n.disk.isUnverified && k.forgetful[n.disk.id] && (n.abstentionEnd == 0 || k.acknowledgedHeight < n.abstentionEnd)
 }
 
 // countStoppable returns how many more members may stop with 80% of the roster still up. A member

@@ -51,6 +51,27 @@ func TestNeedsRecover(t *testing.T) {
 	}
 }
 
+func TestExposedDiskExcusesAStallOnlyDuringItsAbstention(t *testing.T) {
+	c, err := NewCluster(1, 2, chain.DefaultParameters())
+	require.NoError(t, err)
+	exposed := c.nodes[0]
+	exposed.disk.isUnverified, c.checker.forgetful[exposed.disk.id], exposed.abstentionEnd = true, true, 1
+	require.True(t, c.lacksQuorumOfKeys(c.checker.getRoster()))
+	c.checker.acknowledgedHeight = exposed.abstentionEnd
+	require.False(t, c.lacksQuorumOfKeys(c.checker.getRoster()))
+}
+
+func TestLostKeyExcusesNoStallUntilTheSpareHasLeft(t *testing.T) {
+	c, err := NewCluster(1, 3, chain.DefaultParameters())
+	require.NoError(t, err)
+	table, _ := c.checker.getRoster().Apply(1, []chain.RosterChange{{Kind: chain.Leave, Validator: c.nodes[2].getValidator()}})
+	c.checker.acknowledgedHeight = c.genesis.Parameters.Depth
+	c.nodes[1].replaceKey()
+	require.False(t, c.lacksQuorumOfKeys(table))
+	c.nodes[2].hasLeft = true
+	require.True(t, c.lacksQuorumOfKeys(table))
+}
+
 // Block 1 replaces the lost key of n0 from height Depth+1 on. Until then the quorum is n1 and n2,
 // and n2 has accepted height Depth.
 func TestCanLoseCountsHeightsThatOnlyTheTargetHasAccepted(t *testing.T) {

@@ -157,6 +157,9 @@ func (n *node) resume() {
 
 func (n *node) readStatus() {
 	n.status, n.statusAt = n.engine.GetStatus(n.readClock()), n.machine.getTime()
+	if n.abstentionEnd == 0 && n.status.ServesReads {
+		n.abstentionEnd = n.status.DurableHeight + n.cluster.genesis.Parameters.Depth
+	}
 	n.cluster.checker.checkStatus(n)
 }
 

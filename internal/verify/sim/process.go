@@ -35,6 +35,8 @@ type process struct {
 	isSyncing bool
 	// readFloor is the greatest height that any node had acknowledged when this process started.
 	readFloor uint64
+	// abstentionEnd is the height from which no dispute keeps the process from voting, or 0 until it has served reads.
+	abstentionEnd uint64
 	// startClock is the node's clock at the start.
 	startClock time.Duration
 }

@@ -46,10 +46,69 @@ func (c *Cluster) findStallBelow(n *node, height uint64) error {
 }
 
 func TestChainSurvivesADiskLossDuringADrain(t *testing.T) {
+	for _, proposerCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("proposers=", proposerCount), func(t *testing.T) {
+			parameters := chain.DefaultParameters()
+			parameters.Proposers = proposerCount
+			runStoryWithParameters(t, 8, 3, parameters, func(t *testing.T, c *Cluster) {
+				wiped, drained := c.nodes[c.random.IntN(2)], c.nodes[2]
+				drained.drain()
+				lossHeight := c.runUntilRosterChange(t) - 4 - c.random.Uint64N(parameters.Depth-3)
+				c.runInMilliseconds(t, func() bool { return uint64(len(c.checker.accepted)) >= lossHeight })
+				wiped.crash()
+				c.runFor(c.drawDuration(0, 8*time.Second))
+				wiped.restartWiped()
+				for range c.random.IntN(5) {
+					c.runFor(c.drawDuration(0, 3*time.Second))
+					if c.drawChance(0.5) {
+						c.drawPartition()
+					} else {
+						restartNodes(c.nodes[c.random.IntN(3):][:1])
+					}
+				}
+				c.heal()
+				c.runUntilRecovered(30 * time.Second)
+				require.True(t, drained.hasLeft)
+			})
+		})
+	}
+}
+
+// The replaced key still runs, so all three pairs of voters can decide.
+func TestSpareVotesBesideARunningNamesakeDoNotFork(t *testing.T) {
+	runStory(t, 8, 3, func(t *testing.T, c *Cluster) {
+		c.nodes[2].drain()
+		effectiveHeight := c.runUntilRosterChange(t)
+		c.nodes[1].side = 1
+		namesake := c.createNode()
+		namesake.name = c.nodes[1].name
+		namesake.start()
+		c.runInMilliseconds(t, func() bool { return uint64(len(c.checker.accepted)) >= effectiveHeight })
+		for range 20 {
+			c.drawPartition()
+			c.runFor(c.drawDuration(0, 2*time.Second))
+		}
+	})
+}
+
+func TestDrainedValidatorCastsNoVoteForAStoppedMember(t *testing.T) {
 	runStory(t, 1, 3, func(t *testing.T, c *Cluster) {
 		c.nodes[2].drain()
 		effectiveHeight := c.runUntilRosterChange(t)
-		c.nodes[1].restartWiped()
+		c.nodes[1].crash()
+		c.runFor(20 * time.Second)
+		require.Len(t, c.checker.accepted, int(effectiveHeight-1))
+		c.nodes[1].start()
+		c.runUntilRecovered(10 * time.Second)
+	})
+}
+
+func TestChainSurvivesADiskLossDuringTheSecondValidatorsJoin(t *testing.T) {
+	runStory(t, 1, 1, func(t *testing.T, c *Cluster) {
+		joiner := c.createNode()
+		joiner.start()
+		effectiveHeight := c.runUntilRosterChange(t)
+		joiner.restartWiped()
 		knownissue.ExpectFailure(t, "disk-loss-during-roster-change", c.findStallBelow(c.nodes[0], effectiveHeight))
 	})
 }
