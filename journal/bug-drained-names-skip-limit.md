@@ -4,13 +4,13 @@ Found by a model that followed other testers' leads. Four of eight validators we
 
 **Cause.** Rule version 2 exempts every name with a departed entry, since the entry does not say whether its node was evicted or drained.
 
-**Fix.** A released rule cannot change, but a proposer may leave a request out. Each engine remembers the names whose leaves it has committed, and as proposer counts their joins,
+**Fix.** A released rule cannot change, but a proposer may leave a request out. Each engine remembers the names whose leaves it has committed or replayed from its log, and as proposer counts their joins,
 undecided ones too, together with the limited requests. Three runs on real processes then grew by one node in 30 blocks.
 
 **Cost.** Drained names return only as fast as new ones join. No format changes.
 
-**Tests.** `TestJoinLimitCoversDrainedNamesButNotEvictedOnes`, `TestUndecidedJoinOfADrainedNameCountsAgainstTheLimit` and `TestDrainedNodesRejoinWithinTheRateLimit`.
+**Tests.** `TestJoinLimitCoversDrainedNamesButNotEvictedOnes`, `TestUndecidedJoinOfADrainedNameCountsAgainstTheLimit`, `TestDrainedNodesRejoinWithinTheRateLimit` and its variant `AfterARestart`.
 
-**Open.** A proposer that started after the drain does not know of it. In the simulator, a returned node became the proposer and admitted the fourth after 27 blocks, so that story returns two.
+**Open.** A proposer that started from a snapshot taken after the drain does not know of it. In the simulator, a returned node became the proposer and admitted the fourth after 27 blocks, so that story returns two.
 Treating every unknown departure as a drain would bring back the [slow return after evictions](membership.md#evicted-nodes-that-return), which cost a quorum. Safety does not rest on the limit.
 A full fix needs the reason in the entry, and so a rule version. `TestJoinLimitCoversNamesDrainedBeforeTheProposerStarted` is an expected failure.

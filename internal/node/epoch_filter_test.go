@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/message"
 )
@@ -44,6 +46,12 @@ func TestLaterEpochStopsANodeUntilItsSenderDeniesIt(t *testing.T) {
 		}
 	})
 	node.waitForStatus("it abstains after three confirmations", func(status client.Status) bool { return replyCount.Load() >= 3 && !status.Voting })
+	// The peer has no block or record of that epoch, and states it in both places.
+	var violation error
+	if status := node.waitForStatus("three more confirmations", func(client.Status) bool { return replyCount.Load() >= 6 }); !status.Voting {
+		violation = errors.New("the node does not vote: " + status.Reason)
+	}
+	knownissue.ExpectFailure(t, "confirmed-false-epoch", violation)
 
 	repliedEpoch.Store(0)
 	node.expectResult(firstPayment, client.StatusAccepted, 0)

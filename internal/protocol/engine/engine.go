@@ -94,7 +94,7 @@ func New(config Config, state *execution.State) *Engine {
 func (e *Engine) Restore(record chain.Record) (*Output, error) {
 	e.step.BeginOutput()
 	err := e.chain.Restore(record)
-	e.chain.TakeChanges()
+	e.membership.NoteCommitted(e.chain.TakeChanges().Committed)
 	return e.step.TakeOutput(), err
 }
 

@@ -10,7 +10,7 @@ import (
 
 // drainedNames lets a proposer count the join of a drained name against the roster's rate limit. A roster
 // entry does not say whether its node was drained or evicted, so chain.Rules2 exempts both. It covers
-// only the blocks that this engine has committed.
+// only the blocks that this engine has committed or restored.
 type drainedNames struct {
 	// names is a subset of the names in the roster's table.
 	names map[string]bool

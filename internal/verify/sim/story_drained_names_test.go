@@ -11,7 +11,13 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-func TestDrainedNodesRejoinWithinTheRateLimit(t *testing.T) {
+func TestDrainedNodesRejoinWithinTheRateLimit(t *testing.T) { runDrainedNamesStory(t, false) }
+
+func TestDrainedNodesRejoinWithinTheRateLimitAfterARestart(t *testing.T) {
+	runDrainedNamesStory(t, true)
+}
+
+func runDrainedNamesStory(t *testing.T, restartsMembers bool) {
 	runStory(t, 3, 8, func(t *testing.T, c *Cluster) {
 		drained := c.nodes[4:]
 		for _, n := range drained {
@@ -23,6 +29,9 @@ func TestDrainedNodesRejoinWithinTheRateLimit(t *testing.T) {
 			}
 			return nil
 		})
+		if restartsMembers {
+			restartNodes(c.nodes[:4])
+		}
 		var joinHeights []int
 		c.checker.onRosterChanged = func(changes []chain.RosterChange) {
 			joinHeights = append(joinHeights, slices.Repeat([]int{len(c.checker.accepted)}, len(changes))...)
