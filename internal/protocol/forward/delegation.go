@@ -16,6 +16,10 @@ import (
 // delegationRoundTrips allows for the handshakes of a new stream, and for its congestion window to grow.
 const delegationRoundTrips = 6
 
+// redelegationDelay is how long a batch may be unacknowledged before another peer gets its transfers too.
+// Two silent peers in a row fit in the timeout of a shutdown.
+const redelegationDelay = 300 * time.Millisecond
+
 // PendingTransfer is a client's transfer without an answer. Age is the time since the client first sent it.
 type PendingTransfer struct {
 	chain.Transfer
@@ -47,13 +51,16 @@ func (f *Forwarder) AdoptPending(transfer *chain.Transfer, age time.Duration) {
 type delegation struct {
 	// The node exits with undelegated transfers once no peer has taken any for timeout after progressAt. A node that stays has no timeout.
 	timeout, progressAt time.Duration
-	// entries were sent to receiver in the packet stamp. The next packet follows at nextSendAt.
-	entries    []*mempool.Entry
-	stamp      uint64
-	receiver   chain.ValidatorID
+	// unacked has at most one batch for each peer. The next batch follows at nextSendAt.
+	unacked    []delegatedBatch
 	nextSendAt time.Duration
 	// unsupported holds the peers that run a release without delegation. Each gets only one batch.
 	unsupported []chain.ValidatorID
+}
+
+type delegatedBatch struct {
+	packet
+	sentAt time.Duration
 }
 
 // BeginDelegation starts to pass the transfers that wait for earlier nonces to peers, and to refuse those of
@@ -77,48 +84,64 @@ func (f *Forwarder) isOutsideWindow(key chain.NonceKey) bool {
 	return f.getNonceState(f.chain.GetTip(), key) == ledger.NonceWaiting
 }
 
-// delegateWaiting sends one batch at a time, each to a random live peer.
+// delegateWaiting sends each batch to a random live peer that owes no acknowledgement.
 func (f *Forwarder) delegateWaiting() {
 	d := &f.delegation
 	if d.timeout == 0 || f.pending.Len() == 0 || !f.step.AwaitDeadline(d.nextSendAt) {
 		return
 	}
-	d.entries, d.stamp, d.nextSendAt = nil, 0, f.step.Now+collectorInterval
+	now := f.step.Now
+	d.nextSendAt = now + collectorInterval
 	f.step.WakeAt(d.nextSendAt)
+	d.unacked = slices.DeleteFunc(d.unacked, func(sent delegatedBatch) bool { return now >= sent.deadline })
 	slots := f.peers.DrawStratified(1)
 	if len(slots) == 0 || f.peers.IsSelf(slots[0]) || slices.Contains(d.unsupported, f.peers.GetID(slots[0])) {
 		return
 	}
-	for entry := range f.pending.All() {
-		if !entry.IsDelegated && f.isOutsideWindow(entry.NonceKey()) {
-			d.entries = append(d.entries, entry)
+	receiver, isInFlight := f.peers.GetID(slots[0]), map[*mempool.Entry]bool{}
+	for _, sent := range d.unacked {
+		if sent.to == receiver {
+			return
+		}
+		for _, entry := range sent.entries {
+			isInFlight[entry] = now-sent.sentAt < redelegationDelay
 		}
 	}
-	if len(d.entries) == 0 {
+	var entries []*mempool.Entry
+	for entry := range f.pending.All() {
+		if !entry.IsDelegated && !isInFlight[entry] && f.isOutsideWindow(entry.NonceKey()) {
+			entries = append(entries, entry)
+		}
+	}
+	if len(entries) == 0 {
 		return
 	}
 	// The order is random, so that an account for which no peer has room does not block the others.
-	f.step.Random.Shuffle(len(d.entries), func(i, j int) { d.entries[i], d.entries[j] = d.entries[j], d.entries[i] })
-	d.entries, d.stamp = d.entries[:min(len(d.entries), message.TransfersPerMessage)], f.step.NewStamp()
-	batch := f.buildBatch(&f.pending, d.entries, d.stamp)
-	batch.IsDelegated, d.nextSendAt = true, f.step.Now+delegationRoundTrips*f.peers.GetAnswerTimeout()
-	d.receiver = f.peers.GetID(slots[0])
-	f.step.SendLargePacket(d.receiver, message.KindTransfers, batch.AppendEncoded)
+	f.step.Random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+	entries = entries[:min(len(entries), message.TransfersPerMessage)]
+	batch := f.buildBatch(&f.pending, entries, f.step.NewStamp())
+	batch.IsDelegated = true
+	deadline := now + redelegationDelay + delegationRoundTrips*f.peers.GetAnswerTimeout()
+	d.unacked = append(d.unacked, delegatedBatch{packet{to: receiver, stamp: batch.Stamp, deadline: deadline, entries: entries}, now})
+	f.step.SendLargePacket(receiver, message.KindTransfers, batch.AppendEncoded)
 }
 
 func (d *delegation) noteAck(now time.Duration, ack message.Ack) {
-	if d.stamp == 0 || ack.Stamp != d.stamp {
+	index := slices.IndexFunc(d.unacked, func(sent delegatedBatch) bool { return sent.stamp == ack.Stamp })
+	if index < 0 {
 		return
 	}
+	sent := d.unacked[index]
+	d.unacked = slices.Delete(d.unacked, index, index+1)
 	if ack.NextHeight != message.DelegatedHeight { // The peer has taken the batch as a first hop, which expires.
-		d.unsupported, d.entries = append(d.unsupported, d.receiver), nil
+		d.unsupported = append(d.unsupported, sent.to)
+		return
 	}
-	for i, entry := range d.entries {
+	for i, entry := range sent.entries {
 		if _, isRefused := slices.BinarySearch(ack.Refused, uint16(i)); !isRefused {
 			entry.IsDelegated, d.progressAt = true, now
 		}
 	}
-	d.entries, d.stamp, d.nextSendAt = nil, 0, now+collectorInterval
 }
 
 // admitDelegated reports whether the node takes over a leaving peer's transfer, which becomes pending once it is verified.

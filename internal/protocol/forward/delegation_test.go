@@ -1,15 +1,19 @@
 package forward_test
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 // deliverTransfers delivers the stream messages of leaver to peer, and the acknowledgements back. It reports whether
@@ -51,6 +55,29 @@ func TestPeerWithoutDelegationTakesNoTransfersOver(t *testing.T) {
 	runDelegation(leaver, peer, 5*time.Second)
 	require.True(t, leaver.HasFinished())
 	require.Equal(t, 1, peer.CountPending())
+}
+
+func TestSilentPeerDoesNotUseUpTheDelegationTimeout(t *testing.T) {
+	const transferCount = 4900
+	leaver, peer := newHolderAtGapLimit(t, 6), newHolderAtGapLimit(t, 6)
+	for offset := range uint64(transferCount) {
+		require.NoError(t, leaver.Submit(newTransfer(1, nextNonceAtLimit+1+offset), overdueAge))
+	}
+	leaver.BeginDelegation(time.Second)
+	var silentID chain.ValidatorID
+	for ; !leaver.HasFinished(); leaver.Now += 5 * time.Millisecond {
+		leaver.Step()
+		leaver.Output.Messages = slices.DeleteFunc(leaver.Output.Messages, func(sent step.Message) bool {
+			if len(sent.Prefix) > 0 {
+				silentID = cmp.Or(silentID, sent.To)
+			}
+			return sent.To == silentID
+		})
+		deliverTransfers(leaver, peer, true)
+		runForwarder(peer.Validator, peer.Forwarder, 5*time.Millisecond)
+	}
+	runForwarder(peer.Validator, peer.Forwarder, 100*time.Millisecond)
+	require.Equal(t, transferCount, peer.CountPending())
 }
 
 func TestDrainKeepsAWaitingTransferThatNoPeerTakes(t *testing.T) {
