@@ -204,8 +204,8 @@ func (n *Network) uninstallHosts(ctx context.Context, group hostGroup, force boo
 		}
 		_, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {
 			drained := current.Filter(func(status NodeStatus) bool {
-				// A superseded copy needs no drain, because its node runs on another host.
-				return status.Host == address && status.State == inventory.Drained || status.Host != address && status.PID != 0 && status.IsServing()
+				// A superseded copy needs no drain, because its node runs on another host. A full disk may have no record of a drain.
+				return status.Host == address && (status.State == inventory.Drained || status.MissedDrain) || status.Host != address && status.PID != 0 && status.IsServing()
 			})
 			conditions := host.UninstallConditions{DrainedNames: inventory.ListNames(drained), Copies: copies}
 			if err := conditions.CheckDrained(reports[address]); err != nil { // An older agent does not check that itself.
