@@ -16,4 +16,4 @@ A second model looked for a JSON field that only release 1 decodes, where a valu
 **State.** The answers are no longer lost, because this release's `recover` copies the blocks from the quarantined logs: 20 of 20 transfers were readable afterwards.
 That was not tried with blocks older than the logs. Delete release 1's binary after the upgrade.
 
-**Test.** `TestRelease1sToolsRefuseANetworkOfThisRelease` in `internal/operator/cluster` is expected to fail. It checks the versions, since CI has no binary of release 1.
+**Test.** `TestRelease1sToolsRefuseANetworkOfThisRelease` in `internal/operator/cluster` is expected to fail. It checks the versions.

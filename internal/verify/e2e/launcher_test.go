@@ -62,7 +62,8 @@ func TestKilledLauncherLeavesNoOrphans(t *testing.T) {
 			n := newNetwork(t)
 			launcher := n.startCommand("up --nodes %d --accounts %d --sites 3 --site-rtt 200ms", nodeCount, accountCount)
 			n.waitUntil(func() error {
-				if len(n.listProcesses()) == 0 {
+				// A validator creates its log first. On a machine with many processes, listProcesses can outlast the launcher.
+				if logPaths, _ := filepath.Glob(filepath.Join(n.directory, "nodes", "*", "node.log")); len(logPaths) == 0 {
 					return errors.New("no validator was started")
 				}
 				return nil
