@@ -120,9 +120,12 @@ func (s *session) recordResult(payment client.Payment, result client.Result) {
 	if s.err != nil || !result.IsFinal() {
 		return
 	}
+	s.expect(result.Height > 0 && result.Height <= result.AcceptedHeight, "a final result has height %d and accepted_height %d, expected 0 < height <= accepted_height", result.Height, result.AcceptedHeight)
+	if s.err != nil {
+		return // savePending stores pair.height, and later commands wait for it.
+	}
 	s.pair.height = max(s.pair.height, result.Height)
 	s.pair.unsettled = slices.DeleteFunc(s.pair.unsettled, func(other client.Payment) bool { return other.From == payment.From && other.Nonce == payment.Nonce })
-	s.expect(result.Height > 0 && result.Height <= result.AcceptedHeight, "a final result has height %d and accepted_height %d, expected 0 < height <= accepted_height", result.Height, result.AcceptedHeight)
 }
 
 // submit sends one transfer, and waits for its final result.
