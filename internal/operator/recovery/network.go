@@ -225,6 +225,9 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again, and name a node whose disk cannot be repaired with --destroyed", err)
 	}
+	if err := r.network.ReplaceLostArchives(ctx, r.guard.Inventory, r.guard.listLostNodes(), plan.Survivors); err != nil {
+		return fmt.Errorf("%w; run 'snownet recover' again", err)
+	}
 	if err := r.network.RetireLostNodes(ctx, r.guard.listLostNodes(), nodeconfig.ChainPosition{Epoch: plan.Epoch, Height: plan.Height}); err != nil {
 		r.network.ReportProgress("%v. Upgrade the agents, and run 'snownet host remove'", err)
 	}

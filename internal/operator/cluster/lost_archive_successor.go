@@ -1,0 +1,26 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+// ReplaceLostArchives promotes one of candidates, which may be stopped, if lostNames includes every archive
+// node. It must precede RetireLostNodes, after which the nodes would prune the blocks that they have kept for those.
+func (n *Network) ReplaceLostArchives(ctx context.Context, current inventory.Inventory, lostNames, candidates []string) error {
+	archives := inventory.ListNames(current.Filter(func(status NodeStatus) bool { return status.Archive && status.IsPresent() }))
+	successors := inventory.ListNames(current.Filter(func(status NodeStatus) bool {
+		return status.State == inventory.Active && slices.Contains(candidates, status.Name)
+	}))
+	if len(archives) == 0 || len(successors) == 0 || slices.ContainsFunc(archives, func(name string) bool { return !slices.Contains(lostNames, name) }) {
+		return nil
+	}
+	n.ReportProgress("handing the archive role to %s", successors[0])
+	if _, err := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Promote, Names: successors[:1]}); err != nil {
+		return err
+	}
+	return n.updateNodes(ctx, successors[:1], func(entry *nodeEntry) { entry.Archive = true })
+}
