@@ -7,8 +7,8 @@ Found by a model that tested verdicts and reports.
 **Cause.** A drain or stop event excused any exit of its node. The drain step succeeds too, once the dead node has left the roster. A start replaces `output.log`, and `churn` deletes a drained node's logs.
 
 **Fix.** A stack dump in a node's log is a crash, whatever the events say. Before a start, the host records the previous process's dump as an error in `node.log`.
-`run` reads a node's logs before `churn` deletes them.
+`run` reads a node's logs before `churn` deletes them. A SIGKILL leaves no dump, which the first fix missed, so a drain also logs the event `exit` for a leaver that it finds dead.
 
-**Limit.** `run` reads up to 64 logs, those of nodes that do not serve first. A SIGKILL leaves no dump.
+**Limit.** `run` reads up to 64 logs, those of nodes that do not serve first.
 
-**Tests.** `TestStackDumpOfADrainingNodeIsACrash`, `TestCrashStaysInTheLogAfterRestarts`, `TestChurnOffersALogBeforeItDeletesTheNode`.
+**Tests.** `TestStackDumpOfADrainingNodeIsACrash`, `TestOnlyAKillExcusesAnExitDuringADrain`, `TestCrashStaysInTheLogAfterRestarts`, `TestChurnOffersALogBeforeItDeletesTheNode`.

@@ -68,7 +68,8 @@ func (n *Network) callHostsWithAction(ctx context.Context, request host.ActionRe
 
 	event := events.Event{Action: eventsByAction[request.Action], Cut: request.Cut}
 	if request.Action == host.Heal {
-		event.Heights = n.collectHeights(ctx)
+		statuses, _ := n.collectStatuses(ctx, nil, reportLimits) // After an error, the event lacks both fields.
+		event.Heights, event.ActiveCuts = listAcceptedHeights(statuses), listActiveCuts(statuses, request.Names)
 	}
 	event.BeginUnixMs = time.Now().UnixMilli()
 	nodeFailures, hostFailures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]host.Failure, error) {
@@ -79,7 +80,8 @@ func (n *Network) callHostsWithAction(ctx context.Context, request host.ActionRe
 	})
 	event.EndUnixMs = time.Now().UnixMilli()
 	if request.Action == host.Partition {
-		event.Heights = n.collectHeights(ctx)
+		statuses, _ := n.collectStatuses(ctx, nil, reportLimits)
+		event.Heights = listAcceptedHeights(statuses)
 	}
 
 	errorsByNode := map[string]error{}
@@ -136,9 +138,24 @@ func drawBootstrapAddresses(candidates []string) []string {
 	return mapSlice(indexes[:min(len(indexes), bootstrapAddressCount)], func(index int) string { return candidates[index] })
 }
 
-// collectHeights returns the accepted height of each node that answers.
-func (n *Network) collectHeights(ctx context.Context) map[string]uint64 {
-	statuses, _ := n.collectStatuses(ctx, nil, reportLimits)
+// listActiveCuts returns the partitions of the named nodes, or nil if some host has not reported them.
+func listActiveCuts(statuses []NodeStatus, names []string) []uint64 {
+	isUnreported, cuts := buildSet(names), []uint64{}
+	for _, status := range statuses {
+		if isUnreported[status.Name] && !status.HostUnreachable {
+			delete(isUnreported, status.Name)
+			cuts = append(cuts, status.Cuts...)
+		}
+	}
+	if len(isUnreported) > 0 {
+		return nil
+	}
+	slices.Sort(cuts)
+	return slices.Compact(cuts)
+}
+
+// listAcceptedHeights returns the accepted height of each node that answers.
+func listAcceptedHeights(statuses []NodeStatus) map[string]uint64 {
 	heights := map[string]uint64{}
 	for _, status := range statuses {
 		if status.Detail != nil {

@@ -205,6 +205,10 @@ func (n *Network) waitForDepartures(ctx context.Context, names []string) error {
 	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(diverged)}); err != nil {
 		return err
 	}
+	exited := filterSlice(remaining, func(status NodeStatus) bool { return hasFailed(status) && status.PID == 0 })
+	if err := n.RecordEvent(events.Event{Action: events.Exit, Nodes: inventory.ListNames(exited)}); err != nil {
+		n.ReportProgress("warning: %v", err)
+	}
 	if err := n.waitForEviction(ctx, filterSlice(remaining, hasFailed)); err != nil {
 		return err
 	}

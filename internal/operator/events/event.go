@@ -42,6 +42,8 @@ const (
 	Recover Action = "recover"
 	// Disagree means that a command saw the nodes stalled at a block that they find invalid. It changes no node's state.
 	Disagree Action = "disagree"
+	// Exit means that a drain found that the processes had ended before they left the roster. It changes no node's state.
+	Exit Action = "exit"
 )
 
 // The actions that an observer adds to a Timeline, for changes that no command caused.
@@ -83,6 +85,8 @@ type Event struct {
 	// Heights holds each reachable node's accepted height just after a partition or before a heal.
 	// For Disagree, it holds the height of each node's invalid block.
 	Heights map[string]uint64 `json:"heights,omitempty"`
+	// ActiveCuts holds, in a Heal, the partitions that the hosts reported for its nodes just before. It is nil if they are unknown.
+	ActiveCuts []uint64 `json:"active_cuts,omitzero"`
 	Origin
 	// Checkpoint marks an event that restates the effect of older events, which have been deleted.
 	// Nothing is known about the time before it.

@@ -103,7 +103,7 @@ func (a *auditor) addUnloggedRepairs(timeline events.Timeline, log *answerLog) (
 }
 
 // findUnloggedHeals visits each link fault that lasts according to timeline, although its node's host has since
-// reported none. An event without a command may describe a real partition, which no host knows of.
+// reported otherwise. An event without a command may describe a real partition, which no host knows of.
 func (a *auditor) findUnloggedHeals(timeline events.Timeline, visit func(eventIndex int, name string, evidenceUnixMs int64)) {
 	states := timeline.GetLastStates()
 	for index, event := range timeline {
@@ -114,7 +114,10 @@ func (a *auditor) findUnloggedHeals(timeline events.Timeline, visit func(eventIn
 		for _, name := range event.Nodes {
 			times := a.linkHealthTimes[name]
 			first := slices.IndexFunc(times, func(query interval) bool { return query.beginUnixMs > event.EndUnixMs })
-			if first >= 0 && slices.Contains(slices.Concat(states[name].Cuts, states[name].LinkFaults), event.Cut) {
+			if heal := findHeal(timeline[index:], name); event.Action == events.Partition && heal.ActiveCuts != nil && !slices.Contains(heal.ActiveCuts, event.Cut) {
+				healedCount++
+				visit(index, name, heal.BeginUnixMs)
+			} else if first >= 0 && slices.Contains(slices.Concat(states[name].Cuts, states[name].LinkFaults), event.Cut) {
 				healedCount++
 				visit(index, name, times[first].endUnixMs)
 			}
@@ -124,4 +127,14 @@ func (a *auditor) findUnloggedHeals(timeline events.Timeline, visit func(eventIn
 				"a partition of %d nodes was healed from another directory, at an unknown time", healedCount)
 		}
 	}
+}
+
+// findHeal returns the event that ends the node's link fault of timeline[0], or the zero Event.
+func findHeal(timeline events.Timeline, name string) events.Event {
+	for _, event := range timeline {
+		if event.Action == events.Heal && (event.Cut == 0 || event.Cut == timeline[0].Cut) && slices.Contains(event.Nodes, name) {
+			return event
+		}
+	}
+	return events.Event{}
 }

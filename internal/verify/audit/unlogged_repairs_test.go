@@ -69,3 +69,12 @@ func TestHostEndsOnlyAPartitionThatACommandBegan(t *testing.T) {
 		checkIncomplete(t, n.runAudit(), partitioning, expected)
 	}
 }
+
+func TestLaterHealDoesNotHideAnUnloggedOne(t *testing.T) {
+	for activeCut, expected := range map[uint64]string{2: "healed from another directory", 1: "left a side of 1 nodes without a quorum"} {
+		n := newFakeNetwork(t, 5)
+		n.addEvent(10_000, events.Event{Action: events.Partition, Nodes: []string{"n4"}, Cut: 1, Origin: events.Origin{Command: "fault partition n4"}})
+		n.addEvent(50_000, events.Event{Action: events.Heal, Nodes: []string{"n4"}, ActiveCuts: []uint64{activeCut}})
+		checkIncomplete(t, n.runAudit(), partitioning, expected)
+	}
+}

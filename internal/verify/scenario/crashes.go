@@ -98,6 +98,17 @@ func (r *rehearsal) findStackDump(records []logRecord) (last logRecord, exists b
 	return last, false
 }
 
+// findExitInDrain returns when a drain found that the node's process had ended without a command.
+func findExitInDrain(nodeEvents events.Timeline) (at time.Time, exists bool) {
+	index := slices.IndexFunc(nodeEvents, func(event events.Event) bool { return event.Action == events.Exit })
+	if index < 0 {
+		return at, false
+	}
+	at = time.UnixMilli(nodeEvents[index].EndUnixMs)
+	others := slices.DeleteFunc(slices.Clone(nodeEvents), func(event events.Event) bool { return event.Action == events.Drain || event.Action == events.Leave })
+	return at, isExpectedToRun(others, at, at)
+}
+
 // findCrashes returns a finding for each node with a process that ended without a command.
 func (r *rehearsal) findCrashes() []finding.Finding {
 	byNode, eventsByNode := map[string]finding.Finding{}, groupEventsByNode(r.events)
@@ -118,6 +129,11 @@ func (r *rehearsal) findCrashes() []finding.Finding {
 			if isExpectedToRun(eventsByNode[node], sample.after, sample.before) {
 				recordCrash(node, r.monitor.observations[node].release, sample.before)
 			}
+		}
+	}
+	for node, nodeEvents := range eventsByNode {
+		if at, exists := findExitInDrain(nodeEvents); exists && byNode[node].Node == "" {
+			byNode[node] = finding.New("crash", finding.Fail, finding.Location{Time: at, Node: node}, "%s exited by itself while it drained", node)
 		}
 	}
 	for node, records := range r.logs {

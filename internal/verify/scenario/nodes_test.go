@@ -68,6 +68,16 @@ func TestStackDumpOfADrainingNodeIsACrash(t *testing.T) {
 	}
 }
 
+func TestOnlyAKillExcusesAnExitDuringADrain(t *testing.T) {
+	r := newPassingRehearsal(t)
+	recordEvent(r, -time.Second, events.Start)
+	recordEvent(r, 0, events.Drain)
+	recordEvent(r, time.Second, events.Exit)
+	requireVerdict(t, r, finding.Fail, "exited by itself")
+	recordEvent(r, 500*time.Millisecond, events.Kill)
+	require.Empty(t, r.findCrashes())
+}
+
 func TestOnlyACommandExcusesAPause(t *testing.T) {
 	r := newPassingRehearsal(t)
 	recordEvent(r, -time.Second, events.Start)
