@@ -125,6 +125,11 @@ func Compare(runA, runB *Run, threshold float64) *Comparison {
 	if !isJudged && len(c.Regressions) == 0 {
 		c.Differences = append(c.Differences, fmt.Sprintf("each run needs at least %d s of load", minSecondCount))
 	}
+	// A run's verdict hides its missing evidence if it also fails a check.
+	lacksEvidence := slices.ContainsFunc(slices.Concat(runA.Checks, runB.Checks), func(check Check) bool { return check.IsEvidenceMissing && check.Verdict != finding.Fail })
+	if lacksEvidence && len(c.Differences)+len(c.Regressions) == 0 {
+		c.Differences = append(c.Differences, "a failed run also lacks evidence for some of its checks")
+	}
 	switch {
 	case len(c.Differences) > 0:
 		c.Verdict = finding.Unchecked

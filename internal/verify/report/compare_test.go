@@ -129,3 +129,15 @@ func TestComparisonNeverReplacesAReport(t *testing.T) {
 	require.Equal(t, before, readFile(t, directory, HTMLFileName))
 	require.NoError(t, comparison.WriteHTMLFile(filepath.Join(t.TempDir(), HTMLFileName)))
 }
+
+func TestSharedFailureDoesNotHideMissingEvidence(t *testing.T) {
+	a, b := newRun(100, 100, 100, 100, 100, 100), newRun(100, 100, 100, 100, 100, 100)
+	for _, run := range []*Run{a, b} {
+		run.Verdict, run.Checks = finding.Fail, append(run.Checks, Check{Group: LimitGroup, Name: "limit", Verdict: finding.Fail})
+	}
+	require.Equal(t, finding.Pass, Compare(a, b, DefaultThreshold).Verdict)
+	b.Checks = append(b.Checks, Check{Group: PromiseGroup, Name: "P1", IsEvidenceMissing: true})
+	require.Equal(t, finding.Unchecked, Compare(a, b, DefaultThreshold).Verdict)
+	b.Checks = append(b.Checks, Check{Group: PromiseGroup, Name: "P2", Verdict: finding.Fail})
+	require.Equal(t, finding.Fail, Compare(a, b, DefaultThreshold).Verdict)
+}
