@@ -39,6 +39,8 @@ func (d *drainedNames) noteBlock(block *chain.Block, members *roster.Roster) {
 		switch name := change.Validator.Name; {
 		case change.Kind == chain.Leave:
 			names[name] = true
+		case change.Kind == chain.Survive:
+			delete(names, name)
 		case change.Kind == chain.Join && names[name]:
 			if delete(names, name); block.Rules >= chain.Rules2 { // chain.Rules1 counts every join itself.
 				d.joinHeights = append(d.joinHeights, block.Height)
@@ -60,8 +62,9 @@ func (m *Membership) limitRequests(members *roster.Roster, height uint64, change
 			allowedCount--
 		}
 	}
+	lastDecidedFrom := m.chain.GetState().Height + m.step.Parameters.Depth
 	for slot := range roster.Slot(members.SlotCount()) {
-		if member := members.GetMember(slot); member.Until == roster.NoEnd && m.drained.names[member.Name] {
+		if member := members.GetMember(slot); member.From > lastDecidedFrom && m.drained.names[member.Name] {
 			allowedCount-- // Its join is in an undecided block.
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/membership"
 	"rowena.example/snownet/internal/protocol/parttest"
 )
@@ -74,6 +75,17 @@ func TestUndecidedJoinOfADrainedNameCountsAgainstTheLimit(t *testing.T) {
 	p.members.ReceiveChange(joins[1])
 	require.Len(t, p.members.SelectChanges(p.Chain.GetRoot()), 1)
 	require.Empty(t, p.members.SelectChanges(p.AttachBlock(block)))
+}
+
+// A recovery keeps a draining survivor in the roster, although the log holds its leave.
+func TestMemberWhoseLeaveWasVoidedBlocksNoChange(t *testing.T) {
+	v := parttest.NewWithID(t, 7, 1)
+	members, leaver := membership.New(v.Context, v.Chain, v.Peers, v.Gates), v.Genesis.Validators[6]
+	block, _ := v.Chain.GetState().Build(nil, chain.Header{}, []chain.RosterChange{{Kind: chain.Leave, Validator: leaver}}, nil)
+	members.NoteCommitted([]*consensus.Node{{Block: block}})
+	v.PassTime(time.Second, 7)
+	members.ReceiveChange(chain.RosterChange{Kind: chain.Leave, Validator: leaver})
+	require.Len(t, members.SelectChanges(v.Chain.GetRoot()), 1)
 }
 
 func TestJoinLimitCoversNamesDrainedBeforeTheProposerStarted(t *testing.T) {
