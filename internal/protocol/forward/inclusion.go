@@ -73,6 +73,7 @@ func (f *Forwarder) checkEntries(l *link) {
 	now, tip, isPool := f.step.Now, f.chain.GetTip(), l == &f.pool
 	f.hasWork, l.nextCheckAt = f.hasWork && !isPool, never
 	var omitted, late []*mempool.Entry
+	var budget gapBudget
 	for entry := range l.All() {
 		route := &entry.Route
 		isPromised := route.PromisedHeight != 0 && route.PromisedHeight <= tip.Height
@@ -97,6 +98,8 @@ func (f *Forwarder) checkEntries(l *link) {
 		case !entry.IsTaken():
 		case state != ledger.NonceUnused:
 			f.parkEntry(l, entry, state)
+		case !f.reserveGap(&budget, tip, entry):
+			f.parkEntry(l, entry, ledger.NonceWaiting)
 		case route.To == 0:
 			l.Requeue(now, entry)
 		case isPromised && isPool && route.To == tip.GetHeader().Proposer && route.PromisedHeight > f.crowdedHeight && f.isOmittedFromTip(entry.NonceKey()):
@@ -148,8 +151,9 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 
 // requeuePool makes every pooled transfer wait that a child of parent could hold, perhaps after its predecessor.
 func (f *Forwarder) requeuePool(parent *consensus.Node) {
+	var budget gapBudget
 	for entry := range f.pool.All() {
-		if entry.IsTaken() && f.isForwardable(entry, f.getNonceState(parent, entry.NonceKey())) {
+		if entry.IsTaken() && f.isForwardable(entry, f.getNonceState(parent, entry.NonceKey())) && f.reserveGap(&budget, parent, entry) {
 			entry.Route.ResendCount = 0
 			f.pool.Requeue(f.step.Now, entry)
 		}

@@ -30,6 +30,29 @@ func (f *Forwarder) checkUsable(l *link, parent *consensus.Node, entry *mempool.
 	return state, true
 }
 
+// gapBudget counts the gaps that the entries released in one pass over a queue may open.
+type gapBudget struct {
+	total     int
+	byAccount map[uint32]int
+}
+
+// reserveGap reports whether entry, which a child of parent could hold by itself, also fits after those that budget
+// has counted. One free gap makes all of an account's waiting transfers usable, and they would pass for a backlog.
+func (f *Forwarder) reserveGap(budget *gapBudget, parent *consensus.Node, entry *mempool.Entry) bool {
+	if !entry.Route.AwaitsNonces || !entry.IsOverdue(f.step.Now) || !f.opensGap(entry.NonceKey()) {
+		return true
+	}
+	if !f.chain.GetState().HasGapMargin(parent.Result, entry.From, budget.byAccount[entry.From], budget.total) && budget.byAccount[entry.From] > 0 {
+		return false
+	}
+	if budget.byAccount == nil {
+		budget.byAccount = map[uint32]int{}
+	}
+	budget.byAccount[entry.From]++
+	budget.total++
+	return true
+}
+
 // isOmittedFromTip reports whether key was usable at every position of the tip's block, and still is. A nonce that
 // is usable after a block may have been outside its window when the proposer tried it.
 func (f *Forwarder) isOmittedFromTip(key chain.NonceKey) bool {

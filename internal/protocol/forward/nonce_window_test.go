@@ -52,6 +52,20 @@ func (h *holder) forwardAndAcknowledge(duration time.Duration) (sent []chain.Tra
 	return sent
 }
 
+func TestClosedGapReleasesWaitingTransfersOneAtATime(t *testing.T) {
+	h := newHolderAtGapLimit(t, 9)
+	for index := range uint64(1000) {
+		require.NoError(t, h.Submit(newTransfer(1, nextNonceAtLimit+10+2*index), 0))
+	}
+	h.forwardAndAcknowledge(3 * time.Second)
+	h.AttachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{}, *newTransfer(1, 3)))
+	h.NoteChanges(new(h.Chain.TakeChanges()))
+	require.Len(t, h.forwardAndAcknowledge(100*time.Millisecond), 1, "one block interval")
+	selection, _ := h.SelectTransfers(h.Chain.GetTip(), 0)
+	require.Len(t, selection.Transfers, 2, "the forwarded transfer, and the one that the selection releases")
+	require.Zero(t, selection.Flags)
+}
+
 func TestProposerIsAccusedOnlyIfTheNonceWasUsableThroughoutItsBlock(t *testing.T) {
 	closesGap, opensGap := *newTransfer(1, 1), *newTransfer(1, nextNonceAtLimit+10)
 	for name, test := range map[string]struct {
