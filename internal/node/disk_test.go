@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
 // startOnMemoryDisk starts a one-validator network on a disk that can fill up and fail.
@@ -145,7 +146,8 @@ func TestRestoredDisksFormNoQuorumWithNodesThatWereDown(t *testing.T) {
 
 func TestNodeStopsOnceItsDataDirectoryIsDeleted(t *testing.T) {
 	node := startTestNetwork(t, 1).nodes[0]
-	require.NoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, "log")))
+	// RemoveAll fails if the node stores the end of its log after the directory was listed.
+	clocktest.WaitUntil(t, testTimeout, "the log is deleted", func() bool { return os.RemoveAll(filepath.Join(node.config.DataDirectory, "log")) == nil })
 	result, _ := node.api.Submit(t.Context(), node.network.signPayment(firstPayment), time.Second)
 	require.False(t, result.IsFinal(), "got %+v", result)
 	require.ErrorIs(t, node.waitForExit(), store.ErrFileRemoved)
