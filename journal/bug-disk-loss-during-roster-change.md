@@ -37,8 +37,16 @@ Two of that roster's three disks are lost, which is the case for `recover`. Once
 
 Likewise, a change is final from some moment, and a loss just after it counts against the new roster. A protocol can only move that moment by the 3 to 5 s of the delay, as the spare does.
 
-Cases 3 and 4 are not proved impossible. In case 3 the first validator is in every quorum, and could decide alone. In case 4, three of the four other keys would intersect every quorum, if they all agreed durably on which key is lost.
-Both would lower a quorum's size in the disk gate, the read gate and the tests of evidence, on the word of a namesake. We did not build that.
+Cases 3 and 4 are not proved impossible. We examined these rules, on paper only, and built none.
+
+| Case | Rule | Why not |
+| --- | --- | --- |
+| 3 | Admit the joiner later, or after more proof that it runs | The wipe can follow the admission, whenever that is. A wipe just after the join leaves the same one key of two |
+| 3 | The first validator decides alone once a namesake asks to join | It is in every quorum, so this cannot fork. But unlike the spare it changes a quorum's size, in the disk gate, the read gate and every test of evidence. It would put blocks on one disk on the word of one packet, which `recover` does after asking the operator |
+| 3, 4 | A wiped node keeps its key, and waits before it votes | Its lost votes may be at any of 32 undecided heights. They become harmless only once those are decided, which needs its vote |
+| 4 | An old disk waits instead of giving up its key | It already does: three claimants are no quorum, so it keeps the key and abstains for 32 blocks. The three cannot produce those |
+| 4 | An old disk votes once its claimants intersect every quorum | It sees the same if the three claimants were restored from slightly later snapshots, and only the stopped node holds the newest blocks. That stalls now, and would fork |
+| 4 | Three of the four other keys are a quorum | Two groups of three that differ on which key is lost share one validator, and the fault model needs two. Agreeing on the lost key is the roster change that lacks its quorum |
 
 ## The simulator's excuse
 

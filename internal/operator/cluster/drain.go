@@ -21,9 +21,6 @@ import (
 	"rowena.example/snownet/internal/platform/clock"
 )
 
-// stuckLeaverTimeout is how long a draining node's height may stand still. Even an idle chain grows every second.
-const stuckLeaverTimeout = 5 * time.Second
-
 // Drain makes the selected nodes finish their transfers, leave the roster and exit, and returns
 // their names. They leave only when other nodes hold all their blocks, and an archive node first
 // hands over its role. Drain fails with inventory.ErrQuorum, and changes nothing, unless the
@@ -179,23 +176,19 @@ func checkLeaversAgain(current inventory.Inventory, leavers []NodeStatus) error 
 // no blocks, as on a full disk, never learns that it has left, so it is retired once its peers say so.
 // So is one that has diverged or exited, which the network evicts.
 func (n *Network) waitForDepartures(ctx context.Context, names []string) error {
-	heights, advancedAt, isRetired := map[string]uint64{}, map[string]time.Time{}, map[string]bool{}
-	var isMember map[string]bool
-	var rosterReadAt time.Time
-	latest := map[string]NodeStatus{}
+	leavers, latest := leaverTracker{}, map[string]NodeStatus{}
+	var observed observation
+	var observedAt time.Time
+	observeNetwork := func() observation {
+		if time.Since(observedAt) >= progressInterval {
+			observed, _ = n.observeNodes(ctx, nil, decisionLimits) // After an error the roster is unknown.
+			observedAt = time.Now()
+		}
+		return observed
+	}
 	err := n.waitForEach(ctx, "leave the roster", names, func(status NodeStatus) bool {
-		if height, isKnown := heights[status.Name]; !isKnown || status.Detail == nil || status.AcceptedHeight != height {
-			heights[status.Name], advancedAt[status.Name] = status.AcceptedHeight, time.Now()
-		}
-		if time.Since(advancedAt[status.Name]) >= stuckLeaverTimeout {
-			if time.Since(rosterReadAt) >= progressInterval {
-				observed, _ := n.observeNodes(ctx, nil, decisionLimits) // After an error the roster is unknown.
-				isMember, rosterReadAt = observed.isMember, time.Now()
-			}
-			isRetired[status.Name] = isMember != nil && !isMember[status.Name]
-		}
 		latest[status.Name] = status
-		return status.State == inventory.Drained || isRetired[status.Name] || hasFailed(status)
+		return status.State == inventory.Drained || hasFailed(status) || leavers.shouldRetire(status, time.Now(), observeNetwork)
 	})
 	if err != nil {
 		return err

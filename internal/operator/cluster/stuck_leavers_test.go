@@ -1,0 +1,37 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+)
+
+func TestLeaverIsRetiredOnlyIfTheChainAdvancesWithoutIt(t *testing.T) {
+	t.Parallel()
+	buildStatus := func(name string, height uint64) (status NodeStatus) {
+		status.Name, status.AcceptedHeight, status.Detail = name, height, &client.Status{}
+		return status
+	}
+	tracker, startedAt := leaverTracker{}, time.Now()
+	for _, step := range []struct {
+		elapsed                  time.Duration
+		leaverHeight, headHeight uint64
+		expected                 bool
+	}{
+		{0, 40, 40, false},
+		{10 * time.Second, 40, 40, false},
+		{20 * time.Second, 40, 40, false},
+		{30 * time.Second, 40, 41, false},
+		{31 * time.Second, 41, 42, false},
+		{36 * time.Second, 41, 50, false},
+		{38 * time.Second, 41, 52, true},
+	} {
+		leaver, observed := buildStatus("n2", step.leaverHeight), observation{isMember: map[string]bool{"n0": true, "n1": true}}
+		observed.Nodes = []NodeStatus{buildStatus("n0", step.headHeight), leaver}
+		isRetired := tracker.shouldRetire(leaver, startedAt.Add(step.elapsed), func() observation { return observed })
+		require.Equal(t, step.expected, isRetired, "%+v", step)
+	}
+}
