@@ -1,4 +1,4 @@
-# Blocks stayed `pruned` on the stopped copy of an archive node (partly open)
+# Blocks stayed `pruned` on the stopped copy of an archive node
 
 Suspected by the model that fixed [bug-spare-displaced.md](bug-spare-displaced.md), and reproduced by another.
 
@@ -12,6 +12,10 @@ Suspected by the model that fixed [bug-spare-displaced.md](bug-spare-displaced.m
 
 **Cost.** One archive node is down during the copy, if the quorum can spare it. Agents need two new tasks. Blocks below a gap that no disk fills cannot be linked, and stay where they are.
 
-**Still open.** While the spare is down, the stale copy reports those blocks as lost. Nodes track the holders of blocks by name, and that name answers. Tracking keys instead would make them wait for ever after each wiped or restored archive disk, which looks the same to them. That was not built.
+**Second fix.** While the spare was down, the stale copy reported those blocks as lost, because nodes tracked holders by name and that name answered. Tracking keys was rejected: nodes would wait after each wiped or restored archive disk.
+Each data directory now has a generation, the time of its first start, and peers record each archive's newest one with the lowest height that it offered. A wiped disk is the newest, and a restored one keeps its generation, so neither waits.
+An older one that lacks such heights lists `NAME@copy` as evicted, until it has the blocks or the operator gives them up. It then becomes the newest.
 
-**Tests.** `TestUpArchivesTheBlocksThatOnlyASupersededCopyHolds`, and the expected failure `TestStaleCopyOfAnArchiveReportsNoBlockOfTheSilentCopyAsLost`.
+That adds optional fields to summaries and to the `archives` file. It needs the spare's clock to be past the stale copy's first start, and both copies to have run this release before the replacement.
+
+**Tests.** `TestUpArchivesTheBlocksThatOnlyASupersededCopyHolds`, `TestStaleCopyOfAnArchiveReportsNoBlockOfTheSilentCopyAsLost`, `TestOnlyAnOlderDiskWaitsForAnotherCopy` and `TestForcedRemovalGivesUpTheCopyOnASpare`.

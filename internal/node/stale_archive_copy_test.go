@@ -1,11 +1,12 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/node/nodeconfig"
 )
 
 func TestStaleCopyOfAnArchiveReportsNoBlockOfTheSilentCopyAsLost(t *testing.T) {
@@ -30,14 +31,13 @@ func TestStaleCopyOfAnArchiveReportsNoBlockOfTheSilentCopyAsLost(t *testing.T) {
 	network.stopNodes(archive)
 	archive.config = staleConfig
 	network.startNodes(archive)
-	var violation error
 	status := archive.waitForStatus("it has searched for its missing blocks", func(status client.Status) bool {
 		return len(status.LostRanges) > 0 || len(archive.node.currentSession.Load().backfiller.ListAwaitedNodes()) > 0
 	})
-	for _, lost := range status.LostRanges {
-		if lost.First <= accepted.Height && accepted.Height <= lost.Last {
-			violation = fmt.Errorf("block %d counts as lost, although the spare's disk holds it", accepted.Height)
-		}
-	}
-	knownissue.ExpectFailure(t, "pruned-while-spare-is-down", violation)
+	require.Empty(t, status.LostRanges, "the spare's disk holds block %d", accepted.Height)
+	copyName := archive.config.Name + nodeconfig.OtherCopySuffix
+	archive.waitForStatus("it names the spare's copy", func(status client.Status) bool { return hasWarning(status, copyName) })
+
+	archive.setControl(nodeconfig.Control{Archive: true, ArchiveNames: nodeconfig.ArchiveNames{RetiredArchives: []string{copyName}}})
+	archive.waitForStatus("the blocks of the retired copy are lost", func(status client.Status) bool { return len(status.LostRanges) > 0 })
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/protocol/engine"
@@ -113,6 +114,9 @@ func (s *session) addSessionStatus(status *client.Status) {
 	if names := s.backfiller.ListAwaitedNodes(); len(names) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("this archive node lacks blocks that the evicted nodes %s may hold (%d in all); start them, "+
 			"or give them up with 'snownet drain', 'snownet host remove --force' or retired_archives", strings.Join(names[:min(len(names), maxAwaitedNames)], ", "), len(names)))
+		if copyName := s.self.Name + nodeconfig.OtherCopySuffix; slices.Contains(names, copyName) {
+			status.Warnings = append(status.Warnings, copyName+" is a newer data directory of this node, as on a spare machine; start that host's agent and run 'snownet up'")
+		}
 	}
 	if warning := s.handOver.warning.Load(); warning != nil {
 		status.Warnings = append(status.Warnings, *warning)

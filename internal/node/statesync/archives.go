@@ -54,6 +54,8 @@ type ArchiveRegistry struct {
 	evictions EvictionLog
 	// isArchive is this node's own role.
 	isArchive bool
+	// diskGeneration is Coverage.DiskGeneration, and recordedGeneration the last one that recordNewerDisk has recorded.
+	diskGeneration, recordedGeneration int64
 	// keepsOwnRecord is the last argument of SetKeepsOwnRecord.
 	keepsOwnRecord bool
 	// knownNames are the operator's. Each keeps its record, without which the next ApplyOperatorNames would register it again.
@@ -62,7 +64,7 @@ type ArchiveRegistry struct {
 	retirements map[string]bool
 	// lostAt holds the latest arguments of RetireAtPosition, for the names whose record arrives afterwards.
 	lostAt map[string]ArchiveRecord
-	// isDirty says that the file differs from records, evictions, retirements or isArchive.
+	// isDirty says that the file differs from records, evictions, retirements, isArchive or diskGeneration.
 	isDirty   bool
 	writtenAt time.Time
 	members   *roster.Roster
@@ -78,13 +80,17 @@ type archiveFile struct {
 	IsArchive bool                     `json:"is_archive,omitempty"`
 	Evictions EvictionLog              `json:"evictions,omitzero"`
 	// Retirements keeps a restart from applying a retirement again, at a later position.
-	Retirements map[string]bool `json:"retirements,omitempty"`
+	Retirements    map[string]bool `json:"retirements,omitempty"`
+	DiskGeneration int64           `json:"disk_generation,omitempty"`
 }
 
 // OpenArchiveRegistry reads the file at path. After any error but ErrArchiveFileVersion, the registry
 // is usable and empty.
 func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
-	registry := &ArchiveRegistry{path: path, lostAt: map[string]ArchiveRecord{}, records: map[string]ArchiveRecord{}, evictions: EvictionLog{Records: map[string]ArchiveRecord{}}}
+	registry := &ArchiveRegistry{
+		path: path, lostAt: map[string]ArchiveRecord{}, records: map[string]ArchiveRecord{}, diskGeneration: time.Now().UnixMicro(),
+		evictions: EvictionLog{Records: map[string]ArchiveRecord{}, NewestDisks: map[string]ArchiveDisk{}},
+	}
 	// The other fields of another version may have other types.
 	if header, err := statefile.ReadJSON[struct{ Version *int }](path); err == nil && header.Version != nil && *header.Version != archiveFileVersion {
 		return nil, fmt.Errorf("%w: %s has version %d, expected %d; start the release that wrote it", ErrArchiveFileVersion, path, *header.Version, archiveFileVersion)
@@ -96,7 +102,8 @@ func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
 		return registry, err
 	}
 	registry.mergeCoverage(Coverage{Archives: slices.Collect(maps.Keys(stored.SeenAt)), ArchiveRecords: stored.Records, Evictions: stored.Evictions})
-	registry.isArchive, registry.retirements, registry.isDirty = stored.IsArchive, stored.Retirements, false
+	registry.isArchive, registry.retirements, registry.isDirty = stored.IsArchive, stored.Retirements, stored.DiskGeneration == 0
+	registry.diskGeneration = cmp.Or(stored.DiskGeneration, registry.diskGeneration)
 	for _, seenAt := range stored.SeenAt {
 		registry.writtenAt = seenAt
 	}
@@ -138,13 +145,15 @@ func (r *ArchiveRegistry) mergeSummary(peer chain.ValidatorID, offer summary) {
 	if !offer.IsArchive && offer.ArchiveRecords == nil { // A peer with records retires itself, explicitly.
 		r.retireRecord(r.records, offer.Name)
 	}
-	if !r.isStayingMember(peer) {
-		return
-	}
 	if offer.IsArchive {
-		r.mergeRecord(offer.Name, r.head)
+		if r.isStayingMember(peer) {
+			r.mergeRecord(offer.Name, r.head)
+		}
+		for _, stored := range offer.Ranges {
+			r.mergeDisk(offer.Name, ArchiveDisk{offer.DiskGeneration, stored.First})
+		}
 	}
-	if r.evictions.Records[offer.Name].CoversNextEviction {
+	if r.isStayingMember(peer) && r.evictions.Records[offer.Name].CoversNextEviction {
 		r.mergeEviction(offer.Name, r.head.toRetirement())
 	}
 }
@@ -266,11 +275,12 @@ func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time
 		return !isShared && !slices.Contains(r.knownNames, name)
 	})
 	limitRecords(r.evictions.Records, maxEvictionRecords)
+	r.limitDisks(names)
 	if !r.isDirty && (len(names) == 0 || now.Sub(r.writtenAt).Abs() <= archiveRenewal) {
 		r.mutex.Unlock()
 		return nil
 	}
-	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive, r.evictions.clone(), maps.Clone(r.retirements)}
+	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive, r.evictions.clone(), maps.Clone(r.retirements), r.diskGeneration}
 	for _, name := range names {
 		stored.SeenAt[name] = now
 	}
@@ -348,5 +358,5 @@ func (r *ArchiveRegistry) NewCoverage(name string) Coverage {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	names := r.listNames(false)
-	return Coverage{Name: name, Archives: names, ArchiveRecords: r.copySharedRecords(len(names)), Evictions: r.evictions.clone()}
+	return Coverage{Name: name, Archives: names, ArchiveRecords: r.copySharedRecords(len(names)), Evictions: r.evictions.clone(), DiskGeneration: r.diskGeneration}
 }

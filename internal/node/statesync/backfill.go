@@ -131,6 +131,7 @@ func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool)
 		b.client.hasLostRanges.Store(len(run.lostRanges) > 0)
 	}
 	if isArchive && holdsHead && !b.HasOpenGaps() {
+		b.client.archives.supersedeNewerDisk(b.client.network.GetSelf().Name)
 		b.client.archives.settleEvictions(head)
 	}
 	slices.Sort(run.silentEvicted)
@@ -233,6 +234,7 @@ func (r *backfillRun) skipHeights(gap store.Range) {
 		if haveAllReplied {
 			r.recordUnexplainedDepartures(skipped.First)
 		}
+		r.client.archives.recordNewerDisk(r.client.network.GetSelf().Name, skipped)
 		r.silentEvicted = append(r.silentEvicted, r.client.listSilentEvicted(skipped.First, r.peers.listCoverage())...)
 	}
 	r.lostRanges = append(r.lostRanges, skipped)

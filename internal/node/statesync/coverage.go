@@ -15,6 +15,8 @@ type Coverage struct {
 	Archives       []string                 `json:"archives,omitempty"`
 	ArchiveRecords map[string]ArchiveRecord `json:"archive_records,omitempty"`
 	Evictions      EvictionLog              `json:"evictions,omitzero"`
+	// DiskGeneration orders the data directories that have had Name. It begins as the time of the first start, in Unix microseconds.
+	DiskGeneration int64 `json:"disk_generation,omitempty"`
 	// IsBackfilling says that the node is an archive that is catching up, or has a gap that it has not
 	// found to be lost. HasLostRanges says that it has found one to be lost.
 	IsBackfilling bool `json:"is_backfilling,omitempty"`

@@ -17,9 +17,13 @@ type EvictionLog struct {
 	Records map[string]ArchiveRecord `json:"records,omitempty"`
 	// SettledAt is the last position at which an archive node, or a network without one, needed no older block. Records has only later ones.
 	SettledAt ArchiveRecord `json:"settled_at,omitzero"`
+	// NewestDisks has the newest disk of each registered archive node.
+	NewestDisks map[string]ArchiveDisk `json:"newest_disks,omitempty"`
 }
 
-func (l *EvictionLog) clone() EvictionLog { return EvictionLog{maps.Clone(l.Records), l.SettledAt} }
+func (l *EvictionLog) clone() EvictionLog {
+	return EvictionLog{maps.Clone(l.Records), l.SettledAt, maps.Clone(l.NewestDisks)}
+}
 
 // mergeEvictions adds what other knows. The caller holds the mutex.
 func (r *ArchiveRegistry) mergeEvictions(other EvictionLog) {
@@ -30,6 +34,9 @@ func (r *ArchiveRegistry) mergeEvictions(other EvictionLog) {
 	}
 	for name, record := range other.Records {
 		r.mergeEviction(name, record)
+	}
+	for name, disk := range other.NewestDisks {
+		r.mergeDisk(name, disk)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -23,4 +24,27 @@ func (n *Network) ReplaceLostArchives(ctx context.Context, current inventory.Inv
 		return err
 	}
 	return n.updateNodes(ctx, successors[:1], func(entry *nodeEntry) { entry.Archive = true })
+}
+
+// replaceArchivesOfHosts is ReplaceLostArchives for the hosts at addresses, which are removed without a drain. It
+// prefers a voter, and only reports a failure, since a forced removal must also work without any other host.
+func (n *Network) replaceArchivesOfHosts(ctx context.Context, addresses []string) error {
+	current, err := n.GetInventory(ctx)
+	if err != nil {
+		return err
+	}
+	lostNames := inventory.ListNames(current.Filter(func(status NodeStatus) bool { return slices.Contains(addresses, status.Host) }))
+	for _, name := range filterArchiveNames(current, listUnlistedHoldersOfHosts(current, addresses)) {
+		current.Nodes, lostNames = append(current.Nodes, newUnlistedArchive(name)), append(lostNames, name)
+	}
+	candidates := current.Filter(func(status NodeStatus) bool {
+		return status.State == inventory.Active && !slices.Contains(lostNames, status.Name) && !isUncontrolled(status) && status.Health != client.HealthDiverged
+	})
+	for _, name := range appendAllUnique(inventory.ListNames(filterSlice(candidates, NodeStatus.IsVoter)), inventory.ListNames(candidates)) {
+		if err = n.ReplaceLostArchives(ctx, current, lostNames, []string{name}); err == nil || ctx.Err() != nil {
+			break
+		}
+		n.ReportProgress("hand over the archive role: %v", err)
+	}
+	return context.Cause(ctx)
 }

@@ -149,3 +149,29 @@ func TestUpRepeatsARetirementThatNoNodeGot(t *testing.T) {
 	runUp(t, network)
 	requireNames(t, listLostNames(readArchiveNames(t, kept)), err, "n0")
 }
+
+func TestForcedRemovalOfTheOnlyArchivePromotesASuccessor(t *testing.T) {
+	t.Parallel()
+	for name, isAttached := range map[string]bool{"listed": false, "unlisted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, dead, kept := startWithDeadArchive(t)
+			if isAttached {
+				network = attachNetwork(t, network)
+			}
+			_, err := network.RemoveHosts(t.Context(), []string{dead.address}, true)
+			require.NoError(t, err)
+			require.Contains(t, readArchiveNames(t, kept).KnownArchives, "n1")
+			require.Equal(t, []string{"n1"}, findNames(t, network, func(status NodeStatus) bool { return status.Archive }))
+		})
+	}
+}
+
+func TestForcedRemovalGivesUpTheCopyOnASpare(t *testing.T) {
+	t.Parallel()
+	network, dead, kept := startWithDeadArchive(t)
+	copyName := "n1" + nodeconfig.OtherCopySuffix
+	require.NoError(t, statefile.WriteJSON(filepath.Join(kept.options.RootDirectory, "nodes", "n1", "data", hosttest.EvictedNodesFileName), []string{copyName}))
+	_, err := attachNetwork(t, network).RemoveHosts(t.Context(), []string{dead.address}, true)
+	requireNames(t, listLostNames(readArchiveNames(t, kept)), err, "n0", copyName)
+}

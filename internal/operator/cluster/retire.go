@@ -95,6 +95,11 @@ func (n *Network) RemoveHosts(ctx context.Context, references []string, force bo
 	if err := n.publishSettings(ctx, remaining); err != nil {
 		return removed, err
 	}
+	if force {
+		if err := n.replaceArchivesOfHosts(ctx, addresses); err != nil {
+			return removed, err
+		}
+	}
 	if err := cmp.Or(n.uninstallHosts(ctx, n.newHostGroup(current, addresses), force), context.Cause(ctx)); err != nil {
 		return removed, err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
@@ -30,6 +31,10 @@ func filterArchiveNames(current inventory.Inventory, names []string) []string {
 	})
 }
 
+func newUnlistedArchive(name string) NodeStatus {
+	return NodeStatus{Node: Node{Name: name, State: inventory.Draining, Archive: true}}
+}
+
 // drainUnlistedArchives retires and returns those of listUnlistedHolders among candidates that have left the
 // roster. It hands over the role of an archive node, and refuses one that may hold the only copy of a block.
 func (n *Network) drainUnlistedArchives(ctx context.Context, candidates []string) ([]string, error) {
@@ -49,9 +54,7 @@ func (n *Network) drainUnlistedArchives(ctx context.Context, candidates []string
 	}
 	// A name in stored.LostArchives is checked too: its node may have returned and archived blocks since.
 	archiveNames := filterArchiveNames(current, names)
-	leavers := mapSlice(archiveNames, func(name string) NodeStatus {
-		return NodeStatus{Node: Node{Name: name, State: inventory.Draining, Archive: true}}
-	})
+	leavers := mapSlice(archiveNames, newUnlistedArchive)
 	withLeavers := current
 	withLeavers.Nodes = slices.Concat(current.Nodes, leavers)
 	if err := checkMissingHeights(withLeavers, inventory.ListNames(leavers)); err != nil {
@@ -63,13 +66,20 @@ func (n *Network) drainUnlistedArchives(ctx context.Context, candidates []string
 	return names, n.retireAtHead(ctx, current, names, archiveNames)
 }
 
-// retireArchivesOfHosts retires those of listUnlistedHolders that the launcher has named, if the hosts at
-// addresses, which are being removed, are the only silent ones that may hold them.
+// listUnlistedHoldersOfHosts returns those of listUnlistedHolders that the launcher has named, if the hosts at
+// addresses are the only silent ones that may hold them.
+func listUnlistedHoldersOfHosts(current inventory.Inventory, addresses []string) []string {
+	if unknown := current.ListUnknownHosts(); len(unknown) == 0 || slices.ContainsFunc(unknown, func(address string) bool { return !slices.Contains(addresses, address) }) {
+		return nil
+	}
+	return filterSlice(listUnlistedHolders(current), func(name string) bool { return IsLauncherName(strings.TrimSuffix(name, nodeconfig.OtherCopySuffix)) })
+}
+
+// retireArchivesOfHosts retires listUnlistedHoldersOfHosts of addresses, which are being removed.
 func (n *Network) retireArchivesOfHosts(ctx context.Context, addresses []string, force bool) error {
 	current, err := n.GetInventory(ctx)
-	names := filterSlice(listUnlistedHolders(current), IsLauncherName)
-	unknown := current.ListUnknownHosts()
-	if err != nil || len(names) == 0 || len(unknown) == 0 || slices.ContainsFunc(unknown, func(address string) bool { return !slices.Contains(addresses, address) }) {
+	names := listUnlistedHoldersOfHosts(current, addresses)
+	if err != nil || len(names) == 0 {
 		return err
 	}
 	if force {
