@@ -152,6 +152,7 @@ type Status struct {
 	HistoryFromHeight uint64        `json:"history_from_height" doc:"Lowest height from which the node stores every block up to accepted_height."`
 	HistoryRanges     []HeightRange `json:"history_ranges,omitempty" doc:"The heights whose blocks the node stores, in ascending order."`
 	KnownArchives     []string      `json:"known_archives,omitempty" doc:"The archive nodes for which this node keeps blocks, whether or not they run."`
+	ArchivedRanges    []HeightRange `json:"archived_ranges,omitempty" doc:"The heights that archive nodes last told this node that they store. Empty on an archive node."`
 	EvictedNodes      []string      `json:"evicted_nodes,omitempty" doc:"The evicted nodes that may hold blocks which no archive node has."`
 	LostRanges        []HeightRange `json:"lost_ranges,omitempty" doc:"The heights that this archive node lacks and that no peer that it asked could supply."`
 	SnapshotHeight    uint64        `json:"snapshot_height"`

@@ -85,14 +85,22 @@ func (w *backfillWorker) fillGaps(ctx context.Context) error {
 }
 
 func (n *Node) canBackfill() bool {
-	return !n.config.DisableBackfill && client.IsServing(string(n.health.getReport().health)) && n.hasBackfillSpace()
+	return !n.config.DisableBackfill && client.IsServing(string(n.health.getReport().health)) && !n.health.isFreeSpaceBelow(n.getMinBackfillBytes(false))
 }
 
-func (n *Node) hasBackfillSpace() bool {
-	if n.isArchive() {
-		return !n.health.isFreeSpaceBelow(minArchiveBackfillBytes)
+// getMinBackfillBytes returns the free space that a backfill leaves. isArchived says that another archive
+// node has the blocks, so that this copy lets no peer prune.
+func (n *Node) getMinBackfillBytes(isArchived bool) int64 {
+	if n.isArchive() && !isArchived {
+		return minArchiveBackfillBytes
 	}
-	return !n.health.isDiskLow()
+	return lowDiskBytes
+}
+
+// hasBackfillSpace measures the disk anew, since backfills can use up the margin within one diskUsageInterval.
+func (n *Node) hasBackfillSpace(isArchived bool) bool {
+	freeBytes, err := n.storage.GetFreeBytes()
+	return err != nil || freeBytes >= n.getMinBackfillBytes(isArchived)
 }
 
 func (w *backfillWorker) checkOutcomes(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 func TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive(t *testing.T) {
@@ -35,6 +36,9 @@ func TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive(t *testing.T) {
 	require.Len(t, successors, 1)
 	require.True(t, successors[0].node.storage.History.HoldsHeight(accepted.Height))
 	require.FileExists(t, filepath.Join(filepath.Dir(successors[0].config.ControlFile), nodeconfig.PromotedFileName))
+	control, err := statefile.ReadJSON[nodeconfig.Control](successors[0].config.ControlFile)
+	require.NoError(t, err)
+	require.True(t, control.Archive, "release 2 reads the role from the control file only")
 }
 
 func TestOnlyArchiveLeavesWithoutASuccessorOnceItIsDemoted(t *testing.T) {
@@ -52,4 +56,28 @@ func TestOnlyArchiveLeavesWithoutASuccessorOnceItIsDemoted(t *testing.T) {
 	writeControl(archive, `{"drain": true, "archive": false}`)
 	require.NoError(t, archive.waitForExit())
 	require.False(t, other.node.isArchive())
+}
+
+func TestArchivesThatDrainTogetherPromoteASuccessor(t *testing.T) {
+	network := newTestNetwork(t, 4)
+	archives, others := network.nodes[:2], network.nodes[2:]
+	for _, archive := range archives {
+		archive.config.Archive = true
+	}
+	network.startNodes(network.nodes...)
+	accepted := archives[0].expectResult(firstPayment, client.StatusAccepted, 0)
+	for _, archive := range archives {
+		archive.waitForStatus("it knows both archive nodes", func(status client.Status) bool { return len(status.KnownArchives) == 2 })
+	}
+	// The partition keeps the first drain from ending before the second begins.
+	archives[0].setControl(nodeconfig.Control{PartitionSide: 1})
+	archives[0].setControl(nodeconfig.Control{PartitionSide: 1, Drain: true})
+	archives[1].setControl(nodeconfig.Control{Drain: true})
+	archives[0].setControl(nodeconfig.Control{Drain: true})
+	for _, archive := range archives {
+		require.NoError(t, archive.waitForExit())
+	}
+	require.True(t, slices.ContainsFunc(others, func(node *testNode) bool {
+		return node.node.isArchive() && node.node.storage.History.HoldsHeight(accepted.Height)
+	}))
 }

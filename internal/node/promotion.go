@@ -1,7 +1,11 @@
 package node
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -37,6 +41,9 @@ func (s *session) takeArchiveRole(message string, attributes ...any) error {
 	err := n.archives.Refresh(s.network.GetSelf(), nil, time.Now())
 	if err == nil && n.config.ControlFile != "" {
 		err = statefile.Write(filepath.Join(filepath.Dir(n.config.ControlFile), nodeconfig.PromotedFileName), nil)
+		if err == nil && !statefile.Exists(filepath.Join(filepath.Dir(n.config.ControlFile), nodeconfig.HostRecordFileName)) {
+			err = addArchiveRole(n.config.ControlFile)
+		}
 	}
 	if err != nil {
 		n.archives.SetOwnRole(n.control.Load().Archive)
@@ -45,4 +52,15 @@ func (s *session) takeArchiveRole(message string, attributes ...any) error {
 	n.logger.Warn(message, attributes...)
 	s.applyControl()
 	return nil
+}
+
+// addArchiveRole adds "archive": true to the control file at path, unless it has that field. Release 2 reads the role from no other file.
+func addArchiveRole(path string) error {
+	stored, err := statefile.ReadJSON[map[string]json.RawMessage](path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	fields := map[string]json.RawMessage{"archive": json.RawMessage("true")}
+	maps.Copy(fields, stored)
+	return statefile.WriteJSON(path, fields)
 }

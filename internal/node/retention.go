@@ -19,7 +19,7 @@ const (
 	// reservedDiskBytes is the free space that history beyond the retention leaves to the log, the
 	// snapshots and the blocks that change the roster.
 	reservedDiskBytes = 128 << 20
-	// minArchiveBackfillBytes is the free space below which an archive node pauses its backfill. It is less than
+	// minArchiveBackfillBytes is the free space below which an archive node pauses its backfill of blocks that no other one has. It is less than
 	// reservedDiskBytes, since on a shared disk only that backfill lets the other nodes free any space.
 	minArchiveBackfillBytes = reservedDiskBytes / 2
 	// A scrubber pauses for scrubBatchInterval after each scrubBatchBytes, which makes 4 MiB/s, and for

@@ -102,7 +102,7 @@ func (s *session) addSessionStatus(status *client.Status) {
 	status.ValidatorID = s.self.ID.String()
 	synced := n.storage.History.ListSyncedRanges()
 	status.HistoryRanges, status.KnownArchives = convertRanges(synced), n.archives.ListNames()
-	status.EvictedNodes = n.archives.ListEvictedNames()
+	status.EvictedNodes, status.ArchivedRanges = n.archives.ListEvictedNames(), convertRanges(s.pruner.ListArchivedRanges())
 	status.LostRanges = convertRanges(s.backfiller.ListLostRanges())
 	if lost := status.LostRanges; len(lost) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("history is lost: this archive node lacks the blocks at heights %d to %d, and no peer holds them (lost ranges in all: %d)",

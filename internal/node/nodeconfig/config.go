@@ -174,6 +174,9 @@ const ArchiveFileName = "archives"
 // PromotedFileName is the empty file that a node creates beside its control file when a peer makes it an archive node.
 const PromotedFileName = "promoted"
 
+// HostRecordFileName exists beside the control file if a host manages the node, and so writes that file.
+const HostRecordFileName = "record.json"
+
 // Control is the operator's standing instruction to a running node.
 type Control struct {
 	// PartitionSide emulates a partition: nodes exchange peer traffic only if their values are equal.

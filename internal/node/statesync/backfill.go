@@ -30,6 +30,8 @@ const (
 	nonArchiveRateDivisor = 8
 )
 
+var errNoSpace = errors.New("the disk has too little free space for a backfill")
+
 // Backfiller fills the gaps of a history from the newest downwards, and checks the outcomes of its
 // version-1 blocks. Only one call of FillGaps or CheckOutcomes may run at a time.
 type Backfiller struct {
@@ -54,7 +56,7 @@ type Backfiller struct {
 	pruner       *Pruner
 	copyRequests chan copyRequest
 	// hasSpace is nil until SetSpaceCheck.
-	hasSpace func() bool
+	hasSpace func(isArchived bool) bool
 }
 
 // NewBackfiller returns a Backfiller that stores at most bytesPerSecond on an archive node.
@@ -65,8 +67,9 @@ func NewBackfiller(client *Client, history *store.History, bytesPerSecond float6
 	return b
 }
 
-// SetSpaceCheck makes FillGaps return once hasSpace returns false. It must precede FillGaps.
-func (b *Backfiller) SetSpaceCheck(hasSpace func() bool) { b.hasSpace = hasSpace }
+// SetSpaceCheck makes FillGaps return once hasSpace returns false before a request. isArchived says that
+// the blocks are on another archive node. It must precede FillGaps.
+func (b *Backfiller) SetSpaceCheck(hasSpace func(isArchived bool) bool) { b.hasSpace = hasSpace }
 
 // GetProgress reports on the gap that is being filled.
 func (b *Backfiller) GetProgress() Progress { return b.progress.getProgress(time.Now()) }
@@ -119,10 +122,12 @@ func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool)
 	head := b.client.archives.getHead()
 	holdsHead := b.history.HoldsHeight(head.Height)
 	for gap, ok := run.findNextGap(); ok; gap, ok = run.findNextGap() {
-		if err := run.shortenGap(ctx, gap); err != nil {
+		if err := run.shortenGap(ctx, gap); errors.Is(err, errNoSpace) {
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("backfill from height %d: %w", gap.Last, err)
 		}
-		if !isArchive && b.HasCopyRequests() || b.hasSpace != nil && !b.hasSpace() {
+		if !isArchive && b.HasCopyRequests() {
 			return nil
 		}
 	}
@@ -180,6 +185,10 @@ func (r *backfillRun) shortenGap(ctx context.Context, gap store.Range) error {
 	if len(holders) == 0 {
 		r.skipHeights(gap)
 		return ctx.Err()
+	}
+	isArchived := slices.ContainsFunc(r.peers.listHolders(gap.Last, gap.Last), func(peer chain.ValidatorID) bool { return r.peers.summaries[peer].IsArchive })
+	if r.hasSpace != nil && !r.hasSpace(isArchived) {
+		return errNoSpace
 	}
 	r.requestCount, r.surveysWithoutHolder = r.requestCount+1, 0
 	size, err := r.storeBlocks(ctx, holders, gap)

@@ -12,7 +12,7 @@ import (
 // methodPromote is optional: a peer may lack it.
 const methodPromote = "sync1.promote"
 
-// ServePromotions calls promoteNode when the only archive node is leaving and has chosen this node as
+// ServePromotions calls promoteNode when every archive node is leaving and one has chosen this node as
 // its successor. promoteNode must store the role before it returns nil.
 func ServePromotions(network Network, checkServable func() error, promoteNode func(leaver chain.ValidatorID) error) {
 	handleJSON(server{network: network, checkServable: checkServable}, methodPromote, func(leaver chain.ValidatorID, _ struct{}) (struct{}, error) {
@@ -20,9 +20,9 @@ func ServePromotions(network Network, checkServable func() error, promoteNode fu
 	})
 }
 
-// promoteSuccessor makes one member an archive node, unless another is registered. It prefers this node's site.
+// promoteSuccessor makes one member an archive node, unless another may stay. It prefers this node's site.
 func (r *pruneRound) promoteSuccessor(ctx context.Context) {
-	if r.hasOtherArchive() {
+	if r.mayOtherArchiveStay() {
 		return
 	}
 	// The summaries register a successor that the operator has promoted, and that gossip has not announced yet.
@@ -38,7 +38,7 @@ func (r *pruneRound) promoteSuccessor(ctx context.Context) {
 	}
 	for _, candidate := range listIDs(slices.Concat(rankHolders(membersByIsLocal[true], 0), rankHolders(membersByIsLocal[false], 0))) {
 		offers := r.askPeers(ctx, []chain.ValidatorID{candidate})
-		if r.hasOtherArchive() || ctx.Err() != nil {
+		if r.mayOtherArchiveStay() || ctx.Err() != nil {
 			return
 		}
 		if len(offers) > 0 && offers[0].AcceptsCopies {
@@ -50,4 +50,9 @@ func (r *pruneRound) promoteSuccessor(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// mayOtherArchiveStay reports whether another archive node is registered, and has not told this round that it is leaving.
+func (r *pruneRound) mayOtherArchiveStay() bool {
+	return slices.ContainsFunc(r.client.archives.ListNames(), func(name string) bool { return name != r.self.Name && !slices.Contains(r.leavingNames, name) })
 }

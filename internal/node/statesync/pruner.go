@@ -53,8 +53,7 @@ type Pruner struct {
 	// isOutOfSpace is the result of IsOutOfSpace.
 	isOutOfSpace atomic.Bool
 	// archived is the last round's result of findArchivedRanges, and lastArchived the last one that was not empty.
-	archived     atomic.Pointer[[]store.Range]
-	lastArchived []store.Range
+	archived, lastArchived atomic.Pointer[[]store.Range]
 	// hasHeardPeer says that the registry includes a peer's records, so that an empty one is evidence.
 	hasHeardPeer bool
 	hadExcess    bool
@@ -67,6 +66,7 @@ func NewPruner(client *Client, storage *store.Store) *Pruner {
 	p := &Pruner{client: client, storage: storage}
 	p.state.Store(new(PrunerState))
 	p.archived.Store(new([]store.Range))
+	p.lastArchived.Store(new([]store.Range))
 	return p
 }
 
@@ -79,6 +79,15 @@ func (p *Pruner) GetState() PrunerState {
 
 // IsOutOfSpace reports whether too few members have room for the blocks that no archive node has.
 func (p *Pruner) IsOutOfSpace() bool { return p.isOutOfSpace.Load() }
+
+// ListArchivedRanges returns the heights that archive nodes last reported to this node, unless it is one itself.
+func (p *Pruner) ListArchivedRanges() []store.Range {
+	// AllHeights stands for a network without archive nodes.
+	if archived := *p.lastArchived.Load(); !slices.Contains(archived, store.AllHeights) && !p.storage.History.IsArchive() {
+		return archived
+	}
+	return nil
+}
 
 // DrawRoundDelay returns a random delay for the next round, which grows with the roster.
 func (p *Pruner) DrawRoundDelay() time.Duration {
@@ -96,6 +105,8 @@ type pruneRound struct {
 	isOnlyMember bool
 	// replies has an entry for each peer that was asked: nil if it is silent, leaving or in another epoch.
 	replies map[chain.ValidatorID]*summary
+	// leavingNames are the peers that have replied with IsLeaving.
+	leavingNames []string
 }
 
 func (p *Pruner) newRound(isDiskLow bool) (*pruneRound, error) {
@@ -121,7 +132,7 @@ func (p *Pruner) RunRound(ctx context.Context, isDiskLow bool) error {
 	archived := r.findArchivedRanges(ctx)
 	previouslyArchived := *p.archived.Swap(&archived)
 	if len(archived) > 0 {
-		p.lastArchived = archived
+		p.lastArchived.Store(&archived)
 	}
 	excess := store.SubtractRanges(history.ListExpiredRanges(), archived)
 
@@ -146,7 +157,7 @@ func (p *Pruner) RunRound(ctx context.Context, isDiskLow bool) error {
 	// The holders of a block may all have a retention that it does not exceed.
 	if isArchiveSilent := !r.own.IsArchive && len(archived)+len(previouslyArchived) == 0; isArchiveSilent || state.HasExcess {
 		excess = store.SubtractRanges(history.ListExpiredRanges(), archived)
-		r.replicateRanges(ctx, store.MergeRanges(excess, store.SubtractRanges(intersectRanges(history.ListRanges(), p.previousRanges), p.lastArchived)))
+		r.replicateRanges(ctx, store.MergeRanges(excess, store.SubtractRanges(intersectRanges(history.ListRanges(), p.previousRanges), *p.lastArchived.Load())))
 	}
 	p.previousRanges = r.own.Ranges
 	return err
@@ -160,6 +171,8 @@ func (r *pruneRound) askPeers(ctx context.Context, peers []chain.ValidatorID) (o
 		r.replies[peer] = nil
 		if offer, isAnswered := surveyed.summaries[peer]; isAnswered && offer.Epoch == r.own.Epoch && !offer.IsLeaving {
 			r.replies[peer] = &offer
+		} else if offer.IsLeaving {
+			r.leavingNames = append(r.leavingNames, offer.Name)
 		}
 	}
 	for _, peer := range peers {

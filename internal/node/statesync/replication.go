@@ -35,7 +35,7 @@ func intersectRanges(a, b []store.Range) []store.Range {
 
 // HandOver asks members to copy those of this leaving node's blocks up to lastHeight that have too few
 // other copies. It returns the heights for which the node must still stay. The blocks of an archive node
-// need another archive node, so the only one promotes a member. It may run concurrently with RunRound.
+// need another archive node, so it promotes a member if none stays. It may run concurrently with RunRound.
 //
 // Peers must see Coverage.IsLeaving before the call, so that two leaving nodes cannot count on each other.
 func (p *Pruner) HandOver(ctx context.Context, lastHeight uint64) ([]store.Range, error) {

@@ -240,18 +240,26 @@ type Usage struct{ UsedBytes, FreeBytes int64 }
 // GetUsage measures the data directory, quarantine included. It lists every file. A subdirectory that
 // cannot be listed adds nothing to UsedBytes, so that FreeBytes never depends on a listing.
 func (s *Store) GetUsage() (usage Usage, err error) {
-	usage.FreeBytes, err = s.options.Files.GetFreeBytes(s.directory)
+	usage.FreeBytes, err = s.GetFreeBytes()
 	for _, name := range subdirectoryNames {
 		path := filepath.Join(s.directory, name)
 		entries, _ := s.options.Files.ListFiles(path)
 		for _, entry := range entries {
 			usage.UsedBytes += entry.Size
 		}
-		if freeBytes, err := s.options.Files.GetFreeBytes(path); err == nil {
-			usage.FreeBytes = min(usage.FreeBytes, freeBytes)
-		}
 	}
 	return usage, err
+}
+
+// GetFreeBytes returns Usage.FreeBytes, and lists no files.
+func (s *Store) GetFreeBytes() (int64, error) {
+	minFreeBytes, err := s.options.Files.GetFreeBytes(s.directory)
+	for _, name := range subdirectoryNames {
+		if freeBytes, err := s.options.Files.GetFreeBytes(filepath.Join(s.directory, name)); err == nil {
+			minFreeBytes = min(minFreeBytes, freeBytes)
+		}
+	}
+	return minFreeBytes, err
 }
 
 // Close syncs the history, closes every file and releases the lock. Call it once.

@@ -103,7 +103,7 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 		return nil, err
 	}
 	if r.Release != "" && !r.Force {
-		if err := n.checkReleaseKeepsHistory(ctx, selected, r.Release); err != nil {
+		if err := n.checkReleaseKeepsHistory(ctx, selected, r.Release, r.RetentionBytes); err != nil {
 			return nil, err
 		}
 	}

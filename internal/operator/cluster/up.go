@@ -105,7 +105,7 @@ func (n *Network) stopOtherReleases(ctx context.Context, release string, statuse
 		return nil, err
 	}
 	outdated := filterSlice(managed, func(status NodeStatus) bool { return status.Release != "" && status.Release != release })
-	if err := n.checkReleaseKeepsHistory(ctx, outdated, release); err != nil {
+	if err := n.checkReleaseKeepsHistory(ctx, outdated, release, 0); err != nil {
 		return nil, err
 	}
 	isRollback, err := n.classifyReleaseChange(ctx, outdated, release)

@@ -13,11 +13,12 @@ import (
 
 // ListOldHeightsTask maps each named node to the heights on its disk that lie beyond half of its retention,
 // and so are pruned soon. For an archive node it gives all heights. The nodes may be running.
-var ListOldHeightsTask = Task[[]string, map[string]inventory.Heights]{Name: "list-old-heights", Run: listOldHeights}
+// A RetentionBytes other than 0 replaces that of each node.
+var ListOldHeightsTask = Task[RetentionRequest, map[string]inventory.Heights]{Name: "list-old-heights", Run: listOldHeights}
 
-func listOldHeights(_ context.Context, local *Local, names []string) (map[string]inventory.Heights, error) {
+func listOldHeights(_ context.Context, local *Local, request RetentionRequest) (map[string]inventory.Heights, error) {
 	heightsByName := map[string]inventory.Heights{}
-	for _, name := range names {
+	for _, name := range request.Names {
 		current, err := local.readRecord(name)
 		if err != nil {
 			return nil, err
@@ -28,7 +29,7 @@ func listOldHeights(_ context.Context, local *Local, names []string) (map[string
 		}
 		var skippedBytes int64
 		if !current.Archive {
-			skippedBytes = cmp.Or(config.RetentionBytes, store.DefaultRetentionBytes) / 2
+			skippedBytes = cmp.Or(request.RetentionBytes, config.RetentionBytes, store.DefaultRetentionBytes) / 2
 		}
 		ranges, err := store.ListOlderRanges(current.DataDirectory, skippedBytes)
 		if err != nil {

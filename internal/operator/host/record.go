@@ -19,7 +19,7 @@ import (
 const (
 	recordVersion = 1
 
-	recordFileName    = "record.json"
+	recordFileName    = nodeconfig.HostRecordFileName
 	configFileName    = "node.json"
 	controlFileName   = "control.json"
 	logFileName       = "node.log"

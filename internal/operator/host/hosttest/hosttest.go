@@ -144,6 +144,8 @@ const (
 	FullHistoryFileName = "full-history"
 	// EvictedNodesFileName, in the data directory, holds the JSON of the mock's Status.EvictedNodes.
 	EvictedNodesFileName = "evicted-nodes.json"
+	// StatusFileName, in the data directory, holds JSON fields that replace those of the mock's Status.
+	StatusFileName = "status.json"
 )
 
 func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.Status {
@@ -180,6 +182,9 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 	if config.Release == DivergingRelease {
 		status.Health, status.Reason, status.Voting = client.HealthDiverged, "the digest differs", false
 		status.AcceptedHeight = prunedHistoryHeight // A diverged node accepts no more blocks.
+	}
+	if fields, err := os.ReadFile(filepath.Join(config.DataDirectory, StatusFileName)); err == nil {
+		_ = json.Unmarshal(fields, &status) // An invalid file changes nothing.
 	}
 	return status
 }
