@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // sendAfterRivals runs SendNewPayment for sent. rivals enter the first block before it, after beforeBlock.
@@ -65,6 +66,23 @@ func TestOwnSignatureOnAnAlreadyKnownTransferProvesNothing(t *testing.T) {
 	receipt.AlreadyKnown = true
 	_, err = ledger.hasLostNonce(t.Context(), receipt)
 	require.ErrorContains(t, err, "was pending before it")
+}
+
+func TestEqualPaymentThatIsPendingAtASlowNodeIsPaidToo(t *testing.T) {
+	t.Parallel()
+	network := &testNetwork{Network: apitest.StartForTest(t, 2), directory: t.TempDir()}
+	slowNode := network.Nodes[1]
+	slowNode.SetCutOff(true)
+	slowNode.Submit([]api.Submission{{Transfer: chain.Transfer{Payment: payment}}})
+	ledger, err := New(network)
+	require.NoError(t, err)
+	network.AcceptBlocksEvery(10 * time.Millisecond)
+	receipt, violation := ledger.SendNewPayment(t.Context(), payment)
+	require.NoError(t, violation)
+	if receipt.Nonce == payment.Nonce {
+		violation = errors.New("both clients' payments are accepted as one transfer")
+	}
+	knownissue.ExpectFailure(t, "equal-payments-merge", violation)
 }
 
 func TestEqualPaymentOnRelease1NodesIsNotTakenForOwn(t *testing.T) {
