@@ -29,9 +29,9 @@ func (e *Engine) noteSequence(from chain.ValidatorID, decodedSequence uint64, pa
 	}
 }
 
-// requestReceipt asks the peer for the evidence of its claim of lost votes, if that claim is in force.
+// requestReceipt asks the peer for the evidence of its claim of lost votes.
 func (e *Engine) requestReceipt(peer chain.ValidatorID) {
-	if e.gates.IsDisputedBy(peer) {
+	if e.gates.NeedsReceipt(peer) {
 		e.step.SendPacket(peer, message.KindReceiptRequest, message.ReceiptRequest{Stamp: e.step.NewStamp()}.AppendEncoded)
 	}
 }
@@ -39,6 +39,6 @@ func (e *Engine) requestReceipt(peer chain.ValidatorID) {
 func (e *Engine) receiveReceipt(from chain.ValidatorID, reply message.ReceiptReply) {
 	askedAt, isOwn := e.step.GetStampTime(reply.Stamp)
 	if sequence, isValid := reply.Receipt.ReadSequence(e.step.Epoch); isOwn && isValid {
-		e.gates.NoteHeardSequence(from, askedAt, sequence)
+		e.gates.NoteReceipt(from, askedAt, sequence)
 	}
 }

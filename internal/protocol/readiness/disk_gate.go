@@ -27,6 +27,8 @@ const (
 
 // diskEvidence is what peers' answers say about whether the node's log is complete.
 type diskEvidence struct {
+	// closedAt is the time of the last closeDiskGate, or 0. Answers to earlier queries do not count.
+	closedAt time.Duration
 	// witnesses have answered in CheckingDisk, and checkedWitnesses had passed their own disk gate by then.
 	witnesses, checkedWitnesses snow.Set
 	// greatestHeight is the greatest height at which a witness has locked or accepted.
@@ -41,13 +43,24 @@ type diskEvidence struct {
 	witnessDeadline, lockDeadline time.Duration
 
 	// sequenceClaims has the peers that remember votes which the log lacks. confirmers has the members
-	// that have, in some answer to this process, remembered none.
+	// that have, in some answer since closedAt, remembered none.
 	sequenceClaims claimList
 	confirmers     snow.Set
 	// isDisputed says that one of sequenceClaims is not from a confirmer.
 	isDisputed bool
 	// lastVotedHeight bounds the heights at which an earlier process has voted. It is 0 until the node is Ready.
 	lastVotedHeight uint64
+}
+
+// closeDiskGate makes the node pass every gate again, because its machine may have been restored with its
+// memory. Peers may then have heard later votes since they confirmed the log. A dispute in force continues.
+func (g *Gates) closeDiskGate(now time.Duration) {
+	next := diskEvidence{closedAt: now, greatestHeight: g.disk.greatestHeight, retakenHeight: g.disk.retakenHeight}
+	if g.mayRepeatLostVote() {
+		next.sequenceClaims, next.isDisputed = g.disk.sequenceClaims, true
+	}
+	g.disk, g.phase = next, CheckingDisk
+	g.closeReadGate(now)
 }
 
 // SetDiskUnverified makes the disk gate assume that the log lacks votes, as may those of any number of other members.
@@ -91,9 +104,25 @@ func (g *Gates) noteWitness(slot roster.Slot, report message.Report) {
 	}
 }
 
-// IsDisputedBy reports whether peer's claim of lost votes keeps the node from voting.
-func (g *Gates) IsDisputedBy(peer chain.ValidatorID) bool {
-	return g.mayRepeatLostVote() && slices.ContainsFunc(g.disk.sequenceClaims, func(listed claim) bool { return listed.from == peer })
+// NeedsReceipt reports whether peer claims lost votes, and its receipt could start or end a dispute.
+func (g *Gates) NeedsReceipt(peer chain.ValidatorID) bool {
+	return slices.ContainsFunc(g.disk.sequenceClaims, func(listed claim) bool { return listed.from == peer }) &&
+		(g.mayRepeatLostVote() || g.isConfirmer(peer))
+}
+
+// NoteReceipt is NoteHeardSequence for the sequence in a valid receipt. That is the node's own packet, so
+// it proves lost votes even if from is a confirmer.
+func (g *Gates) NoteReceipt(from chain.ValidatorID, askedAt time.Duration, sequence uint64) {
+	if sequence > g.chain.GetSequence() && g.isConfirmer(from) {
+		g.closeDiskGate(g.step.Now)
+		askedAt = g.step.Now
+	}
+	g.NoteHeardSequence(from, askedAt, sequence)
+}
+
+func (g *Gates) isConfirmer(peer chain.ValidatorID) bool {
+	slot, found := g.peers.GetRoster().FindSlot(peer)
+	return found && g.disk.confirmers.Contains(slot)
 }
 
 // NoteHeardSequence compares a peer's memory of this node's votes with the log. Peers hear only of synced
@@ -101,6 +130,9 @@ func (g *Gates) IsDisputedBy(peer chain.ValidatorID) bool {
 // so it only suspends voting. A new key takes a quorum, which can then also admit that key.
 func (g *Gates) NoteHeardSequence(from chain.ValidatorID, askedAt time.Duration, sequence uint64) {
 	disk, members := &g.disk, g.peers.GetRoster()
+	if askedAt < disk.closedAt {
+		return
+	}
 	if sequence <= g.chain.GetSequence() {
 		sequence = 0
 		if slot, found := members.FindSlot(from); found {
@@ -111,12 +143,11 @@ func (g *Gates) NoteHeardSequence(from chain.ValidatorID, askedAt time.Duration,
 	disk.isDisputed = false
 	memberCount, confirmerCount := 0, 0
 	for _, listed := range disk.sequenceClaims {
-		slot, found := members.FindSlot(listed.from)
-		if found {
+		if _, found := members.FindSlot(listed.from); found {
 			memberCount++
 		}
 		// A confirmer would have remembered an earlier process's votes the first time.
-		if found && disk.confirmers.Contains(slot) {
+		if g.isConfirmer(listed.from) {
 			confirmerCount++
 		} else {
 			disk.isDisputed = true
@@ -167,8 +198,10 @@ func (g *Gates) hasEnoughWitnesses() bool {
 	if disk.witnessDeadline == 0 {
 		disk.witnessDeadline = g.step.Now + witnessTimeout
 	}
+	// A pause makes every peer a suspect, so each first gets the time that it would get after a start.
+	awaitsSuspects := disk.closedAt > 0 && !g.step.AwaitDeadline(disk.closedAt+max(liveness.MinTimeout, g.peers.GetAnswerTimeout()))
 	for slot := range roster.Slot(members.SlotCount()) {
-		if g.peers.IsLive(slot) && !disk.witnesses.Contains(slot) && g.isActiveMember(slot) {
+		if (awaitsSuspects || g.peers.IsLive(slot)) && !disk.witnesses.Contains(slot) && g.isActiveMember(slot) {
 			return g.step.AwaitDeadline(disk.witnessDeadline)
 		}
 	}

@@ -17,7 +17,7 @@ const (
 	// MaxStepGap is the longest time between two steps of a running process.
 	MaxStepGap = 400 * time.Millisecond
 	// After a gap of shortPauseThreshold the node's peers may suspect it, and after PauseThreshold it
-	// must catch up before it serves reads.
+	// passes every gate again.
 	shortPauseThreshold = MaxStepGap + 200*time.Millisecond
 	PauseThreshold      = 1500 * time.Millisecond
 	// MaxSyncDelay is how long a write may wait for the disk before the node stops voting.
@@ -29,7 +29,7 @@ const (
 // Phase is the gate that the node has to pass next.
 type Phase uint8
 
-// A node returns to ConfirmingHeight after a long pause, or when it falls far behind.
+// A node returns to CheckingDisk after a long pause, and to ConfirmingHeight when it falls far behind.
 const (
 	CheckingDisk Phase = iota
 	FetchingChain
@@ -45,6 +45,8 @@ type Gates struct {
 
 	phase                     Phase
 	startedAt, lastProgressAt time.Duration
+	// hasServed says that the node has been Ready in this epoch.
+	hasServed bool
 	// votingHeight is the chain that FetchingChain waits for.
 	votingHeight uint64
 	reports      progressReports
@@ -135,7 +137,7 @@ func (g *Gates) NoteInput(now time.Duration) {
 		g.awaitsFreshAnswer, g.resumedAt = true, now
 	}
 	if gap > PauseThreshold {
-		g.closeReadGate(now)
+		g.closeDiskGate(now)
 	}
 }
 
@@ -151,7 +153,7 @@ func (g *Gates) NoteAnswer(from chain.ValidatorID, askedAt time.Duration, answer
 		g.lastAnswerAt, g.awaitsFreshAnswer = g.step.Now, g.awaitsFreshAnswer && askedAt < g.resumedAt
 	}
 	if slot, found := g.peers.GetRoster().FindSlot(from); found {
-		if g.phase == CheckingDisk {
+		if g.phase == CheckingDisk && askedAt >= g.disk.closedAt {
 			g.noteWitness(slot, answer.Report)
 		}
 		if disk := &g.disk; disk.chainHeldAt > 0 && askedAt >= disk.chainHeldAt && answer.GreatestHeight >= disk.greatestHeight {
@@ -194,7 +196,7 @@ func (g *Gates) Update() (hasNewReports bool) {
 	// No header confirms the result of the last version-1 blocks, so a wrong ledger shows only at the next block.
 	isResultConfirmed := height == 0 || g.chain.GetState().Rules != chain.Rules1
 	if hasNewReports && g.phase == ConfirmingHeight && isResultConfirmed && g.HasQuorumReporting(func(peer message.Report) bool { return peer.GreatestHeight <= height }) {
-		g.phase, g.reports = Ready, progressReports{since: g.step.Now}
+		g.phase, g.reports, g.hasServed = Ready, progressReports{since: g.step.Now}, true
 		// No earlier process had accepted more, and none votes above its horizon.
 		g.disk.lastVotedHeight = cmp.Or(g.disk.lastVotedHeight, g.chain.GetHorizon())
 	}

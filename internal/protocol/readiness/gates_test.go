@@ -41,7 +41,8 @@ func TestReadsWaitForAQuorumThatKnowsOfNoLaterBlock(t *testing.T) {
 	askedAt := v.Now
 	v.Gates.NoteInput(v.Now + 2*readiness.PauseThreshold)
 	v.Now += 2 * readiness.PauseThreshold
-	require.Equal(t, readiness.ConfirmingHeight, answer(v, 20, askedAt, current), "answers to queries from before a pause")
+	require.Equal(t, readiness.CheckingDisk, answer(v, 20, askedAt, current), "answers to queries from before a pause")
+	require.Equal(t, readiness.ConfirmingHeight, answer(v, 11, v.Now, current), "the earlier answers must not complete the quorum of 12")
 	require.Equal(t, readiness.Ready, answer(v, 12, v.Now, current))
 }
 

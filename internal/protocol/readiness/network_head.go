@@ -65,7 +65,7 @@ func (g *Gates) RetractEpoch(from chain.ValidatorID, askedAt time.Duration) {
 
 // expireEpochClaims drops the claims of peers that have fallen silent, if the node had already served in its epoch.
 func (g *Gates) expireEpochClaims() {
-	if g.disk.lastVotedHeight > 0 {
+	if g.hasServed {
 		g.epochClaims = slices.DeleteFunc(g.epochClaims, func(listed claim) bool { return g.step.Now-listed.receivedAt > epochClaimLifetime })
 	}
 }

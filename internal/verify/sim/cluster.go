@@ -45,6 +45,7 @@ type Cluster struct {
 	*shard
 	machineShards []*shard
 
+	seed         uint64
 	hardware     Hardware
 	sites        []int
 	genesis      *chain.Genesis
@@ -69,6 +70,7 @@ func NewCluster(seed uint64, nodeCount int, parameters chain.Parameters) (*Clust
 func newCluster(config clusterConfig) (*Cluster, error) {
 	c := &Cluster{
 		shard:    &shard{random: rand.New(rand.NewPCG(config.seed, uint64(config.nodeCount)))},
+		seed:     config.seed,
 		hardware: config.hardware, sites: config.sites, nodesByID: map[chain.ValidatorID]*node{}, keyLostAt: map[chain.ValidatorID]time.Duration{},
 	}
 	if config.isParallel {

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+// buildMemorySnapshots returns copies of the nodes at the beginning of a story, by running its seed again.
+func (c *Cluster) buildMemorySnapshots(t *testing.T) []*node {
+	t.Helper()
+	twin, err := NewCluster(c.seed, len(c.nodes), c.genesis.Parameters)
+	require.NoError(t, err)
+	twin.setLoad(chaosLoad)
+	twin.runUntilRecovered(5 * time.Second)
+	require.Equal(t, c.now, twin.now)
+	return twin.nodes
+}
+
+// restoreWithMemory gives the node the disk and the engine of original, its twin in another cluster.
+// Unless clockAdvances, its monotonic clock continues from the value that original's has.
+func (n *node) restoreWithMemory(original *node, clockAdvances bool) {
+	n.restoreUndetected(original.disk)
+	// A restored owner may mark a second child. The checker still fails if both are accepted.
+	clear(n.cluster.checker.ownedChildren)
+	n.process = process{
+		engine: original.engine, verifier: original.verifier, socket: original.socket, lastBatch: original.lastBatch, startClock: original.startClock,
+		streamOpenAt: map[*node]time.Duration{}, streamArrivalAt: map[*node]time.Duration{},
+	}
+	if !clockAdvances {
+		n.clockOrigin -= n.readClock() - original.readClock()
+	}
+	n.step()
+	n.syncDisk()
+	n.supervise()
+}
+
+// runMemoryRestoreStory stops four of five validators, which alone hold the newest blocks. The fifth has heard
+// some of their votes since the time at which the nodes in snapshots were frozen.
+func runMemoryRestoreStory(t *testing.T, seedCount uint64, story func(t *testing.T, c *Cluster, snapshots []*node)) {
+	runStory(t, seedCount, 5, func(t *testing.T, c *Cluster) {
+		snapshots := c.buildMemorySnapshots(t)
+		restored, witness := c.nodes[:4], c.nodes[4]
+		c.requireProgress(10, 5*time.Second)
+		witness.sickness.cannotHear = map[*node]bool{}
+		for _, n := range restored {
+			witness.sickness.cannotHear[n] = true
+		}
+		c.requireProgress(10, 10*time.Second)
+		for _, n := range restored {
+			n.crash()
+		}
+		c.runFor(5 * time.Second)
+		witness.sickness.cannotHear = nil
+		story(t, c, snapshots[:4])
+	})
+}
+
+func TestQuorumRestoredWithMemoryDoesNotFork(t *testing.T) {
+	for _, clockAdvances := range []bool{true, false} {
+		for _, interval := range []time.Duration{0, time.Second} {
+			t.Run(fmt.Sprintf("clockAdvances=%t,interval=%s", clockAdvances, interval), func(t *testing.T) {
+				runMemoryRestoreStory(t, 3, func(t *testing.T, c *Cluster, snapshots []*node) {
+					for index, snapshot := range snapshots {
+						c.nodes[index].restoreWithMemory(snapshot, clockAdvances)
+						c.runFor(interval)
+					}
+					c.runFor(30 * time.Second)
+					require.NoError(t, c.checker.violation)
+					require.Contains(t, c.describeState(), "remembers votes that this disk lacks")
+				})
+			})
+		}
+	}
+}
+
+// The quorum's next block races with the witness's receipts, and wins in some seeds.
+func TestQuorumRestoredWithMemoryAndClocksDoesNotForkBesideADistantWitness(t *testing.T) {
+	var mutex sync.Mutex
+	var violation error
+	t.Cleanup(func() { knownissue.ExpectFailure(t, "block-level-restore", violation) })
+	runMemoryRestoreStory(t, 8, func(_ *testing.T, c *Cluster, snapshots []*node) {
+		c.nodes[4].sickness.delay = 300 * time.Millisecond
+		for index, snapshot := range snapshots {
+			c.nodes[index].restoreWithMemory(snapshot, false)
+		}
+		c.runFor(5 * time.Second)
+		mutex.Lock()
+		defer mutex.Unlock()
+		violation, c.checker.violation = errors.Join(violation, c.checker.violation), nil
+	})
+}
+
+func TestOneNodeRestoredWithMemoryVotesAgain(t *testing.T) {
+	runStory(t, 5, 5, func(t *testing.T, c *Cluster) {
+		snapshots, index := c.buildMemorySnapshots(t), c.random.IntN(len(c.nodes))
+		c.runFor(c.drawDuration(500*time.Millisecond, 8*time.Second))
+		c.nodes[index].crash()
+		c.nodes[index].restoreWithMemory(snapshots[index], c.random.IntN(2) == 0)
+		c.requireProgress(40, 20*time.Second)
+		c.requireVoting(20*time.Second, c.nodes...)
+	})
+}
+
+// The quorum needs the resumed nodes, whose disk gates also wait for the fifth that stays paused.
+func TestResumedNodeVotesSoonBesideAPausedFifth(t *testing.T) {
+	for _, nodeCount := range []int{5, 10} {
+		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
+			runStory(t, 5, nodeCount, func(t *testing.T, c *Cluster) {
+				for _, n := range c.nodes[1:] {
+					n.paused = true
+				}
+				c.runFor(c.drawDuration(1600*time.Millisecond, 6*time.Second))
+				resumed := c.nodes[1 : nodeCount-nodeCount/5]
+				for _, n := range resumed {
+					n.resume()
+				}
+				c.runFor(time.Second)
+				for _, n := range resumed {
+					require.True(t, n.status.Voting, n.name)
+				}
+				c.requireProgress(1, time.Second)
+			})
+		})
+	}
+}
