@@ -155,6 +155,7 @@ type Status struct {
 	ArchivedRanges    []HeightRange `json:"archived_ranges,omitempty" doc:"The heights that archive nodes last told this node that they store. Empty on an archive node."`
 	EvictedNodes      []string      `json:"evicted_nodes,omitempty" doc:"The evicted nodes that may hold blocks which no archive node has."`
 	LostRanges        []HeightRange `json:"lost_ranges,omitempty" doc:"The heights that this archive node lacks and that no peer that it asked could supply."`
+	LossWitnesses     []string      `json:"loss_witnesses,omitempty" doc:"The nodes that have told this archive node that they lack all of lost_ranges."`
 	SnapshotHeight    uint64        `json:"snapshot_height"`
 	SnapshotHash      string        `json:"snapshot_hash"`
 	Sync              SyncStatus    `json:"sync,omitzero"`

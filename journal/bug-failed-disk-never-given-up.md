@@ -10,6 +10,8 @@ Found by a model that tested the operator's tools.
 
 **Rejected.** Ignoring the archives' `lost_ranges` in a drain. An archive does not wait for a node that was evicted while the history was complete, so that node may hold blocks that count as lost, and its drain is what copies them.
 
-**Cost.** Those drains still need the operator's extra step.
+**Second fix.** An archive node reports which peers have told it that they lack its lost heights, and a drain ignores those heights for exactly those nodes.
 
-**Test.** `TestDestroyedNodeIsLostUnlessItsDiskWasRead`.
+**Cost.** The optional status field `loss_witnesses`. It is not stored, so the extra step is still needed for a node that has been silent since the archive node's start.
+
+**Tests.** `TestDestroyedNodeIsLostUnlessItsDiskWasRead` and `TestLostHeightsBlockNoDrainOfANodeThatLackedThem`.

@@ -8,6 +8,6 @@ Found by a model that tested the operator's tools.
 
 **Fix.** That block withdraws a request for a version that its release cannot run.
 
-**Cost.** `rules activate` must be repeated after the next rollout. The named release builds the block, so release 2 as `--release` still makes the mistake: name a later one.
+**Cost.** `rules activate` must be repeated after the next rollout. The named release builds the block, so release 2 as `--release` still makes the mistake. An upgraded agent executes that block first, and `recover` then refuses it and asks for a later release.
 
 **Test.** `TestEpochActivatesNoRuleVersionThatItsReleaseLacks`.

@@ -10,6 +10,6 @@ Found by a model that fixed `recover`, in a package test.
 
 **What cannot be done.** Without the block, the digests do not determine the balances, so a right snapshot and a wrong one look alike. Going back to the gap would drop accepted transfers for certain. Only the operator knows whether a faulty release has run, and says so with `--trust-snapshot`.
 
-**Cost.** That refusal also meets correct snapshots. Release 2 as `--release` does not report an unproven snapshot, and so is not refused.
+**Cost.** That refusal also meets correct snapshots. Release 2 as `--release` does not report an unproven snapshot, so the agent's binary checks it afterwards (`TestUnprovableSnapshotIsReportedWithRelease2`). An agent of release 2 cannot.
 
 **Tests.** `TestWrongSnapshotIsComputedAgainWithABlockOfAnotherDisk` and `TestNoEpochStartsOnAnUnprovableSnapshotWithoutConsent`.

@@ -103,7 +103,8 @@ func (s *session) addSessionStatus(status *client.Status) {
 	synced := n.storage.History.ListSyncedRanges()
 	status.HistoryRanges, status.KnownArchives = convertRanges(synced), n.archives.ListNames()
 	status.EvictedNodes, status.ArchivedRanges = n.archives.ListEvictedNames(), convertRanges(s.pruner.ListArchivedRanges())
-	status.LostRanges = convertRanges(s.backfiller.ListLostRanges())
+	lostRanges := s.backfiller.ListLostRanges()
+	status.LostRanges, status.LossWitnesses = convertRanges(lostRanges), s.backfiller.ListLossWitnesses(lostRanges)
 	if lost := status.LostRanges; len(lost) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("history is lost: this archive node lacks the blocks at heights %d to %d, and no peer holds them (lost ranges in all: %d)",
 			lost[0].First, lost[0].Last, len(lost)))

@@ -42,6 +42,7 @@ type Backfiller struct {
 	// surveysWithoutHolder counts the consecutive runs in which no peer held a gap.
 	surveysWithoutHolder int
 	lostRanges           atomic.Pointer[[]store.Range]
+	witnesses            lossWitnesses
 	progress             progressTracker
 	states               StateSource
 	// genesisReplay is nil until it is needed. The history has its results up to confirmedHeight.
@@ -239,6 +240,9 @@ func (r *backfillRun) skipHeights(gap store.Range) {
 	}
 	skipped := store.Range{First: r.maxHeight + 1, Last: gap.Last}
 	haveAllReplied := r.client.checkAllReplied(r.peers.asked, r.peers.listCoverage()) == nil
+	if r.isArchive {
+		r.witnesses.recordSurvey(r.peers, skipped)
+	}
 	if r.isArchive && !r.isKnownLost(skipped) {
 		if haveAllReplied {
 			r.recordUnexplainedDepartures(skipped.First)

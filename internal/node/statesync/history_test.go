@@ -114,6 +114,8 @@ func TestBackfillReportsALostBlockAndContinuesBelowIt(t *testing.T) {
 	require.ErrorIs(t, fillGaps(), errNoPeers)
 	require.Equal(t, expectedRanges, node.storage.History.ListRanges())
 	require.Equal(t, []store.Range{{First: 7, Last: 7}}, backfiller.ListLostRanges())
+	require.Equal(t, []string{source.Name}, backfiller.ListLossWitnesses(backfiller.ListLostRanges()))
+	require.Empty(t, backfiller.ListLossWitnesses([]store.Range{{First: 6, Last: 7}}))
 	require.False(t, backfiller.HasOpenGaps())
 
 	network.addPeer(c, 7, 19)

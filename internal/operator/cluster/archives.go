@@ -48,6 +48,9 @@ func (n *Network) handOverHistory(ctx context.Context, leavers []string) (status
 			n.releaseNodes(ctx, leavers, reservation.Delete)
 			isReserved = false
 		}
+		if len(leavers) > 1 && errors.Is(err, inventory.ErrHistory) && findFirstLeaver(observed.Inventory, leavers) != "" {
+			return nil, errNeedsStages
+		}
 		// A stopped node neither says which blocks it has nor serves them.
 		stopped := filterSlice(statuses, func(status NodeStatus) bool {
 			return status.Health == inventory.HealthStopped && status.Reserved == "" && !isUncontrolled(status)

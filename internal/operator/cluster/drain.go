@@ -92,7 +92,9 @@ func decideDrain(names []string) decision {
 
 // checkMissingHeights fails if one of silent, which are nodes or hosts, may hold the only copy of a block.
 func checkMissingHeights(current inventory.Inventory, silent []string) error {
-	if missing := current.ListMissingHeights(); len(silent) > 0 && len(missing) > 0 && current.MayHaveArchive() {
+	missing := current.ListMissingHeights()
+	silent = filterSlice(silent, func(name string) bool { return len(current.ExcludeAbsentHeights(name, missing)) > 0 })
+	if len(silent) > 0 && current.MayHaveArchive() {
 		return fmt.Errorf("%w: no node that answers holds heights %s, and %s may", inventory.ErrHistory, missing, inventory.FormatNames(silent))
 	}
 	return nil

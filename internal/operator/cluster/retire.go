@@ -216,7 +216,12 @@ func (n *Network) uninstallHosts(ctx context.Context, group hostGroup, force boo
 			if err := conditions.CheckDrained(reports[address]); err != nil { // An older agent does not check that itself.
 				return struct{}{}, err
 			}
-			return struct{}{}, target.UninstallDrained(ctx, conditions)
+			err := target.UninstallDrained(ctx, conditions)
+			if host.IsUndeletable(err) {
+				n.ReportProgress("the network's files remain on host %s: %v. Delete them before its agent runs on a writable disk, or it starts those nodes again", address, err)
+				err = nil
+			}
+			return struct{}{}, err
 		})
 		return joinHostFailures(failures)
 	})

@@ -49,7 +49,7 @@ func (l *Local) UninstallDrained(ctx context.Context, conditions UninstallCondit
 				return err
 			}
 		}
-		return l.deleteNetwork(ctx, Preconditions{Copies: &conditions.Copies})
+		return l.markUndeletable(ctx, statuses, l.deleteNetwork(ctx, Preconditions{Copies: &conditions.Copies}))
 	})
 }
 

@@ -3,7 +3,9 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 
 	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -42,3 +44,24 @@ var ListUnwritableTask = Task[[]string, []string]{Name: "list-unwritable", Run: 
 	}
 	return unwritable, err
 }}
+
+// undeletableText identifies the error of markUndeletable, since an agent passes on only an error's text.
+const undeletableText = "its nodes have drained, but its disk is not writable"
+
+// markUndeletable marks err, the result of a deletion whose preconditions held, if no node of statuses is writable.
+func (l *Local) markUndeletable(ctx context.Context, statuses []NodeStatus, err error) error {
+	if err == nil || len(statuses) == 0 {
+		return err
+	}
+	for _, status := range statuses {
+		if unwritable, _ := ListUnwritableTask.Run(ctx, l, []string{status.Name}); len(unwritable) == 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("%s: %w", undeletableText, err)
+}
+
+// IsUndeletable reports whether Host.UninstallDrained has failed with err only because the disk takes no write.
+func IsUndeletable(err error) bool {
+	return err != nil && strings.Contains(err.Error(), undeletableText)
+}

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // A file size limit of 0 refuses even an overwrite, as a full ZFS does. It applies to the whole process,
@@ -48,4 +51,17 @@ func TestStopOnADiskThatRefusesEveryWrite(t *testing.T) {
 	unwritable, err = ListUnwritableTask.Run(t.Context(), local, []string{"n0"})
 	require.NoError(t, err)
 	require.Empty(t, unwritable)
+
+	// A directory with an entry cannot be deleted, like the marker on a read-only disk.
+	markerPath := started.getPath(runMarkerFileName)
+	require.NoError(t, errors.Join(os.Remove(markerPath), os.MkdirAll(filepath.Join(markerPath, "entry"), 0o700)))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: limit.Max}))
+	failures, err = local.ApplyAction(t.Context(), ActionRequest{Action: Stop, Names: []string{"n0"}})
+	require.NoError(t, errors.Join(err, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)))
+	require.False(t, started.isAlive())
+	var violation error
+	if len(failures) > 0 {
+		violation = errors.New(failures[0].Reason)
+	}
+	knownissue.ExpectFailure(t, "down-on-read-only-disk", violation)
 }

@@ -102,3 +102,14 @@ func (i Inventory) ListMissingHeights() Heights {
 	}
 	return Heights{{First: 1, Last: acceptedHeight}}.subtractRanges(held)
 }
+
+// ExcludeAbsentHeights returns heights without those that the named node has told an archive node that it lacks.
+// Other lost heights stay, since an archive node does not ask a node that was evicted before the loss.
+func (i Inventory) ExcludeAbsentHeights(name string, heights Heights) Heights {
+	for _, status := range i.Nodes {
+		if status.Detail != nil && slices.Contains(status.Detail.LossWitnesses, name) {
+			heights = heights.subtractRanges(status.Detail.LostRanges)
+		}
+	}
+	return heights
+}

@@ -88,7 +88,7 @@ func newHistoryError(name string, heights Heights) error {
 
 // FindSoleHeights returns the first named node with blocks that the other nodes are not known to
 // keep, and those heights. The blocks of an archive node count as kept only by another archive node,
-// because the rest prune theirs. A named node without HasHistoryReport may hold every height.
+// because the rest prune theirs. A named node without HasHistoryReport may hold every height that it has not denied.
 func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights) {
 	leaving, _ := i.splitNodes(names)
 	acceptedHeight, _ := i.GetHead()
@@ -99,7 +99,7 @@ func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights
 		}
 		copies := liveCopies
 		if heights = leaver.ListHeldHeights(); !leaver.HasHistoryReport() {
-			heights = Heights{{First: 1, Last: max(1, acceptedHeight)}}
+			heights = i.ExcludeAbsentHeights(leaver.Name, Heights{{First: 1, Last: max(1, acceptedHeight)}})
 		} else if !leaver.IsCastingVotes() || leaver.Health == client.HealthStalled {
 			copies = reportedCopies
 		}

@@ -24,6 +24,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
@@ -55,6 +56,7 @@ type Disks interface {
 	GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error)
 	ListRecentBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error)
 	ComputeTip(ctx context.Context, name string, request TipRequest) (Tip, error)
+	CompleteTip(ctx context.Context, name string, tip Tip, encodings [][]byte) (Tip, error)
 	AcceptBlocks(ctx context.Context, name string, blocks []*chain.Block) error
 }
 
@@ -141,11 +143,10 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	if tip.EpochBlock == nil {
 		return nil, ErrNoSurvivors
 	}
-	var encodings [][]byte
-	for _, locked := range request.Extension[:tip.ValidCount] {
-		encodings = append(encodings, locked.Encoded)
+	if tip.UnsupportedRules != 0 {
+		return nil, fmt.Errorf("release 2 would activate rule version %d, which it cannot run: add this version with 'snownet release add', and pass its name as --release", tip.UnsupportedRules)
 	}
-	added, err := chain.DecodeBlocks(append(encodings, tip.EpochBlock))
+	added, err := chain.DecodeBlocks(tip.listAddedBlocks(request.Extension))
 	if err != nil {
 		return nil, err
 	}
@@ -203,6 +204,12 @@ func (p *Plan) computeTipOn(ctx context.Context, disks Disks, name string, reque
 	block, err := chain.DecodeBlock(tip.EpochBlock)
 	if expected := p.SurvivingHeight + uint64(tip.ValidCount) + 1; err == nil && block.Height != expected {
 		err = fmt.Errorf("the release starts the epoch at height %d, expected %d: pass a newer one as --release", block.Height, expected)
+	}
+	if err == nil && !tip.IsComplete {
+		// An agent of release 2 lacks the task.
+		if completed, err := disks.CompleteTip(ctx, name, tip, tip.listAddedBlocks(request.Extension)); !errors.Is(err, agent.ErrUnsupported) {
+			return completed, err
+		}
 	}
 	return tip, err
 }

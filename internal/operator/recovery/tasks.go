@@ -20,6 +20,7 @@ type diskRequest struct {
 	Blocks       [][]byte   `json:"blocks,omitempty"`
 	RecentHeight uint64     `json:"recent_height,omitempty"`
 	Part         Export     `json:"part,omitzero"`
+	Tip          Tip        `json:"tip,omitzero"`
 	// PlanEpoch is set when Blocks are those of a Plan.
 	PlanEpoch *uint32 `json:"plan_epoch,omitempty"`
 }
@@ -49,7 +50,7 @@ var (
 // ListTasks returns the tasks that an agent must run for Recover.
 func ListTasks() []host.AnyTask {
 	return []host.AnyTask{
-		surveyTask, peersTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, reserveTask, setReleaseTask, announceTask, acceptTask,
+		surveyTask, peersTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, completeTipTask, reserveTask, setReleaseTask, announceTask, acceptTask,
 	}
 }
 
@@ -205,6 +206,10 @@ func (h hostDisks) ListRecentBlocks(ctx context.Context, name string, fromHeight
 
 func (h hostDisks) ComputeTip(ctx context.Context, name string, request TipRequest) (Tip, error) {
 	return tipTask.Call(ctx, h.hosts[name], releaseRequest{Version: releaseRequestVersion, Name: name, Release: h.release, Tip: request})
+}
+
+func (h hostDisks) CompleteTip(ctx context.Context, name string, tip Tip, encodings [][]byte) (Tip, error) {
+	return completeTipTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), Tip: tip, Blocks: encodings})
 }
 
 func (h hostDisks) AcceptBlocks(ctx context.Context, name string, blocks []*chain.Block) error {

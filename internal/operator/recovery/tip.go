@@ -38,6 +38,10 @@ type Tip struct {
 	EpochBlock []byte `json:"epoch_block"`
 	// UncheckedSnapshotHeight, unless 0, is that of a snapshot which was used although nothing proves it.
 	UncheckedSnapshotHeight uint64 `json:"unchecked_snapshot_height,omitempty"`
+	// IsComplete is false in the Tip of release 2, to which Disk.CompleteTip adds UncheckedSnapshotHeight and UnsupportedRules.
+	IsComplete bool `json:"is_complete,omitempty"`
+	// UnsupportedRules, unless 0, is a version that EpochBlock activates, and that its release cannot run.
+	UnsupportedRules chain.RuleVersion `json:"unsupported_rules,omitempty"`
 }
 
 // tipBuilder executes the blocks after a Disk's snapshot.
@@ -68,7 +72,7 @@ func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip,
 			return Tip{}, err
 		}
 	}
-	tip.Rosters = listRosters(builder.state)
+	tip.Rosters, tip.IsComplete = listRosters(builder.state), true
 	verifier := signature.NewVerifier(d.genesis.Hash, accounts)
 	for _, locked := range request.Extension {
 		block, err := chain.DecodeBlock(locked.Encoded)

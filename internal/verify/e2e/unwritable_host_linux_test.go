@@ -21,4 +21,6 @@ func TestNodeDrainsAlthoughItsHostCanWriteNoFile(t *testing.T) {
 	leaver := n.getReport().Nodes[1]
 	require.Equal(t, inventory.Drained, leaver.State)
 	require.Zero(t, leaver.PID)
+	n.runCommand("host remove %s", leaver.Host)
+	require.NotContains(t, inventory.ListNames(n.getReport().Nodes), leaver.Name)
 }
