@@ -2,24 +2,33 @@ package store
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"slices"
+	"syscall"
 )
 
-// ListOlderRanges returns the heights in the readable history files of a node, in any order, without the
-// files that hold its newest skippedBytes. It takes no lock and writes nothing.
-func ListOlderRanges(dataDirectory string, skippedBytes int64) (ranges []Range, err error) {
+// ListRangesByAge returns the heights in the history files of a node: newer for the files that fit into its
+// newest limitBytes, and older for the rest. It fails on an I/O error, takes no lock and writes nothing.
+func ListRangesByAge(dataDirectory string, limitBytes int64) (newer, older []Range, err error) {
 	segments, err := listSegmentFiles(dataDirectory)
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.startHeight, a.startHeight) })
 	for _, stored := range segments {
-		// A running node may have pruned the file since.
-		_ = stored.useReadOnly(func() error {
-			if skippedBytes <= 0 && len(stored.offsets) > 1 {
-				ranges = append(ranges, stored.getRange())
-			}
+		readErr := stored.useReadOnly(func() error {
 			size, err := stored.file.GetSize()
-			skippedBytes -= size
+			switch limitBytes -= size; {
+			case len(stored.offsets) <= 1:
+			case limitBytes >= 0:
+				newer = append(newer, stored.getRange())
+			default:
+				older = append(older, stored.getRange())
+			}
 			return err
 		})
+		// A damaged file is no copy, and a running node may have pruned a file since.
+		if errors.As(readErr, new(syscall.Errno)) && !errors.Is(readErr, fs.ErrNotExist) {
+			return nil, nil, readErr
+		}
 	}
-	return ranges, err
+	return newer, older, err
 }

@@ -9,21 +9,29 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// ReplaceLostArchives promotes one of candidates, which may be stopped, if lostNames includes every archive
-// node. It must precede RetireLostNodes, after which the nodes would prune the blocks that they have kept for those.
-func (n *Network) ReplaceLostArchives(ctx context.Context, current inventory.Inventory, lostNames, candidates []string) error {
+// ReplaceLostArchives promotes one of candidates, which may be stopped, if lostNames includes an archive node and
+// the others are among unreadableNames, as are those that an earlier recovery has retired. It must precede
+// RetireLostNodes, after which the nodes would prune the blocks that they have kept for the lost ones.
+func (n *Network) ReplaceLostArchives(ctx context.Context, current inventory.Inventory, lostNames, unreadableNames, candidates []string) error {
 	archives := inventory.ListNames(current.Filter(func(status NodeStatus) bool { return status.Archive && status.IsPresent() }))
 	successors := inventory.ListNames(current.Filter(func(status NodeStatus) bool {
 		return status.State == inventory.Active && slices.Contains(candidates, status.Name)
 	}))
-	if len(archives) == 0 || len(successors) == 0 || slices.ContainsFunc(archives, func(name string) bool { return !slices.Contains(lostNames, name) }) {
+	isLost := func(name string) bool { return slices.Contains(lostNames, name) }
+	isIntact := func(name string) bool { return !isLost(name) && !slices.Contains(unreadableNames, name) }
+	if !slices.ContainsFunc(archives, isLost) || len(successors) == 0 || slices.ContainsFunc(archives, isIntact) {
 		return nil
 	}
-	n.ReportProgress("handing the archive role to %s", successors[0])
-	if _, err := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Promote, Names: successors[:1]}); err != nil {
+	return n.assignArchiveRole(ctx, successors[:1])
+}
+
+// assignArchiveRole promotes the named nodes, which may be stopped.
+func (n *Network) assignArchiveRole(ctx context.Context, names []string) error {
+	n.ReportProgress("handing the archive role to %s", inventory.FormatNames(names))
+	if _, err := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Promote, Names: names}); err != nil {
 		return err
 	}
-	return n.updateNodes(ctx, successors[:1], func(entry *nodeEntry) { entry.Archive = true })
+	return n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.Archive = true })
 }
 
 // replaceArchivesOfHosts is ReplaceLostArchives for the hosts at addresses, which are removed without a drain. It
@@ -40,8 +48,9 @@ func (n *Network) replaceArchivesOfHosts(ctx context.Context, addresses []string
 	candidates := current.Filter(func(status NodeStatus) bool {
 		return status.State == inventory.Active && !slices.Contains(lostNames, status.Name) && !isUncontrolled(status) && status.Health != client.HealthDiverged
 	})
+	silentNames := inventory.ListNames(current.Filter(func(status NodeStatus) bool { return status.HostUnreachable && status.Detail == nil }))
 	for _, name := range appendAllUnique(inventory.ListNames(filterSlice(candidates, NodeStatus.IsVoter)), inventory.ListNames(candidates)) {
-		if err = n.ReplaceLostArchives(ctx, current, lostNames, []string{name}); err == nil || ctx.Err() != nil {
+		if err = n.ReplaceLostArchives(ctx, current, lostNames, silentNames, []string{name}); err == nil || ctx.Err() != nil {
 			break
 		}
 		n.ReportProgress("hand over the archive role: %v", err)

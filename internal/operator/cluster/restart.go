@@ -102,10 +102,8 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 	if err := r.checkEarlierRejection(); err != nil {
 		return nil, err
 	}
-	if r.Release != "" && !r.Force {
-		if err := n.checkReleaseKeepsHistory(ctx, selected, r.Release, r.RetentionBytes); err != nil {
-			return nil, err
-		}
+	if err := r.protectHistory(ctx, inventory.ListNames(selected)); err != nil {
+		return nil, err
 	}
 	if r.Release != "" && !r.Force && !r.isRollback {
 		if err := n.checkStoppedNodesAgree(ctx, selected, r.Release); err != nil {
@@ -201,6 +199,11 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 			continue
 		} else if len(batch) == 0 {
 			return restarted, r.waitForDigestChecks(ctx, unverified)
+		}
+		// The copies may have changed since the first check.
+		if err := r.protectHistory(ctx, batch); err != nil {
+			r.network.releaseNodes(ctx, batch, kind)
+			return restarted, err
 		}
 		r.network.ReportProgress("restarting %s; %d left", inventory.FormatNames(batch), pendingCount-len(batch))
 		done, err := r.restartBatch(ctx, batch)

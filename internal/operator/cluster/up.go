@@ -68,7 +68,9 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	for _, advice := range describeSilentHosts(buildReport(statuses)) {
 		n.ReportProgress("%s", advice)
 	}
-	starter.startNodes(ctx, statuses)
+	if _, err := starter.startNodes(ctx, statuses); err != nil {
+		return nil, err
+	}
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
 		return nil, err
 	}
@@ -105,7 +107,7 @@ func (n *Network) stopOtherReleases(ctx context.Context, release string, statuse
 		return nil, err
 	}
 	outdated := filterSlice(managed, func(status NodeStatus) bool { return status.Release != "" && status.Release != release })
-	if err := n.checkReleaseKeepsHistory(ctx, outdated, release, 0); err != nil {
+	if err := n.CheckReleaseKeepsHistory(ctx, ReleaseChange{Names: inventory.ListNames(outdated), Release: release}); err != nil {
 		return nil, err
 	}
 	isRollback, err := n.classifyReleaseChange(ctx, outdated, release)
@@ -151,7 +153,7 @@ type nodeStarter struct {
 }
 
 // startNodes starts or resumes the nodes that need it and have attempts left, and reports whether there were any.
-func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (attempted bool) {
+func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (attempted bool, err error) {
 	namesByAction := map[host.Action][]string{}
 	for _, status := range statuses {
 		switch {
@@ -166,6 +168,11 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 		case status.PID != 0:
 			s.attemptCounts[status.Name] = maxStartAttempts
 		}
+	}
+	// A host may not have answered during the check in stopOtherReleases.
+	change := ReleaseChange{Names: slices.Concat(namesByAction[host.Start], namesByAction[host.Drain]), Release: s.release}
+	if err := s.network.CheckReleaseKeepsHistory(ctx, change); err != nil {
+		return false, err
 	}
 	if stopped := namesByAction[host.Start]; len(stopped) > 0 {
 		s.network.ReportProgress("starting %s", FormatNodeCount(len(stopped)))
@@ -182,7 +189,7 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 			s.attemptCounts[name], s.isStarted[name] = maxStartAttempts, action != host.Resume
 		}
 	}
-	return len(namesByAction) > 0
+	return len(namesByAction) > 0, nil
 }
 
 // restartIsolatedNodes restarts, once, each node that was already running and hears no peer although
@@ -232,8 +239,8 @@ func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64)
 			hasServed[status.Name] = status.IsServing() || status.Reserved != "" && (hasServed[status.Name] || status.Owned)
 			return !hasServed[status.Name]
 		})
-		if s.startNodes(ctx, filterSlice(statuses, isActive)) {
-			return awaited, nil
+		if attempted, err := s.startNodes(ctx, filterSlice(statuses, isActive)); attempted || err != nil {
+			return awaited, err
 		}
 		allowedCount := len(active) - int(math.Ceil(minReady*float64(len(active))-1e-9))
 		if failed := filterSlice(awaited, hasFailed); len(failed) > allowedCount {

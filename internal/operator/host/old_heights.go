@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
@@ -11,33 +12,45 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-// ListOldHeightsTask maps each named node to the heights on its disk that lie beyond half of its retention,
-// and so are pruned soon. For an archive node it gives all heights. The nodes may be running.
-// A RetentionBytes other than 0 replaces that of each node.
-var ListOldHeightsTask = Task[RetentionRequest, map[string]inventory.Heights]{Name: "list-old-heights", Run: listOldHeights}
+// DiskHeights describes the history files of one node.
+type DiskHeights struct {
+	Stored inventory.Heights `json:"stored"`
+	// Retained lies within the node's retention. Old lies beyond half of it, and so is pruned soon.
+	Retained inventory.Heights `json:"retained"`
+	Old      inventory.Heights `json:"old"`
+	// Error is set if the files cannot be read.
+	Error string `json:"error,omitempty"`
+}
 
-func listOldHeights(_ context.Context, local *Local, request RetentionRequest) (map[string]inventory.Heights, error) {
-	heightsByName := map[string]inventory.Heights{}
+// ListOldHeightsTask maps each named node to its DiskHeights. The nodes may be running.
+// A RetentionBytes other than 0 replaces that of each node.
+var ListOldHeightsTask = Task[RetentionRequest, map[string]DiskHeights]{Name: "list-old-heights", Run: listOldHeights}
+
+func listOldHeights(_ context.Context, local *Local, request RetentionRequest) (map[string]DiskHeights, error) {
+	heightsByName := map[string]DiskHeights{}
 	for _, name := range request.Names {
-		current, err := local.readRecord(name)
+		heights, err := local.readDiskHeights(name, request.RetentionBytes)
 		if err != nil {
-			return nil, err
+			heights = DiskHeights{Error: err.Error()}
 		}
-		config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
-		if err != nil {
-			return nil, err
-		}
-		var skippedBytes int64
-		if !current.Archive {
-			skippedBytes = cmp.Or(request.RetentionBytes, config.RetentionBytes, store.DefaultRetentionBytes) / 2
-		}
-		ranges, err := store.ListOlderRanges(current.DataDirectory, skippedBytes)
-		if err != nil {
-			return nil, err
-		}
-		heightsByName[name] = convertRanges(ranges)
+		heightsByName[name] = heights
 	}
 	return heightsByName, nil
+}
+
+func (l *Local) readDiskHeights(name string, retentionBytes int64) (DiskHeights, error) {
+	current, err := l.readRecord(name)
+	if err != nil {
+		return DiskHeights{}, err
+	}
+	config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
+	if err != nil {
+		return DiskHeights{}, err
+	}
+	retentionBytes = cmp.Or(retentionBytes, config.RetentionBytes, store.DefaultRetentionBytes)
+	_, old, oldErr := store.ListRangesByAge(current.DataDirectory, retentionBytes/2)
+	retained, expired, err := store.ListRangesByAge(current.DataDirectory, retentionBytes)
+	return DiskHeights{Stored: convertRanges(slices.Concat(retained, expired)), Retained: convertRanges(retained), Old: convertRanges(old)}, cmp.Or(oldErr, err)
 }
 
 func convertRanges(ranges []store.Range) inventory.Heights {

@@ -44,8 +44,9 @@ type Release struct {
 	Version      string `json:"version,omitempty"`
 	Platform     string `json:"platform,omitempty"`
 	PeerProtocol int    `json:"peer_protocol,omitempty"`
-	// KeepsUnarchivedBlocks is that of the ProgramVersion. It is also false if release 2 has added or reports the binary.
-	KeepsUnarchivedBlocks bool `json:"keeps_unarchived_blocks,omitempty"`
+	// KeepsUnarchivedBlocks is that of the ProgramVersion, and PrunesUnarchivedBlocks its negation. An agent of release 2 reports neither.
+	KeepsUnarchivedBlocks  bool `json:"keeps_unarchived_blocks,omitempty"`
+	PrunesUnarchivedBlocks bool `json:"prunes_unarchived_blocks,omitempty"`
 }
 
 // inspectedRelease is valid while the file has the same identity, size and modification time.
@@ -92,9 +93,11 @@ func (l *Local) inspectRelease(name string) (Release, error) {
 	stored, err := statefile.ReadJSON[releaseMetadata](l.getMetadataPath(name))
 	if err != nil || stored.Version != releaseMetadataVersion || stored.SHA256 != release.SHA256 {
 		stored.Program = identifyProgram(path) // The first release stored no metadata.
+	} else if stored.Program.PeerProtocol > 1 && !stored.Program.KeepsUnarchivedBlocks {
+		stored.Program.KeepsUnarchivedBlocks = identifyProgram(path).KeepsUnarchivedBlocks // Release 2 omits the field for any binary.
 	}
 	release.Version, release.Platform, release.PeerProtocol = stored.Program.Version, stored.Program.Platform, stored.Program.PeerProtocol
-	release.KeepsUnarchivedBlocks = stored.Program.KeepsUnarchivedBlocks
+	release.KeepsUnarchivedBlocks, release.PrunesUnarchivedBlocks = stored.Program.KeepsUnarchivedBlocks, !stored.Program.KeepsUnarchivedBlocks
 	l.inspectedReleases.Store(name, inspectedRelease{release, file})
 	return release, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -206,6 +207,10 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	reachable := slices.DeleteFunc(slices.Clone(r.members), func(node inventory.NodeStatus) bool { return node.HostUnreachable })
 	moved := listNodesToMove(reachable, r.releases, r.release, plan.StartsEpoch)
 	r.report.Moved = inventory.ListNames(moved)
+	change := cluster.ReleaseChange{Names: r.report.Moved, Release: r.release.Name, LostNames: r.guard.listLostNodes()}
+	if err := r.network.CheckReleaseKeepsHistory(ctx, change); err != nil {
+		return fmt.Errorf("%w. No epoch was started: recover with a newer --release, and roll back afterwards", err)
+	}
 	if plan.StartsEpoch {
 		if err := r.confirmEpoch(ctx); err != nil {
 			return err
@@ -225,7 +230,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again, and name a node whose disk cannot be repaired with --destroyed", err)
 	}
-	if err := r.network.ReplaceLostArchives(ctx, r.guard.Inventory, r.guard.listLostNodes(), plan.Survivors); err != nil {
+	if err := r.network.ReplaceLostArchives(ctx, r.guard.Inventory, r.guard.listLostNodes(), slices.Collect(maps.Keys(r.report.Unreadable)), plan.Survivors); err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again", err)
 	}
 	if err := r.network.RetireLostNodes(ctx, r.guard.listLostNodes(), nodeconfig.ChainPosition{Epoch: plan.Epoch, Height: plan.Height}); err != nil {

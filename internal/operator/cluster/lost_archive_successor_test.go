@@ -1,0 +1,34 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/host"
+)
+
+func TestUnreadableArchiveDoesNotPreventASuccessor(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 3})
+	runDown(t, network)
+	current, err := network.GetInventory(t.Context())
+	require.NoError(t, err)
+	current.Nodes[1].Archive = true
+
+	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n1"}, nil, []string{"n2"}))
+	require.False(t, getStatuses(t, network)[2].Archive, "n0 is an intact archive node")
+	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n1"}, []string{"n0"}, []string{"n2"}))
+	require.True(t, getStatuses(t, network)[2].Archive)
+}
+
+func TestFailedPromotionListsNoArchiveNode(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	first, second := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, first, second)
+	successors := getStatuses(t, network)[1:]
+	second.stop()
+	require.Error(t, network.promoteNodes(t.Context(), successors))
+	require.False(t, getStatuses(t, network)[1].Archive)
+}
