@@ -216,7 +216,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 			return err
 		}
 	}
-	err := upgradeNodes(ctx, r.disks, moved, r.release)
+	err := r.moveNodes(ctx, moved)
 	if err == nil && plan.StartsEpoch {
 		err = r.reserveEpoch(ctx, reachable)
 	}
@@ -242,7 +242,8 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 // confirmEpoch checks the running nodes before the operator's answer and, since that may take long, after it.
 func (r *recoverer) confirmEpoch(ctx context.Context) error {
 	checkRunningNodes := func() error {
-		if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.checkSnapshotIsTrusted()); err != nil {
+		if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.release),
+			r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.checkSnapshotIsTrusted()); err != nil {
 			return fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
 		}
 		return nil
