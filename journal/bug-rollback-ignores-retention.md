@@ -6,6 +6,6 @@ Found by a model that tested the fixes for archive nodes.
 
 **Cause.** The check of the rollback read the retention from the nodes' files, before the command changed it.
 
-**Fix.** It uses the new retention.
+**Fix.** It uses the new retention. That missed a retention lowered by an earlier command, since one large file passed for recent as a whole. A file now counts as recent only if all of it fits.
 
-**Test.** `TestNoUnforcedMoveLetsAnOlderReleasePruneUnarchivedBlocks`.
+**Test.** `TestHistoryCheckUsesTheNewRetention`.

@@ -8,6 +8,6 @@ Found by a model that tested the operator's tools.
 
 **Fix.** A release now says whether it keeps unarchived blocks. Before an unforced move to one that does not, the hosts read the history files. The command refuses if a moved node has blocks beyond half of its retention that no archive node has. Asking the nodes instead would fail when a rollback matters most, because they are stopped or crash.
 
-**Cost.** Such a rollback needs the backfill to finish, or `--force`. Agents of release 2 cannot make the check, and `recover` does not. After the rollback, an outage loses blocks as it always did under release 2.
+**Cost.** Such a rollback needs the backfill to finish, or `--force`. The first version of the check [had gaps](bug-rollback-check-fails-open.md). After the rollback, an outage loses blocks as it always did under release 2.
 
 **Test.** `TestNoUnforcedMoveLetsAnOlderReleasePruneUnarchivedBlocks`.

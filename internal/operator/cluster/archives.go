@@ -158,9 +158,9 @@ func (n *Network) promoteNodes(ctx context.Context, statuses []NodeStatus) error
 		return nil
 	}
 	n.ReportProgress("handing the archive role to %s", inventory.FormatNames(names))
-	if err := n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.Archive = true }); err != nil {
+	// The hosts come first, so that network.json lists no archive node that prunes.
+	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Promote, Names: names}); err != nil {
 		return err
 	}
-	_, err := n.applyAction(ctx, host.ActionRequest{Action: host.Promote, Names: names})
-	return err
+	return n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.Archive = true })
 }

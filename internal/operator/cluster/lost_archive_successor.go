@@ -9,7 +9,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// ReplaceLostArchives promotes one of candidates, which may be stopped, if lostNames includes an archive node and
+// ReplaceLostArchives promotes one of candidates, which may be stopped, if lostNames may include an archive node and
 // the others are among unreadableNames, as are those that an earlier recovery has retired. It must precede
 // RetireLostNodes, after which the nodes would prune the blocks that they have kept for the lost ones.
 func (n *Network) ReplaceLostArchives(ctx context.Context, current inventory.Inventory, lostNames, unreadableNames, candidates []string) error {
@@ -19,7 +19,9 @@ func (n *Network) ReplaceLostArchives(ctx context.Context, current inventory.Inv
 	}))
 	isLost := func(name string) bool { return slices.Contains(lostNames, name) }
 	isIntact := func(name string) bool { return !isLost(name) && !slices.Contains(unreadableNames, name) }
-	if !slices.ContainsFunc(archives, isLost) || len(successors) == 0 || slices.ContainsFunc(archives, isIntact) {
+	lost := current
+	lost.Nodes = current.Filter(func(status NodeStatus) bool { return isLost(status.Name) })
+	if len(lost.Nodes) == 0 || !lost.MayHaveArchive() || len(successors) == 0 || slices.ContainsFunc(archives, isIntact) {
 		return nil
 	}
 	return n.assignArchiveRole(ctx, successors[:1])

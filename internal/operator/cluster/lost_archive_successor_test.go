@@ -32,3 +32,14 @@ func TestFailedPromotionListsNoArchiveNode(t *testing.T) {
 	require.Error(t, network.promoteNodes(t.Context(), successors))
 	require.False(t, getStatuses(t, network)[1].Archive)
 }
+
+func TestLostNodeWithAnUnknownRoleGetsASuccessor(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	runDown(t, network)
+	current, err := network.GetInventory(t.Context())
+	require.NoError(t, err)
+	current.Nodes[0].Archive, current.Nodes[0].Unmanaged = false, true
+	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n0"}, nil, []string{"n1"}))
+	require.True(t, getStatuses(t, network)[1].Archive)
+}
