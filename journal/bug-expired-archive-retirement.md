@@ -10,8 +10,10 @@ Found by reading, by a model that tested the fix for [forgotten archives](bug-fo
 
 **Cost.** At most one more record for each name in the control file.
 
-**Still open.** A node that was absent from the drain until 128 retirements later, or that has a new disk and an old control file, can learn of the retirement from no peer.
+**Second fix.** A node also stores 4,096 older retirements that it does not send. If a peer still has such a name registered, it sends that retirement again, for up to 32 names. This adds an optional field to the `archives` file.
+
+**Still open.** Once every node that stored a retirement has been replaced, a node that was absent from the drain until 128 retirements later, or that has a new disk and an old control file, can learn of the retirement from no peer.
 Keeping all retirements would let every summary and look-up reply grow without a bound.
 Dropping each registration that is older than the oldest kept retirement was rejected too: it would also forget an archive node in a long outage, and so could lose blocks. `retired_archives` removes the name again.
 
-**Tests.** `TestRetirementIsKeptWhileTheControlFileNamesTheArchive`, and the expected failure `TestNodeThatMissedEveryRetirementRegistersNoDrainedArchive`.
+**Tests.** `TestRetirementIsKeptWhileTheControlFileNamesTheArchive`, `TestNodeThatMissedEveryRetirementRegistersNoDrainedArchive`, and the expected failure `TestDrainedArchiveStaysRetiredAfterEveryWitnessHasLeft`.

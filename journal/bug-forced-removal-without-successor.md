@@ -8,6 +8,6 @@ Suspected by the model that fixed the same mistake in `recover --destroyed`, and
 
 **Fix.** It first promotes a node on another host, a voter if possible. That includes an archive node which the directory knows only from its peers.
 
-**Cost.** The successor's disk grows from then on. If no host accepts the promotion, the removal says so and continues.
+**Cost.** The successor's disk grows from then on, even if the outage has nearly filled it. If no host accepts the promotion, the removal says so and continues.
 
 **Test.** `TestForcedRemovalOfTheOnlyArchivePromotesASuccessor`.

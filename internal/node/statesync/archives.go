@@ -20,7 +20,7 @@ const (
 	archiveFileVersion = 1
 	// archiveRenewal is the greatest age of archiveFile.SeenAt in a running node's file.
 	archiveRenewal = time.Hour
-	// maxRetiredArchives bounds the records of former archive nodes. Refresh drops the oldest, except those of knownNames.
+	// maxRetiredArchives bounds the records of former archive nodes. Refresh expires the oldest, except those of knownNames and disputedNames.
 	maxRetiredArchives = 128
 )
 
@@ -60,6 +60,9 @@ type ArchiveRegistry struct {
 	keepsOwnRecord bool
 	// knownNames are the operator's. Each keeps its record, without which the next ApplyOperatorNames would register it again.
 	knownNames []string
+	// expired holds the retirements that peers no longer exchange. disputedNames are those that restoreExpired has last taken out of it.
+	expired       map[string]ArchiveRecord
+	disputedNames []string
 	// retirements holds the names that the operator has given up, and whether each is still to be retired.
 	retirements map[string]bool
 	// lostAt holds the latest arguments of RetireAtPosition, for the names whose record arrives afterwards.
@@ -80,15 +83,16 @@ type archiveFile struct {
 	IsArchive bool                     `json:"is_archive,omitempty"`
 	Evictions EvictionLog              `json:"evictions,omitzero"`
 	// Retirements keeps a restart from applying a retirement again, at a later position.
-	Retirements    map[string]bool `json:"retirements,omitempty"`
-	DiskGeneration int64           `json:"disk_generation,omitempty"`
+	Retirements    map[string]bool          `json:"retirements,omitempty"`
+	DiskGeneration int64                    `json:"disk_generation,omitempty"`
+	Expired        map[string]ArchiveRecord `json:"expired,omitempty"`
 }
 
 // OpenArchiveRegistry reads the file at path. After any error but ErrArchiveFileVersion, the registry
 // is usable and empty.
 func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
 	registry := &ArchiveRegistry{
-		path: path, lostAt: map[string]ArchiveRecord{}, records: map[string]ArchiveRecord{}, diskGeneration: time.Now().UnixMicro(),
+		path: path, lostAt: map[string]ArchiveRecord{}, records: map[string]ArchiveRecord{}, expired: map[string]ArchiveRecord{}, diskGeneration: time.Now().UnixMicro(),
 		evictions: EvictionLog{Records: map[string]ArchiveRecord{}, NewestDisks: map[string]ArchiveDisk{}},
 	}
 	// The other fields of another version may have other types.
@@ -103,6 +107,7 @@ func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
 	}
 	registry.mergeCoverage(Coverage{Archives: slices.Collect(maps.Keys(stored.SeenAt)), ArchiveRecords: stored.Records, Evictions: stored.Evictions})
 	registry.isArchive, registry.retirements, registry.isDirty = stored.IsArchive, stored.Retirements, stored.DiskGeneration == 0
+	maps.Copy(registry.expired, stored.Expired)
 	registry.diskGeneration = cmp.Or(stored.DiskGeneration, registry.diskGeneration)
 	for _, seenAt := range stored.SeenAt {
 		registry.writtenAt = seenAt
@@ -113,6 +118,11 @@ func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
 // mergeRecord stores record unless name has a later one. At equal positions a retirement wins. The
 // caller holds the mutex.
 func (r *ArchiveRegistry) mergeRecord(name string, record ArchiveRecord) {
+	if !record.IsRetired {
+		r.restoreExpired(name)
+	} else if expired, isExpired := r.expired[name]; isExpired && comparePositions(record, expired) <= 0 {
+		return
+	}
 	r.mergeRecordInto(r.records, name, record)
 }
 
@@ -269,18 +279,14 @@ func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time
 		r.applyRole(self.Validator, self.Archive)
 	}
 	names := r.listNames(false)
-	shared := r.copySharedRecords(len(names))
-	maps.DeleteFunc(r.records, func(name string, _ ArchiveRecord) bool {
-		_, isShared := shared[name]
-		return !isShared && !slices.Contains(r.knownNames, name)
-	})
+	r.expireRecords(r.copySharedRecords(len(names)))
 	limitRecords(r.evictions.Records, maxEvictionRecords)
 	r.limitDisks(names)
 	if !r.isDirty && (len(names) == 0 || now.Sub(r.writtenAt).Abs() <= archiveRenewal) {
 		r.mutex.Unlock()
 		return nil
 	}
-	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive, r.evictions.clone(), maps.Clone(r.retirements), r.diskGeneration}
+	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive, r.evictions.clone(), maps.Clone(r.retirements), r.diskGeneration, maps.Clone(r.expired)}
 	for _, name := range names {
 		stored.SeenAt[name] = now
 	}
@@ -294,11 +300,14 @@ func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time
 	return err
 }
 
-// copySharedRecords returns the records that peers keep too: the registeredCount that are not retired, and the
-// latest maxRetiredArchives others. The caller holds the mutex.
+// copySharedRecords returns the records that peers keep too: the registeredCount that are not retired, the
+// latest maxRetiredArchives others, and those of disputedNames. The caller holds the mutex.
 func (r *ArchiveRegistry) copySharedRecords(registeredCount int) map[string]ArchiveRecord {
 	records := maps.Clone(r.records)
 	limitRecords(records, registeredCount+maxRetiredArchives)
+	for _, name := range r.disputedNames {
+		records[name] = r.records[name]
+	}
 	return records
 }
 

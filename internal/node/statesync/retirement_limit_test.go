@@ -44,11 +44,27 @@ func TestNodeThatMissedEveryRetirementRegistersNoDrainedArchive(t *testing.T) {
 	witness, outdated := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19)
 	witness.exceedRetirementLimit()
 	outdated.archives.ApplyOperatorNames([]string{firstDrainedArchive}, nil)
-	_, err := witness.client.takeSurvey(t.Context(), []chain.ValidatorID{outdated.ID})
+	reopened, err := OpenArchiveRegistry(witness.archives.path)
 	require.NoError(t, err)
+	reopened.mergeCoverage(outdated.archives.NewCoverage(outdated.Name))
+	require.Empty(t, reopened.ListNames())
+	for _, pair := range [][2]*testPeer{{witness, outdated}, {outdated, witness}} {
+		_, err := pair[0].client.takeSurvey(t.Context(), []chain.ValidatorID{pair[1].ID})
+		require.NoError(t, err)
+		require.NoError(t, pair[0].archives.Refresh(pair[0].Peer, nil, time.Now()))
+		require.Empty(t, pair[0].archives.ListNames())
+	}
+}
+
+func TestDrainedArchiveStaysRetiredAfterEveryWitnessHasLeft(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	witness, successor := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19)
+	witness.exceedRetirementLimit()
+	successor.archives.mergeCoverage(witness.archives.NewCoverage(witness.Name))
+	successor.archives.mergeCoverage(Coverage{Archives: []string{firstDrainedArchive}})
 
 	var violation error
-	if names := witness.archives.ListNames(); len(names) > 0 {
+	if names := successor.archives.ListNames(); len(names) > 0 {
 		violation = fmt.Errorf("the registered archive nodes are %v, expected none", names)
 	}
 	knownissue.ExpectFailure(t, "expired-archive-retirement", violation)
