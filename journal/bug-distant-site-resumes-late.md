@@ -12,7 +12,10 @@ Found by a model that tested state sync with delayed IP packets. **Part of it is
 | Every distant peer had failed during the cut, and a later reply did not end the penalty. So all batches went to the peer with the oldest failure, on new streams | A reply to a sample ends the penalty for a missed one. A failed download keeps its own |
 | Go starts the newest goroutine first, so the last batch took the open stream and the first one dialed | The first downloads start 2 ms apart |
 
-**A failed attempt.** Limiting the first downloads to one for each holder also gave the first batch its stream, but delayed the other dials, and the node served later than before.
+**Two failed attempts.** The import ends about 3.7 s after the heal, some 23 blocks behind. The engine fetches those from whichever peers name them, and each new source has to dial.
+Keeping one distant source for all of them lowered the mean time to `serving` from 7.3 to 6.4 s over 14 heals each, with four networks on five cores. The range stayed at 4.5 to 10.1 s, against 5.4 to 10.5 s, so we dropped it.
+
+Limiting the first downloads to one for each holder also gave the first batch its stream, but delayed the other dials, and the node served later than before.
 
 Eight heals each, at 300 transfers/s and a round trip of 300 ms, on three shared cores:
 

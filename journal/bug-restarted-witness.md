@@ -18,7 +18,9 @@ So the file holds receipts, which are the first 30 bytes of each peer's own pack
 A witness that runs release 2 forgets everything, and an [unreachable one](bug-restore-with-marks.md) cannot object.
 
 **Cost.** Ten small writes a second, and two syncs every 5 s. Restarts no longer end a dispute. So if exposed disks are needed for the quorum, as in a copy of a running network whose nodes were copied at different moments,
-the chain stalls until enough other members return, or until `recover --force`.
+the chain stalls until enough other members return, or until `recover --force`. A model that tested this fix noted that five of six running nodes can now stall. That is part of the open issue `lost-key-beside-stopped-fifth`.
+The copies could ignore the dispute once their own gate has passed, as they did when a restarted witness forgot. But that gate waits only 2 s for the witness's locks. Two copies of six are the whole overlap of two quorums,
+so they would fork if the witness failed in that time. We keep the stall.
 
 **Tests.** `TestRestartedWitnessDisputesAnUndetectedRestore` and `TestRunningNodeStoresReceipts` in `node`, and `TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects` in the simulator.
-`TestCopiedDisksWaitForTheMembersThatMayRememberTheirVotes` is about witnesses that have forgotten, and now deletes their receipts. `TestCopiedDisksThatARestartedWitnessExposesWaitForAQuorumOfOthers` keeps them.
+`TestCopiedDisksWaitForTheMembersThatMayRememberTheirVotes` is about witnesses that have forgotten, and now deletes their receipts. `TestCopiedDisksThatARestartedWitnessExposesWaitForAQuorumOfOthers` keeps them, and is an expected failure.

@@ -177,6 +177,7 @@ func TestCopiedDisksThatARestartedWitnessExposesWaitForAQuorumOfOthers(t *testin
 		c.nodes[4].start()
 		c.runFor(10 * time.Second)
 		require.Contains(t, c.nodes[2].status.Reason, "n4 remembers votes that this disk lacks")
+		knownissue.ExpectFailure(t, "lost-key-beside-stopped-fifth", c.findStallBelow(c.nodes[4], c.checker.acknowledgedHeight+c.genesis.Parameters.Depth))
 		c.nodes[5].start()
 		c.runUntilRecovered(10 * time.Second)
 	})
@@ -199,6 +200,20 @@ func TestCopyOfAWholeNetworkResumes(t *testing.T) {
 func TestBlockLevelRestoreOfAThirdOfTheRosterDoesNotFork(t *testing.T) {
 	runStory(t, 1, 6, func(t *testing.T, c *Cluster) {
 		c.restoreTwoOfSix(false)
+		require.NoError(t, c.checker.violation)
+		c.runFor(10 * time.Second)
+		knownissue.ExpectFailure(t, "block-level-restore", c.checker.violation)
+		c.checker.violation = nil
+	})
+}
+
+func TestBlockLevelRestoreDoesNotForkBesideSlowWitnesses(t *testing.T) {
+	runStory(t, 1, 6, func(t *testing.T, c *Cluster) {
+		c.restoreTwoOfSix(false)
+		for _, witness := range c.nodes[4:] {
+			witness.sickness.delay = 2 * time.Second
+			witness.start()
+		}
 		require.NoError(t, c.checker.violation)
 		c.runFor(10 * time.Second)
 		knownissue.ExpectFailure(t, "block-level-restore", c.checker.violation)
