@@ -177,7 +177,11 @@ func TestCopiedDisksThatARestartedWitnessExposesWaitForAQuorumOfOthers(t *testin
 		c.nodes[4].start()
 		c.runFor(10 * time.Second)
 		require.Contains(t, c.nodes[2].status.Reason, "n4 remembers votes that this disk lacks")
-		knownissue.ExpectFailure(t, "lost-key-beside-stopped-fifth", c.findStallBelow(c.nodes[4], c.checker.acknowledgedHeight+c.genesis.Parameters.Depth))
+		var violation error
+		if witness := c.nodes[4]; !witness.isServing() {
+			violation = fmt.Errorf("with 5 of 6 nodes running, n4 is %s (%s), expected serving", witness.status.Health, witness.status.Reason)
+		}
+		knownissue.ExpectFailure(t, "lost-key-beside-stopped-fifth", violation)
 		c.nodes[5].start()
 		c.runUntilRecovered(10 * time.Second)
 	})
