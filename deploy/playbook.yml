@@ -51,6 +51,7 @@
         src: "{{ snownet_binary }}"
         dest: "{{ root }}/usr/local/bin/snownet"
         mode: "0755"
+        validate: "%s version"
       notify: Restart the agent
 
     - name: Install the credential
@@ -59,6 +60,11 @@
         dest: "{{ root }}/etc/snownet/credential.pem"
         owner: "{{ agent_user }}"
         mode: "0600"
+        # An agent in a temporary directory loads the file, and exits at its timeout.
+        validate: >-
+          sh -c 'directory=$(mktemp -d) || exit;
+          "$0" agent --dir "$directory" --credential "$1" --load-only --listen 127.0.0.1:0 --timeout 1ms;
+          status=$?; rm -rf "$directory"; exit $status' {{ (root ~ '/usr/local/bin/snownet') | quote }} %s
       diff: false
       notify: Restart the agent
 

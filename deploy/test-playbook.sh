@@ -55,6 +55,9 @@ start_agent() {
 run_playbook -e "snownet_binary=$binary" -e snownet_release=v1 || fail "installation: $(cat playbook.log)"
 run_playbook -e "snownet_binary=$binary" -e snownet_release=v1 || fail "repetition: $(cat playbook.log)"
 [[ $(grep -c ' changed=0 ' playbook.log) == "${#hosts[@]}" ]] || fail "a repetition changed a host: $(cat playbook.log)"
+echo invalid >invalid
+! run_playbook -l east -e "snownet_binary=$work_directory/invalid" || fail "an invalid binary was installed"
+! run_playbook -l east -e "snownet_binary=$binary" -e "snownet_credential=$work_directory/.snownet/operator.json" || fail "an invalid credential was installed"
 for host in "${hosts[@]}"; do start_agent "$host" 127.0.0.1:0; done
 printf '%s\n' "${addresses[@]}" >hosts.txt
 "$binary" up --hosts hosts.txt --nodes 3 --accounts 100 --release v1
