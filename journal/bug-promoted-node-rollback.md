@@ -8,6 +8,6 @@ Found by a model that tested the fixes for archive nodes.
 
 **Fix.** A node that no host manages adds `"archive": true` to its control file before it accepts the role.
 
-**Cost.** The node rewrites a file of the operator's, once, and could undo an edit made at that instant. A node without a control file has nowhere to tell release 2, and needs `--archive` for a rollback. Refusing its promotion was rejected, because the drain might then find no successor.
+**Cost.** The node rewrites a file of the operator's, once, and could undo an edit made at that instant. A node without a control file has nowhere to tell release 2, so it refuses the role. If all members do, the drain waits for the operator to add an archive node, and says so.
 
 **Test.** `TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive`.

@@ -81,3 +81,12 @@ func TestArchivesThatDrainTogetherPromoteASuccessor(t *testing.T) {
 		return node.node.isArchive() && node.node.storage.History.HoldsHeight(accepted.Height)
 	}))
 }
+
+func TestNodeWithoutAControlFileRefusesAPromotion(t *testing.T) {
+	network := newTestNetwork(t, 1)
+	candidate := network.nodes[0]
+	candidate.config.ControlFile = ""
+	network.startNodes(candidate)
+	require.ErrorContains(t, candidate.node.currentSession.Load().acceptPromotion(1), "no control file")
+	require.False(t, candidate.node.isArchive())
+}

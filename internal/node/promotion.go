@@ -17,6 +17,9 @@ import (
 
 // acceptPromotion makes this node an archive node at the request of leaver.
 func (s *session) acceptPromotion(leaver chain.ValidatorID) error {
+	if s.node.config.ControlFile == "" && !s.node.isArchive() {
+		return fmt.Errorf("%s has no control file, and would lose the role on release 2", s.self.Name)
+	}
 	return s.takeArchiveRole("took over the role of the only archive node, which is draining", "leaver", leaver)
 }
 
