@@ -23,8 +23,8 @@ func TestRecoverMovesNoNodeToAReleaseThatPrunesItsOnlyCopies(t *testing.T) {
 	n := startNetwork(t, 2, shortSchedule)
 	n.waitForBlocks("n1", 2)
 	nodeDirectory := filepath.Dir(n.findNode("n1").DataDirectory)
-	n.runCommand("down")
-	n.runCommand("fault wipe n0")
+	n.runCommand("fault kill n0")
+	require.NoError(t, os.RemoveAll(n.findNode("n0").DataDirectory))
 	releasePath := filepath.Join(nodeDirectory, "../../releases/older")
 	require.NoError(t, os.WriteFile(releasePath, []byte(pruningReleaseScript), 0o700))
 	n.waitUntil(func() error { return exec.Command(releasePath, "version").Run() }) // A concurrent fork may still hold the file open.
