@@ -65,6 +65,8 @@ func TestOneCurrencyMayHaveSeveralLabels(t *testing.T) {
 		{"from,to,amount,currency,amount_in_foreign_currency\na,b,1.00,EUR,N/A\n"},
 		{"from,to,amount,currency\na,b,5 ₼,AZN\n"},
 		{"from,to,amount,currency\na,b,B$5,BSD\n"},
+		{"from,to,amount,currency\na,b,CDN$5,CAD\n"},
+		{"from,to,amount,currency\na,b,RMB¥5,CNY\n"},
 		{"from,to,amount,currency\na,b,5 NTD,TWD\n"},
 		{"from,to,amount,currency\na,b,5,CNY\n", "from,to,amount\na,b,RMB 5\n"},
 		{"from,to,amount,currency\na,b,5,NIS\n", "from,to,amount\na,b,₪5\n"},
