@@ -15,10 +15,13 @@ Each waiting transfer was judged alone, so one free gap made all of them usable.
 
 A pass over a queue releases only as many waiting transfers as the account has free gaps. Those that open no gap are not limited.
 
+The first version charged a gap to every nonce of a consecutive run. A tester showed that 200 of them, sent in descending order, then took a block each: 19.8 s instead of 0.1 s.
+Only the lowest nonce of a run is charged now, and it releases the others.
+
 ## Cost
 
 Two more reads of the nonce state for each released transfer.
 
 ## Test
 
-`TestClosedGapReleasesWaitingTransfersOneAtATime`.
+`TestClosedGapReleasesWaitingTransfersOneAtATime` and `TestClosedGapReleasesARunOfNoncesThatArrivedInDescendingOrder`.

@@ -98,7 +98,7 @@ func (f *Forwarder) checkEntries(l *link) {
 		case !entry.IsTaken():
 		case state != ledger.NonceUnused:
 			f.parkEntry(l, entry, state)
-		case !f.reserveGap(&budget, tip, entry):
+		case !f.reserveGap(l, &budget, tip, entry):
 			f.parkEntry(l, entry, ledger.NonceWaiting)
 		case route.To == 0:
 			l.Requeue(now, entry)
@@ -153,7 +153,7 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 func (f *Forwarder) requeuePool(parent *consensus.Node) {
 	var budget gapBudget
 	for entry := range f.pool.All() {
-		if entry.IsTaken() && f.isForwardable(entry, f.getNonceState(parent, entry.NonceKey())) && f.reserveGap(&budget, parent, entry) {
+		if entry.IsTaken() && f.isForwardable(entry, f.getNonceState(parent, entry.NonceKey())) && f.reserveGap(&f.pool, &budget, parent, entry) {
 			entry.Route.ResendCount = 0
 			f.pool.Requeue(f.step.Now, entry)
 		}

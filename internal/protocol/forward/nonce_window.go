@@ -38,9 +38,13 @@ type gapBudget struct {
 
 // reserveGap reports whether entry, which a child of parent could hold by itself, also fits after those that budget
 // has counted. One free gap makes all of an account's waiting transfers usable, and they would pass for a backlog.
-func (f *Forwarder) reserveGap(budget *gapBudget, parent *consensus.Node, entry *mempool.Entry) bool {
+func (f *Forwarder) reserveGap(l *link, budget *gapBudget, parent *consensus.Node, entry *mempool.Entry) bool {
 	if !entry.Route.AwaitsNonces || !entry.IsOverdue(f.step.Now) || !f.opensGap(entry.NonceKey()) {
 		return true
+	}
+	// A run of consecutive nonces needs one gap, for its first entry. checkUsable then releases the others.
+	if len(l.Find(chain.NonceKey{Account: entry.From, Nonce: entry.Nonce - 1})) > 0 {
+		return entry.Route.FollowsPredecessor
 	}
 	if !f.chain.GetState().HasGapMargin(parent.Result, entry.From, budget.byAccount[entry.From], budget.total) && budget.byAccount[entry.From] > 0 {
 		return false

@@ -66,6 +66,20 @@ func TestClosedGapReleasesWaitingTransfersOneAtATime(t *testing.T) {
 	require.Zero(t, selection.Flags)
 }
 
+func TestClosedGapReleasesARunOfNoncesThatArrivedInDescendingOrder(t *testing.T) {
+	const runLength = 200
+	h := newHolderAtGapLimit(t, 1)
+	for index := range uint64(runLength) {
+		require.NoError(t, h.Submit(newTransfer(1, nextNonceAtLimit+runLength-index), 0))
+	}
+	h.forwardAndAcknowledge(3 * time.Second)
+	require.Empty(t, h.buildNextBlock().Transfers)
+	h.AttachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{}, *newTransfer(1, 3)))
+	h.NoteChanges(new(h.Chain.TakeChanges()))
+	h.forwardAndAcknowledge(100 * time.Millisecond)
+	require.Len(t, h.buildNextBlock().Transfers, runLength)
+}
+
 func TestProposerIsAccusedOnlyIfTheNonceWasUsableThroughoutItsBlock(t *testing.T) {
 	closesGap, opensGap := *newTransfer(1, 1), *newTransfer(1, nextNonceAtLimit+10)
 	for name, test := range map[string]struct {
