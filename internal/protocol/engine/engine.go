@@ -150,7 +150,7 @@ func (e *Engine) setTime(now time.Duration) {
 		e.nextTickAt = e.step.Now + liveness.Interval
 		if e.gates.AwaitsFreshAnswer() {
 			e.peers.RetractHeartbeat()
-			if e.gates.GetPhase() == readiness.ConfirmingHeight {
+			if e.gates.GetPhase() != readiness.Ready {
 				e.fetcher.NoteLongPause()
 			}
 		}

@@ -1,11 +1,14 @@
 package engine_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/relay"
 )
@@ -33,4 +36,28 @@ func TestResumedNodeAsksForASyncOnlyIfItStaysStalled(t *testing.T) {
 	require.False(t, s.engine.GetStatus(s.now).NeedsSync)
 	s.passTime(5*time.Second, "")
 	require.True(t, s.engine.GetStatus(s.now).NeedsSync)
+}
+
+func TestResumedNodePacesItsFetches(t *testing.T) {
+	const blockCount = 8
+	for pause, expectsPacing := range map[time.Duration]bool{0: false, 5 * time.Second: true} {
+		s, parent, stances := newScript(t), "genesis", []string(nil)
+		for index := range blockCount {
+			name := fmt.Sprint("B", index)
+			s.defineBlock(name, blockSpec{parent: parent})
+			parent, stances = name, append(stances, "accepted="+name)
+		}
+		s.now += pause
+		s.answerRound("p1 p2: " + strings.Join(stances, " / "))
+		fetchCount := 0
+		for endAt := s.now + time.Second; fetchCount == 0 && s.now < endAt; s.now += time.Millisecond {
+			for _, datagram := range s.engine.Step(s.now).Datagrams {
+				if kind, _ := message.ReadHeader(new(wire.NewReader(datagram.Payload))); kind == message.KindFetch {
+					fetchCount++
+				}
+			}
+		}
+		require.Positive(t, fetchCount)
+		require.Equal(t, expectsPacing, fetchCount < blockCount, "%d fetches at once after a pause of %s", fetchCount, pause)
+	}
 }

@@ -19,6 +19,8 @@ const (
 	// witnessTimeout bounds the wait for a member whose heartbeat arrives and whose answers do not. It is
 	// the longest wait for one that is entirely silent.
 	witnessTimeout = liveness.MaxTimeout
+	// resumedWitnessTimeout replaces it for a node that has served, whose clients count on P3 from its resumption.
+	resumedWitnessTimeout = 800 * time.Millisecond
 	// maxSkippedSequence is beyond any real count of votes. It keeps a faulty peer from making the sequence overflow.
 	maxSkippedSequence = 1 << 48
 	// maxListedNames caps the node names in a health reason.
@@ -196,7 +198,9 @@ func (g *Gates) hasEnoughWitnesses() bool {
 		return false
 	}
 	if disk.witnessDeadline == 0 {
-		disk.witnessDeadline = g.step.Now + witnessTimeout
+		if disk.witnessDeadline = g.step.Now + witnessTimeout; g.hasServed {
+			disk.witnessDeadline = g.step.Now + resumedWitnessTimeout
+		}
 	}
 	// A pause makes every peer a suspect, so each first gets the time that it would get after a start.
 	awaitsSuspects := disk.closedAt > 0 && !g.step.AwaitDeadline(disk.closedAt+max(liveness.MinTimeout, g.peers.GetAnswerTimeout()))

@@ -130,3 +130,16 @@ func TestResumedNodeVotesSoonBesideAPausedFifth(t *testing.T) {
 		})
 	}
 }
+
+func TestResumedNodesKeepP3AlthoughALiveMemberCannotAnswerThem(t *testing.T) {
+	runStory(t, 3, 5, func(t *testing.T, c *Cluster) {
+		c.nodes[4].sickness.cannotHear = map[*node]bool{c.nodes[0]: true, c.nodes[1]: true}
+		c.nodes[0].paused, c.nodes[1].paused = true, true
+		c.runFor(2 * time.Second)
+		c.nodes[0].resume()
+		c.nodes[1].resume()
+		resumedAt := c.now
+		c.startLoad(100, 3*time.Second)
+		require.NoError(t, c.findLateTransfer(t, resumedAt))
+	})
+}
