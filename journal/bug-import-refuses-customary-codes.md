@@ -19,6 +19,8 @@ The other files that only release 2 imports have two readings with different pay
 either order, a short last row without a line end, `100,2,` in a row wider than its header, and a name with U+FFFD. Each refusal names the ambiguity
 and the remedy.
 
+A second tester found `CDN$`, `NTD$`, `RMB¥` and `UK£`, which are accepted too. The letters before a sign come from a list, so a rarer prefix is still refused.
+
 ## Cost
 
 None.

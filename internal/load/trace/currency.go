@@ -17,7 +17,7 @@ import (
 
 var (
 	// symbolQualifiers are the letters that say which dollar, pound or yen a sign means, as in R$.
-	symbolQualifiers = strings.Fields("A AR AU BD BDS BZ C CA CAN CDN CI CL CN CO COL E EC FJ GB GH GY HK J JP MEX MX N NT NZ R RD RMB S SG SI TT U US WS Z")
+	symbolQualifiers = strings.Fields("A AR AU BD BDS BZ C CA CAN CDN CI CL CN CO COL E EC FJ GB GH GY HK J JP MEX MX N NT NTD NZ R RD RMB S SG SI TT U UK US WS Z")
 	// multiplierCodes look like currency codes, but stand for thousands, millions or billions.
 	multiplierCodes = strings.Fields("BIO BLN MIL MIO MLD MLN MRD TSD TYS")
 	// codeAliases maps customary abbreviations to their ISO 4217 codes.

@@ -65,6 +65,7 @@ func TestOneCurrencyMayHaveSeveralLabels(t *testing.T) {
 		{"from,to,amount,currency,amount_in_foreign_currency\na,b,1.00,EUR,N/A\n"},
 		{"from,to,amount,currency\na,b,5 ₼,AZN\n"},
 		{"from,to,amount,currency\na,b,B$5,BSD\n"},
+		{"from,to,amount,currency\na,b,UK£5,GBP\n"},
 		{"from,to,amount,currency\na,b,CDN$5,CAD\n"},
 		{"from,to,amount,currency\na,b,RMB¥5,CNY\n"},
 		{"from,to,amount,currency\na,b,5 NTD,TWD\n"},
