@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"regexp"
 )
 
 // StackDumpPattern matches the heading of a goroutine in the dump that the Go runtime prints when a process crashes.
 var StackDumpPattern = regexp.MustCompile(`(?m)^goroutine \d+ .*\]:$`)
+
+// IsOutputFile reports whether path names a node's standard error, whose modification time dates a crash.
+func IsOutputFile(path string) bool { return filepath.Base(path) == outputFileName }
 
 // logPreviousCrash appends an error to the node's log if its last process left a stack dump on standard
 // error, which the next starts discard. A failure must not prevent the start.

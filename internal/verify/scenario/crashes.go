@@ -76,9 +76,16 @@ func (r *rehearsal) findExtraStart(nodeEvents events.Timeline, records []logReco
 		}
 	}
 	eventCounts := map[events.Action]int{}
+	isStopped := false
 	for _, event := range nodeEvents {
+		action := event.Action
+		if action == events.Start || action == events.Drain && isStopped { // A drain starts a stopped node.
+			action, isStopped = events.Start, false
+		} else if action == events.Stop || action == events.Kill || action == events.Wipe {
+			isStopped = true
+		}
 		if event.EndUnixMs >= r.startedAt.UnixMilli() {
-			eventCounts[event.Action]++
+			eventCounts[action]++
 		}
 	}
 	return last, startCount-max(0, keyChangeCount-eventCounts[events.Wipe]) > max(1, eventCounts[events.Start])

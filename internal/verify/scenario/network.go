@@ -156,7 +156,10 @@ func copyEntry(sourcePath, targetPath string) error {
 		return err
 	}
 	_, err = io.Copy(target, source)
-	return errors.Join(err, target.Close())
+	if err = errors.Join(err, target.Close()); err != nil || !host.IsOutputFile(sourcePath) {
+		return err
+	}
+	return os.Chtimes(targetPath, time.Time{}, info.ModTime())
 }
 
 func (r *rehearsal) isOnHosts() bool { return len(r.Network.HostAddresses) > 0 }
