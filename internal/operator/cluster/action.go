@@ -67,9 +67,16 @@ func (n *Network) callHostsWithAction(ctx context.Context, request host.ActionRe
 	group, namesByHost := n.groupByHost(current, nodes)
 
 	event := events.Event{Action: eventsByAction[request.Action], Cut: request.Cut}
-	if request.Action == host.Heal {
-		statuses, _ := n.collectStatuses(ctx, nil, reportLimits) // After an error, the event lacks both fields.
-		event.Heights, event.ActiveCuts = listAcceptedHeights(statuses), listActiveCuts(statuses, request.Names)
+	if request.Action == host.Heal || request.Action == host.Degrade || request.Action == host.Drain {
+		queriedNames := request.Names
+		if request.Action == host.Heal {
+			queriedNames = nil // Heights covers all nodes.
+		}
+		statuses, _ := n.collectStatuses(ctx, queriedNames, reportLimits) // After an error, the event lacks these fields.
+		event.ActiveCuts, event.UndegradedNodes = listActiveCuts(statuses, request.Names), listUndegradedNodes(statuses, request.Names)
+		if request.Action == host.Heal {
+			event.Heights = listAcceptedHeights(statuses)
+		}
 	}
 	event.BeginUnixMs = time.Now().UnixMilli()
 	nodeFailures, hostFailures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]host.Failure, error) {
@@ -152,6 +159,14 @@ func listActiveCuts(statuses []NodeStatus, names []string) []uint64 {
 	}
 	slices.Sort(cuts)
 	return slices.Compact(cuts)
+}
+
+// listUndegradedNodes returns those of names whose hosts report no link fault.
+func listUndegradedNodes(statuses []NodeStatus, names []string) []string {
+	isNamed := buildSet(names)
+	return inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool {
+		return isNamed[status.Name] && !status.HostUnreachable && len(status.LinkFaults) == 0
+	}))
 }
 
 // listAcceptedHeights returns the accepted height of each node that answers.

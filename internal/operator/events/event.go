@@ -85,8 +85,10 @@ type Event struct {
 	// Heights holds each reachable node's accepted height just after a partition or before a heal.
 	// For Disagree, it holds the height of each node's invalid block.
 	Heights map[string]uint64 `json:"heights,omitempty"`
-	// ActiveCuts holds, in a Heal, the partitions that the hosts reported for its nodes just before. It is nil if they are unknown.
+	// ActiveCuts holds, in a Heal, Degrade or Drain, the partitions that the hosts reported for its nodes just before. It is nil if they are unknown.
 	ActiveCuts []uint64 `json:"active_cuts,omitzero"`
+	// UndegradedNodes holds, in the same events, those of its nodes whose hosts reported no Degrade just before.
+	UndegradedNodes []string `json:"undegraded_nodes,omitempty"`
 	Origin
 	// Checkpoint marks an event that restates the effect of older events, which have been deleted.
 	// Nothing is known about the time before it.

@@ -84,8 +84,8 @@ type auditor struct {
 	unmanagedNodes []inventory.Node
 	// linkFaultNodes are the nodes whose host reports a partition or a slow link.
 	linkFaultNodes []string
-	// linkHealthTimes has, by node, the span of each query in which its host reported neither.
-	linkHealthTimes map[string][]interval
+	// linkHealthTimes has the span of each query in which a node's host reported no fault of one kind.
+	linkHealthTimes map[linkFaultKey][]interval
 	// disputedHeights holds each height at which a node was stalled at a block that it finds invalid.
 	disputedHeights map[uint64]bool
 	// departedCount is the number of nodes that were compared and have since left the network.
@@ -130,7 +130,7 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 		httpClient:            inventory.NewHTTPClient(idleConnectionCount),
 		optionalTransferLimit: maxOptionalTransfers, indexedDecisionLimit: maxIndexedDecisions, comparisonTimeout: comparisonTimeout,
 		reference: newReferenceChain(genesis, accounts, findings), lastProgressTime: time.Now(),
-		linkHealthTimes: map[string][]interval{}, disputedHeights: map[uint64]bool{},
+		linkHealthTimes: map[linkFaultKey][]interval{}, disputedHeights: map[uint64]bool{},
 	}, nil
 }
 

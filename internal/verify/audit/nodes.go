@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -99,8 +100,12 @@ func (a *auditor) findUnmanagedNodes(ctx context.Context) error {
 	for _, status := range current.Nodes {
 		if status.HasNetworkFault() {
 			a.linkFaultNodes = append(a.linkFaultNodes, status.Name)
-		} else if !status.HostUnreachable && !status.Unmanaged && status.IsPresent() {
-			a.linkHealthTimes[status.Name] = append(a.linkHealthTimes[status.Name], query)
+		}
+		for action, faultCount := range map[events.Action]int{events.Partition: len(status.Cuts), events.Degrade: len(status.LinkFaults)} {
+			if faultCount == 0 && !status.HostUnreachable && !status.Unmanaged && status.IsPresent() {
+				key := linkFaultKey{status.Name, action}
+				a.linkHealthTimes[key] = append(a.linkHealthTimes[key], query)
+			}
 		}
 		if status.Unmanaged {
 			a.unmanagedNodes = append(a.unmanagedNodes, status.Node)

@@ -112,11 +112,11 @@ func (a *auditor) findUnloggedHeals(timeline events.Timeline, visit func(eventIn
 		}
 		healedCount := 0
 		for _, name := range event.Nodes {
-			times := a.linkHealthTimes[name]
+			times := a.linkHealthTimes[linkFaultKey{name, event.Action}]
 			first := slices.IndexFunc(times, func(query interval) bool { return query.beginUnixMs > event.EndUnixMs })
-			if heal := findHeal(timeline[index:], name); event.Action == events.Partition && heal.ActiveCuts != nil && !slices.Contains(heal.ActiveCuts, event.Cut) {
+			if evidenceUnixMs, exists := findHealEvidence(event, timeline[index+1:], name); exists {
 				healedCount++
-				visit(index, name, heal.BeginUnixMs)
+				visit(index, name, evidenceUnixMs)
 			} else if first >= 0 && slices.Contains(slices.Concat(states[name].Cuts, states[name].LinkFaults), event.Cut) {
 				healedCount++
 				visit(index, name, times[first].endUnixMs)
@@ -129,12 +129,23 @@ func (a *auditor) findUnloggedHeals(timeline events.Timeline, visit func(eventIn
 	}
 }
 
-// findHeal returns the event that ends the node's link fault of timeline[0], or the zero Event.
-func findHeal(timeline events.Timeline, name string) events.Event {
-	for _, event := range timeline {
-		if event.Action == events.Heal && (event.Cut == 0 || event.Cut == timeline[0].Cut) && slices.Contains(event.Nodes, name) {
-			return event
+// linkFaultKey identifies a node's faults of one action, events.Partition or events.Degrade.
+type linkFaultKey struct {
+	node   string
+	action events.Action
+}
+
+// findHealEvidence returns the time of the first of laterEvents, up to the logged heal, before which the node's host no longer reported fault.
+func findHealEvidence(fault events.Event, laterEvents events.Timeline, name string) (unixMs int64, exists bool) {
+	for _, event := range laterEvents {
+		switch {
+		case !slices.Contains(event.Nodes, name):
+		case fault.Action == events.Partition && event.ActiveCuts != nil && !slices.Contains(event.ActiveCuts, fault.Cut),
+			fault.Action == events.Degrade && slices.Contains(event.UndegradedNodes, name):
+			return event.BeginUnixMs, true
+		case event.Action == events.Heal && (event.Cut == 0 || event.Cut == fault.Cut):
+			return 0, false
 		}
 	}
-	return events.Event{}
+	return 0, false
 }

@@ -78,3 +78,23 @@ func TestLaterHealDoesNotHideAnUnloggedOne(t *testing.T) {
 		checkIncomplete(t, n.runAudit(), partitioning, expected)
 	}
 }
+
+func TestDrainShowsAnUnloggedHeal(t *testing.T) {
+	for activeCut, expected := range map[uint64]string{2: "healed from another directory", 1: "left a side of 1 nodes without a quorum"} {
+		n := newFakeNetwork(t, 5)
+		n.addEvent(10_000, events.Event{Action: events.Partition, Nodes: []string{"n4"}, Cut: 1, Origin: events.Origin{Command: "fault partition n4"}})
+		n.addEvent(49_000, events.Event{Action: events.Drain, Nodes: []string{"n4"}, ActiveCuts: []uint64{activeCut}})
+		n.addEvent(50_000, events.Event{Action: events.Heal, Nodes: []string{"n4"}})
+		checkIncomplete(t, n.runAudit(), partitioning, expected)
+	}
+}
+
+func TestSlowLinkWithAnUnloggedHealExemptsNoTransfer(t *testing.T) {
+	n, names := newFakeNetwork(t, 5), []string{"n3", "n4"}
+	n.addEvent(10_000, events.Event{Action: events.Degrade, Nodes: names, Cut: 1, Origin: events.Origin{Command: "fault slow n3 n4"}})
+	n.addAnswer(30_000, "n0", 3*time.Second)
+	n.addEvent(50_000, events.Event{Action: events.Degrade, Nodes: names, Cut: 2, UndegradedNodes: names})
+	n.addEvent(60_000, events.Event{Action: events.Heal, Nodes: names})
+	report := n.runAudit()
+	assert.EqualValues(t, 1, report.Coverage.Latency.UnexplainedCount, report.Format())
+}
