@@ -54,6 +54,18 @@ func selectCheckedNodes(nodes []inventory.NodeStatus) []inventory.NodeStatus {
 	return selected
 }
 
+// listUnconfirmedReleases returns the releases that no node reports, if a node on an unreachable host may run them.
+func listUnconfirmedReleases(nodes []inventory.NodeStatus, releases []cluster.ReleaseSummary) (names []string) {
+	for _, release := range releases {
+		if slices.ContainsFunc(nodes, isOnDeadHost) && !slices.ContainsFunc(nodes, func(node inventory.NodeStatus) bool { return node.Release == release.Name }) {
+			names = append(names, release.Name)
+		}
+	}
+	return names
+}
+
+func isOnDeadHost(node inventory.NodeStatus) bool { return node.HostUnreachable && node.Detail == nil }
+
 func runConformanceChecks(ctx context.Context, app *application, network *cluster.Network, selector cluster.Selector) error {
 	statuses, err := network.GetStatus(ctx, selector)
 	if _, isOptionError := errors.AsType[cluster.OptionError](err); isOptionError {
@@ -62,7 +74,15 @@ func runConformanceChecks(ctx context.Context, app *application, network *cluste
 		return newUncheckedError("%w", err)
 	}
 	nodes := slices.DeleteFunc(statuses.Nodes, func(status inventory.NodeStatus) bool { return !status.IsPresent() })
+	var unconfirmedReleases []string
 	if selector.IsEmpty() {
+		if slices.ContainsFunc(nodes, isOnDeadHost) {
+			releases, err := network.ListReleases(ctx)
+			if err != nil {
+				return newUncheckedError("%w", err)
+			}
+			unconfirmedReleases = listUnconfirmedReleases(nodes, releases)
+		}
 		nodes = selectCheckedNodes(nodes)
 	}
 	if len(nodes) == 0 {
@@ -78,8 +98,15 @@ func runConformanceChecks(ctx context.Context, app *application, network *cluste
 	if err := suite.Close(cleanupCtx); err != nil {
 		app.reportProgress("%v; the next command that uses the account completes them", err)
 	}
+	isIncomplete := report.Verdict == finding.Pass && len(unconfirmedReleases) > 0
+	if isIncomplete {
+		report.Verdict = finding.Unchecked
+	}
 	if err := app.printResult(report, report.Format()); err != nil {
 		return err
+	}
+	if isIncomplete {
+		return newUncheckedError("nodes on an unreachable host may run release %s, which was not checked: start that host, or select the nodes to check", inventory.FormatNames(unconfirmedReleases))
 	}
 	if report.Verdict == finding.Unchecked {
 		return getVerdictError(report.Verdict, "some checks got no answer")
