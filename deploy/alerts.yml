@@ -13,11 +13,14 @@ groups:
       - alert: SnownetChainStalled
         # An idle network still accepts a block every second. With scrapes 15 s apart or less, two fall into any stall of 30 s.
         # With longer intervals both sides may be the same scrape, which the timestamps rule out. The offset of 5m covers those intervals.
+        # The subquery covers the time between two evaluations, and the 10 s for which a scrape of a paused node hangs.
         # The last line covers an outage of every node, until SnownetNetworkDown fires.
         expr: |
-          max(snownet_accepted_height) <= max(snownet_accepted_height offset 15s)
+          max_over_time((
+            max(snownet_accepted_height) <= max(snownet_accepted_height offset 15s)
             and max(timestamp(snownet_accepted_height)) > max(timestamp(snownet_accepted_height offset 15s)) + 4
             and quantile(0.5, timestamp(snownet_accepted_height)) > time() - 15
+          )[20s:1s])
           or max(snownet_accepted_height) == max(snownet_accepted_height offset 5m)
           or max(max_over_time(snownet_accepted_height[50s])) unless max(snownet_accepted_height)
         labels: {severity: critical}

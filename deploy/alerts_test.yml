@@ -23,6 +23,12 @@ tests:
       - expr: count(count_over_time(ALERTS{alertname="SnownetChainStalled",alertstate="firing"}[1m]))
         eval_time: 1m
         exp_samples: [{labels: '{}', value: 1}]
+  - name: a pause from 15 to 45 s, with scrapes 15 s apart
+    interval: 1s
+    input_series:
+      - {series: 'snownet_accepted_height{node="n0"}', values: _x14 14 _x14 15 _x14 15 _x14 29}
+      - {series: 'snownet_accepted_height{node="n1"}', values: _ 1 _x14 stale _x29 16}
+    promql_expr_test: *stallHasFired
   - name: every node is down for 30 s
     interval: 10s
     input_series:
