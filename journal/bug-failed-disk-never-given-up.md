@@ -15,3 +15,5 @@ Found by a model that tested the operator's tools.
 **Cost.** The optional status field `loss_witnesses`. It is not stored, so the extra step is still needed for a node that has been silent since the archive node's start.
 
 **Tests.** `TestDestroyedNodeIsLostUnlessItsDiskWasRead` and `TestLostHeightsBlockNoDrainOfANodeThatLackedThem`.
+
+**Open.** `TestLostHeightsBlockNoDrainAfterTheArchiveRestarts` shows the remaining case, as an expected failure. No fix for it was tried.

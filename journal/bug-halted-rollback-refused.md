@@ -11,3 +11,5 @@ Found by a model that tested the operator's tools.
 **Cost.** The network gains archive nodes, which `drain` removes. `up --to-release` still refuses.
 
 **Test.** `TestRollbackPromotesADivergedNodeWithTheOnlyCopies`.
+
+**Open.** `TestUpRollsBackAHolderFromWhichNoArchiveCanBackfill` shows the remaining case, as an expected failure. No fix for it was tried.

@@ -11,3 +11,5 @@ Found by a model that tested the operator's tools.
 **Cost.** A recovery that names such a quorum needs a newer `--release`, or empty disks. A named node whose host cannot write gets no record, so the operator must still empty its disk before it runs again.
 
 **Test.** `TestNoEpochStartsBesideADestroyedQuorumThatStartsOnRelease2`.
+
+**Open.** `TestNoEpochStartsBesideADestroyedQuorumWithoutEpochRecords` shows the remaining case, as an expected failure. No fix for it was tried.

@@ -13,3 +13,5 @@ Found by a model that fixed `recover`, in a package test.
 **Cost.** That refusal also meets correct snapshots. Release 2 as `--release` does not report an unproven snapshot, so the agent's binary checks it afterwards (`TestUnprovableSnapshotIsReportedWithRelease2`). An agent of release 2 cannot.
 
 **Tests.** `TestWrongSnapshotIsComputedAgainWithABlockOfAnotherDisk` and `TestNoEpochStartsOnAnUnprovableSnapshotWithoutConsent`.
+
+**Open.** `TestUnprovableSnapshotIsReportedWithAgentsOfRelease2` shows the remaining case, as an expected failure. No fix for it was tried.
