@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -60,6 +61,31 @@ func TestUpChecksTheHistoryOfAHostThatAnswersLate(t *testing.T) {
 	starter := nodeStarter{network: network, release: "older", attemptCounts: map[string]int{}, isStarted: map[string]bool{}}
 	_, err := starter.startNodes(t.Context(), getStatuses(t, network))
 	require.ErrorIs(t, err, inventory.ErrHistory)
+}
+
+func TestUpDoesNotRefuseNodesThatItHasCheckedAndStopped(t *testing.T) {
+	t.Parallel()
+	network, _ := createNetworkWithOldBlocks(t)
+	starter := nodeStarter{network: network, release: "older", isHistoryChecked: map[string]bool{"n1": true}, attemptCounts: map[string]int{}, isStarted: map[string]bool{}}
+	isAttempted, err := starter.startNodes(t.Context(), getStatuses(t, network))
+	require.NoError(t, err)
+	require.True(t, isAttempted)
+}
+
+// This is the check that recover makes before it promotes a survivor, which would keep the blocks.
+func TestSurvivorsOfALostArchiveMayRecoverOnAnOlderRelease(t *testing.T) {
+	t.Parallel()
+	network, _ := createNetworkWithOldBlocks(t)
+	change := ReleaseChange{Names: []string{"n1", "n2"}, Release: "older", LostNames: []string{"n0"}}
+	knownissue.ExpectFailure(t, "recover-refuses-release-2", network.CheckReleaseKeepsHistory(t.Context(), change))
+}
+
+// Like one of release 2, the agent lacks host.ListOldHeightsTask, and does not say whether the release prunes.
+func TestUpgradeBehindAnOlderAgentIsNotTakenForARollback(t *testing.T) {
+	t.Parallel()
+	network, _, _ := startWithDeadArchive(t)
+	change := ReleaseChange{Names: []string{"n1"}, Release: "newer"}
+	knownissue.ExpectFailure(t, "upgrade-refused-behind-release-2-agents", network.CheckReleaseKeepsHistory(t.Context(), change))
 }
 
 func TestUnreadableDiskDoesNotDisableTheHistoryCheck(t *testing.T) {

@@ -59,12 +59,13 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	}
 	statuses := observed.Nodes
 	n.refreshArchiveNames(ctx, statuses)
+	isHistoryChecked := buildSet(inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.PID != 0 && !isUncontrolled(status) })))
 	if options.ToRelease != "" {
 		if statuses, err = n.stopOtherReleases(ctx, options.ToRelease, statuses); err != nil {
 			return nil, err
 		}
 	}
-	starter := nodeStarter{network: n, release: options.ToRelease, attemptCounts: map[string]int{}, creationFailures: creationFailures, isStarted: map[string]bool{}, isolatedSince: map[string]time.Time{}}
+	starter := nodeStarter{network: n, release: options.ToRelease, isHistoryChecked: isHistoryChecked, attemptCounts: map[string]int{}, creationFailures: creationFailures, isStarted: map[string]bool{}, isolatedSince: map[string]time.Time{}}
 	for _, advice := range describeSilentHosts(buildReport(statuses)) {
 		n.ReportProgress("%s", advice)
 	}
@@ -142,6 +143,8 @@ type nodeStarter struct {
 	network *Network
 	// release, if set, replaces each node's own.
 	release string
+	// isHistoryChecked holds the nodes that stopOtherReleases checked while they ran. Stopped nodes give less evidence.
+	isHistoryChecked map[string]bool
 	// attemptCounts is maxStartAttempts for a node that has been seen running, or has been started.
 	attemptCounts map[string]int
 	// creationFailures holds the error of each host that could not create its lost nodes again.
@@ -171,6 +174,7 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 	}
 	// A host may not have answered during the check in stopOtherReleases.
 	change := ReleaseChange{Names: slices.Concat(namesByAction[host.Start], namesByAction[host.Drain]), Release: s.release}
+	change.Names = slices.DeleteFunc(change.Names, func(name string) bool { return s.isHistoryChecked[name] })
 	if err := s.network.CheckReleaseKeepsHistory(ctx, change); err != nil {
 		return false, err
 	}
