@@ -84,6 +84,8 @@ func TestSurvivorsOfALostArchiveMayRecoverOnAnOlderRelease(t *testing.T) {
 func TestUpgradeBehindAnOlderAgentIsNotTakenForARollback(t *testing.T) {
 	t.Parallel()
 	network, _, _ := startWithDeadArchive(t)
+	_, err := network.applyAction(t.Context(), host.ActionRequest{Action: host.Stop, Names: []string{"n1"}})
+	require.NoError(t, err)
 	change := ReleaseChange{Names: []string{"n1"}, Release: "newer"}
 	knownissue.ExpectFailure(t, "upgrade-refused-behind-release-2-agents", network.CheckReleaseKeepsHistory(t.Context(), change))
 }
