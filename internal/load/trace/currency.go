@@ -16,8 +16,15 @@ import (
 )
 
 var (
-	// symbolQualifiers are the letters that say which dollar, pound or yen a sign means, as in R$.
-	symbolQualifiers = strings.Fields("A AR AU BD BDS BZ C CA CAN CDN CI CL CN CO COL E EC FJ GB GH GY HK J JP MEX MX N NT NTD NZ R RD RMB S SG SI TT U UK US WS Z")
+	// symbolQualifiers maps the letters that say which dollar, pound or yen a sign means, as in R$, to
+	// the ISO 4217 codes that they stand for.
+	symbolQualifiers = map[string]string{
+		"A": "AUD", "AR": "ARS", "AU": "AUD", "BD": "BBD BMD", "BDS": "BBD", "BZ": "BZD", "C": "CAD NIO", "CA": "CAD", "CAN": "CAD", "CDN": "CAD",
+		"CI": "KYD", "CL": "CLP", "CN": "CNY CNH", "CO": "COP", "COL": "COP", "E": "EGP", "EC": "XCD", "FJ": "FJD", "GB": "GBP", "GH": "GHS",
+		"GY": "GYD", "HK": "HKD", "J": "JMD", "JP": "JPY", "MEX": "MXN", "MX": "MXN", "N": "NAD", "NT": "TWD", "NTD": "TWD", "NZ": "NZD",
+		"R": "BRL", "RD": "DOP", "RMB": "CNY CNH", "S": "SGD", "SG": "SGD", "SI": "SBD", "TT": "TTD", "U": "UYU", "UK": "GBP", "US": "USD",
+		"WS": "WST", "Z": "ZWD ZWL",
+	}
 	// multiplierCodes look like currency codes, but stand for thousands, millions or billions.
 	multiplierCodes = strings.Fields("BIO BLN MIL MIO MLD MLN MRD TSD TYS")
 	// codeAliases maps customary abbreviations to their ISO 4217 codes.
@@ -31,7 +38,7 @@ func isCurrencyLabel(label string) bool {
 	if letters == label {
 		return len(label) == 3 && !slices.Contains(multiplierCodes, label)
 	}
-	return !strings.ContainsAny(label, "¢￠") && (letters == "" || slices.Contains(symbolQualifiers, letters) || isCurrencyCode(letters))
+	return !strings.ContainsAny(label, "¢￠") && (letters == "" || symbolQualifiers[letters] != "" || isCurrencyCode(letters))
 }
 
 func isCurrencyCode(text string) bool {
@@ -82,6 +89,12 @@ func newCurrencyMatcher(mapping *customers.Mapping) currencyMatcher {
 	return currencyMatcher{isMatched: mapping.Currency != "" && mapping.CurrencySymbol != ""}
 }
 
+// matchesQualifier reports whether letters, which stand beside a sign, can mean the currency code. Within
+// one row, the code's initials do too, as in S$ for SRD.
+func matchesQualifier(code, letters string, isInOneRow bool) bool {
+	return letters == "" || slices.Contains(strings.Fields(symbolQualifiers[letters]), code) || isInOneRow && strings.HasPrefix(code, letters)
+}
+
 // checkLabels returns an error unless name, from a column, and symbol, from an amount, are one
 // currency. A name such as "Euro" has no known symbol, so only isInOneRow can show that.
 func (m *currencyMatcher) checkLabels(name, symbol string, isInOneRow bool) error {
@@ -96,7 +109,7 @@ func (m *currencyMatcher) checkLabels(name, symbol string, isInOneRow bool) erro
 	case err == nil && isInOneRow && isRareSign && !strings.ContainsFunc(fmt.Sprint(currency.NarrowSymbol(unit)), unicode.IsSymbol): // The library has no sign for it.
 	case err == nil:
 		sign := strings.Replace(symbol, letters, "", 1)
-		if sign == "" || isCurrencyCode(letters) || !strings.Contains(fmt.Sprint(currency.NarrowSymbol(unit)), sign) || !isInOneRow && !strings.Contains(unit.String()+fmt.Sprint(currency.Symbol(unit)), letters) {
+		if sign == "" || isCurrencyCode(letters) || !strings.Contains(fmt.Sprint(currency.NarrowSymbol(unit)), sign) || !matchesQualifier(unit.String(), letters, isInOneRow) {
 			return fmt.Errorf("a currency column has %.50q and an amount has %.50q, but a network has one currency", name, symbol)
 		}
 	case !isInOneRow:
