@@ -49,6 +49,7 @@ func TestLaterEpochStopsANodeUntilItsSenderDeniesIt(t *testing.T) {
 	// The peer has no block or record of that epoch, and states it in both places.
 	var violation error
 	if status := node.waitForStatus("three more confirmations", func(client.Status) bool { return replyCount.Load() >= 6 }); !status.Voting {
+		require.Contains(t, status.Reason, "recovered into epoch 1")
 		violation = errors.New("the node does not vote: " + status.Reason)
 	}
 	knownissue.ExpectFailure(t, "confirmed-false-epoch", violation)

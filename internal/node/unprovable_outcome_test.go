@@ -3,6 +3,10 @@ package node
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/knownissue"
 )
 
@@ -16,4 +20,26 @@ func TestOutcomeOfRelease1BelowAWrongOneIsServedWithoutAnArchive(t *testing.T) {
 	c.expectAnswers(node, overdraftHeight+1)
 	_, err := node.node.FindNonceUse(t.Context(), c.blocks[overdraftHeight-1].Transfers[0].NonceKey())
 	knownissue.ExpectFailure(t, "unprovable-release-1-outcomes", err)
+	require.ErrorContains(t, err, store.ErrUnchecked.Error())
+}
+
+// The archive node's first check lacks the oldest blocks. It must check again once it has backfilled them.
+func TestArchiveChecksTheVersion1BlocksThatItBackfillsLater(t *testing.T) {
+	network := newTestNetwork(t, 4)
+	archive, holder, c := network.nodes[0], network.nodes[3], buildVersion1Chain(network, 8)
+	archive.config.Archive = true
+	for index, firstHeight := range []uint64{20, 3, 3, 1} {
+		c.storeChain(network.nodes[index], firstHeight)
+	}
+	network.startNodes(network.nodes[:3]...)
+	history := archive.node.storage.History
+	archive.waitForStatus("it stores unproven blocks", func(client.Status) bool { return history.HoldsHeight(3) })
+	_, err := archive.node.ReadBlock(c.overdraftHeight)
+	require.ErrorContains(t, err, store.ErrUnchecked.Error())
+
+	network.startNodes(holder)
+	archive.waitForStatus("it has checked every block", func(client.Status) bool {
+		return history.HoldsHeight(1) && len(history.ListUncheckedRanges()) == 0
+	})
+	c.expectAnswers(archive, 1)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -87,4 +88,23 @@ func TestDownCancelsTheCommandsOfAnotherDirectory(t *testing.T) {
 			runUp(t, second)
 		})
 	}
+}
+
+func TestDownCancelsACommandThatHasNotObservedTheHost(t *testing.T) {
+	t.Parallel()
+	first := newNetwork(t)
+	startOnAgents(t, first, 2, startAgent(t, first, host.Options{}))
+	second := attachNetwork(t, first)
+	ctx, endCommand, err := second.beginCommand(t.Context())
+	require.NoError(t, err)
+	defer endCommand()
+	// Only ages order the command and the stop, so they must differ by more than a request can take.
+	getStopWatch(ctx).beganAt = time.Now().Add(-time.Hour)
+	runDown(t, first)
+	_, err = second.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: []string{"n1"}})
+	require.ErrorContains(t, err, ErrNetworkStopped.Error())
+	require.Empty(t, findNames(t, first, isRunning))
+	_, err = second.GetInventory(ctx)
+	require.ErrorIs(t, err, ErrNetworkStopped)
+	runUp(t, second)
 }

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -43,6 +45,30 @@ func TestDrainOfAllHoldersStartsACopyInAnArchiveOutage(t *testing.T) {
 			copying := findNames(t, network, func(status NodeStatus) bool { return status.Name != "n0" && (status.Archive || status.PID == 0) })
 			require.NotEmpty(t, copying, "the drain waits for a copy that no node makes: %v", err)
 			require.NotContains(t, copying, "n3", "mocks copy no block, so the last holder must stay")
+
+			network.ReportProgress = t.Logf
+			require.NoError(t, statefile.Write(filepath.Join(statuses[4].DataDirectory, hosttest.FullHistoryFileName), nil))
+			requireDrained(t, network, "n1", "n2", "n3")
 		})
 	}
+}
+
+func requireDrained(t *testing.T, network *Network, names ...string) {
+	t.Helper()
+	_, err := network.Drain(t.Context(), selectNames(names...))
+	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.State == inventory.Drained }), err, names...)
+}
+
+func TestOneDrainOfAllHoldersFinishesInAnArchiveOutage(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 7, ArchiveCount: new(1)})
+	statuses := getStatuses(t, network)
+	for _, holder := range statuses[1:4] {
+		require.NoError(t, statefile.Write(filepath.Join(holder.DataDirectory, hosttest.FullHistoryFileName), nil))
+	}
+	// The link dangles until n1 is told to leave, which is when a real node has its blocks copied.
+	require.NoError(t, os.Symlink(network.getPath("nodes", "n1", nodeconfig.DrainedFileName), filepath.Join(statuses[4].DataDirectory, hosttest.FullHistoryFileName)))
+	require.Greater(t, getStatuses(t, network)[4].Detail.HistoryFromHeight, uint64(1))
+	applyFault(t, network, host.Kill, "n0")
+	requireDrained(t, network, "n1", "n2", "n3")
 }

@@ -61,6 +61,7 @@ func TestStopOnADiskThatRefusesEveryWrite(t *testing.T) {
 	require.False(t, started.isAlive())
 	var violation error
 	if len(failures) > 0 {
+		require.Contains(t, failures[0].Reason, syscall.EFBIG.Error())
 		violation = errors.New(failures[0].Reason)
 	}
 	knownissue.ExpectFailure(t, "down-on-read-only-disk", violation)

@@ -53,6 +53,7 @@ func TestUnreportedDisagreementDoesNotViolateP3(t *testing.T) {
 	n.addEvents([]timedEvent{{102_500, events.Stop, "n3 n4"}, {103_000, events.Start, "n3 n4"}, {103_400, events.Ready, "n3 n4"}})
 	var violation error
 	if promise := n.runAudit().Promises[latency]; promise.Verdict == finding.Fail {
+		checkVerdict(t, n.runAudit(), latency, finding.Fail, "took 3500 ms")
 		violation = fmt.Errorf("P3 fails with 60%% of the nodes up: %v", promise.Findings)
 	}
 	knownissue.ExpectFailure(t, "audit-misses-unreported-disagreement", violation)

@@ -57,6 +57,7 @@ func TestFalseClaimOfLostVotesDoesNotStopRestartedNodes(t *testing.T) {
 					require.NoError(t, violation)
 				} else {
 					knownissue.ExpectFailure(t, "false-claim-outlasts-restart", violation)
+					require.ErrorContains(t, violation, "n4 remembers votes that this disk lacks")
 				}
 			})
 		})

@@ -179,7 +179,10 @@ func TestCopiedDisksThatARestartedWitnessExposesWaitForAQuorumOfOthers(t *testin
 		require.Contains(t, c.nodes[2].status.Reason, "n4 remembers votes that this disk lacks")
 		var violation error
 		if witness := c.nodes[4]; !witness.isServing() {
+			require.Contains(t, witness.status.Reason, "3 of 6 validators are reachable and ready to vote")
 			violation = fmt.Errorf("with 5 of 6 nodes running, n4 is %s (%s), expected serving", witness.status.Health, witness.status.Reason)
+		} else {
+			c.requireVoting(0, c.nodes[:5]...)
 		}
 		knownissue.ExpectFailure(t, "lost-key-beside-stopped-fifth", violation)
 		c.nodes[5].start()
@@ -200,14 +203,27 @@ func TestCopyOfAWholeNetworkResumes(t *testing.T) {
 	})
 }
 
+// findForkAfterStaleRead runs past the stale read at which the checker would stop, and describes a fork at n0.
+func (c *Cluster) findForkAfterStaleRead(t *testing.T) (fork error) {
+	require.NoError(t, c.checker.violation)
+	accepted := slices.Clone(c.checker.accepted)
+	c.checker.continuesAfterViolation = true
+	for deadline := c.now + 10*time.Second; c.now < deadline && fork == nil; c.runFor(time.Millisecond) {
+		state := c.nodes[0].engine.GetState()
+		if state.Height > 0 && state.Height <= uint64(len(accepted)) && state.BlockID != accepted[state.Height-1].ID {
+			fork = fmt.Errorf("n0 has block %s at height %d, expected %s", state.BlockID, state.Height, accepted[state.Height-1].ID)
+		}
+	}
+	require.ErrorContains(t, c.checker.violation, "P5: ")
+	c.checker.violation = nil
+	return fork
+}
+
 // The disks come back block for block, as from a virtual machine's snapshot, so no file is a copy.
 func TestBlockLevelRestoreOfAThirdOfTheRosterDoesNotFork(t *testing.T) {
 	runStory(t, 1, 6, func(t *testing.T, c *Cluster) {
 		c.restoreTwoOfSix(false)
-		require.NoError(t, c.checker.violation)
-		c.runFor(10 * time.Second)
-		knownissue.ExpectFailure(t, "block-level-restore", c.checker.violation)
-		c.checker.violation = nil
+		knownissue.ExpectFailure(t, "block-level-restore", c.findForkAfterStaleRead(t))
 	})
 }
 
@@ -218,9 +234,6 @@ func TestBlockLevelRestoreDoesNotForkBesideSlowWitnesses(t *testing.T) {
 			witness.sickness.delay = 2 * time.Second
 			witness.start()
 		}
-		require.NoError(t, c.checker.violation)
-		c.runFor(10 * time.Second)
-		knownissue.ExpectFailure(t, "block-level-restore", c.checker.violation)
-		c.checker.violation = nil
+		knownissue.ExpectFailure(t, "block-level-restore", c.findForkAfterStaleRead(t))
 	})
 }

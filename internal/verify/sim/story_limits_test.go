@@ -20,7 +20,7 @@ func TestChainSurvivesAnOldDiskBesideAPausedFifth(t *testing.T) {
 		restored.crash()
 		restored.restoreUndetected(oldDisk)
 		restored.start()
-		violation := c.findStallBelow(c.nodes[2], c.checker.acknowledgedHeight+c.genesis.Parameters.Depth)
+		violation := c.findStallBelow(t, c.nodes[2], c.checker.acknowledgedHeight+c.genesis.Parameters.Depth)
 		knownissue.ExpectFailure(t, "lost-key-beside-stopped-fifth", violation)
 		paused.resume()
 		c.runUntilRecovered(recoveryTimeout)
@@ -36,7 +36,8 @@ func TestRacingProposersAnswerTheBacklogOfABurst(t *testing.T) {
 // These are the longest and highest bursts that runOverload draws.
 func TestRacingProposersAnswerTheBacklogOfLongBurstsInTime(t *testing.T) {
 	t.Parallel()
-	const backlogTimeout = 30 * time.Second
+	// An excess above maxKnownExcess is a regression, and not the known issue.
+	const backlogTimeout, maxKnownExcess = 30 * time.Second, 6 * time.Second
 	var violation error
 	for seed := uint64(1); seed <= 8 && violation == nil; seed++ {
 		config := clusterConfig{seed: seed, nodeCount: 6, parameters: chain.DefaultParameters()}
@@ -51,6 +52,7 @@ func TestRacingProposersAnswerTheBacklogOfLongBurstsInTime(t *testing.T) {
 		endedAt := c.now
 		c.runFor(backlogTimeout)
 		violation = c.findOpenRequest(endedAt)
+		c.runUntil(maxKnownExcess, func() error { return c.findOpenRequest(endedAt) })
 		require.NoError(t, c.checker.violation)
 	}
 	knownissue.ExpectFailure(t, "slow-backlog-with-racing-proposers", violation)

@@ -37,9 +37,11 @@ func (c *Cluster) runInMilliseconds(t *testing.T, isDone func() bool) {
 }
 
 // findStallBelow runs for twice the eviction timeout, and returns an error unless n has then passed height.
-func (c *Cluster) findStallBelow(n *node, height uint64) error {
+// A stall with another cause than a missing quorum fails the test.
+func (c *Cluster) findStallBelow(t *testing.T, n *node, height uint64) error {
 	c.setLoad(1)
 	if c.runFor(2 * c.genesis.Parameters.EvictionTimeout()); n.status.DurableHeight <= height {
+		require.Contains(t, n.status.Reason, "ready to vote, and a quorum is")
 		return fmt.Errorf("%s is %s at height %d (%s), expected a height above %d", n.name, n.status.Health, n.status.DurableHeight, n.status.Reason, height)
 	}
 	return nil
@@ -109,7 +111,7 @@ func TestChainSurvivesADiskLossDuringTheSecondValidatorsJoin(t *testing.T) {
 		joiner.start()
 		effectiveHeight := c.runUntilRosterChange(t)
 		joiner.restartWiped()
-		knownissue.ExpectFailure(t, "disk-loss-during-roster-change", c.findStallBelow(c.nodes[0], effectiveHeight))
+		knownissue.ExpectFailure(t, "disk-loss-during-roster-change", c.findStallBelow(t, c.nodes[0], effectiveHeight))
 	})
 }
 
@@ -128,7 +130,7 @@ func TestChainSurvivesADiskLossAtTheLastHeightOfALostKey(t *testing.T) {
 		c.runInMilliseconds(t, func() bool { return second.disk.acceptedHeight >= lastHeight })
 		second.sickness = sickness{}
 		second.restartWiped()
-		knownissue.ExpectFailure(t, "disk-loss-during-roster-change", c.findStallBelow(first, lastHeight))
+		knownissue.ExpectFailure(t, "disk-loss-during-roster-change", c.findStallBelow(t, first, lastHeight))
 	})
 }
 

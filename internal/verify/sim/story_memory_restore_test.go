@@ -85,12 +85,16 @@ func TestQuorumRestoredWithMemoryAndClocksDoesNotForkBesideADistantWitness(t *te
 	var mutex sync.Mutex
 	var violation error
 	t.Cleanup(func() { knownissue.ExpectFailure(t, "block-level-restore", violation) })
-	runMemoryRestoreStory(t, 8, func(_ *testing.T, c *Cluster, snapshots []*node) {
+	runMemoryRestoreStory(t, 8, func(t *testing.T, c *Cluster, snapshots []*node) {
+		require.NoError(t, c.checker.violation)
 		c.nodes[4].sickness.delay = 300 * time.Millisecond
 		for index, snapshot := range snapshots {
 			c.nodes[index].restoreWithMemory(snapshot, false)
 		}
 		c.runFor(5 * time.Second)
+		if c.checker.violation != nil {
+			require.ErrorContains(t, c.checker.violation, "where another node accepted")
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		violation, c.checker.violation = errors.Join(violation, c.checker.violation), nil

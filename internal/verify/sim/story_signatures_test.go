@@ -41,3 +41,29 @@ func TestStallOverASignatureIsReportedAsADisagreement(t *testing.T) {
 		require.Regexp(t, "releases disagree.*signature", status.Reason)
 	})
 }
+
+// The lenient validators restart onto their release, and forgeries begin only once one of them proposes.
+func TestStallOverASignatureIsReportedAfterAnUpgrade(t *testing.T) {
+	runStory(t, 3, 5, func(t *testing.T, c *Cluster) {
+		lenient, observer := c.nodes[:2], c.nodes[2]
+		for _, n := range lenient {
+			n.switchRelease(&release{acceptsForgeries: true})
+		}
+		for attempt := 0; ; attempt++ {
+			require.Less(t, attempt, 50, "no lenient validator became the proposer")
+			c.runUntilRecovered(10 * time.Second)
+			c.runFor(3 * time.Second)
+			proposer := c.findProposer()
+			if slices.Contains(lenient, proposer) {
+				break
+			}
+			proposer.crash()
+			c.runFor(3 * time.Second)
+			proposer.start()
+		}
+		c.repeat(forgeryInterval, c.sendForgery)
+		c.runFor(30 * time.Second)
+		require.Equal(t, engine.Stalled, observer.status.Health)
+		require.Regexp(t, "releases disagree.*signature", observer.status.Reason)
+	})
+}

@@ -1,0 +1,19 @@
+package cluster
+
+import (
+	"testing"
+
+	"rowena.example/snownet/internal/operator/host"
+)
+
+// The agent lacks host.ListOldHeightsTask, so only running nodes can supply the evidence of the history check.
+func TestUpUpgradesRunningNodesBehindAnOlderAgent(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	hosting := startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 3, hosting)
+	addAgentRelease(t, hosting, "newer", "")
+	_, err := network.Up(t.Context(), UpOptions{ToRelease: "newer"})
+	upgraded := findNames(t, network, func(status NodeStatus) bool { return isRunning(status) && status.Release == "newer" })
+	requireNames(t, upgraded, err, "n0", "n1", "n2")
+}
