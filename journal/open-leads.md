@@ -5,12 +5,6 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: at the gap limit, consecutive nonces just below a used one may proceed at one for each block.
 - By reading: 64 look-ups that wait for a silent archive may hold the slots of look-ups for recent outcomes.
 - By reading: if acknowledgements take over 300 ms, a leaving node may copy its waiting transfers to many peers.
-- By reading: a `disagree` event whose blocks are pruned may turn earlier violations of P3 into exit status 3.
-- By reading: under rule version 3, `ledger export` may refuse a ledger of exactly 50,000 accounts under load.
-- Not repeated: `audit` without `--results` passes after a `recover` that dropped blocks.
-- Seen once: a scenario's trace ended before its timeline, and its limit on latency passed for steps that had no load.
-- Seen once: an `up` that timed out on a paused agent left a pause in the event log.
-- Seen once: for 30 ms, `status` said that the process of a node which had just drained was gone.
 - Seen once: a transfer took 4.2 s when one of five nodes was killed just after another's emulated delay of 4 s was healed.
 - Seen once: a node waited because it held a snapshot file from above the chain's head, and the next `add` took that node over and waited too.
 - Seen once: `add` failed while one node was left on release 1, and advised stopping the whole network.

@@ -61,7 +61,7 @@ func New(ctx context.Context, network Network) (*Explainer, error) {
 		return nil, err
 	}
 	return &Explainer{
-		ledger: ledger, timeline: addUnloggedNodes(timeline, report.Nodes), nodes: report.Nodes,
+		ledger: ledger, timeline: addUnloggedResumes(addUnloggedNodes(timeline, report.Nodes), report.Nodes), nodes: report.Nodes,
 		evictionTimes: map[string][]int64{}, searchErrors: map[interval]error{},
 	}, nil
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"slices"
 
 	"rowena.example/snownet/internal/operator/events"
@@ -28,15 +29,24 @@ func (n *Network) RecordEvent(event events.Event) error {
 
 // recordDisagreement logs each disputed height once, since a restart erases a node's report of it.
 // A failed write must not stop the rollback that ends the disagreement.
-func (n *Network) recordDisagreement(statuses []NodeStatus) {
+func (n *Network) recordDisagreement(ctx context.Context, statuses []NodeStatus) {
 	event, hasNewHeight := events.Event{Action: events.Disagree, Heights: map[string]uint64{}}, false
+	var lowest *NodeStatus
 	for _, status := range filterSlice(statuses, hasDisagreement) {
+		if lowest == nil || status.AcceptedHeight < lowest.AcceptedHeight {
+			lowest = &status
+		}
 		height := status.Detail.Disagreement.Height
 		_, isRecorded := n.disputedHeights.LoadOrStore(height, true)
 		event.Nodes, event.Heights[status.Name], hasNewHeight = append(event.Nodes, status.Name), height, hasNewHeight || !isRecorded
 	}
 	if !hasNewHeight {
 		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, decisionLimits.probeTimeout)
+	defer cancel()
+	if block, err := n.newNodeClient(lowest.APIURL).GetBlock(ctx, lowest.AcceptedHeight); err == nil {
+		event.AcceptedUnixMs = block.TimeUnixMs // The block may be pruned before an audit.
 	}
 	if err := n.RecordEvent(event); err != nil {
 		n.ReportProgress("warning: %v", err)

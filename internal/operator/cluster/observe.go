@@ -77,7 +77,7 @@ func (n *Network) observeNodes(ctx context.Context, names []string, limits statu
 	self, err := findSelf(ctx, after)
 	observed.Nodes, observed.Theta, observed.sequence = after.MarkNodes(observed.Nodes, before.Sequence, self), theta, before.Sequence
 	if self != nil {
-		n.recordDisagreement(observed.Nodes)
+		n.recordDisagreement(ctx, observed.Nodes)
 	}
 	return observed, err
 }

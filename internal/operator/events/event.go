@@ -89,6 +89,10 @@ type Event struct {
 	ActiveCuts []uint64 `json:"active_cuts,omitzero"`
 	// UndegradedNodes holds, in the same events, those of its nodes whose hosts reported no Degrade just before.
 	UndegradedNodes []string `json:"undegraded_nodes,omitempty"`
+	// AcceptedUnixMs is, in a Disagree, the time of a block that was accepted before the stall, or 0 if that is unknown.
+	AcceptedUnixMs int64 `json:"accepted_unix_ms,omitempty"`
+	// DroppedBlockCount is, in a Recover, the number of blocks that are known to have been accepted, and that the new epoch lacks.
+	DroppedBlockCount uint64 `json:"dropped_block_count,omitempty"`
 	Origin
 	// Checkpoint marks an event that restates the effect of older events, which have been deleted.
 	// Nothing is known about the time before it.

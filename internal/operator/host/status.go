@@ -23,6 +23,8 @@ const (
 	maxReasonLength = 400
 	// otherNodeTimeout bounds the request before a start. A free port refuses it at once.
 	otherNodeTimeout = 2 * time.Second
+	// exitRecheckTimeout bounds the wait of a status for an action on a node whose process has exited.
+	exitRecheckTimeout = 300 * time.Millisecond
 )
 
 var errCopy = errors.New("a node of another directory, such as a copy of this one")
@@ -50,6 +52,9 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 			if err == nil {
 				statuses[index] = l.inspectNode(ctx, current, time.Duration(request.ProbeTimeoutMs)*time.Millisecond)
 				statuses[index].DeletionAnnounced, statuses[index].AnnouncedNames = isAnnounced, announcedNames
+				if status := &statuses[index]; current.ShouldRun && status.PID == 0 && !status.Drained {
+					l.recheckExit(ctx, status)
+				}
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				statuses[index] = NodeStatus{NodeInfo: NodeInfo{Name: name}, Reason: err.Error()}
 			}
@@ -62,6 +67,22 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 		statuses[index].LastStop = lastStop
 	}
 	return slices.DeleteFunc(statuses, func(status NodeStatus) bool { return status.Name == "" }), nil
+}
+
+// recheckExit corrects the status of a process that seems to have exited by itself, after any action in progress.
+// A stop is recorded only after the exit, and a deletion may remove the evidence of a drain before the record.
+func (l *Local) recheckExit(ctx context.Context, status *NodeStatus) {
+	ctx, cancel := context.WithTimeout(ctx, exitRecheckTimeout)
+	defer cancel()
+	err := l.runNodeLocked(ctx, status.Name, func(latest *record) error {
+		if !latest.ShouldRun {
+			status.Drained, status.Reason = latest.hasDrained(), latest.explainExit()
+		}
+		return nil
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		*status = NodeStatus{}
+	}
 }
 
 func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout time.Duration) NodeStatus {

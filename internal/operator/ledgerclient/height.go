@@ -55,3 +55,6 @@ func (c *Client) recordHeightInEpoch(ctx context.Context, epoch uint32, height u
 		return statefile.WriteJSON(c.getLeasePath(heightFileName), record)
 	})
 }
+
+// ReadAnsweredHeight returns the highest height at which a command in this directory got an answer.
+func (c *Client) ReadAnsweredHeight() uint64 { return c.readHeightRecord().AnsweredHeight }

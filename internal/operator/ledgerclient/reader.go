@@ -206,7 +206,7 @@ func (r *Reader) ReadAccounts(ctx context.Context, accounts accountset.Set) (Acc
 	if count == 0 {
 		return table, nil
 	}
-	table.pageHeights = make([]uint64, count/accountPageSize+1)
+	table.pageHeights = make([]uint64, (count+accountPageSize-1)/accountPageSize)
 	pages, ctx := errgroup.WithContext(ctx)
 	pages.SetLimit(concurrentAccountPages)
 	slots := semaphore.NewWeighted(concurrentAccountPages)

@@ -1,13 +1,16 @@
 package ledgerclient
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/api/apitest"
@@ -37,4 +40,20 @@ func TestTransfersOfAnUnknownRuleVersionAreNotUndone(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, apitest.OpeningBalance+payment.Amount, balances[payment.To])
 	}
+}
+
+func TestOneFullPageOfAccountsIsReadAtItsOwnHeight(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	router := http.NewServeMux()
+	interposeProxy(t, network.Nodes[0], router)
+	router.HandleFunc("GET /v1/accounts", func(writer http.ResponseWriter, _ *http.Request) {
+		network.AcceptBlock()
+		zeros := slices.Repeat([]string{"0"}, accountPageSize)
+		_ = json.NewEncoder(writer).Encode(client.AccountPage{AcceptedHeight: network.Nodes[0].GetStatus().AcceptedHeight, Balances: zeros, NextNonces: zeros})
+	})
+	network.AcceptBlock()
+	_, height, err := ledger.ReadBalancesAt(t.Context(), accountset.NewPrefix(accountPageSize), 0)
+	require.NoError(t, err)
+	require.Equal(t, network.Nodes[0].GetStatus().AcceptedHeight, height)
 }

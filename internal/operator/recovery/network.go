@@ -14,7 +14,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
-	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
@@ -224,7 +223,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 		r.disks.planEpoch = &plan.Epoch
 		err = errors.Join(runForEach(plan.Survivors, func(_ int, name string) error { return plan.Apply(ctx, r.disks, name) })...)
 		if plan.StartsEpoch {
-			err = errors.Join(err, r.network.RecordEvent(events.Event{BeginUnixMs: r.beganAt.UnixMilli(), Action: events.Recover, Nodes: plan.Survivors}))
+			err = errors.Join(err, r.recordEpoch())
 		}
 	}
 	if err != nil {

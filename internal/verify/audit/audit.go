@@ -173,11 +173,14 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 	return a.findings.buildReport(coverage), nil
 }
 
-// checkTimedPromises checks P3, P4 and P5, which relate answers to faults, and completes coverage.
+// checkTimedPromises checks the recoveries, P3, P4 and P5, which relate answers to faults, and completes coverage.
 // It runs last, because a command writes its event only after the fault has taken effect.
 func (a *auditor) checkTimedPromises(ctx context.Context, log *answerLog, coverage *Coverage) error {
 	timeline, err := a.network.ReadEvents()
 	if err != nil {
+		return err
+	}
+	if err := a.checkRecoveries(timeline, log); err != nil {
 		return err
 	}
 	views := a.getViews()

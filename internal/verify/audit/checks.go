@@ -42,6 +42,7 @@ var (
 	checkAnsweredHeight = defineCheck(durability, "answered_height")
 	checkRepeatedLookup = defineCheck(durability, "repeated_lookup")
 	checkHistory        = defineCheck(durability, "history")
+	checkDroppedBlocks  = defineCheck(durability, "dropped_blocks")
 
 	checkHashLink     = defineCheck(agreement, "hash_link")
 	checkChainPrefix  = defineCheck(agreement, "chain_prefix")

@@ -25,10 +25,11 @@ func (a *auditor) recordDisagreement(node *auditedNode, status client.Status) {
 // listDisputedSpans returns, for each height at which the audit or a command saw a disagreement, a span
 // that encloses the stall. It adds an assumed outage of every node for each.
 func (a *auditor) listDisputedSpans(ctx context.Context, timeline events.Timeline, log *answerLog) (map[uint64]*interval, error) {
+	acceptedUnixMs := map[uint64]int64{}
 	for _, event := range timeline {
 		for _, height := range event.Heights {
 			if event.Action == events.Disagree {
-				a.disputedHeights[height] = true
+				a.disputedHeights[height], acceptedUnixMs[height] = true, max(acceptedUnixMs[height], event.AcceptedUnixMs)
 			}
 		}
 	}
@@ -37,9 +38,9 @@ func (a *auditor) listDisputedSpans(ctx context.Context, timeline events.Timelin
 		return spans, nil
 	}
 	for height := range a.disputedHeights {
-		spans[height] = &interval{max(0, a.readBlockTime(ctx, height-1)-blockClockMarginMs), math.MaxInt64}
-		// At most Depth blocks are undecided.
-		if unixMs := a.readBlockTime(ctx, height+a.genesis.Parameters.Depth+1); unixMs != 0 {
+		spans[height] = &interval{max(0, max(acceptedUnixMs[height], a.readBlockTime(ctx, height-1))-blockClockMarginMs), math.MaxInt64}
+		// At most Depth blocks are undecided. If that block is pruned, the oldest stored one is a later bound.
+		if unixMs := a.readBlockTime(ctx, max(height+a.genesis.Parameters.Depth+1, a.findOldestHeight())); unixMs != 0 {
 			spans[height].endUnixMs = unixMs + blockClockMarginMs
 		}
 	}
@@ -56,6 +57,17 @@ func (a *auditor) listDisputedSpans(ctx context.Context, timeline events.Timelin
 		}
 	}
 	return spans, err
+}
+
+// findOldestHeight returns the lowest height that readBlockTime can request.
+func (a *auditor) findOldestHeight() uint64 {
+	height := uint64(math.MaxUint64)
+	for _, node := range a.listNodes() {
+		if view := node.getView(); view.isAnswering() && !node.forked && view.status.AcceptedBlockID != "" {
+			height = min(height, view.status.HistoryFromHeight)
+		}
+	}
+	return height
 }
 
 // readBlockTime returns when the accepted block at height was proposed, or 0 if no node tells.

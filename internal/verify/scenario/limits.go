@@ -29,14 +29,15 @@ type limitRule struct {
 	metric         report.Metric
 	newDecoder     func(bound *float64) decoder
 	isMinimum      bool
+	isLatency      bool
 	isWholeRunOnly bool
 }
 
 var limitRules = map[string]limitRule{
-	"p50":            {metric: report.P50, newDecoder: decodeMilliseconds},
-	"p99":            {metric: report.P99, newDecoder: decodeMilliseconds},
-	"max":            {metric: report.MaxLatency, newDecoder: decodeMilliseconds},
-	"conflict_p99":   {metric: report.ConflictP99, newDecoder: decodeMilliseconds, isWholeRunOnly: true},
+	"p50":            {metric: report.P50, newDecoder: decodeMilliseconds, isLatency: true},
+	"p99":            {metric: report.P99, newDecoder: decodeMilliseconds, isLatency: true},
+	"max":            {metric: report.MaxLatency, newDecoder: decodeMilliseconds, isLatency: true},
+	"conflict_p99":   {metric: report.ConflictP99, newDecoder: decodeMilliseconds, isLatency: true, isWholeRunOnly: true},
 	"min_throughput": {metric: report.Throughput, newDecoder: decodePositiveNumber, isMinimum: true},
 	"cpu":            {metric: report.CPU, newDecoder: decodePositiveNumber},
 	"memory":         {metric: report.Memory, newDecoder: decodeBytes},
@@ -87,14 +88,18 @@ func (l Limit) isMetBy(value float64) bool {
 	return value <= l.Bound
 }
 
-// checkLimits returns one check for each limit. A metric without a measurement is unchecked.
-func checkLimits(limits []Limit, phase report.Phase, run *report.Run) (checks []report.Check) {
+// checkLimits returns one check for each limit. A metric without a measurement is unchecked. So is a
+// latency within its limit if the phase includes unloadedSteps, whose effect on it is unknown.
+func checkLimits(limits []Limit, phase report.Phase, run *report.Run, unloadedSteps ...string) (checks []report.Check) {
 	for _, limit := range limits {
 		metric, check := limitRules[limit.Key].metric, newLimitCheck(limit, phase.Name)
 		value, isMeasured := metric.Measure(phase)
 		switch check.Detail = "measured " + metric.FormatValue(value); {
 		case !isMeasured:
 			check.Detail, check.IsEvidenceMissing = "no measurement falls in this phase", true
+		case limit.isMetBy(value) && limitRules[limit.Key].isLatency && len(unloadedSteps) > 0:
+			check.Detail += fmt.Sprintf(", but the trace does not cover the step %q: use a trace with rows until that step ends", unloadedSteps[0])
+			check.IsEvidenceMissing = true
 		case limit.isMetBy(value):
 			check.Verdict = finding.Pass
 		default:

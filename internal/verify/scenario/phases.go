@@ -78,7 +78,7 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 		LatencyMs: r.summary.LatencyMs, ConflictLatencyMs: r.summary.ConflictLatencyMs,
 	}
 	run.Total.SummarizeResources(run.Samples)
-	checks := checkLimits(r.Limits, run.Total, run)
+	checks := checkLimits(r.Limits, run.Total, run, r.listUnloadedSteps(phases, summaries)...)
 	for index, phase := range phases {
 		measured := report.Phase{
 			Name: phase.name, Action: phase.actionKey, Detail: phase.detail, LatencyMs: summaries[index].LatencyMs,
@@ -86,7 +86,20 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 			AcceptedPerSecond: float64(summaries[index].AcceptedCount) / max(phase.End-phase.Begin, time.Millisecond).Seconds(),
 		}
 		measured.SummarizeResources(run.Samples)
-		run.Phases, checks = append(run.Phases, measured), append(checks, checkLimits(phase.limits, measured, run)...)
+		unloadedSteps := r.listUnloadedSteps(phases[index:index+1], summaries[index:index+1])
+		run.Phases, checks = append(run.Phases, measured), append(checks, checkLimits(phase.limits, measured, run, unloadedSteps...)...)
 	}
 	return checks, nil
+}
+
+// listUnloadedSteps returns the names of the phases that change the network, and that outlast the trace or
+// fall between two of its rows. summaries has one element for each phase. A generated load covers every step.
+func (r *rehearsal) listUnloadedSteps(phases []phaseWindow, summaries []replay.WindowSummary) (names []string) {
+	for index, phase := range phases {
+		isBetweenRows := summaries[index].LatencyMs.Count == 0 && phase.End-phase.Begin >= minGapDuration
+		if r.Load.TracePath != "" && phase.actionKey != "" && (isBetweenRows || phase.End.Milliseconds() > r.summary.DurationMs) {
+			names = append(names, phase.name)
+		}
+	}
+	return names
 }

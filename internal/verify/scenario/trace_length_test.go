@@ -1,9 +1,14 @@
 package scenario_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/verify/finding"
+	"rowena.example/snownet/internal/verify/report"
 )
 
 func TestDurationDoesNotShortenATrace(t *testing.T) {
@@ -11,4 +16,28 @@ func TestDurationDoesNotShortenATrace(t *testing.T) {
 	tracePath := test.writeFile("time_ms,from,to,amount\n0,1,2,5\n500,1,2,5\n")
 	run := test.runScenario(t.Context(), test.writeFile("network: {nodes: 1, accounts: 100}\nconformance: false\nload: {duration: 100ms, trace: '"+tracePath+"'}"))
 	require.EqualValues(t, 2, run.Replay.Accepted)
+}
+
+func TestLatencyLimitNeedsLoadThroughoutEachStep(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		rowTimesMs []int
+		expected   finding.Verdict
+	}{
+		"ends before the step":   {[]int{0}, finding.Unchecked},
+		"ends within the step":   {[]int{0, 600}, finding.Unchecked},
+		"has no row in the step": {[]int{0, 5000}, finding.Unchecked},
+		"outlasts the step":      {[]int{0, 500, 1000, 1500, 2000, 2500, 3000, 3500, 4000, 8000}, finding.Pass},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test, rows := newRehearsalTest(t), "time_ms,from,to,amount\n"
+			for _, timeMs := range testCase.rowTimesMs {
+				rows += fmt.Sprintf("%d,1,2,5\n", timeMs)
+			}
+			run := test.runScenario(t.Context(), test.writeFile("network: {nodes: 1, accounts: 100}\nconformance: false\nlimits: {max: 1h}\n"+
+				"timeline: [{wait: 300ms}, {command: sleep 1}]\nload: {trace: '"+test.writeFile(rows)+"'}"))
+			check := run.Checks[slices.IndexFunc(run.Checks, func(check report.Check) bool { return check.Group == report.LimitGroup })]
+			require.Equal(t, testCase.expected, check.Verdict, check.Detail)
+			require.Equal(t, testCase.expected == finding.Unchecked, check.IsEvidenceMissing)
+		})
+	}
 }

@@ -1,0 +1,32 @@
+package recovery
+
+import (
+	"slices"
+
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+)
+
+// recordEpoch logs the start of the Plan's epoch.
+func (r *recoverer) recordEpoch() error {
+	ledger, err := ledgerclient.New(r.network)
+	if err != nil {
+		return err
+	}
+	return r.network.RecordEvent(events.Event{
+		BeginUnixMs: r.beganAt.UnixMilli(), Action: events.Recover, Nodes: r.report.Survivors,
+		DroppedBlockCount: r.report.countDroppedBlocks(r.nodes, ledger.ReadAnsweredHeight()),
+	})
+}
+
+// countDroppedBlocks returns a lower bound on the accepted blocks that the new epoch replaces. The evidence is
+// answeredHeight, at which a client got an answer, and the blocks that the Truncated among nodes stored.
+func (p *Plan) countDroppedBlocks(nodes []Node, answeredHeight uint64) uint64 {
+	acceptedHeight := max(answeredHeight, p.Height-1)
+	for _, node := range nodes {
+		if slices.Contains(p.Truncated, node.Name) {
+			acceptedHeight = max(acceptedHeight, node.StoredHeight)
+		}
+	}
+	return acceptedHeight - (p.Height - 1)
+}
