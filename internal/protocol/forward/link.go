@@ -20,6 +20,8 @@ const (
 	// proposerWindow, which is what its socket buffers.
 	minWindow, maxWindow, proposerWindow = 4, 32, 160
 	never                                = time.Duration(math.MaxInt64)
+	// An entry validator tries collectors for collectorSearchTimeouts remote timeouts, and at least minCollectorSearchTime.
+	collectorSearchTimeouts, minCollectorSearchTime = 3, 300 * time.Millisecond
 )
 
 // packet is a batch that waits for its acknowledgement.
@@ -114,11 +116,18 @@ func (f *Forwarder) sendPending() {
 	if !found {
 		to, found = f.findResponsive(roles.RemoteCollectors, first)
 	}
-	if !found || len(roles.Collectors) == 0 || f.isProposer() || slices.ContainsFunc(roles.Collectors, f.peers.IsSelf) {
+	if !found || f.hasCollectorSearchFailed() || len(roles.Collectors) == 0 || f.isProposer() || slices.ContainsFunc(roles.Collectors, f.peers.IsSelf) {
 		f.collectPending()
 	} else if l.CountWaiting() >= message.TransfersPerDatagram || f.step.AwaitDeadline(l.sentAt+entryInterval) {
 		f.fillWindow(l, minWindow, to, nil, false)
 	}
+}
+
+// hasCollectorSearchFailed reports whether collectors have acknowledged nothing for the search time. Their
+// penalties expire sooner than all of them can be tried. They get another packet once in each search time.
+func (f *Forwarder) hasCollectorSearchFailed() bool {
+	searchTime := max(minCollectorSearchTime, collectorSearchTimeouts*f.peers.GetAckTimeout(false))
+	return f.pending.getUnackedTime(f.step.Now) > searchTime && f.step.Now < f.pending.sentAt+searchTime
 }
 
 // collectPending makes the node the collector of its own clients' transfers.
