@@ -162,6 +162,13 @@ func (t *answerTally) addAnswer(answer answer) {
 	}
 }
 
+func (t *answerTally) addTally(other answerTally) {
+	if t.count == 0 {
+		t.first = other.first
+	}
+	t.count += other.count
+}
+
 // recordMissingEvidence records description, which follows the count, unless the tally is empty.
 func (t *answerTally) recordMissingEvidence(findings *findings, check check, description string) {
 	if t.count > 0 {

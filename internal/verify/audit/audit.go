@@ -196,7 +196,7 @@ func (a *auditor) checkTimedPromises(ctx context.Context, log *answerLog, covera
 	if err != nil {
 		return err
 	}
-	latencyCheck := &latencyCheck{findings: a.findings, log: log, availability: availability, disputedSpans: disputedSpans}
+	latencyCheck := &latencyCheck{findings: a.findings, log: log, availability: availability, disputedSpans: disputedSpans, backlog: backlog{}}
 	partitionCheck := newPartitionCheck(timeline, stalls, a.genesis.Parameters.Depth, a.findings)
 	freshnessCheck := newFreshnessCheck(timeline, views, a.findings)
 	err = log.scanAnswers(func(answer answer) {

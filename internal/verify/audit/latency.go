@@ -34,6 +34,8 @@ type latencyCheck struct {
 	disputedSpans map[uint64]*interval
 
 	coverage LatencyCoverage
+	// backlog's answers count as exempt until recordSummary has judged them.
+	backlog backlog
 	// The late or pending answers that are neither violations nor exempt, by cause.
 	untimed, abandoned, disputed, uncertain, overdue, lateConflicts answerTally
 }
@@ -70,6 +72,9 @@ func (c *latencyCheck) checkAnswer(answer answer) {
 		longestWait.endUnixMs = max(wait.endUnixMs, c.log.modifiedUnixMs)
 	}
 	switch limit := (interval{wait.beginUnixMs, wait.beginUnixMs + latencyLimit.Milliseconds()}); {
+	case c.availability.explainsDelay(limit) && !isPending:
+		c.backlog.addAnswer(c.availability.certain, answer, wait)
+		c.coverage.ExemptCount++
 	case c.availability.explainsDelay(limit) && c.availability.certain.exceedsBacklogTime(longestWait):
 		c.overdue.addAnswer(answer)
 	case c.availability.explainsDelay(limit):
@@ -127,6 +132,9 @@ func (c *latencyCheck) countAnswer(answer answer) {
 }
 
 func (c *latencyCheck) recordSummary() LatencyCoverage {
+	overdue := c.backlog.tallyOverdue(c.availability.certain)
+	c.coverage.ExemptCount -= overdue.count
+	c.overdue.addTally(overdue)
 	recordTally := func(tally answerTally, check check, format string, arguments ...any) {
 		c.coverage.UnexplainedCount += tally.count
 		tally.recordMissingEvidence(c.findings, check, fmt.Sprintf(format, arguments...))
