@@ -8,8 +8,8 @@ Found by a model that tested the operator's tools.
 
 **Fix.** `restart` promotes enough nodes to hold every such block, and moves all. Moving only the others was tried first: the chain resumed, but the remaining holder diverged and served no block.
 
-**Cost.** The network gains archive nodes, which `drain` removes. `up --to-release` still refuses.
+**Cost.** The network gains archive nodes, which `drain` removes.
 
 **Test.** `TestRollbackPromotesADivergedNodeWithTheOnlyCopies`.
 
-**Open.** `TestUpRollsBackAHolderFromWhichNoArchiveCanBackfill` shows the remaining case, as an expected failure. No fix for it was tried.
+[A later fix](bug-history-check-refusals.md) covers `up --to-release`.

@@ -8,8 +8,8 @@ Found by a model that tested the operator's tools.
 
 **Fix.** With release 2, the guard counts a named node as running if its host can start it with its data. Leaving those nodes out of the last step would not do, since the next `up` starts them.
 
-**Cost.** A recovery that names such a quorum needs a newer `--release`, or empty disks. A named node whose host cannot write gets no record, so the operator must still empty its disk before it runs again.
+**Cost.** A recovery that names such a quorum needs a newer `--release`, or empty disks.
 
 **Test.** `TestNoEpochStartsBesideADestroyedQuorumThatStartsOnRelease2`.
 
-**Open.** `TestNoEpochStartsBesideADestroyedQuorumWithoutEpochRecords` shows the remaining case, as an expected failure. No fix for it was tried.
+[A later fix](bug-destroyed-node-without-epoch-record.md) covers hosts that cannot write.

@@ -49,5 +49,6 @@ func TestUpRollsBackAHolderFromWhichNoArchiveCanBackfill(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isRollback)
 	_, err = network.stopOtherReleases(t.Context(), "older", getStatuses(t, network))
-	expectHistoryRefusal(t, "up-refuses-halted-rollback", err)
+	require.NoError(t, err)
+	require.True(t, getStatuses(t, network)[1].Archive)
 }

@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"sync"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -20,16 +23,45 @@ type ReleaseChange struct {
 	RetentionBytes int64
 	// LostNames are the nodes whose blocks count neither as copies nor as a loss.
 	LostNames []string
+	// MayPromote, if set, reports whether no archive node can backfill from holder before the change.
+	MayPromote func(current inventory.Inventory, holder NodeStatus) bool
 }
 
-// CheckReleaseKeepsHistory returns an error that matches inventory.ErrHistory if change.Release prunes regardless of
-// the archive nodes, and may delete the only copy of a block. It reads the disks, because the nodes may be unable to start.
-func (n *Network) CheckReleaseKeepsHistory(ctx context.Context, change ReleaseChange) error {
-	_, err := n.listSoleHolders(ctx, change)
-	return err
+// ProtectHistory maintains one invariant: a node that may hold the only copy of an old block starts on a release that
+// may prune it only as an archive node, which no release prunes. It promotes such holders if change.MayPromote holds
+// for each. Otherwise it changes nothing, and its error matches inventory.ErrHistory.
+func (n *Network) ProtectHistory(ctx context.Context, change ReleaseChange) error {
+	holders, refusal := n.listSoleHolders(ctx, change)
+	if len(holders) == 0 || change.MayPromote == nil {
+		return refusal
+	}
+	current, err := n.GetInventory(ctx)
+	if err != nil || slices.ContainsFunc(holders, func(holder NodeStatus) bool { return !change.MayPromote(current, holder) }) {
+		return cmp.Or(err, refusal)
+	}
+	return n.assignArchiveRole(ctx, inventory.ListNames(holders))
 }
 
-// listSoleHolders is CheckReleaseKeepsHistory. It also returns the nodes without which the rest of change.Names can move.
+// hashOwnBinary returns the SHA-256 of the running program.
+var hashOwnBinary = sync.OnceValues(func() (chain.Hash, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	return host.HashFile(executable)
+})
+
+// mayPruneUnarchivedBlocks is false only on evidence. An agent of release 2 gives none but the SHA-256 of release.
+func mayPruneUnarchivedBlocks(release host.Release) bool {
+	if release.KeepsUnarchivedBlocks || release.PrunesUnarchivedBlocks {
+		return release.PrunesUnarchivedBlocks
+	}
+	ownHash, err := hashOwnBinary()
+	return err != nil || release.SHA256 != ownHash
+}
+
+// listSoleHolders returns the nodes without which the rest of change.Names can move, preferring earlier names, and
+// the refusal for the first. It reads the disks, because the nodes may be unable to start.
 func (n *Network) listSoleHolders(ctx context.Context, change ReleaseChange) (holders []NodeStatus, refusal error) {
 	if change.Release == "" && change.RetentionBytes == 0 || len(change.Names) == 0 {
 		return nil, nil
@@ -42,7 +74,7 @@ func (n *Network) listSoleHolders(ctx context.Context, change ReleaseChange) (ho
 	isNamed := buildSet(change.Names)
 	willPrune := func(status NodeStatus) bool {
 		target, _ := descriptions[status.Host].FindRelease(cmp.Or(change.Release, status.Release))
-		return isNamed[status.Name] && !status.Archive && !isUncontrolled(status) && !target.KeepsUnarchivedBlocks && (!isPruning(status) || change.RetentionBytes != 0)
+		return isNamed[status.Name] && !status.Archive && !isUncontrolled(status) && (!isPruning(status) || change.RetentionBytes != 0) && mayPruneUnarchivedBlocks(target)
 	}
 	if err != nil || !slices.ContainsFunc(nodes, willPrune) {
 		return nil, err
@@ -95,8 +127,16 @@ func (n *Network) listSoleHolders(ctx context.Context, change ReleaseChange) (ho
 			}
 		}
 	}
+	// An unreadable disk may hold any block, so only an archive node with the whole chain covers it.
+	isChainArchived := slices.ContainsFunc(archives, func(status NodeStatus) bool {
+		held := status.ListHeldHeights()
+		return status.IsVotingAndServing() && len(held) == 1 && held[0].First <= 1
+	})
+	slices.SortFunc(moved, func(a, b NodeStatus) int {
+		return slices.Index(change.Names, a.Name) - slices.Index(change.Names, b.Name)
+	})
 	for _, node := range moved {
-		if cause := movedHeights[node.Name].Error; cause != "" {
+		if cause := movedHeights[node.Name].Error; cause != "" && !isChainArchived {
 			err = fmt.Errorf("%w: the history of %s cannot be read (%s). Repair its disk, upgrade its agent, or leave it out", inventory.ErrHistory, node.Name, cause)
 		} else if err = checkCopies(node); err != nil {
 			err = fmt.Errorf("%w. Start the archive nodes, and let them backfill before %s restarts", err, node.Name)
@@ -134,22 +174,15 @@ func (n *Network) readDiskHeights(ctx context.Context, stored *state, nodes []No
 	return heightsByName
 }
 
-// protectHistory is CheckReleaseKeepsHistory. But no archive node backfills from a diverged node or while the chain
-// is halted, so a rollback then promotes the nodes that have the only copies. No release prunes an archive node.
+// protectHistory calls ProtectHistory for the named nodes, unless the rollout is forced.
 func (r *rollout) protectHistory(ctx context.Context, names []string) error {
 	if r.Force {
 		return nil
 	}
-	holders, refusal := r.network.listSoleHolders(ctx, ReleaseChange{Names: names, Release: r.Release, RetentionBytes: r.RetentionBytes})
-	if len(holders) == 0 || !r.isRollback {
-		return refusal
-	}
-	current, err := r.network.GetInventory(ctx)
-	if err != nil {
-		return err
-	}
-	if !r.mayResumeHaltedChain(current) && slices.ContainsFunc(holders, func(status NodeStatus) bool { return status.Health != client.HealthDiverged }) {
-		return refusal
-	}
-	return r.network.assignArchiveRole(ctx, inventory.ListNames(holders))
+	return r.network.ProtectHistory(ctx, ReleaseChange{
+		Names: names, Release: r.Release, RetentionBytes: r.RetentionBytes,
+		MayPromote: func(current inventory.Inventory, holder NodeStatus) bool {
+			return r.mayResumeHaltedChain(current) || r.isRollback && holder.Health == client.HealthDiverged
+		},
+	})
 }

@@ -13,7 +13,6 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -39,7 +38,7 @@ func writeRetention(t *testing.T, network *Network, name string, retentionBytes 
 }
 
 func checkMoveToOlder(t *testing.T, network *Network, names ...string) error {
-	return network.CheckReleaseKeepsHistory(t.Context(), ReleaseChange{Names: names, Release: "older"})
+	return network.ProtectHistory(t.Context(), ReleaseChange{Names: names, Release: "older"})
 }
 
 func TestNoUnforcedMoveLetsAnOlderReleasePruneUnarchivedBlocks(t *testing.T) {
@@ -49,7 +48,7 @@ func TestNoUnforcedMoveLetsAnOlderReleasePruneUnarchivedBlocks(t *testing.T) {
 	require.ErrorIs(t, err, inventory.ErrHistory)
 	_, err = network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: "older"})
 	require.ErrorIs(t, err, inventory.ErrHistory)
-	require.NoError(t, network.CheckReleaseKeepsHistory(t.Context(), ReleaseChange{Names: inventory.ListNames(statuses), Release: "newer"}))
+	require.NoError(t, network.ProtectHistory(t.Context(), ReleaseChange{Names: inventory.ListNames(statuses), Release: "newer"}))
 
 	appendHistory(t, statuses[0].DataDirectory, 1, store.Range{First: 10, Last: 10})
 	require.NoError(t, checkMoveToOlder(t, network, "n0", "n1", "n2"))
@@ -72,22 +71,38 @@ func TestUpDoesNotRefuseNodesThatItHasCheckedAndStopped(t *testing.T) {
 	require.True(t, isAttempted)
 }
 
-// This is the check that recover makes before it promotes a survivor, which would keep the blocks.
 func TestSurvivorsOfALostArchiveMayRecoverOnAnOlderRelease(t *testing.T) {
 	t.Parallel()
 	network, _ := createNetworkWithOldBlocks(t)
-	change := ReleaseChange{Names: []string{"n1", "n2"}, Release: "older", LostNames: []string{"n0"}}
-	knownissue.ExpectFailure(t, "recover-refuses-release-2", network.CheckReleaseKeepsHistory(t.Context(), change))
+	change := ReleaseChange{Names: []string{"n2", "n1"}, Release: "older", LostNames: []string{"n0"}, MayPromote: func(inventory.Inventory, NodeStatus) bool { return true }}
+	require.NoError(t, network.ProtectHistory(t.Context(), change))
+	require.Equal(t, []string{"n0", "n1"}, findNames(t, network, func(status NodeStatus) bool { return status.Archive }))
 }
 
-// Like one of release 2, the agent lacks host.ListOldHeightsTask, and does not say whether the release prunes.
+// Like one of release 2, the agent lacks host.ListOldHeightsTask.
 func TestUpgradeBehindAnOlderAgentIsNotTakenForARollback(t *testing.T) {
 	t.Parallel()
-	network, _, _ := startWithDeadArchive(t)
-	_, err := network.applyAction(t.Context(), host.ActionRequest{Action: host.Stop, Names: []string{"n1"}})
+	network := newNetwork(t)
+	hosting := startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 4, hosting)
+	applyFault(t, network, host.Kill, "n1")
+	checkUpgrade := func(archiveStatusJSON string) error {
+		require.NoError(t, statefile.Write(filepath.Join(hosting.options.RootDirectory, "nodes", "n0", "data", hosttest.StatusFileName), []byte(archiveStatusJSON)))
+		return network.ProtectHistory(t.Context(), ReleaseChange{Names: []string{"n1"}, Release: "newer"})
+	}
+	require.ErrorIs(t, checkUpgrade(`{"accepted_height": 9, "history_ranges": [{"first": 2, "last": 9}]}`), inventory.ErrHistory)
+	require.ErrorIs(t, checkUpgrade(`{"health": "stalled", "accepted_height": 9, "history_ranges": [{"first": 1, "last": 9}]}`), inventory.ErrHistory)
+	require.NoError(t, checkUpgrade(`{"accepted_height": 9, "history_ranges": [{"first": 1, "last": 9}]}`))
+}
+
+// An agent of release 2 sets neither KeepsUnarchivedBlocks nor PrunesUnarchivedBlocks.
+func TestOwnBinaryIsRecognizedBehindAnOlderAgent(t *testing.T) {
+	hash, err := host.HashFile(writeMockBinary(t, "newer", ""))
 	require.NoError(t, err)
-	change := ReleaseChange{Names: []string{"n1"}, Release: "newer"}
-	knownissue.ExpectFailure(t, "upgrade-refused-behind-release-2-agents", network.CheckReleaseKeepsHistory(t.Context(), change))
+	require.False(t, mayPruneUnarchivedBlocks(host.Release{SHA256: hash}))
+	hash[0]++
+	require.True(t, mayPruneUnarchivedBlocks(host.Release{SHA256: hash}))
+	require.True(t, mayPruneUnarchivedBlocks(host.Release{}))
 }
 
 func TestUnreadableDiskDoesNotDisableTheHistoryCheck(t *testing.T) {
@@ -157,7 +172,7 @@ func TestRollbackCountsTheBlocksThatASilentArchiveHadReported(t *testing.T) {
 	appendHistory(t, dataDirectory, 1, store.Range{First: 1, Last: 10})
 	checkRollback := func(statusJSON string) error {
 		require.NoError(t, statefile.Write(filepath.Join(dataDirectory, hosttest.StatusFileName), []byte(statusJSON)))
-		return network.CheckReleaseKeepsHistory(t.Context(), ReleaseChange{Names: []string{"n1"}, Release: "older", RetentionBytes: 100})
+		return network.ProtectHistory(t.Context(), ReleaseChange{Names: []string{"n1"}, Release: "older", RetentionBytes: 100})
 	}
 	require.ErrorIs(t, checkRollback(`{"archived_ranges": [{"first": 1, "last": 9}]}`), inventory.ErrHistory)
 	require.NoError(t, checkRollback(`{"archived_ranges": [{"first": 1, "last": 10}]}`))

@@ -59,7 +59,7 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	}
 	statuses := observed.Nodes
 	n.refreshArchiveNames(ctx, statuses)
-	isHistoryChecked := buildSet(inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.PID != 0 && !isUncontrolled(status) })))
+	isHistoryChecked := buildSet(inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.Release != "" && !isUncontrolled(status) })))
 	if options.ToRelease != "" {
 		if statuses, err = n.stopOtherReleases(ctx, options.ToRelease, statuses); err != nil {
 			return nil, err
@@ -108,9 +108,6 @@ func (n *Network) stopOtherReleases(ctx context.Context, release string, statuse
 		return nil, err
 	}
 	outdated := filterSlice(managed, func(status NodeStatus) bool { return status.Release != "" && status.Release != release })
-	if err := n.CheckReleaseKeepsHistory(ctx, ReleaseChange{Names: inventory.ListNames(outdated), Release: release}); err != nil {
-		return nil, err
-	}
 	isRollback, err := n.classifyReleaseChange(ctx, outdated, release)
 	if err == nil && !isRollback {
 		err = n.checkStoppedNodesAgree(ctx, managed, release)
@@ -129,6 +126,11 @@ func (n *Network) stopOtherReleases(ctx context.Context, release string, statuse
 			return nil, err
 		}
 	}
+	names := inventory.ListNames(outdated)
+	change := rollout{RestartOptions: RestartOptions{Release: release}, network: n, isSelected: buildSet(names), isRollback: isRollback}
+	if err := change.protectHistory(ctx, names); err != nil {
+		return nil, err
+	}
 	running := current.Filter(func(status NodeStatus) bool {
 		return status.IsPresent() && status.PID != 0 && status.Release != release
 	})
@@ -143,7 +145,7 @@ type nodeStarter struct {
 	network *Network
 	// release, if set, replaces each node's own.
 	release string
-	// isHistoryChecked holds the nodes that stopOtherReleases checked while they ran. Stopped nodes give less evidence.
+	// isHistoryChecked holds the nodes that stopOtherReleases has checked. A stopped network gives less evidence.
 	isHistoryChecked map[string]bool
 	// attemptCounts is maxStartAttempts for a node that has been seen running, or has been started.
 	attemptCounts map[string]int
@@ -175,7 +177,7 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 	// A host may not have answered during the check in stopOtherReleases.
 	change := ReleaseChange{Names: slices.Concat(namesByAction[host.Start], namesByAction[host.Drain]), Release: s.release}
 	change.Names = slices.DeleteFunc(change.Names, func(name string) bool { return s.isHistoryChecked[name] })
-	if err := s.network.CheckReleaseKeepsHistory(ctx, change); err != nil {
+	if err := s.network.ProtectHistory(ctx, change); err != nil {
 		return false, err
 	}
 	if stopped := namesByAction[host.Start]; len(stopped) > 0 {

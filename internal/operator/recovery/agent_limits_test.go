@@ -3,8 +3,6 @@ package recovery
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"syscall"
 	"testing"
 
@@ -13,7 +11,7 @@ import (
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // release2AgentDisks is release2Disks behind agents that lack completeTipTask.
@@ -23,16 +21,15 @@ func (release2AgentDisks) CompleteTip(context.Context, string, Tip, [][]byte) (T
 	return Tip{}, agent.ErrUnsupported
 }
 
-func TestUnprovableSnapshotIsReportedWithAgentsOfRelease2(t *testing.T) {
+func TestNoEpochStartsUncheckedWithAgentsOfRelease2(t *testing.T) {
 	n := newTestNetwork(t, 20)
 	n.runFaultyNode(0, 15)
 	plan, err := BuildPlan(t.Context(), release2AgentDisks{release2Disks{n}}, n.genesis.Parameters, n.surveyNodes(), nil, 0, false)
 	require.NoError(t, err)
-	var violation error
-	if plan.UncheckedSnapshotHeight != 20 {
-		violation = fmt.Errorf("UncheckedSnapshotHeight is %d, expected 20", plan.UncheckedSnapshotHeight)
-	}
-	knownissue.ExpectFailure(t, "recover-with-release-2-agents", violation)
+	guard, _ := buildSituation("iiii")
+	r := recoverer{guard: guard, nodes: n.surveyNodes(), report: &Report{Plan: plan}, options: Options{Confirm: func(context.Context, *Report) error { return nil }}}
+	plan.rosters = nil
+	require.ErrorContains(t, r.confirmEpoch(t.Context()), "are both release 2")
 }
 
 // readOnlyTaskHost fails every task with EROFS.
@@ -51,9 +48,14 @@ func TestNoEpochStartsBesideADestroyedQuorumWithoutEpochRecords(t *testing.T) {
 	for _, name := range guard.destroyedNodes {
 		r.disks.hosts[name] = readOnlyTaskHost{}
 	}
-	var violation error
-	if errors.Join(guard.checkPlan(plan), guard.checkDestroyedCannotVote(plan, r.release), r.announceEpoch(t.Context(), guard.Nodes)) == nil {
-		violation = fmt.Errorf("the epoch starts, although the quorum %v keeps its disks and has no epoch record", guard.destroyedNodes)
+	for index := range guard.Nodes {
+		guard.Nodes[index].Release = host.DefaultRelease
 	}
-	knownissue.ExpectFailure(t, "destroyed-node-without-epoch-record", violation)
+	r.nodes, r.options.Confirm = []Node{{Name: "n0"}}, func(context.Context, *Report) error { return nil }
+	require.ErrorIs(t, r.confirmEpoch(t.Context()), inventory.ErrLiveQuorum)
+	require.ErrorIs(t, r.announceEpoch(t.Context(), guard.Nodes), inventory.ErrLiveQuorum, "a disk may fail after the confirmation")
+
+	guard.Nodes[4].DataLost, guard.Nodes[5].DataLost = true, true
+	require.NoError(t, r.confirmEpoch(t.Context()), "n2 and n3 are no quorum")
+	require.NoError(t, r.announceEpoch(t.Context(), guard.Nodes))
 }

@@ -90,10 +90,13 @@ func (r *recoverer) announceEpoch(ctx context.Context, reachable []inventory.Nod
 	if err != nil {
 		return err
 	}
-	// The others also hear of the epoch from their peers, so a broken disk among them stops nothing.
+	// The others also hear of the epoch from their peers, so broken disks among them matter only if they can form a quorum.
 	others := slices.DeleteFunc(inventory.ListNames(reachable), func(name string) bool { return slices.Contains(plan.Survivors, name) })
-	if err := errors.Join(runForEach(others, func(_ int, name string) error { return announce(name, chain.Hash{}) })...); err != nil {
-		r.network.ReportProgress("%v", err)
+	for index, err := range runForEach(others, func(_ int, name string) error { return announce(name, chain.Hash{}) }) {
+		if err != nil {
+			r.network.ReportProgress("%v", err)
+			r.unrecordedNames = append(r.unrecordedNames, others[index])
+		}
 	}
-	return nil
+	return r.guard.checkDestroyedCannotVote(plan, r.release, r.unrecordedNames)
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"encoding/json"
 	"syscall"
 	"testing"
 
@@ -11,6 +12,13 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
+
+// writableTaskHost answers every task with the zero value of its response.
+type writableTaskHost struct{ host.Host }
+
+func (writableTaskHost) RunTask(context.Context, host.AnyTask, json.RawMessage) (json.RawMessage, error) {
+	return json.RawMessage("null"), nil
+}
 
 func TestNoEpochStartsBesideADestroyedQuorumThatStartsOnRelease2(t *testing.T) {
 	guard, plan := buildSituation("iiwwww")
@@ -22,7 +30,10 @@ func TestNoEpochStartsBesideADestroyedQuorumThatStartsOnRelease2(t *testing.T) {
 	r := recoverer{guard: guard, nodes: []Node{{Name: "n0"}}, report: &Report{Plan: plan}, options: Options{Confirm: func(context.Context, *Report) error { return context.Canceled }}}
 	require.ErrorIs(t, r.confirmEpoch(t.Context()), inventory.ErrLiveQuorum)
 
-	r.release.KeepsUnarchivedBlocks = true
+	r.release.KeepsUnarchivedBlocks, r.disks.hosts = true, map[string]host.Host{}
+	for _, name := range guard.destroyedNodes {
+		r.disks.hosts[name] = writableTaskHost{}
+	}
 	require.ErrorIs(t, r.confirmEpoch(t.Context()), context.Canceled, "a newer release obeys the announcement")
 
 	r.release.KeepsUnarchivedBlocks = false
@@ -35,9 +46,10 @@ func TestDestroyedNodeNeedNotChangeItsRelease(t *testing.T) {
 	require.NoError(t, err)
 	guard, _ := buildSituation("i")
 	emptyHost := host.NewLocal(host.Options{RootDirectory: t.TempDir()})
-	r := recoverer{network: network, release: host.Release{Name: "next"}, report: &Report{Moved: []string{"n0"}}, disks: hostDisks{hosts: map[string]host.Host{"n0": emptyHost}}}
-	require.Error(t, r.moveNodes(t.Context(), guard.Nodes))
+	r := recoverer{network: network, report: &Report{Plan: &Plan{}, Moved: []string{"n0"}}, disks: hostDisks{hosts: map[string]host.Host{"n0": emptyHost}}}
+	require.ErrorContains(t, r.moveNodes(t.Context(), guard.Nodes), "move n0")
 	r.guard.destroyedNodes = []string{"n0"}
 	require.NoError(t, r.moveNodes(t.Context(), guard.Nodes))
 	require.Empty(t, r.report.Moved)
+	require.Equal(t, []string{"n0"}, r.unrecordedNames)
 }

@@ -64,6 +64,8 @@ type recoverer struct {
 	applyAction  func(context.Context, host.ActionRequest) ([]string, error)
 	disks        hostDisks
 	report       *Report
+	// unrecordedNames are the nodes that lack the record of the new epoch, or keep a release that may ignore it.
+	unrecordedNames []string
 
 	// surveyNodes sets the remaining fields. nodes are those of members whose disks could be read.
 	guard          quorumGuard
@@ -206,10 +208,6 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	reachable := slices.DeleteFunc(slices.Clone(r.members), func(node inventory.NodeStatus) bool { return node.HostUnreachable })
 	moved := listNodesToMove(reachable, r.releases, r.release, plan.StartsEpoch)
 	r.report.Moved = inventory.ListNames(moved)
-	change := cluster.ReleaseChange{Names: r.report.Moved, Release: r.release.Name, LostNames: r.guard.listLostNodes()}
-	if err := r.network.CheckReleaseKeepsHistory(ctx, change); err != nil {
-		return fmt.Errorf("%w. No epoch was started: recover with a newer --release, and roll back afterwards", err)
-	}
 	if plan.StartsEpoch {
 		if err := r.confirmEpoch(ctx); err != nil {
 			return err
@@ -241,8 +239,8 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 // confirmEpoch checks the running nodes before the operator's answer and, since that may take long, after it.
 func (r *recoverer) confirmEpoch(ctx context.Context) error {
 	checkRunningNodes := func() error {
-		if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.release),
-			r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.checkSnapshotIsTrusted()); err != nil {
+		if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.release, r.listUnwritableDestroyed(ctx)),
+			r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.report.checkTipIsComplete(), r.checkSnapshotIsTrusted()); err != nil {
 			return fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
 		}
 		return nil

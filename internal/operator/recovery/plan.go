@@ -90,6 +90,8 @@ type Plan struct {
 	// Truncated survivors hold accepted blocks above a gap that no disk can fill. Apply moves those to quarantine.
 	Truncated []string `json:"truncated,omitempty"`
 
+	// isTipIncomplete is set if neither the release nor the agent has made the checks of Disk.CompleteTip.
+	isTipIncomplete bool
 	// start describes the new epoch.
 	start lineage.Start
 	// members are the Survivors with their keys.
@@ -153,6 +155,7 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	plan.blocks, plan.LockedBlockCount, plan.InvalidReason = append(plan.blocks, added...), tip.ValidCount, tip.InvalidReason
 	plan.StartsEpoch, plan.Epoch, plan.Height = true, added[tip.ValidCount].Epoch, added[tip.ValidCount].Height
 	plan.start = lineage.Start{Epoch: plan.Epoch, Height: plan.Height, BlockID: added[tip.ValidCount].ID, ParentEpoch: source.Epoch}
+	plan.isTipIncomplete = !tip.IsComplete
 	plan.classifyDroppedBlocks(nodes)
 	return plan, nil
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
@@ -39,6 +40,15 @@ func (d *Disk) CompleteTip(accounts chain.Accounts, tip Tip, encodings [][]byte)
 		}
 	}
 	return tip, nil
+}
+
+// checkTipIsComplete fails if nothing has checked the snapshot and the rule version of the new epoch.
+func (p *Plan) checkTipIsComplete() error {
+	if p.isTipIncomplete {
+		return fmt.Errorf("refused, because --release and the agent of %s are both release 2, which checks neither the snapshot nor the rule version of a new epoch: "+
+			"restart the survivors' agents with this binary, which changes no node's release, or pass a newer --release", p.Source)
+	}
+	return nil
 }
 
 // listAddedBlocks returns the encodings of the valid part of extension, and of EpochBlock.

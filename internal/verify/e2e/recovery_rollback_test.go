@@ -14,8 +14,10 @@ import (
 )
 
 // pruningReleaseScript runs the default release, but reports the version fields of release 2.
+// It raises the test's retention_bytes, which a node would refuse.
 const pruningReleaseScript = `#!/bin/sh
 [ "$1" = version ] && exec echo '{"program": "snownet", "peer_protocol": 2}'
+[ "$1" = node ] && sed -i.bak -E 's/("retention_bytes": ?100)([^0-9]|$)/\1000000\2/' "$3"
 exec "${0%/*}/default" "$@"
 `
 
@@ -31,10 +33,8 @@ func TestRecoverMovesNoNodeToAReleaseThatPrunesItsOnlyCopies(t *testing.T) {
 
 	configPath := filepath.Join(nodeDirectory, "node.json")
 	config, err := statefile.ReadJSON[nodeconfig.Config](configPath)
-	limited := config
-	limited.RetentionBytes = 100
-	require.NoError(t, errors.Join(err, statefile.WriteJSON(configPath, limited)))
-	n.startCommand("recover --yes --release older").expectExit(1, "prunes blocks that no archive node has")
-	require.NoError(t, statefile.WriteJSON(configPath, config))
-	n.runCommand("recover --yes --release default")
+	config.RetentionBytes = 100
+	require.NoError(t, errors.Join(err, statefile.WriteJSON(configPath, config)))
+	n.runCommand("recover --yes --release older")
+	require.True(t, n.findNode("n1").Detail.Archive, "release 2 prunes every node but an archive node")
 }
