@@ -55,7 +55,7 @@ func (p *testPeer) emulateStreams(roundTrip time.Duration) {
 }
 
 func TestDistantSiteAcceptsBlocksWithinThreeSecondsOfAHeal(t *testing.T) {
-	const resumeTimeout, maxRoundTrip = 3 * time.Second, 300 * time.Millisecond
+	const resumeTimeout, maxRoundTrip, maxRoundTripCount = 3 * time.Second, 300 * time.Millisecond, 10
 	for _, roundTrip := range []time.Duration{maxRoundTrip, 400 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
@@ -77,8 +77,10 @@ func TestDistantSiteAcceptsBlocksWithinThreeSecondsOfAHeal(t *testing.T) {
 				_, err := local.syncer.Sync(t.Context(), replica)
 				require.NoError(t, err)
 				require.EqualValues(t, height, local.head.Height)
+				delay := replica.firstImportAt.Sub(healedAt)
+				require.LessOrEqual(t, delay, maxRoundTripCount*roundTrip, "a longer delay is a regression, and not the known issue")
 				var violation error
-				if delay := replica.firstImportAt.Sub(healedAt); delay > resumeTimeout {
+				if delay > resumeTimeout {
 					violation = fmt.Errorf("the first import began %s after the heal, expected at most %s", delay, resumeTimeout)
 				}
 				if roundTrip <= maxRoundTrip {

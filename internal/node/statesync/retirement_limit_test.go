@@ -65,6 +65,7 @@ func TestDrainedArchiveStaysRetiredAfterEveryWitnessHasLeft(t *testing.T) {
 
 	var violation error
 	if names := successor.archives.ListNames(); len(names) > 0 {
+		require.Equal(t, []string{firstDrainedArchive}, names)
 		violation = fmt.Errorf("the registered archive nodes are %v, expected none", names)
 	}
 	knownissue.ExpectFailure(t, "expired-archive-retirement", violation)

@@ -14,6 +14,7 @@ func TestStartKeepsManuallyRetiredArchives(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 1})
 	runDown(t, network)
+	// A real node has this file as soon as it knows a name that can be retired. The mock writes none.
 	archivePath := network.getPath("nodes", "n0", "data", nodeconfig.ArchiveFileName)
 	require.NoError(t, statefile.Write(archivePath, nil))
 	path := network.getPath("nodes", "n0", "control.json")

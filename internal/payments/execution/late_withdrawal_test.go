@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/knownissue"
 )
@@ -16,6 +18,7 @@ func TestWithdrawalVoidsARequestInAnUndecidedBlock(t *testing.T) {
 	r.acceptBlock(withdrawal...)
 	var violation error
 	if inForce := r.upgraded.Schedule.InForce; inForce != chain.Rules2 {
+		require.Equal(t, nextRules, inForce)
 		violation = fmt.Errorf("version %d is in force, although it was withdrawn before its block was accepted", inForce)
 	}
 	knownissue.ExpectFailure(t, "rule-request-in-undecided-block", violation)

@@ -308,15 +308,22 @@ func (node *fakeNode) findResult(payment chain.Payment) (client.Result, bool) {
 	return client.Result{}, false
 }
 
-// isSilenced reports whether the last event about the node's process paused or ended it.
+// isSilenced reports whether the last event about the node's process paused or ended it. A node that has left may still answer.
 func (n *fakeNetwork) isSilenced(node *fakeNode) (isSilenced bool) {
 	for _, event := range n.events {
-		isFault := slices.Contains([]events.Action{events.Pause, events.Stop, events.Kill, events.Wipe, events.Leave}, event.Action)
+		isFault := slices.Contains([]events.Action{events.Pause, events.Stop, events.Kill, events.Wipe}, event.Action)
 		if (isFault || isSilenced && (event.Action == events.Start || event.Action == events.Resume)) && slices.Contains(event.Nodes, node.name) {
 			isSilenced = isFault
 		}
 	}
 	return isSilenced && !n.hasUnloggedRepairs
+}
+
+// hasLeft reports whether the events have taken the node out of the roster.
+func (n *fakeNetwork) hasLeft(node *fakeNode) bool {
+	return !n.hasUnloggedRepairs && slices.ContainsFunc(n.events, func(event events.Event) bool {
+		return event.Action == events.Leave && slices.Contains(event.Nodes, node.name)
+	})
 }
 
 func (n *fakeNetwork) serveRequest(node *fakeNode, writer http.ResponseWriter, request *http.Request) {
@@ -352,7 +359,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		return []any{client.Error{StatusCode: http.StatusServiceUnavailable, Code: client.CodeUnavailable}}
 	case resource == "roster":
 		roster := client.Roster{AcceptedHeight: height}
-		for _, member := range n.nodes {
+		for _, member := range slices.DeleteFunc(slices.Clone(n.nodes), n.hasLeft) {
 			roster.Members = append(roster.Members, client.Member{Name: member.name})
 		}
 		return []any{roster}

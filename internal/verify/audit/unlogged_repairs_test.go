@@ -98,3 +98,11 @@ func TestSlowLinkWithAnUnloggedHealExemptsNoTransfer(t *testing.T) {
 	report := n.runAudit()
 	assert.EqualValues(t, 1, report.Coverage.Latency.UnexplainedCount, report.Format())
 }
+
+// In TestLatencyLimit, the drained nodes still answer.
+func TestDrainedNodesThatHaveExitedExemptNoLateTransfer(t *testing.T) {
+	n := newNetworkWithLateTransfer(t, 100_000)
+	n.addEvents([]timedEvent{{50_000, events.Leave, "n3 n4"}})
+	n.nodes[3].isDown, n.nodes[4].isDown = true, true
+	checkVerdict(t, n.runAudit(), latency, finding.Fail, "took 2500 ms")
+}

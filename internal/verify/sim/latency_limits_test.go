@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +21,15 @@ func findViolatingSeed(seedCount uint64, run func(seed uint64) error) error {
 		}
 	}
 	return nil
+}
+
+// findKnownLateTransfer is findLateTransfer. A latency above maxKnownLatency is a regression, and fails the test.
+func (c *Cluster) findKnownLateTransfer(t *testing.T, since, maxKnownLatency time.Duration) error {
+	t.Helper()
+	violation := c.findLateTransfer(t, since)
+	latencies, _, _ := listLatencies(c.clients.listRequests(since, c.now+1))
+	require.LessOrEqual(t, slices.Max(latencies), maxKnownLatency)
+	return violation
 }
 
 func TestP3OnSaturatedCores(t *testing.T) {
@@ -47,7 +56,7 @@ func TestP3OnSaturatedCores(t *testing.T) {
 					since = c.now
 					c.runFor(3 * time.Second)
 				}
-				return c.findLateTransfer(t, since)
+				return c.findKnownLateTransfer(t, since, 12*time.Second)
 			}))
 		})
 	}
@@ -59,8 +68,9 @@ func TestP3UnderTheClassicRuleWithAFifthPaused(t *testing.T) {
 	parameters.Consensus = chain.Classic
 	measurement, violation := Measure(1, findCase("paused-unsuspected"), 60, 100, parameters)
 	require.NoError(t, violation)
-	if measurement.Pending > 0 || measurement.TransferMs.Max > float64(promisedLatency.Milliseconds()) {
-		violation = errors.New("a conflict-free transfer took over 2 s")
+	require.Zero(t, measurement.Pending, "a stall is not the known issue")
+	if measurement.TransferMs.Max > float64(promisedLatency.Milliseconds()) {
+		violation = fmt.Errorf("the slowest conflict-free transfer took %.0f ms, expected at most %s", measurement.TransferMs.Max, promisedLatency)
 	}
 	knownissue.ExpectFailure(t, "late-under-classic-rule", violation)
 }
@@ -76,6 +86,6 @@ func TestP3WithAProposerThatBarelyPassesItsProbes(t *testing.T) {
 			n.sickness = sickness{delay: 90 * time.Millisecond, loss: 0.15}
 		}
 		c.runFor(6 * time.Second)
-		return c.findLateTransfer(t, 0)
+		return c.findKnownLateTransfer(t, 0, 4*time.Second)
 	}))
 }
