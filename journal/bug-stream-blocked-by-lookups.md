@@ -12,4 +12,6 @@ Found by reading, by the model that fixed [the Pool's starvation](bug-pool-starv
 
 **Cost.** While an archive is silent, the excess gets `overloaded` at once instead of `unavailable` after 4 s. A stream is still read in order, so a new transfer waits behind look-ups that are being answered.
 
+[A later fix](bug-late-behind-slow-lookups.md) replaced this one.
+
 **Test.** `TestNewTransferDoesNotWaitForBlockedLookupsOfItsStream`.

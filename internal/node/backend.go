@@ -183,6 +183,9 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 		searchedFrom, doubt = height+1, err
 	}
 	if searchedFrom > 1 {
+		if err := api.BeginPeerLookup(ctx); err != nil {
+			return chain.NonceUse{}, err
+		}
 		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 		defer cancel()
 		report, err := d.session.syncClient.FindNonceUse(ctx, d.published.getHead().Epoch, searchedFrom-1, key)

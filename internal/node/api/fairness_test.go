@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,9 +23,8 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// floodStream opens a transfer stream, and sends line on it until the test ends.
-func floodStream(t *testing.T, node *apitest.Node, line string) (response io.Reader) {
-	stream := openStream(t, node)
+// floodStream sends line on stream until the test ends.
+func floodStream(t *testing.T, stream *testStream, line string) (response io.Reader) {
 	var writer sync.WaitGroup
 	t.Cleanup(func() {
 		require.NoError(t, stream.input.Close())
@@ -38,27 +38,53 @@ func floodStream(t *testing.T, node *apitest.Node, line string) (response io.Rea
 	return stream.body
 }
 
+// blockingListener accepts connections whose writes after the first block until ctx ends, as with full socket buffers.
+type blockingListener struct {
+	net.Listener
+	ctx        context.Context
+	writeCount atomic.Int64
+}
+
+type blockingConnection struct {
+	net.Conn
+	listener *blockingListener
+}
+
+func (l *blockingListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	return blockingConnection{accepted, l}, err
+}
+
+func (c blockingConnection) Write(data []byte) (int, error) {
+	if c.listener.writeCount.Add(1) > 1 {
+		<-c.listener.ctx.Done()
+	}
+	return c.Conn.Write(data)
+}
+
 func TestStreamIsNotReadWhileItsAnswersPileUp(t *testing.T) {
 	network, node, nodeClient := startNode(t)
-	// Look-ups that do not finish pile up as unread answers do, without the kernel's buffers in between.
-	node.BeforeLookup = func(ctx context.Context) { <-ctx.Done() }
-	settled := network.Sign(1, 2, 10, 0)
-	_, err := nodeClient.Submit(t.Context(), settled, 0)
+	tcpListener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	network.AcceptBlock()
+	listener, served := &blockingListener{Listener: tcpListener, ctx: t.Context()}, make(chan error)
+	go func() { served <- node.Server.Serve(t.Context(), listener) }()
+	t.Cleanup(func() { require.NoError(t, <-served) })
 
-	startedAt := time.Now()
-	floodStream(t, node, encodeJSON(t, settled))
+	node.SetPoolCapacity(0) // Each line is answered at once.
+	stream, line := openStreamAt(t, "http://"+listener.Addr().String(), node.Name), encodeJSON(t, network.Sign(1, 2, 10, 0))
+	stream.writeLines(line)
+	clocktest.WaitUntil(t, apitest.WaitTimeout, "the stream's second write blocks", func() bool { return listener.writeCount.Load() > 1 })
+	floodStream(t, stream, line)
 	countSubmitted := func() uint64 { return node.Server.GetCounters()["api_submitted_transfers"] }
 	clocktest.WaitUntil(t, apitest.WaitTimeout, "the backlog is full", func() bool { return countSubmitted() > 1024 })
+	node.SetPoolCapacity(100)
 	network.AcceptBlocksEvery(20 * time.Millisecond)
 	for nonce := range uint64(10) {
 		result, err := nodeClient.Submit(t.Context(), network.Sign(2, 1, 10, nonce), apitest.WaitTimeout)
 		require.NoError(t, err)
 		require.Equal(t, client.StatusAccepted, result.Status)
 	}
-	// Each 4 s, the queued look-ups time out and make room for as many.
-	require.Less(t, countSubmitted(), 1200*uint64(1+time.Since(startedAt)/(4*time.Second)))
+	require.Less(t, countSubmitted(), uint64(1200))
 }
 
 func TestInvalidTransfersAreCheckedAtALimitedRate(t *testing.T) {
@@ -69,7 +95,7 @@ func TestInvalidTransfersAreCheckedAtALimitedRate(t *testing.T) {
 	forged.Amount++
 	startedAt := time.Now()
 	for range streamCount {
-		response := floodStream(t, node, encodeJSON(t, forged))
+		response := floodStream(t, openStream(t, node), encodeJSON(t, forged))
 		go func() { _, _ = io.Copy(io.Discard, response) }() // It ends with the stream.
 	}
 	for nonce := range uint64(20) {

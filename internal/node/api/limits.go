@@ -30,15 +30,19 @@ const (
 	// The node remembers one to two times rejectionsPerGeneration losers of conflicts: under 2 MB.
 	rejectionsPerGeneration = 1 << 13
 	// maxLookups bounds the concurrent look-ups of settled nonces, of which one request gets a part.
+	// Those that wait for peers have a second limit of that size.
 	maxLookups           = 64
 	maxLookupsPerRequest = 16
 
 	// maxTransferStreams is halved with a low limit on connections. A stream that has had no valid
 	// transfer to answer for minStreamIdleTime makes way for a new one.
 	maxTransferStreams = 256
-	// maxStreamBacklog is the number of a stream's unwritten answers and queued look-ups at which
-	// the node stops reading that stream. While the look-ups are stalled, it reads on and refuses further ones.
+	// maxStreamBacklog is the number of a stream's unwritten answers at which the node stops reading that stream.
 	maxStreamBacklog = 1024
+	// A stream queues minLookupQueueLength look-ups, and more while it has under 1/lookupQueueDivisor of the
+	// free waiters: 26,214 if it is alone. That leaves most of its share of the waiters to new transfers.
+	minLookupQueueLength = 1024
+	lookupQueueDivisor   = 4
 	// A block stream, a block read and a body over smallBodyBytes each hold about 1 MB at most.
 	maxBlockStreams = 64
 	maxBlockReads   = 32
@@ -59,9 +63,6 @@ const (
 	queueTimeout = 2 * time.Second
 	// lookupTimeout bounds the time from a request to the end of its first nonce look-up, and from each to the next.
 	lookupTimeout = 4 * time.Second
-	// lookupStallTimeout is the time without a final answer after which a stream's look-ups count as stalled.
-	// It leaves a new transfer behind them half of its 2 s.
-	lookupStallTimeout = time.Second
 	// A full concurrencyLimit evicts a connection, a transfer stream or another request once it has
 	// waited this long for its client.
 	minConnectionIdleTime = 250 * time.Millisecond

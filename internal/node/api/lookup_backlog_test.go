@@ -2,14 +2,11 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // measureReadDelay returns the simulated time that a stream takes to read 5,000 settled transfers whose look-ups take latency each.
@@ -46,9 +43,31 @@ func TestBlockedLookupsDelayAStreamByAtMostOneSecond(t *testing.T) {
 }
 
 func TestSlowLookupsDoNotMakeANewTransferLate(t *testing.T) {
-	var violation error
-	if delay := measureReadDelay(t, 120*time.Millisecond); delay > 2*time.Second {
-		violation = fmt.Errorf("the stream read its next transfer after %v", delay)
-	}
-	knownissue.ExpectFailure(t, "late-behind-slow-lookups", violation)
+	require.LessOrEqual(t, measureReadDelay(t, 120*time.Millisecond), 2*time.Second)
+}
+
+func TestStreamAnswersItsQueuedLookupsAndRefusesOnlyTheExcess(t *testing.T) {
+	const repeatCount, expectedQueueLength = 40_000, maxWaiters / (lookupQueueDivisor + 1)
+	synctest.Test(t, func(t *testing.T) {
+		server := &Server{backend: distantBackend{latency: 120 * time.Millisecond}, waiters: newWaiterTable(maxWaiters), lookups: newConcurrencyLimit("look-ups", maxLookups, 0)}
+		u := &submitter{server: server, target: newSubscriber(), isStream: true, ctx: context.WithValue(t.Context(), connectionKey{}, &connection{slot: &slot{}})}
+		repeats := make([]*waiter, repeatCount)
+		for nonce := range repeats {
+			repeats[nonce] = newWaiter(1, uint64(nonce))
+			repeats[nonce].receivedAt = time.Now()
+			added := server.waiters.addWaiters(u.target, repeats[nonce:nonce+1])
+			u.startLookups(server.waiters.confirmWaiters(added, []error{ErrNonceSettled}))
+			server.waiters.takeAnswers(u.target)
+		}
+		newWaiterCount := len(server.waiters.addWaiters(u.target, []*waiter{newWaiter(1, repeatCount)}))
+		u.workers.Wait()
+		require.Equal(t, 1, newWaiterCount)
+		countsByError := map[error]int{}
+		for _, w := range repeats {
+			require.True(t, w.isAnswered)
+			countsByError[w.err]++
+		}
+		require.InDelta(t, expectedQueueLength, countsByError[nil], 2*maxLookupsPerRequest)
+		require.Equal(t, repeatCount-countsByError[nil], countsByError[errLookupQueueFull])
+	})
 }

@@ -58,7 +58,7 @@ type Server struct {
 	budget, readBudget *checkBudget
 	counters           struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
-	connections, transferStreams, lookups, blockStreams, blockReads, largeBodies, batchResults, accountPages *concurrencyLimit
+	connections, transferStreams, lookups, peerLookups, blockStreams, blockReads, largeBodies, batchResults, accountPages *concurrencyLimit
 }
 
 // publishedState is a State, and channels that are closed when any other State, and one with another
@@ -77,6 +77,7 @@ func NewServer(config Config) *Server {
 		transferStreams: newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
 		connections:     newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),
 		lookups:         newConcurrencyLimit("look-ups of settled nonces", maxLookups, minRequestIdleTime),
+		peerLookups:     newConcurrencyLimit("look-ups at peers", maxLookups, minRequestIdleTime),
 		blockStreams:    newConcurrencyLimit("block streams", maxBlockStreams, minRequestIdleTime),
 		blockReads:      newConcurrencyLimit("block reads", maxBlockReads, minRequestIdleTime),
 		largeBodies:     newConcurrencyLimit("batch uploads", maxLargeBodies, minRequestIdleTime),

@@ -54,6 +54,7 @@ func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	t := &transferStream{submitter: s.newSubmitter(request), idleInterval: idleInterval, written: make(chan struct{}, 1)}
+	t.isStream = true
 	defer t.close()
 	if t.slot, err = s.transferStreams.acquire(t.ctx); err != nil {
 		return err
@@ -127,23 +128,14 @@ func (t *transferStream) skipLinePart(hasMoreParts bool) []*waiter {
 
 // waitForBacklog waits until the stream may read more, and reports false if it has ended first.
 func (t *transferStream) waitForBacklog() bool {
-	for {
-		backlog := t.server.waiters.countAnswers(t.target)
-		lookupCount, timeUntilStall := t.getLookupBacklog()
-		var stalled <-chan time.Time
-		if backlog < maxStreamBacklog {
-			if backlog+lookupCount < maxStreamBacklog || timeUntilStall <= 0 {
-				return true
-			}
-			stalled = time.After(timeUntilStall)
-		}
+	for t.server.waiters.countAnswers(t.target) >= maxStreamBacklog {
 		select {
 		case <-t.written:
-		case <-stalled:
 		case <-t.ctx.Done():
 			return false
 		}
 	}
+	return true
 }
 
 // checkLines decodes and verifies line, and the further lines in reader's buffer that fit in one turn.

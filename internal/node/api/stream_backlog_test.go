@@ -30,8 +30,5 @@ func TestNewTransferDoesNotWaitForBlockedLookupsOfItsStream(t *testing.T) {
 	clocktest.WaitUntil(t, 3*apitest.WaitTimeout, "the new transfer is submitted", func() bool {
 		return node.Server.GetCounters()["api_submitted_transfers"] == 1+repeatCount+1
 	})
-	clocktest.WaitUntil(t, apitest.WaitTimeout, "the repeats beyond the queue's limit are refused", func() bool {
-		return node.Server.GetCounters()["api_refused_transfers"] > 0
-	})
 	network.AcceptBlock() // The stream ends only after its last answer.
 }

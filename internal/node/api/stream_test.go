@@ -24,12 +24,16 @@ type testStream struct {
 }
 
 func openStream(t *testing.T, node *apitest.Node) *testStream {
+	return openStreamAt(t, node.URL, node.Name)
+}
+
+func openStreamAt(t *testing.T, url, nodeName string) *testStream {
 	reader, writer := io.Pipe()
-	response, err := http.Post(node.URL+"/v1/transfers/stream", "application/x-ndjson", reader)
+	response, err := http.Post(url+"/v1/transfers/stream", "application/x-ndjson", reader)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, errors.Join(writer.Close(), response.Body.Close())) })
 	stream := &testStream{t: t, input: writer, body: response.Body, decoder: json.NewDecoder(response.Body)}
-	if first := stream.readEvent(); first.Node != node.Name || first.Health != client.HealthServing {
+	if first := stream.readEvent(); first.Node != nodeName || first.Health != client.HealthServing {
 		t.Fatalf("the first event is %+v, expected a heartbeat with the node's name", first)
 	}
 	return stream

@@ -25,17 +25,17 @@ type submitter struct {
 	// resultSlot, unless nil, is held until close. evicted is closed when another request needs it.
 	resultSlot *slot
 	evicted    chan struct{}
+	// isStream says that maxWait does not bound the wait of a queued look-up.
+	isStream bool
 
 	// mutex guards the fields below.
 	mutex           sync.Mutex
 	lookups         []*waiter
 	isWorkerRunning [maxLookupsPerRequest]bool
-	// stallDeadline is lookupStallTimeout after the last final answer, or after the start of the first worker.
-	stallDeadline time.Time
 }
 
-var errLookupsStalled = newError(http.StatusTooManyRequests, client.CodeOverloaded,
-	"the nonce is settled, and %d earlier look-ups of this stream still have no answer", maxStreamBacklog)
+var errLookupQueueFull = newError(http.StatusTooManyRequests, client.CodeOverloaded,
+	"the nonce is settled, and this stream has its share of the queued look-ups; send the transfer again later")
 
 // newSubmitter returns a submitter for request. The caller must call close.
 func (s *Server) newSubmitter(request *http.Request) *submitter {
@@ -105,20 +105,17 @@ func classifySubmitError(err error) (wasPending, wasSettled bool) {
 }
 
 // startLookups defers the look-ups to workers, because they may wait for a disk or a peer. Each
-// request has its own queue, and the queues take turns at the Server's slots. A stalled queue
-// refuses the look-ups beyond maxStreamBacklog, which only a stream can reach.
+// request has its own queue, and the queues take turns at the Server's slots. A full queue, which
+// only a stream can have, refuses look-ups, because back pressure would delay the new transfers behind them.
 func (u *submitter) startLookups(settled []*waiter) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if now := time.Now(); !slices.Contains(u.isWorkerRunning[:], true) {
-		u.stallDeadline = now.Add(lookupStallTimeout)
-	} else if !now.Before(u.stallDeadline) {
-		admittedCount := min(len(settled), max(0, maxStreamBacklog-len(u.lookups)))
-		for _, w := range settled[admittedCount:] {
-			u.server.waiters.answerLookup(w, chain.NonceUse{}, errLookupsStalled)
-		}
-		settled = settled[:admittedCount]
+	maxQueueLength := max(minLookupQueueLength, u.server.waiters.countFreeSlots()/lookupQueueDivisor)
+	admittedCount := min(len(settled), max(0, maxQueueLength-len(u.lookups)))
+	for _, w := range settled[admittedCount:] {
+		u.server.waiters.answerLookup(w, chain.NonceUse{}, errLookupQueueFull)
 	}
+	settled = settled[:admittedCount]
 	u.lookups = append(u.lookups, settled...)
 	startedCount := 0
 	for workerIndex, isRunning := range u.isWorkerRunning {
@@ -129,28 +126,24 @@ func (u *submitter) startLookups(settled []*waiter) {
 	}
 }
 
-// runLookups restarts the timeout of the queued look-ups at each final answer, for up to maxWait. So a
-// long queue is answered whole, and one whose look-ups fail ends soon.
+// runLookups restarts the timeout of the queued look-ups at each final answer, in a batch for up to maxWait.
+// So a long queue is answered whole, and one whose look-ups fail ends soon.
 func (u *submitter) runLookups(workerIndex int) {
 	var answeredAt time.Time
 	for w := u.takeLookup(workerIndex); w != nil; w = u.takeLookup(workerIndex) {
-		extension := min(max(0, answeredAt.Sub(w.receivedAt)), maxWait-lookupTimeout)
+		extension := max(0, answeredAt.Sub(w.receivedAt))
+		if !u.isStream {
+			extension = min(extension, maxWait-lookupTimeout)
+		}
 		use, err := u.server.findNonceUse(u.ctx, w.Transfer.NonceKey(), w.receivedAt.Add(extension))
 		if err == nil || errors.Is(err, ErrPruned) {
 			answeredAt = time.Now()
-			u.extendStallDeadline()
 		}
 		if errors.Is(err, ErrNonceUnused) {
 			err = ErrUnavailable // The node has replaced its ledger since Submit.
 		}
 		u.server.waiters.answerLookup(w, use, err)
 	}
-}
-
-func (u *submitter) extendStallDeadline() {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.stallDeadline = time.Now().Add(lookupStallTimeout)
 }
 
 // takeLookup removes a look-up from the queue. If there is none, the calling worker must end.
@@ -172,13 +165,6 @@ func (u *submitter) takeLookup(workerIndex int) *waiter {
 	return taken
 }
 
-// getLookupBacklog returns the number of queued look-ups, and the time until they count as stalled.
-func (u *submitter) getLookupBacklog() (lookupCount int, timeUntilStall time.Duration) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return len(u.lookups), time.Until(u.stallDeadline)
-}
-
 // findNonceUse is Backend.FindNonceUse within the limit on look-ups, for a request of receivedAt.
 func (s *Server) findNonceUse(ctx context.Context, key chain.NonceKey, receivedAt time.Time) (chain.NonceUse, error) {
 	ctx, cancel := context.WithDeadline(ctx, receivedAt.Add(lookupTimeout))
@@ -190,6 +176,7 @@ func (s *Server) findNonceUse(ctx context.Context, key chain.NonceKey, receivedA
 	if err != nil {
 		return chain.NonceUse{}, err
 	}
-	defer held.release()
-	return s.backend.FindNonceUse(ctx, key)
+	lookup := &runningLookup{held, s.peerLookups}
+	defer lookup.releaseSlot()
+	return s.backend.FindNonceUse(context.WithValue(ctx, runningLookupKey{}, lookup), key)
 }

@@ -237,6 +237,12 @@ func (t *waiterTable) countAnswers(target *subscriber) int {
 	return len(target.answers)
 }
 
+func (t *waiterTable) countFreeSlots() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.capacity - t.count
+}
+
 // removeSubscriber drops the waiters and the answers of a request that has ended.
 func (t *waiterTable) removeSubscriber(target *subscriber) {
 	t.mutex.Lock()
