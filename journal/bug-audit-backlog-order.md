@@ -13,3 +13,12 @@ Sending the newest first from the `Pool` was rejected: it would reorder an accou
 **Cost.** The audit keeps one record for each second of a fault in which transfers were sent.
 
 **Test.** `TestBacklogInNonceOrder`. `TestShortFaultDoesNotExcuseLongWait` is unchanged.
+
+## Independent check
+
+A model that had not written the change reviewed it.
+
+- **The old limit was wrong.** It made two demands: a rate of answers, and newest first as their order. The documented order of a `Pool` contradicts the second.
+- **The first fix also dropped the demand on the rate.** A network that answered none of the backlog for five minutes after that stall, and then all of it, passed. The old limit caught that.
+- **Now** a transfer is excused only if, within its own limit, the fault got as many answers as it has transfers from that one on. So the times of the answers must meet the old limits in some order. The cases `after a silence` and `after too few answers` fail without this.
+- **Still excused, by design:** a transfer that waits behind the backlog of another account. The audit does not compare accounts, which would need a record for each.
