@@ -50,6 +50,11 @@ func (n *Network) callAdmitted(ctx context.Context, request host.ActionRequest, 
 // It returns the nodes on which the action succeeded, and an error that names the others.
 // request.BootstrapAddresses are candidates; the default is those of all active nodes.
 func (n *Network) callHostsWithAction(ctx context.Context, request host.ActionRequest) (succeeded []string, err error) {
+	return n.callHostsWithHeights(ctx, request, nil)
+}
+
+// callHostsWithHeights is callHostsWithAction. The event of a Heal gets earlierHeights for the nodes that no longer answer.
+func (n *Network) callHostsWithHeights(ctx context.Context, request host.ActionRequest, earlierHeights map[string]uint64) (succeeded []string, err error) {
 	current, err := n.readState()
 	if err != nil || len(request.Names) == 0 {
 		return nil, err
@@ -76,6 +81,9 @@ func (n *Network) callHostsWithAction(ctx context.Context, request host.ActionRe
 		event.ActiveCuts, event.UndegradedNodes = listActiveCuts(statuses, request.Names), listUndegradedNodes(statuses, request.Names)
 		if request.Action == host.Heal {
 			event.Heights = listAcceptedHeights(statuses)
+			for name, height := range earlierHeights {
+				event.Heights[name] = max(event.Heights[name], height)
+			}
 		}
 	}
 	event.BeginUnixMs = time.Now().UnixMilli()

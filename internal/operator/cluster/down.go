@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/operator/host"
@@ -83,10 +84,15 @@ func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, erro
 	}
 	// Stopped nodes are included, so that no agent starts one that has crashed.
 	present := filterSlice(statuses, NodeStatus.IsPresent)
+	var heights map[string]uint64
+	if slices.ContainsFunc(present, func(status NodeStatus) bool { return len(status.Cuts) > 0 }) {
+		probed, _ := n.collectStatuses(ctx, nil, reportLimits) // After an error, an audit lacks this evidence of a stall.
+		heights = listAcceptedHeights(probed)
+	}
 	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(present)})
 	stopErr = errors.Join(stopErr, n.stopCopies(ctx, observed.unlistedCopies))
 	partitioned := filterSlice(present, NodeStatus.HasNetworkFault)
-	_, healErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Heal, Names: inventory.ListNames(partitioned)})
+	_, healErr := n.callHostsWithHeights(ctx, host.ActionRequest{Action: host.Heal, Names: inventory.ListNames(partitioned)}, heights)
 	return running, cmp.Or(errors.Join(stopErr, healErr), n.checkNoNodeIsMissed(observed.Inventory))
 }
 

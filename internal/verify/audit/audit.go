@@ -180,9 +180,11 @@ func (a *auditor) checkTimedPromises(ctx context.Context, log *answerLog, covera
 	if err != nil {
 		return err
 	}
-	if err := a.checkRecoveries(timeline, log); err != nil {
+	loadBeginUnixMs, err := a.findLoadBegin(log)
+	if err != nil {
 		return err
 	}
+	a.checkRecoveries(timeline, loadBeginUnixMs)
 	views := a.getViews()
 	if timeline, err = a.addUnloggedRepairs(a.completeTimeline(timeline, views), log); err != nil {
 		return err
@@ -220,9 +222,20 @@ func (a *auditor) checkTimedPromises(ctx context.Context, log *answerLog, covera
 	}
 	coverage.Latency = latencyCheck.recordSummary()
 	partitionCheck.recordUncertainPartitions(timeline)
-	partitionCheck.checkStalls(views, availability.certain)
+	partitionCheck.checkStalls(views, availability.certain, loadBeginUnixMs)
 	coverage.ReadCount, err = freshnessCheck.checkReads(&a.observations, a.followUnixMs)
 	return err
+}
+
+// findLoadBegin returns the earlier of the first send in log and the start of following, or 0 without either.
+func (a *auditor) findLoadBegin(log *answerLog) (unixMs int64, err error) {
+	unixMs = a.followUnixMs
+	err = log.scanAnswers(func(answer answer) {
+		if answer.SentUnixMilli != 0 && (unixMs == 0 || answer.SentUnixMilli < unixMs) {
+			unixMs = answer.SentUnixMilli
+		}
+	})
+	return unixMs, err
 }
 
 func (a *auditor) releaseResources() {

@@ -42,3 +42,15 @@ func TestDisagreementAtAPrunedHeightCoversOnlyItsStall(t *testing.T) {
 	n.addRow(200_000, newTransfer(2, 0, 1, 0, ""), 0, results.KindFree).Status = results.Pending
 	assert.Equal(t, 2, n.runAudit().Promises[latency].ViolationCount)
 }
+
+func TestPartitionWithoutHeightsNeedsNoEvidenceBeforeTheLoad(t *testing.T) {
+	n := newFakeNetwork(t, 5)
+	n.addEvent(10_000, events.Event{Action: events.Partition, Nodes: []string{"n4"}, Cut: 1})
+	n.addEvent(20_000, events.Event{Action: events.Heal, Nodes: []string{"n4"}})
+	n.appendBlock(n.nodes)
+	checkIncomplete(t, n.runAudit(), partitioning, "its heights are unknown")
+	n.addAnswer(30_000, "n0", time.Millisecond)
+	assert.Equal(t, finding.Pass, n.runAudit().Verdict)
+	n.addAnswer(15_000, "n0", time.Millisecond)
+	checkIncomplete(t, n.runAudit(), partitioning, "its heights are unknown")
+}

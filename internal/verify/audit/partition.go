@@ -71,13 +71,14 @@ func (c *partitionCheck) recordAnswer(answer answer) {
 	}
 }
 
-// checkStalls judges the evidence. views holds each node's last view.
-func (c *partitionCheck) checkStalls(views map[string]nodeView, availability availability) {
+// checkStalls judges the evidence. views holds each node's last view. A stall that ended before
+// loadBeginUnixMs needs no evidence, since none can be collected later.
+func (c *partitionCheck) checkStalls(views map[string]nodeView, availability availability, loadBeginUnixMs int64) {
 	checkedCount, resumedCount, missingCount := 0, 0, 0
 	for _, stall := range c.stalls {
 		location := finding.Location{Time: time.UnixMilli(stall.beginUnixMs), Node: stall.highestNode, Height: stall.highestHeight}
 		if stall.highestNode == "" || !stall.hasCutHeight && stall.freshHeight == 0 {
-			if stall.isPartition {
+			if stall.isPartition && stall.endUnixMs >= loadBeginUnixMs {
 				missingCount++
 				c.findings.recordMissingEvidence(checkStall, location,
 					"a partition left a side of %d nodes without a quorum, and its heights are unknown: record heights in the partition and heal events, or use --follow", len(stall.nodes))

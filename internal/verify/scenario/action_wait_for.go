@@ -21,7 +21,7 @@ const conditionPollInterval = 500 * time.Millisecond
 // beginning of the step, and runningCount the number of nodes that are not absent.
 type condition func(node inventory.NodeStatus, first *cluster.Report, runningCount int) (obstacle string)
 
-// stallCondition applies to the nodes that are cut off, and the others to the nodes that are not absent.
+// stallCondition applies to the nodes of listStallCandidates, and the others to the nodes that are not absent.
 const stallCondition = "stall"
 
 var conditions = map[string]condition{"snapshot": awaitSnapshot, "roster": awaitRoster, "history": awaitHistory, stallCondition: awaitStall}
@@ -52,9 +52,30 @@ func awaitHistory(node inventory.NodeStatus, _ *cluster.Report, _ int) string {
 
 func awaitStall(node inventory.NodeStatus, _ *cluster.Report, _ int) string {
 	if node.Health != client.HealthStalled {
-		return fmt.Sprintf("is cut off, and is %s instead of %s", node.Health, client.HealthStalled)
+		return fmt.Sprintf("is on a side without a quorum, and is %s instead of %s", node.Health, client.HealthStalled)
 	}
 	return ""
+}
+
+// listStallCandidates returns the running nodes whose side of the partitions has no quorum, or that are stalled
+// nevertheless. If a partition names some of them, it returns only those.
+func listStallCandidates(nodes []inventory.NodeStatus, theta float64) []inventory.NodeStatus {
+	getSide := func(node inventory.NodeStatus) string { return fmt.Sprint(slices.Sorted(slices.Values(node.Cuts))) }
+	memberCounts := map[string]int{}
+	for _, node := range nodes {
+		if node.Detail != nil && node.Detail.Member {
+			memberCounts[getSide(node)]++
+		}
+	}
+	candidates := slices.DeleteFunc(slices.Clone(nodes), func(node inventory.NodeStatus) bool {
+		// A node's own roster counts, since the other side may have evicted it.
+		hasQuorum := node.Detail != nil && inventory.Inventory{Theta: theta}.IsQuorum(memberCounts[getSide(node)], node.Detail.RosterSize)
+		return node.State != inventory.Active || node.Paused || node.PID == 0 || hasQuorum && node.Health != client.HealthStalled
+	})
+	if cutOff := slices.DeleteFunc(slices.Clone(candidates), func(node inventory.NodeStatus) bool { return len(node.Cuts) == 0 }); len(cutOff) > 0 {
+		return cutOff
+	}
+	return candidates
 }
 
 // WaitForAction waits until every running node meets a condition.
@@ -72,7 +93,7 @@ func (a *WaitForAction) applyAction(ctx context.Context, r *rehearsal, _ Step, _
 	for {
 		if current, err := r.network.GetStatus(ctx, cluster.Selector{}); err == nil && ctx.Err() == nil {
 			first = cmp.Or(first, current)
-			if obstacle = a.findObstacle(current, first); obstacle == "" {
+			if obstacle = a.findObstacle(current, first, r.parameters.Theta); obstacle == "" {
 				return fmt.Sprintf("met at height %d", current.AcceptedHeight), nil
 			}
 		}
@@ -82,13 +103,15 @@ func (a *WaitForAction) applyAction(ctx context.Context, r *rehearsal, _ Step, _
 	}
 }
 
-func (a *WaitForAction) findObstacle(current, first *cluster.Report) string {
+func (a *WaitForAction) findObstacle(current, first *cluster.Report, theta float64) string {
 	running := slices.DeleteFunc(slices.Clone(current.Nodes), func(node inventory.NodeStatus) bool {
-		if a.Condition == stallCondition {
-			return node.State != inventory.Active || len(node.Cuts) == 0 || node.Paused || node.PID == 0
-		}
 		return node.State != inventory.Active || isAbsent(node)
 	})
+	if a.Condition == stallCondition {
+		if running = listStallCandidates(current.Nodes, theta); len(running) == 0 {
+			return "no running node is on a side without a quorum"
+		}
+	}
 	if len(running) == 0 {
 		return "the condition applies to no node"
 	}

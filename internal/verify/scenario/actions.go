@@ -211,7 +211,8 @@ func (*ChurnAction) validateDuration(step Step) error {
 
 func (a *ChurnAction) applyAction(ctx context.Context, r *rehearsal, step Step, seed uint64) (string, error) {
 	options := a.ChurnOptions
-	options.Duration, options.Seed, options.BeforeDelete = step.Duration, seed, r.keepFailedLogs
+	options.Duration, options.Seed = step.Duration, seed
+	options.BeforeDelete = func(ctx context.Context, names []string) { r.keepDeletedLogs(r.readNodeLogs(ctx, names)) }
 	churned, err := r.network.Churn(ctx, options)
 	if churned == nil {
 		return "", err

@@ -105,9 +105,11 @@ func (r *rehearsal) findStackDump(records []logRecord) (last logRecord, exists b
 	return last, false
 }
 
-// findExitInDrain returns when a drain found that the node's process had ended without a command.
-func findExitInDrain(nodeEvents events.Timeline) (at time.Time, exists bool) {
-	index := slices.IndexFunc(nodeEvents, func(event events.Event) bool { return event.Action == events.Exit })
+// findExitInDrain returns when a drain in the rehearsal found that the node's process had ended without a command.
+func (r *rehearsal) findExitInDrain(nodeEvents events.Timeline) (at time.Time, exists bool) {
+	index := slices.IndexFunc(nodeEvents, func(event events.Event) bool {
+		return event.Action == events.Exit && event.EndUnixMs >= r.startedAt.UnixMilli() // A saved network brings its old events.
+	})
 	if index < 0 {
 		return at, false
 	}
@@ -139,7 +141,7 @@ func (r *rehearsal) findCrashes() []finding.Finding {
 		}
 	}
 	for node, nodeEvents := range eventsByNode {
-		if at, exists := findExitInDrain(nodeEvents); exists && byNode[node].Node == "" {
+		if at, exists := r.findExitInDrain(nodeEvents); exists && byNode[node].Node == "" {
 			byNode[node] = finding.New("crash", finding.Fail, finding.Location{Time: at, Node: node}, "%s exited by itself while it drained", node)
 		}
 	}

@@ -104,16 +104,29 @@ func (r *rehearsal) readNodeLogs(ctx context.Context, names []string) map[string
 	return logs
 }
 
-// keepFailedLogs adds to r.deletedLogs the logs of those named nodes that have logged an error or crashed.
-func (r *rehearsal) keepFailedLogs(ctx context.Context, names []string) {
-	logs := r.readNodeLogs(ctx, names)
+// keepDeletedLogs adds logs to r.deletedLogs. It keeps up to maxSavedLogCount logs with an error or
+// a crash whole, and of the others only the records that show an exercise.
+func (r *rehearsal) keepDeletedLogs(logs map[string][]logRecord) {
 	r.deletedLogsMutex.Lock()
 	defer r.deletedLogsMutex.Unlock()
 	for name, records := range logs {
-		if _, hasCrashed := r.findStackDump(records); (hasCrashed || slices.ContainsFunc(records, r.isLoggedError)) && len(r.deletedLogs) < maxSavedLogCount {
+		if _, hasCrashed := r.findStackDump(records); (hasCrashed || slices.ContainsFunc(records, r.isLoggedError)) && r.failedLogCount < maxSavedLogCount {
 			r.deletedLogs[name] = records
+			r.failedLogCount++
+		} else {
+			r.deletedLogs[name] = listExerciseRecords(records)
 		}
 	}
+}
+
+// listExerciseRecords returns the records that recordLoggedExercises needs, in a new slice.
+func listExerciseRecords(records []logRecord) (listed []logRecord) {
+	for _, record := range records {
+		if slices.Contains([]string{logStarted, logRestored, logStored, logDownloaded, logLeft}, record.Message) {
+			listed = append(listed, record)
+		}
+	}
+	return slices.Clone(slices.CompactFunc(listed, func(x, y logRecord) bool { return x.Message == logStored && y.Message == logStored }))
 }
 
 func (r *rehearsal) isLoggedError(record logRecord) bool {

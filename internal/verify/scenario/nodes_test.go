@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,6 +77,18 @@ func TestOnlyAKillExcusesAnExitDuringADrain(t *testing.T) {
 	requireVerdict(t, r, finding.Fail, "exited by itself")
 	recordEvent(r, 500*time.Millisecond, events.Kill)
 	require.Empty(t, r.findCrashes())
+}
+
+func TestExitDuringADrainOfTheSavedNetworkIsNoCrash(t *testing.T) {
+	r := newPassingRehearsal(t)
+	r.startedAt = r.timeZero
+	recordEvent(r, -3*time.Second, events.Start)
+	recordEvent(r, -2*time.Second, events.Drain)
+	recordEvent(r, -time.Second, events.Exit)
+	requireVerdict(t, r, finding.Pass, "")
+	recordEvent(r, 0, events.Start)
+	recordEvent(r, time.Second, events.Exit)
+	requireVerdict(t, r, finding.Fail, "exited by itself")
 }
 
 func TestOnlyACommandExcusesAPause(t *testing.T) {
@@ -162,5 +175,49 @@ func TestArchiveMustFinishItsBackfill(t *testing.T) {
 			r.waitForBackfill(t.Context(), takeSample)
 			requireVerdict(t, r, expected, "does not backfill height 99")
 		})
+	}
+}
+
+func TestExercisesOfANodeThatChurnDeletedCount(t *testing.T) {
+	r := newPassingRehearsal(t)
+	r.deletedLogs, r.Requirements = map[string][]logRecord{}, map[string][]exercise{"v1": {writeSnapshot, recoverFromCrash, restoreSnapshot, leaveRoster}}
+	recordEvent(r, 3*time.Second, events.Kill)
+	var records []logRecord
+	for index, message := range []string{logStarted, logStored, logStored, "another message", logStarted, logRestored, logLeft} {
+		records = append(records, logRecord{Time: r.timeZero.Add(time.Duration(index) * time.Second), Message: message, Release: "v1", ValidatorID: "key"})
+	}
+	r.keepDeletedLogs(map[string][]logRecord{"n0": records})
+	require.Len(t, r.deletedLogs["n0"], 5)
+	r.recordLoggedExercises("n0", r.deletedLogs["n0"])
+	requireVerdict(t, r, finding.Pass, "")
+}
+
+func TestStallIsAwaitedOnSidesWithoutAQuorum(t *testing.T) {
+	// Each digit is a node's partition, or 0 for none. The nodes of partition 1 have a roster of firstRosterSize.
+	for _, test := range []struct {
+		cuts            string
+		firstRosterSize int
+		expected        []string
+	}{
+		{"00001", 5, []string{"n4"}},
+		{"00011", 5, []string{"n3", "n4"}},
+		{"01111", 5, []string{"n0"}},
+		{"1111112222", 6, []string{"n6", "n7", "n8", "n9"}},
+		{"11111", 5, nil},
+		{"00000", 5, nil},
+	} {
+		var nodes []inventory.NodeStatus
+		for index, digit := range test.cuts {
+			node := inventory.NodeStatus{Node: inventory.Node{Name: fmt.Sprint("n", index), State: inventory.Active}, PID: 1}
+			node.SetDetail(&client.Status{Health: client.HealthServing, Member: true, RosterSize: len(test.cuts)})
+			if digit != '0' {
+				node.Cuts = []uint64{uint64(digit)}
+			}
+			if digit == '1' {
+				node.Detail.RosterSize = test.firstRosterSize
+			}
+			nodes = append(nodes, node)
+		}
+		require.ElementsMatch(t, test.expected, inventory.ListNames(listStallCandidates(nodes, chain.DefaultParameters().Theta)), test.cuts)
 	}
 }

@@ -85,8 +85,9 @@ type rehearsal struct {
 	// logs has the log of each of loggedNodes, which begins with the most telling.
 	loggedNodes []string
 	logs        map[string][]logRecord
-	// deletedLogs has up to maxSavedLogCount logs with a failure, of nodes that churn has deleted.
+	// deletedLogs has what keepDeletedLogs kept of the nodes that churn has deleted. failedLogCount of those show a failure.
 	deletedLogs      map[string][]logRecord
+	failedLogCount   int
 	deletedLogsMutex sync.Mutex
 
 	startErr, loadErr, auditErr, interruptErr, cleanupErr error
