@@ -52,6 +52,9 @@ type fakeNode struct {
 	// lostHeight is a block that the node does not store. lookupStatus replaces the status of every look-up.
 	lostHeight   uint64
 	lookupStatus string
+	// The status reports these unchanged too.
+	evictedNodes, lossWitnesses []string
+	lostRanges                  []client.HeightRange
 	// editPage changes the answer to a request for the account table.
 	editPage func(client.AccountPage) any
 }
@@ -351,6 +354,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		}
 		return []any{client.Status{
 			Archive: node.isArchive, HistoryRanges: ranges, Disagreement: node.disagreement,
+			EvictedNodes: node.evictedNodes, LossWitnesses: node.lossWitnesses, LostRanges: node.lostRanges,
 			Name: node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
 			AcceptedHeight: height, AcceptedBlockID: n.getHeadID(node), Digest: n.getHeadID(node) + node.digestSuffix,
 			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting,

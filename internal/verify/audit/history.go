@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -61,29 +62,48 @@ func listGaps(ranges []client.HeightRange) (gaps []client.HeightRange) {
 func (a *auditor) checkHistory() {
 	var ranges []client.HeightRange
 	var answeringArchive, silentArchive string
+	var archiveStatuses []client.Status
+	hasReportByName := map[string]bool{}
 	for _, node := range a.listNodes() {
 		view := node.getView()
 		// A node that has not opened its data directory reports no block, and no range.
 		hasReported := view.isAnswering() && view.status.AcceptedBlockID != ""
-		if hasReported && !node.forked {
+		if hasReportByName[node.Name] = hasReported; hasReported && !node.forked {
 			ranges = append(ranges, view.listStoredRanges()...)
 		}
 		if isArchive := node.Archive || view.status.Archive; isArchive && hasReported {
-			answeringArchive = node.Name
+			answeringArchive, archiveStatuses = node.Name, append(archiveStatuses, view.status)
 		} else if isArchive {
 			silentArchive = node.Name
 		}
 	}
 	for _, gap := range listGaps(ranges) {
-		switch {
+		switch holders := listPossibleHolders(gap, hasReportByName, archiveStatuses); {
 		case silentArchive != "":
 			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: silentArchive, Height: gap.First},
 				"no node that answers stores heights %d to %d: start the archive node %s", gap.First, gap.Last, silentArchive)
+		case answeringArchive != "" && len(holders) > 0:
+			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: holders[0], Height: gap.First},
+				"no node that answers stores heights %d to %d: start or drain %s, which may store them (such nodes in all: %d)", gap.First, gap.Last, holders[0], len(holders))
 		case answeringArchive != "":
 			a.findings.recordViolation(checkHistory, finding.Location{Node: answeringArchive, Height: gap.First},
 				"the accepted blocks at heights %d to %d are lost: neither the archive node %s nor any other node stores them", gap.First, gap.Last, answeringArchive)
 		}
 	}
+}
+
+// listPossibleHolders returns the sorted names of the nodes without a report that may store some of gap: the
+// listed ones and the evicted ones, except those that have told an archive node that they lack it.
+func listPossibleHolders(gap client.HeightRange, hasReportByName map[string]bool, archiveStatuses []client.Status) []string {
+	names, witnesses := slices.Collect(maps.Keys(hasReportByName)), []string(nil)
+	for _, status := range archiveStatuses {
+		names = append(names, status.EvictedNodes...)
+		if slices.ContainsFunc(status.LostRanges, func(lost client.HeightRange) bool { return lost.First <= gap.First && gap.Last <= lost.Last }) {
+			witnesses = append(witnesses, status.LossWitnesses...)
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return hasReportByName[name] || slices.Contains(witnesses, name) })
 }
 
 // sampledBlock is what source said about the block at height.

@@ -194,12 +194,30 @@ func (s *Suite) checkArchivesServe(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, node := range statuses.Nodes {
-		if node.Archive && node.IsPresent() && (!node.IsServing() || node.HasNetworkFault()) {
+	return findHistoryOutage(statuses.Nodes)
+}
+
+// findHistoryOutage is checkArchivesServe for the statuses of nodes. Unless an archive node stores every block,
+// a node must hear from the other members before it answers that a block is pruned.
+func findHistoryOutage(nodes []inventory.NodeStatus) (memberOutage error) {
+	hasCompleteArchive := false
+	for _, node := range nodes {
+		switch isReachable := node.IsServing() && !node.HasNetworkFault(); {
+		case !node.IsPresent():
+		case node.Archive && !isReachable:
 			return fmt.Errorf("the archive node %s is %s or has a link fault", node.Name, node.Health)
+		case !isReachable:
+			memberOutage = fmt.Errorf("%s, which may store old blocks, is %s or has a link fault", node.Name, node.Health)
+		case node.Archive && node.HasOpenGaps():
+			memberOutage = fmt.Errorf("the archive node %s is still backfilling", node.Name)
+		case node.Archive && len(node.Detail.LostRanges) == 0:
+			hasCompleteArchive = true
 		}
 	}
-	return nil
+	if hasCompleteArchive {
+		return nil
+	}
+	return memberOutage
 }
 
 // knowsLedger reports whether the node runs a rule version whose transfers move exactly their amount.

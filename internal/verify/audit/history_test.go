@@ -1,0 +1,27 @@
+package audit
+
+import (
+	"testing"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/verify/finding"
+)
+
+func TestBlocksAreNotLostWhileASilentNodeMayStoreThem(t *testing.T) {
+	n := newHealthyNetwork(t)
+	archive, holder := n.nodes[0], n.nodes[4]
+	n.rows, archive.isArchive, holder.isDown = nil, true, true
+	for _, node := range n.nodes[:4] {
+		node.historyFrom = 3
+	}
+	checkIncomplete(t, n.runAudit(), durability, "heights 1 to 2: start or drain n4")
+
+	archive.lostRanges, archive.lossWitnesses = []client.HeightRange{{First: 2, Last: 2}}, []string{holder.name}
+	checkIncomplete(t, n.runAudit(), durability, "start or drain n4")
+
+	archive.lostRanges[0].First = 1
+	checkVerdict(t, n.runAudit(), durability, finding.Fail, "heights 1 to 2 are lost")
+
+	archive.evictedNodes = []string{"n1", "unlisted"}
+	checkIncomplete(t, n.runAudit(), durability, "start or drain unlisted")
+}
