@@ -1,4 +1,4 @@
-# `pruned` although a node that was not asked holds the block (partly open)
+# `pruned` although a node that was not asked holds the block
 
 Found by reading, by the models that fixed [archive outages](bug-archive-outage.md) and [evicted holders](bug-evicted-holders.md).
 
@@ -31,8 +31,11 @@ It records each as evicted, unless a record or the stored block shows a drain, t
 
 **Cost.** If blocks are really lost, a node that drained under release 2 within the gap keeps look-ups at 503 until the operator repeats `drain NAME`. The archive's warning names it.
 
-**Still open.** If a join has taken the slot, and the node has been silent for ten minutes, neither source lists it. An eviction above the gap could still be found by reading every later block,
-which was not built. Of one within the gap, no running node has any record.
+**Second fix.** If a join has taken the slot, and the node has been silent for ten minutes, neither source lists it. Its name cannot be recovered, but its possible existence can:
+some entry of the table then begins above the gap. Unless an archive was complete since the upgrade, the archive records an eviction of `@unknown`, which only a complete backfill or the operator ends.
+On eight processes upgraded from release 2, a look-up in the evicted node's blocks was `pruned` before and 503 after, and `pruned` again after `drain @unknown`.
+
+**Its cost.** A network that lost blocks under release 2, and had a join since, answers 503 for them after the upgrade until that drain. A holder that is started on release 2 prunes its blocks within seconds, so the warning says to start it on this release.
 
 **Tests.** `TestBlocksAreNotLostAfterAnEvictionUnderRelease2`, `TestArchiveWaitsForADepartedMemberUnlessItsDepartureIsExplained`, `TestDrainedNodeCanBeGivenUpWhileAnArchiveWaitsForIt`,
-and the expected failure `TestBlocksAreNotLostAfterAnEvictionOfWhichNoRecordRemains`.
+`TestBlocksAreNotLostAfterAnEvictionOfWhichNoRecordRemains`, `TestBlocksAreLostOnceUnknownEvictedNodesAreExcluded`.

@@ -118,6 +118,10 @@ func (s *session) addSessionStatus(status *client.Status) {
 		if copyName := s.self.Name + nodeconfig.OtherCopySuffix; slices.Contains(names, copyName) {
 			status.Warnings = append(status.Warnings, copyName+" is a newer data directory of this node, as on a spare machine; start that host's agent and run 'snownet up'")
 		}
+		if slices.Contains(names, statesync.UnknownEvictedName) {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("%[1]s denotes any node that was evicted under release 2, which records no evictions; "+
+				"start such nodes on this release, because release 2 prunes their blocks, and if none is left, run 'snownet drain %[1]s'", statesync.UnknownEvictedName))
+		}
 	}
 	if warning := s.handOver.warning.Load(); warning != nil {
 		status.Warnings = append(status.Warnings, *warning)

@@ -7,6 +7,10 @@ import (
 	"rowena.example/snownet/internal/chain/roster"
 )
 
+// UnknownEvictedName denotes, in the EvictionLog, all nodes that release 2 may have evicted and whose roster
+// entries have been overwritten. No node answers under it, so only a backfill or the operator retires it.
+const UnknownEvictedName = "@unknown"
+
 // recordUnexplainedDepartures adds to the EvictionLog each silent node that has left the roster, may hold
 // height, and is not known to have drained. Nodes of release 2 record no eviction, so only the roster's table
 // or the address book may show it. All members must have replied, so that the log has their records.
@@ -20,7 +24,11 @@ func (r *backfillRun) recordUnexplainedDepartures(height uint64) {
 	}
 	isUnexplained := map[string]bool{}
 	for slot := range members.SlotCount() {
-		if member := members.GetMember(roster.Slot(slot)); member.Until != roster.NoEnd {
+		member := members.GetMember(roster.Slot(slot))
+		if member.From > height && settledHeight == 0 { // Its entry may have replaced that of a holder.
+			isUnexplained[UnknownEvictedName] = true
+		}
+		if member.Until != roster.NoEnd {
 			changeHeight := member.Until - r.depth
 			isUnexplained[member.Name] = isUnexplained[member.Name] ||
 				member.From < member.Until && changeHeight >= height && changeHeight > settledHeight && r.mayContainEviction(changeHeight, member.ID)

@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestHistoryIsNotGoneWhileAMemberOutsideTheSampleHoldsIt(t *testing.T) {
@@ -102,6 +100,7 @@ func listLostRangesAfterDeparture(t *testing.T, departureHeight uint64, isSlotRe
 	members.GetMember(2).Until = departureHeight + testParameters.Depth
 	if network.peers = network.peers[:2]; isSlotReused {
 		members = network.buildRoster()
+		members.GetMember(1).From = 19 // The witness has taken the holder's slot.
 	}
 	if prepareWitness != nil {
 		prepareWitness(witness, chain.RosterChange{Kind: chain.Leave, Validator: holder.Validator})
@@ -136,9 +135,18 @@ func TestArchiveWaitsForADepartedMemberUnlessItsDepartureIsExplained(t *testing.
 }
 
 func TestBlocksAreNotLostAfterAnEvictionOfWhichNoRecordRemains(t *testing.T) {
-	var violation error
-	if lost := listLostRangesAfterDeparture(t, 12, true, nil); len(lost) > 0 {
-		violation = fmt.Errorf("the lost ranges are %v, expected none until their holder answers or is given up", lost)
+	require.Empty(t, listLostRangesAfterDeparture(t, 12, true, nil))
+}
+
+func TestBlocksAreLostOnceUnknownEvictedNodesAreExcluded(t *testing.T) {
+	for name, prepareWitness := range map[string]func(*testPeer, chain.RosterChange){
+		"given up": func(witness *testPeer, _ chain.RosterChange) {
+			witness.archives.RetireAtPosition(UnknownEvictedName, 0, 19)
+		},
+		"an archive was complete after the upgrade": func(witness *testPeer, _ chain.RosterChange) {
+			witness.archives.settleEvictions(ArchiveRecord{Height: 2})
+		},
+	} {
+		t.Run(name, func(t *testing.T) { require.NotEmpty(t, listLostRangesAfterDeparture(t, 12, true, prepareWitness)) })
 	}
-	knownissue.ExpectFailure(t, "unrecorded-release-2-eviction", violation)
 }
