@@ -61,6 +61,26 @@ Models that read the fixes judged seven more changes weaker than the originals. 
 | `PeerWithAnotherProtocolVersionIsNamed` | It sent its datagram again after a stall | One datagram. The probe that confirms it has the test's timeout. The sender must be a known peer, because a stranger's datagram must not raise the warning |
 | `ResubmissionKeepsItsOutcome` | After a retry, a loser could have either `already_known` | One value in every answer. Each transfer is first sent alone, so the retry of another does not repeat the loser |
 
+## Third pass
+
+Models that read the history named ten tests as weaker than their first versions. A model that had written none of them judged each.
+
+| Test | Weakness | Now |
+| --- | --- | --- |
+| `CompareFlagsASlowdownOnly` | Simultaneous runs did not show that two successive ones, as users make them, compare as equal | The original, sequential test. It passed 8 of 8 runs on two cores beside other tests |
+| `BackfillServesNoVersion1Outcome…` | It calls the second check itself, so nothing showed that a node does | `TestArchiveChecksTheVersion1BlocksThatItBackfillsLater` runs whole nodes |
+| `DownCancelsTheCommands…` | No command met the stop at its first request any more | `TestDownCancelsACommandThatHasNotObservedTheHost`, with ages that differ by an hour |
+| `DrainOfAllHolders…` | The drain only had to start a copy | It must also finish, both when repeated and within one command |
+| `StallOverASignature…` | No validator restarted onto the faulty release | `…IsReportedAfterAnUpgrade` restarts them, and has the original 30 s |
+| `CopiedDisksWaitFor…` | It erases the witnesses' receipts | That keeps its original case, in which they had none. With receipts the five nodes stall, which is a known issue. Its expected failure now requires that cause, and otherwise the original assertion |
+| Audit's fake network | Drained nodes stopped answering, because its roster kept them | They answer again and leave the roster; a second test has them exit. Paused and stopped nodes stay silent, as real ones do |
+| `StartKeepsManuallyRetiredArchives` | It creates the `archives` file, without which the edit is still dropped | Unchanged. The mock lacks a file that a real node writes once it knows a name to retire. Keeping the list without it would retire a returned archive node |
+| `PeerWithAnotherProtocolVersionIsNamed` | The sender is a known peer | Unchanged. The original asserted [a bug](bug-forged-version-warning.md). It has one datagram and the same deadline |
+| The planted sampling bug | `TestChaosWithFixedRoster` no longer catches it | Unchanged. The same checker catches it with the same message in a story, and `TestChaosWithRosterChanges` also fails. Which seeds do changes with the engine's timing, so CI does not rely on them |
+
+An expected failure could also pass for another reason than its known issue. Those that took any error, stall or delay now require the cause, or bound the delay.
+Two tests of a fork had stopped at the stale read before it, and now run until the fork. `release1-recover` still only reads the format versions, since the tests have no binary of release 1.
+
 ## Tests that had never failed
 
 We undid the essential lines of the fixes whose tests nobody had seen fail. Three gaps showed.

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,6 +53,26 @@ func TestTwoNetworksStayApart(t *testing.T) {
 	second.expectBalance("n1", 0, second.waitForBlocks("n1", 1).AcceptedHeight, openingBalance)
 }
 
+// killLauncherDuringStart returns false if the test stalled for so long that up had succeeded before the kill.
+func (n *testNetwork) killLauncherDuringStart(nodeCount int) (isKilled bool) {
+	launcher := n.startCommand("up --nodes %d --accounts %d --sites 3 --site-rtt 200ms", nodeCount, accountCount)
+	n.waitUntil(func() error {
+		// A validator creates its log first. On a machine with many processes, listProcesses can outlast the launcher.
+		if logPaths, _ := filepath.Glob(filepath.Join(n.directory, "nodes", "*", "node.log")); len(logPaths) == 0 {
+			return errors.New("no validator was started")
+		}
+		return nil
+	})
+	if err := launcher.process.Process.Kill(); !errors.Is(err, os.ErrProcessDone) {
+		require.NoError(n.t, err)
+	}
+	if launcher.waitForExit() == -1 {
+		return true
+	}
+	launcher.expectExit(0)
+	return false
+}
+
 func TestKilledLauncherLeavesNoOrphans(t *testing.T) {
 	t.Parallel()
 	for name, nextCommand := range map[string]string{"then down": "down", "then up": "up"} {
@@ -60,15 +80,10 @@ func TestKilledLauncherLeavesNoOrphans(t *testing.T) {
 			t.Parallel()
 			const nodeCount = 6
 			n := newNetwork(t)
-			launcher := n.startCommand("up --nodes %d --accounts %d --sites 3 --site-rtt 200ms", nodeCount, accountCount)
-			n.waitUntil(func() error {
-				// A validator creates its log first. On a machine with many processes, listProcesses can outlast the launcher.
-				if logPaths, _ := filepath.Glob(filepath.Join(n.directory, "nodes", "*", "node.log")); len(logPaths) == 0 {
-					return errors.New("no validator was started")
-				}
-				return nil
-			})
-			launcher.sendSignal(syscall.SIGKILL).waitForExit()
+			for attempt := 1; !n.killLauncherDuringStart(nodeCount); attempt++ {
+				require.Less(t, attempt, 5, "every launcher had finished before its kill")
+				n.runCommand("down --delete")
+			}
 			n.runCommand("%s", nextCommand)
 			if processes := n.listProcesses(); len(processes) != map[string]int{"down": 0, "up": nodeCount}[nextCommand] {
 				t.Fatalf("after %s these processes run: %q", nextCommand, processes)
