@@ -16,4 +16,4 @@ Found by a model that tested the operator's tools.
 
 **Tests.** `TestDestroyedNodeIsLostUnlessItsDiskWasRead` and `TestLostHeightsBlockNoDrainOfANodeThatLackedThem`.
 
-**Open.** `TestLostHeightsBlockNoDrainAfterTheArchiveRestarts` shows the remaining case, as an expected failure. No fix for it was tried.
+**Open.** `TestLostHeightsBlockNoDrainAfterTheArchiveRestarts` shows the remaining case, as an expected failure. Storing the witnesses would make it pass, and was rejected. While the archive node is down, a witness can get those blocks from a peer that returns briefly, from `recover` or from a backup. If it is silent afterwards, the restarted archive node has the same files as if it had got nothing, and the drain would delete the only copy. The refusal loses nothing, and names the steps that give the blocks up.

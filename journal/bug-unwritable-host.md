@@ -10,7 +10,7 @@ Left open by [an earlier fix](bug-full-copy-on-write-disk.md). A model reproduce
 
 Another testing model found the same failures on a full XFS, which creates no file. There `host remove` also failed, because the host could not record the drain. It now accepts the directory's record for a stopped node. On a read-only disk it then failed to delete the files. Once all its checks have passed, it now leaves them and says so, as for a silent host.
 
-**What cannot be done.** A read-only disk can record no stop, so `down` exits 1 there (the expected failure `down-on-read-only-disk`). A record in the agent's memory would not survive the reboot that usually repairs such a disk. A one-machine network without any write accepts no block, and so cannot change its roster.
+**What cannot be done.** A read-only disk can record no stop, so `down` exits 1 there (the expected failure `down-on-read-only-disk`). The agent keeps the stop in memory and writes it once it can, which covers a remount. That does not survive the reboot that usually repairs such a disk, so an exit status of 0 would be false. A one-machine network without any write accepts no block, and so cannot change its roster.
 
 **Cost.** One empty file for each node, and one more call to the hosts of each drain. A full ZFS was not tried.
 

@@ -103,7 +103,8 @@ func (r *rosterChecker) findReasonToWait(ctx context.Context) string {
 			"if no running member reaches it, run `snownet restart --force` on it"
 	case !hasAllBootstrapPeers:
 		return fmt.Sprintf(unverifiedPrefix+"some bootstrap addresses do not resolve or do not answer (silent: %v); "+
-			"start those nodes or, if they are gone, restart this node without their addresses", r.network.ListSilentBootstrapAddresses())
+			"start those nodes or, if they are gone, restart this node without their addresses: "+
+			"`snownet host remove --force` for their hosts, then `snownet restart --all --force`", r.network.ListSilentBootstrapAddresses())
 	case len(result.Unanswered) > 0:
 		return fmt.Sprintf(unverifiedPrefix+"the validators %v outside its roster have not stated their height; start them, or repair the links to them", result.Unanswered)
 	default:

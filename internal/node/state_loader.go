@@ -141,6 +141,9 @@ func (l *stateLoader) importSnapshotFile(ctx context.Context, path string) error
 		case errors.Is(attemptErr, statesync.ErrSnapshotPruned):
 			l.logger.Warn("the snapshot file is too old; downloading a snapshot instead", "path", path, "height", manifest.Height)
 			return nil
+		case errors.Is(attemptErr, statesync.ErrSnapshotAhead):
+			l.logger.Warn("the snapshot file is above the head of the chain; fetching the state from peers instead", "path", path, "height", manifest.Height)
+			return nil
 		case errors.Is(attemptErr, statesync.ErrSnapshotMismatch), errors.Is(attemptErr, store.ErrSyncFailed):
 			err = attemptErr
 		default:

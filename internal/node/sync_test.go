@@ -136,3 +136,17 @@ func TestSnapshotFileIsCheckedAgainstChain(t *testing.T) {
 	network.startNodes(added)
 	added.expectSameChain(network.nodes[0])
 }
+
+func TestSnapshotFileAboveTheHeadIsIgnored(t *testing.T) {
+	network, _ := startGrownNetwork(t, 1)
+	snapshots := network.nodes[0].node.storage.Snapshots
+	manifest := snapshots.List()[0]
+	data, err := snapshots.Read(manifest.Height)
+	require.NoError(t, err)
+
+	added := network.createNode()
+	added.config.SnapshotFile, added.config.DisableBackfill = filepath.Join(network.directory, "saved.snapshot"), true
+	require.NoError(t, store.WriteSnapshotFile(added.config.SnapshotFile, store.NewManifest(1000*manifest.Height, manifest.BlockID, data), data))
+	network.startNodes(added)
+	added.expectSameChain(network.nodes[0])
+}

@@ -29,6 +29,8 @@ var (
 	// ErrSnapshotPruned means that a snapshot is older than the history of the sampled peers, so it
 	// can be neither checked nor extended.
 	ErrSnapshotPruned = errors.New("peers have pruned the blocks after the snapshot")
+	// ErrSnapshotAhead means that a snapshot is above the head of the sampled peers, as after a restore of the network.
+	ErrSnapshotAhead = errors.New("the snapshot is above the head of the chain")
 )
 
 // SnapshotCheck returns an error unless data decodes to the state that manifest names, and that
@@ -188,7 +190,7 @@ func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.Validator
 }
 
 // StoreLocalSnapshot stores a snapshot that did not come from peers, if an accepted block carries
-// its hash. Only ErrSnapshotMismatch and ErrSnapshotPruned are final errors.
+// its hash. Only ErrSnapshotMismatch, ErrSnapshotPruned and ErrSnapshotAhead are final errors.
 func (s *Syncer) StoreLocalSnapshot(ctx context.Context, manifest store.Manifest, data []byte) error {
 	if !s.parameters.IsSnapshotHeight(manifest.Height) {
 		return fmt.Errorf("%w: its height %d is not a positive multiple of %d", ErrSnapshotMismatch, manifest.Height, s.parameters.SnapshotInterval)
@@ -196,6 +198,10 @@ func (s *Syncer) StoreLocalSnapshot(ctx context.Context, manifest store.Manifest
 	peers, err := s.client.takeSurvey(ctx, s.client.drawSample(sampledArchives))
 	if err != nil {
 		return err
+	}
+	// Peers at height 0 may be new nodes too.
+	if 0 < peers.height && peers.height < manifest.Height {
+		return ErrSnapshotAhead
 	}
 	commitHeight := manifest.Height + s.parameters.SnapshotDelay()
 	if peers.height < commitHeight {

@@ -166,8 +166,13 @@ func (n *Network) checkRunsBeside(ctx context.Context, release string) error {
 }
 
 // checkPeerProtocol fails if a running node could not talk to one that runs target, or target could not
-// read the chain of a node.
+// read the chain of a node. Once most running nodes have the peer protocol of target, the others are isolated anyway.
 func checkPeerProtocol(target host.Release, descriptions map[string]host.Description, nodes []NodeStatus) error {
+	runningNodes := filterSlice(nodes, func(node NodeStatus) bool { return node.PID != 0 })
+	isEstablished := 2*len(filterSlice(runningNodes, func(node NodeStatus) bool {
+		running, _ := descriptions[node.Host].FindRelease(node.Release)
+		return running.PeerProtocol == target.PeerProtocol
+	})) > len(runningNodes)
 	for _, node := range nodes {
 		running, isKnown := descriptions[node.Host].FindRelease(node.Release)
 		if isKnown && !node.DataLost && node.Reason != host.ReasonNeverStarted {
@@ -175,7 +180,7 @@ func checkPeerProtocol(target host.Release, descriptions map[string]host.Descrip
 				return err
 			}
 		}
-		if node.PID != 0 && running.PeerProtocol != 0 && target.PeerProtocol != 0 && running.PeerProtocol != target.PeerProtocol {
+		if !isEstablished && node.PID != 0 && running.PeerProtocol != 0 && target.PeerProtocol != 0 && running.PeerProtocol != target.PeerProtocol {
 			return fmt.Errorf("release %q has peer protocol version %d, but %s runs release %q with version %d, and the two cannot run together: run 'snownet down', then 'snownet up --to-release %s'",
 				target.Name, target.PeerProtocol, node.Name, running.Name, running.PeerProtocol, target.Name)
 		}

@@ -70,6 +70,22 @@ func TestReleaseWithAnotherPeerProtocolDoesNotRunBesideOthers(t *testing.T) {
 	require.Equal(t, []string{"n0", "n1", "n2"}, findNames(t, network, NodeStatus.IsServing))
 }
 
+func TestNodeThatMissedAProtocolChangeBlocksNoCommand(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 3})
+	require.NoError(t, network.AddRelease(t.Context(), hosttest.NextProtocolRelease, writeMockBinary(t, hosttest.NextProtocolRelease, "")))
+	for _, action := range []host.Action{host.Stop, host.Start} {
+		_, err := network.applyAction(t.Context(), host.ActionRequest{Action: action, Names: []string{"n0", "n1"}, Release: hosttest.NextProtocolRelease})
+		require.NoError(t, err)
+	}
+	runUp(t, network)
+	_, err := network.Add(t.Context(), AddOptions{})
+	require.NoError(t, err)
+	_, err = network.Up(t.Context(), UpOptions{ToRelease: hosttest.NextProtocolRelease})
+	require.NoError(t, err)
+	require.Empty(t, findNames(t, network, func(status NodeStatus) bool { return status.Release != hosttest.NextProtocolRelease }))
+}
+
 func TestOnlyUnusedReleasesAreRemoved(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)

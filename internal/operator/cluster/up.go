@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -170,7 +171,8 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 			namesByAction[host.Drain] = append(namesByAction[host.Drain], status.Name)
 		case classifyMember(classifyStart)(status) == applicable:
 			namesByAction[host.Start] = append(namesByAction[host.Start], status.Name)
-		case status.PID != 0:
+		case status.PID != 0 && status.Detail != nil && status.Health != client.HealthDraining:
+			// Any other process may be exiting for a stop whose command was interrupted.
 			s.attemptCounts[status.Name] = maxStartAttempts
 		}
 	}

@@ -74,6 +74,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	}
 	switch request.Action {
 	case Start:
+		l.unrecordedStops.Delete(current.Name)
 		unchanged := *current
 		if err := l.changeRelease(current, cmp.Or(request.Release, current.Release)); err != nil {
 			return err
@@ -87,14 +88,14 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	case Readdress:
 		return l.readdressNode(ctx, current, request.AdvertiseHost)
 	case Stop:
-		return current.stopProcess(ctx, syscall.SIGTERM)
+		return l.stopNode(ctx, current, syscall.SIGTERM)
 	case Retire:
 		if err := current.stopProcess(ctx, syscall.SIGTERM); err != nil {
 			return err
 		}
 		return statefile.Write(current.getPath(nodeconfig.DrainedFileName), nil)
 	case Kill:
-		return current.stopProcess(ctx, syscall.SIGKILL)
+		return l.stopNode(ctx, current, syscall.SIGKILL)
 	case Wipe, Delete:
 		// A record that is about to be deleted needs no update, for which a full disk may have no space.
 		if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil && (request.Action == Wipe || !statefile.IsDiskFull(err)) {

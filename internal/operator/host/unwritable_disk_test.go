@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -59,6 +60,10 @@ func TestStopOnADiskThatRefusesEveryWrite(t *testing.T) {
 	failures, err = local.ApplyAction(t.Context(), ActionRequest{Action: Stop, Names: []string{"n0"}})
 	require.NoError(t, errors.Join(err, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)))
 	require.False(t, started.isAlive())
+	require.False(t, local.restoreNode(t.Context(), "n0", slog.New(slog.DiscardHandler)), "the disk is writable again")
+	stopped, err = local.readRecord("n0")
+	require.NoError(t, err)
+	require.False(t, stopped.ShouldRun)
 	var violation error
 	if len(failures) > 0 {
 		require.Contains(t, failures[0].Reason, syscall.EFBIG.Error())

@@ -275,7 +275,7 @@ func (g *Gates) DescribeDiskWait() string {
 		return ""
 	case g.isDiskUnverified && !g.hasWitnessOfEveryQuorum():
 		return fmt.Sprintf("the log may lack votes, as after a restore, and members that may remember them do not answer (%s); "+
-			"start them, or run `snownet recover --force` if their disks are gone", g.formatSilentMembers())
+			"start them with their disks. If those are gone or wiped, even if the nodes run again, run `snownet recover --force`", g.formatSilentMembers())
 	default:
 		return g.unverifiedRosterReason
 	}
