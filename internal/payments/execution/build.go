@@ -13,7 +13,8 @@ import (
 //
 // It sets the header's Rules, Height, Parent, Digest and OutcomesHash, and raises Epoch to the
 // parent's. The block holds the changes that take effect, and the first chain.MaxBlockTransfers
-// candidates that can use their nonces. Each account's candidates are tried in nonce order.
+// candidates that can use their nonces. Each account's candidates are tried in nonce order. One that is
+// outside its nonce window is tried again once the nonce after its own is used.
 //
 // Both results are nil if no valid child exists: parent is on an abandoned branch, this release
 // cannot run the child's rules, or the header starts an epoch without survivors.
@@ -40,13 +41,18 @@ func (s *State) Build(parent *Result, header chain.Header, changes []chain.Roste
 		candidates = slices.DeleteFunc(slices.Clone(candidates), isInvalid)
 	}
 	result.overlay.Prefetch(candidates)
+	waiting := map[chain.NonceKey]*chain.Transfer{}
 	for _, index := range orderByNonce(candidates) {
-		if len(transfers) == capacity {
-			break
-		}
-		candidate := &candidates[index]
-		if result.overlay.GetNonceState(candidate.NonceKey()) == ledger.NonceUnused {
+		for candidate := &candidates[index]; candidate != nil && len(transfers) < capacity; {
+			key := candidate.NonceKey()
+			if state := result.overlay.GetNonceState(key); state != ledger.NonceUnused {
+				if state == ledger.NonceWaiting && waiting[key] == nil {
+					waiting[key] = candidate
+				}
+				break
+			}
 			transfers, result.Outcomes = append(transfers, *candidate), append(result.Outcomes, result.overlay.Apply(candidate.Payment))
+			candidate = waiting[chain.NonceKey{Account: key.Account, Nonce: key.Nonce - 1}]
 		}
 	}
 	result.seal(&base, &header, chain.Hash{})

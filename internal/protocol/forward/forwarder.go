@@ -38,6 +38,7 @@ type Forwarder struct {
 	pending, pool link
 	admission     admission
 	waiting       waitingCounts
+	activeRuns    activeRuns
 	inbox         inbox
 	stream        stream
 	delegation    delegation
@@ -87,7 +88,7 @@ func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 		f.lastRefusalAt = now
 		return err
 	}
-	f.pending.Add(now, transfer, now-age)
+	f.pending.Add(now, transfer, now-age).IsInOrder = f.isInOrder(transfer.NonceKey())
 	if state == ledger.NonceUsed {
 		f.chain.MarkUrgent(tip.Height)
 	}
@@ -135,6 +136,7 @@ func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 	}
 	if changes.HasNewTip || changes.IsReorganized {
 		f.pool.nextCheckAt = 0
+		f.noteActiveRuns(f.chain.GetTip())
 	}
 	if changes.IsReorganized {
 		f.pending.checkAtOnce()

@@ -96,10 +96,12 @@ func (f *Forwarder) checkEntries(l *link) {
 		case state == ledger.NonceExpired && f.isSettled(entry.NonceKey()):
 			f.expireTransfers(entry.NonceKey())
 		case !entry.IsTaken():
+		case state == ledger.NonceWaiting || state == ledger.NonceUnused && !f.reserveGap(l, &budget, tip, entry):
+			if f.parkEntry(l, entry, ledger.NonceWaiting); f.isLookaheadDue(entry) && (!isPool || !f.isProposer()) {
+				l.Requeue(now, entry)
+			}
 		case state != ledger.NonceUnused:
 			f.parkEntry(l, entry, state)
-		case !f.reserveGap(l, &budget, tip, entry):
-			f.parkEntry(l, entry, ledger.NonceWaiting)
 		case route.To == 0:
 			l.Requeue(now, entry)
 		case isPromised && isPool && route.To == tip.GetHeader().Proposer && route.PromisedHeight > f.crowdedHeight && f.isOmittedFromTip(entry.NonceKey()):

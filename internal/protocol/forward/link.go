@@ -224,7 +224,8 @@ func (f *Forwarder) sendWindowOfCopies(l *link, entries []*mempool.Entry, ids []
 }
 
 // takeBatch takes up to size of the transfers that a child of the tip could hold. It also takes a recent one
-// that is outside its nonce window, since the nonce before it may be on its way from another validator.
+// that is outside its nonce window, since the nonce before it may be on its way from another validator, and any
+// in the lookahead of an active run.
 func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.Entry {
 	if l.CountWaiting() == 0 || !f.step.AwaitDeadline(l.recentAt) {
 		return nil
@@ -235,6 +236,9 @@ func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.
 	}
 	return l.Take(f.step.Now, size, overdueLimit, func(entry *mempool.Entry) bool {
 		state, isUsable := f.checkUsable(l, tip, entry)
+		if state != ledger.NonceUsed && state != ledger.NonceExpired && f.isLookaheadDue(entry) {
+			entry.LookaheadAt, isUsable = f.step.Now, true
+		}
 		if isUsable = isUsable || f.isForwardable(entry, state); !isUsable {
 			f.parkEntry(l, entry, state)
 		}

@@ -9,22 +9,38 @@ import (
 	"rowena.example/snownet/internal/protocol/mempool"
 )
 
-// A transfer outside its nonce window enters the pool only while that holds fewer than maxPooledForWaiting.
-const maxPooledForWaiting = mempool.MaxPooled / 4
+// A transfer that may wait for earlier nonces enters the pool only while that holds fewer than maxPooledForWaiting,
+// or near an active run, fewer than maxPooledForLookahead.
+const maxPooledForWaiting, maxPooledForLookahead = mempool.MaxPooled / 4, mempool.MaxPooled / 2
 
-// checkUsable reports whether a child of parent can hold entry, which l has just taken, after the entries that l took
-// before it. If so, the entry with the next nonce opens no gap either, and is taken too.
+// exceedsPoolWaitingLimit reports whether the pool must refuse key, if it has pooledCount transfers.
+func (f *Forwarder) exceedsPoolWaitingLimit(key chain.NonceKey, pooledCount int) bool {
+	if pooledCount < maxPooledForWaiting || pooledCount < maxPooledForLookahead && f.isNearActiveRun(key, 0) {
+		return false
+	}
+	return f.isOutsideWindow(key) || !f.hasGapForEachEntry(&f.pool, key.Account) && f.opensGap(key)
+}
+
+// hasGapForEachEntry reports whether account could open one more gap, even if each of its entries in l opened one first.
+// Without that, a transfer that is usable now may wait once those are in a block.
+func (f *Forwarder) hasGapForEachEntry(l *link, account uint32) bool {
+	count := l.CountAccountEntries(account)
+	return f.chain.GetState().HasGapMargin(f.chain.GetTip().Result, account, count, count)
+}
+
+// checkUsable reports whether a child of parent can hold entry, which l has just taken, together with the entries that l
+// took before it. If so, the entries with the adjacent nonces open no gap either, and are taken too.
 func (f *Forwarder) checkUsable(l *link, parent *consensus.Node, entry *mempool.Entry) (state ledger.NonceState, isUsable bool) {
 	state = f.getNonceState(parent, entry.NonceKey())
-	isUsable = state == ledger.NonceUnused || state == ledger.NonceWaiting && entry.Route.FollowsPredecessor
-	entry.Route.AwaitsNonces = false
-	// Only the first of the rivals for a nonce releases the successors, or a block would get them twice.
-	if !isUsable || entry.Nonce == math.MaxUint64 || l.Find(entry.NonceKey())[0] != entry {
-		return state, isUsable
+	isUsable = state == ledger.NonceUnused || state == ledger.NonceWaiting && entry.Route.HasUsableNeighbor
+	if entry.Route.AwaitsNonces = false; !isUsable {
+		return state, false
 	}
-	for _, successor := range l.Find(chain.NonceKey{Account: entry.From, Nonce: entry.Nonce + 1}) {
-		if successor.Route.FollowsPredecessor = true; successor.Route.AwaitsNonces {
-			l.Requeue(f.step.Now, successor)
+	for _, nonce := range [...]uint64{min(entry.Nonce, math.MaxUint64-1) + 1, max(entry.Nonce, 1) - 1} {
+		for _, neighbor := range l.Find(chain.NonceKey{Account: entry.From, Nonce: nonce}) {
+			if neighbor.Route.HasUsableNeighbor = true; neighbor.Route.AwaitsNonces {
+				l.Requeue(f.step.Now, neighbor)
+			}
 		}
 	}
 	return state, true
@@ -39,12 +55,12 @@ type gapBudget struct {
 // reserveGap reports whether entry, which a child of parent could hold by itself, also fits after those that budget
 // has counted. One free gap makes all of an account's waiting transfers usable, and they would pass for a backlog.
 func (f *Forwarder) reserveGap(l *link, budget *gapBudget, parent *consensus.Node, entry *mempool.Entry) bool {
-	if !entry.Route.AwaitsNonces || !entry.IsOverdue(f.step.Now) || !f.opensGap(entry.NonceKey()) {
+	if !entry.Route.AwaitsNonces && entry.LookaheadAt == 0 || !entry.IsOverdue(f.step.Now) || !f.opensGap(entry.NonceKey()) {
 		return true
 	}
 	// A run of consecutive nonces needs one gap, for its first entry. checkUsable then releases the others.
 	if len(l.Find(chain.NonceKey{Account: entry.From, Nonce: entry.Nonce - 1})) > 0 {
-		return entry.Route.FollowsPredecessor
+		return entry.Route.HasUsableNeighbor
 	}
 	if !f.chain.GetState().HasGapMargin(parent.Result, entry.From, budget.byAccount[entry.From], budget.total) && budget.byAccount[entry.From] > 0 {
 		return false

@@ -199,3 +199,36 @@ func TestUnackedTimeEndsWhenNothingIsLeftToSend(t *testing.T) {
 	runForwarder(h.Validator, h.Forwarder, time.Second)
 	require.Zero(t, h.GetUnackedTime(h.Now))
 }
+
+func TestOneBlockHoldsConsecutiveNoncesBelowAUsedOne(t *testing.T) {
+	const runLength, usedNonce = 200, nextNonceAtLimit + 1000
+	for name, firstNonce := range map[string]uint64{"at the top of a gap": usedNonce - runLength, "filling a gap": nextNonceAtLimit} {
+		t.Run(name, func(t *testing.T) {
+			h := newHolderAtGapLimit(t, 1)
+			h.AttachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{}, *newTransfer(1, 1), *newTransfer(1, usedNonce)))
+			for nonce := firstNonce; nonce < usedNonce; nonce++ {
+				h.receiveTransfer(newTransfer(1, nonce), overdueAge)
+			}
+			runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
+			selection, _ := h.SelectTransfers(h.Chain.GetTip(), chain.MaxBlockTransfers)
+			require.Len(t, selection.Transfers, int(usedNonce-firstNonce))
+			require.Len(t, h.BuildBlock(h.Chain.GetTip(), chain.Header{}, selection.Transfers...).Transfers, len(selection.Transfers))
+		})
+	}
+}
+
+func TestTransfersThatCompeteForOneGapLeaveRoomInThePool(t *testing.T) {
+	h := newHolderAtGapLimit(t, 1)
+	h.AttachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{}, *newTransfer(1, 1)))
+	for offset := range uint64(mempool.MaxPooled) {
+		if h.receiveTransfer(newTransfer(1, nextNonceAtLimit+2+2*offset), 0); offset%1024 == 0 {
+			runForwarder(h.Validator, h.Forwarder, time.Millisecond)
+		}
+	}
+	runForwarder(h.Validator, h.Forwarder, time.Millisecond)
+	pooledCount := h.CountPooled()
+	for nonce := range uint64(100) {
+		h.receiveTransfer(newTransfer(2, nonce), overdueAge)
+	}
+	require.Equal(t, pooledCount+100, h.CountPooled()+h.CountUnverified())
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/mempool"
 )
@@ -47,11 +48,13 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize int) (sel
 	}
 	selection.Flags, box.seal = box.seal.flags, seal{}
 	f.requeuePool(parent)
+	var states []ledger.NonceState
 	isUsable := func(entry *mempool.Entry) bool {
 		state, isSelected := f.checkUsable(&f.pool, parent, entry)
-		if f.parkEntry(&f.pool, entry, state); isSelected {
-			// The block skips the entry if earlier transfers take the last gaps, and may close one after it.
-			f.pool.scheduleCheck(entry, f.step.Now+f.peers.GetBlockInterval())
+		if isSelected {
+			states = append(states, state)
+		} else {
+			f.parkEntry(&f.pool, entry, state)
 		}
 		return isSelected
 	}
@@ -61,6 +64,10 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize int) (sel
 	selection.Transfers = make([]chain.Transfer, len(entries))
 	for i, entry := range entries {
 		selection.Transfers[i] = entry.Transfer
+		// A selected entry is parked only now, or its neighbor would release it a second time.
+		f.parkEntry(&f.pool, entry, states[i])
+		// The block skips the entry if earlier transfers take the last gaps, and may close one after it.
+		f.pool.scheduleCheck(entry, f.step.Now+f.peers.GetBlockInterval())
 	}
 	if len(f.proposers) > 1 && !parent.GetHeader().Flags.Has(chain.FlagBacklog) {
 		selection.IsStarved = f.shareStarved(entries)

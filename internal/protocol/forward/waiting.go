@@ -6,6 +6,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/mempool"
 )
 
 // A pending transfer outside its nonce window stays until another transfer is decided. So such
@@ -13,6 +14,9 @@ import (
 const (
 	maxWaitingPerAccount = 4915
 	maxWaiting           = 5120
+	// Past those limits, transfers that are likely to proceed share the room up to maxPendingWithGaps. The rest of
+	// the queue's twofold capacity is for those that open no gap.
+	maxPendingWithGaps = 7 * mempool.MaxPending / 4
 	// waitingCountInterval is the least time between two counts, each of which visits every pending transfer.
 	waitingCountInterval = 250 * time.Millisecond
 )
@@ -47,7 +51,9 @@ func (f *Forwarder) checkRoom(key chain.NonceKey, state ledger.NonceState, isRec
 	if state == ledger.NonceWaiting {
 		waiting := f.countWaiting()
 		// Past maxWaiting, an account's transfers that overtake each other in flight still find room.
-		if count := waiting.byAccount[account]; count >= maxWaitingPerAccount || count >= ledger.GuaranteedGaps && waiting.total >= maxWaiting || !f.pending.HasRoom(account, 0, false) {
+		count := waiting.byAccount[account]
+		isFull := count >= maxWaitingPerAccount || count >= ledger.GuaranteedGaps && waiting.total >= maxWaiting || !f.pending.HasRoom(account, 0, false)
+		if isFull && !f.hasReservedRoom(key) {
 			return ErrAccountFull
 		}
 		waiting.add(account)
@@ -57,7 +63,7 @@ func (f *Forwarder) checkRoom(key chain.NonceKey, state ledger.NonceState, isRec
 		if waiting := f.countWaiting(); !f.pending.HasRoomWithout(account, waiting.byAccount[account], waiting.total, isTimely) {
 			return ErrPoolFull
 		}
-		if state == ledger.NonceUnused && f.opensGap(key) {
+		if state == ledger.NonceUnused && f.opensGap(key) && !f.hasReservedRoom(key) {
 			return ErrAccountFull // It could become a waiting one too.
 		}
 	}
@@ -65,6 +71,19 @@ func (f *Forwarder) checkRoom(key chain.NonceKey, state ledger.NonceState, isRec
 		return ErrPoolFull
 	}
 	return nil
+}
+
+// hasReservedRoom reports whether key, which opens a gap, is likely to proceed and fits beside the waiting transfers.
+// It may still come to wait, so its account gets at most two thirds of the room that the other accounts leave.
+func (f *Forwarder) hasReservedRoom(key chain.NonceKey) bool {
+	return f.pending.CountAccountEntries(key.Account) < 2*(maxPendingWithGaps-f.pending.Len()) &&
+		(f.hasGapForEachEntry(&f.pending, key.Account) || f.isInOrder(key) || f.isNearActiveRun(key, 0))
+}
+
+// isInOrder reports whether key opens no gap once the pending transfers with lower nonces are decided.
+func (f *Forwarder) isInOrder(key chain.NonceKey) bool {
+	predecessors := f.pending.Find(chain.NonceKey{Account: key.Account, Nonce: key.Nonce - 1})
+	return len(predecessors) > 0 && predecessors[0].IsInOrder || !f.opensGap(key)
 }
 
 func (f *Forwarder) opensGap(key chain.NonceKey) bool {

@@ -60,3 +60,27 @@ func TestWaitingTransfersAreNoCongestion(t *testing.T) {
 	v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{Flags: chain.FlagBacklog}))
 	require.NoError(t, forwarder.Submit(newTransfer(1, 1), 2*time.Second))
 }
+
+func TestOverflowOfWaitingTransfersLeavesRoomForOtherAccounts(t *testing.T) {
+	for _, age := range []time.Duration{0, overdueAge} {
+		h := newHolder(parttest.New(t, 1))
+		// They are usable when they are submitted, so more of them come to wait than a node would take.
+		for nonce := uint64(4 * ledger.MaxAccountGaps); h.Submit(newTransfer(1, nonce), 0) == nil; nonce += 2 {
+		}
+		fillNonceWindow(t, h.Validator)
+		for index := range uint64(1000) {
+			require.NoError(t, h.Submit(newTransfer(2, index), age), "consecutive nonces")
+			require.NoError(t, h.Submit(newTransfer(3, 2*index+1), age), "nonces that alternate between two nodes")
+			require.NoError(t, h.Submit(newTransfer(1, nextNonceAtLimit+index/10), age), "consecutive nonces at the gap limit")
+		}
+		require.ErrorIs(t, h.Submit(newTransfer(1, 1<<40), age), forward.ErrAccountFull)
+	}
+}
+
+func TestOneAccountCannotTakeAllOfTheReservedRoom(t *testing.T) {
+	h := newHolderAtGapLimit(t, 1)
+	for nonce := uint64(nextNonceAtLimit); h.Submit(newTransfer(1, nonce), 0) == nil; nonce++ {
+	}
+	h.Now += time.Second
+	require.Equal(t, 3000, h.submit(3000, 1, overdueAge))
+}

@@ -34,9 +34,12 @@ type Entry struct {
 	chain.Transfer
 	// BornAt is when its client first sent it, and AddedAt when this Queue got it.
 	BornAt, AddedAt time.Duration
-	// Route and IsDelegated belong to the Queue's user. IsDelegated says that a peer has taken the entry over.
-	Route       Route
-	IsDelegated bool
+	// The other exported fields belong to the Queue's user. LookaheadAt is when the entry was last sent ahead of its
+	// predecessors, or 0. IsDelegated says that a peer has taken it over, and IsInOrder that it opens no gap after the
+	// entries before it.
+	Route                  Route
+	LookaheadAt            time.Duration
+	IsDelegated, IsInOrder bool
 
 	// turn orders the recent entries, so that accounts alternate. It is 0 in an overdue one.
 	turn                 uint64
@@ -52,9 +55,9 @@ type Route struct {
 	SentAt, CheckAt time.Duration
 	ResendCount     int
 	IsProposed      bool
-	// AwaitsNonces says that it was set aside as outside its nonce window, and FollowsPredecessor that
-	// a usable entry with the nonce before its own has been taken.
-	AwaitsNonces, FollowsPredecessor bool
+	// AwaitsNonces says that it was set aside as outside its nonce window, and HasUsableNeighbor that
+	// a usable entry with a nonce next to its own has been taken.
+	AwaitsNonces, HasUsableNeighbor bool
 }
 
 // IsOverdue reports whether the transfer has missed its promised time at now.
@@ -86,6 +89,9 @@ func NewQueue(capacity int) *Queue { return &Queue{capacity: capacity} }
 
 // Len returns the number of entries, waiting or taken.
 func (q *Queue) Len() int { return q.count }
+
+// CountAccountEntries returns the number of entries of account.
+func (q *Queue) CountAccountEntries(account uint32) int { return q.accounts[account].count }
 
 // Find returns the entries that compete for key.
 func (q *Queue) Find(key chain.NonceKey) []*Entry { return q.byNonce[key] }

@@ -1,0 +1,76 @@
+package forward_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/forward"
+	"rowena.example/snownet/internal/protocol/mempool"
+)
+
+// attachNonces extends the preferred chain by a block that uses nonces of account 1.
+func (h *holder) attachNonces(nonces ...uint64) {
+	var transfers []chain.Transfer
+	for _, nonce := range nonces {
+		transfers = append(transfers, *newTransfer(1, nonce))
+	}
+	h.AttachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{}, transfers...))
+	h.NoteChanges(new(h.Chain.TakeChanges()))
+}
+
+func TestSpreadRunIsForwardedOnceABlockExtendsIt(t *testing.T) {
+	const shareLength, nodeCount = 200, 4
+	for name, hasFreeGap := range map[string]bool{"at the gap limit": false, "with one free gap": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHolderAtGapLimit(t, 9)
+			for index := range uint64(shareLength) {
+				require.NoError(t, h.Submit(newTransfer(1, nextNonceAtLimit+nodeCount*(index+1)), overdueAge))
+			}
+			require.Empty(t, h.forwardAndAcknowledge(time.Second))
+			if hasFreeGap {
+				h.attachNonces(1, nextNonceAtLimit)
+			} else {
+				require.NoError(t, h.Submit(newTransfer(1, nextNonceAtLimit+10_000), overdueAge), "beyond the lookahead")
+				h.attachNonces(nextNonceAtLimit)
+			}
+			require.Len(t, h.forwardAndAcknowledge(300*time.Millisecond), shareLength)
+			h.attachNonces(nextNonceAtLimit+1, nextNonceAtLimit+20_000)
+			require.Empty(t, h.forwardAndAcknowledge(300*time.Millisecond), "within the lookahead interval")
+			require.Len(t, h.forwardAndAcknowledge(2*time.Second), shareLength, "the run has grown since the last send")
+			require.Empty(t, h.forwardAndAcknowledge(5*time.Second), "the run has stopped")
+		})
+	}
+}
+
+func TestFullNodeAdmitsTheLookaheadOfAnActiveRun(t *testing.T) {
+	h := newHolderAtGapLimit(t, 9)
+	for nonce := uint64(1 << 20); h.Submit(newTransfer(1, nonce), overdueAge) == nil; nonce++ {
+	}
+	require.ErrorIs(t, h.Submit(newTransfer(1, nextNonceAtLimit+2), overdueAge), forward.ErrAccountFull)
+	h.attachNonces(nextNonceAtLimit)
+	for offset := range uint64(2000) {
+		require.NoError(t, h.Submit(newTransfer(1, nextNonceAtLimit+2+offset), overdueAge))
+	}
+	require.ErrorIs(t, h.Submit(newTransfer(1, nextNonceAtLimit+10_000), overdueAge), forward.ErrAccountFull)
+	h.Now += time.Minute
+	require.ErrorIs(t, h.Submit(newTransfer(1, nextNonceAtLimit+2010), overdueAge), forward.ErrAccountFull)
+}
+
+func TestPoolFullOfWaitingTransfersAdmitsTheLookaheadOfAnActiveRun(t *testing.T) {
+	const runLength = 100
+	h := newHolderAtGapLimit(t, 1)
+	for offset := range uint64(mempool.MaxPooled / 2) {
+		if h.receiveTransfer(newTransfer(1, 1<<20+2*offset), 0); offset%1024 == 0 {
+			runForwarder(h.Validator, h.Forwarder, time.Millisecond)
+		}
+	}
+	h.attachNonces(nextNonceAtLimit)
+	for offset := range uint64(runLength) {
+		h.receiveTransfer(newTransfer(1, nextNonceAtLimit+1+offset), 0)
+	}
+	runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
+	require.Len(t, h.buildNextBlock().Transfers, runLength)
+}
