@@ -42,6 +42,7 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 			limit := throttle{now + time.Duration(event.RetryAfterMs)*time.Millisecond, len(s.unanswered)}
 			if p.stats.Throttled++; event.AccountOnly {
 				p.backlog.limitAccount(entry.transfer.From, now)
+				p.refusals.addRefusal(entry)
 			} else if sent.isBacklog {
 				s.backlogThrottle = limit
 			} else {
@@ -54,6 +55,7 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 				entry.releaseHolder()
 				entry.leaveHeap()
 				p.backlog.addSends(entry.transfer.From, sendsPerAnswer)
+				p.wakeRefused(entry, now)
 				p.stats.Outstanding--
 			}
 		}

@@ -114,3 +114,33 @@ func TestHeightOfAnEarlierEpochMakesNoResendAlreadyKnown(t *testing.T) {
 	s.writeEvent(s.peers[1], StreamEvent{Index: 1, Epoch: 1, AcceptedHeight: 50, Result: &Result{Status: StatusAccepted, Height: 50}})
 	require.Equal(t, []any{2, false}, []any{submitted.answer.Attempts, submitted.answer.AlreadyKnown})
 }
+
+func TestAnswerResendsTheRefusedTransfersNearItsNonce(t *testing.T) {
+	const refusedCount, farNonce = 100, 1 << 20
+	s := newScript(t, 1, 0)
+	isRefusing := true
+	intercept := func(peer *scriptedNode, held heldTransfer) bool {
+		if held.payment.Nonce < farNonce && isRefusing {
+			s.writeEvent(peer, StreamEvent{Index: held.index, RetryAfterMs: 200, AccountOnly: true, Result: &Result{Status: StatusRefused, Reason: CodePoolFull}})
+		}
+		return held.payment.Nonce >= farNonce || isRefusing
+	}
+	var answers []*Answer
+	for nonce := range uint64(refusedCount) {
+		answers = append(answers, s.submitAged(1, nonce+1, time.Minute))
+	}
+	// The timeouts grow to 8 s, and waiting transfers then take all of the stream's room for old ones.
+	s.advanceWithout(10*time.Second, intercept)
+	for offset := range uint64(2 * maxUnansweredBacklog) {
+		s.submitAged(1, farNonce+offset, time.Minute)
+	}
+	s.backlog.addSends(1, 2*maxUnansweredBacklog)
+	s.advanceWithout(scriptBlockInterval, intercept)
+	isRefusing = false
+	s.submitAged(1, 0, 0)
+	s.advanceWithout(promisedLatency, intercept)
+	for _, answer := range answers {
+		require.Equal(t, StatusAccepted, answer.Status)
+	}
+	require.Empty(t, s.refusals)
+}

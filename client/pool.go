@@ -116,6 +116,7 @@ type Pool struct {
 	// it waits for a node, and otherwise in timers, by the end of its timeout.
 	urgent, timers submissionHeap
 	backlog        backlog
+	refusals       refusalIndex
 	dispatchState
 	timeoutState
 	// highestPositions has the latest position that a node has reported, by genesis hash.
@@ -159,6 +160,7 @@ func newIdlePool(options PoolOptions) (*Pool, error) {
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.redialSignal, p.highestPositions = make(chan struct{}, 1), map[string]chainPosition{}
 	p.backlog = backlog{queues: map[backlogKey]*backlogQueue{}, limits: map[uint32]*accountLimit{}}
+	p.refusals = refusalIndex{}
 	p.intake.timer = time.NewTimer(0)
 	p.timeout, p.resendTokens = 2*options.SilenceTimeout, minResendRate*resendTokenLifetime.Seconds()
 	return p, nil

@@ -16,6 +16,8 @@ const (
 	// backlogReservePerAccount on the stream, so that one account cannot exclude the others.
 	backlogReserve           = 128
 	backlogReservePerAccount = 32
+	// wokenReserve further ones may be sent of those that an answer has woken, since the others may be waiting for them.
+	wokenReserve = 1 << 10
 	// A send that a healthy node has not answered for sendLifetime stops counting, since it may be
 	// waiting for a transfer that is not sent yet. It exceeds a node's timeout for a look-up.
 	sendLifetime = 5 * time.Second
@@ -40,6 +42,7 @@ type sendTable struct {
 
 func (t *sendTable) hasRoom(entry *submission, now time.Duration) bool {
 	return t.activeCount < maxUnanswered && (!entry.isBacklog(now) || t.backlogCount < maxUnansweredBacklog ||
+		entry.isWoken && t.backlogCount < maxUnansweredBacklog+wokenReserve ||
 		t.backlogCount < maxUnansweredBacklog+backlogReserve && t.backlogCountByAccount[entry.transfer.From] < backlogReservePerAccount)
 }
 

@@ -32,6 +32,8 @@ type submission struct {
 	wasExempt bool
 	// isRepeat says that the last refusal looked like a failed look-up of a settled nonce.
 	isRepeat bool
+	// isIndexed says that the submission is in the Pool's refusalIndex, and isWoken that an answer has taken it from there.
+	isIndexed, isWoken bool
 	// unansweredAt has the open streams that owe an answer for the transfer.
 	unansweredAt []*stream
 	// invalidAt maps each node that has called the transfer invalid to the time from which it may be asked again.
