@@ -1,13 +1,15 @@
-# A drain drops waiting transfers for which no peer has room (open)
+# A drain drops waiting transfers for which no peer has room (narrowed, still open)
 
-Suspected, from reading, after the fix for [dropped pending transfers](bug-dropped-pending-transfers.md). A model reproduced it in a package test, and not on real processes.
-
-**Symptom.** A transfer is `pending` because it awaits earlier nonces, and its node is drained. If every peer already holds its limit of such transfers, or runs release 2, the node exits after 10 s and nobody holds the transfer.
-No answer was wrong, the nonce stays unused, and a resend is safe.
+Suspected, from reading, after the fix for [dropped pending transfers](bug-dropped-pending-transfers.md). A model reproduced it on four nodes that each held their
+limit of 4,915 waiting transfers: the drain took 10 s, and nobody held that node's share afterwards. No answer was wrong, the nonces stayed unused, and a resend was safe.
 
 **Cause.** Each node holds a bounded number of waiting transfers, and only their client can send the missing nonces.
 
-**Why it is open.** Once the remaining nodes are full, the drain must wait, exceed their bound, or drop the transfers. Waiting lets one absent client block every drain,
-and a reserve for delegated transfers only postpones the case to a later drain. Neither was built. The node used to drop them silently, and now logs their number and the first one.
+**Partial fix.** A peer takes delegated transfers until it holds 7,168 waiting ones, 2,048 more than it takes from clients. So three full peers take over a full
+node, and the same drain loses none. That needed the fix for [the overflow](bug-waiting-overflow-refuses-others.md) first, since a node with so many refused other accounts.
 
-**Tests.** `TestDroppedTransfersAreLogged`, and the expected failure `TestDrainKeepsAWaitingTransferThatNoPeerTakes`.
+**Why it is open.** Further drains use up any reserve, and peers of release 2 take nothing over. The drain must then wait or drop the transfers. Waiting would let one absent
+client block every drain, and would fail drains that release 2 completes. A pending transfer does not survive a crash either, so clients already resend. The node logs what it drops.
+
+**Tests.** `TestPeersThatRefuseClientsStillTakeAFullNodesWaitingTransfers`, `TestDroppedTransfersAreLogged`, and the expected failure
+`TestDrainKeepsAWaitingTransferThatNoPeerTakes`, in which an earlier drain now fills the reserve.

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,9 +17,12 @@ import (
 // delegationRoundTrips allows for the handshakes of a new stream, and for its congestion window to grow.
 const delegationRoundTrips = 6
 
-// redelegationDelay is how long a batch may be unacknowledged before another peer gets its transfers too.
+// redelegationDelay is the least time for which a batch may be unacknowledged before another peer gets its transfers too.
 // Two silent peers in a row fit in the timeout of a shutdown.
 const redelegationDelay = 300 * time.Millisecond
+
+// maxWaitingWithDelegated leaves room beyond the clients' limit, so that three full peers can take over a full node.
+const maxWaitingWithDelegated = maxWaiting + 2048
 
 // PendingTransfer is a client's transfer without an answer. Age is the time since the client first sent it.
 type PendingTransfer struct {
@@ -51,9 +55,12 @@ func (f *Forwarder) AdoptPending(transfer *chain.Transfer, age time.Duration) {
 type delegation struct {
 	// The node exits with undelegated transfers once no peer has taken any for timeout after progressAt. A node that stays has no timeout.
 	timeout, progressAt time.Duration
-	// unacked has at most one batch for each peer. The next batch follows at nextSendAt.
+	// unacked holds the batches of the last timeout. A peer gets no further one before the deadline of its last.
+	// The next batch follows at nextSendAt.
 	unacked    []delegatedBatch
 	nextSendAt time.Duration
+	// slowestAck is the longest time that an acknowledgement has taken, or 0.
+	slowestAck time.Duration
 	// unsupported holds the peers that run a release without delegation. Each gets only one batch.
 	unsupported []chain.ValidatorID
 }
@@ -61,6 +68,13 @@ type delegation struct {
 type delegatedBatch struct {
 	packet
 	sentAt time.Duration
+}
+
+// getRedelegationDelay returns how long sent may be unacknowledged. It follows the time that acknowledgements
+// take, or have taken at least, since each copy uses up a peer's room.
+func (d *delegation) getRedelegationDelay(sent delegatedBatch) time.Duration {
+	ackTime := cmp.Or(2*d.slowestAck, sent.sentAt-d.unacked[0].sentAt)
+	return max(min(ackTime, d.timeout/4), redelegationDelay)
 }
 
 // BeginDelegation starts to pass the transfers that wait for earlier nonces to peers, and to refuse those of
@@ -93,18 +107,18 @@ func (f *Forwarder) delegateWaiting() {
 	now := f.step.Now
 	d.nextSendAt = now + collectorInterval
 	f.step.WakeAt(d.nextSendAt)
-	d.unacked = slices.DeleteFunc(d.unacked, func(sent delegatedBatch) bool { return now >= sent.deadline })
+	d.unacked = slices.DeleteFunc(d.unacked, func(sent delegatedBatch) bool { return now >= max(sent.deadline, sent.sentAt+d.timeout) })
 	slots := f.peers.DrawStratified(1)
 	if len(slots) == 0 || f.peers.IsSelf(slots[0]) || slices.Contains(d.unsupported, f.peers.GetID(slots[0])) {
 		return
 	}
 	receiver, isInFlight := f.peers.GetID(slots[0]), map[*mempool.Entry]bool{}
 	for _, sent := range d.unacked {
-		if sent.to == receiver {
+		if sent.to == receiver && now < sent.deadline {
 			return
 		}
 		for _, entry := range sent.entries {
-			isInFlight[entry] = now-sent.sentAt < redelegationDelay
+			isInFlight[entry] = now-sent.sentAt < d.getRedelegationDelay(sent)
 		}
 	}
 	var entries []*mempool.Entry
@@ -132,7 +146,7 @@ func (d *delegation) noteAck(now time.Duration, ack message.Ack) {
 		return
 	}
 	sent := d.unacked[index]
-	d.unacked = slices.Delete(d.unacked, index, index+1)
+	d.unacked, d.slowestAck = slices.Delete(d.unacked, index, index+1), max(d.slowestAck, now-sent.sentAt, 1)
 	if ack.NextHeight != message.DelegatedHeight { // The peer has taken the batch as a first hop, which expires.
 		d.unsupported = append(d.unsupported, sent.to)
 		return
@@ -152,8 +166,14 @@ func (f *Forwarder) admitDelegated(transfer *chain.Transfer, age time.Duration) 
 		return false
 	case f.isSettled(key) || f.pending.Contains(transfer.Payment):
 		return true
-	case len(box.overdue) >= maxInboxSize || f.checkRoom(key, f.getNonceState(f.chain.GetTip(), key), false) != nil:
+	case len(box.overdue) >= maxInboxSize || f.pending.Len()+f.CountUnverified() >= maxPendingWithGaps:
 		return false
+	case f.checkRoom(key, f.getNonceState(f.chain.GetTip(), key), false) != nil:
+		waiting := f.countWaiting()
+		if waiting.total >= maxWaitingWithDelegated || !f.isOutsideWindow(key) {
+			return false
+		}
+		waiting.add(key.Account)
 	}
 	box.overdue = append(box.overdue, arrival{Transfer: *transfer, bornAt: f.step.Now - age, isDelegated: true})
 	return true

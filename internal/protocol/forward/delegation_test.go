@@ -80,13 +80,59 @@ func TestSilentPeerDoesNotUseUpTheDelegationTimeout(t *testing.T) {
 	require.Equal(t, transferCount, peer.CountPending())
 }
 
-func TestDrainKeepsAWaitingTransferThatNoPeerTakes(t *testing.T) {
-	leaver, peer := newHolderAtGapLimit(t, 4), newHolderAtGapLimit(t, 4)
-	require.NoError(t, leaver.Submit(newTransfer(1, nextNonceAtLimit+1), overdueAge))
-	nonce := uint64(nextNonceAtLimit + 3)
-	for peer.Submit(newTransfer(1, nonce), overdueAge) == nil {
-		nonce++
+// fillWithWaiting submits waiting transfers from firstNonce on, until the holder refuses one.
+func (h *holder) fillWithWaiting(firstNonce uint64) {
+	for nonce := firstNonce; h.Submit(newTransfer(1, nonce), overdueAge) == nil; nonce++ {
 	}
+}
+
+func TestPeersThatRefuseClientsStillTakeAFullNodesWaitingTransfers(t *testing.T) {
+	leaver := newHolderAtGapLimit(t, 4)
+	leaver.fillWithWaiting(1 << 20)
+	leaver.BeginDelegation(time.Minute)
+	takenCount := 0
+	for index := range uint64(3) {
+		peer := newHolderAtGapLimit(t, 4)
+		peer.fillWithWaiting((index + 2) << 20)
+		ownCount := peer.CountPending()
+		runDelegation(leaver, peer, time.Second)
+		takenCount += peer.CountPending() - ownCount
+		require.Equal(t, 1000, peer.submit(1000, 1, overdueAge), "another account")
+	}
+	require.Equal(t, leaver.CountPending(), takenCount)
+	require.True(t, leaver.HasFinished())
+}
+
+func TestSlowAcknowledgementsCauseFewCopies(t *testing.T) {
+	const ackDelay = 2 * time.Second
+	leaver := newHolderAtGapLimit(t, 50)
+	require.NoError(t, leaver.Submit(newTransfer(1, nextNonceAtLimit+1), overdueAge))
+	leaver.BeginDelegation(10 * time.Second)
+	acks, copyCount := map[time.Duration]message.Ack{}, 0
+	for ; !leaver.HasFinished(); leaver.Now += time.Millisecond {
+		leaver.Step()
+		for _, sent := range leaver.PopOutput().Messages {
+			reader := wire.NewReader(sent.Prefix)
+			if kind, _ := message.ReadHeader(&reader); len(sent.Prefix) > 0 && kind == message.KindTransfers {
+				acks[leaver.Now+ackDelay] = message.Ack{Stamp: message.ReadTransfers(&reader).Stamp, NextHeight: message.DelegatedHeight}
+				copyCount++
+			}
+		}
+		if ack, isDue := acks[leaver.Now]; isDue {
+			leaver.NoteAck(ack)
+		}
+	}
+	require.True(t, leaver.ListPending(leaver.Now)[0].IsDelegated, "a late acknowledgement counts")
+	require.LessOrEqual(t, copyCount, 4)
+}
+
+func TestDrainKeepsAWaitingTransferThatNoPeerTakes(t *testing.T) {
+	earlierLeaver, leaver, peer := newHolderAtGapLimit(t, 4), newHolderAtGapLimit(t, 4), newHolderAtGapLimit(t, 4)
+	require.NoError(t, leaver.Submit(newTransfer(1, nextNonceAtLimit+1), overdueAge))
+	peer.fillWithWaiting(nextNonceAtLimit + 3)
+	earlierLeaver.fillWithWaiting(1 << 20)
+	earlierLeaver.BeginDelegation(time.Second)
+	runDelegation(earlierLeaver, peer, 2*time.Second)
 	leaver.BeginDelegation(time.Second)
 	runDelegation(leaver, peer, 2*time.Second)
 	var violation error
