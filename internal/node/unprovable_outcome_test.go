@@ -10,11 +10,11 @@ import (
 	"rowena.example/snownet/internal/platform/knownissue"
 )
 
-// The outcome below the overdraft is right, but its proof needs balances that no node can compute any more.
+// The outcome below the overdrafts is right, but its proof needs balances that no node can compute any more.
 func TestOutcomeOfRelease1BelowAWrongOneIsServedWithoutAnArchive(t *testing.T) {
 	const overdraftHeight = 8
 	network := newTestNetwork(t, 1)
-	node, c := network.nodes[0], buildVersion1Chain(network, overdraftHeight)
+	node, c := network.nodes[0], buildVersion1Chain(network, overdraftHeight, secondOverdraft)
 	c.storeChain(node, 3)
 	network.startNodes(node)
 	c.expectAnswers(node, overdraftHeight+1)
@@ -26,7 +26,7 @@ func TestOutcomeOfRelease1BelowAWrongOneIsServedWithoutAnArchive(t *testing.T) {
 // The archive node's first check lacks the oldest blocks. It must check again once it has backfilled them.
 func TestArchiveChecksTheVersion1BlocksThatItBackfillsLater(t *testing.T) {
 	network := newTestNetwork(t, 4)
-	archive, holder, c := network.nodes[0], network.nodes[3], buildVersion1Chain(network, 8)
+	archive, holder, c := network.nodes[0], network.nodes[3], buildVersion1Chain(network, 8, secondOverdraft)
 	archive.config.Archive = true
 	for index, firstHeight := range []uint64{20, 3, 3, 1} {
 		c.storeChain(network.nodes[index], firstHeight)

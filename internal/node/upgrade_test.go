@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,8 @@ import (
 // block commits to the last.
 const version1Height = 37
 
-// version1Chain is a chain of release 1, with one transfer in each block. One of them is an overdraft.
+// version1Chain is a chain of release 1, with one transfer in each block. One of them is an overdraft,
+// which further ones may follow in its block.
 type version1Chain struct {
 	network         *testNetwork
 	overdraftHeight uint64
@@ -29,7 +31,7 @@ type version1Chain struct {
 	states []*execution.State
 }
 
-func buildVersion1Chain(network *testNetwork, overdraftHeight uint64) *version1Chain {
+func buildVersion1Chain(network *testNetwork, overdraftHeight uint64, furtherOverdrafts ...chain.Payment) *version1Chain {
 	c := &version1Chain{network, overdraftHeight, make([]chain.ExecutedBlock, 1), []*execution.State{execution.NewState(network.genesis, network.accounts)}}
 	for height := uint64(1); height <= version1Height; height++ {
 		state := c.states[height-1].Clone()
@@ -38,15 +40,24 @@ func buildVersion1Chain(network *testNetwork, overdraftHeight uint64) *version1C
 			header.SnapshotHash = c.states[snapshotHeight].ComputeCommitment(chain.Rules1)
 		}
 		payment := chain.Payment{From: 1, To: 2, Amount: 1, Nonce: height - 1}
+		payments := []chain.Payment{payment}
 		if height == overdraftHeight {
-			payment.Amount = 2 * openingBalance
+			payments[0].Amount = 2 * openingBalance
+			payments = append(payments, furtherOverdrafts...)
 		}
-		executed, err := state.Apply(chain.NewBlock(header, nil, []chain.Transfer{network.signer.Sign(payment)}))
+		var transfers []chain.Transfer
+		for _, payment := range payments {
+			transfers = append(transfers, network.signer.Sign(payment))
+		}
+		executed, err := state.Apply(chain.NewBlock(header, nil, transfers))
 		require.NoError(network.t, err)
 		c.blocks, c.states = append(c.blocks, executed), append(c.states, state)
 	}
 	return c
 }
+
+// secondOverdraft gives a block two wrong outcomes, which undoing it cannot correct.
+var secondOverdraft = chain.Payment{From: 3, To: 2, Amount: 2 * openingBalance}
 
 // executeFaulty returns the state at height of a release that accepts an overdraft, and credits it.
 func (c *version1Chain) executeFaulty(height uint64) *execution.State {
@@ -73,7 +84,7 @@ func (c *version1Chain) storeChain(node *testNode, firstHeight uint64) {
 		for _, block := range c.blocks[1:] {
 			require.NoError(t, opened.Log.CommitAccepted([]*chain.Block{block.Block}, 0))
 			if block.Height == c.overdraftHeight {
-				block.Outcomes = []chain.Outcome{chain.Accepted}
+				block.Outcomes = slices.Repeat([]chain.Outcome{chain.Accepted}, len(block.Outcomes))
 			}
 			if block.Height >= firstHeight {
 				require.NoError(t, opened.History.Append(block))
@@ -124,6 +135,7 @@ func TestWrongResultsOfRelease1AreCorrectedBeforeTheyAreServed(t *testing.T) {
 		"below every snapshot":           {5, 1},
 		"in the last block":              {version1Height, 1},
 		"with a wrong snapshot":          {35, 1},
+		"pruned, below every snapshot":   {8, 3},
 		"pruned, above a snapshot":       {15, 3},
 		"pruned, with a wrong snapshot":  {35, 3},
 		"pruned, and in the lowest held": {13, 13},
@@ -147,7 +159,7 @@ func TestWrongOutcomeBelowEverySnapshotOfAPrunedNodeIsLeftToPeers(t *testing.T) 
 	for _, hasArchive := range []bool{false, true} {
 		t.Run(fmt.Sprint("archive=", hasArchive), func(t *testing.T) {
 			network := newTestNetwork(t, 2)
-			faulty, other, c := network.nodes[0], network.nodes[1], buildVersion1Chain(network, overdraftHeight)
+			faulty, other, c := network.nodes[0], network.nodes[1], buildVersion1Chain(network, overdraftHeight, secondOverdraft)
 			faulty.config.DisableBackfill, other.config.Archive = true, hasArchive
 			c.storeChain(faulty, 3)
 			c.storeChain(other, map[bool]uint64{false: 3, true: 1}[hasArchive])

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
@@ -62,27 +65,38 @@ func (r *backfillRun) checkFromSnapshot(ctx context.Context, firstHeight, lastHe
 			continue
 		}
 		proven, corrections := p.listProven()
-		provenBelow, err := r.rewindBlocks(ctx, base)
+		provenBelow, correctionsBelow, err := r.rewindBlocks(ctx, base)
 		if err != nil {
 			return err
 		}
-		return r.history.ConfirmOutcomes(append(proven, provenBelow...), corrections)
+		maps.Copy(correctionsBelow, corrections)
+		return r.history.ConfirmOutcomes(append(proven, provenBelow...), correctionsBelow)
 	}
 	return failures
 }
 
-// rewindBlocks returns the heights from base downwards, as far as they are stored, whose outcomes are proven.
-func (r *backfillRun) rewindBlocks(ctx context.Context, base *execution.State) (proven []store.Range, err error) {
-	rewinder, pacer := base.NewRewinder(), newCPUPacer()
+// rewindBlocks returns the heights from base downwards, as far as they are stored, whose outcomes are proven, and their corrections.
+func (r *backfillRun) rewindBlocks(ctx context.Context, base *execution.State) (proven []store.Range, corrections store.Corrections, err error) {
+	corrections, pacer := store.Corrections{}, newCPUPacer()
+	rewinder := base.NewRewinder(func(height uint64) []chain.RosterChange {
+		if block, err := r.history.ReadBlock(height); err == nil {
+			return block.Changes
+		}
+		return nil // The block that needs them stays unchecked.
+	})
 	for height := base.Height; height > 0 && ctx.Err() == nil; height-- {
 		block, err := r.history.ReadBlock(height)
 		if errors.Is(err, store.ErrNotStored) {
 			break
 		} else if err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		outcomes, isProven := rewinder.UndoBlock(block)
+		if isProven && !slices.Equal(outcomes, block.Outcomes) {
+			corrections[height] = outcomes
 		}
 		switch last := len(proven) - 1; {
-		case !rewinder.UndoBlock(block):
+		case !isProven:
 		case last >= 0 && proven[last].First == height+1:
 			proven[last].First = height
 		default:
@@ -90,7 +104,7 @@ func (r *backfillRun) rewindBlocks(ctx context.Context, base *execution.State) (
 		}
 		pacer.yield(ctx)
 	}
-	return proven, ctx.Err()
+	return proven, corrections, ctx.Err()
 }
 
 // cpuPacer keeps a long computation to half of the time, in slices that do not delay a vote.

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -10,16 +11,24 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-// A proof must never cover a wrong outcome. Without wrong outcomes above it, only a roster change prevents one.
+// A proof must never cover a wrong outcome. Only a block with two of them, or one below it, may lack a proof.
 func TestRewinderProvesExactlyTheRightOutcomes(t *testing.T) {
-	genesisState := newTestState(t)
+	var validators []chain.Validator
+	for index := range 12 {
+		validators = append(validators, chain.Validator{ID: chain.ValidatorID(index + 1), Name: fmt.Sprint("v", index), Site: "site0"})
+	}
+	genesisState := newTestState(t, validators...)
 	rapid.Check(t, func(t *rapid.T) {
 		state, blocks := genesisState.Clone(), []chain.ExecutedBlock(nil)
-		changesRoster := map[uint64]bool{}
 		for height := range rapid.Uint64Range(1, 80).Draw(t, "blockCount") {
 			var changes []chain.RosterChange
 			if rapid.IntRange(0, 9).Draw(t, "join") == 9 {
-				changes = append(changes, chain.RosterChange{Kind: chain.Join, RequestHeight: height, Validator: chain.Validator{ID: chain.ValidatorID(height + 2), Name: "n1", Site: "site0"}})
+				name := rapid.SampledFrom([]string{"n1", fmt.Sprint("n", height+2)}).Draw(t, "name")
+				changes = append(changes, chain.RosterChange{Kind: chain.Join, RequestHeight: height, Validator: chain.Validator{ID: chain.ValidatorID(height + 1000), Name: name, Site: "site0"}})
+			}
+			if rapid.IntRange(0, 9).Draw(t, "departure") == 9 {
+				kind, member := rapid.SampledFrom([]chain.ChangeKind{chain.Leave, chain.Evict}).Draw(t, "kind"), rapid.SampledFrom(state.Roster.ListMembers(height+1)).Draw(t, "member")
+				changes = append(changes, chain.RosterChange{Kind: kind, RequestHeight: height, Validator: member})
 			}
 			transfers := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) chain.Transfer {
 				account := rapid.Uint32Range(0, 3)
@@ -27,18 +36,23 @@ func TestRewinderProvesExactlyTheRightOutcomes(t *testing.T) {
 					From: account.Draw(t, "from"), To: account.Draw(t, "to"), Amount: rapid.Uint64Range(0, 60).Draw(t, "amount"), Nonce: rapid.Uint64Range(0, 200).Draw(t, "nonce"),
 				}}
 			}), 1, 4).Draw(t, "transfers")
-			members := state.Roster
 			executed, err := state.Apply(chain.NewBlock(buildHeader(state), changes, transfers))
 			require.NoError(t, err)
-			blocks, changesRoster[executed.Height] = append(blocks, executed), state.Roster != members
+			blocks = append(blocks, executed)
 		}
-		wrongHeight, rewinder := rapid.Uint64Range(0, state.Height).Draw(t, "wrongHeight"), state.NewRewinder()
+		wrongHeight, wrongCount := rapid.Uint64Range(0, state.Height).Draw(t, "wrongHeight"), rapid.IntRange(1, 2).Draw(t, "wrongCount")
+		rewinder, isProvable := state.NewRewinder(func(height uint64) []chain.RosterChange { return blocks[height-1].Changes }), true
 		for _, block := range slices.Backward(blocks) {
+			expected := slices.Clone(block.Outcomes)
 			if block.Height == wrongHeight {
-				block.Outcomes[0] = block.Outcomes[0]%chain.NonceExpired + 1
+				for index, outcome := range expected[:min(wrongCount, len(expected))] {
+					block.Outcomes[index], isProvable = outcome%chain.NonceExpired+1, index == 0
+				}
 			}
-			if isProven := rewinder.UndoBlock(block); block.Height >= wrongHeight {
-				require.Equal(t, block.Height != wrongHeight && !changesRoster[block.Height], isProven, "height %d", block.Height)
+			outcomes, isProven := rewinder.UndoBlock(block)
+			if isProvable || isProven {
+				require.True(t, isProven, "height %d", block.Height)
+				require.Equal(t, expected, outcomes, "height %d", block.Height)
 			}
 		}
 	})
