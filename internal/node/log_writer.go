@@ -8,12 +8,9 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
-	"rowena.example/snownet/internal/protocol/snow"
 )
 
 const (
@@ -44,11 +41,9 @@ type logWriter struct {
 	metrics   *metricSet
 }
 
-// run commits everything that was queued during the previous commit with one fsync.
+// run commits everything that was queued during the previous commit, and then syncs the log's end.
 // Nothing else calls ConfirmSynced, so this is the only path to an acknowledgement.
 func (w *logWriter) run(ctx context.Context) error {
-	var lacksSlack bool
-	w.runner.inspect(func(e *engine.Engine, _ time.Duration) { lacksSlack = hasRosterWithoutSlack(e.GetState()) })
 	for {
 		batches := w.queue.waitForItems(ctx)
 		if batches == nil {
@@ -62,27 +57,20 @@ func (w *logWriter) run(ctx context.Context) error {
 		if err := w.write.run(ctx, func() error { return w.storage.Log.Commit(records) }); err != nil {
 			return fmt.Errorf("commit %d records to the log: %w", len(records), err)
 		}
-		if lacksSlack {
-			if err := w.write.run(ctx, w.storage.SyncLogEnd); err != nil {
-				return fmt.Errorf("store the end of the log: %w", err)
-			}
+		if err := w.write.run(ctx, w.storage.SyncLogEnd); err != nil {
+			return fmt.Errorf("store the end of the log: %w", err)
 		}
 		w.metrics.logCommitSeconds.Observe(time.Since(startedAt).Seconds())
 
 		var height uint64
 		w.runner.step(func(e *engine.Engine, now time.Duration) {
 			e.ConfirmSynced(now, batches[len(batches)-1].number)
-			height, lacksSlack = e.GetState().Height, hasRosterWithoutSlack(e.GetState())
+			height = e.GetState().Height
 		})
 		if err := w.published.waitForHeight(ctx, height-min(height, maxUnpublishedBlocks)); err != nil {
 			return err
 		}
 	}
-}
-
-// hasRosterWithoutSlack reports whether one lost vote could fork the chain at an undecided height.
-func hasRosterWithoutSlack(state *execution.State) bool {
-	return slices.ContainsFunc(state.Roster.ListSpans(state.Height+1), func(span roster.Span) bool { return span.Size < snow.MinRosterSizeWithSlack })
 }
 
 // storeUnverifiedFlag keeps Log.IsUnverified equal to the engine's verdict, so that a restart ends no doubt about the disk.

@@ -77,13 +77,7 @@ func TestBackupThatRanAloneDivergesAtItsFirstContact(t *testing.T) {
 	}
 }
 
-func TestOnlyValidatorKeepsAnAnswerWhoseLogPageIsDestroyed(t *testing.T) {
-	network := newTestNetworkWithInterval(t, 1, 1000)
-	node := network.nodes[0]
-	network.startNodes(node)
-	accepted, validatorID := node.expectResult(firstPayment, client.StatusAccepted, 0), node.node.GetStatus().ValidatorID
-	network.stopNodes(node)
-
+func destroyLastLogPage(t *testing.T, node *testNode) {
 	paths, err := filepath.Glob(filepath.Join(node.config.DataDirectory, "log", "*.log"))
 	require.NoError(t, err)
 	data, err := os.ReadFile(paths[0])
@@ -91,8 +85,35 @@ func TestOnlyValidatorKeepsAnAnswerWhoseLogPageIsDestroyed(t *testing.T) {
 	const stopMarkerPrefix = "\xf5N\x01\x02\x00\x00\x00\x00"
 	clear(data[bytes.LastIndex(data, []byte(stopMarkerPrefix))/vfs.PageSize*vfs.PageSize:])
 	require.NoError(t, os.WriteFile(paths[0], data, 0o600))
+}
+
+func TestOnlyValidatorKeepsAnAnswerWhoseLogPageIsDestroyed(t *testing.T) {
+	network := newTestNetworkWithInterval(t, 1, 1000)
+	node := network.nodes[0]
+	network.startNodes(node)
+	accepted, validatorID := node.expectResult(firstPayment, client.StatusAccepted, 0), node.node.GetStatus().ValidatorID
+	network.stopNodes(node)
+	destroyLastLogPage(t, node)
 
 	node.start()
 	require.Equal(t, validatorID, node.node.GetStatus().ValidatorID)
 	node.expectResult(rivalPayment, client.StatusRejected, accepted.Height)
+}
+
+func TestFourValidatorsKeepAnAnswerWhoseLogPagesAreDestroyed(t *testing.T) {
+	network := newTestNetworkWithInterval(t, 4, 1000)
+	network.startNodes(network.nodes...)
+	accepted := network.nodes[0].expectResult(firstPayment, client.StatusAccepted, 0)
+	var validatorIDs []string
+	for _, node := range network.nodes {
+		validatorIDs = append(validatorIDs, node.node.GetStatus().ValidatorID)
+	}
+	network.stopNodes(network.nodes...)
+
+	for index, node := range network.nodes {
+		destroyLastLogPage(t, node)
+		node.start()
+		require.Equal(t, validatorIDs[index], node.node.GetStatus().ValidatorID)
+	}
+	network.nodes[1].expectResult(rivalPayment, client.StatusRejected, accepted.Height)
 }

@@ -56,7 +56,7 @@ func (l *Log) readLogEnd(id chain.ValidatorID) (newest logEnd, err error) {
 }
 
 // SyncLogEnd durably stores the log's length and a copy of its last page, from which Open repairs that
-// page. It costs a second sync for each Commit, so it is for validators whose peers cannot cover a lost vote.
+// page. A validator calls it after each Commit, before it acknowledges that.
 func (s *Store) SyncLogEnd() error {
 	l := s.Log
 	l.mutex.Lock()

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"strconv"
 	"testing"
@@ -10,13 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/store/vfs"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // tearFrame appends a frame that ends 1,000 bytes into a later page, of which only the bytes before
 // lastPageOffset+tearOffset reach the disk. It returns that sum.
-func (d *markedDisk) tearFrame(tearOffset int64) (writtenLength int64) {
-	end := position{1, d.loseUnsyncedData(false)}
+func (d *markedDisk) tearFrame(tearOffset int64, syncsLogEnd bool) (writtenLength int64) {
+	end := position{1, d.loseUnsyncedData(syncsLogEnd)}
 	lastPageOffset := roundUpToPage(end.offset) + 2*vfs.PageSize
 	payload := bytes.Repeat([]byte{1}, int(lastPageOffset+1000-end.offset-frameHeaderSize))
 	encoded := finishFrame(append(beginFrame(nil), payload...), dataFrame, end, end.offset)
@@ -24,18 +22,11 @@ func (d *markedDisk) tearFrame(tearOffset int64) (writtenLength int64) {
 	return lastPageOffset + tearOffset
 }
 
-func (d *markedDisk) opensUnverified() bool {
-	d.expectSameKey()
-	store, _ := d.open()
-	defer d.crashStore(store)
-	return store.Log.IsUnverified()
-}
-
 func TestTornFrameWithoutALogEndRaisesNoDoubt(t *testing.T) {
 	for _, tearOffset := range []int64{-vfs.PageSize, -minSectorSize, minSectorSize} {
 		t.Run(strconv.FormatInt(tearOffset, 10), func(t *testing.T) {
 			disk := newMarkedDisk(t)
-			disk.tearFrame(tearOffset)
+			disk.tearFrame(tearOffset, false)
 			disk.expectUnverified(false)
 		})
 	}
@@ -43,23 +34,19 @@ func TestTornFrameWithoutALogEndRaisesNoDoubt(t *testing.T) {
 
 func TestFrameThatAFullDiskCutShortRaisesNoDoubt(t *testing.T) {
 	disk := newMarkedDisk(t)
-	require.NoError(t, os.Truncate(disk.getLogPath(), disk.tearFrame(0)))
+	require.NoError(t, os.Truncate(disk.getLogPath(), disk.tearFrame(0, false)))
 	disk.expectUnverified(false)
 }
 
 func TestFrameTornAtItsLastPageRaisesNoDoubt(t *testing.T) {
 	disk := newMarkedDisk(t)
-	disk.tearFrame(0)
-	var violation error
-	if disk.opensUnverified() {
-		violation = errors.New("the log is unverified, although it lacks no acknowledged commit")
-	}
-	knownissue.ExpectFailure(t, "ambiguous-log-end", violation)
+	disk.tearFrame(0, true)
+	disk.expectUnverified(false)
 }
 
-func TestLossOfTheLastFrameWithItsHeaderIsDetected(t *testing.T) {
+func TestLossOfTheLastFrameWithItsHeaderIsRepaired(t *testing.T) {
 	disk := newMarkedDisk(t)
-	logLength := disk.loseUnsyncedData(false)
+	logLength := disk.loseUnsyncedData(true)
 	data, err := os.ReadFile(disk.getLogPath())
 	require.NoError(t, err)
 	var lastOffset int64
@@ -69,9 +56,8 @@ func TestLossOfTheLastFrameWithItsHeaderIsDetected(t *testing.T) {
 	})
 	require.NoError(t, err)
 	disk.overwriteLog(lastOffset, make([]byte, logLength+frameHeaderSize-lastOffset))
-	var violation error
-	if !disk.opensUnverified() {
-		violation = errors.New("the log lacks an acknowledged commit, and is not unverified")
-	}
-	knownissue.ExpectFailure(t, "ambiguous-log-end", violation)
+	disk.expectUnverified(false)
+	height, _, err := ReadHead(disk.getPath("data"))
+	require.NoError(t, err)
+	require.EqualValues(t, disk.height, height)
 }
