@@ -12,9 +12,12 @@ the disputed height until the first answer at it, late transfers are missing evi
 
 **Rejected.** An exemption would let the faulty release pass, and the audit cannot tell which side is faulty.
 
-**Still open: `audit-misses-unreported-disagreement`.** Nodes report a disagreement after 4 s, so the waits of a shorter stall still fail P3. Without `--follow`, so do those of a stall that another directory ended.
-Doubting every period with mixed releases would close that, but no rolling upgrade could then fail P3.
+**Short stalls.** Nodes report a disagreement after 4 s. A forced rollback of both faulty nodes after 2.5 s left no event, and the audit failed P3 on real processes.
+A node lists an invalid proposal at once, though. So a command also logs an undecided block that over a fifth of the roster rejects and over a fifth does not. That run now exits 3.
+
+**Still open: `audit-misses-unreported-disagreement`.** The waits still fail P3 if neither the audit nor a command in its directory saw the stall, as after another directory's rollback.
+The rollback erases the dissenters' evidence, and its target may be a release that keeps none. Doubting every period with mixed releases would close that, but no rolling upgrade could then fail P3.
 
 **Cost.** One more action in the event log, which release 2 ignores.
 
-**Tests.** `internal/verify/audit/disagreement_test.go`, `TestRollbackLogsTheDisagreementOnce`.
+**Tests.** `internal/verify/audit/disagreement_test.go`, `internal/operator/cluster/disagreement_event_test.go`.

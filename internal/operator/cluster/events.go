@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -30,15 +33,18 @@ func (n *Network) RecordEvent(event events.Event) error {
 // recordDisagreement logs each disputed height once, since a restart erases a node's report of it.
 // A failed write must not stop the rollback that ends the disagreement.
 func (n *Network) recordDisagreement(ctx context.Context, statuses []NodeStatus) {
-	event, hasNewHeight := events.Event{Action: events.Disagree, Heights: map[string]uint64{}}, false
+	event, hasNewHeight := events.Event{Action: events.Disagree, Heights: findDisputedHeights(statuses)}, false
 	var lowest *NodeStatus
-	for _, status := range filterSlice(statuses, hasDisagreement) {
+	for _, status := range statuses {
+		height, isDissenter := event.Heights[status.Name]
+		if !isDissenter {
+			continue
+		}
 		if lowest == nil || status.AcceptedHeight < lowest.AcceptedHeight {
 			lowest = &status
 		}
-		height := status.Detail.Disagreement.Height
 		_, isRecorded := n.disputedHeights.LoadOrStore(height, true)
-		event.Nodes, event.Heights[status.Name], hasNewHeight = append(event.Nodes, status.Name), height, hasNewHeight || !isRecorded
+		event.Nodes, hasNewHeight = append(event.Nodes, status.Name), hasNewHeight || !isRecorded
 	}
 	if !hasNewHeight {
 		return
@@ -51,6 +57,36 @@ func (n *Network) recordDisagreement(ctx context.Context, statuses []NodeStatus)
 	if err := n.RecordEvent(event); err != nil {
 		n.ReportProgress("warning: %v", err)
 	}
+}
+
+// findDisputedHeights returns, by node, the height of an undecided block that it finds invalid. A node reports
+// a disagreement only after a stall of some seconds. Until then its invalid proposals count, if over a fifth
+// of the roster rejects the block and over a fifth does not: whichever side is faulty, under 80% is then up.
+func findDisputedHeights(statuses []NodeStatus) map[string]uint64 {
+	headHeight, rosterSize := inventory.Inventory{Nodes: statuses}.GetHead()
+	heights, dissenters := map[string]uint64{}, map[client.InvalidProposal][]string{}
+	for _, status := range statuses {
+		if status.Detail == nil || !status.Detail.Member {
+			continue
+		}
+		for _, proposal := range status.Detail.InvalidProposals {
+			// A block from before the process began may belong to an earlier epoch.
+			if proposal.Height > headHeight && proposal.TimeUnixMs >= status.Detail.StartedAtUnixMs {
+				dissenters[proposal] = append(dissenters[proposal], status.Name)
+			}
+		}
+	}
+	for proposal, names := range dissenters {
+		if 5*min(len(names), rosterSize-len(names)) > rosterSize {
+			for _, name := range names {
+				heights[name] = min(cmp.Or(heights[name], proposal.Height), proposal.Height)
+			}
+		}
+	}
+	for _, status := range filterSlice(statuses, hasDisagreement) {
+		heights[status.Name] = status.Detail.Disagreement.Height
+	}
+	return heights
 }
 
 // ReadEvents returns every event that the log still has, in the order of writing.

@@ -46,7 +46,7 @@ func TestLoggedDisagreementCoversOnlyItsStall(t *testing.T) {
 	assert.Equal(t, 2, n.runAudit().Promises[latency].ViolationCount)
 }
 
-// Two of five nodes ran a faulty release, and were rolled back before any node reported the disagreement.
+// Two of five nodes ran a faulty release, and no command in this directory saw the stall before their restart.
 func TestUnreportedDisagreementDoesNotViolateP3(t *testing.T) {
 	n := newFakeNetwork(t, 5)
 	n.addAnswer(100_000, "n0", 3500*time.Millisecond)
