@@ -14,4 +14,6 @@ the block has the command's signature, so its payment is truly new. The other cl
 - A nonce that nobody else can choose avoids the case, but opens a gap that never closes, and moves the `next_nonce` from which the other client continues.
 - Rejecting a copy with another signature would break clients that sign again before they resend, and they could pay twice.
 
+A second model found no other option. Whatever `transfer` checks first, the other client can submit after that check, and no node can tell its copy from a resend.
+
 **Test.** `TestEqualPaymentThatIsPendingAtASlowNodeIsPaidToo`, an expected failure.

@@ -13,6 +13,8 @@ rollbacks to release 2, which are far more common than this mistake.
 
 A second model looked for a JSON field that only release 1 decodes, where a value of the wrong type would stop release 1 alone. `network.json` and the node's record have none: release 2 kept every field.
 
+A third model compared the two releases' code from the command to the log's replay. Release 1 refuses only one thing more there, some genesis parameters, and the genesis of an existing chain cannot change.
+
 **State.** The answers are no longer lost, because this release's `recover` copies the blocks from the quarantined logs: 20 of 20 transfers were readable afterwards.
 That was not tried with blocks older than the logs. Delete release 1's binary after the upgrade.
 

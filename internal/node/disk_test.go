@@ -101,6 +101,8 @@ func TestDamagedLogIsQuarantinedAndRepaired(t *testing.T) {
 	require.NoError(t, err)
 	data[40]++
 	require.NoError(t, os.WriteFile(paths[0], data, 0o600))
+	// The log may have only one page, which its copy would repair.
+	require.NoError(t, os.Remove(filepath.Join(node.config.DataDirectory, "log", "end")))
 
 	if status := expectRejoinWithNewKey(t, node, oldID, accepted); !hasWarning(status, paths[0]+" is damaged at offset") {
 		t.Errorf("warnings %q do not name the file and the offset", status.Warnings)
