@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"embed"
 	"encoding/json"
 	"fmt"
@@ -75,6 +76,13 @@ func (d *Dashboard) checkOrigin(request *http.Request) error {
 	site := request.Header.Get("Sec-Fetch-Site")
 	if request.URL.Path != "/" && (site == "cross-site" || site == "same-site") { // Other sites may link to the page.
 		return fmt.Errorf("a %s request is not allowed for %q", site, request.URL.Path)
+	}
+	// Browsers omit that header over plain HTTP, except to a loopback address. The page's own API requests name no source.
+	source := cmp.Or(request.Header.Get("Origin"), request.Referer())
+	if site == "" && source != "" && (strings.HasPrefix(request.URL.Path, "/api/") || request.URL.Path == "/prometheus-targets") {
+		if parsed, err := url.Parse(source); err != nil || !strings.EqualFold(parsed.Host, request.Host) {
+			return fmt.Errorf("a request from %.100q is not allowed for %q", source, request.URL.Path)
+		}
 	}
 	return nil
 }

@@ -52,6 +52,22 @@ func TestRequestsFromOtherSitesAndWritesAreRefused(t *testing.T) {
 	}
 }
 
+// Browsers send no Sec-Fetch-Site to a named host over plain HTTP.
+func TestOtherOriginIsRefusedWithoutFetchMetadata(t *testing.T) {
+	dashboard := &Dashboard{options: Options{AllowedHosts: []string{"ops.example"}}}
+	for _, header := range []string{"Origin", "Referer"} {
+		for source, isAllowed := range map[string]bool{
+			"": true, "http://ops.example:8650": true, "http://other.example": false, "http://ops.example:80": false, "null": false,
+		} {
+			request := httptest.NewRequest("GET", "http://ops.example:8650/api/transfer", nil)
+			request.Header.Set(header, source)
+			if err := dashboard.checkOrigin(request); (err == nil) != isAllowed {
+				t.Errorf("%s %q: got error %v, expected isAllowed = %t", header, source, err, isAllowed)
+			}
+		}
+	}
+}
+
 func TestBrowsersShareOnePoll(t *testing.T) {
 	source := newFakeSource(5, 1)
 	url := startDashboard(t, New(source, pollOnceOptions))

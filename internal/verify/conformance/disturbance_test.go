@@ -8,16 +8,20 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/verify/conformance"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -90,4 +94,38 @@ func TestUnavailableHistoryFailsOnlyWhileArchiveServes(t *testing.T) {
 	require.NoError(t, err)
 	result := suite.RunNamedCheck(t.Context(), "history", proxy, 0)
 	require.Equal(t, finding.Unchecked, result.Verdict, result.Message)
+}
+
+// The other client's payment arrives after the check's own transfer, and before it reads the receiver's balance.
+func TestPaymentToACheckedAccountStaysThere(t *testing.T) {
+	network, node := startNetwork(t, 1000)
+	ledger, err := ledgerclient.New(network)
+	require.NoError(t, err)
+	seed, err := network.GetAccountSeed()
+	require.NoError(t, err)
+	api, signer := client.New(node.APIURL), keys.NewSigner(seed, ledger.Genesis.Hash)
+	for index, test := range []struct {
+		name     string
+		expected finding.Verdict
+	}{{"blocks", finding.Pass}, {"amounts", finding.Unchecked}} {
+		suite, err := conformance.Open(t.Context(), network, accountset.NewPrefix(6))
+		require.NoError(t, err)
+		sender := uint32(2 + 2*index)
+		payment := client.Payment{From: 500, To: sender + 1, Amount: 70, Nonce: uint64(index)}
+		pay := sync.OnceFunc(func() {
+			result, err := api.Submit(t.Context(), client.Transfer{Payment: payment, Signature: signer.Sign(chain.Payment(payment)).Signature}, 20*time.Second)
+			assert.NoError(t, err)
+			assert.Equal(t, client.StatusAccepted, result.Status)
+		})
+		result := suite.RunNamedCheck(t.Context(), test.name, startProxy(t, node, func(path string, _ *response) {
+			if path == "/v1/transfers" {
+				pay()
+			}
+		}), 1+index)
+		require.NoError(t, suite.Close(t.Context()))
+		assert.Equal(t, test.expected, result.Verdict, result.Message)
+		page, err := api.ListAccounts(t.Context(), sender, 2)
+		require.NoError(t, err)
+		assert.Equal(t, []string{"1000", "1070"}, page.Balances, test.name)
+	}
 }

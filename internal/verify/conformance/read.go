@@ -14,8 +14,10 @@ import (
 // distantHeight is an offset that no chain covers during a check.
 const distantHeight = 1_000_000
 
+const accountReadsName = "account_reads"
+
 var readChecks = []check{
-	{"account_reads", "An account, a page of accounts and the supply agree with the ledger", false, checkAccountReads},
+	{accountReadsName, "An account, a page of accounts and the supply agree with the ledger", false, checkAccountReads},
 	{"min_height", "A read waits for min_height, or fails", false, checkMinHeight},
 	{"blocks", "A block has its transfers and their outcomes, and links to its parent", true, checkBlocks},
 	{"node_information", "A node describes its network and itself", false, checkNodeInformation},

@@ -49,7 +49,9 @@ type session struct {
 	// refundable has the signed payments that could move money within the pair. The lease has the first recordedCount.
 	refundable    []client.Payment
 	recordedCount int
-	err           error
+	// accepted has the payments that the node has reported as accepted.
+	accepted map[client.Payment]bool
+	err      error
 }
 
 func (s *Suite) runSession(ctx context.Context, check check, node inventory.Node, pair *accountPair, knowsLedger bool) error {
@@ -58,7 +60,7 @@ func (s *Suite) runSession(ctx context.Context, check check, node inventory.Node
 		defer cancel()
 		return s.settlePair(ctx, pair)
 	}
-	current := &session{Suite: s, ctx: ctx, node: node, pair: pair, err: settle()}
+	current := &session{Suite: s, ctx: ctx, node: node, pair: pair, accepted: map[client.Payment]bool{}, err: settle()}
 	current.sender, current.receiver = current.readAccount(pair.accounts[0]), current.readAccount(pair.accounts[1])
 	if check.movesMoney && current.receiver.Balance > current.sender.Balance {
 		current.sender, current.receiver = current.receiver, current.sender
@@ -68,6 +70,9 @@ func (s *Suite) runSession(ctx context.Context, check check, node inventory.Node
 	}
 	if current.nextNonce = current.sender.NextNonce; current.err == nil {
 		check.run(current)
+		if check.movesMoney || check.name == accountReadsName {
+			current.explainViolation()
+		}
 	}
 	if current.err == nil {
 		current.err = settle()
@@ -79,10 +84,16 @@ func (s *Suite) runSession(ctx context.Context, check check, node inventory.Node
 	return current.err
 }
 
-// refundSender gives back what the check has moved.
+// refundSender gives back what the check has moved. It counts outcomes, since other clients may pay the receiver too.
 func (s *session) refundSender() {
-	if receiver := s.readAccount(s.receiver.Index); receiver.Balance > s.receiver.Balance {
-		refund := client.Payment{From: receiver.Index, To: s.sender.Index, Amount: receiver.Balance - s.receiver.Balance, Nonce: receiver.NextNonce}
+	var movedAmount uint64
+	for payment := range s.accepted {
+		if payment.From == s.sender.Index && payment.To == s.receiver.Index {
+			movedAmount += payment.Amount
+		}
+	}
+	if receiver := s.readAccount(s.receiver.Index); s.err == nil && movedAmount > 0 {
+		refund := client.Payment{From: receiver.Index, To: s.sender.Index, Amount: movedAmount, Nonce: receiver.NextNonce}
 		s.reserveNonces(refund)
 		s.pair.unsettled = append(s.pair.unsettled, refund)
 		s.expectAccepted("a transfer of money that was just received", s.submit(refund))
@@ -124,7 +135,9 @@ func (s *session) recordResult(payment client.Payment, result client.Result) {
 	if s.err != nil {
 		return // savePending stores pair.height, and later commands wait for it.
 	}
-	s.pair.height = max(s.pair.height, result.Height)
+	if s.pair.height = max(s.pair.height, result.Height); result.Status == client.StatusAccepted {
+		s.accepted[payment] = true
+	}
 	s.pair.unsettled = slices.DeleteFunc(s.pair.unsettled, func(other client.Payment) bool { return other.From == payment.From && other.Nonce == payment.Nonce })
 }
 

@@ -164,6 +164,9 @@ func (s *Suite) runCheck(ctx context.Context, check check, node inventory.Node, 
 			}
 			return result
 		}
+		if _, isInterference := errors.AsType[*interferenceError](failure); isInterference {
+			return newResult(finding.Unchecked, last.AcceptedHeight, "%v", failure)
+		}
 		violation, isViolation := errors.AsType[*violationError](failure)
 		if !isViolation && check.name == historyCheck.name {
 			if err := s.checkArchivesServe(ctx); err != nil {
