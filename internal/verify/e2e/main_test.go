@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -35,7 +37,14 @@ var (
 	suiteContext context.Context
 )
 
+// minParallelCount is the lowest default of -parallel. The tests mostly wait for their validators, and
+// two at a time come close to go test's timeout of ten minutes.
+const minParallelCount = 4
+
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(minParallelCount, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
 	if flag.Parse(); testing.Short() {
 		return
 	}
