@@ -21,4 +21,6 @@ Conversely, a write that tore at its last page left its node waiting for more pe
 The busiest validator, whose role differs between runs, took 5.5 to 6.5 ms before and 7.4 to 9.6 ms after. The runs on many machines were not repeated, and the simulator does not model the second sync.
 
 **Tests.** `TestFourValidatorsKeepAnAnswerWhoseLogPagesAreDestroyed`, and the two former expected failures in `store/torn_frame_test.go`, whose disks now have a `log/end`.
-`TestDamagedLogIsQuarantinedAndRepaired` deletes that file, since its damage lies in the last page and would be repaired.
+`TestDamagedLogIsQuarantinedAndRepaired` first lets the log grow, since damage in the last page would be repaired.
+
+A model that had not written the change checked these tests. A log that an earlier release wrote last has no `log/end`, so its end stays ambiguous at the first start on this one.

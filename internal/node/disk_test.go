@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -93,16 +94,22 @@ func TestDamagedLogIsQuarantinedAndRepaired(t *testing.T) {
 	node := network.nodes[3]
 	accepted := node.expectResult(firstPayment, client.StatusAccepted, 0)
 	oldID := node.node.GetStatus().ValidatorID
-	network.stopNodes(node)
-
 	paths, err := filepath.Glob(filepath.Join(node.config.DataDirectory, "log", "*.log"))
 	require.NoError(t, err)
+	stopLoad := node.startLoad()
+	// Damage in the last page would be repaired from the copy in log/end.
+	clocktest.WaitUntil(t, testTimeout, "the log has grown well beyond its first page", func() bool {
+		data, err := os.ReadFile(paths[0])
+		return err == nil && len(bytes.TrimRight(data, "\x00")) > 2*vfs.PageSize
+	})
+	node.waitForHeight(node.node.GetStatus().AcceptedHeight + 1)
+	stopLoad()
+	network.stopNodes(node)
+
 	data, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
 	data[40]++
 	require.NoError(t, os.WriteFile(paths[0], data, 0o600))
-	// The log may have only one page, which its copy would repair.
-	require.NoError(t, os.Remove(filepath.Join(node.config.DataDirectory, "log", "end")))
 
 	if status := expectRejoinWithNewKey(t, node, oldID, accepted); !hasWarning(status, paths[0]+" is damaged at offset") {
 		t.Errorf("warnings %q do not name the file and the offset", status.Warnings)
