@@ -14,6 +14,8 @@ const (
 	initialRoundTrip, maxRoundTrip = 100 * time.Millisecond, 800 * time.Millisecond
 	// A timeout is 1.25 times the 98th percentile of the round trip, plus timeoutMargin.
 	timeoutMargin = 20 * time.Millisecond
+	// A delay has ended after minFastCount consecutive round trips of under half the usual one, over minFastTime.
+	minFastCount, minFastTime = 10, time.Second
 	// The slowest recent acknowledgement counts half as much after ackHalfLife.
 	ackHalfLife = 2 * time.Second
 	// A peer is avoided for minPenalty after one missing acknowledgement, and twice as long after each further one.
@@ -33,10 +35,28 @@ type path struct {
 	roundTrip, usualRoundTrip time.Duration
 	// ackDelay is the slowest recent acknowledgement as of ackedAt. Nodes with a role are busier than most.
 	ackDelay, ackedAt time.Duration
+	// The last fastCount round trips, from fastSince on, took under half of usualRoundTrip, and at most maxFastRoundTrip.
+	fastCount                   int
+	fastSince, maxFastRoundTrip time.Duration
+}
+
+// detectEndOfDelay lowers an estimate above initialRoundTrip at once. An idle node gets too few answers for small steps.
+func (p *path) detectEndOfDelay(now, roundTrip time.Duration) {
+	if 2*roundTrip >= p.usualRoundTrip {
+		p.fastCount = 0
+		return
+	}
+	if p.fastCount++; p.fastCount == 1 {
+		p.fastSince, p.maxFastRoundTrip = now, 0
+	}
+	if p.maxFastRoundTrip = max(p.maxFastRoundTrip, roundTrip); p.fastCount >= minFastCount && now-p.fastSince >= minFastTime {
+		p.usualRoundTrip, p.fastCount = min(p.usualRoundTrip, max(p.maxFastRoundTrip, initialRoundTrip)), 0
+	}
 }
 
 // observeRoundTrip moves the estimate up 49 times as far as down, so it settles where 2% exceed it.
-func (p *path) observeRoundTrip(roundTrip time.Duration) {
+func (p *path) observeRoundTrip(now, roundTrip time.Duration) {
+	p.detectEndOfDelay(now, roundTrip)
 	switch stepSize := p.roundTrip / 25; {
 	case roundTrip > p.roundTrip:
 		p.roundTrip = min(p.roundTrip+stepSize, maxRoundTrip)
@@ -98,13 +118,13 @@ func (t *Timing) getPath(isLocal bool) *path {
 func (t *Timing) NoteRoundTrip(roundTrip time.Duration, isLocal bool) {
 	// Nearby peers are asked more often than the others, and must not drag the wider estimate down.
 	if !isLocal || !t.hasRemoteSites {
-		t.all.observeRoundTrip(roundTrip)
+		t.all.observeRoundTrip(t.step.Now, roundTrip)
 	}
 	if !isLocal || !t.hasRemoteSites || t.isSiteQuorum {
 		t.reachedAt = max(t.reachedAt, t.step.Now-roundTrip)
 	}
 	if isLocal {
-		t.local.observeRoundTrip(roundTrip)
+		t.local.observeRoundTrip(t.step.Now, roundTrip)
 	}
 }
 

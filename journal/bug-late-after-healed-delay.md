@@ -1,0 +1,15 @@
+# Timeouts stayed long after a delay had ended
+
+Found by a model that tested the core.
+
+**Symptom.** On five idle validators, the proposer was killed 2 s after a delay of 400 ms on all links was healed. A transfer took 2.0 to 2.6 s in 10 of 12 trials, against 0.5 s without the delay.
+
+**Cause.** The estimate of the round trip falls by 2% for each answer, and an idle node gets about ten a second. Every failover timeout is a multiple of it.
+
+**Fix.** After ten consecutive round trips of under half the estimate, over at least a second, the estimate drops to the slowest of them. It never drops below its initial 100 ms in that way, so the short timeouts of a local network still come gradually. On real processes the transfer then took 0.9 to 1.4 s.
+
+A failure within that second still meets the long timeouts, and stays open as `late-at-end-of-delay`. Fewer samples would not do: a round's answers from a near site arrive before those from a far one, and would pass for the end of a delay.
+
+**Cost.** None measured.
+
+**Test.** `TestProposerFailureAfterAHealedDelayKeepsP3`, and the expected failure `TestProposerFailureAtTheEndOfADelayKeepsP3`.
