@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -13,9 +14,16 @@ import (
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
-var errNoHolder = errors.New("no serving node holds")
+var (
+	errNoHolder  = errors.New("no serving node holds")
+	errAboveHead = errors.New("no serving node has reached")
+)
+
+// headLagTimeout covers the time by which the serving nodes may trail one that has just drained.
+const headLagTimeout = 2 * time.Second
 
 // StoredHead is the highest accepted block in a data directory. Height is 0 if there is none.
 type StoredHead struct {
@@ -77,12 +85,20 @@ func (n *Network) checkChainsAreShared(ctx context.Context, current inventory.In
 }
 
 // checkDrainedChains is checkChainsAreShared for the drained nodes for which isMatch holds. A drain compares only
-// heights, since it deletes nothing. Whether a height that no serving node holds may go is for the host to decide.
+// heights, since it deletes nothing. Whether a height that no serving node holds may go is for the host to decide,
+// unless it is above their head: the host takes every such height for a later block of the same chain.
 func (n *Network) checkDrainedChains(ctx context.Context, current inventory.Inventory, isMatch func(NodeStatus) bool) error {
 	for _, status := range current.Filter(func(status NodeStatus) bool {
 		return status.State == inventory.Drained && status.WasStarted && !status.DataLost && isMatch(status)
 	}) {
-		if err := n.checkChainsAreShared(ctx, current, []string{status.Name}); err != nil && !errors.Is(err, errNoHolder) && !errors.Is(err, agent.ErrUnsupported) {
+		err := n.checkChainsAreShared(ctx, current, []string{status.Name})
+		if errors.Is(err, errAboveHead) {
+			clock.Sleep(ctx, headLagTimeout)
+			if current, err = n.GetInventory(ctx); err == nil {
+				err = n.checkChainsAreShared(ctx, current, []string{status.Name})
+			}
+		}
+		if err != nil && !errors.Is(err, errNoHolder) && !errors.Is(err, agent.ErrUnsupported) {
 			return err
 		}
 	}
@@ -113,8 +129,12 @@ func (n *Network) findLastBlock(ctx context.Context, current inventory.Inventory
 }
 
 func (n *Network) checkBlockIsShared(ctx context.Context, current inventory.Inventory, height uint64, blockID string) error {
+	serving := current.Filter(NodeStatus.IsServing)
+	if len(serving) > 0 && !slices.ContainsFunc(serving, func(status NodeStatus) bool { return status.AcceptedHeight >= height }) {
+		return fmt.Errorf("%w height %d", errAboveHead, height)
+	}
 	err := fmt.Errorf("%w height %d", errNoHolder, height)
-	for _, holder := range current.Filter(func(status NodeStatus) bool { return status.IsServing() && status.ListHeldHeights().Contains(height) }) {
+	for _, holder := range filterSlice(serving, func(status NodeStatus) bool { return status.ListHeldHeights().Contains(height) }) {
 		readCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 		block, readErr := n.newNodeClient(holder.APIURL).GetBlock(readCtx, height)
 		cancel()

@@ -21,7 +21,7 @@ func (n *Network) ReplaceLostArchives(ctx context.Context, current inventory.Inv
 	isIntact := func(name string) bool { return !isLost(name) && !slices.Contains(unreadableNames, name) }
 	lost := current
 	lost.Nodes = current.Filter(func(status NodeStatus) bool { return isLost(status.Name) })
-	if len(lost.Nodes) == 0 || !lost.MayHaveArchive() || len(successors) == 0 || slices.ContainsFunc(archives, isIntact) {
+	if len(lost.Nodes) == 0 || !lost.MayListArchive() || len(successors) == 0 || slices.ContainsFunc(archives, isIntact) {
 		return nil
 	}
 	return n.assignArchiveRole(ctx, successors[:1])

@@ -135,6 +135,7 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 	}
 	entries = sortEntries(slices.Concat(entries, unlisted))
 	observed.Nodes, observed.isMember = mergeHostReports(entries, reports, failures), isMember
+	markKnownArchives(observed.Nodes)
 	observed.unlistedCopies = findUnlistedCopies(entries, reports)
 	observed.ArchiveCount, observed.SilentHosts = current.Settings.ArchiveCount, map[string]string{}
 	for address, err := range failures {
@@ -144,7 +145,7 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 		}
 	}
 	if err := n.recordAddresses(ctx, entries, observed.Nodes); err != nil {
-		n.ReportProgress("record the nodes' new addresses: %v", err)
+		n.ReportProgress("record the nodes' new addresses and roles: %v", err)
 	}
 	observed.addMembers(found, current.Settings.NextNodeIndex)
 	if isMember != nil {
@@ -215,6 +216,17 @@ func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 		s.SetDetail(report.Detail)
 	case report.PID != 0:
 		s.Health = inventory.HealthUnreachable
+	}
+}
+
+// markKnownArchives takes the archive role of the nodes that no host reports on from the statuses of their peers.
+func markKnownArchives(statuses []NodeStatus) {
+	isArchive := map[string]bool{}
+	for _, status := range filterSlice(statuses, NodeStatus.IsServing) {
+		maps.Copy(isArchive, buildSet(status.Detail.KnownArchives))
+	}
+	for index, status := range statuses {
+		statuses[index].Archive = status.Archive || status.IsPresent() && isUncontrolled(status) && isArchive[status.Name]
 	}
 }
 

@@ -313,7 +313,10 @@ func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted [
 		err = r.network.runAnnouncedResync(ctx, batch, restart)
 	default:
 		err = r.network.runAnnouncedStop(ctx, batch, func(current inventory.Inventory, names []string) error {
-			return cmp.Or(r.checkAgreement(current), r.checkStop(current, names))
+			if err := cmp.Or(r.checkAgreement(current), r.checkStop(current, names)); err != nil {
+				return err
+			}
+			return r.protectHistory(ctx, names) // Of two directories, at least one now sees the other's announcement.
 		}, restart)
 	}
 	for _, name := range restarted {

@@ -93,16 +93,18 @@ func (n *Network) listSoleHolders(ctx context.Context, change ReleaseChange) (ho
 		case status.Health == client.HealthDiverged:
 		case status.Archive:
 			archives = append(archives, status)
-		case status.State == inventory.Active && status.Reserved != inventory.IntentDelete && !status.DeletionAnnounced:
+		case status.State == inventory.Active && status.Reserved == "" && (!status.DeletionAnnounced || isNamed[status.Name]):
+			// Another command may be moving a reserved or announced node too, and counting the nodes of change.
 			others = append(others, status)
 		}
 	}
-	if len(moved) == 0 || !current.MayHaveArchive() {
-		return nil, nil
-	}
-
 	// The moved nodes are read first, so that the copies include the blocks that are accepted meanwhile.
 	movedHeights := n.readDiskHeights(ctx, stored, moved, change.RetentionBytes)
+	// In a stopped network, only the disks know of an archive node that was started by hand.
+	knowsArchive := func(node NodeStatus) bool { return current.ContainsUndrained(movedHeights[node.Name].KnownArchives) }
+	if len(moved) == 0 || !current.MayHaveArchive() && !slices.ContainsFunc(moved, knowsArchive) {
+		return nil, context.Cause(ctx)
+	}
 	var copies inventory.Copies
 	addCopies := func(heights inventory.Heights) {
 		copies.Held = inventory.NewHeights(slices.Concat(copies.Held, heights))

@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -160,6 +161,36 @@ func TestNodeMovesToAnOlderReleaseWhileAnotherKeepsItsBlocks(t *testing.T) {
 	require.ErrorIs(t, checkMoveToOlder(t, network, "n1"), inventory.ErrHistory, "n2 is about to prune its copy")
 	writeRetention(t, network, "n2", nodeconfig.MinRetentionBytes)
 	require.NoError(t, checkMoveToOlder(t, network, "n1"))
+}
+
+func TestRollbackCountsNoNodeThatAnotherCommandIsRestarting(t *testing.T) {
+	t.Parallel()
+	network, statuses := createNetworkWithOldBlocks(t)
+	appendHistory(t, statuses[2].DataDirectory, 1, store.Range{First: 1, Last: 10})
+	require.NoError(t, checkMoveToOlder(t, network, "n1"))
+	rivalCtx, endRival, err := network.beginCommand(t.Context())
+	require.NoError(t, err)
+	defer endRival()
+	_, err = network.reserveNodes(rivalCtx, reservation.Stop, func(inventory.Inventory) ([]string, error) { return []string{"n2"}, nil })
+	require.NoError(t, err)
+	require.ErrorIs(t, checkMoveToOlder(t, network, "n1"), inventory.ErrHistory)
+}
+
+func TestRollbackKeepsTheBlocksOfAnUnlistedArchive(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2, ArchiveCount: new(0)})
+	require.NoError(t, network.AddRelease(t.Context(), "older", writeMockBinary(t, "older", "")))
+	dataDirectory := getStatuses(t, network)[1].DataDirectory
+	appendHistory(t, dataDirectory, 1, store.Range{First: 1, Last: 10})
+	writeRetention(t, network, "n1", 100)
+	require.NoError(t, checkMoveToOlder(t, network, "n1"))
+	require.NoError(t, statefile.Write(filepath.Join(dataDirectory, hosttest.StatusFileName), []byte(`{"known_archives": ["extra0"]}`)))
+	require.ErrorIs(t, checkMoveToOlder(t, network, "n1"), inventory.ErrHistory)
+
+	runDown(t, network)
+	require.NoError(t, checkMoveToOlder(t, network, "n1"))
+	require.NoError(t, statefile.Write(filepath.Join(dataDirectory, nodeconfig.ArchiveFileName), []byte(`{"version": 1, "seen_at": {"extra0": "2026-01-01T00:00:00Z"}}`)))
+	require.ErrorIs(t, checkMoveToOlder(t, network, "n1"), inventory.ErrHistory)
 }
 
 func TestRollbackCountsTheBlocksThatASilentArchiveHadReported(t *testing.T) {

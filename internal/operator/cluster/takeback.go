@@ -102,11 +102,11 @@ func (s *state) recordReplacedCopies(replaced inventory.HostRecord, successor ho
 	}
 }
 
-// recordAddresses stores the addresses that the hosts report, where they differ from those of entries.
+// recordAddresses stores the addresses and the archive roles of statuses, where they differ from those of entries.
 func (n *Network) recordAddresses(ctx context.Context, entries []nodeEntry, statuses []NodeStatus) error {
 	changed := map[string]Node{}
 	for index, entry := range entries {
-		if reported := statuses[index].Node; entry.IsPresent() && (reported.APIURL != entry.APIURL || reported.PeerAddress != entry.PeerAddress) {
+		if reported := statuses[index].Node; entry.IsPresent() && (reported.APIURL != entry.APIURL || reported.PeerAddress != entry.PeerAddress || reported.Archive != entry.Archive) {
 			changed[entry.Name] = reported
 		}
 	}
@@ -115,6 +115,7 @@ func (n *Network) recordAddresses(ctx context.Context, entries []nodeEntry, stat
 	}
 	return n.updateNodes(ctx, slices.Collect(maps.Keys(changed)), func(entry *nodeEntry) {
 		entry.APIURL, entry.PeerAddress = changed[entry.Name].APIURL, changed[entry.Name].PeerAddress
+		entry.Archive = entry.Archive || changed[entry.Name].Archive
 	})
 }
 

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -78,18 +79,24 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	}
 	n.applyPendingPromotions(ctx, statuses)
 	// The nodes that serve now are the evidence against their other copies.
+	var sources []nodeCopy
 	if current, err := n.readState(); err == nil && current.needsCopySelection(statuses, observed.unlistedCopies) {
 		if observed, err = n.resolveNodeCopies(ctx); err != nil {
 			return nil, err
 		}
-		hasCopied, err := n.archiveBlocksOfCopies(ctx, observed.unlistedCopies)
-		if err != nil {
-			n.ReportProgress("%v", err)
-		}
-		if hasCopied {
-			if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
-				return nil, err
-			}
+		sources = observed.unlistedCopies
+	}
+	drained, waitErr := n.listDrainedHolders(ctx, statuses)
+	if waitErr != nil && ctx.Err() != nil {
+		return nil, waitErr
+	}
+	hasCopied, err := n.archiveBlocksOfCopies(ctx, slices.Concat(sources, drained))
+	if err := errors.Join(waitErr, err); err != nil {
+		n.ReportProgress("%v", err)
+	}
+	if hasCopied {
+		if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
+			return nil, err
 		}
 	}
 	err = n.RecordEvent(events.Event{Action: events.Ready, Nodes: inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.IsServing() && status.Reserved == "" }))})

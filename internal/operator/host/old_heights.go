@@ -3,6 +3,8 @@ package host
 import (
 	"cmp"
 	"context"
+	"maps"
+	"path/filepath"
 	"slices"
 
 	"rowena.example/snownet/client"
@@ -18,6 +20,8 @@ type DiskHeights struct {
 	// Retained lies within the node's retention. Old lies beyond half of it, and so is pruned soon.
 	Retained inventory.Heights `json:"retained"`
 	Old      inventory.Heights `json:"old"`
+	// KnownArchives are the archive nodes for which the node keeps blocks.
+	KnownArchives []string `json:"known_archives,omitempty"`
 	// Error is set if the files cannot be read.
 	Error string `json:"error,omitempty"`
 }
@@ -50,7 +54,13 @@ func (l *Local) readDiskHeights(name string, retentionBytes int64) (DiskHeights,
 	retentionBytes = cmp.Or(retentionBytes, config.RetentionBytes, store.DefaultRetentionBytes)
 	_, old, oldErr := store.ListRangesByAge(current.DataDirectory, retentionBytes/2)
 	retained, expired, err := store.ListRangesByAge(current.DataDirectory, retentionBytes)
-	return DiskHeights{Stored: convertRanges(slices.Concat(retained, expired)), Retained: convertRanges(retained), Old: convertRanges(old)}, cmp.Or(oldErr, err)
+	heights := DiskHeights{Stored: convertRanges(slices.Concat(retained, expired)), Retained: convertRanges(retained), Old: convertRanges(old)}
+	// The node ignores a damaged file too.
+	archives, _ := statefile.ReadJSON[struct {
+		SeenAt map[string]any `json:"seen_at"`
+	}](filepath.Join(current.DataDirectory, nodeconfig.ArchiveFileName))
+	heights.KnownArchives = slices.Sorted(maps.Keys(archives.SeenAt))
+	return heights, cmp.Or(oldErr, err)
 }
 
 func convertRanges(ranges []store.Range) inventory.Heights {

@@ -73,6 +73,13 @@ func (d *Disk) ListBlocks(fromHeight uint64) (encodings [][]byte, err error) {
 var errUnlinked = errors.New("its chain is in a later epoch, and no node's disk is empty or known to hold a prefix of it; " +
 	"move one node's data directory away, and run 'snownet recover' again")
 
+// mergeAttempt is one call of extendChain.
+type mergeAttempt struct {
+	donor Node
+	// maySkipBlocks allows a snapshot of donor although it lacks the block after the target's head.
+	maySkipBlocks bool
+}
+
 // mergeChains copies to the longest chain of nodes the accepted blocks that continue it elsewhere: on the
 // disks of drained nodes, and above a gap on any disk. It reports whether it copied any.
 func mergeChains(ctx context.Context, disks Disks, nodes, drained []Node) (hasCopied bool, err error) {
@@ -81,17 +88,26 @@ func mergeChains(ctx context.Context, disks Disks, nodes, drained []Node) (hasCo
 	}
 	target, donors := slices.MaxFunc(nodes, compareChains), slices.Concat(nodes, drained)
 	slices.SortStableFunc(donors, func(a, b Node) int { return compareChains(b, a) })
-	for index := 0; index < len(donors); index++ {
-		isExtended, err := extendChain(ctx, disks, target, donors[index], donors)
+	// A snapshot may skip blocks that a shorter chain of the latest epoch holds, so each of those first gets an attempt without one.
+	var attempts []mergeAttempt
+	for _, maySkipBlocks := range []bool{false, true} {
+		for _, donor := range donors {
+			if maySkipBlocks || donor.Epoch == donors[0].Epoch {
+				attempts = append(attempts, mergeAttempt{donor, maySkipBlocks})
+			}
+		}
+	}
+	for index := 0; index < len(attempts); index++ {
+		isExtended, err := extendChain(ctx, disks, target, attempts[index], donors)
 		if emptyIndex := slices.IndexFunc(nodes, func(node Node) bool { return node.getStoredHeight() == 0 }); errors.Is(err, errUnlinked) && emptyIndex >= 0 && !hasCopied {
 			target = nodes[emptyIndex]
-			isExtended, err = extendChain(ctx, disks, target, donors[index], donors)
+			isExtended, err = extendChain(ctx, disks, target, attempts[index], donors)
 		}
 		if isExtended && err == nil {
 			target.Survey, err = disks.TakeSurvey(ctx, target.Name)
 		}
 		if err != nil {
-			return hasCopied, fmt.Errorf("copy the accepted blocks of %s to %s: %w", donors[index].Name, target.Name, err)
+			return hasCopied, fmt.Errorf("copy the accepted blocks of %s to %s: %w", attempts[index].donor.Name, target.Name, err)
 		}
 		if isExtended { // An earlier donor may continue the longer chain.
 			hasCopied, index = true, -1
@@ -100,8 +116,9 @@ func mergeChains(ctx context.Context, disks Disks, nodes, drained []Node) (hasCo
 	return hasCopied, nil
 }
 
-// extendChain raises the head of target with what donor knows, and reports whether it could.
-func extendChain(ctx context.Context, disks Disks, target, donor Node, holders []Node) (isExtended bool, err error) {
+// extendChain raises the head of target with what attempt.donor knows, and reports whether it could.
+func extendChain(ctx context.Context, disks Disks, target Node, attempt mergeAttempt, holders []Node) (isExtended bool, err error) {
+	donor := attempt.donor
 	isInLaterEpoch := donor.Epoch > target.Epoch && target.Height > 0
 	if donor.isForkedInEpoch() || donor.getStoredHeight() <= target.Height && !isInLaterEpoch && len(donor.MissingIDs) == 0 {
 		return false, nil
@@ -115,7 +132,9 @@ func extendChain(ctx context.Context, disks Disks, target, donor Node, holders [
 		return false, err
 	}
 	isLinked := len(blocks) > 0 && blocks[0].Parent == target.BlockID
-	if isInLaterEpoch && !isLinked {
+	if !isLinked && !attempt.maySkipBlocks {
+		return false, nil
+	} else if isInLaterEpoch && !isLinked {
 		return false, errUnlinked
 	}
 	// An epoch has one chain, so a snapshot of the target's own epoch needs no link.

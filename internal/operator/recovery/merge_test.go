@@ -91,6 +91,20 @@ func TestChainOfADrainedNodeIsKept(t *testing.T) {
 	}
 }
 
+func TestSnapshotOfALongerChainSkipsNoBlockOfAShorterOne(t *testing.T) {
+	n := newTestNetwork(t, 37)
+	n.runNode(0, 5)
+	n.runNode(5, 17)
+	n.runNode(6, 37)
+	n.damageBlock("n6", "history", 6)
+	nodes := n.surveyNodes()
+	_, err := mergeChains(t.Context(), n, nodes[:5], nodes[5:])
+	require.NoError(t, err)
+	blocks, err := n.ListRecentBlocks(t.Context(), "n0", 1)
+	require.NoError(t, err)
+	require.Len(t, blocks, 37)
+}
+
 // checkAcceptedBlockIsKept loses every disk but that of n0 after the others have accepted block 6.
 func (n *testNetwork) checkAcceptedBlockIsKept() error {
 	for index, validator := range n.genesis.Validators[1:] {

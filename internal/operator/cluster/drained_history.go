@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+// listDrainedHolders returns the disks of the drained archive nodes that hold the top of a range which no other node
+// has, as after the loss of their successor's disk. It returns once an archive node is ready for archiveBlocksOfCopies.
+func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus) (holders []nodeCopy, err error) {
+	isTarget := func(status NodeStatus) bool { return status.Archive && status.IsServing() && !isUncontrolled(status) }
+	// A node that does not answer yet may hold the missing blocks too, but a copy is never wrong.
+	missing := inventory.Inventory{Nodes: statuses}.ListMissingHeights()
+	if len(missing) == 0 || !slices.ContainsFunc(statuses, isTarget) {
+		return nil, nil
+	}
+	var lastHeight uint64
+	for _, status := range slices.Backward(statuses) {
+		if status.State != inventory.Drained || !status.Archive || !status.WasStarted || status.DataLost {
+			continue
+		}
+		if height := n.findHeldGapEnd(ctx, status.Node, missing); height > 0 {
+			holders, lastHeight = append(holders, newNodeCopy(status.Node)), max(lastHeight, height)
+		}
+	}
+	if len(holders) == 0 {
+		return nil, nil
+	}
+	// The block after the gap proves the copied ones, and the joins after a recovery may be what lets the archive node stop.
+	return holders, n.waitUntilObserved(ctx, "backfill up to the blocks of a drained node", nil, n.progressTimeout, func(observed observation) ([]NodeStatus, error) {
+		targets := observed.Filter(isTarget)
+		isJoining := slices.ContainsFunc(observed.Nodes, func(status NodeStatus) bool { return status.Health == client.HealthJoining })
+		if slices.ContainsFunc(targets, func(status NodeStatus) bool {
+			return status.ListHeldHeights().Contains(lastHeight+1) && (!isJoining || observed.CanStop([]string{status.Name}) == nil)
+		}) {
+			return nil, nil
+		}
+		return targets, nil
+	})
+}
+
+func newNodeCopy(node Node) nodeCopy {
+	var status host.NodeStatus
+	status.Name = node.Name
+	return nodeCopy{status, node.Host}
+}
+
+// findHeldGapEnd returns the greatest last height of a range of missing that the history of node holds, or 0.
+func (n *Network) findHeldGapEnd(ctx context.Context, node Node, missing inventory.Heights) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	target, err := n.ConnectHost(node.Host)
+	if err != nil {
+		return 0
+	}
+	for _, heights := range slices.Backward(missing) {
+		if head, err := ReadHistoryHeadTask.Call(ctx, target, headerRequest{node.Name, heights.Last}); err == nil && head.Height == heights.Last {
+			return head.Height
+		}
+	}
+	return 0
+}

@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+func TestUpArchivesTheBlocksThatOnlyADrainedArchiveHolds(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	_, err := network.Drain(t.Context(), selectNames("n0"))
+	require.NoError(t, err)
+	statuses := getStatuses(t, network)
+	appendHistory(t, statuses[0].DataDirectory, 1, store.Range{First: 1, Last: 55})
+	// A mock that does not backfill reports the heights from 50 on.
+	appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 50, Last: 60})
+	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
+	runUp(t, network)
+	_, err = store.ReadAcceptedHeader(statuses[1].DataDirectory, 1)
+	require.NoError(t, err)
+	require.Equal(t, []string{"n1"}, findNames(t, network, NodeStatus.IsServing))
+}
+
+func TestDrainedChainAboveTheHeadIsNotDeleted(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	_, err := network.Drain(t.Context(), selectNames("n1"))
+	require.NoError(t, err)
+	statuses := getStatuses(t, network)
+	appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 50, Last: 60})
+	require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.StatusFileName), []byte(`{"accepted_height": 20}`)))
+	require.ErrorIs(t, network.deleteDrainedNodes(t.Context(), []string{"n1"}), inventory.ErrFork)
+	require.DirExists(t, statuses[1].DataDirectory)
+}
+
+func TestSilentArchiveThatAnotherDirectoryPromotedIsNotDrained(t *testing.T) {
+	t.Parallel()
+	for name, isObserved := range map[string]bool{"reported by its host": true, "reported by its peers": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := newNetwork(t)
+			kept, silent := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+			_, err := network.Up(t.Context(), UpOptions{NodeCount: 5, AccountCount: 10, ArchiveCount: new(0), HostAddresses: []string{kept.address, silent.address}})
+			require.NoError(t, err)
+			peerDirectory := getStatuses(t, network)[0].DataDirectory
+			require.NoError(t, attachNetwork(t, network).assignArchiveRole(t.Context(), []string{"n1"}))
+			if isObserved {
+				getStatuses(t, network)
+			} else {
+				require.NoError(t, statefile.WriteJSON(filepath.Join(peerDirectory, hosttest.StatusFileName), map[string][]string{"known_archives": {"n1"}}))
+			}
+			silent.stop()
+			current, err := network.GetInventory(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, client.HealthServing, current.Nodes[0].Health)
+			require.True(t, current.Nodes[1].Archive)
+			require.ErrorIs(t, checkMissingHeights(current, []string{"n1"}), inventory.ErrHistory)
+		})
+	}
+}
