@@ -86,6 +86,9 @@ func (n *Network) callHostsWithHeights(ctx context.Context, request host.ActionR
 			}
 		}
 	}
+	if slices.Contains([]host.Action{host.Stop, host.Kill, host.Wipe, host.Drain}, request.Action) {
+		event.ExitedNodes = n.listExitedNodes(ctx, group, namesByHost)
+	}
 	event.BeginUnixMs = time.Now().UnixMilli()
 	nodeFailures, hostFailures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]host.Failure, error) {
 		hostRequest := request
@@ -151,6 +154,22 @@ func (n *Network) setRetention(ctx context.Context, names []string, retentionByt
 func drawBootstrapAddresses(candidates []string) []string {
 	indexes := rand.Perm(len(candidates))
 	return mapSlice(indexes[:min(len(indexes), bootstrapAddressCount)], func(index int) string { return candidates[index] })
+}
+
+// listExitedNodes returns those of namesByHost that have run and have no process. It omits the nodes of a host that does not answer.
+func (n *Network) listExitedNodes(ctx context.Context, group hostGroup, namesByHost map[string][]string) (names []string) {
+	reports, _ := callHosts(ctx, group, reportLimits.hostTimeout, func(ctx context.Context, address string, target host.Host) ([]host.NodeStatus, error) {
+		return target.GetStatus(ctx, host.StatusRequest{Names: namesByHost[address]})
+	})
+	for _, statuses := range reports {
+		for _, status := range statuses {
+			if status.WasStarted && status.PID == 0 {
+				names = append(names, status.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // listActiveCuts returns the partitions of the named nodes, or nil if some host has not reported them.

@@ -89,6 +89,8 @@ type Event struct {
 	ActiveCuts []uint64 `json:"active_cuts,omitzero"`
 	// UndegradedNodes holds, in the same events, those of its nodes whose hosts reported no Degrade just before.
 	UndegradedNodes []string `json:"undegraded_nodes,omitempty"`
+	// ExitedNodes holds, in a Stop, Kill, Wipe or Drain, those of its nodes whose hosts reported no process just before.
+	ExitedNodes []string `json:"exited_nodes,omitempty"`
 	// AcceptedUnixMs is, in a Disagree, the time of a block that was accepted before the stall, or 0 if that is unknown.
 	AcceptedUnixMs int64 `json:"accepted_unix_ms,omitempty"`
 	// DroppedBlockCount is, in a Recover, the number of blocks that are known to have been accepted, and that the new epoch lacks.

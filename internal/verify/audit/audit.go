@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -200,6 +201,9 @@ func (a *auditor) checkTimedPromises(ctx context.Context, log *answerLog, covera
 	}
 	latencyCheck := &latencyCheck{findings: a.findings, log: log, availability: availability, disputedSpans: disputedSpans, backlog: backlog{}}
 	partitionCheck := newPartitionCheck(timeline, stalls, a.genesis.Parameters.Depth, a.findings)
+	for _, name := range a.linkFaultNodes { // The log lacks another operator's faults.
+		partitionCheck.linkFaultEnds[name] = math.MaxInt64
+	}
 	freshnessCheck := newFreshnessCheck(timeline, views, a.findings)
 	err = log.scanAnswers(func(answer answer) {
 		latencyCheck.checkAnswer(answer)

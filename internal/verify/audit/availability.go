@@ -51,9 +51,9 @@ func (a *auditor) buildAvailabilityBounds(timeline events.Timeline, roster *rost
 		return bounds, err
 	}
 	knownOutages := slices.DeleteFunc(slices.Clone(outages), func(span outage) bool { return span.IsAssumed })
-	bounds.certain = buildAvailability(slices.Concat(latestReady, timeline,
+	bounds.certain = buildAvailability(slices.Concat(latestReady, timeline, roster.listExclusionEvents(),
 		listSpanEvents(outages, events.OutageBegin, events.OutageEnd), listSpanEvents(roster.rejoins, events.RejoinBegin, events.RejoinEnd)), false)
-	bounds.possible = buildAvailability(slices.Concat(earliestReady, timeline,
+	bounds.possible = buildAvailability(slices.Concat(earliestReady, timeline, roster.listExclusionEvents(),
 		listSpanEvents(knownOutages, events.OutageBegin, events.OutageEnd), listSpanEvents(roster.evictions, events.Evict, events.Join)), true)
 	bounds.knownFromUnixMs = math.MaxInt64
 	for _, event := range timeline {

@@ -40,10 +40,13 @@ func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 	views := a.getViews()
 	var outages []outage
 	startUnixMs := map[string]int64{} // holds the nodes that run according to the events
-	endRun := func(name string, end events.Event) {
+	inspectRun := func(name string, end events.Event) {
 		if since, isRunning := startUnixMs[name]; isRunning {
 			outages = append(outages, listUnrecordedOutages(name, views[name].processes, since, end)...)
 		}
+	}
+	endRun := func(name string, end events.Event) {
+		inspectRun(name, end)
 		delete(startUnixMs, name)
 	}
 	for _, event := range timeline {
@@ -54,6 +57,8 @@ func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 				startUnixMs[name] = event.EndUnixMs
 			case events.Stop, events.Kill, events.Wipe, events.Leave:
 				endRun(name, event)
+			case events.Drain: // It starts a node that has died.
+				inspectRun(name, event)
 			}
 		}
 	}
@@ -89,7 +94,7 @@ func listUnrecordedOutages(name string, processes []observedProcess, startUnixMs
 		}
 		aliveUnixMs, isSeenAlive = max(aliveUnixMs, process.aliveUnixMs), true
 	}
-	if end.Action == events.Start {
+	if end.Action == events.Start || slices.Contains(end.ExitedNodes, name) {
 		outages = append(outages, outage{name, aliveUnixMs, max(aliveUnixMs, end.EndUnixMs), !isSeenAlive})
 	}
 	return outages

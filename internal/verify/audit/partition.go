@@ -28,10 +28,19 @@ type partitionCheck struct {
 	findings *findings
 	depth    uint64
 	stalls   []*stallEvidence
+	// linkFaultEnds has, by node, until when its last slow link or partial cut lasted.
+	linkFaultEnds map[string]int64
 }
 
 func newPartitionCheck(timeline events.Timeline, stalls []*stall, depth uint64, findings *findings) *partitionCheck {
-	check := &partitionCheck{findings: findings, depth: depth}
+	check := &partitionCheck{findings: findings, depth: depth, linkFaultEnds: map[string]int64{}}
+	timeline.ScanPhases(events.LongestFaults, func(current events.Phase) {
+		for name, node := range current.Nodes {
+			if len(node.LinkFaults) > 0 {
+				check.linkFaultEnds[name] = current.EndUnixMs
+			}
+		}
+	})
 	for _, stall := range stalls {
 		check.stalls = append(check.stalls, &stallEvidence{stall: stall})
 	}
@@ -115,7 +124,7 @@ func (c *partitionCheck) checkResumption(stall *stallEvidence, views map[string]
 		default:
 			behindCount++
 			recent := interval{view.statusUnixMs - resumeTimeoutMs, view.statusUnixMs}
-			if c.getLastStallEnd(name) < recent.beginUnixMs && view.status.StartedAtUnixMs < recent.beginUnixMs && availability.coversInterval(recent) {
+			if max(c.getLastStallEnd(name), c.linkFaultEnds[name]) < recent.beginUnixMs && view.status.StartedAtUnixMs < recent.beginUnixMs && availability.coversInterval(recent) {
 				c.findings.recordViolation(checkResumption, finding.Location{Node: name, Height: view.height}, "%s is still at height %d, %d s after its side regained a quorum",
 					name, view.height, (view.statusUnixMs-stall.endUnixMs)/1000)
 			}

@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/events"
 )
 
 const (
@@ -95,4 +97,42 @@ func (h *rosterHistory) getFirstMembership(name string) (isMember bool, certainF
 		return true, h.knownFromUnixMs
 	}
 	return true, math.MaxInt64
+}
+
+// listExclusions returns the spans in which the chain shows that a node of timeline may be outside the roster:
+// before its first join, and from each eviction until its next join. No event need explain them.
+func (h *rosterHistory) listExclusions(timeline events.Timeline) (spans []outage) {
+	// wipeUnixMs and recoveryUnixMs are the first such events, either of which explains a later join.
+	firstUnixMs, wipeUnixMs, recoveryUnixMs := map[string]int64{}, map[string]int64{}, int64(math.MaxInt64)
+	for _, event := range slices.Backward(timeline) {
+		if event.Action == events.Recover {
+			recoveryUnixMs = event.BeginUnixMs
+		}
+		for _, name := range event.Nodes {
+			if firstUnixMs[name] = event.BeginUnixMs; event.Action == events.Wipe {
+				wipeUnixMs[name] = event.BeginUnixMs
+			}
+		}
+	}
+	for name, state := range timeline.GetLastStates() {
+		changes := h.changes[name]
+		wasMember, _ := h.getFirstMembership(name)
+		if h.knownFromUnixMs != 0 && len(changes) == 0 {
+			wasMember = !state.Member || h.members == nil || h.members[name]
+		} else if h.knownFromUnixMs != 0 && changes[0].kind == changeJoin {
+			wasMember = min(cmp.Or(wipeUnixMs[name], math.MaxInt64), recoveryUnixMs) < changes[0].endUnixMs
+		}
+		isExcluded, beginUnixMs := !wasMember, firstUnixMs[name]
+		for _, change := range changes {
+			if change.kind == changeEvict && !isExcluded {
+				isExcluded, beginUnixMs = true, change.beginUnixMs
+			} else if change.kind == changeJoin && isExcluded {
+				isExcluded, spans = false, append(spans, outage{Node: name, BeginUnixMs: beginUnixMs, EndUnixMs: max(beginUnixMs, change.endUnixMs)})
+			}
+		}
+		if isExcluded {
+			spans = append(spans, outage{Node: name, BeginUnixMs: beginUnixMs, EndUnixMs: math.MaxInt64})
+		}
+	}
+	return spans
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"rowena.example/snownet/internal/operator/events"
@@ -40,6 +41,8 @@ type rosterBounds struct {
 	// evictions lists the spans in which an absent node may be outside the roster.
 	evictions           []outage
 	lastEvictionIndexes map[string]int
+	// exclusions is the result of rosterHistory.listExclusions.
+	exclusions []outage
 }
 
 // findQuorumSides returns the sides that may have more than theta of the roster.
@@ -102,13 +105,18 @@ func (b *rosterBounds) recordEviction(name string, span interval) {
 	}
 }
 
+func (b *rosterBounds) listExclusionEvents() events.Timeline {
+	return listSpanEvents(b.exclusions, events.RejoinBegin, events.RejoinEnd)
+}
+
 // listStalls returns every stall that the events imply, in order of beginning, and what they imply
 // about the roster.
 func listStalls(timeline events.Timeline, history *rosterHistory) (stalls []*stall, bounds *rosterBounds) {
 	bounds = &rosterBounds{
 		history: history, mayHaveJoined: map[string]bool{}, absentSince: map[string]int64{},
-		evictedUntil: map[string]int64{}, lastEvictionIndexes: map[string]int{},
+		evictedUntil: map[string]int64{}, lastEvictionIndexes: map[string]int{}, exclusions: history.listExclusions(timeline),
 	}
+	timeline = slices.Concat(timeline, slices.DeleteFunc(bounds.listExclusionEvents(), func(event events.Event) bool { return event.BeginUnixMs == math.MaxInt64 }))
 	openStalls := map[string]*stall{}
 	timeline.ScanPhases(events.ShortestFaults, func(current events.Phase) {
 		quorumSides := bounds.findQuorumSides(current)

@@ -1,0 +1,26 @@
+package cluster
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
+)
+
+func TestDownLogsWhichNodesHadAlreadyExited(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	require.NoError(t, syscall.Kill(getStatuses(t, network)[1].PID, syscall.SIGKILL))
+	clocktest.WaitUntil(t, hosttest.WaitTimeout, "n1 has exited", func() bool { return getStatuses(t, network)[1].PID == 0 })
+	_, err := network.Down(t.Context(), DownOptions{})
+	require.NoError(t, err)
+	timeline, err := network.ReadEvents()
+	require.NoError(t, err)
+	stops := filterSlice(timeline, func(event events.Event) bool { return event.Action == events.Stop })
+	require.Len(t, stops, 1)
+	require.Equal(t, []string{"n1"}, stops[0].ExitedNodes)
+}

@@ -1,0 +1,83 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/verify/finding"
+)
+
+func (n *fakeNetwork) appendEmptyBlocks(count uint64) {
+	for range count {
+		n.appendBlock(n.nodes)
+	}
+}
+
+// The transfer at 100 s is late while n3 and n4 have one-way cuts.
+func TestEvictedNodesExemptNoTransfer(t *testing.T) {
+	n := newNetworkWithLateTransfer(t, 100_000)
+	n.appendEmptyBlocks(2 * n.genesis.Parameters.Depth)
+	n.addEvents([]timedEvent{{10_000, events.Degrade, "n3 n4"}})
+	assert.Equal(t, finding.Pass, n.runAudit().Verdict)
+	n.addRosterChange(1, 50_000, "evict", "n3")
+	n.addRosterChange(1, 50_000, "evict", "n4")
+	checkIncomplete(t, n.runAudit(), latency, "it is unknown whether")
+}
+
+// n0, n1 and n2 are cut off from 100 s to 110 s, during which n4 accepts 33 blocks.
+func TestQuorumOmitsNodesThatTheChainExcludes(t *testing.T) {
+	evictNodes := func(n *fakeNetwork) {
+		n.addRosterChange(1, 50_000, "evict", "n0")
+		n.addRosterChange(1, 50_000, "evict", "n1")
+	}
+	for name, test := range map[string]struct {
+		change   func(*fakeNetwork)
+		cutNodes []string
+		expected finding.Verdict
+	}{
+		"no eviction":             {func(*fakeNetwork) {}, []string{"n0", "n1", "n2"}, finding.Fail},
+		"evicted without a fault": {evictNodes, []string{"n0", "n1", "n2"}, finding.Pass},
+		"evicted, and joined again": {func(n *fakeNetwork) {
+			evictNodes(n)
+			n.addRosterChange(2, 60_000, "join", "n0")
+			n.addRosterChange(2, 60_000, "join", "n1")
+		}, []string{"n0", "n1", "n2"}, finding.Fail},
+		"serving before their joins": {func(n *fakeNetwork) {
+			n.addEvents([]timedEvent{{50_000, events.Start, "n5 n6 n7 n8 n9"}, {51_000, events.Ready, "n5 n6 n7 n8 n9"}})
+		}, []string{"n5", "n6", "n7", "n8", "n9"}, finding.Pass},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newFakeNetwork(t, 5)
+			n.appendEmptyBlocks(40)
+			test.change(n)
+			n.addEvent(100_000, events.Event{Action: events.Partition, Nodes: test.cutNodes, Cut: 1, Heights: map[string]uint64{"n0": 1, "n4": 1}})
+			n.addEvent(110_000, events.Event{Action: events.Heal, Nodes: test.cutNodes, Heights: map[string]uint64{"n0": 1, "n4": 34, "n5": 1}})
+			report := n.runAudit()
+			assert.Equal(t, test.expected, report.Verdict, report.Format())
+		})
+	}
+}
+
+func TestStopOfADeadNodeKeepsItsOutage(t *testing.T) {
+	for _, action := range []events.Action{events.Stop, events.Kill, events.Wipe, events.Drain} {
+		n := newNetworkWithLateTransfer(t, 100_000)
+		n.addEvent(200_000, events.Event{Action: action, Nodes: []string{"n3", "n4"}})
+		checkVerdict(t, n.runAudit(), latency, finding.Fail, "took 2500 ms")
+		n.events[len(n.events)-1].ExitedNodes = []string{"n3", "n4"}
+		checkIncomplete(t, n.runAudit(), latency, "it is unknown whether")
+	}
+}
+
+func TestNodeWithALinkFaultNeedNotResume(t *testing.T) {
+	n := newFakeNetwork(t, 5)
+	n.appendEmptyBlocks(5)
+	n.nodes[4].blocks = n.nodes[4].blocks[:1]
+	n.addEvent(50_000, events.Event{Action: events.Degrade, Nodes: []string{"n4"}, Cut: 2})
+	n.addEvent(100_000, events.Event{Action: events.Partition, Nodes: []string{"n3", "n4"}, Cut: 1, Heights: map[string]uint64{"n0": 1, "n4": 1}})
+	n.addEvent(110_000, events.Event{Action: events.Heal, Nodes: []string{"n3", "n4"}, Cut: 1, Heights: map[string]uint64{"n4": 1}})
+	checkVerdict(t, n.runAudit(), partitioning, finding.Pass, "0 of them seen to resume")
+	n.addEvent(120_000, events.Event{Action: events.Heal, Nodes: []string{"n4"}, Cut: 2})
+	checkVerdict(t, n.runAudit(), partitioning, finding.Fail, "n4 is still at height 1")
+}

@@ -1,0 +1,14 @@
+# A stop of a dead node hid its crash from `audit`
+
+Found by a model that tested the verdicts on real processes.
+
+**Symptom.** Two of four nodes crashed, so transfers stayed pending. After `down` and `up`, or a `restart`, the audit reported over 300 violations of P3.
+
+**Cause.** It inferred a crash from two starts without a stop between them. Those commands log a stop also for a process that is gone.
+
+**Fix.** A stop, kill, wipe or drain asks the hosts first, and its event lists the nodes that had no process. Those may have been down since their start.
+If an agent had already restarted the node, only `--follow`, or an audit before the stop, sees the crash.
+
+**Cost.** One more call to each host for these actions. It probes no node, and a silent host delays it by 1.7 s.
+
+**Tests.** `TestStopOfADeadNodeKeepsItsOutage`, `TestDownLogsWhichNodesHadAlreadyExited`.
