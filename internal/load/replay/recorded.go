@@ -139,6 +139,7 @@ func (l *recordedLoad) listOldNonces(ctx context.Context) iter.Seq2[chain.NonceK
 func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 	return func(yield func(step, error) bool) {
 		random := rand.New(rand.NewPCG(l.options.Seed, 0))
+		order := nonceOrder{senders: make([]senderOffsets, len(l.trace.Senders))}
 		var position, injectedCount uint64
 		for row, err := range l.trace.ReadRows(context.Background()) {
 			if err != nil {
@@ -155,7 +156,7 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				l.nextNonces[row.From]++
 			} else if !l.options.KeepNonces {
 				rank, _ := l.trace.Senders[row.From].FindRank(row.Nonce) // ReadRows has checked that it exists.
-				row.Nonce = l.firstNonces[row.From] + rank
+				row.Nonce = l.firstNonces[row.From] + order.assignOffset(row.From, rank)
 			}
 			next.rows = []plannedRow{{row.Index, row.Payment, row.Labels, l.model.executePayment(row.Payment)}}
 			if l.isRivalDue(position, injectedCount) {
