@@ -35,3 +35,22 @@ func TestWipeDeletesInPlaceOnAnotherDisk(t *testing.T) {
 		require.FileExists(t, filepath.Join(otherDisk, "notes.txt"))
 	}
 }
+
+func TestDataBehindADanglingLinkIsNotLost(t *testing.T) {
+	local := newInstalledHost(t, Options{})
+	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
+	require.NoError(t, err)
+	applyAction(t, local, Start, "n0")
+	applyAction(t, local, Kill, "n0")
+	current, err := local.readRecord("n0")
+	require.NoError(t, err)
+	isLost := func() bool { return local.inspectNode(t.Context(), current, 0).DataLost }
+
+	require.NoError(t, os.RemoveAll(current.DataDirectory))
+	require.True(t, isLost())
+	targetDirectory := filepath.Join(t.TempDir(), "unmounted")
+	require.NoError(t, os.Symlink(targetDirectory, current.DataDirectory))
+	require.False(t, isLost())
+	require.NoError(t, os.Mkdir(targetDirectory, 0o700))
+	require.True(t, isLost())
+}

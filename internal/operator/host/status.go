@@ -96,9 +96,7 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 		status.PID, status.Reason = current.Process.PID, err.Error()
 	case process.Exited:
 		status.Drained, status.Reason = current.hasDrained(), current.explainExit()
-		if entries, _ := os.ReadDir(current.DataDirectory); len(entries) == 0 && status.WasStarted {
-			status.DataLost = true
-		}
+		status.DataLost = status.WasStarted && isEmptyOrDeleted(current.DataDirectory)
 		if probeTimeout > 0 && !status.Drained {
 			// The record is read again, since a process that has just been started is not another node.
 			_, err := l.requestStatus(ctx, current, probeTimeout)
@@ -115,6 +113,15 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 		}
 	}
 	return status
+}
+
+// isEmptyOrDeleted is false for an unreadable directory and for a dangling symbolic link, whose files may return.
+func isEmptyOrDeleted(directory string) bool {
+	if _, err := os.Lstat(directory); errors.Is(err, fs.ErrNotExist) {
+		return true
+	}
+	entries, err := os.ReadDir(directory)
+	return err == nil && len(entries) == 0
 }
 
 func (r *record) explainExit() string {
