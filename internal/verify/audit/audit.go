@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,8 @@ type Options struct {
 	Stop   <-chan struct{}
 	// ProbeRate is the number of transfers of amount 0 that Follow sends a second, up to MaxProbeRate.
 	ProbeRate float64
+	// StallsFromUnixMs makes P4 ignore the stalls that ended earlier, such as those in the log of a copied network.
+	StallsFromUnixMs int64
 }
 
 // network is the part of a network's directory and hosts that an audit reads.
@@ -191,6 +194,7 @@ func (a *auditor) checkTimedPromises(ctx context.Context, log *answerLog, covera
 		return err
 	}
 	stalls, roster := listStalls(timeline, a.reference.roster)
+	stalls = slices.DeleteFunc(stalls, func(listed *stall) bool { return listed.endUnixMs < a.options.StallsFromUnixMs })
 	disputedSpans, err := a.listDisputedSpans(ctx, timeline, log)
 	if err != nil {
 		return err
@@ -225,7 +229,7 @@ func (a *auditor) checkTimedPromises(ctx context.Context, log *answerLog, covera
 		return err
 	}
 	coverage.Latency = latencyCheck.recordSummary()
-	partitionCheck.recordUncertainPartitions(timeline)
+	partitionCheck.recordUncertainPartitions(timeline, a.options.StallsFromUnixMs)
 	partitionCheck.checkStalls(views, availability.certain, loadBeginUnixMs)
 	coverage.ReadCount, err = freshnessCheck.checkReads(&a.observations, a.followUnixMs)
 	return err

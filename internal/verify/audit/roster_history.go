@@ -100,7 +100,7 @@ func (h *rosterHistory) getFirstMembership(name string) (isMember bool, certainF
 }
 
 // listExclusions returns the spans in which the chain shows that a node of timeline may be outside the roster:
-// before its first join, and from each eviction until its next join. No event need explain them.
+// before its first join, and from each eviction, or a drain by another operator, until its next join.
 func (h *rosterHistory) listExclusions(timeline events.Timeline) (spans []outage) {
 	// wipeUnixMs and recoveryUnixMs are the first such events, either of which explains a later join.
 	firstUnixMs, wipeUnixMs, recoveryUnixMs := map[string]int64{}, map[string]int64{}, int64(math.MaxInt64)
@@ -124,7 +124,7 @@ func (h *rosterHistory) listExclusions(timeline events.Timeline) (spans []outage
 		}
 		isExcluded, beginUnixMs := !wasMember, firstUnixMs[name]
 		for _, change := range changes {
-			if change.kind == changeEvict && !isExcluded {
+			if isUnlogged := change.kind == changeLeave && !state.Draining && !state.Left; (change.kind == changeEvict || isUnlogged) && !isExcluded {
 				isExcluded, beginUnixMs = true, change.beginUnixMs
 			} else if change.kind == changeJoin && isExcluded {
 				isExcluded, spans = false, append(spans, outage{Node: name, BeginUnixMs: beginUnixMs, EndUnixMs: max(beginUnixMs, change.endUnixMs)})

@@ -133,12 +133,13 @@ func (h *rosterHistory) listMembershipEvents(name string, beginUnixMs int64, isL
 	return timeline
 }
 
-// recordUncertainPartitions names each partition that implies no stall, but began while the
+// recordUncertainPartitions names each partition from fromUnixMs on that implies no stall, but began while the
 // membership of an unlogged node was uncertain.
-func (c *partitionCheck) recordUncertainPartitions(timeline events.Timeline) {
+func (c *partitionCheck) recordUncertainPartitions(timeline events.Timeline, fromUnixMs int64) {
 	timeline.ScanPhases(events.ShortestFaults, func(current events.Phase) {
 		unixMs := current.BeginUnixMs + cutDelayMs
-		if current.Cause.Action != events.Partition || slices.ContainsFunc(c.stalls, func(stall *stallEvidence) bool { return stall.beginUnixMs == unixMs }) {
+		if current.Cause.Action != events.Partition || unixMs < fromUnixMs ||
+			slices.ContainsFunc(c.stalls, func(stall *stallEvidence) bool { return stall.beginUnixMs == unixMs }) {
 			return
 		}
 		for _, name := range slices.Sorted(maps.Keys(current.Nodes)) {

@@ -39,6 +39,10 @@ func TestQuorumOmitsNodesThatTheChainExcludes(t *testing.T) {
 	}{
 		"no eviction":             {func(*fakeNetwork) {}, []string{"n0", "n1", "n2"}, finding.Fail},
 		"evicted without a fault": {evictNodes, []string{"n0", "n1", "n2"}, finding.Pass},
+		"drained by another operator": {func(n *fakeNetwork) {
+			n.addRosterChange(1, 50_000, "leave", "n0")
+			n.addRosterChange(1, 50_000, "leave", "n1")
+		}, []string{"n0", "n1", "n2"}, finding.Pass},
 		"evicted, and joined again": {func(n *fakeNetwork) {
 			evictNodes(n)
 			n.addRosterChange(2, 60_000, "join", "n0")

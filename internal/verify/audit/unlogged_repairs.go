@@ -122,7 +122,7 @@ func (a *auditor) findUnloggedHeals(timeline events.Timeline, visit func(eventIn
 				visit(index, name, times[first].endUnixMs)
 			}
 		}
-		if healedCount > 0 && event.Action == events.Partition {
+		if healedCount > 0 && event.Action == events.Partition && event.EndUnixMs >= a.options.StallsFromUnixMs {
 			a.findings.recordMissingEvidence(checkStall, finding.Location{Time: time.UnixMilli(event.EndUnixMs)},
 				"a partition of %d nodes was healed from another directory, at an unknown time", healedCount)
 		}
