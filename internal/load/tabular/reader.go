@@ -279,6 +279,16 @@ func (r *Reader) FindUnusedName() string {
 	return ""
 }
 
+// FindUnnamedValue returns the current record's first value below an empty field of the header, or "".
+func (r *Reader) FindUnnamedValue() string {
+	for position, name := range r.header[:min(len(r.header), len(r.record))] {
+		if name == "" && r.record[position] != "" {
+			return r.record[position]
+		}
+	}
+	return ""
+}
+
 // HasColumn reports whether the header names the column.
 func (r *Reader) HasColumn(column int) bool { return r.positions[column] >= 0 }
 

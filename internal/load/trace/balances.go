@@ -155,6 +155,8 @@ func (r *balancesReader) parseRow(table *tabular.Reader, nextAccount uint32) (ro
 		row.Account, err = readAccount(table, balancesColumnAccount, customers.MaxAccountCount)
 	} else if name := table.FindUnusedName(); name != "" {
 		err = fmt.Errorf("the column %.40q may name the accounts; rename it to account or name, or remove it to fund accounts 0, 1 and so on", name)
+	} else if value := table.FindUnnamedValue(); value != "" && value != fmt.Sprint(nextAccount) {
+		err = fmt.Errorf("line %d: a column without a name has %.40q in the row for account %d; name it account or name, or remove it to fund accounts 0, 1 and so on", table.GetLine(), value, nextAccount)
 	} else if nextAccount == customers.MaxAccountCount {
 		err = table.WrapError(balancesColumnAccount, fmt.Errorf("more than %d accounts", customers.MaxAccountCount))
 	}

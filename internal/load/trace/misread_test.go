@@ -179,3 +179,13 @@ func TestMalformedFilesAreRefused(t *testing.T) {
 	_, _, err := importExport(t, "from,to,amount,currency\na,b,1,EUR\nTo,From,amount,currency\nb,a,2,EUR\n", ImportOptions{Currency: "EUR"})
 	assert.ErrorContains(t, err, "line 3: this header differs")
 }
+
+func TestUnnamedColumnOfBalancesMustCountFromZero(t *testing.T) {
+	balances, err := ReadBalances(writeFile(t, ",balance\n0,10\n1,20\n"))
+	require.NoError(t, err)
+	require.Equal(t, []uint64{10, 20}, balances)
+	for _, text := range []string{",balance\n0,10\n7,20\n", ",balance\nalice,10\n"} {
+		_, err := ReadBalances(writeFile(t, text))
+		assert.ErrorContains(t, err, "a column without a name", text)
+	}
+}
