@@ -34,6 +34,8 @@ type faultyLink struct {
 	// byteTime is the time that one byte occupies the link, in nanoseconds.
 	byteTime float64
 	cuts     []linkCut
+	// replaced is closed when another link takes this one's place.
+	replaced chan struct{}
 
 	mutex sync.Mutex
 	// freeAt is when the link has carried all that was given to it.
@@ -57,7 +59,7 @@ func newFaultyLink(faults []nodeconfig.LinkFault, direction nodeconfig.Direction
 	if len(faults) == 0 {
 		return nil
 	}
-	link := &faultyLink{}
+	link := &faultyLink{replaced: make(chan struct{})}
 	for _, fault := range faults {
 		link.delay = min(link.delay+time.Duration(fault.DelayMs*float64(time.Millisecond)), nodeconfig.MaxLinkDelayMs*time.Millisecond)
 		link.loss += (1 - link.loss) * fault.Loss
@@ -73,8 +75,13 @@ func newFaultyLink(faults []nodeconfig.LinkFault, direction nodeconfig.Direction
 
 // SetLinkFaults replaces the emulated faults of this node's link. Call it before Run to start with them.
 func (n *Network) SetLinkFaults(faults []nodeconfig.LinkFault) {
-	n.inboundLink.Store(newFaultyLink(faults, nodeconfig.Inbound))
-	n.outboundLink.Store(newFaultyLink(faults, nodeconfig.Outbound))
+	for _, previous := range []*faultyLink{
+		n.inboundLink.Swap(newFaultyLink(faults, nodeconfig.Inbound)), n.outboundLink.Swap(newFaultyLink(faults, nodeconfig.Outbound)),
+	} {
+		if previous != nil {
+			close(previous.replaced)
+		}
+	}
 }
 
 func (l *faultyLink) getDelay() time.Duration {
@@ -138,19 +145,24 @@ func (n *Network) passFrame(ctx context.Context, link *faultyLink, peer chain.Va
 		n.counters.add(linkFaultDrops, 1)
 		return false, nil
 	}
-	for ; link != nil && size > 0 && err == nil; size -= windowSize {
-		// A heal ends the wait for the rest of a long frame.
-		if link != n.inboundLink.Load() && link != n.outboundLink.Load() {
-			break
-		}
+	for ; link != nil && size > 0; size -= windowSize {
 		now := n.getTime()
 		carriedAt, _ := link.reserveTime(now, min(size, windowSize), maxCallTimeout)
 		stall, isDelivered := link.drawRetransmissionStall(min(size, windowSize))
-		if err = emulateDelay(ctx, max(0, carriedAt-now)+stall-timerSlack); err == nil && !isDelivered {
-			err = errEmulatedLoss
+		if delay := max(0, carriedAt-now) + stall - timerSlack; delay > 0 {
+			select {
+			case <-link.replaced: // A heal ends the wait.
+				return true, nil
+			case <-ctx.Done():
+				return false, ctx.Err()
+			case <-time.After(delay):
+			}
+		}
+		if !isDelivered {
+			return false, errEmulatedLoss
 		}
 	}
-	return err == nil, err
+	return true, nil
 }
 
 // pacedWriter writes to a stream one window at a time, as an emulated link carries them.

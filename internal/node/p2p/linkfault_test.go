@@ -88,3 +88,23 @@ func TestCutDropsOneDirectionOfSomePeers(t *testing.T) {
 		requireAllServices(t, sender, receiver)
 	}
 }
+
+func TestHealEndsTheWaitForANarrowLink(t *testing.T) {
+	t.Parallel()
+	slow, _ := startPair(t)
+	slow.SetLinkFaults([]nodeconfig.LinkFault{{RateMbit: 0.001}}) // One window takes 116 s.
+	link, result := slow.inboundLink.Load(), make(chan error, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	go func() {
+		_, err := slow.passFrame(ctx, link, 0, windowSize)
+		result <- err
+	}()
+	require.Eventually(t, func() bool {
+		link.mutex.Lock()
+		defer link.mutex.Unlock()
+		return link.freeAt > slow.getTime()+time.Minute
+	}, 20*time.Second, time.Millisecond)
+	slow.SetLinkFaults(nil)
+	require.NoError(t, <-result)
+}
