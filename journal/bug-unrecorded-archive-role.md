@@ -8,6 +8,8 @@ Found by a model that tested the operator's tools, on real processes.
 
 **Fix.** Each observation stores the role that a host reports or, for a node without a host, that its peers report in `known_archives`. The checks also apply if any node knows an archive node that has not drained. A rollback of stopped nodes reads that from their disks.
 
+**Second fix.** The first read only serving nodes, and the same tester lost blocks with `recover --destroyed` on a stalled chain: no survivor was promoted. Every answering node counts now. A lost node also gets a successor if a disk names it as an archive node, or if the network should have one and lists none.
+
 **Cost.** An optional field in an agent's answer. A stopped node with an outdated list can make a rollback need `--force`.
 
-**Tests.** `TestSilentArchiveThatAnotherDirectoryPromotedIsNotDrained` and `TestRollbackKeepsTheBlocksOfAnUnlistedArchive`.
+**Tests.** `TestSilentArchiveThatAnotherDirectoryPromotedIsNotDrained`, `TestLostArchiveThatAnotherDirectoryPromotedGetsASuccessor` and `TestRollbackKeepsTheBlocksOfAnUnlistedArchive`.

@@ -21,10 +21,28 @@ func (n *Network) ReplaceLostArchives(ctx context.Context, current inventory.Inv
 	isIntact := func(name string) bool { return !isLost(name) && !slices.Contains(unreadableNames, name) }
 	lost := current
 	lost.Nodes = current.Filter(func(status NodeStatus) bool { return isLost(status.Name) })
-	if len(lost.Nodes) == 0 || !lost.MayListArchive() || len(successors) == 0 || slices.ContainsFunc(archives, isIntact) {
+	if len(lost.Nodes) == 0 || len(successors) == 0 || slices.ContainsFunc(archives, isIntact) {
 		return nil
 	}
+	// Another directory may have promoted a lost node, and no node may have run since to say so.
+	if !lost.MayListArchive() && (current.ArchiveCount == 0 || len(archives) > 0) {
+		if knownNames, err := n.readKnownArchives(ctx, current); err != nil || !slices.ContainsFunc(knownNames, isLost) {
+			return err
+		}
+	}
 	return n.assignArchiveRole(ctx, successors[:1])
+}
+
+// readKnownArchives returns the archive nodes that the readable disks of current name.
+func (n *Network) readKnownArchives(ctx context.Context, current inventory.Inventory) (names []string, err error) {
+	stored, err := n.readState()
+	if err != nil {
+		return nil, err
+	}
+	for _, heights := range n.readDiskHeights(ctx, stored, current.Filter(NodeStatus.IsPresent), 0) {
+		names = appendAllUnique(names, heights.KnownArchives)
+	}
+	return names, context.Cause(ctx)
 }
 
 // assignArchiveRole promotes the named nodes, which may be stopped.

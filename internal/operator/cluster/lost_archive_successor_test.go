@@ -1,11 +1,14 @@
 package cluster
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 func TestUnreadableArchiveDoesNotPreventASuccessor(t *testing.T) {
@@ -42,4 +45,29 @@ func TestLostNodeWithAnUnknownRoleGetsASuccessor(t *testing.T) {
 	current.Nodes[0].Archive, current.Nodes[0].Unmanaged = false, true
 	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n0"}, nil, []string{"n1"}))
 	require.True(t, getStatuses(t, network)[1].Archive)
+}
+
+func TestLostArchiveThatAnotherDirectoryPromotedGetsASuccessor(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		archiveCount int
+		seenAtJSON   string
+		isPromoted   bool
+	}{
+		"no archive":         {0, `{}`, false},
+		"known to a disk":    {0, `{"n0": "2026-01-01T00:00:00Z"}`, true},
+		"required, unlisted": {1, `{}`, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startNetwork(t, UpOptions{NodeCount: 2, ArchiveCount: new(0)})
+			runDown(t, network)
+			current, err := network.GetInventory(t.Context())
+			require.NoError(t, err)
+			current.ArchiveCount = test.archiveCount
+			require.NoError(t, statefile.Write(filepath.Join(current.Nodes[1].DataDirectory, nodeconfig.ArchiveFileName), []byte(`{"seen_at": `+test.seenAtJSON+`}`)))
+			require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n0"}, nil, []string{"n1"}))
+			require.Equal(t, test.isPromoted, getStatuses(t, network)[1].Archive)
+		})
+	}
 }

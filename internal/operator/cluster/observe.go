@@ -222,7 +222,7 @@ func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 // markKnownArchives takes the archive role of the nodes that no host reports on from the statuses of their peers.
 func markKnownArchives(statuses []NodeStatus) {
 	isArchive := map[string]bool{}
-	for _, status := range filterSlice(statuses, NodeStatus.IsServing) {
+	for _, status := range filterSlice(statuses, func(status NodeStatus) bool { return status.Detail != nil }) {
 		maps.Copy(isArchive, buildSet(status.Detail.KnownArchives))
 	}
 	for index, status := range statuses {

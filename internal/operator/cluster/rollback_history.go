@@ -169,7 +169,7 @@ func (n *Network) readDiskHeights(ctx context.Context, stored *state, nodes []No
 			heights.Error = err.Error()
 		}
 		if reported := node.ListHeldHeights(); len(heights.Stored) == 0 && len(reported) > 0 {
-			heights = host.DiskHeights{Stored: reported, Old: reported}
+			heights = host.DiskHeights{Stored: reported, Old: reported, KnownArchives: heights.KnownArchives}
 		}
 		heightsByName[node.Name] = heights
 	}
