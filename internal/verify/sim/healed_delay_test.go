@@ -27,7 +27,7 @@ func stopProposerAfterDelay(t *testing.T, interval time.Duration) (violation err
 		since := c.now
 		c.injectFault([]*node{c.findProposer()}, pauseProcess)
 		c.sendSingleTransfer()
-		violation = errors.Join(violation, c.findLateTransfer(t, since))
+		violation = errors.Join(violation, c.findKnownLateTransfer(t, since, 3*time.Second))
 	}
 	return violation
 }
