@@ -74,3 +74,31 @@ func TestPoolFullOfWaitingTransfersAdmitsTheLookaheadOfAnActiveRun(t *testing.T)
 	runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
 	require.Len(t, h.buildNextBlock().Transfers, runLength)
 }
+
+func TestLookaheadIsNoBacklogAtTheProposer(t *testing.T) {
+	const runCount, runSpacing, overdueCount = 9, 1 << 20, 1000
+	for name, hasFreeGap := range map[string]bool{"at the gap limit": false, "with one free gap": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHolderAtGapLimit(t, 1)
+			for run := range uint64(runCount) {
+				h.attachNonces(2*run+1, (run+1)*runSpacing, (run+1)*runSpacing+1)
+			}
+			for run := range uint64(runCount) {
+				for offset := range uint64(2000) {
+					h.receiveTransfer(newTransfer(1, (run+1)*runSpacing+100+offset), overdueAge)
+				}
+				runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
+			}
+			require.Empty(t, h.buildNextBlock().Transfers)
+			require.Equal(t, mempool.MaxPooled/2, h.CountPooled())
+			if hasFreeGap {
+				h.attachNonces(2*runCount + 1)
+			}
+			h.Now += time.Second
+			for nonce := range uint64(overdueCount) {
+				h.receiveTransfer(newTransfer(2, nonce), overdueAge)
+			}
+			require.Equal(t, overdueCount, h.CountUnverified())
+		})
+	}
+}

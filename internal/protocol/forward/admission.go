@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/proposer"
 )
 
@@ -87,7 +86,7 @@ func (f *Forwarder) isCongested() bool {
 func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 	a, now, window := &f.admission, f.step.Now, max(networkWindow/f.peers.GetSpan().Size, minNodeWindow)
 	// Transfers outside their nonce window are no load, since no block can take them.
-	hasRoom := f.pending.Len() < window || f.pending.Len()-f.countWaiting().total < window
+	hasRoom := f.pending.Len() < window || f.pending.Len()-f.countWaiting(&f.pending).total < window
 	if hasRoom {
 		a.hadRoomAt = now
 	}
@@ -98,7 +97,7 @@ func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 	if a.countedAt == 0 || now-a.countedAt > proposer.BlockInterval {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, now
 		for entry := range f.pending.All() {
-			if f.waiting.byAccount[entry.From] == 0 || f.getNonceState(f.chain.GetTip(), entry.NonceKey()) != ledger.NonceWaiting {
+			if f.pending.waitingCounts.byAccount[entry.From] == 0 || !f.isAwaitingNonces(entry) {
 				a.add(entry.From, !entry.IsOverdue(now))
 			}
 		}

@@ -169,7 +169,7 @@ func (f *Forwarder) admitDelegated(transfer *chain.Transfer, age time.Duration) 
 	case len(box.overdue) >= maxInboxSize || f.pending.Len()+f.CountUnverified() >= maxPendingWithGaps:
 		return false
 	case f.checkRoom(key, f.getNonceState(f.chain.GetTip(), key), false) != nil:
-		waiting := f.countWaiting()
+		waiting := f.countWaiting(&f.pending)
 		if waiting.total >= maxWaitingWithDelegated || !f.isOutsideWindow(key) {
 			return false
 		}

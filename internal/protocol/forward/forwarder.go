@@ -37,7 +37,6 @@ type Forwarder struct {
 	// which may be this node. It may drop them, since their entry validators send them again.
 	pending, pool link
 	admission     admission
-	waiting       waitingCounts
 	activeRuns    activeRuns
 	inbox         inbox
 	stream        stream

@@ -109,7 +109,7 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 			}
 		case f.isSettled(transfer.NonceKey()):
 		case len(*class) >= maxInboxSize || !f.pool.HasRoom(transfer.From, unverifiedCount, isRecent),
-			!isRecent && f.isProposer() && f.pool.Len()+unverifiedCount >= maxProposerBacklog,
+			!isRecent && f.isProposer() && f.isBacklogFull(),
 			f.exceedsPoolWaitingLimit(transfer.NonceKey(), f.pool.Len()+unverifiedCount):
 			ack.Refused = append(ack.Refused, uint16(i))
 		default:
@@ -117,6 +117,12 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 		}
 	}
 	return ack
+}
+
+// isBacklogFull reports whether the node holds maxProposerBacklog transfers that do not await earlier nonces.
+func (f *Forwarder) isBacklogFull() bool {
+	count := f.pool.Len() + f.CountUnverified()
+	return count >= maxProposerBacklog && count-f.countWaiting(&f.pool).total >= maxProposerBacklog
 }
 
 func (f *Forwarder) requestVerification() {

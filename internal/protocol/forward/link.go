@@ -46,6 +46,8 @@ type link struct {
 	overdueLimit int
 	// nextCheckAt is the earliest CheckAt of the taken entries.
 	nextCheckAt time.Duration
+	// waitingCounts caches the result of countWaiting.
+	waitingCounts waitingCounts
 }
 
 func (l *link) getUnackedTime(now time.Duration) time.Duration {

@@ -17,11 +17,11 @@ const (
 	// Past those limits, transfers that are likely to proceed share the room up to maxPendingWithGaps. The rest of
 	// the queue's twofold capacity is for those that open no gap.
 	maxPendingWithGaps = 7 * mempool.MaxPending / 4
-	// waitingCountInterval is the least time between two counts, each of which visits every pending transfer.
+	// waitingCountInterval is the least time between two counts, each of which visits every entry of a queue.
 	waitingCountInterval = 250 * time.Millisecond
 )
 
-// waitingCounts counts the pending transfers that were outside their window at countedAt, or when they were added since.
+// waitingCounts counts the entries of a queue that awaited earlier nonces at countedAt, or when checkRoom admitted them since.
 type waitingCounts struct {
 	total     int
 	byAccount map[uint32]int
@@ -33,23 +33,31 @@ func (w *waitingCounts) add(account uint32) {
 	w.byAccount[account]++
 }
 
-func (f *Forwarder) countWaiting() *waitingCounts {
-	if f.waiting.byAccount == nil || f.step.Now-f.waiting.countedAt >= waitingCountInterval {
-		f.waiting = waitingCounts{byAccount: map[uint32]int{}, countedAt: f.step.Now}
-		for entry := range f.pending.All() {
-			if f.getNonceState(f.chain.GetTip(), entry.NonceKey()) == ledger.NonceWaiting {
-				f.waiting.add(entry.From)
+func (f *Forwarder) countWaiting(l *link) *waitingCounts {
+	counts := &l.waitingCounts
+	if counts.byAccount == nil || f.step.Now-counts.countedAt >= waitingCountInterval {
+		*counts = waitingCounts{byAccount: map[uint32]int{}, countedAt: f.step.Now}
+		for entry := range l.All() {
+			if f.isAwaitingNonces(entry) {
+				counts.add(entry.From)
 			}
 		}
 	}
-	return &f.waiting
+	return counts
+}
+
+// isAwaitingNonces reports whether entry is outside its nonce window, or was and has not been released since.
+// One free gap makes all of an account's waiting transfers usable until the next block takes it.
+func (f *Forwarder) isAwaitingNonces(entry *mempool.Entry) bool {
+	state := f.getNonceState(f.chain.GetTip(), entry.NonceKey())
+	return state == ledger.NonceWaiting || state == ledger.NonceUnused && (entry.Route.AwaitsNonces || entry.LookaheadAt != 0)
 }
 
 // checkRoom returns nil if the node takes a client's transfer with key, whose nonce has state.
 func (f *Forwarder) checkRoom(key chain.NonceKey, state ledger.NonceState, isRecent bool) error {
 	account, isTimely := key.Account, isRecent && f.peers.HasQuorum()
 	if state == ledger.NonceWaiting {
-		waiting := f.countWaiting()
+		waiting := f.countWaiting(&f.pending)
 		// Past maxWaiting, an account's transfers that overtake each other in flight still find room.
 		count := waiting.byAccount[account]
 		isFull := count >= maxWaitingPerAccount || count >= ledger.GuaranteedGaps && waiting.total >= maxWaiting || !f.pending.HasRoom(account, 0, false)
@@ -60,7 +68,7 @@ func (f *Forwarder) checkRoom(key chain.NonceKey, state ledger.NonceState, isRec
 		return nil
 	}
 	if !f.pending.HasRoom(account, 0, isTimely) {
-		if waiting := f.countWaiting(); !f.pending.HasRoomWithout(account, waiting.byAccount[account], waiting.total, isTimely) {
+		if waiting := f.countWaiting(&f.pending); !f.pending.HasRoomWithout(account, waiting.byAccount[account], waiting.total, isTimely) {
 			return ErrPoolFull
 		}
 		if state == ledger.NonceUnused && f.opensGap(key) && !f.hasReservedRoom(key) {

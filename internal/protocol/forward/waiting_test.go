@@ -84,3 +84,14 @@ func TestOneAccountCannotTakeAllOfTheReservedRoom(t *testing.T) {
 	h.Now += time.Second
 	require.Equal(t, 3000, h.submit(3000, 1, overdueAge))
 }
+
+func TestOneFreeGapDoesNotTurnWaitingTransfersIntoLoad(t *testing.T) {
+	h := newHolderAtGapLimit(t, 9)
+	for nonce := uint64(1 << 20); h.Submit(newTransfer(1, nonce), overdueAge) == nil; nonce += 2 {
+	}
+	require.Empty(t, h.forwardAndAcknowledge(time.Second))
+	h.AttachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{Flags: chain.FlagBacklog}, *newTransfer(1, 1)))
+	for nonce := range uint64(1000) {
+		require.NoError(t, h.Submit(newTransfer(2, nonce), overdueAge))
+	}
+}
