@@ -11,6 +11,6 @@ is near an [active run](bug-spread-run-one-per-block.md). These share the room u
 A twin: transfers that competed for one free gap could fill a collector's or proposer's pool. They now count as waiting there.
 
 **Cost.** A node can hold 9,557 transfers of one account instead of 6,553. The queue's cap of 16,384 is unchanged. About eight accounts that each use up
-their gaps through other nodes, after this one has admitted their transfers, can still fill the shared room. Transfers that open no gap then keep 2,048 entries.
+their gaps through other nodes, after this one has admitted their transfers, can still fill the shared room; see [the follow-up](bug-lookahead-fills-the-reserve.md).
 
 **Tests.** `TestOverflowOfWaitingTransfersLeavesRoomForOtherAccounts`, `TestOneAccountCannotTakeAllOfTheReservedRoom` and `TestTransfersThatCompeteForOneGapLeaveRoomInThePool`.

@@ -14,9 +14,13 @@ import (
 const (
 	maxWaitingPerAccount = 4915
 	maxWaiting           = 5120
-	// Past those limits, transfers that are likely to proceed share the room up to maxPendingWithGaps. The rest of
-	// the queue's twofold capacity is for those that open no gap.
-	maxPendingWithGaps = 7 * mempool.MaxPending / 4
+	// Past those limits, the likelier a transfer is to proceed, the longer the queue that still takes it. So those that
+	// stay cannot keep out those that would not. The rest of the queue's twofold capacity is for those that open no gap.
+	maxPendingNearGapLimit = 12 * mempool.MaxPending / 8
+	maxPendingWithGaps     = 14 * mempool.MaxPending / 8
+	maxPendingInOrder      = 15 * mempool.MaxPending / 8
+	// An account with fewer than minSpareGaps left may use them up through other nodes before its transfers here are in a block.
+	minSpareGaps = ledger.MaxAccountGaps / 2
 	// waitingCountInterval is the least time between two counts, each of which visits every entry of a queue.
 	waitingCountInterval = 250 * time.Millisecond
 )
@@ -82,10 +86,18 @@ func (f *Forwarder) checkRoom(key chain.NonceKey, state ledger.NonceState, isRec
 }
 
 // hasReservedRoom reports whether key, which opens a gap, is likely to proceed and fits beside the waiting transfers.
-// It may still come to wait, so its account gets at most two thirds of the room that the other accounts leave.
+// Its account gets only a share of the room that the other accounts leave.
 func (f *Forwarder) hasReservedRoom(key chain.NonceKey) bool {
-	return f.pending.CountAccountEntries(key.Account) < 2*(maxPendingWithGaps-f.pending.Len()) &&
-		(f.hasGapForEachEntry(&f.pending, key.Account) || f.isInOrder(key) || f.isNearActiveRun(key, 0))
+	count, length := f.pending.CountAccountEntries(key.Account), f.pending.Len()
+	switch {
+	case f.isInOrder(key):
+		return count < 2*(maxPendingInOrder-length)
+	case count >= 2*(maxPendingWithGaps-length):
+		return false
+	case f.chain.GetState().HasGapMargin(f.chain.GetTip().Result, key.Account, count+minSpareGaps, count+minSpareGaps):
+		return true
+	}
+	return count < 4*(maxPendingNearGapLimit-length) && (f.hasGapForEachEntry(&f.pending, key.Account) || f.isNearActiveRun(key, 0))
 }
 
 // isInOrder reports whether key opens no gap once the pending transfers with lower nonces are decided.

@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/parttest"
 )
@@ -94,4 +95,61 @@ func TestOneFreeGapDoesNotTurnWaitingTransfersIntoLoad(t *testing.T) {
 	for nonce := range uint64(1000) {
 		require.NoError(t, h.Submit(newTransfer(2, nonce), overdueAge))
 	}
+}
+
+// useGaps accepts gapCount odd nonces of account, from 1 on.
+func (h *holder) useGaps(t *testing.T, account uint32, gapCount uint64) {
+	var transfers []chain.Transfer
+	for index := range gapCount {
+		transfers = append(transfers, *newTransfer(account, 2*index+1))
+	}
+	for part := range slices.Chunk(transfers, chain.MaxBlockTransfers) {
+		require.NoError(t, h.Chain.ImportAccepted([]*chain.Block{h.BuildBlock(h.Chain.GetRoot(), chain.Header{}, part...)}))
+		h.SyncLog()
+	}
+	h.Chain.TakeChanges()
+	h.Now += time.Second
+}
+
+// submitSparse submits every second nonce of account from firstNonce on, until the holder refuses one.
+func (h *holder) submitSparse(account uint32, firstNonce uint64) {
+	for nonce := firstNonce; h.Submit(newTransfer(account, nonce), 0) == nil; nonce += 2 {
+	}
+}
+
+func TestLookaheadOfManyAccountsLeavesRoomForOtherAccounts(t *testing.T) {
+	const accountCount, nextNonce = 9, 2 * ledger.MaxAccountGaps
+	h := newHolder(parttest.New(t, 1))
+	var extensions []chain.Transfer
+	for account := range uint32(accountCount) {
+		h.useGaps(t, account, ledger.MaxAccountGaps)
+		extensions = append(extensions, *newTransfer(account, nextNonce))
+	}
+	h.AttachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{}, extensions...))
+	h.NoteChanges(new(h.Chain.TakeChanges()))
+	for account := range uint32(accountCount) {
+		for nonce := uint64(nextNonce + 100); h.Submit(newTransfer(account, nonce), 0) == nil; nonce++ {
+		}
+	}
+	require.Greater(t, h.CountPending(), 12_000)
+	for index := range uint64(1000) {
+		require.NoError(t, h.Submit(newTransfer(accountCount, 2*index+1), overdueAge), "nonces that alternate between two nodes")
+	}
+	for index := range uint64(1000) {
+		require.NoError(t, h.Submit(newTransfer(accountCount+1, index), overdueAge), "consecutive nonces")
+	}
+}
+
+func TestAccountsThatUseUpTheirGapsElsewhereLeaveRoomForConsecutiveNonces(t *testing.T) {
+	const accountCount = 12
+	h := newHolder(parttest.New(t, 1))
+	for account := range uint32(accountCount) {
+		h.submitSparse(account, 1<<20)
+		h.useGaps(t, account, ledger.MaxAccountGaps)
+	}
+	require.Greater(t, h.CountPending(), 14_300)
+	for index := range uint64(600) {
+		require.NoError(t, h.Submit(newTransfer(accountCount, index), overdueAge))
+	}
+	knownissue.ExpectFailure(t, "waiting-transfers-fill-a-node", h.Submit(newTransfer(accountCount+1, 1), overdueAge))
 }
