@@ -8,6 +8,9 @@ Found by reading, by a model that tested the clients.
 
 **Fix.** A look-up that turns to peers exchanges its slot for one of a second limit of 64. In the same run, every recent look-up then took under 10 ms.
 
-**Cost.** Up to 128 look-ups run at a time instead of 64.
+**Twin.** The 32 slots of block reads had the same fault: beside 200 readers of old blocks, a read of a recent one took up to 1.9 s. A read of a block that the node lacks now has
+a second limit, and the recent ones took at most 0.3 s.
 
-**Test.** `TestLookupsAtASilentPeerDoNotDelayALocalOne`.
+**Cost.** Up to 128 look-ups run at a time instead of 64, and 64 block reads instead of 32.
+
+**Tests.** `TestLookupsAtASilentPeerDoNotDelayALocalOne`, `TestBlockReadsAtASilentPeerDoNotDelayALocalOne`.

@@ -234,6 +234,9 @@ func (n *Node) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 	return block, err
 }
 
+// StoresBlock implements api.Backend.
+func (n *Node) StoresBlock(height uint64) bool { return n.findFirstStoredHeight(height) <= height }
+
 // ReadHeader implements api.Backend.
 func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 	header, id, err := n.storage.History.ReadHeader(height)

@@ -266,6 +266,8 @@ func (n *fakeNode) ListMembers() ([]client.Member, uint64, error) { return nil, 
 
 func (n *fakeNode) BeginDrain(string) error { return api.ErrForbidden }
 
+func (*fakeNode) StoresBlock(uint64) bool { return true }
+
 func (n *fakeNode) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

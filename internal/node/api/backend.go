@@ -53,6 +53,8 @@ type Backend interface {
 	ReadLedger(read func(ledger Ledger, height uint64)) error
 	// ReadBlock returns the block at a height from 1 to the published accepted height, or ErrPruned.
 	ReadBlock(height uint64) (chain.ExecutedBlock, error)
+	// StoresBlock reports whether ReadBlock is expected to answer without a peer.
+	StoresBlock(height uint64) bool
 	// ReadHeader is ReadBlock for the header and the block's ID only.
 	ReadHeader(height uint64) (chain.Header, chain.Hash, error)
 

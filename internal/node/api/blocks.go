@@ -25,11 +25,20 @@ type blockInput struct {
 	Signatures bool   `query:"signatures" doc:"Include each transfer's signature."`
 }
 
-func (s *Server) getBlock(_ context.Context, state State, input *blockInput) (client.Block, error) {
+func (s *Server) getBlock(ctx context.Context, state State, input *blockInput) (client.Block, error) {
 	if input.Height > state.AcceptedHeight {
 		return client.Block{}, newError(http.StatusNotFound, client.CodeNotFound,
 			"block %d is not accepted here yet; the accepted height is %d", input.Height, state.AcceptedHeight).setHeight(state.AcceptedHeight)
 	}
+	limit := s.blockReads
+	if !s.backend.StoresBlock(input.Height) { // A wait for silent peers must not delay reads of stored blocks.
+		limit = s.peerBlockReads
+	}
+	held, err := limit.acquireForRequest(ctx)
+	if err != nil {
+		return client.Block{}, err
+	}
+	defer held.setIdle(true) // The rest is the client's reading.
 	return s.readBlock(input.Height, input.Signatures)
 }
 

@@ -56,6 +56,15 @@ func (l *concurrencyLimit) acquire(ctx context.Context) (*slot, error) {
 	return l.acquireWeighted(ctx, 1, getConnection(ctx).slot.evict)
 }
 
+// acquireForRequest is acquire for a slot that is released when ctx ends, with the request.
+func (l *concurrencyLimit) acquireForRequest(ctx context.Context) (*slot, error) {
+	held, err := l.acquire(ctx)
+	if err == nil {
+		context.AfterFunc(ctx, held.release)
+	}
+	return held, err
+}
+
 // acquireWeighted is acquire for weight units of the capacity. An eviction calls evict, at most once.
 func (l *concurrencyLimit) acquireWeighted(ctx context.Context, weight int, evict func()) (*slot, error) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)

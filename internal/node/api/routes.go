@@ -25,7 +25,7 @@ func (s *Server) registerRoutes(metrics http.Handler) {
 	registerRead(s, api, nil, s.getAccount, describeGet("/v1/accounts/{index}", "getAccount", "Read one account."))
 	registerRead(s, api, s.accountPages, s.listAccounts, describeGet("/v1/accounts", "listAccounts", "Read consecutive accounts at one height."))
 	registerRead(s, api, nil, s.getSupply, describeGet("/v1/supply", "getSupply", "Read the sum of all balances at one height."))
-	registerRead(s, api, s.blockReads, s.getBlock, describeGet("/v1/blocks/{height}", "getBlock", "Read an accepted block. 410 means that no node stores it any more, and 503 that it is out of reach now."))
+	registerRead(s, api, nil, s.getBlock, describeGet("/v1/blocks/{height}", "getBlock", "Read an accepted block. 410 means that no node stores it any more, and 503 that it is out of reach now."))
 	registerRead(s, api, nil, s.getNetwork, describeGet("/v1/network", "getNetwork", "Read the genesis hash, the parameters and some live endpoints."))
 	huma.Register(api, describeGet("/v1/status", "getStatus", "Read the node's report on itself, in any state of health."), s.getStatus)
 	huma.Register(api, describeGet("/readyz", "checkReady", "200 if the node is serving, 503 otherwise."), s.checkReady)
@@ -84,12 +84,11 @@ func registerRead[I, O any, P readInput[I]](s *Server, api huma.API, limit *conc
 			return nil, err
 		}
 		if limit != nil {
-			held, err := limit.acquire(ctx)
+			held, err := limit.acquireForRequest(ctx)
 			if err != nil {
 				return nil, err
 			}
-			context.AfterFunc(ctx, held.release) // ctx ends with the request.
-			defer held.setIdle(true)             // The rest is the client's reading.
+			defer held.setIdle(true) // The rest is the client's reading.
 		}
 		body, err := read(ctx, state, input)
 		if err != nil {

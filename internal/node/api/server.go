@@ -58,7 +58,7 @@ type Server struct {
 	budget, readBudget *checkBudget
 	counters           struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
-	connections, transferStreams, lookups, peerLookups, blockStreams, blockReads, largeBodies, batchResults, accountPages *concurrencyLimit
+	connections, transferStreams, lookups, peerLookups, blockStreams, blockReads, peerBlockReads, largeBodies, batchResults, accountPages *concurrencyLimit
 }
 
 // publishedState is a State, and channels that are closed when any other State, and one with another
@@ -80,6 +80,7 @@ func NewServer(config Config) *Server {
 		peerLookups:     newConcurrencyLimit("look-ups at peers", maxLookups, minRequestIdleTime),
 		blockStreams:    newConcurrencyLimit("block streams", maxBlockStreams, minRequestIdleTime),
 		blockReads:      newConcurrencyLimit("block reads", maxBlockReads, minRequestIdleTime),
+		peerBlockReads:  newConcurrencyLimit("block reads at peers", maxBlockReads, minRequestIdleTime),
 		largeBodies:     newConcurrencyLimit("batch uploads", maxLargeBodies, minRequestIdleTime),
 		batchResults:    newConcurrencyLimit("results of batches", maxBatchResults, minRequestIdleTime),
 		accountPages:    newConcurrencyLimit("account pages", maxAccountPages, minRequestIdleTime),

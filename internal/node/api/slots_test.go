@@ -33,6 +33,8 @@ func (stalledBackend) DescribePending(payments []chain.Payment) []PendingState {
 	return make([]PendingState, len(payments))
 }
 
+func (stalledBackend) StoresBlock(uint64) bool { return true }
+
 func (stalledBackend) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 	return chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: height}, nil, nil)}, nil
 }

@@ -212,6 +212,12 @@ func (n *Node) ReadBlock(height uint64) (block chain.ExecutedBlock, err error) {
 	return block, err
 }
 
+// StoresBlock implements api.Backend.
+func (n *Node) StoresBlock(height uint64) (isStored bool) {
+	n.update(func() { isStored = height > n.network.prunedHeight })
+	return isStored
+}
+
 // ReadHeader implements api.Backend.
 func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 	block, err := n.ReadBlock(height)
