@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +36,8 @@ type testAgent struct {
 	address string
 	options host.Options
 	stop    func()
+	// releasePort ends the reservation of a stopped agent's port.
+	releasePort func()
 	// extraTasks are served from the next call of serve on.
 	extraTasks []host.AnyTask
 }
@@ -57,6 +61,9 @@ func (a *testAgent) serve(t testing.TB) {
 	require.NoError(t, err)
 	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.SetRetentionTask, host.RecordStopTask}
 	server.Tasks = append(server.Tasks, a.extraTasks...)
+	if a.releasePort != nil {
+		a.releasePort()
+	}
 	listener, err := net.Listen("tcp", a.address)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -66,7 +73,26 @@ func (a *testAgent) serve(t testing.TB) {
 			t.Error(err)
 		}
 	})
-	a.address, a.stop = listener.Addr().String(), func() { cancel(); worker.Wait() }
+	a.address, a.stop = listener.Addr().String(), sync.OnceFunc(func() {
+		cancel()
+		worker.Wait()
+		a.releasePort = reservePort(t, netip.MustParseAddrPort(listener.Addr().String()))
+		t.Cleanup(a.releasePort)
+	})
+}
+
+// reservePort binds address without listening. So connections are refused, and no other socket gets the port.
+func reservePort(t testing.TB, address netip.AddrPort) (release func()) {
+	syscall.ForkLock.RLock() // A node must not inherit the socket.
+	defer syscall.ForkLock.RUnlock()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	require.NoError(t, err)
+	syscall.CloseOnExec(socket)
+	require.NoError(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+	if err := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}); err != nil {
+		t.Logf("reserve %s: %v", address, err) // It matters only if the agent serves again, which then reports it.
+	}
+	return sync.OnceFunc(func() { require.NoError(t, syscall.Close(socket)) })
 }
 
 func startOnAgents(t *testing.T, network *Network, nodeCount int, agents ...*testAgent) {

@@ -41,7 +41,7 @@ func (c *Client) ListAccountBlocks() ([]accountset.Set, error) {
 	return blocks, nil
 }
 
-// AcquireSpare leases count accounts that a single generated load leaves free. They may have no funds.
+// AcquireSpare is AcquireExclusive for count accounts that a single generated load leaves free. They may have no funds.
 func (c *Client) AcquireSpare(ctx context.Context, count int, commandName string) (*Lease, error) {
 	blocks, err := c.ListAccountBlocks()
 	if err != nil {
@@ -56,7 +56,7 @@ func (c *Client) AcquireSpare(ctx context.Context, count int, commandName string
 	if len(candidates) == 0 {
 		return nil, fmt.Errorf("`snownet %s` needs %d accounts that are not client accounts, and the network has fewer", commandName, count)
 	}
-	return c.Acquire(ctx, commandName, candidates...)
+	return c.AcquireExclusive(ctx, commandName, candidates...)
 }
 
 // The nonce space consists of ranges of 2^32 nonces. Leases use the even ranges. A single transfer

@@ -36,6 +36,8 @@ type leaseRecord struct {
 	// IsSingle marks the lease of a single transfer. Such leases exclude each other, and so do
 	// those of loads, but a single transfer may share its account with a load.
 	IsSingle bool `json:"is_single,omitempty"`
+	// IsExclusive marks a load that depends on exact balances, so that no single transfer may begin beside it.
+	IsExclusive bool `json:"is_exclusive,omitempty"`
 	// HasChecksums says that the holder writes a checksum for each pending transfer.
 	HasChecksums bool `json:"has_checksums,omitempty"`
 }
@@ -53,7 +55,7 @@ type conflicts struct {
 func (c *conflicts) addLease(live, requested leaseRecord) {
 	switch {
 	case !live.overlaps(requested):
-	case live.IsSingle == requested.IsSingle:
+	case live.IsSingle == requested.IsSingle || live.IsExclusive:
 		c.Blocker = live.Holder
 	default:
 		c.IsShared, c.SharedIDs = true, append(c.SharedIDs, live.ID)
@@ -86,18 +88,24 @@ type Lease struct {
 // Acquire leases the first of candidates that no other command holds, in this directory or in
 // another operator's. If all are held, it waits up to 30 s. The caller must call Release.
 func (c *Client) Acquire(ctx context.Context, commandName string, candidates ...accountset.Set) (*Lease, error) {
-	return c.acquireLease(ctx, commandName, false, candidates)
+	return c.acquireLease(ctx, commandName, leaseRecord{}, candidates)
 }
 
-func (c *Client) acquireLease(ctx context.Context, commandName string, isSingle bool, candidates []accountset.Set) (*Lease, error) {
+// AcquireExclusive is Acquire, and also makes each later single transfer from the accounts wait.
+func (c *Client) AcquireExclusive(ctx context.Context, commandName string, candidates ...accountset.Set) (*Lease, error) {
+	return c.acquireLease(ctx, commandName, leaseRecord{IsExclusive: true}, candidates)
+}
+
+// acquireLease takes IsSingle and IsExclusive from kind.
+func (c *Client) acquireLease(ctx context.Context, commandName string, kind leaseRecord, candidates []accountset.Set) (*Lease, error) {
 	hostname, _ := os.Hostname() // It only helps a reader of the message.
 	holder := fmt.Sprintf("`snownet %s` (process %d on %s)", commandName, os.Getpid(), hostname)
 	for deadline, isFirst := time.Now().Add(leaseTimeout), true; ; isFirst = false {
 		var firstErr error
 		for _, accounts := range candidates {
-			lease := &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, isSingle, true}}
+			lease := &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, kind.IsSingle, kind.IsExclusive, true}}
 			err := lease.tryAcquire(ctx)
-			if err == nil && !isSingle {
+			if err == nil && !kind.IsSingle {
 				err = lease.waitForEarlierTransfers(ctx, deadline)
 			}
 			if err == nil {
@@ -108,7 +116,7 @@ func (c *Client) acquireLease(ctx context.Context, commandName string, isSingle 
 			}
 			firstErr = cmp.Or(firstErr, err)
 		}
-		if isFirst && !isSingle {
+		if isFirst && !kind.IsSingle {
 			c.ReportProgress("waiting up to %s: %v", leaseTimeout, firstErr)
 		}
 		if time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval/2+mathrand.N(retryInterval)) {

@@ -142,7 +142,7 @@ func TestLoadWaitsForAnEarlierTransferOnly(t *testing.T) {
 	network, ledger := startNetwork(t)
 	network.AcceptBlocksEvery(10 * time.Millisecond)
 	acquireSingle := func(account uint32) *Lease {
-		lease, err := ledger.acquireLease(t.Context(), "transfer", true, []accountset.Set{{{First: account, Last: account}}})
+		lease, err := ledger.acquireLease(t.Context(), "transfer", leaseRecord{IsSingle: true}, []accountset.Set{{{First: account, Last: account}}})
 		require.NoError(t, err)
 		return lease
 	}
@@ -166,4 +166,19 @@ func TestLoadWaitsForAnEarlierTransferOnly(t *testing.T) {
 	requireBalance(t, ledger, payment.To, apitest.OpeningBalance+payment.Amount)
 	require.NoError(t, later.Release())
 	require.NoError(t, load.Release())
+}
+
+func TestTransferWaitsForACheck(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	network.AcceptBlocksEvery(10 * time.Millisecond)
+	lease, err := ledger.AcquireSpare(t.Context(), 2, "check")
+	require.NoError(t, err)
+	fromChecked := chain.Payment{From: lease.Accounts[0].First, To: payment.To, Amount: 1}
+	_, err = ledger.SendNewPayment(cancelSoon(t), fromChecked)
+	require.ErrorContains(t, err, "nothing was sent: `snownet check`")
+	require.NoError(t, lease.Release())
+	_, err = ledger.SendNewPayment(t.Context(), fromChecked)
+	require.NoError(t, err)
+	requireBalance(t, ledger, payment.To, apitest.OpeningBalance+1)
 }

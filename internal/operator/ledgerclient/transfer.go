@@ -40,7 +40,7 @@ func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Recei
 // payment. After an error without a Receipt, the payment will not take effect. With ErrSenderUnknown,
 // an accepted Receipt may be that of another client's payment.
 func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (receipt *Receipt, err error) {
-	lease, err := c.acquireLease(ctx, "transfer", true, []accountset.Set{{{First: payment.From, Last: payment.From}}})
+	lease, err := c.acquireLease(ctx, "transfer", leaseRecord{IsSingle: true}, []accountset.Set{{{First: payment.From, Last: payment.From}}})
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ type accountPair struct {
 func leaseAccounts(ctx context.Context, ledger *ledgerclient.Client, accounts accountset.Set) (*ledgerclient.Lease, []uint32, error) {
 	const commandName = "check"
 	if len(accounts) > 0 {
-		lease, err := ledger.Acquire(ctx, commandName, accounts)
+		lease, err := ledger.AcquireExclusive(ctx, commandName, accounts)
 		return lease, slices.Collect(accounts.All()), err
 	}
 	blocks, err := ledger.ListAccountBlocks()
