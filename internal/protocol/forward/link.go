@@ -294,6 +294,7 @@ func (f *Forwarder) applyAck(l *link, entries []*mempool.Entry, ack message.Ack)
 			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
 		case f.isOutsideWindow(entry.NonceKey()):
 			f.parkEntry(l, entry, ledger.NonceWaiting) // The receiver may have room for the others.
+			entry.Route.IsRefused = true
 		case entry.IsOverdue(now):
 			l.overdueAt = now + f.peers.GetBlockInterval()
 			l.Requeue(now, entry)

@@ -29,7 +29,8 @@ func (f *Forwarder) hasGapForEachEntry(l *link, account uint32) bool {
 }
 
 // checkUsable reports whether a child of parent can hold entry, which l has just taken, together with the entries that l
-// took before it. If so, the entries with the adjacent nonces open no gap either, and are taken too.
+// took before it. If so, the entries with the adjacent nonces open no gap either, and are taken too. A refused one
+// stays parked until its next check, or two refused neighbors would release each other without end.
 func (f *Forwarder) checkUsable(l *link, parent *consensus.Node, entry *mempool.Entry) (state ledger.NonceState, isUsable bool) {
 	state = f.getNonceState(parent, entry.NonceKey())
 	isUsable = state == ledger.NonceUnused || state == ledger.NonceWaiting && entry.Route.HasUsableNeighbor
@@ -38,7 +39,7 @@ func (f *Forwarder) checkUsable(l *link, parent *consensus.Node, entry *mempool.
 	}
 	for _, nonce := range [...]uint64{min(entry.Nonce, math.MaxUint64-1) + 1, max(entry.Nonce, 1) - 1} {
 		for _, neighbor := range l.Find(chain.NonceKey{Account: entry.From, Nonce: nonce}) {
-			if neighbor.Route.HasUsableNeighbor = true; neighbor.Route.AwaitsNonces {
+			if neighbor.Route.HasUsableNeighbor = true; neighbor.Route.AwaitsNonces && !neighbor.Route.IsRefused {
 				l.Requeue(f.step.Now, neighbor)
 			}
 		}

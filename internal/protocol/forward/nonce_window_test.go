@@ -232,3 +232,55 @@ func TestTransfersThatCompeteForOneGapLeaveRoomInThePool(t *testing.T) {
 	}
 	require.Equal(t, pooledCount+100, h.CountPooled()+h.CountUnverified())
 }
+
+// fillPoolWithWaiting gives the holder's pool its limit of waiting transfers of account 1.
+func (h *holder) fillPoolWithWaiting() {
+	for offset := range uint64(mempool.MaxPooled / 4) {
+		if h.receiveTransfer(newTransfer(1, 1<<20+2*offset), 0); offset%1024 == 1023 {
+			runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
+		}
+	}
+}
+
+func TestRefusedRunOfNoncesIsNotOfferedAgainAtOnce(t *testing.T) {
+	const runLength = 2000
+	h := newHolderAtGapLimit(t, 9)
+	for offset := range uint64(runLength) {
+		h.receiveTransfer(newTransfer(1, nextNonceAtLimit+offset), overdueAge)
+	}
+	batches := h.run(90*time.Millisecond, func(batch sentBatch, ack *message.Ack) bool {
+		for index, transfer := range batch.Transfers.Transfers {
+			if transfer.Nonce != nextNonceAtLimit {
+				ack.Refused = append(ack.Refused, uint16(index))
+			}
+		}
+		return true
+	})
+	var nonces []uint64
+	for _, batch := range batches {
+		for _, transfer := range batch.Transfers.Transfers {
+			nonces = append(nonces, transfer.Nonce)
+		}
+	}
+	require.NotEmpty(t, nonces)
+	require.Equal(t, len(slices.Compact(slices.Sorted(slices.Values(nonces)))), len(nonces))
+}
+
+func TestStepEndsWhenTheOwnPoolRefusesARunOfNonces(t *testing.T) {
+	const runLength = 100
+	h := newHolderAtGapLimit(t, 1)
+	h.fillPoolWithWaiting()
+	for offset := range uint64(runLength) {
+		require.NoError(t, h.Submit(newTransfer(1, nextNonceAtLimit+offset), overdueAge))
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		h.Step()
+	}()
+	select {
+	case <-ended:
+	case <-time.After(time.Minute):
+		t.Fatal("Step has not returned after a minute")
+	}
+}

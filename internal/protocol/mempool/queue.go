@@ -56,8 +56,8 @@ type Route struct {
 	ResendCount     int
 	IsProposed      bool
 	// AwaitsNonces says that it was set aside as outside its nonce window, and HasUsableNeighbor that
-	// a usable entry with a nonce next to its own has been taken.
-	AwaitsNonces, HasUsableNeighbor bool
+	// a usable entry with a nonce next to its own has been taken. IsRefused says that the next hop had no room for it.
+	AwaitsNonces, HasUsableNeighbor, IsRefused bool
 }
 
 // IsOverdue reports whether the transfer has missed its promised time at now.
