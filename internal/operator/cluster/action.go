@@ -87,7 +87,7 @@ func (n *Network) callHostsWithHeights(ctx context.Context, request host.ActionR
 		}
 	}
 	if slices.Contains([]host.Action{host.Stop, host.Kill, host.Wipe, host.Drain}, request.Action) {
-		event.ExitedNodes = n.listExitedNodes(ctx, group, namesByHost)
+		recordProcesses(ctx, &event, group, namesByHost)
 	}
 	event.BeginUnixMs = time.Now().UnixMilli()
 	nodeFailures, hostFailures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]host.Failure, error) {
@@ -156,20 +156,26 @@ func drawBootstrapAddresses(candidates []string) []string {
 	return mapSlice(indexes[:min(len(indexes), bootstrapAddressCount)], func(index int) string { return candidates[index] })
 }
 
-// listExitedNodes returns those of namesByHost that have run and have no process. It omits the nodes of a host that does not answer.
-func (n *Network) listExitedNodes(ctx context.Context, group hostGroup, namesByHost map[string][]string) (names []string) {
+// recordProcesses sets the ExitedNodes, SilentNodes and Processes of event. It omits the nodes of a host that does not answer.
+func recordProcesses(ctx context.Context, event *events.Event, group hostGroup, namesByHost map[string][]string) {
 	reports, _ := callHosts(ctx, group, reportLimits.hostTimeout, func(ctx context.Context, address string, target host.Host) ([]host.NodeStatus, error) {
-		return target.GetStatus(ctx, host.StatusRequest{Names: namesByHost[address]})
+		return target.GetStatus(ctx, host.StatusRequest{Names: namesByHost[address], ProbeTimeoutMs: reportLimits.probeTimeout.Milliseconds()})
 	})
+	event.Processes = map[string]events.Process{}
 	for _, statuses := range reports {
 		for _, status := range statuses {
-			if status.WasStarted && status.PID == 0 {
-				names = append(names, status.Name)
+			switch {
+			case status.Detail != nil:
+				event.Processes[status.Name] = events.NewProcess(*status.Detail)
+			case status.PID != 0:
+				event.SilentNodes = append(event.SilentNodes, status.Name)
+			case status.WasStarted:
+				event.ExitedNodes = append(event.ExitedNodes, status.Name)
 			}
 		}
 	}
-	slices.Sort(names)
-	return names
+	slices.Sort(event.SilentNodes)
+	slices.Sort(event.ExitedNodes)
 }
 
 // listActiveCuts returns the partitions of the named nodes, or nil if some host has not reported them.

@@ -7,13 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
 func TestDownLogsWhichNodesHadAlreadyExited(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t, UpOptions{NodeCount: 2})
+	network := startNetwork(t, UpOptions{NodeCount: 3})
+	expectedProcess := events.NewProcess(*getStatuses(t, network)[0].Detail)
+	require.NotZero(t, expectedProcess.StartedUnixMs)
+	applyFault(t, network, host.Pause, "n2")
 	require.NoError(t, syscall.Kill(getStatuses(t, network)[1].PID, syscall.SIGKILL))
 	clocktest.WaitUntil(t, hosttest.WaitTimeout, "n1 has exited", func() bool { return getStatuses(t, network)[1].PID == 0 })
 	_, err := network.Down(t.Context(), DownOptions{})
@@ -23,4 +27,6 @@ func TestDownLogsWhichNodesHadAlreadyExited(t *testing.T) {
 	stops := filterSlice(timeline, func(event events.Event) bool { return event.Action == events.Stop })
 	require.Len(t, stops, 1)
 	require.Equal(t, []string{"n1"}, stops[0].ExitedNodes)
+	require.Equal(t, []string{"n2"}, stops[0].SilentNodes)
+	require.Equal(t, map[string]events.Process{"n0": expectedProcess}, stops[0].Processes)
 }

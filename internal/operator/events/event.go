@@ -91,6 +91,10 @@ type Event struct {
 	UndegradedNodes []string `json:"undegraded_nodes,omitempty"`
 	// ExitedNodes holds, in a Stop, Kill, Wipe or Drain, those of its nodes whose hosts reported no process just before.
 	ExitedNodes []string `json:"exited_nodes,omitempty"`
+	// SilentNodes holds, in the same events, those whose process did not answer just before.
+	SilentNodes []string `json:"silent_nodes,omitempty"`
+	// Processes holds, in the same events, what the process of each other node reported just before.
+	Processes map[string]Process `json:"processes,omitempty"`
 	// AcceptedUnixMs is, in a Disagree, the time of a block that was accepted before the stall, or 0 if that is unknown.
 	AcceptedUnixMs int64 `json:"accepted_unix_ms,omitempty"`
 	// DroppedBlockCount is, in a Recover, the number of blocks that are known to have been accepted, and that the new epoch lacks.

@@ -71,7 +71,23 @@ func TestRecoveryReplacesTheRecordedHeight(t *testing.T) {
 	require.NoError(t, ledger.recordHeightInEpoch(t.Context(), 1, 20))
 	require.NoError(t, ledger.RecordHeight(t.Context(), 21))
 	require.NoError(t, ledger.RecordHeight(t.Context(), 5))
-	require.Equal(t, heightRecord{heightVersion, ledger.Genesis.Hash, 1, 21}, ledger.readHeightRecord())
+	require.Equal(t, heightRecord{heightVersion, ledger.Genesis.Hash, 1, 21, 0}, ledger.readHeightRecord())
+}
+
+func TestAnsweredHeightOmitsDroppedBlocksUntilAHigherAnswer(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	network.AcceptBlock()
+	release1Record := heightRecord{Version: heightVersion, GenesisHash: ledger.Genesis.Hash, AnsweredHeight: 500}
+	require.NoError(t, statefile.WriteJSON(ledger.getLeasePath("0.json"), release1Record))
+	for _, step := range []struct{ keptHeight, expectedHeight uint64 }{{600, 500}, {20, 20}, {30, 20}, {0, 0}} {
+		require.NoError(t, ledger.RecordRecovery(t.Context(), step.keptHeight))
+		require.Equal(t, step.expectedHeight, ledger.ReadAnsweredHeight())
+	}
+	_, err := ledger.OpenReader(cancelSoon(t))
+	require.Error(t, err, "a node of the old epoch must not serve reads below height 500")
+	require.NoError(t, ledger.RecordHeight(t.Context(), 501))
+	require.EqualValues(t, 501, ledger.ReadAnsweredHeight())
 }
 
 func TestNewPaymentIsNotMistakenForAnotherClients(t *testing.T) {

@@ -21,10 +21,13 @@ type heightRecord struct {
 	// Epoch is the latest epoch in which the chain was found shorter than an earlier record.
 	Epoch          uint32 `json:"epoch,omitempty"`
 	AnsweredHeight uint64 `json:"answered_height"`
+	// DroppedCount is the number of blocks up to AnsweredHeight that recoveries have since dropped. Reads ignore it,
+	// because a node of the old epoch may still answer.
+	DroppedCount uint64 `json:"dropped_count,omitempty"`
 }
 
 func (r heightRecord) exceeds(other heightRecord) bool {
-	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.AnsweredHeight, other.AnsweredHeight)) > 0
+	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.AnsweredHeight, other.AnsweredHeight), cmp.Compare(r.DroppedCount, other.DroppedCount)) > 0
 }
 
 // readHeightRecord returns the latest record of this network, or an empty one.
@@ -49,12 +52,28 @@ func (c *Client) recordHeightInEpoch(ctx context.Context, epoch uint32, height u
 	return c.runLocked(ctx, func() error {
 		previous := c.readHeightRecord()
 		record := previous
-		if record.Epoch, record.AnsweredHeight = max(epoch, previous.Epoch), height; !record.exceeds(previous) {
+		if record.Epoch, record.AnsweredHeight, record.DroppedCount = max(epoch, previous.Epoch), height, 0; !record.exceeds(previous) {
 			return nil
 		}
 		return statefile.WriteJSON(c.getLeasePath(heightFileName), record)
 	})
 }
 
-// ReadAnsweredHeight returns the highest height at which a command in this directory got an answer.
-func (c *Client) ReadAnsweredHeight() uint64 { return c.readHeightRecord().AnsweredHeight }
+// ReadAnsweredHeight returns the highest height at which a command in this directory got an answer,
+// less the blocks that RecordRecovery has recorded as dropped.
+func (c *Client) ReadAnsweredHeight() uint64 {
+	record := c.readHeightRecord()
+	return record.AnsweredHeight - record.DroppedCount
+}
+
+// RecordRecovery records that a recovery has dropped the blocks above keptHeight.
+func (c *Client) RecordRecovery(ctx context.Context, keptHeight uint64) error {
+	if c.ReadAnsweredHeight() <= keptHeight {
+		return nil
+	}
+	return c.runLocked(ctx, func() error {
+		record := c.readHeightRecord()
+		record.DroppedCount = max(record.DroppedCount, record.AnsweredHeight-min(record.AnsweredHeight, keptHeight))
+		return statefile.WriteJSON(c.getLeasePath(heightFileName), record)
+	})
+}

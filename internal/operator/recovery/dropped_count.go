@@ -1,22 +1,27 @@
 package recovery
 
 import (
+	"context"
 	"slices"
 
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
-// recordEpoch logs the start of the Plan's epoch.
-func (r *recoverer) recordEpoch() error {
+// recordEpoch logs the start of the Plan's epoch, and keeps a later recovery from counting the same dropped blocks.
+func (r *recoverer) recordEpoch(ctx context.Context) error {
 	ledger, err := ledgerclient.New(r.network)
 	if err != nil {
 		return err
 	}
-	return r.network.RecordEvent(events.Event{
+	err = r.network.RecordEvent(events.Event{
 		BeginUnixMs: r.beganAt.UnixMilli(), Action: events.Recover, Nodes: r.report.Survivors,
 		DroppedBlockCount: r.report.countDroppedBlocks(r.nodes, ledger.ReadAnsweredHeight()),
 	})
+	if err != nil {
+		return err
+	}
+	return ledger.RecordRecovery(context.WithoutCancel(ctx), r.report.Height-1)
 }
 
 // countDroppedBlocks returns a lower bound on the accepted blocks that the new epoch replaces. The evidence is

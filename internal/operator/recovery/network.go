@@ -221,7 +221,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 		r.disks.planEpoch = &plan.Epoch
 		err = errors.Join(runForEach(plan.Survivors, func(_ int, name string) error { return plan.Apply(ctx, r.disks, name) })...)
 		if plan.StartsEpoch {
-			err = errors.Join(err, r.recordEpoch())
+			err = errors.Join(err, r.recordEpoch(ctx))
 		}
 	}
 	if err != nil {

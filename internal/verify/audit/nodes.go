@@ -194,13 +194,14 @@ func (a *auditor) pollStatus(ctx context.Context, node *auditedNode) {
 	if previous.statusError != nil && previous.statusUnixMs != 0 {
 		a.outages.appendValue(outage{Node: node.Name, BeginUnixMs: previous.statusUnixMs, EndUnixMs: now, IsAssumed: true})
 	}
-	if begin := status.Counters[suspensionBeginCounter]; begin != previous.status.Counters[suspensionBeginCounter] && begin != 0 {
-		a.outages.appendValue(outage{Node: node.Name, BeginUnixMs: int64(begin), EndUnixMs: int64(status.Counters[suspensionEndCounter])})
+	process := events.NewProcess(status)
+	if begin := process.SuspensionBeginUnixMs; begin != events.NewProcess(previous.status).SuspensionBeginUnixMs && begin != 0 {
+		a.outages.appendValue(outage{Node: node.Name, BeginUnixMs: begin, EndUnixMs: process.SuspensionEndUnixMs})
 	}
 	node.updateView(func(view *nodeView) {
 		view.recordStart(status.StartedAtUnixMs)
 		view.status, view.statusError, view.statusUnixMs, view.height = status, nil, now, status.AcceptedHeight
-		view.processes = recordProcess(view.processes, status, sent)
+		view.processes = recordProcess(view.processes, process, sent)
 	})
 	a.observations.appendValue(observation{node.Name, sent, now, status.AcceptedHeight, false, status.Voting && status.Health == client.HealthServing})
 }

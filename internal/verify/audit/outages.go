@@ -7,31 +7,34 @@ import (
 	"slices"
 	"syscall"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/events"
 )
 
-const (
-	// The counters in which a node reports the last time that its process was suspended.
-	suspensionBeginCounter = "last_suspension_begin_unix_ms"
-	suspensionEndCounter   = "last_suspension_end_unix_ms"
-
-	// startMarginMs is how long after its EventStart a process may say that it began.
-	startMarginMs = 3000
-)
+// startMarginMs is how long after its EventStart a process may say that it began.
+const startMarginMs = 3000
 
 // observedProcess is one process of a node that answered a request sent at aliveUnixMs. It counts
 // as up from readyUnixMs.
 type observedProcess struct{ startedUnixMs, readyUnixMs, aliveUnixMs int64 }
 
-// recordProcess returns a copy of processes that ends with the one that gave status. A process is
+// recordProcess returns a copy of processes that ends with reported. A process is
 // ready when it first serves, and at most maxStartTimeMs after it began.
-func recordProcess(processes []observedProcess, status client.Status, sentUnixMs int64) []observedProcess {
-	if last := len(processes) - 1; last >= 0 && processes[last].startedUnixMs == status.StartedAtUnixMs {
+func recordProcess(processes []observedProcess, reported events.Process, sentUnixMs int64) []observedProcess {
+	if last := len(processes) - 1; last >= 0 && processes[last].startedUnixMs == reported.StartedUnixMs {
 		processes = processes[:last]
 	}
-	readyUnixMs := min(cmp.Or(status.FirstServedAtUnixMs, math.MaxInt64), status.StartedAtUnixMs+maxStartTimeMs)
-	return append(slices.Clip(processes), observedProcess{status.StartedAtUnixMs, readyUnixMs, sentUnixMs})
+	readyUnixMs := min(cmp.Or(reported.FirstServedUnixMs, math.MaxInt64), reported.StartedUnixMs+maxStartTimeMs)
+	return append(slices.Clip(processes), observedProcess{reported.StartedUnixMs, readyUnixMs, sentUnixMs})
+}
+
+// addLoggedProcess returns processes, followed by the one that end logged for the node unless the audit saw it too.
+func addLoggedProcess(processes []observedProcess, name string, end events.Event) []observedProcess {
+	logged, isLogged := end.Processes[name]
+	if !isLogged || slices.ContainsFunc(processes, func(process observedProcess) bool { return process.startedUnixMs == logged.StartedUnixMs }) {
+		return processes
+	}
+	logged.FirstServedUnixMs = cmp.Or(logged.FirstServedUnixMs, end.BeginUnixMs) // Its outage must not extend into the next run.
+	return recordProcess(processes, logged, end.BeginUnixMs)
 }
 
 // listOutages returns the outages that the audit observed or that nodes reported, and infers those
@@ -40,14 +43,20 @@ func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 	views := a.getViews()
 	var outages []outage
 	startUnixMs := map[string]int64{} // holds the nodes that run according to the events
+	isPaused := map[string]bool{}
 	inspectRun := func(name string, end events.Event) {
 		if since, isRunning := startUnixMs[name]; isRunning {
-			outages = append(outages, listUnrecordedOutages(name, views[name].processes, since, end)...)
+			isSilent := !isPaused[name] && slices.Contains(end.SilentNodes, name)
+			outages = append(outages, listUnrecordedOutages(name, addLoggedProcess(views[name].processes, name, end), since, end, isSilent)...)
+		}
+		if logged := end.Processes[name]; logged.SuspensionBeginUnixMs != 0 {
+			outages = append(outages, outage{name, logged.SuspensionBeginUnixMs, logged.SuspensionEndUnixMs, false})
 		}
 	}
 	endRun := func(name string, end events.Event) {
 		inspectRun(name, end)
 		delete(startUnixMs, name)
+		delete(isPaused, name)
 	}
 	for _, event := range timeline {
 		for _, name := range event.Nodes {
@@ -57,6 +66,8 @@ func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 				startUnixMs[name] = event.EndUnixMs
 			case events.Stop, events.Kill, events.Wipe, events.Leave:
 				endRun(name, event)
+			case events.Pause, events.Resume:
+				isPaused[name] = event.Action == events.Pause
 			case events.Drain: // It starts a node that has died.
 				inspectRun(name, event)
 			}
@@ -77,8 +88,9 @@ func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 
 // listUnrecordedOutages returns an outage for each process of the node that died without an event,
 // between a recorded start and the event end. The outage begins at the process's last status. If
-// the audit saw none, it is assumed to begin at the start.
-func listUnrecordedOutages(name string, processes []observedProcess, startUnixMs int64, end events.Event) (outages []outage) {
+// the audit saw none, it is assumed to begin at the start. isSilent means that the last process did not
+// answer before end, although no command had paused it.
+func listUnrecordedOutages(name string, processes []observedProcess, startUnixMs int64, end events.Event, isSilent bool) (outages []outage) {
 	aliveUnixMs, isSeenAlive := startUnixMs, false
 	for index, process := range processes {
 		if process.aliveUnixMs < startUnixMs || process.aliveUnixMs > end.EndUnixMs || process.startedUnixMs >= end.BeginUnixMs {
@@ -96,6 +108,8 @@ func listUnrecordedOutages(name string, processes []observedProcess, startUnixMs
 	}
 	if end.Action == events.Start || slices.Contains(end.ExitedNodes, name) {
 		outages = append(outages, outage{name, aliveUnixMs, max(aliveUnixMs, end.EndUnixMs), !isSeenAlive})
+	} else if isSilent {
+		outages = append(outages, outage{name, aliveUnixMs, max(aliveUnixMs, end.EndUnixMs), true})
 	}
 	return outages
 }

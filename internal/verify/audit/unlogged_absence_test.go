@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -72,6 +73,44 @@ func TestStopOfADeadNodeKeepsItsOutage(t *testing.T) {
 		n.events[len(n.events)-1].ExitedNodes = []string{"n3", "n4"}
 		checkIncomplete(t, n.runAudit(), latency, "it is unknown whether")
 	}
+}
+
+// The transfer at 100 s is late, and a command ends the processes of n3 and n4 at 200 s.
+func TestStopKeepsTheOutagesThatTheProcessReported(t *testing.T) {
+	names := []string{"n3", "n4"}
+	for name, test := range map[string]struct {
+		// The times are offsets from the start of the network.
+		startedMs, firstServedMs, suspensionBeginMs, suspensionEndMs int64
+		expected                                                     finding.Verdict
+	}{
+		"original process":    {expected: finding.Fail},
+		"restarted after":     {startedMs: 150_000, firstServedMs: 151_000, expected: finding.Unchecked},
+		"restarted before":    {startedMs: 50_000, firstServedMs: 51_000, expected: finding.Fail},
+		"starting meanwhile":  {startedMs: 99_000, firstServedMs: 102_000, expected: finding.Pass},
+		"suspended meanwhile": {suspensionBeginMs: 99_000, suspensionEndMs: 102_000, expected: finding.Pass},
+		"suspended before":    {suspensionBeginMs: 50_000, suspensionEndMs: 60_000, expected: finding.Fail},
+	} {
+		for _, action := range []events.Action{events.Stop, events.Kill, events.Wipe, events.Drain} {
+			n := newNetworkWithLateTransfer(t, 100_000)
+			process := events.Process{StartedUnixMs: n.baseUnixMs + test.startedMs, FirstServedUnixMs: n.baseUnixMs + test.firstServedMs}
+			if test.suspensionBeginMs != 0 {
+				process.SuspensionBeginUnixMs, process.SuspensionEndUnixMs = n.baseUnixMs+test.suspensionBeginMs, n.baseUnixMs+test.suspensionEndMs
+			}
+			n.addEvent(200_000, events.Event{Action: action, Nodes: names, Processes: map[string]events.Process{"n3": process, "n4": process}})
+			report := n.runAudit()
+			assert.Equal(t, test.expected, report.Verdict, "%s, then %s: %s", name, action, report.Format())
+		}
+	}
+}
+
+func TestStopOfASilentNodeKeepsItsOutageUnlessACommandPausedIt(t *testing.T) {
+	names := []string{"n3", "n4"}
+	n := newNetworkWithLateTransfer(t, 100_000)
+	n.addEvent(150_000, events.Event{Action: events.Pause, Nodes: names})
+	n.addEvent(200_000, events.Event{Action: events.Stop, Nodes: names, SilentNodes: names})
+	checkVerdict(t, n.runAudit(), latency, finding.Fail, "took 2500 ms")
+	n.events = slices.DeleteFunc(n.events, func(event events.Event) bool { return event.Action == events.Pause })
+	checkIncomplete(t, n.runAudit(), latency, "it is unknown whether")
 }
 
 func TestNodeWithALinkFaultNeedNotResume(t *testing.T) {

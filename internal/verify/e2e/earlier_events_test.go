@@ -1,10 +1,16 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
 func TestAuditFailsAfterARecoveryThatDroppedAnAnsweredTransfer(t *testing.T) {
@@ -17,6 +23,26 @@ func TestAuditFailsAfterARecoveryThatDroppedAnAnsweredTransfer(t *testing.T) {
 	if output := n.startCommand("audit").expectExit(1).formatOutput(); !strings.Contains(output, "dropped_blocks") {
 		t.Fatalf("expected a finding of the check dropped_blocks: %s", output)
 	}
+}
+
+func TestSecondRecoveryCountsNoBlockThatTheFirstDropped(t *testing.T) {
+	n := startNetwork(t, 2, shortSchedule)
+	n.waitForBlocks("n1", 2)
+	network, err := cluster.Open(n.directory)
+	require.NoError(t, err)
+	ledger, err := ledgerclient.New(network)
+	require.NoError(t, err)
+	require.NoError(t, ledger.RecordHeight(t.Context(), 1_000_000)) // The new chain cannot reach this height during the test.
+	for range 2 {
+		n.runCommand("down")
+		n.runCommand("recover --yes --force")
+	}
+	timeline, err := network.ReadEvents()
+	require.NoError(t, err)
+	recoveries := slices.DeleteFunc(timeline, func(event events.Event) bool { return event.Action != events.Recover })
+	require.Len(t, recoveries, 2)
+	require.NotZero(t, recoveries[0].DroppedBlockCount)
+	require.Zero(t, recoveries[1].DroppedBlockCount)
 }
 
 func TestAuditJudgesAPartitionThatDownEnded(t *testing.T) {
