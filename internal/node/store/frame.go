@@ -197,8 +197,9 @@ func findSyncedLength(data []byte, at position) (syncedLength int64) {
 // trimTail cuts file, whose contents are data, at the end of its valid frames and syncs it. It first
 // rewrites the frames that are not known to be synced: after a failed fsync, Linux keeps them
 // readable in the page cache but marks them clean, so another fsync would not store them.
-func trimTail(file vfs.File, data []byte, end position) error {
-	syncedLength := min(findSyncedLength(data, position{end.fileNumber, 0}), end.offset)
+// minSyncedLength is how much of the file the caller knows to be synced.
+func trimTail(file vfs.File, data []byte, end position, minSyncedLength int64) error {
+	syncedLength := min(max(findSyncedLength(data, position{end.fileNumber, 0}), minSyncedLength), end.offset)
 	if err := vfs.ReplaceTail(file, syncedLength, data[syncedLength:end.offset]); err != nil {
 		return err
 	}

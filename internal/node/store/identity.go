@@ -53,6 +53,9 @@ func (s *Store) ReplaceIdentity() (chain.ValidatorID, error) {
 		}
 	}
 	err := s.attachMark()
+	if err == nil {
+		err = s.refreshLogEnd()
+	}
 	s.isReplacingIdentity = err != nil
 	return s.GetIdentity(), err
 }

@@ -296,15 +296,19 @@ func decodeRecordCopy(data []byte) (chain.Record, error) {
 	return chain.DecodeRecord(bytes.Clone(data))
 }
 
-// scanSegment is scanFrames for the first segment.length bytes of a segment, whose payloads are
-// records with a length prefix.
+// scanSegment is scanRecords for the first segment.length bytes of a segment.
 func (l *Log) scanSegment(segment logSegment, decode func([]byte) (chain.Record, error), visit func(chain.Record) error) (int64, frameKind, error) {
 	path := l.formatPath(segment)
 	data, err := readRequiredFile(l.files, path)
 	if err != nil {
 		return 0, 0, err
 	}
-	return scanFrames(data[:min(int64(len(data)), segment.length)], path, segment.number, func(offset int64, payload []byte) error {
+	return scanRecords(data[:min(int64(len(data)), segment.length)], path, segment.number, decode, visit)
+}
+
+// scanRecords is scanFrames for the contents of a segment, whose payloads are records with a length prefix.
+func scanRecords(data []byte, path string, number uint64, decode func([]byte) (chain.Record, error), visit func(chain.Record) error) (int64, frameKind, error) {
+	return scanFrames(data, path, number, func(offset int64, payload []byte) error {
 		for len(payload) > 0 {
 			reader := wire.NewReader(payload)
 			record, err := decode(reader.ReadBytes(reader.ReadCount(1)))

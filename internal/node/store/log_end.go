@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
@@ -38,22 +39,60 @@ func (e logEnd) encodeFrame(buffer []byte) []byte {
 	return finishFrame(append(buffer, e.tail...), markFrame, position{}, 0)
 }
 
-// readLogEnd returns the newest logEnd of the key id, or the zero logEnd, and sets nextEndSlot to the other slot.
-func (l *Log) readLogEnd(id chain.ValidatorID) (newest logEnd, err error) {
-	data, err := readRedundantFile(l.files, filepath.Join(l.directory, logEndFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return logEnd{}, nil
-	}
-	for slot := 0; slot*logEndSlotSize < len(data); slot++ {
-		parsed, _ := parseFrame(data[slot*logEndSlotSize:], logEndFileName, position{}) // An invalid frame has no payload.
+// decodeLogEnds returns the logEnd in each slot of the file's contents. An invalid slot has the zero logEnd.
+func decodeLogEnds(data []byte) (slots [logEndSlotCount]logEnd) {
+	for slot := range slots {
+		parsed, _ := parseFrame(data[min(slot*logEndSlotSize, len(data)):], logEndFileName, position{}) // An invalid frame has no payload.
 		reader := wire.NewReader(parsed.payload)
 		stored := logEnd{chain.ValidatorID(reader.ReadUint64()), position{reader.ReadUint64(), int64(reader.ReadUint64())}, reader.ReadRest()}
-		if reader.Finish() == nil && stored.id == id && newest.end.isBefore(stored.end) {
-			newest, l.nextEndSlot = stored, (slot+1)%logEndSlotCount
+		if reader.Finish() == nil {
+			slots[slot] = stored
 		}
 	}
-	return newest, err
+	return slots
 }
+
+// findNewestLogEnd returns the newest logEnd of the key id in the file's contents, or the zero logEnd, and the other slot.
+func findNewestLogEnd(data []byte, id chain.ValidatorID) (newest logEnd, nextSlot int) {
+	for slot, stored := range decodeLogEnds(data) {
+		if stored.id == id && newest.end.isBefore(stored.end) {
+			newest, nextSlot = stored, (slot+1)%logEndSlotCount
+		}
+	}
+	return newest, nextSlot
+}
+
+// overlayTail returns a copy of data, the contents of the segment number, with e.tail in its last page. It returns false and data
+// if that changes nothing or would overwrite a valid frame. An earlier release does not update the logEnd, so after a
+// rollback it can trim a damaged page and commit other frames at the same offsets.
+func (e logEnd) overlayTail(data []byte, number uint64) ([]byte, bool) {
+	pageOffset := e.getPageOffset()
+	if number != e.end.fileNumber || pageOffset < 0 || pageOffset > int64(len(data)) || bytes.HasPrefix(data[pageOffset:], e.tail) {
+		return data, false
+	}
+	overlaid := slices.Concat(data[:pageOffset], e.tail, data[min(e.end.offset, int64(len(data))):])
+	framesBySyncedLength := map[int64]frame{} // In a log, the syncedLength of a frame is its offset.
+	for parsed := range findValidFrames(overlaid, position{number, 0}) {
+		framesBySyncedLength[parsed.syncedLength] = parsed
+	}
+	for parsed := range findValidFrames(data, position{number, 0}) {
+		kept := framesBySyncedLength[parsed.syncedLength]
+		if parsed.kind != syncedFrame && (kept.kind != parsed.kind || !bytes.Equal(kept.payload, parsed.payload)) {
+			return data, false
+		}
+	}
+	return overlaid, true
+}
+
+// repairContents is overlayTail if that makes the segment valid up to e.end. Otherwise it returns false and data.
+func (e logEnd) repairContents(data []byte, number uint64) ([]byte, bool) {
+	if overlaid, isChanged := e.overlayTail(data, number); isChanged && findFramesEnd(overlaid[:e.end.offset], number) == e.end {
+		return overlaid, true
+	}
+	return data, false
+}
+
+func (e logEnd) getPageOffset() int64 { return e.end.offset - int64(len(e.tail)) }
 
 // SyncLogEnd durably stores the log's length and a copy of its last page, from which Open repairs that
 // page. A validator calls it after each Commit, before it acknowledges that.
@@ -80,31 +119,61 @@ func (s *Store) SyncLogEnd() error {
 	return errors.Join(err, file.Close())
 }
 
-// checkLogEnd runs before Log.load trims the last of segments. It repairs that segment from its logEnd if it can.
-// If no logEnd covers an invalid last frame that is not merely torn, it may have been acknowledged, and the log becomes unverified.
-func (s *Store) checkLogEnd(log *Log, id chain.ValidatorID, segments []logSegment) error {
-	stored, err := log.readLogEnd(id)
-	if err != nil || id == 0 || len(segments) == 0 {
+// refreshLogEnd makes the logEnd cover, under the current key, the commits that no SyncLogEnd followed: those of an earlier
+// release or key, or the last one before a crash. A replay acknowledges them, and the next Commit writes their page again.
+func (s *Store) refreshLogEnd() error {
+	if segments := s.Log.listSegments(); segments[len(segments)-1].length == 0 {
+		return nil // Any logEnd must keep covering the previous segment, whose end marker Open may write again.
+	}
+	if err := s.SyncLogEnd(); !IsDiskFull(err) { // A full disk must not prevent a start.
 		return err
 	}
-	log.syncedEndAtOpen = stored.end
-	last := segments[len(segments)-1]
-	data, err := vfs.ReadFile(log.files, log.formatPath(last))
-	if err != nil {
-		return nil //nolint:nilerr // Log.load reports it.
+	return nil
+}
+
+// checkLogEnd runs before Log.load trims the log. It repairs the segment that the logEnd of the key id covers, and updates
+// its length in segments. The log becomes unverified if it ends in an ambiguous frame, other than the commit after the logEnd.
+func (s *Store) checkLogEnd(log *Log, id chain.ValidatorID, segments []logSegment) error {
+	slots, err := readRedundantFile(log.files, filepath.Join(log.directory, logEndFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if id == 0 {
+		return nil
 	}
-	end := findFramesEnd(data, last.number)
-	if end.fileNumber == stored.end.fileNumber && end.isBefore(stored.end) {
-		return log.repairLastPage(last, data, stored)
+	stored, nextSlot := findNewestLogEnd(slots, id)
+	log.syncedEndAtOpen, log.nextEndSlot = stored.end, nextSlot
+	nextCommit := stored.end // The position of the first commit that stored does not cover.
+	// After a crash in rotateSegment, the log ends in the segment before the last.
+	for index := max(len(segments)-2, 0); index < len(segments); index++ {
+		segment := &segments[index]
+		data, err := readRequiredFile(log.files, log.formatPath(*segment))
+		if err != nil {
+			return err
+		}
+		data, isRepaired := stored.repairContents(data, segment.number)
+		if isRepaired {
+			if err := log.writeTail(*segment, stored); err != nil {
+				return err
+			}
+			segment.length = int64(len(data))
+		}
+		end := findFramesEnd(data, segment.number)
+		if end == nextCommit {
+			nextCommit = position{segment.number + 1, 0}
+		} else if nextCommit.isBefore(end) && isAmbiguousFrame(data, end) && s.options.MarkDirectory != "" {
+			if err := errors.Join(log.files.MakeDirectory(s.options.MarkDirectory), writeUnverifiedFlag(log.files, s.formatMarkPath(id), true)); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
+}
+
+// isAmbiguousFrame reports whether data has an invalid frame at end that is not merely torn, and so may have been acknowledged.
+func isAmbiguousFrame(data []byte, end position) bool {
 	frameSize, hasHeader := getFrameSize(data[end.offset:], end)
-	if _, err := parseFrame(data[end.offset:], "", end); !hasHeader || !isDamage(err) || end == stored.end || s.options.MarkDirectory == "" {
-		return nil
-	}
-	if isTornFrame(data, end.offset+frameSize) {
-		return nil
-	}
-	return errors.Join(log.files.MakeDirectory(s.options.MarkDirectory), writeUnverifiedFlag(log.files, s.formatMarkPath(id), true))
+	_, err := parseFrame(data[end.offset:], "", end)
+	return hasHeader && isDamage(err) && !isTornFrame(data, end.offset+frameSize)
 }
 
 // isTornFrame reports whether the invalid frame that ends at frameEnd was never completely written to data, and
@@ -128,17 +197,16 @@ func findFramesEnd(data []byte, number uint64) position {
 	return end
 }
 
-// repairLastPage writes stored.tail to segment, whose contents are data, if that makes it valid up to stored.end.
-func (l *Log) repairLastPage(segment logSegment, data []byte, stored logEnd) error {
-	pageOffset := stored.end.offset - int64(len(stored.tail))
-	if pageOffset > int64(len(data)) || findFramesEnd(append(data[:pageOffset], stored.tail...), segment.number) != stored.end {
-		return nil
-	}
+// writeTail durably writes stored.tail to the last page of segment.
+func (l *Log) writeTail(segment logSegment, stored logEnd) error {
 	file, err := l.files.Open(l.formatPath(segment), vfs.ReadWrite)
 	if err != nil {
 		return err
 	}
-	return errors.Join(vfs.ReplaceTail(file, pageOffset, stored.tail, data[min(stored.end.offset, int64(len(data))):]), file.Close())
+	if _, err = file.WriteAt(stored.tail, stored.getPageOffset()); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
 }
 
 // compareWithLogEnd says so if the loaded log ends before its logEnd, or returns "".

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store/vfs"
@@ -89,14 +88,27 @@ func (l *Log) removeUnusedSuccessor(last logSegment, later []logSegment) error {
 	if err != nil {
 		return err
 	}
-	if len(later) > 1 || len(slices.Collect(findValidFrames(data, position{later[0].number, 0}))) > 0 {
+	if len(later) > 1 || hasValidFrame(data, later[0].number) {
 		return &DamageError{l.formatPath(last), last.length, "the segment has a successor but no end marker"}
 	}
 	return vfs.RemoveDurably(l.files, l.formatPath(later[0]))
 }
 
+func hasValidFrame(data []byte, number uint64) bool {
+	for range findValidFrames(data, position{number, 0}) {
+		return true
+	}
+	return false
+}
+
 func (l *Log) openActive() error {
-	if count := len(l.segments); count > 1 {
+	active := l.getActive()
+	data, err := readRequiredFile(l.files, l.formatPath(*active))
+	if err != nil {
+		return err
+	}
+	// A power loss can destroy a page that is being written, so nothing that is known to be synced is written again.
+	if count := len(l.segments); count > 1 && !hasValidFrame(data, active.number) {
 		// The last process may have failed to sync this segment's continuedFrame.
 		previous, err := l.files.Open(l.formatPath(l.segments[count-2]), vfs.ReadWrite)
 		if err != nil {
@@ -106,16 +118,15 @@ func (l *Log) openActive() error {
 			return err
 		}
 	}
-	active := l.getActive()
-	data, err := readRequiredFile(l.files, l.formatPath(*active))
-	if err != nil {
-		return err
+	var syncedLength int64
+	if l.syncedEndAtOpen.fileNumber == active.number {
+		syncedLength = l.syncedEndAtOpen.offset / vfs.PageSize * vfs.PageSize // The sync of a repair of the last page may have failed.
 	}
 	file, err := l.files.Open(l.formatPath(*active), vfs.ReadWrite)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(trimTail(file, data, active.getEnd()), file.Close()); err != nil {
+	if err := errors.Join(trimTail(file, data, active.getEnd(), syncedLength), file.Close()); err != nil {
 		return err
 	}
 	// On overlayfs, the first open for writing copies a file up and changes its ID, so this comes after it.

@@ -14,13 +14,19 @@ func (s *Store) ReplayQuarantined(visit func(chain.Record)) error {
 	directory := filepath.Join(s.directory, quarantineDirectoryName)
 	entries, err := s.options.Files.ListFiles(directory)
 	for _, entry := range entries {
-		var incident, number, baseHeight uint64
+		var incident int
+		var number, baseHeight uint64
 		if _, err := fmt.Sscanf(entry.Name, "%d-"+logNameFormat, &incident, &number, &baseHeight); err != nil {
 			continue
 		}
 		data, _, err := readFileAroundErrors(s.options.Files, filepath.Join(directory, entry.Name))
 		if err != nil {
 			return err
+		}
+		// Without a readable logEnd, there is no repair.
+		slots, _, _ := readFileAroundErrors(s.options.Files, filepath.Join(directory, formatQuarantinedName(incident, logEndFileName)))
+		for _, stored := range decodeLogEnds(slots) {
+			data, _ = stored.overlayTail(data, number)
 		}
 		for parsed := range findValidFrames(data, position{number, 0}) {
 			for payload := parsed.payload; parsed.kind == dataFrame && len(payload) > 0; {

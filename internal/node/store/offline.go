@@ -36,19 +36,25 @@ func ReadHead(dataDirectory string) (height uint64, blockID chain.Hash, err erro
 	return height, blockID, err
 }
 
-// scanLogHeaders calls visit with each readable record of a node's log. Blocks have only their header.
+// scanLogHeaders calls visit with each readable record of a node's log, as Open would repair it. Blocks have only their header.
 func scanLogHeaders(dataDirectory string, visit func(chain.Record)) error {
 	log := &Log{files: vfs.OS{}, directory: filepath.Join(dataDirectory, logDirectoryName)}
 	segments, err := log.findSegments()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	// Without a readable key and logEnd, there is no repair.
+	key, _ := (&Store{directory: dataDirectory, options: Options{Files: log.files}}).readIdentity()
+	slots, _, _ := readFileAroundErrors(log.files, filepath.Join(log.directory, logEndFileName))
+	stored, _ := findNewestLogEnd(slots, key.id)
 	for _, segment := range segments {
-		_, _, scanError := log.scanSegment(segment, chain.DecodeRecordHeader, func(record chain.Record) error {
+		data, readError := readRequiredFile(log.files, log.formatPath(segment))
+		data, _ = stored.repairContents(data, segment.number)
+		_, _, scanError := scanRecords(data, log.formatPath(segment), segment.number, chain.DecodeRecordHeader, func(record chain.Record) error {
 			visit(record)
 			return nil
 		})
-		err = errors.Join(err, scanError)
+		err = errors.Join(err, readError, scanError)
 	}
 	return err
 }

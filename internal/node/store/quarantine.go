@@ -17,6 +17,10 @@ type quarantine struct {
 	mutex     sync.Mutex
 }
 
+func formatQuarantinedName(incident int, name string) string {
+	return fmt.Sprintf("%04d-%s", incident, name)
+}
+
 // moveFiles moves paths in order, under names that are not taken yet, and reports damage.
 func (q *quarantine) moveFiles(damage *DamageError, paths ...string) error {
 	q.mutex.Lock()
@@ -35,7 +39,7 @@ func (q *quarantine) moveFiles(damage *DamageError, paths ...string) error {
 		lastIncident = max(lastIncident, incident)
 	}
 	for _, path := range paths {
-		name := fmt.Sprintf("%04d-%s", lastIncident+1, filepath.Base(path))
+		name := formatQuarantinedName(lastIncident+1, filepath.Base(path))
 		if err := moveFile(q.files, path, filepath.Join(q.directory, name)); err != nil {
 			return fmt.Errorf("quarantine %s: %w", path, err)
 		}

@@ -105,5 +105,5 @@ func (s *segment) loadOpen(size, capacityBytes int64) error {
 		return err
 	}
 	s.syncedLength.Store(length)
-	return trimTail(s.file, data, position{s.startHeight, length})
+	return trimTail(s.file, data, position{s.startHeight, length}, 0)
 }

@@ -162,7 +162,10 @@ func (s *Store) openParts() (err error) {
 	if err != nil {
 		return err
 	}
-	return s.attachMark()
+	if err := s.attachMark(); err != nil {
+		return err
+	}
+	return s.refreshLogEnd()
 }
 
 func (s *Store) openLog() error {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"strconv"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // tearFrame appends a frame that ends 1,000 bytes into a later page, of which only the bytes before
@@ -44,20 +46,52 @@ func TestFrameTornAtItsLastPageRaisesNoDoubt(t *testing.T) {
 	disk.expectUnverified(false)
 }
 
-func TestLossOfTheLastFrameWithItsHeaderIsRepaired(t *testing.T) {
-	disk := newMarkedDisk(t)
-	logLength := disk.loseUnsyncedData(true)
-	data, err := os.ReadFile(disk.getLogPath())
-	require.NoError(t, err)
+// eraseLastFrame zeroes the last frame, with its header, of a log of logLength bytes.
+func (d *markedDisk) eraseLastFrame(logLength int64) {
+	data, err := os.ReadFile(d.getLogPath())
+	require.NoError(d.t, err)
 	var lastOffset int64
 	_, _, err = scanFrames(data, "", 1, func(offset int64, _ []byte) error {
 		lastOffset = offset
 		return nil
 	})
-	require.NoError(t, err)
-	disk.overwriteLog(lastOffset, make([]byte, logLength+frameHeaderSize-lastOffset))
+	require.NoError(d.t, err)
+	d.overwriteLog(lastOffset, make([]byte, logLength+frameHeaderSize-lastOffset))
+}
+
+func TestLossOfTheLastFrameWithItsHeaderIsRepaired(t *testing.T) {
+	disk := newMarkedDisk(t)
+	disk.eraseLastFrame(disk.loseUnsyncedData(true))
 	disk.expectUnverified(false)
 	height, _, err := ReadHead(disk.getPath("data"))
 	require.NoError(t, err)
 	require.EqualValues(t, disk.height, height)
+}
+
+func (d *markedDisk) opensUnverified() bool {
+	d.expectSameKey()
+	store, _ := d.open()
+	defer d.crashStore(store)
+	return store.Log.IsUnverified()
+}
+
+// The commits of an earlier release are those without a SyncLogEnd.
+func TestFrameOfAnEarlierReleaseTornAtItsLastPageRaisesNoDoubt(t *testing.T) {
+	disk := newMarkedDisk(t)
+	disk.tearFrame(0, false)
+	var violation error
+	if disk.opensUnverified() {
+		violation = errors.New("the log is unverified, although it lacks no acknowledged commit")
+	}
+	knownissue.ExpectFailure(t, "ambiguous-log-end", violation)
+}
+
+func TestLossOfTheLastFrameOfAnEarlierReleaseIsDetected(t *testing.T) {
+	disk := newMarkedDisk(t)
+	disk.eraseLastFrame(disk.loseUnsyncedData(false))
+	var violation error
+	if !disk.opensUnverified() {
+		violation = errors.New("the log lacks an acknowledged commit, and is not unverified")
+	}
+	knownissue.ExpectFailure(t, "ambiguous-log-end", violation)
 }

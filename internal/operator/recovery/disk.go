@@ -215,5 +215,8 @@ func (d *Disk) AcceptBlocks(blocks []*chain.Block) error {
 	if err := d.store.Log.CommitAccepted(d.accepted[d.loggedHeight-d.base.Height:], d.sequence); err != nil {
 		return err
 	}
+	if err := d.store.SyncLogEnd(); err != nil {
+		return err
+	}
 	return d.quarantineDroppedBlocks()
 }
