@@ -23,4 +23,4 @@ The busiest validator, whose role differs between runs, took 5.5 to 6.5 ms befor
 **Tests.** `TestFourValidatorsKeepAnAnswerWhoseLogPagesAreDestroyed`, and the two former expected failures in `store/torn_frame_test.go`, whose disks now have a `log/end`.
 `TestDamagedLogIsQuarantinedAndRepaired` first lets the log grow, since damage in the last page would be repaired.
 
-A model that had not written the change checked these tests. A log that an earlier release wrote last has no `log/end`, so its end stays ambiguous at the first start on this one.
+A model that had not written the change checked these tests. A log that an earlier release wrote last has no `log/end`, so its end [stays ambiguous](bug-incomplete-log-repair.md) at the first start on this one.
