@@ -20,4 +20,4 @@ Found by a model that tested storage, in the fix for [an ambiguous log end](bug-
 
 **Cost.** A start syncs twice more, and reads one more segment. Commits are unchanged.
 
-**Tests.** `store/log_repair_test.go`. Its `TestPowerLossThatDamagesTheLastPageLosesNothing` cuts the power at every operation, and zeroes, scrambles, flips or truncates the last page. Both cases on real processes now keep all keys and reject the rival.
+**Tests.** `store/log_repair_test.go` and `recovery/log_end_test.go`. `TestPowerLossThatDamagesTheLastPageLosesNothing` cuts the power at every operation, and zeroes, scrambles, flips or truncates the last page. Both cases on real processes now keep all keys and reject the rival.
