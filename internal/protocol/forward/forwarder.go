@@ -42,6 +42,8 @@ type Forwarder struct {
 	stream        stream
 	delegation    delegation
 
+	// inOrderKeys holds keys that a crowded pool has admitted, and that open no gap together with the others.
+	inOrderKeys map[chain.NonceKey]bool
 	// backupProbes wait for their acknowledgements. No further ones are sent before nextProbeAt.
 	backupProbes []packet
 	nextProbeAt  time.Duration

@@ -110,7 +110,7 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 		case f.isSettled(transfer.NonceKey()):
 		case len(*class) >= maxInboxSize || !f.pool.HasRoom(transfer.From, unverifiedCount, isRecent),
 			!isRecent && f.isProposer() && f.isBacklogFull(),
-			f.exceedsPoolWaitingLimit(transfer.NonceKey(), f.pool.Len()+unverifiedCount):
+			!f.admitToPool(transfer.NonceKey(), f.pool.Len()+unverifiedCount):
 			ack.Refused = append(ack.Refused, uint16(i))
 		default:
 			*class = append(*class, arrival{*transfer, f.step.Now - batch.Ages[i], batch.OmittedBy, batch.IsFirstHop, false, nil})

@@ -13,12 +13,28 @@ import (
 // or near an active run, fewer than maxPooledForLookahead.
 const maxPooledForWaiting, maxPooledForLookahead = mempool.MaxPooled / 4, mempool.MaxPooled / 2
 
-// exceedsPoolWaitingLimit reports whether the pool must refuse key, if it has pooledCount transfers.
-func (f *Forwarder) exceedsPoolWaitingLimit(key chain.NonceKey, pooledCount int) bool {
-	if pooledCount < maxPooledForWaiting || pooledCount < maxPooledForLookahead && f.isNearActiveRun(key, 0) {
-		return false
+// admitToPool reports whether the limits on waiting transfers let key into the pool, if that has pooledCount transfers.
+// They do not apply to a run of consecutive nonces that opens no gap, so it records the keys of such runs.
+func (f *Forwarder) admitToPool(key chain.NonceKey, pooledCount int) bool {
+	if pooledCount < maxPooledForWaiting || len(f.inOrderKeys) >= mempool.MaxPooled {
+		f.inOrderKeys = nil
 	}
-	return f.isOutsideWindow(key) || !f.hasGapForEachEntry(&f.pool, key.Account) && f.opensGap(key)
+	if pooledCount < maxPooledForWaiting || f.hasGapForEachEntry(&f.pool, key.Account) {
+		return true
+	}
+	if lower, higher := getAdjacentKeys(key); !f.inOrderKeys[lower] && !f.inOrderKeys[higher] && f.opensGap(key) {
+		return pooledCount < maxPooledForLookahead && f.isNearActiveRun(key, 0)
+	}
+	if f.inOrderKeys == nil {
+		f.inOrderKeys = map[chain.NonceKey]bool{}
+	}
+	f.inOrderKeys[key] = true
+	return true
+}
+
+// getAdjacentKeys returns the keys next to key, or key itself at either end of the nonces.
+func getAdjacentKeys(key chain.NonceKey) (lower, higher chain.NonceKey) {
+	return chain.NonceKey{Account: key.Account, Nonce: max(key.Nonce, 1) - 1}, chain.NonceKey{Account: key.Account, Nonce: min(key.Nonce, math.MaxUint64-1) + 1}
 }
 
 // hasGapForEachEntry reports whether account could open one more gap, even if each of its entries in l opened one first.
@@ -37,8 +53,9 @@ func (f *Forwarder) checkUsable(l *link, parent *consensus.Node, entry *mempool.
 	if entry.Route.AwaitsNonces = false; !isUsable {
 		return state, false
 	}
-	for _, nonce := range [...]uint64{min(entry.Nonce, math.MaxUint64-1) + 1, max(entry.Nonce, 1) - 1} {
-		for _, neighbor := range l.Find(chain.NonceKey{Account: entry.From, Nonce: nonce}) {
+	lower, higher := getAdjacentKeys(entry.NonceKey())
+	for _, key := range [...]chain.NonceKey{higher, lower} {
+		for _, neighbor := range l.Find(key) {
 			if neighbor.Route.HasUsableNeighbor = true; neighbor.Route.AwaitsNonces && !neighbor.Route.IsRefused {
 				l.Requeue(f.step.Now, neighbor)
 			}

@@ -269,9 +269,11 @@ func TestRefusedRunOfNoncesIsNotOfferedAgainAtOnce(t *testing.T) {
 func TestStepEndsWhenTheOwnPoolRefusesARunOfNonces(t *testing.T) {
 	const runLength = 100
 	h := newHolderAtGapLimit(t, 1)
-	h.fillPoolWithWaiting()
+	for nonce := range uint64(chain.MaxBlockTransfers) { // They fill the inbox.
+		h.receiveTransfer(newTransfer(2, nonce), 0)
+	}
 	for offset := range uint64(runLength) {
-		require.NoError(t, h.Submit(newTransfer(1, nextNonceAtLimit+offset), overdueAge))
+		require.NoError(t, h.Submit(newTransfer(1, nextNonceAtLimit+offset), 0))
 	}
 	ended := make(chan struct{})
 	go func() {
@@ -282,5 +284,20 @@ func TestStepEndsWhenTheOwnPoolRefusesARunOfNonces(t *testing.T) {
 	case <-ended:
 	case <-time.After(time.Minute):
 		t.Fatal("Step has not returned after a minute")
+	}
+}
+
+func TestPoolFullOfWaitingTransfersAdmitsConsecutiveNonces(t *testing.T) {
+	const runLength = 200
+	for _, age := range []time.Duration{0, overdueAge} {
+		h := newHolderAtGapLimit(t, 1)
+		h.fillPoolWithWaiting()
+		for offset := range uint64(runLength) {
+			h.receiveTransfer(newTransfer(1, nextNonceAtLimit+offset), age)
+		}
+		h.receiveTransfer(newTransfer(1, nextNonceAtLimit+runLength+1), age)
+		require.Equal(t, runLength, h.CountUnverified())
+		runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
+		require.Len(t, h.buildNextBlock().Transfers, runLength)
 	}
 }
