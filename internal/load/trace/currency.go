@@ -19,10 +19,10 @@ var (
 	// symbolQualifiers maps the letters that say which dollar, pound or yen a sign means, as in R$, to
 	// the ISO 4217 codes that they stand for.
 	symbolQualifiers = map[string]string{
-		"A": "AUD", "AR": "ARS", "AU": "AUD", "BD": "BBD BMD", "BDS": "BBD", "BZ": "BZD", "C": "CAD NIO", "CA": "CAD", "CAN": "CAD", "CDN": "CAD",
+		"A": "AUD", "AR": "ARS", "AU": "AUD", "AUS": "AUD", "BD": "BBD BMD", "BDS": "BBD", "BZ": "BZD", "C": "CAD NIO", "CA": "CAD", "CAN": "CAD", "CDN": "CAD",
 		"CI": "KYD", "CL": "CLP", "CN": "CNY CNH", "CO": "COP", "COL": "COP", "E": "EGP", "EC": "XCD", "FJ": "FJD", "GB": "GBP", "GH": "GHS",
 		"GY": "GYD", "HK": "HKD", "J": "JMD", "JP": "JPY", "MEX": "MXN", "MX": "MXN", "N": "NAD", "NT": "TWD", "NTD": "TWD", "NZ": "NZD",
-		"R": "BRL", "RD": "DOP", "RMB": "CNY CNH", "S": "SGD", "SG": "SGD", "SI": "SBD", "TT": "TTD", "U": "UYU", "UK": "GBP", "US": "USD",
+		"R": "BRL", "RD": "DOP", "RMB": "CNY CNH", "S": "SGD", "SG": "SGD", "SI": "SBD", "TT": "TTD", "TW": "TWD", "U": "UYU", "UK": "GBP", "US": "USD",
 		"WS": "WST", "Z": "ZWD ZWL",
 	}
 	// multiplierCodes look like currency codes, but stand for thousands, millions or billions.
@@ -106,7 +106,8 @@ func (m *currencyMatcher) checkLabels(name, symbol string, isInOneRow bool) erro
 	letters := strings.TrimFunc(symbol, unicode.IsSymbol)
 	switch unit, err := currency.ParseISO(name); {
 	case isSameText(name, symbol) || isSameText(name, letters):
-	case err == nil && isInOneRow && isRareSign && !strings.ContainsFunc(fmt.Sprint(currency.NarrowSymbol(unit)), unicode.IsSymbol): // The library has no sign for it.
+	case err == nil && isInOneRow && (isRareSign || letters != "" && matchesQualifier(unit.String(), letters, false)) &&
+		!strings.ContainsFunc(fmt.Sprint(currency.NarrowSymbol(unit)), unicode.IsSymbol): // The library has no sign for it.
 	case err == nil:
 		sign := strings.Replace(symbol, letters, "", 1)
 		if sign == "" || isCurrencyCode(letters) || !strings.Contains(fmt.Sprint(currency.NarrowSymbol(unit)), sign) || !matchesQualifier(unit.String(), letters, isInOneRow) {
