@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"fmt"
 	"slices"
 
 	"rowena.example/snownet/client"
@@ -33,9 +34,42 @@ func (i Inventory) listCopies(names []string, includesLaterBlocks bool) Copies {
 }
 
 // keepsHistory reports whether the node answers, has the network's chain, and is not about to lose its blocks.
+// A node that is reserved for a stop may start again on a release that prunes, unless it is an archive node.
 func (s NodeStatus) keepsHistory() bool {
 	return s.State == Active && s.Detail != nil && s.Health != client.HealthDiverged && s.Health != client.HealthDraining &&
-		s.Reserved != IntentDelete && s.Reserved != IntentUnknown && !s.DeletionAnnounced
+		(s.Reserved == "" || s.Reserved == IntentStop && s.Detail.Archive) && !s.DeletionAnnounced
+}
+
+// keepsUnarchivedBlocks reports whether the node is known to prune no last copy. Releases 1 and 2 report no KnownArchives.
+func (s NodeStatus) keepsUnarchivedBlocks() bool {
+	return s.Detail != nil && (s.Detail.Archive || len(s.Detail.KnownArchives) > 0)
+}
+
+// checkCopiesAreKept fails if a named node may keep blocks for an archive node, and all their other holders may prune
+// them. A draining node makes that check itself, so only a deletion needs it.
+func (i Inventory) checkCopiesAreKept(names []string) error {
+	if !i.MayHaveArchive() {
+		return nil
+	}
+	deleted, others := i.splitNodes(names)
+	keepers := Inventory{Nodes: filterNodes(others, NodeStatus.keepsUnarchivedBlocks)}.ListCopies(nil)
+	for _, node := range deleted {
+		heights := node.ListHeldHeights()
+		switch {
+		case node.DataLost || node.State == Drained:
+			continue
+		case !node.HasHistoryReport():
+			heights = i.listPossibleHeights(node.Name)
+		case node.keepsUnarchivedBlocks():
+			heights = heights.subtractRanges(node.Detail.ArchivedRanges)
+		default:
+			continue
+		}
+		if err := keepers.CheckCovers(node.Name, false, heights); err != nil {
+			return fmt.Errorf("%w, because nodes of release 2 prune blocks that no archive node has", err)
+		}
+	}
+	return nil
 }
 
 // CheckCovers returns an error that matches ErrHistory unless c covers stored, the heights of the named node.

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -70,7 +71,7 @@ func (i Inventory) CanDelete(names []string) error {
 	if err := i.CanStop(names); err != nil {
 		return err
 	}
-	return i.CheckHistoryIsCopied(names)
+	return cmp.Or(i.CheckHistoryIsCopied(names), i.checkCopiesAreKept(names))
 }
 
 // CheckHistoryIsCopied returns an error that matches ErrHistory if FindSoleHeights finds any.
@@ -91,7 +92,6 @@ func newHistoryError(name string, heights Heights) error {
 // because the rest prune theirs. A named node without HasHistoryReport may hold every height that it has not denied.
 func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights) {
 	leaving, _ := i.splitNodes(names)
-	acceptedHeight, _ := i.GetHead()
 	reportedCopies, liveCopies := i.listCopies(names, false), i.ListCopies(names)
 	for _, leaver := range leaving {
 		if leaver.DataLost || leaver.State == Drained {
@@ -99,7 +99,7 @@ func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights
 		}
 		copies := liveCopies
 		if heights = leaver.ListHeldHeights(); !leaver.HasHistoryReport() {
-			heights = i.ExcludeAbsentHeights(leaver.Name, Heights{{First: 1, Last: max(1, acceptedHeight)}})
+			heights = i.listPossibleHeights(leaver.Name)
 		} else if !leaver.IsCastingVotes() || leaver.Health == client.HealthStalled {
 			copies = reportedCopies
 		}
@@ -108,6 +108,12 @@ func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights
 		}
 	}
 	return "", nil
+}
+
+// listPossibleHeights returns the heights that the named node may hold if it lacks HasHistoryReport.
+func (i Inventory) listPossibleHeights(name string) Heights {
+	acceptedHeight, _ := i.GetHead()
+	return i.ExcludeAbsentHeights(name, Heights{{First: 1, Last: max(1, acceptedHeight)}})
 }
 
 // CanRecover returns nil if a new epoch cannot run beside the old one: the members that are not

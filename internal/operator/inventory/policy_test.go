@@ -158,3 +158,28 @@ func TestProbeRefusesAnotherNodeOrNetwork(t *testing.T) {
 	_, err = Probe(t.Context(), api, "n1", chain.Hash{2})
 	require.ErrorIs(t, err, ErrOtherNode)
 }
+
+func TestNodeThatAnotherCommandIsRestartingIsNoCopy(t *testing.T) {
+	checkDrain := func(changes ...func([]NodeStatus)) error {
+		return buildInventory(append(changes, setHistory(2, 50, headHeight), setHistory(3, 50, headHeight))...).CheckHistoryIsCopied([]string{"n2"})
+	}
+	require.NoError(t, checkDrain(stopNodes(0, 1)))
+	require.ErrorIs(t, checkDrain(stopNodes(0, 1), reserveNodes(IntentStop, 3)), ErrHistory)
+	require.NoError(t, checkDrain(reserveNodes(IntentStop, 0, 1, 3)), "no release prunes on an archive node")
+}
+
+func TestResyncCountsNoNodeOfRelease2AsTheKeeperOfUnarchivedBlocks(t *testing.T) {
+	upgradeNodes := func(indexes ...int) func([]NodeStatus) {
+		return changeNodes(func(s *NodeStatus) { s.Detail.KnownArchives = []string{"n0"} }, indexes...)
+	}
+	checkResync := func(changes ...func([]NodeStatus)) error {
+		clearRole := changeNodes(func(s *NodeStatus) { s.Archive, s.Detail.Archive = false, false }, 1)
+		return buildInventory(append(changes, clearRole)...).CanDelete([]string{"n2"})
+	}
+	require.ErrorIs(t, checkResync(stopNodes(0), upgradeNodes(2)), ErrHistory)
+	require.ErrorIs(t, checkResync(stopNodes(0, 2)), ErrHistory, "a stopped node may be upgraded")
+	require.NoError(t, checkResync(upgradeNodes(2)))
+	require.NoError(t, checkResync(stopNodes(0), upgradeNodes(2, 3)))
+	require.NoError(t, checkResync(stopNodes(0)), "a node of release 2 keeps no block longer than its peers")
+	require.NoError(t, checkResync(stopNodes(0), upgradeNodes(2), changeNodes(func(s *NodeStatus) { s.Detail.ArchivedRanges = AllHeights() }, 2)))
+}
