@@ -8,7 +8,7 @@ Found by a model that tested the operator's tools, on real processes.
 
 **Fix.** Data counts as lost only if the directory is empty or does not exist.
 
-**What is left.** A mount point without its disk is an empty directory, which is also how an operator gives blocks up. A link to a directory inside the mount has no such ambiguity.
+**Later.** A [mount point without its disk](bug-mount-point-without-disk.md) needed another fix.
 
 **Cost.** A node with such a disk drains only after the disk returns, or its link is replaced with an empty directory.
 

@@ -148,7 +148,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 		return err
 	}
 	binaryPath, err := l.findRelease(current.Release)
-	if err != nil {
+	if err := cmp.Or(err, current.checkDisksAreMounted()); err != nil {
 		return err
 	}
 	config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
@@ -188,6 +188,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	}
 	current.ReleaseStartedAtUnixMs = cmp.Or(current.ReleaseStartedAtUnixMs, time.Now().UnixMilli())
 	current.createRunMarker()
+	current.MountPoints = current.listMountPoints()
 	err = process.StartDetached(command, func(identity process.Identity) error {
 		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""
 		return current.write()

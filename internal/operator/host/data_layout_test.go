@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -53,4 +54,35 @@ func TestDataBehindADanglingLinkIsNotLost(t *testing.T) {
 	require.False(t, isLost())
 	require.NoError(t, os.Mkdir(targetDirectory, 0o700))
 	require.True(t, isLost())
+}
+
+// Mounting needs root, so a link to /proc stands in for a mount point.
+func TestMountPointWithoutItsDiskIsNotAnEmptiedDirectory(t *testing.T) {
+	for _, mountedName := range []string{".", "history"} {
+		local := newInstalledHost(t, Options{})
+		_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
+		require.NoError(t, err)
+		mountPoint := local.getPath(nodesDirectoryName, "n0", dataDirectoryName, mountedName)
+		require.NoError(t, errors.Join(os.MkdirAll(mountPoint, 0o700), os.RemoveAll(mountPoint), os.Symlink("/proc", mountPoint)))
+		applyAction(t, local, Start, "n0")
+		applyAction(t, local, Kill, "n0")
+		require.NoError(t, errors.Join(os.Remove(mountPoint), os.Mkdir(mountPoint, 0o700)))
+
+		statuses, err := local.GetStatus(t.Context(), StatusRequest{})
+		require.NoError(t, err)
+		require.False(t, statuses[0].DataLost)
+		failures, err := local.ApplyAction(t.Context(), ActionRequest{Action: Start})
+		require.NoError(t, err)
+		require.Len(t, failures, 1)
+		require.Contains(t, failures[0].Reason, "no disk is mounted")
+		require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), "no disk is mounted")
+		_, err = local.readDiskHeights("n0", 0)
+		require.ErrorContains(t, err, "no disk is mounted")
+
+		require.NoError(t, os.Remove(mountPoint))
+		applyAction(t, local, Start, "n0")
+		applyAction(t, local, Kill, "n0")
+		require.NoError(t, os.MkdirAll(mountPoint, 0o700))
+		applyAction(t, local, Start, "n0")
+	}
 }

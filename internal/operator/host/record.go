@@ -40,6 +40,8 @@ type record struct {
 	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
 	// StartFailure says why the last start failed, if it did.
 	StartFailure string `json:"start_failure,omitempty"`
+	// MountPoints is the result of listMountPoints at the last start.
+	MountPoints []string `json:"mount_points,omitempty"`
 	// Process is the most recently started process, which may have exited.
 	Process process.Identity `json:"process,omitzero"`
 	// ProcessDirectory is the node's directory when Process started. A move keeps it, and a copy does
@@ -145,11 +147,14 @@ func (l *Local) runNodeLocked(ctx context.Context, name string, run func(*record
 }
 
 // RunWhileStopped calls run with the node's data directory, and keeps the node from starting
-// meanwhile. It fails if the node runs.
+// meanwhile. It fails if the node runs, or one of its disks is not mounted.
 func (l *Local) RunWhileStopped(ctx context.Context, name string, run func(dataDirectory string) error) error {
 	return l.runNodeLocked(ctx, name, func(current *record) error {
 		if state, err := current.Process.Inspect(); state != process.Exited {
 			return cmp.Or(err, fmt.Errorf("%s is running as process %d: stop it first", name, current.Process.PID))
+		}
+		if err := current.checkDisksAreMounted(); err != nil {
+			return err
 		}
 		return run(current.DataDirectory)
 	})

@@ -96,7 +96,7 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 		status.PID, status.Reason = current.Process.PID, err.Error()
 	case process.Exited:
 		status.Drained, status.Reason = current.hasDrained(), current.explainExit()
-		status.DataLost = status.WasStarted && isEmptyOrDeleted(current.DataDirectory)
+		status.DataLost = status.WasStarted && isEmptyOrDeleted(current.DataDirectory) && current.checkDisksAreMounted() == nil
 		if probeTimeout > 0 && !status.Drained {
 			// The record is read again, since a process that has just been started is not another node.
 			_, err := l.requestStatus(ctx, current, probeTimeout)
