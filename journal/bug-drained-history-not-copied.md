@@ -10,7 +10,7 @@ Found by a model that tested the operator's tools, on real processes.
 
 **Rejected.** Copying into a survivor while the network is stopped. That prolongs the outage, and the survivor's disk may not fit the history.
 
-**What is left.** The next stored block proves each copied one. Blocks below a range that every disk has lost therefore stay on the drained disk, which only `--force` deletes.
+**Later.** Blocks [below a lost range](bug-drained-blocks-below-lost-range.md) needed another proof.
 
 **Cost.** Such an `up` waits for the archive node's backfill, and restarts it.
 

@@ -6,7 +6,7 @@ Left open by the fixes for [unprovable snapshots](bug-recover-unprovable-snapsho
 
 **Cause.** The release makes both checks, or else the agent. If neither could, `recover` continued.
 
-**Fix.** It refuses before it writes, and names both remedies. A restart of the agents with this binary changes no node's release.
+**Fix.** It refuses before it writes, and names the remedy. A restart of the agents with this binary changes no node's release.
 
 **Rejected.** Checking on the operator's machine: an agent of release 2 gives no access to a stopped node's snapshots.
 

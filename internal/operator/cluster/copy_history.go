@@ -60,13 +60,18 @@ func (n *Network) archiveBlocksOfCopies(ctx context.Context, copies []nodeCopy) 
 			}
 		}
 		missing := current.ListMissingHeights()
+		var unlinkedHeights []uint64
 		index := slices.IndexFunc(current.Nodes, func(status NodeStatus) bool {
-			return status.Archive && status.IsServing() && !isUncontrolled(status) && n.canFillGap(ctx, found, status, missing)
+			if !status.Archive || !status.IsServing() || isUncontrolled(status) {
+				return false
+			}
+			unlinkedHeights = n.listUnlinkedHeights(ctx, found, status, missing)
+			return len(unlinkedHeights) > 0 || n.canFillGap(ctx, found, status, missing)
 		})
 		if index < 0 {
 			continue
 		}
-		if err := n.fillArchive(ctx, found, current.Nodes[index].Node); err != nil {
+		if err := n.fillArchive(ctx, found, current.Nodes[index].Node, unlinkedHeights); err != nil {
 			failures = append(failures, fmt.Errorf("the copy of %s on host %s holds blocks that no node serves, and the next 'snownet up' copies them: %w", found.Name, found.address, err))
 		}
 		current.Nodes, hasCopied = nil, true
@@ -94,8 +99,8 @@ func (n *Network) canFillGap(ctx context.Context, source nodeCopy, archive NodeS
 	})
 }
 
-// fillArchive stops archive if the network can spare it, calls CopyHistory, and starts it again.
-func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node) error {
+// fillArchive stops archive if the network can spare it, calls copyUnlinkedBlocks and CopyHistory, and starts it again.
+func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node, unlinkedHeights []uint64) error {
 	sourceHost, sourceErr := n.ConnectHost(source.address)
 	archiveHost, archiveErr := n.ConnectHost(archive.Host)
 	if err := errors.Join(sourceErr, archiveErr); err != nil {
@@ -119,6 +124,9 @@ func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node
 	n.ReportProgress("restarting %s, to give it the blocks that only the copy of %s on host %s holds", archive.Name, source.Name, source.address)
 	err = n.runAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
 		_, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: names})
+		if err == nil {
+			err = copyUnlinkedBlocks(ctx, sourceHost, source.Name, archiveHost, archive.Name, unlinkedHeights)
+		}
 		if err == nil {
 			err = CopyHistory(ctx, sourceHost, source.Name, archiveHost, archive.Name, 1)
 		}

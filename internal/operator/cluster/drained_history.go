@@ -9,8 +9,8 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// listDrainedHolders returns the disks of the drained archive nodes that hold the top of a range which no other node
-// has, as after the loss of their successor's disk. It returns once an archive node is ready for archiveBlocksOfCopies.
+// listDrainedHolders returns the disks of the drained nodes that hold a block which no other node has,
+// as after the loss of their successor's disk. It returns once an archive node is ready for archiveBlocksOfCopies.
 func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus) (holders []nodeCopy, err error) {
 	isTarget := func(status NodeStatus) bool { return status.Archive && status.IsServing() && !isUncontrolled(status) }
 	// A node that does not answer yet may hold the missing blocks too, but a copy is never wrong.
@@ -19,12 +19,16 @@ func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus)
 		return nil, nil
 	}
 	var lastHeight uint64
-	for _, status := range slices.Backward(statuses) {
-		if status.State != inventory.Drained || !status.Archive || !status.WasStarted || status.DataLost {
+	for _, status := range statuses {
+		if status.State != inventory.Drained || !status.WasStarted || status.DataLost {
 			continue
 		}
 		if height := n.findHeldGapEnd(ctx, status.Node, missing); height > 0 {
-			holders, lastHeight = append(holders, newNodeCopy(status.Node)), max(lastHeight, height)
+			index := len(holders)
+			if status.Archive { // It usually has the blocks of the others too, and each copy costs a restart.
+				index = 0
+			}
+			holders, lastHeight = slices.Insert(holders, index, newNodeCopy(status.Node)), max(lastHeight, height)
 		}
 	}
 	if len(holders) == 0 {
@@ -34,8 +38,15 @@ func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus)
 	return holders, n.waitUntilObserved(ctx, "backfill up to the blocks of a drained node", nil, n.progressTimeout, func(observed observation) ([]NodeStatus, error) {
 		targets := observed.Filter(isTarget)
 		isJoining := slices.ContainsFunc(observed.Nodes, func(status NodeStatus) bool { return status.Health == client.HealthJoining })
+		// Nodes of release 2 may prune further blocks meanwhile.
+		nextHeight := lastHeight + 1
+		for _, heights := range observed.ListMissingHeights() {
+			if heights.First <= nextHeight {
+				nextHeight = max(nextHeight, heights.Last+1)
+			}
+		}
 		if slices.ContainsFunc(targets, func(status NodeStatus) bool {
-			return status.ListHeldHeights().Contains(lastHeight+1) && (!isJoining || observed.CanStop([]string{status.Name}) == nil)
+			return inventory.NewHeights(slices.Concat(status.ListHeldHeights(), status.Detail.LostRanges)).Contains(nextHeight) && (!isJoining || observed.CanStop([]string{status.Name}) == nil)
 		}) {
 			return nil, nil
 		}
@@ -49,7 +60,7 @@ func newNodeCopy(node Node) nodeCopy {
 	return nodeCopy{status, node.Host}
 }
 
-// findHeldGapEnd returns the greatest last height of a range of missing that the history of node holds, or 0.
+// findHeldGapEnd returns the greatest last height of a range of missing in which the history of node has a block, or 0.
 func (n *Network) findHeldGapEnd(ctx context.Context, node Node, missing inventory.Heights) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
@@ -58,8 +69,8 @@ func (n *Network) findHeldGapEnd(ctx context.Context, node Node, missing invento
 		return 0
 	}
 	for _, heights := range slices.Backward(missing) {
-		if head, err := ReadHistoryHeadTask.Call(ctx, target, headerRequest{node.Name, heights.Last}); err == nil && head.Height == heights.Last {
-			return head.Height
+		if head, err := ReadHistoryHeadTask.Call(ctx, target, headerRequest{node.Name, heights.Last}); err == nil && head.Height >= heights.First {
+			return heights.Last
 		}
 	}
 	return 0

@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
@@ -16,18 +18,80 @@ import (
 
 func TestUpArchivesTheBlocksThatOnlyADrainedArchiveHolds(t *testing.T) {
 	t.Parallel()
+	network, statuses := createGapAboveDrainedArchive(t)
+	runUp(t, network)
+	_, err := store.ReadAcceptedHeader(statuses[1].DataDirectory, 1)
+	require.NoError(t, err)
+	require.Equal(t, []string{"n1"}, findNames(t, network, NodeStatus.IsServing))
+}
+
+func TestUpArchivesTheBlocksOfAnyDrainedNodeThatIsOnTheChain(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		lastHeight  uint64
+		hasDiverged bool
+	}{
+		"adjoining":          {lastHeight: 55},
+		"below a lost range": {lastHeight: 30},
+		"diverged":           {lastHeight: 30, hasDiverged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startNetwork(t, UpOptions{NodeCount: 2})
+			_, err := network.Drain(t.Context(), selectNames("n1"))
+			require.NoError(t, err)
+			statuses := getStatuses(t, network)
+			appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 1, Last: test.lastHeight})
+			appendHistory(t, statuses[0].DataDirectory, 1, store.Range{First: 50, Last: 60})
+			require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
+			if test.hasDiverged {
+				require.NoError(t, lineage.WriteVerdict(statuses[1].DataDirectory, lineage.Verdict{}))
+			}
+			runUp(t, network)
+			_, err = store.ReadAcceptedHeader(statuses[0].DataDirectory, 1)
+			require.Equal(t, test.hasDiverged, err != nil, "error is %v", err)
+		})
+	}
+}
+
+// createGapAboveDrainedArchive returns a network whose archive node n1 reports the heights from 50 on, and the statuses.
+// The drained n0 holds heights 1 to 55.
+func createGapAboveDrainedArchive(t *testing.T) (*Network, []NodeStatus) {
 	network := startNetwork(t, UpOptions{NodeCount: 2})
 	_, err := network.Drain(t.Context(), selectNames("n0"))
 	require.NoError(t, err)
 	statuses := getStatuses(t, network)
 	appendHistory(t, statuses[0].DataDirectory, 1, store.Range{First: 1, Last: 55})
-	// A mock that does not backfill reports the heights from 50 on.
 	appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 50, Last: 60})
 	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
-	runUp(t, network)
+	return network, statuses
+}
+
+func TestInterruptedRecoveryStillArchivesTheBlocksOfADrainedNode(t *testing.T) {
+	t.Parallel()
+	network, statuses := createGapAboveDrainedArchive(t)
+	require.NoError(t, network.FinishRecovery(t.Context()))
+	_, err := store.ReadAcceptedHeader(statuses[1].DataDirectory, 1)
+	require.Error(t, err, "no recovery was interrupted")
+
+	require.NoError(t, network.setRecoveryMinReady(t.Context(), 1))
+	require.NoError(t, network.FinishRecovery(t.Context()))
 	_, err = store.ReadAcceptedHeader(statuses[1].DataDirectory, 1)
 	require.NoError(t, err)
-	require.Equal(t, []string{"n1"}, findNames(t, network, NodeStatus.IsServing))
+	current, err := network.readState()
+	require.NoError(t, err)
+	require.Zero(t, current.RecoveryMinReady)
+}
+
+func TestUpDoesNotWaitForABlockThatWasPrunedMeanwhile(t *testing.T) {
+	t.Parallel()
+	network, statuses := createGapAboveDrainedArchive(t)
+	statuses[1].Detail.HistoryFromHeight = 40 // In this earlier report, only heights 1 to 39 are missing.
+	ctx, cancel := context.WithTimeout(t.Context(), hosttest.WaitTimeout)
+	defer cancel()
+	holders, err := network.listDrainedHolders(ctx, statuses)
+	require.NoError(t, err)
+	require.Len(t, holders, 1)
 }
 
 func TestDrainedChainAboveTheHeadIsNotDeleted(t *testing.T) {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -38,6 +39,35 @@ func (n *Network) BeginRecovery(ctx context.Context) (_ context.Context, endReco
 		watcher.Wait()
 		endCommand()
 	}, nil
+}
+
+// StartRecovered is the Up that ends a recovery. FinishRecovery repeats it after an interruption.
+func (n *Network) StartRecovered(ctx context.Context, minReady float64) error {
+	err := n.setRecoveryMinReady(ctx, cmp.Or(minReady, DefaultMinReady))
+	if err == nil {
+		_, err = n.Up(ctx, UpOptions{MinReady: minReady})
+	}
+	return err
+}
+
+// FinishRecovery repeats StartRecovered unless an Up has completed since. A quorum serves before that has copied any history.
+func (n *Network) FinishRecovery(ctx context.Context) error {
+	current, err := n.readState()
+	if err != nil || current.RecoveryMinReady == 0 {
+		return err
+	}
+	n.ReportProgress("finishing the last step of an interrupted recovery")
+	return n.StartRecovered(ctx, current.RecoveryMinReady)
+}
+
+func (n *Network) setRecoveryMinReady(ctx context.Context, minReady float64) error {
+	if current, err := n.readState(); err != nil || current.RecoveryMinReady == minReady {
+		return err
+	}
+	return n.updateState(ctx, func(latest *state) error {
+		latest.RecoveryMinReady = minReady
+		return nil
+	})
 }
 
 // RunWithAllNodes calls run while no other command starts or changes a node. Down waits for run, which

@@ -77,6 +77,8 @@ type state struct {
 	ReservedRoster EpochRoster `json:"reserved_roster,omitzero"`
 	// ReservedEpoch is the greatest epoch that a recovery may have written to a disk.
 	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
+	// RecoveryMinReady is the UpOptions.MinReady of a recovery's last step, until an Up has completed that step.
+	RecoveryMinReady float64 `json:"recovery_min_ready,omitempty"`
 	// EstablishedReleases lists the releases that a quorum has run, oldest first, without those that were rolled back.
 	EstablishedReleases releaseHistory `json:"established_releases,omitempty"`
 	// RejectedRelease has proposed an invalid block. It is cleared once no node runs it.

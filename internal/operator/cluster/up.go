@@ -91,7 +91,10 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 		return nil, waitErr
 	}
 	hasCopied, err := n.archiveBlocksOfCopies(ctx, slices.Concat(sources, drained))
-	if err := errors.Join(waitErr, err); err != nil {
+	if err = errors.Join(waitErr, err, context.Cause(ctx)); err == nil {
+		err = n.setRecoveryMinReady(ctx, 0)
+	}
+	if err != nil {
 		n.ReportProgress("%v", err)
 	}
 	if hasCopied {

@@ -29,7 +29,9 @@ func TestNoEpochStartsUncheckedWithAgentsOfRelease2(t *testing.T) {
 	guard, _ := buildSituation("iiii")
 	r := recoverer{guard: guard, nodes: n.surveyNodes(), report: &Report{Plan: plan}, options: Options{Confirm: func(context.Context, *Report) error { return nil }}}
 	plan.rosters = nil
-	require.ErrorContains(t, r.confirmEpoch(t.Context()), "are both release 2")
+	err = r.confirmEpoch(t.Context())
+	require.ErrorContains(t, err, "restart the survivors' agents")
+	require.NotContains(t, err.Error(), "newer --release", "such an agent drops Tip.IsComplete of every release")
 }
 
 // readOnlyTaskHost fails every task with EROFS.

@@ -75,7 +75,7 @@ type recoverer struct {
 
 // Recover stops the network, makes and applies a Plan, and starts the network again. After an
 // error the nodes may be stopped; calling Recover again finishes the work. A network in which a
-// quorum serves is left alone.
+// quorum serves is otherwise left alone.
 func Recover(ctx context.Context, network *cluster.Network, options Options) (*Report, error) {
 	genesis, err := network.GetGenesis()
 	if err != nil {
@@ -92,7 +92,7 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 	}
 	for firstHeight, _ := r.guard.GetHead(); r.guard.HasServingQuorum() && !options.Force; {
 		if r.guard.isQuorumLasting(firstHeight + genesis.Parameters.Depth + undecidedBlockMargin) {
-			return &Report{}, nil
+			return &Report{}, network.FinishRecovery(ctx)
 		}
 		clock.Sleep(ctx, contactPollInterval)
 		if err := r.updateGuard(ctx); err != nil {
@@ -132,8 +132,7 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 		return nil, err
 	}
 	expectedShare := float64(len(r.nodes)-len(r.report.Forked)) / float64(len(r.members))
-	_, err = network.Up(ctx, cluster.UpOptions{MinReady: cluster.DefaultMinReady * expectedShare})
-	return r.report, err
+	return r.report, network.StartRecovered(ctx, cluster.DefaultMinReady*expectedShare)
 }
 
 // planRecovery sets the report's Plan. Before it settles for a new epoch, it collects the accepted blocks
@@ -166,7 +165,9 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 			planErr = r.buildPlan(ctx)
 		}
 	}
-	if planErr != nil {
+	if errors.Is(planErr, ErrNoSurvivors) && len(r.report.Unreadable) == 0 && !r.options.Force {
+		return fmt.Errorf("%w, and the nodes stay stopped. Restore a disk or, if none ever held a block, pass --force to start from the genesis", planErr)
+	} else if planErr != nil {
 		return fmt.Errorf("%w; %d disks could not be read, and the nodes stay stopped", planErr, len(r.report.Unreadable))
 	}
 	return nil
@@ -198,6 +199,9 @@ func (r *recoverer) buildPlan(ctx context.Context) error {
 		if r.report.Unreadable[member.Name] == "" && !slices.ContainsFunc(nodes, isMember) && !slices.ContainsFunc(r.drained, isMember) {
 			r.report.Unreadable[member.Name] = "no host of this network holds its disk"
 		}
+	}
+	if r.report.isFromGenesis && len(r.report.Unreadable) > 0 {
+		return ErrNoSurvivors // Such a disk may hold the whole chain.
 	}
 	return nil
 }
@@ -341,7 +345,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 		}
 	}
 	r.addKnownPeers(ctx, &r.guard)
-	return context.Cause(ctx)
+	return cmp.Or(context.Cause(ctx), demoteAbandonedEpoch(ctx, r.disks, r.nodes, r.drained))
 }
 
 // hasFiles reports whether the host of node holds data of it. It reports a release only then.

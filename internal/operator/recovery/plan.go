@@ -90,6 +90,8 @@ type Plan struct {
 	// Truncated survivors hold accepted blocks above a gap that no disk can fill. Apply moves those to quarantine.
 	Truncated []string `json:"truncated,omitempty"`
 
+	// isFromGenesis is set if no disk holds a block, and the empty nodes are forced to be the survivors.
+	isFromGenesis bool
 	// isTipIncomplete is set if neither the release nor the agent has made the checks of Disk.CompleteTip.
 	isTipIncomplete bool
 	// start describes the new epoch.
@@ -123,6 +125,7 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	if plan.blocks, err = chain.DecodeBlocks(recentBlocks); err != nil {
 		return nil, err
 	}
+	plan.isFromGenesis = force && !slices.ContainsFunc(slices.Concat(nodes, drained), func(node Node) bool { return !node.isEmpty() || node.StoredHeight > 0 })
 	request := TipRequest{Survivors: plan.classifyNodes(nodes, source), ReservedEpoch: reservedEpoch, TimeMs: time.Now().UnixMilli()}
 	for _, node := range nodes {
 		request.ReservedEpoch = max(request.ReservedEpoch, node.ReservedEpoch)
@@ -297,9 +300,9 @@ func (p *Plan) classifyNodes(nodes []Node, source Node) (survivors []chain.Valid
 	}
 	for _, node := range nodes {
 		switch id, isRecent := chainIDs[node.Height]; {
-		case node.VerdictEpoch == nil && (node.isEmpty() || !isRecent && node.Height < source.Height):
+		case node.VerdictEpoch == nil && !p.isFromGenesis && (node.isEmpty() || !isRecent && node.Height < source.Height):
 			p.Rejoining = append(p.Rejoining, node.Name)
-		case id != node.BlockID || node.isEmpty():
+		case id != node.BlockID || node.isEmpty() && node.VerdictEpoch != nil:
 			p.Forked = append(p.Forked, node.Name)
 		default:
 			p.Survivors = append(p.Survivors, node.Name)

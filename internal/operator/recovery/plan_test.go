@@ -360,3 +360,24 @@ func TestRecoveryFinishesAfterACrashAtEveryOperation(t *testing.T) {
 		n.requireEpoch(1, 14, "n0", "n1", "n2")
 	}
 }
+
+// listBlocks returns the chain up to lastHeight.
+func (n *testNetwork) listBlocks(lastHeight uint64) (blocks []*chain.Block) {
+	for _, executed := range n.blocks[1 : lastHeight+1] {
+		blocks = append(blocks, executed.Block)
+	}
+	return blocks
+}
+
+func TestForcedRecoveryStartsFromTheGenesisIfEveryKeyWasReplacedAtHeight0(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	holder := Node{Name: "n0", Survey: Survey{StoredHeight: 1}}
+	_, err := BuildPlan(t.Context(), n, n.genesis.Parameters, n.surveyNodes(), []Node{holder}, 0, true)
+	require.ErrorIs(t, err, ErrNoSurvivors)
+
+	plan := n.recoverChain(true)
+	require.Len(t, plan.Survivors, testNodeCount)
+	state, _ := n.restoreNode("n0")
+	require.Equal(t, uint64(1), state.Height)
+	require.Equal(t, uint32(1), state.Epoch)
+}

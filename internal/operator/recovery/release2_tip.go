@@ -45,8 +45,8 @@ func (d *Disk) CompleteTip(accounts chain.Accounts, tip Tip, encodings [][]byte)
 // checkTipIsComplete fails if nothing has checked the snapshot and the rule version of the new epoch.
 func (p *Plan) checkTipIsComplete() error {
 	if p.isTipIncomplete {
-		return fmt.Errorf("refused, because --release and the agent of %s are both release 2, which checks neither the snapshot nor the rule version of a new epoch: "+
-			"restart the survivors' agents with this binary, which changes no node's release, or pass a newer --release", p.Source)
+		return fmt.Errorf("refused, because the agent of %s is of release 2, which neither checks the snapshot and the rule version of a new epoch nor passes on the checks of --release: "+
+			"restart the survivors' agents with this binary, which changes no node's release", p.Source)
 	}
 	return nil
 }

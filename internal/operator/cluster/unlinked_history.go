@@ -1,0 +1,84 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+// nodeLineage is the result of ReadLineageTask.
+type nodeLineage struct {
+	Starts      lineage.Starts `json:"starts"`
+	HasDiverged bool           `json:"has_diverged"`
+}
+
+// The tasks that copy blocks which no stored child proves.
+var (
+	ReadLineageTask = host.Task[string, nodeLineage]{Name: "read-lineage", Run: func(_ context.Context, local *host.Local, name string) (nodeLineage, error) {
+		genesisHash, hashErr := local.GetGenesisHash()
+		dataDirectory, directoryErr := local.GetDataDirectory(name)
+		if err := errors.Join(hashErr, directoryErr); err != nil {
+			return nodeLineage{}, err
+		}
+		epochs, _ := lineage.Open(nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name), name, genesisHash) // The node ignores a damaged file too.
+		return nodeLineage{epochs.GetRecord().Starts, lineage.ReadVerdict(dataDirectory) != nil}, nil
+	}}
+	FillUnlinkedTask = newGapTask("fill-unlinked", (*store.History).FillUnlinkedPart)
+)
+
+// listUnlinkedHeights returns, for each range of missing, the highest block of source in it, if source lacks the parent of
+// the next block of archive, and the block is on the chain of archive. The epochs prove that, since each has one chain.
+func (n *Network) listUnlinkedHeights(ctx context.Context, source nodeCopy, archive NodeStatus, missing inventory.Heights) (heights []uint64) {
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	sourceHost, sourceErr := n.ConnectHost(source.address)
+	archiveHost, archiveErr := n.ConnectHost(archive.Host)
+	if len(missing) == 0 || sourceErr != nil || archiveErr != nil {
+		return nil
+	}
+	sourceLineage, sourceErr := ReadLineageTask.Call(ctx, sourceHost, source.Name)
+	archiveLineage, archiveErr := ReadLineageTask.Call(ctx, archiveHost, archive.Name)
+	if sourceErr != nil || archiveErr != nil || sourceLineage.HasDiverged {
+		return nil
+	}
+	held := archive.ListHeldHeights()
+	for _, gap := range missing {
+		index := slices.IndexFunc(held, func(heights client.HeightRange) bool { return heights.First > gap.Last })
+		if index < 0 {
+			continue
+		}
+		laterHeight := held[index].First
+		top, topErr := ReadHistoryHeadTask.Call(ctx, sourceHost, headerRequest{source.Name, laterHeight - 1})
+		head, headErr := ReadHistoryHeadTask.Call(ctx, sourceHost, headerRequest{source.Name, gap.Last})
+		if topErr != nil || headErr != nil || top.Height == laterHeight-1 || head.Height < gap.First {
+			continue
+		}
+		block, blockErr := ReadHeaderTask.Call(ctx, sourceHost, headerRequest{source.Name, head.Height})
+		later, laterErr := ReadHeaderTask.Call(ctx, archiveHost, headerRequest{archive.Name, laterHeight})
+		if blockErr == nil && laterErr == nil && archiveLineage.Starts.ClassifyBlock(later.Epoch, block.Epoch, block.Height) == lineage.Kept {
+			heights = append(heights, head.Height)
+		}
+	}
+	return heights
+}
+
+// copyUnlinkedBlocks copies the blocks at heights, a result of listUnlinkedHeights. They then prove their ancestors to CopyHistory.
+func copyUnlinkedBlocks(ctx context.Context, sourceHost host.Host, sourceName string, targetHost host.Host, targetName string, heights []uint64) error {
+	for _, height := range heights {
+		encoded, err := ReadGapTask.Call(ctx, sourceHost, gapRequest[store.Range]{sourceName, store.Range{First: height, Last: height}})
+		if err == nil {
+			_, err = FillUnlinkedTask.Call(ctx, targetHost, gapRequest[[]byte]{targetName, encoded})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
