@@ -90,3 +90,16 @@ We undid the essential lines of the fixes whose tests nobody had seen fail. Thre
 | The next engine adopts pending transfers | `TestPendingTransferOutlivesItsEngine` passed, since the transfer was accepted anyway | It also asks the new engine, before the partition ends |
 | `recover` waits for scheduled joins | Only the predicate had a test | `TestRecoverWaitsUntilScheduledJoinsAreInForce` |
 | A drain begins the delegation | Only the forwarder had a test | `TestWaitingTransferOutlivesTheDrainOfItsNode`. The same call in a shutdown has none |
+
+## Fourth pass
+
+A model that had written none of these changes judged each.
+
+| Change | Verdict |
+| --- | --- |
+| 16f0792: audit's backlog rule, and the prompt answers in its test cases | Stricter than before: it only adds a condition. The former passing case now must fail, and passes with the prompt answers. Removing any of the three conditions fails a case. Nothing caught mixing up two faults, so we added "after an earlier fault" |
+| ec53acb: `KilledLauncher…` repeats its set-up | Stricter. It repeats only after an `up` that had exited 0, which tested no kill. The assertions run once |
+| c8f6f64: `RecoverMovesNoNode…` expects a promotion instead of a refusal | It follows the fix, and fails without the history check. But no test showed any more that `recover` stops when that check fails. `TestNoNodeMovesAfterAFailedHistoryCheck` does |
+| c8f6f64: five expected failures became assertions | As strict, by reading. `UpgradeBehindAnOlderAgent…` now has a live archive node and two refusals. Its former case, a dead archive node, rests on a unit test of the binary's hash |
+| c8f6f64: the two tests of destroyed nodes | As strict, by reading: they gain a writable host and two narrower assertions |
+| b2cf798, c114b2a | They only add tests and assertions |

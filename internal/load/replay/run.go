@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -73,6 +74,8 @@ type run struct {
 	wasCutShort bool
 	// wasBlocked is set once MaxUnanswered has delayed a row.
 	wasBlocked bool
+	// publishedHeight is the tracker's answeredHeight, for the goroutine that records it.
+	publishedHeight atomic.Uint64
 }
 
 // sendLoad runs the schedule, waits for the answers and closes the generators.
@@ -109,6 +112,12 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	monitors.Go(func() {
 		for clock.Sleep(linkCtx, discoveryInterval) {
 			_ = r.ledger.DiscoverNodes(linkCtx) // After a failure, the nodes of the last call stay.
+		}
+	})
+	monitors.Go(func() {
+		// A recovery counts the answered blocks that it drops from this record. recordPending reports a failure to write it.
+		for clock.Sleep(linkCtx, refreshInterval) {
+			_ = r.ledger.RecordHeight(linkCtx, r.publishedHeight.Load())
 		}
 	})
 	go func() {
@@ -150,6 +159,7 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
 			if r.tracker.endJobs(delivered); delivered.lostLink != nil {
 				r.reassignRows(delivered.lostLink)
 			}
+			r.publishedHeight.Store(r.tracker.answeredHeight)
 		case <-planTicker.C:
 			r.planRows()
 		case <-refreshTicker.C:

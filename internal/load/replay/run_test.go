@@ -132,6 +132,20 @@ func TestInterruptedRunCompletesItsResults(t *testing.T) {
 	}
 }
 
+func TestRunRecordsItsAnsweredHeightBeforeItEnds(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 100, 1e6)
+	ledger, err := ledgerclient.New(network)
+	require.NoError(t, err)
+	stop := make(chan struct{})
+	network.runUntilCleanup(func(context.Context) {
+		network.waitUntil(func() bool { return ledger.ReadAnsweredHeight() > 1 })
+		close(stop)
+	})
+	summary, _ := network.runLoad(t.Context(), Options{Rate: 10, Duration: time.Minute, Stop: stop})
+	require.Less(t, summary.Submitted, uint64(600), "the recorded height stops the run")
+}
+
 func TestOverloadAndItsStageAreReported(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 2, 100, 1e6)

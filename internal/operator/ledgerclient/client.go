@@ -64,6 +64,8 @@ type Client struct {
 	httpClient *http.Client
 	// discovered is nil until DiscoverNodes has succeeded.
 	discovered atomic.Pointer[discovery]
+	// initialEpoch is the epoch of the height record when the first Reader was opened, or nil before that.
+	initialEpoch atomic.Pointer[uint32]
 }
 
 // discovery is what the hosts report.

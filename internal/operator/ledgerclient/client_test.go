@@ -74,6 +74,20 @@ func TestRecoveryReplacesTheRecordedHeight(t *testing.T) {
 	require.Equal(t, heightRecord{heightVersion, ledger.Genesis.Hash, 1, 21, 0}, ledger.readHeightRecord())
 }
 
+func TestCommandThatSpansARecoveryRecordsNoDroppedHeight(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	_, err := ledger.OpenReader(t.Context())
+	require.NoError(t, err)
+	network.AcceptBlock()
+	expectedHeight := ledger.findServingHeight(t.Context())
+	require.NotZero(t, expectedHeight)
+	require.NoError(t, ledger.recordHeightInEpoch(t.Context(), 1, 0))
+	require.NoError(t, ledger.RecordHeight(t.Context(), 500))
+	require.Equal(t, expectedHeight, ledger.ReadAnsweredHeight())
+	requireBalance(t, ledger, 1, apitest.OpeningBalance)
+}
+
 func TestAnsweredHeightOmitsDroppedBlocksUntilAHigherAnswer(t *testing.T) {
 	t.Parallel()
 	network, ledger := startNetwork(t)

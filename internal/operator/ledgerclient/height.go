@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -51,12 +52,25 @@ func (c *Client) RecordHeight(ctx context.Context, height uint64) error {
 func (c *Client) recordHeightInEpoch(ctx context.Context, epoch uint32, height uint64) error {
 	return c.runLocked(ctx, func() error {
 		previous := c.readHeightRecord()
+		if initial := c.initialEpoch.Load(); epoch == 0 && initial != nil && *initial < previous.Epoch && height > previous.AnsweredHeight {
+			// height may be that of a dropped block, which the new epoch need not have reached.
+			height = min(height, c.findServingHeight(context.WithoutCancel(ctx)))
+		}
 		record := previous
 		if record.Epoch, record.AnsweredHeight, record.DroppedCount = max(epoch, previous.Epoch), height, 0; !record.exceeds(previous) {
 			return nil
 		}
 		return statefile.WriteJSON(c.getLeasePath(heightFileName), record)
 	})
+}
+
+// findServingHeight returns the greatest accepted height in a sample of the serving nodes, or 0 if none answers.
+func (c *Client) findServingHeight(ctx context.Context) uint64 {
+	nodes, _ := c.probeNodes(ctx, probeCount)
+	if index := slices.IndexFunc(nodes, probedNode.isServing); index >= 0 {
+		return nodes[index].status.AcceptedHeight
+	}
+	return 0
 }
 
 // ReadAnsweredHeight returns the highest height at which a command in this directory got an answer,

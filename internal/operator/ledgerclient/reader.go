@@ -65,6 +65,7 @@ func (c *Client) openReader(ctx context.Context, needsServing bool) (*Reader, er
 				err = fmt.Errorf("%s is %s", nodes[0].status.Name, nodes[0].status.Health)
 			}
 			if err == nil {
+				c.initialEpoch.CompareAndSwap(nil, new(c.readHeightRecord().Epoch))
 				return &Reader{MinHeight: nodes[0].status.AcceptedHeight, nodes: nodes}, nil
 			}
 		} else if isFirst && c.isStopped(ctx) {

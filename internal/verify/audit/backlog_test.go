@@ -21,6 +21,7 @@ func TestBacklogInNonceOrder(t *testing.T) {
 		unexplainedCount uint64
 	}{
 		"behind older ones":          {transfers: [][2]int64{{160, 260}, {198, 262}, {199, 264}}, promptCount: 2},
+		"after an earlier fault":     {transfers: [][2]int64{{11, 21}, {160, 260}, {198, 262}, {199, 264}}, promptCount: 2},
 		"after a silence":            {transfers: [][2]int64{{160, 260}, {198, 262}, {199, 264}}, unexplainedCount: 2},
 		"after too few answers":      {transfers: [][2]int64{{160, 260}, {198, 262}, {199, 264}}, promptCount: 1, unexplainedCount: 1},
 		"long after older ones":      {transfers: [][2]int64{{160, 260}, {198, 263}}, promptCount: 2, unexplainedCount: 1},

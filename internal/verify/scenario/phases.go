@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/report"
 )
 
@@ -24,6 +25,8 @@ type phaseWindow struct {
 	actionKey string
 	detail    string
 	limits    []Limit
+	// isInUnloadedFault is set by markUnloadedFaults.
+	isInUnloadedFault bool
 }
 
 // listPhaseWindows returns, in order of time, the steps that started and the gaps between them
@@ -72,6 +75,7 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.markUnloadedFaults(phases, summaries)
 	run.AcceptedBySecond = acceptedBySecond
 	run.Total = report.Phase{
 		Name: wholeRunName, EndSeconds: report.RoundSeconds(end), AcceptedPerSecond: r.summary.AcceptedPerSecond,
@@ -92,12 +96,43 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 	return checks, nil
 }
 
-// listUnloadedSteps returns the names of the phases that change the network, and that outlast the trace or
-// fall between two of its rows. summaries has one element for each phase. A generated load covers every step.
+// markUnloadedFaults marks each sequence of waits and gaps that gets no row while the fault of an earlier step lasts.
+func (r *rehearsal) markUnloadedFaults(phases []phaseWindow, summaries []replay.WindowSummary) {
+	for stepIndex, step := range phases {
+		if step.actionKey == "" {
+			continue
+		}
+		endIndex, hasRows, end := stepIndex+1, false, step.End
+		for ; endIndex < len(phases) && phases[endIndex].actionKey == ""; endIndex++ {
+			hasRows, end = hasRows || summaries[endIndex].LatencyMs.Count > 0, max(end, phases[endIndex].End)
+		}
+		if !hasRows && end-step.End >= minGapDuration && hasFaultAt(r.events, r.timeZero.Add((step.End+end)/2).UnixMilli()) {
+			for index := stepIndex + 1; index < endIndex; index++ {
+				phases[index].isInUnloadedFault = true
+			}
+		}
+	}
+}
+
+// hasFaultAt reports whether a command has a member stopped, paused, cut off or slowed down at unixMs.
+func hasFaultAt(timeline events.Timeline, unixMs int64) (hasFault bool) {
+	timeline.ScanPhases(events.ShortestFaults, func(current events.Phase) {
+		if unixMs < current.BeginUnixMs || unixMs >= current.EndUnixMs {
+			return
+		}
+		for _, node := range current.Nodes {
+			hasFault = hasFault || node.Member && !node.Left && (!node.Running || node.Paused || len(node.Cuts)+len(node.LinkFaults) > 0)
+		}
+	})
+	return hasFault
+}
+
+// listUnloadedSteps returns the names of the phases that change the network, and that outlast the trace or fall between two
+// of its rows, and of those in an unloaded fault. summaries has one element for each phase. A generated load covers every step.
 func (r *rehearsal) listUnloadedSteps(phases []phaseWindow, summaries []replay.WindowSummary) (names []string) {
 	for index, phase := range phases {
 		isBetweenRows := summaries[index].LatencyMs.Count == 0 && phase.End-phase.Begin >= minGapDuration
-		if r.Load.TracePath != "" && phase.actionKey != "" && (isBetweenRows || phase.End.Milliseconds() > r.summary.DurationMs) {
+		if r.Load.TracePath != "" && (phase.isInUnloadedFault || phase.actionKey != "" && (isBetweenRows || phase.End.Milliseconds() > r.summary.DurationMs)) {
 			names = append(names, phase.name)
 		}
 	}

@@ -41,3 +41,13 @@ func TestLatencyLimitNeedsLoadThroughoutEachStep(t *testing.T) {
 		})
 	}
 }
+
+func TestLatencyLimitNeedsLoadWhileAFaultOutlastsItsStep(t *testing.T) {
+	test := newRehearsalTest(t)
+	tracePath := test.writeFile("time_ms,from,to,amount\n0,1,2,5\n8000,1,2,5\n")
+	run := test.runScenario(t.Context(), test.writeFile("network: {nodes: 1, accounts: 100}\nconformance: false\nlimits: {max: 1h}\n"+
+		"timeline: [{wait: 1s}, {pause: {nodes: [n0]}}, {wait: 2s}, {resume: {nodes: [n0]}}]\nload: {trace: '"+tracePath+"'}"))
+	check := run.Checks[slices.IndexFunc(run.Checks, func(check report.Check) bool { return check.Group == report.LimitGroup })]
+	require.Equal(t, finding.Unchecked, check.Verdict, check.Detail)
+	require.True(t, check.IsEvidenceMissing)
+}
