@@ -41,6 +41,7 @@ type Forwarder struct {
 	inbox         inbox
 	stream        stream
 	delegation    delegation
+	releaseProbe  releaseProbe
 
 	// inOrderKeys holds keys that a crowded pool has admitted, and that open no gap together with the others.
 	inOrderKeys map[chain.NonceKey]bool

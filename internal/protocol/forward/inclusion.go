@@ -97,7 +97,7 @@ func (f *Forwarder) checkEntries(l *link) {
 			f.expireTransfers(entry.NonceKey())
 		case !entry.IsTaken():
 		case state == ledger.NonceWaiting || state == ledger.NonceUnused && !f.reserveGap(l, &budget, tip, entry):
-			if f.parkEntry(l, entry, ledger.NonceWaiting); f.isLookaheadDue(entry) && (!isPool || !f.isProposer()) {
+			if f.parkEntry(l, entry, ledger.NonceWaiting); f.isLookaheadDue(entry) && f.forwardsWaiting(l) {
 				l.Requeue(now, entry)
 			}
 		case state != ledger.NonceUnused:

@@ -94,6 +94,7 @@ func (f *Forwarder) followProposers() {
 		f.proposers = append(f.proposers, f.peers.GetID(slot))
 	}
 	f.pool.unacked, f.pool.unackedSince, f.pool.recentAt, f.pool.overdueAt = nil, 0, 0, 0
+	f.releaseProbe = releaseProbe{}
 	f.requeuePool(f.chain.GetTip())
 }
 
@@ -238,11 +239,17 @@ func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.
 	}
 	return l.Take(f.step.Now, size, overdueLimit, func(entry *mempool.Entry) bool {
 		state, isUsable := f.checkUsable(l, tip, entry)
+		if !isUsable && !f.forwardsWaiting(l) {
+			f.parkEntry(l, entry, state)
+			return false
+		}
 		if state != ledger.NonceUsed && state != ledger.NonceExpired && f.isLookaheadDue(entry) {
 			entry.LookaheadAt, isUsable = f.step.Now, true
 		}
 		if isUsable = isUsable || f.isForwardable(entry, state); !isUsable {
 			f.parkEntry(l, entry, state)
+		} else if l == &f.pool && (state == ledger.NonceWaiting || entry.LookaheadAt != 0) {
+			f.probeProposers()
 		}
 		return isUsable
 	})
@@ -278,6 +285,7 @@ func (f *Forwarder) NoteAck(ack message.Ack) {
 	}
 	f.backupProbes = slices.DeleteFunc(f.backupProbes, func(sent packet) bool { return sent.stamp == ack.Stamp })
 	f.stream.noteAck(ack.Stamp)
+	f.releaseProbe.noteAck(ack)
 	f.delegation.noteAck(f.step.Now, ack)
 }
 

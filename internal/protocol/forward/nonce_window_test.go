@@ -46,7 +46,11 @@ func (h *holder) forwardAndAcknowledge(duration time.Duration) (sent []chain.Tra
 		_, batches := runForwarder(h.Validator, h.Forwarder, time.Millisecond)
 		for _, batch := range batches {
 			sent = append(sent, batch.Transfers...)
-			h.NoteAck(message.Ack{Stamp: batch.Stamp, NextHeight: h.Chain.GetTip().Height + 1})
+			ack := message.Ack{Stamp: batch.Stamp, NextHeight: h.Chain.GetTip().Height + 1}
+			if batch.IsDelegated {
+				ack.NextHeight = message.DelegatedHeight
+			}
+			h.NoteAck(ack)
 		}
 	}
 	return sent
