@@ -7,8 +7,10 @@ Every audit passed.
 | --- | --- | --- | --- | --- | --- |
 | 4569525 (release 2) | 265, 259, 255 | 18.6, 16.7, 17.0 | 742 | 527 to 529 | 139 to 141 |
 | a41387e | 257, 266, 268 | 21.0, 18.9, 17.9 | 780 to 787 | 681 to 689 | 141 to 144 |
+| 4569525, beside the next row | 271, 268, 266 | 18.0, 17.4, 16.7 | 738 to 746 | 526 to 527 | 142 to 146 |
+| e8f73bd, with two syncs for each commit | 267, 270, 273 | 22.1, 19.7, 19.4 | 777 to 786 | 742 to 754 | 145 to 153 |
 
-The median CPU time rose by 11%, and the latency by no more than its spread. The rise was not traced to single fixes.
+The median CPU time rose by 11% up to a41387e and by 13% up to e8f73bd, and the latency by no more than its spread. The rise was not traced to single fixes.
 The peak counts the accounts in both builds, but the nodes of a machine used to share those 38 MiB and no longer do.
 
 ## The long fault tests
