@@ -1,12 +1,14 @@
 package forward_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
@@ -74,6 +76,43 @@ func TestPoolFullOfWaitingTransfersAdmitsTheLookaheadOfAnActiveRun(t *testing.T)
 	}
 	runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
 	require.Len(t, h.buildNextBlock().Transfers, runLength)
+}
+
+// selectSpreadRun returns how many of runLength consecutive nonces of account 1 the proposer's next block holds, if they
+// arrive from two entry validators after otherAccountCount other accounts have each sent a lookahead of 2,000.
+func selectSpreadRun(t *testing.T, otherAccountCount uint32, runLength uint64) int {
+	h := newHolderAtGapLimit(t, 1)
+	extensions := []chain.Transfer{*newTransfer(1, nextNonceAtLimit)}
+	for index := range otherAccountCount {
+		fillAccountNonceWindow(t, h.Validator, 2+index)
+		extensions = append(extensions, *newTransfer(2+index, nextNonceAtLimit))
+	}
+	h.AttachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{}, extensions...))
+	h.NoteChanges(new(h.Chain.TakeChanges()))
+	for index := range otherAccountCount {
+		for offset := range uint64(2000) {
+			h.receiveTransfer(newTransfer(2+index, nextNonceAtLimit+200+offset), overdueAge)
+		}
+		runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
+	}
+	require.Empty(t, h.buildNextBlock().Transfers)
+	for firstOffset := range uint64(2) {
+		for offset := firstOffset; offset < runLength; offset += 2 {
+			h.receiveTransfer(newTransfer(1, nextNonceAtLimit+1+offset), 0)
+		}
+	}
+	runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
+	return len(h.buildNextBlock().Transfers)
+}
+
+func TestOtherAccountsLookaheadLeavesRoomForASpreadRun(t *testing.T) {
+	const runLength = 200
+	require.Equal(t, runLength, selectSpreadRun(t, 7, runLength))
+	var violation error
+	if selectedCount := selectSpreadRun(t, 9, runLength); selectedCount != runLength {
+		violation = fmt.Errorf("the block holds %d of %d consecutive nonces", selectedCount, runLength)
+	}
+	knownissue.ExpectFailure(t, "full-pool-delays-spread-run", violation)
 }
 
 func TestLookaheadIsNoBacklogAtTheProposer(t *testing.T) {

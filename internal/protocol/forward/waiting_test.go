@@ -15,10 +15,12 @@ import (
 )
 
 // fillNonceWindow accepts the even nonces of account 1 until it can open no further gap.
-func fillNonceWindow(t *testing.T, v *parttest.Validator) {
+func fillNonceWindow(t *testing.T, v *parttest.Validator) { fillAccountNonceWindow(t, v, 1) }
+
+func fillAccountNonceWindow(t *testing.T, v *parttest.Validator, account uint32) {
 	var transfers []chain.Transfer
 	for index := range uint64(ledger.MaxAccountGaps + 1) {
-		transfers = append(transfers, *newTransfer(1, 2*index))
+		transfers = append(transfers, *newTransfer(account, 2*index))
 	}
 	for part := range slices.Chunk(transfers, chain.MaxBlockTransfers) {
 		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{}, part...)}))
