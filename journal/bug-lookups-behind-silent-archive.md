@@ -11,6 +11,10 @@ Found by reading, by a model that tested the clients.
 **Twin.** The 32 slots of block reads had the same fault: beside 200 readers of old blocks, a read of a recent one took up to 1.9 s. A read of a block that the node lacks now has
 a second limit, and the recent ones took at most 0.3 s.
 
-**Cost.** Up to 128 look-ups run at a time instead of 64, and 64 block reads instead of 32.
+**Second twin.** A model that tested the node showed it for the 64 slots of block streams: beside 100 streams of old blocks, a stream of a stored one took 1.6 to 2 s. At its first block
+that the node lacks, a stream now exchanges its slot for one of a second limit. It keeps that slot, so a stream that has caught up is never refused for a second exchange. The streams of
+stored blocks then took under 0.1 s.
 
-**Tests.** `TestLookupsAtASilentPeerDoNotDelayALocalOne`, `TestBlockReadsAtASilentPeerDoNotDelayALocalOne`.
+**Cost.** Up to 128 look-ups and 128 block streams run at a time instead of 64 each, and 64 block reads instead of 32. A stream that has begun can end with `overloaded` at its exchange.
+
+**Tests.** `TestLookupsAtASilentPeerDoNotDelayALocalOne`, `TestBlockReadsAtASilentPeerDoNotDelayALocalOne`, `TestBlockStreamsAtASilentPeerDoNotDelayALocalOne`.

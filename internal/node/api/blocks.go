@@ -139,7 +139,7 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	defer held.release()
+	defer func() { held.release() }() // exchangeStreamSlot may replace held.
 
 	output, hasBegun := newLineWriter(writer), false
 	if request.Method == http.MethodHead {
@@ -154,7 +154,10 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 		}
 		// A wait for a distant height writes nothing, and so may not notice that the client has gone.
 		held.setIdle(height > s.getState().AcceptedHeight+1)
-		line, err := s.readBlockLine(ctx, height, blocks.headersOnly)
+		var line any
+		if held, err = s.exchangeStreamSlot(ctx, held, height); err == nil {
+			line, err = s.readBlockLine(ctx, height, blocks.headersOnly)
+		}
 		if err == nil {
 			line, err = s.encodeLargeRead(ctx, line)
 		}
@@ -171,6 +174,21 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 		hasBegun = true
 	}
 	return nil
+}
+
+// exchangeStreamSlot returns the slot with which a stream reads height. At the first block that needs a peer, the stream
+// exchanges held for a slot of peerBlockStreams and keeps that, so that silent peers do not delay streams of stored blocks.
+// With an error it returns held, released.
+func (s *Server) exchangeStreamSlot(ctx context.Context, held *slot, height uint64) (*slot, error) {
+	if held.limit == s.peerBlockStreams || height > s.getState().AcceptedHeight || s.backend.StoresBlock(height) {
+		return held, nil
+	}
+	held.release()
+	peerSlot, err := s.peerBlockStreams.acquireWeighted(ctx, 1, held.evict)
+	if err != nil {
+		return held, err
+	}
+	return peerSlot, nil
 }
 
 // readBlockLine waits until height is accepted, and returns its block or header.

@@ -41,7 +41,8 @@ type slot struct {
 	// idleSince is nil unless the holder is waiting for its client.
 	idleSince atomic.Pointer[time.Time]
 	// evict makes the holder end and release the slot.
-	evict func()
+	evict      func()
+	isReleased atomic.Bool
 }
 
 func newConcurrencyLimit(kind string, capacity int, minIdleTime time.Duration) *concurrencyLimit {
@@ -118,7 +119,11 @@ func (l *concurrencyLimit) takeEarliest(getTime func(*slot) *time.Time) (longest
 	return longest
 }
 
+// release frees the slot. Further calls do nothing.
 func (s *slot) release() {
+	if s.isReleased.Swap(true) {
+		return
+	}
 	s.limit.mutex.Lock()
 	delete(s.limit.evictable, s)
 	s.limit.mutex.Unlock()

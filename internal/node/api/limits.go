@@ -44,7 +44,7 @@ const (
 	minLookupQueueLength = 1024
 	lookupQueueDivisor   = 4
 	// A block stream, a block read and a body over smallBodyBytes each hold about 1 MB at most.
-	// Block reads that wait for peers have a second limit of maxBlockReads.
+	// Block streams and block reads that need peers each have a second limit of the same size.
 	maxBlockStreams = 64
 	maxBlockReads   = 32
 	maxLargeBodies  = 32

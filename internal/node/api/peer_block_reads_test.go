@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -34,8 +35,8 @@ func (b *silentPeerBackend) ReadBlock(height uint64) (chain.ExecutedBlock, error
 	return b.Backend.ReadBlock(height)
 }
 
-func TestBlockReadsAtASilentPeerDoNotDelayALocalOne(t *testing.T) {
-	const maxBlockReads = 32
+// checkLocalReadBesidePeerReads asserts that read gets the stored block 2 while slotCount reads of block 1 wait for a silent peer.
+func checkLocalReadBesidePeerReads(t *testing.T, slotCount int64, read func(nodeClient *client.Client, height uint64) error) {
 	network, node, _ := startNode(t)
 	network.AcceptBlock()
 	network.AcceptBlock()
@@ -48,10 +49,27 @@ func TestBlockReadsAtASilentPeerDoNotDelayALocalOne(t *testing.T) {
 	require.NoError(t, err)
 	goroutines.Go(func() { assert.NoError(t, server.Serve(t.Context(), listener)) })
 	nodeClient := client.New("http://" + listener.Addr().String())
-	for range maxBlockReads {
-		goroutines.Go(func() { _, _ = nodeClient.GetBlock(t.Context(), 1) }) // The end of the test cancels it.
+	for range slotCount {
+		goroutines.Go(func() { _ = read(nodeClient, 1) }) // The end of the test cancels it.
 	}
-	clocktest.WaitUntil(t, apitest.WaitTimeout, "the reads wait for the peer", func() bool { return backend.waitingCount.Load() == maxBlockReads })
-	_, err = nodeClient.GetBlock(t.Context(), 2)
-	require.NoError(t, err)
+	clocktest.WaitUntil(t, apitest.WaitTimeout, "the reads wait for the peer", func() bool { return backend.waitingCount.Load() == slotCount })
+	require.NoError(t, read(nodeClient, 2))
+}
+
+func TestBlockReadsAtASilentPeerDoNotDelayALocalOne(t *testing.T) {
+	const maxBlockReads = 32
+	checkLocalReadBesidePeerReads(t, maxBlockReads, func(nodeClient *client.Client, height uint64) error {
+		_, err := nodeClient.GetBlock(t.Context(), height)
+		return err
+	})
+}
+
+func TestBlockStreamsAtASilentPeerDoNotDelayALocalOne(t *testing.T) {
+	const maxBlockStreams = 64
+	checkLocalReadBesidePeerReads(t, maxBlockStreams, func(nodeClient *client.Client, height uint64) error {
+		for _, err := range nodeClient.StreamBlocks(t.Context(), height, height) {
+			return err
+		}
+		return io.ErrUnexpectedEOF
+	})
 }

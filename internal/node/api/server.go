@@ -58,7 +58,8 @@ type Server struct {
 	budget, readBudget *checkBudget
 	counters           struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
-	connections, transferStreams, lookups, peerLookups, blockStreams, blockReads, peerBlockReads, largeBodies, batchResults, accountPages *concurrencyLimit
+	connections, transferStreams, lookups, peerLookups, largeBodies, batchResults, accountPages *concurrencyLimit
+	blockStreams, peerBlockStreams, blockReads, peerBlockReads                                  *concurrencyLimit
 }
 
 // publishedState is a State, and channels that are closed when any other State, and one with another
@@ -74,16 +75,17 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		name: config.Name, backend: config.Backend, findValidatorName: config.FindValidatorName, logger: config.Logger, router: http.NewServeMux(),
 		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)), readBudget: newCheckBudget(runtime.GOMAXPROCS(0)),
-		transferStreams: newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
-		connections:     newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),
-		lookups:         newConcurrencyLimit("look-ups of settled nonces", maxLookups, minRequestIdleTime),
-		peerLookups:     newConcurrencyLimit("look-ups at peers", maxLookups, minRequestIdleTime),
-		blockStreams:    newConcurrencyLimit("block streams", maxBlockStreams, minRequestIdleTime),
-		blockReads:      newConcurrencyLimit("block reads", maxBlockReads, minRequestIdleTime),
-		peerBlockReads:  newConcurrencyLimit("block reads at peers", maxBlockReads, minRequestIdleTime),
-		largeBodies:     newConcurrencyLimit("batch uploads", maxLargeBodies, minRequestIdleTime),
-		batchResults:    newConcurrencyLimit("results of batches", maxBatchResults, minRequestIdleTime),
-		accountPages:    newConcurrencyLimit("account pages", maxAccountPages, minRequestIdleTime),
+		transferStreams:  newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
+		connections:      newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),
+		lookups:          newConcurrencyLimit("look-ups of settled nonces", maxLookups, minRequestIdleTime),
+		peerLookups:      newConcurrencyLimit("look-ups at peers", maxLookups, minRequestIdleTime),
+		blockStreams:     newConcurrencyLimit("block streams", maxBlockStreams, minRequestIdleTime),
+		peerBlockStreams: newConcurrencyLimit("block streams at peers", maxBlockStreams, minRequestIdleTime),
+		blockReads:       newConcurrencyLimit("block reads", maxBlockReads, minRequestIdleTime),
+		peerBlockReads:   newConcurrencyLimit("block reads at peers", maxBlockReads, minRequestIdleTime),
+		largeBodies:      newConcurrencyLimit("batch uploads", maxLargeBodies, minRequestIdleTime),
+		batchResults:     newConcurrencyLimit("results of batches", maxBatchResults, minRequestIdleTime),
+		accountPages:     newConcurrencyLimit("account pages", maxAccountPages, minRequestIdleTime),
 	}
 	s.transferStreams.sharesTime = true
 	if s.logger == nil {
