@@ -126,3 +126,25 @@ func TestFailedSyncOfADownloadIsPermanent(t *testing.T) {
 		require.ErrorIs(t, store.CheckFiles(), ErrSyncFailed)
 	})
 }
+
+// mountedFiles reports mountedName as a mount point.
+type mountedFiles struct {
+	vfs.FileSystem
+	mountedName string
+}
+
+func (m *mountedFiles) IsMountPoint(path string) bool { return filepath.Base(path) == m.mountedName }
+
+func TestUnmountedHistoryDoesNotCountAsDeleted(t *testing.T) {
+	memory := vfs.NewMemory()
+	options, files := newTestOptions(memory), &mountedFiles{memory, historyDirectoryName}
+	options.Files = files
+	useStore(t, options, func(store *Store) {
+		appendBlocks(t, store, buildChain(1)[1:])
+		require.NoError(t, store.CheckFiles())
+		files.mountedName = ""
+		require.NoError(t, files.Remove(store.History.findSegment(1).getPath()))
+		require.ErrorIs(t, store.CheckFiles(), ErrFileRemoved)
+		require.NotNil(t, store.History.findSegment(1))
+	})
+}

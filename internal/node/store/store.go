@@ -94,6 +94,8 @@ type Store struct {
 	options   Options
 	lock      io.Closer
 	identity  atomic.Uint64
+	// mountPoints holds the paths of the subdirectories that were mount points in Open.
+	mountPoints []string
 	// pruneMutex keeps CheckFiles from missing a file that a new snapshot has made obsolete, or a
 	// key that ReplaceIdentity is writing. It guards the fields below.
 	pruneMutex     sync.Mutex
@@ -140,6 +142,9 @@ func (s *Store) openParts() (err error) {
 		path := filepath.Join(s.directory, name)
 		if err := files.MakeDirectory(path); err != nil {
 			return err
+		}
+		if files.IsMountPoint(path) {
+			s.mountPoints = append(s.mountPoints, path)
 		}
 		// The last process may have exited between a rename and its sync.
 		if err := files.SyncDirectory(path); err != nil {

@@ -188,7 +188,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	}
 	current.ReleaseStartedAtUnixMs = cmp.Or(current.ReleaseStartedAtUnixMs, time.Now().UnixMilli())
 	current.createRunMarker()
-	current.MountPoints = current.listMountPoints()
+	current.MountPoints, current.MountPointsUnixNano = current.listMountPoints(), time.Now().UnixNano()
 	err = process.StartDetached(command, func(identity process.Identity) error {
 		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""
 		return current.write()

@@ -5,10 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
 // Mounting needs root, so links stand in for mount points. Neither may be renamed or replaced.
@@ -84,5 +87,33 @@ func TestMountPointWithoutItsDiskIsNotAnEmptiedDirectory(t *testing.T) {
 		applyAction(t, local, Kill, "n0")
 		require.NoError(t, os.MkdirAll(mountPoint, 0o700))
 		applyAction(t, local, Start, "n0")
+	}
+}
+
+func TestOnlyANewDirectoryWithFilesReplacesAMountedDisk(t *testing.T) {
+	local := newInstalledHost(t, Options{})
+	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
+	require.NoError(t, err)
+	mountPoint, coveredDirectory := local.getPath(nodesDirectoryName, "n0", dataDirectoryName), local.getPath("covered")
+	require.NoError(t, errors.Join(os.Mkdir(coveredDirectory, 0o700), os.RemoveAll(mountPoint), os.Symlink("/proc", mountPoint)))
+	applyAction(t, local, Start, "n0")
+	applyAction(t, local, Kill, "n0")
+	startNode := func() []Failure {
+		require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "peers"), nil, 0o600))
+		failures, err := local.ApplyAction(t.Context(), ActionRequest{Action: Start})
+		require.NoError(t, err)
+		return failures
+	}
+
+	require.NoError(t, errors.Join(os.Remove(mountPoint), os.Rename(coveredDirectory, mountPoint)))
+	failures := startNode()
+	require.Len(t, failures, 1)
+	require.Contains(t, failures[0].Reason, "no disk is mounted")
+
+	if id, _ := (vfs.OS{}).GetFileID(mountPoint); id.BirthUnixNano != 0 {
+		clocktest.WaitUntil(t, time.Minute, "the file system's coarse clock has passed the last start", func() bool {
+			require.NoError(t, errors.Join(os.RemoveAll(mountPoint), os.Mkdir(mountPoint, 0o700)))
+			return len(startNode()) == 0
+		})
 	}
 }

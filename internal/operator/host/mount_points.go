@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"rowena.example/snownet/internal/node/store/vfs"
 )
 
 // listMountPoints returns the mount points among the data directory and its subdirectories, relative to the former.
@@ -16,21 +18,22 @@ func (r *record) listMountPoints() []string {
 			names = append(names, entry.Name())
 		}
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !isMountPoint(filepath.Join(r.DataDirectory, name)) })
+	return slices.DeleteFunc(names, func(name string) bool { return !vfs.OS{}.IsMountPoint(filepath.Join(r.DataDirectory, name)) })
 }
 
-// isMountPoint reports whether the target of path is on another device than its parent directory.
-func isMountPoint(path string) bool {
-	target, parent := identifyFile(path), identifyFile(path+"/..") // filepath.Join would remove ".." before a link is resolved.
-	return target != fileIdentity{} && parent != fileIdentity{} && target.Device != parent.Device
-}
-
-// checkDisksAreMounted fails if one of r.MountPoints is now an ordinary, empty directory, because its files may return.
+// checkDisksAreMounted fails if one of r.MountPoints is now an ordinary directory, because its files may return. A node
+// may have written there after the unmount. Only a directory that is newer than the last start and has files replaces the disk.
 func (r *record) checkDisksAreMounted() error {
+	var files vfs.OS
 	for _, name := range r.MountPoints {
 		path := filepath.Join(r.DataDirectory, name)
-		if entries, err := os.ReadDir(path); err == nil && len(entries) == 0 && !isMountPoint(path) {
-			return fmt.Errorf("%s was a mount point at the node's last start, and no disk is mounted there: mount it, or delete that path to give up its data", path)
+		entries, err := os.ReadDir(path)
+		if err != nil || files.IsMountPoint(path) {
+			continue
+		}
+		if id, _ := files.GetFileID(path); len(entries) == 0 || id.BirthUnixNano <= r.MountPointsUnixNano { // An unknown time is 0.
+			return fmt.Errorf("%s was a mount point at the node's last start, and no disk is mounted there: "+
+				"mount it, or replace that directory with a new copy of the disk, or delete it to give up its data", path)
 		}
 	}
 	return nil

@@ -40,8 +40,9 @@ type record struct {
 	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
 	// StartFailure says why the last start failed, if it did.
 	StartFailure string `json:"start_failure,omitempty"`
-	// MountPoints is the result of listMountPoints at the last start.
-	MountPoints []string `json:"mount_points,omitempty"`
+	// MountPoints is the result of listMountPoints at the last start, whose time is MountPointsUnixNano.
+	MountPoints         []string `json:"mount_points,omitempty"`
+	MountPointsUnixNano int64    `json:"mount_points_unix_nano,omitempty"`
 	// Process is the most recently started process, which may have exited.
 	Process process.Identity `json:"process,omitzero"`
 	// ProcessDirectory is the node's directory when Process started. A move keeps it, and a copy does

@@ -39,3 +39,9 @@ func (OS) GetFileID(path string) (FileID, error) {
 	}
 	return id, nil
 }
+
+// isMountRoot also detects a bind mount within one device, from Linux 5.8 on.
+func isMountRoot(path string) bool {
+	var status unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, path, 0, 0, &status) == nil && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+}
