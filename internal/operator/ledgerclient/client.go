@@ -62,6 +62,8 @@ type Client struct {
 
 	network    Network
 	httpClient *http.Client
+	// leaseTimeoutOverride replaces leaseTimeout unless it is 0.
+	leaseTimeoutOverride time.Duration
 	// discovered is nil until DiscoverNodes has succeeded.
 	discovered atomic.Pointer[discovery]
 	// initialEpoch is the epoch of the height record when the first Reader was opened, or nil before that.

@@ -22,7 +22,7 @@ import (
 const (
 	leaseVersion   = 2
 	leaseExtension = ".lease"
-	// leaseTimeout bounds the wait for accounts that another command holds.
+	// leaseTimeout bounds the wait of a load for accounts that another command holds. A single transfer waits until its context ends.
 	leaseTimeout = 30 * time.Second
 )
 
@@ -100,7 +100,7 @@ func (c *Client) AcquireExclusive(ctx context.Context, commandName string, candi
 func (c *Client) acquireLease(ctx context.Context, commandName string, kind leaseRecord, candidates []accountset.Set) (*Lease, error) {
 	hostname, _ := os.Hostname() // It only helps a reader of the message.
 	holder := fmt.Sprintf("`snownet %s` (process %d on %s)", commandName, os.Getpid(), hostname)
-	for deadline, isFirst := time.Now().Add(leaseTimeout), true; ; isFirst = false {
+	for deadline, isFirst := time.Now().Add(cmp.Or(c.leaseTimeoutOverride, leaseTimeout)), true; ; isFirst = false {
 		var firstErr error
 		for _, accounts := range candidates {
 			lease := &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, kind.IsSingle, kind.IsExclusive, true}}
@@ -119,7 +119,7 @@ func (c *Client) acquireLease(ctx context.Context, commandName string, kind leas
 		if isFirst && !kind.IsSingle {
 			c.ReportProgress("waiting up to %s: %v", leaseTimeout, firstErr)
 		}
-		if time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval/2+mathrand.N(retryInterval)) {
+		if !kind.IsSingle && time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval/2+mathrand.N(retryInterval)) {
 			return nil, fmt.Errorf("nothing was sent: %w", errors.Join(firstErr, context.Cause(ctx)))
 		}
 	}

@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -181,4 +182,17 @@ func TestTransferWaitsForACheck(t *testing.T) {
 	_, err = ledger.SendNewPayment(t.Context(), fromChecked)
 	require.NoError(t, err)
 	requireBalance(t, ledger, payment.To, apitest.OpeningBalance+1)
+}
+
+func TestTransferWaitsBeyondTheLeaseTimeoutOfLoads(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	network.AcceptBlocksEvery(10 * time.Millisecond)
+	lease, err := ledger.AcquireSpare(t.Context(), 2, "check")
+	require.NoError(t, err)
+	ledger.leaseTimeoutOverride = time.Nanosecond
+	ctx := cancelSoon(t)
+	_, err = ledger.SendNewPayment(ctx, chain.Payment{From: lease.Accounts[0].First, To: payment.To, Amount: 1})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.NoError(t, lease.Release())
 }
