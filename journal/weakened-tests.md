@@ -103,3 +103,15 @@ A model that had written none of these changes judged each.
 | c8f6f64: five expected failures became assertions | As strict, by reading. `UpgradeBehindAnOlderAgent…` now has a live archive node and two refusals. Its former case, a dead archive node, rests on a unit test of the binary's hash |
 | c8f6f64: the two tests of destroyed nodes | As strict, by reading: they gain a writable host and two narrower assertions |
 | b2cf798, c114b2a | They only add tests and assertions |
+
+## Fifth pass
+
+A model that had written none of these changes judged each, by reading.
+
+| Change | Verdict |
+| --- | --- |
+| a266de1: `NoEpochStartsUncheckedWithAgentsOfRelease2` matches other words | As strict. It requires the same refusal by its remedy, and now also forbids the advice that did not work |
+| 5a92db1 (documented in e4e8e4f, which changes no test): `DownLogsWhichNodesHadAlreadyExited` has a third, paused node | Stricter. The former assertion stands, and two are added |
+| 5a92db1: `RecoveryReplacesTheRecordedHeight` | As strict. The expected record gains the new field, as 0 |
+| 93963b4 | It only adds tests, and one case to `BacklogInNonceOrder` |
+| e8f73bd: `forwardAndAcknowledge` answers a delegated batch with `DelegatedHeight` | As strict. The mock now answers as `admitTransfers` does. The former answer would pose as release 2, which gets no waiting transfers, so the assertions that nothing is sent could have passed for that reason |
