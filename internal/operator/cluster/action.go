@@ -86,7 +86,7 @@ func (n *Network) callHostsWithHeights(ctx context.Context, request host.ActionR
 			}
 		}
 	}
-	if slices.Contains([]host.Action{host.Stop, host.Kill, host.Wipe, host.Drain}, request.Action) {
+	if slices.Contains([]host.Action{host.Stop, host.Kill, host.Wipe, host.Drain, host.Pause}, request.Action) {
 		recordProcesses(ctx, &event, group, namesByHost)
 	}
 	event.BeginUnixMs = time.Now().UnixMilli()

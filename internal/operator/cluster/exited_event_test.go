@@ -30,3 +30,15 @@ func TestDownLogsWhichNodesHadAlreadyExited(t *testing.T) {
 	require.Equal(t, []string{"n2"}, stops[0].SilentNodes)
 	require.Equal(t, map[string]events.Process{"n0": expectedProcess}, stops[0].Processes)
 }
+
+func TestPauseLogsTheProcessOfItsNode(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 1})
+	expectedProcess := events.NewProcess(*getStatuses(t, network)[0].Detail)
+	applyFault(t, network, host.Pause, "n0")
+	timeline, err := network.ReadEvents()
+	require.NoError(t, err)
+	pauses := filterSlice(timeline, func(event events.Event) bool { return event.Action == events.Pause })
+	require.Len(t, pauses, 1)
+	require.Equal(t, expectedProcess.StartedUnixMs, pauses[0].Processes["n0"].StartedUnixMs)
+}

@@ -89,7 +89,7 @@ type Event struct {
 	ActiveCuts []uint64 `json:"active_cuts,omitzero"`
 	// UndegradedNodes holds, in the same events, those of its nodes whose hosts reported no Degrade just before.
 	UndegradedNodes []string `json:"undegraded_nodes,omitempty"`
-	// ExitedNodes holds, in a Stop, Kill, Wipe or Drain, those of its nodes whose hosts reported no process just before.
+	// ExitedNodes holds, in a Stop, Kill, Wipe, Drain or Pause, those of its nodes whose hosts reported no process just before.
 	ExitedNodes []string `json:"exited_nodes,omitempty"`
 	// SilentNodes holds, in the same events, those whose process did not answer just before.
 	SilentNodes []string `json:"silent_nodes,omitempty"`

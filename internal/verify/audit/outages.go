@@ -42,21 +42,26 @@ func addLoggedProcess(processes []observedProcess, name string, end events.Event
 func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 	views := a.getViews()
 	var outages []outage
-	startUnixMs := map[string]int64{} // holds the nodes that run according to the events
-	isPaused := map[string]bool{}
+	startUnixMs := map[string]int64{}   // holds the nodes that run according to the events
+	pauses := map[string]events.Event{} // holds the event that paused each paused node
 	inspectRun := func(name string, end events.Event) {
-		if since, isRunning := startUnixMs[name]; isRunning {
-			isSilent := !isPaused[name] && slices.Contains(end.SilentNodes, name)
-			outages = append(outages, listUnrecordedOutages(name, addLoggedProcess(views[name].processes, name, end), since, end, isSilent)...)
+		evidence := end
+		_, hasAnswered := end.Processes[name]
+		if pause, isPaused := pauses[name]; isPaused && !hasAnswered {
+			evidence = pause
 		}
-		if logged := end.Processes[name]; logged.SuspensionBeginUnixMs != 0 {
+		if since, isRunning := startUnixMs[name]; isRunning {
+			isSilent := slices.Contains(evidence.SilentNodes, name)
+			outages = append(outages, listUnrecordedOutages(name, addLoggedProcess(views[name].processes, name, evidence), since, end, isSilent)...)
+		}
+		if logged := evidence.Processes[name]; logged.SuspensionBeginUnixMs != 0 {
 			outages = append(outages, outage{name, logged.SuspensionBeginUnixMs, logged.SuspensionEndUnixMs, false})
 		}
 	}
 	endRun := func(name string, end events.Event) {
 		inspectRun(name, end)
 		delete(startUnixMs, name)
-		delete(isPaused, name)
+		delete(pauses, name)
 	}
 	for _, event := range timeline {
 		for _, name := range event.Nodes {
@@ -66,8 +71,12 @@ func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 				startUnixMs[name] = event.EndUnixMs
 			case events.Stop, events.Kill, events.Wipe, events.Leave:
 				endRun(name, event)
-			case events.Pause, events.Resume:
-				isPaused[name] = event.Action == events.Pause
+			case events.Pause:
+				if _, isPaused := pauses[name]; !isPaused {
+					pauses[name] = event
+				}
+			case events.Resume:
+				delete(pauses, name)
 			case events.Drain: // It starts a node that has died.
 				inspectRun(name, event)
 			}

@@ -124,3 +124,17 @@ func TestNodeWithALinkFaultNeedNotResume(t *testing.T) {
 	n.addEvent(120_000, events.Event{Action: events.Heal, Nodes: []string{"n4"}, Cut: 2})
 	checkVerdict(t, n.runAudit(), partitioning, finding.Fail, "n4 is still at height 1")
 }
+
+// The transfer at 100 s is late, and a command pauses n3 and n4 at 180 s and again at 190 s.
+func TestStopOfAPausedNodeKeepsTheOutagesThatThePauseLogged(t *testing.T) {
+	names := []string{"n3", "n4"}
+	for startedMs, expected := range map[int64]finding.Verdict{0: finding.Fail, 50_000: finding.Fail, 99_000: finding.Pass, 150_000: finding.Unchecked} {
+		n := newNetworkWithLateTransfer(t, 100_000)
+		process := events.Process{StartedUnixMs: n.baseUnixMs + startedMs, FirstServedUnixMs: n.baseUnixMs + startedMs + 3000}
+		n.addEvent(180_000, events.Event{Action: events.Pause, Nodes: names, Processes: map[string]events.Process{"n3": process, "n4": process}})
+		n.addEvent(190_000, events.Event{Action: events.Pause, Nodes: names, SilentNodes: names})
+		n.addEvent(200_000, events.Event{Action: events.Stop, Nodes: names, SilentNodes: names})
+		report := n.runAudit()
+		assert.Equal(t, expected, report.Verdict, "started at %d ms: %s", startedMs, report.Format())
+	}
+}
