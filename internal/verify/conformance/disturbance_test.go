@@ -2,6 +2,7 @@ package conformance_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -127,5 +128,31 @@ func TestPaymentToACheckedAccountStaysThere(t *testing.T) {
 		page, err := api.ListAccounts(t.Context(), sender, 2)
 		require.NoError(t, err)
 		assert.Equal(t, []string{"1000", "1070"}, page.Balances, test.name)
+	}
+}
+
+// The other client takes the sender's next nonce after the check has read it.
+func TestPaymentFromACheckedAccountIsNoViolation(t *testing.T) {
+	network, node := startNetwork(t, 1000)
+	ledger, err := ledgerclient.New(network)
+	require.NoError(t, err)
+	for index, name := range []string{"amounts", "nonce_order"} {
+		suite, err := conformance.Open(t.Context(), network, accountset.NewPrefix(6))
+		require.NoError(t, err)
+		sender := uint32(2 + 2*index)
+		pay := sync.OnceFunc(func() {
+			receipt, err := ledger.SendPayment(t.Context(), chain.Payment{From: sender, To: 500, Amount: 70})
+			if assert.NoError(t, err) {
+				assert.Equal(t, client.StatusAccepted, receipt.Status)
+			}
+		})
+		result := suite.RunNamedCheck(t.Context(), name, startProxy(t, node, func(path string, _ *response) {
+			if path == fmt.Sprintf("/v1/accounts/%d", sender+1) {
+				pay()
+			}
+		}), 1+index)
+		require.NoError(t, suite.Close(t.Context()))
+		assert.Equal(t, finding.Unchecked, result.Verdict, result.Message)
+		assert.Contains(t, result.Message, "account 500")
 	}
 }

@@ -70,9 +70,7 @@ func (s *Suite) runSession(ctx context.Context, check check, node inventory.Node
 	}
 	if current.nextNonce = current.sender.NextNonce; current.err == nil {
 		check.run(current)
-		if check.movesMoney || check.name == accountReadsName {
-			current.explainViolation()
-		}
+		current.explainViolation(check.movesMoney || check.name == accountReadsName)
 	}
 	if current.err == nil {
 		current.err = settle()
