@@ -42,8 +42,8 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	return &connection{Conn: accepted, slot: held, turnSize: minTurnSize}, nil
 }
 
-// attachTo makes server report the states of its connections. One that has not sent a whole request
-// header counts as idle.
+// attachTo makes server report the states of its connections. One counts as idle, except while
+// serveRequest marks it as busy.
 func (l *limitedListener) attachTo(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
 		return context.WithValue(ctx, connectionKey{}, accepted)
@@ -51,8 +51,8 @@ func (l *limitedListener) attachTo(server *http.Server) {
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
 		if held := accepted.(*connection).slot; state == http.StateClosed {
 			held.release()
-		} else {
-			held.setIdle(state != http.StateActive)
+		} else if state != http.StateActive {
+			held.setIdle(true)
 		}
 	}
 }

@@ -156,6 +156,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	s.counters.requests.Add(1)
+	// Before it sends a response, net/http waits for any request body that the handler has not read.
+	// Only the handlers of POST read one, and their responses without it are small enough to stay buffered.
+	held := getConnection(request.Context()).slot
+	held.setIdle(request.ContentLength != 0 && request.Method != http.MethodPost)
+	defer held.setIdle(true)
 	writer.Header().Set("Accepted-Height", strconv.FormatUint(s.getState().AcceptedHeight, 10))
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	if err := checkQuery(request.URL.RawQuery); err != nil {

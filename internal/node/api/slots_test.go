@@ -194,3 +194,18 @@ func TestBusyStreamsTakeTurns(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestsWithoutTheirAnnouncedBodyMakeWayForAConnection(t *testing.T) {
+	for _, target := range []string{"GET /healthz", "GET /openapi.json", "POST /v1/transfers?wait=x", "POST /unknown", "GET /healthz?a&a", "OPTIONS *"} {
+		for _, header := range []string{"Content-Length: 10", "Transfer-Encoding: chunked"} {
+			runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
+				require.True(t, p.connections.slots.TryAcquire(int64(p.connections.capacity-1)))
+				p.writeRequest(target + " HTTP/1.1\r\nHost: node\r\n" + header + "\r\n\r\n")
+				startedAt := time.Now()
+				statusCode, err := p.readResponse(p.writeRequest("GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n"))
+				require.Equal(t, []any{http.StatusOK, nil}, []any{statusCode, err})
+				require.LessOrEqual(t, time.Since(startedAt), minConnectionIdleTime+evictionInterval, "%s with %s", target, header)
+			})
+		}
+	}
+}

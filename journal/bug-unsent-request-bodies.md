@@ -1,0 +1,15 @@
+# Requests without their announced body blocked other connections
+
+Suspected by a model that tested the node, and reproduced by another.
+
+**Symptom.** After 4,500 `GET` requests with a `Content-Length` and no body, another client's request took 9.5 s. So it did after chunked requests, `OPTIONS *`, and
+`POST` requests that the node refuses before it reads them.
+
+**Cause.** Before it sends a response, net/http reads the rest of the request's body, for up to the read timeout of 10 s. The connection counted as busy meanwhile, so a new one could not replace it.
+
+**Fix.** A connection counts as busy only while a handler runs, and not at all during a request with a body that no handler reads.
+
+**Cost.** At the limit on connections, a new one can also replace a `GET` with a body, or a client that has not read the end of its response for 250 ms.
+Uploads over 4 KiB still count as busy for the 2 s in which they queue for a slot.
+
+**Test.** `TestRequestsWithoutTheirAnnouncedBodyMakeWayForAConnection`.
