@@ -30,7 +30,7 @@ const (
 	// The node remembers one to two times rejectionsPerGeneration losers of conflicts: under 2 MB.
 	rejectionsPerGeneration = 1 << 13
 	// maxLookups bounds the concurrent look-ups of settled nonces, of which one request gets a part.
-	// Those that wait for peers have a second limit of that size.
+	// Those that wait for peers have second limits of these sizes.
 	maxLookups           = 64
 	maxLookupsPerRequest = 16
 

@@ -12,7 +12,7 @@ import (
 // measureReadDelay returns the simulated time that a stream takes to read 5,000 settled transfers whose look-ups take latency each.
 func measureReadDelay(t *testing.T, latency time.Duration) (delay time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		server := &Server{backend: distantBackend{latency: latency}, waiters: newWaiterTable(maxWaiters), lookups: newConcurrencyLimit("look-ups", maxLookups, 0)}
+		server := newLookupServer(distantBackend{latency: latency})
 		ctx, cancel := context.WithCancel(context.WithValue(t.Context(), connectionKey{}, &connection{slot: &slot{}}))
 		stream := &transferStream{submitter: &submitter{server: server, target: newSubscriber(), ctx: ctx}, written: make(chan struct{}, 1)}
 		defer stream.workers.Wait()
@@ -49,7 +49,7 @@ func TestSlowLookupsDoNotMakeANewTransferLate(t *testing.T) {
 func TestStreamAnswersItsQueuedLookupsAndRefusesOnlyTheExcess(t *testing.T) {
 	const repeatCount, expectedQueueLength = 40_000, maxWaiters / (lookupQueueDivisor + 1)
 	synctest.Test(t, func(t *testing.T) {
-		server := &Server{backend: distantBackend{latency: 120 * time.Millisecond}, waiters: newWaiterTable(maxWaiters), lookups: newConcurrencyLimit("look-ups", maxLookups, 0)}
+		server := newLookupServer(distantBackend{latency: 120 * time.Millisecond})
 		u := &submitter{server: server, target: newSubscriber(), isStream: true, ctx: context.WithValue(t.Context(), connectionKey{}, &connection{slot: &slot{}})}
 		repeats := make([]*waiter, repeatCount)
 		for nonce := range repeats {

@@ -22,20 +22,30 @@ func TestLookupsGetAQuarterOfTheTime(t *testing.T) {
 	})
 }
 
-// distantBackend answers each look-up after latency.
+// distantBackend answers each look-up at a peer, after latency.
 type distantBackend struct {
 	Backend
 	latency time.Duration
 }
 
 func (b distantBackend) FindNonceUse(ctx context.Context, _ chain.NonceKey) (chain.NonceUse, error) {
+	if err := BeginPeerLookup(ctx); err != nil {
+		return chain.NonceUse{}, err
+	}
 	clock.Sleep(ctx, b.latency)
 	return chain.NonceUse{Outcome: chain.Accepted}, ctx.Err()
 }
 
+func newLookupServer(backend Backend) *Server {
+	return &Server{
+		backend: backend, waiters: newWaiterTable(maxWaiters),
+		lookups: newConcurrencyLimit("look-ups", maxLookups, 0), peerLookups: newConcurrencyLimit("look-ups at peers", maxLookups, 0),
+	}
+}
+
 // lookUpBatch returns the waiters of a full batch of settled transfers, after their look-ups.
 func lookUpBatch(t *testing.T, backend Backend) []*waiter {
-	server := &Server{backend: backend, waiters: newWaiterTable(maxWaiters), lookups: newConcurrencyLimit("look-ups", maxLookups, 0)}
+	server := newLookupServer(backend)
 	u := &submitter{server: server, target: newSubscriber(), ctx: context.WithValue(t.Context(), connectionKey{}, &connection{slot: &slot{}})}
 	batch, startedAt := make([]*waiter, maxBatchSize), time.Now()
 	for index := range batch {

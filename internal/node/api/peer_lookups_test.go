@@ -49,3 +49,25 @@ func TestLookupsAtASilentPeerDoNotDelayALocalOne(t *testing.T) {
 		require.Zero(t, time.Since(startedAt))
 	})
 }
+
+func TestLookupsAtASilentPeerDoNotDelayALocalOneOfTheSameRequest(t *testing.T) {
+	for _, isStream := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			server := newLookupServer(&silentArchiveBackend{})
+			u := &submitter{server: server, target: newSubscriber(), isStream: isStream, ctx: context.WithValue(t.Context(), connectionKey{}, &connection{slot: &slot{}})}
+			repeats := make([]*waiter, maxBatchSize)
+			for index := range repeats {
+				repeats[index] = newWaiter(1, uint64(len(repeats)-1-index))
+				repeats[index].receivedAt = time.Now()
+			}
+			u.startLookups(server.waiters.addWaiters(u.target, repeats))
+			synctest.Wait()
+			stored := repeats[len(repeats)-1]
+			isAnsweredAtOnce := stored.isAnswered
+			u.workers.Wait()
+			require.NoError(t, stored.err)
+			require.True(t, isAnsweredAtOnce)
+			require.Equal(t, lookupTimeout, time.Since(stored.receivedAt), "the other look-ups must time out together")
+		})
+	}
+}

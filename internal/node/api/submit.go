@@ -29,8 +29,14 @@ type submitter struct {
 	isStream bool
 
 	// mutex guards the fields below.
-	mutex           sync.Mutex
-	lookups         []*waiter
+	mutex sync.Mutex
+	// A look-up that the local history cannot answer moves to peerLookups, so that silent peers do not delay the others.
+	localLookups, peerLookups lookupQueue
+}
+
+// lookupQueue holds the look-ups of one request that wait for a worker.
+type lookupQueue struct {
+	waiters         []*waiter
 	isWorkerRunning [maxLookupsPerRequest]bool
 }
 
@@ -105,63 +111,81 @@ func classifySubmitError(err error) (wasPending, wasSettled bool) {
 }
 
 // startLookups defers the look-ups to workers, because they may wait for a disk or a peer. Each
-// request has its own queue, and the queues take turns at the Server's slots. A full queue, which
-// only a stream can have, refuses look-ups, because back pressure would delay the new transfers behind them.
+// request has its own queues, and the requests take turns at the Server's slots. Full queues, which
+// only a stream can have, refuse look-ups, because back pressure would delay the new transfers behind them.
 func (u *submitter) startLookups(settled []*waiter) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	maxQueueLength := max(minLookupQueueLength, u.server.waiters.countFreeSlots()/lookupQueueDivisor)
-	admittedCount := min(len(settled), max(0, maxQueueLength-len(u.lookups)))
+	admittedCount := min(len(settled), max(0, maxQueueLength-len(u.localLookups.waiters)-len(u.peerLookups.waiters)))
 	for _, w := range settled[admittedCount:] {
 		u.server.waiters.answerLookup(w, chain.NonceUse{}, errLookupQueueFull)
 	}
-	settled = settled[:admittedCount]
-	u.lookups = append(u.lookups, settled...)
+	u.enqueueLookups(&u.localLookups, settled[:admittedCount]...)
+}
+
+// enqueueLookups adds waiters to queue, and starts up to one worker for each. The caller must hold u.mutex.
+func (u *submitter) enqueueLookups(queue *lookupQueue, waiters ...*waiter) {
+	queue.waiters = append(queue.waiters, waiters...)
 	startedCount := 0
-	for workerIndex, isRunning := range u.isWorkerRunning {
-		if !isRunning && startedCount < len(settled) {
-			u.isWorkerRunning[workerIndex], startedCount = true, startedCount+1
-			u.workers.Go(func() { u.runLookups(workerIndex) })
+	for workerIndex, isRunning := range queue.isWorkerRunning {
+		if !isRunning && startedCount < len(waiters) {
+			queue.isWorkerRunning[workerIndex], startedCount = true, startedCount+1
+			u.workers.Go(func() { u.runLookups(queue, workerIndex) })
 		}
 	}
 }
 
-// runLookups restarts the timeout of the queued look-ups at each final answer, in a batch for up to maxWait.
+// runLookups restarts the timeout of the look-ups in queue whenever one completes, in a batch for up to maxWait.
 // So a long queue is answered whole, and one whose look-ups fail ends soon.
-func (u *submitter) runLookups(workerIndex int) {
-	var answeredAt time.Time
-	for w := u.takeLookup(workerIndex); w != nil; w = u.takeLookup(workerIndex) {
-		extension := max(0, answeredAt.Sub(w.receivedAt))
+func (u *submitter) runLookups(queue *lookupQueue, workerIndex int) {
+	ctx := u.ctx
+	if queue == &u.localLookups {
+		ctx = context.WithValue(ctx, localOnlyKey{}, true)
+	}
+	var completedAt time.Time
+	for w := u.takeLookup(queue, workerIndex); w != nil; w = u.takeLookup(queue, workerIndex) {
+		extension := max(0, completedAt.Sub(w.receivedAt), w.searchedAt.Sub(w.receivedAt))
 		if !u.isStream {
 			extension = min(extension, maxWait-lookupTimeout)
 		}
-		use, err := u.server.findNonceUse(u.ctx, w.Transfer.NonceKey(), w.receivedAt.Add(extension))
-		if err == nil || errors.Is(err, ErrPruned) {
-			answeredAt = time.Now()
-		}
-		if errors.Is(err, ErrNonceUnused) {
+		use, err := u.server.findNonceUse(ctx, w.Transfer.NonceKey(), w.receivedAt.Add(extension))
+		switch {
+		case errors.Is(err, errNeedsPeers):
+			completedAt = time.Now()
+			w.searchedAt = completedAt
+			u.mutex.Lock()
+			u.enqueueLookups(&u.peerLookups, w)
+			u.mutex.Unlock()
+			continue
+		case err == nil || errors.Is(err, ErrPruned):
+			completedAt = time.Now()
+		case errors.Is(err, ErrNonceUnused):
 			err = ErrUnavailable // The node has replaced its ledger since Submit.
 		}
 		u.server.waiters.answerLookup(w, use, err)
 	}
 }
 
-// takeLookup removes a look-up from the queue. If there is none, the calling worker must end.
+// takeLookup removes a look-up from queue. If there is none, the calling worker must end.
 //
-// Worker 0 takes the oldest, and the others spread evenly over the next maxBatchSize. Adjacent transfers are usually in one
-// block, whose download answers them all, so workers on adjacent transfers would wait for the same block.
-func (u *submitter) takeLookup(workerIndex int) *waiter {
+// Local look-ups keep their order. Of those at peers, worker 0 takes the oldest, and the others spread evenly over the next maxBatchSize.
+// Adjacent transfers are usually in one block, whose download answers them all, so workers on adjacent transfers would wait for the same block.
+func (u *submitter) takeLookup(queue *lookupQueue, workerIndex int) *waiter {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if len(u.lookups) == 0 {
-		u.lookups = nil
-		u.isWorkerRunning[workerIndex] = false
+	if len(queue.waiters) == 0 {
+		queue.waiters = nil
+		queue.isWorkerRunning[workerIndex] = false
 		return nil
 	}
-	index := workerIndex * min(len(u.lookups), maxBatchSize) / maxLookupsPerRequest
-	taken := u.lookups[index]
-	copy(u.lookups[1:], u.lookups[:index])
-	u.lookups = u.lookups[1:]
+	index := 0
+	if queue == &u.peerLookups {
+		index = workerIndex * min(len(queue.waiters), maxBatchSize) / maxLookupsPerRequest
+	}
+	taken := queue.waiters[index]
+	copy(queue.waiters[1:], queue.waiters[:index])
+	queue.waiters = queue.waiters[1:]
 	return taken
 }
 

@@ -15,6 +15,8 @@ type waiter struct {
 	// index is the submission's position in its request. Age was measured at receivedAt.
 	index      uint64
 	receivedAt time.Time
+	// searchedAt is when a search of the local history ended without the nonce's use, if one has.
+	searchedAt time.Time
 	// submittedHeight was accepted before Backend.Submit.
 	submittedHeight uint64
 
