@@ -88,6 +88,8 @@ type auditor struct {
 	unmanagedNodes []inventory.Node
 	// linkFaultNodes are the nodes whose host reports a partition or a slow link.
 	linkFaultNodes []string
+	// emptyNodes are stopped, and their hosts last reported an empty data directory.
+	emptyNodes []string
 	// linkHealthTimes has the span of each query in which a node's host reported no fault of one kind.
 	linkHealthTimes map[linkFaultKey][]interval
 	// disputedHeights holds each height at which a node was stalled at a block that it finds invalid.

@@ -35,6 +35,7 @@ const (
 
 // fakeNode serves the HTTP API from a list of blocks, and misbehaves as a test sets its fields.
 type fakeNode struct {
+	isWiped       bool
 	name, url     string
 	blocks        []client.Block
 	health        string
@@ -247,7 +248,7 @@ func (n *fakeNetwork) GetInventory(context.Context) (current inventory.Inventory
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, node := range n.nodes {
-		current.Nodes = append(current.Nodes, inventory.NodeStatus{Node: node.getRecord()})
+		current.Nodes = append(current.Nodes, inventory.NodeStatus{Node: node.getRecord(), DataLost: node.isWiped})
 	}
 	return current, nil
 }

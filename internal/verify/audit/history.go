@@ -61,21 +61,27 @@ func listGaps(ranges []client.HeightRange) (gaps []client.HeightRange) {
 // Without one, pruning is what the operator chose.
 func (a *auditor) checkHistory() {
 	var ranges []client.HeightRange
-	var answeringArchive, silentArchive string
+	var answeringArchive, silentArchive, emptyArchive string
 	var archiveStatuses []client.Status
 	hasReportByName := map[string]bool{}
 	for _, node := range a.listNodes() {
 		view := node.getView()
 		// A node that has not opened its data directory reports no block, and no range.
 		hasReported := view.isAnswering() && view.status.AcceptedBlockID != ""
-		if hasReportByName[node.Name] = hasReported; hasReported && !node.forked {
+		isEmpty := slices.Contains(a.emptyNodes, node.Name)
+		if hasReportByName[node.Name] = hasReported || isEmpty; hasReported && !node.forked {
 			ranges = append(ranges, view.listStoredRanges()...)
 		}
 		if isArchive := node.Archive || view.status.Archive; isArchive && hasReported {
 			answeringArchive, archiveStatuses = node.Name, append(archiveStatuses, view.status)
+		} else if isArchive && isEmpty {
+			emptyArchive = node.Name
 		} else if isArchive {
 			silentArchive = node.Name
 		}
+	}
+	if answeringArchive == "" { // Only an archive node that answers names the evicted nodes.
+		silentArchive = cmp.Or(silentArchive, emptyArchive)
 	}
 	for _, gap := range listGaps(ranges) {
 		switch holders := listPossibleHolders(gap, hasReportByName, archiveStatuses); {

@@ -25,3 +25,19 @@ func TestBlocksAreNotLostWhileASilentNodeMayStoreThem(t *testing.T) {
 	archive.evictedNodes = []string{"n1", "unlisted"}
 	checkIncomplete(t, n.runAudit(), durability, "start or drain unlisted")
 }
+
+func TestWipedNodeStoresNoBlock(t *testing.T) {
+	n := newHealthyNetwork(t)
+	archive, wiped := n.nodes[0], n.nodes[4]
+	n.rows, archive.isArchive, wiped.isDown, wiped.isWiped = nil, true, true, true
+	for _, node := range n.nodes[:4] {
+		node.historyFrom = 3
+	}
+	checkVerdict(t, n.runAudit(), durability, finding.Fail, "heights 1 to 2 are lost")
+
+	wiped.isArchive = true
+	checkVerdict(t, n.runAudit(), durability, finding.Fail, "heights 1 to 2 are lost")
+
+	archive.isArchive = false
+	checkIncomplete(t, n.runAudit(), durability, "start the archive node n4")
+}

@@ -96,8 +96,11 @@ func (a *auditor) findUnmanagedNodes(ctx context.Context) error {
 	sentUnixMs := time.Now().UnixMilli()
 	current, err := a.network.GetInventory(ctx)
 	query := interval{sentUnixMs, time.Now().UnixMilli()}
-	a.unmanagedNodes, a.linkFaultNodes = nil, nil
+	a.unmanagedNodes, a.linkFaultNodes, a.emptyNodes = nil, nil, nil
 	for _, status := range current.Nodes {
+		if status.DataLost {
+			a.emptyNodes = append(a.emptyNodes, status.Name)
+		}
 		if status.HasNetworkFault() {
 			a.linkFaultNodes = append(a.linkFaultNodes, status.Name)
 		}
