@@ -122,7 +122,14 @@ func (OS) Lock(path string) (io.Closer, error) {
 		}
 		return nil, errors.Join(&fs.PathError{Op: "lock", Path: path, Err: err}, file.Close())
 	}
-	return file, nil
+	return fileLock{file}, nil
+}
+
+type fileLock struct{ file *os.File }
+
+// Close unlocks the file first, because a child process shares the descriptor until its exec.
+func (l fileLock) Close() error {
+	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
 }
 
 func getInodeID(path string) (FileID, error) {
