@@ -8,7 +8,7 @@ Left open by an [earlier fix](bug-drained-history-not-copied.md), and reproduced
 
 **Fix.** An epoch has one chain, so the epochs of the block and of a later stored one, with the recorded starts of the epochs, prove it too. That block then proves its ancestors. A diverged node is no such source.
 
-**What is left.** If a recovery dropped the source's highest block in the range, its lower blocks are not copied either.
+**Later.** A source whose highest blocks a recovery had dropped needed [another fix](bug-drained-copy-skipped.md).
 
 **Cost.** Two more tasks in the agent.
 

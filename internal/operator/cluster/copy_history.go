@@ -55,7 +55,7 @@ func (n *Network) archiveBlocksOfCopies(ctx context.Context, copies []nodeCopy) 
 	var failures []error
 	for _, found := range copies {
 		if current.Nodes == nil {
-			if current, err = n.GetInventory(ctx); err != nil {
+			if current, err = n.getInventoryWithArchivedRanges(ctx); err != nil {
 				return hasCopied, err
 			}
 		}
@@ -77,6 +77,24 @@ func (n *Network) archiveBlocksOfCopies(ctx context.Context, copies []nodeCopy) 
 		current.Nodes, hasCopied = nil, true
 	}
 	return hasCopied, errors.Join(failures...)
+}
+
+// getInventoryWithArchivedRanges is GetInventory, with the older ranges of the archive nodes of release 1, which report only their newest.
+func (n *Network) getInventoryWithArchivedRanges(ctx context.Context) (inventory.Inventory, error) {
+	stored, stateErr := n.readState()
+	current, err := n.GetInventory(ctx)
+	if err := errors.Join(stateErr, err); err != nil {
+		return current, err
+	}
+	heightsByName := n.readDiskHeights(ctx, stored, current.Filter(func(status NodeStatus) bool {
+		return status.Archive && status.IsServing() && len(status.Detail.HistoryRanges) == 0 && status.Detail.HistoryFromHeight > 1
+	}), 0)
+	for _, status := range current.Nodes {
+		if heights, isRead := heightsByName[status.Name]; isRead {
+			status.Detail.HistoryRanges = inventory.NewHeights(slices.Concat(heights.Stored, status.ListHeldHeights()))
+		}
+	}
+	return current, nil
 }
 
 // canFillGap reports whether source holds the highest block of a gap of archive that overlaps missing.
@@ -124,11 +142,16 @@ func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node
 	n.ReportProgress("restarting %s, to give it the blocks that only the copy of %s on host %s holds", archive.Name, source.Name, source.address)
 	err = n.runAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
 		_, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: names})
+		copyCtx, endWatch := n.watchForDown(ctx, names)
+		defer endWatch()
 		if err == nil {
-			err = copyUnlinkedBlocks(ctx, sourceHost, source.Name, archiveHost, archive.Name, unlinkedHeights)
+			err = copyUnlinkedBlocks(copyCtx, sourceHost, source.Name, archiveHost, archive.Name, unlinkedHeights)
 		}
 		if err == nil {
-			err = CopyHistory(ctx, sourceHost, source.Name, archiveHost, archive.Name, 1)
+			err = CopyHistory(copyCtx, sourceHost, source.Name, archiveHost, archive.Name, 1)
+		}
+		if cause := context.Cause(copyCtx); errors.Is(cause, ErrNetworkStopped) {
+			return cause
 		}
 		_, startErr := n.applyAction(context.WithoutCancel(ctx), host.ActionRequest{Action: host.Start, Names: names})
 		return errors.Join(err, startErr)

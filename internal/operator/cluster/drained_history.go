@@ -12,7 +12,11 @@ import (
 // listDrainedHolders returns the disks of the drained nodes that hold a block which no other node has,
 // as after the loss of their successor's disk. It returns once an archive node is ready for archiveBlocksOfCopies.
 func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus) (holders []nodeCopy, err error) {
-	isTarget := func(status NodeStatus) bool { return status.Archive && status.IsServing() && !isUncontrolled(status) }
+	isTarget := func(status NodeStatus) bool {
+		// With a long history, an archive node starts later than the others.
+		isStarting := status.State == inventory.Active && status.PID != 0 && !hasFailed(status) && status.Reserved == "" && !status.HasNetworkFault()
+		return status.Archive && !isUncontrolled(status) && (status.IsServing() || isStarting)
+	}
 	// A node that does not answer yet may hold the missing blocks too, but a copy is never wrong.
 	missing := inventory.Inventory{Nodes: statuses}.ListMissingHeights()
 	if len(missing) == 0 || !slices.ContainsFunc(statuses, isTarget) {
@@ -46,7 +50,8 @@ func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus)
 			}
 		}
 		if slices.ContainsFunc(targets, func(status NodeStatus) bool {
-			return inventory.NewHeights(slices.Concat(status.ListHeldHeights(), status.Detail.LostRanges)).Contains(nextHeight) && (!isJoining || observed.CanStop([]string{status.Name}) == nil)
+			return status.IsServing() && inventory.NewHeights(slices.Concat(status.ListHeldHeights(), status.Detail.LostRanges)).Contains(nextHeight) &&
+				(!isJoining || observed.CanStop([]string{status.Name}) == nil)
 		}) {
 			return nil, nil
 		}

@@ -2,13 +2,19 @@ package cluster
 
 import (
 	"context"
+	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
@@ -52,6 +58,97 @@ func TestUpArchivesTheBlocksOfAnyDrainedNodeThatIsOnTheChain(t *testing.T) {
 			require.Equal(t, test.hasDiverged, err != nil, "error is %v", err)
 		})
 	}
+}
+
+func TestUpArchivesTheBlocksBelowThoseThatARecoveryDropped(t *testing.T) {
+	t.Parallel()
+	const epochStartHeight = 21
+	for name, lastHeight := range map[string]uint64{"adjoining": 55, "below a lost range": 30} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startNetwork(t, UpOptions{NodeCount: 2})
+			_, err := network.Drain(t.Context(), selectNames("n1"))
+			require.NoError(t, err)
+			statuses := getStatuses(t, network)
+			archiveDirectory := statuses[0].DataDirectory
+			appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 1, Last: lastHeight})
+			require.NoError(t, store.Use(archiveDirectory, store.Options{Archive: true}, func(opened *store.Store) error {
+				return opened.History.Append(chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Proposer: 1, Epoch: 1, Height: 50}, nil, nil)})
+			}))
+			genesis, err := network.GetGenesis()
+			require.NoError(t, err)
+			epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(network.local.GetGenesisDirectory(), "n0"), "n0", genesis.Hash)
+			require.NoError(t, err)
+			require.NoError(t, epochs.RecordEpoch(1, lineage.Starts{{Epoch: 1, Height: epochStartHeight}}))
+			require.NoError(t, statefile.Write(filepath.Join(archiveDirectory, hosttest.NoBackfillFileName), nil))
+			runUp(t, network)
+			ranges, err := store.ListStoredRanges(archiveDirectory)
+			require.NoError(t, err)
+			require.ElementsMatch(t, []store.Range{{First: 1, Last: epochStartHeight - 1}, {First: 50, Last: 50}}, ranges)
+		})
+	}
+}
+
+// The mock, like release 1, reports only its newest range.
+func TestSecondUpDoesNotRestartAnArchiveThatReportsOneRange(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	_, err := network.Drain(t.Context(), selectNames("n1"))
+	require.NoError(t, err)
+	statuses := getStatuses(t, network)
+	appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 1, Last: 30})
+	appendHistory(t, statuses[0].DataDirectory, 1, store.Range{First: 50, Last: 60})
+	require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
+	runUp(t, network)
+	restartedPID := getStatuses(t, network)[0].PID
+	require.NotEqual(t, statuses[0].PID, restartedPID)
+	runUp(t, network)
+	require.Equal(t, restartedPID, getStatuses(t, network)[0].PID)
+}
+
+func TestCopyFromADrainedNodeWaitsForAnArchiveThatStartsLate(t *testing.T) {
+	t.Parallel()
+	network, statuses := createGapAboveDrainedArchive(t)
+	statusPath := filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName)
+	require.NoError(t, statefile.Write(statusPath, []byte(`{"health": "catching_up"}`)))
+	network.ReportProgress = func(string, ...any) { _ = os.Remove(statusPath) }
+	holders, err := network.listDrainedHolders(t.Context(), getStatuses(t, network))
+	require.NoError(t, err)
+	require.Len(t, holders, 1)
+	require.NoFileExists(t, statusPath, "the wait ended before the archive node served")
+}
+
+func TestDownEndsTheCopyFromADrainedNode(t *testing.T) {
+	t.Parallel()
+	network, statuses := createGapAboveDrainedArchive(t)
+	// The lock of the source delays the copy until the test ends.
+	ctx, cancel := context.WithTimeout(t.Context(), hosttest.WaitTimeout)
+	var lockHolder sync.WaitGroup
+	defer lockHolder.Wait()
+	defer cancel()
+	isLocked := make(chan struct{})
+	network.ReportProgress = func(format string, _ ...any) {
+		if strings.HasPrefix(format, "restarting") {
+			lockHolder.Go(func() {
+				_ = statefile.RunDirectoryLocked(ctx, filepath.Dir(statuses[0].DataDirectory), func() error {
+					close(isLocked)
+					<-ctx.Done()
+					return nil
+				})
+			})
+			<-isLocked
+		}
+	}
+	upErrors := make(chan error, 1)
+	go func() {
+		_, err := network.Up(ctx, UpOptions{})
+		upErrors <- err
+	}()
+	require.Eventually(t, func() bool { return getStatuses(t, network)[1].PID == 0 }, hosttest.WaitTimeout, 10*time.Millisecond)
+	_, err := network.Down(t.Context(), DownOptions{})
+	require.NoError(t, err)
+	require.ErrorIs(t, <-upErrors, ErrNetworkStopped)
+	require.NoError(t, ctx.Err(), "Up waited for the source until the timeout")
 }
 
 // createGapAboveDrainedArchive returns a network whose archive node n1 reports the heights from 50 on, and the statuses.

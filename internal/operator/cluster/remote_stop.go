@@ -1,12 +1,15 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 // stopWatchKey is the context key of a command's *stopWatch.
@@ -72,4 +75,22 @@ func (w *stopWatch) checkReports(requestedAt time.Time, reports map[string][]hos
 		w.knownStops[address] = &stop.UnixNs
 	}
 	return nil
+}
+
+// watchForDown returns a context that ends once Down cancels the command of ctx, in this directory or on the hosts of names.
+func (n *Network) watchForDown(ctx context.Context, names []string) (_ context.Context, endWatch func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for clock.Sleep(ctx, cancellationPollInterval) {
+			_, statusErr := n.collectStatuses(ctx, names, processLimits)
+			if err := cmp.Or(n.checkNotCanceled(ctx), statusErr); errors.Is(err, ErrNetworkStopped) {
+				cancel(err)
+			}
+		}
+	})
+	return ctx, func() {
+		cancel(nil)
+		watcher.Wait()
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
@@ -33,8 +34,8 @@ var (
 	FillUnlinkedTask = newGapTask("fill-unlinked", (*store.History).FillUnlinkedPart)
 )
 
-// listUnlinkedHeights returns, for each range of missing, the highest block of source in it, if source lacks the parent of
-// the next block of archive, and the block is on the chain of archive. The epochs prove that, since each has one chain.
+// listUnlinkedHeights returns, for each range of missing, the highest block of source in it that is on the chain of
+// archive, if source lacks the parent of the next block of archive. The epochs prove that, since each has one chain.
 func (n *Network) listUnlinkedHeights(ctx context.Context, source nodeCopy, archive NodeStatus, missing inventory.Heights) (heights []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
@@ -55,15 +56,30 @@ func (n *Network) listUnlinkedHeights(ctx context.Context, source nodeCopy, arch
 			continue
 		}
 		laterHeight := held[index].First
-		top, topErr := ReadHistoryHeadTask.Call(ctx, sourceHost, headerRequest{source.Name, laterHeight - 1})
-		head, headErr := ReadHistoryHeadTask.Call(ctx, sourceHost, headerRequest{source.Name, gap.Last})
-		if topErr != nil || headErr != nil || top.Height == laterHeight-1 || head.Height < gap.First {
+		readHighest := func(maxHeight uint64) (chain.Header, bool) {
+			head, err := ReadHistoryHeadTask.Call(ctx, sourceHost, headerRequest{source.Name, maxHeight})
+			if err != nil || head.Height < gap.First {
+				return chain.Header{}, false
+			}
+			header, err := ReadHeaderTask.Call(ctx, sourceHost, headerRequest{source.Name, head.Height})
+			return header, err == nil
+		}
+		top, isFound := readHighest(laterHeight - 1)
+		if !isFound {
 			continue
 		}
-		block, blockErr := ReadHeaderTask.Call(ctx, sourceHost, headerRequest{source.Name, head.Height})
-		later, laterErr := ReadHeaderTask.Call(ctx, archiveHost, headerRequest{archive.Name, laterHeight})
-		if blockErr == nil && laterErr == nil && archiveLineage.Starts.ClassifyBlock(later.Epoch, block.Epoch, block.Height) == lineage.Kept {
-			heights = append(heights, head.Height)
+		later, err := ReadHeaderTask.Call(ctx, archiveHost, headerRequest{archive.Name, laterHeight})
+		if err != nil {
+			continue
+		}
+		// A recovery may have dropped the highest blocks of source. Otherwise later proves or refutes an adjoining one.
+		commonHeight := archiveLineage.Starts.Merge(sourceLineage.Starts).FindCommonHeight(later.Epoch, top.Epoch, top.Height)
+		if commonHeight == laterHeight-1 {
+			continue
+		}
+		block, isFound := readHighest(min(gap.Last, commonHeight))
+		if isFound && archiveLineage.Starts.ClassifyBlock(later.Epoch, block.Epoch, block.Height) == lineage.Kept {
+			heights = append(heights, block.Height)
 		}
 	}
 	return heights
