@@ -8,7 +8,7 @@ Left open by an [earlier fix](bug-unreadable-data-counted-as-lost.md), and repro
 
 **Fix.** Each start records the mount points among the data directory and its subdirectories. While one is an ordinary, empty directory, the host does not start the node, opens no store there, and reports no loss.
 
-**What is left.** The record needs one start by this release's host. A node that is started by hand has none. An [unmount under a running node](bug-unmount-under-running-node.md) needed another fix.
+**Later.** An [unmount under a running node](bug-unmount-under-running-node.md), and [nodes that this release's host has not started](bug-unrecorded-mount-points.md), needed other fixes.
 
 **Cost.** After a disk's removal, the operator must mount another or delete the mount point.
 

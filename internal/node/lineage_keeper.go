@@ -5,14 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/store/vfs"
 )
 
 // maxStartSearches bounds one driver's searches for the starts of epochs, which no node may know any more.
@@ -23,6 +27,28 @@ const outsiderInterval = 5 * time.Second
 
 // memberIntervalPerPeer keeps the cost of reading the address book independent of its size.
 const memberIntervalPerPeer = 10 * time.Millisecond
+
+// checkDisksAreMounted keeps the node from taking a mount point without its disk for an emptied directory.
+// The check of a host replaces this one, since only the host knows whether it has created the directory again.
+func (n *Node) checkDisksAreMounted(files vfs.FileSystem, markDirectory string) error {
+	dataDirectory, err := filepath.Abs(n.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	file, readErr := lineage.Open(markDirectory, n.config.Name, n.config.GenesisHash)
+	if mounts := file.GetRecord().Mounts; mounts.DataDirectory == dataDirectory && os.Getenv(nodeconfig.MountsCheckedVariable) == "" {
+		if err := vfs.CheckMountPoints(files, dataDirectory, mounts.Names, mounts.UnixNano); err != nil {
+			return err
+		}
+	}
+	if readErr == nil { // openLineage reports it.
+		mounts := lineage.Mounts{DataDirectory: dataDirectory, Names: vfs.ListMountPoints(files, dataDirectory), UnixNano: time.Now().UnixNano()}
+		if err := file.RecordMounts(mounts); err != nil {
+			n.logger.Warn("recording the mount points of the data directory failed", "error", err)
+		}
+	}
+	return nil
+}
 
 // openLineage reads the node's lineage.Record and lineage.Verdict, and replaces a retired key.
 func (n *Node) openLineage(markDirectory string) (err error) {

@@ -259,6 +259,9 @@ func (n *Node) openStorage() (err error) {
 	if err := options.Files.MakeDirectory(options.MarkDirectory); err != nil {
 		return fmt.Errorf("%w; set mark_directory to a writable directory outside data_directory", err)
 	}
+	if err := n.checkDisksAreMounted(options.Files, options.MarkDirectory); err != nil {
+		return err
+	}
 	if n.storage, err = store.Open(n.config.DataDirectory, options); err != nil {
 		return err
 	}

@@ -1,12 +1,15 @@
 package cluster
 
 import (
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
 )
 
 func TestUpStartsANodeThatWasExitingWhenItWasFirstObserved(t *testing.T) {
@@ -15,7 +18,7 @@ func TestUpStartsANodeThatWasExitingWhenItWasFirstObserved(t *testing.T) {
 	statuses := getStatuses(t, network)
 	statuses[1].SetDetail(&client.Status{Health: client.HealthDraining})
 	statuses[2].Detail = nil
-	starter := nodeStarter{network: network, attemptCounts: map[string]int{}, isStarted: map[string]bool{}}
+	starter := nodeStarter{network: network, attemptCounts: map[string]int{}, isStarted: map[string]bool{}, wasRunning: map[string]bool{}}
 	_, err := starter.startNodes(t.Context(), statuses)
 	require.NoError(t, err)
 
@@ -24,4 +27,23 @@ func TestUpStartsANodeThatWasExitingWhenItWasFirstObserved(t *testing.T) {
 	_, err = starter.startNodes(t.Context(), getStatuses(t, network))
 	require.NoError(t, err)
 	require.Equal(t, []string{"n1", "n2"}, findNames(t, network, func(status NodeStatus) bool { return status.PID != 0 }), "the stop of n0 followed the start of Up")
+}
+
+func TestUpStartsANodeThatExitsWithoutHavingReportedItsStop(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 1})
+	starter := nodeStarter{network: network, attemptCounts: map[string]int{}, isStarted: map[string]bool{}, wasRunning: map[string]bool{}}
+	for _, isStartExpected := range []bool{true, false} {
+		statuses := getStatuses(t, network)
+		_, err := starter.startNodes(t.Context(), statuses)
+		require.NoError(t, err)
+		require.NoError(t, syscall.Kill(statuses[0].PID, syscall.SIGTERM))
+		require.Eventually(t, func() bool { return getStatuses(t, network)[0].PID == 0 }, hosttest.WaitTimeout, 10*time.Millisecond)
+		isAttempted, err := starter.startNodes(t.Context(), getStatuses(t, network))
+		require.NoError(t, err)
+		require.Equal(t, isStartExpected, isAttempted)
+		if isStartExpected {
+			require.NoError(t, network.waitUntilVoting(t.Context(), []string{"n0"}))
+		}
+	}
 }

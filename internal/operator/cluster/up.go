@@ -67,7 +67,7 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 			return nil, err
 		}
 	}
-	starter := nodeStarter{network: n, release: options.ToRelease, isHistoryChecked: isHistoryChecked, attemptCounts: map[string]int{}, creationFailures: creationFailures, isStarted: map[string]bool{}, isolatedSince: map[string]time.Time{}}
+	starter := nodeStarter{network: n, release: options.ToRelease, isHistoryChecked: isHistoryChecked, attemptCounts: map[string]int{}, creationFailures: creationFailures, isStarted: map[string]bool{}, wasRunning: map[string]bool{}, isolatedSince: map[string]time.Time{}}
 	for _, advice := range describeSilentHosts(buildReport(statuses)) {
 		n.ReportProgress("%s", advice)
 	}
@@ -164,6 +164,8 @@ type nodeStarter struct {
 	creationFailures map[string]error
 	// isStarted holds the nodes that this call has started, and so given the present bootstrap addresses.
 	isStarted map[string]bool
+	// wasRunning holds the nodes that this call has found running, and has not started since.
+	wasRunning map[string]bool
 	// isolatedSince holds the time since which each other node has heard none of its running peers.
 	isolatedSince map[string]time.Time
 }
@@ -172,6 +174,10 @@ type nodeStarter struct {
 func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (attempted bool, err error) {
 	namesByAction := map[host.Action][]string{}
 	for _, status := range statuses {
+		if !s.isStarted[status.Name] && s.wasRunning[status.Name] && status.PID == 0 && status.Reason == host.ReasonProcessGone {
+			// Releases 1 and 2 do not report that they are exiting for a stop whose command was interrupted.
+			s.attemptCounts[status.Name], s.wasRunning[status.Name] = 0, false
+		}
 		switch {
 		case s.attemptCounts[status.Name] >= maxStartAttempts || status.Reserved != "" || isUncontrolled(status):
 		case status.Paused:
@@ -183,7 +189,7 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 			namesByAction[host.Start] = append(namesByAction[host.Start], status.Name)
 		case status.PID != 0 && status.Detail != nil && status.Health != client.HealthDraining:
 			// Any other process may be exiting for a stop whose command was interrupted.
-			s.attemptCounts[status.Name] = maxStartAttempts
+			s.attemptCounts[status.Name], s.wasRunning[status.Name] = maxStartAttempts, true
 		}
 	}
 	// A host may not have answered during the check in stopOtherReleases.

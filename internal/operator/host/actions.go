@@ -181,7 +181,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	}
 	command := process.Command{
 		Arguments:   []string{binaryPath, "node", "--config", current.getPath(configFileName)},
-		Environment: l.buildEnvironment(), Output: output, TimerSlack: nodeTimerSlack,
+		Environment: append(l.buildEnvironment(), nodeconfig.MountsCheckedVariable+"=1"), Output: output, TimerSlack: nodeTimerSlack,
 	}
 	if request.Action == "" {
 		command.Environment = append(command.Environment, nodeconfig.AutomaticStartVariable+"=1")

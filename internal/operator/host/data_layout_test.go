@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // Mounting needs root, so links stand in for mount points. Neither may be renamed or replaced.
@@ -116,4 +117,50 @@ func TestOnlyANewDirectoryWithFilesReplacesAMountedDisk(t *testing.T) {
 			return len(startNode()) == 0
 		})
 	}
+}
+
+func TestStatusRecordsTheMountPointsThatAnEarlierReleaseDidNot(t *testing.T) {
+	local := newInstalledHost(t, Options{})
+	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
+	require.NoError(t, err)
+	mountPoint := local.getPath(nodesDirectoryName, "n0", dataDirectoryName)
+	require.NoError(t, errors.Join(os.RemoveAll(mountPoint), os.Symlink("/proc", mountPoint)))
+	applyAction(t, local, Start, "n0")
+	require.NoError(t, local.runNodeLocked(t.Context(), "n0", func(current *record) error {
+		current.MountPoints, current.MountPointsUnixNano = nil, 0
+		return current.write()
+	}))
+	// A status gives up if the lock takes too long.
+	require.Eventually(t, func() bool {
+		_, statusErr := local.GetStatus(t.Context(), StatusRequest{})
+		current, err := local.readRecord("n0")
+		return statusErr == nil && err == nil && len(current.MountPoints) > 0
+	}, 10*time.Second, 10*time.Millisecond)
+	applyAction(t, local, Kill, "n0")
+	require.NoError(t, errors.Join(os.Remove(mountPoint), os.Mkdir(mountPoint, 0o700)))
+	statuses, err := local.GetStatus(t.Context(), StatusRequest{})
+	require.NoError(t, err)
+	require.False(t, statuses[0].DataLost)
+}
+
+func TestMountPointThatOnlyAnEarlierReleaseHasSeenIsNotAnEmptiedDirectory(t *testing.T) {
+	local := newInstalledHost(t, Options{})
+	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
+	require.NoError(t, err)
+	mountPoint := local.getPath(nodesDirectoryName, "n0", dataDirectoryName)
+	require.NoError(t, errors.Join(os.RemoveAll(mountPoint), os.Symlink("/proc", mountPoint)))
+	applyAction(t, local, Start, "n0")
+	applyAction(t, local, Kill, "n0")
+	require.NoError(t, local.runNodeLocked(t.Context(), "n0", func(current *record) error {
+		current.MountPoints, current.MountPointsUnixNano = nil, 0
+		return current.write()
+	}))
+	require.NoError(t, errors.Join(os.Remove(mountPoint), os.Mkdir(mountPoint, 0o700)))
+	statuses, err := local.GetStatus(t.Context(), StatusRequest{})
+	require.NoError(t, err)
+	var violation error
+	if statuses[0].DataLost {
+		violation = errors.New("the data of an unmounted disk counts as lost")
+	}
+	knownissue.ExpectFailure(t, "unrecorded-mount-point", violation)
 }

@@ -1,40 +1,31 @@
 package host
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
-	"slices"
+	"context"
+	"time"
 
 	"rowena.example/snownet/internal/node/store/vfs"
 )
 
-// listMountPoints returns the mount points among the data directory and its subdirectories, relative to the former.
-func (r *record) listMountPoints() []string {
-	names := []string{"."}
-	entries, _ := os.ReadDir(r.DataDirectory) // The node reports an unreadable directory.
-	for _, entry := range entries {
-		if !entry.Type().IsRegular() {
-			names = append(names, entry.Name())
-		}
+func (r *record) listMountPoints() []string { return vfs.ListMountPoints(vfs.OS{}, r.DataDirectory) }
+
+// recordMissingMountPoints records the mount points of a node that only hosts of earlier releases have started.
+func (l *Local) recordMissingMountPoints(ctx context.Context, current *record) {
+	if current.MountPointsUnixNano != 0 || current.Process.PID == 0 || len(current.listMountPoints()) == 0 {
+		return
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !vfs.OS{}.IsMountPoint(filepath.Join(r.DataDirectory, name)) })
+	ctx, cancel := context.WithTimeout(ctx, exitRecheckTimeout)
+	defer cancel()
+	// After a failure, the next status tries again.
+	_ = l.runNodeLocked(ctx, current.Name, func(latest *record) error {
+		if latest.MountPointsUnixNano != 0 {
+			return nil
+		}
+		latest.MountPoints, latest.MountPointsUnixNano = latest.listMountPoints(), time.Now().UnixNano()
+		return latest.write()
+	})
 }
 
-// checkDisksAreMounted fails if one of r.MountPoints is now an ordinary directory, because its files may return. A node
-// may have written there after the unmount. Only a directory that is newer than the last start and has files replaces the disk.
 func (r *record) checkDisksAreMounted() error {
-	var files vfs.OS
-	for _, name := range r.MountPoints {
-		path := filepath.Join(r.DataDirectory, name)
-		entries, err := os.ReadDir(path)
-		if err != nil || files.IsMountPoint(path) {
-			continue
-		}
-		if id, _ := files.GetFileID(path); len(entries) == 0 || id.BirthUnixNano <= r.MountPointsUnixNano { // An unknown time is 0.
-			return fmt.Errorf("%s was a mount point at the node's last start, and no disk is mounted there: "+
-				"mount it, or replace that directory with a new copy of the disk, or delete it to give up its data", path)
-		}
-	}
-	return nil
+	return vfs.CheckMountPoints(vfs.OS{}, r.DataDirectory, r.MountPoints, r.MountPointsUnixNano)
 }

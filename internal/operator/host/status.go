@@ -29,10 +29,11 @@ const (
 
 var errCopy = errors.New("a node of another directory, such as a copy of this one")
 
-// Two values of NodeStatus.Reason.
+// Some values of NodeStatus.Reason.
 const (
 	ReasonNeverStarted      = "never started"
 	ReasonStoppedByOperator = "stopped by an operator"
+	ReasonProcessGone       = "the process is gone"
 )
 
 // GetStatus implements Host.
@@ -50,6 +51,7 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 			isAnnounced := err == nil && len(listAnnouncements(directory, announcementLifetime)) > 0
 			current, err := l.readRecord(name)
 			if err == nil {
+				l.recordMissingMountPoints(ctx, current)
 				statuses[index] = l.inspectNode(ctx, current, time.Duration(request.ProbeTimeoutMs)*time.Millisecond)
 				statuses[index].DeletionAnnounced, statuses[index].AnnouncedNames = isAnnounced, announcedNames
 				if status := &statuses[index]; current.ShouldRun && status.PID == 0 && !status.Drained {
@@ -145,7 +147,7 @@ func (r *record) explainExit() string {
 		}
 	}
 	if cause = strings.TrimSpace(cause); cause == "" {
-		return "the process is gone"
+		return ReasonProcessGone
 	}
 	return fmt.Sprintf("exited: %.*s", maxReasonLength, cause)
 }
