@@ -133,7 +133,7 @@ type Status struct {
 	Digest          string `json:"digest" doc:"Execution digest at accepted_height."`
 	LagMs           int64  `json:"lag_ms" doc:"How long ago a peer first reported a height that this node lacks."`
 
-	Epoch uint32      `json:"epoch,omitempty" doc:"Number of operator recoveries before the accepted block."`
+	Epoch *uint32     `json:"epoch,omitempty" doc:"Number of operator recoveries before the accepted block. Releases 1 and 2 omit it."`
 	Rules *RuleStatus `json:"rules,omitempty" doc:"Absent until the node has loaded its state."`
 
 	Member     bool     `json:"member" doc:"Whether the node is in the roster."`

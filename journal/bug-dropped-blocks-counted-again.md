@@ -9,6 +9,6 @@ Found by a model that tested the verdicts on real processes.
 **Fix.** `recover` notes in `leases/height.json` how many of those blocks it has dropped, and the next one subtracts them.
 We did not lower the height itself, because it keeps reads away from a stalled node of the old epoch.
 
-**Cost.** One optional field, which release 2 ignores. A recovery from another directory does not set it.
+**Cost.** One optional field, which release 2 ignores. A recovery from another directory needed [another fix](bug-dropped-blocks-of-another-recovery.md).
 
 **Tests.** `TestSecondRecoveryCountsNoBlockThatTheFirstDropped`, `TestAnsweredHeightOmitsDroppedBlocksUntilAHigherAnswer`.

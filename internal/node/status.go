@@ -28,7 +28,7 @@ func (n *Node) GetStatus() client.Status {
 	status := client.Status{
 		Name: n.config.Name, Site: n.config.Site, Release: n.config.Release, GenesisHash: n.config.GenesisHash.String(),
 		Health: string(report.health), Reason: report.reason,
-		Epoch: report.head.Epoch, AcceptedHeight: report.head.Height, LagMs: report.engine.Lag.Milliseconds(),
+		Epoch: new(report.head.Epoch), AcceptedHeight: report.head.Height, LagMs: report.engine.Lag.Milliseconds(),
 		Member: report.engine.Member, Voting: report.engine.Voting, Archive: n.isArchive(),
 		RosterSize: report.engine.RosterSize, LiveCount: report.engine.LiveCount,
 		Proposer: report.engine.Proposer, Backup: report.engine.Backup, Collectors: report.engine.Collectors,

@@ -130,7 +130,9 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	for delivered := range deliveries {
 		r.tracker.endJobs(delivered)
 	}
-	r.loadErr = errors.Join(r.loadErr, r.recordPending(ctx))
+	if !errors.Is(r.loadErr, ledgerclient.ErrNetworkDeleted) {
+		r.loadErr = errors.Join(r.loadErr, r.recordPending(ctx))
+	}
 	r.tracker.endUnanswered()
 	r.resolveSuspicions(ctx)
 	for !r.hasScheduleEnded && ctx.Err() == nil && r.tracker.writeErr == nil && r.peekStep() { // The network never made room for these rows.
@@ -163,6 +165,9 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
 		case <-planTicker.C:
 			r.planRows()
 		case <-refreshTicker.C:
+			if r.abortOnError(r.ledger.CheckNetworkExists()) {
+				return // No further answer can come, and a new network may take over the addresses.
+			}
 			r.refreshEndpoints(ctx)
 			if r.lease.GetPendingCount() > 2*len(r.tracker.unanswered)+maxAnsweredPending {
 				r.abortOnError(r.recordPending(ctx))

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -144,6 +148,45 @@ func TestRunRecordsItsAnsweredHeightBeforeItEnds(t *testing.T) {
 	})
 	summary, _ := network.runLoad(t.Context(), Options{Rate: 10, Duration: time.Minute, Stop: stop})
 	require.Less(t, summary.Submitted, uint64(600), "the recorded height stops the run")
+}
+
+// deletableNetwork returns replacement and replacementErr as its genesis once isDeleted is set.
+type deletableNetwork struct {
+	*fakeNetwork
+	isDeleted      atomic.Bool
+	replacement    *chain.Genesis
+	replacementErr error
+}
+
+func (n *deletableNetwork) GetGenesis() (*chain.Genesis, error) {
+	if n.isDeleted.Load() {
+		return n.replacement, n.replacementErr
+	}
+	return n.genesis, nil
+}
+
+func TestRunEndsWhenItsNetworkIsDeleted(t *testing.T) {
+	t.Parallel()
+	for name, network := range map[string]*deletableNetwork{"deleted": {replacementErr: fs.ErrNotExist}, "replaced": {replacement: &chain.Genesis{}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network.fakeNetwork = startFakeNetwork(t, 1, 100, 1e6)
+			ledger, err := ledgerclient.New(network)
+			require.NoError(t, err)
+			network.runUntilCleanup(func(context.Context) {
+				network.waitUntilUsed(5)
+				network.isDeleted.Store(true)
+			})
+			summary, err := Run(t.Context(), network, Options{Rate: 10, Duration: time.Minute})
+			require.ErrorIs(t, err, ledgerclient.ErrNetworkDeleted)
+			require.Less(t, summary.Submitted, uint64(600))
+
+			leaseDirectory := filepath.Join(network.directory, "leases")
+			require.NoError(t, os.RemoveAll(leaseDirectory))
+			require.ErrorIs(t, ledger.RecordHeight(t.Context(), 1000), ledgerclient.ErrNetworkDeleted)
+			require.NoDirExists(t, leaseDirectory)
+		})
+	}
 }
 
 func TestOverloadAndItsStageAreReported(t *testing.T) {

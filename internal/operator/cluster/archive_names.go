@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -36,7 +37,7 @@ func (s *state) listArchiveNames(retirements map[string]nodeconfig.ChainPosition
 // the zero position, at which a retirement affects only an archive node that has never answered.
 func findHeadPosition(current inventory.Inventory) (head nodeconfig.ChainPosition) {
 	for _, status := range current.Filter(func(status NodeStatus) bool { return status.Detail != nil && status.Health != client.HealthDiverged }) {
-		if position := (nodeconfig.ChainPosition{Epoch: status.Detail.Epoch, Height: status.AcceptedHeight}); position.Compare(head) > 0 {
+		if position := (nodeconfig.ChainPosition{Epoch: *cmp.Or(status.Detail.Epoch, new(uint32)), Height: status.AcceptedHeight}); position.Compare(head) > 0 {
 			head = position
 		}
 	}

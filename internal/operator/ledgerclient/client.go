@@ -54,6 +54,9 @@ const displacementTimeout = 2 * time.Second
 // ErrNetworkStopped means that every host answers and runs no node.
 var ErrNetworkStopped = errors.New("the network is stopped; run `snownet up`")
 
+// ErrNetworkDeleted means that the directory no longer holds the network of Client.Genesis.
+var ErrNetworkDeleted = errors.New("the network was deleted while the command ran")
+
 // Client uses the ledger of one network.
 type Client struct {
 	Genesis *chain.Genesis
@@ -68,6 +71,8 @@ type Client struct {
 	discovered atomic.Pointer[discovery]
 	// initialEpoch is the epoch of the height record when the first Reader was opened, or nil before that.
 	initialEpoch atomic.Pointer[uint32]
+	// servingEpoch is nil until a probe has found a serving node.
+	servingEpoch atomic.Pointer[epochReport]
 }
 
 // discovery is what the hosts report.
@@ -87,6 +92,14 @@ func New(network Network) (*Client, error) {
 	httpClient := inventory.NewHTTPClient(concurrentLookups)
 	httpClient.Transport = idleTransport{httpClient.Transport}
 	return &Client{Genesis: genesis, ReportProgress: func(string, ...any) {}, network: network, httpClient: httpClient}, nil
+}
+
+// CheckNetworkExists returns ErrNetworkDeleted if the directory now holds no network, or another one.
+func (c *Client) CheckNetworkExists() error {
+	if genesis, err := c.network.GetGenesis(); errors.Is(err, fs.ErrNotExist) || err == nil && genesis.Hash != c.Genesis.Hash {
+		return ErrNetworkDeleted
+	}
+	return nil
 }
 
 // NewSigner returns a signer for all accounts.
@@ -211,6 +224,9 @@ func (c *Client) listLeasePaths(extension string) (paths []string) {
 // runLocked calls run while it excludes other changes to the lease directory. An interrupted
 // command still records its effects, so the cancellation of ctx is ignored.
 func (c *Client) runLocked(ctx context.Context, run func() error) error {
+	if err := c.CheckNetworkExists(); err != nil {
+		return err
+	}
 	if err := os.Mkdir(c.getLeaseDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}

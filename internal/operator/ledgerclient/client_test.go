@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/api/apitest"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -71,7 +72,7 @@ func TestRecoveryReplacesTheRecordedHeight(t *testing.T) {
 	require.NoError(t, ledger.recordHeightInEpoch(t.Context(), 1, 20))
 	require.NoError(t, ledger.RecordHeight(t.Context(), 21))
 	require.NoError(t, ledger.RecordHeight(t.Context(), 5))
-	require.Equal(t, heightRecord{heightVersion, ledger.Genesis.Hash, 1, 21, 0}, ledger.readHeightRecord())
+	require.Equal(t, heightRecord{heightVersion, ledger.Genesis.Hash, 1, 21, 0, nil}, ledger.readHeightRecord())
 }
 
 func TestCommandThatSpansARecoveryRecordsNoDroppedHeight(t *testing.T) {
@@ -196,5 +197,24 @@ func TestSpareLeasesAvoidTheFirstLoadAndEachOther(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, lease.Accounts.String())
 		t.Cleanup(func() { require.NoError(t, lease.Release()) })
+	}
+}
+
+func TestAnsweredHeightOmitsOnlyBlocksThatALaterEpochDropped(t *testing.T) {
+	t.Parallel()
+	_, ledger := startNetwork(t)
+	starts := lineage.Starts{{Epoch: 1, Height: 21}}
+	for index, test := range []struct {
+		answerEpoch *uint32
+		chainEpoch  uint32
+		isDropped   bool
+	}{{new(uint32(0)), 1, true}, {new(uint32(0)), 0, false}, {new(uint32(1)), 1, false}, {new(uint32(1)), 0, false}, {nil, 1, false}} {
+		height := uint64(500 + index)
+		ledger.servingEpoch.Store(&epochReport{test.answerEpoch, time.Now().Add(time.Hour)})
+		require.NoError(t, ledger.RecordHeight(t.Context(), height))
+		if test.isDropped {
+			height = 20
+		}
+		require.Equal(t, height, ledger.ReadAnsweredHeightInEpoch(starts, test.chainEpoch), "case %d", index)
 	}
 }

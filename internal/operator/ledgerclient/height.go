@@ -4,14 +4,18 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
 const (
 	heightVersion  = 1
 	heightFileName = "height.json"
+	// maxEpochReportAge is less than the duration of a recovery.
+	maxEpochReportAge = 2 * time.Second
 )
 
 // heightRecord is the contents of heightFileName. The files INDEX.json, which release 1 wrote for
@@ -25,6 +29,14 @@ type heightRecord struct {
 	// DroppedCount is the number of blocks up to AnsweredHeight that recoveries have since dropped. Reads ignore it,
 	// because a node of the old epoch may still answer.
 	DroppedCount uint64 `json:"dropped_count,omitempty"`
+	// AnswerEpoch is the epoch that served when AnsweredHeight was recorded, or nil if that is unknown.
+	AnswerEpoch *uint32 `json:"answer_epoch,omitempty"`
+}
+
+// epochReport is the client.Status.Epoch of a serving node.
+type epochReport struct {
+	epoch      *uint32
+	receivedAt time.Time
 }
 
 func (r heightRecord) exceeds(other heightRecord) bool {
@@ -60,8 +72,19 @@ func (c *Client) recordHeightInEpoch(ctx context.Context, epoch uint32, height u
 		if record.Epoch, record.AnsweredHeight, record.DroppedCount = max(epoch, previous.Epoch), height, 0; !record.exceeds(previous) {
 			return nil
 		}
+		record.AnswerEpoch = c.findServingEpoch(context.WithoutCancel(ctx))
 		return statefile.WriteJSON(c.getLeasePath(heightFileName), record)
 	})
+}
+
+// findServingEpoch returns the epoch that the last probe found, or nil. It repeats an old probe, since a recovery may have followed it.
+func (c *Client) findServingEpoch(ctx context.Context) *uint32 {
+	if report := c.servingEpoch.Load(); report == nil {
+		return nil
+	} else if time.Since(report.receivedAt) > maxEpochReportAge {
+		_, _ = c.probeNodes(ctx, probeCount) // If no node serves, the earlier report stays.
+	}
+	return c.servingEpoch.Load().epoch
 }
 
 // findServingHeight returns the greatest accepted height in a sample of the serving nodes, or 0 if none answers.
@@ -78,6 +101,17 @@ func (c *Client) findServingHeight(ctx context.Context) uint64 {
 func (c *Client) ReadAnsweredHeight() uint64 {
 	record := c.readHeightRecord()
 	return record.AnsweredHeight - record.DroppedCount
+}
+
+// ReadAnsweredHeightInEpoch is ReadAnsweredHeight, also less the blocks that the recoveries up to chainEpoch have dropped.
+// Another directory may have run those.
+func (c *Client) ReadAnsweredHeightInEpoch(starts lineage.Starts, chainEpoch uint32) uint64 {
+	record := c.readHeightRecord()
+	height := record.AnsweredHeight - record.DroppedCount
+	if record.AnswerEpoch == nil || *record.AnswerEpoch > chainEpoch {
+		return height
+	}
+	return starts.FindCommonHeight(chainEpoch, *record.AnswerEpoch, height)
 }
 
 // RecordRecovery records that a recovery has dropped the blocks above keptHeight.

@@ -137,6 +137,9 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b probedNode) int { return cmp.Compare(b.status.AcceptedHeight, a.status.AcceptedHeight) })
+	if index := slices.IndexFunc(nodes, probedNode.isServing); index >= 0 {
+		c.servingEpoch.Store(&epochReport{nodes[index].status.Epoch, time.Now()})
+	}
 	return nodes, cause
 }
 

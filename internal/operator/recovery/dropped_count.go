@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 )
@@ -14,9 +15,13 @@ func (r *recoverer) recordEpoch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var starts lineage.Starts
+	for _, node := range r.nodes {
+		starts = starts.Merge(node.Starts)
+	}
 	err = r.network.RecordEvent(events.Event{
 		BeginUnixMs: r.beganAt.UnixMilli(), Action: events.Recover, Nodes: r.report.Survivors,
-		DroppedBlockCount: r.report.countDroppedBlocks(r.nodes, ledger.ReadAnsweredHeight()),
+		DroppedBlockCount: r.report.countDroppedBlocks(r.nodes, ledger.ReadAnsweredHeightInEpoch(starts, r.report.start.ParentEpoch)),
 	})
 	if err != nil {
 		return err

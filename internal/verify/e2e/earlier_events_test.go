@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -43,6 +45,31 @@ func TestSecondRecoveryCountsNoBlockThatTheFirstDropped(t *testing.T) {
 	require.Len(t, recoveries, 2)
 	require.NotZero(t, recoveries[0].DroppedBlockCount)
 	require.Zero(t, recoveries[1].DroppedBlockCount)
+}
+
+func TestRecoveryCountsNoBlockThatAnotherDirectorysRecoveryDropped(t *testing.T) {
+	first, second := newNetwork(t), newNetwork(t)
+	hostsPath, _ := first.startAgents("east")
+	first.runCommand("up --hosts %s --nodes 2 --accounts %d %s", hostsPath, accountCount, shortSchedule)
+	first.waitForBlocks("n1", 2)
+	second.runCommand("attach %s", filepath.Join(first.directory, "operator.json"))
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(second.directory)) })
+	network, err := cluster.Open(first.directory)
+	require.NoError(t, err)
+	ledger, err := ledgerclient.New(network)
+	require.NoError(t, err)
+	_, err = ledger.OpenReader(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, ledger.RecordHeight(t.Context(), 1_000_000)) // The new chain cannot reach this height during the test.
+	for _, operator := range []*testNetwork{second, first} {
+		operator.runCommand("down")
+		operator.runCommand("recover --yes --force")
+	}
+	timeline, err := network.ReadEvents()
+	require.NoError(t, err)
+	recoveries := slices.DeleteFunc(timeline, func(event events.Event) bool { return event.Action != events.Recover })
+	require.Len(t, recoveries, 1)
+	require.Zero(t, recoveries[0].DroppedBlockCount)
 }
 
 func TestAuditJudgesAPartitionThatDownEnded(t *testing.T) {
