@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	missingFilesReason       = "the host has no files for this node: 'snownet up' creates it again, with a new key"
+	missingFilesReason       = "the host has no files for this node: 'snownet up' creates it again"
 	missingLeaverFilesReason = "the host has no files for this node: 'snownet drain' finishes its drain"
 )
 
@@ -223,7 +223,7 @@ func (n *Network) replaceMissingNodes(ctx context.Context, release string) (map[
 	if len(names) == 0 {
 		return failures, nil
 	}
-	n.ReportProgress("creating %s again with new keys, because their files are gone", inventory.FormatNames(names))
+	n.ReportProgress("creating %s again, because their hosts have no record of them", inventory.FormatNames(names))
 	entries := mapSlice(current.findEntries(names), func(entry *nodeEntry) nodeEntry {
 		entry.FirstRelease = release
 		return *entry
@@ -247,5 +247,8 @@ func (n *Network) replaceMissingNodes(ctx context.Context, release string) (map[
 }
 
 func hasLostFiles(status NodeStatus) bool {
-	return status.State == inventory.Active && status.Reason == missingFilesReason
+	return status.State == inventory.Active && AreFilesMissing(status)
 }
+
+// AreFilesMissing reports whether the host of status has answered, and has no record of the node.
+func AreFilesMissing(status NodeStatus) bool { return status.Reason == missingFilesReason }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
@@ -65,14 +66,20 @@ func (l *Local) findUsedPorts() (map[int]bool, error) {
 	return isUsed, err
 }
 
-// createNode writes the record last, so that an interrupted call leaves no node.
+// createNode writes the record last, so that an interrupted call leaves no node. It keeps what the node's
+// directory holds, since an operator may have restored the data directory on a reinstalled host.
 func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateRequest, genesisHash chain.Hash, isUsed map[int]bool) (*record, error) {
 	created := &record{Version: recordVersion, Cuts: request.Cuts, directory: l.getPath(nodesDirectoryName, spec.Name)}
 	dataDirectory := created.getPath(dataDirectoryName)
 	if statefile.Exists(created.getPath(outputFileName)) {
 		return nil, fmt.Errorf("%s belongs to a node that has run, but has no %s: move it away", created.directory, recordFileName)
 	}
-	if err := errors.Join(statefile.RemoveTree(created.directory), statefile.MakeDirectory(dataDirectory)); err != nil {
+	if spec.GenesisID != 0 {
+		if err := checkHistoryIsEmpty(dataDirectory); err != nil {
+			return nil, err
+		}
+	}
+	if err := errors.Join(os.RemoveAll(created.getPath(nodeconfig.DrainedFileName)), statefile.MakeDirectory(dataDirectory)); err != nil {
 		return nil, err
 	}
 	peerPort, err := l.claimPorts(ctx, created.directory, isUsed)
@@ -99,6 +106,15 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 		return nil, err
 	}
 	return created, created.write()
+}
+
+// checkHistoryIsEmpty fails if dataDirectory, which belongs to no record, may hold a block.
+func checkHistoryIsEmpty(dataDirectory string) error {
+	ranges, err := store.ListStoredRanges(dataDirectory)
+	if err == nil && len(ranges) > 0 {
+		return fmt.Errorf("%s holds blocks, but its node has no %s: move it away", dataDirectory, recordFileName)
+	}
+	return err
 }
 
 // writeConfig writes config with the record's release and role, and with paths under the current

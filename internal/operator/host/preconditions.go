@@ -3,12 +3,17 @@ package host
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // Preconditions are what an unforced command has based an action on. The host checks them under the
@@ -49,8 +54,26 @@ func (l *Local) UninstallDrained(ctx context.Context, conditions UninstallCondit
 				return err
 			}
 		}
+		if err := l.checkUnrecordedNodesAreEmpty(); err != nil {
+			return err
+		}
 		return l.markUndeletable(ctx, statuses, l.deleteNetwork(ctx, Preconditions{Copies: &conditions.Copies}))
 	})
+}
+
+// checkUnrecordedNodesAreEmpty applies checkHistoryIsEmpty to each node directory without a record, which no status reports.
+func (l *Local) checkUnrecordedNodesAreEmpty() error {
+	entries, err := os.ReadDir(l.getPath(nodesDirectoryName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		directory, nameErr := l.getNodeDirectory(entry.Name())
+		if nameErr == nil && entry.IsDir() && !statefile.Exists(filepath.Join(directory, recordFileName)) {
+			err = errors.Join(err, checkHistoryIsEmpty(filepath.Join(directory, dataDirectoryName)))
+		}
+	}
+	return err
 }
 
 func (r *record) checkAnnouncement(id uint64) error {

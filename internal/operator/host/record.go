@@ -150,14 +150,25 @@ func (l *Local) runNodeLocked(ctx context.Context, name string, run func(*record
 // RunWhileStopped calls run with the node's data directory, and keeps the node from starting
 // meanwhile. It fails if the node runs, or one of its disks is not mounted.
 func (l *Local) RunWhileStopped(ctx context.Context, name string, run func(dataDirectory string) error) error {
-	return l.runNodeLocked(ctx, name, func(current *record) error {
-		if state, err := current.Process.Inspect(); state != process.Exited {
-			return cmp.Or(err, fmt.Errorf("%s is running as process %d: stop it first", name, current.Process.PID))
-		}
+	return l.runNodeStopped(ctx, name, func(current *record) error {
 		if err := current.checkDisksAreMounted(); err != nil {
 			return err
 		}
 		return run(current.DataDirectory)
+	})
+}
+
+// RunWithoutData is RunWhileStopped for a run that does not use the data directory, whose disks may be unmounted.
+func (l *Local) RunWithoutData(ctx context.Context, name string, run func() error) error {
+	return l.runNodeStopped(ctx, name, func(*record) error { return run() })
+}
+
+func (l *Local) runNodeStopped(ctx context.Context, name string, run func(*record) error) error {
+	return l.runNodeLocked(ctx, name, func(current *record) error {
+		if state, err := current.Process.Inspect(); state != process.Exited {
+			return cmp.Or(err, fmt.Errorf("%s is running as process %d: stop it first", name, current.Process.PID))
+		}
+		return run(current)
 	})
 }
 

@@ -24,17 +24,21 @@ type announcement struct {
 }
 
 var announceTask = host.Task[announcement, struct{}]{Name: "recovery-announce", Run: func(ctx context.Context, local *host.Local, request announcement) (struct{}, error) {
-	return struct{}{}, local.RunWhileStopped(ctx, request.Name, func(string) error {
-		if !request.HeadID.IsZero() {
-			if err := useNodeDisk(local, request.Name, func(disk *Disk) error { return disk.checkHead(request.HeadID) }); err != nil {
-				return err
-			}
-		}
+	recordEpoch := func() error {
 		epochs, err := openLineage(local, request.Name)
 		if err != nil {
 			return err
 		}
 		return recordAnnouncement(epochs, request)
+	}
+	if request.HeadID.IsZero() { // The record is outside the data directory.
+		return struct{}{}, local.RunWithoutData(ctx, request.Name, recordEpoch)
+	}
+	return struct{}{}, local.RunWhileStopped(ctx, request.Name, func(string) error {
+		if err := useNodeDisk(local, request.Name, func(disk *Disk) error { return disk.checkHead(request.HeadID) }); err != nil {
+			return err
+		}
+		return recordEpoch()
 	})
 }}
 

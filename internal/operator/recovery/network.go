@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -200,8 +201,23 @@ func (r *recoverer) buildPlan(ctx context.Context) error {
 			r.report.Unreadable[member.Name] = "no host of this network holds its disk"
 		}
 	}
-	if r.report.isFromGenesis && len(r.report.Unreadable) > 0 {
-		return ErrNoSurvivors // Such a disk may hold the whole chain.
+	return r.checkNoDiskIsUnread()
+}
+
+// checkNoDiskIsUnread refuses a start from the genesis beside an unread disk, which may hold the whole chain.
+func (r *recoverer) checkNoDiskIsUnread() error {
+	if !r.report.isFromGenesis {
+		return nil
+	}
+	// Such a host may also hold an unlisted copy of a node.
+	silentHosts := slices.DeleteFunc(slices.Sorted(maps.Keys(r.guard.SilentHosts)), func(address string) bool {
+		hostName, _, _ := net.SplitHostPort(address)
+		return slices.Contains(r.options.Destroyed, address) || slices.Contains(r.options.Destroyed, hostName)
+	})
+	if len(silentHosts) > 0 {
+		return fmt.Errorf("%w, but host %s does not answer and is not named with --destroyed", ErrNoSurvivors, inventory.FormatNames(silentHosts))
+	} else if len(r.report.Unreadable) > 0 {
+		return ErrNoSurvivors
 	}
 	return nil
 }
@@ -219,7 +235,10 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	}
 	err := r.moveNodes(ctx, moved)
 	if err == nil && plan.StartsEpoch {
-		err = r.reserveEpoch(ctx, reachable)
+		// A destroyed node may have kept its release. This refusal must precede the survivors' record of the epoch.
+		if err = r.guard.checkDestroyedCannotVote(plan, r.release, r.unrecordedNames); err == nil {
+			err = r.reserveEpoch(ctx, reachable)
+		}
 	}
 	if err == nil {
 		r.disks.planEpoch = &plan.Epoch
@@ -302,9 +321,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 		return fmt.Errorf("%w; the other nodes stay stopped", err)
 	}
 	r.guard.unreadable = map[string]string{}
-	listed := r.guard.Filter(func(node inventory.NodeStatus) bool {
-		return !node.Unmanaged && (node.IsPresent() || node.State == inventory.Drained && hasFiles(node))
-	})
+	listed := r.guard.listDiskHolders()
 	// An unlisted copy of a node may hold the only copy of a block. Like a drained node, it gets no vote.
 	copies, err := r.network.ListUnlistedCopies(ctx)
 	if err != nil {
@@ -346,6 +363,20 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 	}
 	r.addKnownPeers(ctx, &r.guard)
 	return cmp.Or(context.Cause(ctx), demoteAbandonedEpoch(ctx, r.disks, r.nodes, r.drained))
+}
+
+// listDiskHolders returns the present nodes of the hosts, and the drained ones that may still have files.
+func (g quorumGuard) listDiskHolders() []inventory.NodeStatus {
+	holders := g.Filter(func(node inventory.NodeStatus) bool {
+		mayHaveFiles := hasFiles(node) || !cluster.AreFilesMissing(node) && !slices.Contains(g.destroyedNodes, node.Name)
+		return !node.Unmanaged && (node.IsPresent() || node.State == inventory.Drained && mayHaveFiles)
+	})
+	for index, node := range holders {
+		if node.State == inventory.Drained && g.SilentHosts[node.Host] != "" {
+			holders[index].HostUnreachable = true // An inventory sets it only for a present node.
+		}
+	}
+	return holders
 }
 
 // hasFiles reports whether the host of node holds data of it. It reports a release only then.

@@ -1,0 +1,54 @@
+package recovery
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+func TestDrainedNodeOnASilentHostIsAnUnreadDisk(t *testing.T) {
+	guard, _ := buildSituation("w")
+	guard.SilentHosts = map[string]string{"far:7400": "connection refused"}
+	guard.Nodes = append(guard.Nodes, inventory.NodeStatus{Node: inventory.Node{Name: "n1", Host: "far:7400", State: inventory.Drained}})
+	holders := guard.listDiskHolders()
+	require.Equal(t, []string{"n0", "n1"}, inventory.ListNames(holders))
+	require.True(t, holders[1].HostUnreachable)
+
+	guard.destroyedNodes = []string{"n1"}
+	require.Equal(t, []string{"n0"}, inventory.ListNames(guard.listDiskHolders()))
+}
+
+func TestNoStartFromTheGenesisBesideASilentHost(t *testing.T) {
+	guard, plan := buildSituation("ww")
+	guard.SilentHosts = map[string]string{"far:7400": "connection refused"}
+	r := recoverer{guard: guard, report: &Report{Plan: plan}}
+	require.NoError(t, r.checkNoDiskIsUnread())
+	plan.isFromGenesis = true
+	require.ErrorIs(t, r.checkNoDiskIsUnread(), ErrNoSurvivors)
+	r.options.Destroyed = []string{"far"}
+	require.NoError(t, r.checkNoDiskIsUnread())
+}
+
+func TestNodeWithAnUnmountedDiskRecordsTheEpoch(t *testing.T) {
+	rootDirectory := t.TempDir()
+	local := host.NewLocal(host.Options{RootDirectory: rootDirectory})
+	require.NoError(t, local.Install(t.Context(), host.Installation{Genesis: newTestNetwork(t, 1).genesis.Bytes()}))
+	nodeDirectory := filepath.Join(rootDirectory, "nodes", "n0")
+	require.NoError(t, errors.Join(os.MkdirAll(filepath.Join(nodeDirectory, "data"), 0o700),
+		statefile.WriteJSON(filepath.Join(nodeDirectory, "record.json"), map[string]any{"version": 1, "name": "n0", "mount_points": []string{"."}})))
+	require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), "no disk is mounted")
+
+	_, err := announceTask.Call(t.Context(), local, announcement{Name: "n0", Start: lineage.Start{Epoch: 1, Height: 5}})
+	require.NoError(t, err)
+	epochs, err := openLineage(local, "n0")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, epochs.GetRecord().Epoch)
+}
