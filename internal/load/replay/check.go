@@ -57,3 +57,15 @@ func (t *tracker) checkGroup(group *rowGroup) {
 		t.recordUnexpected(group.first, fmt.Sprintf("conflict group %d has no winner", group.id))
 	}
 }
+
+// hasLostNonce reports whether a transfer from outside the trace took the nonce of a group whose rows
+// have all ended. Only a group's first row can be expected to be accepted.
+func (t *tracker) hasLostNonce(group *rowGroup) bool {
+	first := group.first
+	if first.Expected.Outcome != results.ExpectAccepted || first.Reason != client.ReasonNonceConflict || first.Height > 0 && first.Height <= t.startHeight {
+		return false
+	} else if winner, _, err := chain.ParseID(first.WinnerID, t.genesisHash); err == nil {
+		return !group.rivals[winner]
+	}
+	return group.winner == nil
+}

@@ -48,3 +48,24 @@ func TestLoadWaitsForAnotherOperatorsTransfer(t *testing.T) {
 	require.NoError(t, <-sent)
 	require.ErrorContains(t, err, "`snownet transfer`")
 }
+
+func TestConflictGroupLosesItsNonceOnlyToAnotherClient(t *testing.T) {
+	t.Parallel()
+	for winningReceiver, expectedCount := range map[uint32]uint64{2: 0, 3: 0, 4: 1} {
+		network := startFakeNetwork(t, 1, 8, 100)
+		network.setStalled(true)
+		go func() {
+			network.waitUntil(func() bool { return len(network.pool) > 1 })
+			network.mutex.Lock()
+			defer network.mutex.Unlock()
+			winner := network.pool[0]
+			winner.To = winningReceiver
+			outcomes, _ := network.ledger.Apply([]chain.Transfer{winner})
+			network.uses[winner.NonceKey()] = chain.NonceUse{Payment: winner.Payment, Height: network.height + 1, Outcome: outcomes[0]}
+			network.isStalled = false
+		}()
+		summary, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, "time_ms,from,to,amount,nonce\n0,1,2,10,0\n0,1,3,10,0\n")})
+		require.Equal(t, expectedCount, summary.LostNonces, "the winner pays account %d", winningReceiver)
+		require.Equal(t, expectedCount > 0, summary.Check() != nil)
+	}
+}

@@ -139,9 +139,6 @@ func (s *statistics) recordRow(row *trackedRow, wasDecided bool) {
 	if row.Expected.Outcome == results.ExpectAccepted && row.Reason == client.ReasonInsufficientFunds && !wasDecided {
 		s.summary.Reordered++
 	}
-	if row.Expected.Outcome == results.ExpectAccepted && row.Reason == client.ReasonNonceConflict && row.Group == 0 && !wasDecided {
-		s.summary.LostNonces++
-	}
 	if row.Held > 0 {
 		s.holds.record(row.Held, false)
 	}

@@ -224,6 +224,9 @@ func (t *tracker) endRow(row *trackedRow) {
 	if group.unansweredCount--; group.unansweredCount == 0 {
 		delete(t.nonceGroups, group.first.NonceKey())
 		t.checkGroup(group)
+		if t.hasLostNonce(group) {
+			t.summary.LostNonces++
+		}
 		if group.latency != unmeasured {
 			t.conflictLatencies.record(group.latency, group.hasPending)
 		}
