@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // randomSeedAnnotation marks a --seed flag of addSeedFlag, and holds the seed that applies without it.
@@ -55,4 +56,18 @@ func refuseZeroFlags(command *cobra.Command, names ...string) error {
 		}
 	}
 	return nil
+}
+
+// refuseRepeatedFlags returns a usage error if arguments give two values to a flag that keeps only the last one.
+func refuseRepeatedFlags(command *cobra.Command, arguments []string) error {
+	flags, values := pflag.NewFlagSet(command.Name(), pflag.ContinueOnError), map[string]string{}
+	flags.AddFlagSet(command.Flags())
+	return flags.ParseAll(arguments, func(flag *pflag.Flag, value string) error {
+		_, isList := flag.Value.(pflag.SliceValue)
+		if previous, isRepeated := values[flag.Name]; isRepeated && !isList && previous != value {
+			return newUsageError("--%s takes one value, but got %q and %q", flag.Name, previous, value)
+		}
+		values[flag.Name] = value
+		return nil
+	})
 }

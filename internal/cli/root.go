@@ -150,6 +150,9 @@ func wrapRunFunctions(app *application, command *cobra.Command) {
 		case app.timeout < 0:
 			return newUsageError("--timeout %s must not be negative", app.timeout)
 		}
+		if err := refuseRepeatedFlags(command, app.arguments); err != nil {
+			return err
+		}
 		app.parsed, app.origin = true, buildOrigin(command, app.arguments)
 		return run(command, arguments)
 	}
