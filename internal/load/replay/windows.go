@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"sort"
 	"time"
 
 	"rowena.example/snownet/internal/load/results"
@@ -27,15 +28,10 @@ func SummarizeWindows(resultsPath string, timeZero time.Time, windows []Window) 
 	for index := range histograms {
 		histograms[index] = newLatencyHistogram()
 	}
-	getOffset := func(unixMs int64) time.Duration { return time.Duration(unixMs-timeZero.UnixMilli()) * time.Millisecond }
 	err = results.ScanFile(resultsPath, func(row results.Row) error {
 		isPending := row.Status == results.Pending
 		isAccepted := row.Status == results.Accepted && row.Kind != results.KindRetry
-		answeredAt := max(0, getOffset(row.AnsweredUnixMilli))
-		scheduledAt := max(0, answeredAt-row.Latency)
-		if isPending {
-			scheduledAt = max(0, getOffset(row.SentUnixMilli))
-		}
+		scheduledAt, answeredAt := getRowOffsets(row, timeZero)
 		if isAccepted {
 			second := int(answeredAt / time.Second)
 			acceptedBySecond = append(acceptedBySecond, make([]uint64, max(0, second+1-len(acceptedBySecond)))...)
@@ -55,4 +51,28 @@ func SummarizeWindows(resultsPath string, timeZero time.Time, windows []Window) 
 		summaries[index].LatencyMs = histograms[index].summarize()
 	}
 	return summaries, acceptedBySecond, err
+}
+
+// FindLoadedWindows reports, for each window, whether a conflict-free transfer was scheduled in it.
+// The windows must be in order of time, and must not overlap.
+func FindLoadedWindows(resultsPath string, timeZero time.Time, windows []Window) ([]bool, error) {
+	isLoaded := make([]bool, len(windows))
+	return isLoaded, results.ScanFile(resultsPath, func(row results.Row) error {
+		scheduledAt, _ := getRowOffsets(row, timeZero)
+		index := sort.Search(len(windows), func(index int) bool { return windows[index].End > scheduledAt })
+		if row.Kind == results.KindFree && index < len(windows) && windows[index].containsOffset(scheduledAt) {
+			isLoaded[index] = true
+		}
+		return nil
+	})
+}
+
+func getRowOffsets(row results.Row, timeZero time.Time) (scheduledAt, answeredAt time.Duration) {
+	getOffset := func(unixMs int64) time.Duration {
+		return max(0, time.Duration(unixMs-timeZero.UnixMilli())*time.Millisecond)
+	}
+	if answeredAt = getOffset(row.AnsweredUnixMilli); row.Status == results.Pending {
+		return getOffset(row.SentUnixMilli), answeredAt
+	}
+	return max(0, answeredAt-row.Latency), answeredAt
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -75,7 +76,14 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.markUnloadedFaults(phases, summaries)
+	if r.Load.TracePath != "" {
+		faults := r.listFaultWindows(end)
+		isLoaded, err := replay.FindLoadedWindows(r.getResultsPath(), r.timeZero, faults)
+		if err != nil {
+			return nil, err
+		}
+		markUnloadedFaults(phases, faults, isLoaded)
+	}
 	run.AcceptedBySecond = acceptedBySecond
 	run.Total = report.Phase{
 		Name: wholeRunName, EndSeconds: report.RoundSeconds(end), AcceptedPerSecond: r.summary.AcceptedPerSecond,
@@ -96,35 +104,58 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 	return checks, nil
 }
 
-// markUnloadedFaults marks each sequence of waits and gaps that gets no row while the fault of an earlier step lasts.
-func (r *rehearsal) markUnloadedFaults(phases []phaseWindow, summaries []replay.WindowSummary) {
-	for stepIndex, step := range phases {
-		if step.actionKey == "" {
-			continue
-		}
-		endIndex, hasRows, end := stepIndex+1, false, step.End
-		for ; endIndex < len(phases) && phases[endIndex].actionKey == ""; endIndex++ {
-			hasRows, end = hasRows || summaries[endIndex].LatencyMs.Count > 0, max(end, phases[endIndex].End)
-		}
-		if !hasRows && end-step.End >= minGapDuration && hasFaultAt(r.events, r.timeZero.Add((step.End+end)/2).UnixMilli()) {
-			for index := stepIndex + 1; index < endIndex; index++ {
-				phases[index].isInUnloadedFault = true
-			}
-		}
+// listFaultWindows returns, in order, the spans between time zero and end in which a command has a
+// member stopped, paused, cut off or slowed down. Each change of those faults begins a new span.
+func (r *rehearsal) listFaultWindows(end time.Duration) (windows []replay.Window) {
+	type faultState struct {
+		isStopped, isPaused      bool
+		cutCount, linkFaultCount int
 	}
-}
-
-// hasFaultAt reports whether a command has a member stopped, paused, cut off or slowed down at unixMs.
-func hasFaultAt(timeline events.Timeline, unixMs int64) (hasFault bool) {
-	timeline.ScanPhases(events.ShortestFaults, func(current events.Phase) {
-		if unixMs < current.BeginUnixMs || unixMs >= current.EndUnixMs {
+	var previous map[string]faultState
+	getOffset := func(unixMs int64) time.Duration {
+		return time.Duration(min(max(0, unixMs-r.timeZero.UnixMilli()), end.Milliseconds())) * time.Millisecond
+	}
+	r.events.ScanPhases(events.ShortestFaults, func(current events.Phase) {
+		window := replay.Window{Begin: getOffset(current.BeginUnixMs), End: getOffset(current.EndUnixMs)}
+		if window.Begin == window.End {
 			return
 		}
-		for _, node := range current.Nodes {
-			hasFault = hasFault || node.Member && !node.Left && (!node.Running || node.Paused || len(node.Cuts)+len(node.LinkFaults) > 0)
+		faults := map[string]faultState{}
+		for name, node := range current.Nodes {
+			if state := (faultState{!node.Running, node.Paused, len(node.Cuts), len(node.LinkFaults)}); node.Member && !node.Left && state != (faultState{}) {
+				faults[name] = state
+			}
 		}
+		if len(faults) > 0 && maps.Equal(faults, previous) {
+			windows[len(windows)-1].End = window.End
+		} else if len(faults) > 0 {
+			windows = append(windows, window)
+		}
+		previous = faults
 	})
-	return hasFault
+	return windows
+}
+
+// markUnloadedFaults marks the phases that overlap a sequence of adjacent faults which lasts for
+// minGapDuration and gets no row. isLoaded has one element for each fault.
+func markUnloadedFaults(phases []phaseWindow, faults []replay.Window, isLoaded []bool) {
+	var unloaded []replay.Window
+	for index, fault := range faults {
+		switch last := len(unloaded) - 1; {
+		case isLoaded[index]:
+		case last >= 0 && unloaded[last].End == fault.Begin:
+			unloaded[last].End = fault.End
+		default:
+			unloaded = append(unloaded, fault)
+		}
+	}
+	for index, phase := range phases {
+		phases[index].isInUnloadedFault = slices.ContainsFunc(unloaded, func(fault replay.Window) bool {
+			// A phase next to the fault may overlap it briefly. One of the phases that cover it has a longer overlap, or lies within it.
+			overlap := min(phase.End, fault.End) - max(phase.Begin, fault.Begin)
+			return fault.End-fault.Begin >= minGapDuration && overlap >= min(minGapDuration/2, phase.End-phase.Begin)
+		})
+	}
 }
 
 // listUnloadedSteps returns the names of the phases that change the network, and that outlast the trace or fall between two

@@ -51,3 +51,19 @@ func TestLatencyLimitNeedsLoadWhileAFaultOutlastsItsStep(t *testing.T) {
 	require.Equal(t, finding.Unchecked, check.Verdict, check.Detail)
 	require.True(t, check.IsEvidenceMissing)
 }
+
+func TestOverlappingStepDoesNotHideAnUnloadedFault(t *testing.T) {
+	for expected, intervalMs := range map[finding.Verdict]int{finding.Unchecked: 10_000, finding.Pass: 100} {
+		t.Run(fmt.Sprint(intervalMs, " ms between rows"), func(t *testing.T) {
+			test, rows := newRehearsalTest(t), "time_ms,from,to,amount\n"
+			for timeMs := 0; timeMs <= 10_000; timeMs += intervalMs {
+				rows += fmt.Sprintf("%d,1,2,5\n", timeMs)
+			}
+			run := test.runScenario(t.Context(), test.writeFile("network: {nodes: 1, accounts: 100}\nconformance: false\nlimits: {max: 1h}\n"+
+				"timeline: [{at: 1s, pause: {nodes: [n0]}}, {at: 3s, resume: {nodes: [n0]}}, {at: 0s, command: sleep 4}]\n"+
+				"load: {trace: '"+test.writeFile(rows+"500,1,2,5\n")+"'}"))
+			check := run.Checks[slices.IndexFunc(run.Checks, func(check report.Check) bool { return check.Group == report.LimitGroup })]
+			require.Equal(t, expected, check.Verdict, check.Detail)
+		})
+	}
+}

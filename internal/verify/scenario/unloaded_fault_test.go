@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,7 +46,8 @@ func TestWaitsNeedARowOnlyWhileAFaultLasts(t *testing.T) {
 		if test.isUnloaded {
 			expected = []string{"first", "second"}
 		}
-		r.markUnloadedFaults(phases, summaries)
+		faults := r.listFaultWindows(5 * time.Second)
+		markUnloadedFaults(phases, faults, slices.Repeat([]bool{test.hasRow}, len(faults)))
 		assert.Equal(t, expected, r.listUnloadedSteps(phases, summaries), name)
 	}
 }
