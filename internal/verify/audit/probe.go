@@ -93,7 +93,13 @@ func (p *prober) sendProbe(ctx context.Context, index uint64, payment chain.Paym
 	}
 	var group sync.WaitGroup
 	var isAnswered atomic.Bool
-	for _, node := range p.listProbeTargets() {
+	attemptCounts := map[*auditedNode]int{}
+	for range int(probeTimeout / probeResendInterval) {
+		node := p.chooseProbeTarget(attemptCounts)
+		if node == nil {
+			break
+		}
+		attemptCounts[node]++
 		group.Go(func() {
 			result, err := node.api.Submit(ctx, transfer, probeTimeout)
 			if err == nil && result.IsFinal() && !isAnswered.Swap(true) {
@@ -115,16 +121,25 @@ func (p *prober) sendProbe(ctx context.Context, index uint64, payment chain.Paym
 	}
 }
 
-// listProbeTargets returns a node for each attempt of a probe, repeating nodes in a small network.
-// If no node serves, it returns the others, because an answer from one would be evidence for P4.
-func (p *prober) listProbeTargets() []*auditedNode {
-	nodes := p.listServingNodes()
-	if len(nodes) == 0 {
-		nodes = p.listNodes()
+// chooseProbeTarget returns the node for a probe's next attempt, or nil if there is none. It prefers the
+// nodes with the fewest attempts, since a status can be stale: a paused node's last one says that it
+// serves, and a stall ends before the others report it. An answer from a node that does not serve
+// is also evidence for P4.
+func (p *prober) chooseProbeTarget(attemptCounts map[*auditedNode]int) (target *auditedNode) {
+	nodes, targetCost := p.listNodes(), math.MaxInt
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	for _, node := range nodes {
+		// A node that probably cannot answer ranks behind the first retry at each of the others.
+		cost, view := 2*attemptCounts[node], node.getView()
+		switch health := view.status.Health; {
+		case !view.isAnswering() || !client.IsServing(health) && health != client.HealthStalled && health != client.HealthLagging:
+			cost += 3
+		case !client.IsServing(health) && len(attemptCounts)%2 == 0:
+			cost++ // Every other attempt, beginning with the first, prefers a serving node.
+		}
+		if cost < targetCost {
+			target, targetCost = node, cost
+		}
 	}
-	var targets []*auditedNode
-	for attempt := 0; attempt < int(probeTimeout/probeResendInterval) && len(nodes) > 0; attempt++ {
-		targets = append(targets, nodes[attempt%len(nodes)])
-	}
-	return targets
+	return target
 }
