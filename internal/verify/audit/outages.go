@@ -54,9 +54,6 @@ func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 			isSilent := slices.Contains(evidence.SilentNodes, name)
 			outages = append(outages, listUnrecordedOutages(name, addLoggedProcess(views[name].processes, name, evidence), since, end, isSilent)...)
 		}
-		if logged := evidence.Processes[name]; logged.SuspensionBeginUnixMs != 0 {
-			outages = append(outages, outage{name, logged.SuspensionBeginUnixMs, logged.SuspensionEndUnixMs, false})
-		}
 	}
 	endRun := func(name string, end events.Event) {
 		inspectRun(name, end)
@@ -65,6 +62,9 @@ func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 	}
 	for _, event := range timeline {
 		for _, name := range event.Nodes {
+			if logged := event.Processes[name]; logged.SuspensionBeginUnixMs != 0 {
+				outages = append(outages, outage{name, logged.SuspensionBeginUnixMs, logged.SuspensionEndUnixMs, false})
+			}
 			switch event.Action {
 			case events.Start:
 				endRun(name, event)
