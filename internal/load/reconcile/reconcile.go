@@ -62,6 +62,8 @@ type reconciler struct {
 	payments map[chain.Payment]paymentState
 	accounts map[uint32]*accountState
 	replays  []*replayState
+	// reusedPayments has the payments that several rows expect to use their nonce.
+	reusedPayments map[chain.Payment][]replayRow
 	// uncountedPaths are the results files with rows that lack scheduled_rows.
 	uncountedPaths []string
 	// firstHeight is the first block to read.
@@ -71,10 +73,14 @@ type reconciler struct {
 // Run returns the differences. Its memory grows with the number of rows, by about 150 bytes each.
 func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Mapping, options Options) (*Report, error) {
 	r := &reconciler{mapping: mapping, payments: map[chain.Payment]paymentState{}, accounts: map[uint32]*accountState{}, firstHeight: math.MaxUint64}
+	r.reusedPayments = map[chain.Payment][]replayRow{}
 	for _, path := range options.ResultsPaths {
 		if err := r.readExpectations(path, ledger.Genesis); err != nil {
 			return nil, err
 		}
+	}
+	if err := r.resolveReusedPayments(options.ResultsPaths); err != nil {
+		return nil, err
 	}
 	if err := r.checkUncountedFiles(ctx, options.TracePaths, ledger.Genesis.AccountCount); err != nil {
 		return nil, err
@@ -144,7 +150,7 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 		r.report.LastAnswerHeight = max(r.report.LastAnswerHeight, row.Height)
 		key := replayKey{row.StartHeight, row.ScheduledRowCount}
 		if replays[key] == nil {
-			replays[key] = &replayState{replayKey: key, openings: map[uint32]uint64{}}
+			replays[key] = &replayState{replayKey: key, path: path, openings: map[uint32]uint64{}}
 			r.replays = append(r.replays, replays[key])
 		}
 		replays[key].addRow(row)
@@ -185,14 +191,24 @@ func (r *reconciler) getAccount(account uint32) *accountState {
 
 // addExpectation counts a payment once, however many rows repeat it.
 func (r *reconciler) addExpectation(row results.Row, replay *replayState) {
-	from, to := r.getAccount(row.From), r.getAccount(row.To)
-	if known, exists := r.payments[row.Payment]; exists && (known.expected != results.ExpectUsedNonce ||
+	known, exists := r.payments[row.Payment]
+	if exists && known.expected != results.ExpectUsedNonce && row.Expected.Outcome != results.ExpectUsedNonce {
+		r.reusedPayments[row.Payment] = nil
+	}
+	if exists && (known.expected != results.ExpectUsedNonce ||
 		row.Expected.Outcome == results.ExpectUsedNonce && known.replay.getFirstHeight() <= replay.getFirstHeight()) {
 		return
 	}
 	r.payments[row.Payment] = paymentState{expected: row.Expected.Outcome, replay: replay}
-	if row.Expected.Outcome == results.ExpectAccepted {
-		amount := new(big.Int).SetUint64(row.Amount)
+	r.addBalanceChange(row.Payment, row.Expected.Outcome, 1)
+}
+
+// addBalanceChange adds factor times the effect of payment, with outcome, to the expected balances.
+func (r *reconciler) addBalanceChange(payment chain.Payment, outcome results.ExpectedOutcome, factor int64) {
+	from, to := r.getAccount(payment.From), r.getAccount(payment.To)
+	if outcome == results.ExpectAccepted {
+		amount := new(big.Int).SetUint64(payment.Amount)
+		amount.Mul(amount, big.NewInt(factor))
 		from.change.Sub(&from.change, amount)
 		to.change.Add(&to.change, amount)
 	}
@@ -222,6 +238,9 @@ func (r *reconciler) applyBlock(block client.Block) {
 
 func (r *reconciler) compareRow(path string, row results.Row) {
 	state := r.payments[row.Payment]
+	if _, isReused := r.reusedPayments[row.Payment]; isReused && (state.replay.path != path || state.replay.startHeight != row.StartHeight) {
+		return
+	}
 	if state.isListed || state.expected != row.Expected.Outcome || state.status == state.expected || state.status == "" && state.expected == results.ExpectUsedNonce {
 		return
 	}

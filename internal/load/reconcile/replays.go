@@ -14,6 +14,7 @@ type replayKey struct{ startHeight, scheduledRowCount uint64 }
 // replayState summarizes the rows of one replay.
 type replayState struct {
 	replayKey
+	path     string
 	rowCount uint64
 	// openings has each account's balance before the replay.
 	openings map[uint32]uint64

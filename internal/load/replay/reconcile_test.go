@@ -44,7 +44,7 @@ func (n *fakeNetwork) convertToRelease2(path string) string {
 	n.tb.Helper()
 	contents, err := os.ReadFile(path)
 	require.NoError(n.tb, err)
-	return writeTrace(n.tb, regexp.MustCompile(`(?m)(,[^,\n]*){3}$`).ReplaceAllString(string(contents), ""))
+	return writeTrace(n.tb, regexp.MustCompile(`(?m)(,[^,\n]*){4}$`).ReplaceAllString(string(contents), ""))
 }
 
 // interruptedTrace has two immediate rows, and a third after an hour.
@@ -139,4 +139,35 @@ func TestPendingRowRecordsTheEndOfItsWait(t *testing.T) {
 	summary, rows := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, "from,to,amount\n0,1,5\n"), DrainTimeout: 2 * time.Second})
 	require.Greater(t, rows[0].AbandonedUnixMilli, summary.StartUnixMs+1000)
 	require.LessOrEqual(t, rows[0].AbandonedUnixMilli, time.Now().UnixMilli()+1)
+}
+
+// The first replay never sends its second row, and the second replay has an equal payment.
+func TestReconcileTellsARetryFromAnEqualPaymentOfALaterReplay(t *testing.T) {
+	t.Parallel()
+	for _, keepsNonces := range []bool{false, true} {
+		network, options := startFakeNetwork(t, 1, 4, 100), Options{Ordered: true, KeepNonces: keepsNonces}
+		const contents = "from,to,amount,nonce\n0,1,50,0\n1,2,120,0\n"
+		network.setStalled(true)
+		network.blocks[1] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1}, nil, nil)}
+		ctx, cancel := context.WithCancel(t.Context())
+		network.runUntilCleanup(func(context.Context) {
+			network.waitUntil(func() bool { return len(network.pool) > 0 })
+			cancel()
+		})
+		first := network.replayTrace(ctx, contents, options)
+		network.setStalled(false)
+		network.waitUntilUsed(1)
+		second := network.replayTrace(t.Context(), contents, options)
+		for _, paths := range [][]string{{first, second}, {second, first}, {second, first, second, first}} {
+			if report := network.reconcileResults(paths...); keepsNonces {
+				require.Regexp(t, "^reconcile: 0 differences", report.Format())
+			} else {
+				require.Contains(t, report.Format(), first+" row 1: expected accepted, but on the chain it is absent")
+				require.EqualValues(t, 3, report.DifferenceCount, report.Format())
+			}
+		}
+		report := network.reconcileResults(network.convertToRelease2(first), network.convertToRelease2(second))
+		require.Contains(t, report.Format(), "not checked: 1 rows have the ID of an earlier replay's unexecuted row")
+		network.requireReconciled(second)
+	}
 }

@@ -151,14 +151,19 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				return
 			}
 			position++
+			nonceSource := results.NonceFromReplay
 			if !row.HasNonce {
 				row.Nonce = l.nextNonces[row.From]
 				l.nextNonces[row.From]++
 			} else if !l.options.KeepNonces {
 				rank, _ := l.trace.Senders[row.From].FindRank(row.Nonce) // ReadRows has checked that it exists.
 				row.Nonce = l.firstNonces[row.From] + order.assignOffset(row.From, rank)
+			} else {
+				nonceSource = results.NonceFromTrace
 			}
-			next.rows = []plannedRow{{row.Index, row.Payment, row.Labels, l.model.executePayment(row.Payment)}}
+			expected := l.model.executePayment(row.Payment)
+			expected.NonceSource = nonceSource
+			next.rows = []plannedRow{{row.Index, row.Payment, row.Labels, expected}}
 			if l.isRivalDue(position, injectedCount) {
 				rival := row.Payment
 				receiverIndex, _ := slices.BinarySearch(l.accounts, row.To)

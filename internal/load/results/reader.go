@@ -62,7 +62,10 @@ func (r *Reader) Read() (Row, error) {
 	row.WinnerID = r.getText(columnWinnerID)
 	row.Labels = Labels{r.getText(columnPaymentID), r.getText(columnFromName), r.getText(columnToName)}
 	if outcome := parseEnum(r, columnExpected, ExpectAccepted, ExpectInsufficientFunds, ExpectUsedNonce, ""); outcome != "" {
-		row.Expected = Expectation{outcome, r.parseInteger(columnFromOpening, 64), r.parseInteger(columnToOpening, 64)}
+		row.Expected = Expectation{
+			outcome, r.parseInteger(columnFromOpening, 64), r.parseInteger(columnToOpening, 64),
+			parseEnum(r, columnNonceSource, NonceFromTrace, NonceFromReplay, ""),
+		}
 	}
 	row.Held = r.parseDuration(columnHeld)
 	row.FirstNode = r.getText(columnFirstNode)

@@ -4,7 +4,7 @@
 //
 //	row,status,height,latency_ms,id,from,to,amount,nonce,reason,node,sent_unix_ms,answered_unix_ms,kind,group,winner_id,
 //	payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms,
-//	start_height,scheduled_rows,abandoned_unix_ms
+//	start_height,scheduled_rows,abandoned_unix_ms,nonce_source
 //
 // The header is the format's version: columns are found by name, and those after node are optional.
 // A value that does not exist, such as the height of a pending transfer, is an empty field. Readers
@@ -76,11 +76,21 @@ const (
 	ExpectUsedNonce         ExpectedOutcome = "used_nonce"
 )
 
+// NonceSource says what chose the nonce of a trace's row. It is "" if unknown.
+type NonceSource string
+
+// A row with NonceFromTrace is one specific transfer, and a row with NonceFromReplay is a new payment.
+const (
+	NonceFromTrace  NonceSource = "trace"
+	NonceFromReplay NonceSource = "replay"
+)
+
 // Expectation is zero for a generated row.
 type Expectation struct {
 	Outcome ExpectedOutcome
 	// FromOpening and ToOpening are the balances of the row's accounts before the replay.
 	FromOpening, ToOpening uint64
+	NonceSource            NonceSource
 }
 
 // Row is one line of the file.
@@ -152,6 +162,7 @@ const (
 	columnStartHeight
 	columnScheduledRows
 	columnAbandoned
+	columnNonceSource
 	columnCount
 )
 
@@ -159,5 +170,5 @@ var columnNames = [columnCount]string{
 	"row", "status", "height", "latency_ms", "id", "from", "to", "amount", "nonce", "reason", "node",
 	"sent_unix_ms", "answered_unix_ms", "kind", "group", "winner_id", "payment_id", "from_name", "to_name",
 	"expected", "from_opening", "to_opening", "held_ms", "first_node", "attempts", "resent_unix_ms",
-	"start_height", "scheduled_rows", "abandoned_unix_ms",
+	"start_height", "scheduled_rows", "abandoned_unix_ms", "nonce_source",
 }

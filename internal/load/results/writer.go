@@ -54,7 +54,7 @@ func (w *Writer) Write(row Row) error {
 		fields[columnStartHeight], fields[columnScheduledRows] = strconv.FormatUint(row.StartHeight, 10), strconv.FormatUint(row.ScheduledRowCount, 10)
 	}
 	if expected := row.Expected; expected.Outcome != "" {
-		fields[columnExpected] = string(expected.Outcome)
+		fields[columnExpected], fields[columnNonceSource] = string(expected.Outcome), string(expected.NonceSource)
 		fields[columnFromOpening], fields[columnToOpening] = strconv.FormatUint(expected.FromOpening, 10), strconv.FormatUint(expected.ToOpening, 10)
 	}
 	if row.Held > 0 {
