@@ -1,23 +1,24 @@
-# Other accounts' lookahead delays a run that is spread over two nodes (open)
+# Other accounts' lookahead delayed a run that was spread over two nodes
 
-Found by a model that tested the node. It is what remains of [the full pool's refusal of consecutive nonces](bug-full-pool-refuses-consecutive-nonces.md).
+Found by a model that tested the node. It is what remained of [the full pool's refusal of consecutive nonces](bug-full-pool-refuses-consecutive-nonces.md).
 
 **Symptom.** Nine accounts at their gap limit each kept 2,000 transfers waiting ahead of a growing run. A tenth account at its gap limit sent 200 consecutive nonces, alternating
 between two nodes. They took 9 to 17 s, against 0.2 s beside seven such accounts. Nothing was lost.
 
-**Cause.** The lookahead of all accounts shares `maxPooledForLookahead`, in order of arrival. Past that limit, `admitToPool` takes a nonce only after its neighbor, so it refuses
-each entry node's next nonce until the other node has sent again.
+**Cause.** The lookahead of all accounts shared `maxPooledForLookahead`, in order of arrival. Past that limit, `admitToPool` took a nonce only after its neighbor, so it refused
+each entry node's next nonce until the other node had sent again.
 
-**Why it is open.** No fix was tried. Earlier changes to this admission caused a hang and other regressions, and no time was left to test another one.
+**Fix.** Past that limit, a transfer near an active run displaces a waiting one. A nonce's rank is the number of lower ones of its account that wait in the pool. The entry with the highest rank goes,
+if that is over twice the new one's, so two accounts cannot displace each other in turn. Only an entry that is parked and outside its window at the tip can go, so the next block could not have held it.
+Its sender still holds it, and sends it again as a lookahead or once it is usable.
 
-**Design.** Give the lookahead a share for each account, as `mempool.Queue.HasRoom` does: admit a key near an active run only while its account holds less than a multiple of the room
-left below `maxPooledForLookahead`. Then some room always remains for an account that holds little. Three things need care:
+**Rejected.** A share of the remaining room, without displacement, shrinks geometrically, so the delay would return with more accounts. A higher limit would take the room of ordinary accounts' overdue transfers.
 
-- The first accounts keep what they took, so the share shrinks geometrically and the delay returns with more accounts. Removing it needs eviction, which must not look like an omission to the
-  node that got the acknowledgement.
-- One account alone must still get its whole lookahead of up to 3,071 nonces, also when other waiting transfers have filled the pool to `maxPooledForWaiting`.
-- `CountAccountEntries` does not count the unverified inbox, so one batch could exceed the share.
+**Failed attempt.** The first version discarded a candidate that was not parked yet. Beside 20 accounts, it then found none until its next ranking.
 
-Raising the limit instead would take the room that keeps overdue transfers of ordinary accounts admissible.
+**Result.** In `scripts/faults/spread_run.py`, the 200 took 0.1 to 0.4 s beside 9, 16 and 24 accounts, and 1.4 s in one of 40 consecutive runs. Every displaced transfer was decided without a resubmission.
 
-**Test.** `TestOtherAccountsLookaheadLeavesRoomForASpreadRun`, an expected failure: the next block holds 2 of the 200 nonces, and all 200 beside seven accounts.
+**Cost.** A full pool sorts its waiting transfers up to four times a second. A displaced transfer is verified again. By reading, a collector could report one as omitted if its account closes
+several gaps within a block of the acknowledgement, which would change the proposer. No run had a demotion.
+
+**Tests.** `TestOtherAccountsLookaheadLeavesRoomForASpreadRun`, and `forward/displacement_test.go`.

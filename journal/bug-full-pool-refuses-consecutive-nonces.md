@@ -8,6 +8,6 @@ Found by a model that looked for twins of [the backlog bug](bug-lookahead-counts
 
 **Fix.** A crowded pool records the keys that open no gap, and admits their neighbors past the limits on waiting transfers. The 200 now take 0.1 to 0.4 s.
 
-**Cost.** Up to 32,768 recorded keys. A run that is spread over several nodes still gets no lookahead while other accounts' lookahead fills the pool.
+**Cost.** Up to 32,768 recorded keys. A run that is spread over several nodes needed [a later fix](bug-full-pool-delays-spread-run.md).
 
 **Test.** `TestPoolFullOfWaitingTransfersAdmitsConsecutiveNonces`. The refusals in `TestStepEndsWhenTheOwnPoolRefusesARunOfNonces` now come from a full inbox.

@@ -15,5 +15,6 @@ to themselves instead of 2,048, but those that take the difference never wait.
 
 **Why it is open.** A node cannot know how many gaps an account is about to open through other nodes, and it may not drop a transfer that it has called `pending`.
 So enough such accounts fill any room that it gives to nonces out of order. The answer is 429, and consecutive nonces still pass.
+[Displacement](bug-full-pool-delays-spread-run.md), which shares a proposer's pool, does not apply: a pooled transfer has a copy at its sender, but an entry node holds the only one.
 
 **Tests.** `TestLookaheadOfManyAccountsLeavesRoomForOtherAccounts`, and `TestAccountsThatUseUpTheirGapsElsewhereLeaveRoomForConsecutiveNonces`, which ends in the expected failure.

@@ -1,14 +1,12 @@
 package forward_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
@@ -108,11 +106,8 @@ func selectSpreadRun(t *testing.T, otherAccountCount uint32, runLength uint64) i
 func TestOtherAccountsLookaheadLeavesRoomForASpreadRun(t *testing.T) {
 	const runLength = 200
 	require.Equal(t, runLength, selectSpreadRun(t, 7, runLength))
-	var violation error
-	if selectedCount := selectSpreadRun(t, 9, runLength); selectedCount != runLength {
-		violation = fmt.Errorf("the block holds %d of %d consecutive nonces", selectedCount, runLength)
-	}
-	knownissue.ExpectFailure(t, "full-pool-delays-spread-run", violation)
+	require.Equal(t, runLength, selectSpreadRun(t, 9, runLength))
+	require.Equal(t, runLength, selectSpreadRun(t, 20, runLength))
 }
 
 func TestLookaheadIsNoBacklogAtTheProposer(t *testing.T) {
@@ -173,4 +168,21 @@ func TestWaitingTransfersLeaveRoomAtAProposerOfRelease2(t *testing.T) {
 	h.receiveTransfer(newTransfer(1, nextNonceAtLimit+1), 0)
 	h.receiveTransfer(newTransfer(1, nextNonceAtLimit), 0)
 	require.Equal(t, 2, countTransfers(h.run(200*time.Millisecond, respond)), "consecutive nonces")
+}
+
+func TestClosedGapReleasesASpreadRunToAProposerOfRelease2(t *testing.T) {
+	sendAfterClosedGap := func(waitingCount uint64) int {
+		h := newHolderAtGapLimit(t, 9)
+		for index := range waitingCount {
+			h.receiveTransfer(newTransfer(1, 1<<20+4*index), overdueAge)
+			if index%1024 == 0 {
+				h.run(50*time.Millisecond, nil)
+			}
+		}
+		require.Zero(t, countTransfers(h.run(time.Second, nil)))
+		h.attachNonces(1)
+		return countTransfers(h.run(time.Second, nil))
+	}
+	require.Equal(t, 50, sendAfterClosedGap(50))
+	require.LessOrEqual(t, sendAfterClosedGap(8000), 16384/4+1, "a quarter of release 2's backlog, and one for the gap")
 }

@@ -38,6 +38,7 @@ type Forwarder struct {
 	pending, pool link
 	admission     admission
 	activeRuns    activeRuns
+	displacement  displacement
 	inbox         inbox
 	stream        stream
 	delegation    delegation

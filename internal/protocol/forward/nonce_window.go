@@ -10,20 +10,20 @@ import (
 )
 
 // A transfer that may wait for earlier nonces enters the pool only while that holds fewer than maxPooledForWaiting,
-// or near an active run, fewer than maxPooledForLookahead.
+// or near an active run, fewer than maxPooledForLookahead. Past that, it may displace another one.
 const maxPooledForWaiting, maxPooledForLookahead = mempool.MaxPooled / 4, mempool.MaxPooled / 2
 
 // admitToPool reports whether the limits on waiting transfers let key into the pool, if that has pooledCount transfers.
 // They do not apply to a run of consecutive nonces that opens no gap, so it records the keys of such runs.
 func (f *Forwarder) admitToPool(key chain.NonceKey, pooledCount int) bool {
 	if pooledCount < maxPooledForWaiting || len(f.inOrderKeys) >= mempool.MaxPooled {
-		f.inOrderKeys = nil
+		f.inOrderKeys, f.displacement = nil, displacement{}
 	}
 	if pooledCount < maxPooledForWaiting || f.hasGapForEachEntry(&f.pool, key.Account) {
 		return true
 	}
 	if lower, higher := getAdjacentKeys(key); !f.inOrderKeys[lower] && !f.inOrderKeys[higher] && f.opensGap(key) {
-		return pooledCount < maxPooledForLookahead && f.isNearActiveRun(key, 0)
+		return f.isNearActiveRun(key, 0) && (pooledCount < maxPooledForLookahead || f.displaceWaiting(key))
 	}
 	if f.inOrderKeys == nil {
 		f.inOrderKeys = map[chain.NonceKey]bool{}

@@ -73,7 +73,7 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize int) (sel
 		selection.IsStarved = f.shareStarved(entries)
 	}
 	selection.Flags |= getLeftoverFlags(f.pool.HasWaiting(f.step.Now))
-	f.hasWork, f.pool.nextCheckAt = false, 0
+	f.hasWork, f.pool.nextCheckAt, f.displacement.triedCount = false, 0, 0
 	return selection, true
 }
 
