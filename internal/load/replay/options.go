@@ -79,6 +79,9 @@ type Options struct {
 	ReportStart func(timeZero time.Time)
 	// ReportProgress, unless nil, receives a line every few seconds, from several goroutines.
 	ReportProgress func(format string, arguments ...any)
+
+	// maxAnsweredPendingOverride, unless 0, replaces maxAnsweredPending in tests.
+	maxAnsweredPendingOverride int
 }
 
 // Validate checks the options without contacting the network.

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -21,7 +20,7 @@ func (r *run) planRows() {
 		}
 	}
 	gate := r.tracker.gate
-	if len(payments) == 0 || gate == nil && r.abortOnError(r.lease.AddPending(payments)) {
+	if len(payments) == 0 || gate == nil && r.abortOnError(r.addPending(payments)) {
 		return
 	}
 	for _, next := range steps {
@@ -41,7 +40,7 @@ func (r *run) takeTarget() *link {
 
 // sendGatedRow sends a row that the gate has released. One that was held beyond its scheduled time is due now.
 func (r *run) sendGatedRow(row *trackedRow) {
-	if r.abortOnError(r.lease.AddPending([]chain.Payment{row.Payment})) {
+	if r.abortOnError(r.addPending([]chain.Payment{row.Payment})) {
 		return
 	}
 	if row.jobID < r.tracker.nextJobID { // The row is not being planned, so it has waited for an answer.
@@ -62,20 +61,6 @@ func (r *run) takeSteps(horizon time.Duration) (steps []step) {
 		steps, unansweredCount, r.nextStep = append(steps, *r.nextStep), unansweredCount+len(r.nextStep.rows), nil
 	}
 	return steps
-}
-
-// recordPending makes the lease list only the unanswered rows.
-func (r *run) recordPending(ctx context.Context) error {
-	if err := r.ledger.RecordHeight(ctx, r.tracker.answeredHeight); err != nil {
-		return err
-	}
-	payments := slices.Clone(r.tracker.undecided)
-	for _, row := range r.tracker.listUnanswered() {
-		if row.link != nil { // A held row has not been signed.
-			payments = append(payments, row.Payment)
-		}
-	}
-	return r.lease.SetPending(payments)
 }
 
 // abortOnError ends the schedule unless err is nil, and reports whether it did.

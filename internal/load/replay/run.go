@@ -32,9 +32,6 @@ const (
 	refreshInterval         = time.Second
 	discoveryInterval       = 15 * time.Second
 	progressInterval        = 5 * time.Second
-	// maxAnsweredPending bounds, roughly, the answered transfers that the lease still lists as
-	// pending. The next command sends them again if this one is killed.
-	maxAnsweredPending = 1 << 14
 	// maxSendLagMs is the p99 of the send lag above which the generator is reported as the bottleneck.
 	maxSendLagMs = 50
 )
@@ -45,6 +42,7 @@ type run struct {
 	ledger  *ledgerclient.Client
 	signer  *keys.Signer
 	lease   *ledgerclient.Lease
+	rewrite pendingRewrite
 	// startHeight is the accepted height before the load's accounts were read.
 	startHeight uint64
 	// scheduledRowCount is the number of rows in a trace's schedule.
@@ -126,6 +124,9 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	}()
 	r.followSchedule(ctx, deliveries)
 	closeLinks()
+	if r.rewrite.prepared != nil {
+		r.abortOnError(r.finishRewrite(<-r.rewrite.prepared))
+	}
 	r.tracker.gate = nil
 	for delivered := range deliveries {
 		r.tracker.endJobs(delivered)
@@ -169,12 +170,14 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
 				return // No further answer can come, and a new network may take over the addresses.
 			}
 			r.refreshEndpoints(ctx)
-			if r.lease.GetPendingCount() > 2*len(r.tracker.unanswered)+maxAnsweredPending {
-				r.abortOnError(r.recordPending(ctx))
+			if r.isRewriteDue() {
+				r.startRewrite(ctx)
 			}
 			if r.tracker.flushRows(); r.tracker.writeErr != nil {
 				r.cutScheduleShort()
 			}
+		case err := <-r.rewrite.prepared:
+			r.abortOnError(r.finishRewrite(err))
 		case <-progressTicker.C:
 			r.reportProgress()
 		case <-stopped:

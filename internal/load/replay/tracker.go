@@ -178,8 +178,10 @@ func (t *tracker) endUnanswered() {
 
 // listUnanswered returns the rows in flight, in schedule order.
 func (t *tracker) listUnanswered() []*trackedRow {
-	return slices.SortedFunc(maps.Values(t.unanswered), func(a, b *trackedRow) int { return cmp.Compare(a.jobID, b.jobID) })
+	return slices.SortedFunc(maps.Values(t.unanswered), compareJobIDs)
 }
+
+func compareJobIDs(a, b *trackedRow) int { return cmp.Compare(a.jobID, b.jobID) }
 
 func (t *tracker) applyAnswer(row *trackedRow, result outcome) {
 	answer := result.Result

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -62,14 +63,41 @@ func (l *Lease) GetPendingCount() int { return l.pendingCount }
 
 // SetPending forgets every transfer but payments. The heights of their answers must be recorded.
 func (l *Lease) SetPending(payments []chain.Payment) error {
-	if err := replaceRecords(&l.checksumFile, l.getPath(checksumExtension), encodeChecksums(payments)); err != nil {
+	if err := l.PreparePending(payments); err != nil {
 		return err
 	}
-	if err := replaceRecords(&l.pendingFile, l.getPath(pendingExtension), encodePayments(payments)); err != nil {
-		return err
+	return l.CommitPending(len(payments), nil)
+}
+
+// PreparePending is the slow part of SetPending, and has no effect before CommitPending. Once the lease
+// has had a pending transfer, it may run concurrently with AddPending.
+func (l *Lease) PreparePending(payments []chain.Payment) error {
+	err := writeReplacement(l.getPath(checksumExtension), encodeChecksums(payments))
+	if err == nil {
+		err = writeReplacement(l.getPath(pendingExtension), encodePayments(payments))
 	}
-	l.pendingCount = len(payments)
-	return nil
+	return l.removeReplacementsOnError(err)
+}
+
+// CommitPending forgets every transfer but the preparedCount of PreparePending, and added.
+func (l *Lease) CommitPending(preparedCount int, added []chain.Payment) error {
+	err := commitReplacement(&l.checksumFile, l.getPath(checksumExtension), encodeChecksums(added))
+	if err == nil {
+		err = commitReplacement(&l.pendingFile, l.getPath(pendingExtension), encodePayments(added))
+	}
+	if err == nil {
+		l.pendingCount = preparedCount + len(added)
+	}
+	return l.removeReplacementsOnError(err)
+}
+
+// removeReplacementsOnError returns err.
+func (l *Lease) removeReplacementsOnError(err error) error {
+	if err != nil {
+		// A file that stays is overwritten by the next attempt.
+		_, _ = os.Remove(l.getPath(checksumExtension+replacementExtension)), os.Remove(l.getPath(pendingExtension+replacementExtension))
+	}
+	return err
 }
 
 // settlePending returns once every pending transfer of an abandoned lease is decided. After a

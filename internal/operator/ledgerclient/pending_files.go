@@ -15,8 +15,9 @@ import (
 // The next holder of a lease signs whatever its files list, so they must never list a payment that
 // the previous holder did not add.
 const (
-	checksumExtension = ".checksums"
-	checksumSize      = 8
+	checksumExtension    = ".checksums"
+	checksumSize         = 8
+	replacementExtension = ".new"
 )
 
 var checksumTable = crc64.MakeTable(crc64.ECMA)
@@ -40,9 +41,14 @@ func appendRecords(file *os.File, data []byte) error {
 	return err
 }
 
-// replaceRecords replaces the file at path with data, and *current with the new file, open for appending.
-func replaceRecords(current **os.File, path string, data []byte) error {
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o600)
+// writeReplacement writes data beside the file at path, for commitReplacement.
+func writeReplacement(path string, data []byte) error {
+	return os.WriteFile(path+replacementExtension, data, 0o600)
+}
+
+// commitReplacement appends data to the replacement of the file at path, and renames it to path. *current becomes that file, open for appending.
+func commitReplacement(current **os.File, path string, data []byte) error {
+	file, err := os.OpenFile(path+replacementExtension, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
@@ -50,7 +56,7 @@ func replaceRecords(current **os.File, path string, data []byte) error {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
-		return errors.Join(err, file.Close(), os.Remove(file.Name()))
+		return errors.Join(err, file.Close())
 	}
 	if file, *current = *current, file; file != nil {
 		_ = file.Close() // Its contents are obsolete.
