@@ -64,6 +64,9 @@ type Reader struct {
 	// minWidth is that of the narrowest record so far, and lines is the input of records.
 	minWidth int
 	lines    *bufio.Reader
+	// splitErr describes the widest record so far with a number that may be split, which has splitWidth fields.
+	splitErr   error
+	splitWidth int
 	// requiredNames has the header's names of the required columns.
 	requiredNames []string
 }
@@ -169,6 +172,7 @@ func (r *Reader) Next() error {
 		if err != nil {
 			return r.locateError(err)
 		}
+		record[0] = strings.TrimPrefix(record[0], "\ufeff") // A file that was appended to another begins with it.
 		for i, field := range record {
 			record[i] = strings.TrimSpace(field)
 		}
@@ -190,10 +194,14 @@ func (r *Reader) Next() error {
 }
 
 // isOtherHeader reports whether the current record has the names of all required columns, if there are several.
+// So does one that has no digit and no empty field, and repeats a name of the header.
 func (r *Reader) isOtherHeader() bool {
-	return len(r.requiredNames) > 1 && !slices.ContainsFunc(r.requiredNames, func(name string) bool {
-		return !slices.ContainsFunc(r.record, func(field string) bool { return strings.EqualFold(field, name) })
-	})
+	hasName := func(name string) bool {
+		return slices.ContainsFunc(r.record, func(field string) bool { return strings.EqualFold(field, name) })
+	}
+	isValue := func(field string) bool { return field == "" || strings.ContainsFunc(field, unicode.IsDigit) }
+	return len(r.requiredNames) > 1 && (!slices.ContainsFunc(r.requiredNames, func(name string) bool { return !hasName(name) }) ||
+		!slices.ContainsFunc(trimEmptyFields(r.record), isValue) && slices.ContainsFunc(r.header, func(name string) bool { return name != "" && hasName(name) }))
 }
 
 // checkTruncation refuses a last record that has no line end, and fewer fields than the header and every other record.
@@ -235,15 +243,22 @@ func (r *Reader) checkWidth() error {
 // splitNumberPattern matches the two fields, joined again, that an unquoted 1,234.50 or 12,50 becomes.
 var splitNumberPattern = regexp.MustCompile(`^\D*\d+(\.\d{3})*,(\d{1,2}|\d{3}(\.\d+)?)\D*$`)
 
-// CheckUnsplitNumber returns an error if the current record is wider than the header, and the number in
-// column may continue in the next field, which no column reads.
+// CheckUnsplitNumber returns an error if the number in column may continue in the next field, in a record
+// that is wider than the header or than another record. That record may be an earlier one.
 func (r *Reader) CheckUnsplitNumber(column int) error {
-	next := r.positions[column] + 1
-	if len(r.record) <= r.headerWidth || slices.Contains(r.positions, next) {
-		return nil
+	if next := r.positions[column] + 1; next < len(r.record) && len(r.record) > r.splitWidth {
+		joined, isRead := r.GetField(column)+string(r.records.Comma)+r.record[next], slices.Contains(r.positions, next)
+		switch {
+		case !splitNumberPattern.MatchString(joined):
+		case len(r.record) > r.headerWidth && !isRead:
+			return r.WrapError(column, fmt.Errorf("the row has more fields than the header, so the number may be %q; quote it, or remove the comma from the end of each row", joined))
+		case !isRead || strings.Contains(r.record[next], "."):
+			r.splitWidth = len(r.record)
+			r.splitErr = r.WrapError(column, fmt.Errorf("the row has more fields than others, so the number may be %q; quote it, or give every row as many fields as the header", joined))
+		}
 	}
-	if joined := r.GetField(column) + string(r.records.Comma) + r.record[next]; splitNumberPattern.MatchString(joined) {
-		return r.WrapError(column, fmt.Errorf("the row has more fields than the header, so the number may be %q; quote it, or remove the comma from the end of each row", joined))
+	if r.minWidth < r.splitWidth {
+		return r.splitErr
 	}
 	return nil
 }
@@ -294,8 +309,11 @@ func (r *Reader) HasColumn(column int) bool { return r.positions[column] >= 0 }
 
 // GetColumnName returns the header's name for a column that it has, in lower case without punctuation.
 func (r *Reader) GetColumnName(column int) string {
-	return normalizeName(r.header[r.positions[column]])
+	return normalizeName(r.GetHeader(column))
 }
+
+// GetHeader returns the header's name for a column that it has, as it is written.
+func (r *Reader) GetHeader(column int) string { return r.header[r.positions[column]] }
 
 // GetField returns the current record's trimmed value, or "" if the record or the file lacks it.
 func (r *Reader) GetField(column int) string {

@@ -22,6 +22,8 @@ type amountParser struct {
 	scale int
 	// currency is the first symbol or code in an amount. Every later one must equal it.
 	currency string
+	// headerSymbol applies to the amounts without one.
+	headerSymbol string
 	// hasCurrency says whether the last amount had one.
 	hasCurrency bool
 }
@@ -55,6 +57,7 @@ func (p *amountParser) observeAmount(text string) error {
 // parseAmount returns the exact value of text, in major units.
 func (p *amountParser) parseAmount(text string) (decimal, error) {
 	number, symbol := splitCurrency(text)
+	symbol = cmp.Or(symbol, p.headerSymbol)
 	p.hasCurrency = symbol != ""
 	if p.currency = cmp.Or(p.currency, symbol); symbol != "" && !strings.EqualFold(symbol, p.currency) {
 		return decimal{}, newCurrencyError(p.currency)

@@ -67,7 +67,9 @@ func ScanBalances(path string, mapping *customers.Mapping, visit func(Balance)) 
 	var supply, carry uint64
 	err := reader.input.scanTable(context.Background(), balancesColumns, func(table *tabular.Reader) error {
 		if len(lines) == 0 {
-			reader.currencyColumns = addCurrencyColumns(table, balancesColumnBalance)
+			if reader.currencyColumns = addCurrencyColumns(table, balancesColumnBalance); len(reader.currencyColumns) == 0 {
+				_, reader.amounts.headerSymbol = readHeaderCurrency(table, balancesColumnBalance)
+			}
 		}
 		row, err := reader.parseRow(table, uint32(len(lines)))
 		if err = cmp.Or(err, reader.checkCurrency(table), table.CheckUnsplitNumber(balancesColumnBalance)); err != nil {

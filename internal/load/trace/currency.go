@@ -59,7 +59,8 @@ func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 	amountHeader := table.GetColumnName(amountColumn)
 	columns := slices.DeleteFunc(table.AddColumns(isCurrencyHeader), func(column int) bool {
 		header := table.GetColumnName(column)
-		return readCurrency(table, column) != table.GetField(column) || namesAmount(header) && otherAmountPattern.MatchString(strings.TrimPrefix(header, amountHeader))
+		return readCurrency(table, column) != table.GetField(column) ||
+			(namesAmount(header) || strings.Contains(header, "fee")) && otherAmountPattern.MatchString(strings.TrimPrefix(header, amountHeader))
 	})
 	// One such as settlement_amount_currency describes another amount, unless there is no better one.
 	preferred := slices.DeleteFunc(slices.Clone(columns), func(column int) bool {
@@ -70,6 +71,22 @@ func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 		return preferred
 	}
 	return columns
+}
+
+// headerLabelPattern matches the last word of a header, with the letters and the sign of a currency.
+var headerLabelPattern = regexp.MustCompile(`[\s_(\[]([A-Za-z]*\p{Sc}?)[)\]]?$`)
+
+// readHeaderCurrency returns the ISO 4217 code or the symbol with which the header of amountColumn ends, as in "Amount (€)".
+func readHeaderCurrency(table *tabular.Reader, amountColumn int) (code, symbol string) {
+	match := headerLabelPattern.FindStringSubmatch(table.GetHeader(amountColumn))
+	switch {
+	case match == nil:
+	case isCurrencyCode(match[1]):
+		code = strings.ToUpper(match[1])
+	case strings.ContainsFunc(match[1], unicode.IsSymbol) && isCurrencyLabel(match[1]):
+		symbol = match[1]
+	}
+	return code, symbol
 }
 
 // readCurrency returns the current record's value of a currency column, or "" if that is a number or a date.

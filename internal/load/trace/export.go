@@ -128,6 +128,12 @@ func (r *exportReader) scanSelected(ctx context.Context, visit func(*tabular.Rea
 			isFirst, r.currencyColumns = false, addCurrencyColumns(table, columnAmount)
 			if r.options.Currency != "" && len(r.currencyColumns) == 0 {
 				return errors.New("--currency needs a currency column; select rows by another column with --where COLUMN=VALUE")
+			} else if len(r.currencyColumns) == 0 {
+				var code string
+				code, r.amounts.headerSymbol = readHeaderCurrency(table, columnAmount)
+				if r.currency = cmp.Or(r.currency, code); code != "" && !isSameText(code, r.currency) {
+					return table.WrapError(columnAmount, newCurrencyError(r.currency))
+				}
 			}
 		}
 		option, err := r.findExcludingOption(table, r.currencyColumns)

@@ -193,3 +193,54 @@ func TestUnnamedColumnOfBalancesMustCountFromZero(t *testing.T) {
 		assert.ErrorContains(t, err, "a column without a name", text)
 	}
 }
+
+func TestSecondHeaderIsRefusedAlsoIfAFilterLeavesItOut(t *testing.T) {
+	const start = "\ufefffrom,to,amount,status\na,b,10.00,settled\n"
+	options := ImportOptions{Filters: []string{"status=settled"}}
+	for _, header := range []string{"\ufeffto,from,amount,status", "payee,payer,amount,status", "Creditor,Debtor,Sum,Status"} {
+		_, _, err := importExport(t, start+header+"\nb,a,20.00,settled\n", options)
+		assert.ErrorContains(t, err, "line 3: this header differs", header)
+	}
+	trace, _, err := importExport(t, start+start+"payer,to,1.00,status\n", ImportOptions{})
+	require.NoError(t, err)
+	require.Equal(t, 4, strings.Count(trace, "\n"))
+}
+
+func TestCurrencyInTheAmountHeaderCounts(t *testing.T) {
+	const euroHeader = "from,to,Amount (€)\na,b,10.00\n"
+	for _, files := range [][]string{
+		{euroHeader, "from,to,Amount (¥)\na,b,1500\n"},
+		{euroHeader, "from,to,amount,currency\na,b,1500,JPY\n"},
+		{"name,Opening balance (¥),balance (¥)\na,1,1500\n", euroHeader},
+	} {
+		assert.ErrorContains(t, loadFiles(t, t.TempDir(), files...), "currenc", files)
+	}
+	require.NoError(t, loadFiles(t, t.TempDir(), euroHeader, "from,to,amount\na,b,€1\n", "from,to,amount,currency\na,b,1,EUR\n", euroHeader))
+	directory := t.TempDir()
+	for _, header := range []string{"Amount (EUR)", "amount_eur", "Amount in JPY"} {
+		_, _, err := importInto(t, directory, "from,to,"+header+"\na,b,10\n", ImportOptions{AmountColumn: header})
+		if strings.Contains(header, "JPY") {
+			assert.ErrorContains(t, err, "a network has one currency")
+		} else {
+			assert.NoError(t, err)
+		}
+	}
+}
+
+func TestSplitAmountAmongShorterRowsIsRefused(t *testing.T) {
+	for _, contents := range []string{
+		"from,to,amount,memo\na,b,10.00\na,b,1,234.50\n",
+		"from,to,amount,memo\na,b,1,234.50\na,b,10.00\n",
+		"from,to,amount,reference\na,b,10.00\na,b,1,234.50\n",
+		"name,balance,memo\na,10.00\nb,1,234.50\n",
+	} {
+		assert.ErrorContains(t, loadFile(t, t.TempDir(), contents), `"1,234.50"`, contents)
+	}
+	for _, contents := range []string{"from,to,amount,memo\na,b,10.00\na,b,1.00,234\n", "from,to,amount,nonce\na,b,10\na,b,1,7\n", "from,to,amount,memo\na,b,10,\na,b,1,234\n"} {
+		assert.NoError(t, loadFile(t, t.TempDir(), contents), contents)
+	}
+}
+
+func TestFeeCurrencyIsNotTheAmountsCurrency(t *testing.T) {
+	require.NoError(t, loadFile(t, t.TempDir(), "from,to,amount,fee,fee_currency\na,b,$10.00,0.10,EUR\nb,a,$5.00,0.10,CHF\n"))
+}
