@@ -82,17 +82,7 @@ func (c *Client) hasLostNonce(ctx context.Context, receipt *Receipt) (bool, erro
 	if err != nil {
 		return false, err
 	}
-	var transferIndex int
-	block, err := readWithFailover(ctx, reader, 0, func(ctx context.Context, node *client.Client) (client.Block, error) {
-		block, err := node.GetSignedBlock(ctx, receipt.Height)
-		transferIndex = slices.IndexFunc(block.Transfers, func(transfer client.BlockTransfer) bool {
-			return transfer.Payment == receipt.Payment && transfer.Reason == receipt.Reason
-		})
-		if err == nil && transferIndex < 0 {
-			err = fmt.Errorf("block %d lacks the transfer", receipt.Height)
-		}
-		return block, err
-	})
+	block, transferIndex, err := reader.findInBlock(ctx, receipt.Payment, receipt.Result)
 	if err != nil {
 		return false, err
 	}
@@ -102,6 +92,21 @@ func (c *Client) hasLostNonce(ctx context.Context, receipt *Receipt) (bool, erro
 		err = errors.New("an equal transfer was pending before it")
 	}
 	return err == nil && signature != receipt.signature, err
+}
+
+// findInBlock returns the signed block in which payment got result, and its index there.
+func (r *Reader) findInBlock(ctx context.Context, payment client.Payment, result client.Result) (block client.Block, transferIndex int, err error) {
+	block, err = readWithFailover(ctx, r, 0, func(ctx context.Context, node *client.Client) (client.Block, error) {
+		block, err := node.GetSignedBlock(ctx, result.Height)
+		transferIndex = slices.IndexFunc(block.Transfers, func(transfer client.BlockTransfer) bool {
+			return transfer.Payment == payment && transfer.Reason == result.Reason
+		})
+		if err == nil && transferIndex < 0 {
+			err = fmt.Errorf("block %d lacks the transfer", result.Height)
+		}
+		return block, err
+	})
+	return block, transferIndex, err
 }
 
 func (l *Lease) chooseNonce(ctx context.Context, index uint32) (uint64, error) {

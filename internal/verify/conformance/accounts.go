@@ -91,12 +91,24 @@ func (s *session) signPayment(payment client.Payment) client.Transfer {
 }
 
 func (s *session) signPayments(payments []client.Payment) []client.Transfer {
-	for _, payment := range payments {
+	transfers := s.Suite.signPayments(payments)
+	for index, payment := range payments {
 		if payment.Amount > 0 && (s.pair.accounts == [2]uint32{payment.From, payment.To} || s.pair.accounts == [2]uint32{payment.To, payment.From}) {
-			s.refundable = append(s.refundable, payment)
+			transfers[index] = s.signRefundable(payment)
 		}
 	}
-	return s.Suite.signPayments(payments)
+	return transfers
+}
+
+// signRefundable gives payment the same unique signature in every call, since another operator's check may send an equal one.
+func (s *session) signRefundable(payment client.Payment) client.Transfer {
+	if index := slices.IndexFunc(s.refundable, func(other client.Transfer) bool { return other.Payment == payment }); index >= 0 {
+		return s.refundable[index]
+	}
+	signed, err := s.signer.SignUniquely(chain.Payment(payment))
+	s.recordError(err)
+	s.refundable = append(s.refundable, client.Transfer{Payment: payment, Signature: signed.Signature})
+	return s.refundable[len(s.refundable)-1]
 }
 
 // recordRefundable must precede every request.

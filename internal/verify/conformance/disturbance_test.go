@@ -156,3 +156,36 @@ func TestPaymentFromACheckedAccountIsNoViolation(t *testing.T) {
 		assert.Contains(t, result.Message, "account 500")
 	}
 }
+
+// The check's transfer never reaches the node, and another client then makes an equal payment.
+func TestEqualPaymentOfAnotherClientIsNotRefunded(t *testing.T) {
+	network, node := startNetwork(t, 1000)
+	ledger, err := ledgerclient.New(network)
+	require.NoError(t, err)
+	target, err := url.Parse(node.APIURL)
+	require.NoError(t, err)
+	interrupted, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	forward := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			cancel()
+			panic(http.ErrAbortHandler)
+		}
+		forward.ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	suite, err := conformance.Open(t.Context(), network, accountset.NewPrefix(4))
+	require.NoError(t, err)
+	proxied := node
+	proxied.APIURL = proxy.URL
+	suite.RunNamedCheck(interrupted, "retry", proxied, 1)
+
+	receipt, err := ledger.SendPayment(t.Context(), chain.Payment{From: 2, To: 3, Amount: 3})
+	require.NoError(t, err)
+	require.Equal(t, client.StatusAccepted, receipt.Status)
+	require.NoError(t, suite.Close(t.Context()))
+	page, err := client.New(node.APIURL).ListAccounts(t.Context(), 2, 2)
+	require.NoError(t, err)
+	require.Equal(t, []string{"997", "1003"}, page.Balances)
+}

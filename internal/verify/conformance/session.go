@@ -47,7 +47,7 @@ type session struct {
 	sender, receiver client.Account
 	nextNonce        uint64
 	// refundable has the signed payments that could move money within the pair. The lease has the first recordedCount.
-	refundable    []client.Payment
+	refundable    []client.Transfer
 	recordedCount int
 	// accepted has the payments that the node has reported as accepted.
 	accepted map[client.Payment]bool
