@@ -1,65 +1,37 @@
 package replay
 
-import "rowena.example/snownet/internal/payments/ledger"
-
-// maxBorrowedTraceGaps bounds the gaps that a trace's senders have open beyond their guaranteed ones. At
-// the ledger's limit a row would wait for a later one, which --ordered may hold back for it.
-const maxBorrowedTraceGaps = 1024
-
-// nonceOrder maps the ranks of a trace's nonces to offsets from their senders' first nonces. The
-// offset is the rank, until a sender needs too many gaps. Its further nonces then take the lowest free offsets.
-type nonceOrder struct {
-	senders          []senderOffsets
-	borrowedGapCount int
-}
-
+// senderOffsets numbers one sender's distinct payments from 0, in schedule order. So the rows up to any point
+// leave no gap in its nonces. A rank identifies one of the trace's nonces.
 type senderOffsets struct {
-	// The ranks below nextRank and those in ranksAbove are their own offsets.
+	nextOffset uint64
+	// The ranks below nextRank and those in ranksAbove have an offset.
 	nextRank   uint64
 	ranksAbove map[uint64]bool
-	gapCount   int
-	// reassigned has the offsets of the other ranks, all below nextOffset. It is nil until the sender needs too many gaps.
+	// reassigned has the offsets that differ from their ranks, so a sorted trace needs no memory here.
 	reassigned map[uint64]uint64
-	nextOffset uint64
 }
 
-// assignOffset must be called in schedule order. Equal ranks get equal offsets.
-func (o *nonceOrder) assignOffset(account uint32, rank uint64) uint64 {
-	s := &o.senders[account]
-	if s.hasRank(rank) {
+func (s *senderOffsets) takeOffset() uint64 {
+	s.nextOffset++
+	return s.nextOffset - 1
+}
+
+// assignOffset returns equal offsets for equal ranks.
+func (s *senderOffsets) assignOffset(rank uint64) uint64 {
+	if offset, exists := s.reassigned[rank]; exists {
+		return offset
+	} else if rank < s.nextRank || s.ranksAbove[rank] {
 		return rank
 	}
-	if s.reassigned == nil {
-		gapCount := s.countGapsWith(rank)
-		borrowedGapCount := o.borrowedGapCount + max(gapCount, ledger.GuaranteedGaps) - max(s.gapCount, ledger.GuaranteedGaps)
-		if borrowedGapCount <= maxBorrowedTraceGaps {
-			s.gapCount, o.borrowedGapCount = gapCount, borrowedGapCount
-			s.addRank(rank)
-			return rank
+	s.addRank(rank)
+	offset := s.takeOffset()
+	if offset != rank {
+		if s.reassigned == nil {
+			s.reassigned = map[uint64]uint64{}
 		}
-		s.reassigned, s.nextOffset = map[uint64]uint64{}, s.nextRank
+		s.reassigned[rank] = offset
 	}
-	if _, exists := s.reassigned[rank]; !exists {
-		for s.hasRank(s.nextOffset) {
-			s.nextOffset++
-		}
-		s.reassigned[rank] = s.nextOffset
-		s.nextOffset++
-	}
-	return s.reassigned[rank]
-}
-
-func (s *senderOffsets) hasRank(rank uint64) bool { return rank < s.nextRank || s.ranksAbove[rank] }
-
-func (s *senderOffsets) countGapsWith(rank uint64) int {
-	gapCount := s.gapCount + 1
-	if rank == 0 || s.hasRank(rank-1) {
-		gapCount--
-	}
-	if s.hasRank(rank + 1) {
-		gapCount--
-	}
-	return gapCount
+	return offset
 }
 
 func (s *senderOffsets) addRank(rank uint64) {

@@ -3,18 +3,17 @@ package replay
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/load/trace"
-	"rowena.example/snownet/internal/payments/ledger"
 )
 
 // Each nonce occurs twice, the second time in the trace's second half.
-func TestRandomNoncesOpenFewGapsAndKeepTheirConflicts(t *testing.T) {
+func TestRandomNoncesOpenNoGapAndKeepTheirConflicts(t *testing.T) {
 	const nonceCount = 8000
 	var rows strings.Builder
 	for _, nonce := range rand.New(rand.NewPCG(1, 0)).Perm(nonceCount) {
@@ -30,17 +29,16 @@ func TestRandomNoncesOpenFewGapsAndKeepTheirConflicts(t *testing.T) {
 		nonces = append(nonces, next.rows[0].payment.Nonce)
 	}
 	require.Equal(t, nonces[:nonceCount], nonces[nonceCount:])
-	for rowCount := 100; rowCount <= nonceCount; rowCount += 100 {
-		gapCount, nextNonce := 0, uint64(0)
-		for _, nonce := range slices.Sorted(slices.Values(nonces[:rowCount])) {
-			if nonce != nextNonce {
-				gapCount++
-			}
-			nextNonce = nonce + 1
-		}
-		require.LessOrEqual(t, gapCount, ledger.GuaranteedGaps+maxBorrowedTraceGaps, "after %d rows", rowCount)
-		if rowCount == nonceCount {
-			require.Zero(t, gapCount)
-		}
+	for index, nonce := range nonces[:nonceCount] {
+		require.EqualValues(t, index, nonce)
 	}
+}
+
+func TestCutTraceLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 10, 100)
+	path := writeTrace(t, "time_ms,from,to,amount,nonce\n0,0,1,1,9\n0,0,1,1,\n0,0,1,1,5\n5000,0,1,1,7\n5000,0,1,1,3\n")
+	summary, _ := network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
+	require.NoError(t, summary.Check())
+	require.Equal(t, 3, network.requireNoGaps())
 }

@@ -25,9 +25,9 @@ type recordedLoad struct {
 	options Options
 	// accounts are the trace's senders and receivers. An injected rival pays one of them.
 	accounts []uint32
-	// firstNonces, indexed by account, replace the lowest explicit nonce. The others follow without a gap.
+	// firstNonces, indexed by account, are for the first row of a sender whose nonces are replaced. The others follow without a gap.
 	firstNonces []uint64
-	// nextNonces, indexed by account, are given to rows without a nonce. They lie above the shifted ones.
+	// nextNonces, indexed by account, are given to the other senders' rows without a nonce. They lie above the kept ones.
 	nextNonces []uint64
 	model      *sequentialModel
 }
@@ -139,7 +139,7 @@ func (l *recordedLoad) listOldNonces(ctx context.Context) iter.Seq2[chain.NonceK
 func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 	return func(yield func(step, error) bool) {
 		random := rand.New(rand.NewPCG(l.options.Seed, 0))
-		order := nonceOrder{senders: make([]senderOffsets, len(l.trace.Senders))}
+		offsets := make([]senderOffsets, len(l.trace.Senders))
 		var position, injectedCount uint64
 		for row, err := range l.trace.ReadRows(context.Background()) {
 			if err != nil {
@@ -152,13 +152,16 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 			}
 			position++
 			nonceSource := results.NonceFromReplay
-			if !row.HasNonce {
+			switch sender := l.trace.Senders[row.From]; {
+			case !l.options.KeepNonces && row.HasNonce:
+				rank, _ := sender.FindRank(row.Nonce) // ReadRows has checked that it exists.
+				row.Nonce = l.firstNonces[row.From] + offsets[row.From].assignOffset(rank)
+			case !l.options.KeepNonces && sender.HasNonces:
+				row.Nonce = l.firstNonces[row.From] + offsets[row.From].takeOffset()
+			case !row.HasNonce:
 				row.Nonce = l.nextNonces[row.From]
 				l.nextNonces[row.From]++
-			} else if !l.options.KeepNonces {
-				rank, _ := l.trace.Senders[row.From].FindRank(row.Nonce) // ReadRows has checked that it exists.
-				row.Nonce = l.firstNonces[row.From] + order.assignOffset(row.From, rank)
-			} else {
+			default:
 				nonceSource = results.NonceFromTrace
 			}
 			expected := l.model.executePayment(row.Payment)
