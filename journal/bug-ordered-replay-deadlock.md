@@ -6,10 +6,10 @@ Found by a model that tested the clients and imports.
 
 **Cause.** The [shift of nonces](bug-sparse-trace-nonces.md) kept their order of size, so the rows opened over 16,384 gaps. Further rows waited for nonces of later ones, which `--ordered` held back until the earlier ones were answered.
 
-**Fix.** The order of size is kept only up to 1,024 borrowed gaps in all. A sender that needs more takes its lowest free nonces in schedule order. Equal nonces still map to equal ones.
+**Fix.** A sender's nonces follow the order of its rows. Equal nonces still map to equal ones.
 
-Schedule order for every trace would be simpler, but a trace may test nonces that arrive slightly out of order.
+The first fix kept the order of size up to 1,024 gaps, so that a trace could test nonces that arrive slightly out of order. A model that tested it found that each run which ended early left those gaps open for good, and the 17th stayed pending. Any bound above 0 leaks in that way.
 
-**Cost.** The replay keeps a map entry for each reassigned nonce.
+**Cost.** The replay keeps a map entry for each reassigned nonce. A trace that tests the order of nonces needs `--keep-nonces`.
 
-**Test.** `TestRandomNoncesOpenFewGapsAndKeepTheirConflicts`.
+**Test.** `TestRandomNoncesOpenNoGapAndKeepTheirConflicts` and `TestCutTraceLeavesNoGap`.
