@@ -12,7 +12,7 @@ The replay shifted each sender's nonces by one offset, so every row opened a gap
 
 ## Fix
 
-Each sender's distinct nonces become consecutive ones in the same order, which keeps conflicts and retries. The replay does this, and not the import,
+Each sender's distinct nonces become consecutive ones [in the order of its rows](bug-ordered-replay-deadlock.md), which keeps conflicts and retries. The replay does this, and not the import,
 so traces that exist already are paid too.
 
 ## Cost
