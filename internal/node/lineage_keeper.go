@@ -36,14 +36,14 @@ func (n *Node) checkDisksAreMounted(files vfs.FileSystem, markDirectory string) 
 		return err
 	}
 	file, readErr := lineage.Open(markDirectory, n.config.Name, n.config.GenesisHash)
+	current := lineage.Mounts{DataDirectory: dataDirectory, Names: vfs.ListMountPoints(files, dataDirectory), UnixNano: time.Now().UnixNano()}
 	if mounts := file.GetRecord().Mounts; mounts.DataDirectory == dataDirectory && os.Getenv(nodeconfig.MountsCheckedVariable) == "" {
 		if err := vfs.CheckMountPoints(files, dataDirectory, mounts.Names, mounts.UnixNano); err != nil {
 			return err
 		}
 	}
 	if readErr == nil { // openLineage reports it.
-		mounts := lineage.Mounts{DataDirectory: dataDirectory, Names: vfs.ListMountPoints(files, dataDirectory), UnixNano: time.Now().UnixNano()}
-		if err := file.RecordMounts(mounts); err != nil {
+		if err := file.RecordMounts(current); err != nil {
 			n.logger.Warn("recording the mount points of the data directory failed", "error", err)
 		}
 	}

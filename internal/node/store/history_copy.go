@@ -15,6 +15,28 @@ func (h *History) ReadGapPart(gap Range) ([]byte, error) {
 	return encoded, err
 }
 
+// FindIntactHeight returns the greatest height up to maxHeight whose block is intact, or 0. It salvages the damaged segments on the way.
+func (h *History) FindIntactHeight(maxHeight uint64) (height uint64, err error) {
+	for ; ; maxHeight = height - 1 {
+		height = 0
+		for _, stored := range h.ListRanges() {
+			if stored.First <= maxHeight {
+				height = min(stored.Last, maxHeight)
+			}
+		}
+		if height == 0 {
+			return 0, nil
+		}
+		_, err = h.ReadBlock(height)
+		if _, isDamaged := errors.AsType[*DamageError](err); !isDamaged {
+			return height, err
+		}
+		if err := h.Sync(); err != nil {
+			return 0, err
+		}
+	}
+}
+
 // FillGapPart stores a result of ReadGapPart, and returns ListBackfillRanges. It ignores blocks that are no
 // ancestors of the stored block above them, such as those that a recovery has dropped.
 func (h *History) FillGapPart(encoded []byte) (gaps []Range, err error) {

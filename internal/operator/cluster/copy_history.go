@@ -26,6 +26,22 @@ var (
 	FillGapTask = newGapTask("fill-gap", (*store.History).FillGapPart)
 )
 
+// FindIntactHeightTask is the fallback of readIntactHead.
+var FindIntactHeightTask = newGapTask("find-intact-height", (*store.History).FindIntactHeight)
+
+// readIntactHead is ReadHistoryHeadTask. If that fails, it opens the stopped node's store, which salvages the blocks beside damaged ones.
+func readIntactHead(ctx context.Context, target host.Host, name string, maxHeight uint64) (StoredHead, error) {
+	head, err := ReadHistoryHeadTask.Call(ctx, target, headerRequest{name, maxHeight})
+	if err == nil {
+		return head, nil
+	}
+	height, err := FindIntactHeightTask.Call(ctx, target, gapRequest[uint64]{name, maxHeight})
+	if err != nil {
+		return StoredHead{}, err
+	}
+	return ReadHistoryHeadTask.Call(ctx, target, headerRequest{name, height})
+}
+
 func newGapTask[Argument, Response any](name string, run func(*store.History, Argument) (Response, error)) host.Task[gapRequest[Argument], Response] {
 	return host.Task[gapRequest[Argument], Response]{Name: name, Run: func(ctx context.Context, local *host.Local, request gapRequest[Argument]) (response Response, err error) {
 		options := store.Options{Archive: true, RepairLog: true, MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), request.Name)}
@@ -65,13 +81,13 @@ func (n *Network) archiveBlocksOfCopies(ctx context.Context, copies []nodeCopy) 
 			if !status.Archive || !status.IsServing() || isUncontrolled(status) {
 				return false
 			}
-			unlinkedHeights = n.listUnlinkedHeights(ctx, found, status, missing)
+			unlinkedHeights = n.listUnlinkedHeights(ctx, found, status.Node, status.ListHeldHeights(), missing)
 			return len(unlinkedHeights) > 0 || n.canFillGap(ctx, found, status, missing)
 		})
 		if index < 0 {
 			continue
 		}
-		if err := n.fillArchive(ctx, found, current.Nodes[index].Node, unlinkedHeights); err != nil {
+		if err := n.fillArchive(ctx, found, current.Nodes[index].Node, missing, unlinkedHeights); err != nil {
 			failures = append(failures, fmt.Errorf("the copy of %s on host %s holds blocks that no node serves, and the next 'snownet up' copies them: %w", found.Name, found.address, err))
 		}
 		current.Nodes, hasCopied = nil, true
@@ -111,18 +127,17 @@ func (n *Network) canFillGap(ctx context.Context, source nodeCopy, archive NodeS
 		if firstHeight = held.Last + 1; !isMissing {
 			return false
 		}
-		head, headErr := ReadHistoryHeadTask.Call(ctx, sourceHost, headerRequest{source.Name, held.First - 1})
+		head, headErr := readIntactHead(ctx, sourceHost, source.Name, held.First-1)
 		child, childErr := ReadHeaderTask.Call(ctx, archiveHost, headerRequest{archive.Name, held.First})
 		return headErr == nil && childErr == nil && head.ID == child.Parent
 	})
 }
 
-// fillArchive stops archive if the network can spare it, calls copyUnlinkedBlocks and CopyHistory, and starts it again.
-func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node, unlinkedHeights []uint64) error {
+// fillArchive stops archive if the network can spare it, calls copyMissingBlocks, and starts it again.
+func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node, missing inventory.Heights, unlinkedHeights []uint64) error {
 	sourceHost, sourceErr := n.ConnectHost(source.address)
-	archiveHost, archiveErr := n.ConnectHost(archive.Host)
-	if err := errors.Join(sourceErr, archiveErr); err != nil {
-		return err
+	if sourceErr != nil {
+		return sourceErr
 	}
 	// This reads no block, and fails before the stop if source runs or cannot be opened.
 	if _, err := ReadGapTask.Call(ctx, sourceHost, gapRequest[store.Range]{Name: source.Name}); err != nil {
@@ -145,10 +160,7 @@ func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node
 		copyCtx, endWatch := n.watchForDown(ctx, names)
 		defer endWatch()
 		if err == nil {
-			err = copyUnlinkedBlocks(copyCtx, sourceHost, source.Name, archiveHost, archive.Name, unlinkedHeights)
-		}
-		if err == nil {
-			err = CopyHistory(copyCtx, sourceHost, source.Name, archiveHost, archive.Name, 1)
+			err = n.copyMissingBlocks(copyCtx, source, archive, missing, unlinkedHeights)
 		}
 		if cause := context.Cause(copyCtx); errors.Is(cause, ErrNetworkStopped) {
 			return cause
@@ -160,4 +172,31 @@ func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node
 		return err
 	}
 	return n.waitUntilVoting(ctx, names)
+}
+
+// copyMissingBlocks calls copyUnlinkedBlocks and CopyHistory for the stopped archive, and again below each block that source lacks.
+func (n *Network) copyMissingBlocks(ctx context.Context, source nodeCopy, archive Node, missing inventory.Heights, unlinkedHeights []uint64) error {
+	sourceHost, sourceErr := n.ConnectHost(source.address)
+	archiveHost, archiveErr := n.ConnectHost(archive.Host)
+	if err := errors.Join(sourceErr, archiveErr); err != nil {
+		return err
+	}
+	for {
+		if err := copyUnlinkedBlocks(ctx, sourceHost, source.Name, archiveHost, archive.Name, unlinkedHeights); err != nil {
+			return err
+		}
+		if err := CopyHistory(ctx, sourceHost, source.Name, archiveHost, archive.Name, 1); err != nil {
+			return err
+		}
+		gaps, err := FillGapTask.Call(ctx, archiveHost, gapRequest[[]byte]{Name: archive.Name})
+		if err != nil {
+			return err
+		}
+		held := inventory.AllHeights().Subtract(inventory.NewHeights(mapSlice(gaps, func(gap store.Range) client.HeightRange { return client.HeightRange(gap) })))
+		nextHeights := n.listUnlinkedHeights(ctx, source, archive, held, missing.Subtract(held))
+		if len(nextHeights) == 0 || slices.Equal(nextHeights, unlinkedHeights) {
+			return context.Cause(ctx)
+		}
+		unlinkedHeights = nextHeights
+	}
 }

@@ -67,14 +67,17 @@ func newNodeCopy(node Node) nodeCopy {
 
 // findHeldGapEnd returns the greatest last height of a range of missing in which the history of node has a block, or 0.
 func (n *Network) findHeldGapEnd(ctx context.Context, node Node, missing inventory.Heights) uint64 {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
 	target, err := n.ConnectHost(node.Host)
 	if err != nil {
 		return 0
 	}
 	for _, heights := range slices.Backward(missing) {
-		if head, err := ReadHistoryHeadTask.Call(ctx, target, headerRequest{node.Name, heights.Last}); err == nil && head.Height >= heights.First {
+		if head, err := readIntactHead(ctx, target, node.Name, heights.Last); err != nil {
+			n.ReportProgress("the drained node %s may hold blocks that no node serves, but its history cannot be read: %v", node.Name, err)
+			return 0
+		} else if head.Height >= heights.First {
 			return heights.Last
 		}
 	}

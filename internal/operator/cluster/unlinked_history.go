@@ -35,8 +35,8 @@ var (
 )
 
 // listUnlinkedHeights returns, for each range of missing, the highest block of source in it that is on the chain of
-// archive, if source lacks the parent of the next block of archive. The epochs prove that, since each has one chain.
-func (n *Network) listUnlinkedHeights(ctx context.Context, source nodeCopy, archive NodeStatus, missing inventory.Heights) (heights []uint64) {
+// archive, if source lacks the parent of the next block in held, the heights of archive. The epochs prove that, since each has one chain.
+func (n *Network) listUnlinkedHeights(ctx context.Context, source nodeCopy, archive Node, held, missing inventory.Heights) (heights []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
 	sourceHost, sourceErr := n.ConnectHost(source.address)
@@ -49,7 +49,6 @@ func (n *Network) listUnlinkedHeights(ctx context.Context, source nodeCopy, arch
 	if sourceErr != nil || archiveErr != nil || sourceLineage.HasDiverged {
 		return nil
 	}
-	held := archive.ListHeldHeights()
 	for _, gap := range missing {
 		index := slices.IndexFunc(held, func(heights client.HeightRange) bool { return heights.First > gap.Last })
 		if index < 0 {
@@ -57,7 +56,7 @@ func (n *Network) listUnlinkedHeights(ctx context.Context, source nodeCopy, arch
 		}
 		laterHeight := held[index].First
 		readHighest := func(maxHeight uint64) (chain.Header, bool) {
-			head, err := ReadHistoryHeadTask.Call(ctx, sourceHost, headerRequest{source.Name, maxHeight})
+			head, err := readIntactHead(ctx, sourceHost, source.Name, maxHeight)
 			if err != nil || head.Height < gap.First {
 				return chain.Header{}, false
 			}

@@ -147,6 +147,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if _, err := l.requestStatus(ctx, current, otherNodeTimeout); errors.Is(err, inventory.ErrOtherNode) {
 		return err
 	}
+	mountPoints := current.listMountPoints()
 	binaryPath, err := l.findRelease(current.Release)
 	if err := cmp.Or(err, current.checkDisksAreMounted()); err != nil {
 		return err
@@ -188,7 +189,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	}
 	current.ReleaseStartedAtUnixMs = cmp.Or(current.ReleaseStartedAtUnixMs, time.Now().UnixMilli())
 	current.createRunMarker()
-	current.MountPoints, current.MountPointsUnixNano = current.listMountPoints(), time.Now().UnixNano()
+	current.MountPoints, current.MountPointsUnixNano = mountPoints, time.Now().UnixNano()
 	err = process.StartDetached(command, func(identity process.Identity) error {
 		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""
 		return current.write()

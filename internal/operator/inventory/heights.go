@@ -48,6 +48,9 @@ func NewHeights(ranges []client.HeightRange) Heights {
 	return AllHeights().subtractRanges(AllHeights().subtractRanges(ranges))
 }
 
+// Subtract returns the heights of h that are not in removed.
+func (h Heights) Subtract(removed Heights) Heights { return h.subtractRanges(removed) }
+
 // Contains reports whether height is in h.
 func (h Heights) Contains(height uint64) bool {
 	return slices.ContainsFunc(h, func(heights client.HeightRange) bool { return heights.First <= height && height <= heights.Last })
