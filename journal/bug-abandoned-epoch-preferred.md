@@ -6,7 +6,7 @@ Suspected by a model that read the code, and reproduced by another on real proce
 
 **Cause.** The latest epoch always won. Release 2 ignores the announcement that stops other releases from resuming.
 
-**Fix.** If no disk has accepted or locked a block after the epoch's first, and a key of that epoch's roster has continued the earlier chain, the epoch's disks count as forked. A longer chain on any other key changes nothing, since a recovery may have dropped it on purpose.
+**Fix.** If no disk has accepted or locked a block after the epoch's first, and a [member](bug-abandoned-epoch-after-key-changes.md) of that epoch's roster has continued the earlier chain, the epoch's disks count as forked. A longer chain on any other node changes nothing, since a recovery may have dropped it on purpose.
 
 **Cost.** The node with the abandoned block needs `restart --resync --force`.
 

@@ -36,7 +36,7 @@ func demoteAbandonedEpoch(ctx context.Context, disks Disks, nodes, drained []Nod
 	recent.classifyNodes(earlier, latest)
 	index := slices.IndexFunc(earlier, func(node Node) bool {
 		return slices.Contains(recent.Forked, node.Name) && slices.ContainsFunc(recent.blocks[len(recent.blocks)-1].Changes, func(change chain.RosterChange) bool {
-			return change.Kind == chain.Survive && change.Validator.ID == node.Key
+			return change.Kind == chain.Survive && (change.Validator.ID == node.Key || change.Validator.Name == node.Name)
 		})
 	})
 	if index < 0 {

@@ -12,8 +12,10 @@ func TestEpochOnOneDiskYieldsToTheChainThatItsMembersResumed(t *testing.T) {
 		returningHeight, outsiderHeight uint64
 		expectedEpoch                   uint32
 		expectedForked                  []string
+		hasNewKeys                      bool
 	}{
 		"resumed":               {returningHeight: 9, expectedEpoch: 2, expectedForked: []string{"n0"}},
+		"resumed with new keys": {returningHeight: 9, expectedEpoch: 2, expectedForked: []string{"n0"}, hasNewKeys: true},
 		"only interrupted":      {returningHeight: 5, expectedEpoch: 1, expectedForked: []string{}},
 		"longer chain returned": {returningHeight: 5, outsiderHeight: 9, expectedEpoch: 1, expectedForked: []string{"n6"}},
 	} {
@@ -31,6 +33,9 @@ func TestEpochOnOneDiskYieldsToTheChainThatItsMembersResumed(t *testing.T) {
 			require.NoError(t, n.AcceptBlocks(t.Context(), "n6", n.listBlocks(test.outsiderHeight)))
 
 			nodes := n.surveyNodes()
+			for index := 1; test.hasNewKeys && index < 6; index++ {
+				nodes[index].Key += 1000
+			}
 			require.NoError(t, demoteAbandonedEpoch(t.Context(), n, nodes, nil))
 			plan, err := BuildPlan(t.Context(), n, n.genesis.Parameters, nodes, nil, 0, false)
 			require.NoError(t, err)
