@@ -82,6 +82,7 @@ func TestMountPointWithoutItsDiskIsNotAnEmptiedDirectory(t *testing.T) {
 		require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), "no disk is mounted")
 		_, err = local.readDiskHeights("n0", 0)
 		require.ErrorContains(t, err, "no disk is mounted")
+		require.ErrorContains(t, local.UninstallDrained(t.Context(), UninstallConditions{DrainedNames: []string{"n0"}}), "no disk is mounted")
 
 		require.NoError(t, os.Remove(mountPoint))
 		applyAction(t, local, Start, "n0")

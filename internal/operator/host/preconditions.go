@@ -92,7 +92,7 @@ func (r *record) checkHistoryIsCopied(copies *inventory.Copies) error {
 		return fmt.Errorf("%w: %s has diverged, and other nodes have other blocks at its heights", inventory.ErrFork, r.Name)
 	}
 	ranges, err := store.ListStoredRanges(r.DataDirectory)
-	if err != nil {
+	if err := cmp.Or(r.checkDisksAreMounted(), err); err != nil {
 		return fmt.Errorf("%w: the history of %s cannot be read: %w", inventory.ErrHistory, r.Name, err)
 	}
 	return copies.CheckCovers(r.Name, r.Archive, convertRanges(ranges))
