@@ -53,6 +53,8 @@ func (i Inventory) checkCopiesAreKept(names []string) error {
 	}
 	deleted, others := i.splitNodes(names)
 	keepers := Inventory{Nodes: filterNodes(others, NodeStatus.keepsUnarchivedBlocks)}.ListCopies(nil)
+	// A node's ArchivedRanges stay as they are while no archive node answers it.
+	hasLostArchive := slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool { return status.IsPresent() && status.Archive && status.DataLost })
 	for _, node := range deleted {
 		heights := node.ListHeldHeights()
 		switch {
@@ -60,10 +62,10 @@ func (i Inventory) checkCopiesAreKept(names []string) error {
 			continue
 		case !node.HasHistoryReport():
 			heights = i.listPossibleHeights(node.Name)
-		case node.keepsUnarchivedBlocks():
-			heights = heights.subtractRanges(node.Detail.ArchivedRanges)
-		default:
+		case !node.keepsUnarchivedBlocks():
 			continue
+		case !hasLostArchive:
+			heights = heights.subtractRanges(node.Detail.ArchivedRanges)
 		}
 		if err := keepers.CheckCovers(node.Name, false, heights); err != nil {
 			return fmt.Errorf("%w, because nodes of release 2 prune blocks that no archive node has", err)

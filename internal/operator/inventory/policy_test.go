@@ -182,4 +182,6 @@ func TestResyncCountsNoNodeOfRelease2AsTheKeeperOfUnarchivedBlocks(t *testing.T)
 	require.NoError(t, checkResync(stopNodes(0), upgradeNodes(2, 3)))
 	require.NoError(t, checkResync(stopNodes(0)), "a node of release 2 keeps no block longer than its peers")
 	require.NoError(t, checkResync(stopNodes(0), upgradeNodes(2), changeNodes(func(s *NodeStatus) { s.Detail.ArchivedRanges = AllHeights() }, 2)))
+	require.ErrorIs(t, checkResync(stopNodes(0), upgradeNodes(2), changeNodes(func(s *NodeStatus) { s.Detail.ArchivedRanges = AllHeights() }, 2),
+		changeNodes(func(s *NodeStatus) { s.DataLost = true }, 0)), ErrHistory, "the archive node has lost what it reported")
 }
