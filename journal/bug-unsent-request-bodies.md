@@ -9,6 +9,9 @@ Suspected by a model that tested the node, and reproduced by another.
 
 **Fix.** A connection counts as busy only while a handler runs, and not at all during a request with a body that no handler reads.
 
+**Result.** The other client's request takes 0.2 to 0.9 s. It takes 2.4 to 3.5 s if the 4,500 requests have costly handlers or queue for a slot, as those for the status, blocks,
+account pages and large uploads do. 4,500 status requests without a body also delay it by 2.5 s.
+
 **Cost.** At the limit on connections, a new one can also replace a `GET` with a body, or a client that has not read the end of its response for 250 ms.
 Uploads over 4 KiB still count as busy for the 2 s in which they queue for a slot.
 

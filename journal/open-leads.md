@@ -3,3 +3,5 @@
 Models that tested the system saw these once, or found them by reading. None has a test. The [README](../README.md#known-issues) lists the confirmed bugs.
 
 - By reading: a `replay` outlasts a `down --delete` from another operator's directory, as it does a plain `down`, because its own directory keeps the genesis.
+- Seen in each run, and not investigated: a burst of 4,500 connections that ask for the status, or that queue for a slot, delays a node's next connection's status request by about 3 s. [The measurement](bug-unsent-request-bodies.md) had no transfers.
+- By reading: a collector could report a [displaced transfer](bug-full-pool-delays-spread-run.md) as omitted, if its account closes several gaps within a block of the acknowledgement.
