@@ -11,7 +11,7 @@ A status now has `epoch` even if that is 0, so that it differs from a status of 
 
 **Rejected.** Comparing the file's time with that of the epoch's first block, which needs two machines' clocks and a block that may be pruned.
 
-**What is left.** Nodes of releases 1 and 2 report no epoch, so such blocks are still counted for answers that they gave. They were lost, but to the earlier recovery.
+**What is left.** Nodes of releases 1 and 2 report no epoch, so such blocks are still counted for answers that they gave. They were lost, but to the earlier recovery. This is the known issue `dropped-blocks-counted-twice`.
 
 **Cost.** One optional field. A command repeats its probe before it records a height, if the last one is over 2 s old.
 

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -217,4 +218,16 @@ func TestAnsweredHeightOmitsOnlyBlocksThatALaterEpochDropped(t *testing.T) {
 		}
 		require.Equal(t, height, ledger.ReadAnsweredHeightInEpoch(starts, test.chainEpoch), "case %d", index)
 	}
+}
+
+func TestAnswerOfRelease2CountsOnlyForTheRecoveryThatDroppedIt(t *testing.T) {
+	t.Parallel()
+	_, ledger := startNetwork(t)
+	ledger.servingEpoch.Store(&epochReport{nil, time.Now().Add(time.Hour)}) // Release 2 reports no epoch.
+	require.NoError(t, ledger.RecordHeight(t.Context(), 500))
+	var violation error
+	if height := ledger.ReadAnsweredHeightInEpoch(lineage.Starts{{Epoch: 1, Height: 21}}, 1); height != 20 {
+		violation = fmt.Errorf("the answered height is %d, although an earlier recovery kept only height 20", height)
+	}
+	knownissue.ExpectFailure(t, "dropped-blocks-counted-twice", violation)
 }
