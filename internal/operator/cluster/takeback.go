@@ -247,8 +247,10 @@ func (n *Network) replaceMissingNodes(ctx context.Context, release string) (map[
 }
 
 func hasLostFiles(status NodeStatus) bool {
-	return status.State == inventory.Active && AreFilesMissing(status)
+	return status.State == inventory.Active && status.Reason == missingFilesReason
 }
 
 // AreFilesMissing reports whether the host of status has answered, and has no record of the node.
-func AreFilesMissing(status NodeStatus) bool { return status.Reason == missingFilesReason }
+func AreFilesMissing(status NodeStatus) bool {
+	return status.Reason == missingFilesReason || status.Reason == missingLeaverFilesReason
+}

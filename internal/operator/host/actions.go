@@ -189,6 +189,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	}
 	current.ReleaseStartedAtUnixMs = cmp.Or(current.ReleaseStartedAtUnixMs, time.Now().UnixMilli())
 	current.createRunMarker()
+	_ = l.writeRecordMounts(current.Name) // A node must also start on a full disk.
 	current.MountPoints, current.MountPointsUnixNano = mountPoints, time.Now().UnixNano()
 	err = process.StartDetached(command, func(identity process.Identity) error {
 		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""

@@ -2,9 +2,17 @@ package host
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
 	"time"
 
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 func (r *record) listMountPoints() []string { return vfs.ListMountPoints(vfs.OS{}, r.DataDirectory) }
@@ -28,4 +36,50 @@ func (l *Local) recordMissingMountPoints(ctx context.Context, current *record) {
 
 func (r *record) checkDisksAreMounted() error {
 	return vfs.CheckMountPoints(vfs.OS{}, r.DataDirectory, r.MountPoints, r.MountPointsUnixNano)
+}
+
+// recordMounts lists the mount points that held a node's record at its last start, relative to the root directory.
+// It is stored in the node's mark directory, which is outside them.
+type recordMounts struct {
+	Names    []string `json:"names"`
+	UnixNano int64    `json:"unix_nano"`
+}
+
+func (l *Local) getRecordMountsPath(name string) string {
+	return filepath.Join(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), name), "record-mounts.json")
+}
+
+// writeRecordMounts stores the node's recordMounts, or removes them if there are none.
+func (l *Local) writeRecordMounts(name string) error {
+	names := slices.DeleteFunc([]string{nodesDirectoryName, filepath.Join(nodesDirectoryName, name)}, func(path string) bool { return !vfs.OS{}.IsMountPoint(l.getPath(path)) })
+	path := l.getRecordMountsPath(name)
+	if len(names) > 0 {
+		return statefile.WriteJSON(path, recordMounts{names, time.Now().UnixNano()})
+	} else if statefile.Exists(path) {
+		return os.Remove(path)
+	}
+	return nil
+}
+
+// checkRecordIsMounted fails if the node's record may be on an unmounted disk. The error never matches fs.ErrNotExist.
+func (l *Local) checkRecordIsMounted(name string) error {
+	mounts, err := statefile.ReadJSON[recordMounts](l.getRecordMountsPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		err = vfs.CheckMountPoints(vfs.OS{}, l.options.RootDirectory, mounts.Names, mounts.UnixNano)
+	}
+	if err != nil {
+		return errors.New(err.Error())
+	}
+	return nil
+}
+
+// mayHaveRecord is also true if the node's directory is unreadable or unmounted.
+func (l *Local) mayHaveRecord(name string) bool {
+	_, err := os.Stat(l.getPath(nodesDirectoryName, name, recordFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return l.checkRecordIsMounted(name) != nil
+	}
+	return !errors.Is(err, syscall.ENOTDIR)
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -77,6 +78,9 @@ func (l *Local) readRecord(name string) (*record, error) {
 		return nil, err
 	}
 	current, err := statefile.ReadJSON[record](filepath.Join(directory, recordFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = cmp.Or(l.checkRecordIsMounted(name), err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the record of %s: %w", name, err)
 	}
@@ -124,12 +128,13 @@ func (l *Local) resolveNames(names []string) ([]string, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	for _, entry := range entries {
-		if validateNodeName(entry.Name()) == nil && statefile.Exists(l.getPath(nodesDirectoryName, entry.Name(), recordFileName)) {
-			names = append(names, entry.Name())
-		}
+	// Only the mark directories name the nodes of an unmounted nodes directory.
+	marks, _ := os.ReadDir(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), ""))
+	for _, entry := range slices.Concat(entries, marks) {
+		names = append(names, entry.Name())
 	}
-	return names, nil
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return validateNodeName(name) != nil || !l.mayHaveRecord(name) }), nil
 }
 
 // runNodeLocked calls run with the node's record, while no other action applies to the node.

@@ -35,7 +35,7 @@ func (g quorumGuard) checkDestroyedCannotVote(plan *Plan, release host.Release, 
 }
 
 func (g quorumGuard) isDestroyedButStartable(node inventory.NodeStatus) bool {
-	return slices.Contains(g.destroyedNodes, node.Name) && node.IsPresent() && !node.HostUnreachable && !node.Unmanaged && hasFiles(node) && !node.DataLost
+	return slices.Contains(g.destroyedNodes, node.Name) && node.IsPresent() && !node.HostUnreachable && !node.Unmanaged && hasRecord(node) && !node.DataLost
 }
 
 // listUnwritableDestroyed predicts r.unrecordedNames, so that a refusal precedes every write. An agent

@@ -352,7 +352,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 		switch surveyed, err := (Node{Name: node.Name, Site: node.Site, Survey: surveys[index]}), surveyErrors[index]; {
 		case err != nil:
 			r.network.ReportProgress("%s: %v", node.Name, err)
-			if r.report.Unreadable[node.Name] = err.Error(); node.IsPresent() && !node.HostUnreachable && hasFiles(node) {
+			if r.report.Unreadable[node.Name] = err.Error(); node.IsPresent() && !node.HostUnreachable && hasRecord(node) {
 				r.guard.unreadable[node.Name] = err.Error()
 			}
 		case node.IsPresent() && !slices.Contains(r.guard.destroyedNodes, node.Name):
@@ -381,6 +381,11 @@ func (g quorumGuard) listDiskHolders() []inventory.NodeStatus {
 
 // hasFiles reports whether the host of node holds data of it. It reports a release only then.
 func hasFiles(node inventory.NodeStatus) bool { return node.Release != "" }
+
+// hasRecord is hasFiles for a node whose host answers, and is also true if that host reports why it cannot read the node's record.
+func hasRecord(node inventory.NodeStatus) bool {
+	return hasFiles(node) || node.Reason != "" && !cluster.AreFilesMissing(node)
+}
 
 // runForEach calls run concurrently, and returns its result for each value.
 func runForEach[T any](values []T, run func(index int, value T) error) []error {

@@ -52,3 +52,12 @@ func TestNodeWithAnUnmountedDiskRecordsTheEpoch(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, epochs.GetRecord().Epoch)
 }
+
+func TestNoEpochStartsBesideADestroyedQuorumWithUnreadableRecords(t *testing.T) {
+	guard, plan := buildSituation("iiwwww")
+	guard.destroyedNodes = []string{"n2", "n3", "n4", "n5"}
+	for index := range guard.Nodes {
+		guard.Nodes[index].Reason = "read the record: no disk is mounted"
+	}
+	require.ErrorIs(t, guard.checkDestroyedCannotVote(plan, host.Release{KeepsUnarchivedBlocks: true}, guard.destroyedNodes), inventory.ErrLiveQuorum)
+}
