@@ -6,8 +6,10 @@ Found by a model that tested the verdicts on real processes.
 
 **Cause.** A flag that is no list keeps its last value. That held for every such flag of every command, such as `reconcile --balances` and `fault pause --site`.
 
-**Fix.** Every command refuses two different values for such a flag, with exit status 2.
+**Fix.** Two different values for a flag that names a data file, or that selects nodes or rows, are refused with exit status 2.
 
-**Cost.** A wrapper script can no longer override a flag by appending it.
+The first version refused them for every flag. That broke overriding a setting by appending it, which release 2 allowed and an end-to-end test does.
 
-**Test.** `TestSecondValueOfASingleValuedFlagIsRefused`.
+**Cost.** A wrapper script cannot override those eight flags by appending them.
+
+**Test.** `TestSecondValueOfAFileOrSelectorFlagIsRefused`.

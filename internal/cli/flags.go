@@ -3,6 +3,7 @@ package cli
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 
 	"github.com/dustin/go-humanize"
@@ -58,13 +59,20 @@ func refuseZeroFlags(command *cobra.Command, names ...string) error {
 	return nil
 }
 
-// refuseRepeatedFlags returns a usage error if arguments give two values to a flag that keeps only the last one.
+// unrepeatableFlags name data files or select nodes or rows, so a second value can be meant as an addition.
+// For any other flag that is no list, it overrides the first.
+var unrepeatableFlags = []string{"results", "balances", "hosts", "site", "host", "health", "release", "currency"}
+
+// refuseRepeatedFlags returns a usage error if arguments give two values to one of unrepeatableFlags that is no list.
 func refuseRepeatedFlags(command *cobra.Command, arguments []string) error {
+	if name := command.Name(); name == "node" || name == "agent" { // Their --site and --release are labels.
+		return nil
+	}
 	flags, values := pflag.NewFlagSet(command.Name(), pflag.ContinueOnError), map[string]string{}
 	flags.AddFlagSet(command.Flags())
 	return flags.ParseAll(arguments, func(flag *pflag.Flag, value string) error {
 		_, isList := flag.Value.(pflag.SliceValue)
-		if previous, isRepeated := values[flag.Name]; isRepeated && !isList && previous != value {
+		if previous, isRepeated := values[flag.Name]; isRepeated && !isList && previous != value && slices.Contains(unrepeatableFlags, flag.Name) {
 			return newUsageError("--%s takes one value, but got %q and %q", flag.Name, previous, value)
 		}
 		values[flag.Name] = value
