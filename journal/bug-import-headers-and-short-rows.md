@@ -12,7 +12,7 @@ A model that compared imports with release 2 also found a wrong refusal: amounts
 
 **Cause.** A second header was recognized only by the exact names of the first. Names are compared without punctuation, so the sign was lost. A split number was suspected only in a row wider than the header. A fee's currency column was ignored only if its name also had "amount".
 
-**Fix.** A byte-order mark is dropped from the start of any row. A row without a digit or an empty field that repeats a name of the header is a header. A sign or code at the end of the amount's header is the currency of a file without a currency column. A number that may be split is refused if any row is shorter than its own. A fee's currency column is ignored.
+**Fix.** A byte-order mark is dropped from the start of any row. A row without a digit or an empty field that repeats a name of the header is a header. A sign or code at the end of the amount's header is the currency of a file without a currency column. A number that may be split is refused if any row is shorter than its own. A fee's currency column is ignored, and so is one such as `original_currency` that contradicts the first amount's sign.
 
 **Cost.** A file with rows of unequal length, whole amounts and a short number in the next, unread column is refused as ambiguous.
 

@@ -14,4 +14,4 @@ Found by a model that fixed `recover`, in a package test.
 
 **Tests.** `TestWrongSnapshotIsComputedAgainWithABlockOfAnotherDisk` and `TestNoEpochStartsOnAnUnprovableSnapshotWithoutConsent`.
 
-**Open.** `TestUnprovableSnapshotIsReportedWithAgentsOfRelease2` shows the remaining case, as an expected failure. No fix for it was tried.
+**Open.** `TestUnprovableSnapshotIsReportedWithRelease2` shows the remaining case, as an expected failure. No fix for it was tried.

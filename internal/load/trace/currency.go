@@ -57,10 +57,12 @@ var otherAmountPattern = regexp.MustCompile(`original|foreign|local|reporting|fe
 // addCurrencyColumns returns the columns that give the currency of amountColumn. The table must be at its first record.
 func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 	amountHeader := table.GetColumnName(amountColumn)
+	_, symbol := splitCurrency(table.GetField(amountColumn))
 	columns := slices.DeleteFunc(table.AddColumns(isCurrencyHeader), func(column int) bool {
 		header := table.GetColumnName(column)
+		contradictsAmount := new(currencyMatcher).checkLabels(table.GetField(column), symbol, true) != nil
 		return readCurrency(table, column) != table.GetField(column) ||
-			(namesAmount(header) || strings.Contains(header, "fee")) && otherAmountPattern.MatchString(strings.TrimPrefix(header, amountHeader))
+			(namesAmount(header) || strings.Contains(header, "fee") || contradictsAmount) && otherAmountPattern.MatchString(strings.TrimPrefix(header, amountHeader))
 	})
 	// One such as settlement_amount_currency describes another amount, unless there is no better one.
 	preferred := slices.DeleteFunc(slices.Clone(columns), func(column int) bool {

@@ -243,4 +243,6 @@ func TestSplitAmountAmongShorterRowsIsRefused(t *testing.T) {
 
 func TestFeeCurrencyIsNotTheAmountsCurrency(t *testing.T) {
 	require.NoError(t, loadFile(t, t.TempDir(), "from,to,amount,fee,fee_currency\na,b,$10.00,0.10,EUR\nb,a,$5.00,0.10,CHF\n"))
+	require.NoError(t, loadFile(t, t.TempDir(), "from,to,amount,original_currency\na,b,$10.00,EUR\n"))
+	require.ErrorContains(t, loadFile(t, t.TempDir(), "from,to,amount,local_currency\na,b,$10.00,USD\na,b,$10.00,CAD\n"), "one currency")
 }
