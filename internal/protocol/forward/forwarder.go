@@ -44,6 +44,8 @@ type Forwarder struct {
 	delegation    delegation
 	releaseProbe  releaseProbe
 
+	datagramLimits datagramLimits
+
 	// inOrderKeys holds keys that a crowded pool has admitted, and that open no gap together with the others.
 	inOrderKeys map[chain.NonceKey]bool
 	// backupProbes wait for their acknowledgements. No further ones are sent before nextProbeAt.
@@ -71,7 +73,7 @@ type Forwarder struct {
 // New returns a Forwarder without transfers.
 func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Forwarder {
 	return &Forwarder{
-		step: context, chain: blocks, peers: view,
+		step: context, chain: blocks, peers: view, datagramLimits: datagramLimits{},
 		pending: link{Queue: mempool.NewQueue(mempool.MaxPending)}, pool: link{Queue: mempool.NewQueue(mempool.MaxPooled)},
 	}
 }

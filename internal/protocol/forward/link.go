@@ -175,7 +175,8 @@ func (f *Forwarder) sendPooled() {
 // fillWindow sends packets to one peer, and copies of them to others, while window allows. Overdue
 // transfers alone leave half of it free. If hasStream, one stream message replaces many datagrams.
 func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others []chain.ValidatorID, hasStream bool) {
-	size, overdueWindow := message.TransfersPerDatagram, window/2
+	datagramLimit := f.datagramLimits.getLimit(to)
+	size, overdueWindow := datagramLimit, window/2
 	if hasStream {
 		size, overdueWindow = message.TransfersPerMessage, 1
 	}
@@ -186,7 +187,7 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 			return
 		}
 		batch, timeout := f.buildBatch(l, entries, f.step.NewStamp()), f.peers.GetAckTimeout(f.peers.IsLocal(to))
-		isStreamed := len(entries) > message.TransfersPerDatagram
+		isStreamed := len(entries) > datagramLimit
 		if isStreamed {
 			timeout *= 2 // A congestion window may have to grow first.
 		}
@@ -202,7 +203,7 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 
 // sendBatch sends batch in a datagram if it fits in one, and otherwise on a stream.
 func (f *Forwarder) sendBatch(to chain.ValidatorID, batch message.Transfers) {
-	if len(batch.Transfers) > message.TransfersPerDatagram {
+	if len(batch.Transfers) > f.datagramLimits.getLimit(to) {
 		f.step.SendLargePacket(to, message.KindTransfers, batch.AppendEncoded)
 	} else {
 		f.step.SendPacket(to, message.KindTransfers, batch.AppendEncoded)
@@ -213,9 +214,17 @@ func (f *Forwarder) sendBatch(to chain.ValidatorID, batch message.Transfers) {
 func (f *Forwarder) sendCopies(batch message.Transfers, ids []chain.ValidatorID, excluded chain.ValidatorID) {
 	batch.Stamp, batch.IsFirstHop = 0, false
 	for _, id := range ids {
-		if id != excluded && id != f.step.Self.ID {
-			f.sendBatch(id, batch)
+		if id == excluded || id == f.step.Self.ID {
+			continue
 		}
+		rest := batch
+		// A path that drops large datagrams may drop a stream's segments too, so a datagram is split instead.
+		for limit := f.datagramLimits.getLimit(id); limit < len(rest.Transfers) && len(rest.Transfers) <= message.TransfersPerDatagram; {
+			part := rest
+			part.Transfers, part.Ages, rest.Transfers, rest.Ages = rest.Transfers[:limit], rest.Ages[:limit], rest.Transfers[limit:], rest.Ages[limit:]
+			f.sendBatch(id, part)
+		}
+		f.sendBatch(id, rest)
 	}
 }
 
@@ -280,10 +289,14 @@ func (f *Forwarder) NoteAck(ack message.Ack) {
 			if f.applyAck(l, l.unacked[index].entries, ack); l == &f.pool {
 				f.followDetours(l.unacked[index])
 			}
+			if !l.unacked[index].isStreamed {
+				f.datagramLimits.noteDelivery(f.step.Now, l.unacked[index])
+			}
 			l.unacked, l.unackedSince = slices.Delete(l.unacked, index, index+1), 0
 		}
 	}
 	f.backupProbes = slices.DeleteFunc(f.backupProbes, func(sent packet) bool { return sent.stamp == ack.Stamp })
+	f.datagramLimits.noteLateAck(ack.Stamp)
 	f.stream.noteAck(ack.Stamp)
 	f.releaseProbe.noteAck(ack)
 	f.delegation.noteAck(f.step.Now, ack)
@@ -334,6 +347,7 @@ func (f *Forwarder) expirePackets(l *link) {
 			f.stream.isOpen, f.stream.probeStamp = false, sent.stamp // Datagrams may still pass, and a late acknowledgement reopens it.
 		} else {
 			f.peers.NoteMissingAck(sent.to)
+			f.datagramLimits.noteTimeout(f.step.Now, sent)
 		}
 		for _, entry := range sent.entries {
 			if entry.Route.Stamp == sent.stamp {

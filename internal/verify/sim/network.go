@@ -53,6 +53,8 @@ func (n *node) dropsPacket(payload []byte) bool {
 	return n.sickness.dropsTransfers && bytes.Contains(payload, []byte(signatureMarker))
 }
 
+func exceedsLimit(size, limit int) bool { return limit != 0 && size > limit }
+
 func (n *node) sendDatagram(sent engine.Datagram) {
 	c, m := n.cluster, n.machine
 	m.chargeCost(sendDatagramCost, 1)
@@ -61,7 +63,7 @@ func (n *node) sendDatagram(sent engine.Datagram) {
 		n.fail("%s sent a datagram of %d bytes", n.name, len(sent.Payload))
 	}
 	to := c.nodesByID[sent.To]
-	if to == nil || !n.canReach(to) || n.drawLoss(to) || n.dropsPacket(sent.Payload) {
+	if to == nil || !n.canReach(to) || n.drawLoss(to) || n.dropsPacket(sent.Payload) || exceedsLimit(len(sent.Payload), to.sickness.maxDatagramSize) {
 		return
 	}
 	if n.sickness.rewriteDatagram != nil {
@@ -97,7 +99,7 @@ func (n *node) sendMessage(message engine.Message) {
 		m.runSerially(func() { c.checker.noteBlock(message.Block) })
 	}
 	to, sender := c.nodesByID[message.To], n.disk.id
-	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.sickness.dropsMessages || n.dropsPacket(message.Prefix) {
+	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.sickness.dropsMessages || n.dropsPacket(message.Prefix) || exceedsLimit(size, to.sickness.maxMessageSize) {
 		return
 	}
 	m.chargeMessage(size)

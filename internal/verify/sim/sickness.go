@@ -13,6 +13,8 @@ type sickness struct {
 	cannotSendTo, cannotHear map[*node]bool
 	// dropsMessages and dropsTransfers discard the node's outgoing stream messages, and its outgoing datagrams with transfers.
 	dropsMessages, dropsTransfers bool
+	// maxDatagramSize and maxMessageSize, unless they are 0, discard larger incoming datagrams and stream messages.
+	maxDatagramSize, maxMessageSize int
 	// omittedPercent of the transfers that peers forward to the node never reach its pool. It is always the same ones.
 	omittedPercent int
 	syncDelay      time.Duration
