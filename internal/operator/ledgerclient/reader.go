@@ -136,11 +136,26 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 			defer graceTimer.Stop()
 		}
 	}
+	nodes = removeEarlierEpochs(nodes)
 	slices.SortStableFunc(nodes, func(a, b probedNode) int { return cmp.Compare(b.status.AcceptedHeight, a.status.AcceptedHeight) })
 	if index := slices.IndexFunc(nodes, probedNode.isServing); index >= 0 {
 		c.servingEpoch.Store(&epochReport{nodes[index].status.Epoch, time.Now()})
 	}
 	return nodes, cause
+}
+
+// removeEarlierEpochs removes the nodes that do not serve and report an earlier epoch than another
+// node. A recovery may have dropped their highest blocks.
+func removeEarlierEpochs(nodes []probedNode) []probedNode {
+	var lastEpoch uint32
+	for _, node := range nodes {
+		if node.status.Epoch != nil {
+			lastEpoch = max(lastEpoch, *node.status.Epoch)
+		}
+	}
+	return slices.DeleteFunc(nodes, func(node probedNode) bool {
+		return !node.isServing() && node.status.Epoch != nil && *node.status.Epoch < lastEpoch
+	})
 }
 
 func (c *Client) probeNode(ctx context.Context, endpoint client.Endpoint) probedNode {
