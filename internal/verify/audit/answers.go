@@ -58,6 +58,8 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 	}
 	pendingPayments := map[chain.NonceKey]chain.Payment{}
 	isOtherNetwork := true
+	// replays has the start height and the number of scheduled rows of each replay of a trace in the file.
+	replays, traceRowCount := map[[2]uint64]bool{}, uint64(0)
 	err := results.ScanFile(path, func(row results.Row) error {
 		if log.rowCount++; log.rowCount%progressRowCount == 0 {
 			reportProgress("read %d rows of the results file", log.rowCount)
@@ -65,6 +67,10 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 		if isOtherNetwork {
 			_, isSameNetwork, err := chain.ParseID(row.ID, genesisHash)
 			isOtherNetwork = err == nil && !isSameNetwork
+		}
+		if row.ScheduledRowCount > 0 {
+			replays[[2]uint64{row.StartHeight, row.ScheduledRowCount}] = true
+			traceRowCount++
 		}
 		log.hasTimes = log.hasTimes || row.SentUnixMilli != 0 || row.AbandonedUnixMilli != 0
 		log.lastUnixMs = max(log.lastUnixMs, row.SentUnixMilli, row.ResentUnixMilli, row.AnsweredUnixMilli)
@@ -90,6 +96,13 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 	}
 	if err == nil && log.rowCount == 0 {
 		err = fmt.Errorf("%s has no rows", path)
+	}
+	var scheduledRowCount uint64
+	for replay := range replays {
+		scheduledRowCount += replay[1]
+	}
+	if err == nil && traceRowCount < scheduledRowCount {
+		err = fmt.Errorf("%s has only %d of its trace's %d rows: the replay was interrupted, or the file was cut off", path, traceRowCount, scheduledRowCount)
 	}
 	return log, err
 }
