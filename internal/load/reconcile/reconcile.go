@@ -44,6 +44,8 @@ type paymentState struct {
 	status   results.ExpectedOutcome
 	height   uint64
 	isListed bool
+	// isLeased is set if a lease lists the payment, so that a later command sends it again.
+	isLeased bool
 }
 
 // accountState is what the results say about one account, and what else the chain did to it.
@@ -54,6 +56,8 @@ type accountState struct {
 	change big.Int
 	// otherCount counts the accepted transfers that are in no results file, from firstOtherHeight on.
 	otherCount, firstOtherHeight uint64
+	// hasUndecidedRow means that its closing balance is not final.
+	hasUndecidedRow bool
 }
 
 type reconciler struct {
@@ -66,6 +70,9 @@ type reconciler struct {
 	reusedPayments map[chain.Payment][]replayRow
 	// uncountedPaths are the results files with rows that lack scheduled_rows.
 	uncountedPaths []string
+	// undecidedCount counts the rows that compareRow could not judge, and firstUndecided names the first.
+	undecidedCount int
+	firstUndecided string
 	// firstHeight is the first block to read.
 	firstHeight uint64
 }
@@ -92,6 +99,11 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 	accounts := slices.AppendSeq(slices.Collect(maps.Keys(r.accounts)), maps.Keys(closing))
 	slices.Sort(accounts)
 	accounts = slices.Compact(accounts)
+	if options.Height == 0 {
+		if err := r.markLeasedPayments(ledger); err != nil {
+			return nil, err
+		}
+	}
 	balances, height, err := ledger.ReadBalancesAt(ctx, accountset.Collect(slices.Values(accounts)), options.Height)
 	if err != nil {
 		return nil, err
@@ -109,15 +121,31 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 			return nil, err
 		}
 	}
+	if r.undecidedCount > 0 {
+		r.report.MissingEvidence = append(r.report.MissingEvidence, fmt.Sprintf(
+			"%d rows are pending, and the next replay or transfer from their accounts sends them again, so do not pay them anew; the first is %s", r.undecidedCount, r.firstUndecided))
+	}
 	for _, account := range accounts {
 		if state := r.accounts[account]; state != nil {
 			r.compareBalance(KindBalance, account, state.change.Add(&state.change, new(big.Int).SetUint64(state.opening)), balances[account])
 		}
-		if expected, isGiven := closing[account]; isGiven {
+		if expected, isGiven := closing[account]; isGiven && (r.accounts[account] == nil || !r.accounts[account].hasUndecidedRow) {
 			r.compareBalance(KindClosingBalance, account, new(big.Int).SetUint64(expected), balances[account])
 		}
 	}
 	return &r.report, nil
+}
+
+// markLeasedPayments must precede the read of the height, since a payment leaves its lease once it is decided.
+func (r *reconciler) markLeasedPayments(ledger *ledgerclient.Client) error {
+	payments, err := ledger.ListPending()
+	for _, payment := range payments {
+		if state, exists := r.payments[payment]; exists {
+			state.isLeased = true
+			r.payments[payment] = state
+		}
+	}
+	return err
 }
 
 func readClosingBalances(path string, mapping *customers.Mapping, accountCount int) (map[uint32]uint64, error) {
@@ -246,6 +274,13 @@ func (r *reconciler) compareRow(path string, row results.Row) {
 	}
 	state.isListed = true
 	r.payments[row.Payment] = state
+	if state.status == "" && state.isLeased && row.Status == results.Pending {
+		r.addBalanceChange(row.Payment, state.expected, -1)
+		r.accounts[row.From].hasUndecidedRow, r.accounts[row.To].hasUndecidedRow = true, true
+		r.undecidedCount++
+		r.firstUndecided = cmp.Or(r.firstUndecided, fmt.Sprintf("%s row %d%s", path, row.Index, row.FormatLabels()))
+		return
+	}
 	r.report.addDifference(Difference{
 		Kind: KindOutcome, File: path, Row: &row.Index, ID: row.ID, Labels: row.Labels, Account: row.From,
 		Expected: string(state.expected), Actual: cmp.Or(string(state.status), outcomeAbsent), Height: state.height,

@@ -74,7 +74,7 @@ type Report struct {
 	// DifferenceCount also counts those that Differences omits.
 	DifferenceCount uint64       `json:"difference_count"`
 	Differences     []Difference `json:"differences,omitempty"`
-	// MissingEvidence names each results file that lacks rows of its trace, or may lack some.
+	// MissingEvidence names each results file that lacks rows of its trace, or may lack some, and the rows that cannot be judged.
 	MissingEvidence []string `json:"missing_evidence,omitempty"`
 
 	countByKind map[Kind]int

@@ -171,3 +171,15 @@ func TestReconcileTellsARetryFromAnEqualPaymentOfALaterReplay(t *testing.T) {
 		network.requireReconciled(second)
 	}
 }
+
+// The second row is held until the first is answered, so it is never sent.
+func TestReconcileCallsNoRowAbsentThatItsLeaseSendsAgain(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 4, 100)
+	network.setStalled(true)
+	options := Options{Ordered: true, DrainTimeout: time.Second}
+	report := network.reconcileResults(network.replayTrace(t.Context(), "from,to,amount\n0,1,50\n1,2,120\n", options))
+	require.Regexp(t, "not checked: 1 rows are pending, .* row 0\n", report.Format())
+	require.Contains(t, report.Format(), "row 1: expected accepted, but on the chain it is absent")
+	require.EqualValues(t, 3, report.DifferenceCount, report.Format())
+}

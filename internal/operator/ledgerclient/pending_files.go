@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // The next holder of a lease signs whatever its files list, so they must never list a payment that
@@ -108,4 +109,20 @@ func (l *Lease) readPending() ([]chain.Payment, error) {
 func (l *Lease) isOutsideLease(payment chain.Payment) bool {
 	return !l.record.Accounts.Contains(payment.From) || int64(payment.To) >= int64(l.client.Genesis.AccountCount) ||
 		!l.record.IsSingle && !l.record.Accounts.Contains(payment.To)
+}
+
+// ListPending returns the transfers that this directory's leases list. The next holder of their accounts sends them again.
+func (c *Client) ListPending() (payments []chain.Payment, err error) {
+	for _, path := range c.listLeasePaths(leaseExtension) {
+		record, err := statefile.ReadJSON[leaseRecord](path)
+		var listed []chain.Payment
+		if err == nil && record.GenesisHash == c.Genesis.Hash {
+			listed, err = (&Lease{client: c, record: record}).readPending()
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // A missing file's holder has just released it.
+			return nil, err
+		}
+		payments = append(payments, listed...)
+	}
+	return payments, nil
 }
