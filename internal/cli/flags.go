@@ -59,9 +59,9 @@ func refuseZeroFlags(command *cobra.Command, names ...string) error {
 	return nil
 }
 
-// unrepeatableFlags name data files or select nodes or rows, so a second value can be meant as an addition.
+// unrepeatableFlags name data files or select nodes, rows or accounts, so a second value can be meant as an addition.
 // For any other flag that is no list, it overrides the first.
-var unrepeatableFlags = []string{"results", "balances", "hosts", "site", "host", "health", "release", "currency"}
+var unrepeatableFlags = []string{"results", "balances", "hosts", "site", "host", "health", "release", "currency", "client-accounts"}
 
 // refuseRepeatedFlags returns a usage error if arguments give two values to one of unrepeatableFlags that is no list.
 func refuseRepeatedFlags(command *cobra.Command, arguments []string) error {
