@@ -65,8 +65,8 @@ type Reader struct {
 	minWidth int
 	lines    *bufio.Reader
 	// splitErr describes the widest record so far with a number that may be split, which has splitWidth fields.
-	splitErr   error
-	splitWidth int
+	splitErr                    error
+	splitWidth, minCheckedWidth int
 	// requiredNames has the header's names of the required columns.
 	requiredNames []string
 }
@@ -194,14 +194,17 @@ func (r *Reader) Next() error {
 }
 
 // isOtherHeader reports whether the current record has the names of all required columns, if there are several.
-// So does one that has no digit and no empty field, and repeats a name of the header.
+// So does one that has no digit, and has a column's own name in that column.
 func (r *Reader) isOtherHeader() bool {
-	hasName := func(name string) bool {
-		return slices.ContainsFunc(r.record, func(field string) bool { return strings.EqualFold(field, name) })
+	hasOwnName := false
+	for position, field := range r.record[:min(len(r.record), len(r.header))] {
+		hasOwnName = hasOwnName || field != "" && strings.EqualFold(field, r.header[position])
 	}
-	isValue := func(field string) bool { return field == "" || strings.ContainsFunc(field, unicode.IsDigit) }
-	return len(r.requiredNames) > 1 && (!slices.ContainsFunc(r.requiredNames, func(name string) bool { return !hasName(name) }) ||
-		!slices.ContainsFunc(trimEmptyFields(r.record), isValue) && slices.ContainsFunc(r.header, func(name string) bool { return name != "" && hasName(name) }))
+	lacksName := func(name string) bool {
+		return !slices.ContainsFunc(r.record, func(field string) bool { return strings.EqualFold(field, name) })
+	}
+	hasDigit := func(field string) bool { return strings.ContainsFunc(field, unicode.IsDigit) }
+	return len(r.requiredNames) > 1 && (!slices.ContainsFunc(r.requiredNames, lacksName) || hasOwnName && !slices.ContainsFunc(r.record, hasDigit))
 }
 
 // checkTruncation refuses a last record that has no line end, and fewer fields than the header and every other record.
@@ -240,16 +243,16 @@ func (r *Reader) checkWidth() error {
 		line, width, r.headerWidth, r.records.Comma)
 }
 
-// splitNumberPattern matches the two fields, joined again, that an unquoted 1,234.50 or 12,50 becomes.
-var splitNumberPattern = regexp.MustCompile(`^\D*\d+(\.\d{3})*,(\d{1,2}|\d{3}(\.\d+)?)\D*$`)
+// These match the two fields that an unquoted 1,234.50 or 12,50 becomes.
+var numberStartPattern, numberEndPattern = regexp.MustCompile(`^\D*\d+(\.\d{3})*$`), regexp.MustCompile(`^(\d{1,2}|\d{3}(\.\d+)?)\D*$`)
 
 // CheckUnsplitNumber returns an error if the number in column may continue in the next field, in a record
-// that is wider than the header or than another record. That record may be an earlier one.
+// that is wider than the header or than another checked record. That record may be an earlier one.
 func (r *Reader) CheckUnsplitNumber(column int) error {
-	if next := r.positions[column] + 1; next < len(r.record) && len(r.record) > r.splitWidth {
-		joined, isRead := r.GetField(column)+string(r.records.Comma)+r.record[next], slices.Contains(r.positions, next)
-		switch {
-		case !splitNumberPattern.MatchString(joined):
+	r.minCheckedWidth = min(cmp.Or(r.minCheckedWidth, len(r.record)), len(r.record))
+	if next := r.positions[column] + 1; r.records.Comma == ',' && next < len(r.record) && len(r.record) > r.splitWidth &&
+		numberEndPattern.MatchString(r.record[next]) && numberStartPattern.MatchString(r.GetField(column)) {
+		switch joined, isRead := r.GetField(column)+","+r.record[next], slices.Contains(r.positions, next); {
 		case len(r.record) > r.headerWidth && !isRead:
 			return r.WrapError(column, fmt.Errorf("the row has more fields than the header, so the number may be %q; quote it, or remove the comma from the end of each row", joined))
 		case !isRead || strings.Contains(r.record[next], "."):
@@ -257,7 +260,7 @@ func (r *Reader) CheckUnsplitNumber(column int) error {
 			r.splitErr = r.WrapError(column, fmt.Errorf("the row has more fields than others, so the number may be %q; quote it, or give every row as many fields as the header", joined))
 		}
 	}
-	if r.minWidth < r.splitWidth {
+	if r.minCheckedWidth < r.splitWidth {
 		return r.splitErr
 	}
 	return nil

@@ -59,7 +59,7 @@ func (p *amountParser) parseAmount(text string) (decimal, error) {
 	number, symbol := splitCurrency(text)
 	symbol = cmp.Or(symbol, p.headerSymbol)
 	p.hasCurrency = symbol != ""
-	if p.currency = cmp.Or(p.currency, symbol); symbol != "" && !strings.EqualFold(symbol, p.currency) {
+	if p.currency = cmp.Or(p.currency, symbol); symbol != "" && !isSameLabel(symbol, p.currency) {
 		return decimal{}, newCurrencyError(p.currency)
 	}
 	separator, exponent := cmp.Or(p.separator, '.'), 0

@@ -67,8 +67,12 @@ func ScanBalances(path string, mapping *customers.Mapping, visit func(Balance)) 
 	var supply, carry uint64
 	err := reader.input.scanTable(context.Background(), balancesColumns, func(table *tabular.Reader) error {
 		if len(lines) == 0 {
-			if reader.currencyColumns = addCurrencyColumns(table, balancesColumnBalance); len(reader.currencyColumns) == 0 {
-				_, reader.amounts.headerSymbol = readHeaderCurrency(table, balancesColumnBalance)
+			// Only a file by name is in major units.
+			_, symbol, err := readHeaderCurrency(table, balancesColumnBalance, !reader.isByName)
+			if err != nil {
+				return err
+			} else if reader.currencyColumns = addCurrencyColumns(table, balancesColumnBalance); len(reader.currencyColumns) == 0 {
+				reader.amounts.headerSymbol = symbol
 			}
 		}
 		row, err := reader.parseRow(table, uint32(len(lines)))

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -75,20 +76,31 @@ func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 	return columns
 }
 
-// headerLabelPattern matches the last word of a header, with the letters and the sign of a currency.
-var headerLabelPattern = regexp.MustCompile(`[\s_(\[]([A-Za-z]*\p{Sc}?)[)\]]?$`)
+// These match a currency's sign, with its letters, anywhere in a header, and three letters as its last word.
+var headerSymbolPattern, headerCodePattern = regexp.MustCompile(`(\b[A-Z]{1,3})?\p{Sc}`), regexp.MustCompile(`[\s_(\[]([A-Za-z]{3})[)\]]?$`)
 
-// readHeaderCurrency returns the ISO 4217 code or the symbol with which the header of amountColumn ends, as in "Amount (€)".
-func readHeaderCurrency(table *tabular.Reader, amountColumn int) (code, symbol string) {
-	match := headerLabelPattern.FindStringSubmatch(table.GetHeader(amountColumn))
-	switch {
-	case match == nil:
-	case isCurrencyCode(match[1]):
+// readHeaderCurrency returns the ISO 4217 code or else the symbol in the header of amountColumn, as in "Amount (€)".
+// A symbol such as ¢ is an error, unless isScaled.
+func readHeaderCurrency(table *tabular.Reader, amountColumn int, isScaled bool) (code, symbol string, err error) {
+	header := table.GetHeader(amountColumn)
+	switch match, label := headerCodePattern.FindStringSubmatch(header), headerSymbolPattern.FindString(header); {
+	case match != nil && isCurrencyCode(match[1]):
 		code = strings.ToUpper(match[1])
-	case strings.ContainsFunc(match[1], unicode.IsSymbol) && isCurrencyLabel(match[1]):
-		symbol = match[1]
+	case label != "" && isCurrencyLabel(label):
+		symbol = label
+	case strings.ContainsAny(label, "¢￠") && !isScaled:
+		err = table.WrapError(amountColumn, errors.New("the header names a minor unit; convert the amounts, or import an export with --scale 2"))
 	}
-	return code, symbol
+	return code, symbol, err
+}
+
+// isSameLabel reports whether two labels of amounts are equal, or are a code and a sign that no other currency has.
+func isSameLabel(first, second string) bool {
+	isSignOf := func(sign, code string) bool {
+		unit, err := currency.ParseISO(code)
+		return err == nil && fmt.Sprint(currency.NarrowSymbol(unit)) == sign && !strings.ContainsAny(sign, "$£¥₩")
+	}
+	return strings.EqualFold(first, second) || isSignOf(first, second) || isSignOf(second, first)
 }
 
 // readCurrency returns the current record's value of a currency column, or "" if that is a number or a date.

@@ -128,12 +128,9 @@ func (r *exportReader) scanSelected(ctx context.Context, visit func(*tabular.Rea
 			isFirst, r.currencyColumns = false, addCurrencyColumns(table, columnAmount)
 			if r.options.Currency != "" && len(r.currencyColumns) == 0 {
 				return errors.New("--currency needs a currency column; select rows by another column with --where COLUMN=VALUE")
-			} else if len(r.currencyColumns) == 0 {
-				var code string
-				code, r.amounts.headerSymbol = readHeaderCurrency(table, columnAmount)
-				if r.currency = cmp.Or(r.currency, code); code != "" && !isSameText(code, r.currency) {
-					return table.WrapError(columnAmount, newCurrencyError(r.currency))
-				}
+			}
+			if err := r.applyAmountHeader(table); err != nil {
+				return err
 			}
 		}
 		option, err := r.findExcludingOption(table, r.currencyColumns)
@@ -145,6 +142,18 @@ func (r *exportReader) scanSelected(ctx context.Context, visit func(*tabular.Rea
 		r.skippedCounts[option]++
 		return nil
 	})
+}
+
+// applyAmountHeader takes the currency from the header of the amounts, unless a column gives it.
+func (r *exportReader) applyAmountHeader(table *tabular.Reader) error {
+	code, symbol, err := readHeaderCurrency(table, columnAmount, r.options.Scale != nil)
+	if err != nil || len(r.currencyColumns) > 0 {
+		return err
+	}
+	if r.currency, r.amounts.headerSymbol = cmp.Or(r.currency, code), symbol; code != "" && !isSameText(code, r.currency) {
+		return table.WrapError(columnAmount, newCurrencyError(r.currency))
+	}
+	return nil
 }
 
 // findExcludingOption returns the option that leaves the current record out, or "".

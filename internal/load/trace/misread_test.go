@@ -201,6 +201,8 @@ func TestSecondHeaderIsRefusedAlsoIfAFilterLeavesItOut(t *testing.T) {
 		_, _, err := importExport(t, start+header+"\nb,a,20.00,settled\n", options)
 		assert.ErrorContains(t, err, "line 3: this header differs", header)
 	}
+	_, _, err := importExport(t, ",status,from,to,amount\n0,settled,a,b,1\n,status,payee,payer,amount\n", options)
+	assert.ErrorContains(t, err, "line 3: this header differs")
 	trace, _, err := importExport(t, start+start+"payer,to,1.00,status\n", ImportOptions{})
 	require.NoError(t, err)
 	require.Equal(t, 4, strings.Count(trace, "\n"))
@@ -211,11 +213,13 @@ func TestCurrencyInTheAmountHeaderCounts(t *testing.T) {
 	for _, files := range [][]string{
 		{euroHeader, "from,to,Amount (¥)\na,b,1500\n"},
 		{euroHeader, "from,to,amount,currency\na,b,1500,JPY\n"},
+		{euroHeader, "from,to,¥ Amount\na,b,1500\n"},
+		{"from,to,amount\na,b,$1\na,b,CAD 1\n"},
 		{"name,Opening balance (¥),balance (¥)\na,1,1500\n", euroHeader},
 	} {
 		assert.ErrorContains(t, loadFiles(t, t.TempDir(), files...), "currenc", files)
 	}
-	require.NoError(t, loadFiles(t, t.TempDir(), euroHeader, "from,to,amount\na,b,€1\n", "from,to,amount,currency\na,b,1,EUR\n", euroHeader))
+	require.NoError(t, loadFiles(t, t.TempDir(), euroHeader, "from,to,amount\na,b,€1\na,b,EUR 1\n", "from,to,amount,currency\na,b,1,EUR\n", euroHeader))
 	directory := t.TempDir()
 	for _, header := range []string{"Amount (EUR)", "amount_eur", "Amount in JPY"} {
 		_, _, err := importInto(t, directory, "from,to,"+header+"\na,b,10\n", ImportOptions{AmountColumn: header})
@@ -245,4 +249,25 @@ func TestFeeCurrencyIsNotTheAmountsCurrency(t *testing.T) {
 	require.NoError(t, loadFile(t, t.TempDir(), "from,to,amount,fee,fee_currency\na,b,$10.00,0.10,EUR\nb,a,$5.00,0.10,CHF\n"))
 	require.NoError(t, loadFile(t, t.TempDir(), "from,to,amount,original_currency\na,b,$10.00,EUR\n"))
 	require.ErrorContains(t, loadFile(t, t.TempDir(), "from,to,amount,local_currency\na,b,$10.00,USD\na,b,$10.00,CAD\n"), "one currency")
+}
+
+func TestUnambiguousRowsOfUnequalLengthAreImported(t *testing.T) {
+	for _, contents := range []string{
+		"type;from;to;amount;memo\npay;a;b;12,50;rent\npay;b;c;10,00\n",
+		"type,from,to,amount,memo\npay,a,b,\"1,234.50\",rent\npay,b,c,10.00\n",
+		"type,from,to,amount,memo\nOpening balance\npay,a,b,1,12\n",
+		"type,from,to,amount,fee\npay,a,b,10.00,0\nfee,a,bank,n/a,waived\n",
+	} {
+		_, _, err := importExport(t, contents, ImportOptions{Filters: []string{"type=pay"}})
+		assert.NoError(t, err, contents)
+	}
+}
+
+func TestCentsInTheAmountHeaderNeedAScale(t *testing.T) {
+	const contents = "from,to,Amount (¢)\na,b,1000\n"
+	_, _, err := importExport(t, contents, ImportOptions{})
+	require.ErrorContains(t, err, "--scale")
+	trace, _, err := importExport(t, contents, ImportOptions{Scale: new(2)})
+	require.NoError(t, err)
+	require.Contains(t, trace, ",1000,")
 }
