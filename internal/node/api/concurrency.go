@@ -26,7 +26,9 @@ type concurrencyLimit struct {
 	// If sharesTime, a waiter that has found no idle holder for busyEvictionDelay evicts the oldest
 	// one that is at least minIdleTime old, so that holders which never end take turns.
 	sharesTime bool
-	slots      *semaphore.Weighted
+	// If isEvictionDisabled, waiters do not poll for an idle holder.
+	isEvictionDisabled bool
+	slots              *semaphore.Weighted
 
 	mutex     sync.Mutex
 	evictable map[*slot]struct{}
@@ -49,6 +51,14 @@ func newConcurrencyLimit(kind string, capacity int, minIdleTime time.Duration) *
 	return &concurrencyLimit{
 		kind: kind, capacity: capacity, minIdleTime: minIdleTime, slots: semaphore.NewWeighted(int64(capacity)), evictable: map[*slot]struct{}{},
 	}
+}
+
+// newLookupLimit returns a limit of maxLookups without eviction. A look-up never waits for its client, and
+// thousands can queue for a slot, so their polling would take more CPU time than the look-ups.
+func newLookupLimit(kind string) *concurrencyLimit {
+	limit := newConcurrencyLimit(kind, maxLookups, 0)
+	limit.isEvictionDisabled = true
+	return limit
 }
 
 // acquire waits up to queueTimeout for a slot for the request that ctx belongs to. The caller must
@@ -78,7 +88,13 @@ func (l *concurrencyLimit) acquireWeighted(ctx context.Context, weight int, evic
 
 // waitForSlot returns a slot, or nil if ctx ends first.
 func (l *concurrencyLimit) waitForSlot(ctx context.Context, weight int, evict func()) *slot {
-	if !l.slots.TryAcquire(int64(weight)) {
+	switch {
+	case l.slots.TryAcquire(int64(weight)):
+	case l.isEvictionDisabled:
+		if l.slots.Acquire(ctx, int64(weight)) != nil {
+			return nil
+		}
+	default:
 		ctx, cancel := context.WithCancel(ctx)
 		var evictor sync.WaitGroup
 		evictor.Go(func() {

@@ -10,9 +10,9 @@ import (
 )
 
 // measureReadDelay returns the simulated time that a stream takes to read 5,000 settled transfers whose look-ups take latency each.
-func measureReadDelay(t *testing.T, latency time.Duration) (delay time.Duration) {
+func measureReadDelay(t *testing.T, latency time.Duration, isLocal bool) (delay time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		server := newLookupServer(distantBackend{latency: latency})
+		server := newLookupServer(distantBackend{latency: latency, isLocal: isLocal})
 		ctx, cancel := context.WithCancel(context.WithValue(t.Context(), connectionKey{}, &connection{slot: &slot{}}))
 		stream := &transferStream{submitter: &submitter{server: server, target: newSubscriber(), ctx: ctx}, written: make(chan struct{}, 1)}
 		defer stream.workers.Wait()
@@ -39,17 +39,25 @@ func measureReadDelay(t *testing.T, latency time.Duration) (delay time.Duration)
 }
 
 func TestBlockedLookupsDelayAStreamByAtMostOneSecond(t *testing.T) {
-	require.LessOrEqual(t, measureReadDelay(t, time.Hour), time.Second)
+	runForEachQueue(t, func(t *testing.T, isLocal bool) {
+		require.LessOrEqual(t, measureReadDelay(t, time.Hour, isLocal), time.Second)
+	})
 }
 
 func TestSlowLookupsDoNotMakeANewTransferLate(t *testing.T) {
-	require.LessOrEqual(t, measureReadDelay(t, 120*time.Millisecond), 2*time.Second)
+	runForEachQueue(t, func(t *testing.T, isLocal bool) {
+		require.LessOrEqual(t, measureReadDelay(t, 120*time.Millisecond, isLocal), 2*time.Second)
+	})
 }
 
 func TestStreamAnswersItsQueuedLookupsAndRefusesOnlyTheExcess(t *testing.T) {
+	runForEachQueue(t, checkStreamQueueLimit)
+}
+
+func checkStreamQueueLimit(t *testing.T, isLocal bool) {
 	const repeatCount, expectedQueueLength = 40_000, maxWaiters / (lookupQueueDivisor + 1)
 	synctest.Test(t, func(t *testing.T) {
-		server := newLookupServer(distantBackend{latency: 120 * time.Millisecond})
+		server := newLookupServer(distantBackend{latency: 120 * time.Millisecond, isLocal: isLocal})
 		u := &submitter{server: server, target: newSubscriber(), isStream: true, ctx: context.WithValue(t.Context(), connectionKey{}, &connection{slot: &slot{}})}
 		repeats := make([]*waiter, repeatCount)
 		for nonce := range repeats {
