@@ -18,7 +18,6 @@ Its sender still holds it, and sends it again as a lookahead or once it is usabl
 
 **Result.** In `scripts/faults/spread_run.py`, the 200 took 0.1 to 0.4 s beside 9, 16 and 24 accounts, and 1.4 s in one of 40 consecutive runs. Every displaced transfer was decided without a resubmission.
 
-**Cost.** A full pool sorts its waiting transfers up to four times a second. A displaced transfer is verified again. By reading, a collector could report one as omitted if its account closes
-several gaps within a block of the acknowledgement, which would change the proposer. No run had a demotion.
+**Cost.** A full pool sorts its waiting transfers up to four times a second. A displaced transfer is verified again. Collectors reported displaced transfers as omitted until [a later fix](bug-displaced-transfer-reported-as-omitted.md).
 
 **Tests.** `TestOtherAccountsLookaheadLeavesRoomForASpreadRun`, and `forward/displacement_test.go`.

@@ -77,3 +77,24 @@ func TestAcknowledgedWaitingTransferIsSentAgainOnceItIsUsable(t *testing.T) {
 	require.Contains(t, h.forwardAndAcknowledge(200*time.Millisecond), *waiting)
 	require.Zero(t, h.TakeOmission())
 }
+
+func TestProposerIsAccusedOfOmittingAWaitingTransferOnlyAfterAResend(t *testing.T) {
+	h := newHolderAtGapLimit(t, 3)
+	incumbent := h.Peers.GetID(h.Peers.GetRoles().Proposers[0])
+	attachIncumbentBlock := func(transfers ...chain.Transfer) {
+		h.AttachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{Proposer: incumbent}, transfers...))
+		h.NoteChanges(new(h.Chain.TakeChanges()))
+	}
+	waiting := newTransfer(1, nextNonceAtLimit+20)
+	require.NoError(t, h.Submit(waiting, 0))
+	require.Contains(t, h.forwardAndAcknowledge(50*time.Millisecond), *waiting)
+	attachIncumbentBlock(*newTransfer(1, 1), *newTransfer(1, 3))
+	attachIncumbentBlock()
+	resent := h.forwardAndAcknowledge(50 * time.Millisecond)
+	require.Zero(t, h.TakeOmission(), "the proposer may have displaced the transfer")
+	require.Contains(t, resent, *waiting)
+
+	attachIncumbentBlock()
+	h.Step()
+	require.Equal(t, incumbent, h.TakeOmission(), "the transfer was usable when it was sent again")
+}

@@ -108,6 +108,10 @@ func (f *Forwarder) checkEntries(l *link) {
 		case route.To == 0:
 			l.Requeue(now, entry)
 		case isPromised && isPool && route.To == tip.GetHeader().Proposer && route.PromisedHeight > f.crowdedHeight && f.isOmittedFromTip(entry.NonceKey()):
+			if route.IsDisplaceable { // Only the promise for a usable transfer is binding.
+				l.Requeue(now, entry)
+				continue
+			}
 			route.PromisedHeight, omitted = 0, append(omitted, entry)
 			l.scheduleCheck(entry, route.CheckAt)
 		case now < route.CheckAt:

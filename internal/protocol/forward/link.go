@@ -248,6 +248,7 @@ func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.
 	}
 	return l.Take(f.step.Now, size, overdueLimit, func(entry *mempool.Entry) bool {
 		state, isUsable := f.checkUsable(l, tip, entry)
+		entry.Route.IsDisplaceable = state == ledger.NonceWaiting
 		if !isUsable && !f.forwardsWaiting(l) {
 			f.parkEntry(l, entry, state)
 			return false
@@ -312,6 +313,7 @@ func (f *Forwarder) applyAck(l *link, entries []*mempool.Entry, ack message.Ack)
 				takenOverdueCount++
 			}
 			entry.Route.Stamp, entry.Route.PromisedHeight = 0, ack.NextHeight
+			entry.Route.IsDisplaceable = entry.Route.IsDisplaceable || l == &f.pool && f.isOutsideWindow(entry.NonceKey())
 			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
 		case f.isOutsideWindow(entry.NonceKey()):
 			f.parkEntry(l, entry, ledger.NonceWaiting) // The receiver may have room for the others.
