@@ -6,7 +6,7 @@ Found by a model that tested [the second queue of look-ups](bug-stored-repeat-be
 With one queue they had taken 1.8 s, and 160 batches had shown the same symptom.
 
 **Cause.** Each waiter of a `concurrencyLimit` ran a goroutine that searched for an idle holder every 100 ms. A look-up never waits for its client, so the search could find none.
-With up to 32 workers for each request, thousands of those goroutines and their timers kept the garbage collector busy, which lengthened the wait.
+With up to 32 workers for each request, thousands of those goroutines and their timers kept the garbage collector busy, which lengthened the wait. Their stacks count against the memory limit of the node: `GOMEMLIMIT=1GiB` removed the symptom.
 
 **Fix.** The two limits on look-ups have no eviction. The 80 batches took 2.3 s, and neither they nor 160 batches had a refusal.
 

@@ -4,5 +4,4 @@ Models that tested the system saw these once, or found them by reading. None has
 
 - By reading: a `replay` outlasts a `down --delete` from another operator's directory, as it does a plain `down`, because its own directory keeps the genesis.
 - Seen in each run, and not investigated: a burst of 4,500 connections that ask for the status, or that queue for a slot, delays a node's next connection's status request by about 3 s. [The measurement](bug-unsent-request-bodies.md) had no transfers.
-- By reading: a collector could report a [displaced transfer](bug-full-pool-delays-spread-run.md) as omitted, if its account closes several gaps within a block of the acknowledgement.
 - Seen once: release 1's own `restart --all --force --to-release`, run on an upgraded directory, starts nodes of release 1. They exited at the snapshot's format; without a snapshot they may quarantine their chain, as after `release1-recover`.
