@@ -8,9 +8,9 @@ With one queue they had taken 1.8 s, and 160 batches had shown the same symptom.
 **Cause.** Each waiter of a `concurrencyLimit` ran a goroutine that searched for an idle holder every 100 ms. A look-up never waits for its client, so the search could find none.
 With up to 32 workers for each request, thousands of those goroutines and their timers kept the garbage collector busy, which lengthened the wait. Their stacks count against the memory limit of the node: `GOMEMLIMIT=1GiB` removed the symptom.
 
-**Fix.** The two limits on look-ups have no eviction. The 80 batches took 2.3 s, and neither they nor 160 batches had a refusal.
+**Fix.** The two limits on look-ups have no eviction. The 80 batches took 1.0 to 2.3 s, and neither they nor 160 batches had a refusal.
 
-**Cost.** None known. The 160 batches still took 7.4 s.
+**Cost.** None known. The 160 batches still took 3.4 to 7.4 s, which is an [open lead](open-leads.md).
 
 **Tests.** `TestLookupsThatWaitForASlotStartNoEvictors`. A review also found that the second queue's change had moved the delay of `distantBackend` to the peer queue alone.
 The four tests of timeouts and backlog that use it now run with the delay in each queue.
