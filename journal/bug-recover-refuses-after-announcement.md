@@ -8,7 +8,7 @@ Found by a model that tested the operator's tools.
 
 **Fix.** A node that is no survivor records the epoch without its disks, so the recovery completes and the node rejoins later. If a destroyed node keeps a release that ignores the record, the refusal now also precedes the reservation of the epoch.
 
-**What is left.** A host that fails between the check and the announcement still causes a late refusal. Repeating `recover` finishes the epoch.
+**What is left.** A host that fails between the check and the announcement still causes a late refusal. Repeating `recover` finishes the epoch. That is no bug: a host can fail after any check, the refusal prevents a second chain, and the documented remedy for an interrupted recovery applies.
 
 **Cost.** None.
 

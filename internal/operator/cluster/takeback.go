@@ -246,6 +246,33 @@ func (n *Network) replaceMissingNodes(ctx context.Context, release string) (map[
 	return failures, errors.Join(err, n.activateNodes(ctx, created), n.RecordEvent(events.Event{Action: events.Wipe, Nodes: names}))
 }
 
+// CreateRestoredNodes calls replaceMissingNodes if a host holds a node's data directory without its record, so
+// that a recovery reads that disk and announces its epoch there. It starts no node, and fails if such a node is not created.
+func (n *Network) CreateRestoredNodes(ctx context.Context, release string) error {
+	observed, err := n.observeNodes(ctx, nil, processLimits)
+	if err != nil {
+		return err
+	}
+	current, err := n.readState()
+	if err != nil {
+		return err
+	}
+	group, namesByHost := n.groupByHost(current, mapSlice(observed.Filter(hasLostFiles), func(status NodeStatus) Node { return status.Node }))
+	// An older agent lacks the task, and keeps no such directory when it creates the node.
+	restoredByHost, _ := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]string, error) {
+		return host.ListRestoredTask.Call(ctx, target, namesByHost[address])
+	})
+	maps.DeleteFunc(restoredByHost, func(_ string, names []string) bool { return len(names) == 0 })
+	if len(restoredByHost) == 0 {
+		return context.Cause(ctx)
+	}
+	return n.runCreationLocked(ctx, func() error {
+		failures, err := n.replaceMissingNodes(ctx, release)
+		maps.DeleteFunc(failures, func(address string, _ error) bool { return restoredByHost[address] == nil })
+		return errors.Join(err, joinHostFailures(failures))
+	})
+}
+
 func hasLostFiles(status NodeStatus) bool {
 	return status.State == inventory.Active && status.Reason == missingFilesReason
 }

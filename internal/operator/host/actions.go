@@ -50,6 +50,9 @@ func (l *Local) ApplyAction(ctx context.Context, request ActionRequest) ([]Failu
 				results[index] = l.runNodeLocked(ctx, name, func(current *record) error {
 					return l.applyToNode(context.WithoutCancel(ctx), current, request)
 				})
+				if results[index] != nil && request.Action == Delete && request.Preconditions == (Preconditions{}) && l.isRecordInaccessible(name) {
+					results[index] = os.RemoveAll(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), name))
+				}
 			})
 		}
 		workers.Wait()

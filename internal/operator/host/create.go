@@ -108,6 +108,16 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 	return created, created.write()
 }
 
+// ListRestoredTask returns those of the named nodes that have no record, but files in their data directory.
+var ListRestoredTask = Task[[]string, []string]{Name: "list-restored", Run: func(_ context.Context, local *Local, names []string) (restored []string, _ error) {
+	for _, name := range names {
+		if _, err := local.readRecord(name); errors.Is(err, fs.ErrNotExist) && !isEmptyOrDeleted(local.getPath(nodesDirectoryName, name, dataDirectoryName)) {
+			restored = append(restored, name)
+		}
+	}
+	return restored, nil
+}}
+
 // checkHistoryIsEmpty fails if dataDirectory, which belongs to no record, may hold a block.
 func checkHistoryIsEmpty(dataDirectory string) error {
 	ranges, err := store.ListStoredRanges(dataDirectory)

@@ -19,7 +19,11 @@ func (r *record) listMountPoints() []string { return vfs.ListMountPoints(vfs.OS{
 
 // recordMissingMountPoints records the mount points of a node that only hosts of earlier releases have started.
 func (l *Local) recordMissingMountPoints(ctx context.Context, current *record) {
-	if current.MountPointsUnixNano != 0 || current.Process.PID == 0 || len(current.listMountPoints()) == 0 {
+	if current.MountPointsUnixNano != 0 || current.Process.PID == 0 {
+		return
+	}
+	lacksRecordMounts := len(l.listRecordMounts(current.Name)) > 0 && !statefile.Exists(l.getRecordMountsPath(current.Name))
+	if !lacksRecordMounts && len(current.listMountPoints()) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, exitRecheckTimeout)
@@ -29,7 +33,15 @@ func (l *Local) recordMissingMountPoints(ctx context.Context, current *record) {
 		if latest.MountPointsUnixNano != 0 {
 			return nil
 		}
+		if lacksRecordMounts {
+			if err := l.writeRecordMounts(latest.Name); err != nil {
+				return err
+			}
+		}
 		latest.MountPoints, latest.MountPointsUnixNano = latest.listMountPoints(), time.Now().UnixNano()
+		if len(latest.MountPoints) == 0 {
+			return nil // A later status may find a disk that is unmounted now.
+		}
 		return latest.write()
 	})
 }
@@ -49,10 +61,13 @@ func (l *Local) getRecordMountsPath(name string) string {
 	return filepath.Join(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), name), "record-mounts.json")
 }
 
+func (l *Local) listRecordMounts(name string) []string {
+	return slices.DeleteFunc([]string{nodesDirectoryName, filepath.Join(nodesDirectoryName, name)}, func(path string) bool { return !vfs.OS{}.IsMountPoint(l.getPath(path)) })
+}
+
 // writeRecordMounts stores the node's recordMounts, or removes them if there are none.
 func (l *Local) writeRecordMounts(name string) error {
-	names := slices.DeleteFunc([]string{nodesDirectoryName, filepath.Join(nodesDirectoryName, name)}, func(path string) bool { return !vfs.OS{}.IsMountPoint(l.getPath(path)) })
-	path := l.getRecordMountsPath(name)
+	names, path := l.listRecordMounts(name), l.getRecordMountsPath(name)
 	if len(names) > 0 {
 		return statefile.WriteJSON(path, recordMounts{names, time.Now().UnixNano()})
 	} else if statefile.Exists(path) {
@@ -82,4 +97,13 @@ func (l *Local) mayHaveRecord(name string) bool {
 		return l.checkRecordIsMounted(name) != nil
 	}
 	return !errors.Is(err, syscall.ENOTDIR)
+}
+
+// isRecordInaccessible reports whether the node's record may exist, but its directory is unreadable or unmounted.
+func (l *Local) isRecordInaccessible(name string) bool {
+	if validateNodeName(name) != nil {
+		return false
+	}
+	_, err := os.Stat(l.getPath(nodesDirectoryName, name, recordFileName))
+	return err != nil && l.mayHaveRecord(name)
 }

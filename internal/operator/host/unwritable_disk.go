@@ -56,6 +56,10 @@ func (l *Local) retryUnrecordedStop(current *record) bool {
 // ListUnwritableTask returns those of the named nodes for which the host can store no announcement or no instruction.
 var ListUnwritableTask = Task[[]string, []string]{Name: "list-unwritable", Run: func(ctx context.Context, local *Local, names []string) (unwritable []string, err error) {
 	for _, name := range names {
+		if local.isRecordInaccessible(name) {
+			unwritable = append(unwritable, name)
+			continue
+		}
 		err = errors.Join(err, local.runNodeLocked(ctx, name, func(current *record) error {
 			probePath := current.getPath(".write-probe")
 			if errors.Join(os.WriteFile(probePath, nil, 0o600), os.Remove(probePath), current.write()) != nil {

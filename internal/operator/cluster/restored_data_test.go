@@ -1,0 +1,36 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/recovery"
+)
+
+// The mock release cannot execute a chain, so each recovery fails after it has read the disks.
+func TestRecoverReadsARestoredDataDirectory(t *testing.T) {
+	t.Parallel()
+	network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		_, err := network.Down(context.Background(), cluster.DownOptions{})
+		require.NoError(t, err)
+	})
+	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
+	nodeDirectory := filepath.Join(network.GetDirectory(), "nodes", "n1")
+	dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
+	require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), os.RemoveAll(nodeDirectory)))
+	_, err = recovery.Recover(t.Context(), network, recovery.Options{})
+	require.ErrorContains(t, err, "1 disks could not be read")
+
+	require.NoError(t, errors.Join(os.MkdirAll(nodeDirectory, 0o700), os.Rename(savedDirectory, dataDirectory)))
+	_, err = recovery.Recover(t.Context(), network, recovery.Options{})
+	require.FileExists(t, filepath.Join(nodeDirectory, "record.json"))
+	require.ErrorContains(t, err, "0 disks could not be read")
+}

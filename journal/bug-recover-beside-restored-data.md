@@ -1,0 +1,13 @@
+# `recover` started restored nodes in the old epoch beside a new one
+
+Found by a model that tested recent fixes. An [earlier fix](bug-up-deletes-restored-data.md) caused it.
+
+**Symptom.** Four of five hosts were reinstalled, and their data directories were put back. `recover` began an epoch with the fifth node alone, and dropped the blocks that only the others held. If the fifth was paused, the others accepted transfers in the old epoch, which later got 404.
+
+**Cause.** A node without a record was not read, and got no announcement. The `up` that ends a recovery then created it on the kept directory, with its old key.
+
+**Fix.** Before it reads the disks, `recover` asks the hosts for data directories without a record. If there is one, it creates the missing nodes without starting them, and fails if that host cannot. It does not create them otherwise, so that the confirmation still lists an empty host's disks as lost.
+
+**Cost.** One more status query. The created nodes remain if the recovery is then refused.
+
+**Test.** `TestRecoverReadsARestoredDataDirectory`.
