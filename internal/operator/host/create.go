@@ -108,10 +108,12 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 	return created, created.write()
 }
 
-// ListRestoredTask returns those of the named nodes that have no record, but files in their data directory.
+// ListRestoredTask returns those of the named nodes that createNode would create on a data directory with files.
 var ListRestoredTask = Task[[]string, []string]{Name: "list-restored", Run: func(_ context.Context, local *Local, names []string) (restored []string, _ error) {
 	for _, name := range names {
-		if _, err := local.readRecord(name); errors.Is(err, fs.ErrNotExist) && !isEmptyOrDeleted(local.getPath(nodesDirectoryName, name, dataDirectoryName)) {
+		_, err := local.readRecord(name)
+		isCreatable := errors.Is(err, fs.ErrNotExist) && !statefile.Exists(local.getPath(nodesDirectoryName, name, outputFileName))
+		if isCreatable && !isEmptyOrDeleted(local.getPath(nodesDirectoryName, name, dataDirectoryName)) {
 			restored = append(restored, name)
 		}
 	}
