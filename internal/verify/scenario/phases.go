@@ -76,13 +76,8 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Load.TracePath != "" {
-		faults := r.listFaultWindows(end)
-		isLoaded, err := replay.FindLoadedWindows(r.getResultsPath(), r.timeZero, faults)
-		if err != nil {
-			return nil, err
-		}
-		markUnloadedFaults(phases, faults, isLoaded)
+	if err := r.markUnloadedFaults(phases, end); err != nil {
+		return nil, err
 	}
 	run.AcceptedBySecond = acceptedBySecond
 	run.Total = report.Phase{
@@ -137,8 +132,16 @@ func (r *rehearsal) listFaultWindows(end time.Duration) (windows []replay.Window
 }
 
 // markUnloadedFaults marks the phases that overlap a sequence of adjacent faults which lasts for
-// minGapDuration and gets no row. isLoaded has one element for each fault.
-func markUnloadedFaults(phases []phaseWindow, faults []replay.Window, isLoaded []bool) {
+// minGapDuration and gets no row of a trace. It considers the faults until end.
+func (r *rehearsal) markUnloadedFaults(phases []phaseWindow, end time.Duration) error {
+	if r.Load.TracePath == "" {
+		return nil
+	}
+	faults := r.listFaultWindows(end)
+	isLoaded, err := replay.FindLoadedWindows(r.getResultsPath(), r.timeZero, faults)
+	if err != nil {
+		return err
+	}
 	var unloaded []replay.Window
 	for index, fault := range faults {
 		switch last := len(unloaded) - 1; {
@@ -156,6 +159,7 @@ func markUnloadedFaults(phases []phaseWindow, faults []replay.Window, isLoaded [
 			return fault.End-fault.Begin >= minGapDuration && overlap >= min(minGapDuration/2, phase.End-phase.Begin)
 		})
 	}
+	return nil
 }
 
 // listUnloadedSteps returns the names of the phases that change the network, and that outlast the trace or fall between two

@@ -1,13 +1,16 @@
 package scenario
 
 import (
-	"slices"
+	"bytes"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/events"
 )
 
@@ -27,7 +30,7 @@ func TestWaitsNeedARowOnlyWhileAFaultLasts(t *testing.T) {
 		"finished drain":   {actions: []events.Action{events.Drain, events.Leave}},
 		"no fault":         {},
 	} {
-		r := rehearsal{timeZero: time.UnixMilli(0), summary: &replay.Summary{DurationMs: 10_000}}
+		r := rehearsal{timeZero: time.UnixMilli(0), summary: &replay.Summary{DurationMs: 10_000}, outputDirectory: t.TempDir()}
 		r.Load.TracePath = "trace.csv"
 		for index, action := range append([]events.Action{events.Create, events.Start, events.Ready}, test.actions...) {
 			unixMs := int64(1000 + index)
@@ -38,16 +41,30 @@ func TestWaitsNeedARowOnlyWhileAFaultLasts(t *testing.T) {
 			{Window: replay.Window{Begin: 1100 * time.Millisecond, End: 3 * time.Second}, name: "first"},
 			{Window: replay.Window{Begin: 3 * time.Second, End: 5 * time.Second}, name: "second"},
 		}
-		summaries := make([]replay.WindowSummary, len(phases))
-		if test.hasRow {
-			summaries[1].LatencyMs.Count = 1
+		// None of these rows is load on the fault: one is scheduled before it, one is a conflict, and one is scheduled after it.
+		rows := []results.Row{
+			{Kind: results.KindFree, AnsweredUnixMilli: 2000, Latency: 1500 * time.Millisecond},
+			{Kind: results.KindNonceConflict, AnsweredUnixMilli: 2000},
+			{Kind: results.KindFree, AnsweredUnixMilli: 6000},
 		}
+		if test.hasRow {
+			rows = append(rows, results.Row{Kind: results.KindFree, AnsweredUnixMilli: 6000, Latency: 4 * time.Second})
+		}
+		var contents bytes.Buffer
+		writer := results.NewWriter(&contents)
+		for _, row := range rows {
+			row.Status, row.Height = results.Accepted, 1
+			require.NoError(t, writer.Write(row))
+		}
+		require.NoError(t, writer.Flush())
+		require.NoError(t, os.WriteFile(r.getResultsPath(), contents.Bytes(), 0o600))
+		summaries, _, err := replay.SummarizeWindows(r.getResultsPath(), r.timeZero, []replay.Window{phases[0].Window, phases[1].Window, phases[2].Window})
+		require.NoError(t, err)
 		var expected []string
 		if test.isUnloaded {
 			expected = []string{"first", "second"}
 		}
-		faults := r.listFaultWindows(5 * time.Second)
-		markUnloadedFaults(phases, faults, slices.Repeat([]bool{test.hasRow}, len(faults)))
+		require.NoError(t, r.markUnloadedFaults(phases, 5*time.Second))
 		assert.Equal(t, expected, r.listUnloadedSteps(phases, summaries), name)
 	}
 }
