@@ -68,6 +68,8 @@ type reconciler struct {
 	replays  []*replayState
 	// reusedPayments has the payments that several rows expect to use their nonce.
 	reusedPayments map[chain.Payment][]replayRow
+	// openNonces has the nonces of the rows that were sent and got no answer, until a block decides a transfer with one.
+	openNonces map[chain.NonceKey]bool
 	// uncountedPaths are the results files with rows that lack scheduled_rows.
 	uncountedPaths []string
 	// undecidedCount counts the rows that compareRow could not judge, and firstUndecided names the first.
@@ -80,7 +82,7 @@ type reconciler struct {
 // Run returns the differences. Its memory grows with the number of rows, by about 150 bytes each.
 func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Mapping, options Options) (*Report, error) {
 	r := &reconciler{mapping: mapping, payments: map[chain.Payment]paymentState{}, accounts: map[uint32]*accountState{}, firstHeight: math.MaxUint64}
-	r.reusedPayments = map[chain.Payment][]replayRow{}
+	r.reusedPayments, r.openNonces = map[chain.Payment][]replayRow{}, map[chain.NonceKey]bool{}
 	for _, path := range options.ResultsPaths {
 		if err := r.readExpectations(path, ledger.Genesis); err != nil {
 			return nil, err
@@ -99,10 +101,10 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 	accounts := slices.AppendSeq(slices.Collect(maps.Keys(r.accounts)), maps.Keys(closing))
 	slices.Sort(accounts)
 	accounts = slices.Compact(accounts)
-	if options.Height == 0 {
-		if err := r.markLeasedPayments(ledger); err != nil {
-			return nil, err
-		}
+	if options.Height != 0 {
+		clear(r.openNonces) // No later block changes the outcomes at that height.
+	} else if err := r.markLeasedPayments(ledger); err != nil {
+		return nil, err
 	}
 	balances, height, err := ledger.ReadBalancesAt(ctx, accountset.Collect(slices.Values(accounts)), options.Height)
 	if err != nil {
@@ -123,7 +125,7 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 	}
 	if r.undecidedCount > 0 {
 		r.report.MissingEvidence = append(r.report.MissingEvidence, fmt.Sprintf(
-			"%d rows are pending, and the next replay or transfer from their accounts sends them again, so do not pay them anew; the first is %s", r.undecidedCount, r.firstUndecided))
+			"%d rows are pending, and the next replay or transfer from their accounts, in the directory that replayed them, sends them again, so do not pay them anew; the first is %s", r.undecidedCount, r.firstUndecided))
 	}
 	for _, account := range accounts {
 		if state := r.accounts[account]; state != nil {
@@ -181,6 +183,9 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 			replays[key] = &replayState{replayKey: key, path: path, openings: map[uint32]uint64{}}
 			r.replays = append(r.replays, replays[key])
 		}
+		if isSentWithoutAnswer(row) {
+			r.openNonces[row.NonceKey()] = true
+		}
 		replays[key].addRow(row)
 		r.addExpectation(row, replays[key])
 		return nil
@@ -198,6 +203,12 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 		}
 	}
 	return err
+}
+
+// isSentWithoutAnswer reports whether the lease of row's replay, which may be in another directory, kept it.
+// A refused row has no abandoned_unix_ms, and neither has any row of a file without scheduled_rows.
+func isSentWithoutAnswer(row results.Row) bool {
+	return row.Status == results.Pending && row.SentUnixMilli != 0 && (row.AbandonedUnixMilli != 0 || row.ScheduledRowCount == 0)
 }
 
 // setOpeningBalances runs after the blocks are applied, which order the replays that have no height of their own.
@@ -245,6 +256,7 @@ func (r *reconciler) addBalanceChange(payment chain.Payment, outcome results.Exp
 func (r *reconciler) applyBlock(block client.Block) {
 	for _, transfer := range block.Transfers {
 		payment, isAccepted := chain.Payment(transfer.Payment), transfer.Status == client.StatusAccepted
+		delete(r.openNonces, payment.NonceKey())
 		state, isExpected := r.payments[payment]
 		if state.expected == results.ExpectUsedNonce && block.Height < state.replay.getFirstHeight() {
 			isExpected = false // The row repeats this transfer, which is older than its replay.
@@ -274,7 +286,7 @@ func (r *reconciler) compareRow(path string, row results.Row) {
 	}
 	state.isListed = true
 	r.payments[row.Payment] = state
-	if state.status == "" && state.isLeased && row.Status == results.Pending {
+	if state.status == "" && row.Status == results.Pending && (state.isLeased || isSentWithoutAnswer(row) && r.openNonces[row.NonceKey()]) {
 		r.addBalanceChange(row.Payment, state.expected, -1)
 		r.accounts[row.From].hasUndecidedRow, r.accounts[row.To].hasUndecidedRow = true, true
 		r.undecidedCount++

@@ -183,3 +183,14 @@ func TestReconcileCallsNoRowAbsentThatItsLeaseSendsAgain(t *testing.T) {
 	require.Contains(t, report.Format(), "row 1: expected accepted, but on the chain it is absent")
 	require.EqualValues(t, 3, report.DifferenceCount, report.Format())
 }
+
+func TestReconcileCallsNoRowAbsentThatAnotherDirectorySendsAgain(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 4, 100)
+	network.setStalled(true)
+	path := network.replayTrace(t.Context(), "from,to,amount\n0,1,50\n", Options{DrainTimeout: time.Second})
+	report, err := reconcile.Run(t.Context(), openLedger(t, otherDirectory{network, t.TempDir()}), &customers.Mapping{}, reconcile.Options{ResultsPaths: []string{path}})
+	require.NoError(t, err)
+	require.Regexp(t, "not checked: 1 rows are pending, .* row 0\n", report.Format())
+	require.Zero(t, report.DifferenceCount, report.Format())
+}
