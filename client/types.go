@@ -176,7 +176,9 @@ type Status struct {
 	DiskFullInSeconds   uint64            `json:"disk_full_in_seconds,omitempty" doc:"On an archive node, the time until its file system is full at the recent rate. Absent while the free space does not shrink."`
 	RetentionBytes      int64             `json:"retention_bytes,omitempty" doc:"The size limit of the history. Absent on an archive node."`
 	Counters            map[string]uint64 `json:"counters,omitempty"`
-	Traffic             Traffic           `json:"traffic,omitzero"`
+	// EarlierSuspensions has the begin and end, in Unix milliseconds, of up to 16 suspensions before the one in Counters.
+	EarlierSuspensions [][2]int64 `json:"earlier_suspensions,omitempty"`
+	Traffic            Traffic    `json:"traffic,omitzero"`
 }
 
 // Demotion says why a node passes over a proposer.

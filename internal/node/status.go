@@ -56,6 +56,7 @@ func (n *Node) GetStatus() client.Status {
 	if last := n.health.lastSuspension.Load(); last != nil {
 		status.Counters["last_suspension_begin_unix_ms"] = uint64(last.begin.UnixMilli())
 		status.Counters["last_suspension_end_unix_ms"] = uint64(last.end.UnixMilli())
+		status.EarlierSuspensions = last.earlier
 	}
 	n.health.addDiskStatus(&status)
 	if s := n.currentSession.Load(); s != nil {

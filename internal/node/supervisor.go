@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,11 +24,26 @@ const (
 	startTimeout = 2 * time.Second
 	// suspensionThreshold is the delay of a tick from which the process counts as having been suspended.
 	suspensionThreshold = time.Second
+	// maxEarlierSuspensions bounds suspension.earlier. The oldest is dropped.
+	maxEarlierSuspensions = 16
 )
 
 // suspension is an interval in which the process did not run. The status reports the last one, so
 // that an audit can tell a paused node from a slow network.
-type suspension struct{ begin, end time.Time }
+type suspension struct {
+	begin, end time.Time
+	// earlier has the begin and end of the preceding ones, in Unix milliseconds. It is never modified.
+	earlier [][2]int64
+}
+
+// newSuspension takes nil as previous for the first.
+func newSuspension(begin, end time.Time, previous *suspension) *suspension {
+	if previous == nil {
+		return &suspension{begin: begin, end: end}
+	}
+	earlier := append(slices.Clone(previous.earlier), [2]int64{previous.begin.UnixMilli(), previous.end.UnixMilli()})
+	return &suspension{begin, end, earlier[max(0, len(earlier)-maxEarlierSuspensions):]}
+}
 
 // supervisor stands between the engine and the operator.
 type supervisor struct {
@@ -58,7 +74,7 @@ func (s *supervisor) run(ctx context.Context) error {
 		tick := clock.ReadBootTime()
 		if gap := tick - lastTick; gap > suspensionThreshold {
 			now := time.Now()
-			s.health.lastSuspension.Store(&suspension{now.Add(-gap), now})
+			s.health.lastSuspension.Store(newSuspension(now.Add(-gap), now, s.health.lastSuspension.Load()))
 			s.logger.Warn("the process did not run", "duration_ms", gap.Milliseconds())
 		}
 		lastTick = tick

@@ -10,6 +10,8 @@ type Process struct {
 	// SuspensionBeginUnixMs and SuspensionEndUnixMs bound the last suspension, or are 0 without one.
 	SuspensionBeginUnixMs int64 `json:"suspension_begin_unix_ms,omitempty"`
 	SuspensionEndUnixMs   int64 `json:"suspension_end_unix_ms,omitempty"`
+	// EarlierSuspensions has the begin and end of the ones before it. Releases 1 and 2 report none.
+	EarlierSuspensions [][2]int64 `json:"earlier_suspensions,omitempty"`
 }
 
 // NewProcess returns the times in status.
@@ -18,5 +20,6 @@ func NewProcess(status client.Status) Process {
 		StartedUnixMs: status.StartedAtUnixMs, FirstServedUnixMs: status.FirstServedAtUnixMs,
 		SuspensionBeginUnixMs: int64(status.Counters["last_suspension_begin_unix_ms"]),
 		SuspensionEndUnixMs:   int64(status.Counters["last_suspension_end_unix_ms"]),
+		EarlierSuspensions:    status.EarlierSuspensions,
 	}
 }

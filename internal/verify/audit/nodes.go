@@ -198,8 +198,10 @@ func (a *auditor) pollStatus(ctx context.Context, node *auditedNode) {
 		a.outages.appendValue(outage{Node: node.Name, BeginUnixMs: previous.statusUnixMs, EndUnixMs: now, IsAssumed: true})
 	}
 	process := events.NewProcess(status)
-	if begin := process.SuspensionBeginUnixMs; begin != events.NewProcess(previous.status).SuspensionBeginUnixMs && begin != 0 {
-		a.outages.appendValue(outage{Node: node.Name, BeginUnixMs: begin, EndUnixMs: process.SuspensionEndUnixMs})
+	if knownUnixMs := events.NewProcess(previous.status).SuspensionBeginUnixMs; process.SuspensionBeginUnixMs != knownUnixMs {
+		for _, suspension := range listSuspensions(node.Name, process, knownUnixMs) {
+			a.outages.appendValue(suspension)
+		}
 	}
 	node.updateView(func(view *nodeView) {
 		view.recordStart(status.StartedAtUnixMs)

@@ -37,6 +37,19 @@ func addLoggedProcess(processes []observedProcess, name string, end events.Event
 	return recordProcess(processes, logged, end.BeginUnixMs)
 }
 
+// listSuspensions returns an outage for each suspension of process, without the earlier ones that began until knownUnixMs.
+func listSuspensions(name string, process events.Process, knownUnixMs int64) (outages []outage) {
+	for _, span := range process.EarlierSuspensions {
+		if span[0] > knownUnixMs {
+			outages = append(outages, outage{name, span[0], span[1], false})
+		}
+	}
+	if process.SuspensionBeginUnixMs != 0 {
+		outages = append(outages, outage{name, process.SuspensionBeginUnixMs, process.SuspensionEndUnixMs, false})
+	}
+	return outages
+}
+
 // listOutages returns the outages that the audit observed or that nodes reported, and infers those
 // of nodes that died without an event.
 func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
@@ -62,9 +75,7 @@ func (a *auditor) listOutages(timeline events.Timeline) ([]outage, error) {
 	}
 	for _, event := range timeline {
 		for _, name := range event.Nodes {
-			if logged := event.Processes[name]; logged.SuspensionBeginUnixMs != 0 {
-				outages = append(outages, outage{name, logged.SuspensionBeginUnixMs, logged.SuspensionEndUnixMs, false})
-			}
+			outages = append(outages, listSuspensions(name, event.Processes[name], 0)...)
 			switch event.Action {
 			case events.Start:
 				endRun(name, event)
