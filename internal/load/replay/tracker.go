@@ -35,6 +35,12 @@ type trackedRow struct {
 // getSendTime returns the row's scheduled time, after any hold.
 func (r *trackedRow) getSendTime() time.Duration { return r.dueAt + r.Held }
 
+// hasNewNonce reports whether the replay gave a trace's row an unused nonce. Such a row is new even
+// if its height is low, as it is after a recovery has dropped blocks.
+func (r *trackedRow) hasNewNonce() bool {
+	return r.Expected.NonceSource == results.NonceFromReplay && r.Expected.Outcome != results.ExpectUsedNonce
+}
+
 // rowGroup is the rows in flight that share a nonce, or the two sides of an overdraft. It is a
 // conflict group, and has an id, once it holds two different payments.
 type rowGroup struct {
@@ -62,7 +68,7 @@ type tracker struct {
 	// startHeight is the accepted height before the run, and answeredHeight the greatest since.
 	startHeight, answeredHeight uint64
 	observeAnswer               func(*results.Row)
-	// scheduledRowCount is 0 for a generated load.
+	// scheduledRowCount is 0 for a generated load, whose lines record the number of rows planned so far.
 	scheduledRowCount uint64
 	// gate is nil unless the replay is ordered and its generators run.
 	gate *dependencyGate
@@ -202,7 +208,7 @@ func (t *tracker) inferKind(row *trackedRow) results.Kind {
 	switch {
 	case row.Reason == client.ReasonNonceConflict || row.Reason == client.ReasonNonceExpired:
 		return results.KindNonceConflict
-	case row.Height <= row.knownHeight:
+	case row.Height <= row.knownHeight && !row.hasNewNonce():
 		return results.KindRetry
 	case row.Reason == client.ReasonInsufficientFunds:
 		return results.KindOverdraft
@@ -213,7 +219,7 @@ func (t *tracker) inferKind(row *trackedRow) results.Kind {
 func (t *tracker) endRow(row *trackedRow) {
 	delete(t.unanswered, row.jobID)
 	row.hasEnded = true
-	wasDecided := row.Status == results.Pruned || (row.Height > 0 && row.Height <= t.startHeight)
+	wasDecided := row.Status == results.Pruned || (row.Height > 0 && row.Height <= t.startHeight && !row.hasNewNonce())
 	t.recordRow(row, wasDecided)
 
 	group := row.group
@@ -255,7 +261,7 @@ func (t *tracker) writeRow(row *trackedRow) {
 	if row.ID == "" {
 		row.ID = row.FormatID(t.genesisHash)
 	}
-	row.StartHeight, row.ScheduledRowCount = t.startHeight, t.scheduledRowCount
+	row.StartHeight, row.ScheduledRowCount = t.startHeight, cmp.Or(t.scheduledRowCount, t.nextJobID)
 	t.writeErr = t.writer.Write(row.Row)
 }
 

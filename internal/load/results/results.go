@@ -126,7 +126,8 @@ type Row struct {
 	FirstNode       string
 	ResentUnixMilli int64
 	// ScheduledRowCount is the number of rows that the complete replay of a trace has, or 0 if
-	// unknown. Unless it is 0, StartHeight is the accepted height before that replay.
+	// unknown. For a generated load it counts the rows planned before this one was written.
+	// Unless it is 0, StartHeight is the accepted height before that replay.
 	StartHeight, ScheduledRowCount uint64
 	// AbandonedUnixMilli is when the client stopped waiting for a Pending row, or 0 if unknown.
 	AbandonedUnixMilli int64

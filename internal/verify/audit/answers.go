@@ -58,8 +58,8 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 	}
 	pendingPayments := map[chain.NonceKey]chain.Payment{}
 	isOtherNetwork := true
-	// replays has the start height and the number of scheduled rows of each replay of a trace in the file.
-	replays, traceRowCount := map[[2]uint64]bool{}, uint64(0)
+	// replays has the number of scheduled rows of each replay in the file, by its start height and, for a trace, that number.
+	replays, countedRowCount := map[[2]uint64]uint64{}, uint64(0)
 	err := results.ScanFile(path, func(row results.Row) error {
 		if log.rowCount++; log.rowCount%progressRowCount == 0 {
 			reportProgress("read %d rows of the results file", log.rowCount)
@@ -69,8 +69,12 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 			isOtherNetwork = err == nil && !isSameNetwork
 		}
 		if row.ScheduledRowCount > 0 {
-			replays[[2]uint64{row.StartHeight, row.ScheduledRowCount}] = true
-			traceRowCount++
+			key := [2]uint64{row.StartHeight, row.ScheduledRowCount}
+			if row.Expected.Outcome == "" {
+				key[1] = 0 // A generated load's number grows from line to line.
+			}
+			replays[key] = max(replays[key], row.ScheduledRowCount)
+			countedRowCount++
 		}
 		log.hasTimes = log.hasTimes || row.SentUnixMilli != 0 || row.AbandonedUnixMilli != 0
 		log.lastUnixMs = max(log.lastUnixMs, row.SentUnixMilli, row.ResentUnixMilli, row.AnsweredUnixMilli)
@@ -98,11 +102,11 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 		err = fmt.Errorf("%s has no rows", path)
 	}
 	var scheduledRowCount uint64
-	for replay := range replays {
-		scheduledRowCount += replay[1]
+	for _, count := range replays {
+		scheduledRowCount += count
 	}
-	if err == nil && traceRowCount < scheduledRowCount {
-		err = fmt.Errorf("%s has only %d of its trace's %d rows: the replay was interrupted, or the file was cut off", path, traceRowCount, scheduledRowCount)
+	if err == nil && countedRowCount < scheduledRowCount {
+		err = fmt.Errorf("%s has only %d of its %d scheduled rows: the replay was interrupted, or the file was cut off", path, countedRowCount, scheduledRowCount)
 	}
 	return log, err
 }
