@@ -10,4 +10,7 @@ A model that tested the clients and verdicts suspected it from the code, and ano
 
 **Cost.** None. Releases 1 and 2 report no epoch, so such a node of theirs can still be chosen, and so can one that is the only node to answer.
 
-**Test.** `TestReaderIgnoresAHigherNodeOfAnEarlierEpoch`.
+**Still open for those releases.** The same case failed on release 2. An attempt to compare the epochs of the nodes' last blocks failed on real processes, because a stalled node
+answers 503 for its blocks. Ignoring it by its height alone could turn an error into a stale read.
+
+**Test.** `TestReaderIgnoresAHigherNodeOfAnEarlierEpoch`, and the expected failure `TestReaderIgnoresAHigherNodeOfRelease2WithDroppedBlocks`.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // Each nonce occurs twice, the second time in the trace's second half.
@@ -41,4 +42,20 @@ func TestCutTraceLeavesNoGap(t *testing.T) {
 	summary, _ := network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
 	require.NoError(t, summary.Check())
 	require.Equal(t, 3, network.requireNoGaps())
+}
+
+// The trace's nonces are the account's next two, in descending order. The first replay ends after one row.
+func TestKeepNoncesAfterACutReplayPaysNoRowTwice(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 10, 100)
+	path := writeTrace(t, "time_ms,from,to,amount,nonce\n0,0,1,5,1\n200,0,2,7,0\n")
+	_, first := network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
+	_, second := network.runLoad(t.Context(), Options{TracePath: path, KeepNonces: true})
+	require.EqualValues(t, "accepted", first[0].Status)
+	require.EqualValues(t, "accepted", second[0].Status)
+	var violation error
+	if first[0].ID != second[0].ID {
+		violation = fmt.Errorf("row 0 was paid with nonce %d, and again with nonce %d", first[0].Nonce, second[0].Nonce)
+	}
+	knownissue.ExpectFailure(t, "keep-nonces-after-renumbering", violation)
 }

@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/api/apitest"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // Neither node serves, so that a probe waits for both. The one at height 10 is in epoch 1.
@@ -37,4 +39,40 @@ func TestReaderIgnoresAHigherNodeOfAnEarlierEpoch(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, test.expectedHeight, reader.MinHeight, name)
 	}
+}
+
+// Neither node reports an epoch. One serves at height 10 in epoch 1. The other is stalled at height 40, and refuses to read its blocks.
+func TestReaderIgnoresAHigherNodeOfRelease2WithDroppedBlocks(t *testing.T) {
+	t.Parallel()
+	network := &testNetwork{Network: apitest.StartForTest(t, 2), directory: t.TempDir()}
+	for index, node := range network.Nodes {
+		status, block := node.GetStatus(), client.Block{}
+		status.Health, status.Epoch, status.AcceptedHeight, block.Epoch = client.HealthServing, nil, 10, 1
+		if index == 1 {
+			status.Health, status.AcceptedHeight = client.HealthStalled, 40
+		}
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.URL.Path == "/v1/status":
+				_ = json.NewEncoder(writer).Encode(status)
+			case index == 0:
+				_ = json.NewEncoder(writer).Encode(block)
+			default:
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))
+		t.Cleanup(server.Close)
+		node.URL = server.URL
+	}
+	ledger, err := New(network)
+	require.NoError(t, err)
+	var violation error
+	for range 20 { // A probe misses the stalled node if it answers after probeGracePeriod.
+		reader, err := ledger.OpenReader(t.Context())
+		require.NoError(t, err)
+		if reader.MinHeight != 10 {
+			violation = fmt.Errorf("the reader waits for height %d, expected 10", reader.MinHeight)
+		}
+	}
+	knownissue.ExpectFailure(t, "read-waits-for-dropped-height", violation)
 }
