@@ -6,10 +6,10 @@ Found by a model that tested recent fixes. An [earlier fix](bug-up-deletes-resto
 
 **Cause.** A node without a record was not read, and got no announcement. The `up` that ends a recovery then created it on the kept directory, with its old key.
 
-**Fix.** Before it reads the disks, `recover` asks the hosts for data directories without a record. If there is one, it creates the missing nodes without starting them, and fails if that host cannot. It does not create them otherwise, so that the confirmation still lists an empty host's disks as lost.
+**Fix.** Before it reads the disks, `recover` asks the hosts for data directories without a record. If there is one, it creates the missing nodes without starting them, and fails if that host cannot, or does not answer the question. It does not create them otherwise, so that the confirmation still lists an empty host's disks as lost.
 
 **Failed attempt.** Counting a node that had lost only its record, and cannot be created again, preempted the guard against a running quorum. `TestRecoverAsksNodesThatTheirHostHasLost` showed that.
 
 **Cost.** One more status query. The created nodes remain if the recovery is then refused.
 
-**Test.** `TestRecoverReadsARestoredDataDirectory`.
+**Test.** `TestRecoverReadsARestoredDataDirectory` and `TestRecoverStopsIfAHostCannotListItsRestoredData`.

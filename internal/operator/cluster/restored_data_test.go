@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/recovery"
 )
 
@@ -33,4 +34,17 @@ func TestRecoverReadsARestoredDataDirectory(t *testing.T) {
 	_, err = recovery.Recover(t.Context(), network, recovery.Options{})
 	require.FileExists(t, filepath.Join(nodeDirectory, "record.json"))
 	require.ErrorContains(t, err, "0 disks could not be read")
+}
+
+// This test replaces a shared task, so it is not parallel.
+func TestRecoverStopsIfAHostCannotListItsRestoredData(t *testing.T) {
+	original, injected := host.ListRestoredTask, errors.New("injected failure")
+	defer func() { host.ListRestoredTask = original }()
+	host.ListRestoredTask.Run = func(context.Context, *host.Local, []string) ([]string, error) { return nil, injected }
+	network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
+	require.NoError(t, err)
+	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
+	require.NoError(t, os.RemoveAll(filepath.Join(network.GetDirectory(), "nodes", "n1")))
+	_, err = recovery.Recover(t.Context(), network, recovery.Options{})
+	require.ErrorContains(t, err, injected.Error())
 }

@@ -258,10 +258,13 @@ func (n *Network) CreateRestoredNodes(ctx context.Context, release string) error
 		return err
 	}
 	group, namesByHost := n.groupByHost(current, mapSlice(observed.Filter(hasLostFiles), func(status NodeStatus) Node { return status.Node }))
-	// An older agent lacks the task, and keeps no such directory when it creates the node.
-	restoredByHost, _ := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]string, error) {
+	restoredByHost, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]string, error) {
 		return host.ListRestoredTask.Call(ctx, target, namesByHost[address])
 	})
+	// An older agent lacks the task, and keeps no such directory when it creates the node.
+	if maps.DeleteFunc(failures, func(_ string, err error) bool { return errors.Is(err, agent.ErrUnsupported) }); len(failures) > 0 {
+		return fmt.Errorf("look for restored data directories: %w", joinHostFailures(failures))
+	}
 	maps.DeleteFunc(restoredByHost, func(_ string, names []string) bool { return len(names) == 0 })
 	if len(restoredByHost) == 0 {
 		return context.Cause(ctx)
