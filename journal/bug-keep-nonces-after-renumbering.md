@@ -6,8 +6,10 @@ A model that reviewed the tools suspected it from the code, and another reproduc
 
 **Cause.** The first replay numbers the nonces in the order of the rows. Release 2 kept their order, so they stayed unchanged if they began at the account's next nonce and had no gap.
 
-**Fix.** None was tried. The second replay has no record of the first, and the old order brings back the gaps that cut replays leave. No message advises this sequence, and docs/payments.md now says how to finish a replay. Left to try: keep the nonces of a sender who needs no shift and at most four gaps.
+**Fix.** A sender whose nonces are its next ones already keeps them, within its four guaranteed gaps. The gaps of cut runs then do not add up, since the next run shifts those nonces.
+
+**What is left.** Nonces with gaps, or far out of order, are still renumbered: keeping them brought [a hang](bug-ordered-replay-deadlock.md). The second replay has no record of the first. No message advises this sequence, and docs/payments.md says how to finish a replay.
 
 **Cost.** None.
 
-**Test.** The expected failure `TestKeepNoncesAfterACutReplayPaysNoRowTwice`.
+**Test.** `TestKeepNoncesAfterACutReplayPaysNoRowTwice`, whose case with five gaps is an expected failure.

@@ -1,29 +1,35 @@
 package replay
 
+import "rowena.example/snownet/internal/payments/ledger"
+
 // senderOffsets numbers one sender's distinct payments from 0, in schedule order. So the rows up to any point
 // leave no gap in its nonces. A rank identifies one of the trace's nonces.
 type senderOffsets struct {
-	nextOffset uint64
-	// The ranks below nextRank and those in ranksAbove have an offset.
-	nextRank   uint64
-	ranksAbove map[uint64]bool
+	// keepsRanks makes each offset its rank, unless that is taken or needs more than the guaranteed gaps.
+	keepsRanks     bool
+	ranks, offsets integerSet
 	// reassigned has the offsets that differ from their ranks, so a sorted trace needs no memory here.
 	reassigned map[uint64]uint64
 }
 
 func (s *senderOffsets) takeOffset() uint64 {
-	s.nextOffset++
-	return s.nextOffset - 1
+	offset := s.offsets.lowestAbsent
+	s.offsets.add(offset)
+	return offset
 }
 
 // assignOffset returns equal offsets for equal ranks.
 func (s *senderOffsets) assignOffset(rank uint64) uint64 {
 	if offset, exists := s.reassigned[rank]; exists {
 		return offset
-	} else if rank < s.nextRank || s.ranksAbove[rank] {
+	} else if s.ranks.contains(rank) {
 		return rank
 	}
-	s.addRank(rank)
+	s.ranks.add(rank)
+	if s.keepsRanks && !s.offsets.contains(rank) && s.offsets.countGapsWith(rank) <= ledger.GuaranteedGaps {
+		s.offsets.add(rank)
+		return rank
+	}
 	offset := s.takeOffset()
 	if offset != rank {
 		if s.reassigned == nil {
@@ -34,15 +40,36 @@ func (s *senderOffsets) assignOffset(rank uint64) uint64 {
 	return offset
 }
 
-func (s *senderOffsets) addRank(rank uint64) {
-	if rank == s.nextRank {
-		for s.nextRank++; s.ranksAbove[s.nextRank]; s.nextRank++ {
-			delete(s.ranksAbove, s.nextRank)
+// integerSet holds the integers below lowestAbsent, and those in above.
+type integerSet struct {
+	lowestAbsent uint64
+	above        map[uint64]bool
+	gapCount     int
+}
+
+func (s *integerSet) contains(value uint64) bool { return value < s.lowestAbsent || s.above[value] }
+
+func (s *integerSet) countGapsWith(value uint64) int {
+	gapCount := s.gapCount + 1
+	if value == 0 || s.contains(value-1) {
+		gapCount--
+	}
+	if s.contains(value + 1) {
+		gapCount--
+	}
+	return gapCount
+}
+
+// add needs a value that s lacks.
+func (s *integerSet) add(value uint64) {
+	if s.gapCount = s.countGapsWith(value); value == s.lowestAbsent {
+		for s.lowestAbsent++; s.above[s.lowestAbsent]; s.lowestAbsent++ {
+			delete(s.above, s.lowestAbsent)
 		}
 		return
 	}
-	if s.ranksAbove == nil {
-		s.ranksAbove = map[uint64]bool{}
+	if s.above == nil {
+		s.above = map[uint64]bool{}
 	}
-	s.ranksAbove[rank] = true
+	s.above[value] = true
 }

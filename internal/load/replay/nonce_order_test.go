@@ -3,13 +3,16 @@ package replay
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/platform/knownissue"
 )
 
@@ -47,15 +50,45 @@ func TestCutTraceLeavesNoGap(t *testing.T) {
 // The trace's nonces are the account's next two, in descending order. The first replay ends after one row.
 func TestKeepNoncesAfterACutReplayPaysNoRowTwice(t *testing.T) {
 	t.Parallel()
-	network := startFakeNetwork(t, 1, 10, 100)
-	path := writeTrace(t, "time_ms,from,to,amount,nonce\n0,0,1,5,1\n200,0,2,7,0\n")
-	_, first := network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
-	_, second := network.runLoad(t.Context(), Options{TracePath: path, KeepNonces: true})
-	require.EqualValues(t, "accepted", first[0].Status)
-	require.EqualValues(t, "accepted", second[0].Status)
-	var violation error
-	if first[0].ID != second[0].ID {
-		violation = fmt.Errorf("row 0 was paid with nonce %d, and again with nonce %d", first[0].Nonce, second[0].Nonce)
+	// The first gapCount rows have the odd nonces, and the run ends before the even ones.
+	findSecondPayment := func(gapCount int) error {
+		contents := "time_ms,from,to,amount,nonce\n"
+		for index := range 2 * gapCount {
+			contents += fmt.Sprintf("%d,0,1,%d,%d\n", index/gapCount*200, index+1, index%gapCount*2+1-index/gapCount)
+		}
+		network, path := startFakeNetwork(t, 1, 10, 1000), writeTrace(t, contents)
+		_, first := network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
+		_, second := network.runLoad(t.Context(), Options{TracePath: path, KeepNonces: true})
+		require.Len(t, first, gapCount)
+		for _, row := range first {
+			again := second[slices.IndexFunc(second, func(other results.Row) bool { return other.Index == row.Index })]
+			require.EqualValues(t, "accepted", row.Status)
+			require.EqualValues(t, "accepted", again.Status)
+			if row.ID != again.ID {
+				return fmt.Errorf("row %d was paid with nonce %d, and again with nonce %d", row.Index, row.Nonce, again.Nonce)
+			}
+		}
+		return nil
 	}
-	knownissue.ExpectFailure(t, "keep-nonces-after-renumbering", violation)
+	require.NoError(t, findSecondPayment(1))
+	require.NoError(t, findSecondPayment(ledger.GuaranteedGaps))
+	knownissue.ExpectFailure(t, "keep-nonces-after-renumbering", findSecondPayment(ledger.GuaranteedGaps+1))
+}
+
+func TestShuffledNoncesThatNeedNoShiftOpenOnlyGuaranteedGaps(t *testing.T) {
+	const nonceCount = 500
+	offsets, isUsed := senderOffsets{keepsRanks: true}, make([]bool, nonceCount)
+	for _, rank := range rand.New(rand.NewPCG(1, 0)).Perm(nonceCount) {
+		offset := offsets.assignOffset(uint64(rank))
+		require.False(t, isUsed[offset])
+		require.Equal(t, offset, offsets.assignOffset(uint64(rank)))
+		isUsed[offset] = true
+		gapCount := 0
+		for index := 1; index < nonceCount; index++ {
+			if isUsed[index] && !isUsed[index-1] {
+				gapCount++
+			}
+		}
+		require.LessOrEqual(t, gapCount, ledger.GuaranteedGaps)
+	}
 }

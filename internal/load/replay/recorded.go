@@ -140,6 +140,12 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 	return func(yield func(step, error) bool) {
 		random := rand.New(rand.NewPCG(l.options.Seed, 0))
 		offsets := make([]senderOffsets, len(l.trace.Senders))
+		for account, sender := range l.trace.Senders {
+			// Nonces that are the account's next ones already stay as they are, so that --keep-nonces can finish the replay.
+			// The gaps of a run that ends early do not add up, since the next run has to shift them.
+			highestRank, _ := sender.FindRank(sender.HighestNonce)
+			offsets[account].keepsRanks = sender.ImplicitCount == 0 && l.firstNonces[account]+highestRank == sender.HighestNonce
+		}
 		var position, injectedCount uint64
 		for row, err := range l.trace.ReadRows(context.Background()) {
 			if err != nil {
