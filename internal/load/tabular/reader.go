@@ -69,6 +69,8 @@ type Reader struct {
 	splitWidth, minCheckedWidth int
 	// requiredNames has the header's names of the required columns.
 	requiredNames []string
+	// knownNames has the header's names, and all that the columns accept.
+	knownNames []string
 }
 
 // NewReader finds the first line that names every required column.
@@ -101,7 +103,9 @@ func NewReader(input io.Reader, columns []Column) (*Reader, error) {
 					source: source, records: newCSVReader(lines, delimiter),
 					header: candidate.fields, positions: candidate.positions, titleLines: lineNumber, headerWidth: candidate.width, lines: lines,
 				}
+				reader.knownNames = slices.Clone(reader.header)
 				for index, column := range columns {
+					reader.knownNames = append(reader.knownNames, column.Names...)
 					if !column.Optional {
 						reader.requiredNames = append(reader.requiredNames, candidate.fields[candidate.positions[index]])
 					}
@@ -194,17 +198,25 @@ func (r *Reader) Next() error {
 }
 
 // isOtherHeader reports whether the current record has the names of all required columns, if there are several.
-// So does one that has no digit, and has a column's own name in that column.
+// So does one without a digit that has a column's own name in that column, or two of knownNames.
 func (r *Reader) isOtherHeader() bool {
-	hasOwnName := false
-	for position, field := range r.record[:min(len(r.record), len(r.header))] {
-		hasOwnName = hasOwnName || field != "" && strings.EqualFold(field, r.header[position])
-	}
 	lacksName := func(name string) bool {
 		return !slices.ContainsFunc(r.record, func(field string) bool { return strings.EqualFold(field, name) })
 	}
-	hasDigit := func(field string) bool { return strings.ContainsFunc(field, unicode.IsDigit) }
-	return len(r.requiredNames) > 1 && (!slices.ContainsFunc(r.requiredNames, lacksName) || hasOwnName && !slices.ContainsFunc(r.record, hasDigit))
+	if len(r.requiredNames) <= 1 {
+		return false
+	} else if slices.ContainsFunc(r.record, func(field string) bool { return strings.ContainsFunc(field, unicode.IsDigit) }) {
+		return !slices.ContainsFunc(r.requiredNames, lacksName)
+	}
+	nameCount := 0
+	for position, field := range r.record {
+		if field != "" && position < len(r.header) && strings.EqualFold(field, r.header[position]) {
+			return true
+		} else if len(findFields(r.knownNames, field)) > 0 && normalizeName(field) != "" {
+			nameCount++
+		}
+	}
+	return nameCount >= 2
 }
 
 // checkTruncation refuses a last record that has no line end, and fewer fields than the header and every other record.

@@ -197,7 +197,7 @@ func TestUnnamedColumnOfBalancesMustCountFromZero(t *testing.T) {
 func TestSecondHeaderIsRefusedAlsoIfAFilterLeavesItOut(t *testing.T) {
 	const start = "\ufefffrom,to,amount,status\na,b,10.00,settled\n"
 	options := ImportOptions{Filters: []string{"status=settled"}}
-	for _, header := range []string{"\ufeffto,from,amount,status", "payee,payer,amount,status", "Creditor,Debtor,Sum,Status"} {
+	for _, header := range []string{"\ufeffto,from,amount,status", "payee,payer,amount,status", "Creditor,Debtor,Sum,Status", "to,from,value,state", "Payee,Payer,Sum,State"} {
 		_, _, err := importExport(t, start+header+"\nb,a,20.00,settled\n", options)
 		assert.ErrorContains(t, err, "line 3: this header differs", header)
 	}
