@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/recovery"
@@ -47,4 +49,28 @@ func TestRecoverStopsIfAHostCannotListItsRestoredData(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(network.GetDirectory(), "nodes", "n1")))
 	_, err = recovery.Recover(t.Context(), network, recovery.Options{})
 	require.ErrorContains(t, err, injected.Error())
+}
+
+// The directory returns after a recovery has announced its epoch, and the marks are lost with the host.
+func TestRestoredDataDirectoryLearnsTheReservedEpochBeforeItStarts(t *testing.T) {
+	t.Parallel()
+	network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		_, err := network.Down(context.Background(), cluster.DownOptions{})
+		require.NoError(t, err)
+	})
+	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
+	nodeDirectory := filepath.Join(network.GetDirectory(), "nodes", "n1")
+	dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
+	require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), os.RemoveAll(nodeDirectory), network.ReserveEpoch(t.Context(), 3)))
+	require.NoError(t, errors.Join(os.MkdirAll(nodeDirectory, 0o700), os.Rename(savedDirectory, dataDirectory)))
+	_, err = network.Up(t.Context(), cluster.UpOptions{})
+	require.NoError(t, err)
+
+	genesis, err := network.GetGenesis()
+	require.NoError(t, err)
+	epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(filepath.Join(network.GetDirectory(), host.GenesisDirectoryName), "n1"), "n1", genesis.Hash)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, epochs.GetRecord().Epoch)
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -76,6 +77,13 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 	}
 	if spec.GenesisID != 0 {
 		if err := checkHistoryIsEmpty(dataDirectory); err != nil {
+			return nil, err
+		}
+	}
+	if request.ReservedEpoch > 0 && !isEmptyOrDeleted(dataDirectory) {
+		// The directory has a key, and its recovery could not announce the epoch to a node without a record.
+		epochs, _ := lineage.Open(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), spec.Name), spec.Name, genesisHash) // The node ignores a damaged file too.
+		if err := epochs.RecordEpoch(request.ReservedEpoch, nil); err != nil {
 			return nil, err
 		}
 	}
