@@ -6,7 +6,7 @@ Found by a model that tested the verdicts, minutes after the advice was written.
 
 **Cause.** A results file is written in the order of the rows and flushed once a second, so a killed replay has sent rows that it lacks.
 
-**Fix.** The advice applies only to a replay that ended by itself or by Ctrl-C. After a kill, the chain tells which rows were paid. `reconcile` already exits 3 for such a file.
+**Fix.** The advice is withdrawn, and the page says which repetition is safe. Limiting it to replays that ended by themselves was not enough: the same tester showed that a remaining retry or rival gets a new nonce, and is paid. `reconcile` already exits 3 for such a file.
 
 **Cost.** None.
 

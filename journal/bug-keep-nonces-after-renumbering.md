@@ -8,7 +8,7 @@ A model that reviewed the tools suspected it from the code, and another reproduc
 
 **Fix.** A sender whose nonces are its next ones already keeps them, within its four guaranteed gaps. The gaps of cut runs then do not add up, since the next run shifts those nonces.
 
-**What is left.** Nonces with gaps, or far out of order, are still renumbered: keeping them brought [a hang](bug-ordered-replay-deadlock.md). The second replay has no record of the first. No message advises this sequence, and docs/payments.md says how to finish a replay.
+**What is left.** Nonces with gaps, or far out of order, are still renumbered: keeping them brought [a hang](bug-ordered-replay-deadlock.md). The second replay has no record of the first. No message advises this sequence, and docs/payments.md says which repetition is safe.
 
 **Cost.** None.
 

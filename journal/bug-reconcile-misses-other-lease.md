@@ -11,3 +11,5 @@ A model that reviewed the tools suspected it from the code, and another reproduc
 **Cost.** Exit status 3 also if that lease was deleted. A row whose remote generator was lost before it reported the send is still covered only in the replay's directory.
 
 **Test.** `TestReconcileCallsNoRowAbsentThatAnotherDirectorySendsAgain`.
+
+A model that tested this fix found that `--height` skipped it, so that replaying the `absent` rows paid 55 twice. The rule now holds at every height. The message also allows for a lease that the operator has deleted.

@@ -101,9 +101,7 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 	accounts := slices.AppendSeq(slices.Collect(maps.Keys(r.accounts)), maps.Keys(closing))
 	slices.Sort(accounts)
 	accounts = slices.Compact(accounts)
-	if options.Height != 0 {
-		clear(r.openNonces) // No later block changes the outcomes at that height.
-	} else if err := r.markLeasedPayments(ledger); err != nil {
+	if err := r.markLeasedPayments(ledger); err != nil {
 		return nil, err
 	}
 	balances, height, err := ledger.ReadBalancesAt(ctx, accountset.Collect(slices.Values(accounts)), options.Height)
@@ -125,7 +123,7 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 	}
 	if r.undecidedCount > 0 {
 		r.report.MissingEvidence = append(r.report.MissingEvidence, fmt.Sprintf(
-			"%d rows are pending, and the next replay or transfer from their accounts, in the directory that replayed them, sends them again, so do not pay them anew; the first is %s", r.undecidedCount, r.firstUndecided))
+			"%d rows are pending, and the next replay or transfer from their accounts, in the directory that replayed them, sends them again, so do not pay them anew unless you have deleted their lease; the first is %s", r.undecidedCount, r.firstUndecided))
 	}
 	for _, account := range accounts {
 		if state := r.accounts[account]; state != nil {

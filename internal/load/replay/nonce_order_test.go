@@ -47,7 +47,7 @@ func TestCutTraceLeavesNoGap(t *testing.T) {
 	require.Equal(t, 3, network.requireNoGaps())
 }
 
-// The trace's nonces are the account's next two, in descending order. The first replay ends after one row.
+// The trace's nonces are the account's next ones, out of order.
 func TestKeepNoncesAfterACutReplayPaysNoRowTwice(t *testing.T) {
 	t.Parallel()
 	// The first gapCount rows have the odd nonces, and the run ends before the even ones.

@@ -189,8 +189,10 @@ func TestReconcileCallsNoRowAbsentThatAnotherDirectorySendsAgain(t *testing.T) {
 	network := startFakeNetwork(t, 1, 4, 100)
 	network.setStalled(true)
 	path := network.replayTrace(t.Context(), "from,to,amount\n0,1,50\n", Options{DrainTimeout: time.Second})
-	report, err := reconcile.Run(t.Context(), openLedger(t, otherDirectory{network, t.TempDir()}), &customers.Mapping{}, reconcile.Options{ResultsPaths: []string{path}})
-	require.NoError(t, err)
-	require.Regexp(t, "not checked: 1 rows are pending, .* row 0\n", report.Format())
-	require.Zero(t, report.DifferenceCount, report.Format())
+	for _, height := range []uint64{0, network.nodes[0].GetStatus().AcceptedHeight} {
+		report, err := reconcile.Run(t.Context(), openLedger(t, otherDirectory{network, t.TempDir()}), &customers.Mapping{}, reconcile.Options{ResultsPaths: []string{path}, Height: height})
+		require.NoError(t, err)
+		require.Regexp(t, "not checked: 1 rows are pending, .* row 0\n", report.Format())
+		require.Zero(t, report.DifferenceCount, report.Format())
+	}
 }

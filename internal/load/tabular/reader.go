@@ -65,8 +65,9 @@ type Reader struct {
 	minWidth int
 	lines    *bufio.Reader
 	// splitErr describes the widest record so far with a number that may be split, which has splitWidth fields.
-	splitErr                    error
-	splitWidth, minCheckedWidth int
+	splitErr   error
+	splitWidth int
+	seenWidths map[int]bool
 	// requiredNames has the header's names of the required columns.
 	requiredNames []string
 	// knownNames has the header's names, and all that the columns accept.
@@ -101,7 +102,7 @@ func NewReader(input io.Reader, columns []Column) (*Reader, error) {
 				}
 				reader := &Reader{
 					source: source, records: newCSVReader(lines, delimiter),
-					header: candidate.fields, positions: candidate.positions, titleLines: lineNumber, headerWidth: candidate.width, lines: lines,
+					header: candidate.fields, positions: candidate.positions, titleLines: lineNumber, headerWidth: candidate.width, lines: lines, seenWidths: map[int]bool{},
 				}
 				reader.knownNames = slices.Clone(reader.header)
 				for index, column := range columns {
@@ -193,12 +194,13 @@ func (r *Reader) Next() error {
 			return fmt.Errorf("line %d, column %d: the row has %d fields but the header has %d; quote a value that contains %q",
 				r.GetLine(), len(r.header)+1, fieldCount, len(r.header), r.records.Comma)
 		}
+		r.seenWidths[len(record)] = true
 		return cmp.Or(r.checkWidth(), r.checkTruncation())
 	}
 }
 
 // isOtherHeader reports whether the current record has the names of all required columns, if there are several.
-// So does one without a digit that has a column's own name in that column, or two of knownNames.
+// So does one without a digit that has two of knownNames, or has no empty column and a column's own name in that column.
 func (r *Reader) isOtherHeader() bool {
 	lacksName := func(name string) bool {
 		return !slices.ContainsFunc(r.record, func(field string) bool { return strings.EqualFold(field, name) })
@@ -208,15 +210,16 @@ func (r *Reader) isOtherHeader() bool {
 	} else if slices.ContainsFunc(r.record, func(field string) bool { return strings.ContainsFunc(field, unicode.IsDigit) }) {
 		return !slices.ContainsFunc(r.requiredNames, lacksName)
 	}
-	nameCount := 0
+	nameCount, hasOwnName, lacksValue := 0, false, false
 	for position, field := range r.record {
-		if field != "" && position < len(r.header) && strings.EqualFold(field, r.header[position]) {
-			return true
-		} else if len(findFields(r.knownNames, field)) > 0 && normalizeName(field) != "" {
+		if position < len(r.header) && r.header[position] != "" {
+			hasOwnName, lacksValue = hasOwnName || strings.EqualFold(field, r.header[position]), lacksValue || field == ""
+		}
+		if len(findFields(r.knownNames, field)) > 0 && normalizeName(field) != "" {
 			nameCount++
 		}
 	}
-	return nameCount >= 2
+	return nameCount >= 2 || hasOwnName && !lacksValue
 }
 
 // checkTruncation refuses a last record that has no line end, and fewer fields than the header and every other record.
@@ -259,9 +262,8 @@ func (r *Reader) checkWidth() error {
 var numberStartPattern, numberEndPattern = regexp.MustCompile(`^\D*\d+(\.\d{3})*$`), regexp.MustCompile(`^(\d{1,2}|\d{3}(\.\d+)?)\D*$`)
 
 // CheckUnsplitNumber returns an error if the number in column may continue in the next field, in a record
-// that is wider than the header or than another checked record. That record may be an earlier one.
+// that is wider than the header or than another record with that column. That record may be an earlier one.
 func (r *Reader) CheckUnsplitNumber(column int) error {
-	r.minCheckedWidth = min(cmp.Or(r.minCheckedWidth, len(r.record)), len(r.record))
 	if next := r.positions[column] + 1; r.records.Comma == ',' && next < len(r.record) && len(r.record) > r.splitWidth &&
 		numberEndPattern.MatchString(r.record[next]) && numberStartPattern.MatchString(r.GetField(column)) {
 		switch joined, isRead := r.GetField(column)+","+r.record[next], slices.Contains(r.positions, next); {
@@ -272,8 +274,10 @@ func (r *Reader) CheckUnsplitNumber(column int) error {
 			r.splitErr = r.WrapError(column, fmt.Errorf("the row has more fields than others, so the number may be %q; quote it, or give every row as many fields as the header", joined))
 		}
 	}
-	if r.minCheckedWidth < r.splitWidth {
-		return r.splitErr
+	for width := r.positions[column] + 1; width < r.splitWidth; width++ {
+		if r.seenWidths[width] {
+			return r.splitErr
+		}
 	}
 	return nil
 }

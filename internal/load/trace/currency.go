@@ -88,7 +88,7 @@ func readHeaderCurrency(table *tabular.Reader, amountColumn int, isScaled bool) 
 		code = strings.ToUpper(match[1])
 	case label != "" && isCurrencyLabel(label):
 		symbol = label
-	case strings.ContainsAny(label, "¢￠") && !isScaled:
+	case strings.ContainsAny(label, "¢￠") && label != "GH¢" && !isScaled: // That is the Ghanaian cedi.
 		err = table.WrapError(amountColumn, errors.New("the header names a minor unit; convert the amounts, or import an export with --scale 2"))
 	}
 	return code, symbol, err

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -240,6 +241,8 @@ func TestSplitAmountAmongShorterRowsIsRefused(t *testing.T) {
 	} {
 		assert.ErrorContains(t, loadFile(t, t.TempDir(), contents), `"1,234.50"`, contents)
 	}
+	_, _, err := importExport(t, "type,from,to,amount,memo\nfee,a,b,10.00\npay,a,b,1,234.50\n", ImportOptions{Filters: []string{"type=pay"}})
+	assert.ErrorContains(t, err, `"1,234.50"`)
 	for _, contents := range []string{"from,to,amount,memo\na,b,10.00\na,b,1.00,234\n", "from,to,amount,nonce\na,b,10\na,b,1,7\n", "from,to,amount,memo\na,b,10,\na,b,1,234\n"} {
 		assert.NoError(t, loadFile(t, t.TempDir(), contents), contents)
 	}
@@ -257,8 +260,10 @@ func TestUnambiguousRowsOfUnequalLengthAreImported(t *testing.T) {
 		"type,from,to,amount,memo\npay,a,b,\"1,234.50\",rent\npay,b,c,10.00\n",
 		"type,from,to,amount,memo\nOpening balance\npay,a,b,1,12\n",
 		"type,from,to,amount,fee\npay,a,b,10.00,0\nfee,a,bank,n/a,waived\n",
+		"type,from,to,amount,fee\npay,a,b,10.00,0\nvoid,a,b,,fee\n",
+		"type,from,to,Amount (GH¢)\npay,a,b,10.00\n",
 	} {
-		_, _, err := importExport(t, contents, ImportOptions{Filters: []string{"type=pay"}})
+		_, _, err := importExport(t, contents, ImportOptions{Filters: []string{"type=pay"}, AmountColumn: regexp.MustCompile(`(?i)amount[^,;\n]*`).FindString(contents)})
 		assert.NoError(t, err, contents)
 	}
 }
