@@ -61,13 +61,16 @@ func (i Identity) GetState() State {
 }
 
 // Inspect returns the current state of the process, and the cause if that is Unknown.
-func (i Identity) Inspect() (State, error) {
+func (i Identity) Inspect() (State, error) { return i.inspectWith(inspectProcess) }
+
+func (i Identity) inspectWith(inspect func(pid int) (string, State, error)) (State, error) {
 	if i.PID <= 0 || i.StartTime == "" {
 		return Exited, nil
 	}
-	startTime, state, err := inspectProcess(i.PID)
+	startTime, state, err := inspect(i.PID)
 	switch {
-	case err != nil && errors.Is(syscall.Kill(i.PID, 0), syscall.ESRCH):
+	// ESRCH from the read means that the process ended during it. Another may have its PID by now.
+	case errors.Is(err, syscall.ESRCH), err != nil && errors.Is(syscall.Kill(i.PID, 0), syscall.ESRCH):
 		return Exited, nil
 	case err != nil:
 		return Unknown, fmt.Errorf("cannot tell whether process %d runs: %w", i.PID, err)
