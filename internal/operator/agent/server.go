@@ -107,7 +107,10 @@ func NewServer(options host.Options, logger *slog.Logger) (*Server, error) {
 		return nil, fmt.Errorf("%w; pass --credential with the file that 'snownet init' wrote", err)
 	}
 	local := host.NewLocal(options)
-	if !local.HasNodes() {
+	// A reinstalled host may hold restored data directories, but neither a network nor a release.
+	genesisHash, genesisErr := local.GetGenesisHash()
+	releases, releasesErr := local.ListReleases()
+	if isReinstalled := genesisErr == nil && releasesErr == nil && genesisHash.IsZero() && len(releases) == 0; isReinstalled || !local.HasNodes() {
 		if err := local.AddRelease(host.DefaultRelease, executable); err != nil {
 			return nil, err
 		}

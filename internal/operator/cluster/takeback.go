@@ -193,13 +193,23 @@ func (s *state) applyMoves(moves map[string]string) {
 
 // replaceMissingNodes creates the nodes again whose files are gone from a host that answers, as if they
 // had been wiped. release may be empty. It returns the error of each host that failed.
+// It creates a draining node only on a restored data directory.
 func (n *Network) replaceMissingNodes(ctx context.Context, release string) (map[string]error, error) {
 	observed, err := n.resolveNodeCopies(ctx)
 	if err != nil {
 		return nil, err
 	}
-	statuses := observed.Nodes
-	missing := filterSlice(statuses, hasLostFiles)
+	// The next call asks a host that fails again.
+	restored, _, err := n.listRestoredNodes(ctx, observed.Filter(func(status NodeStatus) bool { return status.Reason == missingLeaverFilesReason }))
+	if err != nil {
+		return nil, err
+	}
+	return n.createMissingNodes(ctx, release, observed.Nodes, func(status NodeStatus) bool { return hasLostFiles(status) || restored[status.Name] })
+}
+
+// createMissingNodes creates those of statuses that match isSelected, and whose hosts have no record of them.
+func (n *Network) createMissingNodes(ctx context.Context, release string, statuses []NodeStatus, isSelected func(NodeStatus) bool) (map[string]error, error) {
+	missing := filterSlice(statuses, func(status NodeStatus) bool { return AreFilesMissing(status) && isSelected(status) })
 	if len(missing) == 0 {
 		return nil, nil
 	}
@@ -237,42 +247,113 @@ func (n *Network) replaceMissingNodes(ctx context.Context, release string) (map[
 	if err != nil {
 		return failures, err
 	}
-	// The entries stay active throughout, so that an interrupted call is repeated by the next one.
+	// The entries keep their state throughout, so that an interrupted call is repeated by the next one.
 	created, creationFailures, err := n.createOnHosts(ctx, current, entries, provisioning{})
 	maps.Copy(failures, creationFailures)
 	if names = listUnfailed(); len(names) == 0 {
 		return failures, err
 	}
-	return failures, errors.Join(err, n.activateNodes(ctx, created), n.RecordEvent(events.Event{Action: events.Wipe, Nodes: names}))
+	return failures, errors.Join(err, n.recordRecreatedNodes(ctx, current.findEntries(names), slices.Concat(slices.Collect(maps.Values(created))...)))
 }
 
-// CreateRestoredNodes calls replaceMissingNodes if a host holds a node's data directory without its record, so
-// that a recovery reads that disk and announces its epoch there. It starts no node, and fails if such a node is not created.
-func (n *Network) CreateRestoredNodes(ctx context.Context, release string) error {
+// recordRecreatedNodes stores the addresses in created, and tells the hosts which of entries have drained.
+func (n *Network) recordRecreatedNodes(ctx context.Context, entries []*nodeEntry, created []host.NodeInfo) error {
+	infos := map[string]host.NodeInfo{}
+	for _, info := range created {
+		infos[info.Name] = info
+	}
+	err := n.updateNodes(ctx, slices.Collect(maps.Keys(infos)), func(entry *nodeEntry) {
+		info := infos[entry.Name]
+		entry.APIURL, entry.PeerAddress, entry.DataDirectory, entry.GenesisID = info.APIURL, info.PeerAddress, info.DataDirectory, 0
+	})
+	var present, drained []string
+	for _, entry := range entries {
+		if entry.State == inventory.Drained {
+			drained = append(drained, entry.Name)
+		} else {
+			present = append(present, entry.Name)
+		}
+	}
+	if len(drained) > 0 {
+		_, retireErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Retire, Names: drained})
+		err = errors.Join(err, retireErr)
+	}
+	if len(present) > 0 {
+		err = errors.Join(err, n.RecordEvent(events.Event{Action: events.Wipe, Nodes: present}))
+	}
+	return err
+}
+
+// listRestoredNodes returns the names of those of missing whose hosts hold a data directory without
+// its record, and the error of each host that failed.
+func (n *Network) listRestoredNodes(ctx context.Context, missing []NodeStatus) (map[string]bool, map[string]error, error) {
+	current, err := n.readState()
+	if err != nil {
+		return nil, nil, err
+	}
+	// The host of a drained node may have been removed.
+	addresses := n.groupAllHosts(current).addresses
+	missing = filterSlice(missing, func(status NodeStatus) bool {
+		return status.IsPresent() || !status.Unmanaged && slices.Contains(addresses, status.Host)
+	})
+	if len(missing) == 0 {
+		return nil, nil, nil
+	}
+	group, namesByHost := n.groupByHost(current, mapSlice(missing, func(status NodeStatus) Node { return status.Node }))
+	restoredByHost, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]string, error) {
+		return host.ListRestoredTask.Call(ctx, target, namesByHost[address])
+	})
+	return buildSet(slices.Concat(slices.Collect(maps.Values(restoredByHost))...)), failures, nil
+}
+
+// CreateRestoredNodes creates each node whose host holds its data directory without its record, so that a recovery reads
+// that disk and announces its epoch there. It starts no node, and fails if one that is not in destroyedNames is not created.
+func (n *Network) CreateRestoredNodes(ctx context.Context, release string, destroyedNames []string) error {
 	observed, err := n.observeNodes(ctx, nil, processLimits)
 	if err != nil {
 		return err
 	}
-	current, err := n.readState()
+	missing, isDestroyed := observed.Filter(AreFilesMissing), buildSet(destroyedNames)
+	isRestored, failures, err := n.listRestoredNodes(ctx, missing)
 	if err != nil {
 		return err
 	}
-	group, namesByHost := n.groupByHost(current, mapSlice(observed.Filter(hasLostFiles), func(status NodeStatus) Node { return status.Node }))
-	restoredByHost, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]string, error) {
-		return host.ListRestoredTask.Call(ctx, target, namesByHost[address])
+	maps.DeleteFunc(failures, func(address string, err error) bool {
+		isRequired := func(status NodeStatus) bool {
+			return status.Host == address && status.IsPresent() && !isDestroyed[status.Name]
+		}
+		// An older agent lacks the task, and empties the directory when the recovery's final start creates
+		// the node. If another host has restored data, that agent may have some too.
+		return !slices.ContainsFunc(missing, isRequired) || errors.Is(err, agent.ErrUnsupported) && len(isRestored) == 0
 	})
-	// An older agent lacks the task, and keeps no such directory when it creates the node.
-	if maps.DeleteFunc(failures, func(_ string, err error) bool { return errors.Is(err, agent.ErrUnsupported) }); len(failures) > 0 {
+	if len(failures) > 0 {
 		return fmt.Errorf("look for restored data directories: %w", joinHostFailures(failures))
-	}
-	maps.DeleteFunc(restoredByHost, func(_ string, names []string) bool { return len(names) == 0 })
-	if len(restoredByHost) == 0 {
+	} else if len(isRestored) == 0 {
 		return context.Cause(ctx)
 	}
-	return n.runCreationLocked(ctx, func() error {
-		failures, err := n.replaceMissingNodes(ctx, release)
-		maps.DeleteFunc(failures, func(address string, _ error) bool { return restoredByHost[address] == nil })
+	createNodes := func(areDestroyed bool) error {
+		observed, err := n.resolveNodeCopies(ctx)
+		if err != nil {
+			return err
+		}
+		isSelected := func(status NodeStatus) bool {
+			return isRestored[status.Name] && isDestroyed[status.Name] == areDestroyed
+		}
+		failures, err := n.createMissingNodes(ctx, release, observed.Nodes, isSelected)
+		maps.DeleteFunc(failures, func(address string, _ error) bool {
+			return !slices.ContainsFunc(observed.Nodes, func(status NodeStatus) bool { return status.Host == address && isSelected(status) })
+		})
 		return errors.Join(err, joinHostFailures(failures))
+	}
+	return n.runCreationLocked(ctx, func() error {
+		if err := createNodes(false); err != nil || len(destroyedNames) == 0 {
+			return err
+		}
+		// A destroyed node is no survivor, but its disk may supply blocks.
+		if err := createNodes(true); err != nil {
+			n.ReportProgress("%v", err)
+		}
+		return context.Cause(ctx)
 	})
 }
 

@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/agent"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+// keepOnlyDataDirectory deletes all else from the named node's directory, and returns that directory.
+func keepOnlyDataDirectory(t *testing.T, rootDirectory, name string) string {
+	t.Helper()
+	nodeDirectory := filepath.Join(rootDirectory, "nodes", name)
+	dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
+	require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), os.RemoveAll(nodeDirectory), os.Mkdir(nodeDirectory, 0o700), os.Rename(savedDirectory, dataDirectory)))
+	return nodeDirectory
+}
+
+// createBesideOlderAgent creates one node on an agent with host.ListRestoredTask, and one on an agent without it.
+func createBesideOlderAgent(t *testing.T) (network *Network, upgraded, older *testAgent) {
+	t.Helper()
+	network = newNetwork(t)
+	upgraded, older = startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	upgraded.stop()
+	upgraded.extraTasks = []host.AnyTask{host.ListRestoredTask}
+	upgraded.serve(t)
+	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10, HostAddresses: []string{upgraded.address, older.address}}))
+	return network, upgraded, older
+}
+
+func keepOnlyHostedData(t *testing.T, hosting *testAgent) (name, recordPath string) {
+	t.Helper()
+	names, _ := listHostedNames(t, hosting)
+	require.Len(t, names, 1)
+	return names[0], filepath.Join(keepOnlyDataDirectory(t, hosting.options.RootDirectory, names[0]), "record.json")
+}
+
+// An agent of release 2 empties the directory of a node that it creates.
+func TestRestoredNodeIsNotCreatedOnAnOlderAgent(t *testing.T) {
+	t.Parallel()
+	network, upgraded, older := createBesideOlderAgent(t)
+	_, upgradedRecordPath := keepOnlyHostedData(t, upgraded)
+	olderName, olderRecordPath := keepOnlyHostedData(t, older)
+	require.ErrorContains(t, network.CreateRestoredNodes(t.Context(), "", nil), "upgrade it")
+	require.NoFileExists(t, olderRecordPath)
+
+	require.NoError(t, network.CreateRestoredNodes(t.Context(), "", []string{olderName}))
+	require.FileExists(t, upgradedRecordPath)
+	require.NoFileExists(t, olderRecordPath)
+}
+
+func TestUpDoesNotLetAnOlderAgentEmptyARestoredDirectory(t *testing.T) {
+	t.Parallel()
+	network, _, older := createBesideOlderAgent(t)
+	_, recordPath := keepOnlyHostedData(t, older)
+	require.NoError(t, network.Create(t.Context(), UpOptions{}))
+	var violation error
+	if _, err := os.Stat(recordPath); err == nil {
+		violation = errors.New("an agent that cannot list restored directories was told to create a node on one")
+	}
+	knownissue.ExpectFailure(t, "older-agent-deletes-restored-data", violation)
+}
+
+func TestRestoredLeaversAreCreatedAndKeepTheirState(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 3, AccountCount: 10}))
+	require.NoError(t, network.updateNodes(t.Context(), []string{"n1"}, func(entry *nodeEntry) { entry.State = inventory.Draining }))
+	require.NoError(t, network.updateNodes(t.Context(), []string{"n2"}, func(entry *nodeEntry) { entry.State = inventory.Drained }))
+	drainingDirectory, drainedDirectory := keepOnlyDataDirectory(t, network.GetDirectory(), "n1"), keepOnlyDataDirectory(t, network.GetDirectory(), "n2")
+
+	require.NoError(t, network.Create(t.Context(), UpOptions{}))
+	require.FileExists(t, filepath.Join(drainingDirectory, "record.json"))
+	require.NoError(t, network.CreateRestoredNodes(t.Context(), "", nil))
+	require.FileExists(t, filepath.Join(drainedDirectory, "record.json"))
+	require.FileExists(t, filepath.Join(drainedDirectory, nodeconfig.DrainedFileName))
+	current, err := network.readState()
+	require.NoError(t, err)
+	require.Equal(t, []inventory.NodeState{inventory.Active, inventory.Draining, inventory.Drained}, mapSlice(current.Nodes, func(entry nodeEntry) inventory.NodeState { return entry.State }))
+}
+
+func TestFailedCreationOfADestroyedNodeIsTolerated(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10}))
+	// A directory in the place of the configuration fails the write for root too.
+	require.NoError(t, os.MkdirAll(filepath.Join(keepOnlyDataDirectory(t, network.GetDirectory(), "n0"), "node.json", "entry"), 0o700))
+	writableDirectory := keepOnlyDataDirectory(t, network.GetDirectory(), "n1")
+	require.ErrorContains(t, network.CreateRestoredNodes(t.Context(), "", nil), "create n0")
+	require.NoError(t, network.CreateRestoredNodes(t.Context(), "", []string{"n0"}))
+	require.FileExists(t, filepath.Join(writableDirectory, "record.json"))
+}
+
+func TestAgentThatFirstStartsOnRestoredDataInstallsItsRelease(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	require.NoError(t, network.Init())
+	options := host.Options{RootDirectory: t.TempDir(), CredentialFile: network.getPath(CredentialFileName)}
+	require.NoError(t, os.MkdirAll(filepath.Join(options.RootDirectory, "nodes", "n0", "data"), 0o700))
+	_, err := agent.NewServer(options, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	releases, err := host.NewLocal(options).ListReleases()
+	require.NoError(t, err)
+	require.Len(t, releases, 1)
+}
