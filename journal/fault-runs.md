@@ -238,3 +238,27 @@ It reports P4 as `unchecked`, because churn never costs the quorum.
 docs/fault-tests.md has one run of `stop.py` (twice), `partition.py` (twice), `restart.py` and `overload.py` at `11545cb`, on eleven cores. All six passed at the first attempt.
 `soak.py` (9 validators, 60 s) and `churn.py` (20 validators, 40 s) ran only as short trials on three cores, and passed. Two other trials crashed:
 `stop.py` on sites too small to have collectors, which is fixed, and `checkpoints.py` with three validators, since it needs one that is not an archive.
+
+## After the last round of fixes
+
+One 32-core machine with one disk, which other tests shared. No run lost an answer or split a chain.
+
+| Run | Commit | Cores | Result |
+| --- | --- | --- | --- |
+| `soak.py` | `950c872` | 8 | Exit 1: 476 transfers late, by up to 69 s, [because `replay` stalled](bug-replay-stalls-on-its-lease.md) |
+| `soak.py` | `7162692` | 9, beside `churn.py` | Exit 1: slowest 2,315 ms, while the backlog drained. The greatest send lag fell from 1,138 to 116 ms |
+| `churn.py` | `ed97797` | 6, saturated | Exit 1: slowest 15 s, with a send lag of up to 9.6 s. All 1,315 actions completed |
+| `checkpoints.py` | `7162692` | 9, beside `churn.py` | Exit 1: only two kills met a checkpoint, and it needs three |
+| `checkpoints.py` | `2fb526d` | 12 | Exit 0, with five kills |
+
+A model's own client then sent 140 transfers a second to 540 validators on 26 cores, whose idle share was 10 to 40%. Each row is one run.
+
+| Faults | Data | Slowest conflict-free transfer |
+| --- | --- | --- |
+| None; a fifth paused, killed, on slow links or cut off inbound, in four layouts; cut links; three-way partition | Disk | Under 2 s in 24 of 25 phases. 2,309 ms with a fifth of the nodes, all in the proposer's site, cut off inbound, at 9% idle |
+| A site cut off, which is outside P3 | Disk | 2,170 ms |
+| All killed | Disk | [`fault start` failed](bug-process-ends-during-inspection.md), which ended that run before its comparison with the chain |
+| All killed, joins, drains, churn, a rolling restart | tmpfs | 826 ms |
+| A fifth wiped | tmpfs | 3,112 ms, at 0% idle |
+| A site evicted, or down during joins, which is outside P3 | tmpfs | 3,967 ms |
+| `--proposers 3`: none, a fifth paused or killed, three-way partition, churn | Disk | 1,859 ms |
