@@ -365,7 +365,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 		}
 	}
 	r.addKnownPeers(ctx, &r.guard)
-	return cmp.Or(context.Cause(ctx), demoteAbandonedEpoch(ctx, r.disks, r.nodes, r.drained))
+	return cmp.Or(context.Cause(ctx), demoteAbandonedEpoch(ctx, r.disks, r.nodes, r.drained, r.guard.destroyedNodes))
 }
 
 // listDiskHolders returns the present nodes of the hosts, and the drained ones that may still have files.
