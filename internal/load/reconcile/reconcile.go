@@ -68,7 +68,7 @@ type reconciler struct {
 	replays  []*replayState
 	// reusedPayments has the payments that several rows expect to use their nonce.
 	reusedPayments map[chain.Payment][]replayRow
-	// openNonces has the nonces of the rows that were sent and got no answer, until a block decides a transfer with one.
+	// openNonces has the nonces of the rows that are leased, or were sent and got no answer, until a block decides a transfer with one.
 	openNonces map[chain.NonceKey]bool
 	// uncountedPaths are the results files with rows that lack scheduled_rows.
 	uncountedPaths []string
@@ -141,7 +141,7 @@ func (r *reconciler) markLeasedPayments(ledger *ledgerclient.Client) error {
 	payments, err := ledger.ListPending()
 	for _, payment := range payments {
 		if state, exists := r.payments[payment]; exists {
-			state.isLeased = true
+			state.isLeased, r.openNonces[payment.NonceKey()] = true, true
 			r.payments[payment] = state
 		}
 	}
@@ -284,7 +284,7 @@ func (r *reconciler) compareRow(path string, row results.Row) {
 	}
 	state.isListed = true
 	r.payments[row.Payment] = state
-	if state.status == "" && row.Status == results.Pending && (state.isLeased || isSentWithoutAnswer(row) && r.openNonces[row.NonceKey()]) {
+	if state.status == "" && row.Status == results.Pending && (state.isLeased || isSentWithoutAnswer(row)) && r.openNonces[row.NonceKey()] {
 		r.addBalanceChange(row.Payment, state.expected, -1)
 		r.accounts[row.From].hasUndecidedRow, r.accounts[row.To].hasUndecidedRow = true, true
 		r.undecidedCount++

@@ -102,7 +102,7 @@ func (r *Report) Format() string {
 			fmt.Fprintf(&text, "and %d more of this kind; see --json\n", r.countByKind[difference.Kind]-maxPrintedCount)
 		}
 	}
-	if hasLaterTransfers {
+	if hasLaterTransfers && r.LastAnswerHeight > 0 { // --height 0 means the accepted height.
 		fmt.Fprintf(&text, "the chain has later transfers; to leave them out, pass --height %d, or add their --results\n", r.LastAnswerHeight)
 	}
 	for _, missing := range r.MissingEvidence {

@@ -196,3 +196,24 @@ func TestReconcileCallsNoRowAbsentThatAnotherDirectorySendsAgain(t *testing.T) {
 		require.Zero(t, report.DifferenceCount, report.Format())
 	}
 }
+
+func TestReconcileCallsALeasedRowAbsentOnceItsNonceIsUsed(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 4, 100)
+	network.setStalled(true)
+	path := network.replayTrace(t.Context(), "from,to,amount\n0,1,50\n", Options{DrainTimeout: time.Second})
+	network.waitUntil(func() bool { return len(network.pool) > 0 })
+	network.mutex.Lock()
+	network.pool = network.pool[:1]
+	network.pool[0].Amount = 0 // Another client cancels the payment.
+	network.mutex.Unlock()
+	network.setStalled(false)
+	network.waitUntilUsed(1)
+	network.replayTrace(t.Context(), "from,to,amount\n2,3,1\n", Options{}) // It records a height above the cancellation.
+	report := network.reconcileResults(path)
+	require.Contains(t, report.Format(), "row 0: expected accepted, but on the chain it is absent")
+	require.Empty(t, report.MissingEvidence)
+
+	network.replayTrace(t.Context(), "from,to,amount\n0,3,1\n", Options{})
+	require.NotContains(t, network.reconcileResults(path).Format(), "--height 0")
+}
