@@ -8,6 +8,6 @@ A model that reviewed the tools suspected it from the code, and another reproduc
 
 **Fix.** Each line of a generated load records the number of rows planned so far, and the audit demands the greatest. Ctrl-C writes every planned row, so it still passes.
 
-**Cost.** About 10 bytes a line. An audit that reads the file of a running load exits 3. Rows are planned a second ahead, so a kill can go unnoticed below one row a second, or once every planned row is written.
+**Cost.** About 10 bytes a line. An audit that reads the file of a running load exits 3. A kill still went unnoticed [below one row a second](bug-audit-passes-killed-slow-load.md).
 
 **Test.** `TestGeneratedLoadRecordsTheRowsPlannedSoFar` and `TestGeneratedLoadNeedsItsGreatestScheduledRowCount`.

@@ -8,8 +8,17 @@ A model that reviewed the tools suspected it from the code, and another reproduc
 
 **Fix.** A sender whose nonces are its next ones already keeps them, within its four guaranteed gaps. The gaps of cut runs then do not add up, since the next run shifts those nonces.
 
-**What is left.** Nonces with gaps, or far out of order, are still renumbered: keeping them brought [a hang](bug-ordered-replay-deadlock.md). The second replay has no record of the first. No message advises this sequence, and docs/payments.md says which repetition is safe.
+**Second fix.** Nonces with gaps, or far out of order, are still renumbered. With the nonces 0, 5 and 9, real processes paid the second row twice, and release 2 paid it once.
+`--keep-nonces` now renumbers each sender's rows from its lowest nonce, as the first replay did, and looks up the resulting payments that are not in the trace. If one is accepted, it sends nothing.
+The evidence is the chain, so this also works from another directory.
 
-**Cost.** None.
+- The first draft checked only rows whose own nonce was unused. Three equal payments with the nonces 0, 2 and 4 defeat that, because the third takes the second's nonce.
+- We did not keep more gaps: that brought [a hang](bug-ordered-replay-deadlock.md), and any bound only moves the case.
+- We did not resume with the renumbered nonces: another client's equal payment would then silently replace a row.
 
-**Test.** `TestKeepNoncesAfterACutReplayPaysNoRowTwice`, whose case with five gaps is an expected failure.
+**What is left.** If the first replay shifted the nonces, the second does not know from where, and pays again, as in release 2. A pruned outcome is no evidence either.
+
+**Cost.** Release 2 finishes such a trace, while this release needs its paid rows removed. So does a cut `--keep-nonces` replay whose gaps another client has filled with equal payments.
+Continuing a trace reads it once or twice more, and can double the look-ups if its nonces have gaps or are far out of order.
+
+**Test.** `TestKeepNoncesRefusesRowsThatWerePaidUnderOtherNonces`, `TestKeepNoncesFinishesItsOwnCutReplay`, and `TestKeepNoncesAfterACutReplayPaysNoRowTwice`, whose case with a shift is an expected failure.

@@ -41,6 +41,10 @@ func (m *sequentialModel) executePayment(payment chain.Payment) results.Expectat
 	return expectation
 }
 
+func (m *sequentialModel) isNonceUsed(key chain.NonceKey) bool {
+	return key.Nonce < m.nextNonces[key.Account] && !m.unusedBelow[key] || m.usedAbove[key]
+}
+
 // useNonce reports whether key was unused.
 func (m *sequentialModel) useNonce(key chain.NonceKey) bool {
 	if m.unusedBelow[key] {
@@ -48,7 +52,7 @@ func (m *sequentialModel) useNonce(key chain.NonceKey) bool {
 		return true
 	}
 	next := chain.NonceKey{Account: key.Account, Nonce: m.nextNonces[key.Account]}
-	if key.Nonce < next.Nonce || m.usedAbove[key] {
+	if m.isNonceUsed(key) {
 		return false
 	}
 	for m.usedAbove[key] = true; m.usedAbove[next] && next.Nonce+1 != 0; next.Nonce++ {

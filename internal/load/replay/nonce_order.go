@@ -1,6 +1,9 @@
 package replay
 
-import "rowena.example/snownet/internal/payments/ledger"
+import (
+	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/payments/ledger"
+)
 
 // senderOffsets numbers one sender's distinct payments from 0, in schedule order. So the rows up to any point
 // leave no gap in its nonces. A rank identifies one of the trace's nonces.
@@ -10,6 +13,21 @@ type senderOffsets struct {
 	ranks, offsets integerSet
 	// reassigned has the offsets that differ from their ranks, so a sorted trace needs no memory here.
 	reassigned map[uint64]uint64
+}
+
+// newSenderOffsets keeps the ranks if sender's nonces are consecutive from firstNonce, so that --keep-nonces can
+// finish the replay. The gaps of a run that ends early do not add up, since the next run has to shift them.
+func newSenderOffsets(sender trace.Sender, firstNonce uint64) senderOffsets {
+	highestRank, _ := sender.FindRank(sender.HighestNonce)
+	return senderOffsets{keepsRanks: sender.ImplicitCount == 0 && firstNonce+highestRank == sender.HighestNonce}
+}
+
+func (s *senderOffsets) assignRowOffset(sender trace.Sender, row trace.Row) uint64 {
+	if !row.HasNonce {
+		return s.takeOffset()
+	}
+	rank, _ := sender.FindRank(row.Nonce) // ReadRows has checked that it exists.
+	return s.assignOffset(rank)
 }
 
 func (s *senderOffsets) takeOffset() uint64 {

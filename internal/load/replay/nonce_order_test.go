@@ -47,16 +47,19 @@ func TestCutTraceLeavesNoGap(t *testing.T) {
 	require.Equal(t, 3, network.requireNoGaps())
 }
 
-// The trace's nonces are the account's next ones, out of order.
+// formatInterleavedTrace gives the first gapCount rows the odd offsets from firstNonce. The even ones follow after 200 ms.
+func formatInterleavedTrace(gapCount, firstNonce int) string {
+	contents := "time_ms,from,to,amount,nonce\n"
+	for index := range 2 * gapCount {
+		contents += fmt.Sprintf("%d,0,1,%d,%d\n", index/gapCount*200, index+1, firstNonce+index%gapCount*2+1-index/gapCount)
+	}
+	return contents
+}
+
 func TestKeepNoncesAfterACutReplayPaysNoRowTwice(t *testing.T) {
 	t.Parallel()
-	// The first gapCount rows have the odd nonces, and the run ends before the even ones.
-	findSecondPayment := func(gapCount int) error {
-		contents := "time_ms,from,to,amount,nonce\n"
-		for index := range 2 * gapCount {
-			contents += fmt.Sprintf("%d,0,1,%d,%d\n", index/gapCount*200, index+1, index%gapCount*2+1-index/gapCount)
-		}
-		network, path := startFakeNetwork(t, 1, 10, 1000), writeTrace(t, contents)
+	findSecondPayment := func(gapCount, firstNonce int) error {
+		network, path := startFakeNetwork(t, 1, 10, 1000), writeTrace(t, formatInterleavedTrace(gapCount, firstNonce))
 		_, first := network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
 		_, second := network.runLoad(t.Context(), Options{TracePath: path, KeepNonces: true})
 		require.Len(t, first, gapCount)
@@ -70,9 +73,38 @@ func TestKeepNoncesAfterACutReplayPaysNoRowTwice(t *testing.T) {
 		}
 		return nil
 	}
-	require.NoError(t, findSecondPayment(1))
-	require.NoError(t, findSecondPayment(ledger.GuaranteedGaps))
-	knownissue.ExpectFailure(t, "keep-nonces-after-renumbering", findSecondPayment(ledger.GuaranteedGaps+1))
+	require.NoError(t, findSecondPayment(1, 0))
+	require.NoError(t, findSecondPayment(ledger.GuaranteedGaps, 0))
+	knownissue.ExpectFailure(t, "keep-nonces-after-renumbering", findSecondPayment(1, 100))
+}
+
+func TestKeepNoncesRefusesRowsThatWerePaidUnderOtherNonces(t *testing.T) {
+	t.Parallel()
+	const header = "time_ms,from,to,amount,nonce\n"
+	for expected, contents := range map[string]string{
+		"row 4, as nonce 0 of account 0": formatInterleavedTrace(ledger.GuaranteedGaps+1, 0),
+		"row 1, as nonce 1 of account 2": header + "0,2,1,1,0\n0,2,1,1,5\n0,2,1,1,7\n200,2,1,1,9\n",
+		"row 1, as nonce 1 of account 4": header + "0,4,1,1,0\n0,4,1,1,2\n0,4,1,1,4\n",
+		"row 2, as nonce 2 of account 3": header + "0,3,1,1,0\n0,3,1,2,\n0,3,1,3,5\n",
+	} {
+		network, path := startFakeNetwork(t, 1, 10, 1000), writeTrace(t, contents)
+		_, first := network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
+		_, err := Run(t.Context(), otherDirectory{network, t.TempDir()}, Options{TracePath: path, KeepNonces: true})
+		require.ErrorContains(t, err, expected)
+		network.waitUntil(func() bool { return len(network.pool) == 0 && len(network.uses) == len(first) })
+	}
+}
+
+func TestKeepNoncesFinishesItsOwnCutReplay(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 10, 1000)
+	// Renumbering would give the last row of account 0 the nonce of an equal row, and that of account 2 the nonce of this payment.
+	network.runLoad(t.Context(), Options{TracePath: writeTrace(t, "from,to,amount,nonce\n2,1,7,1\n"), KeepNonces: true})
+	path := writeTrace(t, "time_ms,from,to,amount,nonce\n0,0,1,1,0\n0,0,1,1,2\n0,2,1,1,0\n200,0,1,1,4\n200,2,1,1,5\n")
+	network.runLoad(t.Context(), Options{TracePath: path, KeepNonces: true, Duration: 100 * time.Millisecond})
+	summary, _ := network.runLoad(t.Context(), Options{TracePath: path, KeepNonces: true})
+	require.EqualValues(t, 5, summary.Accepted)
+	require.EqualValues(t, 3, summary.AlreadyDecided)
 }
 
 func TestShuffledNoncesThatNeedNoShiftOpenOnlyGuaranteedGaps(t *testing.T) {

@@ -54,6 +54,9 @@ func Run(ctx context.Context, network ledgerclient.Network, options Options) (su
 	}
 	r.tracker = newTracker(r.ledger.Genesis.Hash, r.load, r.startHeight, writer)
 	r.tracker.scheduledRowCount = r.scheduledRowCount
+	if r.tracker.isGenerated {
+		r.tracker.withheldRowCount = 1
+	}
 	if options.Ordered {
 		r.tracker.gate = newDependencyGate(r.load.(*recordedLoad).model.openingBalances, r.sendGatedRow)
 	}
@@ -142,6 +145,9 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	if r.options.KeepNonces {
 		if recorded.model.unusedBelow, err = r.ledger.FindUnusedNonces(ctx, recorded.listOldNonces(ctx)); err != nil {
 			return fmt.Errorf("--keep-nonces: look up which of the trace's nonces are used; nothing was sent, see `snownet status`: %w", err)
+		}
+		if err := recorded.checkRenumberedRows(ctx, r.ledger); err != nil {
+			return err
 		}
 	}
 	r.scheduledRowCount, err = recorded.countScheduledRows(ctx)

@@ -141,10 +141,7 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 		random := rand.New(rand.NewPCG(l.options.Seed, 0))
 		offsets := make([]senderOffsets, len(l.trace.Senders))
 		for account, sender := range l.trace.Senders {
-			// Nonces that are the account's next ones already stay as they are, so that --keep-nonces can finish the replay.
-			// The gaps of a run that ends early do not add up, since the next run has to shift them.
-			highestRank, _ := sender.FindRank(sender.HighestNonce)
-			offsets[account].keepsRanks = sender.ImplicitCount == 0 && l.firstNonces[account]+highestRank == sender.HighestNonce
+			offsets[account] = newSenderOffsets(sender, l.firstNonces[account])
 		}
 		var position, injectedCount uint64
 		for row, err := range l.trace.ReadRows(context.Background()) {
@@ -159,11 +156,8 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 			position++
 			nonceSource := results.NonceFromReplay
 			switch sender := l.trace.Senders[row.From]; {
-			case !l.options.KeepNonces && row.HasNonce:
-				rank, _ := sender.FindRank(row.Nonce) // ReadRows has checked that it exists.
-				row.Nonce = l.firstNonces[row.From] + offsets[row.From].assignOffset(rank)
 			case !l.options.KeepNonces && sender.HasNonces:
-				row.Nonce = l.firstNonces[row.From] + offsets[row.From].takeOffset()
+				row.Nonce = l.firstNonces[row.From] + offsets[row.From].assignRowOffset(sender, row)
 			case !row.HasNonce:
 				row.Nonce = l.nextNonces[row.From]
 				l.nextNonces[row.From]++

@@ -141,6 +141,8 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 		r.tracker.endUnanswered()
 		r.nextStep = nil
 	}
+	r.tracker.withheldRowCount = 0
+	r.tracker.writeEndedRows()
 	if r.tracker.flushRows(); r.tracker.writeErr != nil {
 		r.loadErr = errors.Join(r.loadErr, fmt.Errorf("--results: %w", r.tracker.writeErr))
 	}

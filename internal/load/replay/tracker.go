@@ -70,6 +70,9 @@ type tracker struct {
 	observeAnswer               func(*results.Row)
 	// scheduledRowCount is 0 for a generated load, whose lines record the number of rows planned so far.
 	scheduledRowCount uint64
+	// withheldRowCount is the number of last planned rows that stay unwritten. It is 1 while a generated load
+	// runs, so that the file of a killed one has fewer lines than its scheduled_rows at any rate.
+	withheldRowCount int
 	// gate is nil unless the replay is ordered and its generators run.
 	gate *dependencyGate
 	// writer is nil without a results file. After writeErr, nothing more is written.
@@ -245,7 +248,7 @@ func (t *tracker) endRow(row *trackedRow) {
 }
 
 func (t *tracker) writeEndedRows() {
-	for len(t.buffered) > 0 && (t.buffered[0].hasEnded || len(t.buffered) > maxBufferedRows) {
+	for len(t.buffered) > t.withheldRowCount && (t.buffered[0].hasEnded || len(t.buffered) > maxBufferedRows) {
 		row := t.buffered[0]
 		t.buffered[0], t.buffered = nil, t.buffered[1:]
 		if row.isSkipped = !row.hasEnded; row.hasEnded {

@@ -19,34 +19,63 @@ const (
 
 // FindUnusedNonces returns those of nonces that no block has used. It makes one request for each.
 func (c *Client) FindUnusedNonces(ctx context.Context, nonces iter.Seq2[chain.NonceKey, error]) (map[chain.NonceKey]bool, error) {
+	// Any ID with a used nonce has a final answer.
+	payments := func(yield func(chain.Payment, error) bool) {
+		nonces(func(key chain.NonceKey, err error) bool {
+			return yield(chain.Payment{From: key.Account, Nonce: key.Nonce}, err)
+		})
+	}
+	unused := map[chain.NonceKey]bool{}
+	err := c.lookUpPayments(ctx, payments, func(payment chain.Payment, result client.Result) {
+		if result.Status == "" || result.Status == client.StatusPending {
+			unused[payment.NonceKey()] = true
+		}
+	})
+	return unused, err
+}
+
+// FindAcceptedPayments returns those of payments that a block has accepted. It makes one request for each.
+func (c *Client) FindAcceptedPayments(ctx context.Context, payments iter.Seq[chain.Payment]) (accepted []chain.Payment, err error) {
+	candidates := func(yield func(chain.Payment, error) bool) {
+		payments(func(payment chain.Payment) bool { return yield(payment, nil) })
+	}
+	err = c.lookUpPayments(ctx, candidates, func(payment chain.Payment, result client.Result) {
+		if result.Status == client.StatusAccepted {
+			accepted = append(accepted, payment)
+		}
+	})
+	return accepted, err
+}
+
+// lookUpPayments passes the result of each payment to visit, in any order but never concurrently.
+func (c *Client) lookUpPayments(ctx context.Context, payments iter.Seq2[chain.Payment, error], visit func(chain.Payment, client.Result)) error {
 	reader, err := c.OpenReader(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var mutex sync.Mutex
-	unused, lookupCount := map[chain.NonceKey]bool{}, 0
+	lookupCount := 0
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(concurrentLookups)
-	for key, err := range nonces {
+	for payment, err := range payments {
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
-			return nil, cmp.Or(lookups.Wait(), err)
+			return cmp.Or(lookups.Wait(), err)
 		}
 		nodeIndex := lookupCount
 		if lookupCount++; lookupCount%lookupsPerProgressLine == 0 {
 			c.ReportProgress("looked up %d nonces", lookupCount)
 		}
 		lookups.Go(func() error {
-			// Any ID with a used nonce has a final answer.
-			result, err := reader.readTransfer(ctx, nodeIndex, chain.Payment{From: key.Account, Nonce: key.Nonce}.FormatID(c.Genesis.Hash))
-			if err == nil && (result.Status == "" || result.Status == client.StatusPending) {
+			result, err := reader.readTransfer(ctx, nodeIndex, payment.FormatID(c.Genesis.Hash))
+			if err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				unused[key] = true
+				visit(payment, result)
 			}
 			return err
 		})
 	}
-	return unused, lookups.Wait()
+	return lookups.Wait()
 }
 
 // readTransfer returns the zero Result if the node does not hold the transfer, and its nonce is unused.
