@@ -42,3 +42,20 @@ func (n *Network) ReserveEpoch(ctx context.Context, epoch uint32, members ...cha
 		return nil
 	})
 }
+
+// RecordAnnouncedEpoch ends the epochs below epoch for every node that is created from now on. Other
+// directories learn it from the hosts of nodes. A reservation cannot do that, because its epoch may never begin.
+func (n *Network) RecordAnnouncedEpoch(ctx context.Context, epoch uint32, nodes []NodeStatus) error {
+	err := n.updateState(ctx, func(current *state) error {
+		current.Settings.AnnouncedEpoch = max(current.Settings.AnnouncedEpoch, epoch)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var addresses []string
+	for _, node := range nodes {
+		addresses = appendUnique(addresses, node.Host)
+	}
+	return n.publishSettings(ctx, addresses)
+}

@@ -51,26 +51,34 @@ func TestRecoverStopsIfAHostCannotListItsRestoredData(t *testing.T) {
 	require.ErrorContains(t, err, injected.Error())
 }
 
-// The directory returns after a recovery has announced its epoch, and the marks are lost with the host.
-func TestRestoredDataDirectoryLearnsTheReservedEpochBeforeItStarts(t *testing.T) {
+// The node's record and marks are lost with its host, so no announcement has reached it.
+func TestRecreatedNodeLearnsTheAnnouncedEpochButNoReservedOne(t *testing.T) {
 	t.Parallel()
-	network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		_, err := network.Down(context.Background(), cluster.DownOptions{})
-		require.NoError(t, err)
-	})
-	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
-	nodeDirectory := filepath.Join(network.GetDirectory(), "nodes", "n1")
-	dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
-	require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), os.RemoveAll(nodeDirectory), network.ReserveEpoch(t.Context(), 3)))
-	require.NoError(t, errors.Join(os.MkdirAll(nodeDirectory, 0o700), os.Rename(savedDirectory, dataDirectory)))
-	_, err = network.Up(t.Context(), cluster.UpOptions{})
-	require.NoError(t, err)
+	for name, isRestored := range map[string]bool{"restored": true, "empty": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
+			require.NoError(t, err)
+			t.Cleanup(func() {
+				_, err := network.Down(context.Background(), cluster.DownOptions{})
+				require.NoError(t, err)
+			})
+			require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
+			nodeDirectory := filepath.Join(network.GetDirectory(), "nodes", "n1")
+			dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
+			require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), os.RemoveAll(nodeDirectory)))
+			require.NoError(t, errors.Join(network.RecordAnnouncedEpoch(t.Context(), 3, nil), network.ReserveEpoch(t.Context(), 4)))
+			if isRestored {
+				require.NoError(t, errors.Join(os.MkdirAll(nodeDirectory, 0o700), os.Rename(savedDirectory, dataDirectory)))
+			}
+			_, err = network.Up(t.Context(), cluster.UpOptions{})
+			require.NoError(t, err)
 
-	genesis, err := network.GetGenesis()
-	require.NoError(t, err)
-	epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(filepath.Join(network.GetDirectory(), host.GenesisDirectoryName), "n1"), "n1", genesis.Hash)
-	require.NoError(t, err)
-	require.EqualValues(t, 3, epochs.GetRecord().Epoch)
+			genesis, err := network.GetGenesis()
+			require.NoError(t, err)
+			epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(filepath.Join(network.GetDirectory(), host.GenesisDirectoryName), "n1"), "n1", genesis.Hash)
+			require.NoError(t, err)
+			require.EqualValues(t, 3, epochs.GetRecord().Epoch)
+		})
+	}
 }

@@ -60,6 +60,8 @@ type settings struct {
 	RetentionSetAtUnixMs int64 `json:"retention_set_at_unix_ms,omitempty"`
 	// ServingCopies has the name of each node that was created again or has several copies. It is replaced, never modified.
 	ServingCopies map[string]servingCopy `json:"serving_copies,omitempty"`
+	// AnnouncedEpoch is the greatest epoch that a recovery has announced to all its survivors.
+	AnnouncedEpoch uint32 `json:"announced_epoch,omitempty"`
 
 	ClientAccounts accountset.Set `json:"client_accounts,omitempty"`
 }

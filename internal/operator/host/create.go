@@ -80,10 +80,10 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 			return nil, err
 		}
 	}
-	if request.ReservedEpoch > 0 && !isEmptyOrDeleted(dataDirectory) {
-		// The directory has a key, and its recovery could not announce the epoch to a node without a record.
+	if request.AnnouncedEpoch > 0 {
+		// A node without a record has missed the announcement, and a backup may replace its data directory at any time.
 		epochs, _ := lineage.Open(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), spec.Name), spec.Name, genesisHash) // The node ignores a damaged file too.
-		if err := epochs.RecordEpoch(request.ReservedEpoch, nil); err != nil {
+		if err := epochs.RecordEpoch(request.AnnouncedEpoch, nil); err != nil {
 			return nil, err
 		}
 	}

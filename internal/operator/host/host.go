@@ -101,8 +101,8 @@ type CreateRequest struct {
 	SnapshotHash chain.Hash `json:"snapshot_hash,omitzero"`
 	// Cuts are the partitions that the nodes are in from the start.
 	Cuts []uint64 `json:"cuts,omitempty"`
-	// ReservedEpoch is that of the network's last recovery. A node on a restored data directory must not vote in an earlier one.
-	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
+	// AnnouncedEpoch is the greatest epoch that a recovery has announced. The nodes must not vote in an earlier one.
+	AnnouncedEpoch uint32 `json:"announced_epoch,omitempty"`
 }
 
 // NodeSpec describes one node to create.

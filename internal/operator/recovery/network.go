@@ -292,7 +292,10 @@ func (r *recoverer) reserveEpoch(ctx context.Context, reachable []inventory.Node
 	if err := reserveOnHosts(ctx, r.disks, r.report.Survivors, r.report.Epoch); err != nil {
 		return err
 	}
-	return r.announceEpoch(ctx, reachable)
+	if err := r.announceEpoch(ctx, reachable); err != nil {
+		return err
+	}
+	return r.network.RecordAnnouncedEpoch(ctx, r.report.Epoch, reachable)
 }
 
 // updateGuard observes the listed nodes, and the unmanaged ones that any record names.
