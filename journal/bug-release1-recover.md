@@ -16,6 +16,6 @@ A second model looked for a JSON field that only release 1 decodes, where a valu
 A third model compared the two releases' code from the command to the log's replay. Release 1 refuses only one thing more there, some genesis parameters, and the genesis of an existing chain cannot change.
 
 **State.** The answers are no longer lost, because this release's `recover` copies the blocks from the quarantined logs: 20 of 20 transfers were readable afterwards.
-That was not tried with blocks older than the logs. Delete release 1's binary after the upgrade.
+Older blocks come from [the quarantined history](bug-release1-restart-loses-history.md). Delete release 1's binary after the upgrade.
 
 **Test.** `TestRelease1sToolsRefuseANetworkOfThisRelease` in `internal/operator/cluster` is expected to fail. It checks the versions.

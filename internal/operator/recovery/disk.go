@@ -142,8 +142,10 @@ func (d *Disk) acceptBlock(block *chain.Block) error {
 	return nil
 }
 
-// TakeSurvey reports the disk's key, accepted head and locks.
+// TakeSurvey reports the disk's key, accepted head and locks. It first restores quarantined history up
+// to d.base, which changes none of them.
 func (d *Disk) TakeSurvey() (Survey, error) {
+	_ = d.store.History.RestoreQuarantined(d.base.Height) // After a failure the files stay in quarantine, and an archive node reports the gap.
 	survey := Survey{Key: d.store.GetIdentity()}
 	survey.Height, survey.BlockID = d.getHead()
 	for _, lock := range d.locks {
