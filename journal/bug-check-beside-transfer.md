@@ -8,6 +8,6 @@ Found by a model that tested [the fix of the refund](bug-check-diverts-payment.m
 
 **Fix.** The lease of `check` now excludes a later `transfer`, which waits for it.
 
-**Cost.** Such a `transfer` waits [until its `--timeout`](bug-transfer-gives-up-beside-check.md), and then sends nothing. Agents of release 2 do not pass the exclusion on to other directories. `transfer --nonce` takes no lease, like any other client.
+**Cost.** Such a `transfer` waits [until its `--timeout`](bug-transfer-gives-up-beside-check.md), and then sends nothing. Agents of release 2 do not pass the exclusion on to other directories. `transfer --nonce` waits for no lease, like any other client.
 
 **Test.** `TestTransferWaitsForACheck`.

@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
 )
 
@@ -68,4 +69,55 @@ func TestConflictGroupLosesItsNonceOnlyToAnotherClient(t *testing.T) {
 		require.Equal(t, expectedCount, summary.LostNonces, "the winner pays account %d", winningReceiver)
 		require.Equal(t, expectedCount > 0, summary.Check() != nil)
 	}
+}
+
+func TestLoadWaitsForATransferWithItsOwnNonce(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 8, 100)
+	network.addAgent(inventory.HostRecord{Address: "agent", Site: "site0"}, nil)
+	network.setStalled(true)
+	transferCtx, cancelTransfers := context.WithCancel(t.Context())
+	defer cancelTransfers()
+	sent := make(chan error, 2)
+	for amount := range uint64(cap(sent)) { // The second transfer is a rival of the first, and must not wait for it.
+		ledger := openLedger(t, network)
+		go func() {
+			_, err := ledger.SendPayment(transferCtx, chain.Payment{From: 1, To: 2, Amount: amount})
+			sent <- err
+		}()
+		network.waitUntil(func() bool { return len(network.pool) > int(amount) })
+	}
+	for _, ledger := range []*ledgerclient.Client{openLedger(t, network), openLedger(t, otherDirectory{network, t.TempDir()})} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := ledger.Acquire(ctx, "replay", accountset.NewPrefix(3))
+		cancel()
+		require.ErrorContains(t, err, "`snownet transfer`")
+	}
+	cancelTransfers()
+	for range cap(sent) {
+		require.NoError(t, <-sent)
+	}
+	pending, err := openLedger(t, network).ListPending()
+	require.NoError(t, err)
+	require.Len(t, pending, cap(sent))
+}
+
+func TestUnansweredTransferBelowTheNextNonceBlocksNoLoad(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 8, 100)
+	ledger := openLedger(t, network)
+	_, err := ledger.SendPayment(t.Context(), chain.Payment{From: 1, To: 2, Nonce: 1})
+	require.NoError(t, err)
+	network.setStalled(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	network.runUntilCleanup(func(context.Context) {
+		network.waitUntil(func() bool { return len(network.pool) > 0 })
+		cancel()
+	})
+	receipt, err := ledger.SendPayment(ctx, chain.Payment{From: 1, To: 2})
+	require.NoError(t, err)
+	require.EqualValues(t, "pending", receipt.Status)
+	lease, err := ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+	require.NoError(t, err)
+	require.NoError(t, lease.Release())
 }

@@ -38,6 +38,8 @@ type leaseRecord struct {
 	IsSingle bool `json:"is_single,omitempty"`
 	// IsExclusive marks a load that depends on exact balances, so that no single transfer may begin beside it.
 	IsExclusive bool `json:"is_exclusive,omitempty"`
+	// HasFixedNonce marks a single transfer whose caller chose the nonce.
+	HasFixedNonce bool `json:"has_fixed_nonce,omitempty"`
 	// HasChecksums says that the holder writes a checksum for each pending transfer.
 	HasChecksums bool `json:"has_checksums,omitempty"`
 }
@@ -96,14 +98,18 @@ func (c *Client) AcquireExclusive(ctx context.Context, commandName string, candi
 	return c.acquireLease(ctx, commandName, leaseRecord{IsExclusive: true}, candidates)
 }
 
-// acquireLease takes IsSingle and IsExclusive from kind.
-func (c *Client) acquireLease(ctx context.Context, commandName string, kind leaseRecord, candidates []accountset.Set) (*Lease, error) {
+// newLease returns an unregistered lease. It takes IsSingle, IsExclusive and HasFixedNonce from kind.
+func (c *Client) newLease(commandName string, kind leaseRecord, accounts accountset.Set) *Lease {
 	hostname, _ := os.Hostname() // It only helps a reader of the message.
 	holder := fmt.Sprintf("`snownet %s` (process %d on %s)", commandName, os.Getpid(), hostname)
+	return &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, kind.IsSingle, kind.IsExclusive, kind.HasFixedNonce, true}}
+}
+
+func (c *Client) acquireLease(ctx context.Context, commandName string, kind leaseRecord, candidates []accountset.Set) (*Lease, error) {
 	for deadline, isFirst := time.Now().Add(cmp.Or(c.leaseTimeoutOverride, leaseTimeout)), true; ; isFirst = false {
 		var firstErr error
 		for _, accounts := range candidates {
-			lease := &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, kind.IsSingle, kind.IsExclusive, true}}
+			lease := c.newLease(commandName, kind, accounts)
 			err := lease.tryAcquire(ctx)
 			if err == nil && !kind.IsSingle {
 				err = lease.waitForEarlierTransfers(ctx, deadline)
@@ -137,11 +143,7 @@ func (l *Lease) tryAcquire(ctx context.Context) error {
 		if abandoned, err = l.inspectLeases(); err != nil || l.Blocker != "" || l.lock != nil {
 			return err
 		}
-		if err := statefile.WriteJSON(l.getPath(leaseExtension), l.record); err != nil {
-			return err
-		}
-		_, err = l.tryLock()
-		return err
+		return l.createFile()
 	})
 	if err == nil && l.Blocker == "" {
 		err = l.acquireOnHosts(ctx, abandoned)
@@ -161,6 +163,24 @@ func (l *Lease) tryAcquire(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// createFile writes and locks the file of l. It must run inside runLocked.
+func (l *Lease) createFile() error {
+	if err := statefile.WriteJSON(l.getPath(leaseExtension), l.record); err != nil {
+		return err
+	}
+	_, err := l.tryLock()
+	return err
+}
+
+// announcePayment registers l with payment as pending, so that later commands wait for it. It waits for no other lease.
+func (l *Lease) announcePayment(ctx context.Context, payment chain.Payment) error {
+	err := l.client.runLocked(ctx, l.createFile)
+	if err == nil {
+		err = l.AddPending([]chain.Payment{payment})
+	}
+	return errors.Join(err, l.acquireOnHosts(ctx, nil))
 }
 
 // inspectLeases sets l.conflicts from the live leases of the directory. It locks and returns the

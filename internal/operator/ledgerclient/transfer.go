@@ -28,12 +28,19 @@ type Receipt struct {
 }
 
 // SendPayment signs and submits payment with its nonce as it is, and waits for its answer. If ctx
-// ends first, the Receipt is pending.
+// ends first, the Receipt is pending. Later commands wait for payment before they choose a nonce. It waits
+// for no earlier one, since it may cancel that command's transfer or supply a nonce that it awaits.
 func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Receipt, error) {
 	if nodes, _ := c.probeNodes(ctx, probeCount); len(nodes) == 0 && c.isStopped(ctx) {
 		return nil, ErrNetworkStopped
 	}
-	return c.submitPayment(ctx, payment)
+	lease := c.newLease("transfer", leaseRecord{IsSingle: true, HasFixedNonce: true}, accountset.Set{{First: payment.From, Last: payment.From}})
+	leaseErr := lease.announcePayment(ctx, payment) // A directory that cannot be written does not prevent the payment.
+	receipt, err := c.submitPayment(ctx, payment)
+	if receipt == nil || receipt.Status != client.StatusPending {
+		lease.pendingCount = 0
+	}
+	return receipt, errors.Join(err, leaseErr, lease.Release())
 }
 
 // SendNewPayment is SendPayment with an unused nonce, so that an accepted Receipt means one more
