@@ -5,4 +5,3 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: a `replay` outlasts a `down --delete` from another operator's directory, as it does a plain `down`, because its own directory keeps the genesis.
 - Seen in each run, and not investigated: a burst of 4,500 connections that ask for the status, or that queue for a slot, delays a node's next connection's status request by about 3 s. [The measurement](bug-unsent-request-bodies.md) had no transfers.
 - `computeMemoryLimit` allows a fixed 16 MiB for goroutine stacks. [160 concurrent batches of repeats](bug-lookup-waiters-poll-for-evictions.md) take four to six times the CPU time of 80, probably in garbage collection. Counting the stacks is untried.
-- Seen once: release 1's own `restart --all --force --to-release`, run on an upgraded directory, starts nodes of release 1. They exited at the snapshot's format; without a snapshot they may quarantine their chain, as after `release1-recover`.
