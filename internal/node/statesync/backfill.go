@@ -266,15 +266,17 @@ func (r *backfillRun) storeBlocks(ctx context.Context, holders []chain.Validator
 	if err != nil {
 		return 0, err
 	}
-	blocks, err := askAny(ctx, r.client, holders, int(r.requestCount), func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
-		blocks, err := r.client.fetchBlocks(ctx, peer, rangeRequest{From: gap.Last, To: gap.First})
-		if err == nil && !r.trustsOutcomes {
-			blocks, err = r.correctOutcomes(ctx, blocks, r.peers.summaries[peer])
+	var blocks []chain.ExecutedBlock
+	err = downloadFromAny(ctx, r.client, holders, int(r.requestCount), func(ctx context.Context, peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
+		return r.client.fetchBlocks(ctx, peer, rangeRequest{From: gap.Last, To: gap.First})
+	}, func(source chain.ValidatorID, reply []chain.ExecutedBlock) (err error) {
+		if blocks = reply; !r.trustsOutcomes {
+			blocks, err = r.correctOutcomes(ctx, blocks, r.peers.summaries[source])
 		}
 		if err != nil || len(blocks) == 0 {
-			return nil, err
+			return err
 		}
-		return blocks, r.history.BackfillFrom(acceptedID, blocks)
+		return r.history.BackfillFrom(acceptedID, blocks)
 	})
 	if err != nil || len(blocks) == 0 {
 		return 0, err

@@ -33,12 +33,15 @@ func (s *Syncer) syncBlocks(ctx context.Context, replica Replica, peers survey, 
 		return err
 	}
 	holders := peers.excludeArchives(peers.listHolders(head.Height+1, target))
-	headers, err := askAny(ctx, s.client, holders, rand.Int(), func(peer chain.ValidatorID) ([]linkedHeader, error) {
-		headers, err := s.client.fetchHeaders(ctx, peer, head.Height+1, target)
-		if err == nil && headers[len(headers)-1].id != anchor.id {
-			err = fmt.Errorf("headers do not link to the confirmed block %s", anchor.id)
+	var headers []linkedHeader
+	err = downloadFromAny(ctx, s.client, holders, rand.Int(), func(ctx context.Context, peer chain.ValidatorID) ([]linkedHeader, error) {
+		return s.client.fetchHeaders(ctx, peer, head.Height+1, target)
+	}, func(_ chain.ValidatorID, reply []linkedHeader) error {
+		if reply[len(reply)-1].id != anchor.id {
+			return fmt.Errorf("headers do not link to the confirmed block %s", anchor.id)
 		}
-		return headers, err
+		headers = reply
+		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("fetch headers %d to %d: %w", head.Height+1, target, err)
@@ -69,9 +72,7 @@ func (s *Syncer) importBatches(ctx context.Context, replica Replica, holders []c
 				if index == 0 {
 					clock.Sleep(ctx, time.Duration(next)*batchStartInterval)
 				}
-				blocks, err := askAny(ctx, s.client, holders, next, func(peer chain.ValidatorID) ([]*chain.Block, error) {
-					return s.client.fetchBatch(ctx, peer, batches[next])
-				})
+				blocks, err := s.client.fetchBatch(ctx, holders, next, batches[next])
 				download <- result{blocks, err}
 			})
 		}
@@ -87,18 +88,25 @@ func (s *Syncer) importBatches(ctx context.Context, replica Replica, holders []c
 	return nil
 }
 
-// fetchBatch returns the block of each header.
-func (c *Client) fetchBatch(ctx context.Context, peer chain.ValidatorID, headers []linkedHeader) (blocks []*chain.Block, err error) {
+// fetchBatch returns the block of each header. It first asks the holder at the index rotation.
+func (c *Client) fetchBatch(ctx context.Context, holders []chain.ValidatorID, rotation int, headers []linkedHeader) (blocks []*chain.Block, err error) {
 	for len(blocks) < len(headers) {
-		reply, err := c.fetchBlocks(ctx, peer, rangeRequest{From: headers[len(blocks)].Height, To: headers[len(headers)-1].Height})
+		request := rangeRequest{From: headers[len(blocks)].Height, To: headers[len(headers)-1].Height}
+		err := downloadFromAny(ctx, c, holders, rotation, func(ctx context.Context, peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
+			return c.fetchBlocks(ctx, peer, request)
+		}, func(_ chain.ValidatorID, reply []chain.ExecutedBlock) error {
+			for index, block := range reply {
+				if expected := headers[len(blocks)+index]; block.ID != expected.id {
+					return fmt.Errorf("got block %s at height %d, expected %s", block.ID, expected.Height, expected.id)
+				}
+			}
+			for _, block := range reply {
+				blocks = append(blocks, block.Block)
+			}
+			return nil
+		})
 		if err != nil {
 			return nil, err
-		}
-		for _, block := range reply {
-			if expected := headers[len(blocks)]; block.ID != expected.id {
-				return nil, fmt.Errorf("got block %s at height %d, expected %s", block.ID, expected.Height, expected.id)
-			}
-			blocks = append(blocks, block.Block)
 		}
 	}
 	return blocks, nil

@@ -43,7 +43,8 @@ func (l *bulkLimiter) isInSlowMode() bool {
 
 // callBulk is callBytes for a large reply, which may take as long as its bytes keep arriving.
 func (c *Client) callBulk(ctx context.Context, peer chain.ValidatorID, method string, request any) ([]byte, error) {
-	idleTimeout, isSlow := bulkIdleTimeout, c.bulk.isInSlowMode()
+	// A hedged request must not wait for the slot, which the request to the slow peer holds.
+	idleTimeout, isSlow := bulkIdleTimeout, c.bulk.isInSlowMode() && ctx.Value(hedgedRequestKey{}) == nil
 	if isSlow {
 		select {
 		case c.bulk.slot <- struct{}{}:

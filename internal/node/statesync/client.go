@@ -43,6 +43,8 @@ type Client struct {
 	receivedBytes atomic.Uint64
 	lookupSample  atomic.Pointer[lookupSample]
 	bulk          bulkLimiter
+	hedges        hedgeLimiter
+	replyTimes    replyTimeTable
 	verified      *verifiedUses
 	memberRanges  memberRangeCache
 	// peerChains is nil until RequireSharedChain.
@@ -65,6 +67,7 @@ type peerFailure struct {
 func NewClient(network Network, archives *ArchiveRegistry) *Client {
 	return &Client{
 		network: network, archives: archives, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
+		hedges:   hedgeLimiter{slot: make(chan struct{}, 1)},
 		failures: map[chain.ValidatorID]peerFailure{}, memberRanges: memberRangeCache{fetchSlot: make(chan struct{}, 1), entries: map[chain.ValidatorID]memberRanges{}},
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,7 +57,8 @@ func (c *Client) EnsureGenesis(ctx context.Context, directory string, genesisHas
 // downloadGenesis takes both files from the first peer that has them and admits this node.
 func (c *Client) downloadGenesis(ctx context.Context, directory string, genesisHash chain.Hash) error {
 	var accounts chain.Accounts
-	genesis, err := askAny(ctx, c, c.drawSample(0), rand.Int(), func(peer chain.ValidatorID) (*chain.Genesis, error) {
+	peers := c.drawSample(0)
+	genesis, err := askAny(ctx, c, peers, rand.Int(), func(peer chain.ValidatorID) (*chain.Genesis, error) {
 		data, err := c.callBytes(ctx, queryTimeout, peer, methodGenesis, struct{}{})
 		if err != nil {
 			return nil, err
@@ -66,7 +68,7 @@ func (c *Client) downloadGenesis(ctx context.Context, directory string, genesisH
 		}
 		genesis, err := chain.DecodeGenesis(data)
 		if err == nil {
-			accounts, err = c.fetchAccounts(ctx, peer, genesis)
+			accounts, err = c.fetchAccounts(ctx, peer, genesis, excludePeer(peers, peer)...)
 		}
 		return genesis, err
 	})
@@ -79,21 +81,33 @@ func (c *Client) downloadGenesis(ctx context.Context, directory string, genesisH
 	return statefile.Write(filepath.Join(directory, chain.GenesisFileName), genesis.Bytes())
 }
 
-func (c *Client) fetchAccounts(ctx context.Context, peer chain.ValidatorID, genesis *chain.Genesis) (chain.Accounts, error) {
+// fetchAccounts asks fallbackPeers only if peer is slow or fails, so that a download usually holds one lease.
+func (c *Client) fetchAccounts(ctx context.Context, peer chain.ValidatorID, genesis *chain.Genesis, fallbackPeers ...chain.ValidatorID) (chain.Accounts, error) {
+	peers := append([]chain.ValidatorID{peer}, fallbackPeers...)
 	accounts := make(chain.Accounts, genesis.AccountCount*chain.AccountSize)
-	group, ctx := errgroup.WithContext(ctx)
+	var hasUsedFallback atomic.Bool
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChunks)
 	for index, destination := range splitChunks(accounts) {
 		group.Go(func() error {
-			chunk, err := c.fetchAccountsChunk(ctx, peer, index)
-			copy(destination, chunk)
-			return err
+			return downloadFromAny(groupContext, c, peers, 0, func(ctx context.Context, peer chain.ValidatorID) ([]byte, error) {
+				return c.fetchAccountsChunk(ctx, peer, index)
+			}, func(source chain.ValidatorID, chunk []byte) error {
+				if copy(destination, chunk); source != peer {
+					hasUsedFallback.Store(true)
+				}
+				return nil
+			})
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("download %s: %w", chain.AccountsFileName, err)
 	}
-	return accounts, genesis.VerifyAccounts(accounts)
+	err := genesis.VerifyAccounts(accounts)
+	if err != nil && hasUsedFallback.Load() { // Chunks have no hashes, so the wrong one may be from any source.
+		return c.fetchAccounts(ctx, peer, genesis)
+	}
+	return accounts, err
 }
 
 // fetchAccountsChunk waits while peer is busy. A slow download loses its lease between two requests,

@@ -13,6 +13,8 @@ import (
 const (
 	// maxVerifiedUses bounds the cache of verified uses at about 5 MB. A full cache is emptied.
 	maxVerifiedUses = 1 << 15
+	// maxRequestedUses bounds verifiedUses.requestedUses at 16 full batches, about 2.5 MB. A full map is emptied.
+	maxRequestedUses = 1 << 14
 	// maxVerifications is half of the calls that a peer serves at once. Further downloads wait.
 	maxVerifications = 8
 )
@@ -28,6 +30,9 @@ type verifiedUses struct {
 	mutex sync.Mutex
 	epoch uint32
 	uses  map[chain.NonceKey]chain.NonceUse
+	// requestedUses has the uses that look-ups asked for. The other transfers of their blocks do not evict
+	// them, so the retry of a batch that timed out needs only the remaining blocks.
+	requestedUses map[chain.NonceKey]chain.NonceUse
 	// downloads has a channel for each download in progress, which is closed at its end.
 	downloads map[blockSource]chan struct{}
 }
@@ -38,7 +43,10 @@ type blockSource struct {
 }
 
 func newVerifiedUses() *verifiedUses {
-	return &verifiedUses{slots: make(chan struct{}, maxVerifications), uses: map[chain.NonceKey]chain.NonceUse{}, downloads: map[blockSource]chan struct{}{}}
+	return &verifiedUses{
+		slots: make(chan struct{}, maxVerifications), downloads: map[blockSource]chan struct{}{},
+		uses: map[chain.NonceKey]chain.NonceUse{}, requestedUses: map[chain.NonceKey]chain.NonceUse{},
+	}
 }
 
 // lockSource waits until no other look-up downloads from source. It fails only if ctx ends first.
@@ -69,8 +77,22 @@ func (v *verifiedUses) lockSource(ctx context.Context, source blockSource) (unlo
 func (v *verifiedUses) findUse(epoch uint32, key chain.NonceKey) (chain.NonceUse, bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	use, isFound := v.uses[key]
-	return use, isFound && v.epoch == epoch
+	if v.epoch != epoch {
+		return chain.NonceUse{}, false
+	}
+	if use, isFound := v.uses[key]; isFound {
+		v.addRequestedUse(use)
+	}
+	use, isFound := v.requestedUses[key]
+	return use, isFound
+}
+
+// addRequestedUse requires v.mutex.
+func (v *verifiedUses) addRequestedUse(use chain.NonceUse) {
+	if len(v.requestedUses) >= maxRequestedUses {
+		clear(v.requestedUses)
+	}
+	v.requestedUses[use.Payment.NonceKey()] = use
 }
 
 // addBlock caches the uses in block if expected is one of them, and reports whether it is.
@@ -89,7 +111,11 @@ func (v *verifiedUses) addBlock(epoch uint32, block chain.ExecutedBlock, expecte
 	if v.epoch != epoch || len(v.uses)+len(block.Transfers) > maxVerifiedUses {
 		clear(v.uses)
 	}
+	if v.epoch != epoch {
+		clear(v.requestedUses)
+	}
 	v.epoch = epoch
+	v.addRequestedUse(expected)
 	for index := range block.Transfers {
 		if use := getUse(index); use.Outcome.UsesNonce() {
 			v.uses[use.Payment.NonceKey()] = use

@@ -64,3 +64,29 @@ func TestLookupsInOneBlockShareItsDownload(t *testing.T) {
 		require.Equal(t, map[string]int{methodNonce: 1, methodBlocks: 1}, network.callCounts)
 	})
 }
+
+func TestRequestedUsesOutlastTheOtherTransfersOfTheirBlocks(t *testing.T) {
+	const blockCount, transfersPerBlock = 1000, 200
+	verified := newVerifiedUses()
+	for height := range uint64(blockCount) {
+		block := chain.ExecutedBlock{Block: &chain.Block{Header: chain.Header{Height: height}}}
+		for index := range uint64(transfersPerBlock) {
+			block.Transfers = append(block.Transfers, chain.Transfer{Payment: chain.Payment{Nonce: height*transfersPerBlock + index}})
+			block.Outcomes = append(block.Outcomes, chain.Accepted)
+		}
+		require.True(t, verified.addBlock(0, block, chain.NonceUse{Payment: block.Transfers[0].Payment, Height: height, Outcome: chain.Accepted}))
+		_, isCached := verified.findUse(0, block.Transfers[1].NonceKey())
+		require.True(t, isCached)
+	}
+	for height := range uint64(blockCount) {
+		for index := range uint64(2) {
+			use, isCached := verified.findUse(0, chain.NonceKey{Nonce: height*transfersPerBlock + index})
+			require.True(t, isCached, "transfer %d of block %d", index, height)
+			require.Equal(t, height, use.Height)
+		}
+	}
+	recovered := newTestChain(5, 1).blocks[5]
+	require.True(t, verified.addBlock(1, recovered, chain.NonceUse{Payment: recovered.Transfers[0].Payment, Height: 5, Outcome: chain.Accepted}))
+	_, isCached := verified.findUse(1, chain.NonceKey{})
+	require.False(t, isCached, "a use of epoch 0 must not answer a look-up in epoch 1")
+}

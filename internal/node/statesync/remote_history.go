@@ -18,6 +18,10 @@ import (
 const (
 	// readAheadBlocks bounds the batch of a sequential read. maxBlocksReplySize usually ends it first.
 	readAheadBlocks = 1024
+	// A read with a deadline sizes its batch to take readAheadDuration at the rate of the previous one.
+	// After readAheadTimeout it requests only its own item.
+	readAheadDuration = time.Second
+	readAheadTimeout  = 2 * time.Second
 	// maxCachedBatches is the number of sequential readers that need no call for each block. A new
 	// batch replaces the oldest.
 	maxCachedBatches = 4
@@ -57,7 +61,7 @@ func (h *RemoteHistory) ReadBody(ctx context.Context, epoch uint32, height uint6
 }
 
 func (h *RemoteHistory) readBlock(ctx context.Context, cache *batchCache[chain.ExecutedBlock], epoch uint32, height uint64) (chain.ExecutedBlock, error) {
-	return readRemote(ctx, h, cache, epoch, height, func(peer chain.ValidatorID, last uint64) ([]chain.ExecutedBlock, error) {
+	return readRemote(ctx, h, cache, epoch, height, func(ctx context.Context, peer chain.ValidatorID, last uint64) ([]chain.ExecutedBlock, error) {
 		blocks, err := h.client.fetchBlocks(ctx, peer, rangeRequest{From: height, To: last})
 		for index, block := range blocks {
 			if expected := height + uint64(index); block.Height != expected {
@@ -73,7 +77,7 @@ func (h *RemoteHistory) readBlock(ctx context.Context, cache *batchCache[chain.E
 
 // ReadHeader is ReadBlock for the header and the block's ID only.
 func (h *RemoteHistory) ReadHeader(ctx context.Context, epoch uint32, height uint64) (chain.Header, chain.Hash, error) {
-	header, err := readRemote(ctx, h, &h.headers, epoch, height, func(peer chain.ValidatorID, last uint64) ([]linkedHeader, error) {
+	header, err := readRemote(ctx, h, &h.headers, epoch, height, func(ctx context.Context, peer chain.ValidatorID, last uint64) ([]linkedHeader, error) {
 		return h.client.fetchHeaders(ctx, peer, height, last)
 	})
 	return header.Header, header.id, err
@@ -81,7 +85,7 @@ func (h *RemoteHistory) ReadHeader(ctx context.Context, epoch uint32, height uin
 
 // readRemote returns the item at height from cache, or calls fetch for the items from height to at most last.
 func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[T], epoch uint32, height uint64,
-	fetch func(peer chain.ValidatorID, last uint64) ([]T, error),
+	fetch func(ctx context.Context, peer chain.ValidatorID, last uint64) ([]T, error),
 ) (item T, err error) {
 	item, isCached := cache.findItem(height)
 	if isCached {
@@ -96,28 +100,29 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 			return item, fmt.Errorf("block %d at its holders: %w", height, store.ErrUnchecked)
 		}
 	}
-	batchSize := uint64(1)
-	if _, isSequential := cache.findItem(height - 1); isSequential {
-		batchSize = readAheadBlocks
-	}
-	fetchItem := func(peer chain.ValidatorID, offer summary) (first T, err error) {
+	fetchBatch := func(ctx context.Context, peer chain.ValidatorID, offer summary, batchSize uint64) (cachedBatch[T], error) {
 		last := min(height+batchSize-1, max(height, offer.findRange(height).Last))
 		if !cache.isLinkedByCaller {
 			sharedHeight, err := h.client.findSharedHeight(ctx, peer, epoch, height)
 			if err != nil {
-				return first, err
+				return cachedBatch[T]{}, err
 			}
 			last = min(last, sharedHeight)
 		}
-		items, err := fetch(peer, last)
-		if err != nil {
-			return first, err
-		}
-		cache.addBatch(height, items)
-		return items[0], nil
+		startedAt := time.Now()
+		items, err := fetch(ctx, peer, last)
+		return cachedBatch[T]{height, items, computeBatchSize(len(items), time.Since(startedAt))}, err
 	}
 	if holders := peers.excludeArchives(peers.listHolders(height, height)); len(holders) > 0 {
-		return askAny(ctx, h.client, holders, rand.Int(), func(peer chain.ValidatorID) (T, error) { return fetchItem(peer, peers.summaries[peer]) })
+		return cache.loadItem(ctx, height, func(ctx context.Context, batchSize uint64) (batch cachedBatch[T], err error) {
+			err = downloadFromAny(ctx, h.client, holders, rand.Int(), func(ctx context.Context, peer chain.ValidatorID) (cachedBatch[T], error) {
+				return fetchBatch(ctx, peer, peers.summaries[peer], batchSize)
+			}, func(_ chain.ValidatorID, reply cachedBatch[T]) error {
+				batch = reply
+				return nil
+			})
+			return batch, err
+		})
 	}
 	isFound, doubt := h.client.searchMembers(ctx, epoch, store.Range{First: height, Last: height}, peers.asked, func(holder memberRanges) (bool, error) {
 		if cache.needsOutcomes {
@@ -125,7 +130,9 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 				return false, fmt.Errorf("block %d at %s: %w", height, holder.member.Name, store.ErrUnchecked)
 			}
 		}
-		item, err = fetchItem(holder.member.ID, holder.offer)
+		item, err = cache.loadItem(ctx, height, func(ctx context.Context, batchSize uint64) (cachedBatch[T], error) {
+			return fetchBatch(ctx, holder.member.ID, holder.offer, batchSize)
+		})
 		return err == nil, err
 	})
 	if isFound {
@@ -184,6 +191,63 @@ type batchCache[T any] struct {
 type cachedBatch[T any] struct {
 	firstHeight uint64
 	items       []T
+	// nextBatchSize is the number of items that a read with a deadline requests after the last of items.
+	nextBatchSize uint64
+}
+
+func (b cachedBatch[T]) getNextHeight() uint64 { return b.firstHeight + uint64(len(b.items)) }
+
+// computeBatchSize returns the number of items that arrive in readAheadDuration, if itemCount took elapsed.
+func computeBatchSize(itemCount int, elapsed time.Duration) uint64 {
+	return min(readAheadBlocks, 1+uint64(time.Duration(itemCount)*readAheadDuration/max(elapsed, 1)))
+}
+
+// loadItem caches the batch from height on that download returns, and returns its first item.
+func (c *batchCache[T]) loadItem(ctx context.Context, height uint64, download func(ctx context.Context, batchSize uint64) (cachedBatch[T], error)) (item T, err error) {
+	_, hasDeadline := ctx.Deadline()
+	batchSize, batchContext := c.getBatchSize(height, hasDeadline), ctx
+	if hasDeadline && batchSize > 1 {
+		var cancel context.CancelFunc
+		batchContext, cancel = context.WithCancel(ctx)
+		defer cancel()
+		// Unlike a cancellation, an expired deadline could count as the holder's timeout and begin slow mode.
+		defer time.AfterFunc(readAheadTimeout, cancel).Stop()
+	}
+	batch, err := download(batchContext, batchSize)
+	if err != nil && batchContext.Err() != nil {
+		if c.resetBatchSize(height); ctx.Err() == nil {
+			batch, err = download(ctx, 1)
+		}
+	}
+	if err != nil {
+		return item, err
+	}
+	c.addBatch(batch)
+	return batch.items[0], nil
+}
+
+// getBatchSize returns the number of items to request from height on, which is 1 unless the read is sequential.
+func (c *batchCache[T]) getBatchSize(height uint64, hasDeadline bool) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch index := slices.IndexFunc(c.batches, func(batch cachedBatch[T]) bool { return batch.getNextHeight() == height }); {
+	case index < 0:
+		return 1
+	case hasDeadline:
+		return c.batches[index].nextBatchSize
+	}
+	return readAheadBlocks
+}
+
+// resetBatchSize disables the read-ahead of a retry at height.
+func (c *batchCache[T]) resetBatchSize(height uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, batch := range c.batches {
+		if batch.getNextHeight() == height {
+			c.batches[index].nextBatchSize = 1
+		}
+	}
 }
 
 func (c *batchCache[T]) findItem(height uint64) (item T, isFound bool) {
@@ -198,9 +262,9 @@ func (c *batchCache[T]) findItem(height uint64) (item T, isFound bool) {
 }
 
 // addBatch also drops the batch that the new one continues.
-func (c *batchCache[T]) addBatch(firstHeight uint64, items []T) {
+func (c *batchCache[T]) addBatch(added cachedBatch[T]) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.batches = slices.DeleteFunc(c.batches, func(batch cachedBatch[T]) bool { return batch.firstHeight+uint64(len(batch.items)) == firstHeight })
-	c.batches = append(slices.Delete(c.batches, 0, max(0, len(c.batches)+1-maxCachedBatches)), cachedBatch[T]{firstHeight, items})
+	c.batches = slices.DeleteFunc(c.batches, func(batch cachedBatch[T]) bool { return batch.getNextHeight() == added.firstHeight })
+	c.batches = append(slices.Delete(c.batches, 0, max(0, len(c.batches)+1-maxCachedBatches)), added)
 }

@@ -164,8 +164,12 @@ func (r *backfillRun) readAscending(ctx context.Context, peers *survey, first, l
 		*peers, _ = r.client.takeSurveyUntil(ctx, r.client.drawSample(allArchives), requireHolder(first)) // Without a holder, askAny fails.
 	}
 	startedAt := time.Now()
-	blocks, err := askAny(ctx, r.client, peers.excludeArchives(peers.listHolders(first, first)), int(first), func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
+	var blocks []chain.ExecutedBlock
+	err := downloadFromAny(ctx, r.client, peers.excludeArchives(peers.listHolders(first, first)), int(first), func(ctx context.Context, peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
 		return r.client.fetchBlocks(ctx, peer, rangeRequest{From: first, To: last})
+	}, func(_ chain.ValidatorID, reply []chain.ExecutedBlock) error {
+		blocks = reply
+		return nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("fetch block %d: %w", first, err)

@@ -158,13 +158,9 @@ func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.Validator
 	group.SetLimit(parallelChunks)
 	for _, index := range missing {
 		group.Go(func() error {
-			_, err := askAny(ctx, s.client, holders, index, func(peer chain.ValidatorID) (struct{}, error) {
-				chunk, err := s.client.callBulk(ctx, peer, methodSnapshotChunk, chunkRequest{Height: manifest.Height, Index: index})
-				if err == nil {
-					err = download.WriteChunk(index, chunk)
-				}
-				return struct{}{}, err
-			})
+			err := downloadFromAny(ctx, s.client, holders, index, func(ctx context.Context, peer chain.ValidatorID) ([]byte, error) {
+				return s.client.callBulk(ctx, peer, methodSnapshotChunk, chunkRequest{Height: manifest.Height, Index: index})
+			}, func(_ chain.ValidatorID, chunk []byte) error { return download.WriteChunk(index, chunk) })
 			if err == nil {
 				s.progress.recordChunk()
 			}
