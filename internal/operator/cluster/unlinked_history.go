@@ -8,7 +8,6 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -23,12 +22,11 @@ type nodeLineage struct {
 // The tasks that copy blocks which no stored child proves.
 var (
 	ReadLineageTask = host.Task[string, nodeLineage]{Name: "read-lineage", Run: func(_ context.Context, local *host.Local, name string) (nodeLineage, error) {
-		genesisHash, hashErr := local.GetGenesisHash()
+		epochs, lineageErr := local.OpenLineage(name)
 		dataDirectory, directoryErr := local.GetDataDirectory(name)
-		if err := errors.Join(hashErr, directoryErr); err != nil {
+		if err := errors.Join(lineageErr, directoryErr); err != nil {
 			return nodeLineage{}, err
 		}
-		epochs, _ := lineage.Open(nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name), name, genesisHash) // The node ignores a damaged file too.
 		return nodeLineage{epochs.GetRecord().Starts, lineage.ReadVerdict(dataDirectory) != nil}, nil
 	}}
 	FillUnlinkedTask = newGapTask("fill-unlinked", (*store.History).FillUnlinkedPart)

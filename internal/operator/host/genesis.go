@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -39,6 +41,24 @@ func (l *Local) GetGenesisHash() (chain.Hash, error) {
 		return chain.Hash{}, nil
 	}
 	return chain.ComputeHash(data), err
+}
+
+// OpenLineage opens the lineage file that the named node reads, and ignores a damaged one, as the node does. The
+// file is named after the genesis hash in the node's configuration, which outlasts the host's genesis directory.
+func (l *Local) OpenLineage(name string) (*lineage.File, error) {
+	if err := validateNodeName(name); err != nil {
+		return nil, err
+	}
+	config, err := statefile.ReadJSON[nodeconfig.Config](l.getPath(nodesDirectoryName, name, configFileName))
+	if err != nil {
+		genesis, genesisErr := l.ReadGenesis()
+		if genesisErr != nil {
+			return nil, errors.Join(err, genesisErr)
+		}
+		config.GenesisHash = genesis.Hash
+	}
+	epochs, _ := lineage.Open(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), name), name, config.GenesisHash)
+	return epochs, nil
 }
 
 // CheckNetwork returns an error if the host holds a network other than the one with genesisHash.

@@ -8,7 +8,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -25,7 +24,7 @@ type announcement struct {
 
 var announceTask = host.Task[announcement, struct{}]{Name: "recovery-announce", Run: func(ctx context.Context, local *host.Local, request announcement) (struct{}, error) {
 	recordEpoch := func() error {
-		epochs, err := openLineage(local, request.Name)
+		epochs, err := local.OpenLineage(request.Name)
 		if err != nil {
 			return err
 		}
@@ -41,13 +40,6 @@ var announceTask = host.Task[announcement, struct{}]{Name: "recovery-announce", 
 		return recordEpoch()
 	})
 }}
-
-// openLineage ignores a damaged file, as the node does.
-func openLineage(local *host.Local, name string) (*lineage.File, error) {
-	genesisHash, err := local.GetGenesisHash()
-	epochs, _ := lineage.Open(nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name), name, genesisHash)
-	return epochs, err
-}
 
 func (d *Disk) checkHead(expectedID chain.Hash) error {
 	if height, id := d.getHead(); id != expectedID {

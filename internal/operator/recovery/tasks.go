@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"rowena.example/snownet/internal/chain"
@@ -58,7 +60,7 @@ func ListTasks() []host.AnyTask {
 func surveyNode(disk *Disk, local *host.Local, request diskRequest) (Survey, error) {
 	survey, surveyErr := disk.TakeSurvey()
 	reservedEpoch, reservationErr := readReservedEpoch(local)
-	epochs, lineageErr := openLineage(local, request.Name)
+	epochs, lineageErr := local.OpenLineage(request.Name)
 	dataDirectory, directoryErr := local.GetDataDirectory(request.Name)
 	if err := errors.Join(surveyErr, reservationErr, lineageErr, directoryErr); err != nil {
 		return Survey{}, err
@@ -74,7 +76,7 @@ func surveyNode(disk *Disk, local *host.Local, request diskRequest) (Survey, err
 // acceptOnNode refuses the blocks of a Plan that another recovery has superseded.
 func acceptOnNode(disk *Disk, local *host.Local, request diskRequest) error {
 	blocks, decodeErr := chain.DecodeBlocks(request.Blocks)
-	epochs, lineageErr := openLineage(local, request.Name)
+	epochs, lineageErr := local.OpenLineage(request.Name)
 	dataDirectory, directoryErr := local.GetDataDirectory(request.Name)
 	if err := errors.Join(decodeErr, lineageErr, directoryErr); err != nil {
 		return err
@@ -117,7 +119,7 @@ func newDiskTask[Response any](name string, run func(*Disk, *host.Local, diskReq
 func loadNodeDisk(local *host.Local, opened *store.Store) (*Disk, error) {
 	genesis, err := local.ReadGenesis()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: copy %s and %s there from the operator's directory", err, chain.GenesisFileName, chain.AccountsFileName)
 	}
 	return LoadDisk(opened, genesis)
 }
@@ -135,9 +137,9 @@ func useNodeDisk(local *host.Local, name string, use func(*Disk) error) error {
 
 // useNodeStore opens the Store of a stopped node. An old disk gets a new key, as it would at a start.
 func useNodeStore(local *host.Local, name string, use func(*store.Store) error) error {
-	epochs, lineageErr := openLineage(local, name)
+	epochs, lineageErr := local.OpenLineage(name)
 	dataDirectory, directoryErr := local.GetDataDirectory(name)
-	if err := errors.Join(lineageErr, directoryErr); err != nil {
+	if err := cmp.Or(directoryErr, lineageErr); err != nil {
 		return err
 	}
 	return useStore(dataDirectory, store.Options{MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name)}, func(opened *store.Store) error {

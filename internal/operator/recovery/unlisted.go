@@ -41,7 +41,7 @@ type addressBook struct {
 var peersTask = host.Task[string, addressBook]{Name: "recovery-peers", Run: func(_ context.Context, local *host.Local, name string) (addressBook, error) {
 	genesisHash, hashErr := local.GetGenesisHash()
 	dataDirectory, directoryErr := local.GetDataDirectory(name)
-	epochs, lineageErr := openLineage(local, name)
+	epochs, lineageErr := local.OpenLineage(name)
 	if err := errors.Join(hashErr, directoryErr, lineageErr); err != nil {
 		return addressBook{}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -48,7 +49,7 @@ func TestNodeWithAnUnmountedDiskRecordsTheEpoch(t *testing.T) {
 
 	_, err := announceTask.Call(t.Context(), local, announcement{Name: "n0", Start: lineage.Start{Epoch: 1, Height: 5}})
 	require.NoError(t, err)
-	epochs, err := openLineage(local, "n0")
+	epochs, err := local.OpenLineage("n0")
 	require.NoError(t, err)
 	require.EqualValues(t, 1, epochs.GetRecord().Epoch)
 }
@@ -60,4 +61,20 @@ func TestNoEpochStartsBesideADestroyedQuorumWithUnreadableRecords(t *testing.T) 
 		guard.Nodes[index].Reason = "read the record: no disk is mounted"
 	}
 	require.ErrorIs(t, guard.checkDestroyedCannotVote(plan, host.Release{KeepsUnarchivedBlocks: true}, guard.destroyedNodes), inventory.ErrLiveQuorum)
+}
+
+func TestNodeOnAHostWithoutItsGenesisRecordsTheEpochOrFails(t *testing.T) {
+	rootDirectory, genesisHash := t.TempDir(), newTestNetwork(t, 1).genesis.Hash
+	local, nodeDirectory := host.NewLocal(host.Options{RootDirectory: rootDirectory}), filepath.Join(rootDirectory, "nodes", "n0")
+	require.NoError(t, errors.Join(os.MkdirAll(nodeDirectory, 0o700), statefile.WriteJSON(filepath.Join(nodeDirectory, "record.json"), map[string]any{"version": 1, "name": "n0"})))
+	request := announcement{Name: "n0", Start: lineage.Start{Epoch: 1, Height: 5}}
+	_, err := announceTask.Call(t.Context(), local, request)
+	require.Error(t, err, "no file has the genesis hash")
+
+	require.NoError(t, statefile.WriteJSON(filepath.Join(nodeDirectory, "node.json"), nodeconfig.Config{GenesisHash: genesisHash}))
+	_, err = announceTask.Call(t.Context(), local, request)
+	require.NoError(t, err)
+	epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), "n0"), "n0", genesisHash)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, epochs.GetRecord().Epoch)
 }
