@@ -169,3 +169,16 @@ func TestNodeTakesOneAnnouncementForEachEpoch(t *testing.T) {
 	require.NoError(t, recordAnnouncement(epochs, announcement{Start: lineage.Start{Epoch: 2, Height: 5}}))
 	require.ErrorContains(t, checkEpochIsLatest(epochs, 1), "another recovery has begun epoch 2")
 }
+
+func TestUnlinkedSnapshotDoesNotReplaceANewerChain(t *testing.T) {
+	n := newTestNetwork(t, 37)
+	n.runNode(0, 4)
+	n.runNode(6, 37)
+	n.damageBlock("n6", "history", 6)
+	newer, _ := n.states[4].Build(nil, chain.Header{Proposer: 1, TimeMs: 1}, nil, nil)
+	require.NoError(t, n.AcceptBlocks(t.Context(), "n0", []*chain.Block{newer}))
+	nodes := n.surveyNodes()
+	_, err := mergeChains(t.Context(), n, nodes[:6], nodes[6:])
+	require.ErrorContains(t, err, "block 37 of n6 is older than block 5 of n0")
+	require.Equal(t, newer.ID, n.surveyNodes()[0].BlockID)
+}
