@@ -24,7 +24,7 @@ import (
 var agentTasks = slices.Concat(recovery.ListTasks(), generate.ListTasks(),
 	[]host.AnyTask{cluster.ReadHeadTask, cluster.ReadHeaderTask, cluster.ReadHistoryHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask()},
 	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FillUnlinkedTask, cluster.FindIntactHeightTask, cluster.ReadLineageTask},
-	[]host.AnyTask{host.SetRetentionTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListRestoredTask, host.ListOldHeightsTask})
+	[]host.AnyTask{host.SetRetentionTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListRestoredTask, host.ListUnrecordedTask, host.ListOldHeightsTask})
 
 func newAgentCommand(app *application) *cobra.Command {
 	var options host.Options

@@ -65,7 +65,7 @@ func (n *Network) callHostsWithHeights(ctx context.Context, request host.ActionR
 	request.Preconditions = cmp.Or(request.Preconditions, getPreconditions(ctx, request.Action))
 	candidates := request.BootstrapAddresses
 	if len(candidates) == 0 {
-		active := filterSlice(current.listNodes(), func(node Node) bool { return node.State == inventory.Active })
+		active := filterSlice(current.listNodes(), func(node Node) bool { return node.State == inventory.Active && node.PeerAddress != "" })
 		candidates = mapSlice(active, func(node Node) string { return node.PeerAddress })
 	}
 	nodes := mapSlice(current.findEntries(request.Names), func(entry *nodeEntry) Node { return entry.Node })

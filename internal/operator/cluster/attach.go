@@ -140,6 +140,11 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 			}
 		}
 	}
+	group.addresses = filterSlice(addresses, func(address string) bool { return failures[address] == nil })
+	current.addUnrecordedNodes(n.listUnrecordedNodes(ctx, group), existing)
+	if err := context.Cause(ctx); err != nil {
+		return nil, err
+	}
 	sortEntries(current.Nodes)
 	if slices.ContainsFunc(addresses, func(address string) bool {
 		if description, hasAnswered := descriptions[address]; hasAnswered {

@@ -89,7 +89,7 @@ func (n *Network) checkChainsAreShared(ctx context.Context, current inventory.In
 // unless it is above their head: the host takes every such height for a later block of the same chain.
 func (n *Network) checkDrainedChains(ctx context.Context, current inventory.Inventory, isMatch func(NodeStatus) bool) error {
 	for _, status := range current.Filter(func(status NodeStatus) bool {
-		return status.State == inventory.Drained && status.WasStarted && !status.DataLost && isMatch(status)
+		return isDrainedWithData(status) && isMatch(status)
 	}) {
 		err := n.checkChainsAreShared(ctx, current, []string{status.Name})
 		if errors.Is(err, errAboveHead) {

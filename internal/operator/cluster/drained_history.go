@@ -24,7 +24,7 @@ func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus)
 	}
 	var lastHeight uint64
 	for _, status := range statuses {
-		if status.State != inventory.Drained || !status.WasStarted || status.DataLost {
+		if !isDrainedWithData(status) {
 			continue
 		}
 		if height := n.findHeldGapEnd(ctx, status.Node, missing); height > 0 {
@@ -57,6 +57,11 @@ func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus)
 		}
 		return targets, nil
 	})
+}
+
+// isDrainedWithData does not require WasStarted, which is false for a node that was created on a restored data directory.
+func isDrainedWithData(status NodeStatus) bool {
+	return status.State == inventory.Drained && status.Release != "" && !status.DataLost
 }
 
 func newNodeCopy(node Node) nodeCopy {

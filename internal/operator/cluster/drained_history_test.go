@@ -228,3 +228,16 @@ func TestSilentArchiveThatAnotherDirectoryPromotedIsNotDrained(t *testing.T) {
 		})
 	}
 }
+
+func TestUpArchivesTheBlocksOfARestoredDrainedNode(t *testing.T) {
+	t.Parallel()
+	network, statuses := createGapAboveDrainedArchive(t)
+	keepOnlyDataDirectory(t, network.GetDirectory(), "n0")
+	runUp(t, network)
+	_, err := store.ReadAcceptedHeader(statuses[1].DataDirectory, 1)
+	require.NoError(t, err)
+	require.Equal(t, []string{"n1"}, findNames(t, network, NodeStatus.IsPresent))
+
+	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName), []byte(`{"accepted_height": 20}`)))
+	require.ErrorIs(t, network.deleteDrainedNodes(t.Context(), []string{"n0"}), inventory.ErrFork)
+}

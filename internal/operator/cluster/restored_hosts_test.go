@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -111,4 +112,31 @@ func TestAgentThatFirstStartsOnRestoredDataInstallsItsRelease(t *testing.T) {
 	releases, err := host.NewLocal(options).ListReleases()
 	require.NoError(t, err)
 	require.Len(t, releases, 1)
+}
+
+func TestAttachListsRestoredNodesAndRecoveryRefusesUnlistedOnes(t *testing.T) {
+	t.Parallel()
+	network, upgraded, _ := createBesideOlderAgent(t)
+	upgraded.stop()
+	upgraded.extraTasks = append(upgraded.extraTasks, host.ListUnrecordedTask)
+	upgraded.serve(t)
+	name, recordPath := keepOnlyHostedData(t, upgraded)
+	attached := attachNetwork(t, network)
+	dataDirectory := filepath.Join(filepath.Dir(recordPath), "data")
+	appendHistory(t, dataDirectory, 1, store.Range{First: 1, Last: 3})
+	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, nodeconfig.ArchiveFileName), []byte(`{"is_archive": true}`), 0o600))
+	require.ErrorContains(t, attached.CreateRestoredNodes(t.Context(), "", []string{name}), "run 'snownet attach'")
+
+	require.NoError(t, network.updateNodes(t.Context(), []string{name}, func(entry *nodeEntry) { entry.State = inventory.Drained }))
+	for directory, expectedState := range map[*Network]inventory.NodeState{attached: inventory.Active, network: inventory.Drained} {
+		require.NoError(t, directory.Attach(t.Context(), network.getPath(OperatorFileName), nil))
+		current, err := directory.readState()
+		require.NoError(t, err)
+		entries := current.findEntries([]string{name})
+		require.Len(t, entries, 1)
+		require.Equal(t, expectedState, entries[0].State)
+		require.True(t, entries[0].Archive)
+	}
+	require.NoError(t, attached.CreateRestoredNodes(t.Context(), "", nil))
+	require.FileExists(t, recordPath)
 }

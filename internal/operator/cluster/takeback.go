@@ -193,18 +193,27 @@ func (s *state) applyMoves(moves map[string]string) {
 
 // replaceMissingNodes creates the nodes again whose files are gone from a host that answers, as if they
 // had been wiped. release may be empty. It returns the error of each host that failed.
-// It creates a draining node only on a restored data directory.
+// It creates a draining or drained node only on a restored data directory.
 func (n *Network) replaceMissingNodes(ctx context.Context, release string) (map[string]error, error) {
 	observed, err := n.resolveNodeCopies(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// The next call asks a host that fails again.
-	restored, _, err := n.listRestoredNodes(ctx, observed.Filter(func(status NodeStatus) bool { return status.Reason == missingLeaverFilesReason }))
+	restored, _, err := n.listRestoredNodes(ctx, observed.Filter(func(status NodeStatus) bool {
+		return AreFilesMissing(status) && (status.State == inventory.Draining || status.State == inventory.Drained)
+	}))
 	if err != nil {
 		return nil, err
 	}
-	return n.createMissingNodes(ctx, release, observed.Nodes, func(status NodeStatus) bool { return hasLostFiles(status) || restored[status.Name] })
+	// A drained node only supplies blocks, so its failure must not keep another node of its host from being created.
+	failures, err := n.createMissingNodes(ctx, release, observed.Nodes, func(status NodeStatus) bool { return restored[status.Name] && !status.IsPresent() })
+	if err := errors.Join(err, joinHostFailures(failures)); err != nil {
+		n.ReportProgress("create the drained nodes of restored data directories: %v", err)
+	}
+	return n.createMissingNodes(ctx, release, observed.Nodes, func(status NodeStatus) bool {
+		return hasLostFiles(status) || restored[status.Name] && status.IsPresent()
+	})
 }
 
 // createMissingNodes creates those of statuses that match isSelected, and whose hosts have no record of them.
@@ -311,6 +320,9 @@ func (n *Network) listRestoredNodes(ctx context.Context, missing []NodeStatus) (
 func (n *Network) CreateRestoredNodes(ctx context.Context, release string, destroyedNames []string) error {
 	observed, err := n.observeNodes(ctx, nil, processLimits)
 	if err != nil {
+		return err
+	}
+	if err := n.checkUnrecordedNodesAreListed(ctx, observed.SilentHosts); err != nil {
 		return err
 	}
 	missing, isDestroyed := observed.Filter(AreFilesMissing), buildSet(destroyedNames)

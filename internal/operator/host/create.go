@@ -80,6 +80,9 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 			return nil, err
 		}
 	}
+	if err := l.checkReleaseKeepsData(spec, dataDirectory, request.RetentionBytes); err != nil {
+		return nil, err
+	}
 	if request.AnnouncedEpoch > 0 {
 		// A node without a record has missed the announcement, and a backup may replace its data directory at any time.
 		epochs, _ := lineage.Open(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), spec.Name), spec.Name, genesisHash) // The node ignores a damaged file too.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"path/filepath"
 	"slices"
 
 	"rowena.example/snownet/client"
@@ -55,11 +54,7 @@ func (l *Local) readDiskHeights(name string, retentionBytes int64) (DiskHeights,
 	_, old, oldErr := store.ListRangesByAge(current.DataDirectory, retentionBytes/2)
 	retained, expired, err := store.ListRangesByAge(current.DataDirectory, retentionBytes)
 	heights := DiskHeights{Stored: convertRanges(slices.Concat(retained, expired)), Retained: convertRanges(retained), Old: convertRanges(old)}
-	// The node ignores a damaged file too.
-	archives, _ := statefile.ReadJSON[struct {
-		SeenAt map[string]any `json:"seen_at"`
-	}](filepath.Join(current.DataDirectory, nodeconfig.ArchiveFileName))
-	heights.KnownArchives = slices.Sorted(maps.Keys(archives.SeenAt))
+	heights.KnownArchives = slices.Sorted(maps.Keys(readArchiveFile(current.DataDirectory).SeenAt))
 	return heights, cmp.Or(oldErr, err)
 }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 func TestDataDirectoryWithoutARecordIsKept(t *testing.T) {
@@ -42,4 +45,46 @@ func TestInterruptedCreationOfAGenesisValidatorIsRepeated(t *testing.T) {
 	require.NoError(t, store.CreateIdentity(local.getPath(nodesDirectoryName, "n0", dataDirectoryName), 7))
 	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease, GenesisID: 7}}})
 	require.NoError(t, err)
+}
+
+func TestNodeIsNotCreatedOnDataOfALaterRelease(t *testing.T) {
+	const olderArchives, newerArchives = `{"seen_at": {"n9": ""}}`, `{"seen_at": {"n9": ""}, "disk_generation": 1}`
+	release1, release2 := ProgramVersion{PeerProtocol: 1}, ProgramVersion{PeerProtocol: 2}
+	for name, test := range map[string]struct {
+		program        ProgramVersion
+		rules          chain.RuleVersion
+		archives       string
+		retentionBytes int64
+		isArchive      bool
+		expectedError  string
+	}{
+		"release 1 on its own chain":        {program: release1, rules: chain.Rules1, archives: olderArchives, retentionBytes: 2},
+		"release 1 on a later chain":        {program: release1, rules: chain.Rules2, expectedError: "cannot read the chain"},
+		"release 2 on its own data":         {program: release2, rules: chain.Rules2, archives: olderArchives, retentionBytes: 2},
+		"release 2 on later, old blocks":    {program: release2, rules: chain.Rules2, archives: newerArchives, retentionBytes: 2, expectedError: "would prune"},
+		"release 2 on later, recent blocks": {program: release2, rules: chain.Rules2, archives: newerArchives},
+		"release 2 as an archive node":      {program: release2, rules: chain.Rules2, archives: newerArchives, retentionBytes: 2, isArchive: true},
+		"this release":                      {program: GetProgramVersion(), rules: chain.Rules2, archives: newerArchives, retentionBytes: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			local := newInstalledHost(t, Options{})
+			dataDirectory := local.getPath(nodesDirectoryName, "n0", dataDirectoryName)
+			require.NoError(t, store.Use(dataDirectory, store.Options{InitialID: 7}, func(opened *store.Store) error {
+				block := chain.NewBlock(chain.Header{Rules: test.rules, Proposer: 7, Height: 1, OutcomesHash: chain.ComputeHash(nil)}, nil, nil)
+				return errors.Join(opened.Log.CommitAccepted([]*chain.Block{block}, 0), opened.History.Append(chain.ExecutedBlock{Block: block}))
+			}))
+			require.NoError(t, errors.Join(
+				os.WriteFile(filepath.Join(dataDirectory, nodeconfig.ArchiveFileName), []byte(test.archives), 0o600),
+				os.WriteFile(local.getPath(releasesDirectoryName, "chosen"), nil, 0o600),
+				statefile.WriteJSON(local.getMetadataPath("chosen"), releaseMetadata{releaseMetadataVersion, chain.ComputeHash(nil), test.program})))
+			spec := NodeSpec{Name: "n0", Site: "site0", Release: "chosen", Archive: test.isArchive}
+			_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{spec}, RetentionBytes: test.retentionBytes})
+			if test.expectedError == "" {
+				require.NoError(t, err)
+				return
+			}
+			require.ErrorContains(t, err, test.expectedError)
+			require.NoFileExists(t, local.getPath(nodesDirectoryName, "n0", recordFileName))
+		})
+	}
 }
