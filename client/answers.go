@@ -73,6 +73,10 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 	answer := Answer{Result: *result, Node: s.node.Name, Attempts: entry.attempts, FirstNode: entry.firstNode.Name, LastSentAt: p.createdAt.Add(entry.lastSentAt)}
 	isLatestSend := entry.holder == s && entry.sendIndex == event.Index
 	if result.IsFinal() || result.Status == StatusPruned {
+		if p.mayBeDropped(s, event.Epoch, now) {
+			p.discardResult(entry, result, isLatestSend, now)
+			return Answer{}, nil
+		}
 		// A node also answers a repeat, a conflict's loser and a transfer that was resent elsewhere,
 		// without having forwarded anything.
 		if isLatestSend && result.IsFinal() && !result.AlreadyKnown && result.WinnerID == "" {

@@ -47,6 +47,9 @@ type PoolOptions struct {
 	PreferredSite string
 	// FixedEndpoints keeps the Pool from learning further nodes from GET /v1/network.
 	FixedEndpoints bool
+	// MinEpoch is the network's last epoch that the caller knows of. The Pool ignores the outcomes from a node that
+	// does not serve and is in an earlier epoch than MinEpoch, or than another node: a recovery may have dropped them.
+	MinEpoch uint32
 	// HTTPClient carries the streams, so it must have no Timeout. The default uses no proxy.
 	HTTPClient *http.Client
 }

@@ -8,9 +8,10 @@ A model that tested the clients and verdicts suspected it from the code, and ano
 
 **Fix.** It leaves out a node that does not serve and reports an earlier epoch than another node.
 
-**Cost.** None. Releases 1 and 2 report no epoch, so such a node of theirs can still be chosen, and so can one that is the only node to answer.
+**Releases 1 and 2** report no epoch. An attempt to compare the epochs of the nodes' last blocks failed on real processes, because the resumed node
+answers 503 for its blocks. [A later fix](bug-answers-from-dropped-epoch.md) reads the epoch from a serving node's block, and ignores their stalled nodes if it is above 0.
+The height record still keeps such a read from being older than an earlier answer.
 
-**Still open for those releases.** The same case failed on release 2. An attempt to compare the epochs of the nodes' last blocks failed on real processes, because a stalled node
-answers 503 for its blocks. Ignoring it by its height alone could turn an error into a stale read.
+**Cost.** One block read in a probe that finds a stalled node beside a serving one of those releases.
 
-**Test.** `TestReaderIgnoresAHigherNodeOfAnEarlierEpoch`, and the expected failure `TestReaderIgnoresAHigherNodeOfRelease2WithDroppedBlocks`.
+**Test.** `TestReaderIgnoresAHigherNodeOfAnEarlierEpoch` and `TestReaderIgnoresAHigherNodeOfRelease2WithDroppedBlocks`.

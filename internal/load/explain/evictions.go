@@ -28,7 +28,7 @@ func (e *Explainer) loadEvictions(ctx context.Context, span interval) error {
 		return err
 	}
 	nodes := inventory.Inventory{Nodes: e.nodes}.Filter(func(node inventory.NodeStatus) bool {
-		return node.Detail != nil && node.Health != client.HealthDiverged
+		return node.Detail != nil && !node.InEarlierEpoch && node.Health != client.HealthDiverged
 	})
 	slices.SortStableFunc(nodes, func(a, b inventory.NodeStatus) int {
 		return cmp.Or(cmp.Compare(inventory.GetRecency(b.Health), inventory.GetRecency(a.Health)),

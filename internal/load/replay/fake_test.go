@@ -166,6 +166,7 @@ func (n *fakeNetwork) waitUntil(condition func() bool) {
 
 func (n *fakeNetwork) GetDirectory() string                       { return n.directory }
 func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error)        { return n.genesis, nil }
+func (n *fakeNetwork) GetAnnouncedEpoch() (uint32, error)         { return 0, nil }
 func (n *fakeNetwork) GetAccountSeed() (keys.Seed, error)         { return n.seed, nil }
 func (n *fakeNetwork) ListHosts() ([]inventory.HostRecord, error) { return n.hosts, nil }
 

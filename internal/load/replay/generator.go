@@ -113,8 +113,8 @@ func (j submittedJob) computeNextAge(dueAt, now time.Duration) time.Duration {
 }
 
 // newGenerator returns a generator that the caller must close. It prefers the nodes of site, if any.
-func newGenerator(site string) (*generator, error) {
-	pool, err := client.NewPool(nil, client.PoolOptions{PreferredSite: site})
+func newGenerator(site string, minEpoch uint32) (*generator, error) {
+	pool, err := client.NewPool(nil, client.PoolOptions{PreferredSite: site, MinEpoch: minEpoch})
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,8 @@ const (
 type sessionRequest struct {
 	Session string `json:"session"`
 	Site    string `json:"site"`
+	// MinEpoch is client.PoolOptions.MinEpoch. An agent of release 2 ignores it.
+	MinEpoch uint32 `json:"min_epoch,omitempty"`
 	exchangeRequest
 }
 
@@ -83,7 +85,7 @@ func (t *sessionTable) openSession(request sessionRequest) (*session, error) {
 	} else if len(t.sessions) >= maxSessions {
 		return nil, fmt.Errorf("the agent already runs %d load generators; an abandoned one ends after %s", maxSessions, sessionTimeout)
 	}
-	created, err := newGenerator(request.Site)
+	created, err := newGenerator(request.Site, request.MinEpoch)
 	if err != nil {
 		return nil, err
 	}
@@ -97,12 +99,12 @@ func (t *sessionTable) openSession(request sessionRequest) (*session, error) {
 	return t.sessions[name], nil
 }
 
-func newRemoteLink(target host.Host, record inventory.HostRecord) *link {
+func newRemoteLink(target host.Host, record inventory.HostRecord, minEpoch uint32) *link {
 	name := rand.Text()
 	return &link{
 		host: record.Address, site: record.Site, interval: remoteExchangeInterval,
 		exchange: func(ctx context.Context, request exchangeRequest) (exchangeResponse, error) {
-			response, err := generatorTask{Name: generatorTaskName}.Call(ctx, target, sessionRequest{name, record.Site, request})
+			response, err := generatorTask{Name: generatorTaskName}.Call(ctx, target, sessionRequest{name, record.Site, minEpoch, request})
 			if response.IsLost {
 				err = errGeneratorLost
 			}
@@ -180,8 +182,12 @@ func (r *run) connectGenerators(ctx context.Context) (err error) {
 }
 
 func (r *run) connectGenerator(ctx context.Context, record inventory.HostRecord) (*link, error) {
+	minEpoch, err := r.ledger.ReadMinEpoch()
+	if err != nil {
+		return nil, err
+	}
 	if record.Address == inventory.LocalHost {
-		local, err := newGenerator(record.Site)
+		local, err := newGenerator(record.Site, minEpoch)
 		if err != nil {
 			return nil, err
 		}
@@ -195,6 +201,6 @@ func (r *run) connectGenerator(ctx context.Context, record inventory.HostRecord)
 	if err != nil {
 		return nil, err
 	}
-	connected := newRemoteLink(target, record)
+	connected := newRemoteLink(target, record, minEpoch)
 	return connected, connected.connect(ctx, r.endpoints)
 }

@@ -43,6 +43,15 @@ func (n *Network) ReserveEpoch(ctx context.Context, epoch uint32, members ...cha
 	})
 }
 
+// GetAnnouncedEpoch returns the greatest epoch that RecordAnnouncedEpoch has recorded, or 0.
+func (n *Network) GetAnnouncedEpoch() (uint32, error) {
+	current, err := n.readState()
+	if err != nil {
+		return 0, err
+	}
+	return current.Settings.AnnouncedEpoch, nil
+}
+
 // RecordAnnouncedEpoch ends the epochs below epoch for every node that is created from now on. Other
 // directories learn it from the hosts of nodes. A reservation cannot do that, because its epoch may never begin.
 func (n *Network) RecordAnnouncedEpoch(ctx context.Context, epoch uint32, nodes []NodeStatus) error {

@@ -46,6 +46,11 @@ func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, er
 		if err != nil {
 			return nil, err
 		}
+		announcedEpoch, err := n.GetAnnouncedEpoch()
+		if err != nil {
+			return nil, err
+		}
+		inventory.MarkEarlierEpochs(observed.Nodes, announcedEpoch)
 		report := buildReport(observed.Nodes)
 		maps.Copy(report.UnreachableHosts, observed.SilentHosts)
 		report.addDiagnosis(observed.Inventory)

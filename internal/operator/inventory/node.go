@@ -95,6 +95,8 @@ type NodeStatus struct {
 	// Detail is the node's own report, or nil if it gave none.
 	Detail *client.Status `json:"detail,omitempty"`
 
+	// InEarlierEpoch means that a recovery may have dropped the node's blocks. MarkEarlierEpochs sets it.
+	InEarlierEpoch bool `json:"-"`
 	// WasStarted means that the node's host has started it at least once.
 	WasStarted bool `json:"-"`
 	// ReleaseStartedAtUnixMs is the time since which the node has run only Release, or 0 if its host does not say.

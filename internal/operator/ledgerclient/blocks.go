@@ -59,10 +59,16 @@ func (c *Client) listHolders(ctx context.Context, height uint64) (urls []string,
 	} else if report.HealthCounts[inventory.HealthStopped] == len(report.Nodes) {
 		return nil, ErrNetworkStopped
 	}
+	minEpoch, err := c.ReadMinEpoch()
+	if err != nil {
+		return nil, err
+	}
+	inventory.MarkEarlierEpochs(report.Nodes, minEpoch)
 	if urls, err = selectHolders(report.Nodes, height); err == nil {
 		return urls, nil
 	}
 	c.probeWithoutAgents(ctx, report.Nodes)
+	inventory.MarkEarlierEpochs(report.Nodes, minEpoch)
 	if urls, err = selectHolders(report.Nodes, height); err != nil && len(report.UnreachableHosts) > 0 {
 		err = fmt.Errorf("%w (hosts that do not answer: %s)", err, strings.Join(slices.Sorted(maps.Keys(report.UnreachableHosts)), ", "))
 	}
@@ -97,7 +103,7 @@ func (c *Client) probeWithoutAgents(ctx context.Context, nodes []inventory.NodeS
 
 func selectHolders(nodes []inventory.NodeStatus, height uint64) (urls []string, err error) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node inventory.NodeStatus) bool {
-		return node.Detail == nil || node.Health == client.HealthDiverged || node.Detail.AcceptedHeight < height
+		return node.Detail == nil || node.InEarlierEpoch || node.Health == client.HealthDiverged || node.Detail.AcceptedHeight < height
 	})
 	if len(nodes) == 0 {
 		return nil, errors.New("no node that answers has reached this height")

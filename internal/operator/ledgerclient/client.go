@@ -41,6 +41,7 @@ type Network interface {
 	GetGenesis() (*chain.Genesis, error)
 	GetAccountSeed() (keys.Seed, error)
 	GetClientAccounts() (accountset.Set, error)
+	GetAnnouncedEpoch() (uint32, error)
 	ListNodes() ([]inventory.Node, error)
 	ListRunningNodes(ctx context.Context) ([]inventory.Node, error)
 	ListHosts() ([]inventory.HostRecord, error)
@@ -196,7 +197,11 @@ func (c *Client) openPool(ctx context.Context) (*client.Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.NewPool(endpoints, client.PoolOptions{})
+	minEpoch, err := c.ReadMinEpoch()
+	if err != nil {
+		return nil, err
+	}
+	return client.NewPool(endpoints, client.PoolOptions{MinEpoch: minEpoch})
 }
 
 func (c *Client) isStopped(ctx context.Context) bool {

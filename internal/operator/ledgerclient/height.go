@@ -55,6 +55,19 @@ func (c *Client) readHeightRecord() heightRecord {
 	return latest
 }
 
+// ReadMinEpoch returns the greatest epoch that the directory records, or that the last probe found serving.
+func (c *Client) ReadMinEpoch() (uint32, error) {
+	epoch, err := c.network.GetAnnouncedEpoch()
+	record := c.readHeightRecord()
+	if record.AnswerEpoch != nil {
+		epoch = max(epoch, *record.AnswerEpoch)
+	}
+	if report := c.servingEpoch.Load(); report != nil && report.epoch != nil {
+		epoch = max(epoch, *report.epoch)
+	}
+	return max(epoch, record.Epoch), err
+}
+
 // RecordHeight makes every later read in this directory reflect the block at height.
 func (c *Client) RecordHeight(ctx context.Context, height uint64) error {
 	return c.recordHeightInEpoch(ctx, 0, height)

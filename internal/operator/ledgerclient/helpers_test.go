@@ -21,6 +21,7 @@ type testNetwork struct {
 	*apitest.Network
 	directory      string
 	clientAccounts accountset.Set
+	announcedEpoch uint32
 }
 
 func startNetwork(t *testing.T) (*testNetwork, *Client) {
@@ -34,6 +35,7 @@ func (n *testNetwork) GetDirectory() string                       { return n.dir
 func (n *testNetwork) GetGenesis() (*chain.Genesis, error)        { return n.Genesis, nil }
 func (n *testNetwork) GetAccountSeed() (keys.Seed, error)         { return keys.Seed{}, nil }
 func (n *testNetwork) GetClientAccounts() (accountset.Set, error) { return n.clientAccounts, nil }
+func (n *testNetwork) GetAnnouncedEpoch() (uint32, error)         { return n.announcedEpoch, nil }
 func (n *testNetwork) ListHosts() ([]inventory.HostRecord, error) { return nil, nil }
 
 func (n *testNetwork) ConnectHost(string) (host.Host, error) { return nil, errors.ErrUnsupported }

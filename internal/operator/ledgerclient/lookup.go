@@ -126,7 +126,7 @@ func LookUpTransfer(ctx context.Context, allNodes []inventory.NodeStatus, genesi
 // selectQueriedNodes returns up to maxQueriedNodes nodes that answered the poll, spread evenly over
 // the sites. In each site, nodes with pending transfers come first: only they can answer "pending".
 func selectQueriedNodes(nodes []inventory.NodeStatus) []inventory.NodeStatus {
-	candidates := slices.DeleteFunc(slices.Clone(nodes), func(node inventory.NodeStatus) bool { return node.Detail == nil })
+	candidates := slices.DeleteFunc(slices.Clone(nodes), func(node inventory.NodeStatus) bool { return node.Detail == nil || node.InEarlierEpoch })
 	slices.SortStableFunc(candidates, func(a, b inventory.NodeStatus) int { return b.Detail.PendingTransfers - a.Detail.PendingTransfers })
 	rankInSite, countBySite := map[string]int{}, map[string]int{}
 	for _, node := range candidates {
@@ -173,7 +173,7 @@ func readBlockSummary(ctx context.Context, nodes []inventory.NodeStatus, height 
 	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
 	defer cancel()
 	index := slices.IndexFunc(nodes, func(node inventory.NodeStatus) bool {
-		return (node.IsServing() || node.Health == client.HealthStalled && node.AcceptedHeight >= height) && node.Detail.HistoryFromHeight <= height
+		return (node.IsServing() || node.Health == client.HealthStalled && !node.InEarlierEpoch && node.AcceptedHeight >= height) && node.Detail.HistoryFromHeight <= height
 	})
 	if index < 0 {
 		return nil

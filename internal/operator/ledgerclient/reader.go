@@ -51,6 +51,20 @@ type probedNode struct {
 
 func (n probedNode) isServing() bool { return client.IsServing(n.status.Health) }
 
+func (n probedNode) isStalled() bool { return n.status.Health == client.HealthStalled }
+
+// loadEpoch sets node.status.Epoch, which releases 1 and 2 omit, from the node's last block if it can read that.
+func loadEpoch(ctx context.Context, node *probedNode) {
+	if node.status.Epoch != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if block, err := node.GetBlock(ctx, node.status.AcceptedHeight); err == nil {
+		node.status.Epoch = &block.Epoch
+	}
+}
+
 // OpenReader waits for a node that has every block of which an earlier command in the network's
 // directory got an answer. It fails at once if the network is stopped.
 func (c *Client) OpenReader(ctx context.Context) (*Reader, error) { return c.openReader(ctx, false) }
@@ -115,15 +129,20 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	minEpoch, err := c.ReadMinEpoch()
+	if err != nil {
+		return nil, err
+	}
+	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	sample := rand.Perm(len(endpoints))[:min(len(endpoints), sampleSize)]
 	probes := make(chan probedNode, len(sample))
 	for _, index := range sample {
-		go func() { probes <- c.probeNode(ctx, endpoints[index]) }()
+		go func() { probes <- c.probeNode(probeCtx, endpoints[index], minEpoch) }()
 	}
 	cause = errors.New("the network has no nodes")
 	var graceTimer *time.Timer
+	filter := inventory.EpochFilter{MinEpoch: minEpoch}
 	for range sample {
 		node := <-probes
 		if node.err != nil {
@@ -131,12 +150,23 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 			continue
 		}
 		nodes = append(nodes, node)
+		filter.AddStatus(&node.status)
 		if graceTimer == nil && node.isServing() {
 			graceTimer = time.AfterFunc(probeGracePeriod, cancel)
 			defer graceTimer.Stop()
 		}
 	}
-	nodes = removeEarlierEpochs(nodes)
+	if index := slices.IndexFunc(nodes, probedNode.isServing); index >= 0 && slices.ContainsFunc(nodes, probedNode.isStalled) {
+		loadEpoch(ctx, &nodes[index])
+		filter.AddStatus(&nodes[index].status)
+	}
+	nodes = slices.DeleteFunc(nodes, func(node probedNode) bool {
+		isExcluded := filter.Excludes(&node.status)
+		if isExcluded {
+			cause = fmt.Errorf("%s is %s in an epoch before epoch %d", node.status.Name, node.status.Health, filter.MinEpoch)
+		}
+		return isExcluded
+	})
 	slices.SortStableFunc(nodes, func(a, b probedNode) int { return cmp.Compare(b.status.AcceptedHeight, a.status.AcceptedHeight) })
 	if index := slices.IndexFunc(nodes, probedNode.isServing); index >= 0 {
 		c.servingEpoch.Store(&epochReport{nodes[index].status.Epoch, time.Now()})
@@ -144,27 +174,15 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 	return nodes, cause
 }
 
-// removeEarlierEpochs removes the nodes that do not serve and report an earlier epoch than another
-// node. A recovery may have dropped their highest blocks.
-func removeEarlierEpochs(nodes []probedNode) []probedNode {
-	var lastEpoch uint32
-	for _, node := range nodes {
-		if node.status.Epoch != nil {
-			lastEpoch = max(lastEpoch, *node.status.Epoch)
-		}
-	}
-	return slices.DeleteFunc(nodes, func(node probedNode) bool {
-		return !node.isServing() && node.status.Epoch != nil && *node.status.Epoch < lastEpoch
-	})
-}
-
-func (c *Client) probeNode(ctx context.Context, endpoint client.Endpoint) probedNode {
+func (c *Client) probeNode(ctx context.Context, endpoint client.Endpoint, minEpoch uint32) probedNode {
 	node := probedNode{Client: c.connectNode(endpoint.URL)}
 	switch node.status, node.err = inventory.Probe(ctx, node.Client, endpoint.Name, c.Genesis.Hash); {
 	case node.err != nil:
 		node.err = fmt.Errorf("%s: %w", endpoint.Name, node.err)
 	case node.status.Health == client.HealthCatchingUp || node.status.Health == client.HealthDiverged:
 		node.err = fmt.Errorf("%s is %s", endpoint.Name, node.status.Health)
+	case minEpoch > 0 && node.isStalled():
+		loadEpoch(ctx, &node)
 	}
 	return node
 }

@@ -2,7 +2,6 @@ package ledgerclient
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/api/apitest"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // Neither node serves, so that a probe waits for both. The one at height 10 is in epoch 1.
@@ -66,13 +64,9 @@ func TestReaderIgnoresAHigherNodeOfRelease2WithDroppedBlocks(t *testing.T) {
 	}
 	ledger, err := New(network)
 	require.NoError(t, err)
-	var violation error
 	for range 20 { // A probe misses the stalled node if it answers after probeGracePeriod.
 		reader, err := ledger.OpenReader(t.Context())
 		require.NoError(t, err)
-		if reader.MinHeight != 10 {
-			violation = fmt.Errorf("the reader waits for height %d, expected 10", reader.MinHeight)
-		}
+		require.EqualValues(t, 10, reader.MinHeight)
 	}
-	knownissue.ExpectFailure(t, "read-waits-for-dropped-height", violation)
 }

@@ -61,6 +61,7 @@ type network interface {
 	GetAccounts() (chain.Accounts, error)
 	GetAccountSeed() (keys.Seed, error)
 	GetProbeAccount() (uint32, error)
+	GetAnnouncedEpoch() (uint32, error)
 	ReadEvents() (events.Timeline, error)
 	ReadStoredHead(ctx context.Context, node inventory.Node) (cluster.StoredHead, error)
 }
@@ -80,6 +81,7 @@ type auditor struct {
 
 	reference         *referenceChain
 	requiredHeight    uint64
+	announcedEpoch    uint32
 	lastDownloadError error
 	lastProgressTime  time.Time
 
@@ -130,9 +132,13 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 	if err != nil {
 		return nil, err
 	}
+	announcedEpoch, err := network.GetAnnouncedEpoch()
+	if err != nil {
+		return nil, err
+	}
 	findings := &findings{reportProgress: reportProgress}
 	return &auditor{
-		network: network, options: options, genesis: genesis, findings: findings,
+		network: network, options: options, genesis: genesis, findings: findings, announcedEpoch: announcedEpoch,
 		httpClient:            inventory.NewHTTPClient(idleConnectionCount),
 		optionalTransferLimit: maxOptionalTransfers, indexedDecisionLimit: maxIndexedDecisions, comparisonTimeout: comparisonTimeout,
 		reference: newReferenceChain(genesis, accounts, findings), lastProgressTime: time.Now(),

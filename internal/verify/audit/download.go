@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 const (
@@ -38,9 +39,15 @@ type blockSource struct {
 func (a *auditor) listSources() []blockSource {
 	var sources []blockSource
 	nextHeight := a.reference.height + 1
+	filter := inventory.EpochFilter{MinEpoch: a.announcedEpoch}
+	for _, view := range a.getViews() {
+		if view.isAnswering() {
+			filter.AddStatus(&view.status)
+		}
+	}
 	for _, node := range a.listNodes() {
 		view := node.getView()
-		if node.forked || !view.isAnswering() || view.height < nextHeight {
+		if node.forked || !view.isAnswering() || view.height < nextHeight || filter.Excludes(&view.status) {
 			continue
 		}
 		rank := 0

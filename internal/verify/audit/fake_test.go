@@ -39,6 +39,7 @@ type fakeNode struct {
 	name, url     string
 	blocks        []client.Block
 	health        string
+	epoch         *uint32
 	digestSuffix  string
 	historyFrom   uint64
 	balanceOffset uint64
@@ -67,7 +68,8 @@ type fakeNetwork struct {
 	accounts chain.Accounts
 	seed     keys.Seed
 	// baseUnixMs is an hour ago. Scripted events and rows are timed from it.
-	baseUnixMs int64
+	baseUnixMs     int64
+	announcedEpoch uint32
 
 	mutex sync.Mutex
 	// ruleVersion is that of the blocks that are appended next.
@@ -231,6 +233,7 @@ func checkVerdict(t *testing.T, report *Report, index promiseIndex, expected fin
 func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error)  { return n.genesis, nil }
 func (n *fakeNetwork) GetAccounts() (chain.Accounts, error) { return n.accounts, nil }
 func (n *fakeNetwork) GetProbeAccount() (uint32, error)     { return accountCount - 1, nil }
+func (n *fakeNetwork) GetAnnouncedEpoch() (uint32, error)   { return n.announcedEpoch, nil }
 func (n *fakeNetwork) GetAccountSeed() (keys.Seed, error)   { return n.seed, nil }
 
 func (n *fakeNetwork) ListNodes() (records []inventory.Node, err error) {
@@ -354,7 +357,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 			historyFrom, ranges = node.lostHeight+1, []client.HeightRange{{First: historyFrom, Last: node.lostHeight - 1}}
 		}
 		return []any{client.Status{
-			Archive: node.isArchive, HistoryRanges: ranges, Disagreement: node.disagreement,
+			Archive: node.isArchive, HistoryRanges: ranges, Disagreement: node.disagreement, Epoch: node.epoch,
 			EvictedNodes: node.evictedNodes, LossWitnesses: node.lossWitnesses, LostRanges: node.lostRanges,
 			Name: node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
 			AcceptedHeight: height, AcceptedBlockID: n.getHeadID(node), Digest: n.getHeadID(node) + node.digestSuffix,

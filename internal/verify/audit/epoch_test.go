@@ -1,0 +1,34 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/verify/finding"
+)
+
+// Only n4 stores height 1, which would make it the first source.
+func TestReferenceChainOmitsBlocksOfAnEarlierEpoch(t *testing.T) {
+	n := newHealthyNetwork(t)
+	for _, node := range n.nodes[:4] {
+		node.epoch, node.historyFrom = new(uint32(1)), 2
+	}
+	stalled := forkNode(n)
+	stalled.epoch, stalled.health = new(uint32(0)), client.HealthStalled
+	report := n.runAudit()
+	checkVerdict(t, report, agreement, finding.Fail, "n4 has forked")
+	require.NotContains(t, report.Format(), "n0 has forked")
+}
+
+func TestReferenceChainOmitsBlocksBelowTheAnnouncedEpoch(t *testing.T) {
+	n := newHealthyNetwork(t)
+	for _, node := range n.nodes[:4] {
+		node.isDown = true
+	}
+	stalled := forkNode(n)
+	n.announcedEpoch, stalled.epoch, stalled.health = 1, new(uint32(0)), client.HealthStalled
+	report := n.runAudit()
+	require.Equal(t, finding.Unchecked, report.Verdict, report.Format())
+}
