@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // cachingBackend is a distantBackend that answers at once after a look-up in the same block of eight nonces.
@@ -34,5 +36,15 @@ func TestLookupsOfABatchDownloadDifferentBlocksInParallel(t *testing.T) {
 			require.NoError(t, w.err)
 		}
 		require.Less(t, time.Since(startedAt), 10*time.Second)
+	})
+}
+
+func TestBatchFromManyDistantBlocksIsAnsweredWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var violation error
+		for _, w := range lookUpBatch(t, distantBackend{latency: 600 * time.Millisecond}) {
+			violation = cmp.Or(violation, w.err)
+		}
+		knownissue.ExpectFailure(t, "distant-batch-needs-retry", violation)
 	})
 }
