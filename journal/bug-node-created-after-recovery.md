@@ -10,6 +10,8 @@ The same model found the opposite fault. An epoch that an interrupted `recover` 
 
 **Fix.** `recover` stores the epoch in the network's settings after it has announced it, and before any disk gets its first block. Every node that is created later records that number, whatever its directory holds. The hosts keep a copy of the settings, so other operators' directories learn it too. Recording the reserved epoch for empty nodes was rejected, because it would have spread the stall to every new node.
 
-**Cost.** One more call to each host in a recovery. A recovery that release 2 ran leaves no such record, so its epoch reaches a new node only from peers.
+**Failed attempt.** The first version ignored every reservation. The next tester forked a network that release 2 had recovered, since that release records only the reservation. Its reservations now count as announced.
 
-**Test.** `TestNodesCreatedAfterARecoveryDoNotResumeTheOldEpoch`, and `TestRecreatedNodeLearnsTheAnnouncedEpochButNoReservedOne`, which replaces the test that expected the reserved epoch.
+**Cost.** One more call to each host in a recovery. New nodes wait, and name `recover --force` as the remedy, if the network runs an epoch below the recorded one. That takes a restore of every host from before a recovery, or a recovery by release 2 that was interrupted and never repeated.
+
+**Test.** `TestNodesCreatedAfterARecoveryDoNotResumeTheOldEpoch`, `TestRecreatedNodeLearnsTheEpochThatRelease2Reserved`, and `TestRecreatedNodeLearnsTheAnnouncedEpochButNoReservedOne`, which replaces the test that expected the reserved epoch.

@@ -38,6 +38,7 @@ func (n *Network) ReserveEpoch(ctx context.Context, epoch uint32, members ...cha
 		if epoch <= current.ReservedEpoch {
 			return fmt.Errorf("epoch %d must exceed epoch %d, which another recovery has reserved: run 'snownet recover' again", epoch, current.ReservedEpoch)
 		}
+		current.Settings.AnnouncedEpoch = current.getAnnouncedEpoch()
 		current.ReservedEpoch, current.ReservedRoster = epoch, EpochRoster{epoch, members}
 		return nil
 	})
@@ -50,6 +51,14 @@ func (n *Network) GetAnnouncedEpoch() (uint32, error) {
 		return 0, err
 	}
 	return current.Settings.AnnouncedEpoch, nil
+}
+
+// getAnnouncedEpoch also counts a reservation without a roster. Release 2 has made it, and does not record whether that epoch began.
+func (s *state) getAnnouncedEpoch() uint32 {
+	if s.ReservedEpoch > s.ReservedRoster.Epoch {
+		return max(s.Settings.AnnouncedEpoch, s.ReservedEpoch)
+	}
+	return s.Settings.AnnouncedEpoch
 }
 
 // RecordAnnouncedEpoch ends the epochs below epoch for every node that is created from now on. Other

@@ -108,7 +108,7 @@ func (n *Network) createOnHosts(ctx context.Context, current *state, entries []n
 		})
 		return target.CreateNodes(ctx, host.CreateRequest{
 			Nodes: specs, Settings: encodedSettings, RetentionBytes: current.Settings.RetentionBytes, ReceiveIntervalMs: current.Settings.ReceiveIntervalMs,
-			EmulatedRoundTripMs: current.Settings.buildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts, AnnouncedEpoch: current.Settings.AnnouncedEpoch,
+			EmulatedRoundTripMs: current.Settings.buildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts, AnnouncedEpoch: current.getAnnouncedEpoch(),
 		})
 	})
 	dropFailedHosts(createFailures)
