@@ -126,7 +126,10 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 	departed := filterSlice(unfinished, func(status NodeStatus) bool { return !slices.Contains(inventory.ListNames(leavers), status.Name) })
 	allLeavers := slices.Concat(leavers, departed)
 	err = errors.Join(err, n.restoreArchiveCount(ctx, allLeavers), n.restoreSiteArchives(ctx, allLeavers))
-	err = errors.Join(err, n.drainUncontrolledNodes(ctx, filterSlice(leavers, isUncontrolled)), n.waitForDepartures(ctx, asked))
+	// No host has recorded the drain of these. Their eviction may need a leaver that waitForDepartures restarts.
+	uncontrolled := filterSlice(leavers, isUncontrolled)
+	err = errors.Join(err, n.RecordEvent(events.Event{Action: events.Drain, Nodes: inventory.ListNames(uncontrolled)}),
+		n.waitForDepartures(ctx, asked), n.waitForEviction(ctx, uncontrolled))
 	if err != nil {
 		return err
 	}
@@ -176,9 +179,29 @@ func checkLeaversAgain(current inventory.Inventory, leavers []NodeStatus) error 
 
 // waitForDepartures waits until the named nodes have left the roster and exited. A node that executes
 // no blocks, as on a full disk, never learns that it has left, so it is retired once its peers say so.
-// So is one that has diverged or exited, which the network evicts.
+// So is one that has diverged or exited, which the network evicts if it has a quorum without that node.
 func (n *Network) waitForDepartures(ctx context.Context, names []string) error {
-	leavers, latest := leaverTracker{}, map[string]NodeStatus{}
+	restarter := newLeaverRestarter(n)
+	for {
+		remaining, err := n.waitForRunningLeavers(ctx, names, restarter)
+		if err == nil {
+			err = n.waitForFailedLeavers(ctx, filterSlice(remaining, hasFailed), restarter)
+		}
+		if errors.Is(err, errLeaversRestarted) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if _, err = n.applyAction(ctx, host.ActionRequest{Action: host.Retire, Names: inventory.ListNames(remaining)}); err != nil {
+			return err
+		}
+		return n.retireArchives(ctx, inventory.ListNames(remaining))
+	}
+}
+
+// waitForRunningLeavers waits until each named node has drained, has failed or can be retired. It returns those that have not drained.
+func (n *Network) waitForRunningLeavers(ctx context.Context, names []string, restarter leaverRestarter) ([]NodeStatus, error) {
+	leavers, latest, isReported := leaverTracker{}, map[string]NodeStatus{}, map[string]bool{}
 	var observed observation
 	var observedAt time.Time
 	observeNetwork := func() observation {
@@ -188,30 +211,45 @@ func (n *Network) waitForDepartures(ctx context.Context, names []string) error {
 		}
 		return observed
 	}
+	restartable := map[string]NodeStatus{}
 	err := n.waitForEach(ctx, "leave the roster", names, func(status NodeStatus) bool {
 		latest[status.Name] = status
-		return status.State == inventory.Drained || hasFailed(status) || leavers.shouldRetire(status, time.Now(), observeNetwork)
+		if restarter.shouldRestart(status, observeNetwork) {
+			restartable[status.Name] = status
+		}
+		// The running leavers may need the vote of an exited one, so that one ends the wait for all.
+		if len(restartable) > 0 || status.State == inventory.Drained || hasFailed(status) {
+			return true
+		}
+		if isStuck := leavers.shouldRetire(status, time.Now(), observeNetwork); !isStuck || !mayHoldUnsentTransfers(status) {
+			return isStuck
+		}
+		if !isReported[status.Name] {
+			isReported[status.Name] = true
+			n.ReportProgress("%s is outside the roster and has %d pending transfers: reconnect it, or drop them with 'snownet fault kill %[1]s'", status.Name, status.Detail.PendingTransfers)
+		}
+		return false
 	})
-	if err != nil {
-		return err
+	if err == nil && len(restartable) > 0 {
+		exited := slices.Collect(maps.Values(restartable))
+		n.recordExitedLeavers(exited)
+		err = restarter.restartLeavers(ctx, exited)
 	}
-	remaining := filterSlice(slices.Collect(maps.Values(latest)), NodeStatus.IsPresent)
-	diverged := filterSlice(remaining, func(status NodeStatus) bool { return status.Health == client.HealthDiverged })
+	return filterSlice(slices.Collect(maps.Values(latest)), NodeStatus.IsPresent), err
+}
+
+// waitForFailedLeavers stops those of failed that have diverged, and waits for the eviction of all.
+func (n *Network) waitForFailedLeavers(ctx context.Context, failed []NodeStatus, restarter leaverRestarter) error {
+	diverged := filterSlice(failed, func(status NodeStatus) bool { return status.Health == client.HealthDiverged })
 	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(diverged)}); err != nil {
 		return err
 	}
-	exited := filterSlice(remaining, func(status NodeStatus) bool { return hasFailed(status) && status.PID == 0 })
-	if err := n.RecordEvent(events.Event{Action: events.Exit, Nodes: inventory.ListNames(exited)}); err != nil {
-		n.ReportProgress("warning: %v", err)
-	}
-	if err := n.waitForEviction(ctx, filterSlice(remaining, hasFailed)); err != nil {
-		return err
-	}
-	_, err = n.applyAction(ctx, host.ActionRequest{Action: host.Retire, Names: inventory.ListNames(remaining)})
-	if err != nil {
-		return err
-	}
-	return n.retireArchives(ctx, inventory.ListNames(remaining))
+	n.recordExitedLeavers(failed)
+	return n.observeUntilEvicted(ctx, failed, func(observed observation) error {
+		return restarter.restartLeavers(ctx, filterSlice(failed, func(status NodeStatus) bool {
+			return restarter.shouldRestart(status, func() observation { return observed })
+		}))
+	})
 }
 
 // askThroughAPI asks those of nodes that answer to leave.
@@ -243,20 +281,14 @@ func (n *Network) askThroughAPI(ctx context.Context, nodes []NodeStatus) error {
 	return requests.Wait()
 }
 
-// drainUncontrolledNodes records the drain of nodes, which no host has done, and waits for their eviction.
-func (n *Network) drainUncontrolledNodes(ctx context.Context, nodes []NodeStatus) error {
-	if len(nodes) == 0 {
-		return nil
-	}
-	if err := n.RecordEvent(events.Event{Action: events.Drain, Nodes: inventory.ListNames(nodes)}); err != nil {
-		return err
-	}
-	return n.waitForEviction(ctx, nodes)
-}
-
 // waitForEviction repeats askThroughAPI until the roster no longer has nodes. The network
 // evicts those that do not answer.
 func (n *Network) waitForEviction(ctx context.Context, nodes []NodeStatus) error {
+	return n.observeUntilEvicted(ctx, nodes, func(observation) error { return nil })
+}
+
+// observeUntilEvicted is waitForEviction. An error of visit, which gets each observation, ends the wait.
+func (n *Network) observeUntilEvicted(ctx context.Context, nodes []NodeStatus, visit func(observation) error) error {
 	if len(nodes) == 0 {
 		return nil
 	}
@@ -266,6 +298,9 @@ func (n *Network) waitForEviction(ctx context.Context, nodes []NodeStatus) error
 	}
 	progressTimeout := n.progressTimeout + genesis.Parameters.EvictionTimeout()
 	return n.waitUntilObserved(ctx, "leave the roster, or be evicted", nil, progressTimeout, func(observed observation) ([]NodeStatus, error) {
+		if err := visit(observed); err != nil {
+			return nil, err
+		}
 		return filterSlice(nodes, func(node NodeStatus) bool { return observed.isMember == nil || observed.isMember[node.Name] }), n.askThroughAPI(ctx, nodes)
 	})
 }

@@ -1,6 +1,10 @@
 package cluster
 
-import "time"
+import (
+	"regexp"
+	"slices"
+	"time"
+)
 
 const (
 	// stuckLeaverTimeout is how long a draining node's height may stand still. Even an idle chain grows every second.
@@ -38,4 +42,14 @@ func (l leaverTracker) shouldRetire(status NodeStatus, now time.Time, observeNet
 		l[status.Name] = progress
 	}
 	return now.Sub(progress.behindSince) >= leaverCatchUpTimeout
+}
+
+// diskFaultPattern matches the reason or warning of a node that cannot write. No other field of its status says that.
+var diskFaultPattern = regexp.MustCompile(`the disk of .* is full|a write to .* has not finished`)
+
+// mayHoldUnsentTransfers reports whether stopping an answering node may drop pending transfers. One that is connected
+// but cannot write has forwarded them, and never learns their outcomes.
+func mayHoldUnsentTransfers(status NodeStatus) bool {
+	hasDiskFault := diskFaultPattern.MatchString(status.Detail.Reason) || slices.ContainsFunc(status.Detail.Warnings, diskFaultPattern.MatchString)
+	return status.Detail.PendingTransfers > 0 && (!hasDiskFault || len(status.Cuts) > 0)
 }

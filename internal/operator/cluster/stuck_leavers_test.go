@@ -35,3 +35,23 @@ func TestLeaverIsRetiredOnlyIfTheChainAdvancesWithoutIt(t *testing.T) {
 		require.Equal(t, step.expected, isRetired, "%+v", step)
 	}
 }
+
+func TestOnlyAConnectedLeaverWithADiskFaultHasSentItsPendingTransfers(t *testing.T) {
+	t.Parallel()
+	const fullDisk = "the disk of /data is full; the node resumes by itself once space is freed"
+	for _, test := range []struct {
+		detail   client.Status
+		cuts     []uint64
+		expected bool
+	}{
+		{client.Status{}, []uint64{1}, false},
+		{client.Status{PendingTransfers: 1}, nil, true},
+		{client.Status{PendingTransfers: 1, Reason: fullDisk}, nil, false},
+		{client.Status{PendingTransfers: 1, Reason: fullDisk}, []uint64{1}, true},
+		{client.Status{PendingTransfers: 1, Warnings: []string{"a write to /data has not finished after 9s"}}, nil, false},
+	} {
+		var status NodeStatus
+		status.Detail, status.Cuts = &test.detail, test.cuts
+		require.Equal(t, test.expected, mayHoldUnsentTransfers(status), "%+v", test)
+	}
+}

@@ -263,7 +263,7 @@ func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64)
 			hasServed[status.Name] = status.IsServing() || status.Reserved != "" && (hasServed[status.Name] || status.Owned)
 			return !hasServed[status.Name]
 		})
-		if attempted, err := s.startNodes(ctx, filterSlice(statuses, isActive)); attempted || err != nil {
+		if attempted, err := s.startNodes(ctx, filterSlice(statuses, NodeStatus.IsPresent)); attempted || err != nil {
 			return awaited, err
 		}
 		allowedCount := len(active) - int(math.Ceil(minReady*float64(len(active))-1e-9))

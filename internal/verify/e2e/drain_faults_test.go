@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+)
+
+func TestDrainRestartsCrashedLeaversThatTheQuorumNeeds(t *testing.T) {
+	for _, crashed := range []string{"n3 n4", "n2 n3", "n0 n1 n2 n3 n4"} {
+		t.Run(crashed, func(t *testing.T) {
+			n := startNetwork(t, 5, shortSchedule)
+			n.runCommand("fault slow n0 n1 n2 n3 n4 --delay 100ms") // The nodes crash before the chain has their leave.
+			nodes, leaver := n.listNodes(), n.getClient("n3")
+			drain := n.startCommand("drain n3 n4")
+			n.waitUntil(func() error {
+				if status, err := leaver.GetStatus(n.ctx); status.Health != client.HealthDraining && !drain.hasExited() {
+					return errors.Join(err, errors.New("expected n3 to drain"))
+				}
+				return nil
+			})
+			for _, node := range nodes {
+				if strings.Contains(crashed, node.Name) {
+					_ = syscall.Kill(node.PID, syscall.SIGKILL) // A leaver may already have exited.
+				}
+			}
+			if strings.Contains(crashed, "n2") {
+				n.runCommand("up")
+			}
+			drain.expectExit(0)
+			n.waitForStatus("n0 n1 n2", "serve in a roster of 3", func(status client.Status) bool {
+				return status.RosterSize == 3 && status.Health == client.HealthServing
+			})
+		})
+	}
+}
+
+func TestDrainWaitsForPendingTransfersOfAPartitionedNode(t *testing.T) {
+	n := startNetwork(t, 6, "--eviction-timeout 5s "+shortSchedule)
+	transfer := n.openWallet().signTransfer(0, 2, 1, 0)
+	n.runCommand("fault partition n5")
+	n.waitForHealth("n5", client.HealthStalled)
+	pending := n.expectPending("n5", transfer, 0)
+	drain := n.startCommand("drain n5")
+	n.waitUntil(func() error {
+		if !drain.hasExited() && !strings.Contains(drain.formatOutput(), "pending transfers") {
+			return fmt.Errorf("expected the drain to report pending transfers: %s", drain.formatOutput())
+		}
+		return nil
+	})
+	require.False(t, drain.hasExited(), "the drain has stopped n5: %s", drain.formatOutput())
+	n.runCommand("fault heal")
+	drain.expectExit(0)
+	require.Equal(t, client.StatusAccepted, n.waitForResult("n0", pending.ID).Status)
+}
