@@ -14,11 +14,11 @@ The evidence is the chain, so this also works from another directory.
 
 - The first draft checked only rows whose own nonce was unused. Three equal payments with the nonces 0, 2 and 4 defeat that, because the third takes the second's nonce.
 - We did not keep more gaps: that brought [a hang](bug-ordered-replay-deadlock.md), and any bound only moves the case.
-- We did not resume with the renumbered nonces: another client's equal payment would then silently replace a row.
+- We [resume only consecutive nonces](bug-keep-nonces-refuses-unpaid-rows.md): otherwise another client's equal payment would silently replace a row.
 
 **What is left.** If the first replay shifted the nonces, the second does not know from where, and pays again, as in release 2. A pruned outcome is no evidence either.
 
-**Cost.** Release 2 finishes such a trace, while this release needs its paid rows removed. So does a cut `--keep-nonces` replay whose gaps another client has filled with equal payments.
+**Cost.** Release 2 finishes a trace whose nonces have gaps, while this release needs its paid rows removed.
 Continuing a trace reads it once or twice more, and can double the look-ups if its nonces have gaps or are far out of order.
 
 **Test.** `TestKeepNoncesRefusesRowsThatWerePaidUnderOtherNonces`, `TestKeepNoncesFinishesItsOwnCutReplay`, and `TestKeepNoncesAfterACutReplayPaysNoRowTwice`, whose case with a shift is an expected failure.

@@ -146,9 +146,15 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		if recorded.model.unusedBelow, err = r.ledger.FindUnusedNonces(ctx, recorded.listOldNonces(ctx)); err != nil {
 			return fmt.Errorf("--keep-nonces: look up which of the trace's nonces are used; nothing was sent, see `snownet status`: %w", err)
 		}
-		if err := recorded.checkRenumberedRows(ctx, r.ledger); err != nil {
+		if err := recorded.checkRenumberedRows(ctx, r.ledger, clientAccounts); err != nil {
 			return err
 		}
+		if len(recorded.isPermuted) > 0 {
+			r.addWarning("--keep-nonces: an earlier replay permuted the nonces of %d senders among their rows, and this one continues that permutation", len(recorded.isPermuted))
+		}
+	}
+	if err := recorded.recordKeptNonces(ctx, r.ledger); err != nil {
+		return err
 	}
 	r.scheduledRowCount, err = recorded.countScheduledRows(ctx)
 	return err
