@@ -11,7 +11,7 @@ If the directory cannot be written, it warns and still sends.
 
 The first draft made the next command settle every such transfer. By reading, a look-up of an old nonce while the archive nodes are down would then have blocked the account, so nonces below `next_nonce` are exempt.
 
-**Cost.** On hosts, two calls to the agents, of up to 1.5 s each if one is silent. A transfer that stays outside the nonce window blocks later commands on its account until the file that their error names is deleted.
-An agent keeps one such lease for an account, so another directory may miss the second of two concurrent commands.
+**Cost.** A transfer that stays outside the nonce window blocks later commands on its account until the file that their error names is deleted.
+The lease had [four bugs of its own](bug-lease-of-transfer-with-nonce.md).
 
 **Test.** `TestLoadWaitsForATransferWithItsOwnNonce` and `TestUnansweredTransferBelowTheNextNonceBlocksNoLoad`.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	mathrand "math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -40,6 +41,8 @@ type leaseRecord struct {
 	IsExclusive bool `json:"is_exclusive,omitempty"`
 	// HasFixedNonce marks a single transfer whose caller chose the nonce.
 	HasFixedNonce bool `json:"has_fixed_nonce,omitempty"`
+	// StartedUnixNs is 0 without HasFixedNonce.
+	StartedUnixNs int64 `json:"started_unix_ns,omitempty"`
 	// HasChecksums says that the holder writes a checksum for each pending transfer.
 	HasChecksums bool `json:"has_checksums,omitempty"`
 }
@@ -98,11 +101,11 @@ func (c *Client) AcquireExclusive(ctx context.Context, commandName string, candi
 	return c.acquireLease(ctx, commandName, leaseRecord{IsExclusive: true}, candidates)
 }
 
-// newLease returns an unregistered lease. It takes IsSingle, IsExclusive and HasFixedNonce from kind.
+// newLease returns an unregistered lease. It takes IsSingle, IsExclusive, HasFixedNonce and StartedUnixNs from kind.
 func (c *Client) newLease(commandName string, kind leaseRecord, accounts accountset.Set) *Lease {
 	hostname, _ := os.Hostname() // It only helps a reader of the message.
 	holder := fmt.Sprintf("`snownet %s` (process %d on %s)", commandName, os.Getpid(), hostname)
-	return &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, kind.IsSingle, kind.IsExclusive, kind.HasFixedNonce, true}}
+	return &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, kind.IsSingle, kind.IsExclusive, kind.HasFixedNonce, kind.StartedUnixNs, true}}
 }
 
 func (c *Client) acquireLease(ctx context.Context, commandName string, kind leaseRecord, candidates []accountset.Set) (*Lease, error) {
@@ -180,12 +183,13 @@ func (l *Lease) announcePayment(ctx context.Context, payment chain.Payment) erro
 	if err == nil {
 		err = l.AddPending([]chain.Payment{payment})
 	}
-	return errors.Join(err, l.acquireOnHosts(ctx, nil))
+	return errors.Join(err, l.announceOnHosts(ctx))
 }
 
 // inspectLeases sets l.conflicts from the live leases of the directory. It locks and returns the
-// overlapping ones that have no holder.
+// overlapping ones that have no holder, in the order in which they must be settled.
 func (l *Lease) inspectLeases() (abandoned []*Lease, err error) {
+	var fixedNonceRecords []leaseRecord
 	for _, path := range l.client.listLeasePaths(leaseExtension) {
 		record, err := statefile.ReadJSON[leaseRecord](path)
 		switch {
@@ -195,7 +199,10 @@ func (l *Lease) inspectLeases() (abandoned []*Lease, err error) {
 			return abandoned, err
 		case record.Version != leaseVersion:
 			return abandoned, fmt.Errorf("%s has format version %d, expected %d", path, record.Version, leaseVersion)
-		case !record.overlaps(l.record):
+		case record.HasFixedNonce:
+			fixedNonceRecords = append(fixedNonceRecords, record)
+		}
+		if !record.overlaps(l.record) {
 			continue
 		}
 		other := &Lease{client: l.client, record: record}
@@ -208,6 +215,28 @@ func (l *Lease) inspectLeases() (abandoned []*Lease, err error) {
 			return abandoned, err
 		}
 	}
+	return l.prependCancellations(abandoned, fixedNonceRecords)
+}
+
+// prependCancellations keeps a resend from overtaking a later transfer that may cancel it. Those of fixedNonceRecords
+// that overlap an abandoned lease come first, newest first. One that has a holder sets l.Blocker.
+func (l *Lease) prependCancellations(abandoned []*Lease, fixedNonceRecords []leaseRecord) ([]*Lease, error) {
+	for _, record := range fixedNonceRecords {
+		if slices.ContainsFunc(abandoned, func(other *Lease) bool { return other.record.ID == record.ID }) ||
+			!slices.ContainsFunc(abandoned, func(other *Lease) bool { return other.record.overlaps(record) }) {
+			continue
+		}
+		other := &Lease{client: l.client, record: record}
+		switch isLocked, err := other.tryLock(); {
+		case isLocked:
+			abandoned = append(abandoned, other)
+		case err == nil:
+			l.Blocker = record.Holder
+		case !errors.Is(err, fs.ErrNotExist):
+			return abandoned, err
+		}
+	}
+	slices.SortStableFunc(abandoned, func(a, b *Lease) int { return cmp.Compare(b.record.StartedUnixNs, a.record.StartedUnixNs) })
 	return abandoned, nil
 }
 

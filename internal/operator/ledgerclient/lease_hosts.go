@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/internal/operator/host"
@@ -33,7 +35,7 @@ const (
 type leaseRequest struct {
 	// ReleasedIDs are removed first.
 	ReleasedIDs []string `json:"released_ids,omitempty"`
-	// Lease, unless nil, is added or renewed if no other lease excludes it.
+	// Lease, unless nil, is renewed, or added if it has a fixed nonce or no other lease excludes it.
 	Lease *leaseRecord `json:"lease,omitempty"`
 }
 
@@ -62,7 +64,7 @@ func NewLeaseTask() host.AnyTask {
 				found.Blocker = live.Holder
 			}
 		}
-		if found.Blocker == "" {
+		if _, isRenewal := leases[request.Lease.ID]; isRenewal || found.Blocker == "" || request.Lease.HasFixedNonce && len(leases) < maxHostLeases {
 			leases[request.Lease.ID] = hostLease{*request.Lease, time.Now()}
 		}
 		return found, nil
@@ -114,6 +116,39 @@ func (l *Lease) acquireOnHosts(ctx context.Context, abandoned []*Lease) error {
 		l.client.callLeaseHosts(ctx, addresses, leaseRequest{ReleasedIDs: []string{l.record.ID}})
 	}
 	return nil
+}
+
+// announceOnHosts registers l with the agents in the background, until it is released.
+func (l *Lease) announceOnHosts(ctx context.Context) error {
+	records, err := l.client.network.ListHosts()
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var renewals sync.WaitGroup
+	for _, address := range selectLeaseHosts(records) {
+		renewals.Go(func() { l.renewOnHost(ctx, address) })
+	}
+	l.releaseOnHosts = func() {
+		cancel()
+		renewals.Wait()
+	}
+	return err
+}
+
+// renewOnHost renews l at address until ctx ends, and then releases it. It does not wait for
+// an agent that has completed no handshake, since that one has received no request.
+func (l *Lease) renewOnHost(ctx context.Context, address string) {
+	var hasConnected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }}
+	callCtx, cancelCalls := context.WithCancel(httptrace.WithClientTrace(context.WithoutCancel(ctx), trace))
+	defer cancelCalls()
+	context.AfterFunc(ctx, func() {
+		if !hasConnected.Load() {
+			cancelCalls()
+		}
+	})
+	for isHeld := true; isHeld; isHeld = clock.Sleep(ctx, hostLeaseRenewalInterval) {
+		l.client.callLeaseHosts(callCtx, []string{address}, leaseRequest{Lease: &l.record})
+	}
+	l.client.callLeaseHosts(callCtx, []string{address}, leaseRequest{ReleasedIDs: []string{l.record.ID}})
 }
 
 // callLeaseHosts returns one response for each address. That of a host which failed is empty.

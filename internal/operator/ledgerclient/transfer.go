@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -31,16 +32,28 @@ type Receipt struct {
 // ends first, the Receipt is pending. Later commands wait for payment before they choose a nonce. It waits
 // for no earlier one, since it may cancel that command's transfer or supply a nonce that it awaits.
 func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Receipt, error) {
-	if nodes, _ := c.probeNodes(ctx, probeCount); len(nodes) == 0 && c.isStopped(ctx) {
+	nodes, _ := c.probeNodes(ctx, probeCount)
+	if len(nodes) == 0 && c.isStopped(ctx) {
 		return nil, ErrNetworkStopped
+	} else if len(nodes) > 0 && isBelowNextNonce(ctx, nodes[0], payment) {
+		return c.submitPayment(ctx, payment) // No command chooses that nonce.
 	}
-	lease := c.newLease("transfer", leaseRecord{IsSingle: true, HasFixedNonce: true}, accountset.Set{{First: payment.From, Last: payment.From}})
+	kind := leaseRecord{IsSingle: true, HasFixedNonce: true, StartedUnixNs: time.Now().UnixNano()}
+	lease := c.newLease("transfer", kind, accountset.Set{{First: payment.From, Last: payment.From}})
 	leaseErr := lease.announcePayment(ctx, payment) // A directory that cannot be written does not prevent the payment.
 	receipt, err := c.submitPayment(ctx, payment)
 	if receipt == nil || receipt.Status != client.StatusPending {
 		lease.pendingCount = 0
 	}
 	return receipt, errors.Join(err, leaseErr, lease.Release())
+}
+
+// isBelowNextNonce returns false if node does not answer.
+func isBelowNextNonce(ctx context.Context, node probedNode, payment chain.Payment) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	account, err := node.GetAccount(ctx, payment.From)
+	return err == nil && payment.Nonce < account.NextNonce
 }
 
 // SendNewPayment is SendPayment with an unused nonce, so that an accepted Receipt means one more
@@ -153,6 +166,8 @@ func (c *Client) submitPayment(ctx context.Context, payment chain.Payment) (*Rec
 		return nil, answer.Err
 	} else if err != nil {
 		answer.Result = client.Result{ID: payment.FormatID(c.Genesis.Hash), Status: client.StatusPending, AcceptedHeight: c.readHeightRecord().AnsweredHeight}
+	} else if c.servingEpoch.Load() == nil {
+		_, _ = c.probeNodes(ctx, probeCount) // The stall may have ended, and RecordHeight needs the epoch.
 	}
 	receipt := &Receipt{Result: answer.Result, Payment: transfer.Payment, Node: answer.Node, signature: transfer.Signature}
 	return receipt, c.RecordHeight(ctx, answer.AcceptedHeight)
