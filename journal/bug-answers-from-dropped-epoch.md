@@ -10,7 +10,7 @@ Found by a model that tested the clients.
 
 Serving nodes are exempt. Otherwise one faulty node that states a false epoch, or a whole network restored from before a recovery, would stop every client.
 
-Releases 1 and 2 state no epoch, so a probe reads it from their last block. Where that is impossible after a recovery, a Pool ignores their stalled nodes, and reads ignore them while another node serves. If neither the directory nor any status has the epoch, look-ups and a user's Pool cannot tell: that is the known issue `dropped-answers-in-unstated-epoch`.
+Releases 1 and 2 state no epoch, so a probe reads it from their last block. Where that is impossible after a recovery, a Pool ignores their stalled nodes, and reads ignore them while another node serves. If neither the directory nor any status has the epoch, a user's Pool cannot tell: that is the known issue `dropped-answers-in-unstated-epoch`.
 
 **Rejected.** Ranking such a stream as unusable would keep its node from checking signatures, and an invalid transfer needs refusals from over half of the Pool's nodes.
 

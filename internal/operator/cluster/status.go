@@ -40,13 +40,13 @@ func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, er
 	if err := selector.Validate(); err != nil {
 		return nil, err
 	}
+	announcedEpoch, err := n.GetAnnouncedEpoch()
+	if err != nil {
+		return nil, err
+	}
 	filters := selector
 	if filters.All = false; filters.IsEmpty() {
 		observed, err := n.observeNodes(ctx, nil, reportLimits)
-		if err != nil {
-			return nil, err
-		}
-		announcedEpoch, err := n.GetAnnouncedEpoch()
 		if err != nil {
 			return nil, err
 		}
@@ -60,6 +60,7 @@ func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, er
 	if err != nil {
 		return nil, err
 	}
+	inventory.MarkEarlierEpochs(statuses, announcedEpoch)
 	if statuses, err = selector.selectNodes(statuses, matchAnyNode); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,33 @@
 package inventory
 
-import "rowena.example/snownet/client"
+import (
+	"context"
+	"time"
+
+	"rowena.example/snownet/client"
+)
+
+const epochReadTimeout = 2 * time.Second
+
+// LoadEpoch sets status.Epoch, which releases 1 and 2 omit, from the node's last block if it can read that.
+func LoadEpoch(ctx context.Context, node *client.Client, status *client.Status) {
+	if status.Epoch != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, epochReadTimeout)
+	defer cancel()
+	if block, err := node.GetBlock(ctx, status.AcceptedHeight); err == nil {
+		status.Epoch = &block.Epoch
+	}
+}
+
+// getRecency ranks a node in an earlier epoch like a diverged one.
+func (s NodeStatus) getRecency() Recency {
+	if s.InEarlierEpoch {
+		return RecencyDiverged
+	}
+	return GetRecency(s.Health)
+}
 
 // EpochFilter identifies the nodes whose answers may come from blocks that a recovery has dropped.
 type EpochFilter struct {

@@ -36,12 +36,12 @@ func (i Inventory) GetHead() (acceptedHeight uint64, rosterSize int) {
 	highestRecency := RecencyDiverged
 	for _, status := range i.Nodes {
 		if status.Detail != nil {
-			highestRecency = max(highestRecency, GetRecency(status.Health))
+			highestRecency = max(highestRecency, status.getRecency())
 		}
 	}
 	var rosterHeight uint64
 	for _, status := range i.Nodes {
-		if status.Detail == nil || GetRecency(status.Health) < highestRecency {
+		if status.Detail == nil || status.getRecency() < highestRecency {
 			continue
 		}
 		// A node reports a roster only once it has read its disk.

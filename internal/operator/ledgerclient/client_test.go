@@ -73,7 +73,7 @@ func TestRecoveryReplacesTheRecordedHeight(t *testing.T) {
 	require.NoError(t, ledger.recordHeightInEpoch(t.Context(), 1, 20))
 	require.NoError(t, ledger.RecordHeight(t.Context(), 21))
 	require.NoError(t, ledger.RecordHeight(t.Context(), 5))
-	require.Equal(t, heightRecord{heightVersion, ledger.Genesis.Hash, 1, 21, 0, nil}, ledger.readHeightRecord())
+	require.Equal(t, heightRecord{heightVersion, ledger.Genesis.Hash, 1, 21, 0, nil, 0}, ledger.readHeightRecord())
 }
 
 func TestCommandThatSpansARecoveryRecordsNoDroppedHeight(t *testing.T) {

@@ -133,9 +133,54 @@ func TestLookupOmitsANodeOfRelease2AfterAnUnrecordedRecovery(t *testing.T) {
 	t.Parallel()
 	network, ledger := startRecoveredNetwork(t, 0, epochNode{client.HealthStalled, 0, 40, true}, epochNode{client.HealthServing, 1, 10, true})
 	inventory.MarkEarlierEpochs(network.statuses, network.announcedEpoch)
+	require.Equal(t, StatusUnknown, LookUpTransfer(t.Context(), network.statuses, ledger.Genesis.Hash, TransferQuery{}).Subject.Status)
 	var violation error
-	if status := LookUpTransfer(t.Context(), network.statuses, ledger.Genesis.Hash, TransferQuery{}).Subject.Status; status != StatusUnknown {
-		violation = fmt.Errorf("the dropped transfer is %s, expected %s", status, StatusUnknown)
+	if status := LookUpTransfer(t.Context(), network.statuses[:1], ledger.Genesis.Hash, TransferQuery{}).Subject.Status; status != StatusUnavailable {
+		violation = fmt.Errorf("the dropped transfer is %s while no other node answers, expected %s", status, StatusUnavailable)
 	}
 	knownissue.ExpectFailure(t, "dropped-answers-in-unstated-epoch", violation)
+}
+
+func TestDirectoryKeepsTheServingEpoch(t *testing.T) {
+	t.Parallel()
+	type answer struct {
+		epoch  *uint32
+		height uint64
+	}
+	for name, answers := range map[string][]answer{
+		"read in a stall": {{new(uint32(1)), 10}, {nil, 11}},
+		"lower height":    {{new(uint32(0)), 40}, {new(uint32(1)), 10}},
+	} {
+		_, ledger := startNetwork(t)
+		for _, answer := range answers {
+			ledger.servingEpoch.Store(&epochReport{answer.epoch, time.Now().Add(time.Hour)})
+			require.NoError(t, ledger.RecordHeight(t.Context(), answer.height))
+		}
+		ledger.servingEpoch.Store(nil)
+		epoch, err := ledger.ReadMinEpoch()
+		require.NoError(t, err)
+		assert.EqualValues(t, 1, epoch, name)
+		assert.Equal(t, max(answers[0].height, answers[1].height), ledger.ReadAnsweredHeight(), name)
+	}
+}
+
+func TestBlocksAndLookupsOmitANodeOfRelease2ByItsLastBlock(t *testing.T) {
+	t.Parallel()
+	for health, announcedEpoch := range map[string]uint32{client.HealthStalled: 1, client.HealthServing: 0} {
+		network, ledger := startRecoveredNetwork(t, announcedEpoch, epochNode{client.HealthStalled, 0, 40, true}, epochNode{health, 1, 10, true})
+		assert.NotEqual(t, client.StatusAccepted, LookUpTransfer(t.Context(), network.statuses, ledger.Genesis.Hash, TransferQuery{}).Subject.Status, health)
+		urls, err := ledger.listHolders(t.Context(), 10)
+		require.NoError(t, err)
+		assert.Equal(t, []string{network.statuses[1].APIURL}, urls, health)
+	}
+}
+
+func TestBlocksAndLookupsUseAStalledNodeOfRelease2InTheCurrentEpoch(t *testing.T) {
+	t.Parallel()
+	network, ledger := startRecoveredNetwork(t, 1, epochNode{client.HealthStalled, 1, 10, true}, epochNode{client.HealthServing, 1, 40, true})
+	inventory.MarkEarlierEpochs(network.statuses, network.announcedEpoch)
+	assert.Len(t, LookUpTransfer(t.Context(), network.statuses, ledger.Genesis.Hash, TransferQuery{}).Answers, 2)
+	urls, err := ledger.listHolders(t.Context(), 10)
+	require.NoError(t, err)
+	assert.Contains(t, urls, network.statuses[0].APIURL)
 }

@@ -31,6 +31,8 @@ type heightRecord struct {
 	DroppedCount uint64 `json:"dropped_count,omitempty"`
 	// AnswerEpoch is the epoch that served when AnsweredHeight was recorded, or nil if that is unknown.
 	AnswerEpoch *uint32 `json:"answer_epoch,omitempty"`
+	// ServingEpoch is the last epoch that a command found serving, at any height.
+	ServingEpoch uint32 `json:"serving_epoch,omitempty"`
 }
 
 // epochReport is the client.Status.Epoch of a serving node.
@@ -65,7 +67,7 @@ func (c *Client) ReadMinEpoch() (uint32, error) {
 	if report := c.servingEpoch.Load(); report != nil && report.epoch != nil {
 		epoch = max(epoch, *report.epoch)
 	}
-	return max(epoch, record.Epoch), err
+	return max(epoch, record.Epoch, record.ServingEpoch), err
 }
 
 // RecordHeight makes every later read in this directory reflect the block at height.
@@ -83,9 +85,16 @@ func (c *Client) recordHeightInEpoch(ctx context.Context, epoch uint32, height u
 		}
 		record := previous
 		if record.Epoch, record.AnsweredHeight, record.DroppedCount = max(epoch, previous.Epoch), height, 0; !record.exceeds(previous) {
-			return nil
+			report := c.servingEpoch.Load()
+			if report == nil || report.epoch == nil || *report.epoch <= previous.ServingEpoch {
+				return nil
+			}
+			previous.ServingEpoch = *report.epoch
+			return statefile.WriteJSON(c.getLeasePath(heightFileName), previous)
 		}
-		record.AnswerEpoch = c.findServingEpoch(context.WithoutCancel(ctx))
+		if record.AnswerEpoch = c.findServingEpoch(context.WithoutCancel(ctx)); record.AnswerEpoch != nil {
+			record.ServingEpoch = *record.AnswerEpoch
+		}
 		return statefile.WriteJSON(c.getLeasePath(heightFileName), record)
 	})
 }

@@ -53,18 +53,6 @@ func (n probedNode) isServing() bool { return client.IsServing(n.status.Health) 
 
 func (n probedNode) isStalled() bool { return n.status.Health == client.HealthStalled }
 
-// loadEpoch sets node.status.Epoch, which releases 1 and 2 omit, from the node's last block if it can read that.
-func loadEpoch(ctx context.Context, node *probedNode) {
-	if node.status.Epoch != nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if block, err := node.GetBlock(ctx, node.status.AcceptedHeight); err == nil {
-		node.status.Epoch = &block.Epoch
-	}
-}
-
 // OpenReader waits for a node that has every block of which an earlier command in the network's
 // directory got an answer. It fails at once if the network is stopped.
 func (c *Client) OpenReader(ctx context.Context) (*Reader, error) { return c.openReader(ctx, false) }
@@ -156,8 +144,9 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 			defer graceTimer.Stop()
 		}
 	}
+	slices.SortStableFunc(nodes, func(a, b probedNode) int { return cmp.Compare(b.status.AcceptedHeight, a.status.AcceptedHeight) })
 	if index := slices.IndexFunc(nodes, probedNode.isServing); index >= 0 && slices.ContainsFunc(nodes, probedNode.isStalled) {
-		loadEpoch(ctx, &nodes[index])
+		inventory.LoadEpoch(ctx, nodes[index].Client, &nodes[index].status)
 		filter.AddStatus(&nodes[index].status)
 	}
 	nodes = slices.DeleteFunc(nodes, func(node probedNode) bool {
@@ -167,7 +156,6 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 		}
 		return isExcluded
 	})
-	slices.SortStableFunc(nodes, func(a, b probedNode) int { return cmp.Compare(b.status.AcceptedHeight, a.status.AcceptedHeight) })
 	if index := slices.IndexFunc(nodes, probedNode.isServing); index >= 0 {
 		c.servingEpoch.Store(&epochReport{nodes[index].status.Epoch, time.Now()})
 	}
@@ -182,7 +170,7 @@ func (c *Client) probeNode(ctx context.Context, endpoint client.Endpoint, minEpo
 	case node.status.Health == client.HealthCatchingUp || node.status.Health == client.HealthDiverged:
 		node.err = fmt.Errorf("%s is %s", endpoint.Name, node.status.Health)
 	case minEpoch > 0 && node.isStalled():
-		loadEpoch(ctx, &node)
+		inventory.LoadEpoch(ctx, node.Client, &node.status)
 	}
 	return node
 }

@@ -32,3 +32,13 @@ func TestReferenceChainOmitsBlocksBelowTheAnnouncedEpoch(t *testing.T) {
 	report := n.runAudit()
 	require.Equal(t, finding.Unchecked, report.Verdict, report.Format())
 }
+
+func TestReferenceChainOmitsBlocksOfRelease2BelowTheAnnouncedEpoch(t *testing.T) {
+	n := newHealthyNetwork(t)
+	for _, node := range n.nodes[:4] {
+		node.isDown = true
+	}
+	n.announcedEpoch, forkNode(n).health = 1, client.HealthStalled
+	report := n.runAudit()
+	require.Equal(t, finding.Unchecked, report.Verdict, report.Format())
+}
