@@ -8,6 +8,6 @@ Found by a model that tested restored data.
 
 **Fix.** A host refuses to create a node on data that a later release wrote, if the chosen one would destroy blocks. The evidence is the head's rule version for release 1, and `disk_generation` in the `archives` file for release 2. The operator creates the node on its last release, and a rollback then meets the usual checks. A flag in the record was rejected, because every command that starts a node would have to obey it.
 
-**Cost.** Release 2 rewrites the `archives` file hourly, so a directory that was saved just after a rollback may be refused too. The message says to delete that file.
+**Cost.** Release 2 rewrites the `archives` file hourly, so a directory that was saved just after a rollback was refused too, until [another fix](bug-release-check-of-restored-data.md).
 
 **Test.** `TestNodeIsNotCreatedOnDataOfALaterRelease`.

@@ -86,6 +86,8 @@ type archiveFile struct {
 	Retirements    map[string]bool          `json:"retirements,omitempty"`
 	DiskGeneration int64                    `json:"disk_generation,omitempty"`
 	Expired        map[string]ArchiveRecord `json:"expired,omitempty"`
+	// IsRolledBack is set by a host that starts release 1 or 2 on the directory. This release removes it.
+	IsRolledBack bool `json:"is_rolled_back,omitempty"`
 }
 
 // OpenArchiveRegistry reads the file at path. After any error but ErrArchiveFileVersion, the registry
@@ -106,7 +108,7 @@ func OpenArchiveRegistry(path string) (*ArchiveRegistry, error) {
 		return registry, err
 	}
 	registry.mergeCoverage(Coverage{Archives: slices.Collect(maps.Keys(stored.SeenAt)), ArchiveRecords: stored.Records, Evictions: stored.Evictions})
-	registry.isArchive, registry.retirements, registry.isDirty = stored.IsArchive, stored.Retirements, stored.DiskGeneration == 0
+	registry.isArchive, registry.retirements, registry.isDirty = stored.IsArchive, stored.Retirements, stored.DiskGeneration == 0 || stored.IsRolledBack
 	maps.Copy(registry.expired, stored.Expired)
 	registry.diskGeneration = cmp.Or(stored.DiskGeneration, registry.diskGeneration)
 	for _, seenAt := range stored.SeenAt {
@@ -286,7 +288,7 @@ func (r *ArchiveRegistry) Refresh(self p2p.Peer, peers []p2p.Peer, now time.Time
 		r.mutex.Unlock()
 		return nil
 	}
-	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive, r.evictions.clone(), maps.Clone(r.retirements), r.diskGeneration, maps.Clone(r.expired)}
+	stored := archiveFile{archiveFileVersion, map[string]time.Time{}, maps.Clone(r.records), r.isArchive, r.evictions.clone(), maps.Clone(r.retirements), r.diskGeneration, maps.Clone(r.expired), false}
 	for _, name := range names {
 		stored.SeenAt[name] = now
 	}

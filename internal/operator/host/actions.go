@@ -162,6 +162,9 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if genesisHash, err := l.GetGenesisHash(); err == nil && !genesisHash.IsZero() && genesisHash != config.GenesisHash {
 		return fmt.Errorf("%s belongs to another network (genesis %.16s): move it away, and 'snownet up' creates the node again", current.directory, config.GenesisHash)
 	}
+	if err := l.prepareDataForRelease(current); err != nil {
+		return err
+	}
 	// The file is for the first start, and for Supervise's repetitions of it. Later it may be gone or off the chain.
 	if current.Process.PID != 0 && request.Action != "" {
 		config.SnapshotFile = ""

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,8 +13,13 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/statefile"
 )
+
+const laterReleaseRemedy = "pass the release that wrote it to 'snownet up --to-release' or 'snownet recover --release'"
+
+var errLaterChain = errors.New("cannot read the chain")
 
 // archiveFile is the part of nodeconfig.ArchiveFileName that a host reads.
 type archiveFile struct {
@@ -22,6 +28,13 @@ type archiveFile struct {
 	// Releases 1 and 2 omit IsArchive and DiskGeneration whenever they write the file.
 	IsArchive      bool  `json:"is_archive"`
 	DiskGeneration int64 `json:"disk_generation"`
+	// IsRolledBack says that release 1 or 2 has started since the node wrote the file.
+	IsRolledBack bool `json:"is_rolled_back"`
+}
+
+// mayProtectBlocks reports whether the node's last release may have kept old blocks for an archive node.
+func (a archiveFile) mayProtectBlocks() bool {
+	return a.DiskGeneration != 0 && !a.IsRolledBack && len(a.SeenAt) > 0
 }
 
 // readArchiveFile ignores a damaged file, as the node does.
@@ -40,26 +53,59 @@ func (l *Local) checkReleaseKeepsData(spec NodeSpec, dataDirectory string, reten
 	if err != nil || release.KeepsUnarchivedBlocks {
 		return err
 	}
-	const remedy = "pass the release that it ran last to 'snownet up --to-release' or 'snownet recover --release'"
-	if release.PeerProtocol == 1 && !isHeadOfRelease1(dataDirectory) {
-		return fmt.Errorf("release %q cannot read the chain in %s: %s, or move it away to give its blocks up", spec.Release, dataDirectory, remedy)
+	if release.PeerProtocol == 1 && l.hasDataAfterRules1(dataDirectory) {
+		return fmt.Errorf("release %q cannot read the chain in %s: %s, or move it away to give its blocks up", spec.Release, dataDirectory, laterReleaseRemedy)
 	}
-	if archives := readArchiveFile(dataDirectory); spec.Archive || archives.DiskGeneration == 0 || len(archives.SeenAt) == 0 {
+	if spec.Archive || !readArchiveFile(dataDirectory).mayProtectBlocks() {
 		return nil
 	}
 	_, oldRanges, err := store.ListRangesByAge(dataDirectory, cmp.Or(retentionBytes, store.DefaultRetentionBytes)/2)
 	if len(oldRanges) > 0 {
 		return fmt.Errorf("release %q would prune blocks in %s that no archive node may have: %s, and roll back afterwards. Deleting the file %q there gives those blocks up",
-			spec.Release, dataDirectory, remedy, nodeconfig.ArchiveFileName)
+			spec.Release, dataDirectory, laterReleaseRemedy, nodeconfig.ArchiveFileName)
 	}
 	return err
 }
 
-// isHeadOfRelease1 reports whether the last accepted block in dataDirectory is readable and has chain.Rules1.
-func isHeadOfRelease1(dataDirectory string) bool {
-	height, _, _ := store.ReadHead(dataDirectory) // A damaged log still yields its readable head.
-	header, err := store.ReadAcceptedHeader(dataDirectory, height)
-	return err == nil && header.Rules == chain.Rules1
+// hasDataAfterRules1 reports whether a readable block or snapshot in dataDirectory has a later version than chain.Rules1.
+func (l *Local) hasDataAfterRules1(dataDirectory string) bool {
+	if store.ReadNewestRules(dataDirectory) > chain.Rules1 {
+		return true
+	}
+	genesis, err := l.ReadGenesis()
+	if err != nil {
+		return false
+	}
+	paths, _ := store.ListSnapshotFiles(dataDirectory) // The subdirectory may be missing.
+	for _, path := range paths {
+		if _, encoded, err := store.ReadSnapshotFile(path); err == nil {
+			state, err := execution.DecodeState(genesis, encoded)
+			return err == nil && state.Rules > chain.Rules1
+		}
+	}
+	return false
+}
+
+// prepareDataForRelease precedes each start. It fails if current.Release would quarantine the node's chain, as when the
+// record comes from an older machine image than the data. Otherwise it records a rollback in the data directory.
+func (l *Local) prepareDataForRelease(current *record) error {
+	// This avoids hashing the binary. Without metadata, inspectRelease decides.
+	if stored, _ := statefile.ReadJSON[releaseMetadata](l.getMetadataPath(current.Release)); stored.Program.KeepsUnarchivedBlocks {
+		return nil
+	}
+	release, err := l.inspectRelease(current.Release)
+	if err != nil || release.KeepsUnarchivedBlocks {
+		return err
+	}
+	if release.PeerProtocol == 1 && l.hasDataAfterRules1(current.DataDirectory) {
+		return fmt.Errorf("release %q %w in %s: %s", current.Release, errLaterChain, current.DataDirectory, laterReleaseRemedy)
+	}
+	path := filepath.Join(current.DataDirectory, nodeconfig.ArchiveFileName)
+	if fields, err := statefile.ReadJSON[map[string]json.RawMessage](path); err == nil && readArchiveFile(current.DataDirectory).mayProtectBlocks() {
+		fields["is_rolled_back"] = json.RawMessage("true")
+		_ = statefile.WriteJSON(path, fields) // A node must also start on a full disk.
+	}
+	return nil
 }
 
 // ListUnrecordedTask returns the name and the archive role of each node directory that may hold blocks, and has no record.

@@ -88,3 +88,60 @@ func TestNodeIsNotCreatedOnDataOfALaterRelease(t *testing.T) {
 		})
 	}
 }
+
+// addOlderRelease adds the release "older", whose process exits at once.
+func addOlderRelease(t *testing.T, local *Local, program ProgramVersion) {
+	binary := []byte("#!/bin/sh\n")
+	require.NoError(t, errors.Join(
+		os.WriteFile(local.getPath(releasesDirectoryName, "older"), binary, 0o700),
+		statefile.WriteJSON(local.getMetadataPath("older"), releaseMetadata{releaseMetadataVersion, chain.ComputeHash(binary), program})))
+}
+
+// storeFirstBlock gives n0 a block of version rules, and returns its data directory.
+func storeFirstBlock(t *testing.T, local *Local, rules chain.RuleVersion) string {
+	dataDirectory := local.getPath(nodesDirectoryName, "n0", dataDirectoryName)
+	require.NoError(t, store.Use(dataDirectory, store.Options{}, func(opened *store.Store) error {
+		block := chain.NewBlock(chain.Header{Rules: rules, Proposer: 7, Height: 1, OutcomesHash: chain.ComputeHash(nil)}, nil, nil)
+		return errors.Join(opened.Log.CommitAccepted([]*chain.Block{block}, 0), opened.History.Append(chain.ExecutedBlock{Block: block}),
+			opened.SaveSnapshot(store.NewManifest(1, block.ID, []byte("state")), []byte("state")))
+	}))
+	return dataDirectory
+}
+
+func createOnOlderRelease(t *testing.T, local *Local) error {
+	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: "older"}}})
+	return err
+}
+
+func TestNodeIsCreatedOnRelease1DespiteADamagedSnapshot(t *testing.T) {
+	local := newInstalledHost(t, Options{})
+	addOlderRelease(t, local, ProgramVersion{PeerProtocol: 1})
+	paths, err := store.ListSnapshotFiles(storeFirstBlock(t, local, chain.Rules1))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(paths[0], 20))
+	require.NoError(t, createOnOlderRelease(t, local))
+}
+
+func TestRecordedRelease1DoesNotStartOnLaterData(t *testing.T) {
+	local := newInstalledHost(t, Options{})
+	addOlderRelease(t, local, ProgramVersion{PeerProtocol: 1})
+	require.NoError(t, createOnOlderRelease(t, local))
+	storeFirstBlock(t, local, chain.Rules2)
+	current, err := local.readRecord("n0")
+	require.NoError(t, err)
+	require.ErrorContains(t, local.startNode(t.Context(), current, ActionRequest{}), "cannot read the chain")
+}
+
+func TestDataDirectoryRecordsItsRollback(t *testing.T) {
+	local := newInstalledHost(t, Options{})
+	addOlderRelease(t, local, ProgramVersion{PeerProtocol: 2})
+	require.NoError(t, createOnOlderRelease(t, local))
+	dataDirectory := storeFirstBlock(t, local, chain.Rules2)
+	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, nodeconfig.ArchiveFileName), []byte(`{"seen_at": {"n9": ""}, "disk_generation": 1}`), 0o600))
+	require.ErrorContains(t, local.checkReleaseKeepsData(NodeSpec{Release: "older"}, dataDirectory, 2), "would prune")
+	current, err := local.readRecord("n0")
+	require.NoError(t, err)
+	require.NoError(t, local.prepareDataForRelease(current))
+	require.NoError(t, local.checkReleaseKeepsData(NodeSpec{Release: "older"}, dataDirectory, 2))
+	require.EqualValues(t, 1, readArchiveFile(dataDirectory).DiskGeneration)
+}

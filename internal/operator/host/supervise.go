@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -55,7 +56,12 @@ func (l *Local) restoreNode(ctx context.Context, name string, logger *slog.Logge
 			return nil
 		}
 		logger.Warn("starting a node that should run", "node", name, "reason", current.explainExit())
-		return l.startNode(ctx, current, ActionRequest{})
+		err := l.startNode(ctx, current, ActionRequest{})
+		if errors.Is(err, errLaterChain) { // Only an operator can resolve it, so the status must show it.
+			current.StartFailure = err.Error()
+			return errors.Join(err, current.write())
+		}
+		return err
 	})
 	if err != nil {
 		logger.Error("start node", "node", name, "error", err)
