@@ -123,7 +123,8 @@ func (n *Network) ListNodes() ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return filterSlice(current.listNodes(), func(node Node) bool { return node.State != inventory.Creating }), nil
+	// The node of a restored data directory has no address until it is created.
+	return filterSlice(current.listNodes(), func(node Node) bool { return node.State != inventory.Creating && node.APIURL != "" }), nil
 }
 
 // ListHosts returns the hosts that run an agent. A one-machine network has none.

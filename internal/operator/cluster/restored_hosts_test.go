@@ -137,6 +137,11 @@ func TestAttachListsRestoredNodesAndRecoveryRefusesUnlistedOnes(t *testing.T) {
 		require.Equal(t, expectedState, entries[0].State)
 		require.True(t, entries[0].Archive)
 	}
+	nodes, err := attached.ListNodes()
+	require.NoError(t, err)
+	for _, node := range nodes {
+		require.NotEmpty(t, node.APIURL, "clients cannot use %s", node.Name)
+	}
 	require.NoError(t, attached.CreateRestoredNodes(t.Context(), "", nil))
 	require.FileExists(t, recordPath)
 }
