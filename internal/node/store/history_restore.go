@@ -10,6 +10,18 @@ import (
 	"rowena.example/snownet/internal/chain/wire"
 )
 
+// RestoreQuarantinedHistory calls History.RestoreQuarantined. If that puts the history ahead of the log, it
+// replaces the key, which the next Open would otherwise do after the caller has read it.
+func (s *Store) RestoreQuarantinedHistory(maxHeight uint64) error {
+	previousHeight := s.History.GetNewestRange().Last
+	_ = s.History.RestoreQuarantined(maxHeight) // After a failure the files stay in quarantine, and an archive node reports the gap.
+	if s.History.GetNewestRange().Last <= max(previousHeight, s.Log.acceptedHeightAtOpen) {
+		return nil
+	}
+	_, err := s.ReplaceIdentity()
+	return err
+}
+
 // RestoreQuarantined fills the gaps up to maxHeight from history files in quarantine, where release 1 moves
 // each file that has a version-2 block. It takes only blocks whose ID a snapshot or a stored descendant proves.
 func (h *History) RestoreQuarantined(maxHeight uint64) error {

@@ -143,9 +143,11 @@ func (d *Disk) acceptBlock(block *chain.Block) error {
 }
 
 // TakeSurvey reports the disk's key, accepted head and locks. It first restores quarantined history up
-// to d.base, which changes none of them.
+// to d.base, which may replace the key.
 func (d *Disk) TakeSurvey() (Survey, error) {
-	_ = d.store.History.RestoreQuarantined(d.base.Height) // After a failure the files stay in quarantine, and an archive node reports the gap.
+	if err := d.store.RestoreQuarantinedHistory(d.base.Height); err != nil {
+		return Survey{}, err
+	}
 	survey := Survey{Key: d.store.GetIdentity()}
 	survey.Height, survey.BlockID = d.getHead()
 	for _, lock := range d.locks {

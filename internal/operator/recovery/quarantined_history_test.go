@@ -18,6 +18,8 @@ func TestRecoverRestoresTheHistoryThatRelease1Quarantined(t *testing.T) {
 			require.NoError(t, n.files["n0"].Rename(testDirectory+subdirectory+"/"+entry.Name, testDirectory+prefix+entry.Name))
 		}
 	}
+	firstKey := n.surveyNodes()[0].Key
+	require.Equal(t, firstKey, n.surveyNodes()[0].Key, "the survey reported a key that the next Open replaces")
 	require.EqualValues(t, lastHeight, n.recoverChain(false).SurvivingHeight)
 	n.requireEpoch(1, lastHeight+1, "n0")
 	blocks, err := n.ListRecentBlocks(t.Context(), "n0", 1)
