@@ -12,6 +12,6 @@ The same model found the opposite fault. An epoch that an interrupted `recover` 
 
 **Failed attempt.** The first version ignored every reservation. The next tester forked a network that release 2 had recovered, since that release records only the reservation. Its reservations now count as announced.
 
-**Cost.** One more call to each host in a recovery. New nodes wait, and name `recover --force` as the remedy, if the network runs an epoch below the recorded one. That takes a restore of every host from before a recovery, or a recovery by release 2 that was interrupted and never repeated.
+**Cost.** One more call to each host in a recovery. Nodes that are created again ([but no added ones](bug-added-node-waits-for-abandoned-epoch.md)) wait, and name `recover --force` as the remedy, if the network runs an epoch below the recorded one. That takes a restore of every host from before a recovery, or a recovery by release 2 that was interrupted and never repeated.
 
 **Test.** `TestNodesCreatedAfterARecoveryDoNotResumeTheOldEpoch`, `TestRecreatedNodeLearnsTheEpochThatRelease2Reserved`, and `TestRecreatedNodeLearnsTheAnnouncedEpochButNoReservedOne`, which replaces the test that expected the reserved epoch.

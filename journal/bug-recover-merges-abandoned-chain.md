@@ -8,6 +8,6 @@ Found by a model that tested restored data.
 
 **Fix.** If no block links the two heads, and the higher one was proposed earlier, `recover` refuses and says how to keep either chain. The disks may share no height, so the proposers' clocks are the only evidence. They therefore choose no chain.
 
-**Cost.** A wrong clock can cause a needless refusal, or hide the second chain. Blocks of release 1 have no time.
+**Cost.** A wrong clock can cause a needless refusal, or hide the second chain. Blocks of release 1 have no time. [A later fix](bug-two-chains-in-one-epoch.md) compares the states first.
 
 **Test.** `TestUnlinkedSnapshotDoesNotReplaceANewerChain`.

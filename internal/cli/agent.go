@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/continuity"
 	"rowena.example/snownet/internal/operator/generate"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/ledgerclient"
@@ -24,6 +25,7 @@ import (
 var agentTasks = slices.Concat(recovery.ListTasks(), generate.ListTasks(),
 	[]host.AnyTask{cluster.ReadHeadTask, cluster.ReadHeaderTask, cluster.ReadHistoryHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask()},
 	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FillUnlinkedTask, cluster.FindIntactHeightTask, cluster.ReadLineageTask},
+	[]host.AnyTask{continuity.ReadSampleTask, continuity.FindConflictTask},
 	[]host.AnyTask{host.SetRetentionTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListRestoredTask, host.ListUnrecordedTask, host.ListOldHeightsTask})
 
 func newAgentCommand(app *application) *cobra.Command {

@@ -61,7 +61,7 @@ func (s *state) getAnnouncedEpoch() uint32 {
 	return s.Settings.AnnouncedEpoch
 }
 
-// RecordAnnouncedEpoch ends the epochs below epoch for every node that is created from now on. Other
+// RecordAnnouncedEpoch ends the epochs below epoch for every node that is created again from now on. Other
 // directories learn it from the hosts of nodes. A reservation cannot do that, because its epoch may never begin.
 func (n *Network) RecordAnnouncedEpoch(ctx context.Context, epoch uint32, nodes []NodeStatus) error {
 	err := n.updateState(ctx, func(current *state) error {

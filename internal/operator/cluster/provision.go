@@ -14,6 +14,9 @@ import (
 
 // provisioning holds the optional inputs of new nodes.
 type provisioning struct {
+	// minEpoch is set for nodes that are created again, since a backup may hold their keys of an earlier epoch.
+	minEpoch uint32
+
 	snapshotPath string
 	snapshotHash chain.Hash
 	cuts         []uint64
@@ -108,7 +111,7 @@ func (n *Network) createOnHosts(ctx context.Context, current *state, entries []n
 		})
 		return target.CreateNodes(ctx, host.CreateRequest{
 			Nodes: specs, Settings: encodedSettings, RetentionBytes: current.Settings.RetentionBytes, ReceiveIntervalMs: current.Settings.ReceiveIntervalMs,
-			EmulatedRoundTripMs: current.Settings.buildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts, AnnouncedEpoch: current.getAnnouncedEpoch(),
+			EmulatedRoundTripMs: current.Settings.buildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts, AnnouncedEpoch: inputs.minEpoch,
 		})
 	})
 	dropFailedHosts(createFailures)

@@ -3,12 +3,14 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/continuity"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -33,7 +35,7 @@ var (
 )
 
 // listUnlinkedHeights returns, for each range of missing, the highest block of source in it that is on the chain of
-// archive, if source lacks the parent of the next block in held, the heights of archive. The epochs prove that, since each has one chain.
+// archive, if source lacks the parent of the next block in held, the heights of archive. The epochs decide that, unless the states conflict.
 func (n *Network) listUnlinkedHeights(ctx context.Context, source nodeCopy, archive Node, held, missing inventory.Heights) (heights []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
@@ -75,9 +77,18 @@ func (n *Network) listUnlinkedHeights(ctx context.Context, source nodeCopy, arch
 			continue
 		}
 		block, isFound := readHighest(min(gap.Last, commonHeight))
-		if isFound && archiveLineage.Starts.ClassifyBlock(later.Epoch, block.Epoch, block.Height) == lineage.Kept {
-			heights = append(heights, block.Height)
+		if !isFound || archiveLineage.Starts.ClassifyBlock(later.Epoch, block.Epoch, block.Height) != lineage.Kept {
+			continue
 		}
+		conflict, err := continuity.CompareDisks(ctx, sourceHost, source.Name, min(top.Height, commonHeight), archiveHost, archive.Name)
+		if conflict != "" {
+			err = fmt.Errorf("they are of another chain, as after a restore from a backup: %s", conflict)
+		}
+		if err != nil {
+			n.ReportProgress("the blocks of %s up to height %d are not copied to %s: %v", source.Name, block.Height, archive.Name, err)
+			return nil
+		}
+		heights = append(heights, block.Height)
 	}
 	return heights
 }

@@ -87,6 +87,9 @@ func mergeChains(ctx context.Context, disks Disks, nodes, drained []Node) (hasCo
 		return false, nil
 	}
 	target, donors := slices.MaxFunc(nodes, compareChains), slices.Concat(nodes, drained)
+	if err := checkChainContinues(ctx, disks, nodes, target); err != nil {
+		return false, err
+	}
 	slices.SortStableFunc(donors, func(a, b Node) int { return compareChains(b, a) })
 	// A snapshot may skip blocks that a shorter chain of the latest epoch holds, so each of those first gets an attempt without one.
 	var attempts []mergeAttempt
@@ -137,12 +140,12 @@ func extendChain(ctx context.Context, disks Disks, target Node, attempt mergeAtt
 	} else if isInLaterEpoch && !isLinked {
 		return false, errUnlinked
 	}
-	if len(blocks) == 0 && donor.Epoch == target.Epoch {
-		if err := checkDonorIsNewer(ctx, disks, target, donor); err != nil {
+	if len(blocks) == 0 {
+		if err := checkChainContinues(ctx, disks, []Node{target}, donor); err != nil {
 			return false, err
 		}
 	}
-	// An epoch has one chain, so a snapshot of the target's own epoch needs no link.
+	// Without evidence of a second chain, a snapshot of the target's own epoch needs no link.
 	if len(blocks) == 0 && donor.Epoch >= target.Epoch || isLinked && donor.Height > target.Height+maxSurvivorLag {
 		if isExtended, err := copySnapshots(ctx, disks, target, donor); isExtended || err != nil {
 			return isExtended, err
@@ -152,29 +155,6 @@ func extendChain(ctx context.Context, disks Disks, target Node, attempt mergeAtt
 		return false, nil
 	}
 	return true, disks.AcceptBlocks(ctx, target.Name, blocks)
-}
-
-// checkDonorIsNewer fails if the head of donor is above that of target, but was proposed earlier. A network that
-// is restored from a backup abandons its later blocks within their epoch. Clocks may be wrong, so the operator decides.
-func checkDonorIsNewer(ctx context.Context, disks Disks, target, donor Node) error {
-	if target.Height == 0 || donor.Height <= target.Height {
-		return nil
-	}
-	var heads []*chain.Block
-	for _, node := range []Node{target, donor} {
-		encodings, err := disks.ListRecentBlocks(ctx, node.Name, node.Height)
-		blocks, decodeErr := chain.DecodeBlocks(encodings)
-		if err := errors.Join(err, decodeErr); err != nil || len(blocks) == 0 {
-			return err
-		}
-		heads = append(heads, blocks[0])
-	}
-	if heads[1].TimeMs >= heads[0].TimeMs {
-		return nil
-	}
-	return fmt.Errorf("block %d of %s is older than block %d of %s, and no block links them, so they may be two chains, as after a restore from a backup. "+
-		"To keep the chain of %[4]s, move the data directory of %[2]s away. To keep that of %[2]s, move away that of %[4]s and of each node on its chain",
-		donor.Height, donor.Name, target.Height, target.Name)
 }
 
 // copySnapshots copies the snapshots of donor above the head of target, with the history up to them.

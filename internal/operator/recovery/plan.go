@@ -53,6 +53,7 @@ type Disks interface {
 	ExportPart(ctx context.Context, name string, fromHeight uint64) (Export, error)
 	ImportPart(ctx context.Context, name string, part Export) error
 	CopyIntoGaps(ctx context.Context, source, target string, minHeight uint64) error
+	CompareDisks(ctx context.Context, earlier string, height uint64, later string) (conflict string, err error)
 	GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error)
 	ListRecentBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error)
 	ComputeTip(ctx context.Context, name string, request TipRequest) (Tip, error)

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/continuity"
 	"rowena.example/snownet/internal/operator/host"
 )
 
@@ -196,6 +197,10 @@ func (h hostDisks) ImportPart(ctx context.Context, name string, part Export) err
 
 func (h hostDisks) CopyIntoGaps(ctx context.Context, source, target string, minHeight uint64) error {
 	return cluster.CopyHistory(ctx, h.hosts[source], parseNodeName(source), h.hosts[target], parseNodeName(target), minHeight)
+}
+
+func (h hostDisks) CompareDisks(ctx context.Context, earlier string, height uint64, later string) (string, error) {
+	return continuity.CompareDisks(ctx, h.hosts[earlier], parseNodeName(earlier), height, h.hosts[later], parseNodeName(later))
 }
 
 func (h hostDisks) GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error) {
