@@ -10,6 +10,6 @@ At a round trip of 300 ms, a block stream could also fail repeatedly.
 **Fix.** A read with a deadline requests as many blocks or headers as would take 1 s at the rate of the previous reply. Large blocks can follow empty ones,
 so after 2 s it requests only its own block, as does a retry.
 
-**Cost.** A distant reader needs a few more round trips to reach full replies. A single block must still arrive within 3 s, which needs about 1 Mbit/s for a full one.
+**Cost.** A distant reader needs a few more round trips to reach full replies. The [limit for a single block](bug-single-block-exceeds-timeout.md) was raised separately.
 
 **Test.** `TestSequentialReadsMeetTheirDeadline`.

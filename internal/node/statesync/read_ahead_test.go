@@ -24,6 +24,7 @@ func TestSequentialReadsMeetTheirDeadline(t *testing.T) {
 		"narrow link":                {blockTime: 200 * time.Millisecond, maxCallCount: 40},
 		"large blocks after empty":   {blockTime: 200 * time.Millisecond, firstLargeHeight: 2, maxCallCount: 40},
 		"no time after a read-ahead": {blockTime: 2500 * time.Millisecond, firstLargeHeight: 2, maxCallCount: blockCount + 2, maxFailureCount: 1},
+		"block exceeds the deadline": {blockTime: 8 * time.Second, maxCallCount: blockCount},
 		"distant holder":             {roundTrip: 600 * time.Millisecond, maxCallCount: 10},
 	} {
 		t.Run(name, func(t *testing.T) {

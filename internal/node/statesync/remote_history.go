@@ -22,6 +22,9 @@ const (
 	// After readAheadTimeout it requests only its own item.
 	readAheadDuration = time.Second
 	readAheadTimeout  = 2 * time.Second
+	// singleItemTimeout replaces a read's deadline once it downloads only its own item. No retry could request
+	// less, and bulkIdleTimeout ends the call to a silent holder.
+	singleItemTimeout = 25 * time.Second
 	// maxCachedBatches is the number of sequential readers that need no call for each block. A new
 	// batch replaces the oldest.
 	maxCachedBatches = 4
@@ -213,10 +216,18 @@ func (c *batchCache[T]) loadItem(ctx context.Context, height uint64, download fu
 		// Unlike a cancellation, an expired deadline could count as the holder's timeout and begin slow mode.
 		defer time.AfterFunc(readAheadTimeout, cancel).Stop()
 	}
-	batch, err := download(batchContext, batchSize)
+	downloadBatch := func(ctx context.Context, batchSize uint64) (cachedBatch[T], error) {
+		if !hasDeadline || batchSize > 1 || ctx.Err() != nil {
+			return download(ctx, batchSize)
+		}
+		itemContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), singleItemTimeout)
+		defer cancel()
+		return download(itemContext, 1)
+	}
+	batch, err := downloadBatch(batchContext, batchSize)
 	if err != nil && batchContext.Err() != nil {
 		if c.resetBatchSize(height); ctx.Err() == nil {
-			batch, err = download(ctx, 1)
+			batch, err = downloadBatch(ctx, 1)
 		}
 	}
 	if err != nil {
