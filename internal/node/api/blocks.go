@@ -147,7 +147,9 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 	}
 	defer output.finish()
 	for height := blocks.from; blocks.to == 0 || height <= blocks.to; height++ {
-		if hasBegun && (!blocks.headersOnly || height%headersPerFlush == 0) || height > s.getState().AcceptedHeight {
+		// A wait for a peer would count against the write deadline of the buffered headers.
+		needsPeer := held.limit == s.peerBlockStreams && !s.backend.StoresBlock(height)
+		if hasBegun && (!blocks.headersOnly || needsPeer || height%headersPerFlush == 0) || height > s.getState().AcceptedHeight {
 			if hasBegun = true; !output.flush() {
 				return nil
 			}

@@ -1,9 +1,11 @@
 package api_test
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -72,4 +74,38 @@ func TestBlockStreamsAtASilentPeerDoNotDelayALocalOne(t *testing.T) {
 		}
 		return io.ErrUnexpectedEOF
 	})
+}
+
+// prunedHeaderBackend stores no block, and its read of header 2 waits for a peer until ctx ends.
+type prunedHeaderBackend struct {
+	api.Backend
+	ctx context.Context
+}
+
+func (*prunedHeaderBackend) StoresBlock(uint64) bool { return false }
+
+func (b *prunedHeaderBackend) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
+	if height == 2 {
+		<-b.ctx.Done()
+	}
+	return b.Backend.ReadHeader(height)
+}
+
+func TestHeaderStreamFlushesBeforeItWaitsForAPeer(t *testing.T) {
+	network, node, _ := startNode(t)
+	network.AcceptBlock()
+	network.AcceptBlock()
+	var goroutines sync.WaitGroup
+	t.Cleanup(goroutines.Wait)
+	server := api.NewServer(api.Config{Genesis: network.Genesis, Backend: &prunedHeaderBackend{Backend: node, ctx: t.Context()}})
+	server.PublishState(api.State{Health: client.HealthServing, ServesReads: true, AcceptedHeight: 2})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	goroutines.Go(func() { assert.NoError(t, server.Serve(t.Context(), listener)) })
+	response, err := (&http.Client{Timeout: apitest.WaitTimeout}).Get("http://" + listener.Addr().String() + "/v1/blocks?from=1&to=2&headers_only=true")
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, response.Body.Close()) }()
+	line, err := bufio.NewReader(response.Body).ReadString('\n')
+	require.NoError(t, err)
+	require.Contains(t, line, `"height":1,`)
 }

@@ -28,7 +28,8 @@ const batchStartInterval = 2 * time.Millisecond
 // batch can be checked, and imported, before the later ones have arrived.
 func (s *Syncer) syncBlocks(ctx context.Context, replica Replica, peers survey, head Head, target uint64) error {
 	s.progress.beginPhase(time.Now(), PhaseBlocks, 0)
-	anchor, err := s.client.confirmHeader(ctx, peers, target)
+	// Like the survey, this waits for every peer only after a failure: the quorum may need this node in place of a silent one.
+	anchor, err := s.client.compareHeaders(ctx, peers, target, s.hasFailed)
 	if err != nil {
 		return err
 	}

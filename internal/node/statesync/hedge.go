@@ -3,6 +3,7 @@ package statesync
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,10 @@ const (
 	// hedgeBurst. If this node's own link is the bottleneck, they only take bandwidth from the others.
 	hedgeBudgetDivisor = 10
 	hedgeBurst         = 2 * hedgeTimeout
+	// While the budget is spent, a request with hedgeProbeTimeout after each hedgeProbeInterval detects that
+	// the local link has healed. It is charged too, but less than the budget gains in that interval.
+	hedgeProbeInterval = 5 * time.Second
+	hedgeProbeTimeout  = 300 * time.Millisecond
 	// maxTimedPeers bounds replyTimeTable. A full table is emptied.
 	maxTimedPeers = 4096
 )
@@ -136,18 +141,25 @@ func sendHedgedRequest[Reply any](ctx context.Context, c *Client, peers []chain.
 	case <-ctx.Done():
 		return reply, peer, ctx.Err()
 	}
-	if delay := time.Until(limiter.refilledAt.Add(-hedgeBurst * hedgeBudgetDivisor)); delay > 0 {
-		clock.Sleep(ctx, delay)
+	delay := time.Until(limiter.refilledAt.Add(-hedgeBurst * hedgeBudgetDivisor))
+	if delay > 0 {
+		clock.Sleep(ctx, min(delay, hedgeProbeInterval))
 	}
 	if ctx.Err() != nil {
 		return reply, peer, ctx.Err()
 	}
-	peer = c.replyTimes.findFastestPeer(peers)
+	peer, timeout := c.replyTimes.findFastestPeer(peers), hedgeTimeout
+	if delay > hedgeProbeInterval { // Reply times that were measured on a narrow local link do not rank the peers.
+		peer, timeout = peers[rand.N(len(peers))], hedgeProbeTimeout
+	}
 	startedAt := time.Now()
-	requestContext, cancel := context.WithTimeout(context.WithValue(ctx, hedgedRequestKey{}, true), hedgeTimeout)
+	requestContext, cancel := context.WithTimeout(context.WithValue(ctx, hedgedRequestKey{}, true), timeout)
 	defer cancel()
 	reply, err = fetch(requestContext, peer)
 	if c.replyTimes.recordDuration(peer, time.Since(startedAt), err == nil); err == nil {
+		if time.Since(startedAt) <= hedgeProbeTimeout {
+			limiter.refilledAt = startedAt
+		}
 		return reply, peer, nil
 	}
 	if limiter.refilledAt.Before(startedAt) {

@@ -15,8 +15,10 @@ const (
 	maxVerifiedUses = 1 << 15
 	// maxRequestedUses bounds verifiedUses.requestedUses at 16 full batches, about 2.5 MB. A full map is emptied.
 	maxRequestedUses = 1 << 14
-	// maxVerifications is half of the calls that a peer serves at once. Further downloads wait.
+	// maxVerifications is half of the calls that a peer serves at once. Further downloads from that peer wait.
 	maxVerifications = 8
+	// maxVerifyingPeers bounds verifiedUses.slots. A full map is emptied.
+	maxVerifyingPeers = 4096
 )
 
 var errUnverifiedReport = errors.New("a peer's look-up reply could not be verified")
@@ -24,10 +26,9 @@ var errUnverifiedReport = errors.New("a peer's look-up reply could not be verifi
 // verifiedUses caches the uses in the blocks that look-ups have downloaded, since a resent batch has
 // many transfers of each block.
 type verifiedUses struct {
-	// slots has a capacity of maxVerifications, and one is held during a download.
-	slots chan struct{}
-
 	mutex sync.Mutex
+	// slots has a channel of capacity maxVerifications for each peer, so that a slow peer does not delay the others.
+	slots map[chain.ValidatorID]chan struct{}
 	epoch uint32
 	uses  map[chain.NonceKey]chain.NonceUse
 	// requestedUses has the uses that look-ups asked for. The other transfers of their blocks do not evict
@@ -44,9 +45,21 @@ type blockSource struct {
 
 func newVerifiedUses() *verifiedUses {
 	return &verifiedUses{
-		slots: make(chan struct{}, maxVerifications), downloads: map[blockSource]chan struct{}{},
+		slots: map[chain.ValidatorID]chan struct{}{}, downloads: map[blockSource]chan struct{}{},
 		uses: map[chain.NonceKey]chain.NonceUse{}, requestedUses: map[chain.NonceKey]chain.NonceUse{},
 	}
+}
+
+func (v *verifiedUses) getSlots(peer chain.ValidatorID) chan struct{} {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.slots[peer] == nil {
+		if len(v.slots) >= maxVerifyingPeers {
+			clear(v.slots)
+		}
+		v.slots[peer] = make(chan struct{}, maxVerifications)
+	}
+	return v.slots[peer]
 }
 
 // lockSource waits until no other look-up downloads from source. It fails only if ctx ends first.
@@ -150,39 +163,65 @@ func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, e
 	case report.Use == nil:
 		return report, nil
 	}
-	return report, c.verifyUse(ctx, peer, report)
+	if err := c.verifyUse(ctx, peer, report); err != nil {
+		return report, fmt.Errorf("%w: %w", errUnverifiedReport, err)
+	}
+	return report, nil
 }
 
 // verifyUse finds report.Use in peer's block. Decoding the block checks its transfers and its outcomes
-// against the hashes in its header.
+// against the hashes in its header. If the deadline of ctx expires during the download, that continues
+// for up to singleItemTimeout or until the network closes, and a retry finds its result in the cache.
 func (c *Client) verifyUse(ctx context.Context, peer chain.ValidatorID, report NonceReport) error {
 	use := *report.Use
 	unlock, err := c.verified.lockSource(ctx, blockSource{peer, use.Height})
 	if err != nil {
 		return err
 	}
-	defer unlock()
 	if cached, isCached := c.verified.findUse(report.Epoch, use.Payment.NonceKey()); isCached && cached == use {
+		unlock()
 		return nil
 	}
+	slots := c.verified.getSlots(peer)
 	select {
-	case c.verified.slots <- struct{}{}:
-		defer func() { <-c.verified.slots }()
+	case slots <- struct{}{}:
 	case <-ctx.Done():
+		unlock()
 		return ctx.Err()
 	}
+	downloadContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), singleItemTimeout)
+	result := make(chan error, 1)
+	go func() {
+		defer func() { cancel(); <-slots; unlock() }()
+		result <- c.downloadUse(downloadContext, peer, report)
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("the download of block %d from %s is still in progress", use.Height, report.Name)
+	}
+	cancel()
+	return <-result
+}
+
+// downloadUse fetches the block of report.Use from peer, and caches its uses if report.Use is one of them.
+func (c *Client) downloadUse(ctx context.Context, peer chain.ValidatorID, report NonceReport) error {
+	use := *report.Use
 	if _, err := c.findSharedHeight(ctx, peer, report.Epoch, use.Height); err != nil {
-		return fmt.Errorf("%w: %w", errUnverifiedReport, err)
+		return err
 	}
 	// A peer that ignores IsLookup may refuse the request, and askAny then repeats it.
 	blocks, err := askAny(ctx, c, []chain.ValidatorID{peer}, 0, func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
 		return c.fetchBlocks(ctx, peer, rangeRequest{From: use.Height, To: use.Height, IsLookup: true})
 	})
 	if err != nil {
-		return fmt.Errorf("%w: fetch block %d from %s: %w", errUnverifiedReport, use.Height, report.Name, err)
+		return fmt.Errorf("fetch block %d from %s: %w", use.Height, report.Name, err)
 	}
 	if !c.verified.addBlock(report.Epoch, blocks[0], use) {
-		return fmt.Errorf("%w: block %d lacks the transfer and outcome that %s reports", errUnverifiedReport, use.Height, report.Name)
+		return fmt.Errorf("block %d lacks the transfer and outcome that %s reports", use.Height, report.Name)
 	}
 	return nil
 }

@@ -32,6 +32,18 @@ func (c *Client) RequireSharedChain(history *store.History) {
 	c.peerChains = &peerChains{history: history, sharedHeights: map[peerInEpoch]uint64{}}
 }
 
+// findLastCommonHeight returns the greatest height that both this node and the sender of offer store, or 0.
+func (c *Client) findLastCommonHeight(offer summary) uint64 {
+	if c.peerChains == nil {
+		return store.AllHeights.Last
+	}
+	common := intersectRanges(c.peerChains.history.ListRanges(), offer.Ranges)
+	if len(common) == 0 {
+		return 0
+	}
+	return common[len(common)-1].Last
+}
+
 // findSharedHeight returns a height, not below height, at which peer and this node have the same block, and so the same ancestors.
 func (c *Client) findSharedHeight(ctx context.Context, peer chain.ValidatorID, epoch uint32, height uint64) (uint64, error) {
 	chains, key := c.peerChains, peerInEpoch{peer, epoch}
@@ -49,11 +61,9 @@ func (c *Client) findSharedHeight(ctx context.Context, peer chain.ValidatorID, e
 		return 0, err
 	}
 	offer := peers.summaries[peer]
-	common := intersectRanges(chains.history.ListRanges(), offer.Ranges)
-	if len(common) == 0 || common[len(common)-1].Last < height {
+	if sharedHeight = c.findLastCommonHeight(offer); sharedHeight < height {
 		return 0, fmt.Errorf("%s shares no stored height from %d on with this node, and must catch up first", offer.Name, height)
 	}
-	sharedHeight = common[len(common)-1].Last
 	_, ownID, err := chains.history.ReadHeader(sharedHeight)
 	if err != nil {
 		return 0, err

@@ -22,6 +22,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
@@ -68,6 +69,9 @@ type summary struct {
 	Unsynced  []store.Range `json:"unsynced,omitempty"`
 	Snapshots []uint64      `json:"snapshots"`
 	IsArchive bool          `json:"is_archive,omitempty"`
+
+	// roundTrip is the duration of the call that returned this summary. It is not transmitted.
+	roundTrip time.Duration
 }
 
 // findRange returns the stored range that contains height, or the zero Range.

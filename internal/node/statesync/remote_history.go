@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +24,8 @@ const (
 	// singleItemTimeout replaces a read's deadline once it downloads only its own item. No retry could request
 	// less, and bulkIdleTimeout ends the call to a silent holder.
 	singleItemTimeout = 25 * time.Second
+	// maxReadAheadGrowth bounds the effect of an overestimated round trip on the size of a batch.
+	maxReadAheadGrowth = 8
 	// maxCachedBatches is the number of sequential readers that need no call for each block. A new
 	// batch replaces the oldest.
 	maxCachedBatches = 4
@@ -34,7 +35,8 @@ const (
 var ErrGone = errors.New("no node holds it any more")
 
 // RemoteHistory reads from peers the accepted blocks that the local history lacks. A read returns
-// ErrGone, or another error if it cannot tell. It is safe for concurrent use.
+// ErrGone, or another error if it cannot tell. The deadline of a read bounds the search for a holder, and
+// singleItemTimeout then bounds the download. It is safe for concurrent use.
 type RemoteHistory struct {
 	client *Client
 	// surveyMutex is held during a survey, so that concurrent reads share it.
@@ -94,7 +96,7 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 	if isCached {
 		return item, nil
 	}
-	peers := h.getSurvey(ctx, height)
+	peers := h.getSurvey(ctx, height, cache.isLinkedByCaller)
 	if len(peers.summaries) > 0 && peers.epoch != epoch {
 		return item, fmt.Errorf("peers are in epoch %d, and this node is in epoch %d", peers.epoch, epoch)
 	}
@@ -114,11 +116,11 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 		}
 		startedAt := time.Now()
 		items, err := fetch(ctx, peer, last)
-		return cachedBatch[T]{height, items, computeBatchSize(len(items), time.Since(startedAt))}, err
+		return cachedBatch[T]{height, items, computeBatchSize(len(items), time.Since(startedAt), offer.roundTrip)}, err
 	}
-	if holders := peers.excludeArchives(peers.listHolders(height, height)); len(holders) > 0 {
+	if holders := peers.sortArchivesLast(peers.listHolders(height, height)); len(holders) > 0 {
 		return cache.loadItem(ctx, height, func(ctx context.Context, batchSize uint64) (batch cachedBatch[T], err error) {
-			err = downloadFromAny(ctx, h.client, holders, rand.Int(), func(ctx context.Context, peer chain.ValidatorID) (cachedBatch[T], error) {
+			err = downloadFromAny(ctx, h.client, holders, 0, func(ctx context.Context, peer chain.ValidatorID) (cachedBatch[T], error) {
 				return fetchBatch(ctx, peer, peers.summaries[peer], batchSize)
 			}, func(_ chain.ValidatorID, reply cachedBatch[T]) error {
 				batch = reply
@@ -160,8 +162,12 @@ type sharedSurvey struct {
 
 // getSurvey returns a recent survey that has a holder of height, or else waited for every peer. It is
 // empty if no peer answered.
-func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64) survey {
-	hasHolder := requireHolder(height)
+func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64, isLinkedByCaller bool) survey {
+	hasHolder := func(peers survey) bool { // findSharedHeight refuses a holder that is too far behind.
+		return slices.ContainsFunc(peers.excludeUnchecked().listHolders(height, height), func(peer chain.ValidatorID) bool {
+			return isLinkedByCaller || h.client.findLastCommonHeight(peers.summaries[peer]) >= height
+		})
+	}
 	if !h.surveyMutex.TryLock() {
 		// The survey in progress may wait for a silent holder of another height.
 		if last := h.lastSurvey.Load(); last != nil && hasHolder(last.survey) && time.Since(last.takenAt) <= lookupSampleLifetime+queryTimeout {
@@ -200,9 +206,11 @@ type cachedBatch[T any] struct {
 
 func (b cachedBatch[T]) getNextHeight() uint64 { return b.firstHeight + uint64(len(b.items)) }
 
-// computeBatchSize returns the number of items that arrive in readAheadDuration, if itemCount took elapsed.
-func computeBatchSize(itemCount int, elapsed time.Duration) uint64 {
-	return min(readAheadBlocks, 1+uint64(time.Duration(itemCount)*readAheadDuration/max(elapsed, 1)))
+// computeBatchSize returns the number of items that are transmitted in readAheadDuration, if a call for itemCount
+// took elapsed, including roundTrip.
+func computeBatchSize(itemCount int, elapsed, roundTrip time.Duration) uint64 {
+	transmissionTime := max(elapsed-roundTrip, elapsed/maxReadAheadGrowth, 1)
+	return min(readAheadBlocks, 1+uint64(time.Duration(itemCount)*readAheadDuration/transmissionTime))
 }
 
 // loadItem caches the batch from height on that download returns, and returns its first item.

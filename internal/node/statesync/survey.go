@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 )
@@ -29,8 +31,10 @@ func (c *Client) takeSurvey(ctx context.Context, peers []chain.ValidatorID) (sur
 // takeSurveyUntil gives up on silent peers soon after the others' summaries satisfy isSufficient.
 func (c *Client) takeSurveyUntil(ctx context.Context, peers []chain.ValidatorID, isSufficient func(survey) bool) (survey, error) {
 	summaries, err := askUntil(ctx, c, peers, func(ctx context.Context, peer chain.ValidatorID) (summary, error) {
+		startedAt := time.Now()
 		offer, err := callJSON[summary](ctx, c, peer, methodSummary, struct{}{})
 		if err == nil {
+			offer.roundTrip = time.Since(startedAt)
 			c.archives.mergeSummary(peer, offer)
 		}
 		return offer, err
@@ -99,6 +103,14 @@ func (s survey) excludeArchives(holders []chain.ValidatorID) []chain.ValidatorID
 	return others
 }
 
+// sortArchivesLast returns holders in random order, and those that excludeArchives omits at the end.
+func (s survey) sortArchivesLast(holders []chain.ValidatorID) []chain.ValidatorID {
+	holders = slices.Clone(holders)
+	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	preferred := slices.Clone(s.excludeArchives(holders))
+	return append(preferred, slices.DeleteFunc(holders, func(peer chain.ValidatorID) bool { return slices.Contains(preferred, peer) })...)
+}
+
 // listHolders returns the peers that hold every block from first to last.
 func (s survey) listHolders(first, last uint64) []chain.ValidatorID {
 	return s.listPeers(func(offer summary) bool { return offer.findRange(first).Last >= last })
@@ -159,10 +171,15 @@ func (c *Client) fetchHeaders(ctx context.Context, peer chain.ValidatorID, first
 
 // confirmHeader asks every surveyed peer that holds height for its header there, and returns that
 // header if all replies are equal.
-func (c *Client) confirmHeader(ctx context.Context, s survey, height uint64) (confirmed linkedHeader, err error) {
-	replies, err := askAll(ctx, c, s.listHolders(height, height), func(ctx context.Context, peer chain.ValidatorID) ([]linkedHeader, error) {
+func (c *Client) confirmHeader(ctx context.Context, s survey, height uint64) (linkedHeader, error) {
+	return c.compareHeaders(ctx, s, height, true)
+}
+
+// compareHeaders is confirmHeader. Unless waitsForAll, it ends stragglerTimeout after the first reply.
+func (c *Client) compareHeaders(ctx context.Context, s survey, height uint64, waitsForAll bool) (confirmed linkedHeader, err error) {
+	replies, err := askUntil(ctx, c, s.listHolders(height, height), func(ctx context.Context, peer chain.ValidatorID) ([]linkedHeader, error) {
 		return c.fetchHeaders(ctx, peer, height, height)
-	})
+	}, func(map[chain.ValidatorID][]linkedHeader) bool { return !waitsForAll })
 	if err != nil {
 		return confirmed, fmt.Errorf("confirm height %d: %w", height, err)
 	}
