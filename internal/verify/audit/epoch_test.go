@@ -42,3 +42,17 @@ func TestReferenceChainOmitsBlocksOfRelease2BelowTheAnnouncedEpoch(t *testing.T)
 	report := n.runAudit()
 	require.Equal(t, finding.Unchecked, report.Verdict, report.Format())
 }
+
+func TestReferenceChainUsesACurrentArchiveOfRelease2AfterAnUnrecordedRecovery(t *testing.T) {
+	n := newHealthyNetwork(t)
+	for _, node := range n.nodes {
+		for index := range node.blocks {
+			node.blocks[index].Epoch = 1
+		}
+	}
+	for _, node := range n.nodes[:4] {
+		node.epoch, node.historyFrom = new(uint32(1)), 2
+	}
+	n.nodes[4].health = client.HealthStalled
+	checkVerdict(t, n.runAudit(), agreement, finding.Pass, "heights 1 to")
+}

@@ -197,7 +197,7 @@ func (a *auditor) pollStatus(ctx context.Context, node *auditedNode) {
 	if previous.statusError != nil && previous.statusUnixMs != 0 {
 		a.outages.appendValue(outage{Node: node.Name, BeginUnixMs: previous.statusUnixMs, EndUnixMs: now, IsAssumed: true})
 	}
-	if status.Epoch == nil && status.Health == client.HealthStalled && a.announcedEpoch > 0 {
+	if status.Epoch == nil && status.Health == client.HealthStalled && status.AcceptedHeight > 0 {
 		if previous.status.AcceptedHeight == status.AcceptedHeight && previous.status.StartedAtUnixMs == status.StartedAtUnixMs {
 			status.Epoch = previous.status.Epoch
 		}

@@ -116,7 +116,11 @@ func runMock(configPath string) error {
 	}
 	var control atomic.Pointer[nodeconfig.Control]
 	control.Store(&nodeconfig.Control{})
-	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if block, err := os.ReadFile(filepath.Join(config.DataDirectory, BlockFileName)); err == nil && strings.HasPrefix(request.URL.Path, "/v1/blocks/") {
+			_, _ = writer.Write(block)
+			return
+		}
 		_ = json.NewEncoder(writer).Encode(buildStatus(config, *control.Load()))
 	})}
 	go func() { _ = server.Serve(listener) }()
@@ -146,6 +150,8 @@ const (
 	EvictedNodesFileName = "evicted-nodes.json"
 	// StatusFileName, in the data directory, holds JSON fields that replace those of the mock's Status.
 	StatusFileName = "status.json"
+	// BlockFileName, in the data directory, holds the JSON that the mock returns for every block.
+	BlockFileName = "block.json"
 )
 
 func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.Status {
