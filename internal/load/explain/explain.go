@@ -60,6 +60,11 @@ func New(ctx context.Context, network Network) (*Explainer, error) {
 	if err != nil {
 		return nil, err
 	}
+	minEpoch, err := ledger.ReadMinEpoch()
+	if err != nil {
+		return nil, err
+	}
+	inventory.MarkEarlierEpochs(report.Nodes, minEpoch)
 	return &Explainer{
 		ledger: ledger, timeline: addUnloggedResumes(addUnloggedNodes(timeline, report.Nodes), report.Nodes), nodes: report.Nodes,
 		evictionTimes: map[string][]int64{}, searchErrors: map[interval]error{},

@@ -17,13 +17,18 @@ import (
 // recordedNetwork has the methods that New calls.
 type recordedNetwork struct {
 	Network
-	timeline events.Timeline
-	nodes    []inventory.NodeStatus
+	directory string
+	timeline  events.Timeline
+	nodes     []inventory.NodeStatus
 }
 
 func (recordedNetwork) GetGenesis() (*chain.Genesis, error) {
 	return &chain.Genesis{Parameters: chain.DefaultParameters()}, nil
 }
+
+func (n recordedNetwork) GetDirectory() string { return n.directory }
+
+func (recordedNetwork) GetAnnouncedEpoch() (uint32, error) { return 0, nil }
 
 func (n recordedNetwork) ReadEvents() ([]events.Event, error) { return n.timeline, nil }
 
@@ -38,7 +43,7 @@ func TestPauseWithoutALoggedEndLastsUntilTheNodeRanAgain(t *testing.T) {
 	for index, detail := range []*client.Status{nil, {Counters: map[string]uint64{"last_suspension_end_unix_ms": 20_000}}, {StartedAtUnixMs: 20_000}, {}} {
 		nodes = append(nodes, inventory.NodeStatus{Node: inventory.Node{Name: names[index]}, Detail: detail})
 	}
-	explainer, err := New(t.Context(), recordedNetwork{timeline: logged, nodes: nodes})
+	explainer, err := New(t.Context(), recordedNetwork{directory: t.TempDir(), timeline: logged, nodes: nodes})
 	require.NoError(t, err)
 	assert.Equal(t, map[string]string{"paused": "paused", "resumed": "paused", "restarted": "paused"}, explainer.findFaults(15_000, 16_000).byNode)
 	assert.Equal(t, map[string]string{"paused": "paused"}, explainer.findFaults(30_000, 31_000).byNode)

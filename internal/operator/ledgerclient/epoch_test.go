@@ -184,3 +184,15 @@ func TestBlocksAndLookupsUseAStalledNodeOfRelease2InTheCurrentEpoch(t *testing.T
 	require.NoError(t, err)
 	assert.Contains(t, urls, network.statuses[0].APIURL)
 }
+
+func TestProbeKeepsTheLoadedEpochWhicheverServingNodeAnswersFirst(t *testing.T) {
+	t.Parallel()
+	_, ledger := startRecoveredNetwork(t, 0, epochNode{client.HealthStalled, 1, 5, false},
+		epochNode{client.HealthServing, 1, 10, true}, epochNode{client.HealthServing, 1, 11, true}, epochNode{client.HealthServing, 1, 12, true})
+	for range 20 {
+		// A probe misses the stalled node, and loads no epoch, if that node answers after probeGracePeriod.
+		if nodes, _ := ledger.probeNodes(t.Context(), probeCount); len(nodes) == 4 {
+			require.Equal(t, new(uint32(1)), ledger.servingEpoch.Load().epoch)
+		}
+	}
+}
