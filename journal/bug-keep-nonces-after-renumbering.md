@@ -14,11 +14,12 @@ The evidence is the chain, so this also works from another directory.
 
 - The first draft checked only rows whose own nonce was unused. Three equal payments with the nonces 0, 2 and 4 defeat that, because the third takes the second's nonce.
 - We did not keep more gaps: that brought [a hang](bug-ordered-replay-deadlock.md), and any bound only moves the case.
-- We [resume only consecutive nonces](bug-keep-nonces-refuses-unpaid-rows.md): otherwise another client's equal payment would silently replace a row.
+- We [do not resume the first run's numbering](bug-keep-nonces-resumes-another-clients-payment.md): another client's equal payment would silently replace a row.
 
 **What is left.** If the first replay shifted the nonces, the second does not know from where, and pays again, as in release 2. A pruned outcome is no evidence either.
+The next tester added three cases: a first run on a part of the trace, a record of kept nonces from a run that sent none, and a finished trace whose repetition reports paid rows as rejected.
 
 **Cost.** Release 2 finishes a trace whose nonces have gaps, while this release needs its paid rows removed.
 Continuing a trace reads it once or twice more, and can double the look-ups if its nonces have gaps or are far out of order.
 
-**Test.** `TestKeepNoncesRefusesRowsThatWerePaidUnderOtherNonces`, `TestKeepNoncesFinishesItsOwnCutReplay`, and `TestKeepNoncesAfterACutReplayPaysNoRowTwice`, whose case with a shift is an expected failure.
+**Test.** `TestKeepNoncesRefusesRowsThatWerePaidUnderOtherNonces`, `TestKeepNoncesFinishesItsOwnCutReplay`, and `TestKeepNoncesAfterACutReplayPaysNoRowTwice`, whose case with a shift is an expected failure. So is `TestKeepNoncesFindsEveryRenumberedRow`.

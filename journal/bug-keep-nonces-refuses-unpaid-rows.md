@@ -6,9 +6,9 @@ Found by a model that tested [the check for renumbered rows](bug-keep-nonces-aft
 
 **Cause.** The chain does not show which row a payment belongs to. Renumbered, the remainder equaled the removed rows. And the advice kept the flag, although the first run had used the other rows' nonces.
 
-**Fix.** The directory records each sender's range of kept nonces in `leases/kept.nonces`. The check skips those, and client accounts, which are never renumbered. Consecutive nonces are only permuted, so the second run continues that permutation, unless a row was also paid under its own nonce. The advice says to omit the flag.
+**Fix.** The directory records each sender's range of kept nonces in `leases/kept.nonces`. The check skips those, and client accounts, which are never renumbered. The advice says to omit the flag.
 
-**What is left.** Renumbering nonces with gaps uses nonces outside the trace, where another client's payment could replace a row. Such a trace is still refused, as is the remainder in another directory: `keep-nonces-refuses-sparse-trace`. Without the check, rows would be paid twice, which is worse.
+**What is left.** Continuing the first run's numbering [was undone](bug-keep-nonces-resumes-another-clients-payment.md). A renumbered trace is still refused, as is the remainder in another directory: `keep-nonces-refuses-sparse-trace`. Without the check, rows would be paid twice, which is worse.
 
 **Cost.** One file write for a trace with `--keep-nonces`, with an entry for each sender.
 

@@ -140,6 +140,8 @@ func TestResentPaymentDoesNotOvertakeItsCancellation(t *testing.T) {
 	assert.ErrorContains(t, err, "`snownet transfer`") //nolint:testifylint // The next assertion is independent.
 
 	interruptCancellation()
+	// This correction is resent first, and raises the next nonce above that of the cancellation.
+	network.startPendingPayment(ledger, chain.Payment{From: 1, To: 2, Amount: 5, Nonce: 1})()
 	network.nodes[0].stop()
 	network.waitUntil(func() bool { network.pool = nil; return network.nodes[0].hasExited.Load() })
 	network.addNode()

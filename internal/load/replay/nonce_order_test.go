@@ -75,8 +75,6 @@ func TestKeepNoncesAfterACutReplayPaysNoRowTwice(t *testing.T) {
 	}
 	require.NoError(t, findSecondPayment(1, 0))
 	require.NoError(t, findSecondPayment(ledger.GuaranteedGaps, 0))
-	require.NoError(t, findSecondPayment(ledger.GuaranteedGaps+1, 0))
-	require.NoError(t, findSecondPayment(ledger.GuaranteedGaps+2, 0))
 	knownissue.ExpectFailure(t, "keep-nonces-after-renumbering", findSecondPayment(1, 100))
 }
 
@@ -84,6 +82,8 @@ func TestKeepNoncesRefusesRowsThatWerePaidUnderOtherNonces(t *testing.T) {
 	t.Parallel()
 	const header = "time_ms,from,to,amount,nonce\n"
 	for expected, contents := range map[string]string{
+		"row 4, as nonce 0 of account 0": formatInterleavedTrace(ledger.GuaranteedGaps+1, 0),
+		"row 1, as nonce 1 of account 5": header + "0,5,1,1,0\n0,5,1,5000,5\n200,5,1,3,1\n",
 		"row 1, as nonce 1 of account 2": header + "0,2,1,1,0\n0,2,1,1,5\n0,2,1,1,7\n200,2,1,1,9\n",
 		"row 1, as nonce 1 of account 4": header + "0,4,1,1,0\n0,4,1,1,2\n0,4,1,1,4\n",
 		"row 2, as nonce 2 of account 3": header + "0,3,1,1,0\n0,3,1,2,\n0,3,1,3,5\n",

@@ -149,9 +149,6 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		if err := recorded.checkRenumberedRows(ctx, r.ledger, clientAccounts); err != nil {
 			return err
 		}
-		if len(recorded.isPermuted) > 0 {
-			r.addWarning("--keep-nonces: an earlier replay permuted the nonces of %d senders among their rows, and this one continues that permutation", len(recorded.isPermuted))
-		}
 	}
 	if err := recorded.recordKeptNonces(ctx, r.ledger); err != nil {
 		return err

@@ -30,8 +30,6 @@ type recordedLoad struct {
 	// nextNonces, indexed by account, are given to the other senders' rows without a nonce. They lie above the kept ones.
 	nextNonces []uint64
 	model      *sequentialModel
-	// isPermuted marks the senders for which Options.KeepNonces continues an earlier replay's permutation of their nonces.
-	isPermuted map[uint32]bool
 }
 
 // newRecordedLoad takes ownership of table, which must cover the trace's accounts.
@@ -160,8 +158,6 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 			switch sender := l.trace.Senders[row.From]; {
 			case !l.options.KeepNonces && sender.HasNonces:
 				row.Nonce = l.firstNonces[row.From] + offsets[row.From].assignRowOffset(sender, row)
-			case l.isPermuted[row.From]:
-				row.Nonce, nonceSource = l.firstNonces[row.From]+offsets[row.From].assignRowOffset(sender, row), results.NonceFromTrace
 			case !row.HasNonce:
 				row.Nonce = l.nextNonces[row.From]
 				l.nextNonces[row.From]++

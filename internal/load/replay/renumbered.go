@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/ledgerclient"
@@ -29,20 +28,16 @@ func (l *recordedLoad) recordKeptNonces(ctx context.Context, ledger *ledgerclien
 
 // checkRenumberedRows returns an error if Options.KeepNonces would pay a row that an earlier replay
 // has paid under another nonce. It detects only a replay that began at the sender's lowest nonce.
-// If that replay only permuted the trace's nonces, it sets l.isPermuted instead.
 func (l *recordedLoad) checkRenumberedRows(ctx context.Context, ledger *ledgerclient.Client, clientAccounts accountset.Set) error {
 	keptRanges := ledger.ReadKeptNonces()
-	rowIndexes, originals, err := l.findRenumberedPayments(ctx, func(key chain.NonceKey) bool {
+	rowIndexes, err := l.findRenumberedPayments(ctx, func(key chain.NonceKey) bool {
 		bounds, exists := keptRanges[key.Account]
 		return clientAccounts.Contains(key.Account) || exists && bounds[0] <= key.Nonce && key.Nonce <= bounds[1]
 	})
 	if err != nil || len(rowIndexes) == 0 {
 		return err
 	}
-	paid, err := ledger.FindAcceptedPayments(ctx, maps.Keys(rowIndexes))
-	if err == nil && len(paid) > 0 {
-		paid, err = l.resumePermutations(ctx, ledger, paid, originals)
-	}
+	paid, err := ledger.FindExecutedPayments(ctx, maps.Keys(rowIndexes))
 	if err != nil {
 		return fmt.Errorf("--keep-nonces: look up whether rows were paid under other nonces; nothing was sent, see `snownet status`: %w", err)
 	} else if len(paid) == 0 {
@@ -54,33 +49,15 @@ func (l *recordedLoad) checkRenumberedRows(ctx context.Context, ledger *ledgercl
 			firstIndex, first = rowIndexes[payment], payment
 		}
 	}
-	return fmt.Errorf("--keep-nonces: %d rows of %s may be paid twice, since equal payments are accepted with the nonces that a replay without this flag gives them; "+
+	return fmt.Errorf("--keep-nonces: %d rows of %s may be executed twice, since equal payments have used the nonces that a replay without this flag gives them; "+
 		"the first is row %d, as nonce %d of account %d; nothing was sent; remove the rows that `snownet ledger export --transfers` shows as paid, and replay the others without --keep-nonces",
 		len(paid), l.options.TracePath, firstIndex, first.Nonce, first.From)
 }
 
-// resumePermutations sets l.isPermuted for each sender in paid whose nonces are consecutive, and none of whose originals
-// is accepted. Its rows use the same set of nonces either way. It returns the payments of the other senders.
-func (l *recordedLoad) resumePermutations(ctx context.Context, ledger *ledgerclient.Client, paid []chain.Payment, originals map[chain.Payment]bool) ([]chain.Payment, error) {
-	l.isPermuted = map[uint32]bool{}
-	for _, payment := range paid {
-		if sender := l.trace.Senders[payment.From]; newSenderOffsets(sender, sender.GetLowestNonce()).keepsRanks {
-			l.isPermuted[payment.From], l.firstNonces[payment.From] = true, sender.GetLowestNonce()
-		}
-	}
-	maps.DeleteFunc(originals, func(payment chain.Payment, _ bool) bool { return !l.isPermuted[payment.From] })
-	paidOriginals, err := ledger.FindAcceptedPayments(ctx, maps.Keys(originals))
-	for _, payment := range paidOriginals {
-		delete(l.isPermuted, payment.From)
-	}
-	return slices.DeleteFunc(paid, func(payment chain.Payment) bool { return l.isPermuted[payment.From] }), err
-}
-
 // findRenumberedPayments renumbers each sender's rows from its lowest nonce. It returns, with their
-// row indexes, the resulting payments that may be on the chain and are not in the trace. originals are the trace's
-// payments that may be on the chain and do not result. It skips a sender whose lowest nonce isKept, or whose nonces
-// are all used, since its rows pay nothing. l.model must not have executed a row.
-func (l *recordedLoad) findRenumberedPayments(ctx context.Context, isKept func(chain.NonceKey) bool) (rowIndexes map[chain.Payment]uint64, originals map[chain.Payment]bool, _ error) {
+// row indexes, the resulting payments that may be on the chain and are not in the trace. It skips a sender whose
+// lowest nonce isKept, or whose nonces are all used, since its rows pay nothing. l.model must not have executed a row.
+func (l *recordedLoad) findRenumberedPayments(ctx context.Context, isKept func(chain.NonceKey) bool) (map[chain.Payment]uint64, error) {
 	offsets, hasRowInGap := map[uint32]*senderOffsets{}, map[uint32]bool{}
 	for key := range l.model.unusedBelow {
 		hasRowInGap[key.Account] = true
@@ -96,36 +73,27 @@ func (l *recordedLoad) findRenumberedPayments(ctx context.Context, isKept func(c
 		}
 	}
 	if len(offsets) == 0 {
-		return nil, nil, nil
+		return nil, nil
 	}
-	rowIndexes, originals = map[chain.Payment]uint64{}, map[chain.Payment]bool{}
+	rowIndexes := map[chain.Payment]uint64{}
 	for row, err := range l.trace.ReadRows(ctx) {
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		} else if offsets[row.From] == nil {
 			continue
 		}
 		sender, renumbered := l.trace.Senders[row.From], row.Payment
 		renumbered.Nonce = sender.GetLowestNonce() + offsets[row.From].assignRowOffset(sender, row)
-		if !row.HasNonce || renumbered.Nonce == row.Nonce {
-			continue
-		}
-		if l.model.isNonceUsed(renumbered.NonceKey()) {
+		if row.HasNonce && renumbered.Nonce != row.Nonce && l.model.isNonceUsed(renumbered.NonceKey()) {
 			rowIndexes[renumbered] = row.Index
 		}
-		if l.model.isNonceUsed(row.NonceKey()) {
-			originals[row.Payment] = true
-		}
-	}
-	for renumbered := range rowIndexes {
-		delete(originals, renumbered)
 	}
 	for row, err := range l.trace.ReadRows(ctx) {
 		if err != nil || len(rowIndexes) == 0 {
-			return nil, nil, err
+			return nil, err
 		} else if row.HasNonce {
 			delete(rowIndexes, row.Payment)
 		}
 	}
-	return rowIndexes, originals, nil
+	return rowIndexes, nil
 }

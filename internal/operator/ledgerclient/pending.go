@@ -112,12 +112,6 @@ func (l *Lease) settlePending(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if l.record.HasFixedNonce {
-		// No command chooses a nonce below NextNonce, and an old one has no answer while the archive nodes are down.
-		if account, err := reader.ReadAccount(ctx, payments[0].From); err != nil || payments[0].Nonce < account.NextNonce {
-			return err
-		}
-	}
 	c.ReportProgress("sending %d transfers again that an earlier command left without an answer", len(payments))
 	unanswered, height, err := c.resendPayments(ctx, payments)
 	if err == nil {
@@ -125,6 +119,12 @@ func (l *Lease) settlePending(ctx context.Context) error {
 	}
 	if err != nil || len(unanswered) == 0 {
 		return err
+	}
+	if l.record.HasFixedNonce {
+		// No command chooses a nonce below NextNonce, and an old one has no answer while the archive nodes are down.
+		if account, err := reader.ReadAccount(ctx, payments[0].From); err != nil || payments[0].Nonce < account.NextNonce {
+			return err
+		}
 	}
 	if err := l.SetPending(unanswered); err != nil {
 		return err

@@ -34,17 +34,17 @@ func (c *Client) FindUnusedNonces(ctx context.Context, nonces iter.Seq2[chain.No
 	return unused, err
 }
 
-// FindAcceptedPayments returns those of payments that a block has accepted. It makes one request for each.
-func (c *Client) FindAcceptedPayments(ctx context.Context, payments iter.Seq[chain.Payment]) (accepted []chain.Payment, err error) {
+// FindExecutedPayments returns those of payments that have used their nonce. It makes one request for each.
+func (c *Client) FindExecutedPayments(ctx context.Context, payments iter.Seq[chain.Payment]) (executed []chain.Payment, err error) {
 	candidates := func(yield func(chain.Payment, error) bool) {
 		payments(func(payment chain.Payment) bool { return yield(payment, nil) })
 	}
 	err = c.lookUpPayments(ctx, candidates, func(payment chain.Payment, result client.Result) {
-		if result.Status == client.StatusAccepted {
-			accepted = append(accepted, payment)
+		if result.Status == client.StatusAccepted || result.Reason == client.ReasonInsufficientFunds {
+			executed = append(executed, payment)
 		}
 	})
-	return accepted, err
+	return executed, err
 }
 
 // lookUpPayments passes the result of each payment to visit, in any order but never concurrently.
