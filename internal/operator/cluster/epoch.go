@@ -3,8 +3,11 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // EpochRoster is the first roster of an epoch.
@@ -76,4 +79,27 @@ func (n *Network) RecordAnnouncedEpoch(ctx context.Context, epoch uint32, nodes 
 		addresses = appendUnique(addresses, node.Host)
 	}
 	return n.publishSettings(ctx, addresses)
+}
+
+// recordServingEpoch records the epoch of the serving nodes as announced, because a recovery by release 2 leaves
+// none in the hosts' settings. It takes the lowest, so that one faulty node cannot raise it.
+func (n *Network) recordServingEpoch(ctx context.Context) error {
+	statuses, err := n.collectStatuses(ctx, nil, reportLimits)
+	if err != nil {
+		return err
+	}
+	serving := filterSlice(statuses, func(status NodeStatus) bool { return status.Detail != nil && client.IsServing(status.Detail.Health) })
+	if index := slices.IndexFunc(serving, func(status NodeStatus) bool { return status.Detail.Epoch == nil }); index >= 0 {
+		inventory.LoadEpoch(ctx, n.newNodeClient(serving[index].APIURL), serving[index].Detail)
+	}
+	var epochs []uint32
+	for _, status := range serving {
+		if status.Detail.Epoch != nil {
+			epochs = append(epochs, *status.Detail.Epoch)
+		}
+	}
+	if len(epochs) == 0 || slices.Min(epochs) == 0 {
+		return nil
+	}
+	return n.RecordAnnouncedEpoch(ctx, slices.Min(epochs), nil)
 }

@@ -2,15 +2,21 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 func TestRecreatedNodeLearnsTheEpochThatRelease2Reserved(t *testing.T) {
@@ -41,6 +47,69 @@ func TestRecreatedNodeLearnsTheEpochThatRelease2Reserved(t *testing.T) {
 			epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(network.getPath(host.GenesisDirectoryName), "n1"), "n1", genesis.Hash)
 			require.NoError(t, err)
 			require.EqualValues(t, 3, epochs.GetRecord().Epoch)
+		})
+	}
+}
+
+// startAfterRelease2Recovery returns a network in epoch 3, which its settings lack. Its node n0 falsely states epoch 9,
+// and n1 states its epoch only in its blocks.
+func startAfterRelease2Recovery(t *testing.T) *Network {
+	network := newNetwork(t)
+	startOnAgents(t, network, 2, startAgent(t, network, host.Options{}))
+	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
+		current.ReservedEpoch = 3
+		return nil
+	}))
+	statuses := getStatuses(t, network)
+	require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.StatusFileName), []byte(`{"epoch": 9}`)))
+	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.BlockFileName), []byte(`{"epoch": 3}`)))
+	return network
+}
+
+func TestAttachRecordsTheLowestServingEpoch(t *testing.T) {
+	t.Parallel()
+	attached := attachNetwork(t, startAfterRelease2Recovery(t))
+	// On a loaded machine, a mock can exceed the timeouts of reportLimits.
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.NoError(collect, attached.Attach(t.Context(), attached.getPath(OperatorFileName), nil))
+		epoch, err := attached.GetAnnouncedEpoch()
+		require.NoError(collect, err)
+		require.EqualValues(collect, 3, epoch)
+	}, 20*time.Second, 100*time.Millisecond)
+}
+
+func TestAttachToAStoppedNetworkLearnsTheEpochOfRelease2(t *testing.T) {
+	t.Parallel()
+	network := startAfterRelease2Recovery(t)
+	runDown(t, network)
+	epoch, err := attachNetwork(t, network).GetAnnouncedEpoch()
+	require.NoError(t, err)
+	var violation error
+	if epoch != 3 {
+		violation = fmt.Errorf("the attached directory records epoch %d, expected 3", epoch)
+	}
+	knownissue.ExpectFailure(t, "attach-misses-release-2-epoch", violation)
+}
+
+func TestRecreatedNodeDoesNotWaitForAnEpochThatNoNodeRuns(t *testing.T) {
+	t.Parallel()
+	for name, announcedEpoch := range map[string]uint32{"failed recovery of release 2": 0, "hosts restored": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startNetwork(t, UpOptions{NodeCount: 5})
+			require.NoError(t, network.updateState(t.Context(), func(current *state) error {
+				current.ReservedEpoch, current.ReservedRoster.Epoch, current.Settings.AnnouncedEpoch = 1, announcedEpoch, announcedEpoch
+				return nil
+			}))
+			applyFault(t, network, host.Kill, "n4")
+			require.NoError(t, os.RemoveAll(network.getPath("nodes", "n4")))
+			_, err := network.Up(t.Context(), UpOptions{})
+			require.NoError(t, err)
+			var violation error
+			if epoch := readRecordedEpoch(t, network, "n4"); epoch != 0 {
+				violation = fmt.Errorf("n4 waits for epoch %d, but its peers serve epoch 0", epoch)
+			}
+			knownissue.ExpectFailure(t, "recreated-node-awaits-unused-epoch", violation)
 		})
 	}
 }

@@ -90,6 +90,9 @@ func mergeChains(ctx context.Context, disks Disks, nodes, drained []Node) (hasCo
 	if err := checkChainContinues(ctx, disks, nodes, target); err != nil {
 		return false, err
 	}
+	if err := checkLaterEpochsAreNewer(ctx, disks, target, drained); err != nil {
+		return false, err
+	}
 	slices.SortStableFunc(donors, func(a, b Node) int { return compareChains(b, a) })
 	// A snapshot may skip blocks that a shorter chain of the latest epoch holds, so each of those first gets an attempt without one.
 	var attempts []mergeAttempt

@@ -47,6 +47,29 @@ func checkChainContinues(ctx context.Context, disks Disks, nodes []Node, longest
 	return nil
 }
 
+// checkLaterEpochsAreNewer fails if one of donors is in a later epoch than target, but has an older head and no link to
+// the head of target. A restore from a backup that precedes a recovery causes that. An old backup has the older head, and passes.
+func checkLaterEpochsAreNewer(ctx context.Context, disks Disks, target Node, donors []Node) error {
+	for _, donor := range donors {
+		if donor.Epoch <= target.Epoch || target.Height == 0 || donor.isForkedInEpoch() {
+			continue
+		}
+		targetHead, targetErr := decodeListedBlocks(disks.ListRecentBlocks(ctx, target.Name, target.Height))
+		donorHead, donorErr := decodeListedBlocks(disks.ListRecentBlocks(ctx, donor.Name, donor.Height))
+		next, err := decodeListedBlocks(disks.ListBlocks(ctx, donor.Name, target.Height+1))
+		if err := errors.Join(targetErr, donorErr, err); err != nil {
+			return fmt.Errorf("compare the chains of %s and %s: %w", target.Name, donor.Name, err)
+		}
+		isLinked := len(next) > 0 && next[0].Parent == target.BlockID
+		if !isLinked && len(targetHead) > 0 && len(donorHead) > 0 && donorHead[0].TimeMs < targetHead[0].TimeMs {
+			return fmt.Errorf("%s and %s seem to hold two chains, as after a restore from a backup: block %d of %[2]s, in epoch %[4]d, is older than block %[5]d of %[1]s, in epoch %[6]d. "+
+				"To keep the chain of %[1]s, move away the data directories of %[2]s and of each node on its chain. To keep that of %[2]s, do the reverse",
+				target.Name, donor.Name, donor.Height, donor.Epoch, target.Height, target.Epoch)
+		}
+	}
+	return nil
+}
+
 // findChainConflict says why the chain of longer does not contain the head of shorter, or returns "".
 // Block IDs decide if longer has the next block. Otherwise the states and the proposers' clocks can only show a conflict.
 func findChainConflict(ctx context.Context, disks Disks, shorter, longer Node) (conflict string, err error) {

@@ -3,12 +3,14 @@ package recovery
 import (
 	"context"
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/operator/continuity"
 	"rowena.example/snownet/internal/platform/knownissue"
 )
@@ -58,4 +60,57 @@ func TestRecoveryDetectsASecondChainWithTheSameNoncesAndRoster(t *testing.T) {
 		violation = errors.New("the recovery continues the chain of n6, which lacks block 5 of n0")
 	}
 	knownissue.ExpectFailure(t, "abandoned-chain-without-conflict", violation)
+}
+
+// newTwoEpochNetwork gives n6 an epoch that begins at height 5, and n0 a block 5 of epoch 0 with headTimeMs.
+func newTwoEpochNetwork(t *testing.T, headTimeMs int64) *testNetwork {
+	n := newTestNetwork(t, 4)
+	n.runNode(6, 4)
+	plan := n.recoverChain(true)
+	state, _ := n.restoreNode("n6")
+	second, _ := state.Build(nil, chain.Header{Epoch: plan.Epoch, Proposer: 7, TimeMs: plan.blocks[len(plan.blocks)-1].TimeMs + 1}, nil, nil)
+	require.NoError(t, n.AcceptBlocks(t.Context(), "n6", []*chain.Block{second}))
+	n.files["n0"] = vfs.NewMemory()
+	n.runNode(0, 4)
+	head, _ := n.states[4].Build(nil, chain.Header{Proposer: 1, TimeMs: headTimeMs}, nil, nil)
+	require.NoError(t, n.AcceptBlocks(t.Context(), "n0", []*chain.Block{head}))
+	return n
+}
+
+func TestRecoveryCopiesNoAbandonedEpochOfADrainedNode(t *testing.T) {
+	n := newTwoEpochNetwork(t, math.MaxInt64)
+	nodes := n.surveyNodes()
+	_, err := mergeChains(t.Context(), n, nodes[:6], nodes[6:])
+	require.ErrorContains(t, err, "block 6 of n6, in epoch 1, is older than block 5 of n0, in epoch 0")
+	require.Equal(t, nodes, n.surveyNodes())
+}
+
+func TestRecoveryPrefersTheEpochOfADrainedNodeToAnOldBackup(t *testing.T) {
+	n := newTwoEpochNetwork(t, 1)
+	nodes := n.surveyNodes()
+	_, err := mergeChains(t.Context(), n, nodes[:6], nodes[6:])
+	require.NoError(t, err)
+	require.Equal(t, nodes[6].BlockID, n.surveyNodes()[1].BlockID)
+}
+
+func TestRecoveryDetectsEveryAbandonedEpoch(t *testing.T) {
+	for name, test := range map[string]struct {
+		headTimeMs  int64
+		memberCount int
+	}{"on a member": {math.MaxInt64, testNodeCount}, "beside blocks of release 1": {0, testNodeCount - 1}} {
+		t.Run(name, func(t *testing.T) {
+			n := newTwoEpochNetwork(t, test.headTimeMs)
+			nodes := n.surveyNodes()
+			members, drained := nodes[:test.memberCount], nodes[test.memberCount:]
+			require.NoError(t, demoteAbandonedEpoch(t.Context(), n, members, drained, nil))
+			var violation error
+			if _, err := mergeChains(t.Context(), n, members, drained); err == nil {
+				plan, err := BuildPlan(t.Context(), n, n.genesis.Parameters, n.surveyNodes()[:test.memberCount], drained, 0, true)
+				if err == nil && len(plan.Forked) > 0 {
+					violation = errors.New("the recovery continues the epoch of n6, which lacks block 5 of n0")
+				}
+			}
+			knownissue.ExpectFailure(t, "recover-continues-abandoned-epoch", violation)
+		})
+	}
 }
