@@ -8,3 +8,10 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: a machine image from release 2, with a current data disk, skips the guard against pruning. So does data that is put back after `up` has created an empty node on release 2.
 - Seen, also on release 2: after a restore of the hosts alone, `balance` and `replay` fail until the chain passes the abandoned height. A newly attached directory works.
 - Seen twice: after several hosts were restored from images, `recover` counted a quorum of intact disks, only restarted the network, and timed out. Two nodes reported that a peer "remembers votes that this disk lacks", and advised `recover --force`.
+- By reading: `drain` drops the pending transfers of a node that has both a full or hung disk and a cut link, unless `fault partition` made the cut.
+- By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
+- By reading: `audit` ignores an epoch that its directory knows only from earlier answers, and the probes of `audit --follow` ignore epochs.
+- By reading: `transfer --nonce` for a nonce inside a gap takes no lease, so a later command can resend the payment that it was to cancel.
+- Seen: without archive nodes, `pruned` was answered for blocks that a node still held during its eviction.
+- Seen: some of 32 concurrent streams of old blocks ended with 503 on a healthy network.
+- Seen: after `attach` has listed a restored node, Prometheus gets an empty target for it until `up`.

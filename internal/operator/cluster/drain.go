@@ -226,7 +226,7 @@ func (n *Network) waitForRunningLeavers(ctx context.Context, names []string, res
 		}
 		if !isReported[status.Name] {
 			isReported[status.Name] = true
-			n.ReportProgress("%s is outside the roster and has %d pending transfers: reconnect it, or drop them with 'snownet fault kill %[1]s'", status.Name, status.Detail.PendingTransfers)
+			n.ReportProgress("%s is outside the roster and has %d pending transfers: repair its link or disk, or drop them with 'snownet fault kill %[1]s'", status.Name, status.Detail.PendingTransfers)
 		}
 		return false
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestDrainRestartsCrashedLeaversThatTheQuorumNeeds(t *testing.T) {
@@ -41,21 +42,41 @@ func TestDrainRestartsCrashedLeaversThatTheQuorumNeeds(t *testing.T) {
 	}
 }
 
-func TestDrainWaitsForPendingTransfersOfAPartitionedNode(t *testing.T) {
-	n := startNetwork(t, 6, "--eviction-timeout 5s "+shortSchedule)
+// startPartitionedDrain returns once the drain of n5, which is partitioned with one pending transfer, has exited or reported that transfer.
+func startPartitionedDrain(t *testing.T, isDecidedElsewhere bool) (n *testNetwork, drain *command, transferID string) {
+	n = startNetwork(t, 6, "--eviction-timeout 5s "+shortSchedule)
 	transfer := n.openWallet().signTransfer(0, 2, 1, 0)
 	n.runCommand("fault partition n5")
 	n.waitForHealth("n5", client.HealthStalled)
 	pending := n.expectPending("n5", transfer, 0)
-	drain := n.startCommand("drain n5")
+	if isDecidedElsewhere {
+		n.submitUntilFinal("n0", transfer)
+	}
+	drain = n.startCommand("drain n5")
 	n.waitUntil(func() error {
 		if !drain.hasExited() && !strings.Contains(drain.formatOutput(), "pending transfers") {
 			return fmt.Errorf("expected the drain to report pending transfers: %s", drain.formatOutput())
 		}
 		return nil
 	})
+	return n, drain, pending.ID
+}
+
+func TestDrainDoesNotWaitForTransfersThatAreDecidedElsewhere(t *testing.T) {
+	n, drain, _ := startPartitionedDrain(t, true)
+	var violation error
+	if !drain.hasExited() {
+		violation = fmt.Errorf("the drain waits for a decided transfer: %s", drain.formatOutput())
+	}
+	n.runCommand("fault kill n5")
+	drain.expectExit(0)
+	knownissue.ExpectFailure(t, "drain-waits-for-decided-transfers", violation)
+}
+
+func TestDrainWaitsForPendingTransfersOfAPartitionedNode(t *testing.T) {
+	n, drain, transferID := startPartitionedDrain(t, false)
 	require.False(t, drain.hasExited(), "the drain has stopped n5: %s", drain.formatOutput())
 	n.runCommand("fault heal")
 	drain.expectExit(0)
-	require.Equal(t, client.StatusAccepted, n.waitForResult("n0", pending.ID).Status)
+	require.Equal(t, client.StatusAccepted, n.waitForResult("n0", transferID).Status)
 }
