@@ -6,8 +6,10 @@ Found by a model that tested [the order of resends](bug-lease-of-transfer-with-n
 
 **Cause.** The correction was resent first. That raised `next_nonce`, and a pending `transfer --nonce` below it was discarded unsent.
 
-**Fix.** Every such transfer is resent. One below `next_nonce` is discarded only if it then gets no answer. Sorting by nonce was rejected: the chain may already have executed the correction.
+**Fix.** `next_nonce` is read before the first resend.
 
-**Cost.** One wait of 5 s for an old nonce while the archive nodes are down.
+**Failed attempt.** Resending every such transfer, and discarding it only without an answer. The next tester showed that this paid a canceled `--nonce` payment in a gap, and that old leases failed new transfers while the archive node was down.
 
-**Test.** `TestResentPaymentDoesNotOvertakeItsCancellation`.
+**Cost.** None. If the chain has already executed the correction, a lost cancellation is not resent, as in release 2: `lost-cancellation-in-gap`.
+
+**Test.** `TestResentPaymentDoesNotOvertakeItsCancellation` and `TestCanceledPaymentInAGapIsNotResent`.

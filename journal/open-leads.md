@@ -11,7 +11,7 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: `drain` drops the pending transfers of a node that has both a full or hung disk and a cut link, unless `fault partition` made the cut.
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: `audit` ignores an epoch that its directory knows only from earlier answers, and the probes of `audit --follow` ignore epochs.
-- By reading: `transfer --nonce` for a nonce inside a gap takes no lease, so a later command can resend the payment that it was to cancel.
+- By reading: one stalled node of an old epoch may keep `attach` from recording the serving epoch, and `recover` does not compare drained nodes' epochs if every member's disk is empty.
 - Seen: without archive nodes, `pruned` was answered for blocks that a node still held during its eviction.
 - Seen: some of 32 concurrent streams of old blocks ended with 503 on a healthy network.
 - Seen: after `attach` has listed a restored node, Prometheus gets an empty target for it until `up`.

@@ -153,3 +153,42 @@ func TestResentPaymentDoesNotOvertakeItsCancellation(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, cancellation, use.Payment)
 }
+
+// Nonce 0 is lost in a stall, nonce 1 is accepted, and a cancellation of nonce 0 is lost in a second stall.
+func TestCanceledPaymentInAGapIsNotResent(t *testing.T) {
+	t.Parallel()
+	findResend := func(hasFixedNonce bool) error {
+		network, payment := startFakeNetwork(t, 1, 8, 100), chain.Payment{From: 1, To: 2, Amount: 50}
+		ledger := openLedger(t, network)
+		sendLostPayment := func(lost chain.Payment) {
+			network.setStalled(true)
+			network.startPendingPayment(openLedger(t, network), lost)()
+			node := network.nodes[len(network.nodes)-1]
+			node.stop()
+			network.waitUntil(func() bool { network.pool = nil; return node.hasExited.Load() })
+			network.addNode()
+			network.setStalled(false)
+		}
+		if hasFixedNonce {
+			sendLostPayment(payment)
+		} else {
+			load, err := ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(load.AddPending([]chain.Payment{payment}), load.Release()))
+		}
+		_, err := openLedger(t, network).SendPayment(t.Context(), chain.Payment{From: 1, To: 2, Amount: 5, Nonce: 1})
+		require.NoError(t, err)
+		sendLostPayment(chain.Payment{From: 1, To: 1})
+		lease, err := openLedger(t, network).Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+		require.NoError(t, err)
+		require.NoError(t, lease.Release())
+		receipt, err := openLedger(t, network).SendPayment(t.Context(), chain.Payment{From: 1, To: 1})
+		require.NoError(t, err)
+		if receipt.Status != client.StatusAccepted {
+			return errors.New("the canceled payment was resent, and has used nonce 0")
+		}
+		return nil
+	}
+	require.NoError(t, findResend(true))
+	knownissue.ExpectFailure(t, "lost-cancellation-in-gap", findResend(false))
+}

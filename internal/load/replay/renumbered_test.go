@@ -50,6 +50,7 @@ func TestKeepNoncesFinishesARenumberedSparseTrace(t *testing.T) {
 		network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
 		_, err := Run(t.Context(), network, Options{TracePath: path, KeepNonces: true})
 		knownissue.ExpectFailure(t, "keep-nonces-refuses-sparse-trace", err)
+		require.ErrorContains(t, err, "may be executed twice")
 	}
 }
 

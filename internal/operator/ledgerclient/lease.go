@@ -154,8 +154,15 @@ func (l *Lease) tryAcquire(ctx context.Context) error {
 	if err == nil && l.Blocker != "" {
 		err = busyError{fmt.Errorf("%s uses some of the accounts %.60s", l.Blocker, l.Accounts)}
 	}
-	for _, other := range abandoned {
+	// A resend raises NextNonce, so every lease is classified before the first one.
+	isObsolete := make([]bool, len(abandoned))
+	for index, other := range abandoned {
 		if err == nil {
+			isObsolete[index], err = other.hasOldFixedNonce(ctx)
+		}
+	}
+	for index, other := range abandoned {
+		if err == nil && !isObsolete[index] {
 			err = other.settlePending(ctx)
 		}
 		if err == nil {

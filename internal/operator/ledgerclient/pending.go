@@ -100,6 +100,24 @@ func (l *Lease) removeReplacementsOnError(err error) error {
 	return err
 }
 
+// hasOldFixedNonce reports whether the transfer of an abandoned lease has a fixed nonce below NextNonce.
+// No command chooses such a nonce, and it may have no answer while the archive nodes are down.
+func (l *Lease) hasOldFixedNonce(ctx context.Context) (bool, error) {
+	if !l.record.HasFixedNonce {
+		return false, nil
+	}
+	payments, err := l.readPending()
+	if err != nil || len(payments) == 0 {
+		return false, err
+	}
+	reader, err := l.client.OpenReader(ctx)
+	if err != nil {
+		return false, err
+	}
+	account, err := reader.ReadAccount(ctx, payments[0].From)
+	return payments[0].Nonce < account.NextNonce, err
+}
+
 // settlePending returns once every pending transfer of an abandoned lease is decided. After a
 // failure, the lease lists only those that are still unanswered.
 func (l *Lease) settlePending(ctx context.Context) error {
@@ -108,8 +126,7 @@ func (l *Lease) settlePending(ctx context.Context) error {
 	if err != nil || len(payments) == 0 {
 		return err
 	}
-	reader, err := c.OpenReader(ctx)
-	if err != nil {
+	if _, err := c.OpenReader(ctx); err != nil {
 		return err
 	}
 	c.ReportProgress("sending %d transfers again that an earlier command left without an answer", len(payments))
@@ -119,12 +136,6 @@ func (l *Lease) settlePending(ctx context.Context) error {
 	}
 	if err != nil || len(unanswered) == 0 {
 		return err
-	}
-	if l.record.HasFixedNonce {
-		// No command chooses a nonce below NextNonce, and an old one has no answer while the archive nodes are down.
-		if account, err := reader.ReadAccount(ctx, payments[0].From); err != nil || payments[0].Nonce < account.NextNonce {
-			return err
-		}
 	}
 	if err := l.SetPending(unanswered); err != nil {
 		return err
