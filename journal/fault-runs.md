@@ -262,3 +262,33 @@ A model's own client then sent 140 transfers a second to 540 validators on 26 co
 | A fifth wiped | tmpfs | 3,112 ms, at 0% idle |
 | A site evicted, or down during joins, which is outside P3 | tmpfs | 3,967 ms |
 | `--proposers 3`: none, a fifth paused or killed, three-way partition, churn | Disk | 1,859 ms |
+
+### 2,000 validators
+
+At `663088a`, alone on the 32 cores, with data on tmpfs, `GOMAXPROCS=1` and `--receive-interval 20ms`. The load was 5 transfers a second, and 7 to 15% of the CPU time was idle.
+All 2,599 final answers matched the chain, and 836 block IDs matched across nodes. Each row is one run.
+
+| Faults | Slowest through a healthy node | Slowest in `replay`, through any node |
+| --- | --- | --- |
+| None | 435 ms | 1,848 ms |
+| The proposer and the oldest fifth paused | 2,752 ms, while they resumed at 0% idle | 6,458 ms |
+| A fifth killed | 1,252 ms | 4,380 ms |
+| Three-way partition, with nothing accepted in it | 584 ms | 485 ms |
+| Churn, which achieved 21 joins and no other action | 1,758 ms | 3,359 ms |
+| `--proposers 3` | 443 ms | 3,664 ms |
+| `--proposers 3`, with conflicts at 500 transfers a second | 1,412 ms | 6,127 ms |
+
+Single transfers beside a paused fifth, with idle CPU, took at most 1,426, 1,266 and 1,039 ms in three runs.
+In a smaller roster with slow relay roots they took at most 828, 1,408 and 2,051 ms. The last is the known issue `late-behind-borderline-proposer`.
+
+### Delayed packets
+
+A model that tested stalls measured these at `6892f9e`.
+
+| Round trip | 70 ms | 150 ms | 300 ms |
+| --- | --- | --- | --- |
+| A cut-off site resumes | 1.0 to 1.2 s | 2.1 to 2.6 s | 4.4 to 4.9 s |
+| A new node votes | 5.1 s | 6.5 s | 8.1 s |
+| An archive node backfills about 90,000 transfers | 4.7 s | 8.6 s | 8.8 s |
+| Median look-up of an old transfer | 0.17 s | 0.37 s | 0.75 s |
+| Answered of 100 concurrent look-ups | 100 | 100 | 62; the others got 503 or 429 |
