@@ -1,0 +1,63 @@
+# Open finds
+
+Models that tested payments, drains, recovery and distant sites reproduced these bugs on real processes. None is fixed.
+The names are those of the README's [known issues](../README.md#known-issues).
+
+```sh
+go build ./cmd/snownet
+scripts/faults/open_payments.py ./snownet records --case prefix
+scripts/faults/open_payments.py ./snownet control --case prefix --trigger 0
+```
+
+While its bug exists, a case prints a report with a failed check and exits 1. A traceback without a report means that the setup failed.
+`--trigger 0` runs the control. The scripts need Linux, and `open_drains.py` and `open_history.py` need the Python packages of [`promises.py`](../docs/fault-tests.md).
+
+Each result is from one run at 1105a24, where every control passed once. "Earlier runs" counts the failures of the tester's own script, at an earlier commit.
+
+## Payments: [open_payments.py](../scripts/faults/open_payments.py)
+
+Three nodes. The sparse trace has one sender's nonces 1, 3, 5, 7 and 9, and after 1.5 s 0, 2, 4, 6 and 8. Each replay case ends with `replay --keep-nonces` of the whole trace.
+
+| Case | Known issue | Trigger | Result | Control | Earlier runs |
+| --- | --- | --- | --- | --- | --- |
+| `prefix` | keep-nonces-after-renumbering | A trace has nonces 0, 1, 3, 2 and 4. A file with its first three rows is replayed without the flag | One row is paid twice and one never. Exit 0 | `--duration` selects those rows | 3 of 3 |
+| `stale-record` | keep-nonces-after-renumbering | A `--keep-nonces` run of the sparse trace fails on its `--results` path, but has written `kept.nonces`. An attached directory replays the first second without the flag | One row is paid twice and one never. Exit 0 | No failed run. The last replay is then refused | 3 of 3 |
+| `finished-trace` | keep-nonces-after-renumbering | The whole sparse trace is replayed without the flag | 6 of 10 paid rows are reported as `rejected` | The flag in both runs | 3 of 3, with other steps |
+| `sparse-trace` | keep-nonces-refuses-sparse-trace | The first second of the sparse trace is replayed without the flag | Exit 1, with five rows unpaid | The flag in both runs | None |
+| `repeat-in-stall` | Not listed | Two nodes are paused, and an accepted `transfer --nonce` is repeated four times | Each answer is correct, but takes 7.1 to 7.6 s. The tester's baseline was 2.0 s | The nodes are killed: under 0.1 s | 7.1 s; count not recorded |
+
+The tester reached the result of `finished-trace` by finishing a partial replay with `--keep-nonces` and repeating that command. The first of those is now refused, as in `sparse-trace`.
+A variant of `sparse-trace` whose row with nonce 9 lacks funds used to leave a payable row unpaid with exit 0 (3 of 3). It now exits 1 and pays nothing more.
+
+## Drains: [open_drains.py](../scripts/faults/open_drains.py)
+
+Five nodes. Both cases are drain-waits-for-decided-transfers. Run `full-disk` as root under `unshare --mount`.
+
+| Case | Trigger | Result | Control | Earlier runs |
+| --- | --- | --- | --- | --- |
+| `narrow-link` | At 1,500 transfers/s, `fault slow n4 --rate 0.1`, and `drain n4` after 5 s | The drain times out at 75 s. n4 reports 110 pending transfers, and the replay ends with none | No limit: 4 s | One timeout at 75 s, and one drain of 129 s |
+| `full-disk` | With `--archive 0`, n4 is partitioned and admits 20 transfers while its peers prune. Its disk fills, the partition heals, and it is drained | The drain times out at 35 s, with 20 pending transfers | Free disk: 4 s | 2 of 2 |
+
+`full-disk` does not check whether the peers decided those transfers. If they did not, the wait is correct.
+
+## Epochs: [open_epochs.py](../scripts/faults/open_epochs.py)
+
+Five agents with one node each. Both cases are recreated-node-awaits-unused-epoch, and end with one host returning empty and `up`.
+`up` times out at 20 s. The node is `catching_up` and awaits epoch 1, while the other four serve. `failed-recovery` needs `--release-2 BINARY`.
+
+| Case | Trigger | Control | Earlier runs |
+| --- | --- | --- | --- |
+| `restore` | All hosts are backed up, and restored after a `recover --force` | No recovery | 2 of 2 |
+| `failed-recovery` | A host is killed at the prompt of release 2's `recover --force`, which is confirmed and fails. The network resumes and is upgraded | The prompt is declined | 2 of 2 |
+
+The tester also ended `failed-recovery` by reinstalling two hosts and moving their `nodes/NAME/data` back before `up`. That stalled the whole network (1 of 1). No script has that variant.
+
+## History: [open_history.py](../scripts/faults/open_history.py)
+
+Six nodes in three sites, with one archive node. The case is distant-batch-needs-retry.
+
+| Case | Trigger | Result | Control | Earlier runs |
+| --- | --- | --- | --- | --- |
+| `distant-batch` | Under load, 1,000 transfers are sent 0.1 s apart. A node at 300 ms from the archive node prunes them, and receives them again as one batch | 503 after 30 s, with 780 `accepted` and 220 `refused` | 70 ms: 200 after 9 s | 2 of 2 |
+
+The script uses `--site-rtt` and sends only the first request. The tester delayed IP packets between network namespaces instead, and got about 570 results.

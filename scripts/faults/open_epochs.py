@@ -1,0 +1,81 @@
+#!/usr/bin/env python3
+"""Reproduces recreated-node-awaits-unused-epoch. See journal/open-finds.md. failed-recovery needs --release-2, the path of that release's binary."""
+
+import os
+import pty
+import shutil
+import subprocess
+
+from reproduction import CaseResult, Reproduction, run_case
+
+UP_FLAGS = ("--nodes", 5, "--accounts", 1000)
+LOAD_COMMAND = ("replay", "--rate", 100, "--duration", "1s")
+
+
+def check_recreated_node(network: Reproduction) -> CaseResult:
+    """Reinstalls the last host with an empty disk, and checks that `up` makes its node serve."""
+    host = network.hosts[-1]
+    host.erase_disk()
+    host.start_agent()
+    host.add_release("v3", network.snownet)
+    exit_status = network.get_exit_status("up", "--timeout", "20s")
+    health = {node["name"]: [node["health"], node.get("detail", {}).get("reason")] for node in network.list_nodes()}
+    return {"up_exit_status": exit_status, "health": health}, {"the recreated node serves": exit_status == 0}
+
+
+def reinstall_after_restore(network: Reproduction) -> CaseResult:
+    network.run_command("up", "--hosts", network.start_hosts(5), *UP_FLAGS)
+    network.run_command(*LOAD_COMMAND)
+    network.run_command("down")
+    for host in network.hosts:
+        shutil.copytree(host.directory, host.directory.with_suffix(".backup"), symlinks=True)
+    if network.has_trigger:
+        network.run_command("recover", "--yes", "--force")
+        network.run_command("down")
+    for host in network.hosts:
+        host.erase_disk()
+        host.directory.with_suffix(".backup").rename(host.directory)
+        host.start_agent()
+    network.run_command("up", "--timeout", "30s")
+    return check_recreated_node(network)
+
+
+def interrupt_recovery(network: Reproduction) -> None:
+    """Kills the last host while `recover` prompts, and then confirms. The control declines."""
+    terminal_fd, child_fd = pty.openpty()
+    network.exit_stack.callback(os.close, terminal_fd)
+    command = [network.snownet, "recover", "--dir", network.output_directory / "network", "--force", "--release", "v2"]
+    recovery = subprocess.Popen(command, stdin=child_fd, stdout=child_fd, stderr=child_fd)
+    network.exit_stack.callback(recovery.terminate)
+    os.close(child_fd)
+    transcript = bytearray()
+    while b"to continue" not in transcript:
+        transcript.extend(os.read(terminal_fd, 1024))
+    network.hosts[-1].kill_processes()
+    os.write(terminal_fd, b"y\n" if network.has_trigger else b"n\n")
+    if recovery.wait(timeout=180) == 0 and network.has_trigger:
+        raise RuntimeError("recover exited with status 0; expected a failure")
+
+
+def reinstall_after_failed_recovery(network: Reproduction) -> CaseResult:
+    current_binary, release_2_binary = network.snownet, network.arguments.release_2
+    if not release_2_binary:
+        raise ValueError("--case failed-recovery requires --release-2")
+    hosts_path = network.start_hosts(5)
+    for host in network.hosts:
+        host.add_release("v2", release_2_binary)
+        host.add_release("v3", current_binary)
+    network.snownet = release_2_binary
+    network.run_command("up", "--hosts", hosts_path, "--release", "v2", *UP_FLAGS)
+    network.run_command(*LOAD_COMMAND)
+    interrupt_recovery(network)
+    network.hosts[-1].start_agent()
+    network.run_command("up")
+    network.snownet = current_binary
+    network.run_command("restart", "--all", "--to-release", "v3")
+    network.run_command(*LOAD_COMMAND)
+    return check_recreated_node(network)
+
+
+if __name__ == "__main__":
+    run_case(__doc__, {"restore": reinstall_after_restore, "failed-recovery": reinstall_after_failed_recovery}, release_2="")

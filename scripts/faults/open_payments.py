@@ -1,0 +1,107 @@
+#!/usr/bin/env python3
+"""Reproduces open bugs of `replay --keep-nonces` and `transfer --nonce`. See journal/open-finds.md."""
+
+import csv
+import pathlib
+import time
+
+from reproduction import CaseResult, Reproduction, run_case, wait_until
+
+UP_FLAGS = ("--nodes", 3, "--accounts", 100, "--balance", 100_000)
+ODD_NONCES, EVEN_NONCES = [1, 3, 5, 7, 9], [0, 2, 4, 6, 8]
+# A row's amount is BASE_AMOUNT plus its nonce in the trace, which identifies the row after a renumbering.
+BASE_AMOUNT = 10
+
+
+def write_trace(path: pathlib.Path, early_nonces: list[int], late_nonces: list[int]) -> pathlib.Path:
+    """Writes rows from account 1 to 2, and returns path. `replay --duration 1s` sends only the rows of early_nonces."""
+    with open(path, "w", newline="") as file:
+        writer = csv.writer(file)
+        writer.writerow(["time_ms", "from", "to", "amount", "nonce"])
+        for time_ms, nonces in (0, early_nonces), (1500, late_nonces):
+            writer.writerows([time_ms, 1, 2, BASE_AMOUNT + nonce, nonce] for nonce in nonces)
+    return path
+
+
+def read_amounts(path: pathlib.Path, status: str) -> list[int]:
+    """Returns the sorted amounts of the CSV rows with the given status."""
+    with open(path, newline="") as file:
+        return sorted(int(row["amount"]) for row in csv.DictReader(file) if row["status"] == status)
+
+
+def check_ledger(network: Reproduction, row_count: int) -> CaseResult:
+    """Checks that the ledger holds exactly the trace's rows with nonces below row_count."""
+    ledger_path = network.output_directory / "ledger.csv"
+    network.run_command("ledger", "export", ledger_path, "--transfers")
+    paid_amounts = read_amounts(ledger_path, "accepted")
+    expected_amounts = [BASE_AMOUNT + nonce for nonce in range(row_count)]
+    return {"paid_amounts": paid_amounts, "expected_amounts": expected_amounts}, {"each payable row is paid once": paid_amounts == expected_amounts}
+
+
+def finish_trace(network: Reproduction, trace_path: pathlib.Path, row_count: int) -> CaseResult:
+    """Replays trace_path with --keep-nonces, and checks the ledger."""
+    exit_status = network.get_exit_status("replay", trace_path, "--keep-nonces", "--results", network.results_path)
+    report, checks = check_ledger(network, row_count)
+    return report | {"replay_exit_status": exit_status}, checks
+
+
+def replay_after_prefix(network: Reproduction) -> CaseResult:
+    network.run_command("up", *UP_FLAGS)
+    trace_path = write_trace(network.output_directory / "trace.csv", [0, 1, 3], [2, 4])
+    if network.has_trigger:
+        network.run_command("replay", write_trace(network.output_directory / "prefix.csv", [0, 1, 3], []))
+    else:
+        network.run_command("replay", trace_path, "--duration", "1s")
+    return finish_trace(network, trace_path, 5)
+
+
+def replay_sparse_trace(network: Reproduction) -> CaseResult:
+    network.run_command("up", *UP_FLAGS)
+    trace_path = write_trace(network.output_directory / "trace.csv", ODD_NONCES, EVEN_NONCES)
+    network.run_command("replay", trace_path, "--duration", "1s", f"--keep-nonces={not network.has_trigger}")
+    return finish_trace(network, trace_path, 10)
+
+
+def replay_after_stale_record(network: Reproduction) -> CaseResult:
+    network.run_command("up", "--hosts", network.start_hosts(3), *UP_FLAGS)
+    attached_directory = network.output_directory / "attached"
+    network.run_command("attach", network.output_directory / "network" / "operator.json", "--dir", attached_directory)
+    trace_path = write_trace(network.output_directory / "trace.csv", ODD_NONCES, EVEN_NONCES)
+    unwritable_path = network.output_directory / "nonexistent" / "results.csv"
+    if network.has_trigger and network.get_exit_status("replay", trace_path, "--keep-nonces", "--results", unwritable_path) == 0:
+        raise RuntimeError(f"replay --results {unwritable_path} exited with status 0; expected a failure")
+    network.run_command("replay", trace_path, "--duration", "1s", "--dir", attached_directory)
+    # The control is refused and leaves rows unpaid, which replay_sparse_trace covers.
+    report, _ = finish_trace(network, trace_path, 10)
+    return report, {"no row is paid twice": len(set(report["paid_amounts"])) == len(report["paid_amounts"])}
+
+
+def replay_finished_trace(network: Reproduction) -> CaseResult:
+    network.run_command("up", *UP_FLAGS)
+    trace_path = write_trace(network.output_directory / "trace.csv", ODD_NONCES, EVEN_NONCES)
+    network.run_command("replay", trace_path, f"--keep-nonces={not network.has_trigger}")
+    report, checks = finish_trace(network, trace_path, 10)
+    rejected_amounts = read_amounts(network.results_path, "rejected")
+    return report | {"rejected_amounts": rejected_amounts}, checks | {"no paid row is reported as rejected": not rejected_amounts}
+
+
+def repeat_transfer_in_stall(network: Reproduction) -> CaseResult:
+    network.run_command("up", *UP_FLAGS)
+    command = ("transfer", "--from", 5, "--to", 6, "--amount", 1, "--nonce", 0, "--timeout", "10s")
+    network.run_command(*command)
+    # Lets n2 finalize the transfer, which another node may have answered.
+    time.sleep(1)
+    network.run_command("fault", "pause" if network.has_trigger else "kill", "n0", "n1")
+    wait_until(lambda: network.get_node("n2")["health"] == "stalled", "n2 is stalled")
+    durations = [network.time_command(*command) for _ in range(4)]
+    return {"repeat_seconds": durations}, {"the fastest repeat takes at most 3.5 s": min(durations) <= 3.5}
+
+
+if __name__ == "__main__":
+    run_case(__doc__, {
+        "prefix": replay_after_prefix,
+        "sparse-trace": replay_sparse_trace,
+        "stale-record": replay_after_stale_record,
+        "finished-trace": replay_finished_trace,
+        "repeat-in-stall": repeat_transfer_in_stall,
+    })
