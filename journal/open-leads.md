@@ -14,4 +14,3 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: one stalled node of an old epoch may keep `attach` from recording the serving epoch, and `recover` does not compare drained nodes' epochs if every member's disk is empty.
 - Seen: without archive nodes, `pruned` was answered for blocks that a node still held during its eviction.
 - Seen: some of 32 concurrent streams of old blocks ended with 503 on a healthy network.
-- Seen: after `attach` has listed a restored node, Prometheus gets an empty target for it until `up`.

@@ -1,0 +1,40 @@
+package cluster
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+func TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode(t *testing.T) {
+	t.Parallel()
+	network, upgraded, _ := createBesideOlderAgent(t)
+	upgraded.stop()
+	upgraded.extraTasks = append(upgraded.extraTasks, host.ListUnrecordedTask)
+	upgraded.serve(t)
+	_, recordPath := keepOnlyHostedData(t, upgraded)
+	appendHistory(t, filepath.Join(filepath.Dir(recordPath), "data"), 1, store.Range{First: 1, Last: 3})
+	attached := attachNetwork(t, network)
+
+	findEmptyTarget := func() error {
+		report, err := attached.GetStatus(t.Context(), Selector{})
+		require.NoError(t, err)
+		require.Len(t, report.Nodes, 2)
+		for _, target := range report.ListPrometheusTargets() {
+			if slices.Contains(target.Targets, "") {
+				return fmt.Errorf("the targets of %s are %q, expected an address or no entry", target.Labels["node"], target.Targets)
+			}
+		}
+		return nil
+	}
+	knownissue.ExpectFailure(t, "empty-prometheus-target", findEmptyTarget())
+	require.NoError(t, attached.CreateRestoredNodes(t.Context(), "", nil))
+	require.NoError(t, findEmptyTarget())
+}
