@@ -11,5 +11,4 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: `audit` ignores an epoch that its directory knows only from earlier answers, and the probes of `audit --follow` ignore epochs.
 - By reading: one stalled node of an old epoch may keep `attach` from recording the serving epoch, and `recover` does not compare drained nodes' epochs if every member's disk is empty.
-- Seen: without archive nodes, `pruned` was answered for blocks that a node still held during its eviction.
 - Seen: some of 32 concurrent streams of old blocks ended with 503 on a healthy network.
