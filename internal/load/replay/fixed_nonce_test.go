@@ -140,12 +140,21 @@ func TestResentPaymentDoesNotOvertakeItsCancellation(t *testing.T) {
 	assert.ErrorContains(t, err, "`snownet transfer`") //nolint:testifylint // The next assertion is independent.
 
 	interruptCancellation()
-	// This correction is resent first, and raises the next nonce above that of the cancellation.
+	// A resend of this correction raises the next nonce above that of the cancellation.
 	network.startPendingPayment(ledger, chain.Payment{From: 1, To: 2, Amount: 5, Nonce: 1})()
 	network.nodes[0].stop()
 	network.waitUntil(func() bool { network.pool = nil; return network.nodes[0].hasExited.Load() })
 	network.addNode()
+	// This command is interrupted after its first resend, which is then executed.
+	interruptedCtx, interrupt := context.WithCancel(t.Context())
+	network.runUntilCleanup(func(context.Context) {
+		network.waitUntil(func() bool { return len(network.pool) > 0 })
+		interrupt()
+	})
+	_, err = openLedger(t, network).Acquire(interruptedCtx, "replay", accountset.NewPrefix(1))
+	require.Error(t, err)
 	network.setStalled(false)
+	network.waitUntil(func() bool { return len(network.uses) > 0 })
 	lease, err := openLedger(t, network).Acquire(t.Context(), "replay", accountset.NewPrefix(1))
 	require.NoError(t, err)
 	require.NoError(t, lease.Release())

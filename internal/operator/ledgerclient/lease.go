@@ -154,15 +154,12 @@ func (l *Lease) tryAcquire(ctx context.Context) error {
 	if err == nil && l.Blocker != "" {
 		err = busyError{fmt.Errorf("%s uses some of the accounts %.60s", l.Blocker, l.Accounts)}
 	}
-	// A resend raises NextNonce, so every lease is classified before the first one.
-	isObsolete := make([]bool, len(abandoned))
-	for index, other := range abandoned {
-		if err == nil {
-			isObsolete[index], err = other.hasOldFixedNonce(ctx)
-		}
+	if err != nil {
+		return err
 	}
-	for index, other := range abandoned {
-		if err == nil && !isObsolete[index] {
+	remaining, err := l.client.orderResends(ctx, abandoned)
+	for _, other := range remaining {
+		if err == nil {
 			err = other.settlePending(ctx)
 		}
 		if err == nil {

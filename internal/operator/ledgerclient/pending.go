@@ -1,10 +1,12 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -100,22 +102,39 @@ func (l *Lease) removeReplacementsOnError(err error) error {
 	return err
 }
 
-// hasOldFixedNonce reports whether the transfer of an abandoned lease has a fixed nonce below NextNonce.
-// No command chooses such a nonce, and it may have no answer while the archive nodes are down.
-func (l *Lease) hasOldFixedNonce(ctx context.Context) (bool, error) {
-	if !l.record.HasFixedNonce {
-		return false, nil
+// orderResends deletes those of abandoned whose fixed nonce is below NextNonce: no command chooses such a nonce, and it may have
+// no answer while the archive nodes are down. It returns the others, stably sorted by fixed nonce and with loads last,
+// so that an interrupted resend never raises NextNonce above a nonce that is still to be sent.
+func (c *Client) orderResends(ctx context.Context, abandoned []*Lease) (remaining []*Lease, _ error) {
+	openReader := sync.OnceValues(func() (*Reader, error) { return c.OpenReader(ctx) })
+	nonces := map[*Lease]uint64{}
+	for _, lease := range abandoned {
+		if nonces[lease] = math.MaxUint64; lease.record.HasFixedNonce {
+			payments, err := lease.readPending()
+			if err != nil {
+				return nil, err
+			}
+			if len(payments) > 0 {
+				reader, err := openReader()
+				if err != nil {
+					return nil, err
+				}
+				account, err := reader.ReadAccount(ctx, payments[0].From)
+				if err != nil {
+					return nil, err
+				}
+				if nonces[lease] = payments[0].Nonce; nonces[lease] < account.NextNonce {
+					if err := lease.removeFiles(); err != nil {
+						return nil, err
+					}
+					continue
+				}
+			}
+		}
+		remaining = append(remaining, lease)
 	}
-	payments, err := l.readPending()
-	if err != nil || len(payments) == 0 {
-		return false, err
-	}
-	reader, err := l.client.OpenReader(ctx)
-	if err != nil {
-		return false, err
-	}
-	account, err := reader.ReadAccount(ctx, payments[0].From)
-	return payments[0].Nonce < account.NextNonce, err
+	slices.SortStableFunc(remaining, func(a, b *Lease) int { return cmp.Compare(nonces[a], nonces[b]) })
+	return remaining, nil
 }
 
 // settlePending returns once every pending transfer of an abandoned lease is decided. After a

@@ -17,7 +17,11 @@ func TestRewinderProvesExactlyTheRightOutcomes(t *testing.T) {
 	for index := range 12 {
 		validators = append(validators, chain.Validator{ID: chain.ValidatorID(index + 1), Name: fmt.Sprint("v", index), Site: "site0"})
 	}
-	genesisState := newTestState(t, validators...)
+	t.Run("1 validator", func(t *testing.T) { checkRewinderProofs(t, newTestState(t)) })
+	t.Run("12 validators", func(t *testing.T) { checkRewinderProofs(t, newTestState(t, validators...)) })
+}
+
+func checkRewinderProofs(t *testing.T, genesisState *State) {
 	rapid.Check(t, func(t *rapid.T) {
 		state, blocks := genesisState.Clone(), []chain.ExecutedBlock(nil)
 		for height := range rapid.Uint64Range(1, 80).Draw(t, "blockCount") {

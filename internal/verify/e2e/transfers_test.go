@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 const batchSize = 1000
@@ -156,5 +157,37 @@ func TestResubmissionKeepsItsOutcome(t *testing.T) {
 			}
 		}
 	}
+	// Here the batch is the first request that each restarted node gets.
+	for _, commands := range [][]string{{"restart --all --force"}, {"fault kill --all", "up"}} {
+		for _, line := range commands {
+			n.runCommand("%s", line)
+		}
+		for name := range strings.FieldsSeq(formatNames(0, 3)) {
+			for index, result := range n.submitUntilFinal(name, transfers...) {
+				expectedResult := expected[index]
+				expectedResult.AlreadyKnown = expectedResult.WinnerID == "" || result.AlreadyKnown // A retry of the batch repeats the loser.
+				if result.AcceptedHeight = expectedResult.AcceptedHeight; result != expectedResult {
+					t.Errorf("after %q, %s answers %+v, expected %+v", commands, name, result, expectedResult)
+				}
+			}
+		}
+	}
 	n.expectBalance("n2", 0, n.waitForBlocks("n2", 1).AcceptedHeight, openingBalance-5)
+}
+
+func TestRepeatedTransferIsAnsweredSoonBesideAPausedQuorum(t *testing.T) {
+	const transferCommand = "transfer --from 1 --to 2 --amount 1 --nonce 0"
+	n := startNetwork(t, 5)
+	n.runCommand(transferCommand)
+	for name := range strings.FieldsSeq("n2 n3 n4") {
+		n.submitUntilFinal(name, n.openWallet().signTransfer(1, 2, 1, 0))
+	}
+	n.runCommand("fault pause n0 n1")
+	n.waitForHealth("n2 n3 n4", client.HealthStalled)
+	var violation error
+	if repeat := n.startCommand(transferCommand + " --timeout 3500ms"); repeat.waitForExit() != 0 {
+		violation = errors.New(repeat.formatOutput())
+	}
+	n.runCommand("fault resume n0 n1")
+	knownissue.ExpectFailure(t, "slow-repeat-in-stall", violation)
 }
