@@ -32,16 +32,33 @@ type Receipt struct {
 // ends first, the Receipt is pending. Later commands wait for payment before they choose a nonce. It waits
 // for no earlier one, since it may cancel that command's transfer or supply a nonce that it awaits.
 func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Receipt, error) {
+	minEpoch, err := c.ReadMinEpoch()
+	if err != nil {
+		return nil, err
+	}
+	// In a stall, the pool and the probe each wait for the silent nodes, so they do that concurrently.
+	pool, err := c.openPool(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer pool.Close()
 	nodes, _ := c.probeNodes(ctx, probeCount)
 	if len(nodes) == 0 && c.isStopped(ctx) {
 		return nil, ErrNetworkStopped
-	} else if len(nodes) > 0 && isBelowNextNonce(ctx, nodes[0], payment) {
-		return c.submitPayment(ctx, payment) // No command chooses that nonce.
+	}
+	if probedEpoch, err := c.ReadMinEpoch(); err != nil || probedEpoch > minEpoch {
+		if pool, err = c.openPool(ctx); err != nil {
+			return nil, err
+		}
+		defer pool.Close()
+	}
+	if len(nodes) > 0 && isBelowNextNonce(ctx, nodes[0], payment) {
+		return c.submitToPool(ctx, pool, nodes, payment) // No command chooses that nonce.
 	}
 	kind := leaseRecord{IsSingle: true, HasFixedNonce: true, StartedUnixNs: time.Now().UnixNano()}
 	lease := c.newLease("transfer", kind, accountset.Set{{First: payment.From, Last: payment.From}})
 	leaseErr := lease.announcePayment(ctx, payment) // A directory that cannot be written does not prevent the payment.
-	receipt, err := c.submitPayment(ctx, payment)
+	receipt, err := c.submitToPool(ctx, pool, nodes, payment)
 	if receipt == nil || receipt.Status != client.StatusPending {
 		lease.pendingCount = 0
 	}
@@ -147,6 +164,16 @@ func (l *Lease) chooseNonce(ctx context.Context, index uint32) (uint64, error) {
 }
 
 func (c *Client) submitPayment(ctx context.Context, payment chain.Payment) (*Receipt, error) {
+	pool, err := c.openPool(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer pool.Close()
+	return c.submitToPool(ctx, pool, nil, payment)
+}
+
+// submitToPool signs payment and waits for its answer. probed is the result of an earlier probeNodes, or nil.
+func (c *Client) submitToPool(ctx context.Context, pool *client.Pool, probed []probedNode, payment chain.Payment) (*Receipt, error) {
 	signer, err := c.NewSigner()
 	if err != nil {
 		return nil, err
@@ -155,18 +182,16 @@ func (c *Client) submitPayment(ctx context.Context, payment chain.Payment) (*Rec
 	if err != nil {
 		return nil, err
 	}
-	pool, err := c.openPool(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer pool.Close()
 	transfer := client.Transfer{Payment: client.Payment(payment), Signature: signed.Signature}
 	answer, err := pool.SubmitAndWait(ctx, transfer)
+	isAtProbedHeight := slices.ContainsFunc(probed, func(node probedNode) bool {
+		return node.status.Name == answer.Node && node.status.AcceptedHeight == answer.AcceptedHeight
+	})
 	if _, isRefused := errors.AsType[*client.Error](err); isRefused {
 		return nil, answer.Err
 	} else if err != nil {
 		answer.Result = client.Result{ID: payment.FormatID(c.Genesis.Hash), Status: client.StatusPending, AcceptedHeight: c.readHeightRecord().AnsweredHeight}
-	} else if c.servingEpoch.Load() == nil {
+	} else if c.servingEpoch.Load() == nil && !isAtProbedHeight {
 		_, _ = c.probeNodes(ctx, probeCount) // The stall may have ended, and RecordHeight needs the epoch.
 	}
 	receipt := &Receipt{Result: answer.Result, Payment: transfer.Payment, Node: answer.Node, signature: transfer.Signature}
