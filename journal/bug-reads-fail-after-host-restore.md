@@ -6,6 +6,11 @@ A model that tested restores saw it on real processes, also on release 2.
 
 **Cause.** The operator's directory records the highest answered height to prevent stale reads. `checkCurrent` lowers it only for a later epoch, and a restore keeps the epoch.
 
-**Fix.** None was tried. A fix must tell a restored network from a stale node, which `TestStaleNodeIsNeitherReadNorAskedForANonce` forbids reading. Height and epoch are the same in both cases, so it needs further evidence, which the test's fake node must then supply.
+**Why the reads still fail.** The restored chain lacks transfers that this directory was told are accepted, so reading it is the stale read that the record forbids. We considered two kinds of evidence:
+
+- Every member serves below the recorded height. That shows that the blocks are lost, but not that the operator intended it. A fork from old disks looks the same, and this refusal may be its only sign.
+- The nodes report restored files. A restore of block devices leaves no such mark, and an accidental one leaves the same.
+
+Only the operator knows, so the error now names the restore and the remedy: delete `leases/*.json`. It does so only after a serving node has stayed below the height for 7.5 s.
 
 **Test.** The expected failure `TestReaderAcceptsANetworkThatWasRestoredFromABackup`, for the known issue `reads-fail-after-host-restore`.

@@ -94,8 +94,13 @@ func (c *Client) checkCurrent(ctx context.Context, node probedNode, hasWaited bo
 			return c.recordHeightInEpoch(ctx, block.Epoch, height)
 		}
 	}
-	return fmt.Errorf("the highest node that answers, %s, is %s at height %d, but an earlier command got an answer at height %d",
+	err := fmt.Errorf("the highest node that answers, %s, is %s at height %d, but an earlier command got an answer at height %d",
 		node.status.Name, node.status.Health, height, record.AnsweredHeight)
+	if node.isServing() && hasWaited {
+		return fmt.Errorf("%w; if the network was restored from a backup, it has lost blocks that were answered: delete %s to read the restored chain",
+			err, c.getLeasePath("*.json"))
+	}
+	return err
 }
 
 // SampleBottleneck asks a few random nodes, and returns the stage that a serving one names if it is

@@ -31,6 +31,7 @@ func TestReaderAcceptsANetworkThatWasRestoredFromABackup(t *testing.T) {
 	}
 	require.NoError(t, checkDirectory(t.TempDir()))
 	knownissue.ExpectFailure(t, "reads-fail-after-host-restore", checkDirectory(network.directory))
+	require.ErrorContains(t, checkDirectory(network.directory), "delete "+ledger.getLeasePath("*.json"))
 	for range answeredHeight - 1 {
 		restored.AcceptBlock()
 	}
