@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -52,6 +54,42 @@ func TestInterruptedCheckIsRefundedByCloseOrByNextCommand(t *testing.T) {
 			require.NoError(t, suite.Close(t.Context()))
 		}
 		requireBalances("1000", "1000")
+	}
+}
+
+// An unreadable record ends the check at the write that records its refund, as a kill can.
+func TestRefundThatCouldNotBeRecordedIsPaidOnce(t *testing.T) {
+	network, node := startNetwork(t, 1000)
+	for _, isCloseInterrupted := range []bool{false, true} {
+		suite, err := conformance.Open(t.Context(), network, accountset.NewPrefix(4))
+		require.NoError(t, err)
+		invertFirstByte := func() {
+			paths, err := filepath.Glob(filepath.Join(network.GetDirectory(), cluster.LeaseDirectoryName, "*.refunds"))
+			if assert.NoError(t, err) && assert.Len(t, paths, 1) {
+				data, err := os.ReadFile(paths[0])
+				assert.NoError(t, err)
+				data[0] = ^data[0]
+				assert.NoError(t, os.WriteFile(paths[0], data, 0o600))
+			}
+		}
+		damageRecord := sync.OnceFunc(invertFirstByte)
+		suite.RunNamedCheck(t.Context(), "amounts", startProxy(t, node, func(_ string, answer *response) {
+			if strings.Contains(answer.body, `"status":"accepted"`) {
+				damageRecord()
+			}
+		}), 1)
+		invertFirstByte()
+		if isCloseInterrupted {
+			interrupted, cancel := context.WithCancel(t.Context())
+			cancel()
+			require.Error(t, suite.Close(interrupted))
+			openSuite(t, network)
+		} else {
+			require.NoError(t, suite.Close(t.Context()))
+		}
+		page, err := client.New(node.APIURL).ListAccounts(t.Context(), 2, 2)
+		require.NoError(t, err)
+		require.Equal(t, []string{"1000", "1000"}, page.Balances)
 	}
 }
 

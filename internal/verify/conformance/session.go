@@ -92,8 +92,12 @@ func (s *session) refundSender() {
 	}
 	if receiver := s.readAccount(s.receiver.Index); s.err == nil && movedAmount > 0 {
 		refund := client.Payment{From: receiver.Index, To: s.sender.Index, Amount: movedAmount, Nonce: receiver.NextNonce}
-		s.reserveNonces(refund)
-		s.pair.unsettled = append(s.pair.unsettled, refund)
+		// A refund that is resent without a record would be paid again by Lease.Refund.
+		s.signPayment(refund)
+		s.recordRefundable()
+		if s.reserveNonces(refund); s.err == nil {
+			s.pair.unsettled = append(s.pair.unsettled, refund)
+		}
 		s.expectAccepted("a transfer of money that was just received", s.submit(refund))
 	}
 }
