@@ -210,9 +210,11 @@ func (l *Lease) inspectLeases() (abandoned []*Lease, err error) {
 			continue
 		}
 		other := &Lease{client: l.client, record: record}
-		switch isLocked, err := other.tryLock(); {
+		switch isLocked, err := other.tryTakeOver(); {
 		case isLocked:
 			abandoned = append(abandoned, other)
+		case err == nil && l.record.IsSingle && !record.IsSingle && other.hasHolderEnded():
+			l.Blocker = "a command that resends the pending transfers of " + record.Holder
 		case err == nil:
 			l.addLease(record, l.record)
 		case !errors.Is(err, fs.ErrNotExist):
@@ -231,7 +233,7 @@ func (l *Lease) prependCancellations(abandoned []*Lease, fixedNonceRecords []lea
 			continue
 		}
 		other := &Lease{client: l.client, record: record}
-		switch isLocked, err := other.tryLock(); {
+		switch isLocked, err := other.tryTakeOver(); {
 		case isLocked:
 			abandoned = append(abandoned, other)
 		case err == nil:
@@ -251,6 +253,25 @@ func (l *Lease) getPath(extension string) string {
 func (l *Lease) tryLock() (bool, error) {
 	l.lock = flock.New(l.getPath(leaseExtension), flock.SetFlag(os.O_RDONLY))
 	return l.lock.TryLock()
+}
+
+// tryTakeOver locks the lease of another command if no process has locked it. It keeps a shared lock, which
+// excludes a second takeover and differs from a holder's exclusive lock. It must run inside runLocked.
+func (l *Lease) tryTakeOver() (bool, error) {
+	if isLocked, err := l.tryLock(); !isLocked {
+		return false, err
+	}
+	if err := l.lock.Unlock(); err != nil {
+		return false, err
+	}
+	return l.lock.TryRLock()
+}
+
+// hasHolderEnded reports whether the file of l is deleted or has no exclusive lock. It must run inside runLocked.
+func (l *Lease) hasHolderEnded() bool {
+	isLocked, err := l.lock.TryRLock()
+	_ = l.lock.Close() // Closing releases the lock even if it reports an error.
+	return isLocked || errors.Is(err, fs.ErrNotExist)
 }
 
 func (l *Lease) removeFiles() error {

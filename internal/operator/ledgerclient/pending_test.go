@@ -57,3 +57,25 @@ func TestObsoleteLeasesShareOneProbeAndStayDeletedAfterAnInterruption(t *testing
 	assert.Equal(t, 1, probeCount)
 	assert.Len(t, ledger.listLeasePaths(leaseExtension), 1)
 }
+
+func TestTransferWaitsWhileAnotherCommandResendsAnEndedLoad(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	load, err := ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(load.AddPending([]chain.Payment{{From: 1, To: 2, Amount: 8}}), load.Release()))
+	resender := ledger.newLease("transfer", leaseRecord{IsSingle: true}, accountset.NewPrefix(1))
+	abandoned, err := resender.inspectLeases()
+	require.NoError(t, err)
+	require.Len(t, abandoned, 1)
+
+	later := chain.Payment{From: 1, To: 2, Amount: 7}
+	waiting := ledger.newLease("transfer", leaseRecord{IsSingle: true}, accountset.Set{{First: later.From, Last: later.From}})
+	require.ErrorAs(t, errors.Join(waiting.tryAcquire(t.Context()), waiting.Release()), &busyError{})
+
+	require.NoError(t, abandoned[0].lock.Close())
+	network.AcceptBlocksEvery(10 * time.Millisecond)
+	receipt, err := ledger.SendNewPayment(t.Context(), later)
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, receipt.Nonce)
+}
