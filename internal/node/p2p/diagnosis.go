@@ -137,7 +137,7 @@ func (n *Network) reportIsolationCause(cause string) {
 // probeAddress returns the hello and the partition side of the node at address. That node refuses the
 // stream, since it is for no validator.
 func (n *Network) probeAddress(address netip.AddrPort) (answer *hello, side uint64, err error) {
-	ctx, cancel := context.WithTimeout(n.ctx, cmp.Or(n.config.probeTimeout, probeTimeout))
+	ctx, cancel := n.config.withProbeTimeout(n.ctx, probeTimeout)
 	defer cancel()
 	connection, err := dialTCP(ctx, new(net.Dialer), address)
 	if err != nil {

@@ -76,13 +76,31 @@ func TestIsolatedNodeNamesTheCause(t *testing.T) {
 	}
 }
 
+// withRunningTimeout is context.WithTimeout on a clock that stands still while the process does, like that of startRunningClock.
+func withRunningTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	const interval = 50 * time.Millisecond
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		defer cancel()
+		ticks := time.Tick(interval)
+		for range timeout / interval {
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
 func TestPeerWithAnotherProtocolVersionIsNamed(t *testing.T) {
 	t.Parallel()
 	const expected = "has protocol version 1 and this node has version 2"
 	waitForText(t, startNode(t, newTestConfig(2, startStreamOnlyPeer(t, 1))).GetVersionConflict, expected)
 
 	config := newTestConfig(1)
-	config.probeTimeout = testTimeout
+	config.withProbeTimeout = withRunningTimeout
 	receiver := startNode(t, config)
 	waitForFullMesh(t, receiver, startNode(t, newTestConfig(2, receiver.address)))
 	listener, socket := bindTestPort(t)

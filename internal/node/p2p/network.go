@@ -52,9 +52,9 @@ type Config struct {
 	// readWallClock replaces time.Now in tests.
 	readWallClock func() time.Time
 	// Tests set these so that a stall of the machine neither fails a dial or a probe nor expires a message.
-	connectTimeout  time.Duration
-	probeTimeout    time.Duration
-	readExpiryClock func() time.Duration
+	connectTimeout   time.Duration
+	withProbeTimeout func(context.Context, time.Duration) (context.Context, context.CancelFunc)
+	readExpiryClock  func() time.Duration
 }
 
 // Handlers receive traffic from peers. A nil handler discards it.
@@ -135,6 +135,9 @@ func Listen(config Config) (*Network, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.readWallClock == nil {
 		config.readWallClock = time.Now
+	}
+	if config.withProbeTimeout == nil {
+		config.withProbeTimeout = context.WithTimeout
 	}
 
 	listenAddress, err := resolveAddress(context.Background(), config.ListenAddress)
