@@ -95,6 +95,9 @@ const (
 	fetchTimeout = time.Second
 )
 
+// HasMissedAck reports whether peer has missed or refused the last acknowledgement that this node expected of it.
+func (e *Engine) HasMissedAck(peer chain.ValidatorID) bool { return e.peers.HasMissedAck(peer) }
+
 // GetStatus returns the one verdict that the API, the metrics and the commands all report.
 func (e *Engine) GetStatus(now time.Duration) Status {
 	span, roles, height, isHalted := e.peers.GetSpan(), e.peers.GetRoles(), e.chain.GetState().Height, e.gates.IsHalted()

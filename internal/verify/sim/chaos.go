@@ -133,7 +133,7 @@ func (c *chaos) needsRecover() bool {
 	return c.lacksQuorumOfKeys(c.checker.getRoster()) && c.lacksQuorumOfKeys(c.checker.rosters[heightAtLoss])
 }
 
-// lacksQuorumOfKeys reports whether too few keys of table's members at the next height can still vote.
+// lacksQuorumOfKeys reports whether too few keys of table's members at the next height still exist.
 // The spare's key counts if a member's node stays under another key.
 func (c *Cluster) lacksQuorumOfKeys(table *roster.Roster) bool {
 	height := c.checker.acknowledgedHeight + 1
@@ -143,7 +143,7 @@ func (c *Cluster) lacksQuorumOfKeys(table *roster.Roster) bool {
 		voters = append(slices.Clip(members), table.GetMember(spare).Validator)
 	}
 	for _, voter := range voters {
-		if n := c.nodesByID[voter.ID]; n != nil && !n.mustAbstain() && (!n.hasLeft || slices.Contains(members, voter)) {
+		if n := c.nodesByID[voter.ID]; n != nil && (!n.hasLeft || slices.Contains(members, voter)) {
 			keptCount++
 		}
 	}
@@ -152,12 +152,6 @@ func (c *Cluster) lacksQuorumOfKeys(table *roster.Roster) bool {
 
 func (c *Cluster) hasReplacement(member chain.Validator) bool {
 	return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.name == member.Name && n.disk.id != member.ID && !n.mustDrain })
-}
-
-// mustAbstain reports whether a peer has exposed the node's old disk, and its lost votes may be at the next height.
-func (n *node) mustAbstain() bool {
-	k := &n.cluster.checker
-	return n.disk.isUnverified && k.forgetful[n.disk.id] && (n.abstentionEnd == 0 || k.acknowledgedHeight < n.abstentionEnd)
 }
 
 // countStoppable returns how many more members may stop with 80% of the roster still up. A member

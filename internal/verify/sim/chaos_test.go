@@ -51,13 +51,11 @@ func TestNeedsRecover(t *testing.T) {
 	}
 }
 
-func TestExposedDiskExcusesAStallOnlyDuringItsAbstention(t *testing.T) {
+func TestExposedDiskExcusesNoStall(t *testing.T) {
 	c, err := NewCluster(1, 2, chain.DefaultParameters())
 	require.NoError(t, err)
 	exposed := c.nodes[0]
-	exposed.disk.isUnverified, c.checker.forgetful[exposed.disk.id], exposed.abstentionEnd = true, true, 1
-	require.True(t, c.lacksQuorumOfKeys(c.checker.getRoster()))
-	c.checker.acknowledgedHeight = exposed.abstentionEnd
+	exposed.disk.isUnverified, c.checker.forgetful[exposed.disk.id] = true, true
 	require.False(t, c.lacksQuorumOfKeys(c.checker.getRoster()))
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
-	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // disk is what survives a crash: the validator's key, its log and its newest snapshot.
@@ -18,8 +17,7 @@ type disk struct {
 	acceptedHeight uint64
 	// isUnverified is the stored result of Engine.IsDiskUnverified.
 	isUnverified bool
-	// receipts is the result of Engine.ListReceipts at the last crash.
-	receipts []engine.PeerReceipt
+	receipts     receiptFile
 
 	snapshot *execution.State
 }
@@ -27,6 +25,7 @@ type disk struct {
 func (d *disk) clone() *disk {
 	copied := *d
 	copied.records = slices.Clone(d.records[:d.syncedCount])
+	copied.receipts.written = d.receipts.synced
 	return &copied
 }
 

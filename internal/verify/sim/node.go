@@ -104,7 +104,7 @@ func (n *node) start() {
 	n.process = process{
 		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader, IsDiskUnverified: n.disk.isUnverified}, state),
 		readFloor: c.checker.acknowledgedHeight, startClock: n.readClock(), streamOpenAt: map[*node]time.Duration{},
-		streamArrivalAt: map[*node]time.Duration{},
+		streamArrivalAt: map[*node]time.Duration{}, receiptWriter: receiptWriter{intervalCount: -1, syncedAt: n.machine.getTime()},
 	}
 	if n.disk.snapshot != nil {
 		n.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())
@@ -121,7 +121,7 @@ func (n *node) start() {
 		n.queueVerification(output)
 	}
 	n.engine.Start(n.readClock())
-	n.engine.AdoptReceipts(n.disk.receipts)
+	n.engine.AdoptReceipts(n.disk.receipts.written)
 	if n.mustDrain {
 		n.engine.BeginDrain(n.readClock())
 	}
@@ -130,11 +130,18 @@ func (n *node) start() {
 	n.supervise()
 }
 
-// crash kills the process. Of the unsynced records, a random prefix reaches the disk.
+// crash is a kill, or a power loss that also reverts half or all of the unsynced receipts. That choice has
+// its own random source, so that it does not change the other faults of a seed.
 func (n *node) crash() {
-	if n.engine != nil {
-		n.disk.receipts = n.engine.ListReceipts()
+	random := rand.New(rand.NewPCG(uint64(n.disk.id), uint64(n.cluster.now)))
+	if revertedShare := []float64{0, 0.5, 1}[random.IntN(3)]; revertedShare > 0 {
+		n.disk.receipts.revertUnsynced(func() bool { return random.Float64() < revertedShare })
 	}
+	n.kill()
+}
+
+// kill ends the process. Of the unsynced records, a random prefix reaches the disk.
+func (n *node) kill() {
 	n.process = process{}
 	n.cluster.checker.checkSynced(n, n.disk.syncRecords(n.cluster.random.IntN(len(n.disk.records)-n.disk.syncedCount+1)))
 	n.disk.records = n.disk.records[:n.disk.syncedCount]
@@ -157,9 +164,6 @@ func (n *node) resume() {
 
 func (n *node) readStatus() {
 	n.status, n.statusAt = n.engine.GetStatus(n.readClock()), n.machine.getTime()
-	if n.abstentionEnd == 0 && n.status.ServesReads {
-		n.abstentionEnd = n.status.DurableHeight + n.cluster.genesis.Parameters.Depth
-	}
 	n.cluster.checker.checkStatus(n)
 }
 
@@ -168,6 +172,7 @@ func (n *node) supervise() {
 	n.scheduleTask(superviseInterval, n.supervise)
 	var action func()
 	n.disk.isUnverified = n.engine.IsDiskUnverified()
+	n.writeDueReceipts()
 	switch n.readStatus(); {
 	case n.status.NeedsNewKey:
 		action = n.restartWithNewKey
@@ -191,7 +196,7 @@ func (n *node) restartWithNewKey() { n.rebuildEngine(n.replaceKey) }
 // rebuildEngine replaces the engine within the process, which keeps its pending transfers.
 func (n *node) rebuildEngine(changeDisk func()) {
 	pending := n.engine.ListPending(n.readClock())
-	n.crash()
+	n.stop()
 	changeDisk()
 	if n.start(); n.engine != nil {
 		n.engine.AdoptPending(pending)
@@ -199,7 +204,7 @@ func (n *node) rebuildEngine(changeDisk func()) {
 }
 
 func (n *node) exit() {
-	n.crash()
+	n.stop()
 	n.hasLeft = n.mustDrain
 	n.cluster.checker.checkDepartures()
 }

@@ -31,12 +31,11 @@ type process struct {
 	// streamArrivalAt is when the messages sent so far will have reached each.
 	streamOpenAt, streamArrivalAt map[*node]time.Duration
 
-	lastBatch uint64
-	isSyncing bool
+	lastBatch     uint64
+	isSyncing     bool
+	receiptWriter receiptWriter
 	// readFloor is the greatest height that any node had acknowledged when this process started.
 	readFloor uint64
-	// abstentionEnd is the height from which no dispute keeps the process from voting, or 0 until it has served reads.
-	abstentionEnd uint64
 	// startClock is the node's clock at the start.
 	startClock time.Duration
 }

@@ -11,10 +11,23 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/proposer"
 )
+
+func startOnReferenceMachines(t *testing.T, seed uint64, proposerCount int) *Cluster {
+	config := clusterConfig{
+		seed: seed, nodeCount: 15, parameters: chain.DefaultParameters(),
+		hardware: Hardware{ValidatorsPerMachine: 1, CostScale: 1, ReceiveInterval: 10 * time.Millisecond},
+	}
+	config.parameters.Proposers = proposerCount
+	c, err := newCluster(config)
+	require.NoError(t, err)
+	c.startLoad(100, time.Second)
+	return c
+}
 
 // runOnReferenceMachines runs story under load on 15 validators, each with a machine of its own.
 func runOnReferenceMachines(t *testing.T, name string, proposerCount int, story func(*testing.T, *Cluster)) {
@@ -22,14 +35,7 @@ func runOnReferenceMachines(t *testing.T, name string, proposerCount int, story 
 	for index := range cmp.Or(*storySeedCount, 3) {
 		t.Run(fmt.Sprintf("%s/seed=%d", name, index+1), func(t *testing.T) {
 			t.Parallel()
-			config := clusterConfig{
-				seed: index + 1, nodeCount: 15, parameters: chain.DefaultParameters(),
-				hardware: Hardware{ValidatorsPerMachine: 1, CostScale: 1, ReceiveInterval: 10 * time.Millisecond},
-			}
-			config.parameters.Proposers = proposerCount
-			c, err := newCluster(config)
-			require.NoError(t, err)
-			c.startLoad(100, time.Second)
+			c := startOnReferenceMachines(t, index+1, proposerCount)
 			story(t, c)
 			require.NoError(t, c.checker.violation, c.describeState())
 		})
@@ -38,17 +44,15 @@ func runOnReferenceMachines(t *testing.T, name string, proposerCount int, story 
 
 // requireDemotion fails the run unless most nodes have demoted target within timeout.
 func (c *Cluster) requireDemotion(target *node, timeout time.Duration) {
-	c.runUntil(timeout, func() error { return c.checkDemotion(target) })
-}
-
-func (c *Cluster) checkDemotion(target *node) error {
-	demoters := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
-		return !slices.ContainsFunc(n.status.Demotions, func(demotion peers.Demotion) bool { return demotion.Name == target.name })
+	c.runUntil(timeout, func() error {
+		demoters := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
+			return !slices.ContainsFunc(n.status.Demotions, func(demotion peers.Demotion) bool { return demotion.Name == target.name })
+		})
+		if 2*len(demoters) <= len(c.nodes) {
+			return fmt.Errorf("only [%s] have demoted %s", formatNodes(demoters), target.name)
+		}
+		return nil
 	})
-	if 2*len(demoters) <= len(c.nodes) {
-		return fmt.Errorf("only [%s] have demoted %s", formatNodes(demoters), target.name)
-	}
-	return nil
 }
 
 func TestSickProposerIsReplacedInTime(t *testing.T) {
@@ -78,21 +82,50 @@ func TestOmittingRacerIsDemoted(t *testing.T) {
 	})
 }
 
-// The racer that makes room is one whose acknowledgement the backup has missed, which depends on the backup's site.
+func (c *Cluster) dropMessagesOfRacers() (racers []*node) {
+	racers = c.drawNodes(len(c.nodes), func(n *node) bool { return n.status.Counters.ProposedBlocks > 0 })
+	for _, n := range racers {
+		n.sickness.dropsMessages = true
+	}
+	return racers
+}
+
+// The racer that makes room is the first whose acknowledgement the backup that steps in has missed, or else the first of all.
 func TestRacersThatAllCannotRelayMakeRoom(t *testing.T) {
 	runOnReferenceMachines(t, "all", siteCount, func(t *testing.T, c *Cluster) {
-		racers, since := c.drawNodes(len(c.nodes), func(n *node) bool { return n.status.Counters.ProposedBlocks > 0 }), c.now
-		for _, n := range racers {
-			n.sickness.dropsMessages = true
-		}
-		c.runUntil(2*time.Second, func() error {
-			if !slices.ContainsFunc(racers, func(racer *node) bool { return c.checkDemotion(racer) == nil }) {
-				return fmt.Errorf("no racer of [%s] is demoted by most nodes", formatNodes(racers))
-			}
-			return nil
+		racers, since := c.dropMessagesOfRacers(), c.now
+		var backups []*node
+		c.runInMilliseconds(t, func() bool {
+			backups = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return len(n.engine.GetStatus(n.readClock()).Demotions) == 0 })
+			return len(backups) > 0
 		})
+		require.Len(t, backups, 1)
+		require.False(t, slices.Contains(racers, backups[0]), "the racer %s sent the notice", backups[0].name)
+
+		members, first := c.checker.getRoster(), c.findProposer()
+		order := proposer.AssignRoles(c.genesis, members, c.checker.acknowledgedHeight+1, first.getValidator(), first.disk.id, func(roster.Slot) proposer.Standing { return proposer.Fit })
+		index := slices.IndexFunc(order.Proposers, func(slot roster.Slot) bool { return backups[0].engine.HasMissedAck(members.GetMember(slot).ID) })
+		c.requireDemotion(c.nodesByID[members.GetMember(order.Proposers[max(index, 0)]).ID], since+2*time.Second-c.now)
+		require.LessOrEqual(t, c.now-since, 2*time.Second)
 		require.NoError(t, c.findLateTransfer(t, since))
 	})
+}
+
+// About one seed in a hundred is late, and which ones are changes with the engine's timing.
+func TestRacersThatAllCannotRelayDelayNoTransfer(t *testing.T) {
+	t.Parallel()
+	// A latency above maxKnownLatencyMs is a regression, and not the known issue.
+	const maxKnownLatencyMs = 2750.0
+	var violation error
+	for seed := uint64(1); seed <= 1000 && violation == nil; seed++ {
+		c := startOnReferenceMachines(t, seed, siteCount)
+		since := c.now
+		c.dropMessagesOfRacers()
+		c.runFor(promisedLatency)
+		violation = c.findLateTransfer(t, since)
+		require.Less(t, summarizeRequests(c.clients.listRequests(since, c.now)).ConflictFreeMs.Max, maxKnownLatencyMs, "seed %d", seed)
+	}
+	knownissue.ExpectFailure(t, "late-if-no-racer-can-relay", violation)
 }
 
 // The sick backups drop the evidence of an omission, as the proposer has dropped the transfers.

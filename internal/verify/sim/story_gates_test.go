@@ -114,7 +114,7 @@ func TestOneWitnessKeepsAnOldDiskFromEveryHeightOfItsLostVotes(t *testing.T) {
 		c.runFor(time.Second)
 		for _, n := range c.nodes[2:] {
 			n.crash()
-			n.disk.receipts = nil
+			n.disk.receipts = receiptFile{}
 			n.start()
 		}
 		restored.restoreUndetected(oldDisk)
@@ -143,7 +143,7 @@ func (c *Cluster) restoreTwoOfSix(isRecognizedAsCopy bool) {
 	oldDisks := []*disk{restored[0].disk.clone(), restored[1].disk.clone()}
 	c.requireProgress(10, 5*time.Second)
 	for _, n := range c.nodes {
-		n.crash()
+		n.kill()
 	}
 	c.runFor(time.Second)
 	for index, n := range restored {
@@ -163,7 +163,7 @@ func TestCopiedDisksWaitForTheMembersThatMayRememberTheirVotes(t *testing.T) {
 		c.nodes[2].start()
 		c.runFor(10 * time.Second)
 		require.Contains(t, c.nodes[2].status.Reason, "do not answer (n4, n5)")
-		c.nodes[4].disk.receipts, c.nodes[5].disk.receipts = nil, nil // As in release 2.
+		c.nodes[4].disk.receipts, c.nodes[5].disk.receipts = receiptFile{}, receiptFile{} // As in release 2.
 		c.nodes[4].start()
 		c.requireVoting(10*time.Second, c.nodes[:5]...)
 		c.nodes[5].start()

@@ -134,6 +134,24 @@ func TestChainSurvivesADiskLossAtTheLastHeightOfALostKey(t *testing.T) {
 	})
 }
 
+// The quorum is four keys of five. One is lost, and the old disk's may not vote until the chain has advanced.
+func TestChainSurvivesADiskLossWhileAnOldDiskAbstains(t *testing.T) {
+	runStory(t, 1, 5, func(t *testing.T, c *Cluster) {
+		restored := c.nodes[0]
+		oldDisk := restored.disk.clone()
+		c.runFor(2 * time.Second)
+		restored.crash()
+		restored.restoreUndetected(oldDisk)
+		restored.start()
+		c.nodes[1].restartWiped()
+		violation := c.findStallBelow(t, c.nodes[2], c.checker.acknowledgedHeight+c.genesis.Parameters.Depth)
+		if violation != nil {
+			require.Contains(t, restored.status.Reason, "remembers votes that this disk lacks")
+		}
+		knownissue.ExpectFailure(t, "disk-loss-during-roster-change", violation)
+	})
+}
+
 func TestChainSurvivesASecondDiskLossOnceTheReplacementVotes(t *testing.T) {
 	runStory(t, 5, 3, func(t *testing.T, c *Cluster) {
 		replaced := c.nodes[1]

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // The witness receives nothing from soon after the snapshot, so only the restored disks held the later blocks.
@@ -42,6 +44,32 @@ func TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects(t *testi
 				require.Contains(t, n.status.Reason, "n4 remembers votes that this disk lacks")
 			}
 		}
+	})
+}
+
+// The witness loses power less than receiptSyncInterval after the snapshots, and with it every later receipt.
+func TestBlockLevelRestoreOfAQuorumAcceptsNoRivalAfterItsWitnessLosesPower(t *testing.T) {
+	runStory(t, 1, 5, func(t *testing.T, c *Cluster) {
+		restored, witness := c.nodes[:4], c.nodes[4]
+		c.runInMilliseconds(t, func() bool { return witness.disk.receipts.synced != nil })
+		var snapshots []*disk
+		for _, n := range restored {
+			snapshots = append(snapshots, n.disk.clone())
+		}
+		c.requireProgress(5, receiptSyncInterval/2)
+		witness.kill()
+		witness.disk.receipts.revertUnsynced(func() bool { return true })
+		c.requireProgress(20, 10*time.Second)
+		for _, n := range restored {
+			n.crash()
+		}
+		c.runFor(time.Second)
+		witness.start()
+		for index, n := range restored {
+			n.restoreUndetected(snapshots[index])
+			n.start()
+		}
+		knownissue.ExpectFailure(t, "block-level-restore", c.findForkAfterStaleRead(t))
 	})
 }
 
