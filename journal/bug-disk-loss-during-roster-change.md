@@ -5,7 +5,7 @@ Found by the simulator, and reproduced on real processes by a model that tested 
 | Case | State |
 | --- | --- |
 | 1. One of three validators is drained, and a second is wiped once the leave is in a block. The chain stops 32 blocks later, where one of two keys is lost | Fixed |
-| 2. One of three is wiped and joins again. A second is wiped when it alone has accepted the old roster's last height, which has one key of three left | Cannot be fixed |
+| 2. One of three is wiped and joins again. A second is wiped when it alone has accepted the old roster's last height, which has one key of three left | Open. The survivor has no safe decision |
 | 3. A second validator joins the only one, and is wiped before it votes | Open |
 | 4. One of five has lost its key, and another is stopped. The chain resumes when that one returns | Open |
 
@@ -35,6 +35,9 @@ The wiped node asks to join before its read gate opens. The first version waited
 In case 2 the survivor sees exactly what it would see if the two old keys still ran behind a partition and had decided another block at that height. So it must not decide.
 Two of that roster's three disks are lost, which is the case for `recover`. Once the replacement reports that it votes, it holds that height itself, and a second loss is survived.
 
+A model that reviewed this argument reran the case on real processes, where it still stalls, and noted two limits. The argument assumes that a namesake's join does not prove the old key gone, as with a copied node.
+And it shows that some interval after the first loss cannot survive a second, not that this interval must include the old roster's last acceptance. No attempt was aimed at case 2.
+
 Likewise, a change is final from some moment, and a loss just after it counts against the new roster. A protocol can only move that moment by the 3 to 5 s of the delay, as the spare does.
 
 Cases 3 and 4 are not proved impossible. We examined these rules, on paper only, and built none.
@@ -51,7 +54,7 @@ Cases 3 and 4 are not proved impossible. We examined these rules, on paper only,
 ## The simulator's excuse
 
 A stall is excused only if lost keys leave the next height without a quorum, and the change was proposed before the last loss or within a second after it. That covers case 3, and several losses during one change.
-A spare that has not left counts towards that quorum, so case 1 is not excused. An exposed old disk counts as lost only for the 32 blocks of its abstention; it used to count for as long as it was unverified, which could have hidden an abstention that never ends. Case 2 has no excuse.
+A spare that has not left counts towards that quorum, so case 1 is not excused. An exposed old disk used to count as lost during its abstention, and [no longer does](weakened-tests.md#the-simulators-receipts-and-excuses). Case 2 has no excuse.
 
 ## Tests
 

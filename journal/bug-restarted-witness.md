@@ -15,6 +15,7 @@ So the file holds receipts, which are the first 30 bytes of each peer's own pack
 **Rejected.** Putting receipts in the log would lose none, but release 2 could not read that log. Storing the claim on the disputed node would let a faulty claimant do harm after its rollback.
 
 **What is left.** A witness forgets what it heard in the last 100 ms before a kill, or 5 s before a power loss. That matters only for a snapshot from those moments.
+`TestBlockLevelRestoreOfAQuorumAcceptsNoRivalAfterItsWitnessLosesPower` shows the fork, as part of `block-level-restore`. Syncing every write would only shorten those moments, with 50 times the syncs, so we did not build it.
 A witness that runs release 2 forgets everything, and an [unreachable one](bug-restore-with-marks.md) cannot object.
 
 **Cost.** Ten small writes a second, and two syncs every 5 s. Restarts no longer end a dispute. So if exposed disks are needed for the quorum, as in a copy of a running network whose nodes were copied at different moments,
