@@ -6,6 +6,8 @@ A model that tested the operator's tools saw it.
 
 **Cause.** `addUnrecordedNodes` lists the node as active without an `APIURL`, and `ListPrometheusTargets` filters only by state.
 
-**Fix.** None was tried. Omitting nodes without an address, as `ListNodes` does, should suffice.
+**Fix.** It omits nodes without an address, as `ListNodes` does.
 
-**Test.** The expected failure `TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode`, for the known issue `empty-prometheus-target`.
+**Cost.** None.
+
+**Test.** `TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode`.

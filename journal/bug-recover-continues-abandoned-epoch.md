@@ -8,6 +8,8 @@ Found by a model that tested recent fixes.
 
 **Fix.** Before it copies anything, `recover` refuses if a donor in a later epoch has an older head than the members' longest chain, and no block links the two. The operator moves one side's data directories away. Both choices were tried on real processes. Nonces cannot decide this, because an old backup may hold blocks that the recovery dropped.
 
-**Cost.** Three reads for each donor whose epoch no member has. A wrong clock can cause a needless refusal. Two cases remain the known issue recover-continues-abandoned-epoch. Blocks of release 1 have no time. And the check leaves out a later epoch on a member: there it would also refuse the remedy `--destroyed` of `checkMembersAreBackups`. Extending it to members, with an exception for that flag, is untried.
+**Second fix.** The first left three cases: a later epoch on a member, blocks of release 1, which have no time, and two drained nodes beside empty members. The first two dropped a paid transfer on real processes, and a unit test showed the third. `recover` now compares every disk of an earlier epoch with the latest epoch's longest chain, and also compares the members before a mere restart. Without a time, any conflict is refused. A node named with `--destroyed` is exempt, so that flag gives up the earlier epoch.
 
-**Test.** `TestRecoveryCopiesNoAbandonedEpochOfADrainedNode` and `TestRecoveryPrefersTheEpochOfADrainedNodeToAnOldBackup`.
+**Cost.** Two or more reads for each of at most 16 heads. A wrong clock can cause a needless refusal. So can a disk of release 1 with blocks that an earlier recovery dropped. Chains without times, links or conflicts remain the known issue abandoned-chain-without-conflict. A later epoch that has run more recently than the restored one still wins, since the restored disks then look like old backups.
+
+**Test.** `TestRecoveryCopiesNoAbandonedEpochOfADrainedNode`, `TestRecoveryPrefersTheEpochOfADrainedNodeToAnOldBackup`, `TestRecoveryDetectsEveryAbandonedEpoch`, `TestRecoveryComparesTheEpochsOfDrainedNodesIfEveryMemberIsEmpty` and `TestRecoveryAllowsAPrefixWithoutTimesInAnEarlierEpoch`.

@@ -8,6 +8,4 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: a machine image from release 2, with a current data disk, skips the guard against pruning. So does data that is put back after `up` has created an empty node on release 2.
 - By reading: `drain` drops the pending transfers of a node that has both a full or hung disk and a cut link, unless `fault partition` made the cut.
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
-- By reading: `audit` ignores an epoch that its directory knows only from earlier answers, and the probes of `audit --follow` ignore epochs.
-- By reading: one stalled node of an old epoch may keep `attach` from recording the serving epoch, and `recover` does not compare drained nodes' epochs if every member's disk is empty.
 - Seen: some of 32 concurrent streams of old blocks ended with 503 on a healthy network.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,8 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/knownissue"
@@ -78,17 +81,65 @@ func TestAttachRecordsTheLowestServingEpoch(t *testing.T) {
 	}, 20*time.Second, 100*time.Millisecond)
 }
 
+// startOnTwoReadableHosts returns a network with n0 on survivor, and n1 on other.
+func startOnTwoReadableHosts(t *testing.T) (network *Network, survivor, other *testAgent) {
+	network = newNetwork(t)
+	survivor, other = startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	for _, hosting := range []*testAgent{survivor, other} {
+		hosting.stop()
+		hosting.extraTasks = []host.AnyTask{ReadHeadTask, ReadHeaderTask}
+		hosting.serve(t)
+	}
+	startOnAgents(t, network, 2, survivor, other)
+	return network, survivor, other
+}
+
+// storeRelease2Recovery stops network, and leaves epoch 3 only in a block of n0.
+func storeRelease2Recovery(t *testing.T, network *Network) {
+	runDown(t, network)
+	require.NoError(t, store.Use(getStatuses(t, network)[0].DataDirectory, store.Options{}, func(opened *store.Store) error {
+		return opened.Log.CommitAccepted([]*chain.Block{chain.NewBlock(chain.Header{Rules: chain.Rules1, Epoch: 3, Height: 1}, nil, nil)}, 0)
+	}))
+}
+
 func TestAttachToAStoppedNetworkLearnsTheEpochOfRelease2(t *testing.T) {
 	t.Parallel()
-	network := startAfterRelease2Recovery(t)
-	runDown(t, network)
+	network, _, _ := startOnTwoReadableHosts(t)
+	storeRelease2Recovery(t, network)
 	epoch, err := attachNetwork(t, network).GetAnnouncedEpoch()
 	require.NoError(t, err)
-	var violation error
-	if epoch != 3 {
-		violation = fmt.Errorf("the attached directory records epoch %d, expected 3", epoch)
+	require.EqualValues(t, 3, epoch)
+}
+
+func TestRecreatedNodeLearnsAnEpochThatBeganAfterAttach(t *testing.T) {
+	t.Parallel()
+	for name, isSilent := range map[string]bool{"stopped survivor": false, "silent survivor": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, survivor, other := startOnTwoReadableHosts(t)
+			attached := attachNetwork(t, network)
+			storeRelease2Recovery(t, network)
+			if isSilent {
+				survivor.stop()
+			}
+			require.NoError(t, os.RemoveAll(filepath.Join(other.options.RootDirectory, "nodes", "n1")))
+			failures, err := attached.replaceMissingNodes(t.Context(), "")
+			require.NoError(t, errors.Join(err, failures[other.address]))
+			local := host.NewLocal(other.options)
+			require.True(t, local.HasNodes())
+			epochs, err := local.OpenLineage("n1")
+			require.NoError(t, err)
+			var violation error
+			if epoch := epochs.GetRecord().Epoch; epoch != 3 {
+				violation = fmt.Errorf("n1 records epoch %d, expected 3", epoch)
+			}
+			if isSilent {
+				knownissue.ExpectFailure(t, "up-beside-silent-survivors", violation)
+			} else {
+				require.NoError(t, violation)
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, "attach-misses-release-2-epoch", violation)
 }
 
 func TestRecreatedNodeDoesNotWaitForAnEpochThatNoNodeRuns(t *testing.T) {

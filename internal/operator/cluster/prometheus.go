@@ -12,10 +12,10 @@ type PrometheusTarget struct {
 	Labels  map[string]string `json:"labels"`
 }
 
-// ListPrometheusTargets returns the scrape targets of the report's nodes, without drained ones.
+// ListPrometheusTargets returns the scrape targets of the report's nodes, without drained ones and those that have no address yet.
 func (r *Report) ListPrometheusTargets() []PrometheusTarget {
 	scraped := filterSlice(r.Nodes, func(status NodeStatus) bool {
-		return status.State == inventory.Active || status.State == inventory.Draining
+		return status.APIURL != "" && (status.State == inventory.Active || status.State == inventory.Draining)
 	})
 	return mapSlice(scraped, func(status NodeStatus) PrometheusTarget {
 		return PrometheusTarget{

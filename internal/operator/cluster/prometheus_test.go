@@ -10,7 +10,6 @@ import (
 
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode(t *testing.T) {
@@ -34,7 +33,7 @@ func TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode(t *testing.
 		}
 		return nil
 	}
-	knownissue.ExpectFailure(t, "empty-prometheus-target", findEmptyTarget())
+	require.NoError(t, findEmptyTarget())
 	require.NoError(t, attached.CreateRestoredNodes(t.Context(), "", nil))
 	require.NoError(t, findEmptyTarget())
 }

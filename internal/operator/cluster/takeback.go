@@ -222,6 +222,10 @@ func (n *Network) createMissingNodes(ctx context.Context, release string, status
 	if len(missing) == 0 {
 		return nil, nil
 	}
+	// Another directory may have run a recovery by release 2 since this one attached.
+	if err := n.recordServingEpoch(ctx); err != nil {
+		return nil, err
+	}
 	current, err := n.readState()
 	if err != nil {
 		return nil, err

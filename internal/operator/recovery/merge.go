@@ -90,7 +90,7 @@ func mergeChains(ctx context.Context, disks Disks, nodes, drained []Node) (hasCo
 	if err := checkChainContinues(ctx, disks, nodes, target); err != nil {
 		return false, err
 	}
-	if err := checkLaterEpochsAreNewer(ctx, disks, target, drained); err != nil {
+	if err := checkLaterEpochsAreNewer(ctx, disks, donors); err != nil {
 		return false, err
 	}
 	slices.SortStableFunc(donors, func(a, b Node) int { return compareChains(b, a) })

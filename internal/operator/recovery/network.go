@@ -146,6 +146,11 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 		return err
 	}
 	planErr := r.buildPlan(ctx)
+	if planErr == nil && !r.report.StartsEpoch { // A restart continues the members' latest epoch, and uses no drained node.
+		if err := checkLaterEpochsAreNewer(ctx, r.disks, r.nodes); err != nil {
+			return fmt.Errorf("%w; the nodes stay stopped", err)
+		}
+	}
 	contactIf := func(isNeeded bool) (bool, error) {
 		if !isNeeded {
 			return false, nil
@@ -364,6 +369,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 		case node.IsPresent() && !slices.Contains(r.guard.destroyedNodes, node.Name):
 			r.nodes = append(r.nodes, surveyed)
 		default:
+			surveyed.isDestroyed = slices.Contains(r.guard.destroyedNodes, node.Name)
 			r.drained = append(r.drained, surveyed)
 		}
 	}

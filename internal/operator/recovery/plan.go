@@ -44,6 +44,8 @@ type Node struct {
 	Survey
 	// IsRunning marks a validator that cannot be stopped. Its Survey has only its Key.
 	IsRunning bool
+	// isDestroyed says that Options.Destroyed names the node.
+	isDestroyed bool
 }
 
 // Disks reaches the Disk of a node by its name. Each method is that of Disk, or the function of its name.
@@ -80,6 +82,8 @@ type Plan struct {
 	// IntactCount of the RosterSize validators still have their key and log.
 	IntactCount int `json:"intact_count"`
 	RosterSize  int `json:"roster_size"`
+	// Disputed nodes lack votes that a peer remembers. It is set only if IntactCount, which includes them, is a quorum.
+	Disputed []string `json:"disputed,omitempty"`
 
 	// Survivors receive the chain. They are the roster of a new epoch.
 	Survivors []string `json:"survivors"`
@@ -109,7 +113,7 @@ type Plan struct {
 }
 
 // BuildPlan decides how to continue from nodes. It starts an epoch only if some roster lacks a
-// quorum of intact disks, if no node has reservedEpoch, or if force is set. reservedEpoch is the
+// quorum of intact, undisputed disks, if no node has reservedEpoch, or if force is set. reservedEpoch is the
 // greatest epoch that an earlier Plan may have written to any disk, unless a node reports a greater one.
 // drained contributes only locks and votes, which may be the last copy of a block that a lost disk had accepted.
 func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, nodes, drained []Node, reservedEpoch uint32, force bool) (*Plan, error) {
@@ -143,7 +147,8 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 		return nil, err
 	}
 	plan.rosters, plan.members, plan.UncheckedSnapshotHeight = tip.Rosters, request.Survivors, tip.UncheckedSnapshotHeight
-	if hasQuorum := plan.countIntactDisks(validators, parameters.Theta); hasQuorum && source.Epoch >= request.ReservedEpoch && !force {
+	hasQuorum := plan.countIntactDisks(validators, parameters.Theta) && plan.findDisputedDisks(validators, parameters.Theta)
+	if hasQuorum && source.Epoch >= request.ReservedEpoch && !force {
 		return plan, nil
 	}
 	if tip.EpochBlock == nil {

@@ -10,7 +10,7 @@ import (
 	"rowena.example/snownet/internal/operator/agent"
 )
 
-// maxComparedHeads bounds the heads that checkChainContinues compares outside the recent blocks. It takes the highest.
+// maxComparedHeads bounds the heads that checkLaterEpochsAreNewer compares, and checkChainContinues outside the recent blocks. They take the highest.
 const maxComparedHeads = 16
 
 // checkChainContinues fails if one of nodes, in the epoch of longest, has accepted a block that the chain of longest
@@ -47,27 +47,53 @@ func checkChainContinues(ctx context.Context, disks Disks, nodes []Node, longest
 	return nil
 }
 
-// checkLaterEpochsAreNewer fails if one of donors is in a later epoch than target, but has an older head and no link to
-// the head of target. A restore from a backup that precedes a recovery causes that. An old backup has the older head, and passes.
-func checkLaterEpochsAreNewer(ctx context.Context, disks Disks, target Node, donors []Node) error {
-	for _, donor := range donors {
-		if donor.Epoch <= target.Epoch || target.Height == 0 || donor.isForkedInEpoch() {
+// checkLaterEpochsAreNewer fails if one of nodes may have continued an earlier epoch after the latest one ended.
+// A restore from a backup that precedes a recovery causes that. An old backup has the older head, and passes.
+func checkLaterEpochsAreNewer(ctx context.Context, disks Disks, nodes []Node) error {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.Height == 0 || node.isForkedInEpoch() })
+	slices.SortStableFunc(nodes, func(a, b Node) int { return compareChains(b, a) })
+	isChecked := map[chain.Hash]bool{}
+	for _, node := range nodes {
+		latest := nodes[0]
+		if node.Epoch == latest.Epoch || node.isDestroyed || isChecked[node.BlockID] || len(isChecked) == maxComparedHeads {
 			continue
 		}
-		targetHead, targetErr := decodeListedBlocks(disks.ListRecentBlocks(ctx, target.Name, target.Height))
-		donorHead, donorErr := decodeListedBlocks(disks.ListRecentBlocks(ctx, donor.Name, donor.Height))
-		next, err := decodeListedBlocks(disks.ListBlocks(ctx, donor.Name, target.Height+1))
-		if err := errors.Join(targetErr, donorErr, err); err != nil {
-			return fmt.Errorf("compare the chains of %s and %s: %w", target.Name, donor.Name, err)
-		}
-		isLinked := len(next) > 0 && next[0].Parent == target.BlockID
-		if !isLinked && len(targetHead) > 0 && len(donorHead) > 0 && donorHead[0].TimeMs < targetHead[0].TimeMs {
-			return fmt.Errorf("%s and %s seem to hold two chains, as after a restore from a backup: block %d of %[2]s, in epoch %[4]d, is older than block %[5]d of %[1]s, in epoch %[6]d. "+
-				"To keep the chain of %[1]s, move away the data directories of %[2]s and of each node on its chain. To keep that of %[2]s, do the reverse",
-				target.Name, donor.Name, donor.Height, donor.Epoch, target.Height, target.Epoch)
+		isChecked[node.BlockID] = true
+		if conflict, err := findEpochConflict(ctx, disks, node, latest); err != nil {
+			return fmt.Errorf("compare the chains of %s and %s: %w", node.Name, latest.Name, err)
+		} else if conflict != "" {
+			return fmt.Errorf("%s and %s seem to hold two chains, as after a restore from a backup: %s. "+
+				"To keep the chain of %[1]s, move away the data directories of %[2]s and of each node on its chain. "+
+				"To keep that of %[2]s, do the reverse, or name those nodes with --destroyed", node.Name, latest.Name, conflict)
 		}
 	}
 	return nil
+}
+
+// findEpochConflict says why the chain of earlier may have replaced that of later, which is in a later epoch, or returns "".
+// If the head of earlier has no time, as under release 1, any conflict of the two chains counts.
+func findEpochConflict(ctx context.Context, disks Disks, earlier, later Node) (conflict string, err error) {
+	earlierHead, earlierErr := decodeListedBlocks(disks.ListRecentBlocks(ctx, earlier.Name, earlier.Height))
+	laterHead, laterErr := decodeListedBlocks(disks.ListRecentBlocks(ctx, later.Name, later.Height))
+	if err := errors.Join(earlierErr, laterErr); err != nil || len(earlierHead) == 0 {
+		return "", err
+	}
+	if earlierHead[0].TimeMs == 0 {
+		if earlier.Height < later.Height {
+			if conflict, err := findChainConflict(ctx, disks, earlier, later); conflict == "" || err != nil {
+				return "", err
+			}
+		}
+		return fmt.Sprintf("epoch %d of %s lacks block %d of %s, which is in epoch %d and has no time", later.Epoch, later.Name, earlier.Height, earlier.Name, earlier.Epoch), nil
+	}
+	if len(laterHead) == 0 || laterHead[0].TimeMs >= earlierHead[0].TimeMs {
+		return "", nil
+	}
+	next, err := decodeListedBlocks(disks.ListBlocks(ctx, later.Name, earlier.Height+1))
+	if err != nil && !errors.Is(err, agent.ErrUnsupported) || len(next) > 0 && next[0].Parent == earlier.BlockID {
+		return "", err
+	}
+	return fmt.Sprintf("block %d of %s, in epoch %d, is older than block %d of %s, in epoch %d", later.Height, later.Name, later.Epoch, earlier.Height, earlier.Name, earlier.Epoch), nil
 }
 
 // findChainConflict says why the chain of longer does not contain the head of shorter, or returns "".

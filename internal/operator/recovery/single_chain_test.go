@@ -103,14 +103,28 @@ func TestRecoveryDetectsEveryAbandonedEpoch(t *testing.T) {
 			nodes := n.surveyNodes()
 			members, drained := nodes[:test.memberCount], nodes[test.memberCount:]
 			require.NoError(t, demoteAbandonedEpoch(t.Context(), n, members, drained, nil))
-			var violation error
-			if _, err := mergeChains(t.Context(), n, members, drained); err == nil {
-				plan, err := BuildPlan(t.Context(), n, n.genesis.Parameters, n.surveyNodes()[:test.memberCount], drained, 0, true)
-				if err == nil && len(plan.Forked) > 0 {
-					violation = errors.New("the recovery continues the epoch of n6, which lacks block 5 of n0")
-				}
-			}
-			knownissue.ExpectFailure(t, "recover-continues-abandoned-epoch", violation)
+			_, err := mergeChains(t.Context(), n, members, drained)
+			require.ErrorContains(t, err, "n0 and n6 seem to hold two chains")
+			require.Equal(t, nodes, n.surveyNodes())
+
+			nodes[0].isDestroyed = true
+			_, err = mergeChains(t.Context(), n, members[1:], append([]Node{nodes[0]}, drained...))
+			require.NoError(t, err)
 		})
 	}
+}
+
+func TestRecoveryComparesTheEpochsOfDrainedNodesIfEveryMemberIsEmpty(t *testing.T) {
+	n := newTwoEpochNetwork(t, math.MaxInt64)
+	nodes := n.surveyNodes()
+	_, err := mergeChains(t.Context(), n, nodes[1:6], []Node{nodes[0], nodes[6]})
+	require.ErrorContains(t, err, "block 6 of n6, in epoch 1, is older than block 5 of n0, in epoch 0")
+	require.Equal(t, nodes, n.surveyNodes())
+}
+
+func TestRecoveryAllowsAPrefixWithoutTimesInAnEarlierEpoch(t *testing.T) {
+	n := newTwoEpochNetwork(t, 1)
+	n.runNode(1, 3)
+	_, err := mergeChains(t.Context(), n, n.surveyNodes(), nil)
+	require.NoError(t, err)
 }

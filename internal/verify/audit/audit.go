@@ -270,6 +270,15 @@ type clusterNetwork struct {
 
 func (n clusterNetwork) ReadEvents() (events.Timeline, error) { return n.follower.ReadAll() }
 
+// GetAnnouncedEpoch also counts an epoch that the directory knows only from earlier answers.
+func (n clusterNetwork) GetAnnouncedEpoch() (uint32, error) {
+	ledger, err := ledgerclient.New(n.Network)
+	if err != nil {
+		return 0, err
+	}
+	return ledger.ReadMinEpoch()
+}
+
 // GetProbeAccount returns the highest account that is not a client account.
 func (n clusterNetwork) GetProbeAccount() (uint32, error) {
 	ledger, err := ledgerclient.New(n.Network)

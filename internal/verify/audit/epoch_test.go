@@ -1,11 +1,15 @@
 package audit
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -55,4 +59,21 @@ func TestReferenceChainUsesACurrentArchiveOfRelease2AfterAnUnrecordedRecovery(t 
 	}
 	n.nodes[4].health = client.HealthStalled
 	checkVerdict(t, n.runAudit(), agreement, finding.Pass, "heights 1 to")
+}
+
+func TestAuditUsesTheEpochOfEarlierAnswers(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "network")
+	network, err := cluster.New(directory)
+	require.NoError(t, err)
+	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 1, AccountCount: 10}))
+	genesis, err := network.GetGenesis()
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, "leases"), 0o700))
+	record := map[string]any{"version": 1, "genesis_hash": genesis.Hash, "answered_height": 5, "answer_epoch": 2}
+	require.NoError(t, statefile.WriteJSON(filepath.Join(directory, "leases", "height.json"), record))
+
+	auditor, err := newAuditor(clusterNetwork{Network: network}, Options{}, t.Logf)
+	require.NoError(t, err)
+	defer auditor.releaseResources()
+	require.EqualValues(t, 2, auditor.announcedEpoch)
 }
