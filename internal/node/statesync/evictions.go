@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -12,6 +13,7 @@ const maxEvictionRecords = 2048
 
 // EvictionLog names the evicted nodes that may hold blocks which no archive node has. An eviction shows
 // only that a node is silent, so an archive node must hear from these too before it reports a loss.
+// Without an archive node, a look-up does not count their blocks as pruned.
 type EvictionLog struct {
 	// Records has the position of each name's eviction. A retired one has joined again, drained or been given up.
 	Records map[string]ArchiveRecord `json:"records,omitempty"`
@@ -53,9 +55,9 @@ func (r *ArchiveRegistry) applyEvictionChange(change chain.RosterChange) {
 	switch current, isRecorded := r.evictions.Records[change.Validator.Name]; {
 	case current.CoversNextEviction && (change.Kind == chain.Evict && !isStaying || change.Kind == chain.Join && isStaying):
 		r.mergeEviction(change.Validator.Name, r.head.toRetirement())
-	case change.Kind == chain.Evict && !isStaying && len(r.listNames(false)) > 0:
+	case change.Kind == chain.Evict && !isStaying:
 		r.mergeEviction(change.Validator.Name, r.head)
-	case change.Kind == chain.Leave && !isStaying && !isRecorded && len(r.listNames(false)) > 0:
+	case change.Kind == chain.Leave && !isStaying && !isRecorded:
 		r.mergeEviction(change.Validator.Name, r.head.toRetirement()) // An archive node that lacks this block cannot tell it from an eviction.
 	case change.Kind == chain.Join && isStaying, change.Kind == chain.Leave && !isStaying:
 		r.retireRecord(r.evictions.Records, change.Validator.Name)
@@ -91,4 +93,14 @@ func (c *Client) listSilentEvicted(height uint64, replies map[chain.ValidatorID]
 		delete(records, reply.Name)
 	}
 	return slices.Sorted(maps.Keys(records))
+}
+
+// checkEvictedHolders fails if an evicted node may hold height. It ignores the names of members, which the caller asks.
+func (c *Client) checkEvictedHolders(height uint64, members []chain.Validator) error {
+	for _, name := range c.listSilentEvicted(height, nil) {
+		if !slices.ContainsFunc(members, func(member chain.Validator) bool { return member.Name == name }) {
+			return fmt.Errorf("the evicted node %[1]s may hold it; start that node, or give it up with 'snownet drain %[1]s'", name)
+		}
+	}
+	return nil
 }

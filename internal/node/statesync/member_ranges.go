@@ -106,12 +106,14 @@ func (c *Client) fetchMemberRanges(ctx context.Context, members []chain.Validato
 
 // searchMembers extends a look-up from the peers in asked to the other members, if the network has no archive
 // node. It calls ask for members that may store some of heights, until ask returns true or all stored heights
-// have been searched. It returns false and nil only if every member has answered in epoch.
+// have been searched. It returns false and nil only if every member has answered in epoch, and no evicted node may hold heights.
 func (c *Client) searchMembers(ctx context.Context, epoch uint32, heights store.Range, asked []chain.ValidatorID, ask func(memberRanges) (bool, error)) (isFound bool, doubt error) {
 	if len(c.archives.ListNames()) > 0 { // An archive node asks every member before it reports a loss.
 		return false, nil
 	}
-	members := slices.DeleteFunc(c.archives.listOtherMembers(c.network.GetSelf().Name), func(member chain.Validator) bool { return slices.Contains(asked, member.ID) })
+	members := c.archives.listOtherMembers(c.network.GetSelf().Name)
+	doubt = c.checkEvictedHolders(heights.First, members)
+	members = slices.DeleteFunc(members, func(member chain.Validator) bool { return slices.Contains(asked, member.ID) })
 	unsearched, startedAt := []store.Range{heights}, time.Now()
 	// listCandidates sorts the members that may store some of unsearched by the lowest such height.
 	listCandidates := func(entries []memberRanges) []memberRanges {

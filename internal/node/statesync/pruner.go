@@ -195,9 +195,10 @@ func (r *pruneRound) findArchivedRanges(ctx context.Context) []store.Range {
 	}
 	archived := r.askArchives(ctx, r.storage.History.ListExpiredRanges())
 	if r.hasHeardPeer && len(r.client.archives.ListNames()) == 0 {
-		// A later archive node must not wait for the nodes that depart, unrecorded, in the meantime.
-		if archives := r.client.archives; len(archives.ListEvictedNames()) == 0 {
-			archives.settleEvictions(archives.getHead())
+		// A later archive node must not wait for the nodes that have drained. head is read first, since a later block may evict a node.
+		archives := r.client.archives
+		if head := archives.getHead(); len(archives.ListEvictedNames()) == 0 {
+			archives.settleEvictions(head)
 		}
 		return []store.Range{store.AllHeights}
 	}
