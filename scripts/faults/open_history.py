@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
-"""Reproduces distant-batch-needs-retry with emulated round trips. See journal/open-finds.md."""
+"""Reproduces faults in reads of history that a node has pruned. See journal/open-finds.md."""
 
 import collections
+import concurrent.futures
 import time
+import urllib.error
 
+import harness
 from promise_check.record import Payment
 from promise_check.workload import MAX_BATCH_SIZE, Workload, format_batch
 from reproduction import CaseResult, Reproduction, post_transfers, run_case, wait_until
@@ -37,5 +40,51 @@ def resend_distant_batch(network: Reproduction) -> CaseResult:
     return report, {"the first request returns every result": http_status == 200 and status_counts["accepted"] == len(transfers)}
 
 
+def prune_first_blocks(network: Reproduction, name: str, last_height: int) -> None:
+    """Runs a load until the node called name has pruned last_height."""
+    replay, _ = network.start_load(3000, 400)
+    wait_until(lambda: network.get_node(name).get("detail", {}).get("history_from_height", 0) > last_height, f"{name} has pruned height {last_height}")
+    network.stop_load(replay)
+
+
+def read_block_of_evicted_node(network: Reproduction) -> CaseResult:
+    network.run_command("up", "--nodes", 5, "--accounts", 10_000, "--archive", 0, "--retention", "4MiB", "--snapshot-interval", 80, "--eviction-timeout", "5s")
+    wait_until(lambda: network.get_node("n4")["detail"]["accepted_height"] > 2, "n4 has accepted height 2")
+    network.run_command("fault", "kill", "n4")
+    if not network.has_trigger:
+        network.run_command("drain", "n4")
+    prune_first_blocks(network, "n0", 200)
+    block_url = network.get_node("n0")["api_url"] + "/v1/blocks/1"
+    evicted_status, _ = harness.request_json(block_url, 10)
+    if network.has_trigger:
+        network.run_command("drain", "n4")
+    wait_until(lambda: harness.request_json(block_url, 10)[0] == 410, "height 1 is pruned after the drain", 20)
+    expected_status = 503 if network.has_trigger else 410
+    return {"http_status": evicted_status}, {f"height 1 gets {expected_status}": evicted_status == expected_status}
+
+
+def stream_pruned_blocks(network: Reproduction) -> CaseResult:
+    stream_count, height_stride, block_count = 64 if network.has_trigger else 4, 8, 300
+    network.run_command("up", "--nodes", 4, "--accounts", 10_000, "--archive", 1, "--retention", "4MiB", "--snapshot-interval", 80)
+    node = next(node for node in network.list_nodes() if not node["archive"])
+    prune_first_blocks(network, node["name"], stream_count * height_stride + block_count)
+
+    def read_stream(index: int) -> str:
+        """Returns "complete", or the error that ended the stream."""
+        first_height = 1 + index * height_stride
+        try:
+            with harness.URL_OPENER.open(f"{node['api_url']}/v1/blocks?from={first_height}&to={first_height + block_count - 1}", timeout=60) as response:
+                lines: list[bytes] = response.readlines()
+        except urllib.error.HTTPError as error:
+            lines = [error.read()]
+        return "complete" if len(lines) == block_count and b'"code"' not in lines[-1] else lines[-1].decode()[:400]
+
+    start_time = time.monotonic()
+    with concurrent.futures.ThreadPoolExecutor(stream_count) as executor:
+        result_counts = collections.Counter(executor.map(read_stream, range(stream_count)))
+    report = {"seconds": round(time.monotonic() - start_time), "result_counts": result_counts}
+    return report, {"every stream is complete": result_counts["complete"] == stream_count}
+
+
 if __name__ == "__main__":
-    run_case(__doc__, {"distant-batch": resend_distant_batch})
+    run_case(__doc__, {"distant-batch": resend_distant_batch, "evicted-holder": read_block_of_evicted_node, "concurrent-streams": stream_pruned_blocks})

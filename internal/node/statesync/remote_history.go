@@ -12,6 +12,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 const (
@@ -230,10 +231,14 @@ func (c *batchCache[T]) loadItem(ctx context.Context, height uint64, download fu
 		}
 		itemContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), singleItemTimeout)
 		defer cancel()
-		return download(itemContext, 1)
+		for { // Concurrent reads of this node alone can exceed a holder's maxPacedRequests.
+			if batch, err := download(itemContext, 1); !isRefusal(err, errTooManyDownloads) || !clock.Sleep(itemContext, busyRetryInterval) {
+				return batch, err
+			}
+		}
 	}
 	batch, err := downloadBatch(batchContext, batchSize)
-	if err != nil && batchContext.Err() != nil {
+	if err != nil && batchContext.Err() != nil || hasDeadline && batchSize > 1 && isRefusal(err, errTooManyDownloads) {
 		if c.resetBatchSize(height); ctx.Err() == nil {
 			batch, err = downloadBatch(ctx, 1)
 		}

@@ -173,3 +173,28 @@ func TestReadWaitsForBusyHolder(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestSequentialReadWaitsForBusyHolderBeyondItsDeadline(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		c := newTestChain(5, 0)
+		_, local := network.addArchive(c, store.Range{First: 1, Last: 5}), network.addPeer(c, 5, 5)
+		var busyUntil time.Time
+		local.client.network = slowLink{local, func(_ context.Context, _ chain.ValidatorID, method string) error {
+			if method == methodBlocks && time.Now().Before(busyUntil) {
+				return &p2p.RemoteError{Message: errTooManyDownloads.Error()}
+			}
+			return nil
+		}}
+		history := NewRemoteHistory(local.client)
+		readBlock := func(height uint64, busyDuration time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			busyUntil = time.Now().Add(busyDuration)
+			_, err := history.ReadBlock(ctx, 0, height)
+			return err
+		}
+		require.Error(t, readBlock(1, 2*singleItemTimeout))
+		require.NoError(t, readBlock(1, singleItemTimeout/2))
+		require.NoError(t, readBlock(2, singleItemTimeout/2), "this read begins with a read-ahead")
+	})
+}
