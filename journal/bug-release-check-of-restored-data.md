@@ -8,6 +8,6 @@ Found by a model that tested recent fixes.
 
 **Fix.** Release 1 is refused only for a readable block or snapshot of a later version, and also at each start. A host that starts an earlier release sets `is_rolled_back` in the `archives` file, which this release's node removes. Deleting `disk_generation` was rejected, because it orders a node's copies.
 
-**Cost.** Each start of release 1 reads the log and a snapshot. An agent of release 2 sets no such field. A start of release 2 from an old image is not refused.
+**Cost.** Each start of release 1 reads the log and a snapshot. An agent of release 2 sets no such field. A start of release 2 from an old image needed [another fix](bug-old-record-starts-release-2.md).
 
 **Test.** `TestNodeIsCreatedOnRelease1DespiteADamagedSnapshot`, `TestDataDirectoryRecordsItsRollback` and `TestRecordedRelease1DoesNotStartOnLaterData`.

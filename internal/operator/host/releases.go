@@ -238,7 +238,7 @@ func (l *Local) changeRelease(current *record, name string) error {
 			return err
 		}
 	}
-	current.Release, current.ReleaseStartedAtUnixMs = name, 0
+	current.Release, current.ReleaseStartedAtUnixMs, current.IsReleaseChanged = name, 0, true
 	return nil
 }
 

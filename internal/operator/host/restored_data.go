@@ -19,7 +19,10 @@ import (
 
 const laterReleaseRemedy = "pass the release that wrote it to 'snownet up --to-release' or 'snownet recover --release'"
 
-var errLaterChain = errors.New("cannot read the chain")
+var (
+	errLaterChain       = errors.New("cannot read the chain")
+	errUnarchivedBlocks = errors.New("would prune blocks")
+)
 
 // archiveFile is the part of nodeconfig.ArchiveFileName that a host reads.
 type archiveFile struct {
@@ -59,10 +62,15 @@ func (l *Local) checkReleaseKeepsData(spec NodeSpec, dataDirectory string, reten
 	if spec.Archive || !readArchiveFile(dataDirectory).mayProtectBlocks() {
 		return nil
 	}
-	_, oldRanges, err := store.ListRangesByAge(dataDirectory, cmp.Or(retentionBytes, store.DefaultRetentionBytes)/2)
+	return checkHistoryFits(spec.Release, dataDirectory, cmp.Or(retentionBytes, store.DefaultRetentionBytes)/2)
+}
+
+// checkHistoryFits returns errUnarchivedBlocks for release if the history in dataDirectory exceeds limitBytes.
+func checkHistoryFits(release, dataDirectory string, limitBytes int64) error {
+	_, oldRanges, err := store.ListRangesByAge(dataDirectory, limitBytes)
 	if len(oldRanges) > 0 {
-		return fmt.Errorf("release %q would prune blocks in %s that no archive node may have: %s, and roll back afterwards. Deleting the file %q there gives those blocks up",
-			spec.Release, dataDirectory, laterReleaseRemedy, nodeconfig.ArchiveFileName)
+		return fmt.Errorf("release %q %w in %s that no archive node may have: %s, and roll back afterwards. Deleting the file %q there gives those blocks up",
+			release, errUnarchivedBlocks, dataDirectory, laterReleaseRemedy, nodeconfig.ArchiveFileName)
 	}
 	return err
 }
@@ -86,9 +94,9 @@ func (l *Local) hasDataAfterRules1(dataDirectory string) bool {
 	return false
 }
 
-// prepareDataForRelease precedes each start. It fails if current.Release would quarantine the node's chain, as when the
+// prepareDataForRelease precedes each start. It fails if current.Release would quarantine or prune the node's chain, as when the
 // record comes from an older machine image than the data. Otherwise it records a rollback in the data directory.
-func (l *Local) prepareDataForRelease(current *record) error {
+func (l *Local) prepareDataForRelease(current *record, retentionBytes int64) error {
 	// This avoids hashing the binary. Without metadata, inspectRelease decides.
 	if stored, _ := statefile.ReadJSON[releaseMetadata](l.getMetadataPath(current.Release)); stored.Program.KeepsUnarchivedBlocks {
 		return nil
@@ -99,6 +107,12 @@ func (l *Local) prepareDataForRelease(current *record) error {
 	}
 	if release.PeerProtocol == 1 && l.hasDataAfterRules1(current.DataDirectory) {
 		return fmt.Errorf("release %q %w in %s: %s", current.Release, errLaterChain, current.DataDirectory, laterReleaseRemedy)
+	}
+	if !current.IsReleaseChanged && !current.Archive && readArchiveFile(current.DataDirectory).mayProtectBlocks() {
+		// The limit is the whole retention: a host of release 2 records no rollback, but its node has then pruned the excess.
+		if err := checkHistoryFits(current.Release, current.DataDirectory, cmp.Or(retentionBytes, store.DefaultRetentionBytes)); err != nil {
+			return err
+		}
 	}
 	path := filepath.Join(current.DataDirectory, nodeconfig.ArchiveFileName)
 	if fields, err := statefile.ReadJSON[map[string]json.RawMessage](path); err == nil && readArchiveFile(current.DataDirectory).mayProtectBlocks() {

@@ -141,7 +141,24 @@ func TestDataDirectoryRecordsItsRollback(t *testing.T) {
 	require.ErrorContains(t, local.checkReleaseKeepsData(NodeSpec{Release: "older"}, dataDirectory, 2), "would prune")
 	current, err := local.readRecord("n0")
 	require.NoError(t, err)
-	require.NoError(t, local.prepareDataForRelease(current))
+	require.NoError(t, local.prepareDataForRelease(current, 0))
 	require.NoError(t, local.checkReleaseKeepsData(NodeSpec{Release: "older"}, dataDirectory, 2))
 	require.EqualValues(t, 1, readArchiveFile(dataDirectory).DiskGeneration)
+}
+
+func TestRecordedRelease2DoesNotStartOnUnarchivedBlocks(t *testing.T) {
+	local := newInstalledHost(t, Options{})
+	addOlderRelease(t, local, ProgramVersion{PeerProtocol: 2})
+	require.NoError(t, createOnOlderRelease(t, local))
+	dataDirectory := storeFirstBlock(t, local, chain.Rules2)
+	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, nodeconfig.ArchiveFileName), []byte(`{"seen_at": {"n9": ""}, "disk_generation": 1}`), 0o600))
+	current, err := local.readRecord("n0")
+	require.NoError(t, err)
+	require.ErrorIs(t, local.prepareDataForRelease(current, 2), errUnarchivedBlocks)
+	require.False(t, readArchiveFile(dataDirectory).IsRolledBack)
+
+	require.NoError(t, errors.Join(local.SetRelease(t.Context(), "n0", DefaultRelease), local.SetRelease(t.Context(), "n0", "older")))
+	current, err = local.readRecord("n0")
+	require.NoError(t, err)
+	require.NoError(t, local.prepareDataForRelease(current, 2), "a command has checked or forced this rollback")
 }
