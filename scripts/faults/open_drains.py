@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Reproduces drain-waits-for-decided-transfers. See journal/open-finds.md. full-disk mounts a tmpfs, so run it as root under `unshare --mount`."""
+"""Reproduces faults of `drain`. See journal/open-finds.md. The full-disk cases mount a tmpfs, so run them as root under `unshare --mount`."""
 
 import errno
 import pathlib
@@ -10,7 +10,7 @@ import time
 import harness
 from promise_check.record import Payment
 from promise_check.workload import Workload
-from reproduction import CaseResult, Reproduction, post_transfers, run_case
+from reproduction import CaseResult, Reproduction, post_transfers, run_case, wait_until
 
 UP_FLAGS = ("--nodes", 5, "--accounts", 1000)
 NODE_NAME = "n4"
@@ -80,5 +80,36 @@ def drain_with_full_disk(network: Reproduction) -> CaseResult:
     return check_drain(network, 35)
 
 
+def drain_with_full_disk_and_cut_link(network: Reproduction) -> CaseResult:
+    network.run_command("up", *UP_FLAGS, "--eviction-timeout", "5s")
+    data_directory = network.output_directory / "network" / "nodes" / NODE_NAME / "data"
+    mount_tmpfs(network, data_directory)
+    node = network.get_node(NODE_NAME)
+    workload = Workload(0, node["detail"]["genesis_hash"], network.run_command("keys", "export", 1)["keys"])
+    replay, start_time = network.start_load(3000, 120)
+    harness.sleep_until(start_time + 2)
+    # The delayed packets still arrive after the cut, so the node has blocks to write.
+    network.run_command("fault", "slow", NODE_NAME, "--delay", "2s")
+    time.sleep(1)
+    if network.has_trigger:
+        network.run_command("fault", "slow", NODE_NAME, "--delay", "2s", "--loss", 1)
+    transfer = workload.sign_payment(Payment(1, 2, 0, 100_000))
+    submit_status, submit_response = post_transfers(node, transfer.json_text)
+    fill_file_system(data_directory)
+    if not network.has_trigger:
+        network.run_command("fault", "heal")
+    wait_until(lambda: "is full" in network.get_node(NODE_NAME)["detail"].get("reason", ""), f"{NODE_NAME} reports its full disk", 30)
+    network.stop_load(replay)
+    report, _ = check_drain(network, 35)
+    network.run_command("fault", "heal")
+    if report["drain_exit_status"]:
+        report["second_drain"], _ = check_drain(network, 35)
+    _, repeat_response = post_transfers(network.get_node("n0"), transfer.json_text, wait_seconds=5)
+    report |= {"submit_status": submit_status, "submit_response": submit_response, "repeat_response": repeat_response}
+    return report, {
+        "the drain finishes": report.get("second_drain", report)["drain_exit_status"] == 0,
+        "no pending transfer is dropped": submit_response.get("status") != "pending" or repeat_response.get("already_known", False)}
+
+
 if __name__ == "__main__":
-    run_case(__doc__, {"narrow-link": drain_with_narrow_link, "full-disk": drain_with_full_disk})
+    run_case(__doc__, {"narrow-link": drain_with_narrow_link, "full-disk": drain_with_full_disk, "full-disk-cut-link": drain_with_full_disk_and_cut_link})

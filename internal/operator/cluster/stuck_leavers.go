@@ -11,12 +11,16 @@ const (
 	stuckLeaverTimeout = 5 * time.Second
 	// leaverCatchUpTimeout is how long it may then be behind, since the chain may just have resumed after a stall.
 	leaverCatchUpTimeout = 2 * time.Second
+	// leaverResendTimeout is how long a reconnected node has to forward its pending transfers.
+	leaverResendTimeout = 5 * time.Second
 )
 
 // leaverProgress is a draining node's height, when it reached it, and since when a greater one is known.
 type leaverProgress struct {
 	height                  uint64
 	advancedAt, behindSince time.Time
+	// unsentAt is when mayHoldUnsentTransfers was last true.
+	unsentAt time.Time
 }
 
 // leaverTracker has the progress of each draining node, by name.
@@ -28,6 +32,12 @@ func (l leaverTracker) shouldRetire(status NodeStatus, now time.Time, observeNet
 	progress, isKnown := l[status.Name]
 	if !isKnown || status.Detail == nil || status.AcceptedHeight != progress.height {
 		l[status.Name] = leaverProgress{height: status.AcceptedHeight, advancedAt: now}
+		return false
+	}
+	if mayHoldUnsentTransfers(status) {
+		progress.unsentAt = now
+		l[status.Name] = progress
+	} else if status.Detail.PendingTransfers > 0 && now.Sub(progress.unsentAt) < leaverResendTimeout {
 		return false
 	}
 	if now.Sub(progress.advancedAt) < stuckLeaverTimeout {
@@ -51,5 +61,6 @@ var diskFaultPattern = regexp.MustCompile(`the disk of .* is full|a write to .* 
 // but cannot write has forwarded them, and never learns their outcomes.
 func mayHoldUnsentTransfers(status NodeStatus) bool {
 	hasDiskFault := diskFaultPattern.MatchString(status.Detail.Reason) || slices.ContainsFunc(status.Detail.Warnings, diskFaultPattern.MatchString)
-	return status.Detail.PendingTransfers > 0 && (!hasDiskFault || len(status.Cuts) > 0)
+	isCutOff := len(status.Cuts) > 0 || 2*status.Detail.LiveCount < status.Detail.RosterSize
+	return status.Detail.PendingTransfers > 0 && (!hasDiskFault || isCutOff)
 }

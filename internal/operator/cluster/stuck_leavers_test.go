@@ -48,10 +48,31 @@ func TestOnlyAConnectedLeaverWithADiskFaultHasSentItsPendingTransfers(t *testing
 		{client.Status{PendingTransfers: 1}, nil, true},
 		{client.Status{PendingTransfers: 1, Reason: fullDisk}, nil, false},
 		{client.Status{PendingTransfers: 1, Reason: fullDisk}, []uint64{1}, true},
+		{client.Status{PendingTransfers: 1, Reason: fullDisk, LiveCount: 1, RosterSize: 5}, nil, true},
+		{client.Status{PendingTransfers: 1, Reason: fullDisk, LiveCount: 4, RosterSize: 5}, nil, false},
 		{client.Status{PendingTransfers: 1, Warnings: []string{"a write to /data has not finished after 9s"}}, nil, false},
 	} {
 		var status NodeStatus
 		status.Detail, status.Cuts = &test.detail, test.cuts
 		require.Equal(t, test.expected, mayHoldUnsentTransfers(status), "%+v", test)
 	}
+}
+
+func TestReconnectedLeaverIsRetiredOnlyAfterTheResendTimeout(t *testing.T) {
+	t.Parallel()
+	var leaver, peer NodeStatus
+	leaver.Name, leaver.AcceptedHeight, leaver.Detail = "n2", 40, &client.Status{PendingTransfers: 1, Reason: "the disk of /data is full", RosterSize: 5}
+	peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 50, &client.Status{}
+	observed := observation{isMember: map[string]bool{"n0": true}}
+	observed.Nodes = []NodeStatus{peer, leaver}
+	tracker, startedAt := leaverTracker{}, time.Now()
+	shouldStop := func(elapsed time.Duration, liveCount int) bool {
+		leaver.Detail.LiveCount = liveCount
+		return tracker.shouldRetire(leaver, startedAt.Add(elapsed), func() observation { return observed }) && !mayHoldUnsentTransfers(leaver)
+	}
+	for _, elapsed := range []time.Duration{0, 10 * time.Second, 20 * time.Second} {
+		require.False(t, shouldStop(elapsed, 1))
+	}
+	require.False(t, shouldStop(21*time.Second, 5))
+	require.True(t, shouldStop(20*time.Second+leaverResendTimeout, 5))
 }
