@@ -16,3 +16,7 @@ account pages and large uploads do. 4,500 status requests without a body also de
 Uploads over 4 KiB still count as busy for the 2 s in which they queue for a slot.
 
 **Test.** `TestRequestsWithoutTheirAnnouncedBodyMakeWayForAConnection`.
+
+**The remaining delay** is mostly garbage collection, and breaks no promise. In six bursts of 4,500 status requests, the next client connected at once and got 200 after 1.5 to 2.2 s, while the node used 3.1 to 4.4 s of CPU time.
+Three of them were counted: each had 53 to 59 garbage collections, with 36 MB of stacks against the 16 MiB that `computeMemoryLimit` allows. With `GOMEMLIMIT=1GiB`, three bursts had 2 to 7 collections and a delay of at most 0.4 s.
+With the default limit, a concurrent replay of 200 transfers/s took at most 0.63 s for each, and the API states no latency for reads.
