@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -162,9 +163,15 @@ func TestResubmissionKeepsItsOutcome(t *testing.T) {
 			n.runCommand("%s", line)
 		}
 		for name := range strings.FieldsSeq(formatNames(0, 3)) {
-			for index, result := range n.submitUntilFinal(name, transfers...) {
+			results, err := n.getClient(name).SubmitBatch(n.ctx, transfers, 2*time.Second)
+			isRetried := err != nil || slices.ContainsFunc(results, func(result client.Result) bool { return !result.IsFinal() })
+			if isRetried {
+				t.Logf("after %q, the first batch at %s is retried: %+v, %v", commands, name, results, err)
+				results = n.submitUntilFinal(name, transfers...)
+			}
+			for index, result := range results {
 				expectedResult := expected[index]
-				expectedResult.AlreadyKnown = expectedResult.WinnerID == "" || result.AlreadyKnown // A retry of the batch repeats the loser.
+				expectedResult.AlreadyKnown = expectedResult.WinnerID == "" || isRetried && result.AlreadyKnown // A retry of the batch repeats the loser.
 				if result.AcceptedHeight = expectedResult.AcceptedHeight; result != expectedResult {
 					t.Errorf("after %q, %s answers %+v, expected %+v", commands, name, result, expectedResult)
 				}
