@@ -122,9 +122,10 @@ A model that read the history judged four tests weaker than in release 2. A mode
 
 | Test | Weakness | Now | What it hid |
 | --- | --- | --- | --- |
-| The simulator's crash | It kept the latest receipts | They are written every 100 ms and synced every 5 s and at a stop. A crash is a kill or a power loss, and a copy of a disk has only the synced ones | No wrong answer in over 19,000 runs of `chaos` and `churn`. Beyond the fault model, a restored quorum [forks](bug-restarted-witness.md) if its only witness lost power just after the snapshots, and not if that was only killed. `restoreTwoOfSix` now kills its nodes, since its stories need the witnesses' receipts |
-| `needsRecover` | An abstaining old disk counted as a lost key | It does not. Release 2 replaced such a key at once, so its checker excused the same faults | One of those runs stalls, with one old and one wiped disk of five. `TestChainSurvivesADiskLossWhileAnOldDiskAbstains` is the expected failure. The [rules for case 4](bug-disk-loss-during-roster-change.md#what-is-left) fail here for the same reasons |
+| The simulator's crash | It kept the latest receipts | They are written every 100 ms and synced every 5 s and at a stop. A crash is a kill or a power loss, and a copy of a disk has only the synced ones | No wrong answer in 25,500 runs of `chaos` and `churn`. Beyond the fault model, a restored quorum [forks](bug-restarted-witness.md) if its only witness lost power just after the snapshots, and not if that was only killed. `restoreTwoOfSix` now kills its nodes, since its stories need the witnesses' receipts |
+| `needsRecover` | An abstaining old disk counted as a lost key | It does not. Release 2 replaced such a key at once, so its checker excused the same faults | Seven of those runs stall, in rosters of 5 to 51, and all seven pass with the former excuse. `TestChainSurvivesADiskLossWhileAnOldDiskAbstains` is the expected failure. The [rules for case 4](bug-disk-loss-during-roster-change.md#what-is-left) fail here for the same reasons |
 | `RacersThatAllCannotRelayMakeRoom` | Any racer could be demoted | It names one by the documented rule: the first whose acknowledgement the backup has missed, or else the first. Always demoting the first, or the last, fails it | Nothing. The original expectation, the first racer, is wrong in 12 of 60 seeds, and the racer of the backup's site in 8. But 1 seed in 100 misses 2 s, which the README did not say: `late-if-no-racer-can-relay`. We tried no fix |
 | `PeerWithAnotherProtocolVersionIsNamed` | The probe had 15 s | The real timeout, on a clock that stands still while the process does | Nothing. A probe of 2.3 s fails it. It passed 30 runs with the race detector, beside 16 busy loops on four cores and with six suspensions of 3 s |
 
 `TestRewinderProvesExactlyTheRightOutcomes` is stricter than in release 2, by reading: it keeps the roster of one, and also requires proofs at roster changes and below a corrected outcome.
+`TestResubmissionKeepsItsOutcome` took either `already_known` for the loser in a restarted node's first batch. It must now be false unless that batch was retried, which none was in 12 runs.
