@@ -103,6 +103,26 @@ func TestWipedNodeIsUpOnceItVotes(t *testing.T) {
 	}
 }
 
+func TestAnswerShowsThatWipedNodeIsUpOnlyIfItHasRejoined(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstRun []timedEvent
+		expected finding.Verdict
+	}{
+		"killed before it votes": {[]timedEvent{{52_000, events.Kill, "n0"}}, finding.Unchecked},
+		"seen voting":            {[]timedEvent{{55_000, events.Ready, "n0"}, {56_000, events.Kill, "n0"}}, finding.Fail},
+		"ran for over 30 s":      {[]timedEvent{{85_000, events.Kill, "n0"}}, finding.Fail},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newHealthyNetwork(t)
+			n.addEvents([]timedEvent{{49_000, events.Kill, "n1"}, {50_000, events.Wipe, "n0"}, {51_000, events.Start, "n0"}})
+			n.addEvents(append(test.firstRun, timedEvent{90_000, events.Start, "n0"}))
+			n.addRow(91_000, n.nodes[0].blocks[0].Transfers[0], 1, results.KindRetry)
+			n.addRow(100_000, newTransfer(3, 0, 1, 0, ""), 0, results.KindFree).Status = results.Pending
+			checkVerdict(t, n.runAudit(), latency, test.expected, "")
+		})
+	}
+}
+
 func TestAnswerShowsThatRestartedNodeIsUp(t *testing.T) {
 	n := newHealthyNetwork(t)
 	n.addEvents([]timedEvent{{50_000, events.Kill, "n0 n1"}, {90_000, events.Start, "n0"}})

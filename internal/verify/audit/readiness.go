@@ -18,8 +18,10 @@ type processStart struct {
 	readyUnixMs int64
 	// isTimed is true if the node is known not to have served much before readyUnixMs.
 	isTimed bool
-	// hasKey is false for a new or wiped node, which serves before it is in the roster.
+	// hasKey is false for a new or wiped node that has not voted yet. It serves before it is in the roster.
 	hasKey bool
+	// next is the node's next start, unless a wipe precedes it.
+	next *processStart
 }
 
 // startHistory holds each node's starts, in order of time.
@@ -27,18 +29,29 @@ type startHistory map[string][]*processStart
 
 func newStartHistory(timeline events.Timeline, followUnixMs int64) startHistory {
 	starts, hasKey := startHistory{}, map[string]bool{}
+	startSinceWipe, isRunning := map[string]*processStart{}, map[string]bool{}
 	for _, event := range timeline {
 		for _, name := range event.Nodes {
+			previous := startSinceWipe[name]
+			if isRunning[name] && event.BeginUnixMs >= previous.readyUnixMs {
+				hasKey[name] = true
+			}
 			switch event.Action {
 			case events.Start:
-				starts[name] = append(starts[name], &processStart{
+				start := &processStart{
 					interval: interval{event.BeginUnixMs, event.EndUnixMs}, readyUnixMs: event.EndUnixMs + maxStartTimeMs,
 					isTimed: followUnixMs != 0 && followUnixMs <= event.BeginUnixMs, hasKey: hasKey[name],
-				})
-				hasKey[name] = true
+				}
+				if previous != nil {
+					previous.next = start
+				}
+				starts[name], startSinceWipe[name], isRunning[name] = append(starts[name], start), start, true
+			case events.Stop, events.Kill:
+				isRunning[name] = false
 			case events.Create, events.Wipe:
-				hasKey[name] = event.Action == events.Create
+				hasKey[name], startSinceWipe[name], isRunning[name] = event.Action == events.Create, nil, false
 			case events.Ready:
+				hasKey[name] = true
 				if start := starts.findStart(name, event.EndUnixMs+1); start != nil {
 					start.isTimed = true
 				}
@@ -62,6 +75,9 @@ func (h startHistory) findStart(node string, unixMs int64) *processStart {
 func (h startHistory) recordAnswer(node string, sentUnixMs, answeredUnixMs int64, isVoting bool) {
 	if start := h.findStart(node, sentUnixMs); start != nil && (start.hasKey || isVoting) {
 		start.readyUnixMs = min(start.readyUnixMs, answeredUnixMs)
+		for next := start.next; next != nil && !next.hasKey; next = next.next {
+			next.hasKey = true
+		}
 	}
 }
 
@@ -77,16 +93,16 @@ func (h startHistory) recordProcess(node string, process observedProcess) {
 // node began to serve. Not every command waits for that.
 func (a *auditor) listImpliedReadyEvents(timeline events.Timeline, log *answerLog) (earliest, latest events.Timeline, err error) {
 	starts := newStartHistory(timeline, a.followUnixMs)
-	for _, node := range a.listNodes() {
-		for _, process := range node.getView().processes {
-			starts.recordProcess(node.Name, process)
-		}
-	}
 	err = a.observations.scanValues(func(observed observation) {
 		if observed.IsRead || observed.IsVoting {
 			starts.recordAnswer(observed.Node, observed.SentUnixMs, observed.AnsweredUnixMs, observed.IsVoting)
 		}
 	})
+	for _, node := range a.listNodes() {
+		for _, process := range node.getView().processes {
+			starts.recordProcess(node.Name, process)
+		}
+	}
 	if err == nil {
 		err = log.scanAnswers(func(answer answer) {
 			if answer.isFinal() && answer.AnsweredUnixMilli != 0 {
