@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -97,14 +96,9 @@ type rehearsal struct {
 // rehearsal early, as a failure. An error means that nothing was started, or, together with a
 // result, that the reports could not be written.
 func Run(ctx context.Context, scenario *Scenario, options Options) (*report.Run, error) {
-	for _, name := range []string{report.JSONFileName, report.HTMLFileName, report.JUnitFileName, ResultsFileName} {
-		if path := filepath.Join(options.OutputDirectory, name); statefile.Exists(path) {
-			return nil, fmt.Errorf("%s exists and would be overwritten: pass another --output", path)
-		}
-	}
 	directory := cmp.Or(options.NetworkDirectory, filepath.Join(options.OutputDirectory, "network"))
-	if _, err := cluster.Open(directory); !errors.Is(err, cluster.ErrNoNetwork) {
-		return nil, errors.Join(fmt.Errorf("%s already holds a network: pass another --dir, or run 'snownet down --delete'", directory), err)
+	if err := checkUnused(options.OutputDirectory, directory); err != nil {
+		return nil, err
 	}
 	inputHashes, err := checkTrace(ctx, scenario, options.ReportProgress)
 	if err != nil {
@@ -117,13 +111,19 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (*report.Run,
 	if err := os.MkdirAll(options.OutputDirectory, 0o755); err != nil {
 		return nil, err
 	}
+	isNewDirectory := !statefile.Exists(directory)
+	unlock, err := lockDirectories(options.OutputDirectory, directory)
+	defer unlock()
+	if err != nil {
+		return nil, err
+	}
 	network.ReportProgress, network.Origin = options.ReportProgress, options.Origin
 	r := &rehearsal{Scenario: *scenario, network: network, outputDirectory: options.OutputDirectory, inputHashes: inputHashes, startedAt: time.Now()}
 	r.Seed, r.deletedLogs = cmp.Or(r.Seed, 1+rand.Uint64N(maxDrawnSeed)), map[string][]logRecord{}
 	if network.Origin.Seed = &r.Seed; !r.SkipsConformance {
 		r.conformance = &conformanceRunner{}
 	}
-	r.useNetwork(ctx)
+	r.useNetwork(ctx, isNewDirectory)
 	run := r.buildRun()
 	return run, errors.Join(r.saveLogs(run), run.WriteFiles(options.OutputDirectory))
 }
@@ -145,8 +145,7 @@ func checkTrace(ctx context.Context, scenario *Scenario, reportProgress func(str
 }
 
 // useNetwork covers the network's whole life.
-func (r *rehearsal) useNetwork(ctx context.Context) {
-	isNewDirectory := !statefile.Exists(r.network.GetDirectory())
+func (r *rehearsal) useNetwork(ctx context.Context, isNewDirectory bool) {
 	defer func() { r.cleanupErr = r.deleteNetwork(context.WithoutCancel(ctx), isNewDirectory) }()
 	if r.startErr = r.startNetwork(ctx); r.startErr == nil {
 		r.runAudited(ctx)
