@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -27,6 +27,7 @@ const (
 	cleanupTimeout = 3 * time.Minute
 
 	savedReleasesDirectoryName = "releases"
+	savedNodesDirectoryName    = "nodes"
 )
 
 // startNetwork creates the network with its releases, and returns when its nodes serve.
@@ -110,12 +111,7 @@ func (r *rehearsal) copySavedNetwork(ctx context.Context) error {
 // copySavedFiles copies nothing if that would change a file in targetDirectory.
 func copySavedFiles(ctx context.Context, savedDirectory, targetDirectory string) error {
 	for _, visit := range []func(sourcePath, targetPath string) error{checkOverwrite, copyEntry} {
-		err := fs.WalkDir(os.DirFS(savedDirectory), ".", func(path string, entry fs.DirEntry, err error) error {
-			if err = cmp.Or(err, context.Cause(ctx)); err != nil {
-				return err
-			} else if path == savedReleasesDirectoryName {
-				return fs.SkipDir
-			}
+		err := walkSavedFiles(ctx, savedDirectory, ".", func(path string) error {
 			return visit(filepath.Join(savedDirectory, path), filepath.Join(targetDirectory, path))
 		})
 		if err != nil {
@@ -123,6 +119,32 @@ func copySavedFiles(ctx context.Context, savedDirectory, targetDirectory string)
 		}
 	}
 	return nil
+}
+
+// walkSavedFiles visits path, which is relative to savedDirectory, and everything below it except the releases.
+// It descends only into the symbolic links of the nodes and the genesis. A cycle of those fails with ELOOP.
+func walkSavedFiles(ctx context.Context, savedDirectory, path string, visit func(path string) error) error {
+	if path == savedReleasesDirectoryName {
+		return nil
+	}
+	getFileInfo := os.Lstat
+	if topName, _, _ := strings.Cut(path, "/"); topName == savedNodesDirectoryName || topName == host.GenesisDirectoryName || path == "." {
+		getFileInfo = os.Stat
+	}
+	info, err := getFileInfo(filepath.Join(savedDirectory, path))
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+		return err
+	}
+	if err := visit(path); err != nil || !info.IsDir() {
+		return err
+	}
+	entries, err := os.ReadDir(filepath.Join(savedDirectory, path))
+	for _, entry := range entries {
+		if err := walkSavedFiles(ctx, savedDirectory, filepath.Join(path, entry.Name()), visit); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // checkOverwrite returns an error if targetPath is a file that differs from the one at sourcePath.

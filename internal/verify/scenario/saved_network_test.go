@@ -27,3 +27,25 @@ func TestSavedNetworkOverwritesNoDifferentFile(t *testing.T) {
 	require.NoError(t, copySavedFiles(t.Context(), saved, target))
 	require.FileExists(t, filepath.Join(target, "account-seed"))
 }
+
+func TestSavedNetworkIsCopiedThroughSymbolicLinks(t *testing.T) {
+	const segmentPath = "nodes/n0/data/history/segment"
+	for _, linkedPath := range []string{"nodes", "nodes/n0/data", "nodes/n0/data/history", "releases"} {
+		t.Run(linkedPath, func(t *testing.T) {
+			saved, target, otherDisk := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "disk")
+			for _, path := range []string{segmentPath, "releases/default", "settings.json"} {
+				require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(saved, path)), 0o700))
+				require.NoError(t, os.WriteFile(filepath.Join(saved, path), nil, 0o600))
+			}
+			require.NoError(t, os.Rename(filepath.Join(saved, linkedPath), otherDisk))
+			require.NoError(t, os.Symlink(otherDisk, filepath.Join(saved, linkedPath)))
+			require.NoError(t, os.Symlink(saved, filepath.Join(saved, "unrelated")))
+
+			require.NoError(t, copySavedFiles(t.Context(), saved, target))
+			require.NoError(t, os.RemoveAll(otherDisk))
+			require.FileExists(t, filepath.Join(target, segmentPath))
+			require.FileExists(t, filepath.Join(target, "settings.json"))
+			require.NoDirExists(t, filepath.Join(target, "releases"))
+		})
+	}
+}
