@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -75,6 +76,9 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	if err := current.checkAnnouncement(request.Preconditions.AnnouncementID); err != nil {
 		return err
 	}
+	if err := l.checkActionKeepsOriginal(current, request.Action); err != nil {
+		return err
+	}
 	switch request.Action {
 	case Start:
 		l.unrecordedStops.Delete(current.Name)
@@ -104,7 +108,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil && (request.Action == Wipe || !statefile.IsDiskFull(err)) {
 			return err
 		}
-		if err := current.deleteData(request.Preconditions.Copies); err != nil || request.Action == Wipe {
+		if err := current.deleteData(request.Action, request.Preconditions.Copies); err != nil || request.Action == Wipe {
 			return err
 		}
 		releasePorts(current.directory, current.PeerPort)
@@ -245,10 +249,16 @@ func (r *record) endProcess(ctx context.Context, signal syscall.Signal) error {
 }
 
 // deleteData deletes the node's chain data in place, since its directories may be mount points or links.
+// Delete removes a link without following it, because a copy of the root directory may use its target.
 // copies is nil for a forced deletion.
-func (r *record) deleteData(copies *inventory.Copies) error {
+func (r *record) deleteData(action Action, copies *inventory.Copies) error {
 	if err := r.checkHistoryIsCopied(copies); err != nil {
 		return err
+	}
+	if action == Delete {
+		if err := r.removeDataLinks(); err != nil {
+			return err
+		}
 	}
 	if err := store.DeleteFiles(r.DataDirectory); err != nil {
 		return err
@@ -258,6 +268,23 @@ func (r *record) deleteData(copies *inventory.Copies) error {
 		return err
 	}
 	return statefile.ResetDirectory(r.DataDirectory)
+}
+
+// removeDataLinks removes the data directory if it is a symbolic link, and otherwise the links in it.
+func (r *record) removeDataLinks() error {
+	if _, err := os.Readlink(r.DataDirectory); err == nil {
+		return os.Remove(r.DataDirectory)
+	}
+	entries, err := os.ReadDir(r.DataDirectory)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil
+	}
+	for _, entry := range entries {
+		if entry.Type() == fs.ModeSymlink {
+			err = errors.Join(err, os.Remove(filepath.Join(r.DataDirectory, entry.Name())))
+		}
+	}
+	return err
 }
 
 // nodeFilePattern matches the files that a node keeps in its data directory beside those of its store.

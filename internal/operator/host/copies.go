@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -107,4 +108,46 @@ func (l *Local) waitForAnyAnswer(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+// checkActionKeepsOriginal fails if action would change the chain data of the root directory that this one was copied from.
+func (l *Local) checkActionKeepsOriginal(current *record, action Action) error {
+	switch action {
+	case Delete:
+		return l.checkPathsAreUnshared(current, ".") // Delete follows no link below the node's directory.
+	case Start, Drain, Wipe:
+		return l.checkDataIsUnshared(current)
+	default:
+		return nil
+	}
+}
+
+// checkDataIsUnshared applies checkPathsAreUnshared to the data directory and its subdirectories.
+func (l *Local) checkDataIsUnshared(current *record) error {
+	paths := []string{dataDirectoryName}
+	entries, _ := os.ReadDir(current.DataDirectory) // The caller's next step reports an unreadable directory.
+	for _, entry := range entries {
+		if entry.Type() == os.ModeSymlink {
+			paths = append(paths, filepath.Join(dataDirectoryName, entry.Name()))
+		}
+	}
+	return l.checkPathsAreUnshared(current, paths...)
+}
+
+// checkPathsAreUnshared fails if the node's configuration was written under another root directory, in which one
+// of paths, relative to the node's directory, still resolves to the same file. Copied symbolic links have that effect.
+func (l *Local) checkPathsAreUnshared(current *record, paths ...string) error {
+	config, _ := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName)) // A damaged file names no directory.
+	if owner := identifyFile(config.GenesisDirectory); owner == (fileIdentity{}) || owner == identifyFile(l.GetGenesisDirectory()) {
+		return nil
+	}
+	originalRoot := filepath.Dir(config.GenesisDirectory)
+	for _, path := range paths {
+		identity := identifyFile(current.getPath(path))
+		if identity != (fileIdentity{}) && identity == identifyFile(filepath.Join(originalRoot, nodesDirectoryName, current.Name, path)) {
+			return fmt.Errorf("%s is shared with the network in %s through a symbolic link: replace the link with a copy of its target, or remove it from one of the two",
+				current.getPath(path), originalRoot)
+		}
+	}
+	return nil
 }

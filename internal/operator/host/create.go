@@ -143,6 +143,9 @@ func checkHistoryIsEmpty(dataDirectory string) error {
 // writeConfig writes config with the record's release and role, and with paths under the current
 // root directory, so that a stopped network's directory can be moved or copied.
 func (l *Local) writeConfig(current *record, config nodeconfig.Config) error {
+	if err := l.checkDataIsUnshared(current); err != nil {
+		return err // The stored paths are the only evidence of the original.
+	}
 	config.Release, config.Archive = current.Release, current.Archive
 	config.DataDirectory, config.GenesisDirectory = current.DataDirectory, l.getPath(GenesisDirectoryName)
 	config.CredentialFile = l.options.CredentialFile

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -78,6 +79,11 @@ func (l *Local) writeRecordMounts(name string) error {
 
 // checkRecordIsMounted fails if the node's record may be on an unmounted disk. The error never matches fs.ErrNotExist.
 func (l *Local) checkRecordIsMounted(name string) error {
+	for _, path := range []string{l.getPath(nodesDirectoryName), l.getPath(nodesDirectoryName, name)} {
+		if target, err := os.Readlink(path); err == nil && identifyFile(path) == (fileIdentity{}) {
+			return fmt.Errorf("%s is a symbolic link to %s, which is missing: mount its disk, or delete the link to give up its data", path, target)
+		}
+	}
 	mounts, err := statefile.ReadJSON[recordMounts](l.getRecordMountsPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -155,10 +155,10 @@ func (l *Local) runNodeLocked(ctx context.Context, name string, run func(*record
 }
 
 // RunWhileStopped calls run with the node's data directory, and keeps the node from starting
-// meanwhile. It fails if the node runs, or one of its disks is not mounted.
+// meanwhile. It fails if the node runs, one of its disks is not mounted, or its data belongs to another root directory.
 func (l *Local) RunWhileStopped(ctx context.Context, name string, run func(dataDirectory string) error) error {
 	return l.runNodeStopped(ctx, name, func(current *record) error {
-		if err := current.checkDisksAreMounted(); err != nil {
+		if err := cmp.Or(current.checkDisksAreMounted(), l.checkDataIsUnshared(current)); err != nil {
 			return err
 		}
 		return run(current.DataDirectory)

@@ -1,0 +1,93 @@
+package host
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+const linkedSegmentPath = "nodes/n0/data/history/1.ascending.sealed"
+
+// newLinkedHost returns a host with the node n0, in which linkedPath is a symbolic link to targetDirectory.
+func newLinkedHost(t *testing.T, linkedPath string) (local *Local, targetDirectory string) {
+	local, targetDirectory = newInstalledHost(t, Options{}), filepath.Join(t.TempDir(), "disk")
+	_, err := createNodes(t, local, "n0")
+	require.NoError(t, err)
+	segmentPath := local.getPath(linkedSegmentPath)
+	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(segmentPath), 0o700), os.WriteFile(segmentPath, nil, 0o600)))
+	require.NoError(t, errors.Join(os.Rename(local.getPath(linkedPath), targetDirectory), os.Symlink(targetDirectory, local.getPath(linkedPath))))
+	return local, targetDirectory
+}
+
+func copyHostWithLinks(t *testing.T, original *Local) *Local {
+	rootDirectory := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", original.options.RootDirectory, rootDirectory).Run())
+	return NewLocal(Options{RootDirectory: rootDirectory})
+}
+
+func TestCopyChangesNoLinkedDataOfTheOriginal(t *testing.T) {
+	for _, linkedPath := range []string{"nodes", "nodes/n0", "nodes/n0/data", "nodes/n0/data/history"} {
+		t.Run(linkedPath, func(t *testing.T) {
+			original, _ := newLinkedHost(t, linkedPath)
+			copied := copyHostWithLinks(t, original)
+			for _, action := range []Action{Wipe, Start, Drain} {
+				failures, err := copied.ApplyAction(t.Context(), ActionRequest{Action: action})
+				require.NoError(t, err)
+				require.Len(t, failures, 1, action)
+				require.Contains(t, failures[0].Reason, "is shared with")
+			}
+			require.ErrorContains(t, copied.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), "is shared with")
+			if !strings.Contains(linkedPath, dataDirectoryName) {
+				require.ErrorContains(t, copied.Uninstall(t.Context()), "is shared with")
+				require.NoError(t, os.Remove(copied.getPath(linkedPath)))
+			}
+			require.NoError(t, copied.Uninstall(t.Context()))
+			require.FileExists(t, original.getPath(linkedSegmentPath))
+		})
+	}
+}
+
+func TestCopyOwnsLinkedDataAfterTheOriginalIsDeleted(t *testing.T) {
+	for _, linkedPath := range []string{"nodes/n0/data", "nodes/n0/data/history"} {
+		original, _ := newLinkedHost(t, linkedPath)
+		copied := copyHostWithLinks(t, original)
+		applyAction(t, original, Delete, "n0")
+		require.FileExists(t, copied.getPath(linkedSegmentPath))
+		applyAction(t, copied, Wipe, "n0")
+		require.NoFileExists(t, copied.getPath(linkedSegmentPath))
+	}
+}
+
+func TestRecordBehindADanglingLinkIsNotLost(t *testing.T) {
+	for _, linkedPath := range []string{"nodes", "nodes/n0"} {
+		local, targetDirectory := newLinkedHost(t, linkedPath)
+		require.NoError(t, os.Rename(targetDirectory, targetDirectory+".unmounted"))
+		statuses, err := local.GetStatus(t.Context(), StatusRequest{Names: []string{"n0"}})
+		require.NoError(t, err)
+		require.Len(t, statuses, 1)
+		require.False(t, statuses[0].DataLost)
+		require.Contains(t, statuses[0].Reason, "mount its disk")
+
+		require.NoError(t, os.Remove(local.getPath(linkedPath)))
+		_, err = local.readRecord("n0")
+		require.ErrorIs(t, err, fs.ErrNotExist)
+	}
+}
+
+func TestWipeInACopyKeepsTheLinkedDataOfARenamedOriginal(t *testing.T) {
+	original, _ := newLinkedHost(t, "nodes/n0/data")
+	copied, renamedDirectory := copyHostWithLinks(t, original), filepath.Join(t.TempDir(), "renamed")
+	require.NoError(t, os.Rename(original.options.RootDirectory, renamedDirectory))
+	_, err := copied.ApplyAction(t.Context(), ActionRequest{Action: Wipe})
+	require.NoError(t, errors.Join(err, os.Rename(renamedDirectory, original.options.RootDirectory)))
+	_, violation := os.Stat(original.getPath(linkedSegmentPath))
+	knownissue.ExpectFailure(t, "copies-share-linked-data", violation)
+}
