@@ -16,20 +16,19 @@ The evidence is the chain, so this also works from another directory.
 - We did not keep more gaps: that brought [a hang](bug-ordered-replay-deadlock.md), and any bound only moves the case.
 - We [do not resume the first run's numbering](bug-keep-nonces-resumes-another-clients-payment.md): another client's equal payment would silently replace a row.
 
-The next tester found three more cases: a first run on a part of the trace, a record of kept nonces from a run that sent none, and a finished trace whose repetition reports paid rows as rejected.
-They are `prefix`, `stale-record` and `finished-trace` of `scripts/faults/open_payments.py`.
+**What is left.** If the first replay shifted the nonces, the second does not know from where, and pays again, as in release 2. A pruned outcome is no evidence either.
+The next tester added three cases: a first run on a part of the trace, a record of kept nonces from a run that sent none, and a finished trace whose repetition reports paid rows as rejected.
 
-**Third fix.** A sender that begins at its next nonce keeps all its nonces, as in release 2, unless that could fill a quarter of the nonce window. The three cases then pay each row once.
-Beyond that limit the order is purely that of the rows, so a prefix has the numbering of the whole trace, and the check finds it. The first fix mixed both orders, which hid it.
-The check now covers only senders beyond the limit, and no longer skips any: `kept.nonces` is gone.
+**Cost.** Release 2 finishes a trace whose nonces have gaps, while this release needs its paid rows removed.
+Continuing a trace reads it once or twice more, and can double the look-ups if its nonces have gaps or are far out of order.
 
-Gaps cannot add up to an account's 16,384. No node reports them, so the limit assumes the worst: one for every two nonces below the trace's. Only four gaps a trace are exempt.
-Keeping every such sender's nonces would have closed the rest, but brings back [the export that is never paid](bug-sparse-trace-nonces.md), whose first sender begins at 0.
+**Test.** `TestKeepNoncesRefusesRowsThatWerePaidUnderOtherNonces`, `TestKeepNoncesFinishesItsOwnCutReplay`, and `TestKeepNoncesAfterACutReplayPaysNoRowTwice`, whose case with a shift is an expected failure. So is `TestKeepNoncesFindsEveryRenumberedRow`.
 
-**What is left.** If the first replay shifted the nonces, the second does not know from where, and pays again, as in release 2.
-A record of the shifted ranges would refuse a correct retry of the nonces in a results file. Beyond the limit, a pruned outcome or another selection of rows is no evidence either.
+**A third attempt, undone.** 79f3563 let a sender that begins at its next nonce keep all its nonces, as release 2 does, up to a quarter of the nonce window. The cases of [open_payments.py](open-finds.md) then paid each row once.
+The next tester found three bugs in it, each of which release 2 has too:
 
-**Cost.** A trace can leave gaps again, within the limit. It is read once more if a sender has over five nonces and needs no shift, or with `--keep-nonces`.
-Beyond the limit, which any fifth gap exceeds from nonce 8,184 on, a trace needs its paid rows removed, and its look-ups can double.
+- The limit counted one trace, so four plain replays used up the network's shared gaps for good. A fifth left 83 of 600 rows pending.
+- A kept nonce of 2^32 merged with a concurrent `transfer`, so one of two payments was lost with exit 0. A kept 2^64-1 blocked its account.
+- After a plain replay of the nonces 2 and 4, `--keep-nonces` on 2, 4, 0 and 6 paid both twice.
 
-**Test.** `renumbered_test.go` and `nonce_order_test.go`. The case with a shift in `TestKeepNoncesAfterACutReplayPaysNoRowTwice` is an expected failure.
+The first two need no flag, and no node reports the gaps that a correct limit would need. The old bug needs a change of flag between two runs, so we kept that one.

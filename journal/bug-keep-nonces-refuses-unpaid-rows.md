@@ -10,8 +10,6 @@ Found by a model that tested [the check for renumbered rows](bug-keep-nonces-aft
 
 **What is left.** Continuing the first run's numbering [was undone](bug-keep-nonces-resumes-another-clients-payment.md). A renumbered trace is still refused, as is the remainder in another directory: `keep-nonces-refuses-sparse-trace`. Without the check, rows would be paid twice, which is worse.
 
-**Second fix.** The record let a row be paid twice, and is removed. Instead, [only senders beyond the gap limit](bug-keep-nonces-after-renumbering.md) are renumbered in place and checked. The case `sparse-trace` of `scripts/faults/open_payments.py` passes.
-
-**Cost.** Beyond that limit, a remainder of equal payments can be refused in its own directory too.
+**Cost.** One file write for a trace with `--keep-nonces`, with an entry for each sender.
 
 **Test.** `renumbered_test.go` and `TestKeepNoncesAfterACutReplayPaysNoRowTwice`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Reproduces bugs of `replay --keep-nonces` and `transfer --nonce`. See journal/open-finds.md."""
+"""Reproduces open bugs of `replay --keep-nonces` and `transfer --nonce`. See journal/open-finds.md."""
 
 import csv
 import pathlib

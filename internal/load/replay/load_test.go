@@ -127,7 +127,7 @@ func TestTraceSchedule(t *testing.T) {
 	} {
 		opened, err := trace.Open(t.Context(), writeTrace(t, test.contents), 2, nil)
 		require.NoError(t, err)
-		source, err := newRecordedLoad(t.Context(), test.options, opened, buildAccountTable(2, 0))
+		source, err := newRecordedLoad(test.options, opened, buildAccountTable(2, 0))
 		require.NoError(t, err)
 		var schedule []string
 		for next, err := range source.listSteps() {
@@ -143,9 +143,9 @@ func TestTraceSchedule(t *testing.T) {
 func TestNonceShiftRefusesOverflow(t *testing.T) {
 	opened, err := trace.Open(t.Context(), writeTrace(t, "from,to,amount,nonce\n0,1,1,0\n0,1,1,\n0,1,1,18446744073709551615\n"), 2, nil)
 	require.NoError(t, err)
-	_, err = newRecordedLoad(t.Context(), Options{}, opened, ledgerclient.AccountTable{NextNonces: []uint64{math.MaxUint64 - 1, 0}})
+	_, err = newRecordedLoad(Options{}, opened, ledgerclient.AccountTable{NextNonces: []uint64{math.MaxUint64 - 1, 0}})
 	requireErrorContains(t, err, "--keep-nonces")
-	_, err = newRecordedLoad(t.Context(), Options{KeepNonces: true}, opened, ledgerclient.AccountTable{NextNonces: []uint64{1, 0}})
+	_, err = newRecordedLoad(Options{KeepNonces: true}, opened, ledgerclient.AccountTable{NextNonces: []uint64{1, 0}})
 	requireErrorContains(t, err, "leaves no room")
 }
 
@@ -153,7 +153,7 @@ func TestSparseNoncesLeaveNoGapAndKeepTheirConflicts(t *testing.T) {
 	opened, err := trace.Open(t.Context(), writeTrace(t, "from,to,amount,nonce\n0,1,1,10\n0,1,1,90\n0,1,2,10\n0,1,1,50\n0,1,1,\n"), 2, nil)
 	require.NoError(t, err)
 	for keepsNonces, expected := range map[bool][]uint64{false: {3, 4, 3, 5, 6}, true: {10, 90, 10, 50, 91}} {
-		source, err := newRecordedLoad(t.Context(), Options{KeepNonces: keepsNonces}, opened, ledgerclient.AccountTable{Balances: []uint64{9, 0}, NextNonces: []uint64{3, 0}})
+		source, err := newRecordedLoad(Options{KeepNonces: keepsNonces}, opened, ledgerclient.AccountTable{Balances: []uint64{9, 0}, NextNonces: []uint64{3, 0}})
 		require.NoError(t, err)
 		var nonces []uint64
 		for next, err := range source.listSteps() {

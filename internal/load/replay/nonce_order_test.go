@@ -25,7 +25,7 @@ func TestRandomNoncesOpenNoGapAndKeepTheirConflicts(t *testing.T) {
 	}
 	opened, err := trace.Open(t.Context(), writeTrace(t, "from,to,amount,nonce\n"+rows.String()+rows.String()), 2, nil)
 	require.NoError(t, err)
-	source, err := newRecordedLoad(t.Context(), Options{}, opened, buildAccountTable(2, 0))
+	source, err := newRecordedLoad(Options{}, opened, buildAccountTable(2, 0))
 	require.NoError(t, err)
 	var nonces []uint64
 	for next, err := range source.listSteps() {
@@ -75,34 +75,24 @@ func TestKeepNoncesAfterACutReplayPaysNoRowTwice(t *testing.T) {
 	}
 	require.NoError(t, findSecondPayment(1, 0))
 	require.NoError(t, findSecondPayment(ledger.GuaranteedGaps, 0))
-	require.NoError(t, findSecondPayment(ledger.GuaranteedGaps+1, 0))
 	knownissue.ExpectFailure(t, "keep-nonces-after-renumbering", findSecondPayment(1, 100))
 }
 
 func TestKeepNoncesRefusesRowsThatWerePaidUnderOtherNonces(t *testing.T) {
 	t.Parallel()
-	formatRows := func(account int, amountsAndOffsets ...[2]int) string {
-		contents := "time_ms,from,to,amount,nonce\n"
-		for _, row := range amountsAndOffsets {
-			contents += fmt.Sprintf("0,%d,1,%d,%d\n", account, row[0], highNonce+row[1])
-		}
-		for index := range ledger.GuaranteedGaps + 1 {
-			contents += fmt.Sprintf("200,%d,1,3,%d\n", account, highNonce+10+2*index)
-		}
-		return contents
-	}
+	const header = "time_ms,from,to,amount,nonce\n"
 	for expected, contents := range map[string]string{
-		"row 0, as nonce 10000 of account 0": formatInterleavedTrace(ledger.GuaranteedGaps+1, highNonce),
-		"row 1, as nonce 10001 of account 5": formatRows(5, [2]int{1, 0}, [2]int{5000, 5}),
-		"row 1, as nonce 10001 of account 2": formatRows(2, [2]int{1, 0}, [2]int{1, 5}, [2]int{1, 7}),
-		"row 1, as nonce 10001 of account 4": formatRows(4, [2]int{1, 0}, [2]int{1, 2}, [2]int{1, 4}),
-		"row 7, as nonce 10002 of account 3": formatRows(3, [2]int{1, 0}) + "0,3,1,2,\n0,3,1,3,10005\n",
+		"row 4, as nonce 0 of account 0": formatInterleavedTrace(ledger.GuaranteedGaps+1, 0),
+		"row 1, as nonce 1 of account 5": header + "0,5,1,1,0\n0,5,1,5000,5\n200,5,1,3,1\n",
+		"row 1, as nonce 1 of account 2": header + "0,2,1,1,0\n0,2,1,1,5\n0,2,1,1,7\n200,2,1,1,9\n",
+		"row 1, as nonce 1 of account 4": header + "0,4,1,1,0\n0,4,1,1,2\n0,4,1,1,4\n",
+		"row 2, as nonce 2 of account 3": header + "0,3,1,1,0\n0,3,1,2,\n0,3,1,3,5\n",
 	} {
-		network, path := startNetworkAtHighNonce(t), writeTrace(t, contents)
+		network, path := startFakeNetwork(t, 1, 10, 1000), writeTrace(t, contents)
 		_, first := network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
 		_, err := Run(t.Context(), otherDirectory{network, t.TempDir()}, Options{TracePath: path, KeepNonces: true})
 		require.ErrorContains(t, err, expected)
-		network.waitUntil(func() bool { return len(network.pool) == 0 && len(network.uses) == highNonceAccountCount+len(first) })
+		network.waitUntil(func() bool { return len(network.pool) == 0 && len(network.uses) == len(first) })
 	}
 }
 
@@ -118,42 +108,20 @@ func TestKeepNoncesFinishesItsOwnCutReplay(t *testing.T) {
 	require.EqualValues(t, 3, summary.AlreadyDecided)
 }
 
-func TestOnlySendersOverTheGapLimitLoseNoncesThatNeedNoShift(t *testing.T) {
-	t.Parallel()
-	const gapCount, maxSenderCount = ledger.GuaranteedGaps + 1, maxBorrowedGaps / maxAccountGaps
-	const maxLowestNonce = 2 * (maxAccountGaps - gapCount)
-	for _, test := range []struct {
-		senderCount, lowestNonce, gapCount int
-		isRenumbered                       bool
-	}{
-		{1, 0, maxAccountGaps, false},
-		{1, 0, maxAccountGaps + 1, true},
-		{1, highNonce, ledger.GuaranteedGaps, false},
-		{1, maxLowestNonce + 2, gapCount, true},
-		{maxSenderCount, maxLowestNonce, gapCount, false},
-		{maxSenderCount + 1, maxLowestNonce, gapCount, true},
-	} {
-		var rows strings.Builder
-		var expected, nonces []uint64
-		table := buildAccountTable(test.senderCount, 0)
-		for account := range test.senderCount {
-			table.NextNonces[account] = uint64(test.lowestNonce)
-			for index := range test.gapCount + 1 {
-				nonce := test.lowestNonce + 2*index
-				if fmt.Fprintf(&rows, "%d,0,1,%d\n", account, nonce); test.isRenumbered {
-					nonce = test.lowestNonce + index
-				}
-				expected = append(expected, uint64(nonce))
+func TestShuffledNoncesThatNeedNoShiftOpenOnlyGuaranteedGaps(t *testing.T) {
+	const nonceCount = 500
+	offsets, isUsed := senderOffsets{keepsRanks: true}, make([]bool, nonceCount)
+	for _, rank := range rand.New(rand.NewPCG(1, 0)).Perm(nonceCount) {
+		offset := offsets.assignOffset(uint64(rank))
+		require.False(t, isUsed[offset])
+		require.Equal(t, offset, offsets.assignOffset(uint64(rank)))
+		isUsed[offset] = true
+		gapCount := 0
+		for index := 1; index < nonceCount; index++ {
+			if isUsed[index] && !isUsed[index-1] {
+				gapCount++
 			}
 		}
-		opened, err := trace.Open(t.Context(), writeTrace(t, "from,to,amount,nonce\n"+rows.String()), test.senderCount, nil)
-		require.NoError(t, err)
-		source, err := newRecordedLoad(t.Context(), Options{}, opened, table)
-		require.NoError(t, err)
-		for next, err := range source.listSteps() {
-			require.NoError(t, err)
-			nonces = append(nonces, next.rows[0].payment.Nonce)
-		}
-		require.Equal(t, expected, nonces, "%+v", test)
+		require.LessOrEqual(t, gapCount, ledger.GuaranteedGaps)
 	}
 }

@@ -137,7 +137,7 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	recorded, err := newRecordedLoad(ctx, r.options, source, table)
+	recorded, err := newRecordedLoad(r.options, source, table)
 	if err != nil {
 		return err
 	}
@@ -149,6 +149,9 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		if err := recorded.checkRenumberedRows(ctx, r.ledger, clientAccounts); err != nil {
 			return err
 		}
+	}
+	if err := recorded.recordKeptNonces(ctx, r.ledger); err != nil {
+		return err
 	}
 	r.scheduledRowCount, err = recorded.countScheduledRows(ctx)
 	return err

@@ -25,8 +25,6 @@ type recordedLoad struct {
 	options Options
 	// accounts are the trace's senders and receivers. An injected rival pays one of them.
 	accounts []uint32
-	// isRenumbered, indexed by account, marks the senders whose explicit nonces are replaced.
-	isRenumbered []bool
 	// firstNonces, indexed by account, are for the first row of a sender whose nonces are replaced. The others follow without a gap.
 	firstNonces []uint64
 	// nextNonces, indexed by account, are given to the other senders' rows without a nonce. They lie above the kept ones.
@@ -35,23 +33,13 @@ type recordedLoad struct {
 }
 
 // newRecordedLoad takes ownership of table, which must cover the trace's accounts.
-func newRecordedLoad(ctx context.Context, options Options, source *trace.Trace, table ledgerclient.AccountTable) (*recordedLoad, error) {
+func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.AccountTable) (*recordedLoad, error) {
 	l := &recordedLoad{
 		trace: source, options: options, accounts: slices.Collect(source.ListAccounts().All()),
 		nextNonces: table.NextNonces, firstNonces: make([]uint64, len(source.Senders)),
-		model: newSequentialModel(table.Balances, table.NextNonces), isRenumbered: make([]bool, len(source.Senders)),
-	}
-	// A sender that begins at its next nonce keeps its nonces, so that --keep-nonces can finish the replay.
-	beginsAtNextNonce := func(account int) bool {
-		next, err := ledgerclient.FindFirstNonce(table.NextNonces[account])
-		return err == nil && source.Senders[account].GetLowestNonce() == next
-	}
-	isOverLimit, err := findSendersOverGapLimit(ctx, source, func(account int) bool { return !options.KeepNonces && beginsAtNextNonce(account) })
-	if err != nil {
-		return nil, err
+		model: newSequentialModel(table.Balances, table.NextNonces),
 	}
 	for account, sender := range source.Senders {
-		l.isRenumbered[account] = sender.HasNonces && !options.KeepNonces && (!beginsAtNextNonce(account) || isOverLimit[uint32(account)])
 		if err := l.assignNonces(account, sender); err != nil {
 			return nil, fmt.Errorf("%s: account %d: %w; give each of its rows a nonce and pass --keep-nonces", options.TracePath, account, err)
 		}
@@ -60,7 +48,7 @@ func newRecordedLoad(ctx context.Context, options Options, source *trace.Trace, 
 }
 
 func (l *recordedLoad) assignNonces(account int, sender trace.Sender) error {
-	needsShift := l.isRenumbered[account]
+	needsShift := sender.HasNonces && !l.options.KeepNonces
 	if !needsShift && sender.ImplicitCount == 0 {
 		return nil
 	}
@@ -152,6 +140,9 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 	return func(yield func(step, error) bool) {
 		random := rand.New(rand.NewPCG(l.options.Seed, 0))
 		offsets := make([]senderOffsets, len(l.trace.Senders))
+		for account, sender := range l.trace.Senders {
+			offsets[account] = newSenderOffsets(sender, l.firstNonces[account])
+		}
 		var position, injectedCount uint64
 		for row, err := range l.trace.ReadRows(context.Background()) {
 			if err != nil {
@@ -165,12 +156,12 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 			position++
 			nonceSource := results.NonceFromReplay
 			switch sender := l.trace.Senders[row.From]; {
-			case l.isRenumbered[row.From]:
+			case !l.options.KeepNonces && sender.HasNonces:
 				row.Nonce = l.firstNonces[row.From] + offsets[row.From].assignRowOffset(sender, row)
 			case !row.HasNonce:
 				row.Nonce = l.nextNonces[row.From]
 				l.nextNonces[row.From]++
-			case l.options.KeepNonces:
+			default:
 				nonceSource = results.NonceFromTrace
 			}
 			expected := l.model.executePayment(row.Payment)

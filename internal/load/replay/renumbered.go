@@ -11,10 +11,29 @@ import (
 	"rowena.example/snownet/internal/payments/accountset"
 )
 
+// recordKeptNonces records the senders whose nonces this replay is the first to send, if it keeps them.
+func (l *recordedLoad) recordKeptNonces(ctx context.Context, ledger *ledgerclient.Client) error {
+	kept, renumberedAccounts := ledgerclient.NonceRanges{}, []uint32(nil)
+	for index, sender := range l.trace.Senders {
+		switch account := uint32(index); {
+		case !sender.HasNonces:
+		case !l.options.KeepNonces:
+			renumberedAccounts = append(renumberedAccounts, account)
+		case !l.model.isNonceUsed(chain.NonceKey{Account: account, Nonce: sender.GetLowestNonce()}):
+			kept[account] = [2]uint64{sender.GetLowestNonce(), sender.HighestNonce}
+		}
+	}
+	return ledger.RecordKeptNonces(ctx, kept, renumberedAccounts)
+}
+
 // checkRenumberedRows returns an error if Options.KeepNonces would pay a row that an earlier replay
 // has paid under another nonce. It detects only a replay that began at the sender's lowest nonce.
 func (l *recordedLoad) checkRenumberedRows(ctx context.Context, ledger *ledgerclient.Client, clientAccounts accountset.Set) error {
-	rowIndexes, err := l.findRenumberedPayments(ctx, clientAccounts)
+	keptRanges := ledger.ReadKeptNonces()
+	rowIndexes, err := l.findRenumberedPayments(ctx, func(key chain.NonceKey) bool {
+		bounds, exists := keptRanges[key.Account]
+		return clientAccounts.Contains(key.Account) || exists && bounds[0] <= key.Nonce && key.Nonce <= bounds[1]
+	})
 	if err != nil || len(rowIndexes) == 0 {
 		return err
 	}
@@ -35,18 +54,22 @@ func (l *recordedLoad) checkRenumberedRows(ctx context.Context, ledger *ledgercl
 		len(paid), l.options.TracePath, firstIndex, first.Nonce, first.From)
 }
 
-// findRenumberedPayments renumbers, from its lowest nonce, the rows of each sender that exceeds the gap limit and is not in
-// clientAccounts. It returns, with their row indexes, the resulting payments that may be on the chain and are not in the
-// trace. l.model must not have executed a row.
-func (l *recordedLoad) findRenumberedPayments(ctx context.Context, clientAccounts accountset.Set) (map[chain.Payment]uint64, error) {
-	isOverLimit, err := findSendersOverGapLimit(ctx, l.trace, func(int) bool { return true })
-	if err != nil {
-		return nil, err
+// findRenumberedPayments renumbers each sender's rows from its lowest nonce. It returns, with their
+// row indexes, the resulting payments that may be on the chain and are not in the trace. It skips a sender whose
+// lowest nonce isKept, or whose nonces are all used, since its rows pay nothing. l.model must not have executed a row.
+func (l *recordedLoad) findRenumberedPayments(ctx context.Context, isKept func(chain.NonceKey) bool) (map[chain.Payment]uint64, error) {
+	offsets, hasRowInGap := map[uint32]*senderOffsets{}, map[uint32]bool{}
+	for key := range l.model.unusedBelow {
+		hasRowInGap[key.Account] = true
 	}
-	offsets := map[uint32]*senderOffsets{}
-	for account := range isOverLimit {
-		if lowest := (chain.NonceKey{Account: account, Nonce: l.trace.Senders[account].GetLowestNonce()}); l.model.isNonceUsed(lowest) && !clientAccounts.Contains(account) {
-			offsets[account] = &senderOffsets{}
+	for index, sender := range l.trace.Senders {
+		account := uint32(index)
+		if !sender.HasNonces || !hasRowInGap[account] && sender.HighestNonce < l.model.nextNonces[account] {
+			continue
+		}
+		// A replay assigns the lowest nonce no later than the first one that it changes.
+		if lowest := (chain.NonceKey{Account: account, Nonce: sender.GetLowestNonce()}); l.model.isNonceUsed(lowest) && !isKept(lowest) {
+			offsets[account] = new(newSenderOffsets(sender, sender.GetLowestNonce()))
 		}
 	}
 	if len(offsets) == 0 {
