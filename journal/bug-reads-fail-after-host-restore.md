@@ -11,6 +11,6 @@ A model that tested restores saw it on real processes, also on release 2.
 - Every member serves below the recorded height. That shows that the blocks are lost, but not that the operator intended it. A fork from old disks looks the same, and this refusal may be its only sign.
 - The nodes report restored files. A restore of block devices leaves no such mark, and an accidental one leaves the same.
 
-Only the operator knows, so the error now names the restore and the remedy: delete `leases/*.json`. It does so only after a serving node has stayed below the height for 7.5 s.
+Only the operator knows, so the error now names the restore and the remedy: empty `leases/*.json`. Our first advice was to delete them, but a tester showed that generated loads need release 1's `1.json` to exist. The error has this advice only after a serving node has stayed below the height for 7.5 s.
 
 **Test.** The expected failure `TestReaderAcceptsANetworkThatWasRestoredFromABackup`, for the known issue `reads-fail-after-host-restore`.

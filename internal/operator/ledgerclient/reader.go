@@ -97,7 +97,8 @@ func (c *Client) checkCurrent(ctx context.Context, node probedNode, hasWaited bo
 	err := fmt.Errorf("the highest node that answers, %s, is %s at height %d, but an earlier command got an answer at height %d",
 		node.status.Name, node.status.Health, height, record.AnsweredHeight)
 	if node.isServing() && hasWaited {
-		return fmt.Errorf("%w; if the network was restored from a backup, it has lost blocks that were answered: delete %s to read the restored chain",
+		// GetClientNonceFloor needs release 1's files to exist.
+		return fmt.Errorf("%w; if the network was restored from a backup, it has lost blocks that were answered: run 'truncate -s 0 %s' to read the restored chain",
 			err, c.getLeasePath("*.json"))
 	}
 	return err

@@ -31,7 +31,7 @@ func TestReaderAcceptsANetworkThatWasRestoredFromABackup(t *testing.T) {
 	}
 	require.NoError(t, checkDirectory(t.TempDir()))
 	knownissue.ExpectFailure(t, "reads-fail-after-host-restore", checkDirectory(network.directory))
-	require.ErrorContains(t, checkDirectory(network.directory), "delete "+ledger.getLeasePath("*.json"))
+	require.ErrorContains(t, checkDirectory(network.directory), "truncate -s 0 "+ledger.getLeasePath("*.json"))
 	for range answeredHeight - 1 {
 		restored.AcceptBlock()
 	}
