@@ -24,7 +24,6 @@ Three nodes. The sparse trace has one sender's nonces 1, 3, 5, 7 and 9, and afte
 | `stale-record` | keep-nonces-after-renumbering | A `--keep-nonces` run of the sparse trace fails on its `--results` path, but has written `kept.nonces`. An attached directory replays the first second without the flag | One row is paid twice and one never. Exit 0 | No failed run. The last replay is then refused | 3 of 3 |
 | `finished-trace` | keep-nonces-after-renumbering | The whole sparse trace is replayed without the flag | 6 of 10 paid rows are reported as `rejected` | The flag in both runs | 3 of 3, with other steps |
 | `sparse-trace` | keep-nonces-refuses-sparse-trace | The first second of the sparse trace is replayed without the flag | Exit 1, with five rows unpaid | The flag in both runs | None |
-| `repeat-in-stall` | `slow-repeat-in-stall` | Two nodes are paused, and an accepted `transfer --nonce` is repeated four times | Each answer is correct, but takes 7.1 to 7.6 s. The tester's baseline was 2.0 s | The nodes are killed: under 0.1 s | 7.1 s; count not recorded |
 
 The tester reached the result of `finished-trace` by finishing a partial replay with `--keep-nonces` and repeating that command. The first of those is now refused, as in `sparse-trace`.
 A variant of `sparse-trace` whose row with nonce 9 lacks funds used to leave a payable row unpaid with exit 0 (3 of 3). It now exits 1 and pays nothing more.
