@@ -36,6 +36,9 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 		return nil, err
 	}
 	n := s.node
+	if err := n.health.historyWrite.run(ctx, func() error { return n.storage.History.QuarantineForeign(n.genesis.Hash) }); err != nil {
+		return nil, err
+	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	config := engine.Config{Genesis: n.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed)), ClockOrigin: time.Now()}
@@ -118,7 +121,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		control: &n.control, handOver: s.handOver, stopRequested: n.stopRequested, logger: n.logger,
 	}
 	backfill := &backfillWorker{
-		backfiller: s.backfiller, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, canBackfill: n.canBackfill,
+		backfiller: s.backfiller, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, canBackfill: n.canBackfill, hasSpace: n.hasBackfillSpace,
 		endFirstCheck: n.endFirstCheck, timer: s.network, health: n.health, logger: n.logger,
 	}
 	keeper := &lineageKeeper{

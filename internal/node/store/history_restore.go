@@ -25,6 +25,11 @@ func (s *Store) RestoreQuarantinedHistory(maxHeight uint64) error {
 // RestoreQuarantined fills the gaps up to maxHeight from history files in quarantine, where release 1 moves
 // each file that has a version-2 block. It takes only blocks whose ID a snapshot or a stored descendant proves.
 func (h *History) RestoreQuarantined(maxHeight uint64) error {
+	return h.RestoreQuarantinedWhile(maxHeight, func() bool { return true })
+}
+
+// RestoreQuarantinedWhile is RestoreQuarantined, and returns nil once canContinue returns false before a file.
+func (h *History) RestoreQuarantinedWhile(maxHeight uint64, canContinue func() bool) error {
 	type segmentFile struct {
 		path        string
 		startHeight uint64
@@ -43,6 +48,9 @@ func (h *History) RestoreQuarantined(maxHeight uint64) error {
 	}
 	slices.SortStableFunc(sources, func(a, b segmentFile) int { return cmp.Compare(b.startHeight, a.startHeight) })
 	for _, source := range sources {
+		if !canContinue() {
+			return nil
+		}
 		data, _, err := readFileAroundErrors(h.files, source.path)
 		if err != nil {
 			return err
