@@ -30,7 +30,7 @@ func TestPageKeepsFinalAnswerOnlyForItsNetwork(t *testing.T) {
 	source.update(func() {
 		source.report.Nodes[0].APIURL, source.report.Nodes[0].Health = isolated.Nodes[0].URL, client.HealthStalled
 	})
-	b.waitForCount(`.cell[data-state="stalled"]`, 1)
+	b.waitForCount(`#grid .cell[data-state="stalled"]`, 1)
 	b.repeatLookup()
 	require.Contains(t, evaluateScript[string](b, `document.getElementById("transfer-report").textContent`), "Decided by block 1")
 

@@ -86,6 +86,12 @@ func TestQuorumFollowsTheChainsRoster(t *testing.T) {
 			n.addRosterChange(1, 94_000, "evict", "n1")
 			n.addRosterChange(1, 94_000, "evict", "n2")
 		}, "n3 n4", finding.Pass, ""},
+		"early evictions possible in pruned blocks": {func(n *fakeNetwork) {
+			killNodes(n)
+			for _, node := range n.nodes {
+				node.historyFrom = 2
+			}
+		}, "n3 n4", finding.Pass, ""},
 		"attached, uncertain roster": {func(n *fakeNetwork) {
 			n.keepLoggedNodes(0)
 			for _, node := range n.nodes {

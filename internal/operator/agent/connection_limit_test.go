@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"io"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/descriptors"
+)
+
+func TestAgentClosesTheOldestSilentConnectionAtItsLimit(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := &Server{local: host.NewLocal(host.Options{RootDirectory: t.TempDir()}), credential: p2p.NewCredential(), logger: slog.New(slog.DiscardHandler)}
+	exited := make(chan error, 1)
+	go func() { exited <- server.Serve(t.Context(), listener) }()
+	t.Cleanup(func() { <-exited })
+
+	// After handshakeTimeout the server closes a silent connection without any limit.
+	deadline := time.Now().Add(handshakeTimeout - time.Second)
+	connections := make([]net.Conn, descriptors.GetBudget().PeerStreams+1)
+	for index := range connections {
+		connections[index], err = new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connections[index].Close() })
+	}
+	require.NoError(t, connections[0].SetReadDeadline(deadline))
+	_, err = connections[0].Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+}
