@@ -22,3 +22,4 @@ None.
 ## Test
 
 `TestBootstrapAddressOfOtherIPVersionIsNamedDespiteOtherPeers`.
+`TestStatusNamesMixedIPVersionsAlthoughAPeerAnswers` was [added later](regression-tests.md).

@@ -21,3 +21,4 @@ The rolling upgrade takes about 2 minutes, and up to 100 MiB of disk for each no
 ## Test
 
 `TestArchiveMustFinishItsBackfill` in `internal/verify/scenario`.
+`TestRunWaitsForAnArchiveThatDoesNotBackfill` was [added later](regression-tests.md).
