@@ -110,8 +110,17 @@ func (n *Network) runAnnouncedResync(ctx context.Context, names []string, resync
 	if err != nil {
 		return err
 	}
+	// The verification comes first, because it can outlast an announcement.
+	observed, err := n.GetInventory(ctx)
+	if err != nil {
+		return err
+	}
+	gaps, err := n.verifyRemainingArchives(ctx, observed, func(status NodeStatus) bool { return slices.Contains(names, status.Name) })
+	if err != nil {
+		return err
+	}
 	return n.runAnnounced(ctx, current.findNodes(names), func(latest inventory.Inventory) error {
-		return cmp.Or(latest.CanDelete(names), n.checkChainsAreShared(ctx, latest, names))
+		return cmp.Or(latest.CanDelete(names), gaps.checkCopiesAreIntact(latest, names), n.checkChainsAreShared(ctx, latest, names))
 	}, resync)
 }
 

@@ -15,8 +15,8 @@ import (
 // handOverHistory returns when the nodes that stay hold every block of leavers, and leavers are
 // reserved to leave. They are reserved when it is called. A copy can take hours, in which they keep
 // voting, so it releases them meanwhile and decides again afterwards. It returns the last statuses
-// of those that are present.
-func (n *Network) handOverHistory(ctx context.Context, leavers []string) (statuses []NodeStatus, err error) {
+// of those that are present. With isDecisionStale it decides again even if nothing must be copied.
+func (n *Network) handOverHistory(ctx context.Context, leavers []string, isDecisionStale bool) (statuses []NodeStatus, err error) {
 	current, err := n.readState()
 	if err != nil {
 		return nil, err
@@ -29,7 +29,7 @@ func (n *Network) handOverHistory(ctx context.Context, leavers []string) (status
 			return nil, err
 		}
 		_, err := n.tryReserve(ctx, observed, reservation.Delete, func(current inventory.Inventory) ([]string, error) {
-			if err := checkHandOver(current, leavers); err != nil || isReserved {
+			if err := checkHandOver(current, leavers); err != nil || isReserved && !isDecisionStale {
 				return leavers, err
 			}
 			return decideDrain(leavers)(current)

@@ -204,16 +204,29 @@ func buildEntry(address string, report host.NodeStatus) nodeEntry {
 	return nodeEntry{Node: node}
 }
 
-// downloadGenesis copies both genesis files from the first host of group.
+// downloadGenesis copies both genesis files from the first host of group that has them intact.
 func (n *Network) downloadGenesis(ctx context.Context, group hostGroup) error {
-	source, err := group.connectHost(group.addresses[0])
+	failures := map[string]error{}
+	for _, address := range group.addresses {
+		err := n.downloadGenesisFromHost(ctx, group, address)
+		if err == nil {
+			n.reportHostFailures(failures)
+			return nil
+		}
+		failures[address] = fmt.Errorf("download the genesis: %w", err)
+	}
+	return joinHostFailures(failures)
+}
+
+func (n *Network) downloadGenesisFromHost(ctx context.Context, group hostGroup, address string) error {
+	source, err := group.connectHost(address)
 	if err != nil {
 		return err
 	}
 	downloadFile := func(file host.File, name string) error {
 		contents, err := source.ReadFile(ctx, file)
 		if err != nil {
-			return fmt.Errorf("download %s from %s: %w", name, group.addresses[0], err)
+			return fmt.Errorf("download %s from %s: %w", name, address, err)
 		}
 		return errors.Join(host.WriteVerified(n.getPath(host.GenesisDirectoryName, name), file, contents), contents.Close())
 	}

@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -25,6 +27,20 @@ func TestAttachSkipsAHostOfAnEarlierNetwork(t *testing.T) {
 	require.Equal(t, []string{"n0"}, findNames(t, attached, NodeStatus.IsPresent))
 	names, err := attached.Add(t.Context(), AddOptions{})
 	requireNames(t, names, err, "n1")
+}
+
+func TestAttachSkipsAHostWithDamagedAccounts(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	damaged, intact := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, damaged, intact)
+	path := filepath.Join(damaged.options.RootDirectory, host.GenesisDirectoryName, chain.AccountsFileName)
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, statefile.Write(path, make([]byte, len(expected))))
+	accounts, err := os.ReadFile(attachNetwork(t, network).getPath(host.GenesisDirectoryName, chain.AccountsFileName))
+	require.NoError(t, err)
+	require.Equal(t, expected, accounts)
 }
 
 func TestAttachReusesNoNameOfAnEmptiedHost(t *testing.T) {

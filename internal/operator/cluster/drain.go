@@ -146,7 +146,7 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 // leavers that a host controls.
 func (n *Network) handOverAndAskToLeave(ctx context.Context, names []string) (leavers []NodeStatus, asked []string, err error) {
 	for {
-		if leavers, err = n.handOverHistory(ctx, names); err != nil {
+		if leavers, err = n.handOverIntactHistory(ctx, names); err != nil {
 			return nil, nil, err
 		}
 		if err := n.markUnwritableLeavers(ctx, leavers); err != nil {
@@ -308,8 +308,9 @@ func (n *Network) observeUntilEvicted(ctx context.Context, nodes []NodeStatus, v
 // deleteDrainedNodes deletes the files and the records of drained nodes. Their names stay used.
 func (n *Network) deleteDrainedNodes(ctx context.Context, names []string) error {
 	var deleted []string
-	err := n.deleteOnceCopied(ctx, func(current inventory.Inventory, copies inventory.Copies) (err error) {
-		if err := n.checkDrainedChains(ctx, current, func(status NodeStatus) bool { return slices.Contains(names, status.Name) }); err != nil {
+	isDeleted := func(status NodeStatus) bool { return slices.Contains(names, status.Name) }
+	err := n.deleteOnceCopied(ctx, isDeleted, func(current inventory.Inventory, copies inventory.Copies) (err error) {
+		if err := n.checkDrainedChains(ctx, current, isDeleted); err != nil {
 			return err
 		}
 		deleted, err = n.applyAction(ctx, host.ActionRequest{Action: host.Delete, Names: names, Preconditions: host.Preconditions{Copies: &copies}})
@@ -323,10 +324,19 @@ func (n *Network) deleteDrainedNodes(ctx context.Context, names []string) error 
 
 // deleteOnceCopied calls deleteFiles with the heights that the active nodes keep now, which may be fewer
 // than at the time of a drain. After a failure it tries again while an archive node is restarting or backfilling.
-func (n *Network) deleteOnceCopied(ctx context.Context, deleteFiles func(inventory.Inventory, inventory.Copies) error) error {
+// isDeleted selects the nodes that deleteFiles deletes.
+func (n *Network) deleteOnceCopied(ctx context.Context, isDeleted func(NodeStatus) bool, deleteFiles func(inventory.Inventory, inventory.Copies) error) error {
 	var refusal error
 	err := n.waitUntilObserved(ctx, "hold the blocks of the drained nodes", nil, n.progressTimeout, func(observed observation) ([]NodeStatus, error) {
-		if refusal = deleteFiles(observed.Inventory, listCopies(observed.Inventory, nil)); refusal == nil {
+		latest := observed.Inventory
+		gaps, err := n.verifyRemainingArchives(ctx, latest, isDeleted)
+		if err == nil && len(gaps) > 0 {
+			latest, err = n.GetInventory(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if refusal = deleteFiles(latest, listCopies(gaps.excludeDamagedHeights(latest), nil)); refusal == nil {
 			return nil, nil
 		}
 		return observed.Filter(func(status NodeStatus) bool {

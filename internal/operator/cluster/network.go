@@ -69,6 +69,7 @@ type Network struct {
 	// nodeClient calls the nodes' APIs.
 	nodeClient      *http.Client
 	progressTimeout time.Duration
+	repairInterval  time.Duration
 
 	agentClientMutex sync.Mutex
 	agentClient      *http.Client // created on first use
@@ -90,7 +91,7 @@ func New(directory string) (*Network, error) {
 	}
 	local := host.NewLocal(host.Options{RootDirectory: absolute, CredentialFile: filepath.Join(absolute, CredentialFileName)})
 	return &Network{
-		directory: absolute, local: local, nodeClient: inventory.NewHTTPClient(1), progressTimeout: defaultProgressTimeout,
+		directory: absolute, local: local, nodeClient: inventory.NewHTTPClient(1), progressTimeout: defaultProgressTimeout, repairInterval: defaultRepairInterval,
 		ReportProgress: func(string, ...any) {},
 	}, nil
 }

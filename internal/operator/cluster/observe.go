@@ -189,6 +189,8 @@ func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus,
 			mergeHostReport(&status, reports[entry.Host][index])
 		case entry.State == inventory.Draining:
 			status.Reason = missingLeaverFilesReason
+		case entry.State == inventory.Creating && entry.GenesisID == 0:
+			status.Reason = missingJoinerFilesReason
 		}
 		return status
 	})

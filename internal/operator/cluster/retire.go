@@ -203,8 +203,9 @@ func (n *Network) uninstallHosts(ctx context.Context, group hostGroup, force boo
 	if group.addresses = slices.Collect(maps.Keys(reports)); force || len(reports) == 0 {
 		return nil
 	}
-	err := n.deleteOnceCopied(ctx, func(current inventory.Inventory, copies inventory.Copies) error {
-		if err := n.checkDrainedChains(ctx, current, func(status NodeStatus) bool { return slices.Contains(group.addresses, status.Host) }); err != nil {
+	isDeleted := func(status NodeStatus) bool { return slices.Contains(group.addresses, status.Host) }
+	err := n.deleteOnceCopied(ctx, isDeleted, func(current inventory.Inventory, copies inventory.Copies) error {
+		if err := n.checkDrainedChains(ctx, current, isDeleted); err != nil {
 			return err
 		}
 		_, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
@@ -126,10 +128,27 @@ func (n *Network) saveSnapshotAt(ctx context.Context, path string, genesis *chai
 
 func writeSnapshot(path, nodeName string, state *execution.State) (*SavedSnapshot, error) {
 	encoded := state.Encode()
-	if err := store.WriteSnapshotFile(path, store.NewManifest(state.Height, state.BlockID, encoded), encoded); err != nil {
+	targetPath, err := resolveOutputPath(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := store.WriteSnapshotFile(targetPath, store.NewManifest(state.Height, state.BlockID, encoded), encoded); err != nil {
 		return nil, err
 	}
 	return &SavedSnapshot{path, nodeName, state.Height, state.BlockID, state.ComputeCommitment(chain.Rules2), len(encoded)}, nil
+}
+
+// resolveOutputPath follows a symbolic link at path, which an atomic write would replace. It refuses all but regular files.
+func resolveOutputPath(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		return path, nil
+	}
+	if info, err := os.Stat(path); err != nil {
+		return "", err
+	} else if !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a regular file", path)
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 // fetchSnapshot returns the state of source that carrier commits to.

@@ -18,6 +18,7 @@ import (
 const (
 	missingFilesReason       = "the host has no files for this node: 'snownet up' creates it again"
 	missingLeaverFilesReason = "the host has no files for this node: 'snownet drain' finishes its drain"
+	missingJoinerFilesReason = "the host has no files for this node: repeat its 'snownet add'"
 )
 
 // addHosts adds the addresses that the network lacks, and learns the sites of those that answer.
@@ -379,5 +380,5 @@ func hasLostFiles(status NodeStatus) bool {
 
 // AreFilesMissing reports whether the host of status has answered, and has no record of the node.
 func AreFilesMissing(status NodeStatus) bool {
-	return status.Reason == missingFilesReason || status.Reason == missingLeaverFilesReason
+	return status.Reason == missingFilesReason || status.Reason == missingLeaverFilesReason || status.Reason == missingJoinerFilesReason
 }

@@ -1,0 +1,94 @@
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+const damagedArchiveHeight = 7
+
+// startWithDamagedArchive starts the archive nodes n0 and n1 on an agent with extraTasks. Both report
+// damagedArchiveHeight, which is corrupt on n1 and which a mock never repairs. repairArchive restores that block.
+func startWithDamagedArchive(t *testing.T, extraTasks ...host.AnyTask) (network *Network, intactDirectory string, repairArchive func()) {
+	network = newNetwork(t)
+	network.repairInterval = time.Millisecond
+	hosting := startAgent(t, network, host.Options{})
+	hosting.stop()
+	hosting.extraTasks = extraTasks
+	hosting.serve(t)
+	_, err := network.Up(t.Context(), UpOptions{NodeCount: 6, ArchiveCount: new(2), AccountCount: 10, HostAddresses: []string{hosting.address}})
+	require.NoError(t, err)
+	getDataDirectory := func(name string) string { return filepath.Join(hosting.options.RootDirectory, "nodes", name, "data") }
+	for _, name := range []string{"n0", "n1"} {
+		appendHistory(t, getDataDirectory(name), 1, store.Range{First: 1, Last: 20})
+	}
+	for _, name := range []string{"n2", "n3", "n4", "n5"} { // A successor of n0 does not get the block.
+		require.NoError(t, statefile.Write(filepath.Join(getDataDirectory(name), hosttest.NoBackfillFileName), nil))
+	}
+	status := []byte(`{"history_ranges": [{"first": 1, "last": 1000000000000000}]}`)
+	require.NoError(t, statefile.Write(filepath.Join(getDataDirectory("n1"), hosttest.StatusFileName), status))
+	header, err := store.ReadAcceptedHeader(getDataDirectory("n1"), damagedArchiveHeight)
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(getDataDirectory("n1"), "history", "*1.ascending.*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	intact, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(paths[0], bytes.Replace(intact, header.Parent[:], make([]byte, len(chain.Hash{})), 1), 0o600))
+	return network, getDataDirectory("n0"), func() { require.NoError(t, os.WriteFile(paths[0], intact, 0o600)) }
+}
+
+func TestResyncKeepsTheOnlyIntactCopyOfABlock(t *testing.T) {
+	t.Parallel()
+	network, intactDirectory, repairArchive := startWithDamagedArchive(t, VerifyHistoryTask)
+	options := RestartOptions{Selector: selectNames("n0"), Resync: true}
+	_, err := network.Restart(t.Context(), options)
+	require.ErrorIs(t, err, errDamagedCopy)
+	require.ErrorContains(t, err, "heights 7 of n0")
+	_, err = store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)
+	require.NoError(t, err)
+
+	repairArchive()
+	names, err := network.Restart(t.Context(), options)
+	requireNames(t, names, err, "n0")
+}
+
+func TestDrainedArchiveWithTheOnlyIntactCopyIsNotDeleted(t *testing.T) {
+	t.Parallel()
+	network, intactDirectory, repairArchive := startWithDamagedArchive(t, VerifyHistoryTask)
+	names, err := network.Drain(t.Context(), selectNames("n0"))
+	requireNames(t, names, err, "n0")
+	network.progressTimeout = time.Millisecond // The successor's backfill never ends.
+	require.ErrorContains(t, network.deleteDrainedNodes(t.Context(), names), inventory.ErrHistory.Error())
+	_, err = store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)
+	require.NoError(t, err)
+
+	repairArchive()
+	require.NoError(t, network.deleteDrainedNodes(t.Context(), names))
+	require.NoDirExists(t, intactDirectory)
+}
+
+// Like one of release 2, the agent lacks VerifyHistoryTask.
+func TestResyncKeepsTheOnlyIntactCopyBehindAnOlderAgent(t *testing.T) {
+	t.Parallel()
+	network, intactDirectory, _ := startWithDamagedArchive(t)
+	if _, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Resync: true}); !errors.Is(err, errDamagedCopy) {
+		require.NoError(t, err)
+	}
+	_, violation := store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)
+	knownissue.ExpectFailure(t, "older-agent-verifies-no-archive", violation)
+}

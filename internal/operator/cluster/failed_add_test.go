@@ -1,0 +1,21 @@
+package cluster
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStatusNamesTheCommandThatFinishesAFailedAdd(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 1})
+	nodePath := network.getPath("nodes", "n1")
+	require.NoError(t, os.WriteFile(nodePath, nil, 0o600)) // The node's directory cannot be created.
+	_, err := network.Add(t.Context(), AddOptions{})
+	require.Error(t, err)
+	require.NoError(t, os.Remove(nodePath))
+	status := getStatuses(t, network)[1]
+	require.Contains(t, status.Reason, "'snownet add'")
+	require.True(t, AreFilesMissing(status))
+}
