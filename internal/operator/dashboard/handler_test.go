@@ -70,6 +70,9 @@ func TestOtherOriginIsRefusedWithoutFetchMetadata(t *testing.T) {
 
 func TestBrowsersShareOnePoll(t *testing.T) {
 	source := newFakeSource(5, 1)
+	for index := range source.report.Nodes {
+		source.report.Nodes[index].APIURL = "http://127.0.0.1:1" // A node without an address is no scrape target.
+	}
 	url := startDashboard(t, New(source, pollOnceOptions))
 	for range 50 {
 		if document, _ := fetchJSON[overview](t, url+"api/overview"); len(document.Nodes) != 5 {
