@@ -10,6 +10,8 @@ Found by a model that tested recent fixes.
 
 **Second fix.** The first left three cases: a later epoch on a member, blocks of release 1, which have no time, and two drained nodes beside empty members. The first two dropped a paid transfer on real processes, and a unit test showed the third. `recover` now compares every disk of an earlier epoch with the latest epoch's longest chain, and also compares the members before a mere restart. Without a time, any conflict is refused. A node named with `--destroyed` is exempt, so that flag gives up the earlier epoch.
 
-**Cost.** Two or more reads for each of at most 16 heads. A wrong clock can cause a needless refusal. So can a disk of release 1 with blocks that an earlier recovery dropped. Chains without times, links or conflicts remain the known issue abandoned-chain-without-conflict. A later epoch that has run more recently than the restored one still wins, since the restored disks then look like old backups.
+**Regression.** The second fix compared only the 16 highest heads. A model that tested it found that 16 drained nodes above the restored member's height hid that member, so the abandoned epoch won. The limit is removed.
 
-**Test.** `TestRecoveryCopiesNoAbandonedEpochOfADrainedNode`, `TestRecoveryPrefersTheEpochOfADrainedNodeToAnOldBackup`, `TestRecoveryDetectsEveryAbandonedEpoch`, `TestRecoveryComparesTheEpochsOfDrainedNodesIfEveryMemberIsEmpty` and `TestRecoveryAllowsAPrefixWithoutTimesInAnEarlierEpoch`.
+**Cost.** Two or more sequential reads for each distinct head in an earlier epoch. A wrong clock can cause a needless refusal. So can a disk of release 1 with blocks that an earlier recovery dropped. Chains without times, links or conflicts remain the known issue abandoned-chain-without-conflict. A later epoch that has run more recently than the restored one [still wins](bug-abandoned-epoch-ran-last.md), since the restored disks then look like old backups.
+
+**Test.** `TestRecoveryCopiesNoAbandonedEpochOfADrainedNode`, `TestRecoveryPrefersTheEpochOfADrainedNodeToAnOldBackup`, `TestRecoveryDetectsEveryAbandonedEpoch`, `TestRecoveryComparesARestoredChainBelowManyDrainedHeads`, `TestRecoveryComparesTheEpochsOfDrainedNodesIfEveryMemberIsEmpty` and `TestRecoveryAllowsAPrefixWithoutTimesInAnEarlierEpoch`.

@@ -103,7 +103,6 @@ func formatRecoveryPlan(report *recovery.Report) string {
 		title string
 		names []string
 	}{
-		{"Unable to vote in the old epoch, because a peer remembers votes that their disks lack", report.Disputed},
 		{fmt.Sprintf("Roster of epoch %d", report.Epoch), report.Survivors},
 		{"Empty or far behind, will rejoin", report.Rejoining},
 		{"On another chain, which may be the only copy of acknowledged transfers; they stay out and keep it", report.Forked},

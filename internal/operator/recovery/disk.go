@@ -38,10 +38,6 @@ type Survey struct {
 	// The host sets the remaining fields. VerdictEpoch is that of the lineage.Verdict, if there is one.
 	VerdictEpoch *uint32        `json:"verdict_epoch,omitempty"`
 	Starts       lineage.Starts `json:"starts,omitempty"`
-	// VoteSequence is the highest in the log. It is nil if the host's agent does not report it.
-	VoteSequence *uint64 `json:"vote_sequence,omitempty"`
-	// HeardSequences has the vote sequence in the node's stored receipt of each peer in Epoch.
-	HeardSequences map[chain.ValidatorID]uint64 `json:"heard_sequences,omitempty"`
 	// TakesAnnouncements is false if the host's agent lacks announceTask.
 	TakesAnnouncements bool `json:"takes_announcements,omitempty"`
 }

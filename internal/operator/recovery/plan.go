@@ -82,8 +82,6 @@ type Plan struct {
 	// IntactCount of the RosterSize validators still have their key and log.
 	IntactCount int `json:"intact_count"`
 	RosterSize  int `json:"roster_size"`
-	// Disputed nodes lack votes that a peer remembers. It is set only if IntactCount, which includes them, is a quorum.
-	Disputed []string `json:"disputed,omitempty"`
 
 	// Survivors receive the chain. They are the roster of a new epoch.
 	Survivors []string `json:"survivors"`
@@ -113,7 +111,7 @@ type Plan struct {
 }
 
 // BuildPlan decides how to continue from nodes. It starts an epoch only if some roster lacks a
-// quorum of intact, undisputed disks, if no node has reservedEpoch, or if force is set. reservedEpoch is the
+// quorum of intact disks, if no node has reservedEpoch, or if force is set. reservedEpoch is the
 // greatest epoch that an earlier Plan may have written to any disk, unless a node reports a greater one.
 // drained contributes only locks and votes, which may be the last copy of a block that a lost disk had accepted.
 func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, nodes, drained []Node, reservedEpoch uint32, force bool) (*Plan, error) {
@@ -147,8 +145,7 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 		return nil, err
 	}
 	plan.rosters, plan.members, plan.UncheckedSnapshotHeight = tip.Rosters, request.Survivors, tip.UncheckedSnapshotHeight
-	hasQuorum := plan.countIntactDisks(validators, parameters.Theta) && plan.findDisputedDisks(validators, parameters.Theta)
-	if hasQuorum && source.Epoch >= request.ReservedEpoch && !force {
+	if hasQuorum := plan.countIntactDisks(validators, parameters.Theta); hasQuorum && source.Epoch >= request.ReservedEpoch && !force {
 		return plan, nil
 	}
 	if tip.EpochBlock == nil {

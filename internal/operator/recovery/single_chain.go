@@ -10,7 +10,7 @@ import (
 	"rowena.example/snownet/internal/operator/agent"
 )
 
-// maxComparedHeads bounds the heads that checkLaterEpochsAreNewer compares, and checkChainContinues outside the recent blocks. They take the highest.
+// maxComparedHeads bounds the heads that checkChainContinues compares outside the recent blocks. It takes the highest.
 const maxComparedHeads = 16
 
 // checkChainContinues fails if one of nodes, in the epoch of longest, has accepted a block that the chain of longest
@@ -55,7 +55,7 @@ func checkLaterEpochsAreNewer(ctx context.Context, disks Disks, nodes []Node) er
 	isChecked := map[chain.Hash]bool{}
 	for _, node := range nodes {
 		latest := nodes[0]
-		if node.Epoch == latest.Epoch || node.isDestroyed || isChecked[node.BlockID] || len(isChecked) == maxComparedHeads {
+		if node.Epoch == latest.Epoch || node.isDestroyed || isChecked[node.BlockID] {
 			continue
 		}
 		isChecked[node.BlockID] = true

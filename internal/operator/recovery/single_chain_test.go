@@ -3,7 +3,9 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -127,4 +129,41 @@ func TestRecoveryAllowsAPrefixWithoutTimesInAnEarlierEpoch(t *testing.T) {
 	n.runNode(1, 3)
 	_, err := mergeChains(t.Context(), n, n.surveyNodes(), nil)
 	require.NoError(t, err)
+}
+
+func TestRecoveryComparesARestoredChainBelowManyDrainedHeads(t *testing.T) {
+	n := newTwoEpochNetwork(t, math.MaxInt64)
+	nodes := n.surveyNodes()
+	drained := []Node{nodes[6]}
+	for index := range maxComparedHeads {
+		name := fmt.Sprint("n", testNodeCount+index)
+		n.files[name] = vfs.NewMemory()
+		head, _ := n.states[4].Build(nil, chain.Header{Proposer: chain.ValidatorID(index + 1), TimeMs: 1}, nil, nil)
+		next := chain.NewBlock(chain.Header{Rules: head.Rules, Height: 6, Parent: head.ID, TimeMs: 1}, nil, nil)
+		require.NoError(t, n.useDisk(name, func(disk *Disk) error {
+			return disk.store.Log.CommitAccepted([]*chain.Block{n.blocks[1].Block, n.blocks[2].Block, n.blocks[3].Block, n.blocks[4].Block, head, next}, 0)
+		}))
+		survey, err := n.TakeSurvey(t.Context(), name)
+		require.NoError(t, err)
+		require.Greater(t, survey.Height, nodes[0].Height)
+		drained = append(drained, Node{Name: name, Survey: survey})
+	}
+	_, err := mergeChains(t.Context(), n, nodes[:6], drained)
+	require.ErrorContains(t, err, "n0 and n6 seem to hold two chains")
+	require.Equal(t, nodes, n.surveyNodes())
+}
+
+func TestRecoveryDetectsAnAbandonedEpochThatRanLast(t *testing.T) {
+	const restoredTimeMs = math.MaxInt64 / 2
+	n := newTwoEpochNetwork(t, restoredTimeMs)
+	state, _ := n.restoreNode("n6")
+	last, _ := state.Build(nil, chain.Header{Epoch: 1, Proposer: 7, TimeMs: restoredTimeMs + 1}, nil, nil)
+	require.NoError(t, n.AcceptBlocks(t.Context(), "n6", []*chain.Block{last}))
+	var violation error
+	if _, err := mergeChains(t.Context(), n, n.surveyNodes(), nil); err != nil {
+		require.ErrorContains(t, err, "n0 and n6 seem to hold two chains")
+	} else if plan, err := n.buildPlan(false); err == nil && slices.Contains(plan.Forked, "n0") {
+		violation = errors.New("the recovery continues epoch 1 of n6, although n0 accepted block 5 after that epoch began")
+	}
+	knownissue.ExpectFailure(t, "abandoned-epoch-ran-last", violation)
 }

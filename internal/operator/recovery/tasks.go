@@ -69,7 +69,6 @@ func surveyNode(disk *Disk, local *host.Local, request diskRequest) (Survey, err
 	if verdict := lineage.ReadVerdict(dataDirectory); verdict != nil && verdict.Epoch >= survey.Epoch {
 		survey.VerdictEpoch, reservedEpoch = &verdict.Epoch, max(reservedEpoch, verdict.Epoch)
 	}
-	survey.VoteSequence, survey.HeardSequences = new(disk.sequence), readHeardSequences(disk.store, survey.Epoch)
 	record := epochs.GetRecord()
 	survey.ReservedEpoch, survey.Starts, survey.TakesAnnouncements = max(survey.ReservedEpoch, reservedEpoch, record.Epoch), record.Starts, true
 	return survey, nil

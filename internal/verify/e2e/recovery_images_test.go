@@ -1,11 +1,19 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/protocol/readiness"
 )
 
 // A host's image has both the data directory and its high-water mark, so the restored node keeps its key.
@@ -18,7 +26,7 @@ func TestRecoverResumesANetworkWhoseQuorumWasRestoredFromImages(t *testing.T) {
 	for _, path := range paths {
 		require.NoError(t, os.CopyFS(filepath.Join(imageDirectory, path), os.DirFS(filepath.Join(n.directory, path))))
 	}
-	require.False(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch, "no receipt disputes an intact disk")
+	n.runCommand("up")
 	n.waitForVoters("n0 n1 n2")
 	for _, name := range []string{"n0", "n1", "n2"} {
 		n.waitForBlocks(name, 2)
@@ -30,6 +38,78 @@ func TestRecoverResumesANetworkWhoseQuorumWasRestoredFromImages(t *testing.T) {
 		require.NoError(t, os.CopyFS(filepath.Join(n.directory, path), os.DirFS(filepath.Join(imageDirectory, path))))
 	}
 
-	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
+	recovery := n.startCommand("recover --yes")
+	var violation error
+	n.waitUntil(func() error {
+		if recovery.hasExited() {
+			recovery.expectExit(0)
+			return nil
+		}
+		for _, name := range []string{"n0", "n1"} {
+			status, err := n.getClient(name).GetStatus(n.ctx)
+			if err != nil || !strings.Contains(status.Reason, readiness.FormatDispute("n2")) {
+				return errors.Join(err, fmt.Errorf("recover is running, and %s reports %q", name, status.Reason))
+			}
+		}
+		violation = errors.New("recover restarted the old epoch, in which 2 of 3 validators cannot vote because n2 disputes their logs")
+		return nil
+	})
+	knownissue.ExpectFailure(t, "recover-restarts-disputed-disks", violation)
+	recovery.sendSignal(syscall.SIGINT).waitForExit()
+	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes --force")).StartsEpoch)
 	require.Equal(t, accepted.Height, n.waitForResult("n0", accepted.ID).Height)
+}
+
+// restoreImagesBesideQuorum returns a network that four validators, started by hand, continue alone. The listed nodes
+// are stopped, and no disk or record knows of the four. restoredNames have images that predate the last votes that n2 heard.
+func restoreImagesBesideQuorum(t *testing.T, restoredNames ...string) (n *testNetwork, accepted client.Result) {
+	n = startNetwork(t, 3, shortSchedule)
+	n.waitForVoters("n0 n1 n2")
+	n.waitForBlocks("n2", 1)
+	n.runCommand("down")
+	images := map[string]string{}
+	for _, name := range restoredNames {
+		for _, path := range []string{filepath.Join(n.directory, "nodes", name, "data"), filepath.Join(n.directory, "genesis", "marks", name)} {
+			images[path] = t.TempDir()
+			require.NoError(t, os.CopyFS(images[path], os.DirFS(path)))
+		}
+	}
+	n.runCommand("up")
+	n.waitForVoters("n0 n1 n2")
+	for _, name := range []string{"n0", "n1", "n2"} {
+		n.waitForBlocks(name, 2)
+	}
+	n.runCommand("fault kill n2")
+	statePath := filepath.Join(n.directory, "network.json")
+	state, err := os.ReadFile(statePath)
+	require.NoError(t, err)
+	for index := range 4 {
+		n.startNodeByHand(fmt.Sprint("extra", index))
+	}
+	n.waitForUnmanagedVoters(4, 0)
+	accepted = n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]
+	n.runCommand("fault kill n0 n1")
+	for path, image := range images {
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, os.CopyFS(path, os.DirFS(image)))
+	}
+	require.NoError(t, os.WriteFile(statePath, state, 0o600))
+	return n, accepted
+}
+
+func TestRecoverOfDisputedDisksStartsNoEpochBesideARunningQuorum(t *testing.T) {
+	n, accepted := restoreImagesBesideQuorum(t, "n0", "n1")
+	require.False(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
+	require.Equal(t, accepted.Height, n.waitForResult("n2", accepted.ID).Height)
+}
+
+func TestForcedRecoverOfImagesStartsNoEpochBesideARunningQuorum(t *testing.T) {
+	n, _ := restoreImagesBesideQuorum(t, "n0", "n1", "n2")
+	var violation error
+	if recovery := n.startCommand("recover --yes --force"); recovery.waitForExit() != 0 {
+		recovery.expectExit(1, "a quorum may still be running")
+	} else if decodeOutput[recoveryReport](recovery).StartsEpoch {
+		violation = errors.New("recover --force started an epoch, although 4 of 7 validators run the old one and can reach the restored nodes")
+	}
+	knownissue.ExpectFailure(t, "forced-recover-beside-later-quorum", violation)
 }
