@@ -111,12 +111,14 @@ func (h *History) quarantineSegments(foreign []*segment) error {
 		}
 		path := segment.getPath()
 		reason := fmt.Sprintf("block %d belongs to another chain than the node's snapshot", segment.getRange().Last)
-		if err := h.quarantine.moveFiles(&DamageError{path, 0, reason}, path); err != nil {
+		if err := h.quarantine.renameFile(&DamageError{path, 0, reason}); err != nil {
 			return err
 		}
 		if err := h.replaceSegment(segment); err != nil {
 			return err
 		}
 	}
-	return nil
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	return h.loadVersion1Height() // The other chain may have reached version 2 at another height.
 }

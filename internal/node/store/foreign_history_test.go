@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -78,6 +79,71 @@ func TestAbandonedBlocksBelowAGapAreNotServed(t *testing.T) {
 	useMixedHistory(t, own, [][]chain.ExecutedBlock{buildFork(own, 15)[1:20], own[30:]}, func(history *History, _ vfs.FileSystem) {
 		var violation error
 		if block, err := history.ReadBlock(15); err == nil && block.ID != own[15].ID {
+			violation = errors.New("height 15 holds a block of the abandoned chain")
+		}
+		knownissue.ExpectFailure(t, "foreign-history-below-gap", violation)
+	})
+}
+
+func saveSnapshotOfBlock(t *testing.T, store *Store, block chain.ExecutedBlock) {
+	t.Helper()
+	require.NoError(t, store.SaveSnapshot(NewManifest(block.Height, block.ID, []byte{1}), []byte{1}))
+}
+
+func TestVersion2BlocksAreCheckedAfterAVersion1HistoryIsQuarantined(t *testing.T) {
+	genesisHash := chain.Hash{7}
+	own := chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules2, Height: 1, Parent: genesisHash, OutcomesHash: chain.HashOutcomes(nil)}, nil, nil)}
+	useStore(t, newTestOptions(vfs.NewMemory()), func(store *Store) {
+		appendBlocks(t, store, buildChain(20)[1:])
+		saveSnapshotOfBlock(t, store, own)
+		require.NoError(t, store.History.QuarantineForeign(genesisHash))
+		require.NoError(t, store.History.Append(own))
+		require.Equal(t, []Range{{1, 1}}, store.History.ListCheckedRanges())
+	})
+}
+
+func TestForeignSegmentsStayOnTheirFileSystem(t *testing.T) {
+	own, files := buildChain(40), separateDisks{vfs.NewMemory()}
+	useStore(t, Options{Files: files, RetentionBytes: 8 << 20}, func(store *Store) {
+		appendBlocks(t, store, buildFork(own, 15)[1:20])
+		saveSnapshotOfBlock(t, store, own[35])
+		require.NoError(t, store.History.BackfillFrom(own[40].ID, reverseBlocks(own[15:])))
+	})
+	require.Empty(t, listPaths(t, files, quarantineDirectoryName, ""))
+	useStore(t, newTestOptions(files), func(store *Store) {
+		requireRanges(t, store.History, Range{15, 40})
+		require.NoError(t, store.History.RestoreQuarantined(40))
+		requireRanges(t, store.History, Range{1, 40})
+		checkHistory(t, store.History, own)
+	})
+	require.NoError(t, deleteFiles(files, filepath.Dir(filepath.Dir(listPaths(t, files, historyDirectoryName, "")[0]))))
+	require.Empty(t, listPaths(t, files, historyDirectoryName, ""))
+}
+
+func TestOlderSnapshotRestoresNoAbandonedBlocks(t *testing.T) {
+	own := buildChain(40)
+	abandoned := buildFork(own, 15)
+	useStore(t, Options{Files: vfs.NewMemory(), RetentionBytes: 8 << 20}, func(store *Store) {
+		appendBlocks(t, store, abandoned[1:25])
+		saveSnapshotOfBlock(t, store, abandoned[20])
+		saveSnapshotOfBlock(t, store, own[35])
+		require.NoError(t, store.History.BackfillFrom(own[40].ID, reverseBlocks(own[25:])))
+		require.NoError(t, store.History.RestoreQuarantinedWhile(24, func() bool { return true }))
+		requireRanges(t, store.History, Range{25, 40})
+	})
+}
+
+func TestAbandonedDataDirectoryIsNotServedAfterAStateSync(t *testing.T) {
+	own := buildChain(40)
+	abandoned := buildFork(own, 15)
+	useStore(t, newTestOptions(vfs.NewMemory()), func(store *Store) {
+		store.History.SetArchive(true)
+		appendBlocks(t, store, abandoned[1:25])
+		saveSnapshotOfBlock(t, store, abandoned[20])
+		saveSnapshotOfBlock(t, store, own[35])
+		require.NoError(t, store.History.QuarantineForeign(own[0].ID))
+		var violation error
+		if block, err := store.History.ReadBlock(15); err == nil && block.ID != own[15].ID {
 			violation = errors.New("height 15 holds a block of the abandoned chain")
 		}
 		knownissue.ExpectFailure(t, "foreign-history-below-gap", violation)

@@ -103,6 +103,7 @@ func (h *History) storeConfirmed(ranges []Range) error {
 
 // loadVersion1Height finds the highest stored version-1 block. It reads one block if there is none.
 func (h *History) loadVersion1Height() (err error) {
+	var version1Height uint64
 	for _, stored := range h.ListRanges() {
 		// A damaged block will be dropped, so the next readable one stands for it.
 		hasResult := func(offset int) bool {
@@ -117,12 +118,13 @@ func (h *History) loadVersion1Height() (err error) {
 		}
 		if !hasResult(0) {
 			count := sort.Search(int(stored.Last-stored.First+1), hasResult)
-			h.version1Height.Store(stored.First + uint64(count) - 1)
+			version1Height = stored.First + uint64(count) - 1
 		}
 		if err != nil {
 			return err
 		}
 	}
+	h.version1Height.Store(version1Height)
 	return nil
 }
 

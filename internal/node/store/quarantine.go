@@ -1,10 +1,12 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"rowena.example/snownet/internal/node/store/vfs"
 )
@@ -23,24 +25,38 @@ func formatQuarantinedName(incident int, name string) string {
 
 // moveFiles moves paths in order, under names that are not taken yet, and reports damage.
 func (q *quarantine) moveFiles(damage *DamageError, paths ...string) error {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if err := q.files.MakeDirectory(q.directory); err != nil { // The operator may have deleted it.
+	return q.moveFilesTo(q.directory, moveFile, damage, paths...)
+}
+
+// renameFile quarantines damage.Path without a copy, since a whole history could fill the log's disk.
+// If q.directory is on another file system, the file gets its quarantined name in its own directory.
+func (q *quarantine) renameFile(damage *DamageError) error {
+	if err := q.moveFilesTo(q.directory, vfs.RenameDurably, damage, damage.Path); !errors.Is(err, syscall.EXDEV) {
 		return err
 	}
-	entries, err := q.files.ListFiles(q.directory)
+	return q.moveFilesTo(filepath.Dir(damage.Path), vfs.RenameDurably, damage, damage.Path)
+}
+
+func (q *quarantine) moveFilesTo(directory string, move func(files vfs.FileSystem, oldPath, newPath string) error, damage *DamageError, paths ...string) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if err := q.files.MakeDirectory(directory); err != nil { // The operator may have deleted it.
+		return err
+	}
+	entries, err := q.files.ListFiles(directory)
 	if err != nil {
 		return err
 	}
 	var lastIncident int
 	for _, entry := range entries {
 		var incident int
-		_, _ = fmt.Sscanf(entry.Name, "%d-", &incident) // Other names count as incident 0.
-		lastIncident = max(lastIncident, incident)
+		if _, err := fmt.Sscanf(entry.Name, "%d-", &incident); err == nil {
+			lastIncident = max(lastIncident, incident)
+		}
 	}
 	for _, path := range paths {
 		name := formatQuarantinedName(lastIncident+1, filepath.Base(path))
-		if err := moveFile(q.files, path, filepath.Join(q.directory, name)); err != nil {
+		if err := move(q.files, path, filepath.Join(directory, name)); err != nil {
 			return fmt.Errorf("quarantine %s: %w", path, err)
 		}
 	}
