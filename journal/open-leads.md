@@ -7,3 +7,4 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: without an archive node, the blocks of a node that was evicted under release 2 count as [`pruned`](bug-pruned-despite-evicted-holder.md) until it returns.
 - Seen once: after its archive node had lost its data, a generated network that never ran release 2 waited for [`@unknown`](../docs/state-sync.md). `snownet drain @unknown` is the documented way to end that wait.
+- By reading: peers can query a starting node before its [check for foreign history](bug-foreign-history-served.md) has run, and may cache the foreign blocks.
