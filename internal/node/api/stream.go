@@ -109,7 +109,9 @@ func (t *transferStream) readInput(body io.Reader) bool {
 		t.submitTransfers(waiters)
 		t.scheduleHeartbeat(waiters)
 		if errors.Is(readErr, io.EOF) {
-			return true
+			// net/http now reads to detect a disconnect, and a timeout of that read would cancel the request.
+			// streamTransfers interrupts the read again after this goroutine has ended.
+			return t.output.controller.SetReadDeadline(time.Time{}) == nil
 		}
 	}
 	return false
