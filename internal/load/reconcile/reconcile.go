@@ -256,11 +256,12 @@ func (r *reconciler) applyBlock(block client.Block) {
 		payment, isAccepted := chain.Payment(transfer.Payment), transfer.Status == client.StatusAccepted
 		delete(r.openNonces, payment.NonceKey())
 		state, isExpected := r.payments[payment]
-		if state.expected == results.ExpectUsedNonce && block.Height < state.replay.getFirstHeight() {
-			isExpected = false // The row repeats this transfer, which is older than its replay.
-		}
+		// isRepeated means that the row repeats this transfer, which is older than its replay.
+		isRepeated := state.expected == results.ExpectUsedNonce && block.Height < state.replay.getFirstHeight()
 		switch {
-		case isExpected && (isAccepted || transfer.Reason == client.ReasonInsufficientFunds):
+		case isRepeated && isAccepted && r.hasIncompleteReplayAt(block.Height):
+			r.addUnrecordedPayment(payment, block.Height)
+		case isExpected && !isRepeated && (isAccepted || transfer.Reason == client.ReasonInsufficientFunds):
 			state.status, state.height = results.ExpectedOutcome(cmp.Or(transfer.Reason, transfer.Status)), block.Height
 			r.payments[payment] = state
 			state.replay.recordDecision(block.Height)
@@ -272,6 +273,29 @@ func (r *reconciler) applyBlock(block client.Block) {
 			}
 		}
 	}
+}
+
+// hasIncompleteReplayAt reports whether a replay whose results lack rows can have affected height.
+// Such a replay is always missing evidence.
+func (r *reconciler) hasIncompleteReplayAt(height uint64) bool {
+	return slices.ContainsFunc(r.replays, func(replay *replayState) bool {
+		return replay.rowCount < replay.scheduledRowCount && replay.getFirstHeight() <= height
+	})
+}
+
+// addUnrecordedPayment adds payment to the expected balance of each account whose opening balance is from before height.
+func (r *reconciler) addUnrecordedPayment(payment chain.Payment, height uint64) {
+	addChange := func(account uint32, amount *big.Int) {
+		if slices.ContainsFunc(r.replays, func(replay *replayState) bool {
+			_, hasOpening := replay.openings[account]
+			return hasOpening && replay.getFirstHeight() <= height
+		}) {
+			r.accounts[account].change.Add(&r.accounts[account].change, amount)
+		}
+	}
+	amount := new(big.Int).SetUint64(payment.Amount)
+	addChange(payment.To, amount)
+	addChange(payment.From, new(big.Int).Neg(amount))
 }
 
 func (r *reconciler) compareRow(path string, row results.Row) {

@@ -217,3 +217,24 @@ func TestReconcileCallsALeasedRowAbsentOnceItsNonceIsUsed(t *testing.T) {
 	network.replayTrace(t.Context(), "from,to,amount\n0,3,1\n", Options{})
 	require.NotContains(t, network.reconcileResults(path).Format(), "--height 0")
 }
+
+// The first replay pays three rows but records one. Only the second file names account 2.
+func TestReconcileCountsUnrecordedPaymentsThatALaterFileLists(t *testing.T) {
+	t.Parallel()
+	const paidRows = "from,to,amount,nonce\n0,1,5,0\n0,1,6,1\n0,2,7,2\n"
+	network, options := startFakeNetwork(t, 1, 4, 100), Options{KeepNonces: true}
+	contents, err := os.ReadFile(network.replayTrace(t.Context(), paidRows, options))
+	require.NoError(t, err)
+	first := writeTrace(t, regexp.MustCompile(`(?m)^[12],.*\n`).ReplaceAllString(string(contents), ""))
+	second := network.replayTrace(t.Context(), paidRows+"0,1,8,3\n", options)
+	for _, paths := range [][]string{{first, second}, {second, first}, {first, second, first, second}} {
+		report := network.reconcileResults(paths...)
+		require.Contains(t, report.Format(), "has only 1 of its trace's 3 rows")
+		require.Zero(t, report.DifferenceCount, report.Format())
+	}
+
+	network.replayTrace(t.Context(), "from,to,amount\n0,1,1\n", Options{})
+	report := network.reconcileResults(first, second)
+	require.EqualValues(t, 2, report.DifferenceCount, report.Format())
+	require.Contains(t, report.Format(), "transfers that are in no results file: 1,")
+}
