@@ -11,4 +11,5 @@ The case `repeat-in-stall` of `scripts/faults/open_payments.py` takes 3.1 to 3.2
 
 **Cost.** The Pool connects twice in the first command after another directory's recovery.
 
-**Test.** `TestRepeatedTransferIsAnsweredSoonBesideAPausedQuorum`. It keeps the limit of 3.5 s, but may repeat the command, since that leaves a loaded machine only 0.3 s.
+**Test.** `TestRepeatInAStallOverlapsItsWaits` allows one attempt of 3.5 s on a fake clock, and fails without either half of the fix. `TestRepeatedTransferIsAnsweredSoonBesideAPausedQuorum` checks the answer on real processes, in one attempt with the default timeout.
+On the real clock, 3.5 s left a loaded machine only 0.3 s, and retrying the command for 60 s was a weaker check.

@@ -66,6 +66,8 @@ type Client struct {
 
 	network    Network
 	httpClient *http.Client
+	// poolHTTPClient replaces the default HTTP client in openPool unless it is nil.
+	poolHTTPClient *http.Client
 	// leaseTimeoutOverride replaces leaseTimeout unless it is 0.
 	leaseTimeoutOverride time.Duration
 	// discovered is nil until DiscoverNodes has succeeded.
@@ -201,7 +203,7 @@ func (c *Client) openPool(ctx context.Context) (*client.Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.NewPool(endpoints, client.PoolOptions{MinEpoch: minEpoch})
+	return client.NewPool(endpoints, client.PoolOptions{MinEpoch: minEpoch, HTTPClient: c.poolHTTPClient})
 }
 
 func (c *Client) isStopped(ctx context.Context) bool {

@@ -190,12 +190,7 @@ func TestRepeatedTransferIsAnsweredSoonBesideAPausedQuorum(t *testing.T) {
 	}
 	n.runCommand("fault pause n0 n1")
 	n.waitForHealth("n2 n3 n4", client.HealthStalled)
-	// A stalled node's answer counts after 3 s. Each probe that does not overlap that wait adds 2 s to every attempt.
-	n.waitUntil(func() error {
-		if repeat := n.startCommand(transferCommand + " --timeout 3500ms"); repeat.waitForExit() != 0 {
-			return errors.New(repeat.formatOutput())
-		}
-		return nil
-	})
+	// ledgerclient's TestRepeatInAStallOverlapsItsWaits asserts the limit of 3.5 s, on a fake clock.
+	n.runCommand(transferCommand)
 	n.runCommand("fault resume n0 n1")
 }
