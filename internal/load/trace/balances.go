@@ -112,7 +112,7 @@ type balancesReader struct {
 func (r *balancesReader) checkCurrency(table *tabular.Reader) error {
 	for _, column := range r.currencyColumns {
 		currency := readCurrency(table, column)
-		if r.mapping.Currency = cmp.Or(r.mapping.Currency, currency); currency != "" && !isSameText(currency, r.mapping.Currency) {
+		if r.mapping.Currency = cmp.Or(r.mapping.Currency, currency); currency != "" && !isSameCurrency(currency, r.mapping.Currency) {
 			return table.WrapError(column, fmt.Errorf("%w; remove the rows in other currencies", newCurrencyError(r.mapping.Currency)))
 		}
 	}

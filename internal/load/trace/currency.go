@@ -30,7 +30,22 @@ var (
 	multiplierCodes = strings.Fields("BIO BLN MIL MIO MLD MLN MRD TSD TYS")
 	// codeAliases maps customary abbreviations to their ISO 4217 codes.
 	codeAliases = map[string]string{"CDN": "CAD", "NIS": "ILS", "NTD": "TWD", "RMB": "CNY", "SFR": "CHF", "STG": "GBP", "UKP": "GBP"}
+	// minorUnitCodes name a hundredth of the currency whose code differs only in letter case: GBp is pence.
+	minorUnitCodes = strings.Fields("GBp ILs USd ZAr")
 )
+
+// isSameCurrency is isSameText, except that a minor unit differs from its major unit.
+func isSameCurrency(first, second string) bool {
+	return first == second || isSameText(first, second) && !slices.Contains(minorUnitCodes, first) && !slices.Contains(minorUnitCodes, second)
+}
+
+// scaleCurrency returns the code of the major unit if name is a minor unit that o.Scale converts, or else name.
+func (o ImportOptions) scaleCurrency(name string) string {
+	if o.Scale != nil && *o.Scale >= 2 && slices.Contains(minorUnitCodes, name) {
+		return strings.ToUpper(name)
+	}
+	return name
+}
 
 // isCurrencyLabel reports whether label, which stands beside an amount, only names its currency. One
 // such as K, T€ or ¢ changes the value.
@@ -84,6 +99,8 @@ var headerSymbolPattern, headerCodePattern = regexp.MustCompile(`(\b[A-Z]{1,3})?
 func readHeaderCurrency(table *tabular.Reader, amountColumn int, isScaled bool) (code, symbol string, err error) {
 	header := table.GetHeader(amountColumn)
 	switch match, label := headerCodePattern.FindStringSubmatch(header), headerSymbolPattern.FindString(header); {
+	case match != nil && slices.Contains(minorUnitCodes, match[1]):
+		code = match[1]
 	case match != nil && isCurrencyCode(match[1]):
 		code = strings.ToUpper(match[1])
 	case label != "" && isCurrencyLabel(label):
@@ -136,6 +153,8 @@ func (m *currencyMatcher) checkLabels(name, symbol string, isInOneRow bool) erro
 	name, symbol = cmp.Or(codeAliases[name], name), cmp.Or(codeAliases[symbol], norm.NFKC.String(symbol))
 	letters := strings.TrimFunc(symbol, unicode.IsSymbol)
 	switch unit, err := currency.ParseISO(name); {
+	case !isInOneRow && slices.Contains(minorUnitCodes, name):
+		return fmt.Errorf("a currency column has the minor unit %q and an amount has %.50q, but a network has one currency", name, symbol)
 	case isSameText(name, symbol) || isSameText(name, letters):
 	case err == nil && isInOneRow && (isRareSign || letters != "" && matchesQualifier(unit.String(), letters, false)) &&
 		!strings.ContainsFunc(fmt.Sprint(currency.NarrowSymbol(unit)), unicode.IsSymbol): // The library has no sign for it.

@@ -75,7 +75,7 @@ func newExportReader(options ImportOptions, currency string) *exportReader {
 	input := inputFile{path: options.ExportPath, encoding: options.Encoding}
 	detected := detectLayout(input)
 	r := &exportReader{
-		options: options, input: input, layout: detected, columns: slices.Clone(exportColumns), currency: cmp.Or(options.Currency, currency),
+		options: options, input: input, layout: detected, columns: slices.Clone(exportColumns), currency: options.scaleCurrency(cmp.Or(options.Currency, currency)),
 		amounts: amountParser{allowsSignedExponent: options.AllowExponents, scale: detected.scale},
 		timestamps: timestampParser{
 			order: options.DateOrder, unit: timeUnits[options.TimeUnit], location: options.Location, repeatedTime: options.RepeatedTime,
@@ -150,7 +150,8 @@ func (r *exportReader) applyAmountHeader(table *tabular.Reader) error {
 	if err != nil || len(r.currencyColumns) > 0 {
 		return err
 	}
-	if r.currency, r.amounts.headerSymbol = cmp.Or(r.currency, code), symbol; code != "" && !isSameText(code, r.currency) {
+	code = r.options.scaleCurrency(code)
+	if r.currency, r.amounts.headerSymbol = cmp.Or(r.currency, code), symbol; code != "" && !isSameCurrency(code, r.currency) {
 		return table.WrapError(columnAmount, newCurrencyError(r.currency))
 	}
 	return nil
@@ -164,11 +165,11 @@ func (r *exportReader) findExcludingOption(table *tabular.Reader, currencyColumn
 		}
 	}
 	for _, column := range currencyColumns {
-		currency := readCurrency(table, column)
+		currency := r.options.scaleCurrency(readCurrency(table, column))
 		if r.currency == "" {
 			r.currency = strings.Clone(currency)
 		}
-		if currency == "" || isSameText(currency, r.currency) {
+		if currency == "" || isSameCurrency(currency, r.currency) {
 			continue
 		} else if r.options.Currency != "" {
 			return "--currency " + r.currency, nil

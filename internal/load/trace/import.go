@@ -63,6 +63,9 @@ func Import(ctx context.Context, options ImportOptions, mapping *customers.Mappi
 	if err := cmp.Or(options.Validate(), checkUnit(options, mapping)); err != nil {
 		return ImportSummary{}, err
 	}
+	if IsSameFile(options.TracePath, mapping.Path) || IsSameFile(options.BalancesPath, mapping.Path) {
+		return ImportSummary{}, fmt.Errorf("--output or --balances would overwrite the mapping of customers, %s", mapping.Path)
+	}
 	i := &importer{
 		options: options, mapping: mapping, export: newExportReader(options, mapping.Currency), earliestTime: math.MaxInt64,
 		summary: ImportSummary{TracePath: options.TracePath, BalancesPath: options.BalancesPath}, previousCount: len(mapping.Names),
@@ -95,7 +98,7 @@ func checkUnit(options ImportOptions, mapping *customers.Mapping) error {
 		return fmt.Errorf("%s does not say how many decimals its customers' balances have; pass --decimals as their import printed it", mapping.Path)
 	case mapping.Decimals != nil && options.Decimals != nil && *mapping.Decimals != *options.Decimals:
 		return fmt.Errorf("--decimals %d contradicts the %d decimals of the earlier amounts in %s; pass another --dir", *options.Decimals, *mapping.Decimals, mapping.Path)
-	case mapping.Currency != "" && options.Currency != "" && !isSameText(mapping.Currency, options.Currency):
+	case mapping.Currency != "" && options.Currency != "" && !isSameCurrency(options.scaleCurrency(mapping.Currency), options.scaleCurrency(options.Currency)):
 		return fmt.Errorf("--currency %q contradicts %s: %w; pass another --dir", options.Currency, mapping.Path, newCurrencyError(mapping.Currency))
 	}
 	return nil
@@ -106,10 +109,14 @@ func (i *importer) measureExport(ctx context.Context) error {
 	neededDecimals, rowCount := minDetectedDecimals, uint64(0)
 	dates := yearFirstCheck{parser: i.export.timestamps, isRuledOut: i.options.DateOrder != ""}
 	dates.parser.order = YearFirst
-	var dateAmbiguity error
+	var dateAmbiguity, numberAmbiguity error
 	err := i.export.scanRows(ctx, func(table *tabular.Reader, row exportRow) error {
 		if rowCount++; rowCount == 1 {
 			dateAmbiguity = table.WrapError(columnTime, errMayBeYearFirst)
+			numberAmbiguity = table.WrapError(columnTime, errMayBeCompactDate)
+		}
+		if numberAmbiguity != nil && (!i.export.timestamps.isUnixTime || !isCompactDate(table.GetField(columnTime))) {
+			numberAmbiguity = nil
 		}
 		dates.observeTime(table.GetField(columnTime), row.time)
 		i.options.ReportProgress.reportRows("checked", rowCount)
@@ -120,6 +127,9 @@ func (i *importer) measureExport(ctx context.Context) error {
 	})
 	if err == nil && dates.isAmbiguous() {
 		return fmt.Errorf("%s: %w", i.options.ExportPath, dateAmbiguity)
+	}
+	if err == nil && numberAmbiguity != nil {
+		return fmt.Errorf("%s: %w", i.options.ExportPath, numberAmbiguity)
 	}
 	i.summary.Decimals = *cmp.Or(i.mapping.Decimals, i.options.Decimals, &neededDecimals)
 	i.summary.DurationMs = (i.latestTime - i.earliestTime).Seconds() * 1000

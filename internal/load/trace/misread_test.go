@@ -276,3 +276,75 @@ func TestCentsInTheAmountHeaderNeedAScale(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, trace, ",1000,")
 }
+
+const (
+	poundExport = "from,to,amount,currency\na,b,2.50,GBP\n"
+	penceExport = "from,to,amount,currency\na,b,250,GBp\n"
+)
+
+func TestMinorUnitCodeIsAnotherCurrency(t *testing.T) {
+	for _, files := range [][]string{
+		{poundExport + "b,a,250,GBp\n"},
+		{penceExport + "b,a,2.50,gbp\n"},
+		{"from,to,amount,currency\na,b,2.50,ZAR\nb,a,250,ZAr\n"},
+		{poundExport, penceExport},
+		{penceExport, poundExport},
+		{penceExport, "from,to,amount\na,b,£2.50\n"},
+		{"name,balance,currency\na,2.50,GBP\nb,250,GBp\n"},
+	} {
+		assert.ErrorContains(t, loadFiles(t, t.TempDir(), files...), "one currency", files)
+	}
+	directory := t.TempDir()
+	trace, _, err := importInto(t, directory, poundExport+"b,a,7,GBp\n", ImportOptions{Currency: "GBP"})
+	require.NoError(t, err)
+	assert.Equal(t, traceHeader+",0,1,250,,,a,b\n", trace)
+	_, _, err = importInto(t, directory, "from,to,Amount (GBp)\na,b,250\n", ImportOptions{AmountColumn: "Amount (GBp)"})
+	assert.ErrorContains(t, err, "one currency")
+	_, _, err = importInto(t, directory, penceExport, ImportOptions{Currency: "GBp"})
+	assert.ErrorContains(t, err, "contradicts")
+}
+
+func TestPenceImportAloneOrWithAScale(t *testing.T) {
+	require.NoError(t, loadFiles(t, t.TempDir(), penceExport, penceExport))
+	directory := t.TempDir()
+	for _, currency := range []string{"", "GBp", "GBP", ""} {
+		trace, _, err := importInto(t, directory, penceExport, ImportOptions{Scale: new(2), Currency: currency})
+		require.NoError(t, err)
+		require.Equal(t, traceHeader+",0,1,250,,,a,b\n", trace)
+		require.NoError(t, loadFile(t, directory, poundExport))
+	}
+}
+
+func TestCompactDatesAreNotReadAsUnixTimes(t *testing.T) {
+	importTimes := func(first, second, unit string) (string, error) {
+		trace, _, err := importExport(t, "time,from,to,amount\n"+first+",a,b,1\n"+second+",a,b,1\n", ImportOptions{TimeUnit: unit})
+		return trace, err
+	}
+	for _, times := range [][2]string{{"2024013109", "2024020110"}, {"2401310930", "2401311000"}} {
+		_, err := importTimes(times[0], times[1], "")
+		assert.ErrorContains(t, err, "--time-unit s", times)
+		assert.ErrorContains(t, err, "line 2", times)
+	}
+	for _, test := range []struct{ first, second, unit string }{
+		{"1706010109", "1706010110", ""}, {"2024013123", "2024013124", ""}, {"2024013109", "2024013110", "s"},
+	} {
+		trace, err := importTimes(test.first, test.second, test.unit)
+		require.NoError(t, err, test)
+		assert.Equal(t, traceHeader+"0,0,1,100,,,a,b\n1000,0,1,100,,,a,b\n", trace, test)
+	}
+}
+
+func TestOutputCannotReplaceTheMapping(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, loadFile(t, directory, poundExport))
+	exportPath := writeFile(t, poundExport)
+	mapping, err := customers.Read(directory)
+	require.NoError(t, err)
+	for _, paths := range [][2]string{{mapping.Path, exportPath + ".balances"}, {exportPath + ".trace", mapping.Path}} {
+		_, err := Import(t.Context(), ImportOptions{ExportPath: exportPath, TracePath: paths[0], BalancesPath: paths[1]}, mapping)
+		require.ErrorContains(t, err, "would overwrite")
+		stored, err := customers.Read(directory)
+		require.NoError(t, err)
+		require.Equal(t, []string{"a", "b"}, stored.Names)
+	}
+}

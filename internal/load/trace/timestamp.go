@@ -44,6 +44,15 @@ var (
 	errAmbiguousDate = errors.New("the date could be day-first or month-first; pass --date-order dmy or --date-order mdy, or ymd if it begins with the year")
 )
 
+var errMayBeCompactDate = errors.New("every time could be YYYYMMDDHH or YYMMDDHHMM; write such dates as 2024-01-31 09:00, or pass --time-unit s for Unix times")
+
+// isCompactDate reports whether text is a valid YYYYMMDDHH or YYMMDDHHMM. It is false for every Unix time before June 2032.
+func isCompactDate(text string) bool {
+	_, hourErr := time.Parse("2006010215", text)
+	_, minuteErr := time.Parse("0601021504", text)
+	return len(text) == 10 && text >= "1970" && (hourErr == nil || minuteErr == nil)
+}
+
 type timeLayout struct {
 	text    string
 	order   DateOrder // "" if the layout has one reading
