@@ -89,3 +89,44 @@ func TestP3WithAProposerThatBarelyPassesItsProbes(t *testing.T) {
 		return c.findKnownLateTransfer(t, 0, 4*time.Second)
 	}))
 }
+
+// submitWithoutFailover sends a new transfer to n, like an HTTP client that waits for that node's answer.
+func (c *Cluster) submitWithoutFailover(n *node) *request {
+	r := c.createRequest(c.clients.drawPayment(c.clients.drawAccount(), 1))
+	r.entryNodes, c.clients.open = []*node{n}, c.clients.open[:len(c.clients.open)-1]
+	n.machine.events.push(c.now, event{node: n, engine: n.engine, action: func() { n.submissions = append(n.submissions, r) }})
+	return r
+}
+
+// The other sites form the quorum, while the proposer's site peer gets its blocks over the narrow link.
+func TestP3AtTheSitePeerOfAProposerWithANarrowLink(t *testing.T) {
+	t.Parallel()
+	const transferRate, bitsPerSecond, maxQueueDelay = 200, 500_000, 15 * time.Millisecond
+	knownissue.ExpectFailure(t, "narrow-link-delays-site-peer", findViolatingSeed(1000, func(seed uint64) error {
+		c, err := newCluster(newReferenceConfig(seed, 6))
+		require.NoError(t, err)
+		c.startLoad(transferRate, 2*time.Second)
+		c.setLoad(0)
+		proposer := c.findProposer()
+		proposer.sickness.byteTime = 8 * time.Second / bitsPerSecond
+		var peerRequests []*request
+		for index := range 4 * transferRate {
+			// byteTime applies only to streams. The delay makes datagrams wait behind them too.
+			proposer.sickness.delay = min(max(0, proposer.linkFreeAt-c.now), maxQueueDelay)
+			n := c.nodes[index%len(c.nodes)]
+			if r := c.submitWithoutFailover(n); n != proposer && n.site == proposer.site {
+				peerRequests = append(peerRequests, r)
+			}
+			c.runFor(time.Second / transferRate)
+		}
+		proposer.sickness = sickness{}
+		c.runFor(promisedLatency)
+		require.NoError(t, c.checker.violation)
+		latencies, _, pendingCount := listLatencies(peerRequests)
+		require.Zero(t, pendingCount, "a stall is not the known issue")
+		if maxLatency := slices.Max(latencies); maxLatency > promisedLatency {
+			return fmt.Errorf("the slowest transfer through the proposer's site peer took %s, expected at most %s", maxLatency, promisedLatency)
+		}
+		return nil
+	}))
+}
