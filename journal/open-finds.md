@@ -10,7 +10,7 @@ scripts/faults/open_payments.py ./snownet control --case prefix --trigger 0
 ```
 
 While its bug exists, a case prints a report with a failed check and exits 1. A traceback without a report means that the setup failed.
-`--trigger 0` runs the control. The scripts need Linux, and `open_drains.py` and `open_history.py` need the Python packages of [`promises.py`](../docs/fault-tests.md).
+`--trigger 0` runs the control. The scripts need Linux, and `open_drains.py`, `open_history.py` and `open_latency.py` need the Python packages of [`promises.py`](../docs/fault-tests.md).
 
 Each result is from one run at 1105a24, where every control passed once. "Earlier runs" counts the failures of the tester's own script, at an earlier commit.
 
@@ -60,3 +60,11 @@ Six nodes in three sites, with one archive node. The case is distant-batch-needs
 | `distant-batch` | Under load, 1,000 transfers are sent 0.1 s apart. A node at 300 ms from the archive node prunes them, and receives them again as one batch | 503 after 30 s, with 780 `accepted` and 220 `refused` | 70 ms: 200 after 9 s | 2 of 2 |
 
 The script uses `--site-rtt` and sends only the first request. The tester delayed IP packets between network namespaces instead, and got about 570 results.
+
+## Latency: [open_latency.py](../scripts/faults/open_latency.py)
+
+Six nodes in three sites. The case is [narrow-link-delays-site-peer](bug-narrow-link-delays-site-peer.md). It and its control ran once, at the commit that added the script.
+
+| Case | Trigger | Result | Control | Earlier runs |
+| --- | --- | --- | --- | --- |
+| `narrow-proposer` | At 200 transfers/s, `fault slow PROPOSER --rate 0.6` for 8 s | Up to 3.9 s through the proposer's site peer, and 0.7 s through the other sites | No limit: 0.22 s | 7 of 7 |
