@@ -6,16 +6,18 @@ Still open: `narrow-link-delays-site-peer`. Found by a model that tested the cor
 That node trails by up to 29 blocks, and stays behind for about 2 s after the proposer is replaced. No answer is wrong.
 It showed in 7 of 7 runs, 6 of 6 on release 2, and 0 of 6 controls. Nine nodes showed it at 1.2 Mbit/s, and 15 at 1.6 Mbit/s. Narrower links pass, since the proposer is then replaced at once.
 
-**Cause, partly confirmed.** Only the proposer relays to its own site, while the other sites form the quorum. The trailing node also fetches from it:
+**Cause.** Only the proposer relays to its own site, while the other sites form the quorum. The trailing node also fetches from it:
 `noteMissing` in `protocol/fetch` prefers a source in the same site again after each timeout, and `noteFetched` restarts the other requests' timeouts with each late block.
+A diagnostic build that ignores sources in the same site was late in 0 of 12 runs. That is no fix, since a network with one site needs them.
 
-**Failed attempts.** Neither is in the code.
+**Failed attempts.** None is in the code.
 
 | Change | Late runs |
 | --- | --- |
 | None | 13 of 14 |
 | `noteMissing` excludes the source that was last asked | 11 of 12 |
-| A source in the same site is avoided for 2 s after a timeout, and its late blocks restart no timeouts | 4 of 12. The remaining cause was not traced |
+| A source in the same site is avoided for 2 s after a timeout, and its late blocks restart no timeouts | 4 of 12 |
+| Other sites are preferred for 2 s after a timeout in the same site | 2 of 20, at most 2.34 s. Traffic between sites was not measured |
 
 **Test.** `open_latency.py --case narrow-proposer` shows it on real processes. `TestP3AtTheSitePeerOfAProposerWithANarrowLink` is the expected failure. Its clients do not fail over.
 
