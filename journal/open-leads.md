@@ -8,3 +8,4 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: without an archive node, the blocks of a node that was evicted under release 2 count as [`pruned`](bug-pruned-despite-evicted-holder.md) until it returns.
 - Seen once: after its archive node had lost its data, a generated network that never ran release 2 waited for [`@unknown`](../docs/state-sync.md). `snownet drain @unknown` is the documented way to end that wait.
 - By reading: peers can query a starting node before its [check for foreign history](bug-foreign-history-served.md) has run, and may cache the foreign blocks.
+- Seen without a test: after a killed replay, and while one agent was paused for 5 s, `transfer` chose nonce 2^32, which keeps generated loads off that account. It did not without the pause. That nonce is [documented](../docs/replay.md#sharing-a-network) only during a load. Probably the resumed agent still reports the killed replay's lease, which expires after 15 s.
