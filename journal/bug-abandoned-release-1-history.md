@@ -1,6 +1,6 @@
 # An abandoned history of release 1 is never quarantined
 
-Found by a model that tested the [quarantine of foreign history](bug-foreign-history-served.md). It is open: `abandoned-release-1-history`.
+Found by a model that tested the [quarantine of foreign history](bug-foreign-history-served.md). It is open: `foreign-history-below-gap`. The quarantine of abandoned runs has since been undone for all releases.
 
 **Symptom.** An archive node's `history/` came from an abandoned run, and release 1 had written the kept chain's blocks just above it. The node kept serving the abandoned blocks, also after a restart.
 
@@ -8,4 +8,4 @@ Found by a model that tested the [quarantine of foreign history](bug-foreign-his
 
 **No fix was attempted.** The replay's error is no proof, since the block from the peer is not yet linked to the snapshot: a quarantine on that evidence could move valid data. A fix must follow the parent IDs down through the gap without storing the blocks.
 
-**Test.** The expected failure `TestBackfillReplacesAbandonedVersion1Blocks`.
+**Test.** The expected failure `TestBackfillReplacesAbandonedBlocks`.

@@ -6,17 +6,14 @@ Found by a model that tested backups and restores.
 
 **Cause.** Only writes checked that blocks link. Nothing linked the files found at a start to the snapshot. The backfill met the contradiction, logged it as a pause, and kept the foreign side.
 
-**Fix.** A segment moves to `quarantine/`, with an error in the log and a warning in the status, once block IDs prove it foreign:
+**Fix.** A segment moves to `quarantine/`, with an error in the log and a warning in the status, if it descends from another genesis. The check runs before each engine starts. A gap or a read error is no evidence.
 
-- Before each engine starts: segments that descend from another genesis, and those that end in another block than the snapshot's ancestor at that height. That covers single files that adjoin or overlap the node's own.
-- When a backfill or a copy closes a gap: the second check again, which exposes an abandoned run of the same network.
-
-A gap or a read error is no evidence. The segment that contains the fork may hold the only copy of the blocks below it, so an archive node whose backfill fails copies proven ancestors back from `quarantine/`, as `recover` does.
+**Undone.** The first fix also quarantined segments that ended in another block than the snapshot's ancestor, which exposed an abandoned run of the same network, and copied proven ancestors back. But the segment with the fork may hold the only copy of the valid blocks below it, and those [became `pruned`](bug-pruned-before-restore-from-quarantine.md). It also [restored abandoned blocks](bug-old-snapshot-restores-abandoned-blocks.md) and [missed those of release 1](bug-abandoned-release-1-history.md).
 
 **Rejected.** Marking the node `diverged` takes a validator with a correct state out of the quorum, and its remedy deletes the history. Withholding all blocks below a gap would refuse valid history for as long as the gap lasts, which for lost blocks is forever.
 
-**Still open.** Headers name no genesis, and nothing commits to older IDs but the parent link. So foreign blocks below a gap are served until it closes, unless they link to another network's block 1: `foreign-history-below-gap`.
+**Still open.** Headers name no genesis, and nothing commits to older IDs but the parent link. So foreign blocks below a gap are served, as in release 2, unless they link to another network's block 1: `foreign-history-below-gap`.
 
-**Cost.** Two block reads for each segment of up to 32 MiB, at each engine start and each closed gap; not measured. An archive node reads the history files in `quarantine/` once for each set of gaps that it fails to fill.
+**Cost.** One block read at each engine start, and two for each foreign segment; not measured.
 
-**Tests.** `TestOnlyForeignSegmentsAreQuarantined`, `TestHistoryOfAnotherNetworkIsQuarantinedBeforeServing`, `TestArchiveKeepsTheOnlyCopyOfBlocksBelowAnAbandonedFork`, and the expected failure `TestAbandonedBlocksBelowAGapAreNotServed`.
+**Tests.** `TestOnlyForeignSegmentsAreQuarantined`, `TestHistoryOfAnotherNetworkIsQuarantinedBeforeServing`, `TestArchiveKeepsTheOnlyCopyOfBlocksBelowAnAbandonedFork`, and the expected failures `TestAbandonedBlocksBelowAGapAreNotServed` and `TestBackfillReplacesAbandonedBlocks`.

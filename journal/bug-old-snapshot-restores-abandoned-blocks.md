@@ -6,10 +6,8 @@ Found by a model that tested the [quarantine of foreign history](bug-foreign-his
 
 **Cause.** `selectAncestors` took every stored snapshot as proof, including those of the abandoned chain.
 
-**Fix.** A running node trusts only its newest snapshot and its stored blocks.
+**Attempt.** Trusting only the newest snapshot ended the copying. It was removed with the quarantine of abandoned runs, which [withheld valid blocks](bug-pruned-before-restore-from-quarantine.md).
 
-**Cost.** Blocks that only an older snapshot proves stay in `quarantine/` until a `recover`.
+**Still open.** The node serves the abandoned blocks: `foreign-history-below-gap`.
 
-**Still open.** The node serves the abandoned blocks until the gap above them closes: `foreign-history-below-gap`. By reading, `recover` can still copy them back. It keeps trusting every snapshot, because it would otherwise omit valid blocks below a damaged one.
-
-**Tests.** `TestOlderSnapshotRestoresNoAbandonedBlocks`, and the expected failure `TestAbandonedDataDirectoryIsNotServedAfterAStateSync`.
+**Test.** The expected failure `TestAbandonedDataDirectoryIsNotServedAfterAStateSync`.

@@ -6,7 +6,7 @@ Found by a model that tested the [quarantine of foreign history](bug-foreign-his
 
 **Cause.** `moveFile` copies between file systems, which suits only single damaged files.
 
-**Fix.** A foreign segment is only renamed. If `quarantine/` is on another file system, it stays in `history/` under a prefix such as `0001-`. No release loads such a name. Restores from the quarantine read both directories, and a wipe deletes the file.
+**Fix.** A foreign segment is only renamed. If `quarantine/` is on another file system, it stays in `history/` under a prefix such as `0001-`. No release loads such a name, and a wipe deletes the file.
 
 **Rejected.** A check of the free space would leave the foreign blocks in service.
 

@@ -27,13 +27,10 @@ type backfillWorker struct {
 	depth         uint64
 	isArchive     func() bool
 	canBackfill   func() bool
-	hasSpace      func(isArchived bool) bool
 	endFirstCheck func()
 	timer         coarseTimer
 	health        *healthMonitor
 	logger        *slog.Logger
-	// searchedGaps holds the gaps that remained after the last restoreGaps.
-	searchedGaps []store.Range
 }
 
 // run works only while the node is serving, so that it delays no catch-up. By then the chain has reached
@@ -84,29 +81,7 @@ func (w *backfillWorker) fillGaps(ctx context.Context) error {
 	if !w.canBackfill() {
 		return nil
 	}
-	err := errors.Join(w.backfiller.CopyRequestedBlocks(ctx, w.canBackfill), w.backfiller.FillGaps(ctx, w.depth, w.isArchive()))
-	if err != nil && ctx.Err() == nil && w.isArchive() {
-		return errors.Join(err, w.restoreGaps(ctx))
-	}
-	return err
-}
-
-// restoreGaps searches the quarantine once for each set of gaps. A segment of an abandoned chain may hold
-// the only copy of the blocks below the fork.
-func (w *backfillWorker) restoreGaps(ctx context.Context) error {
-	gaps := w.history.ListBackfillRanges()
-	if len(gaps) == 0 || slices.Equal(gaps, w.searchedGaps) {
-		return nil
-	}
-	isComplete := true
-	err := w.history.RestoreQuarantinedWhile(gaps[0].Last, func() bool {
-		isComplete = ctx.Err() == nil && w.hasSpace(false)
-		return isComplete
-	})
-	if err == nil && isComplete {
-		w.searchedGaps = w.history.ListBackfillRanges()
-	}
-	return err
+	return errors.Join(w.backfiller.CopyRequestedBlocks(ctx, w.canBackfill), w.backfiller.FillGaps(ctx, w.depth, w.isArchive()))
 }
 
 func (n *Node) canBackfill() bool {

@@ -49,16 +49,16 @@ func restartWithForeignHistory(t *testing.T, forkHeight, ownHeight uint64, alter
 		require.NoError(t, os.CopyFS(historyDirectory, os.DirFS(filepath.Join(sourceDirectory, "history"))))
 	}
 	network.startNodes(archive)
-	require.True(t, hasWarning(archive.node.GetStatus(), "another chain"))
 	return archive
 }
 
 func TestHistoryOfAnotherNetworkIsQuarantinedBeforeServing(t *testing.T) {
 	archive := restartWithForeignHistory(t, 1, 3, func(header *chain.Header) { header.Parent[0]++ })
+	require.True(t, hasWarning(archive.node.GetStatus(), "another chain"))
 	require.False(t, archive.node.storage.History.HoldsHeight(1))
 }
 
 func TestArchiveKeepsTheOnlyCopyOfBlocksBelowAnAbandonedFork(t *testing.T) {
 	archive := restartWithForeignHistory(t, 5, 5, func(header *chain.Header) { header.Position++ })
-	archive.waitForStatus("it has restored blocks 1 to 4", func(client.Status) bool { return archive.node.storage.History.GetNewestRange().First == 1 })
+	archive.waitForStatus("it holds blocks 1 to 4", func(client.Status) bool { return archive.node.storage.History.GetNewestRange().First == 1 })
 }

@@ -122,7 +122,6 @@ func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool)
 	// The history may trail the executed blocks after a snapshot, and its gap would then be unknown.
 	head := b.client.archives.getHead()
 	holdsHead := b.history.HoldsHeight(head.Height)
-	initialRanges := b.history.ListRanges()
 	for gap, ok := run.findNextGap(); ok; gap, ok = run.findNextGap() {
 		if err := run.shortenGap(ctx, gap); errors.Is(err, errNoSpace) {
 			return nil
@@ -133,9 +132,7 @@ func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool)
 			return nil
 		}
 	}
-	slices.Reverse(run.lostRanges)
-	// Heights that were quarantined during this call are not lost yet, since the caller may restore them.
-	if isArchive && run.isConclusive && len(intersectRanges(run.lostRanges, initialRanges)) == 0 {
+	if slices.Reverse(run.lostRanges); isArchive && run.isConclusive {
 		b.lostRanges.Store(&run.lostRanges)
 		b.client.hasLostRanges.Store(len(run.lostRanges) > 0)
 	}

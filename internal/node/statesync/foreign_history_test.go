@@ -33,20 +33,22 @@ func newForkedBackfiller(t *testing.T, forkHeight, peerFirstHeight uint64) (back
 	return backfiller, c
 }
 
-func TestBlocksBelowAForkAreNotLostBeforeTheirRestore(t *testing.T) {
-	backfiller, _ := newForkedBackfiller(t, 18, 18)
-	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
-	require.Empty(t, backfiller.ListLostRanges())
-	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
-	require.Equal(t, []store.Range{{First: 1, Last: 17}}, backfiller.ListLostRanges())
+func TestBackfillKeepsTheOnlyCopyOfBlocksBelowAFork(t *testing.T) {
+	backfiller, _ := newForkedBackfiller(t, 18, 19)
+	require.Error(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
+	require.Empty(t, store.SubtractRanges([]store.Range{{First: 1, Last: 17}}, backfiller.history.ListRanges()))
 }
 
-func TestBackfillReplacesAbandonedVersion1Blocks(t *testing.T) {
-	backfiller, c := newForkedBackfiller(t, 5, 1)
-	var violation error
-	fillErr := backfiller.FillGaps(t.Context(), testParameters.Depth, true)
-	if block, err := backfiller.history.ReadBlock(5); err == nil && block.ID != c.blocks[5].ID {
-		violation = fmt.Errorf("height 5 holds a block of the abandoned chain: %w", fillErr)
+func TestBackfillReplacesAbandonedBlocks(t *testing.T) {
+	for _, forkHeight := range []uint64{5, 18} { // Versions 1 and 2.
+		t.Run(fmt.Sprint("fork at ", forkHeight), func(t *testing.T) {
+			backfiller, c := newForkedBackfiller(t, forkHeight, 1)
+			var violation error
+			fillErr := backfiller.FillGaps(t.Context(), testParameters.Depth, true)
+			if block, err := backfiller.history.ReadBlock(forkHeight); err == nil && block.ID != c.blocks[forkHeight].ID {
+				violation = fmt.Errorf("height %d holds a block of the abandoned chain: %w", forkHeight, fillErr)
+			}
+			knownissue.ExpectFailure(t, "foreign-history-below-gap", violation)
+		})
 	}
-	knownissue.ExpectFailure(t, "abandoned-release-1-history", violation)
 }

@@ -8,8 +8,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-// A segment is foreign if its last block is on another chain than the newest snapshot, as after a restore
-// of the wrong backup. Its blocks descend from each other, so each check reads at most three blocks for it.
+// A segment is foreign if it descends from another genesis, as after a restore of the wrong backup. Segments
+// of an abandoned chain are kept, since they may hold the only copy of the blocks below the fork.
 
 // QuarantineForeign moves to quarantine the segments that block IDs prove foreign. The newest snapshot must
 // descend from genesisHash. Without a snapshot it does nothing, since the log's replay then checks the history.
@@ -17,10 +17,7 @@ func (h *History) QuarantineForeign(genesisHash chain.Hash) error {
 	if len(h.snapshots.List()) == 0 {
 		return nil
 	}
-	if err := h.quarantineSegments(h.findOtherNetworkSegments(genesisHash)); err != nil {
-		return err
-	}
-	return h.quarantineSegments(h.findContradictedSegments(nil))
+	return h.quarantineSegments(h.findOtherNetworkSegments(genesisHash))
 }
 
 // readBlockID returns the ID at height, which is in the segment or just below it. It is zero after a read error.
@@ -53,46 +50,6 @@ func (h *History) findOtherNetworkSegments(genesisHash chain.Hash) (foreign []*s
 		parentID := current.readBlockID(parentHeight)
 		if !parentID.IsZero() && (parentHeight == 0 && parentID != genesisHash || index >= 0 && parentID == foreign[index].readBlockID(parentHeight)) {
 			foreign = slices.Insert(foreign, 0, current)
-		}
-	}
-	return foreign
-}
-
-// findContradictedSegments follows the ancestors of the newest snapshot down to the first gap or read error, and
-// returns the segments below the snapshot that end in another block. unstored, unless nil, counts as stored.
-func (h *History) findContradictedSegments(unstored *chain.Block) (foreign []*segment) {
-	manifests := h.snapshots.List()
-	if len(manifests) == 0 {
-		return nil
-	}
-	segments := slices.Clone(h.listSegments())
-	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.getRange().Last, a.getRange().Last) })
-	snapshotHeight := manifests[0].Height
-	// ancestorID is the lowest proven ID, and lowestProven is the segment that holds the blocks above it.
-	ancestorHeight, ancestorID := snapshotHeight, manifests[0].BlockID
-	var lowestProven *segment
-	for _, current := range segments {
-		if unstored != nil && unstored.ID == ancestorID {
-			ancestorHeight, ancestorID = ancestorHeight-1, unstored.Parent
-		}
-		heights := current.getRange()
-		if heights.First > snapshotHeight+1 {
-			continue
-		}
-		height, expectedID := min(heights.Last, snapshotHeight), ancestorID
-		if height != ancestorHeight {
-			if lowestProven == nil || !lowestProven.getRange().Contains(height) {
-				break
-			}
-			expectedID = lowestProven.readBlockID(height)
-		}
-		switch actualID := current.readBlockID(height); {
-		case actualID.IsZero() || expectedID.IsZero():
-			return foreign
-		case actualID != expectedID && height < snapshotHeight: // Append reports a contradiction at snapshotHeight.
-			foreign = append(foreign, current)
-		case actualID == expectedID && heights.First <= ancestorHeight:
-			lowestProven, ancestorHeight, ancestorID = current, heights.First-1, current.readBlockID(heights.First-1)
 		}
 	}
 	return foreign

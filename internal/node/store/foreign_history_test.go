@@ -46,7 +46,7 @@ func useMixedHistory(t *testing.T, blocks []chain.ExecutedBlock, runs [][]chain.
 
 func TestOnlyForeignSegmentsAreQuarantined(t *testing.T) {
 	own := buildChain(40)
-	otherNetwork, abandoned := buildFork(own, 0), buildFork(own, 15)
+	otherNetwork := buildFork(own, 0)
 	type runs = [][]chain.ExecutedBlock
 	for name, test := range map[string]struct {
 		runs             runs
@@ -55,10 +55,6 @@ func TestOnlyForeignSegmentsAreQuarantined(t *testing.T) {
 	}{
 		"own with gaps and overlaps": {runs{own[1:9], own[3:6], own[7:12], own[20:25], own[30:38], own[32:34], own[38:]}, []Range{{1, 11}, {20, 24}, {30, 40}}, 0},
 		"other network below a gap":  {runs{otherNetwork[1:9], otherNetwork[9:20], own[20:25], own[36:]}, []Range{{20, 24}, {36, 40}}, 2},
-		"abandoned below a gap":      {runs{abandoned[1:9], abandoned[9:20], abandoned[20:25], own[36:]}, []Range{{1, 24}, {36, 40}}, 2},
-		"abandoned between own":      {runs{own[1:20], abandoned[20:25], own[25:]}, []Range{{1, 19}, {25, 40}}, 1},
-		"abandoned overlaps own":     {runs{abandoned[1:25], own[10:]}, []Range{{10, 40}}, 1},
-		"abandoned below own, a gap": {runs{abandoned[1:20], own[20:25], own[30:]}, []Range{{1, 24}, {30, 40}}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			useMixedHistory(t, own, test.runs, func(history *History, files vfs.FileSystem) {
@@ -105,32 +101,18 @@ func TestVersion2BlocksAreCheckedAfterAVersion1HistoryIsQuarantined(t *testing.T
 func TestForeignSegmentsStayOnTheirFileSystem(t *testing.T) {
 	own, files := buildChain(40), separateDisks{vfs.NewMemory()}
 	useStore(t, Options{Files: files, RetentionBytes: 8 << 20}, func(store *Store) {
-		appendBlocks(t, store, buildFork(own, 15)[1:20])
+		appendBlocks(t, store, buildFork(own, 0)[1:20])
 		saveSnapshotOfBlock(t, store, own[35])
-		require.NoError(t, store.History.BackfillFrom(own[40].ID, reverseBlocks(own[15:])))
+		require.NoError(t, store.History.QuarantineForeign(own[0].ID))
+		appendBlocks(t, store, own[15:])
 	})
 	require.Empty(t, listPaths(t, files, quarantineDirectoryName, ""))
 	useStore(t, newTestOptions(files), func(store *Store) {
 		requireRanges(t, store.History, Range{15, 40})
-		require.NoError(t, store.History.RestoreQuarantined(40))
-		requireRanges(t, store.History, Range{1, 40})
 		checkHistory(t, store.History, own)
 	})
 	require.NoError(t, deleteFiles(files, filepath.Dir(filepath.Dir(listPaths(t, files, historyDirectoryName, "")[0]))))
 	require.Empty(t, listPaths(t, files, historyDirectoryName, ""))
-}
-
-func TestOlderSnapshotRestoresNoAbandonedBlocks(t *testing.T) {
-	own := buildChain(40)
-	abandoned := buildFork(own, 15)
-	useStore(t, Options{Files: vfs.NewMemory(), RetentionBytes: 8 << 20}, func(store *Store) {
-		appendBlocks(t, store, abandoned[1:25])
-		saveSnapshotOfBlock(t, store, abandoned[20])
-		saveSnapshotOfBlock(t, store, own[35])
-		require.NoError(t, store.History.BackfillFrom(own[40].ID, reverseBlocks(own[25:])))
-		require.NoError(t, store.History.RestoreQuarantinedWhile(24, func() bool { return true }))
-		requireRanges(t, store.History, Range{25, 40})
-	})
 }
 
 func TestAbandonedDataDirectoryIsNotServedAfterAStateSync(t *testing.T) {

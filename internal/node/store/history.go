@@ -229,16 +229,11 @@ func (h *History) Append(block chain.ExecutedBlock) error {
 
 // BackfillFrom stores older blocks in descending order, as ReadEncoded returns them. The first must have the
 // ID acceptedID, and each further one must be the parent of the one before. The outcomes are taken on trust.
-// It syncs the blocks, since the log cannot replay them. It quarantines the segments that closing a gap proves foreign.
+// It syncs the blocks, since the log cannot replay them.
 func (h *History) BackfillFrom(acceptedID chain.Hash, blocks []chain.ExecutedBlock) error {
 	for _, block := range blocks {
 		if block.ID != acceptedID {
 			return fmt.Errorf("%w: got block %s at height %d, expected %s", ErrForked, block.ID, block.Height, acceptedID)
-		}
-		if h.HoldsHeight(block.Height-1) && !h.HoldsHeight(block.Height) {
-			if err := h.quarantineSegments(h.findContradictedSegments(block.Block)); err != nil {
-				return err
-			}
 		}
 		// The lower limit makes a fast backfill wait for the disk before Append has to.
 		if err := h.storeBlock(block, descending, maxUnsealedSegments/2); err != nil {

@@ -25,40 +25,24 @@ func (s *Store) RestoreQuarantinedHistory(maxHeight uint64) error {
 // RestoreQuarantined fills the gaps up to maxHeight from history files in quarantine, where release 1 moves
 // each file that has a version-2 block. It takes only blocks whose ID a snapshot or a stored descendant proves.
 func (h *History) RestoreQuarantined(maxHeight uint64) error {
-	return h.restoreAncestors(h.snapshots.List(), maxHeight, func() bool { return true })
-}
-
-// RestoreQuarantinedWhile is RestoreQuarantined, and returns nil once canContinue returns false before a file.
-// Of the snapshots it trusts only the newest, since those from before a state sync may be of an abandoned chain.
-func (h *History) RestoreQuarantinedWhile(maxHeight uint64, canContinue func() bool) error {
-	manifests := h.snapshots.List()
-	return h.restoreAncestors(manifests[:min(1, len(manifests))], maxHeight, canContinue)
-}
-
-func (h *History) restoreAncestors(manifests []Manifest, maxHeight uint64, canContinue func() bool) error {
 	type segmentFile struct {
 		path        string
 		startHeight uint64
 	}
+	entries, err := h.files.ListFiles(h.quarantine.directory)
+	if err != nil {
+		return err
+	}
 	var sources []segmentFile
-	for _, directory := range []string{h.quarantine.directory, h.directory} { // See quarantine.renameFile.
-		entries, err := h.files.ListFiles(directory)
-		if err != nil {
-			return err
-		}
-		for _, entry := range entries {
-			_, name, _ := strings.Cut(entry.Name, "-")
-			// A file with damagedSuffix has been salvaged, and may have outcomes that were corrected since.
-			if parsed := parseSegmentName(h.directory, name); parsed != nil && parsed.getSuffix() != damagedSuffix {
-				sources = append(sources, segmentFile{filepath.Join(directory, entry.Name), parsed.startHeight})
-			}
+	for _, entry := range entries {
+		_, name, _ := strings.Cut(entry.Name, "-")
+		// A file with damagedSuffix has been salvaged, and may have outcomes that were corrected since.
+		if parsed := parseSegmentName(h.directory, name); parsed != nil && parsed.getSuffix() != damagedSuffix {
+			sources = append(sources, segmentFile{filepath.Join(h.quarantine.directory, entry.Name), parsed.startHeight})
 		}
 	}
 	slices.SortStableFunc(sources, func(a, b segmentFile) int { return cmp.Compare(b.startHeight, a.startHeight) })
 	for _, source := range sources {
-		if !canContinue() {
-			return nil
-		}
 		data, _, err := readFileAroundErrors(h.files, source.path)
 		if err != nil {
 			return err
@@ -73,17 +57,17 @@ func (h *History) restoreAncestors(manifests []Manifest, maxHeight uint64, canCo
 				missing = append(missing, block)
 			}
 		}
-		if err := h.restoreBlocks(h.selectAncestors(manifests, missing)); err != nil {
+		if err := h.restoreBlocks(h.selectAncestors(missing)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// selectAncestors returns, in descending order, the candidates that one of manifests or a stored block descends from.
-func (h *History) selectAncestors(manifests []Manifest, candidates []chain.ExecutedBlock) (ancestors []chain.ExecutedBlock) {
+// selectAncestors returns, in descending order, the candidates that a snapshot or a stored block descends from.
+func (h *History) selectAncestors(candidates []chain.ExecutedBlock) (ancestors []chain.ExecutedBlock) {
 	isAncestor := map[chain.Hash]bool{}
-	for _, manifest := range manifests {
+	for _, manifest := range h.snapshots.List() {
 		isAncestor[manifest.BlockID] = true
 	}
 	slices.SortFunc(candidates, func(a, b chain.ExecutedBlock) int { return cmp.Compare(b.Height, a.Height) })
