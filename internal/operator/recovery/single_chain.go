@@ -47,19 +47,19 @@ func checkChainContinues(ctx context.Context, disks Disks, nodes []Node, longest
 	return nil
 }
 
-// checkLaterEpochsAreNewer fails if one of nodes may have continued an earlier epoch after the latest one ended.
-// A restore from a backup that precedes a recovery causes that. An old backup has the older head, and passes.
+// checkLaterEpochsAreNewer fails if one of nodes may have continued an earlier epoch after a later one began.
+// A restore from a backup that precedes a recovery causes that. The head of an old backup predates that recovery, and passes.
 func checkLaterEpochsAreNewer(ctx context.Context, disks Disks, nodes []Node) error {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.Height == 0 || node.isForkedInEpoch() })
 	slices.SortStableFunc(nodes, func(a, b Node) int { return compareChains(b, a) })
-	isChecked := map[chain.Hash]bool{}
+	isChecked, firstBlocks := map[chain.Hash]bool{}, map[uint32]*chain.Block{}
 	for _, node := range nodes {
 		latest := nodes[0]
 		if node.Epoch == latest.Epoch || node.isDestroyed || isChecked[node.BlockID] {
 			continue
 		}
 		isChecked[node.BlockID] = true
-		if conflict, err := findEpochConflict(ctx, disks, node, latest); err != nil {
+		if conflict, err := findEpochConflict(ctx, disks, node, latest, firstBlocks); err != nil {
 			return fmt.Errorf("compare the chains of %s and %s: %w", node.Name, latest.Name, err)
 		} else if conflict != "" {
 			return fmt.Errorf("%s and %s seem to hold two chains, as after a restore from a backup: %s. "+
@@ -72,7 +72,8 @@ func checkLaterEpochsAreNewer(ctx context.Context, disks Disks, nodes []Node) er
 
 // findEpochConflict says why the chain of earlier may have replaced that of later, which is in a later epoch, or returns "".
 // If the head of earlier has no time, as under release 1, any conflict of the two chains counts.
-func findEpochConflict(ctx context.Context, disks Disks, earlier, later Node) (conflict string, err error) {
+// firstBlocks caches the results of findFirstBlockAfterEpoch for later, by epoch.
+func findEpochConflict(ctx context.Context, disks Disks, earlier, later Node, firstBlocks map[uint32]*chain.Block) (conflict string, err error) {
 	earlierHead, earlierErr := decodeListedBlocks(disks.ListRecentBlocks(ctx, earlier.Name, earlier.Height))
 	laterHead, laterErr := decodeListedBlocks(disks.ListRecentBlocks(ctx, later.Name, later.Height))
 	if err := errors.Join(earlierErr, laterErr); err != nil || len(earlierHead) == 0 {
@@ -86,14 +87,48 @@ func findEpochConflict(ctx context.Context, disks Disks, earlier, later Node) (c
 		}
 		return fmt.Sprintf("epoch %d of %s lacks block %d of %s, which is in epoch %d and has no time", later.Epoch, later.Name, earlier.Height, earlier.Name, earlier.Epoch), nil
 	}
-	if len(laterHead) == 0 || laterHead[0].TimeMs >= earlierHead[0].TimeMs {
+	if len(laterHead) == 0 {
 		return "", nil
+	}
+	laterBlock := laterHead[0]
+	if laterBlock.TimeMs >= earlierHead[0].TimeMs {
+		if firstBlocks[earlier.Epoch] == nil {
+			if firstBlocks[earlier.Epoch], err = findFirstBlockAfterEpoch(ctx, disks, later, laterBlock, earlier.Epoch); err != nil {
+				return "", err
+			}
+		}
+		if laterBlock = firstBlocks[earlier.Epoch]; laterBlock.TimeMs >= earlierHead[0].TimeMs {
+			return "", nil
+		}
 	}
 	next, err := decodeListedBlocks(disks.ListBlocks(ctx, later.Name, earlier.Height+1))
 	if err != nil && !errors.Is(err, agent.ErrUnsupported) || len(next) > 0 && next[0].Parent == earlier.BlockID {
 		return "", err
 	}
-	return fmt.Sprintf("block %d of %s, in epoch %d, is older than block %d of %s, in epoch %d", later.Height, later.Name, later.Epoch, earlier.Height, earlier.Name, earlier.Epoch), nil
+	return fmt.Sprintf("block %d of %s, in epoch %d, is older than block %d of %s, in epoch %d", laterBlock.Height, later.Name, laterBlock.Epoch, earlier.Height, earlier.Name, earlier.Epoch), nil
+}
+
+// findFirstBlockAfterEpoch returns the lowest block on the disk of node that has a time and an epoch above epoch. head is the disk's
+// highest block, and must have both. The search is binary, so a gap in the history may raise the result.
+func findFirstBlockAfterEpoch(ctx context.Context, disks Disks, node Node, head *chain.Block, epoch uint32) (*chain.Block, error) {
+	first, minHeight := head, uint64(1)
+	if commonHeight := node.Starts.FindCommonHeight(epoch, node.Epoch, head.Height); commonHeight < head.Height {
+		minHeight = commonHeight + 1
+	}
+	for height := minHeight; minHeight < first.Height; height = minHeight + (first.Height-minHeight)/2 {
+		blocks, err := decodeListedBlocks(disks.ListBlocks(ctx, node.Name, height))
+		switch {
+		case errors.Is(err, agent.ErrUnsupported):
+			return first, nil
+		case err != nil:
+			return nil, err
+		case len(blocks) > 0 && blocks[0].Epoch > epoch && blocks[0].TimeMs != 0:
+			first = blocks[0]
+		default:
+			minHeight = height + 1
+		}
+	}
+	return first, nil
 }
 
 // findChainConflict says why the chain of longer does not contain the head of shorter, or returns "".

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/operator/continuity"
@@ -153,14 +154,57 @@ func TestRecoveryComparesARestoredChainBelowManyDrainedHeads(t *testing.T) {
 	require.Equal(t, nodes, n.surveyNodes())
 }
 
-func TestRecoveryDetectsAnAbandonedEpochThatRanLast(t *testing.T) {
-	const restoredTimeMs = math.MaxInt64 / 2
-	n := newTwoEpochNetwork(t, restoredTimeMs)
+// newResumedEpochNetwork is newTwoEpochNetwork, but n6 also has a block 7 that is newer than headTimeMs.
+func newResumedEpochNetwork(t *testing.T, headTimeMs int64) *testNetwork {
+	n := newTwoEpochNetwork(t, headTimeMs)
 	state, _ := n.restoreNode("n6")
-	last, _ := state.Build(nil, chain.Header{Epoch: 1, Proposer: 7, TimeMs: restoredTimeMs + 1}, nil, nil)
+	last, _ := state.Build(nil, chain.Header{Epoch: 1, Proposer: 7, TimeMs: math.MaxInt64}, nil, nil)
 	require.NoError(t, n.AcceptBlocks(t.Context(), "n6", []*chain.Block{last}))
+	return n
+}
+
+func TestRecoveryDetectsAnAbandonedEpochThatRanLast(t *testing.T) {
+	for name, starts := range map[string]lineage.Starts{"recorded start": {{Epoch: 1, Height: 5}}, "unrecorded start": nil} {
+		t.Run(name, func(t *testing.T) {
+			n := newResumedEpochNetwork(t, math.MaxInt64/2)
+			nodes := n.surveyNodes()
+			nodes[6].Starts = starts
+			_, err := mergeChains(t.Context(), n, nodes, nil)
+			require.ErrorContains(t, err, "block 5 of n6, in epoch 1, is older than block 5 of n0, in epoch 0")
+
+			nodes[0].isDestroyed = true
+			_, err = mergeChains(t.Context(), n, nodes[1:], nodes[:1])
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestRecoveryAllowsADroppedHeadThatPredatesTheLaterEpoch(t *testing.T) {
+	n := newResumedEpochNetwork(t, 1)
+	_, err := mergeChains(t.Context(), n, n.surveyNodes(), nil)
+	require.NoError(t, err)
+}
+
+// prunedDisks has no blocks below minHeight for ListBlocks.
+type prunedDisks struct {
+	Disks
+	minHeight uint64
+}
+
+func (d prunedDisks) ListBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error) {
+	if fromHeight < d.minHeight {
+		return nil, nil
+	}
+	return d.Disks.ListBlocks(ctx, name, fromHeight)
+}
+
+func TestRecoveryDetectsAPrunedAbandonedEpochThatRanLast(t *testing.T) {
+	n := newResumedEpochNetwork(t, math.MaxInt64/2)
+	_, err := mergeChains(t.Context(), prunedDisks{n, 6}, n.surveyNodes(), nil)
+	require.ErrorContains(t, err, "block 6 of n6, in epoch 1, is older than block 5 of n0, in epoch 0")
+
 	var violation error
-	if _, err := mergeChains(t.Context(), n, n.surveyNodes(), nil); err != nil {
+	if _, err := mergeChains(t.Context(), prunedDisks{n, 7}, n.surveyNodes(), nil); err != nil {
 		require.ErrorContains(t, err, "n0 and n6 seem to hold two chains")
 	} else if plan, err := n.buildPlan(false); err == nil && slices.Contains(plan.Forked, "n0") {
 		violation = errors.New("the recovery continues epoch 1 of n6, although n0 accepted block 5 after that epoch began")
