@@ -161,6 +161,12 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 		func() (bool, error) { return mergeChains(ctx, r.disks, r.nodes, r.drained) },
 		func() (bool, error) { return contactIf(r.mayMissValidators()) },
 		func() (bool, error) { return contactIf(len(r.listNodesAhead()) > 0) },
+		func() (bool, error) {
+			if planErr != nil {
+				return false, nil
+			}
+			return r.searchWithoutQuorum(ctx)
+		},
 	} {
 		if len(r.nodes) == 0 || !errors.Is(planErr, ErrNoSurvivors) && (planErr != nil || !r.report.StartsEpoch) {
 			break
@@ -186,7 +192,11 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 // quorum, and none of their nodes was in touch with the network.
 func (r *recoverer) mayMissValidators() bool {
 	hasQuorum := r.report.Plan != nil && r.guard.IsQuorum(r.report.IntactCount, r.report.RosterSize)
-	return !hasQuorum && !slices.ContainsFunc(r.nodes, func(node Node) bool { return slices.Contains(r.runningNames, node.Name) })
+	return !hasQuorum && !r.wasAnyNodeRunning()
+}
+
+func (r *recoverer) wasAnyNodeRunning() bool {
+	return slices.ContainsFunc(r.nodes, func(node Node) bool { return slices.Contains(r.runningNames, node.Name) })
 }
 
 func (r *recoverer) buildPlan(ctx context.Context) error {
@@ -267,16 +277,18 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+// checkRunningNodes fails if the epoch of the Plan must not start.
+func (r *recoverer) checkRunningNodes(ctx context.Context) error {
+	if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.release, r.listUnwritableDestroyed(ctx)),
+		r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.report.checkTipIsComplete(), r.checkSnapshotIsTrusted()); err != nil {
+		return fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
+	}
+	return nil
+}
+
 // confirmEpoch checks the running nodes before the operator's answer and, since that may take long, after it.
 func (r *recoverer) confirmEpoch(ctx context.Context) error {
-	checkRunningNodes := func() error {
-		if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.release, r.listUnwritableDestroyed(ctx)),
-			r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.report.checkTipIsComplete(), r.checkSnapshotIsTrusted()); err != nil {
-			return fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
-		}
-		return nil
-	}
-	if err := checkRunningNodes(); err != nil {
+	if err := r.checkRunningNodes(ctx); err != nil {
 		return err
 	}
 	askedAt := time.Now()
@@ -286,7 +298,7 @@ func (r *recoverer) confirmEpoch(ctx context.Context) error {
 	if err := r.updateGuard(ctx); err != nil {
 		return err
 	}
-	return checkRunningNodes()
+	return r.checkRunningNodes(ctx)
 }
 
 // reserveEpoch records the Plan's epoch in the network's directory, on the survivors' hosts and for each node.

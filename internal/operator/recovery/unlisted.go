@@ -177,6 +177,46 @@ func (r *recoverer) contactPeers(ctx context.Context) error {
 	for _, peer := range peers {
 		start.BootstrapAddresses = append(start.BootstrapAddresses, peer.PeerAddress)
 	}
+	return r.runContactNodes(ctx, start)
+}
+
+// searchWithoutQuorum is contactPeers for disks that are a quorum. They may be images that predate the joins of a running
+// quorum. It starts too few nodes to decide a block, and none if the Plan is refused already.
+func (r *recoverer) searchWithoutQuorum(ctx context.Context) (hasStartedNodes bool, err error) {
+	if r.wasAnyNodeRunning() || r.mayMissValidators() {
+		return false, nil
+	}
+	names := r.guard.selectNonQuorum(r.report.Plan, r.nodes)
+	if isAllowed := len(names) > 0 && r.checkRunningNodes(ctx) == nil; !isAllowed {
+		return false, nil
+	}
+	return true, r.runContactNodes(ctx, host.ActionRequest{Action: host.Start, Names: names})
+}
+
+// selectNonQuorum returns up to maxContactNodes survivors that are no quorum of any roster of plan, even with the members that
+// may be running. It takes only those of nodes that have the whole surviving chain, since a shorter one may have another roster.
+func (g quorumGuard) selectNonQuorum(plan *Plan, nodes []Node) (names []string) {
+	for _, node := range nodes {
+		if len(names) == maxContactNodes || node.Height != plan.SurvivingHeight || node.VerdictEpoch != nil || !slices.Contains(plan.Survivors, node.Name) {
+			continue
+		}
+		extended := g
+		extended.Nodes = append(slices.Clone(g.Nodes), inventory.NodeStatus{Node: inventory.Node{Name: node.Name}, Health: inventory.HealthUnreachable})
+		if !slices.ContainsFunc(plan.rosters, func(roster []chain.Validator) bool {
+			var members []string
+			for _, member := range roster {
+				members = append(members, member.Name)
+			}
+			return extended.checkRoster(members) != nil
+		}) {
+			g, names = extended, append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// runContactNodes applies start, calls waitForContact, and stops the nodes again.
+func (r *recoverer) runContactNodes(ctx context.Context, start host.ActionRequest) error {
 	r.network.ReportProgress("starting %s, to look for validators that still run", inventory.FormatNames(start.Names))
 	started, err := r.applyAction(ctx, start)
 	if err != nil {

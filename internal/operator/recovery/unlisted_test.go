@@ -21,3 +21,15 @@ func TestEveryUnreadValidatorStartedByHandMustBeDestroyed(t *testing.T) {
 	guard.destroyedNodes = []string{"member", "recorded", "starting"}
 	require.NoError(t, guard.checkUnmanagedAnswer(plan))
 }
+
+func TestSearchForValidatorsStartsNoQuorum(t *testing.T) {
+	for letters, expected := range map[string][]string{"i": nil, "iii": {"n1"}, "iiu": nil, "iiiiii": {"n1", "n2", "n3"}, "iiiiuu": {"n1"}} {
+		guard, plan := buildSituation(letters)
+		var nodes []Node
+		for index := range plan.intactKeys {
+			nodes = append(nodes, Node{Name: guard.Nodes[index].Name, Survey: Survey{Height: uint64(min(index+1, 2))}})
+			plan.Survivors, plan.SurvivingHeight = append(plan.Survivors, nodes[index].Name), nodes[index].Height
+		}
+		require.Equal(t, expected, guard.selectNonQuorum(plan, nodes), letters)
+	}
+}

@@ -62,7 +62,7 @@ func TestRecoverResumesANetworkWhoseQuorumWasRestoredFromImages(t *testing.T) {
 
 // restoreImagesBesideQuorum returns a network that four validators, started by hand, continue alone. The listed nodes
 // are stopped, and no disk or record knows of the four. restoredNames have images that predate the last votes that n2 heard.
-func restoreImagesBesideQuorum(t *testing.T, restoredNames ...string) (n *testNetwork, accepted client.Result) {
+func restoreImagesBesideQuorum(t *testing.T, restoredNames ...string) (n *testNetwork, processes []*command, accepted client.Result) {
 	n = startNetwork(t, 3, shortSchedule)
 	n.waitForVoters("n0 n1 n2")
 	n.waitForBlocks("n2", 1)
@@ -84,7 +84,7 @@ func restoreImagesBesideQuorum(t *testing.T, restoredNames ...string) (n *testNe
 	state, err := os.ReadFile(statePath)
 	require.NoError(t, err)
 	for index := range 4 {
-		n.startNodeByHand(fmt.Sprint("extra", index))
+		processes = append(processes, n.startNodeByHand(fmt.Sprint("extra", index)))
 	}
 	n.waitForUnmanagedVoters(4, 0)
 	accepted = n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]
@@ -94,22 +94,32 @@ func restoreImagesBesideQuorum(t *testing.T, restoredNames ...string) (n *testNe
 		require.NoError(t, os.CopyFS(path, os.DirFS(image)))
 	}
 	require.NoError(t, os.WriteFile(statePath, state, 0o600))
-	return n, accepted
+	return n, processes, accepted
 }
 
 func TestRecoverOfDisputedDisksStartsNoEpochBesideARunningQuorum(t *testing.T) {
-	n, accepted := restoreImagesBesideQuorum(t, "n0", "n1")
+	n, _, accepted := restoreImagesBesideQuorum(t, "n0", "n1")
 	require.False(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
 	require.Equal(t, accepted.Height, n.waitForResult("n2", accepted.ID).Height)
 }
 
 func TestForcedRecoverOfImagesStartsNoEpochBesideARunningQuorum(t *testing.T) {
-	n, _ := restoreImagesBesideQuorum(t, "n0", "n1", "n2")
+	n, _, accepted := restoreImagesBesideQuorum(t, "n0", "n1", "n2")
+	n.startCommand("recover --yes --force").expectExit(1, "a quorum may still be running")
+	n.runCommand("up")
+	require.Equal(t, accepted.Height, n.waitForResult("n2", accepted.ID).Height)
+}
+
+func TestForcedRecoverOfImagesStartsNoEpochBesideASilentQuorum(t *testing.T) {
+	n, processes, _ := restoreImagesBesideQuorum(t, "n0", "n1", "n2")
+	for _, process := range processes {
+		process.sendSignal(syscall.SIGKILL).waitForExit()
+	}
 	var violation error
 	if recovery := n.startCommand("recover --yes --force"); recovery.waitForExit() != 0 {
 		recovery.expectExit(1, "a quorum may still be running")
 	} else if decodeOutput[recoveryReport](recovery).StartsEpoch {
-		violation = errors.New("recover --force started an epoch, although 4 of 7 validators run the old one and can reach the restored nodes")
+		violation = errors.New("recover --force started an epoch, although 4 of 7 validators have their disks and can resume the old one")
 	}
 	knownissue.ExpectFailure(t, "forced-recover-beside-later-quorum", violation)
 }
