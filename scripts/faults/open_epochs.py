@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Reproduces recreated-node-awaits-unused-epoch. See journal/open-finds.md. failed-recovery needs --release-2, the path of that release's binary."""
+"""Reproduces open bugs of epochs. See journal/open-finds.md. failed-recovery needs --release-2, the path of that release's binary."""
 
 import os
+import pathlib
 import pty
 import shutil
 import subprocess
@@ -77,5 +78,73 @@ def reinstall_after_failed_recovery(network: Reproduction) -> CaseResult:
     return check_recreated_node(network)
 
 
+def send_transfer(network: Reproduction, recipient: int, *flags: object) -> int:
+    """Pays recipient with nonce 7 of account 1, and returns the exit status."""
+    return network.get_exit_status("transfer", "--from", 1, "--to", recipient, "--amount", 1, "--nonce", 7, "--timeout", "10s", *flags)
+
+
+def start_with_images(network: Reproduction, host_count: int) -> pathlib.Path:
+    """Runs a node on each of the first three of host_count hosts, saves their images, and returns a second operator directory."""
+    network.start_hosts(host_count)
+    hosts_path = network.output_directory / "first-hosts.txt"
+    hosts_path.write_text("".join(host.address + "\n" for host in network.hosts[:3]))
+    network.run_command("up", "--hosts", hosts_path, "--nodes", 3, "--accounts", 100)
+    network.run_command("transfer", "--from", 2, "--to", 3, "--amount", 1)
+    network.run_command("down")
+    for host in network.hosts[:3]:
+        shutil.copytree(host.directory, host.directory.with_suffix(".backup"), symlinks=True)
+    network.run_command("up")
+    second_directory: pathlib.Path = network.output_directory / "second"
+    network.run_command("attach", network.output_directory / "network" / "operator.json", "--dir", second_directory)
+    return second_directory
+
+
+def check_rival_transfer(network: Reproduction, first_exit_status: int) -> CaseResult:
+    if first_exit_status != 0:
+        raise RuntimeError(f"the first transfer exited with status {first_exit_status}; expected 0")
+    exit_status = send_transfer(network, 3)
+    for host in network.hosts:  # The deletion of the network needs every agent.
+        if host.process and host.process.poll() is not None:
+            host.start_agent()
+    return {"rival_exit_status": exit_status}, {"a nonce is accepted once": exit_status != 0}
+
+
+def recover_beside_silent_quorum(network: Reproduction) -> CaseResult:
+    second_directory = start_with_images(network, 9)
+    network.run_command("up", "--hosts", network.output_directory / "hosts.txt", "--dir", second_directory)
+    network.run_command("add", "--count", 6, "--dir", second_directory)
+    first_exit_status = send_transfer(network, 2, "--dir", second_directory)
+    for host in network.hosts if network.has_trigger else network.hosts[:3]:
+        host.kill_processes()
+    for host in network.hosts[:3]:
+        host.erase_disk()
+        host.directory.with_suffix(".backup").rename(host.directory)
+        host.start_agent()
+    network.get_exit_status("recover", "--yes", "--force", "--timeout", "60s")
+    return check_rival_transfer(network, first_exit_status)
+
+
+def resume_beside_silent_survivor(network: Reproduction) -> CaseResult:
+    second_directory = start_with_images(network, 3)
+    network.run_command("down")
+    for index, host in enumerate(network.hosts[:2]):
+        (host.directory / f"nodes/n{index}/data").rename(host.directory.with_suffix(".data"))
+        host.erase_disk()
+    network.run_command("recover", "--yes", "--force", "--destroyed", "n0", "n1", "--dir", second_directory)
+    first_exit_status = send_transfer(network, 2, "--dir", second_directory)
+    if network.has_trigger:
+        network.hosts[2].kill_processes()
+    for index, host in enumerate(network.hosts[:2]):
+        (host.directory / f"nodes/n{index}").mkdir(parents=True)
+        host.directory.with_suffix(".data").rename(host.directory / f"nodes/n{index}/data")
+        host.start_agent()
+    network.get_exit_status("up", "--timeout", "20s")
+    if not network.has_trigger:
+        network.hosts[2].kill_processes()
+    return check_rival_transfer(network, first_exit_status)
+
+
 if __name__ == "__main__":
-    run_case(__doc__, {"restore": reinstall_after_restore, "failed-recovery": reinstall_after_failed_recovery}, release_2="")
+    run_case(__doc__, {
+        "restore": reinstall_after_restore, "failed-recovery": reinstall_after_failed_recovery,
+        "silent-quorum": recover_beside_silent_quorum, "silent-survivor": resume_beside_silent_survivor}, release_2="")
