@@ -12,6 +12,6 @@ Found by a model that tested recent fixes.
 
 **Regression.** The second fix compared only the 16 highest heads. A model that tested it found that 16 drained nodes above the restored member's height hid that member, so the abandoned epoch won. The limit is removed.
 
-**Cost.** Two or more sequential reads for each distinct head in an earlier epoch. A wrong clock can cause a needless refusal. So can a disk of release 1 with blocks that an earlier recovery dropped. Chains without times, links or conflicts remain the known issue abandoned-chain-without-conflict. A later epoch that has run more recently than the restored one [still wins](bug-abandoned-epoch-ran-last.md), since the restored disks then look like old backups.
+**Cost.** Two or more sequential reads for each distinct head in an earlier epoch. A wrong clock can cause a needless refusal. So can a disk of release 1 with blocks that an earlier recovery dropped. Chains without times, links or conflicts remain the known issue abandoned-chain-without-conflict. A later epoch that has run more recently than the restored one is [a separate bug](bug-abandoned-epoch-ran-last.md).
 
 **Test.** `TestRecoveryCopiesNoAbandonedEpochOfADrainedNode`, `TestRecoveryPrefersTheEpochOfADrainedNodeToAnOldBackup`, `TestRecoveryDetectsEveryAbandonedEpoch`, `TestRecoveryComparesARestoredChainBelowManyDrainedHeads`, `TestRecoveryComparesTheEpochsOfDrainedNodesIfEveryMemberIsEmpty` and `TestRecoveryAllowsAPrefixWithoutTimesInAnEarlierEpoch`.

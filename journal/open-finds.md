@@ -41,7 +41,7 @@ Five nodes. Both cases are drain-waits-for-decided-transfers. Run `full-disk` as
 
 ## Epochs: [open_epochs.py](../scripts/faults/open_epochs.py)
 
-Five agents with one node each. Both cases are recreated-node-awaits-unused-epoch, and end with one host returning empty and `up`.
+Five agents with one node each. The first two cases are recreated-node-awaits-unused-epoch, and end with one host returning empty and `up`.
 `up` times out at 20 s. The node is `catching_up` and awaits epoch 1, while the other four serve. `failed-recovery` needs `--release-2 BINARY`.
 
 | Case | Trigger | Control | Earlier runs |
@@ -50,6 +50,13 @@ Five agents with one node each. Both cases are recreated-node-awaits-unused-epoc
 | `failed-recovery` | A host is killed at the prompt of release 2's `recover --force`, which is confirmed and fails. The network resumes and is upgraded | The prompt is declined | 2 of 2 |
 
 The tester also ended `failed-recovery` by reinstalling two hosts and moving their `nodes/NAME/data` back before `up`. That stalled the whole network (1 of 1). No script has that variant.
+
+The other two cases start with three nodes, and end with two accepted transfers for one nonce. Each and its control ran once, at the commit that added them.
+
+| Case | Known issue | Trigger | Control |
+| --- | --- | --- | --- |
+| `silent-quorum` | forced-recover-beside-later-quorum | A second directory adds six validators, whose hosts are then killed. The first three hosts are restored from earlier images, and `recover --force` runs | The six keep running, and `recover` refuses |
+| `silent-survivor` | up-beside-silent-survivors | A second directory recovers with n2 alone, whose host is then killed. The other two hosts are reinstalled with their old data directories, and `up` runs | The host of n2 answers during `up` |
 
 ## History: [open_history.py](../scripts/faults/open_history.py)
 
