@@ -150,6 +150,9 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 		n.reportHostFailures(failures)
 		for _, entry := range current.Nodes {
 			if err := failures[entry.Host]; err != nil && entry.State != inventory.Drained && (!force || entry.Host == inventory.LocalHost) {
+				if entry.Host == inventory.LocalHost { // force does not apply to it.
+					return fmt.Errorf("host %s may still run %s, so the network is kept: %w", entry.Host, entry.Name, err)
+				}
 				return fmt.Errorf("host %s may still run %s, so the network is kept: run the command again, or pass --force", entry.Host, entry.Name)
 			}
 		}
@@ -158,7 +161,7 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 			names = append(names, CredentialFileName)
 			err = n.local.RemoveReleases()
 		}
-		err = errors.Join(err, n.GetEventLog().Delete(), n.local.RemoveGenesis(), statefile.RemoveMatching(n.getPath(LeaseDirectoryName), leaseEntryPattern))
+		err = errors.Join(err, n.GetEventLog().Delete(), n.local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(n.getPath(LeaseDirectoryName), leaseEntryPattern))
 		for _, name := range append(names, statefile.GetSparePath(stateFileName), stateFileName, stateLockName, reservationsFileName, creationLockName) {
 			err = errors.Join(err, os.RemoveAll(n.getPath(name)))
 		}

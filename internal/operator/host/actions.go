@@ -112,7 +112,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 			return err
 		}
 		releasePorts(current.directory, current.PeerPort)
-		return errors.Join(os.RemoveAll(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), current.Name)), statefile.RemoveTree(current.directory))
+		return errors.Join(l.removeMarks(current), statefile.RemoveTree(current.directory))
 	case Pause:
 		return current.Process.Pause(ctx)
 	case Resume:

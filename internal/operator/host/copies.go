@@ -137,11 +137,10 @@ func (l *Local) checkDataIsUnshared(current *record) error {
 // checkPathsAreUnshared fails if the node's configuration was written under another root directory, in which one
 // of paths, relative to the node's directory, still resolves to the same file. Copied symbolic links have that effect.
 func (l *Local) checkPathsAreUnshared(current *record, paths ...string) error {
-	config, _ := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName)) // A damaged file names no directory.
-	if owner := identifyFile(config.GenesisDirectory); owner == (fileIdentity{}) || owner == identifyFile(l.GetGenesisDirectory()) {
+	originalRoot := l.findOriginalRoot(current)
+	if originalRoot == "" {
 		return nil
 	}
-	originalRoot := filepath.Dir(config.GenesisDirectory)
 	for _, path := range paths {
 		identity := identifyFile(current.getPath(path))
 		if identity != (fileIdentity{}) && identity == identifyFile(filepath.Join(originalRoot, nodesDirectoryName, current.Name, path)) {
@@ -150,4 +149,24 @@ func (l *Local) checkPathsAreUnshared(current *record, paths ...string) error {
 		}
 	}
 	return nil
+}
+
+// findOriginalRoot returns the root directory under which the node's configuration was written,
+// or "" if that is this root directory or holds no network any more.
+func (l *Local) findOriginalRoot(current *record) string {
+	config, _ := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName)) // A damaged file names no directory.
+	originalRoot := filepath.Dir(config.GenesisDirectory)
+	if identifyFile(config.GenesisDirectory) == (fileIdentity{}) || identifyFile(originalRoot) == identifyFile(l.options.RootDirectory) {
+		return ""
+	}
+	return originalRoot
+}
+
+// removeMarks deletes the node's mark directory, unless it is the original's, in a shared genesis directory.
+func (l *Local) removeMarks(current *record) error {
+	originalRoot := l.findOriginalRoot(current)
+	if originalRoot != "" && identifyFile(filepath.Join(originalRoot, GenesisDirectoryName)) == identifyFile(l.GetGenesisDirectory()) {
+		return nil
+	}
+	return os.RemoveAll(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), current.Name))
 }

@@ -77,7 +77,7 @@ func NewOtherNetworkError(genesisHash chain.Hash) error {
 
 // RemoveGenesis deletes the files that snownet has written to the genesis directory.
 func (l *Local) RemoveGenesis() error {
-	return statefile.RemoveMatching(l.GetGenesisDirectory(), genesisEntryPattern)
+	return statefile.RemoveMatchingOrUnlink(l.GetGenesisDirectory(), genesisEntryPattern)
 }
 
 // ListForeignFiles returns the files that a new network would replace, and that no network has written.

@@ -91,3 +91,28 @@ func TestWipeInACopyKeepsTheLinkedDataOfARenamedOriginal(t *testing.T) {
 	_, violation := os.Stat(original.getPath(linkedSegmentPath))
 	knownissue.ExpectFailure(t, "copies-share-linked-data", violation)
 }
+
+func TestDeletingACopyKeepsTheLinkedHostFilesOfTheOriginal(t *testing.T) {
+	for _, filePath := range []string{"genesis/accounts.bin", "genesis/marks/n0/mark", "snapshots/" + strings.Repeat("a", 64)} {
+		original, _ := newLinkedHost(t, "nodes/n0/data")
+		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(original.getPath(filePath)), 0o700), os.WriteFile(original.getPath(filePath), nil, 0o600)))
+		linkedPath, _, _ := strings.Cut(filePath, "/")
+		replaceWithLink(t, original.getPath(linkedPath))
+		copied := copyHostWithLinks(t, original)
+		require.NoError(t, copied.Uninstall(t.Context()))
+		require.FileExists(t, original.getPath(filePath))
+		require.NoFileExists(t, copied.getPath(filePath))
+	}
+}
+
+func TestCopyWithALinkedGenesisRefusesToDeleteSharedNodes(t *testing.T) {
+	original, _ := newLinkedHost(t, "nodes")
+	replaceWithLink(t, original.GetGenesisDirectory())
+	require.ErrorContains(t, copyHostWithLinks(t, original).Uninstall(t.Context()), "is shared with")
+	require.FileExists(t, original.getPath(linkedSegmentPath))
+}
+
+func replaceWithLink(t *testing.T, path string) {
+	targetDirectory := filepath.Join(t.TempDir(), "disk")
+	require.NoError(t, errors.Join(os.Rename(path, targetDirectory), os.Symlink(targetDirectory, path)))
+}

@@ -173,7 +173,7 @@ func (l *Local) deleteNetwork(ctx context.Context, preconditions Preconditions) 
 	}
 	err = errors.Join(
 		statefile.RemoveMatching(l.getPath(nodesDirectoryName), nodeEntryPattern),
-		statefile.RemoveMatching(l.getPath(snapshotsDirectoryName), snapshotEntryPattern),
+		statefile.RemoveMatchingOrUnlink(l.getPath(snapshotsDirectoryName), snapshotEntryPattern),
 		os.RemoveAll(l.getPath(settingsFileName)))
 	// An operator who shares the root directory still needs the genesis.
 	if err == nil && !statefile.Exists(l.getPath(OperatorStateFileName)) {

@@ -187,7 +187,7 @@ func (l *Local) RemoveReleases() error {
 			patterns = append(patterns, regexp.QuoteMeta(release.Name), regexp.QuoteMeta(filepath.Base(l.getMetadataPath(release.Name))))
 		}
 	}
-	return statefile.RemoveMatching(l.getPath(releasesDirectoryName), strings.Join(patterns, "|"))
+	return statefile.RemoveMatchingOrUnlink(l.getPath(releasesDirectoryName), strings.Join(patterns, "|"))
 }
 
 // wasAdded tells a release from a file of the user's. The first release stored no metadata.

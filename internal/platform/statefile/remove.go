@@ -14,6 +14,17 @@ import (
 // namePattern, with the temporary files of their interrupted writes. It then deletes directory, if
 // that is empty. A missing directory is no error.
 func RemoveMatching(directory, namePattern string) error {
+	return removeMatching(directory, namePattern, false)
+}
+
+// RemoveMatchingOrUnlink is RemoveMatching, except that if directory is a symbolic link with matching entries,
+// it removes only the link. A copy of the parent directory may still use the target.
+func RemoveMatchingOrUnlink(directory, namePattern string) error {
+	_, err := os.Readlink(directory)
+	return removeMatching(directory, namePattern, err == nil)
+}
+
+func removeMatching(directory, namePattern string, shouldUnlink bool) error {
 	pattern, err := regexp.Compile(fmt.Sprintf(`^(?:%s|\.(?:%[1]s)[0-9]+)$`, namePattern))
 	if err != nil {
 		return err
@@ -24,6 +35,9 @@ func RemoveMatching(directory, namePattern string) error {
 	}
 	for _, entry := range entries {
 		if pattern.MatchString(entry.Name()) {
+			if shouldUnlink {
+				return os.Remove(directory)
+			}
 			err = errors.Join(err, RemoveTree(filepath.Join(directory, entry.Name())))
 		}
 	}

@@ -1,0 +1,15 @@
+# Deleting a copy of a network erased the original's linked genesis
+
+Found by a model that tested the [protection of linked data](bug-copy-deletes-linked-data.md).
+
+**Symptom.** `genesis` was a symbolic link. `down --delete` in a `cp -a` copy exited 0 and erased the original's genesis, and its chain too if `nodes` was also a link.
+
+**Cause.** Deletion followed the link. The check for shared data told a copy from its original by their genesis directories, which were the same.
+
+**Fix.** The check compares root directories. Deletion only unlinks a linked `genesis`, `snapshots`, `releases` or `leases`, and a copy keeps the original's marks. A refusal by the local host gives its cause instead of advising `--force`, which does not apply to that host.
+
+**Cost.** The files behind those links outlast the network, and the next network needs new links.
+
+**What is left.** By reading: a copy that shares only `genesis` still starts, and then writes and deletes the same marks as the original. Copy with `cp -aL`.
+
+**Tests.** `TestDeletingACopyKeepsTheLinkedHostFilesOfTheOriginal`, `TestCopyWithALinkedGenesisRefusesToDeleteSharedNodes`.
