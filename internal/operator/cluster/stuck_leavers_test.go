@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestLeaverIsRetiredOnlyIfTheChainAdvancesWithoutIt(t *testing.T) {
@@ -75,4 +77,25 @@ func TestReconnectedLeaverIsRetiredOnlyAfterTheResendTimeout(t *testing.T) {
 	}
 	require.False(t, shouldStop(21*time.Second, 5))
 	require.True(t, shouldStop(20*time.Second+leaverResendTimeout, 5))
+}
+
+// The status is the one that a connected node with a full disk reports after five of six nodes have left the roster.
+func TestConnectedLeaverWithAStaleRosterIsRetired(t *testing.T) {
+	t.Parallel()
+	var leaver, peer NodeStatus
+	leaver.Name, leaver.AcceptedHeight = "n5", 22
+	leaver.Detail = &client.Status{PendingTransfers: 147, Reason: "the disk of /data is full", LiveCount: 1, RosterSize: 6}
+	peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 188, &client.Status{LiveCount: 1, RosterSize: 1}
+	observed := observation{isMember: map[string]bool{"n0": true}}
+	observed.Nodes = []NodeStatus{peer, leaver}
+	tracker, startedAt, isStuck := leaverTracker{}, time.Now(), false
+	for _, elapsed := range []time.Duration{0, 20 * time.Second, 40 * time.Second} {
+		isStuck = tracker.shouldRetire(leaver, startedAt.Add(elapsed), func() observation { return observed })
+	}
+	require.True(t, isStuck)
+	var violation error
+	if mayHoldUnsentTransfers(leaver) {
+		violation = errors.New("n5 counts as cut off, so the drain waits for its pending transfers")
+	}
+	knownissue.ExpectFailure(t, "drain-waits-behind-stale-roster", violation)
 }
