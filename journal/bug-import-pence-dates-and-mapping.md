@@ -16,7 +16,10 @@ A file whose times are all valid as `YYYYMMDDHH` or `YYMMDDHHMM` needs `--time-u
 Refusing `GBp` outright, like `¢`, would have refused two correct uses: a network that is all in pence, and a file in pence with `--scale 2`.
 An output still replaces any other file that it names, as those of `ledger export` and `replay --results` do.
 
+**Second fix.** A model that tested this found that `--scale 2` still read `300,GBP` beside pence as 3.00. Such a file is now refused.
+It also found two needless refusals that the first fix had caused: a scaled import relabelled a network in pence as `GBP`, and a balances file in minor units could not name `GBp`.
+
 **Cost.** Unix times from June 2032 on need `--time-unit s` if every one is also such a date. `--currency GBP` no longer selects unscaled rows in `GBp`.
 An earlier mapping has `GBp` for a first file in pence that was scaled, and `GBP` for an unscaled `Amount (GBp)`. The next unscaled file in the network's real unit is then refused until `currency` in `customers.json` is corrected.
 
-**Test.** `TestMinorUnitCodeIsAnotherCurrency`, `TestCompactDatesAreNotReadAsUnixTimes` and `TestOutputCannotReplaceTheMapping`. `TestPenceImportAloneOrWithAScale` covers the correct uses.
+**Test.** `TestMinorUnitCodeIsAnotherCurrency`, `TestCompactDatesAreNotReadAsUnixTimes` and `TestOutputCannotReplaceTheMapping`. `TestScaleDoesNotMergePenceWithPounds` covers the second fix. `TestPenceImportAloneOrWithAScale` and `TestScaledPenceImportKeepsLaterFilesValid` cover the correct uses.

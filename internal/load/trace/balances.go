@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/bits"
 	"regexp"
+	"strings"
 
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/tabular"
@@ -112,6 +113,9 @@ type balancesReader struct {
 func (r *balancesReader) checkCurrency(table *tabular.Reader) error {
 	for _, column := range r.currencyColumns {
 		currency := readCurrency(table, column)
+		if !r.isByName && strings.ToUpper(currency) == r.mapping.Currency {
+			continue // This file is in minor units, which a code such as GBp may name.
+		}
 		if r.mapping.Currency = cmp.Or(r.mapping.Currency, currency); currency != "" && !isSameCurrency(currency, r.mapping.Currency) {
 			return table.WrapError(column, fmt.Errorf("%w; remove the rows in other currencies", newCurrencyError(r.mapping.Currency)))
 		}

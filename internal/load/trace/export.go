@@ -66,6 +66,8 @@ type exportReader struct {
 	currency        string
 	currencyColumns []int
 	currencies      currencyMatcher
+	// firstUnit is the first selected value of a currency column, before --scale converts it.
+	firstUnit string
 	// skippedCounts has the rows that the last scan left out, by the option that did so.
 	skippedCounts map[string]uint64
 }
@@ -165,11 +167,19 @@ func (r *exportReader) findExcludingOption(table *tabular.Reader, currencyColumn
 		}
 	}
 	for _, column := range currencyColumns {
-		currency := r.options.scaleCurrency(readCurrency(table, column))
+		unit := readCurrency(table, column)
+		currency := r.options.scaleCurrency(unit)
 		if r.currency == "" {
 			r.currency = strings.Clone(currency)
 		}
-		if currency == "" || isSameCurrency(currency, r.currency) {
+		if currency == "" {
+			continue
+		} else if isSameCurrency(currency, r.currency) {
+			if r.firstUnit == "" {
+				r.firstUnit = strings.Clone(unit)
+			} else if !isSameCurrency(unit, r.firstUnit) {
+				return "", table.WrapError(column, fmt.Errorf("an earlier amount is in %q, and --scale applies to every row; import the two units from separate files", r.firstUnit))
+			}
 			continue
 		} else if r.options.Currency != "" {
 			return "--currency " + r.currency, nil

@@ -83,7 +83,7 @@ func Import(ctx context.Context, options ImportOptions, mapping *customers.Mappi
 			i.writeBalances(records)
 			return nil
 		}, func() error {
-			mapping.Decimals, mapping.Currency, mapping.CurrencySymbol = &i.summary.Decimals, i.export.currency, i.export.amounts.currency
+			mapping.Decimals, mapping.Currency, mapping.CurrencySymbol = &i.summary.Decimals, cmp.Or(mapping.Currency, i.export.currency), i.export.amounts.currency
 			return mapping.Save()
 		})
 	})

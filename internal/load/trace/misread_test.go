@@ -315,6 +315,23 @@ func TestPenceImportAloneOrWithAScale(t *testing.T) {
 	}
 }
 
+func TestScaleDoesNotMergePenceWithPounds(t *testing.T) {
+	for _, currency := range []string{"", "GBp", "GBP"} {
+		_, _, err := importExport(t, penceExport+"b,a,300,GBP\n", ImportOptions{Scale: new(2), Currency: currency})
+		assert.ErrorContains(t, err, "separate files", currency)
+	}
+}
+
+func TestScaledPenceImportKeepsLaterFilesValid(t *testing.T) {
+	for _, test := range []struct{ first, last string }{{penceExport, penceExport}, {poundExport, "account,balance,currency\n0,250,GBp\n"}} {
+		directory := t.TempDir()
+		require.NoError(t, loadFile(t, directory, test.first))
+		_, _, err := importInto(t, directory, penceExport, ImportOptions{Scale: new(2)})
+		require.NoError(t, err)
+		assert.NoError(t, loadFile(t, directory, test.last), test.last)
+	}
+}
+
 func TestCompactDatesAreNotReadAsUnixTimes(t *testing.T) {
 	importTimes := func(first, second, unit string) (string, error) {
 		trace, _, err := importExport(t, "time,from,to,amount\n"+first+",a,b,1\n"+second+",a,b,1\n", ImportOptions{TimeUnit: unit})
