@@ -8,6 +8,8 @@ Found by a model that tested recent fixes, on real processes.
 
 **Fix.** Before an epoch starts on a quorum of disks whose nodes were not running, `searchWithoutQuorum` runs some of them for 6 s. The later validators call them, and the existing refusals apply. The started nodes are no quorum of any known roster, even with the members that could not be stopped. Calling `contactPeers` instead would start a quorum, which could accept blocks on the old release before the operator has confirmed the plan. The search is skipped if the plan is refused already, so it can only add a refusal.
 
+**Regression.** A model that tested the fix found that three of five nodes are a quorum under release 1, so a declined plan had accepted blocks. The search now runs at most half of a roster.
+
 **Checks.** One run each on real processes. The reproduction ends with "a quorum may still be running". After a declined plan, the next plan has the same height and roster, also on release 2. `--release` still moves nodes off a release that exits at each start.
 
 **Cost.** Such a recovery takes about 6 s longer, or 20 s if the nodes crash at their start, and reads the disks twice. The started nodes run their old release, and may write to their disks before the prompt.

@@ -120,15 +120,20 @@ func (i Inventory) listPossibleHeights(name string) Heights {
 // known to be stopped are no quorum. members names the newest roster on any disk. The operator
 // vouches that the nodes on destroyedHosts, which are values of Node.Host, never run again.
 func (i Inventory) CanRecover(members, destroyedHosts []string) error {
-	isStopped := map[string]bool{}
-	for _, status := range i.Nodes {
-		isStopped[status.Name] = status.Health == HealthStopped || status.Detail == nil && slices.Contains(destroyedHosts, status.Host)
-	}
-	running := slices.DeleteFunc(slices.Clone(members), func(name string) bool { return isStopped[name] })
+	running := i.ListPossiblyRunning(members, destroyedHosts)
 	if i.IsQuorum(len(running), len(members)) {
 		return fmt.Errorf("%w: %d of %d validators could not be stopped: %s", ErrLiveQuorum, len(running), len(members), FormatNames(running))
 	}
 	return nil
+}
+
+// ListPossiblyRunning returns the members that are neither known to be stopped nor silent on one of destroyedHosts.
+func (i Inventory) ListPossiblyRunning(members, destroyedHosts []string) []string {
+	isStopped := map[string]bool{}
+	for _, status := range i.Nodes {
+		isStopped[status.Name] = status.Health == HealthStopped || status.Detail == nil && slices.Contains(destroyedHosts, status.Host)
+	}
+	return slices.DeleteFunc(slices.Clone(members), func(name string) bool { return isStopped[name] })
 }
 
 func (i Inventory) newQuorumError(names []string, voterCount, rosterSize int) error {

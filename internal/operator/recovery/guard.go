@@ -118,18 +118,8 @@ func (g quorumGuard) listUnreadRosters(plan *Plan) [][]chain.Validator {
 // checkRoster fails if the members that are not known to be stopped or destroyed are a quorum. A node with
 // an unreadable disk counts as running, since it may start later without knowing of the new epoch.
 func (g quorumGuard) checkRoster(members []string) error {
-	known := g.Inventory
-	known.Nodes = slices.Clone(g.Nodes)
-	// A later entry of a name replaces an earlier one.
-	unreadable := g.listUnreadable()
-	for _, name := range unreadable {
-		known.Nodes = append(known.Nodes, inventory.NodeStatus{Node: inventory.Node{Name: name}, Health: inventory.HealthUnreachable})
-	}
-	for _, name := range g.destroyedNodes {
-		known.Nodes = append(known.Nodes, inventory.NodeStatus{Node: inventory.Node{Name: name}, Health: inventory.HealthStopped})
-	}
-	if err := known.CanRecover(members, nil); err != nil {
-		if len(unreadable) > 0 {
+	if err := g.buildKnownInventory().CanRecover(members, nil); err != nil {
+		if unreadable := g.listUnreadable(); len(unreadable) > 0 {
 			return fmt.Errorf("%w; %w", err, g.describeUnreadable(unreadable))
 		}
 		var hosts []string
@@ -144,6 +134,20 @@ func (g quorumGuard) checkRoster(members []string) error {
 		return fmt.Errorf("%w; start the agents of host %s or, if those machines never run again, name them with --destroyed", err, inventory.FormatNames(slices.Compact(hosts)))
 	}
 	return nil
+}
+
+// buildKnownInventory marks the nodes with unreadable disks as unreachable, and the destroyed ones as stopped.
+func (g quorumGuard) buildKnownInventory() inventory.Inventory {
+	known := g.Inventory
+	known.Nodes = slices.Clone(g.Nodes)
+	// A later entry of a name replaces an earlier one.
+	for _, name := range g.listUnreadable() {
+		known.Nodes = append(known.Nodes, inventory.NodeStatus{Node: inventory.Node{Name: name}, Health: inventory.HealthUnreachable})
+	}
+	for _, name := range g.destroyedNodes {
+		known.Nodes = append(known.Nodes, inventory.NodeStatus{Node: inventory.Node{Name: name}, Health: inventory.HealthStopped})
+	}
+	return known
 }
 
 // checkBeforeStopping applies checkRoster to the launcher's nodes, as if every stop had succeeded.

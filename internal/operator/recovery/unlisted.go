@@ -193,7 +193,7 @@ func (r *recoverer) searchWithoutQuorum(ctx context.Context) (hasStartedNodes bo
 	return true, r.runContactNodes(ctx, host.ActionRequest{Action: host.Start, Names: names})
 }
 
-// selectNonQuorum returns up to maxContactNodes survivors that are no quorum of any roster of plan, even with the members that
+// selectNonQuorum returns up to maxContactNodes survivors that are no majority of any roster of plan, even with the members that
 // may be running. It takes only those of nodes that have the whole surviving chain, since a shorter one may have another roster.
 func (g quorumGuard) selectNonQuorum(plan *Plan, nodes []Node) (names []string) {
 	for _, node := range nodes {
@@ -207,7 +207,8 @@ func (g quorumGuard) selectNonQuorum(plan *Plan, nodes []Node) (names []string) 
 			for _, member := range roster {
 				members = append(members, member.Name)
 			}
-			return extended.checkRoster(members) != nil
+			// Under release 1, a bare majority can accept blocks.
+			return 2*len(extended.buildKnownInventory().ListPossiblyRunning(members, nil)) > len(members)
 		}) {
 			g, names = extended, append(names, node.Name)
 		}

@@ -23,7 +23,7 @@ func TestEveryUnreadValidatorStartedByHandMustBeDestroyed(t *testing.T) {
 }
 
 func TestSearchForValidatorsStartsNoQuorum(t *testing.T) {
-	for letters, expected := range map[string][]string{"i": nil, "iii": {"n1"}, "iiu": nil, "iiiiii": {"n1", "n2", "n3"}, "iiiiuu": {"n1"}} {
+	for letters, expected := range map[string][]string{"i": nil, "iii": {"n1"}, "iiu": nil, "iiiii": {"n1", "n2"}, "iiiiu": {"n1"}, "iiiiii": {"n1", "n2", "n3"}, "iiiiuu": {"n1"}} {
 		guard, plan := buildSituation(letters)
 		var nodes []Node
 		for index := range plan.intactKeys {
