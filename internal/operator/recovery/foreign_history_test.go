@@ -1,0 +1,49 @@
+package recovery
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/platform/knownissue"
+)
+
+func TestForeignHistoryIsNotCountedAsDroppedBlocks(t *testing.T) {
+	require.NoError(t, findFalseDroppedCount(t, 5))
+	knownissue.ExpectFailure(t, "foreign-history-counted-as-dropped", findFalseDroppedCount(t, 12))
+}
+
+// findFalseDroppedCount plans a recovery of disks at height 10. The history of n0 is another network's, up to foreignHeight.
+func findFalseDroppedCount(t *testing.T, foreignHeight int) error {
+	const height = 10
+	n := newTestNetwork(t, height)
+	for index := 1; index < testNodeCount; index++ {
+		n.runNode(index, height)
+	}
+	foreignGenesis, err := chain.NewGenesis(chain.DefaultParameters(), n.accounts, n.genesis.Validators)
+	require.NoError(t, err)
+	n.useStore(0, func(opened *store.Store) error {
+		state := execution.NewState(foreignGenesis, n.accounts)
+		for range foreignHeight {
+			block, _ := state.Build(nil, chain.Header{Proposer: 1}, nil, nil)
+			executed, err := state.Apply(block)
+			require.NoError(t, err)
+			require.NoError(t, opened.History.Append(executed))
+		}
+		require.NoError(t, opened.Log.CommitAccepted(n.listBlocks(height), height))
+		data := n.states[height].Encode()
+		return opened.SaveSnapshot(store.NewManifest(height, n.blocks[height].ID, data), data)
+	})
+
+	plan, err := n.buildPlan(true)
+	require.NoError(t, err)
+	require.EqualValues(t, height+1, plan.Height)
+	if droppedCount := plan.countDroppedBlocks(n.surveyNodes(), height); droppedCount != 0 {
+		return fmt.Errorf("the plan keeps every accepted block, but counts %d as dropped", droppedCount)
+	}
+	return nil
+}
