@@ -19,6 +19,7 @@ import (
 const (
 	// verificationTimeout bounds one read of an archive node's whole history.
 	verificationTimeout = 2 * time.Hour
+	hostProbeInterval   = time.Second
 	// An archive node gets maxRepairAttempts times defaultRepairInterval to fetch its damaged blocks again.
 	maxRepairAttempts     = 5
 	defaultRepairInterval = 2 * time.Second
@@ -27,7 +28,7 @@ const (
 // errDamagedCopy does not match inventory.ErrHistory, after which a rollout would repeat the verification without end.
 var errDamagedCopy = errors.New("refused, because the other archive nodes have no verified copy")
 
-// VerifyHistoryTask returns the heights that are damaged or absent in the named node's history, below its highest intact block.
+// VerifyHistoryTask returns the heights that are damaged or absent in the named node's history. The last range has no upper bound.
 var VerifyHistoryTask = host.Task[string, inventory.Heights]{
 	Name: "verify-history",
 	Run: func(ctx context.Context, local *host.Local, name string) (inventory.Heights, error) {
@@ -36,15 +37,30 @@ var VerifyHistoryTask = host.Task[string, inventory.Heights]{
 			return nil, err
 		}
 		ranges, err := store.ListIntactRanges(ctx, dataDirectory)
-		intact := inventory.NewHeights(mapSlice(ranges, func(heights store.Range) client.HeightRange { return client.HeightRange(heights) }))
-		if len(intact) == 0 {
+		if err != nil {
 			return nil, err
 		}
-		return inventory.Heights{{First: 1, Last: intact[len(intact)-1].Last}}.Subtract(intact), nil
+		intact := inventory.NewHeights(mapSlice(ranges, func(heights store.Range) client.HeightRange { return client.HeightRange(heights) }))
+		return inventory.AllHeights().Subtract(intact), nil
 	},
 }
 
-// historyGaps maps node names to their results of VerifyHistoryTask.
+// excludeUnwrittenHeights returns gaps, a result of VerifyHistoryTask, without the heights above both the highest
+// intact block and the HistoryRanges of status, which must precede the read. A node lists a height there only
+// after it has written the block, which does not hold for AcceptedHeight.
+func excludeUnwrittenHeights(gaps inventory.Heights, status NodeStatus) inventory.Heights {
+	written := inventory.AllHeights().Subtract(gaps)
+	if status.Detail != nil {
+		written = append(written, status.Detail.HistoryRanges...)
+	}
+	unwritten := inventory.AllHeights()
+	for _, heights := range written {
+		unwritten[0].First = max(unwritten[0].First, heights.Last+1)
+	}
+	return gaps.Subtract(unwritten)
+}
+
+// historyGaps maps node names to their results of excludeUnwrittenHeights.
 type historyGaps map[string]inventory.Heights
 
 // listDamagedHeights returns the heights that the node reports, but does not store intact.
@@ -115,9 +131,9 @@ func (n *Network) readHistoryGaps(ctx context.Context, archives []NodeStatus, ga
 		reads.Go(func() {
 			target, err := n.ConnectHost(status.Host)
 			if err == nil {
-				results[index], err = VerifyHistoryTask.Call(readCtx, target, status.Name)
+				results[index], err = verifyHistoryOnHost(readCtx, target, status.Name)
 			}
-			failures[index] = err
+			results[index], failures[index] = excludeUnwrittenHeights(results[index], status), err
 		})
 	}
 	if reads.Wait(); ctx.Err() != nil {
@@ -133,6 +149,25 @@ func (n *Network) readHistoryGaps(ctx context.Context, archives []NodeStatus, ga
 		gaps[status.Name] = results[index]
 	}
 	return nil
+}
+
+// verifyHistoryOnHost runs VerifyHistoryTask, and cancels it if target answers no other call for hostLossTimeout.
+// A paused agent keeps its connections open, so the task alone would block until verificationTimeout.
+func verifyHistoryOnHost(ctx context.Context, target host.Host, name string) (inventory.Heights, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	defer cancel(nil)
+	probes.Go(func() {
+		timer := time.AfterFunc(hostLossTimeout, func() { cancel(fmt.Errorf("its host has not answered for %s", hostLossTimeout)) })
+		defer timer.Stop()
+		for clock.Sleep(ctx, hostProbeInterval) {
+			if _, err := target.Describe(ctx); err == nil {
+				timer.Reset(hostLossTimeout)
+			}
+		}
+	})
+	return VerifyHistoryTask.Call(ctx, target, name)
 }
 
 // requestRepair makes the node read the first block of each range of damaged. It then salvages that segment and backfills.

@@ -2,19 +2,24 @@ package cluster
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -35,12 +40,12 @@ func startWithDamagedArchive(t *testing.T, extraTasks ...host.AnyTask) (network 
 	getDataDirectory := func(name string) string { return filepath.Join(hosting.options.RootDirectory, "nodes", name, "data") }
 	for _, name := range []string{"n0", "n1"} {
 		appendHistory(t, getDataDirectory(name), 1, store.Range{First: 1, Last: 20})
+		status := []byte(`{"history_ranges": [{"first": 1, "last": 20}]}`)
+		require.NoError(t, statefile.Write(filepath.Join(getDataDirectory(name), hosttest.StatusFileName), status))
 	}
 	for _, name := range []string{"n2", "n3", "n4", "n5"} { // A successor of n0 does not get the block.
 		require.NoError(t, statefile.Write(filepath.Join(getDataDirectory(name), hosttest.NoBackfillFileName), nil))
 	}
-	status := []byte(`{"history_ranges": [{"first": 1, "last": 1000000000000000}]}`)
-	require.NoError(t, statefile.Write(filepath.Join(getDataDirectory("n1"), hosttest.StatusFileName), status))
 	header, err := store.ReadAcceptedHeader(getDataDirectory("n1"), damagedArchiveHeight)
 	require.NoError(t, err)
 	paths, err := filepath.Glob(filepath.Join(getDataDirectory("n1"), "history", "*1.ascending.*"))
@@ -67,6 +72,36 @@ func TestResyncKeepsTheOnlyIntactCopyOfABlock(t *testing.T) {
 	requireNames(t, names, err, "n0")
 }
 
+func TestResyncDetectsDamageAtTheEndOfTheOtherHistory(t *testing.T) {
+	t.Parallel()
+	network, intactDirectory, _ := startWithDamagedArchive(t, VerifyHistoryTask)
+	damagedDirectory := filepath.Join(intactDirectory, "..", "..", "n1", "data")
+	require.NoError(t, os.RemoveAll(filepath.Join(damagedDirectory, "history")))
+	require.NoError(t, os.Mkdir(filepath.Join(damagedDirectory, "history"), 0o700))
+	options := RestartOptions{Selector: selectNames("n0"), Resync: true}
+	_, err := network.Restart(t.Context(), options)
+	require.ErrorIs(t, err, errDamagedCopy)
+	require.ErrorContains(t, err, "heights 1-20 of n0")
+
+	appendHistory(t, damagedDirectory, 1, store.Range{First: 1, Last: 19})
+	_, err = network.Restart(t.Context(), options)
+	require.ErrorIs(t, err, errDamagedCopy)
+	require.ErrorContains(t, err, "heights 20 of n0")
+
+	appendHistory(t, damagedDirectory, 1, store.Range{First: 20, Last: 20})
+	names, err := network.Restart(t.Context(), options)
+	requireNames(t, names, err, "n0")
+}
+
+func TestHeightsWrittenAfterTheStatusAreNoGaps(t *testing.T) {
+	t.Parallel()
+	gaps := inventory.AllHeights().Subtract(inventory.Heights{{First: 2, Last: 10}})
+	status := NodeStatus{Detail: &client.Status{AcceptedHeight: 30}}
+	require.Equal(t, "1", excludeUnwrittenHeights(gaps, status).String())
+	status.Detail.HistoryRanges = []client.HeightRange{{First: 1, Last: 20}}
+	require.Equal(t, "1, 11-20", excludeUnwrittenHeights(gaps, status).String())
+}
+
 func TestDrainedArchiveWithTheOnlyIntactCopyIsNotDeleted(t *testing.T) {
 	t.Parallel()
 	network, intactDirectory, repairArchive := startWithDamagedArchive(t, VerifyHistoryTask)
@@ -91,4 +126,34 @@ func TestResyncKeepsTheOnlyIntactCopyBehindAnOlderAgent(t *testing.T) {
 	}
 	_, violation := store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)
 	knownissue.ExpectFailure(t, "older-agent-verifies-no-archive", violation)
+}
+
+// slowHost needs an hour for a task, and blocks in Describe from pausedAt on.
+type slowHost struct {
+	host.Host
+	pausedAt time.Time
+}
+
+func (h slowHost) Describe(ctx context.Context) (host.Description, error) {
+	if time.Now().After(h.pausedAt) {
+		<-ctx.Done()
+	}
+	return host.Description{}, ctx.Err()
+}
+
+func (slowHost) RunTask(ctx context.Context, _ host.AnyTask, _ json.RawMessage) (json.RawMessage, error) {
+	clock.Sleep(ctx, time.Hour)
+	return json.RawMessage("[]"), context.Cause(ctx)
+}
+
+func TestVerificationIsCanceledOnlyIfTheHostStopsAnswering(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		target := slowHost{pausedAt: time.Now().Add(90 * time.Minute)}
+		_, err := verifyHistoryOnHost(t.Context(), target, "n1")
+		require.NoError(t, err)
+		_, err = verifyHistoryOnHost(t.Context(), target, "n1")
+		require.ErrorContains(t, err, "has not answered")
+		require.LessOrEqual(t, time.Since(target.pausedAt), hostLossTimeout)
+	})
 }
