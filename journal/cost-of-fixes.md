@@ -9,8 +9,10 @@ Every audit passed.
 | a41387e | 257, 266, 268 | 21.0, 18.9, 17.9 | 780 to 787 | 681 to 689 | 141 to 144 |
 | 4569525, beside the next row | 271, 268, 266 | 18.0, 17.4, 16.7 | 738 to 746 | 526 to 527 | 142 to 146 |
 | e8f73bd, with two syncs for each commit | 267, 270, 273 | 22.1, 19.7, 19.4 | 777 to 786 | 742 to 754 | 145 to 153 |
+| 4569525, beside the next row | 269, 257, 261 | 18.3, 18.2, 17.7 | 740 to 746 | 525 to 530 | 137 to 141 |
+| e3696df, with the last change to the node | 271, 267, 272 | 22.3, 20.7, 20.5 | 785 to 786 | 739 to 751 | 146 to 149 |
 
-The median CPU time rose by 11% up to a41387e and by 13% up to e8f73bd, and the latency by no more than its spread. The rise was not traced to single fixes.
+The median CPU time rose by 11% up to a41387e, 13% up to e8f73bd and 14% up to e3696df. The median p99 rose by 10 ms in the last pair. The rise was not traced to single fixes.
 The peak counts the accounts in both builds, but the nodes of a machine used to share those 38 MiB and no longer do.
 
 ## The long fault tests
@@ -23,4 +25,4 @@ These ran once each at their full size, on a41387e, on five to eight cores of a 
 | `churn.py` | **Fails P3**: the slowest of 1.8 million transfers took 2,492 ms. None of 1,799 actions failed. |
 | `soak.py` | **Fails P3**: transfers that were sent after the heal took up to 90 s, behind a backlog of 1.5 million, and others 3.4 s six minutes later. Memory and pools stayed within their caps. |
 
-The first late transfers of `churn.py` and the last of `soak.py` fall within the same ten seconds, which suggests a stall of the machine. No run on an idle one has confirmed that.
+The first late transfers of `churn.py` and the last of `soak.py` fall within the same ten seconds, which suggests a stall of the machine. [Later runs](fault-runs.md#after-the-last-round-of-fixes) with idle cores passed.

@@ -250,6 +250,8 @@ One 32-core machine with one disk, which other tests shared. No run lost an answ
 | `churn.py` | `ed97797` | 6, saturated | Exit 1: slowest 15 s, with a send lag of up to 9.6 s. All 1,315 actions completed |
 | `checkpoints.py` | `7162692` | 9, beside `churn.py` | Exit 1: only two kills met a checkpoint, and it needs three |
 | `checkpoints.py` | `2fb526d` | 12 | Exit 0, with five kills |
+| `soak.py` | `bb57ce7` | 32, beside `churn.py` and other tests | Exit 0: slowest 1,999 ms |
+| `churn.py` | `bb57ce7` | The same, with data on tmpfs | Exit 0: slowest 740 ms. All 1,800 actions completed |
 
 A model's own client then sent 140 transfers a second to 540 validators on 26 cores, whose idle share was 10 to 40%. Each row is one run.
 
