@@ -12,7 +12,7 @@ scripts/faults/open_payments.py ./snownet control --case prefix --trigger 0
 While its bug exists, a case prints a report with a failed check and exits 1. A traceback without a report means that the setup failed.
 `--trigger 0` runs the control. The scripts need Linux, and `open_drains.py`, `open_history.py` and `open_latency.py` need the Python packages of [`promises.py`](../docs/fault-tests.md).
 
-Each result is from one run at 1105a24, where every control passed once. "Earlier runs" counts the failures of the tester's own script, at an earlier commit.
+Unless its section names another commit, each result is from one run at 1105a24, where every control passed once. "Earlier runs" counts the failures of the tester's own script, at an earlier commit.
 
 ## Payments: [open_payments.py](../scripts/faults/open_payments.py)
 
@@ -30,7 +30,7 @@ A variant of `sparse-trace` whose row with nonce 9 lacks funds used to leave a p
 
 ## Drains: [open_drains.py](../scripts/faults/open_drains.py)
 
-Five nodes. Both cases are drain-waits-for-decided-transfers. Run `full-disk` as root under `unshare --mount`.
+The first two cases have five nodes, and are drain-waits-for-decided-transfers. Run the `full-disk` cases as root under `unshare --mount`.
 
 | Case | Trigger | Result | Control | Earlier runs |
 | --- | --- | --- | --- | --- |
@@ -38,6 +38,12 @@ Five nodes. Both cases are drain-waits-for-decided-transfers. Run `full-disk` as
 | `full-disk` | With `--archive 0`, n4 is partitioned and admits 20 transfers while its peers prune. Its disk fills, the partition heals, and it is drained | The drain times out at 35 s, with 20 pending transfers | Free disk: 4 s | 2 of 2 |
 
 `full-disk` does not check whether the peers decided those transfers. If they did not, the wait is correct.
+
+The next case has six nodes. It and its control ran once, at db7eb72.
+
+| Case | Known issue | Trigger | Result | Control |
+| --- | --- | --- | --- | --- |
+| `full-disk-stale-roster` | drain-waits-behind-stale-roster | The disk of n4 fills under load, and one `drain` names n1 to n5 | The drain times out at 40 s. n4 reports 158 pending transfers, and n5 has not left either | Only n4 is drained: 7 s |
 
 ## Epochs: [open_epochs.py](../scripts/faults/open_epochs.py)
 
@@ -60,13 +66,28 @@ The other two cases start with three nodes, and end with two accepted transfers 
 
 ## History: [open_history.py](../scripts/faults/open_history.py)
 
-Six nodes in three sites, with one archive node. The case is distant-batch-needs-retry.
+The first case is distant-batch-needs-retry. It has six nodes in three sites, with one archive node.
 
 | Case | Trigger | Result | Control | Earlier runs |
 | --- | --- | --- | --- | --- |
 | `distant-batch` | Under load, 1,000 transfers are sent 0.1 s apart. A node at 300 ms from the archive node prunes them, and receives them again as one batch | 503 after 30 s, with 780 `accepted` and 220 `refused` | 70 ms: 200 after 9 s | 2 of 2 |
 
 The script uses `--site-rtt` and sends only the first request. The tester delayed IP packets between network namespaces instead, and got about 570 results.
+
+The next two cases have four nodes. Each and its control ran once, at db7eb72.
+
+| Case | Known issue | Trigger | Result | Control |
+| --- | --- | --- | --- | --- |
+| `abandoned-history` | foreign-history-below-gap | The network is backed up, runs at least 30 more blocks, and is restored. At least 200 blocks later, n0 gets its `history/` of the abandoned run | 30 s after `up`, n0 serves an abandoned block, and the others the kept one | n0 keeps its history |
+| `foreign-history` | foreign-history-counted-as-dropped | Above height 220, the network stops and n3 gets another network's `history/` of about 3,000 blocks. `recover --force` runs | `audit` fails P1 for 2,839 dropped blocks | n3 keeps its history |
+
+## Releases: [open_releases.py](../scripts/faults/open_releases.py)
+
+Three nodes. The case needs `--release-2 BINARY`. It and its control ran once, at db7eb72.
+
+| Case | Known issue | Trigger | Result | Control |
+| --- | --- | --- | --- | --- |
+| `relinked-releases` | linked-releases-outlast-deletion | Release 2 runs `up --release candidate` with a linked `releases/`. After `down --delete`, the current binary does the same with the same link target | n0 runs release 2 | No link |
 
 ## Latency: [open_latency.py](../scripts/faults/open_latency.py)
 

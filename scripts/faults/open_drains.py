@@ -16,11 +16,11 @@ UP_FLAGS = ("--nodes", 5, "--accounts", 1000)
 NODE_NAME = "n4"
 
 
-def check_drain(network: Reproduction, timeout_seconds: int) -> CaseResult:
-    """Checks that NODE_NAME drains within timeout_seconds."""
+def check_drain(network: Reproduction, timeout_seconds: int, *other_names: str) -> CaseResult:
+    """Checks that one drain of other_names and NODE_NAME finishes within timeout_seconds."""
     node = network.get_node(NODE_NAME)
     start_time = time.monotonic()
-    exit_status = network.get_exit_status("drain", NODE_NAME, "--timeout", f"{timeout_seconds}s")
+    exit_status = network.get_exit_status("drain", *other_names, NODE_NAME, "--timeout", f"{timeout_seconds}s")
     report: harness.Document = {"drain_exit_status": exit_status, "drain_seconds": round(time.monotonic() - start_time)}
     if status := harness.get_status(node):
         report |= {field: status.get(field) for field in ("health", "reason", "pending_transfers")}
@@ -111,5 +111,28 @@ def drain_with_full_disk_and_cut_link(network: Reproduction) -> CaseResult:
         "no pending transfer is dropped": submit_response.get("status") != "pending" or repeat_response.get("already_known", False)}
 
 
+def drain_with_full_disk_and_stale_roster(network: Reproduction) -> CaseResult:
+    network.run_command("up", "--nodes", 6, "--accounts", 1000, "--depth", 8, "--eviction-timeout", "5s")
+    data_directory = network.output_directory / "network" / "nodes" / NODE_NAME / "data"
+    mount_tmpfs(network, data_directory)
+    node = network.get_node(NODE_NAME)
+    workload = Workload(0, node["detail"]["genesis_hash"], network.run_command("keys", "export", 1)["keys"])
+    replay, start_time = network.start_load(2500, 90)
+    harness.sleep_until(start_time + 2)
+    # The delay keeps the transfer pending until the disk is full.
+    network.run_command("fault", "slow", NODE_NAME, "--delay", "2s")
+    time.sleep(1)
+    post_transfers(node, workload.sign_payment(Payment(1, 2, 0, 100_000)).json_text)
+    fill_file_system(data_directory)
+    wait_until(lambda: "is full" in network.get_node(NODE_NAME)["detail"].get("reason", ""), f"{NODE_NAME} reports its full disk", 30)
+    network.run_command("fault", "heal")
+    network.stop_load(replay)
+    if not network.get_node(NODE_NAME)["detail"].get("pending_transfers"):
+        raise RuntimeError(f"pending_transfers of {NODE_NAME} is 0 before the drain; expected at least 1")
+    return check_drain(network, 40, *(("n1", "n2", "n3", "n5") if network.has_trigger else ()))
+
+
 if __name__ == "__main__":
-    run_case(__doc__, {"narrow-link": drain_with_narrow_link, "full-disk": drain_with_full_disk, "full-disk-cut-link": drain_with_full_disk_and_cut_link})
+    run_case(__doc__, {
+        "narrow-link": drain_with_narrow_link, "full-disk": drain_with_full_disk, "full-disk-cut-link": drain_with_full_disk_and_cut_link,
+        "full-disk-stale-roster": drain_with_full_disk_and_stale_roster})

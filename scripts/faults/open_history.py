@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Reproduces faults in reads of history that a node has pruned. See journal/open-finds.md."""
+"""Reproduces faults with pruned or foreign history. See journal/open-finds.md."""
 
 import collections
 import concurrent.futures
+import shutil
 import time
 import urllib.error
 
@@ -10,6 +11,8 @@ import harness
 from promise_check.record import Payment
 from promise_check.workload import MAX_BATCH_SIZE, Workload, format_batch
 from reproduction import CaseResult, Reproduction, post_transfers, run_case, wait_until
+
+FOREIGN_HISTORY_FLAGS = ("--nodes", 4, "--accounts", 10_000, "--snapshot-interval", 65, "--depth", 8)
 
 
 def resend_distant_batch(network: Reproduction) -> CaseResult:
@@ -86,5 +89,61 @@ def stream_pruned_blocks(network: Reproduction) -> CaseResult:
     return report, {"every stream is complete": result_counts["complete"] == stream_count}
 
 
+def advance_to_height(network: Reproduction, min_height: int) -> int:
+    """Runs a load until every node has accepted min_height. Returns the highest accepted height."""
+    def get_heights() -> list[int]:
+        return [node.get("accepted_height") or 0 for node in network.list_nodes()]
+
+    replay, _ = network.start_load(300, 120, delay=1)
+    wait_until(lambda: min(get_heights()) >= min_height, f"every node has accepted height {min_height}")
+    network.stop_load(replay)
+    return max(get_heights())
+
+
+def restore_abandoned_history(network: Reproduction) -> CaseResult:
+    network_directory = network.output_directory / "network"
+    history_directory = network_directory / "nodes/n0/data/history"
+    network.run_command("up", *FOREIGN_HISTORY_FLAGS)
+    fork_height = advance_to_height(network, 80)
+    network.run_command("down")
+    backup_directory = shutil.copytree(network_directory, network.output_directory / "network.backup", symlinks=True)
+    network.run_command("up")
+    advance_to_height(network, fork_height + 30)
+    network.run_command("down")
+    abandoned_history = history_directory.rename(network.output_directory / "history.abandoned")
+    shutil.rmtree(network_directory)
+    backup_directory.rename(network_directory)
+    network.run_command("up")
+    advance_to_height(network, fork_height + 200)
+    network.run_command("down")
+    if network.has_trigger:
+        shutil.rmtree(history_directory)
+        abandoned_history.rename(history_directory)
+    network.run_command("up", "--min-ready", 1)
+    # The backfill has 30 s to replace the abandoned blocks.
+    time.sleep(30)
+    block_ids = {node["name"]: harness.request_json(f"{node['api_url']}/v1/blocks/{fork_height + 25}", 30)[1].get("id") for node in network.list_nodes()}
+    return {"block_ids": block_ids}, {"every node serves the same block above the fork": all(block_ids.values()) and len(set(block_ids.values())) == 1}
+
+
+def recover_with_foreign_history(network: Reproduction) -> CaseResult:
+    nodes_directory = network.output_directory / "network" / "nodes"
+    network.run_command("generate", "--transfers", 3000, "--block-transfers", 1, *FOREIGN_HISTORY_FLAGS)
+    foreign_history = shutil.copytree(nodes_directory / "n0/data/history", network.output_directory / "history.foreign")
+    network.run_command("down", "--delete")
+    network.run_command("up", "--archive", 2, *FOREIGN_HISTORY_FLAGS)
+    advance_to_height(network, 220)
+    network.run_command("down")
+    if network.has_trigger:
+        # `recover` does not start n3 in its search for running validators. A start would quarantine foreign_history.
+        shutil.rmtree(nodes_directory / "n3/data/history")
+        foreign_history.rename(nodes_directory / "n3/data/history")
+    network.run_command("recover", "--force", "--yes")
+    verdicts = network.summarize_audit(network.start_command("audit"))
+    return {"P1": verdicts["P1"]}, {"the audit passes": verdicts["verdict"] == "pass"}
+
+
 if __name__ == "__main__":
-    run_case(__doc__, {"distant-batch": resend_distant_batch, "evicted-holder": read_block_of_evicted_node, "concurrent-streams": stream_pruned_blocks})
+    run_case(__doc__, {
+        "distant-batch": resend_distant_batch, "evicted-holder": read_block_of_evicted_node, "concurrent-streams": stream_pruned_blocks,
+        "abandoned-history": restore_abandoned_history, "foreign-history": recover_with_foreign_history})
