@@ -19,6 +19,9 @@ An output still replaces any other file that it names, as those of `ledger expor
 **Second fix.** A model that tested this found that `--scale 2` still read `300,GBP` beside pence as 3.00. Such a file is now refused.
 It also found two needless refusals that the first fix had caused: a scaled import relabelled a network in pence as `GBP`, and a balances file in minor units could not name `GBp`.
 
+**Third fix.** The next tester found that the second refused pence beside a column `account_currency` of `GBP`, and took `GBp` for the minor unit of a network with four decimals.
+Units are now compared within each column, and such balances need two decimals (`TestScaledPenceMayHaveAnAccountCurrencyOfPounds`, `TestBalancesInPenceNeedTwoDecimals`).
+
 **Cost.** Unix times from June 2032 on need `--time-unit s` if every one is also such a date. `--currency GBP` no longer selects unscaled rows in `GBp`.
 An earlier mapping has `GBp` for a first file in pence that was scaled, and `GBP` for an unscaled `Amount (GBp)`. The next unscaled file in the network's real unit is then refused until `currency` in `customers.json` is corrected.
 

@@ -113,8 +113,8 @@ type balancesReader struct {
 func (r *balancesReader) checkCurrency(table *tabular.Reader) error {
 	for _, column := range r.currencyColumns {
 		currency := readCurrency(table, column)
-		if !r.isByName && strings.ToUpper(currency) == r.mapping.Currency {
-			continue // This file is in minor units, which a code such as GBp may name.
+		if decimals := r.mapping.Decimals; !r.isByName && decimals != nil && *decimals == 2 && strings.ToUpper(currency) == r.mapping.Currency {
+			continue // This file is in minor units, which are the hundredths that a code such as GBp names.
 		}
 		if r.mapping.Currency = cmp.Or(r.mapping.Currency, currency); currency != "" && !isSameCurrency(currency, r.mapping.Currency) {
 			return table.WrapError(column, fmt.Errorf("%w; remove the rows in other currencies", newCurrencyError(r.mapping.Currency)))

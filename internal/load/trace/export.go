@@ -66,8 +66,8 @@ type exportReader struct {
 	currency        string
 	currencyColumns []int
 	currencies      currencyMatcher
-	// firstUnit is the first selected value of a currency column, before --scale converts it.
-	firstUnit string
+	// firstUnits has the first selected value of each currency column, before --scale converts it.
+	firstUnits map[int]string
 	// skippedCounts has the rows that the last scan left out, by the option that did so.
 	skippedCounts map[string]uint64
 }
@@ -78,7 +78,7 @@ func newExportReader(options ImportOptions, currency string) *exportReader {
 	detected := detectLayout(input)
 	r := &exportReader{
 		options: options, input: input, layout: detected, columns: slices.Clone(exportColumns), currency: options.scaleCurrency(cmp.Or(options.Currency, currency)),
-		amounts: amountParser{allowsSignedExponent: options.AllowExponents, scale: detected.scale},
+		firstUnits: map[int]string{}, amounts: amountParser{allowsSignedExponent: options.AllowExponents, scale: detected.scale},
 		timestamps: timestampParser{
 			order: options.DateOrder, unit: timeUnits[options.TimeUnit], location: options.Location, repeatedTime: options.RepeatedTime,
 		},
@@ -175,10 +175,10 @@ func (r *exportReader) findExcludingOption(table *tabular.Reader, currencyColumn
 		if currency == "" {
 			continue
 		} else if isSameCurrency(currency, r.currency) {
-			if r.firstUnit == "" {
-				r.firstUnit = strings.Clone(unit)
-			} else if !isSameCurrency(unit, r.firstUnit) {
-				return "", table.WrapError(column, fmt.Errorf("an earlier amount is in %q, and --scale applies to every row; import the two units from separate files", r.firstUnit))
+			if firstUnit := r.firstUnits[column]; firstUnit == "" {
+				r.firstUnits[column] = strings.Clone(unit)
+			} else if !isSameCurrency(unit, firstUnit) {
+				return "", table.WrapError(column, fmt.Errorf("an earlier amount is in %q, and --scale applies to every row; import the two units from separate files", firstUnit))
 			}
 			continue
 		} else if r.options.Currency != "" {

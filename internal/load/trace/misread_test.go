@@ -332,6 +332,16 @@ func TestScaledPenceImportKeepsLaterFilesValid(t *testing.T) {
 	}
 }
 
+func TestScaledPenceMayHaveAnAccountCurrencyOfPounds(t *testing.T) {
+	trace, _, err := importExport(t, "from,to,amount,currency,account_currency\na,b,250,GBp,GBP\n", ImportOptions{Scale: new(2)})
+	require.NoError(t, err)
+	assert.Equal(t, traceHeader+",0,1,250,,,a,b\n", trace)
+}
+
+func TestBalancesInPenceNeedTwoDecimals(t *testing.T) {
+	assert.ErrorContains(t, loadFiles(t, t.TempDir(), "from,to,amount,currency\na,b,2.5001,GBP\n", "account,balance,currency\n0,250,GBp\n"), "one currency")
+}
+
 func TestCompactDatesAreNotReadAsUnixTimes(t *testing.T) {
 	importTimes := func(first, second, unit string) (string, error) {
 		trace, _, err := importExport(t, "time,from,to,amount\n"+first+",a,b,1\n"+second+",a,b,1\n", ImportOptions{TimeUnit: unit})
