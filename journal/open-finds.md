@@ -39,11 +39,11 @@ The first two cases have five nodes, and are drain-waits-for-decided-transfers. 
 
 `full-disk` does not check whether the peers decided those transfers. If they did not, the wait is correct.
 
-The next case has six nodes. It and its control ran once, at db7eb72.
+The next case has six nodes. It ran twice and its control once, at db7eb72.
 
 | Case | Known issue | Trigger | Result | Control |
 | --- | --- | --- | --- | --- |
-| `full-disk-stale-roster` | drain-waits-behind-stale-roster | The disk of n4 fills under load, and one `drain` names n1 to n5 | The drain times out at 40 s. n4 reports 158 pending transfers, and n5 has not left either | Only n4 is drained: 7 s |
+| `full-disk-stale-roster` | drain-waits-behind-stale-roster | The disk of n4 fills under load, and one `drain` names n1 to n5 | The drain times out at 40 s. n4 reports about 180 pending transfers, and 2 live nodes of 6. One other node is still `draining` too | Only n4 is drained: 7 s |
 
 ## Epochs: [open_epochs.py](../scripts/faults/open_epochs.py)
 

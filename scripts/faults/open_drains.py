@@ -23,7 +23,7 @@ def check_drain(network: Reproduction, timeout_seconds: int, *other_names: str) 
     exit_status = network.get_exit_status("drain", *other_names, NODE_NAME, "--timeout", f"{timeout_seconds}s")
     report: harness.Document = {"drain_exit_status": exit_status, "drain_seconds": round(time.monotonic() - start_time)}
     if status := harness.get_status(node):
-        report |= {field: status.get(field) for field in ("health", "reason", "pending_transfers")}
+        report |= {field: status.get(field) for field in ("health", "reason", "pending_transfers", "live_count", "roster_size")}
     return report, {f"the drain finishes within {timeout_seconds} s": exit_status == 0}
 
 
@@ -124,8 +124,9 @@ def drain_with_full_disk_and_stale_roster(network: Reproduction) -> CaseResult:
     time.sleep(1)
     post_transfers(node, workload.sign_payment(Payment(1, 2, 0, 100_000)).json_text)
     fill_file_system(data_directory)
-    wait_until(lambda: "is full" in network.get_node(NODE_NAME)["detail"].get("reason", ""), f"{NODE_NAME} reports its full disk", 30)
     network.run_command("fault", "heal")
+    # Either reason or warnings may report the full disk.
+    wait_until(lambda: "is full" in str(network.get_node(NODE_NAME)["detail"]), f"{NODE_NAME} reports its full disk", 30)
     network.stop_load(replay)
     if not network.get_node(NODE_NAME)["detail"].get("pending_transfers"):
         raise RuntimeError(f"pending_transfers of {NODE_NAME} is 0 before the drain; expected at least 1")
