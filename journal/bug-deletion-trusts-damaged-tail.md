@@ -7,3 +7,4 @@
 - **Cost.** None measured. Healthy resyncs and drains waited for no repair, idle or at 2,000 transfers/s, with nodes of this release or of release 2.
 - **Limits.** Release 1 reports no ranges, and its accepted height may be ahead of its history, so its nodes are still verified only up to the highest intact block.
 - **Tests.** `TestResyncDetectsDamageAtTheEndOfTheOtherHistory`, `TestHeightsWrittenAfterTheStatusAreNoGaps`. The mocks of `startWithDamagedArchive` now report only the 20 blocks that they store, because further heights count as damaged.
+- **Still open.** A model that tested this fix lost blocks twice on real processes, beside an archive node of release 1. No fix was tried, since its accepted height as a bound could refuse healthy nodes. This is the known issue `release-1-archive-end-unverified`, with the expected failure `TestResyncDetectsDamageAtTheEndOfARelease1History`. To reproduce it, run two archive nodes of release 1, zero one's history from the middle to the end while the network is idle, and run `restart --resync` on the other.

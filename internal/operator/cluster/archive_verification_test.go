@@ -128,6 +128,22 @@ func TestResyncKeepsTheOnlyIntactCopyBehindAnOlderAgent(t *testing.T) {
 	knownissue.ExpectFailure(t, "older-agent-verifies-no-archive", violation)
 }
 
+// Like a node of release 1, n1 reports no history_ranges.
+func TestResyncDetectsDamageAtTheEndOfARelease1History(t *testing.T) {
+	t.Parallel()
+	network, intactDirectory, _ := startWithDamagedArchive(t, VerifyHistoryTask)
+	damagedDirectory := filepath.Join(intactDirectory, "..", "..", "n1", "data")
+	require.NoError(t, os.RemoveAll(filepath.Join(damagedDirectory, "history")))
+	appendHistory(t, damagedDirectory, 1, store.Range{First: 1, Last: 19})
+	status := []byte(`{"history_ranges": null, "history_from_height": 1, "accepted_height": 20}`)
+	require.NoError(t, statefile.Write(filepath.Join(damagedDirectory, hosttest.StatusFileName), status))
+	if _, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Resync: true}); !errors.Is(err, errDamagedCopy) {
+		require.NoError(t, err)
+	}
+	_, violation := store.ReadAcceptedHeader(intactDirectory, 20)
+	knownissue.ExpectFailure(t, "release-1-archive-end-unverified", violation)
+}
+
 // slowHost needs an hour for a task, and blocks in Describe from pausedAt on.
 type slowHost struct {
 	host.Host
