@@ -283,6 +283,20 @@ All 2,599 final answers matched the chain, and 836 block IDs matched across node
 Single transfers beside a paused fifth, with idle CPU, took at most 1,426, 1,266 and 1,039 ms in three runs.
 In a smaller roster with slow relay roots they took at most 828, 1,408 and 2,051 ms. The last is the known issue `late-behind-borderline-proposer`.
 
+### The final code
+
+One run each at `db7eb72`. Each cell has the slowest transfer through a healthy node, and the slowest in `replay` through any node. All 5,234 final answers matched the chain.
+
+| Faults | 540 validators, disk, 60 transfers a second, 32 to 55% idle | 2,000 validators as above, 7 to 12% idle |
+| --- | --- | --- |
+| None | 641 and 731 ms | 391 and 3,332 ms |
+| The oldest fifth paused | 704 and 702 ms | 1,795 and 5,396 ms |
+| A fifth killed | 653 and 655 ms | **3,125** and 12,395 ms, at 0% idle |
+| Three-way partition | 483 and 389 ms | 591 and 580 ms |
+| Churn | 662 and 670 ms | **3,062** and 6,632 ms, at 0% idle. `churn` exited 1, and joins took about two minutes. The cause was not traced |
+
+`promises.py` passed with one proposer. With three, beside other fault tests, it failed P3 alone: 2,840 of 401,720 cases were late. The same seed then passed on the idle machine.
+
 ### Delayed packets
 
 A model that tested stalls measured these at `6892f9e`.
