@@ -4,8 +4,8 @@ run:
 linters:
   enable: [depguard, errorlint, misspell, nolintlint, unconvert, wastedassign]
   settings:
-    # A layer imports only those after it: cli > verify > load > operator > node > protocol > payments >
-    # chain > platform. The longest matching prefix decides. Tests may use any layer.
+    # A layer imports only those after it: cli > verify > load > operator > node > storage > protocol >
+    # payments > chain > platform. The longest matching prefix decides. Tests may use any layer.
     depguard:
       rules:
         verify:
@@ -17,6 +17,7 @@ linters:
             - rowena.example/snownet/internal/load
             - rowena.example/snownet/internal/operator
             - rowena.example/snownet/internal/node
+            - rowena.example/snownet/internal/storage
             - rowena.example/snownet/internal/protocol
             - rowena.example/snownet/internal/payments
             - rowena.example/snownet/internal/chain
@@ -29,6 +30,7 @@ linters:
             - rowena.example/snownet/internal/load
             - rowena.example/snownet/internal/operator
             - rowena.example/snownet/internal/node
+            - rowena.example/snownet/internal/storage
             - rowena.example/snownet/internal/protocol
             - rowena.example/snownet/internal/payments
             - rowena.example/snownet/internal/chain
@@ -36,13 +38,12 @@ linters:
         operator:
           list-mode: lax
           files: ["**/internal/operator/**", "!$test"]
-          deny: [{pkg: rowena.example/snownet/internal, desc: "operator imports only the layers after it, and from node only nodeconfig, store, lineage and p2p"}]
+          deny: [{pkg: rowena.example/snownet/internal, desc: "operator imports only the layers after it, and from node only nodeconfig and p2p"}]
           allow:
             - rowena.example/snownet/internal/operator
             - rowena.example/snownet/internal/node/nodeconfig
-            - rowena.example/snownet/internal/node/store
-            - rowena.example/snownet/internal/node/lineage
             - rowena.example/snownet/internal/node/p2p
+            - rowena.example/snownet/internal/storage
             - rowena.example/snownet/internal/protocol
             - rowena.example/snownet/internal/payments
             - rowena.example/snownet/internal/chain
@@ -53,6 +54,17 @@ linters:
           deny: [{pkg: rowena.example/snownet/internal, desc: "node imports only the layers after it"}]
           allow:
             - rowena.example/snownet/internal/node
+            - rowena.example/snownet/internal/storage
+            - rowena.example/snownet/internal/protocol
+            - rowena.example/snownet/internal/payments
+            - rowena.example/snownet/internal/chain
+            - rowena.example/snownet/internal/platform
+        storage:
+          list-mode: lax
+          files: ["**/internal/storage/**", "!$test"]
+          deny: [{pkg: rowena.example/snownet/internal, desc: "storage imports only the layers after it"}]
+          allow:
+            - rowena.example/snownet/internal/storage
             - rowena.example/snownet/internal/protocol
             - rowena.example/snownet/internal/payments
             - rowena.example/snownet/internal/chain

@@ -20,7 +20,7 @@ import (
 
 	"rowena.example/snownet/internal/node"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func newNodeCommand(app *application) *cobra.Command {

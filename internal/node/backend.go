@@ -12,9 +12,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 const (

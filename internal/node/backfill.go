@@ -9,7 +9,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // writeLongestLog fills directory as a node of the reference network leaves it just before its

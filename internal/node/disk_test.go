@@ -15,9 +15,9 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // startOnMemoryDisk starts a one-validator network on a disk that can fill up and fail.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // restartWithForeignHistory replaces the only node's history by segments of its own blocks, of which the one

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // The pause between two attempts of a hand-over doubles from minHandOverInterval to maxHandOverInterval.

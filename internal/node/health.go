@@ -11,8 +11,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // The phases of a start that fetch nothing. statesync has the others.

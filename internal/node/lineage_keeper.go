@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // maxStartSearches bounds one driver's searches for the starts of epochs, which no node may know any more.

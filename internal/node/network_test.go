@@ -17,10 +17,10 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
-	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 const (

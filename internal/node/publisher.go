@@ -10,11 +10,11 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/api"
-	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // publication is what clients may hear of after one engine step.

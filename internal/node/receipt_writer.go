@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestOutageOfTheOnlyArchiveLosesNoBlock(t *testing.T) {

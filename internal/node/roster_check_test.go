@@ -11,8 +11,8 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // restoreFirstValidator grows a network from one validator to four, accepts firstPayment, and stops the

@@ -14,8 +14,8 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // startUnverified starts the node as a known copy, and requires that it waits with expectedReason and does not vote.

@@ -14,8 +14,8 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // skewWarningThreshold is the clock skew that the status warns of. Skew affects no promise.

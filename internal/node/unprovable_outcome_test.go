@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // The outcome below the overdrafts is right, but its proof needs balances that no node can compute any more.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // The history reaches neither the genesis nor another snapshot, and no peer has the missing blocks.

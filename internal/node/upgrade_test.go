@@ -11,10 +11,10 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // version1Height is the length of a version1Chain. Its snapshots are at heights 12, 24 and 36, and no

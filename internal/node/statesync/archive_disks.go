@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // ArchiveDisk describes a data directory with which an archive node has answered. A node that was created

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestOnlyAnOlderDiskWaitsForAnotherCopy(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestLowDiskBackfillsOnlyBlocksThatNoOtherArchiveHas(t *testing.T) {

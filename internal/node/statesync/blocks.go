@@ -10,8 +10,8 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // At most parallelBatches * importBatchSize blocks wait in memory: 6 MB at the reference load and

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // Comparison counts peers by how their chain relates to this node's.

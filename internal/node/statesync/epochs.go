@@ -10,8 +10,8 @@ import (
 	"sort"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // methodEpochs is optional: a peer may lack it.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // recoveryHeight is the first height of epoch 1.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // newForkedBackfiller returns the Backfiller of an archive node with an abandoned block at forkHeight, and

@@ -8,7 +8,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // addArchive adds an archive node that holds ranges of c.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestLookupPassesOnNoReplyThatItsBlockContradicts(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // maxLossWitnesses bounds a lossWitnesses. A forgotten node counts as a possible holder again.

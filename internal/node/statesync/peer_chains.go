@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // maxComparedPeers bounds peerChains.sharedHeights. A full map is emptied.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestSequentialReadsMeetTheirDeadline(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // maxNonArchiveReplay is the greatest height up to which a node that is not an archive downloads the

@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // genesisSource is the StateSource of a node without snapshots.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // copyCounter holds, at each index, the heights that have at least that many copies.

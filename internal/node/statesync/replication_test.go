@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // replicationFixture is a pruneFixture after an outage of its archive node. Its nodes accept copy requests.

@@ -14,8 +14,8 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // slowLink is a peer's Network whose replies pass through carry.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // probeSize is the number of peers that ProbePeers asks.

@@ -13,8 +13,8 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // ErrForeign means that a snapshot is intact, but in an encoding that this release cannot read.

@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // storeExecutedChain stores heights, and a snapshot at the last one, of the chain whose block 2 has changes.

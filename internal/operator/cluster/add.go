@@ -8,12 +8,12 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/protocol/snow"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // AddOptions describe the nodes that Add creates.

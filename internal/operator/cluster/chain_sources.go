@@ -11,9 +11,9 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // maxConcurrentDiskReads bounds the logs that are scanned at once, all of which may be on this machine.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestCopyInALaterEpochPrecedesAHigherCopy(t *testing.T) {

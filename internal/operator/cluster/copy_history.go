@@ -8,10 +8,10 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // gapRequest names a stopped node, and holds the argument of the store.History method that its task calls.

@@ -12,11 +12,11 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // creationLockName serializes the commands that create, attach to or delete a network.

@@ -10,7 +10,7 @@ import (
 
 	"bytes"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestUpArchivesEveryIntactBlockOfADamagedDrainedDisk(t *testing.T) {

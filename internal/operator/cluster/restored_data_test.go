@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/recovery"
+	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // The mock release cannot execute a chain, so each recovery fails after it has read the disks.

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // keepOnlyDataDirectory deletes all else from the named node's directory, and returns that directory.

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // createNetworkWithOldBlocks returns three stopped nodes. n1 holds heights 1 to 10 beyond its retention, of which

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // SavedSnapshot describes the file that SaveSnapshot wrote.

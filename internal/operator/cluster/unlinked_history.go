@@ -8,11 +8,11 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/continuity"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // nodeLineage is the result of ReadLineageTask.

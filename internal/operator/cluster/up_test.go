@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestUpRestoresTheSameNodesAfterAllAreKilled(t *testing.T) {

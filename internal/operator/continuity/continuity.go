@@ -13,11 +13,11 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 const (

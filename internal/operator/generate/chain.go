@@ -12,9 +12,9 @@ import (
 	"io"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 var testOptions = Options{TransferCount: 200, BlockTransfers: 20}

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // Mounting needs root, so links stand in for mount points. Neither may be renamed or replaced.

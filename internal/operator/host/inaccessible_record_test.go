@@ -9,13 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestUnmountedNodeDirectoryBlocksOnlyAnUnforcedDeletion(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func (r *record) listMountPoints() []string { return vfs.ListMountPoints(vfs.OS{}, r.DataDirectory) }

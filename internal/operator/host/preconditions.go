@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // Preconditions are what an unforced command has based an action on. The host checks them under the

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // An image with the agent of release 2 runs no code of this release. Its node prunes any data directory whose frames have format version 1.

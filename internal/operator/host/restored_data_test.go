@@ -10,8 +10,8 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestDataDirectoryWithoutARecordIsKept(t *testing.T) {

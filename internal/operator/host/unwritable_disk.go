@@ -8,8 +8,8 @@ import (
 	"strings"
 	"syscall"
 
-	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // runMarkerFileName is deleted to clear record.ShouldRun if the record cannot be written. A file system

@@ -13,10 +13,10 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/api/apitest"
-	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/lineage"
 )
 
 var payment = chain.Payment{From: 1, To: 2, Amount: 250}

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // maxEmptyEpochs bounds the consecutive first blocks of epochs below which demoteAbandonedEpoch finds the base block.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestEpochOnOneDiskYieldsToTheChainThatItsMembersResumed(t *testing.T) {

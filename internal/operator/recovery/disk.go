@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // Lock is a durable lock above a disk's accepted height.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func (n *testNetwork) CopyIntoGaps(_ context.Context, source, target string, minHeight uint64) error {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // recordEpoch logs the start of the Plan's epoch, and keeps a later recovery from counting the same dropped blocks.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/store/vfs"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestAppendedBlockSurvivesDamageToTheLastLogPage(t *testing.T) {

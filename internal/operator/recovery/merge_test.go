@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // damageBlock flips a bit of the block at height in the first file of subdirectory.

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 const (

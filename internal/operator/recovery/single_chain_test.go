@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/store"
-	"rowena.example/snownet/internal/node/store/vfs"
 	"rowena.example/snownet/internal/operator/continuity"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func (n *testNetwork) CompareDisks(_ context.Context, earlier string, height uint64, later string) (conflict string, err error) {

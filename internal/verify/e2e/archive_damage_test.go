@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestArchiveIsRepairedBeforeTheOtherCopyIsRemoved(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/store"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestOriginalNeverUsesTheNodesOfItsCopy(t *testing.T) {

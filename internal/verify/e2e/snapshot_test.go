@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/store"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestSnapshotSaveTakesAnEarlierStateIfEveryNodeSkippedTheNewest(t *testing.T) {

@@ -1,0 +1,285 @@
+// Package store keeps a validator's data directory: its key, log, snapshots and history.
+//
+//	lock                                   held by the one open Store
+//	origin                                 its own file ID, by which a copy of the directory is recognized
+//	log/identity                           the ValidatorID; valid only beside log segments
+//	log/NUMBER-BASEHEIGHT.log              one frame for each Commit, and an empty marker frame once it is closed
+//	log/NUMBER.spare                       a pruned segment, which a later one overwrites
+//	log/end                                the log's length and last page, as of SyncLogEnd
+//	snapshots/HEIGHT.snapshot, .partial    a manifest frame, then the encoded state
+//	history/HEIGHT.DIRECTION.open          one frame for each accepted block, from HEIGHT up or down
+//	history/HEIGHT.DIRECTION.sealed        the same, then a table frame, the nonce index, length(8)
+//	history/HEIGHT.DIRECTION.damaged       either of them, while its intact blocks are being copied
+//	history/checked                        the heights of version 1 whose outcomes are proven
+//	quarantine/                            damaged files, which only an operator deletes
+//
+// Options.MarkDirectory holds the high-water mark of each key's log, which exposes an old disk, and the
+// file receipts, with one frame for each member, which exposes the old disks of peers.
+//
+// A frame is:
+//
+//	magic(2) version(1) kind(1) length(4) syncedLength(8) payloadCRC(4) headerCRC(4) payload
+//
+// syncedLength says how much of the file was durable when the frame was written. That tells a torn
+// tail, which is trimmed, from damage to synced data, which is a *DamageError.
+//
+// Whatever Log.Commit, History.Sync or SaveSnapshot acknowledges survives a power loss, provided
+// that the disk honors fsync and that a write leaves the other bytes of its sector intact.
+// All methods but Close are safe for concurrent use.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/vfs"
+)
+
+const (
+	// DefaultRetentionBytes leaves half of a validator's 1 GiB to the log and the snapshots.
+	DefaultRetentionBytes = 512 << 20
+
+	defaultLogSegmentBytes = 8 << 20
+
+	lockFileName            = "lock"
+	logDirectoryName        = "log"
+	snapshotDirectoryName   = "snapshots"
+	historyDirectoryName    = "history"
+	quarantineDirectoryName = "quarantine"
+)
+
+var subdirectoryNames = []string{logDirectoryName, snapshotDirectoryName, historyDirectoryName, quarantineDirectoryName}
+
+// Options configure a Store. The zero value is the default.
+type Options struct {
+	// Files defaults to the operating system's file system.
+	Files vfs.FileSystem
+	// Archive keeps all history instead of RetentionBytes of it.
+	Archive        bool
+	RetentionBytes int64
+	// RequiresCopies limits pruning to the heights that History.Prune is given.
+	RequiresCopies bool
+	// MinBackfillHeight is the lowest height in GetBackfillRange, unless the history is an archive.
+	MinBackfillHeight uint64
+	// LogSegmentBytes is the size at which the log starts a new file.
+	LogSegmentBytes int64
+	// InitialID is the key for a directory that has none. The default is a random key.
+	InitialID chain.ValidatorID
+	// RepairLog lets Open quarantine a damaged log together with its key, and continue as a new
+	// validator that catches up from peers. Without it Open returns the *DamageError.
+	RepairLog bool
+	// MarkDirectory is where the log's high-water mark is kept, outside the data directory. Without it
+	// Open can compare the log only with the history.
+	MarkDirectory string
+	// ReportOldDisk is called by Open after it replaced a key whose log may lack votes.
+	ReportOldDisk func(retiredID chain.ValidatorID, evidence string)
+	// ReportDamage is called, on any goroutine, after a damaged file is moved to quarantine. It
+	// must not use the Store.
+	ReportDamage func(*DamageError)
+}
+
+// Store is an open data directory.
+type Store struct {
+	Log       *Log
+	Snapshots *Snapshots
+	History   *History
+
+	directory string
+	options   Options
+	lock      io.Closer
+	identity  atomic.Uint64
+	// mountPoints holds the paths of the subdirectories that were mount points in Open.
+	mountPoints []string
+	// pruneMutex keeps CheckFiles from missing a file that a new snapshot has made obsolete, or a
+	// key that ReplaceIdentity is writing. It guards the fields below.
+	pruneMutex     sync.Mutex
+	identityFileID vfs.FileID
+	// isReplacingIdentity says that ReplaceIdentity has stored a key, and failed to attach its mark.
+	isReplacingIdentity bool
+}
+
+// Open locks a data directory, creating it if necessary, and recovers from any crash. A directory
+// without a log, without a key or with an old log gets a new key. A damaged snapshot or block is dropped
+// whenever it is found, since peers can replace it.
+func Open(directory string, options Options) (*Store, error) {
+	if options.RetentionBytes < 0 || options.LogSegmentBytes < 0 {
+		return nil, fmt.Errorf("retention of %d bytes and log segments of %d bytes must not be negative", options.RetentionBytes, options.LogSegmentBytes)
+	}
+	options.Files = cmp.Or[vfs.FileSystem](options.Files, vfs.OS{})
+	options.RetentionBytes = cmp.Or(options.RetentionBytes, DefaultRetentionBytes)
+	options.LogSegmentBytes = cmp.Or(options.LogSegmentBytes, defaultLogSegmentBytes)
+	store := &Store{directory: filepath.Clean(directory), options: options}
+	if err := store.openParts(); err != nil {
+		return nil, fmt.Errorf("open data directory %s: %w", directory, errors.Join(err, store.Close()))
+	}
+	return store, nil
+}
+
+// Use opens a data directory, calls use and closes it.
+func Use(directory string, options Options, use func(*Store) error) error {
+	store, err := Open(directory, options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(store), store.Close())
+}
+
+func (s *Store) openParts() (err error) {
+	files := s.options.Files
+	if err := files.MakeDirectory(s.directory); err != nil {
+		return err
+	}
+	if s.lock, err = files.Lock(filepath.Join(s.directory, lockFileName)); err != nil {
+		return err
+	}
+	for _, name := range subdirectoryNames {
+		path := filepath.Join(s.directory, name)
+		if err := files.MakeDirectory(path); err != nil {
+			return err
+		}
+		if files.IsMountPoint(path) {
+			s.mountPoints = append(s.mountPoints, path)
+		}
+		// The last process may have exited between a rename and its sync.
+		if err := files.SyncDirectory(path); err != nil {
+			return err
+		}
+	}
+	quarantine := &quarantine{files: files, directory: filepath.Join(s.directory, quarantineDirectoryName), report: s.options.ReportDamage}
+	if s.Snapshots, err = openSnapshots(files, filepath.Join(s.directory, snapshotDirectoryName), quarantine); err != nil {
+		return err
+	}
+	if s.History, err = openHistory(filepath.Join(s.directory, historyDirectoryName), s.options, s.Snapshots, quarantine); err != nil {
+		return err
+	}
+	err = s.openLog()
+	if damage, ok := errors.AsType[*DamageError](err); ok && s.options.RepairLog {
+		if err = quarantine.moveLog(filepath.Dir(s.getIdentityPath()), damage); err == nil {
+			err = s.openLog()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.attachMark(); err != nil {
+		return err
+	}
+	return s.refreshLogEnd()
+}
+
+func (s *Store) openLog() error {
+	log := &Log{files: s.options.Files, directory: filepath.Join(s.directory, logDirectoryName), segmentBytes: s.options.LogSegmentBytes, snapshots: s.Snapshots}
+	segments, err := log.findSegments()
+	if err != nil {
+		return err
+	}
+	stored, err := s.readIdentity()
+	if err != nil {
+		return err
+	}
+	if err := s.checkLogEnd(log, stored.id, segments); err != nil {
+		return err
+	}
+	newID := cmp.Or(s.options.InitialID, NewValidatorID())
+	if len(segments) == 0 && stored.id != 0 {
+		// The votes of this key are lost. It must be gone before an empty log appears beside it.
+		if err := vfs.RemoveDurably(log.files, s.getIdentityPath()); err != nil {
+			return err
+		}
+		stored, newID = identity{}, NewValidatorID()
+	}
+	if len(segments) == 0 {
+		err = log.create()
+	} else {
+		err = log.load(segments)
+	}
+	if err != nil {
+		return err
+	}
+	s.Log = log
+	if stored.id == 0 {
+		return s.writeIdentity(newID)
+	}
+	return s.adoptIdentity(stored)
+}
+
+// SetSchedule sets the heights of the chain's snapshots and of their commitments. Until then every
+// snapshot counts as scheduled, and no history is pruned.
+func (s *Store) SetSchedule(parameters chain.Parameters) {
+	s.Snapshots.setSchedule(parameters)
+	s.History.requestMaintenance() // The retention may be lower than at the last start.
+}
+
+// SaveSnapshot durably stores an encoded state, whose Manifest comes from NewManifest, and prunes
+// the log up to it. A restart replays nothing at or below the snapshot, so append those blocks to
+// the History first; SaveSnapshot syncs them.
+func (s *Store) SaveSnapshot(manifest Manifest, data []byte) error {
+	if manifest.Size != int64(len(data)) || manifest.Size > MaxSnapshotBytes {
+		return fmt.Errorf("snapshot of %d bytes must match its manifest's %d and not exceed %d", len(data), manifest.Size, int64(MaxSnapshotBytes))
+	}
+	return s.installSnapshot(manifest, func(path string) error {
+		return vfs.WriteAtomically(s.options.Files, path, manifest.encodeFrame(), data)
+	})
+}
+
+// installSnapshot passes ErrSyncFailed on to Commit and CheckFiles, so the node stops even if the caller retries.
+func (s *Store) installSnapshot(manifest Manifest, createFile func(path string) error) (err error) {
+	defer func() { s.Log.recordFailure(err) }()
+	if err := s.History.Sync(); err != nil {
+		return err
+	}
+	s.pruneMutex.Lock()
+	defer s.pruneMutex.Unlock()
+	if err := s.Snapshots.addSnapshot(manifest, createFile); err != nil {
+		return err
+	}
+	return s.Log.prune(s.Snapshots.getNewestHeight())
+}
+
+// Usage is the size of a data directory and the space left on the fullest of its file systems, in bytes.
+type Usage struct{ UsedBytes, FreeBytes int64 }
+
+// GetUsage measures the data directory, quarantine included. It lists every file. A subdirectory that
+// cannot be listed adds nothing to UsedBytes, so that FreeBytes never depends on a listing.
+func (s *Store) GetUsage() (usage Usage, err error) {
+	usage.FreeBytes, err = s.GetFreeBytes()
+	for _, name := range subdirectoryNames {
+		path := filepath.Join(s.directory, name)
+		entries, _ := s.options.Files.ListFiles(path)
+		for _, entry := range entries {
+			usage.UsedBytes += entry.Size
+		}
+	}
+	return usage, err
+}
+
+// GetFreeBytes returns Usage.FreeBytes, and lists no files.
+func (s *Store) GetFreeBytes() (int64, error) {
+	minFreeBytes, err := s.options.Files.GetFreeBytes(s.directory)
+	for _, name := range subdirectoryNames {
+		if freeBytes, err := s.options.Files.GetFreeBytes(filepath.Join(s.directory, name)); err == nil {
+			minFreeBytes = min(minFreeBytes, freeBytes)
+		}
+	}
+	return minFreeBytes, err
+}
+
+// Close syncs the history, closes every file and releases the lock. Call it once.
+func (s *Store) Close() (err error) {
+	if s.History != nil {
+		err = s.History.close()
+	}
+	if s.Log != nil {
+		err = errors.Join(err, s.Log.close())
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+	}
+	return err
+}
