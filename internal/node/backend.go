@@ -14,7 +14,7 @@ import (
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/engine"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage"
 )
 
 const (
@@ -179,7 +179,7 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 	}
 	// doubt is why a use that the search did not find may still be stored somewhere.
 	var doubt error
-	if searchedFrom = max(searchedFrom, n.findFirstStoredHeight(height)); !errors.Is(err, store.ErrNotStored) {
+	if searchedFrom = max(searchedFrom, n.findFirstStoredHeight(height)); !errors.Is(err, storage.ErrNotStored) {
 		searchedFrom, doubt = height+1, err
 	}
 	if searchedFrom > 1 {
@@ -250,9 +250,9 @@ func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 // retryAtPeers calls read if localError says that the local history lacks a block, or holds it damaged
 // or unchecked.
 func (n *Node) retryAtPeers(localError error, read func(context.Context, *statesync.RemoteHistory, uint32) error) error {
-	_, isDamaged := errors.AsType[*store.DamageError](localError)
-	isHeld := isDamaged || errors.Is(localError, store.ErrUnchecked)
-	if !isHeld && !errors.Is(localError, store.ErrNotStored) {
+	_, isDamaged := errors.AsType[*storage.DamageError](localError)
+	isHeld := isDamaged || errors.Is(localError, storage.ErrUnchecked)
+	if !isHeld && !errors.Is(localError, storage.ErrNotStored) {
 		return localError
 	}
 	s := n.currentSession.Load()

@@ -9,7 +9,8 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // backfillWorker decides when the history's outcomes are checked, and when its gaps are filled.
 type backfillWorker struct {
 	backfiller    *statesync.Backfiller
-	history       *store.History
+	history       *history.History
 	depth         uint64
 	isArchive     func() bool
 	canBackfill   func() bool
@@ -56,7 +57,7 @@ func (w *backfillWorker) run(ctx context.Context) error {
 		switch {
 		case err == nil || ctx.Err() != nil:
 			interval = backfillInterval
-		case errors.Is(err, store.ErrSyncFailed):
+		case errors.Is(err, storage.ErrSyncFailed):
 			return err
 		default:
 			if interval < maxBackfillInterval {
@@ -115,7 +116,7 @@ func (w *backfillWorker) checkOutcomes(ctx context.Context) error {
 // readChecked calls read. After store.ErrUnchecked it waits briefly for the first check, and calls it again.
 func readChecked[T any](ctx context.Context, firstCheckDone <-chan struct{}, read func() (T, error)) (T, error) {
 	value, err := read()
-	if !errors.Is(err, store.ErrUnchecked) {
+	if !errors.Is(err, storage.ErrUnchecked) {
 		return value, err
 	}
 	select {

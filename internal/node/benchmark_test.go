@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -40,7 +41,7 @@ func writeLongestLog(b *testing.B, directory string, genesis *chain.Genesis, acc
 			if genesis.Parameters.IsSnapshotHeight(height) {
 				data := state.Encode()
 				commitment = state.ComputeCommitment(block.Rules)
-				require.NoError(b, target.SaveSnapshot(store.NewManifest(height, state.BlockID, data), data))
+				require.NoError(b, target.SaveSnapshot(snapshot.NewManifest(height, state.BlockID, data), data))
 			}
 		}
 		return nil

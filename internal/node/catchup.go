@@ -11,7 +11,7 @@ import (
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage"
 )
 
 const (
@@ -73,7 +73,7 @@ func (c *catchUp) run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, store.ErrSyncFailed), isDivergence(err):
+		case errors.Is(err, storage.ErrSyncFailed), isDivergence(err):
 			return err
 		case err != nil:
 			if c.health.syncError.Swap(&err) == nil || backoff >= maxStartBackoff {

@@ -20,6 +20,8 @@ import (
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -51,7 +53,7 @@ func (f hookedFile) WriteAt(data []byte, offset int64) (int, error) {
 func publishOnSlowDisk(t *testing.T, writeDuration time.Duration) (lagBlocks uint64, diskFault string) {
 	const blockCount = 100
 	synctest.Test(t, func(t *testing.T) {
-		storage, err := store.Open("/data", store.Options{Files: hookedFiles{vfs.NewMemory(), func(string) error {
+		dataStore, err := store.Open("/data", store.Options{Files: hookedFiles{vfs.NewMemory(), func(string) error {
 			time.Sleep(writeDuration)
 			return nil
 		}}})
@@ -61,12 +63,12 @@ func publishOnSlowDisk(t *testing.T, writeDuration time.Duration) (lagBlocks uin
 		health := &healthMonitor{logger: slog.New(slog.DiscardHandler)}
 		health.server = api.NewServer(api.Config{Logger: health.logger, Metrics: http.NotFoundHandler()})
 		p := &publisher{
-			queue: newWorkQueue[publication](), history: storage.History, archives: archives, published: new(publishedHead),
+			queue: newWorkQueue[publication](), history: dataStore.History, archives: archives, published: new(publishedHead),
 			health: health, server: health.server, metrics: newMetricSet(func() client.Status { return client.Status{} }),
 			noteEvictions: func([]chain.RosterChange) {},
 		}
 		block := chain.NewBlock(chain.Header{Rules: chain.Rules2, OutcomesHash: chain.ComputeHash(nil), Height: 1}, nil, nil)
-		require.NoError(t, storage.History.Append(chain.ExecutedBlock{Block: block}))
+		require.NoError(t, dataStore.History.Append(chain.ExecutedBlock{Block: block}))
 		time.Sleep(time.Minute) // The new segment's maintenance ends.
 
 		ctx, cancel := context.WithCancel(t.Context())
@@ -83,10 +85,10 @@ func publishOnSlowDisk(t *testing.T, writeDuration time.Duration) (lagBlocks uin
 		cancel()
 		require.NoError(t, <-result)
 		for height := range block.Height {
-			_, err := storage.History.ReadBlock(height + 1)
+			_, err := dataStore.History.ReadBlock(height + 1)
 			require.NoError(t, err)
 		}
-		require.NoError(t, storage.Close())
+		require.NoError(t, dataStore.Close())
 	})
 	return lagBlocks, diskFault
 }
@@ -127,12 +129,12 @@ func TestKeyReplacementWaitsForDiskSpace(t *testing.T) {
 
 func TestNodeStopsAfterAFailedSyncThatItsCallerIgnored(t *testing.T) {
 	disk := vfs.NewMemory()
-	require.NoError(t, store.Use("/data", store.Options{Files: disk}, func(storage *store.Store) error {
+	require.NoError(t, store.Use("/data", store.Options{Files: disk}, func(dataStore *store.Store) error {
 		disk.SetFault(failOperation(vfs.SyncOperation, syscall.EIO))
-		require.Error(t, storage.SaveSnapshot(store.NewManifest(1, chain.Hash{}, nil), nil))
+		require.Error(t, dataStore.SaveSnapshot(snapshot.NewManifest(1, chain.Hash{}, nil), nil))
 		disk.SetFault(nil)
-		require.ErrorIs(t, storage.CheckFiles(), store.ErrSyncFailed)
-		require.ErrorIs(t, (&diskWatcher{storage: storage}).run(t.Context()), store.ErrSyncFailed)
+		require.ErrorIs(t, dataStore.CheckFiles(), storage.ErrSyncFailed)
+		require.ErrorIs(t, (&diskWatcher{storage: dataStore}).run(t.Context()), storage.ErrSyncFailed)
 		return nil
 	}))
 }

@@ -17,6 +17,8 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -69,8 +71,8 @@ func TestFailedSyncStopsNode(t *testing.T) {
 	if result, err := node.api.Submit(t.Context(), node.network.signPayment(firstPayment), time.Second); result.IsFinal() {
 		t.Errorf("a node whose fsync fails answered %+v (%v)", result, err)
 	}
-	if err := node.waitForExit(); !errors.Is(err, store.ErrSyncFailed) {
-		t.Errorf("Run returned %v, expected %v", err, store.ErrSyncFailed)
+	if err := node.waitForExit(); !errors.Is(err, storage.ErrSyncFailed) {
+		t.Errorf("Run returned %v, expected %v", err, storage.ErrSyncFailed)
 	}
 }
 
@@ -159,7 +161,7 @@ func TestNodeStopsOnceItsDataDirectoryIsDeleted(t *testing.T) {
 	clocktest.WaitUntil(t, testTimeout, "the log is deleted", func() bool { return os.RemoveAll(filepath.Join(node.config.DataDirectory, "log")) == nil })
 	result, _ := node.api.Submit(t.Context(), node.network.signPayment(firstPayment), time.Second)
 	require.False(t, result.IsFinal(), "got %+v", result)
-	require.ErrorIs(t, node.waitForExit(), store.ErrFileRemoved)
+	require.ErrorIs(t, node.waitForExit(), storage.ErrFileRemoved)
 }
 
 // damageFirstBlock flips a bit of block 1 under the running node.
@@ -209,7 +211,7 @@ func TestSnapshotsOfAnotherReleaseAreReplacedUnderTheSameKey(t *testing.T) {
 	require.NoError(t, store.Use(node.config.DataDirectory, store.Options{}, func(opened *store.Store) (err error) {
 		data := []byte("another encoding")
 		for _, manifest := range opened.Snapshots.List() {
-			err = errors.Join(err, opened.SaveSnapshot(store.NewManifest(manifest.Height, manifest.BlockID, data), data))
+			err = errors.Join(err, opened.SaveSnapshot(snapshot.NewManifest(manifest.Height, manifest.BlockID, data), data))
 		}
 		return err
 	}))

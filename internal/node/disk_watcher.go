@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -43,7 +44,7 @@ type diskWatcher struct {
 // run returns an error once files that a restart needs are gone, or any fsync of the store has failed.
 func (w *diskWatcher) run(ctx context.Context) error {
 	for ; ctx.Err() == nil; w.timer.Sleep(ctx, diskUsageInterval) {
-		if err := w.storage.CheckFiles(); errors.Is(err, store.ErrFileRemoved) || errors.Is(err, store.ErrSyncFailed) {
+		if err := w.storage.CheckFiles(); errors.Is(err, storage.ErrFileRemoved) || errors.Is(err, storage.ErrSyncFailed) {
 			return err
 		}
 		_ = w.archives.Refresh(w.network.GetSelf(), w.network.ListPeers(), time.Now()) // The next call repeats a failed write.

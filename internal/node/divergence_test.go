@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -162,7 +163,7 @@ func TestPrunedNodeReplacesTheLastOfSeveralWrongSnapshots(t *testing.T) {
 					if node == faulty {
 						state.Ledger.Apply([]chain.Transfer{{Payment: chain.Payment{From: 50, To: 51, Amount: 1}}})
 					}
-					require.NoError(t, opened.SaveSnapshot(store.NewManifest(state.Height, state.BlockID, state.Encode()), state.Encode()))
+					require.NoError(t, opened.SaveSnapshot(snapshot.NewManifest(state.Height, state.BlockID, state.Encode()), state.Encode()))
 				}
 			}
 			return nil

@@ -9,7 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // The pause between two attempts of a hand-over doubles from minHandOverInterval to maxHandOverInterval.
@@ -21,7 +21,7 @@ const (
 // handOver delays a drain until the node's blocks have enough other copies. Only the supervisor calls its methods.
 type handOver struct {
 	pruner   *statesync.Pruner
-	history  *store.History
+	history  *history.History
 	archives *statesync.ArchiveRegistry
 	// warning is nil unless a drain is waiting.
 	warning atomic.Pointer[string]

@@ -12,7 +12,7 @@ import (
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/protocol/engine"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage"
 )
 
 // The phases of a start that fetch nothing. statesync has the others.
@@ -206,7 +206,7 @@ func (h *healthMonitor) reportOldDisk(retiredID chain.ValidatorID, evidence stri
 		"it votes again once a quorum of the other validators admits it, or after `snownet recover` if too few are left", evidence)
 }
 
-func (h *healthMonitor) reportDamage(damage *store.DamageError) {
+func (h *healthMonitor) reportDamage(damage *storage.DamageError) {
 	h.logger.Error("moved a damaged file to quarantine; peers will replace what was damaged", "path", damage.Path, "offset", damage.Offset, "reason", damage.Reason)
 	h.metrics.damagedFiles.Inc()
 	h.mutex.Lock()

@@ -15,8 +15,8 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/lineage"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 // maxStartSearches bounds one driver's searches for the starts of epochs, which no node may know any more.
@@ -58,7 +58,7 @@ func (n *Node) openLineage(markDirectory string) (err error) {
 	n.reportVerdict(lineage.ReadVerdict(n.config.DataDirectory))
 	if key := n.storage.GetIdentity(); n.epochs.IsRetired(key) {
 		n.health.reportOldDisk(key, fmt.Sprintf("its key %s was replaced in the roster by %s", key, n.epochs.GetRecord().MemberKey))
-		if _, err := n.storage.ReplaceIdentity(); err != nil {
+		if _, err := n.storage.Log.ReplaceIdentity(); err != nil {
 			// On a full disk the caller opens the store again.
 			err, n.storage = errors.Join(err, n.storage.Close()), nil
 			return err
@@ -71,7 +71,7 @@ func (n *Node) openLineage(markDirectory string) (err error) {
 type lineageKeeper struct {
 	key       chain.ValidatorID
 	epochs    *lineage.File
-	history   *store.History
+	history   *history.History
 	client    *statesync.Client
 	syncer    *statesync.Syncer
 	listPeers func() []p2p.Peer

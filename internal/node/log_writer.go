@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -57,7 +58,7 @@ func (w *logWriter) run(ctx context.Context) error {
 		if err := w.write.run(ctx, func() error { return w.storage.Log.Commit(records) }); err != nil {
 			return fmt.Errorf("commit %d records to the log: %w", len(records), err)
 		}
-		if err := w.write.run(ctx, w.storage.SyncLogEnd); err != nil {
+		if err := w.write.run(ctx, w.storage.Log.SyncLogEnd); err != nil {
 			return fmt.Errorf("store the end of the log: %w", err)
 		}
 		w.metrics.logCommitSeconds.Observe(time.Since(startedAt).Seconds())
@@ -83,7 +84,7 @@ func (w *logWriter) storeUnverifiedFlag(ctx context.Context) error {
 		}
 		if err := w.storage.Log.SetUnverified(isUnverified); err == nil {
 			isStored = isUnverified
-		} else if !store.IsDiskFull(err) {
+		} else if !storage.IsDiskFull(err) {
 			return fmt.Errorf("store whether the log is unverified: %w", err)
 		}
 	}
@@ -104,7 +105,7 @@ func (w *requiredWrite) run(ctx context.Context, write func() error) error {
 	defer w.startedAt.Store(nil)
 	defer w.isDiskFull.Store(false)
 	for {
-		if err := write(); !store.IsDiskFull(err) {
+		if err := write(); !storage.IsDiskFull(err) {
 			return err
 		}
 		w.isDiskFull.Store(true)

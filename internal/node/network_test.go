@@ -21,6 +21,7 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/wal"
 )
 
 const (
@@ -75,7 +76,7 @@ func newTestNetworkWithInterval(t *testing.T, validatorCount int, snapshotInterv
 	accounts := seed.BuildAccounts(testAccountCount, func(uint32) uint64 { return openingBalance })
 	var validators []chain.Validator
 	for index := range validatorCount {
-		validators = append(validators, chain.Validator{ID: store.NewValidatorID(), Name: fmt.Sprintf("n%d", index), Site: "site0"})
+		validators = append(validators, chain.Validator{ID: wal.NewValidatorID(), Name: fmt.Sprintf("n%d", index), Site: "site0"})
 	}
 	parameters := chain.DefaultParameters()
 	parameters.Depth, parameters.SnapshotInterval = 4, snapshotInterval

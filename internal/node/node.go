@@ -235,7 +235,7 @@ func (n *Node) runValidator(ctx context.Context) error {
 		if err = n.runSession(ctx); errors.Is(err, errReplaceKey) {
 			n.health.reportOldDisk(n.storage.GetIdentity(), errReplaceKey.Error())
 			err = n.health.logWrite.run(ctx, func() error {
-				_, err := n.storage.ReplaceIdentity()
+				_, err := n.storage.Log.ReplaceIdentity()
 				return err
 			})
 		}

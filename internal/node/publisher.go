@@ -13,8 +13,9 @@ import (
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/lineage"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 // publication is what clients may hear of after one engine step.
@@ -33,7 +34,7 @@ func newPublication(output *engine.Output, state *execution.State) publication {
 // publisher makes decisions visible to clients.
 type publisher struct {
 	queue         *workQueue[publication]
-	history       *store.History
+	history       *history.History
 	archives      *statesync.ArchiveRegistry
 	published     *publishedHead
 	health        *healthMonitor
@@ -85,11 +86,11 @@ func (p *publisher) appendHistory(ctx context.Context, blocks []chain.ExecutedBl
 			count, err = p.history.AppendPrefix(blocks)
 			return err
 		})
-		if errors.Is(err, store.ErrOutcomesDiffer) {
+		if errors.Is(err, storage.ErrOutcomesDiffer) {
 			p.health.reportFork(fmt.Errorf("block %d: %w", block.Height, err))
 			continue
 		}
-		if errors.Is(err, store.ErrForked) {
+		if errors.Is(err, storage.ErrForked) {
 			err = &lineage.DivergenceError{Epoch: block.Epoch, Cause: err}
 		}
 		if err != nil {

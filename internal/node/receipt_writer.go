@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/wal"
 )
 
 const (
@@ -31,7 +32,7 @@ type receiptWriter struct {
 }
 
 func (w *receiptWriter) readReceipts() (receipts []engine.PeerReceipt) {
-	records, err := w.storage.ReadReceipts()
+	records, err := w.storage.Log.ReadReceipts()
 	if err != nil {
 		w.logger.Warn("cannot read the receipts of peers' votes", "error", err)
 	}
@@ -56,12 +57,12 @@ func (w *receiptWriter) run(ctx context.Context) error {
 func (w *receiptWriter) writeReceipts(mustSync bool) (receiptCount int) {
 	var receipts []engine.PeerReceipt
 	w.runner.inspect(func(e *engine.Engine, _ time.Duration) { receipts = e.ListReceipts() })
-	records := make([]store.ReceiptRecord, len(receipts))
+	records := make([]wal.ReceiptRecord, len(receipts))
 	for index, listed := range receipts {
 		binary.BigEndian.PutUint64(records[index][:], uint64(listed.Sender))
 		copy(records[index][receiptOffset:], listed.Receipt[:])
 	}
-	err := w.storage.WriteReceipts(records, mustSync)
+	err := w.storage.Log.WriteReceipts(records, mustSync)
 	if err != nil && !w.hasFailed {
 		w.logger.Warn("cannot store the receipts of peers' votes", "error", err)
 	}

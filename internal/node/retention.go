@@ -10,7 +10,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/protocol/engine"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage"
 )
 
 const (
@@ -39,7 +39,7 @@ func (s *session) runPruner(ctx context.Context) error {
 		} else {
 			err = s.pruner.RunRound(ctx, n.health.isFreeSpaceBelow(reservedDiskBytes))
 		}
-		if errors.Is(err, store.ErrSyncFailed) { // The next round repeats the work after any other error.
+		if errors.Is(err, storage.ErrSyncFailed) { // The next round repeats the work after any other error.
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
@@ -40,7 +41,7 @@ func TestOutageOfTheOnlyArchiveLosesNoBlock(t *testing.T) {
 	for _, node := range others {
 		node.waitForStatus("it keeps the expired block", func(status client.Status) bool {
 			return hasWarning(status, "beyond its retention") &&
-				slices.ContainsFunc(node.node.storage.History.ListExpiredRanges(), func(expired store.Range) bool { return expired.Contains(accepted.Height) })
+				slices.ContainsFunc(node.node.storage.History.ListExpiredRanges(), func(expired interval.Range) bool { return expired.Contains(accepted.Height) })
 		})
 	}
 

@@ -10,6 +10,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -105,10 +107,10 @@ func (s *snapshotter) saveSnapshot(state *execution.State) error {
 		s.runner.step(func(e *engine.Engine, _ time.Duration) { e.ConfirmSnapshot(state.Height, commitments) })
 	}
 	data := state.Encode()
-	manifest := store.NewManifest(state.Height, state.BlockID, data)
+	manifest := snapshot.NewManifest(state.Height, state.BlockID, data)
 
 	switch err := s.storage.SaveSnapshot(manifest, data); {
-	case store.IsDiskFull(err):
+	case storage.IsDiskFull(err):
 		// The log still holds everything, so the node carries on and tries the next snapshot.
 		s.logger.Warn("snapshot not stored, the disk is full", "height", manifest.Height, "error", err)
 	case err != nil:

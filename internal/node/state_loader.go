@@ -12,6 +12,8 @@ import (
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -108,11 +110,11 @@ func (l *stateLoader) computeWithPeers(ctx context.Context) (*execution.State, e
 
 func (l *stateLoader) saveSnapshot(state *execution.State) error {
 	data := state.Encode()
-	return l.storage.SaveSnapshot(store.NewManifest(state.Height, state.BlockID, data), data)
+	return l.storage.SaveSnapshot(snapshot.NewManifest(state.Height, state.BlockID, data), data)
 }
 
 // checkSnapshot is the node's statesync.SnapshotCheck.
-func (l *stateLoader) checkSnapshot(manifest store.Manifest, data []byte, carrier *chain.Header) error {
+func (l *stateLoader) checkSnapshot(manifest snapshot.Manifest, data []byte, carrier *chain.Header) error {
 	state, err := execution.DecodeCommittedState(l.states.Genesis, data, carrier)
 	if err == nil && (state.Height != manifest.Height || state.BlockID != manifest.BlockID) {
 		return fmt.Errorf("the manifest names block %d (%s), but the state is that of block %d (%s)", manifest.Height, manifest.BlockID, state.Height, state.BlockID)
@@ -126,7 +128,7 @@ func (l *stateLoader) importSnapshotFile(ctx context.Context, path string) error
 		return nil
 	}
 	l.health.reportStarting(statesync.PhaseSnapshot, "checking the snapshot file against the chain")
-	manifest, data, err := store.ReadSnapshotFile(path)
+	manifest, data, err := snapshot.ReadFile(path)
 	if err == nil {
 		_, err = execution.DecodeState(l.states.Genesis, data)
 	}
@@ -144,7 +146,7 @@ func (l *stateLoader) importSnapshotFile(ctx context.Context, path string) error
 		case errors.Is(attemptErr, statesync.ErrSnapshotAhead):
 			l.logger.Warn("the snapshot file is above the head of the chain; fetching the state from peers instead", "path", path, "height", manifest.Height)
 			return nil
-		case errors.Is(attemptErr, statesync.ErrSnapshotMismatch), errors.Is(attemptErr, store.ErrSyncFailed):
+		case errors.Is(attemptErr, statesync.ErrSnapshotMismatch), errors.Is(attemptErr, storage.ErrSyncFailed):
 			err = attemptErr
 		default:
 			l.health.reportStarting(statesync.PhaseSnapshot, fmt.Sprintf("checking the snapshot file against the chain: %v", attemptErr))

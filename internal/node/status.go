@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -160,7 +161,7 @@ func (s *session) addSessionStatus(status *client.Status) {
 	status.Counters["sync_bytes_received"] = s.syncClient.GetReceivedBytes()
 }
 
-func convertRanges(ranges []store.Range) (converted []client.HeightRange) {
+func convertRanges(ranges []interval.Range) (converted []client.HeightRange) {
 	for _, heights := range ranges {
 		converted = append(converted, client.HeightRange(heights))
 	}

@@ -12,7 +12,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/snapshot"
 )
 
 // startGrownNetwork returns a network under load that accepted firstPayment before a snapshot
@@ -125,14 +125,14 @@ func TestSnapshotFileIsCheckedAgainstChain(t *testing.T) {
 	added.config.SnapshotFile, added.config.DisableBackfill = filepath.Join(network.directory, "saved.snapshot"), true
 	const digestOffset = 100 // A wrong digest still decodes.
 	data[digestOffset]++
-	require.NoError(t, store.WriteSnapshotFile(added.config.SnapshotFile, store.NewManifest(manifest.Height, manifest.BlockID, data), data))
+	require.NoError(t, snapshot.WriteFile(added.config.SnapshotFile, snapshot.NewManifest(manifest.Height, manifest.BlockID, data), data))
 	added.launch()
 	if err := added.waitForExit(); !errors.Is(err, statesync.ErrSnapshotMismatch) {
 		t.Fatalf("a modified snapshot gave %v, expected %v", err, statesync.ErrSnapshotMismatch)
 	}
 
 	data[digestOffset]--
-	require.NoError(t, store.WriteSnapshotFile(added.config.SnapshotFile, manifest, data))
+	require.NoError(t, snapshot.WriteFile(added.config.SnapshotFile, manifest, data))
 	network.startNodes(added)
 	added.expectSameChain(network.nodes[0])
 }
@@ -146,7 +146,7 @@ func TestSnapshotFileAboveTheHeadIsIgnored(t *testing.T) {
 
 	added := network.createNode()
 	added.config.SnapshotFile, added.config.DisableBackfill = filepath.Join(network.directory, "saved.snapshot"), true
-	require.NoError(t, store.WriteSnapshotFile(added.config.SnapshotFile, store.NewManifest(1000*manifest.Height, manifest.BlockID, data), data))
+	require.NoError(t, snapshot.WriteFile(added.config.SnapshotFile, snapshot.NewManifest(1000*manifest.Height, manifest.BlockID, data), data))
 	network.startNodes(added)
 	added.expectSameChain(network.nodes[0])
 }

@@ -7,7 +7,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/platform/knownissue"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage"
 )
 
 // The outcome below the overdrafts is right, but its proof needs balances that no node can compute any more.
@@ -20,7 +20,7 @@ func TestOutcomeOfRelease1BelowAWrongOneIsServedWithoutAnArchive(t *testing.T) {
 	c.expectAnswers(node, overdraftHeight+1)
 	_, err := node.node.FindNonceUse(t.Context(), c.blocks[overdraftHeight-1].Transfers[0].NonceKey())
 	knownissue.ExpectFailure(t, "unprovable-release-1-outcomes", err)
-	require.ErrorContains(t, err, store.ErrUnchecked.Error())
+	require.ErrorContains(t, err, storage.ErrUnchecked.Error())
 }
 
 // The archive node's first check lacks the oldest blocks. It must check again once it has backfilled them.
@@ -35,7 +35,7 @@ func TestArchiveChecksTheVersion1BlocksThatItBackfillsLater(t *testing.T) {
 	history := archive.node.storage.History
 	archive.waitForStatus("it stores unproven blocks", func(client.Status) bool { return history.HoldsHeight(3) })
 	_, err := archive.node.ReadBlock(c.overdraftHeight)
-	require.ErrorContains(t, err, store.ErrUnchecked.Error())
+	require.ErrorContains(t, err, storage.ErrUnchecked.Error())
 
 	network.startNodes(holder)
 	archive.waitForStatus("it has checked every block", func(client.Status) bool {

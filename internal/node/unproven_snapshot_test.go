@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -20,7 +21,7 @@ func TestUncheckedSnapshotServesNoReadsUntilABlockProvesIt(t *testing.T) {
 			require.NoError(t, opened.History.Append(block))
 		}
 		state := c.states[snapshotHeight]
-		return opened.SaveSnapshot(store.NewManifest(state.Height, state.BlockID, state.Encode()), state.Encode())
+		return opened.SaveSnapshot(snapshot.NewManifest(state.Height, state.BlockID, state.Encode()), state.Encode())
 	}))
 	network.startNodes(node)
 	node.waitForStatus("it serves the account", func(client.Status) bool {

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -93,7 +94,7 @@ func (c *version1Chain) storeChain(node *testNode, firstHeight uint64) {
 				if block.Height >= c.overdraftHeight && c.overdraftHeight+parameters.Depth > version1Height {
 					state = c.executeFaulty(block.Height)
 				}
-				require.NoError(t, opened.SaveSnapshot(store.NewManifest(state.Height, state.BlockID, state.Encode()), state.Encode()))
+				require.NoError(t, opened.SaveSnapshot(snapshot.NewManifest(state.Height, state.BlockID, state.Encode()), state.Encode()))
 			}
 		}
 		return nil

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // ArchiveDisk describes a data directory with which an archive node has answered. A node that was created
@@ -34,7 +34,7 @@ func (r *ArchiveRegistry) limitDisks(registeredNames []string) {
 
 // recordNewerDisk adds a newer disk of this node, which is called ownName, to the EvictionLog if it may hold part of
 // missing. It does so once, so that a retirement lasts even if another archive node settles the log.
-func (r *ArchiveRegistry) recordNewerDisk(ownName string, missing store.Range) {
+func (r *ArchiveRegistry) recordNewerDisk(ownName string, missing interval.Range) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	newest := r.evictions.NewestDisks[ownName]

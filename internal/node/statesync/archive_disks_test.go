@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 func TestOnlyAnOlderDiskWaitsForAnotherCopy(t *testing.T) {
@@ -24,10 +24,10 @@ func TestOnlyAnOlderDiskWaitsForAnotherCopy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network, c := newTestNetwork(t), newTestChain(19, 0)
-			archive, witness := network.addArchive(c, store.Range{First: 1, Last: 2}, store.Range{First: 15, Last: 19}), network.addPeer(c, 15, 19)
+			archive, witness := network.addArchive(c, interval.Range{First: 1, Last: 2}, interval.Range{First: 15, Last: 19}), network.addPeer(c, 15, 19)
 			witness.registerPeers()
 			other := Coverage{Name: archive.Name, DiskGeneration: archive.archives.diskGeneration + testCase.generationOffset}
-			witness.archives.mergeSummary(archive.ID, summary{Coverage: other, IsArchive: true, Ranges: []store.Range{{First: testCase.firstHeight, Last: 19}}})
+			witness.archives.mergeSummary(archive.ID, summary{Coverage: other, IsArchive: true, Ranges: []interval.Range{{First: testCase.firstHeight, Last: 19}}})
 			require.NoError(t, witness.archives.Refresh(witness.Peer, nil, time.Now()))
 			var err error
 			witness.archives, err = OpenArchiveRegistry(witness.archives.path)
@@ -42,7 +42,7 @@ func TestOnlyAnOlderDiskWaitsForAnotherCopy(t *testing.T) {
 				witness.archives.RetireAtPosition(copyNames[0], 0, 19)
 				require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
 			}
-			require.Equal(t, []store.Range{{First: 3, Last: 14}}, backfiller.ListLostRanges())
+			require.Equal(t, []interval.Range{{First: 3, Last: 14}}, backfiller.ListLostRanges())
 			require.GreaterOrEqual(t, archive.archives.diskGeneration, other.DiskGeneration)
 		})
 	}

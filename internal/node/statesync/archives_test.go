@@ -11,7 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/p2p"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // applyBlock tells p's registry of a block at height, after which the network's present peers are the members.
@@ -50,7 +50,7 @@ func TestArchiveRegistrySurvivesRestartsAndNeverExpires(t *testing.T) {
 func TestArchiveNamesAndDrainsSpreadThroughPeers(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
 	witness, second, third := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19), network.addPeer(c, 15, 19)
-	archive := network.addArchive(c, store.Range{First: 1, Last: 19})
+	archive := network.addArchive(c, interval.Range{First: 1, Last: 19})
 	witness.registerPeers()
 	leave := chain.RosterChange{Kind: chain.Leave, Validator: archive.Validator}
 	witness.applyBlock(18, leave) // It has no effect on the roster.
@@ -75,14 +75,14 @@ func TestOperatorNamesAnArchiveAndGivesItUp(t *testing.T) {
 	node.expectArchivesAfterSurvey(other)
 	other.expectAbsence("")
 
-	returned := network.addArchive(c, store.Range{First: 1, Last: 19})
+	returned := network.addArchive(c, interval.Range{First: 1, Last: 19})
 	node.applyBlock(19)
 	node.expectArchivesAfterSurvey(returned, "n3")
 }
 
 func TestArchiveThatIsBehindProvesNoAbsence(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	node, _, _ := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 2})
+	node, _, _ := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19), network.addArchive(c, interval.Range{First: 1, Last: 2})
 	node.registerPeers()
 	node.expectAbsence("nor reports lost blocks")
 }

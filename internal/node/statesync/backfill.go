@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 const (
@@ -36,12 +38,12 @@ var errNoSpace = errors.New("the disk has too little free space for a backfill")
 // version-1 blocks. Only one call of FillGaps or CheckOutcomes may run at a time.
 type Backfiller struct {
 	client         *Client
-	history        *store.History
+	history        *history.History
 	bytesPerSecond float64
 	storedBytes    int64
 	// surveysWithoutHolder counts the consecutive runs in which no peer held a gap.
 	surveysWithoutHolder int
-	lostRanges           atomic.Pointer[[]store.Range]
+	lostRanges           atomic.Pointer[[]interval.Range]
 	witnesses            lossWitnesses
 	progress             progressTracker
 	states               StateSource
@@ -61,10 +63,10 @@ type Backfiller struct {
 }
 
 // NewBackfiller returns a Backfiller that stores at most bytesPerSecond on an archive node.
-func NewBackfiller(client *Client, history *store.History, bytesPerSecond float64) *Backfiller {
+func NewBackfiller(client *Client, history *history.History, bytesPerSecond float64) *Backfiller {
 	b := &Backfiller{client: client, history: history, bytesPerSecond: bytesPerSecond, copyRequests: make(chan copyRequest, maxCopyRequests)}
 	b.awaitedNodes.Store(new([]string))
-	b.lostRanges.Store(new([]store.Range))
+	b.lostRanges.Store(new([]interval.Range))
 	return b
 }
 
@@ -77,10 +79,10 @@ func (b *Backfiller) GetProgress() Progress { return b.progress.getProgress(time
 
 // ListLostRanges returns, in ascending order, the heights that this archive node lacks, and that every
 // other archive node, every member and every node in the EvictionLog lacked when FillGaps last asked them all.
-func (b *Backfiller) ListLostRanges() []store.Range {
+func (b *Backfiller) ListLostRanges() []interval.Range {
 	gaps := b.history.ListBackfillRanges()
-	return slices.DeleteFunc(slices.Clone(*b.lostRanges.Load()), func(lost store.Range) bool {
-		return !slices.ContainsFunc(gaps, func(gap store.Range) bool { return gap.Contains(lost.First) && gap.Contains(lost.Last) })
+	return slices.DeleteFunc(slices.Clone(*b.lostRanges.Load()), func(lost interval.Range) bool {
+		return !slices.ContainsFunc(gaps, func(gap interval.Range) bool { return gap.Contains(lost.First) && gap.Contains(lost.Last) })
 	})
 }
 
@@ -90,7 +92,7 @@ func (b *Backfiller) ListAwaitedNodes() []string { return *b.awaitedNodes.Load()
 // HasOpenGaps reports whether the history has a gap that is not known to be lost.
 func (b *Backfiller) HasOpenGaps() bool {
 	lostRanges := b.ListLostRanges()
-	return slices.ContainsFunc(b.history.ListBackfillRanges(), func(gap store.Range) bool { return !slices.Contains(lostRanges, gap) })
+	return slices.ContainsFunc(b.history.ListBackfillRanges(), func(gap interval.Range) bool { return !slices.Contains(lostRanges, gap) })
 }
 
 // backfillRun is the state of one call of FillGaps.
@@ -103,7 +105,7 @@ type backfillRun struct {
 	peers          survey
 	// maxHeight is the greatest height that the run has not skipped for want of a holder.
 	maxHeight     uint64
-	lostRanges    []store.Range
+	lostRanges    []interval.Range
 	silentEvicted []string
 	// isConclusive says that every peer that may hold a skipped height has answered.
 	isConclusive               bool
@@ -150,25 +152,25 @@ func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool)
 }
 
 // isRepair reports whether gap is what damage leaves: a few blocks between stored ones.
-func (r *backfillRun) isRepair(gap store.Range) bool {
-	return gap.Last-gap.First < maxRepairBlocks && slices.ContainsFunc(r.history.ListRanges(), func(stored store.Range) bool { return stored.Last+1 == gap.First })
+func (r *backfillRun) isRepair(gap interval.Range) bool {
+	return gap.Last-gap.First < maxRepairBlocks && slices.ContainsFunc(r.history.ListRanges(), func(stored interval.Range) bool { return stored.Last+1 == gap.First })
 }
 
-func (r *backfillRun) findNextGap() (store.Range, bool) {
+func (r *backfillRun) findNextGap() (interval.Range, bool) {
 	hasBudget := r.isArchive || r.storedBytes < recentHistoryBytes && r.surveysWithoutHolder < maxSurveysWithoutHolder
 	for _, gap := range r.history.ListBackfillRanges() {
 		if !r.isArchive {
 			gap.First = max(gap.First, r.uncheckedHeight+1)
 		}
 		if gap.First <= min(gap.Last, r.maxHeight) && (hasBudget || r.isRepair(gap)) {
-			return store.Range{First: gap.First, Last: min(gap.Last, r.maxHeight)}, true
+			return interval.Range{First: gap.First, Last: min(gap.Last, r.maxHeight)}, true
 		}
 	}
-	return store.Range{}, false
+	return interval.Range{}, false
 }
 
 // shortenGap stores one reply's worth of the highest blocks of gap, or skips those that no peer holds.
-func (r *backfillRun) shortenGap(ctx context.Context, gap store.Range) error {
+func (r *backfillRun) shortenGap(ctx context.Context, gap interval.Range) error {
 	startedAt := time.Now()
 	r.recordProgress(startedAt, gap)
 	if r.requestCount%maxRequestsPerSurvey == 0 || len(r.listHolders(gap.Last)) == 0 {
@@ -200,7 +202,7 @@ func (r *backfillRun) shortenGap(ctx context.Context, gap store.Range) error {
 }
 
 // recordProgress gives the tracker the number of blocks stored, since it expects a rising height.
-func (r *backfillRun) recordProgress(now time.Time, gap store.Range) {
+func (r *backfillRun) recordProgress(now time.Time, gap interval.Range) {
 	r.progress.beginPhase(now, PhaseBackfill, 0)
 	if remainingBlocks := gap.Last - gap.First + 1; r.isArchive {
 		r.progress.recordHeights(now, r.storedBlocks, r.storedBlocks+remainingBlocks)
@@ -216,7 +218,7 @@ func (r *backfillRun) listHolders(height uint64) []chain.ValidatorID {
 
 // searchHolder asks the peers outside the sample for gap.Last, since only a few keep a block that no archive
 // node has. For a gap that is known to be lost it asks one batch, in case a holder has returned.
-func (r *backfillRun) searchHolder(ctx context.Context, gap store.Range) {
+func (r *backfillRun) searchHolder(ctx context.Context, gap interval.Range) {
 	rankHeight, maxPeerCount := gap.Last, math.MaxInt
 	if r.isKnownLost(gap) {
 		rankHeight, maxPeerCount = gap.First+rand.N(gap.Last-gap.First+1), holderBatchSize
@@ -224,12 +226,12 @@ func (r *backfillRun) searchHolder(ctx context.Context, gap store.Range) {
 	r.peers = r.client.searchHolder(ctx, r.peers, gap.Last, rankHeight, maxPeerCount)
 }
 
-func (r *backfillRun) isKnownLost(heights store.Range) bool {
-	return len(store.SubtractRanges([]store.Range{heights}, r.ListLostRanges())) == 0
+func (r *backfillRun) isKnownLost(heights interval.Range) bool {
+	return len(interval.Subtract([]interval.Range{heights}, r.ListLostRanges())) == 0
 }
 
 // skipHeights lowers maxHeight to the next height of gap that a surveyed peer holds.
-func (r *backfillRun) skipHeights(gap store.Range) {
+func (r *backfillRun) skipHeights(gap interval.Range) {
 	r.maxHeight = gap.First - 1
 	for _, offer := range r.peers.summaries {
 		for _, stored := range offer.Ranges {
@@ -238,7 +240,7 @@ func (r *backfillRun) skipHeights(gap store.Range) {
 			}
 		}
 	}
-	skipped := store.Range{First: r.maxHeight + 1, Last: gap.Last}
+	skipped := interval.Range{First: r.maxHeight + 1, Last: gap.Last}
 	haveAllReplied := r.client.checkAllReplied(r.peers.asked, r.peers.listCoverage()) == nil
 	if r.isArchive {
 		r.witnesses.recordSurvey(r.peers, skipped)
@@ -255,10 +257,10 @@ func (r *backfillRun) skipHeights(gap store.Range) {
 }
 
 // storeBlocks returns the size of the blocks that it stored.
-func (r *backfillRun) storeBlocks(ctx context.Context, holders []chain.ValidatorID, gap store.Range) (size int64, err error) {
+func (r *backfillRun) storeBlocks(ctx context.Context, holders []chain.ValidatorID, gap interval.Range) (size int64, err error) {
 	child, _, err := r.history.ReadHeader(gap.Last + 1)
 	acceptedID := child.Parent
-	if errors.Is(err, store.ErrNotStored) { // The child is lost, so peers must confirm the block.
+	if errors.Is(err, storage.ErrNotStored) { // The child is lost, so peers must confirm the block.
 		var confirmed linkedHeader
 		confirmed, err = r.client.confirmHeader(ctx, r.peers, gap.Last)
 		acceptedID = confirmed.id

@@ -11,7 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // At most parallelBatches * importBatchSize blocks wait in memory: 6 MB at the reference load and
@@ -125,7 +125,7 @@ func (c *Client) fetchBlocks(ctx context.Context, peer chain.ValidatorID, reques
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := store.DecodeBlocks(reply)
+	blocks, err := history.DecodeBlocks(reply)
 	if count := max(request.From, request.To) - min(request.From, request.To) + 1; err == nil && (len(blocks) == 0 || uint64(len(blocks)) > count) {
 		err = fmt.Errorf("blocks reply has %d blocks, expected 1 to %d", len(blocks), count)
 	}

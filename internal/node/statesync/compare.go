@@ -5,7 +5,8 @@ import (
 	"fmt"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // Comparison counts peers by how their chain relates to this node's.
@@ -21,7 +22,7 @@ type Comparison struct {
 }
 
 // CompareChains compares the chain in history, which ends at head, with that of each of peers.
-func (c *Client) CompareChains(ctx context.Context, peers []chain.ValidatorID, history *store.History, head Head) (result Comparison) {
+func (c *Client) CompareChains(ctx context.Context, peers []chain.ValidatorID, history *history.History, head Head) (result Comparison) {
 	sample, _ := c.takeSurvey(ctx, peers) // Unanswered reports the failures.
 	result.Unanswered = sample.unanswered
 	for peer, offer := range sample.summaries {
@@ -44,7 +45,7 @@ func (c *Client) CompareChains(ctx context.Context, peers []chain.ValidatorID, h
 }
 
 // findCommonHeight returns the greatest height that is in both lists, or 0.
-func findCommonHeight(first, second []store.Range) (height uint64) {
+func findCommonHeight(first, second []interval.Range) (height uint64) {
 	for _, a := range first {
 		for _, b := range second {
 			if last := min(a.Last, b.Last); last >= max(a.First, b.First) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 // copyRequest is a holder's request that this node copy some of its blocks.
 type copyRequest struct {
 	holder    chain.ValidatorID
-	heights   []store.Range
+	heights   []interval.Range
 	expiresAt time.Time
 }
 
@@ -28,9 +28,9 @@ type copyRequest struct {
 func (b *Backfiller) ServeCopyRequests(pruner *Pruner) {
 	b.pruner = pruner
 	s := server{network: b.client.network, checkServable: func() error { return nil }}
-	handleJSON(s, methodCopy, func(holder chain.ValidatorID, heights []store.Range) (struct{}, error) {
+	handleJSON(s, methodCopy, func(holder chain.ValidatorID, heights []interval.Range) (struct{}, error) {
 		select {
-		case b.copyRequests <- copyRequest{holder, store.MergeRanges(heights), time.Now().Add(copyRequestLifetime)}:
+		case b.copyRequests <- copyRequest{holder, interval.Merge(heights), time.Now().Add(copyRequestLifetime)}:
 			return struct{}{}, nil
 		default:
 			return struct{}{}, fmt.Errorf("%d copy requests are already queued", maxCopyRequests)
@@ -58,8 +58,8 @@ func (b *Backfiller) copyBlocks(ctx context.Context, request copyRequest, hasRoo
 	run, holders := backfillRun{Backfiller: b, isArchive: true, trustsOutcomes: true}, []chain.ValidatorID{request.holder}
 	for startedAt := time.Now(); startedAt.Before(request.expiresAt) && hasRoom(); startedAt = time.Now() {
 		// The holder may be cut off from an archive node, on whose word this node would prune the copy at once.
-		missing := store.SubtractRanges(request.heights, store.MergeRanges(b.history.ListRanges(), *b.pruner.archived.Load()))
-		if missing = intersectRanges(missing, []store.Range{{First: 1, Last: b.history.GetNewestRange().Last}}); len(missing) == 0 {
+		missing := interval.Subtract(request.heights, interval.Merge(b.history.ListRanges(), *b.pruner.archived.Load()))
+		if missing = intersectRanges(missing, []interval.Range{{First: 1, Last: b.history.GetNewestRange().Last}}); len(missing) == 0 {
 			return nil
 		}
 		if run.peers.summaries == nil {

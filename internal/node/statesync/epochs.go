@@ -10,8 +10,8 @@ import (
 	"sort"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/lineage"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 // methodEpochs is optional: a peer may lack it.
@@ -47,12 +47,12 @@ func (c *Client) fetchEpochs(ctx context.Context, peers []chain.ValidatorID) (me
 }
 
 // CollectStarts returns the starts of epochs that history shows or a sample of peers knows.
-func (c *Client) CollectStarts(ctx context.Context, history *store.History) lineage.Starts {
+func (c *Client) CollectStarts(ctx context.Context, history *history.History) lineage.Starts {
 	return findStoredStarts(history).Merge(c.fetchEpochs(ctx, c.drawSample(sampledArchives)).Starts)
 }
 
 // findStoredStarts bisects each range of history, in which the epoch never decreases.
-func findStoredStarts(history *store.History) (starts lineage.Starts) {
+func findStoredStarts(history *history.History) (starts lineage.Starts) {
 	for _, stored := range history.ListRanges() {
 		for first := stored.First; first < stored.Last; {
 			base, _, baseErr := history.ReadHeader(first)
@@ -70,7 +70,7 @@ func findStoredStarts(history *store.History) (starts lineage.Starts) {
 }
 
 // listRangeHeads returns the highest readable block of each range of history, in ascending order.
-func listRangeHeads(history *store.History) (heads []Head) {
+func listRangeHeads(history *history.History) (heads []Head) {
 	for _, stored := range history.ListRanges() {
 		for height := stored.Last; height >= stored.First; height-- {
 			if header, id, err := history.ReadHeader(height); err == nil {
@@ -84,7 +84,7 @@ func listRangeHeads(history *store.History) (heads []Head) {
 
 // FindHighestBlock returns head, or the highest block of history if that is above it, as it is after
 // the loss of the log or of a snapshot.
-func FindHighestBlock(history *store.History, head Head) Head {
+func FindHighestBlock(history *history.History, head Head) Head {
 	if heads := listRangeHeads(history); len(heads) > 0 && heads[len(heads)-1].Height > head.Height {
 		return heads[len(heads)-1]
 	}
@@ -93,7 +93,7 @@ func FindHighestBlock(history *store.History, head Head) Head {
 
 // CheckStoredBlocks returns a *lineage.DivergenceError if record shows that a recovery dropped head or a
 // block of history. No hash links the ranges of a history, so each is checked.
-func CheckStoredBlocks(history *store.History, head Head, record lineage.Record) error {
+func CheckStoredBlocks(history *history.History, head Head, record lineage.Record) error {
 	if record.Epoch == 0 {
 		return nil
 	}

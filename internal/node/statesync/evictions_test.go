@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // evictLastPeer removes the network's last peer. Only p executes the eviction, at height.
@@ -27,7 +27,7 @@ func TestBlocksAreNotLostWhileAnEvictedNodeMayHoldThem(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network, c := newTestNetwork(t), newTestChain(19, 0)
-			archive := network.addArchive(c, store.Range{First: 1, Last: 2}, store.Range{First: 15, Last: 19})
+			archive := network.addArchive(c, interval.Range{First: 1, Last: 2}, interval.Range{First: 15, Last: 19})
 			witness, evicted := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19)
 			witness.registerPeers()
 			witness.evictLastPeer(12)
@@ -44,7 +44,7 @@ func TestBlocksAreNotLostWhileAnEvictedNodeMayHoldThem(t *testing.T) {
 
 			resolveEviction(witness, evicted)
 			require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
-			require.Equal(t, []store.Range{{First: 3, Last: 14}}, backfiller.ListLostRanges())
+			require.Equal(t, []interval.Range{{First: 3, Last: 14}}, backfiller.ListLostRanges())
 			require.Empty(t, backfiller.ListAwaitedNodes())
 		})
 	}
@@ -52,7 +52,7 @@ func TestBlocksAreNotLostWhileAnEvictedNodeMayHoldThem(t *testing.T) {
 
 func TestEvictionsAreDroppedOnceAnArchiveHasTheOlderBlocks(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	archive, witness := network.addArchive(c, store.Range{First: 1, Last: 15}), network.addPeer(c, 15, 19)
+	archive, witness := network.addArchive(c, interval.Range{First: 1, Last: 15}), network.addPeer(c, 15, 19)
 	later, _ := network.addPeer(c, 15, 19), network.addPeer(c, 1, 10)
 	witness.registerPeers()
 	witness.evictLastPeer(12)

@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -55,7 +56,7 @@ func newTestChain(height, forkHeight uint64) *testChain {
 }
 
 // checkTestSnapshot takes the first byte for the format, of which it knows 0 and 1, and the rest for the state.
-func checkTestSnapshot(_ store.Manifest, data []byte, carrier *chain.Header) error {
+func checkTestSnapshot(_ snapshot.Manifest, data []byte, carrier *chain.Header) error {
 	if data[0] > 1 || chain.ComputeHash(data[1:]) != carrier.SnapshotHash {
 		return errors.New("unknown format or wrong state")
 	}
@@ -116,7 +117,7 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 		require.NoError(n.t, storage.History.Append(block))
 	}
 	for _, height := range snapshotHeights {
-		require.NoError(n.t, storage.SaveSnapshot(store.NewManifest(height, c.blocks[height].ID, c.snapshots[height]), c.snapshots[height]))
+		require.NoError(n.t, storage.SaveSnapshot(snapshot.NewManifest(height, c.blocks[height].ID, c.snapshots[height]), c.snapshots[height]))
 	}
 	ServeChain(peer, storage, func() error { return nil }, peer.getCoverage)
 	n.peers = append(n.peers, peer)

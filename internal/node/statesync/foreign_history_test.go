@@ -8,8 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/knownissue"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/snapshot"
 )
 
 // newForkedBackfiller returns the Backfiller of an archive node with an abandoned block at forkHeight, and
@@ -25,8 +26,8 @@ func newForkedBackfiller(t *testing.T, forkHeight, peerFirstHeight uint64) (back
 	forked := &testChain{blocks: slices.Clone(c.blocks)}
 	forked.blocks[forkHeight].Block = chain.NewBlock(header, nil, kept.Transfers)
 	require.NotEqual(t, kept.ID, forked.blocks[forkHeight].ID)
-	archive := network.addArchive(forked, store.Range{First: 1, Last: forkHeight}, store.Range{First: 21, Last: 30})
-	require.NoError(t, archive.storage.SaveSnapshot(store.NewManifest(25, c.blocks[25].ID, []byte{1}), []byte{1}))
+	archive := network.addArchive(forked, interval.Range{First: 1, Last: forkHeight}, interval.Range{First: 21, Last: 30})
+	require.NoError(t, archive.storage.SaveSnapshot(snapshot.NewManifest(25, c.blocks[25].ID, []byte{1}), []byte{1}))
 	require.NoError(t, archive.storage.History.QuarantineForeign(c.blocks[0].ID))
 	backfiller = NewBackfiller(archive.client, archive.storage.History, 1<<30)
 	backfiller.SetStateSource(newGenesisState)
@@ -36,7 +37,7 @@ func newForkedBackfiller(t *testing.T, forkHeight, peerFirstHeight uint64) (back
 func TestBackfillKeepsTheOnlyCopyOfBlocksBelowAFork(t *testing.T) {
 	backfiller, _ := newForkedBackfiller(t, 18, 19)
 	require.Error(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
-	require.Empty(t, store.SubtractRanges([]store.Range{{First: 1, Last: 17}}, backfiller.history.ListRanges()))
+	require.Empty(t, interval.Subtract([]interval.Range{{First: 1, Last: 17}}, backfiller.history.ListRanges()))
 }
 
 func TestBackfillReplacesAbandonedBlocks(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // slowReplyTime is the time for 1 MiB at about 0.4 Mbit/s.
@@ -32,16 +32,16 @@ func TestSlowHoldersDoNotStallADownload(t *testing.T) {
 	c := newTestChain(30, 0)
 	for name, test := range map[string]struct {
 		method      string
-		localBlocks store.Range
+		localBlocks interval.Range
 		download    func(t *testing.T, local *testPeer)
 	}{
-		"blocks":   {methodBlocks, store.Range{First: 1, Last: 5}, func(_ *testing.T, local *testPeer) { local.expectStep(c, ImportedBlocks, 30) }},
-		"snapshot": {methodSnapshotChunk, store.Range{First: 1}, func(_ *testing.T, local *testPeer) { local.expectStep(c, StoredSnapshot, 20) }},
-		"backfill": {methodBlocks, store.Range{First: 25, Last: 30}, func(t *testing.T, local *testPeer) {
+		"blocks":   {methodBlocks, interval.Range{First: 1, Last: 5}, func(_ *testing.T, local *testPeer) { local.expectStep(c, ImportedBlocks, 30) }},
+		"snapshot": {methodSnapshotChunk, interval.Range{First: 1}, func(_ *testing.T, local *testPeer) { local.expectStep(c, StoredSnapshot, 20) }},
+		"backfill": {methodBlocks, interval.Range{First: 25, Last: 30}, func(t *testing.T, local *testPeer) {
 			require.NoError(t, NewBackfiller(local.client, local.storage.History, 1<<30).FillGaps(t.Context(), 0, true))
 			require.True(t, local.storage.History.HoldsHeight(1))
 		}},
-		"read": {methodBlocks, store.Range{First: 25, Last: 30}, func(t *testing.T, local *testPeer) {
+		"read": {methodBlocks, interval.Range{First: 25, Last: 30}, func(t *testing.T, local *testPeer) {
 			_, err := NewRemoteHistory(local.client).ReadBlock(t.Context(), 0, 1)
 			require.NoError(t, err)
 		}},

@@ -8,11 +8,11 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // addArchive adds an archive node that holds ranges of c.
-func (n *testNetwork) addArchive(c *testChain, ranges ...store.Range) *testPeer {
+func (n *testNetwork) addArchive(c *testChain, ranges ...interval.Range) *testPeer {
 	archive := n.addPeer(c, 1, 0)
 	archive.Archive = true
 	archive.storage.History.SetArchive(true)
@@ -43,7 +43,7 @@ func (p *testPeer) expectAbsence(doubt string) {
 	t := p.network.t
 	t.Helper()
 	client := NewClient(p, p.archives)
-	report, lookupErr := client.FindNonceUse(t.Context(), 0, store.AllHeights.Last, chain.NonceKey{Nonce: 3})
+	report, lookupErr := client.FindNonceUse(t.Context(), 0, interval.All.Last, chain.NonceKey{Nonce: 3})
 	require.Nil(t, report.Use)
 	_, blockErr := NewRemoteHistory(client).ReadBlock(t.Context(), 0, 3)
 	if doubt == "" {
@@ -58,7 +58,7 @@ func (p *testPeer) expectAbsence(doubt string) {
 func TestHistoryIsGoneOnlyIfEveryPossibleHolderSaysSo(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
 	node, other, newNode := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19), network.addPeer(c, 15, 19)
-	archive := network.addArchive(c, store.Range{First: 10, Last: 19})
+	archive := network.addArchive(c, interval.Range{First: 10, Last: 19})
 	node.registerPeers()
 	node.expectAbsence("")
 
@@ -82,7 +82,7 @@ func TestHistoryIsGoneOnlyIfEveryPossibleHolderSaysSo(t *testing.T) {
 
 func TestSequentialRemoteReadsShareCalls(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	network.addArchive(c, store.Range{First: 1, Last: 19})
+	network.addArchive(c, interval.Range{First: 1, Last: 19})
 	history := NewRemoteHistory(network.addPeer(c, 15, 19).client)
 	for _, expected := range c.blocks[1:15] {
 		block, err := history.ReadBlock(t.Context(), 0, expected.Height)
@@ -98,8 +98,8 @@ func TestSequentialRemoteReadsShareCalls(t *testing.T) {
 
 func TestBackfillReportsALostBlockAndContinuesBelowIt(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	expectedRanges := []store.Range{{First: 1, Last: 6}, {First: 8, Last: 19}}
-	source, node := network.addArchive(c, expectedRanges...), network.addArchive(c, store.Range{First: 15, Last: 19})
+	expectedRanges := []interval.Range{{First: 1, Last: 6}, {First: 8, Last: 19}}
+	source, node := network.addArchive(c, expectedRanges...), network.addArchive(c, interval.Range{First: 15, Last: 19})
 	node.registerPeers()
 	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
 	fillGaps := func() error { return backfiller.FillGaps(t.Context(), testParameters.Depth, true) }
@@ -113,9 +113,9 @@ func TestBackfillReportsALostBlockAndContinuesBelowIt(t *testing.T) {
 	source.handlers = handlers
 	require.ErrorIs(t, fillGaps(), errNoPeers)
 	require.Equal(t, expectedRanges, node.storage.History.ListRanges())
-	require.Equal(t, []store.Range{{First: 7, Last: 7}}, backfiller.ListLostRanges())
+	require.Equal(t, []interval.Range{{First: 7, Last: 7}}, backfiller.ListLostRanges())
 	require.Equal(t, []string{source.Name}, backfiller.ListLossWitnesses(backfiller.ListLostRanges()))
-	require.Empty(t, backfiller.ListLossWitnesses([]store.Range{{First: 6, Last: 7}}))
+	require.Empty(t, backfiller.ListLossWitnesses([]interval.Range{{First: 6, Last: 7}}))
 	require.False(t, backfiller.HasOpenGaps())
 
 	network.addPeer(c, 7, 19)
@@ -125,11 +125,11 @@ func TestBackfillReportsALostBlockAndContinuesBelowIt(t *testing.T) {
 
 func TestDamagedBlockIsRepairedAfterBackfillHasEnded(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	network.addArchive(c, store.Range{First: 1, Last: 19})
+	network.addArchive(c, interval.Range{First: 1, Last: 19})
 	node := network.addPeer(c, 9, 19)
 	require.NoError(t, node.storage.History.Append(c.blocks[7]))
 	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
 	backfiller.storedBytes = recentHistoryBytes
 	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false))
-	require.Equal(t, []store.Range{{First: 7, Last: 19}}, node.storage.History.ListRanges())
+	require.Equal(t, []interval.Range{{First: 7, Last: 19}}, node.storage.History.ListRanges())
 }

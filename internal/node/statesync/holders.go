@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 const (
@@ -33,11 +33,11 @@ func rankHolders(nodes []chain.Validator, height uint64) []chain.Validator {
 }
 
 // splitSpans divides ranges into parts that have one ranking each.
-func splitSpans(ranges []store.Range) (spans []store.Range) {
+func splitSpans(ranges []interval.Range) (spans []interval.Range) {
 	for _, rest := range ranges {
 		for rest.First <= rest.Last {
 			next := (rest.First/rankSpan + 1) * rankSpan
-			spans, rest.First = append(spans, store.Range{First: rest.First, Last: min(rest.Last, next-1)}), next
+			spans, rest.First = append(spans, interval.Range{First: rest.First, Last: min(rest.Last, next-1)}), next
 		}
 	}
 	return spans

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 const (
@@ -85,7 +85,7 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, maxHeight uint6
 			}
 		}
 	}
-	isFound, doubt := c.searchMembers(ctx, epoch, store.Range{First: 1, Last: maxHeight}, asked, func(holder memberRanges) (bool, error) {
+	isFound, doubt := c.searchMembers(ctx, epoch, interval.Range{First: 1, Last: maxHeight}, asked, func(holder memberRanges) (bool, error) {
 		report, err := c.fetchNonceReport(ctx, holder.member.ID, epoch, key)
 		if err == nil {
 			merged.Use, merged.CompleteHeight = report.Use, max(merged.CompleteHeight, report.CompleteHeight)

@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // startLookup looks up nonce 3 in group.
 func startLookup(t *testing.T, group *sync.WaitGroup, client *Client) {
 	group.Go(func() {
-		report, err := client.FindNonceUse(t.Context(), 0, store.AllHeights.Last, chain.NonceKey{Nonce: 3})
+		report, err := client.FindNonceUse(t.Context(), 0, interval.All.Last, chain.NonceKey{Nonce: 3})
 		assert.NoError(t, err)
 		assert.NotNil(t, report.Use)
 	})
@@ -29,7 +29,7 @@ func TestLookupsOfManyNodesAreAllAnswered(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 				c := newTestChain(19, 0)
-				node, archive := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 19})
+				node, archive := network.addPeer(c, 15, 19), network.addArchive(c, interval.Range{First: 1, Last: 19})
 				if handle := archive.handlers[methodBlocks]; ignoresIsLookup {
 					archive.Handle(methodBlocks, func(ctx context.Context, from chain.ValidatorID, request []byte) ([]byte, error) {
 						return handle(ctx, from, bytes.ReplaceAll(request, []byte("is_lookup"), []byte("unknown")))
@@ -55,7 +55,7 @@ func TestLookupsOfManyNodesAreAllAnswered(t *testing.T) {
 func TestConcurrentLookupsDownloadTheirBlockOnce(t *testing.T) {
 	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 		c := newTestChain(19, 0)
-		node, _ := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 19})
+		node, _ := network.addPeer(c, 15, 19), network.addArchive(c, interval.Range{First: 1, Last: 19})
 		node.client.network = slowLink{node, func(context.Context, chain.ValidatorID, string) error { time.Sleep(time.Millisecond); return nil }}
 		var group sync.WaitGroup
 		for range maxVerifications {
@@ -69,12 +69,12 @@ func TestConcurrentLookupsDownloadTheirBlockOnce(t *testing.T) {
 func TestLookupDoesNotWaitForADownloadInSlowMode(t *testing.T) {
 	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 		c := newTestChain(19, 0)
-		node, _ := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 19})
+		node, _ := network.addPeer(c, 15, 19), network.addArchive(c, interval.Range{First: 1, Last: 19})
 		node.client.bulk.enterSlowMode()
 		node.client.bulk.slot <- struct{}{}
 		ctx, cancel := context.WithTimeout(t.Context(), queryTimeout)
 		defer cancel()
-		report, err := node.client.FindNonceUse(ctx, 0, store.AllHeights.Last, chain.NonceKey{Nonce: 3})
+		report, err := node.client.FindNonceUse(ctx, 0, interval.All.Last, chain.NonceKey{Nonce: 3})
 		require.NoError(t, err)
 		require.NotNil(t, report.Use)
 	})

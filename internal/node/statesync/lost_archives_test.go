@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 func TestRepeatedRetirementSparesAnArchiveThatHasReturned(t *testing.T) {
@@ -18,8 +18,8 @@ func TestRepeatedRetirementSparesAnArchiveThatHasReturned(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network, c := newTestNetwork(t), newTestChain(19, 0)
-			witness, _ := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 15, Last: 19})
-			archive := network.addArchive(c, store.Range{First: 1, Last: 19})
+			witness, _ := network.addPeer(c, 15, 19), network.addArchive(c, interval.Range{First: 15, Last: 19})
+			archive := network.addArchive(c, interval.Range{First: 1, Last: 19})
 			witness.registerPeers()
 			witness.applyBlock(10)
 			retireArchive(witness.archives, archive.Name)
@@ -45,7 +45,7 @@ func TestRepeatedRetirementSparesAnArchiveThatHasReturned(t *testing.T) {
 
 func TestDelayedRetirementSparesAnArchiveThatHasJoinedSince(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	witness, archive := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 19})
+	witness, archive := network.addPeer(c, 15, 19), network.addArchive(c, interval.Range{First: 1, Last: 19})
 	witness.registerPeers()
 	witness.applyBlock(12, chain.RosterChange{Kind: chain.Join, Validator: archive.Validator})
 	witness.archives.RetireAtPosition(archive.Name, 0, 10)
@@ -54,7 +54,7 @@ func TestDelayedRetirementSparesAnArchiveThatHasJoinedSince(t *testing.T) {
 
 func TestDelayedRetirementSparesAnArchiveThatReturnedWithoutAJoin(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	witness, archive := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 19})
+	witness, archive := network.addPeer(c, 15, 19), network.addArchive(c, interval.Range{First: 1, Last: 19})
 	witness.applyBlock(5)
 	witness.registerPeers()
 	witness.applyBlock(12)
@@ -73,7 +73,7 @@ func TestDelayedRetirementSparesAnArchiveThatReturnedWithoutAJoin(t *testing.T) 
 
 func TestRetirementCoversNoEvictionOfAHolderThatHasAnsweredSince(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	witness, archive := network.addPeer(c, 15, 19), network.addArchive(c, store.Range{First: 1, Last: 2})
+	witness, archive := network.addPeer(c, 15, 19), network.addArchive(c, interval.Range{First: 1, Last: 2})
 	holder := network.addPeer(c, 1, 19)
 	witness.registerPeers()
 	witness.archives.RetireAtPosition(holder.Name, 0, 10)

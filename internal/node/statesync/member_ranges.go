@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // maxMemberCalls bounds the concurrent calls of fetchMemberRanges.
@@ -28,8 +28,8 @@ type memberRanges struct {
 }
 
 // listPossibleHeights returns those of heights that the member stored, or has reached only since its reply.
-func (m memberRanges) listPossibleHeights(heights []store.Range) []store.Range {
-	return store.SubtractRanges(heights, store.SubtractRanges([]store.Range{{Last: m.offer.Height}}, m.offer.Ranges))
+func (m memberRanges) listPossibleHeights(heights []interval.Range) []interval.Range {
+	return interval.Subtract(heights, interval.Subtract([]interval.Range{{Last: m.offer.Height}}, m.offer.Ranges))
 }
 
 // memberRangeCache lets all look-ups share one call to each member.
@@ -107,14 +107,14 @@ func (c *Client) fetchMemberRanges(ctx context.Context, members []chain.Validato
 // searchMembers extends a look-up from the peers in asked to the other members, if the network has no archive
 // node. It calls ask for members that may store some of heights, until ask returns true or all stored heights
 // have been searched. It returns false and nil only if every member has answered in epoch, and no evicted node may hold heights.
-func (c *Client) searchMembers(ctx context.Context, epoch uint32, heights store.Range, asked []chain.ValidatorID, ask func(memberRanges) (bool, error)) (isFound bool, doubt error) {
+func (c *Client) searchMembers(ctx context.Context, epoch uint32, heights interval.Range, asked []chain.ValidatorID, ask func(memberRanges) (bool, error)) (isFound bool, doubt error) {
 	if len(c.archives.ListNames()) > 0 { // An archive node asks every member before it reports a loss.
 		return false, nil
 	}
 	members := c.archives.listOtherMembers(c.network.GetSelf().Name)
 	doubt = c.checkEvictedHolders(heights.First, members)
 	members = slices.DeleteFunc(members, func(member chain.Validator) bool { return slices.Contains(asked, member.ID) })
-	unsearched, startedAt := []store.Range{heights}, time.Now()
+	unsearched, startedAt := []interval.Range{heights}, time.Now()
 	// listCandidates sorts the members that may store some of unsearched by the lowest such height.
 	listCandidates := func(entries []memberRanges) []memberRanges {
 		firstHeights := map[chain.ValidatorID]uint64{}
@@ -144,11 +144,11 @@ func (c *Client) searchMembers(ctx context.Context, epoch uint32, heights store.
 		case err != nil:
 			return false, err
 		case askErr == nil: // It may have pruned or backfilled blocks since its cached reply.
-			unsearched = store.SubtractRanges(unsearched, intersectRanges(before.offer.Ranges, after[0].offer.Ranges))
+			unsearched = interval.Subtract(unsearched, intersectRanges(before.offer.Ranges, after[0].offer.Ranges))
 		case len(listCandidates(after)) > 0:
 			doubt = cmp.Or(doubt, askErr)
 		}
-		if len(store.SubtractRanges(before.offer.Ranges, after[0].offer.Ranges)) > 0 {
+		if len(interval.Subtract(before.offer.Ranges, after[0].offer.Ranges)) > 0 {
 			notBefore = startedAt // The other candidates have probably pruned too, which one parallel fetch shows.
 		}
 		members = nil

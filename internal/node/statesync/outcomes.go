@@ -11,7 +11,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // StateSource provides the states from which version-1 blocks can be executed.
@@ -76,8 +78,8 @@ func (r *backfillRun) checkFromSnapshot(ctx context.Context, firstHeight, lastHe
 }
 
 // rewindBlocks returns the heights from base downwards, as far as they are stored, whose outcomes are proven, and their corrections.
-func (r *backfillRun) rewindBlocks(ctx context.Context, base *execution.State) (proven []store.Range, corrections store.Corrections, err error) {
-	corrections, pacer := store.Corrections{}, newCPUPacer()
+func (r *backfillRun) rewindBlocks(ctx context.Context, base *execution.State) (proven []interval.Range, corrections history.Corrections, err error) {
+	corrections, pacer := history.Corrections{}, newCPUPacer()
 	rewinder := base.NewRewinder(func(height uint64) []chain.RosterChange {
 		if block, err := r.history.ReadBlock(height); err == nil {
 			return block.Changes
@@ -86,7 +88,7 @@ func (r *backfillRun) rewindBlocks(ctx context.Context, base *execution.State) (
 	})
 	for height := base.Height; height > 0 && ctx.Err() == nil; height-- {
 		block, err := r.history.ReadBlock(height)
-		if errors.Is(err, store.ErrNotStored) {
+		if errors.Is(err, storage.ErrNotStored) {
 			break
 		} else if err != nil {
 			return nil, nil, err
@@ -100,7 +102,7 @@ func (r *backfillRun) rewindBlocks(ctx context.Context, base *execution.State) (
 		case last >= 0 && proven[last].First == height+1:
 			proven[last].First = height
 		default:
-			proven = append(proven, store.Range{First: height, Last: height})
+			proven = append(proven, interval.Range{First: height, Last: height})
 		}
 		pacer.yield(ctx)
 	}

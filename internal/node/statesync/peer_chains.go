@@ -6,7 +6,8 @@ import (
 	"sync"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // maxComparedPeers bounds peerChains.sharedHeights. A full map is emptied.
@@ -14,7 +15,7 @@ const maxComparedPeers = 4096
 
 // peerChains records which peers are on this node's chain. An equal epoch does not show that after a fork.
 type peerChains struct {
-	history *store.History
+	history *history.History
 
 	mutex sync.Mutex
 	// sharedHeights has the height of a block that the peer and this node have both accepted.
@@ -28,14 +29,14 @@ type peerInEpoch struct {
 
 // RequireSharedChain restricts look-ups and remote reads to peers that have a block of history at or above
 // the requested one. It must precede them.
-func (c *Client) RequireSharedChain(history *store.History) {
+func (c *Client) RequireSharedChain(history *history.History) {
 	c.peerChains = &peerChains{history: history, sharedHeights: map[peerInEpoch]uint64{}}
 }
 
 // findLastCommonHeight returns the greatest height that both this node and the sender of offer store, or 0.
 func (c *Client) findLastCommonHeight(offer summary) uint64 {
 	if c.peerChains == nil {
-		return store.AllHeights.Last
+		return interval.All.Last
 	}
 	common := intersectRanges(c.peerChains.history.ListRanges(), offer.Ranges)
 	if len(common) == 0 {
@@ -48,7 +49,7 @@ func (c *Client) findLastCommonHeight(offer summary) uint64 {
 func (c *Client) findSharedHeight(ctx context.Context, peer chain.ValidatorID, epoch uint32, height uint64) (uint64, error) {
 	chains, key := c.peerChains, peerInEpoch{peer, epoch}
 	if chains == nil {
-		return store.AllHeights.Last, nil
+		return interval.All.Last, nil
 	}
 	chains.mutex.Lock()
 	sharedHeight := chains.sharedHeights[key]

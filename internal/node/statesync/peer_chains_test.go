@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // buildForkedChain returns a chain in the epoch of c whose transfers have the same nonces and another amount.
@@ -27,7 +27,7 @@ func TestLookupsIgnoreAPeerOnAForkOfTheSameEpoch(t *testing.T) {
 			runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 				c, key := newTestChain(19, 0), chain.NonceKey{Nonce: 3}
 				node := network.addPeer(c, 15, 19)
-				network.addArchive(buildForkedChain(c), store.Range{First: 1, Last: forkedHeight})
+				network.addArchive(buildForkedChain(c), interval.Range{First: 1, Last: forkedHeight})
 				node.client.RequireSharedChain(node.storage.History)
 				report, err := node.client.FindNonceUse(t.Context(), 0, 14, key)
 				require.Nil(t, report.Use)

@@ -26,7 +26,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 const (
@@ -60,35 +60,35 @@ type Network interface {
 type summary struct {
 	Coverage
 	// Height and Epoch are those of the node's highest stored block.
-	Height uint64        `json:"height"`
-	Epoch  uint32        `json:"epoch"`
-	Ranges []store.Range `json:"ranges"`
+	Height uint64           `json:"height"`
+	Epoch  uint32           `json:"epoch"`
+	Ranges []interval.Range `json:"ranges"`
 	// Unchecked is the part of Ranges whose outcomes may be wrong.
-	Unchecked []store.Range `json:"unchecked,omitempty"`
+	Unchecked []interval.Range `json:"unchecked,omitempty"`
 	// Unsynced is the part of Ranges that a power loss may remove.
-	Unsynced  []store.Range `json:"unsynced,omitempty"`
-	Snapshots []uint64      `json:"snapshots"`
-	IsArchive bool          `json:"is_archive,omitempty"`
+	Unsynced  []interval.Range `json:"unsynced,omitempty"`
+	Snapshots []uint64         `json:"snapshots"`
+	IsArchive bool             `json:"is_archive,omitempty"`
 
 	// roundTrip is the duration of the call that returned this summary. It is not transmitted.
 	roundTrip time.Duration
 }
 
 // findRange returns the stored range that contains height, or the zero Range.
-func (s summary) findRange(height uint64) store.Range {
-	if index := slices.IndexFunc(s.Ranges, func(stored store.Range) bool { return stored.Contains(height) }); index >= 0 {
+func (s summary) findRange(height uint64) interval.Range {
+	if index := slices.IndexFunc(s.Ranges, func(stored interval.Range) bool { return stored.Contains(height) }); index >= 0 {
 		return s.Ranges[index]
 	}
-	return store.Range{}
+	return interval.Range{}
 }
 
 // excludeUnchecked returns s without the heights whose outcomes may be wrong.
 func (s summary) excludeUnchecked() summary {
-	s.Ranges, s.Unchecked = store.SubtractRanges(s.Ranges, s.Unchecked), nil
+	s.Ranges, s.Unchecked = interval.Subtract(s.Ranges, s.Unchecked), nil
 	return s
 }
 
-func (s summary) listSyncedRanges() []store.Range { return store.SubtractRanges(s.Ranges, s.Unsynced) }
+func (s summary) listSyncedRanges() []interval.Range { return interval.Subtract(s.Ranges, s.Unsynced) }
 
 // rangeRequest asks for the heights From to To. Blocks descend if To is below From.
 type rangeRequest struct {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -53,20 +54,20 @@ type Pruner struct {
 	// isOutOfSpace is the result of IsOutOfSpace.
 	isOutOfSpace atomic.Bool
 	// archived is the last round's result of findArchivedRanges, and lastArchived the last one that was not empty.
-	archived, lastArchived atomic.Pointer[[]store.Range]
+	archived, lastArchived atomic.Pointer[[]interval.Range]
 	// hasHeardPeer says that the registry includes a peer's records, so that an empty one is evidence.
 	hasHeardPeer bool
 	hadExcess    bool
 	// previousRanges were stored in the last round. Peers may not have received later blocks yet.
-	previousRanges []store.Range
+	previousRanges []interval.Range
 }
 
 // NewPruner returns the Pruner of storage, which was opened with RequiresCopies.
 func NewPruner(client *Client, storage *store.Store) *Pruner {
 	p := &Pruner{client: client, storage: storage}
 	p.state.Store(new(PrunerState))
-	p.archived.Store(new([]store.Range))
-	p.lastArchived.Store(new([]store.Range))
+	p.archived.Store(new([]interval.Range))
+	p.lastArchived.Store(new([]interval.Range))
 	return p
 }
 
@@ -81,9 +82,9 @@ func (p *Pruner) GetState() PrunerState {
 func (p *Pruner) IsOutOfSpace() bool { return p.isOutOfSpace.Load() }
 
 // ListArchivedRanges returns the heights that archive nodes last reported to this node, unless it is one itself.
-func (p *Pruner) ListArchivedRanges() []store.Range {
+func (p *Pruner) ListArchivedRanges() []interval.Range {
 	// AllHeights stands for a network without archive nodes.
-	if archived := *p.lastArchived.Load(); !slices.Contains(archived, store.AllHeights) && !p.storage.History.IsArchive() {
+	if archived := *p.lastArchived.Load(); !slices.Contains(archived, interval.All) && !p.storage.History.IsArchive() {
 		return archived
 	}
 	return nil
@@ -134,7 +135,7 @@ func (p *Pruner) RunRound(ctx context.Context, isDiskLow bool) error {
 	if len(archived) > 0 {
 		p.lastArchived.Store(&archived)
 	}
-	excess := store.SubtractRanges(history.ListExpiredRanges(), archived)
+	excess := interval.Subtract(history.ListExpiredRanges(), archived)
 
 	// Peers must see this state before any reply that counts as a copy is requested.
 	p.state.Store(&PrunerState{IsDiskLow: isDiskLow, HasExcess: p.GetState().HasExcess, IsPruning: len(excess) > 0})
@@ -145,7 +146,7 @@ func (p *Pruner) RunRound(ctx context.Context, isDiskLow bool) error {
 		}
 	}
 	err = history.Prune(archived, r.findCopiedRanges(ctx, excess))
-	hasExcess := len(store.SubtractRanges(history.ListExpiredRanges(), archived)) > 0
+	hasExcess := len(interval.Subtract(history.ListExpiredRanges(), archived)) > 0
 	state := PrunerState{IsDiskLow: isDiskLow, HasExcess: hasExcess && p.hadExcess}
 	p.state.Store(&state)
 	p.hadExcess = hasExcess
@@ -156,8 +157,8 @@ func (p *Pruner) RunRound(ctx context.Context, isDiskLow bool) error {
 
 	// The holders of a block may all have a retention that it does not exceed.
 	if isArchiveSilent := !r.own.IsArchive && len(archived)+len(previouslyArchived) == 0; isArchiveSilent || state.HasExcess {
-		excess = store.SubtractRanges(history.ListExpiredRanges(), archived)
-		r.replicateRanges(ctx, store.MergeRanges(excess, store.SubtractRanges(intersectRanges(history.ListRanges(), p.previousRanges), *p.lastArchived.Load())))
+		excess = interval.Subtract(history.ListExpiredRanges(), archived)
+		r.replicateRanges(ctx, interval.Merge(excess, interval.Subtract(intersectRanges(history.ListRanges(), p.previousRanges), *p.lastArchived.Load())))
 	}
 	p.previousRanges = r.own.Ranges
 	return err
@@ -189,7 +190,7 @@ func (r *pruneRound) askHolders(ctx context.Context, peers []chain.ValidatorID) 
 }
 
 // findArchivedRanges returns the heights that need no other copy.
-func (r *pruneRound) findArchivedRanges(ctx context.Context) []store.Range {
+func (r *pruneRound) findArchivedRanges(ctx context.Context) []interval.Range {
 	if r.own.IsArchive {
 		return nil
 	}
@@ -200,20 +201,20 @@ func (r *pruneRound) findArchivedRanges(ctx context.Context) []store.Range {
 		if head := archives.getHead(); len(archives.ListEvictedNames()) == 0 {
 			archives.settleEvictions(head)
 		}
-		return []store.Range{store.AllHeights}
+		return []interval.Range{interval.All}
 	}
 	return archived
 }
 
 // askArchives returns the synced heights of one archive node after another, until they cover required.
-func (r *pruneRound) askArchives(ctx context.Context, required []store.Range) (archived []store.Range) {
+func (r *pruneRound) askArchives(ctx context.Context, required []interval.Range) (archived []interval.Range) {
 	for _, peer := range r.client.shufflePeers() {
 		if !peer.Archive || !slices.Contains(r.client.archives.ListNames(), peer.Name) && !slices.Contains(r.otherMembers, peer.Validator) {
 			continue
 		}
 		if offers := r.askPeers(ctx, []chain.ValidatorID{peer.ID}); len(offers) > 0 && offers[0].IsArchive {
-			archived = store.MergeRanges(archived, offers[0].listSyncedRanges())
-			if len(store.SubtractRanges(required, archived)) == 0 {
+			archived = interval.Merge(archived, offers[0].listSyncedRanges())
+			if len(interval.Subtract(required, archived)) == 0 {
 				break
 			}
 		}
@@ -222,7 +223,7 @@ func (r *pruneRound) askArchives(ctx context.Context, required []store.Range) (a
 }
 
 // findCopiedRanges returns the heights of excess that enough other members keep.
-func (r *pruneRound) findCopiedRanges(ctx context.Context, excess []store.Range) (copied []store.Range) {
+func (r *pruneRound) findCopiedRanges(ctx context.Context, excess []interval.Range) (copied []interval.Range) {
 	for _, span := range slices.Backward(splitSpans(excess)) {
 		if len(r.replies) < maxRoundCalls && ctx.Err() == nil {
 			copied = append(copied, r.findCopiesInSpan(ctx, span)...)
@@ -232,7 +233,7 @@ func (r *pruneRound) findCopiedRanges(ctx context.Context, excess []store.Range)
 }
 
 // findCopiesInSpan is findCopiedRanges for heights with one ranking.
-func (r *pruneRound) findCopiesInSpan(ctx context.Context, span store.Range) []store.Range {
+func (r *pruneRound) findCopiesInSpan(ctx context.Context, span interval.Range) []interval.Range {
 	ranked := rankHolders(append(slices.Clone(r.otherMembers), r.self), span.First)
 	ownRank := slices.Index(ranked, r.self)
 	preceding := ranked[:ownRank]

@@ -8,7 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/snapshot"
 )
 
 const (
@@ -28,11 +29,11 @@ type pruneFixture struct {
 func newPruneFixture(network *testNetwork, nodeCount int) pruneFixture {
 	network.retentionBytes = 64 << 10
 	f := pruneFixture{testNetwork: network, chain: newTestChain(prunedChainHeight, 0)}
-	f.archive = network.addArchive(f.chain, store.Range{First: 1, Last: 50})
+	f.archive = network.addArchive(f.chain, interval.Range{First: 1, Last: 50})
 	for range nodeCount {
 		node := network.addPeer(f.chain, 1, prunedChainHeight)
 		node.storage.SetSchedule(testParameters)
-		require.NoError(f.t, node.storage.SaveSnapshot(store.NewManifest(140, f.chain.blocks[140].ID, []byte{1}), []byte{1}))
+		require.NoError(f.t, node.storage.SaveSnapshot(snapshot.NewManifest(140, f.chain.blocks[140].ID, []byte{1}), []byte{1}))
 		f.nodes = append(f.nodes, node)
 	}
 	for _, peer := range network.peers {
@@ -91,7 +92,7 @@ func TestFewNodesKeepWhatAnAbsentArchiveLacks(t *testing.T) {
 		history := f.archive.storage.History
 		require.NoError(t, history.Append(f.chain.blocks[prunedChainHeight]))
 		require.NoError(t, NewBackfiller(f.archive.client, history, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
-		require.Equal(t, []store.Range{{First: 1, Last: prunedChainHeight}}, history.ListRanges())
+		require.Equal(t, []interval.Range{{First: 1, Last: prunedChainHeight}}, history.ListRanges())
 		f.runRounds()
 		f.expectCopyCount(unarchivedHeight, 0)
 	})
@@ -142,21 +143,21 @@ func TestTransfersAreRefusedOnlyOnceNoRoomIsLeft(t *testing.T) {
 
 func TestArchiveBackfillsFromTheTopOfAPeersRange(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	holder, archive := network.addPeer(c, 1, 6), network.addArchive(c, store.Range{First: 15, Last: 19})
+	holder, archive := network.addPeer(c, 1, 6), network.addArchive(c, interval.Range{First: 15, Last: 19})
 	require.NoError(t, holder.storage.History.Append(c.blocks[19]))
 	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)
 	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
-	require.Equal(t, []store.Range{{First: 1, Last: 6}, {First: 15, Last: 19}}, archive.storage.History.ListRanges())
-	require.Equal(t, []store.Range{{First: 7, Last: 14}}, backfiller.ListLostRanges())
+	require.Equal(t, []interval.Range{{First: 1, Last: 6}, {First: 15, Last: 19}}, archive.storage.History.ListRanges())
+	require.Equal(t, []interval.Range{{First: 7, Last: 14}}, backfiller.ListLostRanges())
 }
 
 func TestArchiveFindsAHolderOutsideItsSample(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	archive := network.addArchive(c, store.Range{First: 15, Last: 19})
+	archive := network.addArchive(c, interval.Range{First: 15, Last: 19})
 	for range 3 * holderBatchSize {
 		network.addPeer(c, 15, 19)
 	}
 	network.addPeer(c, 1, 19) // A sample is drawn from the first half of the address book.
 	require.NoError(t, NewBackfiller(archive.client, archive.storage.History, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
-	require.Equal(t, []store.Range{{First: 1, Last: 19}}, archive.storage.History.ListRanges())
+	require.Equal(t, []interval.Range{{First: 1, Last: 19}}, archive.storage.History.ListRanges())
 }

@@ -10,7 +10,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 func TestSequentialReadsMeetTheirDeadline(t *testing.T) {
@@ -30,7 +30,7 @@ func TestSequentialReadsMeetTheirDeadline(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 				c := newTestChain(blockCount, 0)
-				archive, local := network.addArchive(c, store.Range{First: 1, Last: blockCount}), network.addPeer(c, blockCount, blockCount)
+				archive, local := network.addArchive(c, interval.Range{First: 1, Last: blockCount}), network.addPeer(c, blockCount, blockCount)
 				handle := archive.handlers[methodBlocks]
 				archive.Handle(methodBlocks, func(ctx context.Context, from chain.ValidatorID, data []byte) ([]byte, error) {
 					var request rangeRequest

@@ -12,7 +12,8 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage"
 )
 
 const (
@@ -103,7 +104,7 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 	}
 	if cache.needsOutcomes && len(peers.listHolders(height, height)) > 0 {
 		if peers = peers.excludeUnchecked(); len(peers.listHolders(height, height)) == 0 {
-			return item, fmt.Errorf("block %d at its holders: %w", height, store.ErrUnchecked)
+			return item, fmt.Errorf("block %d at its holders: %w", height, storage.ErrUnchecked)
 		}
 	}
 	fetchBatch := func(ctx context.Context, peer chain.ValidatorID, offer summary, batchSize uint64) (cachedBatch[T], error) {
@@ -130,10 +131,10 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 			return batch, err
 		})
 	}
-	isFound, doubt := h.client.searchMembers(ctx, epoch, store.Range{First: height, Last: height}, peers.asked, func(holder memberRanges) (bool, error) {
+	isFound, doubt := h.client.searchMembers(ctx, epoch, interval.Range{First: height, Last: height}, peers.asked, func(holder memberRanges) (bool, error) {
 		if cache.needsOutcomes {
 			if holder.offer = holder.offer.excludeUnchecked(); height <= holder.offer.Height && holder.offer.findRange(height).Last == 0 {
-				return false, fmt.Errorf("block %d at %s: %w", height, holder.member.Name, store.ErrUnchecked)
+				return false, fmt.Errorf("block %d at %s: %w", height, holder.member.Name, storage.ErrUnchecked)
 			}
 		}
 		item, err = cache.loadItem(ctx, height, func(ctx context.Context, batchSize uint64) (cachedBatch[T], error) {

@@ -11,7 +11,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // maxNonArchiveReplay is the greatest height up to which a node that is not an archive downloads the
@@ -30,7 +32,7 @@ type replay struct {
 	// fingerprints has one entry for each executed version-1 height above baseHeight.
 	fingerprints []fingerprint
 	// corrections holds the outcomes of the blocks that were read with other ones.
-	corrections store.Corrections
+	corrections history.Corrections
 }
 
 // fingerprint identifies a block with its outcomes.
@@ -43,7 +45,7 @@ func computeFingerprint(block chain.ExecutedBlock) fingerprint {
 }
 
 func newReplay(base *execution.State) *replay {
-	return &replay{state: base, baseHeight: base.Height, provenHeight: base.Height, corrections: store.Corrections{}}
+	return &replay{state: base, baseHeight: base.Height, provenHeight: base.Height, corrections: history.Corrections{}}
 }
 
 func (p *replay) executeBlock(block chain.ExecutedBlock, depth uint64) error {
@@ -63,13 +65,13 @@ func (p *replay) executeBlock(block chain.ExecutedBlock, depth uint64) error {
 }
 
 // listProven returns the heights that the replay has proven, and their corrections.
-func (p *replay) listProven() ([]store.Range, store.Corrections) {
+func (p *replay) listProven() ([]interval.Range, history.Corrections) {
 	corrections := maps.Clone(p.corrections)
 	maps.DeleteFunc(corrections, func(height uint64, _ []chain.Outcome) bool { return height > p.provenHeight })
 	if p.provenHeight == p.baseHeight {
 		return nil, nil
 	}
-	return []store.Range{{First: p.baseHeight + 1, Last: p.provenHeight}}, corrections
+	return []interval.Range{{First: p.baseHeight + 1, Last: p.provenHeight}}, corrections
 }
 
 // correctOutcomes gives the version-1 blocks among blocks, which descend, the outcomes of a replay.
@@ -108,11 +110,11 @@ func (r *backfillRun) correctOutcomes(ctx context.Context, blocks []chain.Execut
 // proving. Their outcomes count as checked only where source has proven them.
 func (r *backfillRun) adoptOutcomes(blocks []chain.ExecutedBlock, lastHeight uint64, source summary) ([]chain.ExecutedBlock, error) {
 	blocks = slices.DeleteFunc(blocks, func(block chain.ExecutedBlock) bool { return block.Height <= r.genesisReplay.provenHeight })
-	heights := store.Range{First: blocks[len(blocks)-1].Height, Last: lastHeight}
+	heights := interval.Range{First: blocks[len(blocks)-1].Height, Last: lastHeight}
 	if heights.First <= r.genesisReplay.state.Height {
 		r.genesisReplay = nil // If it resumed, it would confirm stored outcomes that it has not compared.
 	}
-	return blocks, r.history.ReplaceConfirmations(heights, intersectRanges([]store.Range{heights}, source.excludeUnchecked().Ranges))
+	return blocks, r.history.ReplaceConfirmations(heights, intersectRanges([]interval.Range{heights}, source.excludeUnchecked().Ranges))
 }
 
 // replayFromGenesis extends genesisReplay until it proves height, and confirms in the history what it
@@ -157,7 +159,7 @@ func (r *backfillRun) extendReplay(ctx context.Context, p *replay, height uint64
 // readAscending returns at least one block from first on, out of the history or from peers.
 func (r *backfillRun) readAscending(ctx context.Context, peers *survey, first, last uint64) ([]chain.ExecutedBlock, error) {
 	// A block that is stored must be compared, so any other error ends the attempt.
-	if block, err := r.history.ReadBlock(first); !errors.Is(err, store.ErrNotStored) {
+	if block, err := r.history.ReadBlock(first); !errors.Is(err, storage.ErrNotStored) {
 		return []chain.ExecutedBlock{block}, errors.Join(err, ctx.Err())
 	}
 	if len(peers.listHolders(first, first)) == 0 {

@@ -8,7 +8,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/ledger"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage"
 )
 
 // genesisSource is the StateSource of a node without snapshots.
@@ -72,28 +73,28 @@ func TestBackfillServesNoVersion1OutcomeThatNoNodeHasProven(t *testing.T) {
 	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
 	backfiller.SetStateSource(newGenesisState)
 	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false))
-	require.Equal(t, []store.Range{{First: 16, Last: 30}}, node.storage.History.ListRanges())
-	require.NoError(t, node.storage.History.ConfirmOutcomes([]store.Range{{First: 9, Last: 12}}, nil)) // As for blocks that it has pruned since.
+	require.Equal(t, []interval.Range{{First: 16, Last: 30}}, node.storage.History.ListRanges())
+	require.NoError(t, node.storage.History.ConfirmOutcomes([]interval.Range{{First: 9, Last: 12}}, nil)) // As for blocks that it has pruned since.
 	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
-	require.Equal(t, []store.Range{{First: 16, Last: 30}}, node.storage.History.ListCheckedRanges())
+	require.Equal(t, []interval.Range{{First: 16, Last: 30}}, node.storage.History.ListCheckedRanges())
 
 	network.addPeer(c, 1, 30)
 	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
 	require.NoError(t, backfiller.CheckOutcomes(t.Context(), testParameters.Depth, true))
-	require.Equal(t, []store.Range{{First: 1, Last: 30}}, node.storage.History.ListCheckedRanges())
+	require.Equal(t, []interval.Range{{First: 1, Last: 30}}, node.storage.History.ListCheckedRanges())
 }
 
 func TestArchiveCopiesTheVersion1BlocksOfAnArchiveWithAGap(t *testing.T) {
 	network := newTestNetwork(t)
 	c, newGenesisState := buildUpgradedChain(t)
-	source := network.addArchive(c, store.Range{First: 1, Last: 7}, store.Range{First: 10, Last: 30}).storage.History
-	require.NoError(t, source.ConfirmOutcomes([]store.Range{{First: 12, Last: 15}}, nil))
-	successor := network.addArchive(c, store.Range{First: 21, Last: 30})
+	source := network.addArchive(c, interval.Range{First: 1, Last: 7}, interval.Range{First: 10, Last: 30}).storage.History
+	require.NoError(t, source.ConfirmOutcomes([]interval.Range{{First: 12, Last: 15}}, nil))
+	successor := network.addArchive(c, interval.Range{First: 21, Last: 30})
 	backfiller := NewBackfiller(successor.client, successor.storage.History, 1<<30)
 	backfiller.SetStateSource(newGenesisState)
 	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
 	require.Equal(t, source.ListRanges(), successor.storage.History.ListRanges())
-	require.Equal(t, []store.Range{{First: 1, Last: 3}, {First: 12, Last: 30}}, successor.storage.History.ListCheckedRanges())
+	require.Equal(t, []interval.Range{{First: 1, Last: 3}, {First: 12, Last: 30}}, successor.storage.History.ListCheckedRanges())
 	require.False(t, backfiller.HasOpenGaps())
 }
 
@@ -111,7 +112,7 @@ func TestReplayOnAFaultyReleaseConfirmsNoWrongOutcome(t *testing.T) {
 		return state
 	}))
 	require.ErrorContains(t, backfiller.CheckOutcomes(t.Context(), testParameters.Depth, true), "block 5 carries execution digest")
-	require.Equal(t, []store.Range{{First: 1, Last: 15}}, node.storage.History.ListUncheckedRanges())
+	require.Equal(t, []interval.Range{{First: 1, Last: 15}}, node.storage.History.ListUncheckedRanges())
 	stored, err := node.storage.History.ReadBlock(10)
 	require.NoError(t, err)
 	require.Equal(t, []chain.Outcome{chain.InsufficientFunds}, stored.Outcomes)
@@ -125,8 +126,8 @@ func TestArchiveWithAGapChecksItsOutcomesWithItsPeersBlocks(t *testing.T) {
 	network.addPeer(c, 1, 30)
 	archive, reader := network.addPeer(misexecuted, 5, 30), NewRemoteHistory(network.addPeer(c, 21, 30).client)
 	_, err := reader.ReadBlock(t.Context(), 0, 10)
-	require.ErrorIs(t, err, store.ErrUnchecked)
-	report, _ := reader.client.FindNonceUse(t.Context(), 0, store.AllHeights.Last, c.blocks[10].Transfers[0].NonceKey())
+	require.ErrorIs(t, err, storage.ErrUnchecked)
+	report, _ := reader.client.FindNonceUse(t.Context(), 0, interval.All.Last, c.blocks[10].Transfers[0].NonceKey())
 	require.Nil(t, report.Use)
 
 	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)

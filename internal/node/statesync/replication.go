@@ -6,31 +6,31 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // copyCounter holds, at each index, the heights that have at least that many copies.
-type copyCounter [][]store.Range
+type copyCounter [][]interval.Range
 
-func newCopyCounter(span store.Range, requiredCount int) copyCounter {
+func newCopyCounter(span interval.Range, requiredCount int) copyCounter {
 	counter := make(copyCounter, requiredCount+1)
-	counter[0] = []store.Range{span}
+	counter[0] = []interval.Range{span}
 	return counter
 }
 
-func (c copyCounter) addCopy(held []store.Range) {
+func (c copyCounter) addCopy(held []interval.Range) {
 	for count := len(c) - 1; count > 0; count-- {
-		c[count] = store.MergeRanges(c[count], intersectRanges(c[count-1], held))
+		c[count] = interval.Merge(c[count], intersectRanges(c[count-1], held))
 	}
 }
 
 // listHeightsBelow returns the heights with fewer than count copies.
-func (c copyCounter) listHeightsBelow(count int) []store.Range {
-	return store.SubtractRanges(c[0], c[count])
+func (c copyCounter) listHeightsBelow(count int) []interval.Range {
+	return interval.Subtract(c[0], c[count])
 }
 
-func intersectRanges(a, b []store.Range) []store.Range {
-	return store.SubtractRanges(a, store.SubtractRanges(a, b))
+func intersectRanges(a, b []interval.Range) []interval.Range {
+	return interval.Subtract(a, interval.Subtract(a, b))
 }
 
 // HandOver asks members to copy those of this leaving node's blocks up to lastHeight that have too few
@@ -38,14 +38,14 @@ func intersectRanges(a, b []store.Range) []store.Range {
 // need another archive node, so it promotes a member if none stays. It may run concurrently with RunRound.
 //
 // Peers must see Coverage.IsLeaving before the call, so that two leaving nodes cannot count on each other.
-func (p *Pruner) HandOver(ctx context.Context, lastHeight uint64) ([]store.Range, error) {
+func (p *Pruner) HandOver(ctx context.Context, lastHeight uint64) ([]interval.Range, error) {
 	r, err := p.newRound(false)
 	if err != nil {
 		return nil, err
 	}
 	r.own.IsLeaving = true
-	stored := intersectRanges(r.own.Ranges, []store.Range{{First: 1, Last: lastHeight}})
-	unarchived := store.SubtractRanges(stored, r.askArchives(ctx, stored))
+	stored := intersectRanges(r.own.Ranges, []interval.Range{{First: 1, Last: lastHeight}})
+	unarchived := interval.Subtract(stored, r.askArchives(ctx, stored))
 	switch {
 	case !p.NeedsHandOver():
 		return nil, nil
@@ -69,8 +69,8 @@ func (p *Pruner) hasOtherArchive() bool {
 
 // replicateRanges asks members to copy those of heights, which this node stores, that fewer than
 // targetCopyCount members keep. It returns the requested heights, and those that no member keeps.
-func (r *pruneRound) replicateRanges(ctx context.Context, heights []store.Range) (pending []store.Range) {
-	spans, requests := splitSpans(heights), map[chain.ValidatorID][]store.Range{}
+func (r *pruneRound) replicateRanges(ctx context.Context, heights []interval.Range) (pending []interval.Range) {
+	spans, requests := splitSpans(heights), map[chain.ValidatorID][]interval.Range{}
 	rand.Shuffle(len(spans), func(i, j int) { spans[i], spans[j] = spans[j], spans[i] })
 	callLimit := len(r.replies) + maxRoundCalls
 	for _, span := range spans {
@@ -79,18 +79,18 @@ func (r *pruneRound) replicateRanges(ctx context.Context, heights []store.Range)
 		}
 	}
 	for peer, requested := range requests {
-		_, _ = callJSON[struct{}](ctx, r.client, peer, methodCopy, store.MergeRanges(requested)) // The next round repeats a lost request.
+		_, _ = callJSON[struct{}](ctx, r.client, peer, methodCopy, interval.Merge(requested)) // The next round repeats a lost request.
 		pending = append(pending, requested...)
 	}
-	return store.MergeRanges(pending)
+	return interval.Merge(pending)
 }
 
 // assignCopies adds to requests the heights of span that the first-ranked members must copy. It returns
 // those that no member keeps yet.
-func (r *pruneRound) assignCopies(ctx context.Context, span store.Range, requests map[chain.ValidatorID][]store.Range) (unheld []store.Range) {
+func (r *pruneRound) assignCopies(ctx context.Context, span interval.Range, requests map[chain.ValidatorID][]interval.Range) (unheld []interval.Range) {
 	counter := newCopyCounter(span, targetCopyCount)
 	if r.own.IsLeaving {
-		unheld = []store.Range{span}
+		unheld = []interval.Range{span}
 	} else if !r.isDiskLow {
 		counter.addCopy(r.own.Ranges)
 	}
@@ -98,7 +98,7 @@ func (r *pruneRound) assignCopies(ctx context.Context, span store.Range, request
 	candidates := listIDs(ranked[:min(len(ranked), maxCandidateCount)])
 	for batch := range slices.Chunk(candidates, targetCopyCount) {
 		for _, offer := range r.askHolders(ctx, batch) {
-			if unheld = store.SubtractRanges(unheld, offer.listSyncedRanges()); !offer.IsDiskLow {
+			if unheld = interval.Subtract(unheld, offer.listSyncedRanges()); !offer.IsDiskLow {
 				counter.addCopy(offer.listSyncedRanges())
 			}
 		}
@@ -111,7 +111,7 @@ func (r *pruneRound) assignCopies(ctx context.Context, span store.Range, request
 		if offer == nil || !offer.AcceptsCopies || offer.IsDiskLow {
 			continue
 		}
-		gaps := store.SubtractRanges([]store.Range{{First: 1, Last: offer.Height}}, store.MergeRanges(offer.listSyncedRanges(), r.own.Unchecked))
+		gaps := interval.Subtract([]interval.Range{{First: 1, Last: offer.Height}}, interval.Merge(offer.listSyncedRanges(), r.own.Unchecked))
 		if requested := intersectRanges(counter.listHeightsBelow(targetCopyCount), gaps); len(requested) > 0 {
 			requests[peer] = append(requests[peer], requested...)
 			counter.addCopy(requested)

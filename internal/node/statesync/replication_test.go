@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // replicationFixture is a pruneFixture after an outage of its archive node. Its nodes accept copy requests.
@@ -40,7 +40,7 @@ func (f *replicationFixture) removeNode(node *testPeer) {
 	f.nodes = slices.DeleteFunc(f.nodes, func(other *testPeer) bool { return other == node })
 }
 
-func (p *testPeer) listPendingHandOver() []store.Range {
+func (p *testPeer) listPendingHandOver() []interval.Range {
 	pending, err := p.pruner.HandOver(p.network.t.Context(), prunedChainHeight)
 	require.NoError(p.network.t, err)
 	return pending
@@ -94,25 +94,25 @@ func TestOnlyTheLastHolderStaysIfNoMemberAcceptsCopies(t *testing.T) {
 
 func TestLeavingArchiveWaitsForAnotherOnlyIfThereIsOne(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	leaver := network.addArchive(c, store.Range{First: 1, Last: 19})
+	leaver := network.addArchive(c, interval.Range{First: 1, Last: 19})
 	leaver.registerPeers()
 	require.Empty(t, leaver.listPendingHandOver())
 
-	successor := network.addArchive(c, store.Range{First: 15, Last: 19})
+	successor := network.addArchive(c, interval.Range{First: 15, Last: 19})
 	leaver.registerPeers()
-	require.Equal(t, []store.Range{{First: 1, Last: 14}}, leaver.listPendingHandOver())
+	require.Equal(t, []interval.Range{{First: 1, Last: 14}}, leaver.listPendingHandOver())
 	require.NoError(t, NewBackfiller(successor.client, successor.storage.History, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
 	require.Empty(t, leaver.listPendingHandOver())
 }
 
 func TestOnlyArchivePromotesOneMemberBeforeItLeaves(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	leaver := network.addArchive(c, store.Range{First: 1, Last: 19})
+	leaver := network.addArchive(c, interval.Range{First: 1, Last: 19})
 	for _, site := range []string{"remote", "remote", leaver.Site, "remote"} {
 		network.addPeer(c, 15, 19).Site = site
 	}
 	leaver.registerPeers()
-	require.Equal(t, []store.Range{{First: 1, Last: 19}}, leaver.listPendingHandOver(), "no member accepts a promotion")
+	require.Equal(t, []interval.Range{{First: 1, Last: 19}}, leaver.listPendingHandOver(), "no member accepts a promotion")
 
 	var promoted []*testPeer
 	for _, member := range network.peers[1:] {

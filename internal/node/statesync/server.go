@@ -11,6 +11,9 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -28,34 +31,34 @@ type replyBuffer [maxBlocksReplySize + 1024]byte
 
 var replyBuffers = sync.Pool{New: func() any { return new(replyBuffer) }}
 
-// ServeChain answers peers' requests for blocks, snapshots and outcomes from storage. While
+// ServeChain answers peers' requests for blocks, snapshots and outcomes from dataStore. While
 // checkServable returns an error, every request gets that error.
-func ServeChain(network Network, storage *store.Store, checkServable func() error, getCoverage func() Coverage) {
+func ServeChain(network Network, dataStore *store.Store, checkServable func() error, getCoverage func() Coverage) {
 	s := server{network: network, checkServable: checkServable}
 	bulk := server{network, checkServable, newPacer(maxServedBytesPerSecond)}
-	handleJSON(s, methodSummary, func(chain.ValidatorID, struct{}) (summary, error) { return buildSummary(storage, getCoverage()) })
+	handleJSON(s, methodSummary, func(chain.ValidatorID, struct{}) (summary, error) { return buildSummary(dataStore, getCoverage()) })
 	handleJSON(s, methodNonce, func(_ chain.ValidatorID, key chain.NonceKey) (NonceReport, error) {
-		return findStoredUse(storage, key, getCoverage())
+		return findStoredUse(dataStore, key, getCoverage())
 	})
 	handleBytes(s, methodManifest, func(_ context.Context, _ chain.ValidatorID, height uint64) ([]byte, error) {
-		for _, manifest := range storage.Snapshots.List() {
+		for _, manifest := range dataStore.Snapshots.List() {
 			if manifest.Height == height {
 				return manifest.AppendEncoded(nil), nil
 			}
 		}
-		return nil, fmt.Errorf("snapshot at height %d: %w", height, store.ErrNotStored)
+		return nil, fmt.Errorf("snapshot at height %d: %w", height, storage.ErrNotStored)
 	})
 	handleBytes(bulk, methodSnapshotChunk, func(_ context.Context, _ chain.ValidatorID, request chunkRequest) ([]byte, error) {
-		return storage.Snapshots.ReadChunk(request.Height, request.Index)
+		return dataStore.Snapshots.ReadChunk(request.Height, request.Index)
 	})
 	handleBytes(s, methodHeaders, func(_ context.Context, _ chain.ValidatorID, request rangeRequest) ([]byte, error) {
-		return readHeaders(storage.History, request)
+		return readHeaders(dataStore.History, request)
 	})
 	handleBytes(s, methodBlocks, func(ctx context.Context, _ chain.ValidatorID, request rangeRequest) ([]byte, error) {
 		readBlocks := func() ([]byte, error) {
 			buffer := replyBuffers.Get().(*replyBuffer)
 			p2p.AfterReply(ctx, func() { replyBuffers.Put(buffer) })
-			return storage.History.ReadEncoded(buffer[:], request.From, request.To, maxBlocksReplySize)
+			return dataStore.History.ReadEncoded(buffer[:], request.From, request.To, maxBlocksReplySize)
 		}
 		if request.IsLookup && request.From == request.To {
 			return readBlocks()
@@ -64,45 +67,45 @@ func ServeChain(network Network, storage *store.Store, checkServable func() erro
 	})
 }
 
-func buildSummary(storage *store.Store, coverage Coverage) (summary, error) {
-	result := summary{Coverage: coverage, Ranges: storage.History.ListRanges(), IsArchive: storage.History.IsArchive()}
-	result.Unchecked = storage.History.ListUncheckedRanges()
-	result.Unsynced = store.SubtractRanges(result.Ranges, storage.History.ListSyncedRanges())
-	for _, manifest := range storage.Snapshots.ListScheduled() {
+func buildSummary(dataStore *store.Store, coverage Coverage) (summary, error) {
+	result := summary{Coverage: coverage, Ranges: dataStore.History.ListRanges(), IsArchive: dataStore.History.IsArchive()}
+	result.Unchecked = dataStore.History.ListUncheckedRanges()
+	result.Unsynced = interval.Subtract(result.Ranges, dataStore.History.ListSyncedRanges())
+	for _, manifest := range dataStore.Snapshots.ListScheduled() {
 		result.Snapshots = append(result.Snapshots, manifest.Height)
 	}
 	if len(result.Ranges) == 0 {
 		return result, nil
 	}
-	header, _, err := storage.History.ReadHeader(result.Ranges[len(result.Ranges)-1].Last)
+	header, _, err := dataStore.History.ReadHeader(result.Ranges[len(result.Ranges)-1].Last)
 	result.Height, result.Epoch = header.Height, header.Epoch
 	return result, err
 }
 
-func readHeaders(history *store.History, request rangeRequest) (reply []byte, err error) {
+func readHeaders(history *history.History, request rangeRequest) (reply []byte, err error) {
 	if request.To < request.From || request.To-request.From >= maxHeaders {
 		return nil, fmt.Errorf("heights %d to %d must be a range of 1 to %d headers", request.From, request.To, maxHeaders)
 	}
-	headers, err := history.ReadHeaders(store.Range{First: request.From, Last: request.To})
+	headers, err := history.ReadHeaders(interval.Range{First: request.From, Last: request.To})
 	for _, header := range headers {
 		reply = header.AppendEncoded(reply)
 	}
 	return reply, err
 }
 
-func findStoredUse(storage *store.Store, key chain.NonceKey, coverage Coverage) (report NonceReport, err error) {
+func findStoredUse(dataStore *store.Store, key chain.NonceKey, coverage Coverage) (report NonceReport, err error) {
 	report.Coverage, report.Key = coverage, formatNonceKey(key)
-	before, err := buildSummary(storage, coverage)
+	before, err := buildSummary(dataStore, coverage)
 	if err != nil {
 		return report, err
 	}
-	if use, err := storage.History.FindCheckedNonceUse(key); err == nil {
+	if use, err := dataStore.History.FindCheckedNonceUse(key); err == nil {
 		report.Use, report.ArchiveRecords, report.Evictions = &use, nil, EvictionLog{}
-	} else if !errors.Is(err, store.ErrNotStored) {
+	} else if !errors.Is(err, storage.ErrNotStored) {
 		return report, err
 	}
 	// The history may have grown or been pruned during the look-up.
-	after := summary{Ranges: storage.History.ListRanges()}
+	after := summary{Ranges: dataStore.History.ListRanges()}
 	report.Epoch, report.CompleteHeight = before.Epoch, min(before.excludeUnchecked().findRange(1).Last, after.findRange(1).Last)
 	return report, nil
 }

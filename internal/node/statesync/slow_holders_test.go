@@ -13,7 +13,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // setReplyDelay delays each reply to p by the result of getDelay.
@@ -55,7 +55,7 @@ func TestLaggingHoldersDoNotHideAnArchive(t *testing.T) {
 				network.retentionBytes = 1 << 30
 				_, _, local := network.addPeer(c, 1, 10), network.addPeer(c, 1, 10), network.addPeer(c, 15, 19)
 				network.retentionBytes = 0
-				archive := network.addArchive(c, store.Range{First: 1, Last: 19})
+				archive := network.addArchive(c, interval.Range{First: 1, Last: 19})
 				local.setReplyDelay(func(from chain.ValidatorID, _ string) time.Duration {
 					return map[chain.ValidatorID]time.Duration{archive.ID: archiveRoundTrip}[from]
 				})
@@ -71,7 +71,7 @@ func TestLaggingHoldersDoNotHideAnArchive(t *testing.T) {
 func TestRetriedLookupUsesTheDownloadOfItsFirstAttempt(t *testing.T) {
 	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 		c := newTestChain(19, 0)
-		archive, local := network.addArchive(c, store.Range{First: 1, Last: 19}), network.addPeer(c, 15, 19)
+		archive, local := network.addArchive(c, interval.Range{First: 1, Last: 19}), network.addPeer(c, 15, 19)
 		local.slowDownPeers(methodBlocks, archive)
 		for startedAt := time.Now(); ; {
 			report, err := local.client.FindNonceUse(newReadContext(t), 0, 14, chain.NonceKey{Nonce: 3})
@@ -87,7 +87,7 @@ func TestRetriedLookupUsesTheDownloadOfItsFirstAttempt(t *testing.T) {
 
 func TestSlowArchiveDoesNotDelayVerificationsAtAnother(t *testing.T) {
 	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
-		c, heights := newTestChain(19, 0), store.Range{First: 1, Last: 19}
+		c, heights := newTestChain(19, 0), interval.Range{First: 1, Last: 19}
 		slow, fast, local := network.addArchive(c, heights), network.addArchive(c, heights), network.addPeer(c, 19, 19)
 		local.slowDownPeers(methodBlocks, slow)
 		local.client.recordFailure(fast.ID) // The slow peer is asked first.

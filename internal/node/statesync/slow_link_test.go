@@ -15,7 +15,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // slowLink is a peer's Network whose replies pass through carry.
@@ -67,8 +67,8 @@ func TestNodeCatchesUpFromDistantPeerBesideStaleNeighbor(t *testing.T) {
 func TestNodeReadsAndBackfillsFromDistantArchive(t *testing.T) {
 	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 		c := newTestChain(19, 0)
-		distant, _ := network.addArchive(c, store.Range{First: 1, Last: 19}), network.addPeer(c, 10, 19)
-		local := network.addArchive(c, store.Range{First: 15, Last: 19})
+		distant, _ := network.addArchive(c, interval.Range{First: 1, Last: 19}), network.addPeer(c, 10, 19)
+		local := network.addArchive(c, interval.Range{First: 15, Last: 19})
 		local.delayReplies(distant)
 		remote := NewRemoteHistory(local.client)
 		for _, height := range []uint64{12, 3} { // The survey for the first ends without the distant peer.
@@ -77,7 +77,7 @@ func TestNodeReadsAndBackfillsFromDistantArchive(t *testing.T) {
 			require.Equal(t, c.blocks[height].ID, block.ID)
 		}
 		require.NoError(t, NewBackfiller(local.client, local.storage.History, 1<<30).FillGaps(t.Context(), 0, true))
-		require.Equal(t, []store.Range{{First: 1, Last: 19}}, local.storage.History.ListRanges())
+		require.Equal(t, []interval.Range{{First: 1, Last: 19}}, local.storage.History.ListRanges())
 	})
 }
 
@@ -161,7 +161,7 @@ func TestSlowModeStartsOnlyOnceEveryHolderTimesOut(t *testing.T) {
 func TestReadWaitsForBusyHolder(t *testing.T) {
 	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 		c := newTestChain(5, 0)
-		_, local := network.addArchive(c, store.Range{First: 1, Last: 5}), network.addPeer(c, 5, 5)
+		_, local := network.addArchive(c, interval.Range{First: 1, Last: 5}), network.addPeer(c, 5, 5)
 		busyUntil := time.Now().Add(time.Second)
 		local.client.network = slowLink{local, func(_ context.Context, _ chain.ValidatorID, method string) error {
 			if method == methodBlocks && time.Now().Before(busyUntil) {
@@ -177,7 +177,7 @@ func TestReadWaitsForBusyHolder(t *testing.T) {
 func TestSequentialReadWaitsForBusyHolderBeyondItsDeadline(t *testing.T) {
 	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 		c := newTestChain(5, 0)
-		_, local := network.addArchive(c, store.Range{First: 1, Last: 5}), network.addPeer(c, 5, 5)
+		_, local := network.addArchive(c, interval.Range{First: 1, Last: 5}), network.addPeer(c, 5, 5)
 		var busyUntil time.Time
 		local.client.network = slowLink{local, func(_ context.Context, _ chain.ValidatorID, method string) error {
 			if method == methodBlocks && time.Now().Before(busyUntil) {

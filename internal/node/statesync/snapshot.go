@@ -13,7 +13,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/snapshot"
 )
 
 const (
@@ -35,11 +35,11 @@ var (
 
 // SnapshotCheck returns an error unless data decodes to the state that manifest names, and that
 // carrier commits to.
-type SnapshotCheck func(manifest store.Manifest, data []byte, carrier *chain.Header) error
+type SnapshotCheck func(manifest snapshot.Manifest, data []byte, carrier *chain.Header) error
 
 // snapshotOffer is one encoding of a snapshot, with the peers that store exactly those bytes.
 type snapshotOffer struct {
-	manifest store.Manifest
+	manifest snapshot.Manifest
 	hash     chain.Hash
 	holders  []chain.ValidatorID
 }
@@ -106,7 +106,7 @@ func (s *Syncer) syncSnapshotAt(ctx context.Context, peers survey, height uint64
 // listOffers returns the encodings of the snapshot at height, the one with the most holders first.
 func (c *Client) listOffers(ctx context.Context, peers survey, height uint64) (offers []snapshotOffer, err error) {
 	holders := peers.listPeers(func(offer summary) bool { return slices.Contains(offer.Snapshots, height) })
-	manifests, err := askAll(ctx, c, holders, func(ctx context.Context, peer chain.ValidatorID) (store.Manifest, error) {
+	manifests, err := askAll(ctx, c, holders, func(ctx context.Context, peer chain.ValidatorID) (snapshot.Manifest, error) {
 		return c.fetchManifest(ctx, peer, height)
 	})
 	for peer, manifest := range manifests {
@@ -123,17 +123,17 @@ func (c *Client) listOffers(ctx context.Context, peers survey, height uint64) (o
 	return offers, err
 }
 
-func hashManifest(manifest store.Manifest) chain.Hash {
+func hashManifest(manifest snapshot.Manifest) chain.Hash {
 	return chain.ComputeHash(manifest.AppendEncoded(nil))
 }
 
-func (c *Client) fetchManifest(ctx context.Context, peer chain.ValidatorID, height uint64) (store.Manifest, error) {
+func (c *Client) fetchManifest(ctx context.Context, peer chain.ValidatorID, height uint64) (snapshot.Manifest, error) {
 	reply, err := c.callBytes(ctx, queryTimeout, peer, methodManifest, height)
 	if err != nil {
-		return store.Manifest{}, err
+		return snapshot.Manifest{}, err
 	}
 	reader := wire.NewReader(reply)
-	manifest := store.ReadManifest(&reader)
+	manifest := snapshot.ReadManifest(&reader)
 	if manifest.Height != height {
 		reader.Fail("its height is %d, expected %d", manifest.Height, height)
 	}
@@ -145,7 +145,7 @@ func (c *Client) fetchManifest(ctx context.Context, peer chain.ValidatorID, heig
 
 // downloadSnapshot fetches the chunks that an earlier attempt did not store. It moves to another
 // peer when one fails or sends a chunk with the wrong hash.
-func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.ValidatorID, manifest store.Manifest, carrier *chain.Header) (err error) {
+func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.ValidatorID, manifest snapshot.Manifest, carrier *chain.Header) (err error) {
 	download, err := s.storage.BeginDownload(manifest)
 	if err != nil {
 		return err
@@ -187,7 +187,7 @@ func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.Validator
 
 // StoreLocalSnapshot stores a snapshot that did not come from peers, if an accepted block carries
 // its hash. Only ErrSnapshotMismatch, ErrSnapshotPruned and ErrSnapshotAhead are final errors.
-func (s *Syncer) StoreLocalSnapshot(ctx context.Context, manifest store.Manifest, data []byte) error {
+func (s *Syncer) StoreLocalSnapshot(ctx context.Context, manifest snapshot.Manifest, data []byte) error {
 	if !s.parameters.IsSnapshotHeight(manifest.Height) {
 		return fmt.Errorf("%w: its height %d is not a positive multiple of %d", ErrSnapshotMismatch, manifest.Height, s.parameters.SnapshotInterval)
 	}

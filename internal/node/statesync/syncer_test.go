@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/snapshot"
 )
 
 func TestFreshNodeTakesNewestCommittedSnapshot(t *testing.T) {
@@ -98,7 +98,7 @@ func TestSnapshotThatChainDoesNotCarryIsRefused(t *testing.T) {
 	c.snapshots[20][1]++
 	network.addPeer(c, 1, 30, 20)
 	fresh := network.addPeer(c, 1, 0)
-	if err := fresh.syncer.StoreLocalSnapshot(t.Context(), store.NewManifest(20, c.blocks[20].ID, c.snapshots[20]), c.snapshots[20]); !errors.Is(err, ErrSnapshotMismatch) {
+	if err := fresh.syncer.StoreLocalSnapshot(t.Context(), snapshot.NewManifest(20, c.blocks[20].ID, c.snapshots[20]), c.snapshots[20]); !errors.Is(err, ErrSnapshotMismatch) {
 		t.Errorf("StoreLocalSnapshot returned %v, expected %v", err, ErrSnapshotMismatch)
 	}
 	fresh.expectStep(c, ImportedBlocks, 20)

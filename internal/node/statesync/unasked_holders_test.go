@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 func TestHistoryIsNotGoneWhileAMemberOutsideTheSampleHoldsIt(t *testing.T) {
@@ -72,7 +72,7 @@ func TestLookupAsksAnotherMemberIfTheFirstHasPrunedSinceItsSummary(t *testing.T)
 // A node of release 2 stores no eviction record. After its upgrade, only the address book lists the evicted node.
 func TestBlocksAreNotLostAfterAnEvictionUnderRelease2(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	archive := network.addArchive(c, store.Range{First: 1, Last: 2}, store.Range{First: 15, Last: 19})
+	archive := network.addArchive(c, interval.Range{First: 1, Last: 2}, interval.Range{First: 15, Last: 19})
 	witness, evicted := network.addPeer(c, 15, 19), network.addPeer(c, 1, 14)
 	network.peers = []*testPeer{archive, witness}
 	witness.registerPeers()
@@ -87,14 +87,14 @@ func TestBlocksAreNotLostAfterAnEvictionUnderRelease2(t *testing.T) {
 
 	witness.archives.RetireAtPosition(evicted.Name, 0, 19)
 	require.Error(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
-	require.Equal(t, []store.Range{{First: 3, Last: 14}}, backfiller.ListLostRanges())
+	require.Equal(t, []interval.Range{{First: 3, Last: 14}}, backfiller.ListLostRanges())
 }
 
 // listLostRangesAfterDeparture returns the lost ranges of an archive node that lacks heights 3 to 14. The block at
 // departureHeight has removed their holder, which no address book lists. prepareWitness runs on the other member.
-func listLostRangesAfterDeparture(t *testing.T, departureHeight uint64, isSlotReused bool, prepareWitness func(*testPeer, chain.RosterChange)) []store.Range {
+func listLostRangesAfterDeparture(t *testing.T, departureHeight uint64, isSlotReused bool, prepareWitness func(*testPeer, chain.RosterChange)) []interval.Range {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	archive := network.addArchive(c, store.Range{First: 1, Last: 2}, store.Range{First: 15, Last: 19})
+	archive := network.addArchive(c, interval.Range{First: 1, Last: 2}, interval.Range{First: 15, Last: 19})
 	witness, holder := network.addPeer(c, 15, 19), network.addPeer(c, 1, 14)
 	members := network.buildRoster()
 	members.GetMember(2).Until = departureHeight + testParameters.Depth

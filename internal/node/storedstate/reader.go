@@ -14,6 +14,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -114,7 +115,7 @@ func (r Reader) ComputeNewest(ctx context.Context, readMissing func(height uint6
 }
 
 // loadProven returns the first proven state of manifests, or the genesis state.
-func (r Reader) loadProven(manifests []store.Manifest) *execution.State {
+func (r Reader) loadProven(manifests []snapshot.Manifest) *execution.State {
 	for _, manifest := range manifests {
 		if state, err := r.DecodeSnapshot(manifest.Height); err == nil && r.IsProven(state) {
 			return state

@@ -11,13 +11,15 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
 // storeExecutedChain stores heights, and a snapshot at the last one, of the chain whose block 2 has changes.
-func storeExecutedChain(t *testing.T, network *Network, dataDirectory string, heights store.Range, changes []chain.RosterChange) {
+func storeExecutedChain(t *testing.T, network *Network, dataDirectory string, heights interval.Range, changes []chain.RosterChange) {
 	genesis, genesisErr := network.GetGenesis()
 	accounts, err := network.GetAccounts()
 	require.NoError(t, errors.Join(genesisErr, err))
@@ -31,7 +33,7 @@ func storeExecutedChain(t *testing.T, network *Network, dataDirectory string, he
 				require.NoError(t, opened.History.Append(executed))
 			}
 		}
-		return opened.SaveSnapshot(store.NewManifest(state.Height, state.BlockID, state.Encode()), state.Encode())
+		return opened.SaveSnapshot(snapshot.NewManifest(state.Height, state.BlockID, state.Encode()), state.Encode())
 	}))
 }
 
@@ -46,8 +48,8 @@ func TestUpDoesNotArchiveTheBlocksOfAnAbandonedChain(t *testing.T) {
 			_, err := network.Drain(t.Context(), selectNames("n1"))
 			require.NoError(t, err)
 			statuses := getStatuses(t, network)
-			storeExecutedChain(t, network, statuses[1].DataDirectory, store.Range{First: 1, Last: 30}, join)
-			storeExecutedChain(t, network, statuses[0].DataDirectory, store.Range{First: 50, Last: 60}, archiveChanges)
+			storeExecutedChain(t, network, statuses[1].DataDirectory, interval.Range{First: 1, Last: 30}, join)
+			storeExecutedChain(t, network, statuses[0].DataDirectory, interval.Range{First: 50, Last: 60}, archiveChanges)
 			require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
 			runUp(t, network)
 			_, err = store.ReadAcceptedHeader(statuses[0].DataDirectory, 30)

@@ -13,7 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/protocol/snow"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/snapshot"
 )
 
 // AddOptions describe the nodes that Add creates.
@@ -146,7 +146,7 @@ func (n *Network) createReservedNodes(ctx context.Context, names []string, locat
 func buildProvisioning(options AddOptions, statuses []NodeStatus) (inputs provisioning, err error) {
 	if options.SnapshotFile != "" {
 		inputs.snapshotPath = options.SnapshotFile
-		if _, _, err = store.ReadSnapshotFile(options.SnapshotFile); err == nil {
+		if _, _, err = snapshot.ReadFile(options.SnapshotFile); err == nil {
 			inputs.snapshotHash, err = host.HashFile(options.SnapshotFile)
 		}
 		if err != nil {

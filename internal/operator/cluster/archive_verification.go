@@ -13,7 +13,8 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 const (
@@ -36,11 +37,11 @@ var VerifyHistoryTask = host.Task[string, inventory.Heights]{
 		if err != nil {
 			return nil, err
 		}
-		ranges, err := store.ListIntactRanges(ctx, dataDirectory)
+		ranges, err := history.ListIntactRanges(ctx, dataDirectory)
 		if err != nil {
 			return nil, err
 		}
-		intact := inventory.NewHeights(mapSlice(ranges, func(heights store.Range) client.HeightRange { return client.HeightRange(heights) }))
+		intact := inventory.NewHeights(mapSlice(ranges, func(heights interval.Range) client.HeightRange { return client.HeightRange(heights) }))
 		return inventory.AllHeights().Subtract(intact), nil
 	},
 }

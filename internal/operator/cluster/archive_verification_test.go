@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/store"
@@ -39,7 +40,7 @@ func startWithDamagedArchive(t *testing.T, extraTasks ...host.AnyTask) (network 
 	require.NoError(t, err)
 	getDataDirectory := func(name string) string { return filepath.Join(hosting.options.RootDirectory, "nodes", name, "data") }
 	for _, name := range []string{"n0", "n1"} {
-		appendHistory(t, getDataDirectory(name), 1, store.Range{First: 1, Last: 20})
+		appendHistory(t, getDataDirectory(name), 1, interval.Range{First: 1, Last: 20})
 		status := []byte(`{"history_ranges": [{"first": 1, "last": 20}]}`)
 		require.NoError(t, statefile.Write(filepath.Join(getDataDirectory(name), hosttest.StatusFileName), status))
 	}
@@ -83,12 +84,12 @@ func TestResyncDetectsDamageAtTheEndOfTheOtherHistory(t *testing.T) {
 	require.ErrorIs(t, err, errDamagedCopy)
 	require.ErrorContains(t, err, "heights 1-20 of n0")
 
-	appendHistory(t, damagedDirectory, 1, store.Range{First: 1, Last: 19})
+	appendHistory(t, damagedDirectory, 1, interval.Range{First: 1, Last: 19})
 	_, err = network.Restart(t.Context(), options)
 	require.ErrorIs(t, err, errDamagedCopy)
 	require.ErrorContains(t, err, "heights 20 of n0")
 
-	appendHistory(t, damagedDirectory, 1, store.Range{First: 20, Last: 20})
+	appendHistory(t, damagedDirectory, 1, interval.Range{First: 20, Last: 20})
 	names, err := network.Restart(t.Context(), options)
 	requireNames(t, names, err, "n0")
 }
@@ -134,7 +135,7 @@ func TestResyncDetectsDamageAtTheEndOfARelease1History(t *testing.T) {
 	network, intactDirectory, _ := startWithDamagedArchive(t, VerifyHistoryTask)
 	damagedDirectory := filepath.Join(intactDirectory, "..", "..", "n1", "data")
 	require.NoError(t, os.RemoveAll(filepath.Join(damagedDirectory, "history")))
-	appendHistory(t, damagedDirectory, 1, store.Range{First: 1, Last: 19})
+	appendHistory(t, damagedDirectory, 1, interval.Range{First: 1, Last: 19})
 	status := []byte(`{"history_ranges": null, "history_from_height": 1, "accepted_height": 20}`)
 	require.NoError(t, statefile.Write(filepath.Join(damagedDirectory, hosttest.StatusFileName), status))
 	if _, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Resync: true}); !errors.Is(err, errDamagedCopy) {

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -49,7 +50,7 @@ var ReadHistoryHeadTask = host.Task[headerRequest, StoredHead]{
 	Run: func(_ context.Context, local *host.Local, request headerRequest) (head StoredHead, err error) {
 		dataDirectory, err := local.GetDataDirectory(request.Name)
 		if err == nil {
-			head.Height, head.ID, err = store.ReadHistoryHead(dataDirectory, request.Height)
+			head.Height, head.ID, err = history.ReadHead(dataDirectory, request.Height)
 		}
 		return head, err
 	},

@@ -11,6 +11,8 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -22,12 +24,12 @@ type gapRequest[Argument any] struct {
 
 // The tasks of CopyHistory.
 var (
-	ReadGapTask = newGapTask("read-gap", (*store.History).ReadGapPart)
-	FillGapTask = newGapTask("fill-gap", (*store.History).FillGapPart)
+	ReadGapTask = newGapTask("read-gap", (*history.History).ReadGapPart)
+	FillGapTask = newGapTask("fill-gap", (*history.History).FillGapPart)
 )
 
 // FindIntactHeightTask is the fallback of readIntactHead.
-var FindIntactHeightTask = newGapTask("find-intact-height", (*store.History).FindIntactHeight)
+var FindIntactHeightTask = newGapTask("find-intact-height", (*history.History).FindIntactHeight)
 
 // readIntactHead is ReadHistoryHeadTask. If that fails, it opens the stopped node's store, which salvages the blocks beside damaged ones.
 func readIntactHead(ctx context.Context, target host.Host, name string, maxHeight uint64) (StoredHead, error) {
@@ -42,7 +44,7 @@ func readIntactHead(ctx context.Context, target host.Host, name string, maxHeigh
 	return ReadHistoryHeadTask.Call(ctx, target, headerRequest{name, height})
 }
 
-func newGapTask[Argument, Response any](name string, run func(*store.History, Argument) (Response, error)) host.Task[gapRequest[Argument], Response] {
+func newGapTask[Argument, Response any](name string, run func(*history.History, Argument) (Response, error)) host.Task[gapRequest[Argument], Response] {
 	return host.Task[gapRequest[Argument], Response]{Name: name, Run: func(ctx context.Context, local *host.Local, request gapRequest[Argument]) (response Response, err error) {
 		options := store.Options{Archive: true, RepairLog: true, MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), request.Name)}
 		err = local.RunWhileStopped(ctx, request.Name, func(dataDirectory string) error {
@@ -57,9 +59,9 @@ func newGapTask[Argument, Response any](name string, run func(*store.History, Ar
 
 // CopyHistory is store.CopyIntoGaps for two stopped nodes.
 func CopyHistory(ctx context.Context, sourceHost host.Host, sourceName string, targetHost host.Host, targetName string, minHeight uint64) error {
-	return store.CopyIntoGaps(minHeight, func(gap store.Range) ([]byte, error) {
-		return ReadGapTask.Call(ctx, sourceHost, gapRequest[store.Range]{sourceName, gap})
-	}, func(encoded []byte) ([]store.Range, error) {
+	return history.CopyIntoGaps(minHeight, func(gap interval.Range) ([]byte, error) {
+		return ReadGapTask.Call(ctx, sourceHost, gapRequest[interval.Range]{sourceName, gap})
+	}, func(encoded []byte) ([]interval.Range, error) {
 		return FillGapTask.Call(ctx, targetHost, gapRequest[[]byte]{targetName, encoded})
 	})
 }
@@ -140,7 +142,7 @@ func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node
 		return sourceErr
 	}
 	// This reads no block, and fails before the stop if source runs or cannot be opened.
-	if _, err := ReadGapTask.Call(ctx, sourceHost, gapRequest[store.Range]{Name: source.Name}); err != nil {
+	if _, err := ReadGapTask.Call(ctx, sourceHost, gapRequest[interval.Range]{Name: source.Name}); err != nil {
 		return err
 	}
 	names, err := n.reserveNodes(ctx, reservation.Stop, func(current inventory.Inventory) ([]string, error) {
@@ -192,7 +194,7 @@ func (n *Network) copyMissingBlocks(ctx context.Context, source nodeCopy, archiv
 		if err != nil {
 			return err
 		}
-		held := inventory.AllHeights().Subtract(inventory.NewHeights(mapSlice(gaps, func(gap store.Range) client.HeightRange { return client.HeightRange(gap) })))
+		held := inventory.AllHeights().Subtract(inventory.NewHeights(mapSlice(gaps, func(gap interval.Range) client.HeightRange { return client.HeightRange(gap) })))
 		nextHeights := n.listUnlinkedHeights(ctx, source, archive, held, missing.Subtract(held))
 		if len(nextHeights) == 0 || slices.Equal(nextHeights, unlinkedHeights) {
 			return context.Cause(ctx)

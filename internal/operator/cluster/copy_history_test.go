@@ -10,19 +10,20 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/store"
 )
 
 // storeHistory gives the n0 of hosting the blocks at heights, of a chain that is determined by proposer.
-func storeHistory(t *testing.T, hosting *testAgent, proposer chain.ValidatorID, heights store.Range) (dataDirectory string) {
+func storeHistory(t *testing.T, hosting *testAgent, proposer chain.ValidatorID, heights interval.Range) (dataDirectory string) {
 	dataDirectory, err := host.NewLocal(hosting.options).GetDataDirectory("n0")
 	require.NoError(t, err)
 	appendHistory(t, dataDirectory, proposer, heights)
 	return dataDirectory
 }
 
-func appendHistory(t *testing.T, dataDirectory string, proposer chain.ValidatorID, heights store.Range) {
+func appendHistory(t *testing.T, dataDirectory string, proposer chain.ValidatorID, heights interval.Range) {
 	require.NoError(t, store.Use(dataDirectory, store.Options{Archive: true}, func(opened *store.Store) (err error) {
 		for header := (chain.Header{Rules: chain.Rules1, Proposer: proposer, Height: 1}); header.Height <= heights.Last; header.Height++ {
 			block := chain.NewBlock(header, nil, nil)
@@ -49,9 +50,9 @@ func TestUpArchivesTheBlocksThatOnlyASupersededCopyHolds(t *testing.T) {
 			swapAddresses(t, repaired, spare)
 			runUp(t, network)
 			// A mock that does not backfill reports the heights from 50 on.
-			dataDirectory := storeHistory(t, spare, 1, store.Range{First: 50, Last: 60})
+			dataDirectory := storeHistory(t, spare, 1, interval.Range{First: 50, Last: 60})
 			require.NoError(t, statefile.Write(filepath.Join(dataDirectory, hosttest.NoBackfillFileName), nil))
-			storeHistory(t, repaired, map[bool]chain.ValidatorID{false: 1, true: 2}[isForked], store.Range{First: 1, Last: 55})
+			storeHistory(t, repaired, map[bool]chain.ValidatorID{false: 1, true: 2}[isForked], interval.Range{First: 1, Last: 55})
 			previousPID := getStatuses(t, network)[0].PID
 
 			runUp(t, network, repaired.address, other.address, spare.address)

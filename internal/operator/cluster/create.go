@@ -16,7 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/wal"
 )
 
 // creationLockName serializes the commands that create, attach to or delete a network.
@@ -176,7 +176,7 @@ func (s *state) placeGenesisNodes(locations []location, options UpOptions) error
 		chosen, _ := placer.placeNode("")
 		s.appendNode(nodeEntry{
 			Node:      Node{Site: chosen.site, Host: chosen.host},
-			GenesisID: store.NewValidatorID(), FirstRelease: s.Settings.FirstRelease,
+			GenesisID: wal.NewValidatorID(), FirstRelease: s.Settings.FirstRelease,
 		})
 	}
 	s.Settings.ArchiveCount = len(placer.countsBySite)

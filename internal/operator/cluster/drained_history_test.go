@@ -17,7 +17,9 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -47,8 +49,8 @@ func TestUpArchivesTheBlocksOfAnyDrainedNodeThatIsOnTheChain(t *testing.T) {
 			_, err := network.Drain(t.Context(), selectNames("n1"))
 			require.NoError(t, err)
 			statuses := getStatuses(t, network)
-			appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 1, Last: test.lastHeight})
-			appendHistory(t, statuses[0].DataDirectory, 1, store.Range{First: 50, Last: 60})
+			appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 1, Last: test.lastHeight})
+			appendHistory(t, statuses[0].DataDirectory, 1, interval.Range{First: 50, Last: 60})
 			require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
 			if test.hasDiverged {
 				require.NoError(t, lineage.WriteVerdict(statuses[1].DataDirectory, lineage.Verdict{}))
@@ -71,7 +73,7 @@ func TestUpArchivesTheBlocksBelowThoseThatARecoveryDropped(t *testing.T) {
 			require.NoError(t, err)
 			statuses := getStatuses(t, network)
 			archiveDirectory := statuses[0].DataDirectory
-			appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 1, Last: lastHeight})
+			appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 1, Last: lastHeight})
 			require.NoError(t, store.Use(archiveDirectory, store.Options{Archive: true}, func(opened *store.Store) error {
 				return opened.History.Append(chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Proposer: 1, Epoch: 1, Height: 50}, nil, nil)})
 			}))
@@ -82,9 +84,9 @@ func TestUpArchivesTheBlocksBelowThoseThatARecoveryDropped(t *testing.T) {
 			require.NoError(t, epochs.RecordEpoch(1, lineage.Starts{{Epoch: 1, Height: epochStartHeight}}))
 			require.NoError(t, statefile.Write(filepath.Join(archiveDirectory, hosttest.NoBackfillFileName), nil))
 			runUp(t, network)
-			ranges, err := store.ListStoredRanges(archiveDirectory)
+			ranges, err := history.ListStoredRanges(archiveDirectory)
 			require.NoError(t, err)
-			require.ElementsMatch(t, []store.Range{{First: 1, Last: epochStartHeight - 1}, {First: 50, Last: 50}}, ranges)
+			require.ElementsMatch(t, []interval.Range{{First: 1, Last: epochStartHeight - 1}, {First: 50, Last: 50}}, ranges)
 		})
 	}
 }
@@ -96,8 +98,8 @@ func TestSecondUpDoesNotRestartAnArchiveThatReportsOneRange(t *testing.T) {
 	_, err := network.Drain(t.Context(), selectNames("n1"))
 	require.NoError(t, err)
 	statuses := getStatuses(t, network)
-	appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 1, Last: 30})
-	appendHistory(t, statuses[0].DataDirectory, 1, store.Range{First: 50, Last: 60})
+	appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 1, Last: 30})
+	appendHistory(t, statuses[0].DataDirectory, 1, interval.Range{First: 50, Last: 60})
 	require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
 	runUp(t, network)
 	restartedPID := getStatuses(t, network)[0].PID
@@ -158,8 +160,8 @@ func createGapAboveDrainedArchive(t *testing.T) (*Network, []NodeStatus) {
 	_, err := network.Drain(t.Context(), selectNames("n0"))
 	require.NoError(t, err)
 	statuses := getStatuses(t, network)
-	appendHistory(t, statuses[0].DataDirectory, 1, store.Range{First: 1, Last: 55})
-	appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 50, Last: 60})
+	appendHistory(t, statuses[0].DataDirectory, 1, interval.Range{First: 1, Last: 55})
+	appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 50, Last: 60})
 	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
 	return network, statuses
 }
@@ -197,7 +199,7 @@ func TestDrainedChainAboveTheHeadIsNotDeleted(t *testing.T) {
 	_, err := network.Drain(t.Context(), selectNames("n1"))
 	require.NoError(t, err)
 	statuses := getStatuses(t, network)
-	appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 50, Last: 60})
+	appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 50, Last: 60})
 	require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.StatusFileName), []byte(`{"accepted_height": 20}`)))
 	require.ErrorIs(t, network.deleteDrainedNodes(t.Context(), []string{"n1"}), inventory.ErrFork)
 	require.DirExists(t, statuses[1].DataDirectory)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 func TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode(t *testing.T) {
@@ -19,7 +19,7 @@ func TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode(t *testing.
 	upgraded.extraTasks = append(upgraded.extraTasks, host.ListUnrecordedTask)
 	upgraded.serve(t)
 	_, recordPath := keepOnlyHostedData(t, upgraded)
-	appendHistory(t, filepath.Join(filepath.Dir(recordPath), "data"), 1, store.Range{First: 1, Last: 3})
+	appendHistory(t, filepath.Join(filepath.Dir(recordPath), "data"), 1, interval.Range{First: 1, Last: 3})
 	attached := attachNetwork(t, network)
 
 	findEmptyTarget := func() error {

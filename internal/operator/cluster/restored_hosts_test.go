@@ -13,8 +13,8 @@ import (
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/knownissue"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 // keepOnlyDataDirectory deletes all else from the named node's directory, and returns that directory.
@@ -123,7 +123,7 @@ func TestAttachListsRestoredNodesAndRecoveryRefusesUnlistedOnes(t *testing.T) {
 	name, recordPath := keepOnlyHostedData(t, upgraded)
 	attached := attachNetwork(t, network)
 	dataDirectory := filepath.Join(filepath.Dir(recordPath), "data")
-	appendHistory(t, dataDirectory, 1, store.Range{First: 1, Last: 3})
+	appendHistory(t, dataDirectory, 1, interval.Range{First: 1, Last: 3})
 	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, nodeconfig.ArchiveFileName), []byte(`{"is_archive": true}`), 0o600))
 	require.ErrorContains(t, attached.CreateRestoredNodes(t.Context(), "", []string{name}), "run 'snownet attach'")
 

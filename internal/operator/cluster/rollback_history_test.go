@@ -13,8 +13,8 @@ import (
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 // createNetworkWithOldBlocks returns three stopped nodes. n1 holds heights 1 to 10 beyond its retention, of which
@@ -25,8 +25,8 @@ func createNetworkWithOldBlocks(t *testing.T) (*Network, []NodeStatus) {
 	require.NoError(t, network.AddRelease(t.Context(), "older", writeMockBinary(t, "older", "")))
 	statuses := getStatuses(t, network)
 	runDown(t, network)
-	appendHistory(t, statuses[0].DataDirectory, 1, store.Range{First: 1, Last: 9})
-	appendHistory(t, statuses[1].DataDirectory, 1, store.Range{First: 1, Last: 10})
+	appendHistory(t, statuses[0].DataDirectory, 1, interval.Range{First: 1, Last: 9})
+	appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 1, Last: 10})
 	writeRetention(t, network, "n1", 100)
 	return network, statuses
 }
@@ -51,7 +51,7 @@ func TestNoUnforcedMoveLetsAnOlderReleasePruneUnarchivedBlocks(t *testing.T) {
 	require.ErrorIs(t, err, inventory.ErrHistory)
 	require.NoError(t, network.ProtectHistory(t.Context(), ReleaseChange{Names: inventory.ListNames(statuses), Release: "newer"}))
 
-	appendHistory(t, statuses[0].DataDirectory, 1, store.Range{First: 10, Last: 10})
+	appendHistory(t, statuses[0].DataDirectory, 1, interval.Range{First: 10, Last: 10})
 	require.NoError(t, checkMoveToOlder(t, network, "n0", "n1", "n2"))
 }
 
@@ -150,7 +150,7 @@ func TestRollbackPromotesADivergedNodeWithTheOnlyCopies(t *testing.T) {
 func TestNodeMovesToAnOlderReleaseWhileAnotherKeepsItsBlocks(t *testing.T) {
 	t.Parallel()
 	network, statuses := createNetworkWithOldBlocks(t)
-	appendHistory(t, statuses[2].DataDirectory, 1, store.Range{First: 1, Last: 10})
+	appendHistory(t, statuses[2].DataDirectory, 1, interval.Range{First: 1, Last: 10})
 	writeRetention(t, network, "n2", 100)
 	require.NoError(t, checkMoveToOlder(t, network, "n1"))
 	holders, err := network.listSoleHolders(t.Context(), ReleaseChange{Names: []string{"n1", "n2"}, Release: "older"})
@@ -166,7 +166,7 @@ func TestNodeMovesToAnOlderReleaseWhileAnotherKeepsItsBlocks(t *testing.T) {
 func TestRollbackCountsNoNodeThatAnotherCommandIsRestarting(t *testing.T) {
 	t.Parallel()
 	network, statuses := createNetworkWithOldBlocks(t)
-	appendHistory(t, statuses[2].DataDirectory, 1, store.Range{First: 1, Last: 10})
+	appendHistory(t, statuses[2].DataDirectory, 1, interval.Range{First: 1, Last: 10})
 	require.NoError(t, checkMoveToOlder(t, network, "n1"))
 	rivalCtx, endRival, err := network.beginCommand(t.Context())
 	require.NoError(t, err)
@@ -181,7 +181,7 @@ func TestRollbackKeepsTheBlocksOfAnUnlistedArchive(t *testing.T) {
 	network := startNetwork(t, UpOptions{NodeCount: 2, ArchiveCount: new(0)})
 	require.NoError(t, network.AddRelease(t.Context(), "older", writeMockBinary(t, "older", "")))
 	dataDirectory := getStatuses(t, network)[1].DataDirectory
-	appendHistory(t, dataDirectory, 1, store.Range{First: 1, Last: 10})
+	appendHistory(t, dataDirectory, 1, interval.Range{First: 1, Last: 10})
 	writeRetention(t, network, "n1", 100)
 	require.NoError(t, checkMoveToOlder(t, network, "n1"))
 	require.NoError(t, statefile.Write(filepath.Join(dataDirectory, hosttest.StatusFileName), []byte(`{"known_archives": ["extra0"]}`)))
@@ -200,7 +200,7 @@ func TestRollbackCountsTheBlocksThatASilentArchiveHadReported(t *testing.T) {
 	kept.extraTasks = []host.AnyTask{host.ListOldHeightsTask}
 	kept.serve(t)
 	dataDirectory := filepath.Join(kept.options.RootDirectory, "nodes", "n1", "data")
-	appendHistory(t, dataDirectory, 1, store.Range{First: 1, Last: 10})
+	appendHistory(t, dataDirectory, 1, interval.Range{First: 1, Last: 10})
 	checkRollback := func(statusJSON string) error {
 		require.NoError(t, statefile.Write(filepath.Join(dataDirectory, hosttest.StatusFileName), []byte(statusJSON)))
 		return network.ProtectHistory(t.Context(), ReleaseChange{Names: []string{"n1"}, Release: "older", RetentionBytes: 100})

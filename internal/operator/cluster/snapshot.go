@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -53,9 +54,9 @@ func readCommittedSnapshot(_ context.Context, local *host.Local, request snapsho
 			return response, err
 		}
 	}
-	paths, err := store.ListSnapshotFiles(dataDirectory)
+	paths, err := snapshot.ListFiles(dataDirectory)
 	for _, path := range paths {
-		manifest, state, readErr := store.ReadSnapshotFile(path)
+		manifest, state, readErr := snapshot.ReadFile(path)
 		if readErr == nil && manifest.Height%max(request.SnapshotInterval, 1) == 0 && manifest.Height+request.SnapshotDelay <= response.AcceptedHeight {
 			response.State = state
 			return response, nil
@@ -132,7 +133,7 @@ func writeSnapshot(path, nodeName string, state *execution.State) (*SavedSnapsho
 	if err != nil {
 		return nil, err
 	}
-	if err := store.WriteSnapshotFile(targetPath, store.NewManifest(state.Height, state.BlockID, encoded), encoded); err != nil {
+	if err := snapshot.WriteFile(targetPath, snapshot.NewManifest(state.Height, state.BlockID, encoded), encoded); err != nil {
 		return nil, err
 	}
 	return &SavedSnapshot{path, nodeName, state.Height, state.BlockID, state.ComputeCommitment(chain.Rules2), len(encoded)}, nil

@@ -11,8 +11,9 @@ import (
 	"rowena.example/snownet/internal/operator/continuity"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/lineage"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 // nodeLineage is the result of ReadLineageTask.
@@ -31,7 +32,7 @@ var (
 		}
 		return nodeLineage{epochs.GetRecord().Starts, lineage.ReadVerdict(dataDirectory) != nil}, nil
 	}}
-	FillUnlinkedTask = newGapTask("fill-unlinked", (*store.History).FillUnlinkedPart)
+	FillUnlinkedTask = newGapTask("fill-unlinked", (*history.History).FillUnlinkedPart)
 )
 
 // listUnlinkedHeights returns, for each range of missing, the highest block of source in it that is on the chain of
@@ -96,7 +97,7 @@ func (n *Network) listUnlinkedHeights(ctx context.Context, source nodeCopy, arch
 // copyUnlinkedBlocks copies the blocks at heights, a result of listUnlinkedHeights. They then prove their ancestors to CopyHistory.
 func copyUnlinkedBlocks(ctx context.Context, sourceHost host.Host, sourceName string, targetHost host.Host, targetName string, heights []uint64) error {
 	for _, height := range heights {
-		encoded, err := ReadGapTask.Call(ctx, sourceHost, gapRequest[store.Range]{sourceName, store.Range{First: height, Last: height}})
+		encoded, err := ReadGapTask.Call(ctx, sourceHost, gapRequest[interval.Range]{sourceName, interval.Range{First: height, Last: height}})
 		if err == nil {
 			_, err = FillUnlinkedTask.Call(ctx, targetHost, gapRequest[[]byte]{targetName, encoded})
 		}

@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -136,9 +137,9 @@ func findNodeConflict(_ context.Context, local *host.Local, request sampleReques
 			return fmt.Sprintf("the genesis has no account %d", key.Account), nil
 		}
 	}
-	paths, err := store.ListSnapshotFiles(dataDirectory)
+	paths, err := snapshot.ListFiles(dataDirectory)
 	for _, path := range paths {
-		if _, encoded, err := store.ReadSnapshotFile(path); err == nil {
+		if _, encoded, err := snapshot.ReadFile(path); err == nil {
 			if state, err := execution.DecodeState(genesis, encoded); err == nil {
 				return request.Sample.FindConflict(state), nil
 			}

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -79,7 +80,7 @@ type chainWriter struct {
 	genesis *chain.Genesis
 	state   *execution.State
 	// manifest, snapshot and commitment describe the state at the last snapshot height.
-	manifest   store.Manifest
+	manifest   snapshot.Manifest
 	snapshot   []byte
 	commitment chain.Hash
 }
@@ -94,7 +95,7 @@ func (w *chainWriter) appendBlock(transfers []chain.Transfer) (*chain.Block, err
 	w.state.Commit(result)
 	if w.genesis.Parameters.IsSnapshotHeight(height) {
 		w.snapshot, w.commitment = w.state.Encode(), w.state.ComputeCommitment(block.Rules)
-		w.manifest = store.NewManifest(height, block.ID, w.snapshot)
+		w.manifest = snapshot.NewManifest(height, block.ID, w.snapshot)
 	}
 	return block, w.target.History.Append(result.ExecutedBlock)
 }
@@ -116,7 +117,7 @@ func (w *chainWriter) finishChain() error {
 }
 
 // storeHead stores what a node starts from: a snapshot, and the accepted blocks after it.
-func storeHead(target *store.Store, manifest store.Manifest, snapshot []byte, tail []*chain.Block) error {
+func storeHead(target *store.Store, manifest snapshot.Manifest, snapshot []byte, tail []*chain.Block) error {
 	if err := target.SaveSnapshot(manifest, snapshot); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -41,7 +42,7 @@ func TestChainAgreesWithReplayFromGenesis(t *testing.T) {
 	const transferCount = 1013
 	target, genesis, accounts, err := writeTestChain(t.Context(), t, Options{TransferCount: transferCount, BlockTransfers: 40})
 	require.NoError(t, err)
-	if heights := target.History.ListRanges(); !slices.Equal(heights, []store.Range{{First: 1, Last: 38}}) {
+	if heights := target.History.ListRanges(); !slices.Equal(heights, []interval.Range{{First: 1, Last: 38}}) {
 		t.Fatalf("history has heights %v, expected 1 to 38: snapshot 30 and its commitment", heights)
 	}
 	state, snapshotHashes, outcomeCounts := execution.NewState(genesis, accounts), map[uint64]chain.Hash{}, map[chain.Outcome]int{}

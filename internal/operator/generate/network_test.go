@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -34,7 +35,7 @@ func checkNodes(t *testing.T, network *cluster.Network, report *Report) {
 			t.Fatalf("%s has head %s, %v; expected %s", node.Name, id, err, report.BlockID)
 		}
 		require.NoError(t, store.Use(node.DataDirectory, store.Options{}, func(opened *store.Store) error {
-			hasHistory := opened.History.GetNewestRange() == store.Range{First: 1, Last: report.Height}
+			hasHistory := opened.History.GetNewestRange() == interval.Range{First: 1, Last: report.Height}
 			if hasHistory != node.Archive || opened.GetIdentity() != genesis.Validators[index].ID {
 				t.Errorf("%s has history %v and key %s", node.Name, opened.History.ListRanges(), opened.GetIdentity())
 			}

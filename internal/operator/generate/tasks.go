@@ -15,6 +15,8 @@ import (
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -129,12 +131,12 @@ func shareStagedHead(ctx context.Context, local *host.Local) (head encodedHead, 
 		if replayErr != nil || len(head.Tail) == 0 || len(manifests) == 0 {
 			return errors.Join(replayErr, fmt.Errorf("%s holds no complete chain", staging))
 		}
-		snapshot, err := staged.Snapshots.Read(manifests[0].Height)
+		encodedState, err := staged.Snapshots.Read(manifests[0].Height)
 		if err != nil {
 			return err
 		}
-		head.Snapshot = host.File{Kind: host.SnapshotFile, Hash: chain.ComputeHash(snapshot)}
-		return local.WriteFile(ctx, head.Snapshot, bytes.NewReader(snapshot))
+		head.Snapshot = host.File{Kind: host.SnapshotFile, Hash: chain.ComputeHash(encodedState)}
+		return local.WriteFile(ctx, head.Snapshot, bytes.NewReader(encodedState))
 	})
 	return head, err
 }
@@ -145,26 +147,26 @@ func (h encodedHead) readSnapshot(ctx context.Context, holder host.Host) ([]byte
 	if err != nil {
 		return nil, fmt.Errorf("read the generated snapshot: %w", err)
 	}
-	snapshot, err := io.ReadAll(io.LimitReader(contents, store.MaxSnapshotBytes))
-	return snapshot, errors.Join(err, contents.Close())
+	encodedState, err := io.ReadAll(io.LimitReader(contents, snapshot.MaxBytes))
+	return encodedState, errors.Join(err, contents.Close())
 }
 
-// decode checks that the last block of the tail carries the hash of snapshot.
-func (h encodedHead) decode(genesis *chain.Genesis, snapshot []byte) (store.Manifest, []*chain.Block, error) {
+// decode checks that the last block of the tail carries the hash of encodedState.
+func (h encodedHead) decode(genesis *chain.Genesis, encodedState []byte) (snapshot.Manifest, []*chain.Block, error) {
 	tail, err := chain.DecodeBlocks(h.Tail)
 	if err != nil || len(tail) == 0 {
-		return store.Manifest{}, nil, errors.Join(errors.New("the snapshot must be followed by valid blocks"), err)
+		return snapshot.Manifest{}, nil, errors.Join(errors.New("the snapshot must be followed by valid blocks"), err)
 	}
-	state, err := execution.DecodeCommittedState(genesis, snapshot, &tail[len(tail)-1].Header)
+	state, err := execution.DecodeCommittedState(genesis, encodedState, &tail[len(tail)-1].Header)
 	if err != nil {
-		return store.Manifest{}, nil, err
+		return snapshot.Manifest{}, nil, err
 	}
-	return store.NewManifest(state.Height, state.BlockID, snapshot), tail, nil
+	return snapshot.NewManifest(state.Height, state.BlockID, encodedState), tail, nil
 }
 
 // installHead can be repeated. It refuses a node that has another chain.
 func installHead(ctx context.Context, local *host.Local, request installRequest) (struct{}, error) {
-	snapshot, err := request.Head.readSnapshot(ctx, local)
+	encodedState, err := request.Head.readSnapshot(ctx, local)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -172,11 +174,11 @@ func installHead(ctx context.Context, local *host.Local, request installRequest)
 	if err != nil {
 		return struct{}{}, err
 	}
-	manifest, tail, err := request.Head.decode(genesis, snapshot)
+	manifest, tail, err := request.Head.decode(genesis, encodedState)
 	if err != nil {
 		return struct{}{}, err
 	}
-	installHistory := store.LinkHistory // The staging directory is deleted afterwards, so one node can take its files.
+	installHistory := history.Link // The staging directory is deleted afterwards, so one node can take its files.
 	for _, node := range request.Nodes {
 		err := local.RunWhileStopped(ctx, node.Name, func(dataDirectory string) error {
 			switch height, id, err := store.ReadHead(dataDirectory); {
@@ -187,11 +189,11 @@ func installHead(ctx context.Context, local *host.Local, request installRequest)
 			}
 			// Committing the tail twice is harmless: a replay skips heights that it has accepted.
 			err := store.Use(dataDirectory, store.Options{Archive: true}, func(target *store.Store) error {
-				return storeHead(target, manifest, snapshot, tail)
+				return storeHead(target, manifest, encodedState, tail)
 			})
 			if err == nil && node.Archive && request.LinksHistory {
 				err = installHistory(getStagingPath(local), dataDirectory)
-				installHistory = store.CopyHistory
+				installHistory = history.Copy
 			}
 			return err
 		})

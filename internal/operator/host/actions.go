@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -260,7 +261,7 @@ func (r *record) deleteData(action Action, copies *inventory.Copies) error {
 			return err
 		}
 	}
-	if err := store.DeleteFiles(r.DataDirectory); err != nil {
+	if err := store.DeleteFiles(vfs.OS{}, r.DataDirectory); err != nil {
 		return err
 	}
 	// The record of a divergence must outlast the blocks that it is about.

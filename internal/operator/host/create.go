@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -133,7 +134,7 @@ var ListRestoredTask = Task[[]string, []string]{Name: "list-restored", Run: func
 
 // checkHistoryIsEmpty fails if dataDirectory, which belongs to no record, may hold a block.
 func checkHistoryIsEmpty(dataDirectory string) error {
-	ranges, err := store.ListStoredRanges(dataDirectory)
+	ranges, err := history.ListStoredRanges(dataDirectory)
 	if err == nil && len(ranges) > 0 {
 		return fmt.Errorf("%s holds blocks, but its node has no %s: move it away", dataDirectory, recordFileName)
 	}

@@ -9,7 +9,9 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -51,14 +53,14 @@ func (l *Local) readDiskHeights(name string, retentionBytes int64) (DiskHeights,
 		return DiskHeights{}, err
 	}
 	retentionBytes = cmp.Or(retentionBytes, config.RetentionBytes, store.DefaultRetentionBytes)
-	_, old, oldErr := store.ListRangesByAge(current.DataDirectory, retentionBytes/2)
-	retained, expired, err := store.ListRangesByAge(current.DataDirectory, retentionBytes)
+	_, old, oldErr := history.ListRangesByAge(current.DataDirectory, retentionBytes/2)
+	retained, expired, err := history.ListRangesByAge(current.DataDirectory, retentionBytes)
 	heights := DiskHeights{Stored: convertRanges(slices.Concat(retained, expired)), Retained: convertRanges(retained), Old: convertRanges(old)}
 	heights.KnownArchives = slices.Sorted(maps.Keys(readArchiveFile(current.DataDirectory).SeenAt))
 	return heights, cmp.Or(oldErr, err)
 }
 
-func convertRanges(ranges []store.Range) inventory.Heights {
+func convertRanges(ranges []interval.Range) inventory.Heights {
 	var converted []client.HeightRange
 	for _, heights := range ranges {
 		converted = append(converted, client.HeightRange(heights))

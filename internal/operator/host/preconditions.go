@@ -12,8 +12,8 @@ import (
 
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/lineage"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 // Preconditions are what an unforced command has based an action on. The host checks them under the
@@ -91,7 +91,7 @@ func (r *record) checkHistoryIsCopied(copies *inventory.Copies) error {
 	if lineage.ReadVerdict(r.DataDirectory) != nil {
 		return fmt.Errorf("%w: %s has diverged, and other nodes have other blocks at its heights", inventory.ErrFork, r.Name)
 	}
-	ranges, err := store.ListStoredRanges(r.DataDirectory)
+	ranges, err := history.ListStoredRanges(r.DataDirectory)
 	if err := cmp.Or(r.checkDisksAreMounted(), err); err != nil {
 		return fmt.Errorf("%w: the history of %s cannot be read: %w", inventory.ErrHistory, r.Name, err)
 	}

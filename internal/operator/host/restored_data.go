@@ -14,6 +14,8 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -67,7 +69,7 @@ func (l *Local) checkReleaseKeepsData(spec NodeSpec, dataDirectory string, reten
 
 // checkHistoryFits returns errUnarchivedBlocks for release if the history in dataDirectory exceeds limitBytes.
 func checkHistoryFits(release, dataDirectory string, limitBytes int64) error {
-	_, oldRanges, err := store.ListRangesByAge(dataDirectory, limitBytes)
+	_, oldRanges, err := history.ListRangesByAge(dataDirectory, limitBytes)
 	if len(oldRanges) > 0 {
 		return fmt.Errorf("release %q %w in %s that no archive node may have: %s, and roll back afterwards. Deleting the file %q there gives those blocks up",
 			release, errUnarchivedBlocks, dataDirectory, laterReleaseRemedy, nodeconfig.ArchiveFileName)
@@ -84,9 +86,9 @@ func (l *Local) hasDataAfterRules1(dataDirectory string) bool {
 	if err != nil {
 		return false
 	}
-	paths, _ := store.ListSnapshotFiles(dataDirectory) // The subdirectory may be missing.
+	paths, _ := snapshot.ListFiles(dataDirectory) // The subdirectory may be missing.
 	for _, path := range paths {
-		if _, encoded, err := store.ReadSnapshotFile(path); err == nil {
+		if _, encoded, err := snapshot.ReadFile(path); err == nil {
 			state, err := execution.DecodeState(genesis, encoded)
 			return err == nil && state.Rules > chain.Rules1
 		}

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -103,7 +104,7 @@ func storeFirstBlock(t *testing.T, local *Local, rules chain.RuleVersion) string
 	require.NoError(t, store.Use(dataDirectory, store.Options{}, func(opened *store.Store) error {
 		block := chain.NewBlock(chain.Header{Rules: rules, Proposer: 7, Height: 1, OutcomesHash: chain.ComputeHash(nil)}, nil, nil)
 		return errors.Join(opened.Log.CommitAccepted([]*chain.Block{block}, 0), opened.History.Append(chain.ExecutedBlock{Block: block}),
-			opened.SaveSnapshot(store.NewManifest(1, block.ID, []byte("state")), []byte("state")))
+			opened.SaveSnapshot(snapshot.NewManifest(1, block.ID, []byte("state")), []byte("state")))
 	}))
 	return dataDirectory
 }
@@ -116,7 +117,7 @@ func createOnOlderRelease(t *testing.T, local *Local) error {
 func TestNodeIsCreatedOnRelease1DespiteADamagedSnapshot(t *testing.T) {
 	local := newInstalledHost(t, Options{})
 	addOlderRelease(t, local, ProgramVersion{PeerProtocol: 1})
-	paths, err := store.ListSnapshotFiles(storeFirstBlock(t, local, chain.Rules1))
+	paths, err := snapshot.ListFiles(storeFirstBlock(t, local, chain.Rules1))
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(paths[0], 20))
 	require.NoError(t, createOnOlderRelease(t, local))

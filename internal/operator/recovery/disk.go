@@ -8,7 +8,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -47,7 +49,7 @@ type Disk struct {
 	store   *store.Store
 	genesis *chain.Genesis
 	// base is the newest snapshot, or the genesis with height 0.
-	base store.Manifest
+	base snapshot.Manifest
 	// accepted holds the blocks after base. The log accepts those up to loggedHeight. The rest come
 	// from the history, which is ahead of a log that was lost or quarantined.
 	accepted     []*chain.Block
@@ -64,7 +66,7 @@ type Disk struct {
 
 // LoadDisk reads an open Store.
 func LoadDisk(source *store.Store, genesis *chain.Genesis) (*Disk, error) {
-	disk := &Disk{store: source, genesis: genesis, base: store.Manifest{BlockID: genesis.Hash}, blocks: map[chain.Hash]*chain.Block{}}
+	disk := &Disk{store: source, genesis: genesis, base: snapshot.Manifest{BlockID: genesis.Hash}, blocks: map[chain.Hash]*chain.Block{}}
 	disk.voteBallots, disk.salvaged = map[chain.Hash]uint32{}, map[uint64]*chain.Block{}
 	if manifests := source.Snapshots.List(); len(manifests) > 0 {
 		disk.base = manifests[0]
@@ -88,8 +90,8 @@ func LoadDisk(source *store.Store, genesis *chain.Genesis) (*Disk, error) {
 
 // isMissing reports whether err says that the history lacks a block, or holds it damaged.
 func isMissing(err error) bool {
-	_, isDamaged := errors.AsType[*store.DamageError](err)
-	return isDamaged || errors.Is(err, store.ErrNotStored)
+	_, isDamaged := errors.AsType[*storage.DamageError](err)
+	return isDamaged || errors.Is(err, storage.ErrNotStored)
 }
 
 // readHistory returns nil if the history lacks height, or holds it damaged.
@@ -219,7 +221,7 @@ func (d *Disk) AcceptBlocks(blocks []*chain.Block) error {
 	if err := d.store.Log.CommitAccepted(d.accepted[d.loggedHeight-d.base.Height:], d.sequence); err != nil {
 		return err
 	}
-	if err := d.store.SyncLogEnd(); err != nil {
+	if err := d.store.Log.SyncLogEnd(); err != nil {
 		return err
 	}
 	return d.quarantineDroppedBlocks()

@@ -7,13 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
 func (n *testNetwork) CopyIntoGaps(_ context.Context, source, target string, minHeight uint64) error {
 	return n.useDisk(source, func(sourceDisk *Disk) error {
 		return n.useDisk(target, func(targetDisk *Disk) error {
-			return store.CopyIntoGaps(minHeight, sourceDisk.store.History.ReadGapPart, targetDisk.store.History.FillGapPart)
+			return history.CopyIntoGaps(minHeight, sourceDisk.store.History.ReadGapPart, targetDisk.store.History.FillGapPart)
 		})
 	})
 }
@@ -39,7 +41,7 @@ func (n *testNetwork) runFaultyNode(index int, gapHeights ...int) {
 	n.useStore(index, func(opened *store.Store) error {
 		wrong := n.states[20].Clone()
 		wrong.Ledger.Apply([]chain.Transfer{{Payment: chain.Payment{From: 1, Amount: 5}}})
-		return opened.SaveSnapshot(store.NewManifest(20, wrong.BlockID, wrong.Encode()), wrong.Encode())
+		return opened.SaveSnapshot(snapshot.NewManifest(20, wrong.BlockID, wrong.Encode()), wrong.Encode())
 	})
 	for _, height := range gapHeights {
 		n.damageBlock(n.genesis.Validators[index].Name, "history", height)

@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -36,7 +37,7 @@ func findFalseDroppedCount(t *testing.T, foreignHeight int) error {
 		}
 		require.NoError(t, opened.Log.CommitAccepted(n.listBlocks(height), height))
 		data := n.states[height].Encode()
-		return opened.SaveSnapshot(store.NewManifest(height, n.blocks[height].ID, data), data)
+		return opened.SaveSnapshot(snapshot.NewManifest(height, n.blocks[height].ID, data), data)
 	})
 
 	plan, err := n.buildPlan(true)

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -18,15 +20,15 @@ type Export struct {
 	// History is the input of store.DecodeBlocks.
 	History []byte `json:"history"`
 	// Manifest is nil unless Snapshot follows those blocks.
-	Manifest *store.Manifest `json:"manifest"`
-	Snapshot []byte          `json:"snapshot"`
+	Manifest *snapshot.Manifest `json:"manifest"`
+	Snapshot []byte             `json:"snapshot"`
 	// NextHeight is where the next part begins. It is 0 in the empty part above the newest snapshot.
 	NextHeight uint64 `json:"next_height"`
 }
 
 // exportPart returns the part of source that begins at fromHeight. It skips gaps and damaged blocks.
 func exportPart(source *store.Store, fromHeight uint64) (part Export, err error) {
-	manifests := slices.DeleteFunc(source.Snapshots.List(), func(manifest store.Manifest) bool { return manifest.Height < fromHeight })
+	manifests := slices.DeleteFunc(source.Snapshots.List(), func(manifest snapshot.Manifest) bool { return manifest.Height < fromHeight })
 	if len(manifests) == 0 {
 		return Export{}, nil
 	}
@@ -47,7 +49,7 @@ func exportPart(source *store.Store, fromHeight uint64) (part Export, err error)
 }
 
 func importPart(target *store.Store, part Export) error {
-	blocks, err := store.DecodeBlocks(part.History)
+	blocks, err := history.DecodeBlocks(part.History)
 	for index := 0; err == nil && index < len(blocks); index++ {
 		err = target.History.Append(blocks[index])
 	}

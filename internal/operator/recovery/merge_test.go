@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -60,7 +62,7 @@ func TestBlocksAboveAnUnfillableGapMoveToQuarantine(t *testing.T) {
 	require.Equal(t, []string{"n0"}, n.recoverChain(false).Truncated)
 	n.requireEpoch(1, 4, "n0")
 	n.useStore(0, func(opened *store.Store) error {
-		require.Equal(t, []store.Range{{First: 1, Last: 3}}, opened.History.ListRanges())
+		require.Equal(t, []interval.Range{{First: 1, Last: 3}}, opened.History.ListRanges())
 		return nil
 	})
 	require.False(t, n.recoverChain(false).StartsEpoch)
@@ -138,7 +140,7 @@ func TestEpochIsNotBuiltOnTheSnapshotOfAFaultyRelease(t *testing.T) {
 		for _, manifest := range opened.Snapshots.List() {
 			state := n.states[manifest.Height].Clone()
 			state.Ledger.Apply([]chain.Transfer{{Payment: chain.Payment{From: 1, Amount: 1}}})
-			require.NoError(t, opened.SaveSnapshot(store.NewManifest(state.Height, state.BlockID, state.Encode()), state.Encode()))
+			require.NoError(t, opened.SaveSnapshot(snapshot.NewManifest(state.Height, state.BlockID, state.Encode()), state.Encode()))
 		}
 		return nil
 	})

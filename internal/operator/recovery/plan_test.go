@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -87,7 +88,7 @@ func (n *testNetwork) runNode(index int, height uint64) {
 			require.NoError(n.t, errors.Join(opened.Log.CommitAccepted([]*chain.Block{block.Block}, block.Height), opened.History.Append(block)))
 			if n.genesis.Parameters.IsSnapshotHeight(block.Height) {
 				data := n.states[block.Height].Encode()
-				require.NoError(n.t, opened.SaveSnapshot(store.NewManifest(block.Height, block.ID, data), data))
+				require.NoError(n.t, opened.SaveSnapshot(snapshot.NewManifest(block.Height, block.ID, data), data))
 			}
 		}
 		return nil

@@ -10,7 +10,7 @@ import (
 // log, or of a log in quarantine, was accepted if an intact record says so, or if a descendant was.
 func (d *Disk) salvageBlocks() error {
 	acceptedHeights := map[chain.Hash]uint64{}
-	err := d.store.ReplayQuarantined(func(record chain.Record) {
+	err := d.store.Log.ReplayQuarantined(func(record chain.Record) {
 		if record.Kind == chain.AcceptRecord {
 			acceptedHeights[record.BlockID] = record.Height
 		} else if record.Height > d.loggedHeight {

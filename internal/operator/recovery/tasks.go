@@ -145,7 +145,7 @@ func useNodeStore(local *host.Local, name string, use func(*store.Store) error) 
 	}
 	return useStore(dataDirectory, store.Options{MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name)}, func(opened *store.Store) error {
 		if epochs.IsRetired(opened.GetIdentity()) {
-			if _, err := opened.ReplaceIdentity(); err != nil {
+			if _, err := opened.Log.ReplaceIdentity(); err != nil {
 				return err
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -49,7 +50,7 @@ func TestEpochBlockDoesNotBuildOnAWrongSnapshot(t *testing.T) {
 		n.useStore(0, func(opened *store.Store) error {
 			wrong := n.states[20].Clone()
 			wrong.Ledger.Apply([]chain.Transfer{{Payment: chain.Payment{From: 1, Amount: 5}}})
-			return opened.SaveSnapshot(store.NewManifest(20, wrong.BlockID, wrong.Encode()), wrong.Encode())
+			return opened.SaveSnapshot(snapshot.NewManifest(20, wrong.BlockID, wrong.Encode()), wrong.Encode())
 		})
 		tip, err := n.ComputeTip(t.Context(), "n0", TipRequest{Survivors: n.genesis.Validators[:1]})
 		require.NoError(t, err)

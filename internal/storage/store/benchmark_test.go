@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"errors"
@@ -14,21 +14,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storetest"
 )
 
 const benchmarkBlockTransfers = 500
 
 var lookupTransferCount = flag.Int("lookup-transfers", 2_000_000, "the size of BenchmarkFindNonceUse's history")
 
-func openBenchmarkStore(b *testing.B, directory string, options Options) *Store {
-	store, err := Open(directory, options)
+func openBenchmarkStore(b *testing.B, directory string, options store.Options) *store.Store {
+	dataStore, err := store.Open(directory, options)
 	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, store.Close()) })
-	return store
+	b.Cleanup(func() { require.NoError(b, dataStore.Close()) })
+	return dataStore
 }
 
 func buildAcceptedBlock(random *rand.Rand, height uint64, parent chain.Hash) chain.ExecutedBlock {
-	block := buildBlock(random, height, parent, benchmarkBlockTransfers)
+	block := storetest.BuildBlock(random, height, parent, benchmarkBlockTransfers)
 	block.Outcomes = slices.Repeat([]chain.Outcome{chain.Accepted}, benchmarkBlockTransfers)
 	return block
 }
@@ -43,16 +46,16 @@ func getCPUTime(b *testing.B) time.Duration {
 // BenchmarkStoreBlock runs each block through a validator's writes. Use -benchtime 3000x, which
 // seals four segments. The log gets three commits: block and vote, lock, acceptance.
 func BenchmarkStoreBlock(b *testing.B) {
-	parts := map[string]func(*Store, chain.ExecutedBlock) error{
-		"history": func(store *Store, block chain.ExecutedBlock) error { return store.History.Append(block) },
-		"log": func(store *Store, block chain.ExecutedBlock) error {
-			records := buildRecords(block)
-			return errors.Join(store.Log.Commit(records[:2]), store.Log.Commit(records[1:2]), store.Log.Commit(records[2:]))
+	parts := map[string]func(*store.Store, chain.ExecutedBlock) error{
+		"history": func(dataStore *store.Store, block chain.ExecutedBlock) error { return dataStore.History.Append(block) },
+		"log": func(dataStore *store.Store, block chain.ExecutedBlock) error {
+			records := storetest.BuildRecords(block)
+			return errors.Join(dataStore.Log.Commit(records[:2]), dataStore.Log.Commit(records[1:2]), dataStore.Log.Commit(records[2:]))
 		},
 	}
 	for _, name := range []string{"log", "history"} {
 		b.Run(name, func(b *testing.B) {
-			store, random := openBenchmarkStore(b, b.TempDir(), Options{}), rand.New(rand.NewPCG(1, 1))
+			dataStore, random := openBenchmarkStore(b, b.TempDir(), store.Options{}), rand.New(rand.NewPCG(1, 1))
 			blocks := []chain.ExecutedBlock{buildAcceptedBlock(random, 1, chain.Hash{})}
 			for len(blocks) < b.N {
 				blocks = append(blocks, buildAcceptedBlock(random, uint64(len(blocks)+1), blocks[len(blocks)-1].ID))
@@ -63,10 +66,10 @@ func BenchmarkStoreBlock(b *testing.B) {
 			startCPU := getCPUTime(b)
 			for index, block := range blocks {
 				start := time.Now()
-				require.NoError(b, parts[name](store, block))
+				require.NoError(b, parts[name](dataStore, block))
 				durations[index] = time.Since(start)
 			}
-			require.NoError(b, store.History.Sync())
+			require.NoError(b, dataStore.History.Sync())
 			b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(b.N*benchmarkBlockTransfers), "cpu-ns/transfer")
 			slices.Sort(durations)
 			for _, percentile := range []int{50, 99, 100} {
@@ -79,27 +82,27 @@ func BenchmarkStoreBlock(b *testing.B) {
 func BenchmarkFindNonceUse(b *testing.B) {
 	directory, random := b.TempDir(), rand.New(rand.NewPCG(1, 1))
 	var keys []chain.NonceKey // One of each block.
-	require.NoError(b, Use(directory, Options{Archive: true}, func(store *Store) error {
+	require.NoError(b, store.Use(directory, store.Options{Archive: true}, func(dataStore *store.Store) error {
 		var parent chain.Hash
 		for height := range uint64(*lookupTransferCount / benchmarkBlockTransfers) {
 			block := buildAcceptedBlock(random, height+1, parent)
-			require.NoError(b, store.History.Append(block))
+			require.NoError(b, dataStore.History.Append(block))
 			parent, keys = block.ID, append(keys, block.Transfers[random.IntN(benchmarkBlockTransfers)].NonceKey())
 		}
 		return nil
 	}))
 	heapBefore, start := measureHeap(), time.Now()
-	store := openBenchmarkStore(b, directory, Options{Archive: true})
+	dataStore := openBenchmarkStore(b, directory, store.Options{Archive: true})
 	openTime, heapBytes := time.Since(start), measureHeap()-heapBefore
 	for _, test := range []struct {
 		name     string
 		keys     []chain.NonceKey
 		expected error
-	}{{"recent", keys[len(keys)-100:], nil}, {"uniform", keys, nil}, {"absent", []chain.NonceKey{{Nonce: 1}, {Nonce: 2}, {Nonce: 3}}, ErrNotStored}} {
+	}{{"recent", keys[len(keys)-100:], nil}, {"uniform", keys, nil}, {"absent", []chain.NonceKey{{Nonce: 1}, {Nonce: 2}, {Nonce: 3}}, storage.ErrNotStored}} {
 		b.Run(test.name, func(b *testing.B) {
 			for b.Loop() {
-				_, err := store.History.FindNonceUse(test.keys[random.IntN(len(test.keys))])
-				requireErrorIs(b, err, test.expected)
+				_, err := dataStore.History.FindNonceUse(test.keys[random.IntN(len(test.keys))])
+				storetest.RequireErrorIs(b, err, test.expected)
 			}
 			b.ReportMetric(float64(openTime.Milliseconds()), "open-ms")
 			b.ReportMetric(float64(heapBytes)/(1<<20), "heap-MiB")

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"bytes"
@@ -14,7 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/snapshot"
+	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storetest"
 )
 
 const (
@@ -34,56 +39,56 @@ type workload struct {
 }
 
 func newWorkload() *workload {
-	return &workload{blocks: buildChain(workloadHeight), retry: func(step func() error) error { return step() }}
+	return &workload{blocks: storetest.BuildChain(workloadHeight), retry: func(step func() error) error { return step() }}
 }
 
-func (w *workload) buildSnapshot(height uint64) (Manifest, []byte) {
+func (w *workload) buildSnapshot(height uint64) (snapshot.Manifest, []byte) {
 	data := bytes.Repeat(w.blocks[height].ID[:], 40)
-	return NewManifest(height, w.blocks[height].ID, data), data
+	return snapshot.NewManifest(height, w.blocks[height].ID, data), data
 }
 
 // run continues from the contents of files to workloadHeight, or to the first error.
 func (w *workload) run(t *testing.T, files vfs.FileSystem) (err error) {
-	options := newTestOptions(files)
-	options.ReportDamage = func(damage *DamageError) { t.Errorf("a crash was taken for damage: %v", damage) }
+	options := storetest.NewTestOptions(files)
+	options.ReportDamage = func(damage *storage.DamageError) { t.Errorf("a crash was taken for damage: %v", damage) }
 	options.MarkDirectory = "/marks"
 	options.ReportOldDisk = func(_ chain.ValidatorID, evidence string) {
 		t.Errorf("a crash was taken for an old disk: %s", evidence)
 	}
-	var store *Store
-	if err := w.retry(func() (err error) { store, err = Open(testDirectory, options); return err }); err != nil {
+	var dataStore *store.Store
+	if err := w.retry(func() (err error) { dataStore, err = store.Open(storetest.TestDirectory, options); return err }); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, store.Close()) }()
-	logHeight := w.checkAcknowledged(t, store)
+	defer func() { err = errors.Join(err, dataStore.Close()) }()
+	logHeight := w.checkAcknowledged(t, dataStore)
 	var steps []func() error
 	if w.snapshotHeight == 0 {
-		steps = append(steps, func() error { return w.downloadSnapshot(store) })
+		steps = append(steps, func() error { return w.downloadSnapshot(dataStore) })
 	}
 	for _, block := range w.blocks[max(w.snapshotHeight, workloadSyncHeight)+1:] {
-		steps = append(steps, w.listBlockSteps(store, block, logHeight)...)
+		steps = append(steps, w.listBlockSteps(dataStore, block, logHeight)...)
 	}
 	for _, step := range steps {
 		if err := w.retry(step); err != nil {
 			return err
 		}
 	}
-	return w.retry(func() error { return w.backfillBlocks(store, workloadHeight) })
+	return w.retry(func() error { return w.backfillBlocks(dataStore, workloadHeight) })
 }
 
-func (w *workload) listBlockSteps(store *Store, block chain.ExecutedBlock, logHeight uint64) (steps []func() error) {
+func (w *workload) listBlockSteps(dataStore *store.Store, block chain.ExecutedBlock, logHeight uint64) (steps []func() error) {
 	if block.Height > logHeight {
 		steps = append(steps, func() (err error) {
-			if err = store.Log.Commit(buildRecords(block)); err == nil {
+			if err = dataStore.Log.Commit(storetest.BuildRecords(block)); err == nil {
 				w.committedHeight = block.Height
 			}
 			return err
 		})
 	}
-	steps = append(steps, func() error { return store.History.Append(block) }, func() error { return w.backfillBlocks(store, 1) })
+	steps = append(steps, func() error { return dataStore.History.Append(block) }, func() error { return w.backfillBlocks(dataStore, 1) })
 	if block.Height%workloadSnapshotInterval == 0 {
 		steps = append(steps, func() (err error) {
-			if err = store.SaveSnapshot(w.buildSnapshot(block.Height)); err == nil {
+			if err = dataStore.SaveSnapshot(w.buildSnapshot(block.Height)); err == nil {
 				w.snapshotHeight = block.Height
 			}
 			return err
@@ -92,9 +97,9 @@ func (w *workload) listBlockSteps(store *Store, block chain.ExecutedBlock, logHe
 	return steps
 }
 
-func (w *workload) downloadSnapshot(store *Store) error {
+func (w *workload) downloadSnapshot(dataStore *store.Store) error {
 	manifest, data := w.buildSnapshot(workloadSyncHeight)
-	download, err := store.BeginDownload(manifest)
+	download, err := dataStore.BeginDownload(manifest)
 	if err != nil {
 		return err
 	}
@@ -107,9 +112,9 @@ func (w *workload) downloadSnapshot(store *Store) error {
 	return errors.Join(err, download.Close())
 }
 
-func (w *workload) backfillBlocks(store *Store, count int) error {
-	for gaps := store.History.ListBackfillRanges(); len(gaps) > 0 && count > 0; gaps = store.History.ListBackfillRanges() {
-		if err := backfillBelowChild(store.History, w.blocks[gaps[0].Last:gaps[0].Last+1]); err != nil {
+func (w *workload) backfillBlocks(dataStore *store.Store, count int) error {
+	for gaps := dataStore.History.ListBackfillRanges(); len(gaps) > 0 && count > 0; gaps = dataStore.History.ListBackfillRanges() {
+		if err := storetest.BackfillBelowChild(dataStore.History, w.blocks[gaps[0].Last:gaps[0].Last+1]); err != nil {
 			return err
 		}
 		count--
@@ -118,26 +123,26 @@ func (w *workload) backfillBlocks(store *Store, count int) error {
 }
 
 // checkAcknowledged checks a reopened Store, and returns the height of its log.
-func (w *workload) checkAcknowledged(t *testing.T, store *Store) uint64 {
-	if w.identity != 0 && store.GetIdentity() != w.identity {
-		t.Fatalf("key is %s, expected %s", store.GetIdentity(), w.identity)
+func (w *workload) checkAcknowledged(t *testing.T, dataStore *store.Store) uint64 {
+	if w.identity != 0 && dataStore.GetIdentity() != w.identity {
+		t.Fatalf("key is %s, expected %s", dataStore.GetIdentity(), w.identity)
 	}
-	log, snapshotHeight := replayRange(t, store, w.blocks), store.Snapshots.getNewestHeight()
+	log, snapshotHeight := storetest.ReplayRange(t, dataStore, w.blocks), dataStore.Snapshots.GetNewestHeight()
 	if log.Last < w.committedHeight || log.First > snapshotHeight+1 || snapshotHeight < w.snapshotHeight {
 		t.Fatalf("log %v and snapshot %d lack acknowledged commit %d or snapshot %d", log, snapshotHeight, w.committedHeight, w.snapshotHeight)
 	}
-	w.identity, w.committedHeight, w.snapshotHeight = store.GetIdentity(), log.Last, snapshotHeight
-	for _, manifest := range store.Snapshots.List() {
+	w.identity, w.committedHeight, w.snapshotHeight = dataStore.GetIdentity(), log.Last, snapshotHeight
+	for _, manifest := range dataStore.Snapshots.List() {
 		_, expected := w.buildSnapshot(manifest.Height)
-		if actual, err := store.Snapshots.Read(manifest.Height); err != nil || !bytes.Equal(actual, expected) {
+		if actual, err := dataStore.Snapshots.Read(manifest.Height); err != nil || !bytes.Equal(actual, expected) {
 			t.Fatalf("snapshot %d is wrong: %v", manifest.Height, err)
 		}
 	}
-	ranges := store.History.ListRanges()
-	if snapshotHeight > workloadSyncHeight && !slices.ContainsFunc(ranges, func(r Range) bool { return r.Contains(workloadSyncHeight+1) && r.Contains(snapshotHeight) }) {
+	ranges := dataStore.History.ListRanges()
+	if snapshotHeight > workloadSyncHeight && !slices.ContainsFunc(ranges, func(r interval.Range) bool { return r.Contains(workloadSyncHeight+1) && r.Contains(snapshotHeight) }) {
 		t.Fatalf("history %v lacks blocks below snapshot %d, which no replay restores", ranges, snapshotHeight)
 	}
-	checkHistory(t, store.History, w.blocks)
+	storetest.CheckHistory(t, dataStore.History, w.blocks)
 	return log.Last
 }
 
@@ -145,32 +150,20 @@ func (w *workload) checkAcknowledged(t *testing.T, store *Store) uint64 {
 func (w *workload) finish(t *testing.T, files *vfs.Memory) {
 	files.SetFault(nil)
 	require.NoError(t, w.run(t, files))
-	useStore(t, newTestOptions(files), func(store *Store) {
-		if height := w.checkAcknowledged(t, store); height != workloadHeight {
+	storetest.UseStore(t, storetest.NewTestOptions(files), func(dataStore *store.Store) {
+		if height := w.checkAcknowledged(t, dataStore); height != workloadHeight {
 			t.Fatalf("log height is %d, expected %d", height, workloadHeight)
 		}
-		requireRanges(t, store.History, Range{1, workloadHeight})
-	})
-}
-
-var errCrashed = errors.New("injected crash")
-
-// failOperationsAfter fails every operation after the first operationCount.
-func failOperationsAfter(files *vfs.Memory, operationCount int) {
-	files.SetFault(func(vfs.Operation, string) error {
-		if operationCount--; operationCount < 0 {
-			return errCrashed
-		}
-		return nil
+		storetest.RequireRanges(t, dataStore.History, interval.Range{First: 1, Last: workloadHeight})
 	})
 }
 
 // runUntilCrash reports whether the workload needed more than operationCount operations.
 func (w *workload) runUntilCrash(t *testing.T, files *vfs.Memory, operationCount int) bool {
-	failOperationsAfter(files, operationCount)
+	storetest.FailOperationsAfter(files, operationCount)
 	err := w.run(t, files)
 	if err != nil {
-		requireErrorIs(t, err, errCrashed)
+		storetest.RequireErrorIs(t, err, storetest.ErrCrashed)
 	}
 	return err != nil
 }
@@ -204,7 +197,7 @@ func TestFullDiskResumesAtEverySize(t *testing.T) {
 		files.SetCapacity(capacity)
 		w.retry = func(step func() error) error {
 			err := step()
-			if !IsDiskFull(err) {
+			if !storage.IsDiskFull(err) {
 				return err
 			}
 			// Nothing unwritten was acknowledged, even if the power fails now.
@@ -214,7 +207,7 @@ func TestFullDiskResumesAtEverySize(t *testing.T) {
 			files.SetCapacity(math.MaxInt64)
 			return step()
 		}
-		if err := w.run(t, files); IsDiskFull(err) {
+		if err := w.run(t, files); storage.IsDiskFull(err) {
 			wasFull = true // Close could not seal the last segment.
 		} else {
 			require.NoError(t, err)
@@ -228,8 +221,8 @@ func TestFullDiskResumesAtEverySize(t *testing.T) {
 }
 
 func TestFailedSyncIsPermanent(t *testing.T) {
-	files, blocks := vfs.NewMemory(), buildChain(2)
-	store, err := Open(testDirectory, newTestOptions(files))
+	files, blocks := vfs.NewMemory(), storetest.BuildChain(2)
+	dataStore, err := store.Open(storetest.TestDirectory, storetest.NewTestOptions(files))
 	require.NoError(t, err)
 	var isFailing atomic.Bool
 	files.SetFault(func(operation vfs.Operation, _ string) error {
@@ -239,16 +232,16 @@ func TestFailedSyncIsPermanent(t *testing.T) {
 		return nil
 	})
 	isFailing.Store(true)
-	require.NoError(t, store.History.Append(blocks[1]))
-	requireErrorIs(t, store.History.Sync(), ErrSyncFailed)
-	if err := store.Log.Commit(buildRecords(blocks[1])); !errors.Is(err, ErrSyncFailed) || IsDiskFull(err) {
+	require.NoError(t, dataStore.History.Append(blocks[1]))
+	storetest.RequireErrorIs(t, dataStore.History.Sync(), storage.ErrSyncFailed)
+	if err := dataStore.Log.Commit(storetest.BuildRecords(blocks[1])); !errors.Is(err, storage.ErrSyncFailed) || storage.IsDiskFull(err) {
 		t.Fatalf("error is %v, expected a failed sync that is not retryable", err)
 	}
 	isFailing.Store(false)
-	requireErrorIs(t, store.Log.Commit(buildRecords(blocks[1])), ErrSyncFailed)
-	requireErrorIs(t, store.History.Append(blocks[2]), ErrSyncFailed)
-	requireErrorIs(t, store.SaveSnapshot(NewManifest(1, blocks[1].ID, nil), nil), ErrSyncFailed)
-	requireErrorIs(t, store.Close(), ErrSyncFailed)
+	storetest.RequireErrorIs(t, dataStore.Log.Commit(storetest.BuildRecords(blocks[1])), storage.ErrSyncFailed)
+	storetest.RequireErrorIs(t, dataStore.History.Append(blocks[2]), storage.ErrSyncFailed)
+	storetest.RequireErrorIs(t, dataStore.SaveSnapshot(snapshot.NewManifest(1, blocks[1].ID, nil), nil), storage.ErrSyncFailed)
+	storetest.RequireErrorIs(t, dataStore.Close(), storage.ErrSyncFailed)
 }
 
 // A restart reads from the page cache what a failed sync did not store, and must not take it for durable.
@@ -268,9 +261,9 @@ func TestRestartAfterEveryFailedSyncLosesNothing(t *testing.T) {
 		if remainingSyncs >= 0 {
 			return
 		}
-		requireErrorIs(t, err, ErrSyncFailed)
+		storetest.RequireErrorIs(t, err, storage.ErrSyncFailed)
 		files.SetFault(nil)
-		useStore(t, newTestOptions(files), func(store *Store) { w.checkAcknowledged(t, store) })
+		storetest.UseStore(t, storetest.NewTestOptions(files), func(dataStore *store.Store) { w.checkAcknowledged(t, dataStore) })
 		stopsAfterRestart := *w
 		stopsAfterRestart.finish(t, files.CutPower(rand.New(rand.NewPCG(0, 0)), 0))
 		require.NoError(t, w.run(t, files))

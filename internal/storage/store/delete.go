@@ -7,6 +7,8 @@ import (
 	"regexp"
 
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/wal"
 )
 
 // storedFileName matches the names that a Store uses in its subdirectories, with or without a quarantine's prefix.
@@ -14,26 +16,24 @@ var storedFileName = regexp.MustCompile(`^(\d+-)?(identity|end|checked|\d+-\d+\.
 
 // DeleteFiles durably removes the files of a Store that is not open. It keeps the directories, which may be
 // mount points or links, and all other files. The key goes first, so an interruption cannot leave it without its votes.
-func DeleteFiles(dataDirectory string) error { return deleteFiles(vfs.OS{}, dataDirectory) }
-
-func deleteFiles(files vfs.FileSystem, dataDirectory string) error {
-	err := vfs.RemoveDurably(files, filepath.Join(dataDirectory, logDirectoryName, identityFileName))
+func DeleteFiles(files vfs.FileSystem, dataDirectory string) error {
+	err := vfs.RemoveDurably(files, filepath.Join(dataDirectory, storage.LogDirectoryName, wal.IdentityFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, name := range subdirectoryNames {
+	for _, name := range storage.SubdirectoryNames {
 		if err := deleteStoredFiles(files, filepath.Join(dataDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return errors.Join(removeIfExists(files, filepath.Join(dataDirectory, originFileName)), removeIfExists(files, filepath.Join(dataDirectory, lockFileName)))
+	return errors.Join(storage.RemoveIfExists(files, filepath.Join(dataDirectory, wal.OriginFileName)), storage.RemoveIfExists(files, filepath.Join(dataDirectory, lockFileName)))
 }
 
 func deleteStoredFiles(files vfs.FileSystem, directory string) error {
 	entries, err := files.ListFiles(directory)
 	for _, entry := range entries {
 		if storedFileName.MatchString(entry.Name) {
-			err = errors.Join(err, removeIfExists(files, filepath.Join(directory, entry.Name)))
+			err = errors.Join(err, storage.RemoveIfExists(files, filepath.Join(directory, entry.Name)))
 		}
 	}
 	if err != nil {

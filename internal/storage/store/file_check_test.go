@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"path/filepath"
@@ -7,144 +7,79 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/snapshot"
+	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storetest"
+	"rowena.example/snownet/internal/storage/wal"
 )
 
-func saveBlockSnapshot(store *Store, block chain.ExecutedBlock) error {
-	return store.SaveSnapshot(NewManifest(block.Height, block.ID, block.ID[:]), block.ID[:])
-}
-
 func TestDeletedOldSnapshotIsHarmless(t *testing.T) {
-	blocks, files := buildChain(5), vfs.NewMemory()
-	useStore(t, newTestOptions(files), func(store *Store) {
+	blocks, files := storetest.BuildChain(5), vfs.NewMemory()
+	storetest.UseStore(t, storetest.NewTestOptions(files), func(dataStore *store.Store) {
 		for _, block := range blocks[1:4] {
-			require.NoError(t, saveBlockSnapshot(store, block))
+			require.NoError(t, storetest.SaveBlockSnapshot(dataStore, block))
 		}
-		require.NoError(t, files.Remove(store.Snapshots.formatPath(1, snapshotSuffix)))
-		require.NoError(t, saveBlockSnapshot(store, blocks[4]))
+		require.NoError(t, files.Remove(dataStore.Snapshots.FormatPath(1, snapshot.SnapshotSuffix)))
+		require.NoError(t, storetest.SaveBlockSnapshot(dataStore, blocks[4]))
 
-		require.NoError(t, files.Remove(store.Snapshots.formatPath(2, snapshotSuffix)))
-		require.NoError(t, store.CheckFiles())
-		require.Len(t, store.Snapshots.List(), 2)
+		require.NoError(t, files.Remove(dataStore.Snapshots.FormatPath(2, snapshot.SnapshotSuffix)))
+		require.NoError(t, dataStore.CheckFiles())
+		require.Len(t, dataStore.Snapshots.List(), 2)
 	})
 }
 
-func TestSnapshotSurvivesASegmentDeletedBeforeItsSealOrSalvage(t *testing.T) {
-	for _, isDamaged := range []bool{false, true} {
-		blocks, files := buildChain(1), vfs.NewMemory()
-		useStore(t, newTestOptions(files), func(store *Store) {
-			appendBlocks(t, store, blocks[1:])
-			deleted := store.History.findSegment(1)
-			require.NoError(t, files.Remove(deleted.getPath()))
-			if isDamaged {
-				deleted.damage.Store(&DamageError{})
-			} else {
-				deleted.isFinished.Store(true)
-			}
-			require.NoError(t, saveBlockSnapshot(store, blocks[1]))
-			requireRanges(t, store.History)
-		})
-	}
-}
-
 func TestReplacedKeyOrSnapshotIsDetected(t *testing.T) {
-	blocks, otherDisk := buildChain(2), vfs.NewMemory()
-	useStore(t, newTestOptions(otherDisk), func(store *Store) { require.NoError(t, saveBlockSnapshot(store, blocks[1])) })
-	for directory, suffix := range map[string]string{logDirectoryName: identityFileName, snapshotDirectoryName: snapshotSuffix} {
+	blocks, otherDisk := storetest.BuildChain(2), vfs.NewMemory()
+	storetest.UseStore(t, storetest.NewTestOptions(otherDisk), func(dataStore *store.Store) { require.NoError(t, storetest.SaveBlockSnapshot(dataStore, blocks[1])) })
+	for directory, suffix := range map[string]string{storage.LogDirectoryName: wal.IdentityFileName, storage.SnapshotDirectoryName: snapshot.SnapshotSuffix} {
 		for _, isInPlace := range []bool{false, true} {
 			files := vfs.NewMemory()
-			useStore(t, newTestOptions(files), func(store *Store) {
-				require.NoError(t, saveBlockSnapshot(store, blocks[2]))
-				require.NoError(t, store.CheckFiles())
-				path, data := listPaths(t, files, directory, suffix)[0], readFile(t, otherDisk, listPaths(t, otherDisk, directory, suffix)[0])
+			storetest.UseStore(t, storetest.NewTestOptions(files), func(dataStore *store.Store) {
+				require.NoError(t, storetest.SaveBlockSnapshot(dataStore, blocks[2]))
+				require.NoError(t, dataStore.CheckFiles())
+				path, data := storetest.ListPaths(t, files, directory, suffix)[0], storetest.ReadFile(t, otherDisk, storetest.ListPaths(t, otherDisk, directory, suffix)[0])
 				if isInPlace {
-					writeFile(t, files, path, data)
+					storetest.WriteFile(t, files, path, data)
 				} else {
 					require.NoError(t, vfs.WriteAtomically(files, path, data))
 				}
-				require.ErrorIs(t, store.CheckFiles(), ErrFileRemoved, "%s, isInPlace %t", path, isInPlace)
+				require.ErrorIs(t, dataStore.CheckFiles(), storage.ErrFileRemoved, "%s, isInPlace %t", path, isInPlace)
 			})
 		}
 	}
 }
 
 func TestOverwrittenLogAcknowledgesNothing(t *testing.T) {
-	blocks, files := buildChain(4), vfs.NewMemory()
-	useStore(t, Options{Files: files}, func(store *Store) {
-		commitBlocks(t, store, blocks[1:2])
-		path := listPaths(t, files, logDirectoryName, ".log")[0]
-		olderCopy := readFile(t, files, path)
-		writeFile(t, files, path, olderCopy) // An equal copy loses nothing.
-		commitBlocks(t, store, blocks[2:4])
-		writeFile(t, files, path, olderCopy)
-		require.ErrorIs(t, store.Log.Commit(buildRecords(blocks[4])), ErrFileRemoved)
+	blocks, files := storetest.BuildChain(4), vfs.NewMemory()
+	storetest.UseStore(t, store.Options{Files: files}, func(dataStore *store.Store) {
+		storetest.CommitBlocks(t, dataStore, blocks[1:2])
+		path := storetest.ListPaths(t, files, storage.LogDirectoryName, ".log")[0]
+		olderCopy := storetest.ReadFile(t, files, path)
+		storetest.WriteFile(t, files, path, olderCopy) // An equal copy loses nothing.
+		storetest.CommitBlocks(t, dataStore, blocks[2:4])
+		storetest.WriteFile(t, files, path, olderCopy)
+		require.ErrorIs(t, dataStore.Log.Commit(storetest.BuildRecords(blocks[4])), storage.ErrFileRemoved)
 	})
-}
-
-func TestLogOverwrittenDuringACommitIsDetected(t *testing.T) {
-	blocks, files := buildChain(20), vfs.NewMemory()
-	useStore(t, Options{Files: files}, func(store *Store) {
-		commitBlocks(t, store, blocks[1:2])
-		path := listPaths(t, files, logDirectoryName, ".log")[0]
-		olderCopy := readFile(t, files, path)
-		commitBlocks(t, store, blocks[2:20])
-		require.NoError(t, store.CheckFiles())
-		store.Log.file.File = &hookedFile{store.Log.file.File, func() { writeFile(t, files, path, olderCopy) }}
-		commitBlocks(t, store, blocks[20:])
-		require.ErrorIs(t, store.CheckFiles(), ErrFileRemoved)
-	})
-}
-
-// hookedFile calls beforeWrite at the start of each write.
-type hookedFile struct {
-	vfs.File
-	beforeWrite func()
-}
-
-func (f *hookedFile) WriteAt(data []byte, offset int64) (int, error) {
-	f.beforeWrite()
-	return f.File.WriteAt(data, offset)
 }
 
 func TestFailedSyncOfADownloadIsPermanent(t *testing.T) {
-	blocks, files := buildChain(2), vfs.NewMemory()
-	useStore(t, newTestOptions(files), func(store *Store) {
+	blocks, files := storetest.BuildChain(2), vfs.NewMemory()
+	storetest.UseStore(t, storetest.NewTestOptions(files), func(dataStore *store.Store) {
 		state := []byte("state")
-		download, err := store.BeginDownload(NewManifest(1, blocks[1].ID, state))
+		download, err := dataStore.BeginDownload(snapshot.NewManifest(1, blocks[1].ID, state))
 		require.NoError(t, err)
 		require.NoError(t, download.WriteChunk(0, state))
 		files.SetFault(func(operation vfs.Operation, path string) error {
-			if operation == vfs.SyncOperation && filepath.Ext(path) == partialSuffix {
+			if operation == vfs.SyncOperation && filepath.Ext(path) == snapshot.PartialSuffix {
 				return syscall.EIO
 			}
 			return nil
 		})
 		_, err = download.Install()
-		require.ErrorIs(t, err, ErrSyncFailed)
-		require.ErrorIs(t, store.Log.Commit(buildRecords(blocks[1])), ErrSyncFailed)
-		require.ErrorIs(t, store.CheckFiles(), ErrSyncFailed)
-	})
-}
-
-// mountedFiles reports mountedName as a mount point.
-type mountedFiles struct {
-	vfs.FileSystem
-	mountedName string
-}
-
-func (m *mountedFiles) IsMountPoint(path string) bool { return filepath.Base(path) == m.mountedName }
-
-func TestUnmountedHistoryDoesNotCountAsDeleted(t *testing.T) {
-	memory := vfs.NewMemory()
-	options, files := newTestOptions(memory), &mountedFiles{memory, historyDirectoryName}
-	options.Files = files
-	useStore(t, options, func(store *Store) {
-		appendBlocks(t, store, buildChain(1)[1:])
-		require.NoError(t, store.CheckFiles())
-		files.mountedName = ""
-		require.NoError(t, files.Remove(store.History.findSegment(1).getPath()))
-		require.ErrorIs(t, store.CheckFiles(), ErrFileRemoved)
-		require.NotNil(t, store.History.findSegment(1))
+		require.ErrorIs(t, err, storage.ErrSyncFailed)
+		require.ErrorIs(t, dataStore.Log.Commit(storetest.BuildRecords(blocks[1])), storage.ErrSyncFailed)
+		require.ErrorIs(t, dataStore.CheckFiles(), storage.ErrSyncFailed)
 	})
 }

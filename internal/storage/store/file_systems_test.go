@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"path/filepath"
@@ -10,11 +10,10 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storetest"
 )
-
-func newOptionsWithMarks(files vfs.FileSystem) Options {
-	return Options{Files: files, MarkDirectory: "/marks", RepairLog: true, InitialID: 7}
-}
 
 // overlayFiles gives a file another ID once it has been opened for writing, as overlayfs does.
 type overlayFiles struct {
@@ -38,13 +37,13 @@ func (o overlayFiles) GetFileID(path string) (vfs.FileID, error) {
 }
 
 func TestCrashOnOverlayKeepsTheKey(t *testing.T) {
-	blocks, overlay := buildChain(2), overlayFiles{vfs.NewMemory(), new(sync.Map)}
-	useStore(t, newOptionsWithMarks(overlay.Memory), func(store *Store) { commitBlocks(t, store, blocks[1:2]) })
-	useStore(t, newOptionsWithMarks(overlay), func(store *Store) {
-		commitBlocks(t, store, blocks[2:])
-		overlay.Memory = cloneDisk(overlay.Memory)
+	blocks, overlay := storetest.BuildChain(2), overlayFiles{vfs.NewMemory(), new(sync.Map)}
+	storetest.UseStore(t, storetest.NewOptionsWithMarks(overlay.Memory), func(dataStore *store.Store) { storetest.CommitBlocks(t, dataStore, blocks[1:2]) })
+	storetest.UseStore(t, storetest.NewOptionsWithMarks(overlay), func(dataStore *store.Store) {
+		storetest.CommitBlocks(t, dataStore, blocks[2:])
+		overlay.Memory = storetest.CloneDisk(overlay.Memory)
 	})
-	useStore(t, newOptionsWithMarks(overlay), func(store *Store) { require.Equal(t, chain.ValidatorID(7), store.GetIdentity()) })
+	storetest.UseStore(t, storetest.NewOptionsWithMarks(overlay), func(dataStore *store.Store) { require.Equal(t, chain.ValidatorID(7), dataStore.GetIdentity()) })
 }
 
 // badSectorFiles fails every read and write of the file at badPath, until that is truncated or renamed.
@@ -93,21 +92,21 @@ func TestUnreadableFileDoesNotPreventOpen(t *testing.T) {
 		"/data/log/end": true, "/data/origin": true, "/marks/" + chain.ValidatorID(7).String(): true,
 	} {
 		files := vfs.NewMemory()
-		useStore(t, newOptionsWithMarks(files), func(store *Store) {
-			commitBlocks(t, store, buildChain(1)[1:])
-			require.NoError(t, store.SyncLogEnd())
+		storetest.UseStore(t, storetest.NewOptionsWithMarks(files), func(dataStore *store.Store) {
+			storetest.CommitBlocks(t, dataStore, storetest.BuildChain(1)[1:])
+			require.NoError(t, dataStore.Log.SyncLogEnd())
 		})
-		require.NotEmpty(t, readFile(t, files, path))
-		useStore(t, newOptionsWithMarks(&badSectorFiles{files, path}), func(store *Store) {
-			require.Equal(t, keepsKey, store.GetIdentity() == 7 && len(listPaths(t, files, quarantineDirectoryName, "")) == 0, path)
-			require.NoError(t, store.SyncLogEnd())
+		require.NotEmpty(t, storetest.ReadFile(t, files, path))
+		storetest.UseStore(t, storetest.NewOptionsWithMarks(&badSectorFiles{files, path}), func(dataStore *store.Store) {
+			require.Equal(t, keepsKey, dataStore.GetIdentity() == 7 && len(storetest.ListPaths(t, files, storage.QuarantineDirectoryName, "")) == 0, path)
+			require.NoError(t, dataStore.Log.SyncLogEnd())
 		})
 	}
 }
 
 func TestKeyReplacementResumesAfterAFullDisk(t *testing.T) {
 	files := vfs.NewMemory()
-	useStore(t, newOptionsWithMarks(files), func(store *Store) {
+	storetest.UseStore(t, storetest.NewOptionsWithMarks(files), func(dataStore *store.Store) {
 		files.SetFault(func(operation vfs.Operation, path string) error {
 			if operation == vfs.WriteOperation && filepath.Dir(path) == "/marks" {
 				return syscall.ENOSPC
@@ -115,50 +114,15 @@ func TestKeyReplacementResumesAfterAFullDisk(t *testing.T) {
 			return nil
 		})
 		for range 3 {
-			_, err := store.ReplaceIdentity()
-			require.True(t, IsDiskFull(err), "got %v", err)
+			_, err := dataStore.Log.ReplaceIdentity()
+			require.True(t, storage.IsDiskFull(err), "got %v", err)
 		}
 		files.SetFault(nil)
-		_, err := store.ReplaceIdentity()
+		_, err := dataStore.Log.ReplaceIdentity()
 		require.NoError(t, err)
-		require.NoError(t, store.CheckFiles())
+		require.NoError(t, dataStore.CheckFiles())
 		marks, err := files.ListFiles("/marks")
 		require.NoError(t, err)
 		require.Len(t, marks, 2)
 	})
-}
-
-// separateDisks puts each directory on its own file system.
-type separateDisks struct{ *vfs.Memory }
-
-func (s separateDisks) Rename(oldPath, newPath string) error {
-	if filepath.Dir(oldPath) != filepath.Dir(newPath) {
-		return syscall.EXDEV
-	}
-	return s.Memory.Rename(oldPath, newPath)
-}
-
-func (s separateDisks) GetFreeBytes(directory string) (int64, error) {
-	if filepath.Base(directory) == historyDirectoryName {
-		return 1000, nil
-	}
-	return s.Memory.GetFreeBytes(directory)
-}
-
-func TestHistoryOnItsOwnFileSystem(t *testing.T) {
-	blocks := buildChain(14)
-	files := separateDisks{buildTwoWayHistory(t, blocks)}
-	useStore(t, newTestOptions(files), func(store *Store) {
-		path := store.History.findSegment(4).getPath()
-		flipBit(t, files, path, 100)
-		damagedData := readFile(t, files, path)
-		readEverything(store.History, blocks)
-		require.NoError(t, store.History.Sync())
-		require.Equal(t, damagedData, readFile(t, files, listPaths(t, files, quarantineDirectoryName, "")[0]))
-		require.Empty(t, listPaths(t, files, historyDirectoryName, damagedSuffix))
-		usage, err := store.GetUsage()
-		require.NoError(t, err)
-		require.Equal(t, int64(1000), usage.FreeBytes)
-	})
-	useStore(t, newTestOptions(files), func(store *Store) { requireRanges(t, store.History, Range{1, 3}, Range{5, 13}) })
 }

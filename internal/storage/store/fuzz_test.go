@@ -1,37 +1,25 @@
-package store
+package store_test
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/frame"
+	"rowena.example/snownet/internal/storage/snapshot"
+	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storetest"
 )
 
-func FuzzDecodeBlocks(f *testing.F) {
-	block := buildBlock(rand.New(rand.NewPCG(1, 1)), 1, chain.Hash{}, 1)
-	f.Add(appendExecuted(appendExecuted(nil, block), block))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, err := DecodeBlocks(data)
-		var encoded []byte
-		for _, block := range decoded {
-			encoded = appendExecuted(encoded, block)
-		}
-		if err == nil && !bytes.Equal(encoded, data) {
-			t.Fatal("the decoded blocks encode differently")
-		}
-	})
-}
-
 func FuzzReadManifest(f *testing.F) {
-	f.Add(NewManifest(3, [32]byte{1}, []byte("state")).AppendEncoded(nil))
+	f.Add(snapshot.NewManifest(3, [32]byte{1}, []byte("state")).AppendEncoded(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := wire.NewReader(data)
-		if manifest := ReadManifest(&reader); reader.Finish() == nil && !bytes.Equal(manifest.AppendEncoded(nil), data) {
+		if manifest := snapshot.ReadManifest(&reader); reader.Finish() == nil && !bytes.Equal(manifest.AppendEncoded(nil), data) {
 			t.Fatal("the decoded manifest encodes differently")
 		}
 	})
@@ -39,38 +27,38 @@ func FuzzReadManifest(f *testing.F) {
 
 // FuzzOpen overwrites part of one file, or cuts it. Open must succeed, and no read may be wrong.
 func FuzzOpen(f *testing.F) {
-	blocks, intact := buildChain(10), vfs.NewMemory()
-	options := newTestOptions(intact)
-	options.MarkDirectory, options.RepairLog = testDirectory+"/marks", true
-	useStore(f, options, func(store *Store) {
-		commitBlocks(f, store, blocks[1:])
-		appendBlocks(f, store, blocks[1:])
-		require.NoError(f, store.SaveSnapshot(NewManifest(5, blocks[5].ID, []byte("state")), []byte("state")))
+	blocks, intact := storetest.BuildChain(10), vfs.NewMemory()
+	options := storetest.NewTestOptions(intact)
+	options.MarkDirectory, options.RepairLog = storetest.TestDirectory+"/marks", true
+	storetest.UseStore(f, options, func(dataStore *store.Store) {
+		storetest.CommitBlocks(f, dataStore, blocks[1:])
+		storetest.AppendBlocks(f, dataStore, blocks[1:])
+		require.NoError(f, dataStore.SaveSnapshot(snapshot.NewManifest(5, blocks[5].ID, []byte("state")), []byte("state")))
 	})
 	var paths []string
-	for _, name := range append([]string{"", "marks"}, subdirectoryNames...) {
-		paths = append(paths, listPaths(f, intact, name, "")...)
+	for _, name := range append([]string{"", "marks"}, storage.SubdirectoryNames...) {
+		paths = append(paths, storetest.ListPaths(f, intact, name, "")...)
 	}
 	for index := range paths {
-		f.Add(uint(index), uint(30), []byte(frameMagic), false)
+		f.Add(uint(index), uint(30), []byte(frame.FrameMagic), false)
 		f.Add(uint(index), uint(90), []byte{}, true)
 	}
 	f.Fuzz(func(t *testing.T, pathIndex, offset uint, patch []byte, isCut bool) {
-		files, path := cloneDisk(intact), paths[pathIndex%uint(len(paths))]
-		data := readFile(t, files, path)
+		files, path := storetest.CloneDisk(intact), paths[pathIndex%uint(len(paths))]
+		data := storetest.ReadFile(t, files, path)
 		offset %= uint(len(data))
 		if end := int(offset) + copy(data[offset:], patch); isCut {
 			data = data[:end]
 		}
-		writeFile(t, files, path, data)
+		storetest.WriteFile(t, files, path, data)
 		options := options
 		options.Files = files
-		useStore(t, options, func(store *Store) {
-			replayRange(t, store, blocks)
-			readEverything(store.History, blocks)
-			require.NoError(t, store.History.Sync())
-			checkHistory(t, store.History, blocks)
-			if state, err := store.Snapshots.Read(5); err == nil && string(state) != "state" {
+		storetest.UseStore(t, options, func(dataStore *store.Store) {
+			storetest.ReplayRange(t, dataStore, blocks)
+			storetest.ReadEverything(dataStore.History, blocks)
+			require.NoError(t, dataStore.History.Sync())
+			storetest.CheckHistory(t, dataStore.History, blocks)
+			if state, err := dataStore.Snapshots.Read(5); err == nil && string(state) != "state" {
 				t.Fatalf("the snapshot reads as %q", state)
 			}
 		})

@@ -16,13 +16,6 @@
 // Options.MarkDirectory holds the high-water mark of each key's log, which exposes an old disk, and the
 // file receipts, with one frame for each member, which exposes the old disks of peers.
 //
-// A frame is:
-//
-//	magic(2) version(1) kind(1) length(4) syncedLength(8) payloadCRC(4) headerCRC(4) payload
-//
-// syncedLength says how much of the file was durable when the frame was written. That tells a torn
-// tail, which is trimmed, from damage to synced data, which is a *DamageError.
-//
 // Whatever Log.Commit, History.Sync or SaveSnapshot acknowledges survives a power loss, provided
 // that the disk honors fsync and that a write leaves the other bytes of its sector intact.
 // All methods but Close are safe for concurrent use.
@@ -35,10 +28,14 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/quarantine"
+	"rowena.example/snownet/internal/storage/snapshot"
+	"rowena.example/snownet/internal/storage/wal"
 )
 
 const (
@@ -47,14 +44,8 @@ const (
 
 	defaultLogSegmentBytes = 8 << 20
 
-	lockFileName            = "lock"
-	logDirectoryName        = "log"
-	snapshotDirectoryName   = "snapshots"
-	historyDirectoryName    = "history"
-	quarantineDirectoryName = "quarantine"
+	lockFileName = "lock"
 )
-
-var subdirectoryNames = []string{logDirectoryName, snapshotDirectoryName, historyDirectoryName, quarantineDirectoryName}
 
 // Options configure a Store. The zero value is the default.
 type Options struct {
@@ -81,27 +72,22 @@ type Options struct {
 	ReportOldDisk func(retiredID chain.ValidatorID, evidence string)
 	// ReportDamage is called, on any goroutine, after a damaged file is moved to quarantine. It
 	// must not use the Store.
-	ReportDamage func(*DamageError)
+	ReportDamage func(*storage.DamageError)
 }
 
 // Store is an open data directory.
 type Store struct {
-	Log       *Log
-	Snapshots *Snapshots
-	History   *History
+	Log       *wal.Log
+	Snapshots *snapshot.Directory
+	History   *history.History
 
 	directory string
 	options   Options
 	lock      io.Closer
-	identity  atomic.Uint64
 	// mountPoints holds the paths of the subdirectories that were mount points in Open.
 	mountPoints []string
-	// pruneMutex keeps CheckFiles from missing a file that a new snapshot has made obsolete, or a
-	// key that ReplaceIdentity is writing. It guards the fields below.
-	pruneMutex     sync.Mutex
-	identityFileID vfs.FileID
-	// isReplacingIdentity says that ReplaceIdentity has stored a key, and failed to attach its mark.
-	isReplacingIdentity bool
+	// pruneMutex keeps CheckFiles from missing a file that a new snapshot has made obsolete.
+	pruneMutex sync.Mutex
 }
 
 // Open locks a data directory, creating it if necessary, and recovers from any crash. A directory
@@ -138,7 +124,7 @@ func (s *Store) openParts() (err error) {
 	if s.lock, err = files.Lock(filepath.Join(s.directory, lockFileName)); err != nil {
 		return err
 	}
-	for _, name := range subdirectoryNames {
+	for _, name := range storage.SubdirectoryNames {
 		path := filepath.Join(s.directory, name)
 		if err := files.MakeDirectory(path); err != nil {
 			return err
@@ -151,95 +137,70 @@ func (s *Store) openParts() (err error) {
 			return err
 		}
 	}
-	quarantine := &quarantine{files: files, directory: filepath.Join(s.directory, quarantineDirectoryName), report: s.options.ReportDamage}
-	if s.Snapshots, err = openSnapshots(files, filepath.Join(s.directory, snapshotDirectoryName), quarantine); err != nil {
+	damagedFiles := quarantine.New(files, filepath.Join(s.directory, storage.QuarantineDirectoryName), s.options.ReportDamage)
+	if s.Snapshots, err = snapshot.Open(files, filepath.Join(s.directory, storage.SnapshotDirectoryName), damagedFiles); err != nil {
 		return err
 	}
-	if s.History, err = openHistory(filepath.Join(s.directory, historyDirectoryName), s.options, s.Snapshots, quarantine); err != nil {
+	historyOptions := history.Options{
+		Files: files, Archive: s.options.Archive, RetentionBytes: s.options.RetentionBytes,
+		RequiresCopies: s.options.RequiresCopies, MinBackfillHeight: s.options.MinBackfillHeight,
+	}
+	if s.History, err = history.Open(filepath.Join(s.directory, storage.HistoryDirectoryName), historyOptions, s.Snapshots, damagedFiles); err != nil {
 		return err
 	}
-	err = s.openLog()
-	if damage, ok := errors.AsType[*DamageError](err); ok && s.options.RepairLog {
-		if err = quarantine.moveLog(filepath.Dir(s.getIdentityPath()), damage); err == nil {
-			err = s.openLog()
+	logOptions := wal.Options{
+		Files: files, SegmentBytes: s.options.LogSegmentBytes, InitialID: s.options.InitialID,
+		MarkDirectory: s.options.MarkDirectory, ReportOldDisk: s.options.ReportOldDisk,
+		GetSnapshotHeight: s.Snapshots.GetNewestHeight, GetHistoryHeight: func() uint64 { return s.History.GetNewestRange().Last },
+	}
+	s.Log, err = wal.Open(s.directory, logOptions)
+	if damage, ok := errors.AsType[*storage.DamageError](err); ok && s.options.RepairLog {
+		if err = damagedFiles.MoveLog(filepath.Join(s.directory, storage.LogDirectoryName), damage); err == nil {
+			s.Log, err = wal.Open(s.directory, logOptions)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	if err := s.attachMark(); err != nil {
-		return err
-	}
-	return s.refreshLogEnd()
+	return err
 }
 
-func (s *Store) openLog() error {
-	log := &Log{files: s.options.Files, directory: filepath.Join(s.directory, logDirectoryName), segmentBytes: s.options.LogSegmentBytes, snapshots: s.Snapshots}
-	segments, err := log.findSegments()
-	if err != nil {
-		return err
-	}
-	stored, err := s.readIdentity()
-	if err != nil {
-		return err
-	}
-	if err := s.checkLogEnd(log, stored.id, segments); err != nil {
-		return err
-	}
-	newID := cmp.Or(s.options.InitialID, NewValidatorID())
-	if len(segments) == 0 && stored.id != 0 {
-		// The votes of this key are lost. It must be gone before an empty log appears beside it.
-		if err := vfs.RemoveDurably(log.files, s.getIdentityPath()); err != nil {
-			return err
-		}
-		stored, newID = identity{}, NewValidatorID()
-	}
-	if len(segments) == 0 {
-		err = log.create()
-	} else {
-		err = log.load(segments)
-	}
-	if err != nil {
-		return err
-	}
-	s.Log = log
-	if stored.id == 0 {
-		return s.writeIdentity(newID)
-	}
-	return s.adoptIdentity(stored)
+// GetIdentity returns the validator's key.
+func (s *Store) GetIdentity() chain.ValidatorID { return s.Log.GetIdentity() }
+
+// BeginDownload starts or resumes the download of a snapshot. Its installation has the effects of SaveSnapshot.
+func (s *Store) BeginDownload(manifest snapshot.Manifest) (*snapshot.Download, error) {
+	return s.Snapshots.BeginDownload(manifest, s.installSnapshot)
 }
 
 // SetSchedule sets the heights of the chain's snapshots and of their commitments. Until then every
 // snapshot counts as scheduled, and no history is pruned.
 func (s *Store) SetSchedule(parameters chain.Parameters) {
-	s.Snapshots.setSchedule(parameters)
-	s.History.requestMaintenance() // The retention may be lower than at the last start.
+	s.Snapshots.SetSchedule(parameters)
+	s.History.RequestMaintenance() // The retention may be lower than at the last start.
 }
 
 // SaveSnapshot durably stores an encoded state, whose Manifest comes from NewManifest, and prunes
 // the log up to it. A restart replays nothing at or below the snapshot, so append those blocks to
 // the History first; SaveSnapshot syncs them.
-func (s *Store) SaveSnapshot(manifest Manifest, data []byte) error {
-	if manifest.Size != int64(len(data)) || manifest.Size > MaxSnapshotBytes {
-		return fmt.Errorf("snapshot of %d bytes must match its manifest's %d and not exceed %d", len(data), manifest.Size, int64(MaxSnapshotBytes))
+func (s *Store) SaveSnapshot(manifest snapshot.Manifest, data []byte) error {
+	if manifest.Size != int64(len(data)) || manifest.Size > snapshot.MaxBytes {
+		return fmt.Errorf("snapshot of %d bytes must match its manifest's %d and not exceed %d", len(data), manifest.Size, int64(snapshot.MaxBytes))
 	}
 	return s.installSnapshot(manifest, func(path string) error {
-		return vfs.WriteAtomically(s.options.Files, path, manifest.encodeFrame(), data)
+		return vfs.WriteAtomically(s.options.Files, path, manifest.EncodeFrame(), data)
 	})
 }
 
 // installSnapshot passes ErrSyncFailed on to Commit and CheckFiles, so the node stops even if the caller retries.
-func (s *Store) installSnapshot(manifest Manifest, createFile func(path string) error) (err error) {
-	defer func() { s.Log.recordFailure(err) }()
+func (s *Store) installSnapshot(manifest snapshot.Manifest, createFile func(path string) error) (err error) {
+	defer func() { s.Log.RecordFailure(err) }()
 	if err := s.History.Sync(); err != nil {
 		return err
 	}
 	s.pruneMutex.Lock()
 	defer s.pruneMutex.Unlock()
-	if err := s.Snapshots.addSnapshot(manifest, createFile); err != nil {
+	if err := s.Snapshots.AddSnapshot(manifest, createFile); err != nil {
 		return err
 	}
-	return s.Log.prune(s.Snapshots.getNewestHeight())
+	return s.Log.Prune(s.Snapshots.GetNewestHeight())
 }
 
 // Usage is the size of a data directory and the space left on the fullest of its file systems, in bytes.
@@ -249,7 +210,7 @@ type Usage struct{ UsedBytes, FreeBytes int64 }
 // cannot be listed adds nothing to UsedBytes, so that FreeBytes never depends on a listing.
 func (s *Store) GetUsage() (usage Usage, err error) {
 	usage.FreeBytes, err = s.GetFreeBytes()
-	for _, name := range subdirectoryNames {
+	for _, name := range storage.SubdirectoryNames {
 		path := filepath.Join(s.directory, name)
 		entries, _ := s.options.Files.ListFiles(path)
 		for _, entry := range entries {
@@ -262,7 +223,7 @@ func (s *Store) GetUsage() (usage Usage, err error) {
 // GetFreeBytes returns Usage.FreeBytes, and lists no files.
 func (s *Store) GetFreeBytes() (int64, error) {
 	minFreeBytes, err := s.options.Files.GetFreeBytes(s.directory)
-	for _, name := range subdirectoryNames {
+	for _, name := range storage.SubdirectoryNames {
 		if freeBytes, err := s.options.Files.GetFreeBytes(filepath.Join(s.directory, name)); err == nil {
 			minFreeBytes = min(minFreeBytes, freeBytes)
 		}
@@ -273,13 +234,40 @@ func (s *Store) GetFreeBytes() (int64, error) {
 // Close syncs the history, closes every file and releases the lock. Call it once.
 func (s *Store) Close() (err error) {
 	if s.History != nil {
-		err = s.History.close()
+		err = s.History.Close()
 	}
 	if s.Log != nil {
-		err = errors.Join(err, s.Log.close())
+		err = errors.Join(err, s.Log.Close())
 	}
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())
 	}
+	return err
+}
+
+// CreateIdentity prepares the data directory of a genesis validator: an empty log with the key
+// id. Repeating the call is harmless. It refuses a directory that has another key. Never call it
+// for a validator that has run, since a key must not outlive its votes.
+func CreateIdentity(directory string, id chain.ValidatorID) error {
+	if id == 0 {
+		return errors.New("validator ID must not be 0")
+	}
+	return Use(directory, Options{InitialID: id, Archive: true}, func(store *Store) error {
+		if existing := store.GetIdentity(); existing != id {
+			return fmt.Errorf("%s already belongs to validator %s, not %s", directory, existing, id)
+		}
+		return nil
+	})
+}
+
+// RestoreQuarantinedHistory calls History.RestoreQuarantined. If that puts the history ahead of the log, it
+// replaces the key, which the next Open would otherwise do after the caller has read it.
+func (s *Store) RestoreQuarantinedHistory(maxHeight uint64) error {
+	previousHeight := s.History.GetNewestRange().Last
+	_ = s.History.RestoreQuarantined(maxHeight) // After a failure the files stay in quarantine, and an archive node reports the gap.
+	if s.History.GetNewestRange().Last <= max(previousHeight, s.Log.GetAcceptedHeightAtOpen()) {
+		return nil
+	}
+	_, err := s.Log.ReplaceIdentity()
 	return err
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -35,9 +37,9 @@ func TestArchiveIsRepairedBeforeTheOtherCopyIsRemoved(t *testing.T) {
 			require.NoError(t, file.Close())
 
 			n.runCommand("%s", removal)
-			intact, err := store.ListIntactRanges(n.ctx, dataDirectory)
+			intact, err := history.ListIntactRanges(n.ctx, dataDirectory)
 			require.NoError(t, err)
-			require.True(t, slices.ContainsFunc(intact, func(heights store.Range) bool { return heights.Contains(damagedHeight) }), "n1 stores %v", intact)
+			require.True(t, slices.ContainsFunc(intact, func(heights interval.Range) bool { return heights.Contains(damagedHeight) }), "n1 stores %v", intact)
 		})
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/snapshot"
 )
 
 func TestSnapshotSaveWritesThroughASymbolicLink(t *testing.T) {
@@ -17,6 +17,6 @@ func TestSnapshotSaveWritesThroughASymbolicLink(t *testing.T) {
 	n.startCommand("snapshot save %s", linkPath).expectExit(1) // The target's disk may be unmounted.
 	require.NoError(t, os.WriteFile(targetPath, nil, 0o600))
 	n.runCommand("snapshot save %s", linkPath)
-	_, _, err := store.ReadSnapshotFile(targetPath)
+	_, _, err := snapshot.ReadFile(targetPath)
 	require.NoError(t, err)
 }

@@ -13,7 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/execution"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/snapshot"
 )
 
 func TestSnapshotSaveTakesAnEarlierStateIfEveryNodeSkippedTheNewest(t *testing.T) {
@@ -55,16 +55,16 @@ func TestSnapshotSaveTakesTheNewestStateThatTheChainCarries(t *testing.T) {
 	require.GreaterOrEqual(t, whileStopped.Height, whileRunning.Height)
 
 	// The node that was chosen gets intact files with another state, as a faulty release would write them.
-	paths, err := store.ListSnapshotFiles(n.findNode(whileStopped.Node).DataDirectory)
+	paths, err := snapshot.ListFiles(n.findNode(whileStopped.Node).DataDirectory)
 	require.NoError(t, err)
 	for _, path := range paths {
-		manifest, encoded, err := store.ReadSnapshotFile(path)
+		manifest, encoded, err := snapshot.ReadFile(path)
 		require.NoError(t, err)
 		state, err := execution.DecodeState(genesis, encoded)
 		require.NoError(t, err)
 		state.Epoch++
 		encoded = state.Encode()
-		require.NoError(t, store.WriteSnapshotFile(path, store.NewManifest(manifest.Height, manifest.BlockID, encoded), encoded))
+		require.NoError(t, snapshot.WriteFile(path, snapshot.NewManifest(manifest.Height, manifest.BlockID, encoded), encoded))
 	}
 	require.Equal(t, whileStopped.Hash, saveSnapshot().Hash)
 }

@@ -1,0 +1,46 @@
+package history
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+)
+
+// Copy gives the data directory target its own copy of the history of source. Neither may be open.
+func Copy(source, target string) error { return installHistory(source, target, false) }
+
+// Link is Copy with hard links to the sealed segments. Damage to one of them affects
+// both directories, so at most one may be a node's.
+func Link(source, target string) error { return installHistory(source, target, true) }
+
+func installHistory(source, target string, linksSealed bool) error {
+	files := vfs.OS{}
+	source, target = filepath.Join(source, storage.HistoryDirectoryName), filepath.Join(target, storage.HistoryDirectoryName)
+	entries, err := files.ListFiles(source)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		sourcePath, targetPath := filepath.Join(source, entry.Name), filepath.Join(target, entry.Name)
+		if linksSealed && filepath.Ext(entry.Name) == sealedSuffix {
+			if err := os.Link(sourcePath, targetPath); err == nil || errors.Is(err, fs.ErrExist) {
+				continue
+			} else if !errors.Is(err, syscall.EXDEV) {
+				return err
+			}
+		}
+		data, err := vfs.ReadFile(files, sourcePath)
+		if err != nil {
+			return err
+		}
+		if err := vfs.WriteAtomically(files, targetPath, data); err != nil {
+			return err
+		}
+	}
+	return files.SyncDirectory(target)
+}

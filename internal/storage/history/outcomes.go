@@ -1,0 +1,184 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sort"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/frame"
+)
+
+// The header of a version-1 block does not commit to its outcomes, so a release with a wrong ledger may
+// have stored wrong ones. Such a block is unchecked until ConfirmOutcomes. Every later block is checked.
+
+// checkedFileName holds a frame with count(4), then first(8) last(8) for each confirmed range.
+const checkedFileName = "checked"
+
+// Corrections holds the right outcomes of blocks, by height.
+type Corrections map[uint64][]chain.Outcome
+
+// loadConfirmed reads checkedFileName. A damaged file confirms nothing, so the check is repeated.
+func (h *History) loadConfirmed() error {
+	h.confirmed.Store(new([]interval.Range))
+	path := filepath.Join(h.directory, checkedFileName)
+	file, err := h.files.Open(path, vfs.ReadOnly)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	payload, err := frame.Read(file, path, frame.Position{}, frame.Checked)
+	if storage.IsDamage(err) {
+		return file.Close()
+	}
+	reader := wire.NewReader(payload)
+	ranges := make([]interval.Range, reader.ReadCount(16))
+	for index := range ranges {
+		ranges[index] = interval.Range{First: reader.ReadUint64(), Last: reader.ReadUint64()}
+	}
+	h.confirmed.Store(&ranges)
+	return errors.Join(cmp.Or(err, reader.Finish()), file.Close())
+}
+
+// storeConfirmed replaces the confirmed ranges. The caller holds writeMutex.
+func (h *History) storeConfirmed(ranges []interval.Range) error {
+	payload := binary.BigEndian.AppendUint32(frame.Begin(nil), uint32(len(ranges)))
+	for _, heights := range ranges {
+		payload = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(payload, heights.First), heights.Last)
+	}
+	err := vfs.WriteAtomically(h.files, filepath.Join(h.directory, checkedFileName), frame.Finish(payload, frame.Checked, frame.Position{}, 0))
+	if err == nil {
+		h.confirmed.Store(&ranges)
+	}
+	return err
+}
+
+// loadVersion1Height finds the highest stored version-1 block. It reads one block if there is none.
+func (h *History) loadVersion1Height() (err error) {
+	var version1Height uint64
+	for _, stored := range h.ListRanges() {
+		// A damaged block will be dropped, so the next readable one stands for it.
+		hasResult := func(offset int) bool {
+			for height := stored.First + uint64(offset); height <= stored.Last && err == nil; height++ {
+				header, _, readErr := h.ReadHeader(height)
+				if !storage.IsDamage(readErr) {
+					err = readErr
+					return header.HasResult()
+				}
+			}
+			return true
+		}
+		if !hasResult(0) {
+			count := sort.Search(int(stored.Last-stored.First+1), hasResult)
+			version1Height = stored.First + uint64(count) - 1
+		}
+		if err != nil {
+			return err
+		}
+	}
+	h.version1Height.Store(version1Height)
+	return nil
+}
+
+// noteVersion1Block precedes the write of such a block. An appended one comes from an execution that no
+// later block has confirmed yet. The caller holds writeMutex.
+func (h *History) noteVersion1Block(height uint64, order direction) error {
+	h.version1Height.Store(max(h.version1Height.Load(), height))
+	if order == ascending && interval.Contains(*h.confirmed.Load(), height) {
+		return h.storeConfirmed(nil)
+	}
+	return nil
+}
+
+// isChecked takes the confirmed ranges from before the block was read, since it may be corrected meanwhile.
+func (h *History) isChecked(height uint64, confirmed []interval.Range) bool {
+	return height > h.version1Height.Load() || interval.Contains(confirmed, height)
+}
+
+// ListUncheckedRanges returns the stored heights whose outcomes may be wrong, in ascending order.
+func (h *History) ListUncheckedRanges() []interval.Range {
+	lastHeight := h.version1Height.Load()
+	if lastHeight == 0 {
+		return nil
+	}
+	return interval.Subtract(interval.Subtract(h.ListRanges(), []interval.Range{{First: lastHeight + 1, Last: 1 << 62}}), *h.confirmed.Load())
+}
+
+// ListCheckedRanges is ListRanges without ListUncheckedRanges.
+func (h *History) ListCheckedRanges() []interval.Range {
+	return interval.Subtract(h.ListRanges(), h.ListUncheckedRanges())
+}
+
+// ReadCheckedBlock is ReadBlock, and returns ErrUnchecked for an unchecked block.
+func (h *History) ReadCheckedBlock(height uint64) (chain.ExecutedBlock, error) {
+	confirmed := *h.confirmed.Load()
+	block, err := h.ReadBlock(height)
+	if err == nil && len(block.Transfers) > 0 && !h.isChecked(height, confirmed) {
+		return chain.ExecutedBlock{}, fmt.Errorf("block at height %d: %w", height, storage.ErrUnchecked)
+	}
+	return block, err
+}
+
+// FindCheckedNonceUse is FindNonceUse, and returns ErrUnchecked for a use in an unchecked block. A wrong
+// outcome can also hide a use, so ErrNotStored holds only for ListCheckedRanges. It is ErrUnchecked
+// until the first ConfirmOutcomes.
+func (h *History) FindCheckedNonceUse(key chain.NonceKey) (chain.NonceUse, error) {
+	confirmed := *h.confirmed.Load()
+	use, err := h.FindNonceUse(key)
+	if err == nil && !h.isChecked(use.Height, confirmed) || errors.Is(err, storage.ErrNotStored) && len(confirmed) == 0 && len(h.ListUncheckedRanges()) > 0 {
+		return chain.NonceUse{}, storage.ErrUnchecked
+	}
+	return use, err
+}
+
+// ConfirmOutcomes durably marks ranges as checked. First it applies corrections to the stored blocks,
+// and moves each file that had wrong outcomes to quarantine.
+func (h *History) ConfirmOutcomes(ranges []interval.Range, corrections Corrections) error {
+	for _, height := range slices.Sorted(maps.Keys(corrections)) {
+		if err := h.correctSegment(height, corrections); err != nil {
+			return err
+		}
+	}
+	if err := h.Sync(); err != nil {
+		return err
+	}
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	return h.storeConfirmed(interval.Merge(*h.confirmed.Load(), ranges))
+}
+
+// ReplaceConfirmations durably marks checked, and no other part of heights, as checked. It precedes the backfill
+// of heights with a peer's outcomes, since an earlier confirmation may have outlasted its pruned block.
+func (h *History) ReplaceConfirmations(heights interval.Range, checked []interval.Range) error {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	return h.storeConfirmed(interval.Merge(interval.Subtract(*h.confirmed.Load(), []interval.Range{heights}), checked))
+}
+
+// correctSegment rewrites the segment that holds height, unless that block's outcomes are right.
+func (h *History) correctSegment(height uint64, corrections Corrections) error {
+	h.maintenanceMutex.Lock()
+	defer h.maintenanceMutex.Unlock()
+	block, err := h.ReadBlock(height)
+	if errors.Is(err, storage.ErrNotStored) {
+		return nil
+	} else if err != nil || slices.Equal(block.Outcomes, corrections[height]) {
+		return err
+	}
+	holder := h.findSegment(height)
+	at, _ := holder.locateFrame(holder.getOrdinal(height))
+	reason := fmt.Sprintf("a faulty release stored wrong outcomes for block %d, which are now corrected", height)
+	holder.damage.CompareAndSwap(nil, &storage.DamageError{Path: holder.getPath(), Offset: at.Offset, Reason: reason})
+	return h.salvageSegment(holder, corrections)
+}

@@ -1,0 +1,34 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+)
+
+// ScanHeaders calls visit with each readable record of a node's log, as Open would repair it. Blocks have only their header.
+func ScanHeaders(dataDirectory string, visit func(chain.Record)) error {
+	log := newLog(dataDirectory, Options{Files: vfs.OS{}})
+	segments, err := log.findSegments()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	// Without a readable key and logEnd, there is no repair.
+	key, _ := log.readIdentity()
+	slots, _, _ := storage.ReadFileAroundErrors(log.files, filepath.Join(log.directory, logEndFileName))
+	stored, _ := findNewestLogEnd(slots, key.id)
+	for _, segment := range segments {
+		data, readError := storage.ReadRequiredFile(log.files, log.formatPath(segment))
+		data, _ = stored.repairContents(data, segment.number)
+		_, _, scanError := scanRecords(data, log.formatPath(segment), segment.number, chain.DecodeRecordHeader, func(record chain.Record) error {
+			visit(record)
+			return nil
+		})
+		err = errors.Join(err, readError, scanError)
+	}
+	return err
+}
