@@ -17,10 +17,11 @@ import (
 
 // Payment is a transfer without its signature. Equal Payments are the same transfer.
 type Payment struct {
-	From   uint32 `json:"from" doc:"Index of the paying account."`
-	To     uint32 `json:"to" doc:"Index of the receiving account."`
-	Amount uint64 `json:"amount,string" doc:"Minor units, as a decimal string below 2^64."`
-	Nonce  uint64 `json:"nonce,string" doc:"Single-use number of the paying account, as a decimal string below 2^64."`
+	From      uint32 `json:"from" doc:"Index of the paying account."`
+	To        uint32 `json:"to" doc:"Index of the receiving account."`
+	Amount    uint64 `json:"amount,string" doc:"Minor units, as a decimal string below 2^64."`
+	Nonce     uint64 `json:"nonce,string" doc:"Single-use number of the paying account, as a decimal string below 2^64."`
+	Reference uint64 `json:"reference,string,omitzero" doc:"Optional signed number that is part of the transfer's identity, as a decimal string below 2^64. 0 means none."`
 }
 
 // Transfer is a Payment signed by the key of its From account.

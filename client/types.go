@@ -60,7 +60,7 @@ type BlockTransfer struct {
 
 // RosterChange is a block's request to change the roster. Execution ignores a stale one.
 type RosterChange struct {
-	Kind        string `json:"kind" enum:"join,leave,evict,survive,announce,activate"`
+	Kind        string `json:"kind" enum:"join,leave,evict,survive,announce,activate,add_archive,remove_archive,discard,record_spans"`
 	Name        string `json:"name"`
 	Site        string `json:"site"`
 	ValidatorID string `json:"validator_id"`

@@ -7,10 +7,10 @@ import (
 	"rowena.example/snownet/internal/chain/wire"
 )
 
-// MaxBlockTransfers bounds a block at about 360 KB.
+// MaxBlockTransfers bounds a block at about 400 KB.
 const MaxBlockTransfers = 4096
 
-// Block is a header, then a count and the roster changes, then a count and the transfers.
+// Block is a header, then a count and the roster changes, then a count and the transactions.
 type Block struct {
 	Header
 	ID        Hash
@@ -24,12 +24,16 @@ func NewBlock(header Header, changes []RosterChange, transfers []Transfer) *Bloc
 	if header.Rules == 0 {
 		panic("chain: the header of a new block has no rule version")
 	}
-	encoded := make([]byte, header.Size(), header.Size()+8+len(transfers)*TransferSize)
+	size := header.Size() + 8
+	for i := range transfers {
+		size += transfers[i].GetEncodedSize()
+	}
+	encoded := make([]byte, header.Size(), size)
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(len(changes)))
 	for _, change := range changes {
 		encoded = change.AppendEncoded(encoded)
 	}
-	encoded = AppendTransfers(encoded, transfers)
+	encoded = appendTransfers(encoded, header.Format, transfers)
 	header.BodyHash = ComputeHash(encoded[header.Size():])
 	id := ComputeHash(header.AppendEncoded(encoded[:0]))
 	return &Block{Header: header, ID: id, Changes: changes, Transfers: transfers, encoded: encoded}
@@ -50,9 +54,13 @@ func DecodeBlock(data []byte) (*Block, error) {
 		reader.Fail("body hash is %s, expected %s", bodyHash, header.BodyHash)
 	}
 	for range reader.ReadCount(minRosterChangeSize) {
-		block.Changes = append(block.Changes, ReadRosterChange(&reader))
+		change := ReadRosterChange(&reader)
+		if header.Format < change.Kind.GetMinFormat() {
+			reader.Fail("format %d has no change of kind %d", header.Format, change.Kind)
+		}
+		block.Changes = append(block.Changes, change)
 	}
-	if block.Transfers = ReadTransfers(&reader); len(block.Transfers) > MaxBlockTransfers {
+	if block.Transfers = readTransfers(&reader, header.Format); len(block.Transfers) > MaxBlockTransfers {
 		reader.Fail("%d transfers exceed the limit of %d", len(block.Transfers), MaxBlockTransfers)
 	}
 	if err := reader.Finish(); err != nil {

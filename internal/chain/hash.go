@@ -27,11 +27,14 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (h *Hash) UnmarshalText(text []byte) error {
-	if len(text) != 2*len(h) {
-		return fmt.Errorf("expected %d hexadecimal digits, got %d characters", 2*len(h), len(text))
+func (h *Hash) UnmarshalText(text []byte) error { return decodeHexadecimal(h[:], text) }
+
+// decodeHexadecimal fills all of destination.
+func decodeHexadecimal(destination, text []byte) error {
+	if len(text) != 2*len(destination) {
+		return fmt.Errorf("expected %d hexadecimal digits, got %d characters", 2*len(destination), len(text))
 	}
-	_, err := hex.Decode(h[:], text)
+	_, err := hex.Decode(destination, text)
 	return err
 }
 

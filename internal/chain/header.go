@@ -7,7 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain/wire"
 )
 
-// RuleVersion numbers the rules of block format, consensus and ledger. A block's version is never
+// RuleVersion numbers the rules of consensus and of the ledger. A block's version is never
 // below its parent's.
 type RuleVersion uint8
 
@@ -21,21 +21,25 @@ const (
 )
 
 const (
-	rules1HeaderSize = 1 + 8 + 4 + 8 + 4 + 4*len(Hash{})
-	// MaxHeaderSize is the encoded size of a Header from Rules2 on.
-	MaxHeaderSize = rules1HeaderSize + len(Hash{}) + 8 + 1 + 3*8 + 2 + 4
+	rules1HeaderSize  = 1 + 8 + 4 + 8 + 4 + 4*len(Hash{})
+	format0HeaderSize = rules1HeaderSize + len(Hash{}) + 8 + 1 + 3*8 + 2 + 4
+	formatPrefixSize  = 2
+	// MaxHeaderSize is the encoded size of a Header from Format1 on.
+	MaxHeaderSize = formatPrefixSize + format0HeaderSize
 )
 
-// Header is the fixed-size part of a block, whose ID is the hash of these bytes. Under Rules1 it
-// ends after the first line.
+// Header is the fixed-size part of a block, whose ID is the hash of these bytes. Format0 lacks
+// the first line, and Rules1 also the last.
 //
+//	FormatMarker(1) format(1)
 //	rules(1) height(8) epoch(4) proposer(8) position(4) parent(32) digest(32) snapshot(32) body(32)
 //	outcomes(32) time(8) flags(1) process(8) successor(8) successorProcess(8) interval(2) undecidedTransfers(4)
 type Header struct {
+	Format FormatVersion
 	// Rules is the version under which the block is valid and is executed.
 	Rules  RuleVersion
 	Height uint64
-	// Epoch counts the operator's recoveries from the loss of a quorum's disks.
+	// Epoch rises with each recovery from the loss of a quorum's disks. Its values are not consecutive.
 	Epoch    uint32
 	Proposer ValidatorID
 	// Position is the proposer's index in its term's rank order. Lower is better.
@@ -95,14 +99,21 @@ func (h *Header) HasResult() bool { return h.Rules >= Rules2 }
 
 // Size returns the length of h's encoding.
 func (h *Header) Size() int {
-	if h.HasResult() {
+	switch {
+	case h.Format >= Format1:
 		return MaxHeaderSize
+	case h.HasResult():
+		return format0HeaderSize
+	default:
+		return rules1HeaderSize
 	}
-	return rules1HeaderSize
 }
 
 // AppendEncoded appends the Size bytes of h.
 func (h *Header) AppendEncoded(buffer []byte) []byte {
+	if h.Format >= Format1 {
+		buffer = append(buffer, FormatMarker, byte(h.Format))
+	}
 	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(h.Rules)), h.Height)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Epoch)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.Proposer))
@@ -123,13 +134,14 @@ func (h *Header) AppendEncoded(buffer []byte) []byte {
 
 // DecodeHeader decodes the header at the start of data, and returns the block's ID.
 func DecodeHeader(data []byte) (header Header, id Hash, err error) {
-	if len(data) > 0 {
-		header.Rules = RuleVersion(data[0])
-	}
-	data = data[:min(len(data), header.Size())]
 	reader := wire.NewReader(data)
-	if reader.ReadUint8() == 0 {
-		reader.Fail("rule version 0 does not exist")
+	if header.Rules = RuleVersion(reader.ReadUint8()); header.Rules == FormatMarker {
+		header.Format, header.Rules = FormatVersion(reader.ReadUint8()), RuleVersion(reader.ReadUint8())
+		if header.Format != Format1 {
+			reader.Fail("format version %d is not supported, expected %d", header.Format, Format1)
+		} else if !header.HasResult() {
+			reader.Fail("format version %d cannot hold rule version %d", header.Format, header.Rules)
+		}
 	}
 	header.Height, header.Epoch = reader.ReadUint64(), reader.ReadUint32()
 	header.Proposer, header.Position = ValidatorID(reader.ReadUint64()), reader.ReadUint32()
@@ -141,8 +153,9 @@ func DecodeHeader(data []byte) (header Header, id Hash, err error) {
 		header.Successor, header.SuccessorProcess = ValidatorID(reader.ReadUint64()), reader.ReadUint64()
 		header.IntervalMs, header.UndecidedTransfers = reader.ReadUint16(), reader.ReadUint32()
 	}
+	reader.ReadRest()
 	if err := reader.Finish(); err != nil {
 		return Header{}, Hash{}, fmt.Errorf("block header: %w", err)
 	}
-	return header, ComputeHash(data), nil
+	return header, ComputeHash(data[:header.Size()]), nil
 }

@@ -13,17 +13,16 @@ func FindEncodedNonceUse(encodedBlock, outcomes []byte, key NonceKey) (use Nonce
 	for range reader.ReadCount(minRosterChangeSize) {
 		ReadRosterChange(&reader)
 	}
-	transfers := reader.ReadBytes(reader.ReadCount(TransferSize) * TransferSize)
-	if transferCount := len(transfers) / TransferSize; transferCount != len(outcomes) {
+	if transferCount := reader.ReadCount(TransferSize); transferCount != len(outcomes) {
 		reader.Fail("block %d has %d transfers, but %d outcomes", header.Height, transferCount, len(outcomes))
+	}
+	for _, outcome := range outcomes {
+		if payment, _ := readTransfer(&reader, header.Format); !isFound && payment.NonceKey() == key && Outcome(outcome).UsesNonce() {
+			use, isFound = NonceUse{Payment: payment, Height: header.Height, Outcome: Outcome(outcome)}, true
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return NonceUse{}, false, err
 	}
-	for index, outcome := range outcomes {
-		if payment := decodePayment(transfers[index*TransferSize:]); payment.NonceKey() == key && Outcome(outcome).UsesNonce() {
-			return NonceUse{Payment: payment, Height: header.Height, Outcome: Outcome(outcome)}, true, nil
-		}
-	}
-	return NonceUse{}, false, nil
+	return use, isFound, nil
 }

@@ -11,7 +11,7 @@ import (
 // Build returns a child of parent and its Result, without changing s or its arguments. A nil or
 // committed parent stands for s itself.
 //
-// It sets the header's Rules, Height, Parent, Digest and OutcomesHash, and raises Epoch to the
+// It sets the header's Format, Rules, Height, Parent, Digest and OutcomesHash, and raises Epoch to the
 // parent's. The block holds the changes that take effect, and the first chain.MaxBlockTransfers
 // candidates that can use their nonces. Each account's candidates are tried in nonce order. One that is
 // outside its nonce window is tried again once the nonce after its own is used.
@@ -24,6 +24,7 @@ func (s *State) Build(parent *Result, header chain.Header, changes []chain.Roste
 		return nil, nil
 	}
 	header.Rules, header.Height, header.Parent, header.Epoch = base.schedule.InForce, base.height+1, base.id, max(header.Epoch, base.epoch)
+	header.Format = max(s.buildFormat, base.format)
 	rules, err := s.checkHeader(&base, &header)
 	if err != nil {
 		return nil, nil
@@ -36,7 +37,9 @@ func (s *State) Build(parent *Result, header chain.Header, changes []chain.Roste
 	result.overlay = s.Ledger.NewOverlay(base.overlay, rules, capacity)
 	transfers := make([]chain.Transfer, 0, capacity)
 	result.Outcomes = make([]chain.Outcome, 0, capacity)
-	isInvalid := func(candidate chain.Transfer) bool { return s.CheckAccounts([]chain.Transfer{candidate}) != nil }
+	isInvalid := func(candidate chain.Transfer) bool {
+		return header.Format < candidate.GetMinFormat() || s.CheckAccounts([]chain.Transfer{candidate}) != nil
+	}
 	if slices.ContainsFunc(candidates, isInvalid) {
 		candidates = slices.DeleteFunc(slices.Clone(candidates), isInvalid)
 	}
@@ -57,7 +60,7 @@ func (s *State) Build(parent *Result, header chain.Header, changes []chain.Roste
 	}
 	result.seal(&base, &header, chain.Hash{})
 	header.Digest, header.OutcomesHash = result.Digest, chain.HashOutcomes(result.Outcomes)
-	result.Block = chain.NewBlock(header, applied, transfers)
+	s.setResultBlock(result, chain.NewBlock(header, applied, transfers))
 	return result.Block, result
 }
 

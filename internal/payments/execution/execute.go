@@ -7,6 +7,8 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/activation"
+	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/payments/ledger"
 )
@@ -20,6 +22,10 @@ type Result struct {
 	Roster *roster.Roster
 	// Schedule says which version a child has. It too is the parent's if nothing changed.
 	Schedule *activation.Schedule
+	// Archives is the archive set after the block, and likewise the parent's if nothing changed.
+	Archives *archiveset.Set
+	// Ancestry has the block as its head.
+	Ancestry *ancestry.Accumulator
 
 	// overlay is nil once the result is committed.
 	overlay *ledger.Overlay
@@ -58,24 +64,34 @@ type tip struct {
 	height   uint64
 	id       chain.Hash
 	epoch    uint32
+	format   chain.FormatVersion
 	rules    chain.RuleVersion
 	digest   chain.Hash
 	roster   *roster.Roster
 	schedule *activation.Schedule
+	archives *archiveset.Set
+	ancestry *ancestry.Accumulator
 	overlay  *ledger.Overlay
 	link     *link
 }
 
 func (s *State) isSpeculative(result *Result) bool { return result != nil && result.Height > s.Height }
 
+func (s *State) getCommittedTip() tip {
+	return tip{s.Height, s.BlockID, s.Epoch, s.Format, s.Rules, s.GetDigest(s.Height), s.Roster, s.Schedule, s.Archives, s.Ancestry, nil, nil}
+}
+
 func (s *State) resolveTip(parent *Result) (tip, error) {
 	if !s.isSpeculative(parent) {
-		return tip{height: s.Height, id: s.BlockID, epoch: s.Epoch, rules: s.Rules, digest: s.GetDigest(s.Height), roster: s.Roster, schedule: s.Schedule}, nil
+		return s.getCommittedTip(), nil
 	}
 	if oldest := parent.link.findAncestor(s.Height + 1); oldest == nil || oldest.parentID != s.BlockID || parent.overlay == nil {
 		return tip{}, fmt.Errorf("block %d (%s) does not extend block %d (%s)", parent.Height, parent.ID, s.Height, s.BlockID)
 	}
-	return tip{parent.Height, parent.ID, parent.Epoch, parent.Rules, parent.Digest, parent.Roster, parent.Schedule, parent.overlay, parent.link}, nil
+	return tip{
+		parent.Height, parent.ID, parent.Epoch, parent.Format, parent.Rules, parent.Digest,
+		parent.Roster, parent.Schedule, parent.Archives, parent.Ancestry, parent.overlay, parent.link,
+	}, nil
 }
 
 // Execute executes block on the speculative state after parent, without changing s. A nil or
@@ -98,8 +114,9 @@ func (s *State) Execute(parent *Result, block *chain.Block) (*Result, error) {
 		return nil, err
 	}
 	result.overlay = s.Ledger.NewOverlay(base.overlay, rules, len(block.Transfers))
-	result.Block, result.Outcomes = block, result.overlay.ApplyAll(block.Transfers)
+	result.Outcomes = result.overlay.ApplyAll(block.Transfers)
 	result.seal(&base, &block.Header, block.ID)
+	s.setResultBlock(result, block)
 	if !block.HasResult() {
 		return result, nil
 	}
@@ -124,6 +141,8 @@ func (s *State) checkHeader(base *tip, header *chain.Header) (ledger.Rules, erro
 	// Only a version-1 block may have a version-1 child.
 	case header.Rules != base.schedule.InForce && (header.HasResult() || base.rules != chain.Rules1):
 		return rules, fmt.Errorf("block %d has rule version %d, expected %d", header.Height, header.Rules, base.schedule.InForce)
+	case header.Format < base.format:
+		return rules, fmt.Errorf("block %d has format version %d, but its parent has %d", header.Height, header.Format, base.format)
 	case !isKnown:
 		return rules, &UnknownRulesError{header.Height, header.Rules, s.GetHighestRules()}
 	case header.HasResult():
@@ -139,47 +158,13 @@ func (s *State) checkHeader(base *tip, header *chain.Header) (ledger.Rules, erro
 	return rules, nil
 }
 
-// applyChanges begins the Result of a child of base, and returns the changes that took effect.
-func (s *State) applyChanges(base *tip, header *chain.Header, changes []chain.RosterChange) (*Result, []chain.RosterChange, error) {
-	memberChanges := slices.DeleteFunc(slices.Clone(changes), func(change chain.RosterChange) bool { return change.Kind.HasRules() })
-	nextRoster, applied, err := s.applyRosterChanges(base, header, memberChanges)
-	if err != nil {
-		return nil, nil, err
-	}
-	result := &Result{Roster: nextRoster, Schedule: base.schedule}
-	if header.HasResult() {
-		result.Schedule, changes = base.schedule.Apply(nextRoster, header.Height, changes)
-		applied = append(applied, changes...)
-	}
-	return result, applied, nil
-}
-
-// applyRosterChanges returns the roster after a child of base, and the changes that took effect.
-func (s *State) applyRosterChanges(base *tip, header *chain.Header, changes []chain.RosterChange) (*roster.Roster, []chain.RosterChange, error) {
-	if header.Epoch == base.epoch {
-		next, applied := base.roster.ApplyUnder(header.Rules, header.Height, changes)
-		return next, applied, nil
-	}
-	var survivors []chain.Validator
-	var applied []chain.RosterChange
-	for _, change := range changes {
-		if change.Kind == chain.Survive {
-			survivors, applied = append(survivors, change.Validator), append(applied, change)
-		}
-	}
-	if header.Epoch < base.epoch || len(survivors) == 0 {
-		return nil, nil, fmt.Errorf("block %d changes the epoch from %d to %d with %d survivors", header.Height, base.epoch, header.Epoch, len(survivors))
-	}
-	return roster.New(s.genesis.Parameters.Depth, survivors, header.Height+1), applied, nil
-}
-
 // seal computes Digest and links r to its ancestors. The digest's input is:
 //
-//	parentDigest(32) rules(1) height(8) epoch(4) effects(32) roster "S" schedule   from chain.Rules2 on
-//	parentDigest(32) blockID(32) effects(32) roster                                under chain.Rules1
+//	parentDigest(32) rules(1) height(8) epoch(4) effects(32) roster "S" schedule "A" archives   from chain.Rules2 on
+//	parentDigest(32) blockID(32) effects(32) roster                                             under chain.Rules1
 //
-// The effects cover the outcomes, and the roster and the schedule are present only if the block
-// changed them.
+// The effects cover the outcomes, and the roster, the schedule and the archives are present only
+// if the block changed them.
 func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
 	identity := blockID[:]
 	if header.HasResult() {
@@ -193,8 +178,20 @@ func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
 	if r.Schedule != base.schedule {
 		input = r.Schedule.AppendEncoded(append(input, 'S'))
 	}
+	if r.Archives != base.archives {
+		input = r.Archives.AppendEncoded(append(input, 'A'))
+	}
 	r.Digest = chain.ComputeHash(input)
 	r.link = &link{parent: base.link, height: header.Height, parentID: base.id, digest: r.Digest}
+}
+
+// setResultBlock completes result with its block, whose ID a proposer knows only after the execution.
+func (s *State) setResultBlock(result *Result, block *chain.Block) {
+	if result.Block = block; block.Format == chain.Format0 {
+		result.Ancestry = s.newAccumulator(block.Height, block.ID, block.Epoch)
+	} else {
+		result.Ancestry = result.Ancestry.Append(block)
+	}
 }
 
 // GetNonceState returns the state of a nonce for the first transfer of a child of parent, which

@@ -7,36 +7,41 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/activation"
+	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/payments/ledger"
 )
 
+// The first byte of a snapshot names its encoding.
 const (
-	// release1Format is frozen, because version-1 blocks commit to its bytes.
-	release1Format = 1
-	// stateFormat is private to the nodes that read and write it. No block commits to it.
-	stateFormat = 2
-
-	commitmentTag = "snownet state"
+	// rules1Encoding is frozen, because version-1 blocks commit to its bytes. No block commits to the others.
+	rules1Encoding = iota + 1
+	format0Encoding
+	format1Encoding
 )
+
+const commitmentTag = "snownet state"
 
 // ErrOtherNetwork is the cause of the error for a snapshot with another genesis.
 var ErrOtherNetwork = errors.New("it belongs to another network")
 
-// Encode returns the contents of a snapshot. A state under chain.Rules1 has release 1's format,
-// which lacks the rules and the schedule.
+// Encode returns the contents of a snapshot. A state under chain.Format0 lacks the archives and the
+// ancestry, and one under chain.Rules1 also the rules and the schedule.
 //
-//	format(1) rules(1) genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster schedule ledger
+//	encoding(1) rules(1) genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster schedule archives ancestry ledger
 func (s *State) Encode() []byte {
-	prefix := []byte{release1Format}
-	if s.Rules != chain.Rules1 {
-		prefix = []byte{stateFormat, byte(s.Rules)}
+	prefix := []byte{format1Encoding, byte(s.Rules)}
+	if s.Rules == chain.Rules1 {
+		prefix = []byte{rules1Encoding}
+	} else if s.Format == chain.Format0 {
+		prefix[0] = format0Encoding
 	}
 	return s.Ledger.AppendEncoded(s.appendChainFields(prefix))
 }
 
-// appendChainFields appends the fields from genesisHash to schedule. Commitments depend on these
+// appendChainFields appends the fields from genesisHash to ancestry. Commitments depend on these
 // bytes, so a new file format needs a function of its own.
 func (s *State) appendChainFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, s.genesis.Hash[:]...), s.Height)
@@ -47,14 +52,17 @@ func (s *State) appendChainFields(buffer []byte) []byte {
 	if buffer = s.Roster.AppendEncoded(buffer); s.Rules == chain.Rules1 {
 		return buffer
 	}
-	return s.Schedule.AppendEncoded(buffer)
+	if buffer = s.Schedule.AppendEncoded(buffer); s.Format == chain.Format0 {
+		return buffer
+	}
+	return s.Ancestry.AppendEncoded(s.Archives.AppendEncoded(buffer))
 }
 
 // ComputeCommitment returns the SnapshotHash that a block of version carrier has for this state.
 // It is the same for every carrier from chain.Rules2 on. It reads the whole ledger.
 func (s *State) ComputeCommitment(carrier chain.RuleVersion) chain.Hash {
 	if carrier < chain.Rules2 {
-		root, _ := chain.HashSnapshot(s.Ledger.AppendEncoded(s.appendChainFields([]byte{release1Format})))
+		root, _ := chain.HashSnapshot(s.Ledger.AppendEncoded(s.appendChainFields([]byte{rules1Encoding})))
 		return root
 	}
 	ledgerHash := s.Ledger.ComputeCommitment()
@@ -96,15 +104,15 @@ func DecodeCommittedState(genesis *chain.Genesis, data []byte, carrier *chain.He
 // DecodeState reverses Encode.
 func DecodeState(genesis *chain.Genesis, data []byte) (*State, error) {
 	reader := wire.NewReader(data)
-	state := &State{genesis: genesis, ruleTable: ledger.DefaultRuleTable(), Rules: chain.Rules1, Schedule: activation.GetInitial()}
-	switch format := reader.ReadUint8(); format {
-	case release1Format:
-	case stateFormat:
-		if state.Rules = chain.RuleVersion(reader.ReadUint8()); state.Rules < chain.Rules2 {
-			reader.Fail("format version %d cannot hold rule version %d", format, state.Rules)
+	state := newEmptyState(genesis)
+	switch encoding := reader.ReadUint8(); encoding {
+	case rules1Encoding:
+	case format0Encoding, format1Encoding:
+		if state.Format, state.Rules = chain.FormatVersion(encoding-format0Encoding), chain.RuleVersion(reader.ReadUint8()); state.Rules < chain.Rules2 {
+			reader.Fail("format version %d cannot hold rule version %d", encoding, state.Rules)
 		}
 	default:
-		reader.Fail("format version %d is not supported, expected %d or %d", format, release1Format, stateFormat)
+		reader.Fail("format version %d is not supported, expected %d to %d", encoding, rules1Encoding, format1Encoding)
 	}
 	if genesisHash := chain.Hash(reader.ReadHash()); genesisHash != genesis.Hash {
 		reader.Fail("%w: genesis %s, expected %s", ErrOtherNetwork, genesisHash, genesis.Hash)
@@ -117,9 +125,17 @@ func DecodeState(genesis *chain.Genesis, data []byte) (*State, error) {
 	if state.Rules != chain.Rules1 {
 		state.Schedule = activation.Read(&reader)
 	}
+	if state.Format >= chain.Format1 {
+		state.Archives, state.Ancestry = archiveset.Read(&reader), ancestry.Read(&reader)
+	}
 	state.Ledger = ledger.Read(&reader, genesis.AccountCount)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
+	}
+	if state.Format == chain.Format0 {
+		state.Ancestry = state.newAccumulator(state.Height, state.BlockID, state.Epoch)
+	} else if head := state.Ancestry.GetHead(); head != (ancestry.Head{Height: state.Height, BlockID: state.BlockID, Epoch: state.Epoch}) {
+		return nil, fmt.Errorf("decode snapshot: its ancestry ends at block %d (%s), expected block %d (%s)", head.Height, head.BlockID, state.Height, state.BlockID)
 	}
 	return state, nil
 }

@@ -1,5 +1,5 @@
-// Package execution is the replicated state machine: the ledger and the roster at one accepted
-// height, and the digests with which validators compare their results.
+// Package execution is the replicated state machine: the ledger, the roster, the archive set and the
+// ancestry at one accepted height, and the digests with which validators compare their results.
 //
 // Execute and Build compute the Result of a block on top of uncommitted ancestors, and Commit
 // advances the State. Executing the same blocks always gives the same digests and commitments.
@@ -14,6 +14,8 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/activation"
+	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/payments/ledger"
 )
@@ -23,30 +25,53 @@ type State struct {
 	Height  uint64
 	BlockID chain.Hash
 	Epoch   uint32
-	// Rules is the version of the block at Height.
+	// Format and Rules are the versions of the block at Height.
+	Format chain.FormatVersion
 	Rules  chain.RuleVersion
 	Ledger *ledger.Ledger
 	Roster *roster.Roster
 	// Schedule says which version the next block has.
 	Schedule *activation.Schedule
+	// Archives is empty under chain.Format0.
+	Archives *archiveset.Set
+	// Ancestry commits to the IDs of the blocks up to Height. Its base is the last chain.Format0 block, or the genesis.
+	Ancestry *ancestry.Accumulator
 
-	genesis   *chain.Genesis
-	ruleTable ledger.RuleTable
+	genesis     *chain.Genesis
+	ruleTable   ledger.RuleTable
+	buildFormat chain.FormatVersion
 	// digests holds the digests of the last Depth heights, indexed by height modulo Depth.
 	digests []chain.Hash
 }
 
 // NewState returns the state at height 0.
 func NewState(genesis *chain.Genesis, accounts chain.Accounts) *State {
-	depth := genesis.Parameters.Depth
+	state, depth := newEmptyState(genesis), genesis.Parameters.Depth
+	state.BlockID, state.Ledger, state.Roster = genesis.Hash, ledger.New(accounts), roster.New(depth, genesis.Validators, 1)
+	state.digests = slices.Repeat([]chain.Hash{genesis.Hash}, int(depth))
+	state.Ancestry = state.newAccumulator(0, genesis.Hash, 0)
+	return state
+}
+
+// newAccumulator returns the ancestry after a chain.Format0 block, which knows no other block.
+func (s *State) newAccumulator(height uint64, blockID chain.Hash, epoch uint32) *ancestry.Accumulator {
+	return ancestry.New(ancestry.GetSpanLength(s.genesis.Parameters), ancestry.Head{Height: height, BlockID: blockID, Epoch: epoch})
+}
+
+// newEmptyState sets the fields that the oldest snapshot format lacks.
+func newEmptyState(genesis *chain.Genesis) *State {
 	return &State{
-		BlockID: genesis.Hash, Rules: chain.Rules1, Ledger: ledger.New(accounts), Roster: roster.New(depth, genesis.Validators, 1),
-		Schedule: activation.GetInitial(), genesis: genesis, ruleTable: ledger.DefaultRuleTable(), digests: slices.Repeat([]chain.Hash{genesis.Hash}, int(depth)),
+		Rules: chain.Rules1, Schedule: activation.GetInitial(), Archives: &archiveset.Set{},
+		genesis: genesis, ruleTable: ledger.DefaultRuleTable(), buildFormat: chain.CurrentFormat,
 	}
 }
 
 // SetRuleTable replaces this release's ledger rules, in s and its later clones.
 func (s *State) SetRuleTable(table ledger.RuleTable) { s.ruleTable = table }
+
+// SetBuildFormat replaces chain.CurrentFormat as the format of the blocks that Build returns, in s and its
+// later clones. Tests and the simulator use it to create the chains that a migration starts from.
+func (s *State) SetBuildFormat(format chain.FormatVersion) { s.buildFormat = format }
 
 // GetDigest returns the digest after executing height, which is one of the last Depth heights.
 func (s *State) GetDigest(height uint64) chain.Hash { return s.digests[height%uint64(len(s.digests))] }
@@ -81,8 +106,8 @@ func (s *State) Commit(result *Result) {
 		panic(fmt.Sprintf("execution: block %d is committed already, or does not extend block %d (%s)", result.Height, s.Height, s.BlockID))
 	}
 	s.Ledger.Commit(result.overlay)
-	s.Height, s.BlockID, s.Epoch, s.Rules = result.Height, result.ID, result.Epoch, result.Rules
-	s.Roster, s.Schedule = result.Roster, result.Schedule
+	s.Height, s.BlockID, s.Epoch, s.Format, s.Rules = result.Height, result.ID, result.Epoch, result.Format, result.Rules
+	s.Roster, s.Schedule, s.Archives, s.Ancestry = result.Roster, result.Schedule, result.Archives, result.Ancestry
 	s.digests[s.Height%uint64(len(s.digests))] = result.Digest
 	result.overlay, result.link.parent = nil, nil
 }

@@ -173,7 +173,7 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Hea
 		}
 	}
 	// A racer's own blocks may all lose, so the others get what it has collected.
-	batchSize := message.TransfersPerDatagram
+	batchSize := message.MinTransfersPerDatagram
 	if f.chain.GetTip().GetHeader().Flags.Has(chain.FlagBacklog) {
 		batchSize = message.TransfersPerMessage
 	}

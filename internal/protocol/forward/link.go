@@ -175,8 +175,7 @@ func (f *Forwarder) sendPooled() {
 // fillWindow sends packets to one peer, and copies of them to others, while window allows. Overdue
 // transfers alone leave half of it free. If hasStream, one stream message replaces many datagrams.
 func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others []chain.ValidatorID, hasStream bool) {
-	datagramLimit := f.datagramLimits.getLimit(to)
-	size, overdueWindow := datagramLimit, window/2
+	size, overdueWindow := f.datagramLimits.getLimit(to), window/2
 	if hasStream {
 		size, overdueWindow = message.TransfersPerMessage, 1
 	}
@@ -187,7 +186,7 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 			return
 		}
 		batch, timeout := f.buildBatch(l, entries, f.step.NewStamp()), f.peers.GetAckTimeout(f.peers.IsLocal(to))
-		isStreamed := len(entries) > datagramLimit
+		isStreamed := f.needsStream(to, &batch)
 		if isStreamed {
 			timeout *= 2 // A congestion window may have to grow first.
 		}
@@ -201,9 +200,24 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 	}
 }
 
+// countDatagramTransfers returns how many of the first transfers of batch fit in one datagram to a peer.
+func (f *Forwarder) countDatagramTransfers(to chain.ValidatorID, batch *message.Transfers) int {
+	count, size := min(len(batch.Transfers), f.datagramLimits.getLimit(to)), 0
+	for index := range count {
+		if size += batch.Transfers[index].GetEncodedSize(); size > message.TransferBytesPerDatagram {
+			return index
+		}
+	}
+	return count
+}
+
+func (f *Forwarder) needsStream(to chain.ValidatorID, batch *message.Transfers) bool {
+	return f.countDatagramTransfers(to, batch) < len(batch.Transfers)
+}
+
 // sendBatch sends batch in a datagram if it fits in one, and otherwise on a stream.
 func (f *Forwarder) sendBatch(to chain.ValidatorID, batch message.Transfers) {
-	if len(batch.Transfers) > f.datagramLimits.getLimit(to) {
+	if f.needsStream(to, &batch) {
 		f.step.SendLargePacket(to, message.KindTransfers, batch.AppendEncoded)
 	} else {
 		f.step.SendPacket(to, message.KindTransfers, batch.AppendEncoded)
@@ -219,8 +233,8 @@ func (f *Forwarder) sendCopies(batch message.Transfers, ids []chain.ValidatorID,
 		}
 		rest := batch
 		// A path that drops large datagrams may drop a stream's segments too, so a datagram is split instead.
-		for limit := f.datagramLimits.getLimit(id); limit < len(rest.Transfers) && len(rest.Transfers) <= message.TransfersPerDatagram; {
-			part := rest
+		for f.needsStream(id, &rest) && len(rest.Transfers) <= message.TransfersPerDatagram {
+			part, limit := rest, f.countDatagramTransfers(id, &rest)
 			part.Transfers, part.Ages, rest.Transfers, rest.Ages = rest.Transfers[:limit], rest.Ages[:limit], rest.Transfers[limit:], rest.Ages[limit:]
 			f.sendBatch(id, part)
 		}
@@ -230,7 +244,7 @@ func (f *Forwarder) sendCopies(batch message.Transfers, ids []chain.ValidatorID,
 
 // sendWindowOfCopies sends copies of the first entries, at most minWindow packets, to each peer in ids.
 func (f *Forwarder) sendWindowOfCopies(l *link, entries []*mempool.Entry, ids []chain.ValidatorID) {
-	for part := range slices.Chunk(entries[:min(len(entries), minWindow*message.TransfersPerDatagram)], message.TransfersPerDatagram) {
+	for part := range slices.Chunk(entries[:min(len(entries), minWindow*message.MinTransfersPerDatagram)], message.MinTransfersPerDatagram) {
 		f.sendCopies(f.buildBatch(l, part, 0), ids, 0)
 	}
 }
@@ -246,7 +260,11 @@ func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.
 	if allowsOverdue && f.step.AwaitDeadline(l.overdueAt) {
 		overdueLimit = max(l.overdueLimit, message.TransfersPerDatagram)
 	}
-	return l.Take(f.step.Now, size, overdueLimit, func(entry *mempool.Entry) bool {
+	maxBytes := math.MaxInt
+	if size <= message.TransfersPerDatagram {
+		maxBytes = message.TransferBytesPerDatagram
+	}
+	return l.Take(f.step.Now, size, overdueLimit, maxBytes, func(entry *mempool.Entry) bool {
 		state, isUsable := f.checkUsable(l, tip, entry)
 		entry.Route.IsDisplaceable = state == ledger.NonceWaiting
 		if !isUsable && !f.forwardsWaiting(l) {

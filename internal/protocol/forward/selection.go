@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -58,9 +59,9 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize int) (sel
 		}
 		return isSelected
 	}
-	entries := f.pool.Take(f.step.Now, chain.MaxBlockTransfers, minOverdueCount, isUsable)
+	entries := f.pool.Take(f.step.Now, chain.MaxBlockTransfers, minOverdueCount, math.MaxInt, isUsable)
 	spareCount := min(max(targetSize-len(entries), (len(entries)-minOverdueCount)/backlogDivisor), chain.MaxBlockTransfers-len(entries))
-	entries = append(entries, f.pool.Take(f.step.Now, spareCount, spareCount, isUsable)...)
+	entries = append(entries, f.pool.Take(f.step.Now, spareCount, spareCount, math.MaxInt, isUsable)...)
 	selection.Transfers = make([]chain.Transfer, len(entries))
 	for i, entry := range entries {
 		selection.Transfers[i] = entry.Transfer

@@ -32,9 +32,7 @@ type request struct {
 // ReceiveChange keeps a request for this node's next block.
 func (m *Membership) ReceiveChange(change chain.RosterChange) {
 	m.expireRequests()
-	index := slices.IndexFunc(m.requests, func(other request) bool {
-		return other.Validator.Name == change.Validator.Name && (other.Kind == change.Kind || !other.Kind.HasRules() && !change.Kind.HasRules())
-	})
+	index := slices.IndexFunc(m.requests, func(other request) bool { return isReplacedBy(other.RosterChange, change) })
 	if received := (request{change, m.step.Now, m.step.Now}); index >= 0 {
 		if m.requests[index].RosterChange == change {
 			received.firstReceivedAt = m.requests[index].firstReceivedAt
@@ -44,6 +42,12 @@ func (m *Membership) ReceiveChange(change chain.RosterChange) {
 		m.requests = append(m.requests, received)
 	}
 	m.hasNewRequest = true
+}
+
+// isReplacedBy reports whether later is the same node's request about the same subject as earlier.
+func isReplacedBy(earlier, later chain.RosterChange) bool {
+	return earlier.Validator.Name == later.Validator.Name && (earlier.Kind == later.Kind || earlier.Kind.HasMembers() && later.Kind.HasMembers()) &&
+		earlier.Archive.Instance == later.Archive.Instance && earlier.Heights.First == later.Heights.First
 }
 
 // HasNewRequest reports whether a request has come since the last SelectChanges.
@@ -61,19 +65,19 @@ func (m *Membership) expireRequests() {
 func (m *Membership) SelectChanges(parent *consensus.Node) []chain.RosterChange {
 	m.expireRequests()
 	m.hasNewRequest = false
-	var requests, ruleChanges []chain.RosterChange
+	var requests, otherChanges []chain.RosterChange
 	for _, kept := range m.requests {
-		if !kept.Kind.HasRules() {
+		if kept.Kind.HasMembers() {
 			requests = append(requests, kept.RosterChange)
 		} else if kept.Kind != chain.Activate || kept.receivedAt-kept.firstReceivedAt >= activationRepeatTime {
-			ruleChanges = append(ruleChanges, kept.RosterChange)
+			otherChanges = append(otherChanges, kept.RosterChange)
 		}
 	}
 	effective, isSafe := m.tryChanges(parent, requests, m.listEvictions(m.step.Parameters.EvictionTimeout()))
 	if !isSafe {
 		effective = m.selectSafeChanges(parent, requests)
 	}
-	return append(effective, ruleChanges...)
+	return append(effective, otherChanges...)
 }
 
 // selectSafeChanges returns the early evictions with as many requests as are safe, or nil.

@@ -234,9 +234,9 @@ func (q *Queue) HasWaiting(now time.Duration) (hasRecent, hasOverdue bool) {
 func (q *Queue) CountWaiting() int { return len(q.recent) + min(len(q.oldest), len(q.newest)) }
 
 // Take returns up to limit waiting entries for which isUsable holds, at most overdueLimit of them
-// overdue. The others that it passes count as taken too.
-func (q *Queue) Take(now time.Duration, limit, overdueLimit int, isUsable func(*Entry) bool) (taken []*Entry) {
-	for overdueCount := 0; len(taken) < limit; {
+// overdue, whose encodings fit in maxBytes. The others that it passes count as taken too.
+func (q *Queue) Take(now time.Duration, limit, overdueLimit, maxBytes int, isUsable func(*Entry) bool) (taken []*Entry) {
+	for overdueCount := 0; len(taken) < limit && maxBytes >= chain.MaxTransferSize; {
 		hasRecent, hasOverdue := q.HasWaiting(now)
 		takesOverdue := hasOverdue && overdueCount < overdueLimit && (!hasRecent || overdueCount < limit/overdueDivisor)
 		source := &q.recent
@@ -251,7 +251,7 @@ func (q *Queue) Take(now time.Duration, limit, overdueLimit int, isUsable func(*
 		if entry.isWaiting, q.currentTurn = false, max(q.currentTurn, entry.turn); !isUsable(entry) {
 			continue
 		}
-		if taken = append(taken, entry); takesOverdue {
+		if taken, maxBytes = append(taken, entry), maxBytes-entry.GetEncodedSize(); takesOverdue {
 			overdueCount++
 		}
 	}

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -23,11 +24,11 @@ func TestBusyAccountNeitherFillsTheQueueNorDelaysAnother(t *testing.T) {
 		addTransfer(q, 0, 1, nonce, 0)
 	}
 	require.Equal(t, 800, q.Len())
-	require.Len(t, q.Take(0, 100, 0, isAnyEntry), 100)
+	require.Len(t, q.Take(0, 100, 0, math.MaxInt, isAnyEntry), 100)
 	require.True(t, q.HasRoom(2, 0, true))
 	other := addTransfer(q, time.Millisecond, 2, 0, time.Millisecond)
-	require.Contains(t, q.Take(time.Millisecond, 2, 0, isAnyEntry), other)
-	require.Len(t, q.Take(time.Millisecond, 1000, 0, isAnyEntry), 699, "one account alone gets all the capacity")
+	require.Contains(t, q.Take(time.Millisecond, 2, 0, math.MaxInt, isAnyEntry), other)
+	require.Len(t, q.Take(time.Millisecond, 1000, 0, math.MaxInt, isAnyEntry), 699, "one account alone gets all the capacity")
 }
 
 func TestBacklogLeavesRoomAndGetsItsShareFromBothEnds(t *testing.T) {
@@ -41,11 +42,11 @@ func TestBacklogLeavesRoomAndGetsItsShareFromBothEnds(t *testing.T) {
 		require.True(t, q.HasRoom(account, 0, true))
 		addTransfer(q, now, account, 1, now)
 	}
-	overdue := slices.DeleteFunc(q.Take(now, 80, 80, isAnyEntry), func(entry *Entry) bool { return !entry.IsOverdue(now) })
+	overdue := slices.DeleteFunc(q.Take(now, 80, 80, math.MaxInt, isAnyEntry), func(entry *Entry) bool { return !entry.IsOverdue(now) })
 	require.Len(t, overdue, 80/overdueDivisor)
 	require.Same(t, oldest, overdue[0])
 	require.Equal(t, now-OverdueAge, overdue[1].BornAt, "the newest overdue entry")
-	require.Len(t, q.Take(now, 1000, 5, isAnyEntry), 30+5)
+	require.Len(t, q.Take(now, 1000, 5, math.MaxInt, isAnyEntry), 30+5)
 }
 
 // Every waiting entry is taken exactly once, and no other.
@@ -57,7 +58,7 @@ func TestQueueAgreesWithAModel(t *testing.T) {
 			return chain.Payment{From: rapid.Uint32Max(3).Draw(t, "from"), To: rapid.Uint32Max(1).Draw(t, "to"), Nonce: rapid.Uint64Max(3).Draw(t, "nonce")}
 		}
 		take := func(limit int) {
-			for _, entry := range q.Take(now, limit, limit, isAnyEntry) {
+			for _, entry := range q.Take(now, limit, limit, math.MaxInt, isAnyEntry) {
 				require.True(t, isWaiting[entry])
 				isWaiting[entry] = false
 			}

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -14,10 +15,10 @@ func TestResendsOfOverdueTransfersTakeBoundedMemory(t *testing.T) {
 		addTransfer(q, now, 1, nonce, time.Duration(nonce))
 	}
 	for range 1000 {
-		for _, entry := range q.Take(now, 14, 14, isAnyEntry) {
+		for _, entry := range q.Take(now, 14, 14, math.MaxInt, isAnyEntry) {
 			q.Requeue(now, entry)
 		}
 	}
 	require.LessOrEqual(t, max(len(q.oldest), len(q.newest)), 2*entryCount+1)
-	require.Len(t, q.Take(now, 1000, 1000, isAnyEntry), entryCount)
+	require.Len(t, q.Take(now, 1000, 1000, math.MaxInt, isAnyEntry), entryCount)
 }

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -11,18 +12,18 @@ import (
 
 // A delta encodes a block by reference to a base block that the receiver holds:
 //
-//	deltaMarker(1) blockID(32) baseID(32) count(4) index(2)... remainder
+//	deltaMarker(2) blockID(32) baseID(32) count(4) index(2)... remainder
 //
 // Each index selects a transfer of the base, or with remainderIndex the next one of the remainder.
 // The remainder is the block without the transfers that the base has.
 const (
-	// deltaMarker is no rule version, so no block begins with it.
-	deltaMarker    = 0
+	// No block begins with deltaMarker, since chain.Format0 never follows chain.FormatMarker.
+	deltaMarker    = "\x00\x00"
 	remainderIndex = math.MaxUint16
 )
 
 // IsDelta reports whether the body of a block message is a delta, rather than the block's own encoding.
-func IsDelta(body []byte) bool { return len(body) > 0 && body[0] == deltaMarker }
+func IsDelta(body []byte) bool { return bytes.HasPrefix(body, []byte(deltaMarker)) }
 
 // EncodeDelta returns block as a delta from base.
 func EncodeDelta(block, base *chain.Block) []byte {
@@ -30,7 +31,7 @@ func EncodeDelta(block, base *chain.Block) []byte {
 	for index := range base.Transfers {
 		indexes[base.Transfers[index].Payment] = uint16(index)
 	}
-	delta := append(append([]byte{deltaMarker}, block.ID[:]...), base.ID[:]...)
+	delta := append(append([]byte(deltaMarker), block.ID[:]...), base.ID[:]...)
 	delta = binary.BigEndian.AppendUint32(delta, uint32(len(block.Transfers)))
 	var remainder []chain.Transfer
 	for _, transfer := range block.Transfers {
@@ -47,7 +48,7 @@ func EncodeDelta(block, base *chain.Block) []byte {
 // if findBlock has neither the block nor its base.
 func DecodeDelta(delta []byte, findBlock func(chain.Hash) *chain.Block) (*chain.Block, error) {
 	reader := wire.NewReader(delta)
-	reader.ReadUint8()
+	reader.ReadBytes(len(deltaMarker))
 	id, baseID := chain.Hash(reader.ReadHash()), reader.ReadHash()
 	indexes, encodedRemainder := reader.ReadBytes(2*reader.ReadCount(2)), reader.ReadRest()
 	if len(indexes) > 2*chain.MaxBlockTransfers {

@@ -50,7 +50,7 @@ func FuzzDecodeDelta(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if block, _ := DecodeDelta(data, findOnly(base)); block != nil {
-			require.Equal(t, data[1:][:len(block.ID)], block.ID[:])
+			require.Equal(t, data[len(deltaMarker):][:len(block.ID)], block.ID[:])
 		}
 	})
 }

@@ -26,7 +26,7 @@ import (
 
 const (
 	// Version is the first byte of every datagram and stream message.
-	Version = 2
+	Version = 3
 	// MaxDatagramSize bounds a datagram, leaving 64 of 1,400 bytes to the transport.
 	MaxDatagramSize = 1336
 	// HeaderSize is the length of what AppendHeader appends.

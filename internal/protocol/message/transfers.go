@@ -10,8 +10,15 @@ import (
 )
 
 const (
-	// TransfersPerDatagram is the most that one Transfers holds in a datagram.
-	TransfersPerDatagram = (MaxDatagramSize - HeaderSize - 8 - 8 - 1 - 4) / (chain.TransferSize + 2)
+	// datagramCapacity is the number of bytes for transfers and their ages in one datagram.
+	datagramCapacity = MaxDatagramSize - HeaderSize - 8 - 8 - 1 - 4
+	ageSize          = 2
+	// TransfersPerDatagram is the most that one Transfers holds in a datagram, if their encoded sizes add up
+	// to at most TransferBytesPerDatagram.
+	TransfersPerDatagram     = datagramCapacity / (1 + chain.TransferSize + ageSize)
+	TransferBytesPerDatagram = datagramCapacity - TransfersPerDatagram*ageSize
+	// MinTransfersPerDatagram transfers fit in a datagram even if all have references.
+	MinTransfersPerDatagram = TransferBytesPerDatagram / chain.MaxTransferSize
 	// TransfersPerMessage is the most that it holds on a stream. An Ack that refuses them all fits in a datagram.
 	TransfersPerMessage = 512
 )
@@ -30,7 +37,6 @@ type Transfers struct {
 	// IsFirstHop says that the sender has them from its own clients.
 	IsFirstHop bool
 	// IsDelegated says that the sender is leaving, and asks the receiver to hold them until they are decided.
-	// It shares a byte with IsFirstHop, so a release without delegation takes the batch as a first hop.
 	IsDelegated bool
 	Transfers   []chain.Transfer
 	// Ages holds the time since each transfer's client first sent it. The encoding saturates at 65 s.
