@@ -66,7 +66,7 @@ func runNode(app *application, command *cobra.Command, config nodeconfig.Config,
 		return err
 	}
 	defer func() { err = errors.Join(err, closeLog()) }()
-	validator, err := node.New(config, logger)
+	validator, err := node.New(config, node.Environment{IsAutomaticStart: os.Getenv(nodeconfig.AutomaticStartVariable) != ""}, logger)
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	if header, id, err := n.storage.History.ReadHeader(state.Height); err == nil && id == state.BlockID {
 		config.RootHeader = &header
 	}
-	runner := &engineRunner{network: s.network, metrics: n.metrics, queues: newWorkQueues(), startedAt: config.ClockOrigin, engine: engine.New(config, state), epochFilter: &s.epochFilter}
+	runner := &engineRunner{network: s.network, metrics: n.metrics, queues: newWorkQueues(), startedAt: config.ClockOrigin, bootClock: n.bootClock, engine: engine.New(config, state), epochFilter: &s.epochFilter}
 	runner.engine.SetSignatureCheck(n.verifier.VerifyAll)
 	runner.engine.SetRosterUnverified(discoveryReason)
 	if n.genesis.Parameters.IsSnapshotHeight(state.Height) {

@@ -19,6 +19,7 @@ type engineRunner struct {
 	metrics   *metricSet
 	queues    *workQueues
 	startedAt time.Time
+	bootClock clock.BootClock
 	// epochFilter is applied under the mutex, so that no packet renews a claim after its retraction.
 	epochFilter *epochFilter
 
@@ -28,7 +29,7 @@ type engineRunner struct {
 	isRunning bool
 	// stepDueAt is the deadline that the engine's last step asked for, or 0 before the first step.
 	stepDueAt time.Duration
-	// bootOrigin is the clock.ReadBootTime of startedAt, or 0 before the first readClock.
+	// bootOrigin is the bootClock time of startedAt, or 0 before the first readClock.
 	bootOrigin time.Duration
 }
 
@@ -58,7 +59,7 @@ func (q *workQueues) pushSnapshots(states []*execution.State) {
 // readClock returns the engine's time. It runs while the machine is suspended, so that the engine sees
 // that as a pause. The caller holds the mutex.
 func (r *engineRunner) readClock() time.Duration {
-	now := clock.ReadBootTime()
+	now := r.bootClock.Read()
 	if r.bootOrigin == 0 {
 		r.bootOrigin = now - time.Since(r.startedAt)
 	}

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage"
 )
@@ -40,8 +41,9 @@ type healthReport struct {
 	health      engine.Health
 	reason      string
 	servesReads bool
-	// checkedAt is the clock.ReadBootTime from just before engine was read.
+	// checkedAt is the time of bootClock from just before engine was read.
 	checkedAt time.Duration
+	bootClock clock.BootClock
 	// head is the published head: the history has every block up to it.
 	head     chainHead
 	engine   engine.Status
@@ -50,6 +52,7 @@ type healthReport struct {
 
 // healthMonitor holds the current report and the observations that outlast a driver.
 type healthMonitor struct {
+	bootClock     clock.BootClock
 	dataDirectory string
 	server        *api.Server
 	metrics       *metricSet
@@ -145,7 +148,7 @@ func (h *healthMonitor) reportEngineStatus(status engine.Status, progress states
 			report.reason = fmt.Sprintf("no archive node supplied the blocks to check the stored snapshot, so reads wait for block %d, which carries its hash", height)
 			report.progress = statesync.Progress{Phase: phaseConfirm, LagBlocks: height - report.head.Height}
 		}
-		report.checkedAt = checkedAt
+		report.checkedAt, report.bootClock = checkedAt, h.bootClock
 	})
 }
 

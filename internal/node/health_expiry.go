@@ -1,7 +1,6 @@
 package node
 
 import (
-	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/readiness"
 )
@@ -10,7 +9,7 @@ import (
 // reads expires by itself, as the engine's evidence of being current does.
 
 func (r *healthReport) isExpired() bool {
-	return r.servesReads && clock.ReadBootTime()-r.checkedAt > readiness.PauseThreshold
+	return r.servesReads && r.bootClock.Read()-r.checkedAt > readiness.PauseThreshold
 }
 
 func (r *healthReport) applyExpiry() {

@@ -10,7 +10,6 @@ import (
 
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -20,13 +19,13 @@ func TestFirstServedTimeIsSetOnce(t *testing.T) {
 	serving := engine.Status{Health: engine.Serving, ServesReads: true}
 	h.reportStarting(phaseRestore, "replaying the log")
 	require.Zero(t, h.firstServedAtUnixMs.Load())
-	h.reportEngineStatus(serving, statesync.Progress{}, clock.ReadBootTime())
+	h.reportEngineStatus(serving, statesync.Progress{}, h.bootClock.Read())
 	require.Positive(t, h.firstServedAtUnixMs.Load())
 
 	const earlierUnixMs int64 = 1
 	h.firstServedAtUnixMs.Store(earlierUnixMs)
 	h.reportStarting(phaseRestore, "replaying the log")
-	h.reportEngineStatus(serving, statesync.Progress{}, clock.ReadBootTime())
+	h.reportEngineStatus(serving, statesync.Progress{}, h.bootClock.Read())
 	require.Equal(t, earlierUnixMs, h.firstServedAtUnixMs.Load())
 }
 

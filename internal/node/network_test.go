@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,10 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/httpclient"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/storage/wal"
@@ -48,6 +52,9 @@ type testNode struct {
 	config          nodeconfig.Config
 	files           vfs.FileSystem
 	logSegmentBytes int64
+	// transport and bootClock are set only in virtual time.
+	transport transport.Host
+	bootClock clock.BootClock
 	// retentionBytes, unless 0, replaces that of config, and may be below its minimum.
 	retentionBytes int64
 
@@ -68,6 +75,10 @@ func newTestNetwork(t *testing.T, validatorCount int) *testNetwork {
 
 func newTestNetworkWithInterval(t *testing.T, validatorCount int, snapshotInterval uint64) *testNetwork {
 	t.Parallel()
+	return createTestNetwork(t, validatorCount, snapshotInterval)
+}
+
+func createTestNetwork(t *testing.T, validatorCount int, snapshotInterval uint64) *testNetwork {
 	network := &testNetwork{t: t, directory: t.TempDir()}
 	credential := p2p.NewCredential()
 	require.NoError(t, credential.Write(filepath.Join(network.directory, "credential.pem")))
@@ -151,11 +162,11 @@ func (n *testNode) launch() {
 			n.config.BootstrapAddresses = []string{other.getPeerAddress()}
 		}
 	}
-	node, err := New(n.config, slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.config.Name))
+	environment := Environment{Files: n.files, Transport: n.transport, BootClock: n.bootClock, IsAutomaticStart: n.isAutomaticStart}
+	node, err := New(n.config, environment, slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.config.Name))
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
-	node.files, n.node, n.cancel, n.exited = n.files, node, cancel, make(chan error, 1)
-	node.isAutomaticStart = n.isAutomaticStart
+	n.node, n.cancel, n.exited = node, cancel, make(chan error, 1)
 	node.logSegmentBytes, node.config.RetentionBytes = n.logSegmentBytes, cmp.Or(n.retentionBytes, n.config.RetentionBytes)
 	go func() { n.exited <- node.Run(ctx) }()
 }
@@ -166,6 +177,9 @@ func (n *testNode) start() {
 	n.launch()
 	n.waitForStatus("it has joined the peer network", func(status client.Status) bool { return status.ValidatorID != "" })
 	n.api = client.New(n.node.apiURL)
+	if n.transport != nil {
+		n.api = n.api.WithHTTPClient(httpclient.NewWithDialer(&http.Transport{DisableKeepAlives: true}, n.transport))
+	}
 }
 
 func (n *testNode) getPeerAddress() string {

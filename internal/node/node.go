@@ -21,8 +21,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net"
-	"os"
 	"path/filepath"
 	"reflect"
 	"runtime"
@@ -42,6 +40,7 @@ import (
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage/lineage"
@@ -71,8 +70,11 @@ type Node struct {
 	control          atomic.Pointer[nodeconfig.Control]
 	// refusesPromotion says that the control file has an explicit "archive": false.
 	refusesPromotion atomic.Bool
-	// Tests set files and logSegmentBytes, which replace the store's defaults.
-	files           vfs.FileSystem
+	// files, transport and bootClock come from the Environment.
+	files     vfs.FileSystem
+	transport transport.Host
+	bootClock clock.BootClock
+	// Tests set logSegmentBytes, which replaces the store's default.
 	logSegmentBytes int64
 
 	server       *api.Server
@@ -102,7 +104,7 @@ type Node struct {
 }
 
 // New checks config, and reads the credential and the control file.
-func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
+func New(config nodeconfig.Config, environment Environment, logger *slog.Logger) (*Node, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
@@ -111,7 +113,8 @@ func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential, lookupBudget: api.NewLookupBudget(runtime.GOMAXPROCS(0))}
-	n.isAutomaticStart = os.Getenv(nodeconfig.AutomaticStartVariable) != ""
+	n.files, n.transport = cmp.Or[vfs.FileSystem](environment.Files, vfs.OS{}), cmp.Or[transport.Host](environment.Transport, transport.OS{})
+	n.bootClock, n.isAutomaticStart = environment.BootClock, environment.IsAutomaticStart
 	n.archives, err = statesync.OpenArchiveRegistry(filepath.Join(config.DataDirectory, archiveFileName))
 	if errors.Is(err, statesync.ErrArchiveFileVersion) {
 		return nil, err
@@ -122,7 +125,7 @@ func New(config nodeconfig.Config, logger *slog.Logger) (*Node, error) {
 	n.firstCheckDone, n.endFirstCheck = firstCheckDone, sync.OnceFunc(func() { close(firstCheckDone) })
 	n.metrics = newMetricSet(n.GetStatus)
 	n.server = api.NewServer(api.Config{Name: config.Name, Backend: n, FindValidatorName: n.findValidatorName, Metrics: n.metrics.newHandler(), Logger: logger})
-	n.health = &healthMonitor{dataDirectory: config.DataDirectory, server: n.server, metrics: n.metrics, logger: logger}
+	n.health = &healthMonitor{bootClock: n.bootClock, dataDirectory: config.DataDirectory, server: n.server, metrics: n.metrics, logger: logger}
 	n.health.invalidProposals.load(config)
 	return n, n.ReloadControl()
 }
@@ -167,7 +170,7 @@ func (n *Node) isArchive() bool { return n.archives.IsArchive() }
 // Run runs the validator. It returns nil after a drain, or after the graceful shutdown that the end
 // of ctx begins, and an error if the node cannot go on safely. It may be called once.
 func (n *Node) Run(ctx context.Context) error {
-	listener, err := net.Listen("tcp", n.config.APIAddress)
+	listener, err := n.transport.Listen(n.config.APIAddress)
 	if err != nil {
 		return fmt.Errorf("cannot bind the API port at %s: %w", n.config.APIAddress, err)
 	}
@@ -245,7 +248,7 @@ func (n *Node) runValidator(ctx context.Context) error {
 
 func (n *Node) openStorage() (err error) {
 	options := store.Options{
-		Files: cmp.Or[vfs.FileSystem](n.files, vfs.OS{}), LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
+		Files: n.files, LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
 		MinBackfillHeight: n.config.MinBackfillHeight, MarkDirectory: n.config.MarkDirectory, RequiresCopies: true,
 		RepairLog: true, ReportDamage: n.health.reportDamage, ReportOldDisk: n.health.reportOldDisk,
 	}

@@ -88,6 +88,6 @@ func TestArchiveRoleEndsOnlyOnAnExplicitInstruction(t *testing.T) {
 func TestArchiveFileOfAnotherVersionStopsTheStart(t *testing.T) {
 	config := newTestNetwork(t, 1).nodes[0].config
 	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, archiveFileName), []byte(`{"version": 2, "seen_at": []}`), 0o600))
-	_, err := New(config, slog.New(slog.DiscardHandler))
+	_, err := New(config, Environment{}, slog.New(slog.DiscardHandler))
 	require.ErrorIs(t, err, statesync.ErrArchiveFileVersion)
 }

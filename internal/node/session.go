@@ -54,7 +54,7 @@ func (n *Node) runSession(ctx context.Context) error {
 		},
 		ListenAddress: n.config.PeerAddress, BootstrapAddresses: n.config.BootstrapAddresses,
 		PeerFile: filepath.Join(n.config.DataDirectory, nodeconfig.PeerFileName), EmulatedRoundTrips: n.config.GetEmulatedRoundTrips(),
-		ReceiveInterval: n.config.GetReceiveInterval(), GetRoster: n.getCurrentRoster, Logger: n.logger,
+		ReceiveInterval: n.config.GetReceiveInterval(), GetRoster: n.getCurrentRoster, Transport: n.transport, Logger: n.logger,
 	})
 	if err != nil {
 		return err

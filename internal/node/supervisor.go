@@ -11,7 +11,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -70,8 +69,8 @@ type supervisor struct {
 func (s *supervisor) run(ctx context.Context) error {
 	stopRequested, isStopping, isDraining := s.stopRequested, false, false
 	defer s.handOver.reset()
-	for lastTick := clock.ReadBootTime(); ; {
-		tick := clock.ReadBootTime()
+	for lastTick := s.health.bootClock.Read(); ; {
+		tick := s.health.bootClock.Read()
 		if gap := tick - lastTick; gap > suspensionThreshold {
 			now := time.Now()
 			s.health.lastSuspension.Store(newSuspension(now.Add(-gap), now, s.health.lastSuspension.Load()))

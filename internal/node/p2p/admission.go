@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -27,14 +26,7 @@ type pendingHandshake struct {
 
 // isSilent reports whether the dialer has sent nothing, even if this process is too busy to read.
 func (p pendingHandshake) isSilent() bool {
-	isUnread := false
-	if raw, err := p.tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { // It fails only for a closed connection.
-			length, _, _ := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-			isUnread = length > 0
-		})
-	}
-	return !isUnread && !p.tcp.hasReceived.Load()
+	return !p.tcp.HasUnreadData() && !p.tcp.hasReceived.Load()
 }
 
 // handshakeTable bounds the accepted connections that have not authenticated yet. While it is full,

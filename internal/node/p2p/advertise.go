@@ -56,21 +56,6 @@ func (a *advertiser) chooseAddress(ctx context.Context, peers []netip.AddrPort) 
 	return netip.AddrPortFrom(ip, port), nil
 }
 
-func isLocalIP(ip netip.Addr) bool {
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
-	return err == nil && socket.Close() == nil
-}
-
-// findOutboundIP returns this machine's address on the route to peer, or the zero value. It sends nothing.
-func findOutboundIP(peer netip.AddrPort) netip.Addr {
-	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(peer))
-	if err != nil {
-		return netip.Addr{}
-	}
-	defer func() { _ = socket.Close() }()
-	return socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
-}
-
 // refreshOwnAddress publishes a new record if the node's address has changed. The API's URL follows
 // if it has the same IP address.
 func (n *Network) refreshOwnAddress(peers []netip.AddrPort) {

@@ -44,7 +44,7 @@ func (n *Network) After(delay time.Duration) <-chan struct{} {
 	n.timers.mutex.Lock()
 	n.timers.pending = append(n.timers.pending, timer)
 	n.timers.mutex.Unlock()
-	n.socket.wakeBy(n.startedAt.Add(timer.latestAt))
+	n.socket.WakeBy(n.startedAt.Add(timer.latestAt))
 	return timer.fired
 }
 

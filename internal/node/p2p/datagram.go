@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 // Datagram is a payload of at most MaxDatagramSize bytes. Peer is the receiver of an outgoing
@@ -31,7 +32,7 @@ type datagramSender struct {
 	addressTag   uint32
 	taggedRecord *record
 	routed       []packet
-	batch        []rawPacket
+	batch        []transport.Packet
 	// held is created for the first datagram that crosses an emulated link.
 	held chan heldDatagram
 }
@@ -65,12 +66,12 @@ func (n *Network) sendPacketsLocked(packets []packet) {
 		n.sender.taggedRecord, n.sender.addressTag = self, n.sender.codec.computeAddressTag(netip.MustParseAddrPort(self.Address))
 	}
 	header := packetHeader{sender: n.id, side: n.side.Load(), recordVersion: self.Version, siteTag: n.siteTag, addressTag: n.sender.addressTag}
-	for chunk := range slices.Chunk(packets, batchSize) {
+	for chunk := range slices.Chunk(packets, transport.BatchSize) {
 		batch := n.sender.batch[:len(chunk)]
 		for index, outgoing := range chunk {
 			header.kind, header.receiver = outgoing.kind, outgoing.receiver
-			batch[index] = rawPacket{outgoing.address, n.sender.codec.encodePacket(batch[index].data, header, outgoing.body)}
-			n.counters.add(datagramBytesSent, len(batch[index].data))
+			batch[index] = transport.Packet{Address: outgoing.address, Data: n.sender.codec.encodePacket(batch[index].Data, header, outgoing.body)}
+			n.counters.add(datagramBytesSent, len(batch[index].Data))
 		}
 		if link := n.outboundLink.Load(); link != nil {
 			for index, raw := range batch {
@@ -82,8 +83,8 @@ func (n *Network) sendPacketsLocked(packets []packet) {
 	}
 }
 
-func (n *Network) sendBatchLocked(batch []rawPacket) {
-	sentCount := n.socket.sendBatch(batch)
+func (n *Network) sendBatchLocked(batch []transport.Packet) {
+	sentCount := n.socket.SendBatch(batch)
 	n.counters.add(datagramsSent, sentCount)
 	n.counters.add(datagramsUnsent, len(batch)-sentCount)
 }
@@ -110,24 +111,24 @@ func (n *Network) receiveDatagrams() error {
 	receiver := &datagramReceiver{
 		Network: n, codec: newPacketCodec(n.config.Credential, n.config.GenesisHash), delayLine: &delayLine{},
 	}
-	return n.socket.receiveBatches(n.config.ReceiveInterval, receiver.handleBatch)
+	return n.socket.ReceiveBatches(maxPacketSize+1, n.config.ReceiveInterval, receiver.handleBatch) // The extra byte reveals truncation.
 }
 
-func (r *datagramReceiver) handleBatch(batch []rawPacket, queueTime time.Duration) {
+func (r *datagramReceiver) handleBatch(batch []transport.Packet, queueTime time.Duration) {
 	now := r.getTime()
 	// While the socket is read at intervals, a datagram is released at the read nearest its due time.
 	r.ready = r.delayLine.appendDue(now+queueTime, r.ready[:0])
 	for _, raw := range batch {
-		r.counters.add(datagramBytesReceived, len(raw.data))
-		header, body, err := r.codec.decodePacket(raw.data)
-		incoming := incomingPacket{header, raw.address, body}
+		r.counters.add(datagramBytesReceived, len(raw.Data))
+		header, body, err := r.codec.decodePacket(raw.Data)
+		incoming := incomingPacket{header, raw.Address, body}
 		switch {
 		case errors.Is(err, errUnauthenticated):
 			r.counters.add(datagramsUnauthenticated, 1)
 		case err != nil:
 			r.counters.add(datagramsMalformed, 1)
-			if readOtherVersion(raw.data, r.id) != 0 {
-				r.suspectVersionConflict(raw.address)
+			if readOtherVersion(raw.Data, r.id) != 0 {
+				r.suspectVersionConflict(raw.Address)
 			}
 		case header.sender == r.id: // The node's own address is among its bootstrap addresses.
 		case header.receiver != r.id && (header.receiver != 0 || header.kind != kindGossipRequest):
@@ -135,7 +136,7 @@ func (r *datagramReceiver) handleBatch(batch []rawPacket, queueTime time.Duratio
 		case header.side != r.side.Load():
 			r.counters.add(partitionDrops, 1)
 		default:
-			r.admitPacket(now-queueTime, incoming, len(raw.data))
+			r.admitPacket(now-queueTime, incoming, len(raw.Data))
 		}
 	}
 	r.dispatchReady(now)
@@ -144,7 +145,7 @@ func (r *datagramReceiver) handleBatch(batch []rawPacket, queueTime time.Duratio
 	}
 	for _, deadline := range [...]time.Duration{r.delayLine.getDeadline(), time.Duration(r.alarmAt.Load()), r.timers.fireDue(now)} {
 		if deadline != 0 {
-			r.socket.wakeBy(r.startedAt.Add(deadline))
+			r.socket.WakeBy(r.startedAt.Add(deadline))
 		}
 	}
 }
@@ -170,7 +171,7 @@ func (r *datagramReceiver) admitPacket(arrivedAt time.Duration, incoming incomin
 func (n *Network) SetAlarm(delay time.Duration) {
 	alarmAt := max(n.getTime()+delay, 1)
 	n.alarmAt.Store(int64(alarmAt))
-	n.socket.wakeBy(n.startedAt.Add(alarmAt))
+	n.socket.WakeBy(n.startedAt.Add(alarmAt))
 }
 
 // confirmRoute returns the route to a datagram's sender if the datagram shows a new one, and otherwise

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -139,7 +138,7 @@ func (n *Network) reportIsolationCause(cause string) {
 func (n *Network) probeAddress(address netip.AddrPort) (answer *hello, side uint64, err error) {
 	ctx, cancel := n.config.withProbeTimeout(n.ctx, probeTimeout)
 	defer cancel()
-	connection, err := dialTCP(ctx, new(net.Dialer), address)
+	connection, err := n.config.Transport.DialStream(ctx, address)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -17,6 +17,7 @@ import (
 
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/descriptors"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 func waitForText(t *testing.T, getText func() string, expected string) {
@@ -162,7 +163,7 @@ func TestIdleConnectionsKeepNoPeerOut(t *testing.T) {
 
 func TestWildcardListenerFollowsTheAdvertisedIPVersion(t *testing.T) {
 	t.Parallel()
-	if !isLocalIP(netip.IPv6Loopback()) {
+	if !(transport.OS{}).IsLocalIP(netip.IPv6Loopback()) {
 		t.Skip("the machine has no IPv6")
 	}
 	start := func(config Config) *testNode {

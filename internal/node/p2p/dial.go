@@ -3,24 +3,15 @@ package p2p
 import (
 	"context"
 	"errors"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
+
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 // errAttemptEvicted ends a connection attempt whose socket another attempt needed.
 var errAttemptEvicted = errors.New("too many connection attempts are in progress")
-
-// dialTCP lets connect choose the local port, which connections to different addresses then share.
-// Dialer.DialTCP would bind one first, even for the zero address, and a machine has about 28,000.
-func dialTCP(ctx context.Context, dialer *net.Dialer, address netip.AddrPort) (*net.TCPConn, error) {
-	connection, err := dialer.DialContext(ctx, "tcp", address.String())
-	if err != nil {
-		return nil, err
-	}
-	return connection.(*net.TCPConn), nil
-}
 
 type connectionAttempt struct {
 	address netip.AddrPort
@@ -40,7 +31,7 @@ type attemptTable struct {
 }
 
 // runAttempt calls connect once it has a slot. It returns errAttemptEvicted if it loses that slot.
-func (t *attemptTable) runAttempt(ctx context.Context, address netip.AddrPort, connect func(context.Context) (*net.TCPConn, error)) (*net.TCPConn, error) {
+func (t *attemptTable) runAttempt(ctx context.Context, address netip.AddrPort, connect func(context.Context) (transport.Stream, error)) (transport.Stream, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	attempt := &connectionAttempt{address, cancel, make(chan struct{})}

@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"context"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/platform/descriptors"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 func TestDialEvictsAnAttemptAtTheDescriptorBudget(t *testing.T) {
@@ -21,7 +21,7 @@ func TestDialEvictsAnAttemptAtTheDescriptorBudget(t *testing.T) {
 	for range descriptors.GetBudget().PeerHandshakes {
 		started.Add(1)
 		running.Go(func() {
-			_, _ = first.attempts.runAttempt(t.Context(), netip.MustParseAddrPort("127.0.0.1:1"), func(ctx context.Context) (*net.TCPConn, error) {
+			_, _ = first.attempts.runAttempt(t.Context(), netip.MustParseAddrPort("127.0.0.1:1"), func(ctx context.Context) (transport.Stream, error) {
 				started.Done()
 				<-ctx.Done()
 				canceledCount.Add(1)

@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"context"
-	"net"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -10,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 func TestAttemptsToSilentPeerAreBoundedAndSpareOtherPeers(t *testing.T) {
@@ -19,7 +20,7 @@ func TestAttemptsToSilentPeerAreBoundedAndSpareOtherPeers(t *testing.T) {
 		startAttempt := func(address string, accepted <-chan struct{}) <-chan error {
 			result := make(chan error, 1)
 			go func() {
-				_, err := table.runAttempt(t.Context(), netip.MustParseAddrPort(address), func(ctx context.Context) (*net.TCPConn, error) {
+				_, err := table.runAttempt(t.Context(), netip.MustParseAddrPort(address), func(ctx context.Context) (transport.Stream, error) {
 					assert.LessOrEqual(t, int(socketCount.Add(1)), table.capacity)
 					defer socketCount.Add(-1)
 					select {

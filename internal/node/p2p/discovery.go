@@ -161,7 +161,7 @@ func (n *Network) maintainAddresses() {
 // resolveBootstrapAddresses passes the addresses that it can resolve to the gossiper, and returns them.
 func (n *Network) resolveBootstrapAddresses() (addresses []netip.AddrPort) {
 	for _, text := range n.config.BootstrapAddresses {
-		address, err := resolveAddress(n.ctx, text)
+		address, err := n.config.resolveAddress(n.ctx, text)
 		if err == nil {
 			addresses = append(addresses, address)
 			continue

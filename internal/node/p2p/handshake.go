@@ -6,13 +6,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/descriptors"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 const (
@@ -49,7 +49,7 @@ func (n *Network) dialStream(ctx context.Context, peer chain.ValidatorID, purpos
 	s.peerVersion.Store(target.version)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	if err = setAcknowledgementTimeout(connection, acknowledgementTimeouts[purpose]); err == nil {
+	if err = connection.SetAcknowledgementTimeout(acknowledgementTimeouts[purpose]); err == nil {
 		err = s.tls.HandshakeContext(ctx)
 	}
 	if err == nil {
@@ -66,9 +66,9 @@ func (n *Network) dialStream(ctx context.Context, peer chain.ValidatorID, purpos
 
 // connectToPeer returns the result of the first connection attempt that ends. It gives up early if
 // the peer moves away from target.
-func (n *Network) connectToPeer(ctx context.Context, peer chain.ValidatorID, target route) (*net.TCPConn, error) {
+func (n *Network) connectToPeer(ctx context.Context, peer chain.ValidatorID, target route) (transport.Stream, error) {
 	type result struct {
-		connection *net.TCPConn
+		connection transport.Stream
 		err        error
 	}
 	var attempts sync.WaitGroup
@@ -77,11 +77,10 @@ func (n *Network) connectToPeer(ctx context.Context, peer chain.ValidatorID, tar
 	defer cancel()
 	results := make(chan result)
 	// Keep-alive probes would cost packets on idle streams, which are closed instead.
-	dialer := net.Dialer{KeepAlive: -1}
 	for n.findRoute(peer).address == target.address {
 		attempts.Go(func() {
-			connection, err := n.attempts.runAttempt(ctx, target.address, func(ctx context.Context) (*net.TCPConn, error) {
-				return dialTCP(ctx, &dialer, target.address)
+			connection, err := n.attempts.runAttempt(ctx, target.address, func(ctx context.Context) (transport.Stream, error) {
+				return n.config.Transport.DialStream(ctx, target.address)
 			})
 			if errors.Is(err, errAttemptEvicted) {
 				return
@@ -108,7 +107,7 @@ func (n *Network) connectToPeer(ctx context.Context, peer chain.ValidatorID, tar
 func (n *Network) acceptStreams() {
 	pending := newHandshakeTable(descriptors.GetBudget().PeerHandshakes)
 	for n.ctx.Err() == nil {
-		connection, err := n.listener.AcceptTCP()
+		connection, err := n.listener.AcceptStream()
 		if err != nil {
 			if clock.Sleep(n.ctx, acceptRetryInterval) {
 				n.config.Logger.Warn("cannot accept a peer connection", "error", err)
@@ -135,7 +134,7 @@ func (n *Network) acceptStreams() {
 }
 
 func (n *Network) acceptHandshake(s *stream) error {
-	if err := errors.Join(s.tcp.SetKeepAlive(false), s.tcp.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
+	if err := s.tcp.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
 	received, helloErr := n.receiveHello(s)
@@ -145,7 +144,7 @@ func (n *Network) acceptHandshake(s *stream) error {
 	s.peer, s.purpose = received.sender.ID, cmp.Or(received.purpose, purposeCall) // Another version's hello has neither.
 	// A refused dialer gets a hello too, from which it can tell the cause.
 	err := errors.Join(helloErr, n.sendHello(s), s.tcp.SetDeadline(time.Time{}),
-		setAcknowledgementTimeout(s.tcp.TCPConn, acknowledgementTimeouts[s.purpose]))
+		s.tcp.SetAcknowledgementTimeout(acknowledgementTimeouts[s.purpose]))
 	if err == nil {
 		n.registerStream(s)
 	}

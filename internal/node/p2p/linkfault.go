@@ -11,6 +11,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 const (
@@ -209,8 +210,8 @@ type heldDatagram struct {
 }
 
 // holdDatagram gives a copy of an encoded datagram to the outbound link. The caller holds the sender's mutex.
-func (n *Network) holdDatagram(link *faultyLink, peer chain.ValidatorID, raw rawPacket) {
-	dueAt, passes := n.passDatagram(link, n.getTime(), peer, len(raw.data))
+func (n *Network) holdDatagram(link *faultyLink, peer chain.ValidatorID, raw transport.Packet) {
+	dueAt, passes := n.passDatagram(link, n.getTime(), peer, len(raw.Data))
 	if !passes {
 		return
 	}
@@ -220,7 +221,7 @@ func (n *Network) holdDatagram(link *faultyLink, peer chain.ValidatorID, raw raw
 		n.startTask(func() { n.sendHeldDatagrams(held) })
 	}
 	select {
-	case n.sender.held <- heldDatagram{raw.address, slices.Clone(raw.data), dueAt}:
+	case n.sender.held <- heldDatagram{raw.Address, slices.Clone(raw.Data), dueAt}:
 	default:
 		n.counters.add(datagramsOverflowed, 1)
 	}
@@ -234,7 +235,7 @@ func (n *Network) sendHeldDatagrams(held <-chan heldDatagram) {
 		case next := <-held:
 			if emulateDelay(n.ctx, next.dueAt-timerSlack-n.getTime()) == nil {
 				n.sender.mutex.Lock()
-				n.sendBatchLocked([]rawPacket{{next.address, next.data}})
+				n.sendBatchLocked([]transport.Packet{{Address: next.address, Data: next.data}})
 				n.sender.mutex.Unlock()
 			}
 		}

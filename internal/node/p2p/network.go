@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/platform/descriptors"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 // maxReceiveInterval keeps the added delay below the round trip between sites.
@@ -46,6 +46,8 @@ type Config struct {
 	// ReceiveInterval, on Linux, is a pause after each batch of datagrams in which the next batch
 	// collects. It saves wake-ups, and adds up to half of itself to the mean hop (journal/cpu.md).
 	ReceiveInterval time.Duration
+	// Transport defaults to the operating system's sockets.
+	Transport transport.Host
 	// Logger may be nil.
 	Logger *slog.Logger
 
@@ -79,7 +81,7 @@ type Network struct {
 	// These are nil without an emulated fault.
 	inboundLink, outboundLink atomic.Pointer[faultyLink]
 
-	socket *packetSocket
+	socket transport.PacketSocket
 	sender datagramSender
 	// alarmAt is the getTime of the alarm, or 0 if none is set.
 	alarmAt atomic.Int64
@@ -97,7 +99,7 @@ type Network struct {
 	// firstSaveInterval is the delay of the first write of the peer file.
 	firstSaveInterval time.Duration
 
-	listener             *net.TCPListener
+	listener             transport.StreamListener
 	serverTLS, clientTLS *tls.Config
 	attempts             attemptTable
 	streams              streamTable
@@ -132,6 +134,7 @@ func Listen(config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Transport = cmp.Or[transport.Host](config.Transport, transport.OS{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.readWallClock == nil {
 		config.readWallClock = time.Now
@@ -140,32 +143,28 @@ func Listen(config Config) (*Network, error) {
 		config.withProbeTimeout = context.WithTimeout
 	}
 
-	listenAddress, err := resolveAddress(context.Background(), config.ListenAddress)
+	listenAddress, err := config.resolveAddress(context.Background(), config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("invalid peer address: %w", err)
 	}
-	advertiser := &advertiser{configured: cmp.Or(config.Self.Address, listenAddress.String()), resolve: resolveAddress, isLocal: isLocalIP, findOutboundIP: findOutboundIP}
+	advertiser := &advertiser{configured: cmp.Or(config.Self.Address, listenAddress.String()), resolve: config.resolveAddress, isLocal: config.Transport.IsLocalIP, findOutboundIP: config.Transport.FindOutboundIP}
 	advertised, err := advertiser.chooseAddress(context.Background(), nil)
 	if err != nil {
 		return nil, err
 	}
-	listener, connection, err := bindPort(chooseListenAddress(listenAddress, advertised))
+	listener, socket, err := config.Transport.BindPort(chooseListenAddress(listenAddress, advertised))
 	if err != nil {
 		return nil, fmt.Errorf("cannot bind peer port %d (it must be free for both TCP and UDP): %w", listenAddress.Port(), err)
 	}
-	advertiser.bound = getBoundAddress(listener)
+	advertiser.bound = transport.GetBoundAddress(listener)
 	self, err := buildOwnRecord(config, advertised, advertiser.bound)
 	if err != nil {
-		return nil, errors.Join(err, listener.Close(), connection.Close())
-	}
-	socket, err := newPacketSocket(connection)
-	if err != nil {
-		return nil, errors.Join(err, listener.Close())
+		return nil, errors.Join(err, listener.Close(), socket.Close())
 	}
 
 	n := &Network{
 		config: config, id: self.ID, siteTag: computeSiteTag(self.Site), delays: delays, startedAt: time.Now(),
-		socket: socket, sender: datagramSender{codec: newPacketCodec(config.Credential, config.GenesisHash), batch: newPacketBatch()},
+		socket: socket, sender: datagramSender{codec: newPacketCodec(config.Credential, config.GenesisHash), batch: transport.NewBatch(maxPacketSize)},
 		gossip:       newGossiper(newAddressBook(self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))),
 		gossipWakeup: make(chan struct{}, 1), advertiser: advertiser,
 		listener: listener, serverTLS: config.Credential.ServerTLSConfig(), clientTLS: config.Credential.ClientTLSConfig(),

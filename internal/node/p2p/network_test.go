@@ -18,6 +18,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 // requireAllServices checks a datagram, a message and a call from sender to receiver.
@@ -50,9 +51,9 @@ func TestNodesFindEachOtherThroughOneLateBootstrapNode(t *testing.T) {
 
 func TestListenNamesATakenPort(t *testing.T) {
 	for _, protocol := range []string{"tcp", "udp"} {
-		listener, connection, err := bindPort(netip.MustParseAddrPort("127.0.0.1:0"))
+		listener, connection, err := transport.OS{}.BindPort(netip.MustParseAddrPort("127.0.0.1:0"))
 		require.NoError(t, err)
-		address := getBoundAddress(listener)
+		address := transport.GetBoundAddress(listener)
 		occupied, released := io.Closer(listener), io.Closer(connection)
 		if protocol == "udp" {
 			occupied, released = released, occupied
@@ -136,7 +137,7 @@ func TestBurstLongerThanABatchArrivesWithoutAllocation(t *testing.T) {
 	receiver, sender := listenNode(t, newTestConfig(1)), listenNode(t, newTestConfig(2))
 	sender.introducePeer(receiver)
 	var burst []Datagram
-	for index := range 2*batchSize + 3 {
+	for index := range 2*transport.BatchSize + 3 {
 		burst = append(burst, Datagram{Peer: 1, Payload: []byte(fmt.Sprint(index))})
 	}
 	sender.SendDatagrams(burst)
@@ -158,7 +159,7 @@ func TestReceiveIntervalLosesNoDatagram(t *testing.T) {
 		config.ReceiveInterval, config.EmulatedRoundTrips = time.Millisecond, map[string]time.Duration{"site0": roundTrip}
 		receiver, sender := startNode(t, config), listenNode(t, newTestConfig(2))
 		sender.introducePeer(receiver)
-		for burstSize := range 2 * batchSize {
+		for burstSize := range 2 * transport.BatchSize {
 			sender.SendDatagrams(slices.Repeat([]Datagram{{Peer: 1, Payload: []byte(fmt.Sprint(burstSize))}}, burstSize))
 			for range burstSize {
 				requireNextPayload(t, receiver.datagrams, 2, fmt.Sprint(burstSize))

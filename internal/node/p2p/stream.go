@@ -14,6 +14,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 const (
@@ -27,7 +28,7 @@ var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil
 
 // batchingConn lies below TLS, which otherwise sends each record in its own system call and packet.
 type batchingConn struct {
-	*net.TCPConn
+	transport.Stream
 	// mutex is needed because TLS also writes from Read, to send alerts.
 	mutex  sync.Mutex
 	buffer *bufio.Writer
@@ -48,7 +49,7 @@ func (c *batchingConn) Read(data []byte) (int, error) {
 			return 0, err
 		}
 	}
-	length, err := c.TCPConn.Read(data)
+	length, err := c.Stream.Read(data)
 	if length > 0 {
 		c.hasReceived.Store(true)
 	}
@@ -61,14 +62,14 @@ func (c *batchingConn) Write(data []byte) (int, error) {
 	if c.buffer != nil {
 		return c.buffer.Write(data)
 	}
-	return c.TCPConn.Write(data)
+	return c.Stream.Write(data)
 }
 
 // batchWrites buffers the writes made during write, and flushes them.
 func (c *batchingConn) batchWrites(write func() error) error {
 	buffer := writeBufferPool.Get().(*bufio.Writer)
 	defer writeBufferPool.Put(buffer)
-	buffer.Reset(c.TCPConn)
+	buffer.Reset(c.Stream)
 	c.mutex.Lock()
 	c.buffer = buffer
 	c.mutex.Unlock()
@@ -100,10 +101,10 @@ type stream struct {
 	usedAt      atomic.Int64
 }
 
-func (n *Network) newStream(connection *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *stream {
+func (n *Network) newStream(connection transport.Stream, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *stream {
 	ctx, cancel := context.WithCancel(n.ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	s := &stream{tcp: &batchingConn{TCPConn: connection}, ctx: ctx, close: cancel}
+	s := &stream{tcp: &batchingConn{Stream: connection}, ctx: ctx, close: cancel}
 	s.tls = wrap(s.tcp, config)
 	s.usedAt.Store(int64(n.getTime()))
 	return s

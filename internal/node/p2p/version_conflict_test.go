@@ -1,23 +1,23 @@
 package p2p
 
 import (
-	"net"
 	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/transport"
 )
 
-func sendOtherVersionDatagram(t *testing.T, socket *net.UDPConn, receiver *testNode) {
+func sendOtherVersionDatagram(t *testing.T, socket transport.PacketSocket, receiver *testNode) {
 	datagram := newPacketCodec(testCredential, testGenesis).encodePacket(nil, packetHeader{kind: kindPayload, sender: 7, receiver: receiver.id}, nil)
 	datagram[0] = 1
-	_, err := socket.WriteToUDPAddrPort(datagram, netip.MustParseAddrPort(receiver.address))
-	require.NoError(t, err)
+	require.Equal(t, 1, socket.SendBatch([]transport.Packet{{Address: netip.MustParseAddrPort(receiver.address), Data: datagram}}))
 }
 
 // bindTestPort returns a TCP and a UDP socket with one address.
-func bindTestPort(t *testing.T) (*net.TCPListener, *net.UDPConn) {
-	listener, socket, err := bindPort(netip.MustParseAddrPort("127.0.0.1:0"))
+func bindTestPort(t *testing.T) (transport.StreamListener, transport.PacketSocket) {
+	listener, socket, err := transport.OS{}.BindPort(netip.MustParseAddrPort("127.0.0.1:0"))
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = listener.Close(), socket.Close() })
 	return listener, socket

@@ -18,10 +18,16 @@ type requestContextKey struct{}
 
 // New returns a client that uses transport, whose DialContext and TLSHandshakeTimeout it sets.
 func New(transport *http.Transport) *http.Client {
-	return newWithDialer(transport, new(net.Dialer))
+	return NewWithDialer(transport, new(net.Dialer))
 }
 
-func newWithDialer(transport *http.Transport, dialer *net.Dialer) *http.Client {
+// Dialer is a *net.Dialer or a transport.Host.
+type Dialer interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// NewWithDialer is New for connections that dialer opens.
+func NewWithDialer(transport *http.Transport, dialer Dialer) *http.Client {
 	transport.TLSHandshakeTimeout = tlsHandshakeTimeout
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		// ctx has the values of the request's context, but not its cancellation.

@@ -16,7 +16,7 @@ func TestDialEndsWithItsRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dialErrors := make(chan error, 1)
 		// The dial blocks as it does while a host drops its packets.
-		client := newWithDialer(new(http.Transport), &net.Dialer{Timeout: time.Hour, ControlContext: func(ctx context.Context, _, _ string, _ syscall.RawConn) error {
+		client := NewWithDialer(new(http.Transport), &net.Dialer{Timeout: time.Hour, ControlContext: func(ctx context.Context, _, _ string, _ syscall.RawConn) error {
 			<-ctx.Done()
 			dialErrors <- ctx.Err()
 			return ctx.Err()

@@ -1,8 +1,9 @@
-package p2p
+package transport
 
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"syscall"
 	"testing"
 
@@ -10,9 +11,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func listenOnLoopback(t *testing.T) netip.AddrPort {
+	listener, err := OS{}.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	return GetBoundAddress(listener)
+}
+
 func TestDialsToDifferentPeersShareOneLocalPort(t *testing.T) {
-	first, second := listenNode(t, newTestConfig(1)), listenNode(t, newTestConfig(2))
-	connection, err := dialTCP(t.Context(), new(net.Dialer), getBoundAddress(first.listener))
+	first, second := listenOnLoopback(t), listenOnLoopback(t)
+	connection, err := dialTCP(t.Context(), new(net.Dialer), first)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, connection.Close()) }()
 
@@ -24,7 +32,7 @@ func TestDialsToDifferentPeersShareOneLocalPort(t *testing.T) {
 		})
 		return errors.Join(err, optionErr)
 	}}
-	other, err := dialTCP(t.Context(), &dialer, getBoundAddress(second.listener))
+	other, err := dialTCP(t.Context(), &dialer, second)
 	if errors.Is(err, unix.ENOPROTOOPT) {
 		t.Skip("IP_LOCAL_PORT_RANGE needs Linux 6.3")
 	}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package p2p
+package transport
 
 import (
 	"errors"
@@ -21,7 +21,7 @@ func newPacketSocket(connection *net.UDPConn) (*packetSocket, error) {
 	return &packetSocket{UDPConn: connection}, nil
 }
 
-func (s *packetSocket) wakeBy(deadline time.Time) {
+func (s *packetSocket) WakeBy(deadline time.Time) {
 	s.deadlineMutex.Lock()
 	defer s.deadlineMutex.Unlock()
 	if s.deadline.IsZero() || deadline.Before(s.deadline) {
@@ -37,18 +37,18 @@ func (s *packetSocket) clearDeadline() {
 	_ = s.SetReadDeadline(s.deadline)
 }
 
-func (s *packetSocket) sendBatch(batch []rawPacket) (sentCount int) {
+func (s *packetSocket) SendBatch(batch []Packet) (sentCount int) {
 	for _, outgoing := range batch {
-		if _, err := s.WriteToUDPAddrPort(outgoing.data, outgoing.address); err == nil {
+		if _, err := s.WriteToUDPAddrPort(outgoing.Data, outgoing.Address); err == nil {
 			sentCount++
 		}
 	}
 	return sentCount
 }
 
-func (s *packetSocket) receiveBatches(_ time.Duration, handleBatch batchHandler) error {
-	batch := newPacketBatch()[:1]
-	buffer := batch[0].data
+func (s *packetSocket) ReceiveBatches(bufferSize int, _ time.Duration, handleBatch BatchHandler) error {
+	batch := NewBatch(bufferSize)[:1]
+	buffer := batch[0].Data
 	for {
 		length, source, err := s.ReadFromUDPAddrPort(buffer)
 		switch {
@@ -58,11 +58,11 @@ func (s *packetSocket) receiveBatches(_ time.Duration, handleBatch batchHandler)
 		case err != nil:
 			return err
 		default:
-			batch[0] = rawPacket{unmapAddress(source), buffer[:length]}
+			batch[0] = Packet{UnmapAddress(source), buffer[:length]}
 			handleBatch(batch, 0)
 		}
 	}
 }
 
-// setAcknowledgementTimeout has no portable form. Write deadlines detect a dead stream instead.
-func setAcknowledgementTimeout(*net.TCPConn, time.Duration) error { return nil }
+// SetAcknowledgementTimeout has no portable form. Write deadlines detect a dead stream instead.
+func (tcpStream) SetAcknowledgementTimeout(time.Duration) error { return nil }

@@ -1,4 +1,4 @@
-package p2p
+package transport
 
 import (
 	"encoding/binary"
@@ -24,10 +24,10 @@ type messageHeader struct {
 // messageVector holds the arguments of sendmmsg or recvmmsg. golang.org/x/net/ipv4 has the same
 // calls, but allocates an address for each datagram.
 type messageVector struct {
-	headers [batchSize]messageHeader
-	buffers [batchSize]unix.Iovec
+	headers [BatchSize]messageHeader
+	buffers [BatchSize]unix.Iovec
 	// addresses are large enough for either family. Both keep the port at the same offset.
-	addresses [batchSize]unix.RawSockaddrInet6
+	addresses [BatchSize]unix.RawSockaddrInet6
 }
 
 func (v *messageVector) setBuffer(index int, data []byte) {
@@ -73,11 +73,10 @@ func (v *messageVector) transferRange(trap, descriptor uintptr, start, end int) 
 	return int(count)
 }
 
-// packetSocket sends and receives batches of datagrams. One goroutine at a time may send, and one
-// may receive.
+// packetSocket is the PacketSocket that takes one system call for each batch.
 //
 // Go's poller wakes a thread for each datagram even while no goroutine waits for one, which would
-// defeat Config.ReceiveInterval, and each Go timer also wakes the runtime's monitor thread. The poller
+// defeat the interval of ReceiveBatches, and each Go timer also wakes the runtime's monitor thread. The poller
 // therefore watches only a private epoll instance. That watches a timerfd and, except during a
 // pause, the socket. See journal/cpu.md.
 type packetSocket struct {
@@ -87,7 +86,7 @@ type packetSocket struct {
 
 	// waitMutex guards the fields of the current or next wait.
 	waitMutex sync.Mutex
-	// deadline is the earliest wakeBy since the last read, or zero.
+	// deadline is the earliest WakeBy since the last read, or zero.
 	deadline time.Time
 	// isWatching says that a wait is under way which a datagram or deadline ends.
 	isWatching bool
@@ -113,13 +112,18 @@ func newPacketSocket(connection *net.UDPConn) (*packetSocket, error) {
 	s := &packetSocket{}
 	s.flushFunction, s.modifyFunction, s.armFunction, s.waitFunction = s.flushOutgoing, s.modifyWatch, s.armTimer, s.beginWait
 	var adoptErr error
-	controlErr := requireValue(connection.SyscallConn()).Control(func(descriptor uintptr) { adoptErr = s.adoptDescriptor(descriptor) })
+	controlErr := getRawConnection(connection).Control(func(descriptor uintptr) { adoptErr = s.adoptDescriptor(descriptor) })
 	if err := errors.Join(controlErr, adoptErr); err != nil {
 		_ = s.Close()
 		return nil, fmt.Errorf("set up polling of the peer socket: %w", err)
 	}
-	s.rawSocket, s.rawPoller, s.rawTimer = requireValue(s.socket.SyscallConn()), requireValue(s.poller.SyscallConn()), requireValue(s.timer.SyscallConn())
+	s.rawSocket, s.rawPoller, s.rawTimer = getRawConnection(s.socket), getRawConnection(s.poller), getRawConnection(s.timer)
 	return s, nil
+}
+
+func getRawConnection(open syscall.Conn) syscall.RawConn {
+	raw, _ := open.SyscallConn() // It fails only for a nil file or socket.
+	return raw
 }
 
 // adoptDescriptor sets s.socket to a duplicate of original, s.timer and s.poller. os.NewFile
@@ -145,16 +149,14 @@ func (s *packetSocket) adoptDescriptor(original uintptr) error {
 	return err
 }
 
-// Close ends receiveBatches and releases the port.
 func (s *packetSocket) Close() error {
 	return errors.Join(s.poller.Close(), s.socket.Close(), s.timer.Close())
 }
 
-// sendBatch sends up to batchSize datagrams without blocking, and skips those that the kernel refuses.
-func (s *packetSocket) sendBatch(batch []rawPacket) (sentCount int) {
+func (s *packetSocket) SendBatch(batch []Packet) (sentCount int) {
 	for index, outgoing := range batch {
-		s.outgoing.setBuffer(index, outgoing.data)
-		s.outgoing.setAddress(index, outgoing.address)
+		s.outgoing.setBuffer(index, outgoing.Data)
+		s.outgoing.setAddress(index, outgoing.Address)
 	}
 	s.outgoingCount, s.sentCount = len(batch), 0
 	_ = s.rawSocket.Control(s.flushFunction) // A closed socket sends nothing.
@@ -169,25 +171,22 @@ func (s *packetSocket) flushOutgoing(descriptor uintptr) {
 	}
 }
 
-// receiveBatches calls handleBatch with each batch received, and with a possibly empty one after
-// the deadline of wakeBy, until the socket is closed. The batch is valid during the call. While
-// datagrams or deadlines keep coming, it reads once in interval.
-func (s *packetSocket) receiveBatches(interval time.Duration, handleBatch batchHandler) error {
-	batch, incoming := newPacketBatch(), &messageVector{}
+func (s *packetSocket) ReceiveBatches(bufferSize int, interval time.Duration, handleBatch BatchHandler) error {
+	batch, incoming := NewBatch(bufferSize), &messageVector{}
 	for index := range batch {
-		incoming.setBuffer(index, batch[index].data)
+		incoming.setBuffer(index, batch[index].Data)
 	}
 	var count int
-	readSocket := func(descriptor uintptr) { count = incoming.transferRange(unix.SYS_RECVMMSG, descriptor, 0, batchSize) }
+	readSocket := func(descriptor uintptr) { count = incoming.transferRange(unix.SYS_RECVMMSG, descriptor, 0, BatchSize) }
 	for {
 		if err := s.rawSocket.Control(readSocket); err != nil {
 			return err
 		}
 		for index := range count {
-			batch[index] = rawPacket{incoming.getAddress(index), batch[index].data[:incoming.headers[index].length]}
+			batch[index] = Packet{incoming.getAddress(index), batch[index].Data[:incoming.headers[index].length]}
 		}
 		handleBatch(batch[:count], s.pause/2)
-		if count == batchSize {
+		if count == BatchSize {
 			continue
 		}
 		if s.pause = 0; count > 0 || s.hasDeadlineWithin(interval) {
@@ -199,9 +198,7 @@ func (s *packetSocket) receiveBatches(interval time.Duration, handleBatch batchH
 	}
 }
 
-// wakeBy ends the current or next wait at deadline, or at the end of the pause that includes it.
-// Any goroutine may call it. Each read forgets the earlier calls.
-func (s *packetSocket) wakeBy(deadline time.Time) {
+func (s *packetSocket) WakeBy(deadline time.Time) {
 	s.waitMutex.Lock()
 	defer s.waitMutex.Unlock()
 	if s.deadline.IsZero() || deadline.Before(s.deadline) {
@@ -265,10 +262,8 @@ func (s *packetSocket) modifyWatch(poller uintptr) {
 	}
 }
 
-// setAcknowledgementTimeout makes the kernel abort connection when sent data stays unacknowledged
-// for timeout, instead of retransmitting at ever longer intervals.
-func setAcknowledgementTimeout(connection *net.TCPConn, timeout time.Duration) error {
-	raw, err := connection.SyscallConn()
+func (s tcpStream) SetAcknowledgementTimeout(timeout time.Duration) error {
+	raw, err := s.SyscallConn()
 	if err != nil {
 		return err
 	}
