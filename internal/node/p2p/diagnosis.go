@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// probeVersion is the version of a probe's hello. The first release answers no other.
+	// probeVersion is the version of a probe's hello. It is the only one that a peer of every version answers.
 	probeVersion = 1
 	probeTimeout = 2 * time.Second
 	// findingExpiry outlasts the interval between two probes.

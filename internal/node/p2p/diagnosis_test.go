@@ -97,7 +97,7 @@ func withRunningTimeout(parent context.Context, timeout time.Duration) (context.
 
 func TestPeerWithAnotherProtocolVersionIsNamed(t *testing.T) {
 	t.Parallel()
-	const expected = "has protocol version 1 and this node has version 2"
+	const expected = "has protocol version 1 and this node has version 3"
 	waitForText(t, startNode(t, newTestConfig(2, startStreamOnlyPeer(t, 1))).GetVersionConflict, expected)
 
 	config := newTestConfig(1)

@@ -31,4 +31,4 @@ package p2p
 
 // ProtocolVersion is the first byte of every datagram and of every hello. It also covers the
 // payloads of the engine and of state sync. Nodes with different versions exchange nothing.
-const ProtocolVersion = 2
+const ProtocolVersion = 3

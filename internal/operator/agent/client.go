@@ -27,8 +27,8 @@ const (
 	maxErrorSize        = 4 << 10
 )
 
-// ErrUnsupported is the cause of the error for a call that an older agent lacks.
-var ErrUnsupported = errors.New("the agent does not support")
+// ErrOtherAPIVersion is the error for every call to an agent that serves another version of the API.
+var ErrOtherAPIVersion = errors.New("the agent has another API version: restart it with this snownet binary, which leaves its validators running (see docs/upgrade.md)")
 
 // ParseAddress checks HOST or HOST:PORT, and returns it with a port.
 func ParseAddress(text string) (string, error) {
@@ -135,7 +135,7 @@ func (c *Client) Uninstall(ctx context.Context) error {
 	return err
 }
 
-// UninstallDrained implements host.Host. An agent of release 1 or 2 ignores conditions.
+// UninstallDrained implements host.Host.
 func (c *Client) UninstallDrained(ctx context.Context, conditions host.UninstallConditions) error {
 	_, err := postJSON[struct{}](ctx, c, "calls/"+callUninstall, uninstallRequest{&conditions})
 	return err
@@ -185,7 +185,7 @@ func postJSON[Response any](ctx context.Context, c *Client, path string, request
 
 // sendRequest returns the body of a response with status 200, which the caller closes.
 func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.address+"/v1/"+path, body)
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.address+"/v2/"+path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode == http.StatusNotFound {
-		return nil, fmt.Errorf("%w %s: upgrade it", ErrUnsupported, path)
+		return nil, ErrOtherAPIVersion
 	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
 	text := strings.TrimSpace(string(message))

@@ -27,7 +27,7 @@ func FormatPlaceholderAddress(label string) string {
 
 // ExpectHost makes calls fail without effect if another known host answers in place of the one with hostID.
 // findAddress returns the recorded address of a host ID, or "". An agent with an unknown ID is served, since
-// it has replaced the host. Agents of releases 1 and 2 do not check the ID. Call ExpectHost before any other method.
+// it has replaced the host. Call ExpectHost before any other method.
 func (c *Client) ExpectHost(hostID string, findAddress func(hostID string) string) {
 	c.hostID, c.findAddress = hostID, findAddress
 }

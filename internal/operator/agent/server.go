@@ -3,11 +3,11 @@
 //
 // The protocol is HTTP over mutual TLS with the network's credential. Its version is in the path:
 //
-//	POST /v1/calls/NAME         one method of host.Host, with JSON bodies
-//	POST /v1/tasks/NAME         one host.Task that is compiled into the agent
-//	POST /v1/input-tasks/NAME   one host.InputTask: a line of JSON, then the input
-//	GET  /v1/files/KIND/HASH    host.Host.ReadFile
-//	PUT  /v1/files/KIND/HASH    host.Host.WriteFile
+//	POST /v2/calls/NAME         one method of host.Host, with JSON bodies
+//	POST /v2/tasks/NAME         one host.Task that is compiled into the agent
+//	POST /v2/input-tasks/NAME   one host.InputTask: a line of JSON, then the input
+//	GET  /v2/files/KIND/HASH    host.Host.ReadFile
+//	PUT  /v2/files/KIND/HASH    host.Host.WriteFile
 //
 // A failed call has a status other than 200 and its message as the body. The Snownet-Genesis
 // header names the caller's network, and an agent that holds another network refuses the call. The
@@ -171,15 +171,19 @@ func (s *Server) buildHandler() http.Handler {
 		return struct{}{}, s.local.Uninstall(ctx)
 	})
 	for _, task := range s.Tasks {
-		mux.Handle("POST /v1/tasks/"+task.GetName(), newJSONHandler(maxTaskSize, func(ctx context.Context, request json.RawMessage) (json.RawMessage, error) {
+		mux.Handle("POST /v2/tasks/"+task.GetName(), newJSONHandler(maxTaskSize, func(ctx context.Context, request json.RawMessage) (json.RawMessage, error) {
 			return s.local.RunTask(ctx, task, request)
 		}))
-		mux.Handle("POST /v1/input-tasks/"+task.GetName(), s.newInputTaskHandler(task))
+		mux.Handle("POST /v2/input-tasks/"+task.GetName(), s.newInputTaskHandler(task))
 	}
-	mux.Handle("GET /v1/files/{kind}/{hash}", newFileHandler(s.sendFile))
-	mux.Handle("PUT /v1/files/{kind}/{hash}", newFileHandler(func(_ http.ResponseWriter, request *http.Request, file host.File) error {
+	mux.Handle("GET /v2/files/{kind}/{hash}", newFileHandler(s.sendFile))
+	mux.Handle("PUT /v2/files/{kind}/{hash}", newFileHandler(func(_ http.ResponseWriter, request *http.Request, file host.File) error {
 		return s.local.WriteFile(request.Context(), file, request.Body)
 	}))
+	// A Client takes status 404 for another API version, so this agent never sends it.
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		http.Error(writer, fmt.Sprintf("the agent does not serve %s: use the same snownet binary for commands and agents", request.URL.Path), http.StatusNotImplemented)
+	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := s.checkCallerNetwork(request.Header.Get(genesisHeader)); err != nil {
 			http.Error(writer, err.Error(), http.StatusConflict)
@@ -250,7 +254,7 @@ func (s *Server) copyFile(ctx context.Context, request copyRequest) (struct{}, e
 }
 
 func handleCall[Request, Response any](mux *http.ServeMux, name string, call func(context.Context, Request) (Response, error)) {
-	mux.Handle("POST /v1/calls/"+name, newJSONHandler(maxCallSize, call))
+	mux.Handle("POST /v2/calls/"+name, newJSONHandler(maxCallSize, call))
 }
 
 func newJSONHandler[Request, Response any](maxSize int64, call func(context.Context, Request) (Response, error)) http.HandlerFunc {

@@ -59,8 +59,12 @@ func (a *testAgent) serve(t testing.TB) {
 	t.Helper()
 	server, err := agent.NewServer(a.options, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.SetRetentionTask, host.RecordStopTask}
-	server.Tasks = append(server.Tasks, a.extraTasks...)
+	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.SetRetentionTask, host.RecordStopTask, ReadHeadTask, ReadHistoryHeadTask}
+	for _, task := range a.extraTasks {
+		if !slices.ContainsFunc(server.Tasks, func(other host.AnyTask) bool { return other.GetName() == task.GetName() }) {
+			server.Tasks = append(server.Tasks, task)
+		}
+	}
 	if a.releasePort != nil {
 		a.releasePort()
 	}
@@ -204,7 +208,7 @@ func TestAgentRefusesOtherCredentialsNetworksAndTasks(t *testing.T) {
 	unknownTask := getGenesisHashTask
 	unknownTask.Name = "unknown"
 	_, err = unknownTask.Call(t.Context(), target, struct{}{})
-	requireErrorText(t, err, "does not support")
+	requireErrorText(t, err, "does not serve")
 }
 
 func TestUpStartsTheNodesOfAHostThatAnswersLate(t *testing.T) {

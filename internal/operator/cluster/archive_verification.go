@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
@@ -121,7 +120,7 @@ func (n *Network) verifyRemainingArchives(ctx context.Context, current inventory
 }
 
 // readHistoryGaps runs VerifyHistoryTask for each of archives, and stores the results in gaps.
-// An unreadable history counts as empty, and one behind an older agent as intact.
+// An unreadable history counts as empty.
 func (n *Network) readHistoryGaps(ctx context.Context, archives []NodeStatus, gaps historyGaps) error {
 	n.ReportProgress("verifying the history of %s", inventory.FormatNames(inventory.ListNames(archives)))
 	readCtx, cancel := context.WithTimeout(ctx, verificationTimeout)
@@ -143,9 +142,7 @@ func (n *Network) readHistoryGaps(ctx context.Context, archives []NodeStatus, ga
 	for index, status := range archives {
 		if err := failures[index]; err != nil {
 			n.ReportProgress("the history of %s cannot be verified: %v", status.Name, err)
-			if !errors.Is(err, agent.ErrUnsupported) {
-				results[index] = inventory.AllHeights()
-			}
+			results[index] = inventory.AllHeights()
 		}
 		gaps[status.Name] = results[index]
 	}

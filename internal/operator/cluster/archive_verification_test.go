@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,8 +19,8 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/interval"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -108,6 +107,9 @@ func TestDrainedArchiveWithTheOnlyIntactCopyIsNotDeleted(t *testing.T) {
 	network, intactDirectory, repairArchive := startWithDamagedArchive(t, VerifyHistoryTask)
 	names, err := network.Drain(t.Context(), selectNames("n0"))
 	requireNames(t, names, err, "n0")
+	_, headID, err := history.ReadHead(intactDirectory, 20)
+	require.NoError(t, err)
+	require.NoError(t, statefile.WriteJSON(filepath.Join(intactDirectory, "../../n1/data", hosttest.BlockFileName), client.BlockHeader{ID: headID.String()}))
 	network.progressTimeout = time.Millisecond // The successor's backfill never ends.
 	require.ErrorContains(t, network.deleteDrainedNodes(t.Context(), names), inventory.ErrHistory.Error())
 	_, err = store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)
@@ -118,31 +120,14 @@ func TestDrainedArchiveWithTheOnlyIntactCopyIsNotDeleted(t *testing.T) {
 	require.NoDirExists(t, intactDirectory)
 }
 
-// Like one of release 2, the agent lacks VerifyHistoryTask.
-func TestResyncKeepsTheOnlyIntactCopyBehindAnOlderAgent(t *testing.T) {
+// The agent lacks VerifyHistoryTask.
+func TestResyncKeepsTheOnlyIntactCopyIfTheVerificationFails(t *testing.T) {
 	t.Parallel()
 	network, intactDirectory, _ := startWithDamagedArchive(t)
-	if _, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Resync: true}); !errors.Is(err, errDamagedCopy) {
-		require.NoError(t, err)
-	}
-	_, violation := store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)
-	knownissue.ExpectFailure(t, "older-agent-verifies-no-archive", violation)
-}
-
-// Like a node of release 1, n1 reports no history_ranges.
-func TestResyncDetectsDamageAtTheEndOfARelease1History(t *testing.T) {
-	t.Parallel()
-	network, intactDirectory, _ := startWithDamagedArchive(t, VerifyHistoryTask)
-	damagedDirectory := filepath.Join(intactDirectory, "..", "..", "n1", "data")
-	require.NoError(t, os.RemoveAll(filepath.Join(damagedDirectory, "history")))
-	appendHistory(t, damagedDirectory, 1, interval.Range{First: 1, Last: 19})
-	status := []byte(`{"history_ranges": null, "history_from_height": 1, "accepted_height": 20}`)
-	require.NoError(t, statefile.Write(filepath.Join(damagedDirectory, hosttest.StatusFileName), status))
-	if _, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Resync: true}); !errors.Is(err, errDamagedCopy) {
-		require.NoError(t, err)
-	}
-	_, violation := store.ReadAcceptedHeader(intactDirectory, 20)
-	knownissue.ExpectFailure(t, "release-1-archive-end-unverified", violation)
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Resync: true})
+	require.ErrorIs(t, err, errDamagedCopy)
+	_, err = store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)
+	require.NoError(t, err)
 }
 
 // slowHost needs an hour for a task, and blocks in Describe from pausedAt on.

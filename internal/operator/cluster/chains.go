@@ -10,7 +10,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
@@ -99,7 +98,7 @@ func (n *Network) checkDrainedChains(ctx context.Context, current inventory.Inve
 				err = n.checkChainsAreShared(ctx, current, []string{status.Name})
 			}
 		}
-		if err != nil && !errors.Is(err, errNoHolder) && !errors.Is(err, agent.ErrUnsupported) {
+		if err != nil && !errors.Is(err, errNoHolder) {
 			return err
 		}
 	}
@@ -123,7 +122,7 @@ func (n *Network) findLastBlock(ctx context.Context, current inventory.Inventory
 	if node.Health == client.HealthCatchingUp { // It may have passed the heights in current by now.
 		request.Height, _ = current.GetHead()
 	}
-	if head, err := ReadHistoryHeadTask.Call(ctx, target, request); head.Height > height || err != nil && !errors.Is(err, agent.ErrUnsupported) {
+	if head, err := ReadHistoryHeadTask.Call(ctx, target, request); head.Height > height || err != nil {
 		return head.Height, head.ID.String(), err
 	}
 	return height, blockID, nil

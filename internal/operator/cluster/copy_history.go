@@ -73,7 +73,7 @@ func (n *Network) archiveBlocksOfCopies(ctx context.Context, copies []nodeCopy) 
 	var failures []error
 	for _, found := range copies {
 		if current.Nodes == nil {
-			if current, err = n.getInventoryWithArchivedRanges(ctx); err != nil {
+			if current, err = n.GetInventory(ctx); err != nil {
 				return hasCopied, err
 			}
 		}
@@ -95,24 +95,6 @@ func (n *Network) archiveBlocksOfCopies(ctx context.Context, copies []nodeCopy) 
 		current.Nodes, hasCopied = nil, true
 	}
 	return hasCopied, errors.Join(failures...)
-}
-
-// getInventoryWithArchivedRanges is GetInventory, with the older ranges of the archive nodes of release 1, which report only their newest.
-func (n *Network) getInventoryWithArchivedRanges(ctx context.Context) (inventory.Inventory, error) {
-	stored, stateErr := n.readState()
-	current, err := n.GetInventory(ctx)
-	if err := errors.Join(stateErr, err); err != nil {
-		return current, err
-	}
-	heightsByName := n.readDiskHeights(ctx, stored, current.Filter(func(status NodeStatus) bool {
-		return status.Archive && status.IsServing() && len(status.Detail.HistoryRanges) == 0 && status.Detail.HistoryFromHeight > 1
-	}), 0)
-	for _, status := range current.Nodes {
-		if heights, isRead := heightsByName[status.Name]; isRead {
-			status.Detail.HistoryRanges = inventory.NewHeights(slices.Concat(heights.Stored, status.ListHeldHeights()))
-		}
-	}
-	return current, nil
 }
 
 // canFillGap reports whether source holds the highest block of a gap of archive that overlaps missing.

@@ -91,23 +91,6 @@ func TestUpArchivesTheBlocksBelowThoseThatARecoveryDropped(t *testing.T) {
 	}
 }
 
-// The mock, like release 1, reports only its newest range.
-func TestSecondUpDoesNotRestartAnArchiveThatReportsOneRange(t *testing.T) {
-	t.Parallel()
-	network := startNetwork(t, UpOptions{NodeCount: 2})
-	_, err := network.Drain(t.Context(), selectNames("n1"))
-	require.NoError(t, err)
-	statuses := getStatuses(t, network)
-	appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 1, Last: 30})
-	appendHistory(t, statuses[0].DataDirectory, 1, interval.Range{First: 50, Last: 60})
-	require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
-	runUp(t, network)
-	restartedPID := getStatuses(t, network)[0].PID
-	require.NotEqual(t, statuses[0].PID, restartedPID)
-	runUp(t, network)
-	require.Equal(t, restartedPID, getStatuses(t, network)[0].PID)
-}
-
 func TestCopyFromADrainedNodeWaitsForAnArchiveThatStartsLate(t *testing.T) {
 	t.Parallel()
 	network, statuses := createGapAboveDrainedArchive(t)

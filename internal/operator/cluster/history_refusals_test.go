@@ -1,18 +1,13 @@
 package cluster
 
 import (
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/knownissue"
-	"rowena.example/snownet/internal/platform/statefile"
 )
 
 func expectHistoryRefusal(t *testing.T, issueName string, err error) {
@@ -31,24 +26,4 @@ func TestLostHeightsBlockNoDrainAfterTheArchiveRestarts(t *testing.T) {
 	require.NoError(t, checkHandOver(current, []string{"n1"}))
 	archive.Detail.LossWitnesses = nil // The archive node keeps them only in memory.
 	expectHistoryRefusal(t, "lost-ranges-block-drain", checkHandOver(current, []string{"n1"}))
-}
-
-func TestUpRollsBackAHolderFromWhichNoArchiveCanBackfill(t *testing.T) {
-	t.Parallel()
-	network, statuses := createNetworkWithOldBlocks(t)
-	writeRetention(t, network, "n1", nodeconfig.MinRetentionBytes)
-	for _, release := range []string{"older", "newer"} {
-		_, err := network.Up(t.Context(), UpOptions{ToRelease: release})
-		require.NoError(t, err)
-	}
-	_, err := network.applyAction(t.Context(), host.ActionRequest{Action: host.Stop, Names: []string{"n0", "n2"}})
-	require.NoError(t, err)
-	writeRetention(t, network, "n1", 100)
-	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName), []byte(`{"health": "diverged"}`)))
-	isRollback, err := network.classifyReleaseChange(t.Context(), getStatuses(t, network), "older")
-	require.NoError(t, err)
-	require.True(t, isRollback)
-	_, err = network.stopOtherReleases(t.Context(), "older", getStatuses(t, network))
-	require.NoError(t, err)
-	require.True(t, getStatuses(t, network)[1].Archive)
 }

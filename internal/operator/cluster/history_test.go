@@ -10,11 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -106,11 +109,21 @@ func TestResyncKeepsABlockThatOnlyTheNodesHistoryHas(t *testing.T) {
 func TestHostRemovalKeepsADrainedNodeWithTheOnlyCopy(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
-	removed := startAgent(t, network, host.Options{})
-	startOnAgents(t, network, 2, removed, startAgent(t, network, host.Options{}))
+	removed, kept := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	kept.stop()
+	kept.extraTasks = []host.AnyTask{VerifyHistoryTask}
+	kept.serve(t)
+	startOnAgents(t, network, 2, removed, kept)
 	_, err := network.Drain(t.Context(), selectNames("n0"))
 	require.NoError(t, err)
-	path := writeFirstSegment(t, getStatuses(t, network)[0])
+	statuses := getStatuses(t, network)
+	appendHistory(t, statuses[0].DataDirectory, 1, interval.Range{First: 1, Last: 1})
+	_, headID, err := history.ReadHead(statuses[0].DataDirectory, 1)
+	require.NoError(t, err)
+	require.NoError(t, statefile.WriteJSON(filepath.Join(statuses[1].DataDirectory, hosttest.BlockFileName), client.BlockHeader{ID: headID.String()}))
+	paths, err := filepath.Glob(filepath.Join(statuses[0].DataDirectory, "history", "*1.ascending.*"))
+	require.NoError(t, err)
+	path := paths[0]
 	applyFault(t, network, host.Kill, "n1")
 	_, err = network.RemoveHosts(t.Context(), []string{removed.address}, false)
 	requireErrorText(t, err, inventory.ErrHistory.Error())

@@ -14,7 +14,7 @@ import (
 
 func TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode(t *testing.T) {
 	t.Parallel()
-	network, upgraded, _ := createBesideOlderAgent(t)
+	network, upgraded, _ := createOnTwoAgents(t)
 	upgraded.stop()
 	upgraded.extraTasks = append(upgraded.extraTasks, host.ListUnrecordedTask)
 	upgraded.serve(t)

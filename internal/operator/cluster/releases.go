@@ -19,7 +19,7 @@ type ReleaseSummary struct {
 	NodeCount int `json:"node_count"`
 	// MissingHosts lists the hosts that answered and lack the binary.
 	MissingHosts []string `json:"missing_hosts,omitempty"`
-	// DifferingHosts lists the hosts that have another binary under this name, or do not report its SHA-256.
+	// DifferingHosts lists the hosts that have another binary under this name.
 	DifferingHosts []string `json:"differing_hosts,omitempty"`
 }
 
@@ -168,6 +168,9 @@ func (n *Network) checkRunsBeside(ctx context.Context, release string) error {
 // checkPeerProtocol fails if a running node could not talk to one that runs target, or target could not
 // read the chain of a node. Once most running nodes have the peer protocol of target, the others are isolated anyway.
 func checkPeerProtocol(target host.Release, descriptions map[string]host.Description, nodes []NodeStatus) error {
+	if err := target.CheckSupported(); err != nil {
+		return err
+	}
 	runningNodes := filterSlice(nodes, func(node NodeStatus) bool { return node.PID != 0 })
 	isEstablished := 2*len(filterSlice(runningNodes, func(node NodeStatus) bool {
 		running, _ := descriptions[node.Host].FindRelease(node.Release)

@@ -102,9 +102,6 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 	if err := r.checkEarlierRejection(); err != nil {
 		return nil, err
 	}
-	if err := r.protectHistory(ctx, inventory.ListNames(selected)); err != nil {
-		return nil, err
-	}
 	if r.Release != "" && !r.Force && !r.isRollback {
 		if err := n.checkStoppedNodesAgree(ctx, selected, r.Release); err != nil {
 			return nil, err
@@ -199,11 +196,6 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 			continue
 		} else if len(batch) == 0 {
 			return restarted, r.waitForDigestChecks(ctx, unverified)
-		}
-		// The copies may have changed since the first check.
-		if err := r.protectHistory(ctx, batch); err != nil {
-			r.network.releaseNodes(ctx, batch, kind)
-			return restarted, err
 		}
 		r.network.ReportProgress("restarting %s; %d left", inventory.FormatNames(batch), pendingCount-len(batch))
 		done, err := r.restartBatch(ctx, batch)
@@ -313,10 +305,7 @@ func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted [
 		err = r.network.runAnnouncedResync(ctx, batch, restart)
 	default:
 		err = r.network.runAnnouncedStop(ctx, batch, func(current inventory.Inventory, names []string) error {
-			if err := cmp.Or(r.checkAgreement(current), r.checkStop(current, names)); err != nil {
-				return err
-			}
-			return r.protectHistory(ctx, names) // Of two directories, at least one now sees the other's announcement.
+			return cmp.Or(r.checkAgreement(current), r.checkStop(current, names))
 		}, restart)
 	}
 	for _, name := range restarted {

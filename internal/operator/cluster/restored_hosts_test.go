@@ -14,7 +14,6 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/interval"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // keepOnlyDataDirectory deletes all else from the named node's directory, and returns that directory.
@@ -26,8 +25,8 @@ func keepOnlyDataDirectory(t *testing.T, rootDirectory, name string) string {
 	return nodeDirectory
 }
 
-// createBesideOlderAgent creates one node on an agent with host.ListRestoredTask, and one on an agent without it.
-func createBesideOlderAgent(t *testing.T) (network *Network, upgraded, older *testAgent) {
+// createOnTwoAgents creates one node on an agent with host.ListRestoredTask, and one on an agent without it.
+func createOnTwoAgents(t *testing.T) (network *Network, upgraded, older *testAgent) {
 	t.Helper()
 	network = newNetwork(t)
 	upgraded, older = startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
@@ -45,30 +44,17 @@ func keepOnlyHostedData(t *testing.T, hosting *testAgent) (name, recordPath stri
 	return names[0], filepath.Join(keepOnlyDataDirectory(t, hosting.options.RootDirectory, names[0]), "record.json")
 }
 
-// An agent of release 2 empties the directory of a node that it creates.
-func TestRestoredNodeIsNotCreatedOnAnOlderAgent(t *testing.T) {
+func TestRestoredNodeIsNotCreatedOnAHostThatCannotListIt(t *testing.T) {
 	t.Parallel()
-	network, upgraded, older := createBesideOlderAgent(t)
+	network, upgraded, older := createOnTwoAgents(t)
 	_, upgradedRecordPath := keepOnlyHostedData(t, upgraded)
 	olderName, olderRecordPath := keepOnlyHostedData(t, older)
-	require.ErrorContains(t, network.CreateRestoredNodes(t.Context(), "", nil), "upgrade it")
+	require.ErrorContains(t, network.CreateRestoredNodes(t.Context(), "", nil), "does not serve")
 	require.NoFileExists(t, olderRecordPath)
 
 	require.NoError(t, network.CreateRestoredNodes(t.Context(), "", []string{olderName}))
 	require.FileExists(t, upgradedRecordPath)
 	require.NoFileExists(t, olderRecordPath)
-}
-
-func TestUpDoesNotLetAnOlderAgentEmptyARestoredDirectory(t *testing.T) {
-	t.Parallel()
-	network, _, older := createBesideOlderAgent(t)
-	_, recordPath := keepOnlyHostedData(t, older)
-	require.NoError(t, network.Create(t.Context(), UpOptions{}))
-	var violation error
-	if _, err := os.Stat(recordPath); err == nil {
-		violation = errors.New("an agent that cannot list restored directories was told to create a node on one")
-	}
-	knownissue.ExpectFailure(t, "older-agent-deletes-restored-data", violation)
 }
 
 func TestRestoredLeaversAreCreatedAndKeepTheirState(t *testing.T) {
@@ -116,7 +102,7 @@ func TestAgentThatFirstStartsOnRestoredDataInstallsItsRelease(t *testing.T) {
 
 func TestAttachListsRestoredNodesAndRecoveryRefusesUnlistedOnes(t *testing.T) {
 	t.Parallel()
-	network, upgraded, _ := createBesideOlderAgent(t)
+	network, upgraded, _ := createOnTwoAgents(t)
 	upgraded.stop()
 	upgraded.extraTasks = append(upgraded.extraTasks, host.ListUnrecordedTask)
 	upgraded.serve(t)

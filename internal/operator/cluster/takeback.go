@@ -335,13 +335,11 @@ func (n *Network) CreateRestoredNodes(ctx context.Context, release string, destr
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(failures, func(address string, err error) bool {
+	maps.DeleteFunc(failures, func(address string, _ error) bool {
 		isRequired := func(status NodeStatus) bool {
 			return status.Host == address && status.IsPresent() && !isDestroyed[status.Name]
 		}
-		// An older agent lacks the task, and empties the directory when the recovery's final start creates
-		// the node. If another host has restored data, that agent may have some too.
-		return !slices.ContainsFunc(missing, isRequired) || errors.Is(err, agent.ErrUnsupported) && len(isRestored) == 0
+		return !slices.ContainsFunc(missing, isRequired)
 	})
 	if len(failures) > 0 {
 		return fmt.Errorf("look for restored data directories: %w", joinHostFailures(failures))

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 
-	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -19,7 +18,7 @@ func (n *Network) listUnrecordedNodes(ctx context.Context, group hostGroup) map[
 		return host.ListUnrecordedTask.Call(ctx, target, struct{}{})
 	})
 	maps.DeleteFunc(failures, func(_ string, err error) bool {
-		return errors.Is(err, agent.ErrUnsupported) || errors.Is(err, host.ErrOtherNetwork)
+		return errors.Is(err, host.ErrOtherNetwork)
 	})
 	if err := joinHostFailures(failures); err != nil {
 		n.ReportProgress("look for restored data directories: %v", err)

@@ -61,13 +61,12 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	}
 	statuses := observed.Nodes
 	n.refreshArchiveNames(ctx, statuses)
-	isHistoryChecked := buildSet(inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.Release != "" && !isUncontrolled(status) })))
 	if options.ToRelease != "" {
 		if statuses, err = n.stopOtherReleases(ctx, options.ToRelease, statuses); err != nil {
 			return nil, err
 		}
 	}
-	starter := nodeStarter{network: n, release: options.ToRelease, isHistoryChecked: isHistoryChecked, attemptCounts: map[string]int{}, creationFailures: creationFailures, isStarted: map[string]bool{}, wasRunning: map[string]bool{}, isolatedSince: map[string]time.Time{}}
+	starter := nodeStarter{network: n, release: options.ToRelease, attemptCounts: map[string]int{}, creationFailures: creationFailures, isStarted: map[string]bool{}, wasRunning: map[string]bool{}, isolatedSince: map[string]time.Time{}}
 	for _, advice := range describeSilentHosts(buildReport(statuses)) {
 		n.ReportProgress("%s", advice)
 	}
@@ -137,11 +136,6 @@ func (n *Network) stopOtherReleases(ctx context.Context, release string, statuse
 			return nil, err
 		}
 	}
-	names := inventory.ListNames(outdated)
-	change := rollout{RestartOptions: RestartOptions{Release: release}, network: n, isSelected: buildSet(names), isRollback: isRollback}
-	if err := change.protectHistory(ctx, names); err != nil {
-		return nil, err
-	}
 	running := current.Filter(func(status NodeStatus) bool {
 		return status.IsPresent() && status.PID != 0 && status.Release != release
 	})
@@ -156,8 +150,6 @@ type nodeStarter struct {
 	network *Network
 	// release, if set, replaces each node's own.
 	release string
-	// isHistoryChecked holds the nodes that stopOtherReleases has checked. A stopped network gives less evidence.
-	isHistoryChecked map[string]bool
 	// attemptCounts is maxStartAttempts for a node that has been seen running, or has been started.
 	attemptCounts map[string]int
 	// creationFailures holds the error of each host that could not create its lost nodes again.
@@ -191,12 +183,6 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 			// Any other process may be exiting for a stop whose command was interrupted.
 			s.attemptCounts[status.Name], s.wasRunning[status.Name] = maxStartAttempts, true
 		}
-	}
-	// A host may not have answered during the check in stopOtherReleases.
-	change := ReleaseChange{Names: slices.Concat(namesByAction[host.Start], namesByAction[host.Drain]), Release: s.release}
-	change.Names = slices.DeleteFunc(change.Names, func(name string) bool { return s.isHistoryChecked[name] })
-	if err := s.network.ProtectHistory(ctx, change); err != nil {
-		return false, err
 	}
 	if stopped := namesByAction[host.Start]; len(stopped) > 0 {
 		s.network.ReportProgress("starting %s", FormatNodeCount(len(stopped)))

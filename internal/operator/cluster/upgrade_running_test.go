@@ -6,8 +6,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 )
 
-// The agent lacks host.ListOldHeightsTask, so only running nodes can supply the evidence of the history check.
-func TestUpUpgradesRunningNodesBehindAnOlderAgent(t *testing.T) {
+func TestUpUpgradesRunningNodes(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
 	hosting := startAgent(t, network, host.Options{})

@@ -167,7 +167,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if genesisHash, err := l.GetGenesisHash(); err == nil && !genesisHash.IsZero() && genesisHash != config.GenesisHash {
 		return fmt.Errorf("%s belongs to another network (genesis %.16s): move it away, and 'snownet up' creates the node again", current.directory, config.GenesisHash)
 	}
-	if err := l.prepareDataForRelease(current, config.RetentionBytes); err != nil {
+	if err := l.checkReleaseIsSupported(current.Release); err != nil {
 		return err
 	}
 	// The file is for the first start, and for Supervise's repetitions of it. Later it may be gone or off the chain.
@@ -199,7 +199,6 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 		command.Environment = append(command.Environment, nodeconfig.AutomaticStartVariable+"=1")
 	}
 	current.ReleaseStartedAtUnixMs = cmp.Or(current.ReleaseStartedAtUnixMs, time.Now().UnixMilli())
-	current.IsReleaseChanged = false
 	current.createRunMarker()
 	_ = l.writeRecordMounts(current.Name) // A node must also start on a full disk.
 	current.MountPoints, current.MountPointsUnixNano = mountPoints, time.Now().UnixNano()

@@ -81,7 +81,7 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 			return nil, err
 		}
 	}
-	if err := l.checkReleaseKeepsData(spec, dataDirectory, request.RetentionBytes); err != nil {
+	if err := l.checkReleaseIsSupported(spec.Release); err != nil {
 		return nil, err
 	}
 	if request.AnnouncedEpoch > 0 {

@@ -183,8 +183,7 @@ type ActionRequest struct {
 	// RuleRequest is the argument of RequestRules.
 	RuleRequest nodeconfig.RuleRequest `json:"rule_request,omitzero"`
 	// CommandStart, if it is before the host's last RecordStopTask, keeps any node from starting.
-	CommandStart CommandStart `json:"command_start,omitzero"`
-	// Preconditions are ignored by the agents of releases 1 and 2.
+	CommandStart  CommandStart  `json:"command_start,omitzero"`
 	Preconditions Preconditions `json:"preconditions,omitzero"`
 }
 

@@ -39,8 +39,6 @@ type record struct {
 	HasRunMarker bool `json:"has_run_marker,omitempty"`
 	// ReleaseStartedAtUnixMs is the time of the first start on Release, or 0 before it.
 	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
-	// IsReleaseChanged says that a command has selected Release since the last start, after the checks of a rollback.
-	IsReleaseChanged bool `json:"is_release_changed,omitempty"`
 	// StartFailure says why the last start failed, if it did.
 	StartFailure string `json:"start_failure,omitempty"`
 	// MountPoints is the result of listMountPoints at the last start, whose time is MountPointsUnixNano.

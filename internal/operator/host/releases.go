@@ -35,18 +35,36 @@ const (
 
 // Release describes one binary in the releases directory.
 type Release struct {
-	Name      string    `json:"name"`
-	SizeBytes int64     `json:"size_bytes"`
-	AddedAt   time.Time `json:"added_at"`
-	// SHA256 and the following fields are zero in the report of an agent of the first release.
-	SHA256 chain.Hash `json:"sha256,omitzero"`
+	Name      string     `json:"name"`
+	SizeBytes int64      `json:"size_bytes"`
+	AddedAt   time.Time  `json:"added_at"`
+	SHA256    chain.Hash `json:"sha256,omitzero"`
 	// Version, Platform and PeerProtocol are zero if the binary does not run on the host.
 	Version      string `json:"version,omitempty"`
 	Platform     string `json:"platform,omitempty"`
 	PeerProtocol int    `json:"peer_protocol,omitempty"`
-	// KeepsUnarchivedBlocks is that of the ProgramVersion, and PrunesUnarchivedBlocks its negation. An agent of release 2 reports neither.
-	KeepsUnarchivedBlocks  bool `json:"keeps_unarchived_blocks,omitempty"`
-	PrunesUnarchivedBlocks bool `json:"prunes_unarchived_blocks,omitempty"`
+}
+
+// ErrObsoleteRelease is the cause of the error for a release whose peer protocol precedes this program's.
+var ErrObsoleteRelease = errors.New("this program starts no node on an earlier one")
+
+// CheckSupported fails if no node may start on r.
+func (r Release) CheckSupported() error {
+	if r.PeerProtocol != 0 && r.PeerProtocol < p2p.ProtocolVersion {
+		return fmt.Errorf("release %q has peer protocol version %d, expected %d, and %w: add this binary with 'snownet release add NAME BINARY', "+
+			"then run 'snownet down' and 'snownet up --to-release NAME' (see docs/upgrade.md)", r.Name, r.PeerProtocol, p2p.ProtocolVersion, ErrObsoleteRelease)
+	}
+	return nil
+}
+
+// checkReleaseIsSupported is Release.CheckSupported for the named release.
+func (l *Local) checkReleaseIsSupported(name string) error {
+	// This avoids hashing the binary at each start.
+	if stored, _ := statefile.ReadJSON[releaseMetadata](l.getMetadataPath(name)); stored.Program.PeerProtocol >= p2p.ProtocolVersion {
+		return nil
+	}
+	release, err := l.inspectRelease(name)
+	return cmp.Or(err, release.CheckSupported())
 }
 
 // inspectedRelease is valid while the file has the same identity, size and modification time.
@@ -93,11 +111,8 @@ func (l *Local) inspectRelease(name string) (Release, error) {
 	stored, err := statefile.ReadJSON[releaseMetadata](l.getMetadataPath(name))
 	if err != nil || stored.Version != releaseMetadataVersion || stored.SHA256 != release.SHA256 {
 		stored.Program = identifyProgram(path) // The first release stored no metadata.
-	} else if stored.Program.PeerProtocol > 1 && !stored.Program.KeepsUnarchivedBlocks {
-		stored.Program.KeepsUnarchivedBlocks = identifyProgram(path).KeepsUnarchivedBlocks // Release 2 omits the field for any binary.
 	}
 	release.Version, release.Platform, release.PeerProtocol = stored.Program.Version, stored.Program.Platform, stored.Program.PeerProtocol
-	release.KeepsUnarchivedBlocks, release.PrunesUnarchivedBlocks = stored.Program.KeepsUnarchivedBlocks, !stored.Program.KeepsUnarchivedBlocks
 	l.inspectedReleases.Store(name, inspectedRelease{release, file})
 	return release, nil
 }
@@ -231,6 +246,9 @@ func (l *Local) changeRelease(current *record, name string) error {
 	if name == current.Release {
 		return nil
 	}
+	if err := l.checkReleaseIsSupported(name); err != nil {
+		return err
+	}
 	if current.hasChainData() {
 		present, _ := l.inspectRelease(current.Release) // CheckDowngrade assumes the worst of a missing binary.
 		target, err := l.inspectRelease(name)
@@ -238,7 +256,7 @@ func (l *Local) changeRelease(current *record, name string) error {
 			return err
 		}
 	}
-	current.Release, current.ReleaseStartedAtUnixMs, current.IsReleaseChanged = name, 0, true
+	current.Release, current.ReleaseStartedAtUnixMs = name, 0
 	return nil
 }
 
@@ -301,8 +319,6 @@ func CheckRelease(descriptions map[string]Description, name string) (common Rele
 		case description.LoadOnly:
 		case !found:
 			failures[address] = NewMissingReleaseError(name)
-		case release.SHA256.IsZero():
-			failures[address] = fmt.Errorf("the agent is too old to report the SHA-256 of release %q: upgrade it", name)
 		default:
 			releases[address] = release
 			hostCounts[release.SHA256]++

@@ -22,15 +22,13 @@ type ProgramVersion struct {
 	Platform  string `json:"platform"`
 	// PeerProtocol must be the same in all running nodes of a network.
 	PeerProtocol int `json:"peer_protocol"`
-	// KeepsUnarchivedBlocks is false in releases 1 and 2, which prune blocks that no archive node has.
-	KeepsUnarchivedBlocks bool `json:"keeps_unarchived_blocks"`
 }
 
 // GetProgramVersion describes the running binary.
 func GetProgramVersion() ProgramVersion {
 	version := ProgramVersion{
 		Program: programName, Version: "unknown", GoVersion: runtime.Version(),
-		Platform: runtime.GOOS + "/" + runtime.GOARCH, PeerProtocol: p2p.ProtocolVersion, KeepsUnarchivedBlocks: true,
+		Platform: runtime.GOOS + "/" + runtime.GOARCH, PeerProtocol: p2p.ProtocolVersion,
 	}
 	if build, ok := debug.ReadBuildInfo(); ok {
 		version.Version = build.Main.Version

@@ -8,31 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
-
-// release2AgentDisks is release2Disks behind agents that lack completeTipTask.
-type release2AgentDisks struct{ release2Disks }
-
-func (release2AgentDisks) CompleteTip(context.Context, string, Tip, [][]byte) (Tip, error) {
-	return Tip{}, agent.ErrUnsupported
-}
-
-func TestNoEpochStartsUncheckedWithAgentsOfRelease2(t *testing.T) {
-	n := newTestNetwork(t, 20)
-	n.runFaultyNode(0, 15)
-	plan, err := BuildPlan(t.Context(), release2AgentDisks{release2Disks{n}}, n.genesis.Parameters, n.surveyNodes(), nil, 0, false)
-	require.NoError(t, err)
-	guard, _ := buildSituation("iiii")
-	r := recoverer{guard: guard, nodes: n.surveyNodes(), report: &Report{Plan: plan}, options: Options{Confirm: func(context.Context, *Report) error { return nil }}}
-	plan.rosters = nil
-	err = r.confirmEpoch(t.Context())
-	require.ErrorContains(t, err, "restart the survivors' agents")
-	require.NotContains(t, err.Error(), "newer --release", "such an agent drops Tip.IsComplete of every release")
-}
 
 // readOnlyTaskHost fails every task with EROFS.
 type readOnlyTaskHost struct{ host.Host }
@@ -46,7 +25,7 @@ func TestNoEpochStartsBesideADestroyedQuorumWithoutEpochRecords(t *testing.T) {
 	require.NoError(t, err)
 	guard, plan := buildSituation("iiwwww")
 	plan.Survivors, guard.destroyedNodes = []string{"n0", "n1"}, []string{"n2", "n3", "n4", "n5"}
-	r := recoverer{network: network, guard: guard, release: host.Release{KeepsUnarchivedBlocks: true}, report: &Report{Plan: plan}, disks: hostDisks{hosts: map[string]host.Host{}}}
+	r := recoverer{network: network, guard: guard, report: &Report{Plan: plan}, disks: hostDisks{hosts: map[string]host.Host{}}}
 	for _, name := range guard.destroyedNodes {
 		r.disks.hosts[name] = readOnlyTaskHost{}
 	}

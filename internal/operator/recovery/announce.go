@@ -94,5 +94,5 @@ func (r *recoverer) announceEpoch(ctx context.Context, reachable []inventory.Nod
 			r.unrecordedNames = append(r.unrecordedNames, others[index])
 		}
 	}
-	return r.guard.checkDestroyedCannotVote(plan, r.release, r.unrecordedNames)
+	return r.guard.checkDestroyedCannotVote(plan, r.unrecordedNames)
 }

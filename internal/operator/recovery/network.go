@@ -254,7 +254,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	err := r.moveNodes(ctx, moved)
 	if err == nil && plan.StartsEpoch {
 		// A destroyed node may have kept its release. This refusal must precede the survivors' record of the epoch.
-		if err = r.guard.checkDestroyedCannotVote(plan, r.release, r.unrecordedNames); err == nil {
+		if err = r.guard.checkDestroyedCannotVote(plan, r.unrecordedNames); err == nil {
 			err = r.reserveEpoch(ctx, reachable)
 		}
 	}
@@ -279,7 +279,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 
 // checkRunningNodes fails if the epoch of the Plan must not start.
 func (r *recoverer) checkRunningNodes(ctx context.Context) error {
-	if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.release, r.listUnwritableDestroyed(ctx)),
+	if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.listUnwritableDestroyed(ctx)),
 		r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.report.checkTipIsComplete(), r.checkSnapshotIsTrusted()); err != nil {
 		return fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
 	}

@@ -23,7 +23,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/storage/lineage"
 )
@@ -215,10 +214,7 @@ func (p *Plan) computeTipOn(ctx context.Context, disks Disks, name string, reque
 		err = fmt.Errorf("the release starts the epoch at height %d, expected %d: pass a newer one as --release", block.Height, expected)
 	}
 	if err == nil && !tip.IsComplete {
-		// An agent of release 2 lacks the task.
-		if completed, err := disks.CompleteTip(ctx, name, tip, tip.listAddedBlocks(request.Extension)); !errors.Is(err, agent.ErrUnsupported) {
-			return completed, err
-		}
+		return disks.CompleteTip(ctx, name, tip, tip.listAddedBlocks(request.Extension))
 	}
 	return tip, err
 }

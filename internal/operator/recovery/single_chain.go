@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/agent"
 )
 
 // maxComparedHeads bounds the heads that checkChainContinues compares outside the recent blocks. It takes the highest.
@@ -102,7 +101,7 @@ func findEpochConflict(ctx context.Context, disks Disks, earlier, later Node, fi
 		}
 	}
 	next, err := decodeListedBlocks(disks.ListBlocks(ctx, later.Name, earlier.Height+1))
-	if err != nil && !errors.Is(err, agent.ErrUnsupported) || len(next) > 0 && next[0].Parent == earlier.BlockID {
+	if err != nil || len(next) > 0 && next[0].Parent == earlier.BlockID {
 		return "", err
 	}
 	return fmt.Sprintf("block %d of %s, in epoch %d, is older than block %d of %s, in epoch %d", laterBlock.Height, later.Name, laterBlock.Epoch, earlier.Height, earlier.Name, earlier.Epoch), nil
@@ -118,8 +117,6 @@ func findFirstBlockAfterEpoch(ctx context.Context, disks Disks, node Node, head 
 	for height := minHeight; minHeight < first.Height; height = minHeight + (first.Height-minHeight)/2 {
 		blocks, err := decodeListedBlocks(disks.ListBlocks(ctx, node.Name, height))
 		switch {
-		case errors.Is(err, agent.ErrUnsupported):
-			return first, nil
 		case err != nil:
 			return nil, err
 		case len(blocks) > 0 && blocks[0].Epoch > epoch && blocks[0].TimeMs != 0:
@@ -136,7 +133,7 @@ func findFirstBlockAfterEpoch(ctx context.Context, disks Disks, node Node, head 
 func findChainConflict(ctx context.Context, disks Disks, shorter, longer Node) (conflict string, err error) {
 	next, err := decodeListedBlocks(disks.ListBlocks(ctx, longer.Name, shorter.Height+1))
 	switch {
-	case err != nil && !errors.Is(err, agent.ErrUnsupported):
+	case err != nil:
 		return "", err
 	case len(next) > 0 && next[0].Parent == shorter.BlockID:
 		return "", nil
@@ -144,7 +141,7 @@ func findChainConflict(ctx context.Context, disks Disks, shorter, longer Node) (
 		return fmt.Sprintf("their blocks at height %d differ", shorter.Height), nil
 	}
 	conflict, err = disks.CompareDisks(ctx, shorter.Name, shorter.Height, longer.Name)
-	if conflict != "" || err != nil && !errors.Is(err, agent.ErrUnsupported) {
+	if conflict != "" || err != nil {
 		return conflict, err
 	}
 	shorterHead, shorterErr := decodeListedBlocks(disks.ListRecentBlocks(ctx, shorter.Name, shorter.Height))

@@ -60,7 +60,7 @@ func TestNoEpochStartsBesideADestroyedQuorumWithUnreadableRecords(t *testing.T) 
 	for index := range guard.Nodes {
 		guard.Nodes[index].Reason = "read the record: no disk is mounted"
 	}
-	require.ErrorIs(t, guard.checkDestroyedCannotVote(plan, host.Release{KeepsUnarchivedBlocks: true}, guard.destroyedNodes), inventory.ErrLiveQuorum)
+	require.ErrorIs(t, guard.checkDestroyedCannotVote(plan, guard.destroyedNodes), inventory.ErrLiveQuorum)
 }
 
 func TestNodeOnAHostWithoutItsGenesisRecordsTheEpochOrFails(t *testing.T) {

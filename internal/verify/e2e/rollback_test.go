@@ -67,39 +67,17 @@ func (n *testNetwork) waitForRelease(releaseName string) {
 	n.waitForStatus(storedNodeNames, "run the release "+releaseName, func(status client.Status) bool { return status.Release == releaseName })
 }
 
-func TestRollbackToRelease2KeepsEveryAnswer(t *testing.T) {
+func TestRollbackToRelease1IsRefusedAndChangesNoFile(t *testing.T) { checkRollbackIsRefused(t, 1) }
+
+func TestRollbackToRelease2IsRefusedAndChangesNoFile(t *testing.T) { checkRollbackIsRefused(t, 2) }
+
+func checkRollbackIsRefused(t *testing.T, release uint8) {
 	t.Parallel()
-	releasePath, n := buildStoredRelease(t, 2), newNetwork(t)
-	rows, load, validatorIDs := n.upgradeAndKill(2)
-
-	// The command line goes back too, so release 2 also reads the operator's files.
-	startProgram(n.ctx, t, releasePath, "--dir", n.directory, "release", "add", "previous", releasePath).expectExit(0)
-	startProgram(n.ctx, t, releasePath, "--dir", n.directory, "up", "--to-release", "previous").expectExit(0)
-	n.waitForRelease("previous")
-	n.waitForBlocks("n0", 4)
-	load.finishLoad()
-	rows = append(rows, n.readResults()[1:]...)
-	n.expectStoredNetworkWhole(rows)
-	require.Equal(t, validatorIDs, n.listValidatorIDs())
-
-	// The two releases also serve together, in a rolling upgrade and a rolling rollback.
-	load = n.startLoad()
-	for _, releaseName := range []string{"next", "previous"} {
-		n.runCommand("restart --all --to-release %s", releaseName)
-		n.waitForRelease(releaseName)
-	}
-	load.finishLoad()
-	n.expectStoredNetworkWhole(append(rows, n.readResults()[1:]...))
-	require.Equal(t, validatorIDs, n.listValidatorIDs())
-}
-
-func TestRollbackToRelease1IsRefusedAndChangesNoFile(t *testing.T) {
-	t.Parallel()
-	releasePath, n := buildStoredRelease(t, 1), newNetwork(t)
-	rows, load, validatorIDs := n.upgradeAndKill(1)
+	releasePath, n := buildStoredRelease(t, release), newNetwork(t)
+	rows, load, validatorIDs := n.upgradeAndKill(release)
 	n.runCommand("release add previous %s", releasePath)
 
-	const refusal = "cannot read the chain that"
+	const refusal = "starts no node on an earlier one"
 	hashes := n.hashNodeFiles()
 	for _, line := range []string{"up --to-release previous", "restart --all --force --to-release previous"} {
 		n.startCommand("%s", line).expectExit(1, refusal)
