@@ -79,7 +79,7 @@ type Network struct {
 
 // Parameters are the protocol settings that the network runs with. The genesis fixes them.
 type Parameters struct {
-	Consensus         string  `json:"consensus" enum:"locking,classic"`
+	Consensus         string  `json:"consensus" enum:"locking"`
 	Evidence          string  `json:"evidence" enum:"sampled,counted"`
 	SampleSize        int     `json:"sample_size"`
 	Theta             float64 `json:"theta"`

@@ -8,7 +8,7 @@ import (
 
 func TestGenesisOfTheClassicRuleRunsTheLockingRule(t *testing.T) {
 	parameters := DefaultParameters()
-	parameters.Consensus = Classic
+	parameters.Consensus = "classic"
 	created, err := NewGenesis(parameters, make(Accounts, AccountSize), []Validator{{ID: 1, Name: "n0", Site: "site0"}})
 	require.NoError(t, err)
 	require.Contains(t, string(created.Bytes()), `"consensus": "classic"`)

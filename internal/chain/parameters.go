@@ -9,13 +9,9 @@ import (
 // Rule names a consensus rule.
 type Rule string
 
-const (
-	// Locking is the default rule: Snowball preferences, with votes and locks in ballots.
-	Locking Rule = "locking"
-	// Classic is textbook Snowman. It keeps no locks, so it can fork, and only the simulator runs it,
-	// as a baseline. See journal/bug-classic-rule-forks.md.
-	Classic Rule = "classic"
-)
+// Locking is the only rule: Snowball preferences, with votes and locks in ballots. Textbook Snowman keeps no
+// locks, so it can fork. See journal/bug-classic-rule-forks.md.
+const Locking Rule = "locking"
 
 // Evidence names what finalizes a block under the locking rule.
 type Evidence string
@@ -74,7 +70,7 @@ func (p Parameters) Upgrade() Parameters {
 	if defaults := DefaultParameters(); p.Evidence == "" {
 		p.Evidence, p.SampleSize, p.QueryRate, p.Epsilon = defaults.Evidence, defaults.SampleSize, defaults.QueryRate, min(p.Epsilon, defaults.Epsilon)
 	}
-	if p.Consensus == Classic {
+	if p.Consensus == "classic" {
 		p.Consensus = Locking
 	}
 	return p
@@ -108,7 +104,7 @@ func (p Parameters) Validate() error {
 			violations = append(violations, fmt.Errorf(format, arguments...))
 		}
 	}
-	require(p.Consensus == Locking || p.Consensus == Classic, "consensus %q must be %q or %q", p.Consensus, Locking, Classic)
+	require(p.Consensus == Locking, "consensus %q must be %q, since a rule without locks can fork", p.Consensus, Locking)
 	require(p.Evidence == SampledEvidence || p.Evidence == CountedEvidence, "evidence %q must be %q or %q", p.Evidence, SampledEvidence, CountedEvidence)
 	require(p.SampleSize >= 5 && p.SampleSize <= 64, "sample size %d must satisfy 5 <= k <= 64", p.SampleSize)
 	require(p.Theta >= (1+ForgetfulShare)/2,

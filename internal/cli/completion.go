@@ -25,14 +25,10 @@ func registerCompletions(app *application, command *cobra.Command) {
 		}
 		return names
 	})
-	rules := []string{string(chain.Locking)}
-	if command.Name() == "measure" {
-		rules = append(rules, string(chain.Classic))
-	}
 	for name, complete := range map[string]cobra.CompletionFunc{
 		"dir":        cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 		"health":     cobra.FixedCompletions(cluster.HealthValues, cobra.ShellCompDirectiveNoFileComp),
-		"consensus":  cobra.FixedCompletions(rules, cobra.ShellCompDirectiveNoFileComp),
+		"consensus":  cobra.FixedCompletions([]string{string(chain.Locking)}, cobra.ShellCompDirectiveNoFileComp),
 		"site":       app.completeNodeField(func(node inventory.Node) string { return node.Site }),
 		"host":       app.completeNodeField(func(node inventory.Node) string { return node.Host }),
 		"release":    completeReleases,

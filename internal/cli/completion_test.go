@@ -22,7 +22,6 @@ func TestCompletionOffersTheNetworksNames(t *testing.T) {
 	}
 	expectCandidates("drain", "")
 	expectCandidates("up --consensus", "locking")
-	expectCandidates("sim measure --consensus", "locking classic")
 
 	t.Cleanup(func() { runJSONCommand(t, directory, "down --delete", 0) })
 	runJSONCommand(t, directory, "up --nodes 3 --sites 2 --accounts 10", 0)

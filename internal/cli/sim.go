@@ -94,7 +94,7 @@ func newSimMeasureCommand(app *application) *cobra.Command {
 	}
 	command.Long = command.Short + ".\n\nCases: " + strings.Join(command.ValidArgs, ", ") + ". The default is all."
 	parameters, flags := addRuleFlags(command), command.Flags()
-	flags.StringVar((*string)(&parameters.Consensus), "consensus", string(chain.Locking), "locking or classic")
+	flags.StringVar((*string)(&parameters.Consensus), "consensus", string(chain.Locking), "consensus `rule`")
 	flags.IntVar(&parameters.Proposers, "proposers", parameters.Proposers, "validators that race at every height")
 	seed := flags.Uint64("seed", 1, "the seed")
 	nodeCount := flags.Int("nodes", 200, "validators")

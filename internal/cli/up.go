@@ -70,7 +70,7 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 	flags.Float64Var(&options.MinReady, "min-ready", 0, describe("share of the nodes that must serve", fmt.Sprint(cluster.DefaultMinReady, ", and none may exit")))
 
 	parameters, defaults := &options.Parameters, chain.DefaultParameters()
-	flags.StringVar((*string)(&parameters.Consensus), "consensus", "", describe("consensus `rule`; only the simulator runs another", defaults.Consensus))
+	flags.StringVar((*string)(&parameters.Consensus), "consensus", "", describe("consensus `rule`", defaults.Consensus))
 	flags.StringVar((*string)(&parameters.Evidence), "evidence", "", describe("`kind` of evidence that finalizes a block: sampled or counted", defaults.Evidence))
 	flags.IntVar(&parameters.Proposers, "proposers", 0, describe("validators that race at every height", defaults.Proposers))
 	flags.IntVar(&parameters.SampleSize, "sample-size", 0, describe("validators that one round asks", defaults.SampleSize))

@@ -41,12 +41,12 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	config := engine.Config{Genesis: n.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed)), ClockOrigin: time.Now()}
+	config := engine.Config{Genesis: n.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed)), ReadWallClock: time.Now}
 	config.IsDiskUnverified = n.storage.Log.IsUnverified()
 	if header, id, err := n.storage.History.ReadHeader(state.Height); err == nil && id == state.BlockID {
 		config.RootHeader = &header
 	}
-	runner := &engineRunner{network: s.network, metrics: n.metrics, queues: newWorkQueues(), startedAt: config.ClockOrigin, bootClock: n.bootClock, engine: engine.New(config, state), epochFilter: &s.epochFilter}
+	runner := &engineRunner{network: s.network, metrics: n.metrics, queues: newWorkQueues(), startedAt: time.Now(), bootClock: n.bootClock, engine: engine.New(config, state), epochFilter: &s.epochFilter}
 	runner.engine.SetSignatureCheck(n.verifier.VerifyAll)
 	runner.engine.SetRosterUnverified(discoveryReason)
 	if n.genesis.Parameters.IsSnapshotHeight(state.Height) {

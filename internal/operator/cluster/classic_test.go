@@ -10,7 +10,7 @@ import (
 
 func TestNewNetworkRefusesTheClassicRule(t *testing.T) {
 	t.Parallel()
-	err := newNetwork(t).Create(t.Context(), UpOptions{NodeCount: 3, AccountCount: 10, Parameters: chain.Parameters{Consensus: chain.Classic}})
+	err := newNetwork(t).Create(t.Context(), UpOptions{NodeCount: 3, AccountCount: 10, Parameters: chain.Parameters{Consensus: "classic"}})
 	require.ErrorAs(t, err, new(OptionError))
 	require.ErrorContains(t, err, "can fork")
 }

@@ -94,9 +94,6 @@ func (o UpOptions) Validate() error {
 // ValidateForCreation checks what matters only for a new network, before any file is written.
 func (o UpOptions) ValidateForCreation() error {
 	nodeCount, siteCount := cmp.Or(o.NodeCount, DefaultNodeCount), o.GetSiteCount()
-	if o.Parameters.Consensus == chain.Classic {
-		return newOptionError("consensus %q can fork after a crash or a partition: use %q, or compare the two with 'snownet sim measure --consensus classic'", chain.Classic, chain.Locking)
-	}
 	if err := snow.CheckSafety(o.chooseGenesisParameters(), nodeCount); err != nil {
 		return OptionError{err}
 	}

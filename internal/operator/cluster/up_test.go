@@ -106,7 +106,7 @@ func TestUpRefusesContradictions(t *testing.T) {
 	}
 	for _, options := range []UpOptions{
 		{NodeCount: 4}, {AccountCount: 11}, {Balance: new(uint64(8))}, {Balances: []uint64{7}}, {SiteCount: 2}, {SiteRoundTrips: roundTrips[:1]},
-		{ArchiveCount: new(1)}, {Parameters: chain.Parameters{Consensus: chain.Classic}}, {RetentionBytes: 1 << 30}, {Release: "v2"},
+		{ArchiveCount: new(1)}, {Parameters: chain.Parameters{Evidence: chain.CountedEvidence}}, {RetentionBytes: 1 << 30}, {Release: "v2"},
 		{HostAddresses: []string{"127.0.0.1:1"}},
 	} {
 		if _, ok := errors.AsType[OptionError](network.Create(t.Context(), options)); !ok {

@@ -19,7 +19,7 @@ import (
 
 const (
 	lengthSize   = 4
-	maxBatchSize = 4 + chain.MaxBlockTransfers*chain.TransferSize
+	maxBatchSize = 4 + chain.MaxBlockTransfers*chain.MaxTransferSize
 )
 
 // openTransferStream signs a chain's transfers on this machine, so that the host which stores the

@@ -58,7 +58,7 @@ func TestHostReceivesSignedTransfersAndNoAccountKey(t *testing.T) {
 }
 
 func FuzzReadBatch(f *testing.F) {
-	f.Add(chain.AppendTransfers([]byte{0, 0, 0, 4 + chain.TransferSize}, make([]chain.Transfer, 1)))
+	f.Add(chain.AppendTransfers([]byte{0, 0, 0, 4 + 1 + chain.TransferSize}, make([]chain.Transfer, 1)))
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if transfers, err := readBatch(bytes.NewReader(data)); err == nil {

@@ -1,25 +1,20 @@
 package execution
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
-func TestWithdrawalVoidsARequestInAnUndecidedBlock(t *testing.T) {
+// Another validator may have accepted the undecided block already, so nothing that follows it can void its request.
+func TestRequestInAnUndecidedBlockPrecedesItsWithdrawal(t *testing.T) {
 	r := newRollout(t, 3)
 	r.acceptBlock(r.listAnnouncements(r.upgraded, r.validators)...)
-	request, withdrawal := r.listRequest(nextRules), r.listRequest(chain.Rules2)
-	r.acceptBlock(request...)
-	r.acceptBlock(withdrawal...)
-	var violation error
-	if inForce := r.upgraded.Schedule.InForce; inForce != chain.Rules2 {
-		require.Equal(t, nextRules, inForce)
-		violation = fmt.Errorf("version %d is in force, although it was withdrawn before its block was accepted", inForce)
-	}
-	knownissue.ExpectFailure(t, "rule-request-in-undecided-block", violation)
+	withdrawal := chain.RosterChange{Kind: chain.Activate, RequestHeight: r.upgraded.Height, Validator: r.validators[0], Rules: chain.Rules2}
+	r.acceptBlock(r.listRequest(nextRules)...)
+	r.acceptBlock(withdrawal)
+	require.Equal(t, nextRules, r.upgraded.Schedule.InForce)
+	require.False(t, r.upgraded.IsEffective(withdrawal), "a node stops repeating the withdrawal")
 }

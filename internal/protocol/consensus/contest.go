@@ -110,20 +110,18 @@ type Opinion struct {
 	snow.Opinion
 }
 
-// TallyPreferences counts a closed round that drew the slots in drawn and heard from those in answered.
+// TallyPreferences counts a closed round that heard from the slots in answered.
 // opensBallots says that the round was sent to settle a split.
-func (c *Chain) TallyPreferences(drawn, answered []roster.Slot, opinions []Opinion, opensBallots bool) {
+func (c *Chain) TallyPreferences(answered []roster.Slot, opinions []Opinion, opensBallots bool) {
 	c.attachBlocks() // A block that has just been verified competes in this round.
 	var matching []snow.Opinion
 	c.tree.forEachParent(func(parent *Node) {
 		isActive := func(slot roster.Slot) bool { return c.state.Roster.GetMember(slot).IsActive(parent.Height + 1) }
-		countActive := func(slots []roster.Slot) (count int) {
-			for _, slot := range slots {
-				if isActive(slot) {
-					count++
-				}
+		answerCount := 0
+		for _, slot := range answered {
+			if isActive(slot) {
+				answerCount++
 			}
-			return count
 		}
 		matching = matching[:0]
 		for _, opinion := range opinions {
@@ -131,7 +129,7 @@ func (c *Chain) TallyPreferences(drawn, answered []roster.Slot, opinions []Opini
 				matching = append(matching, opinion.Opinion)
 			}
 		}
-		if parent.Height < c.GetHorizon() && parent.decision.TallyPreferences(countActive(drawn), countActive(answered), matching, opensBallots) {
+		if parent.Height < c.GetHorizon() && parent.decision.TallyPreferences(answerCount, matching, opensBallots) {
 			c.step.Counters.NearEvenSplits++
 		}
 	})
@@ -190,8 +188,5 @@ func (c *Chain) BuildBranch(fromHeight uint64, scratch []snow.Stance) message.Br
 // BuildReport returns the durable progress that every answer states.
 func (c *Chain) BuildReport(isDiskChecked bool) message.Report {
 	greatestHeight := max(c.state.Height, c.log.durable.greatestLockHeight)
-	if c.step.Parameters.Consensus == chain.Classic {
-		greatestHeight = c.GetTip().Height // It has no locks; a preference can finalize a block.
-	}
 	return message.Report{AcceptedHeight: c.state.Height, GreatestHeight: greatestHeight, IsDiskChecked: isDiskChecked}
 }

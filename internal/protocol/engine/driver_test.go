@@ -87,7 +87,7 @@ func (s *script) restart(invalidName string) {
 	s.now += time.Millisecond
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(uint64(s.now), 0)) }
 	s.processes["previous"], s.processes["current"] = s.processes["current"], newRandom().Uint64()>>1|1 // As engine.New draws it.
-	s.engine = engine.New(engine.Config{Genesis: s.genesis, Self: s.self, Random: newRandom()}, execution.NewState(s.genesis, s.accounts))
+	s.engine = engine.New(engine.Config{Genesis: s.genesis, Self: s.self, Random: newRandom(), ReadWallClock: func() time.Time { return time.Time{} }}, execution.NewState(s.genesis, s.accounts))
 	s.unsynced, s.openRounds = nil, nil
 	for _, record := range s.synced {
 		_, err := s.engine.Restore(record)

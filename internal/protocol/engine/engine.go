@@ -1,7 +1,7 @@
 // Package engine is the validator as a pure state machine.
 //
 // A driver feeds it inputs, calls Step, and carries out the Output. The engine has no goroutine,
-// socket, file or clock, and takes its randomness from Config, so the node and the simulator run
+// socket or file, and takes its randomness and its wall clock from Config, so the node and the simulator run
 // the same code and a seed replays a run. It is not safe for concurrent use.
 //
 // The engine only coordinates. Each of the packages consensus, peers, readiness, fetch, aggregate, poll,
@@ -36,8 +36,8 @@ type Config struct {
 	Self    chain.Validator
 	// Random draws the samples. In production its seed must be secret.
 	Random *rand.Rand
-	// ClockOrigin is the wall time at which the engine's clock reads 0. It only dates proposals.
-	ClockOrigin time.Time
+	// ReadWallClock only dates proposals. It is called for each one, since the wall clock may be corrected at any time.
+	ReadWallClock func() time.Time
 	// RootHeader is the header of the block at the state's height, or nil if the node does not store it.
 	RootHeader *chain.Header
 	// IsDiskUnverified says that the machine shows signs of a restore or of damage, which may have cost votes.
@@ -70,7 +70,7 @@ type Engine struct {
 func New(config Config, state *execution.State) *Engine {
 	e := &Engine{step: &step.Context{
 		Genesis: config.Genesis, Parameters: &config.Genesis.Parameters, Self: config.Self, Random: config.Random,
-		ClockOrigin: config.ClockOrigin, Process: config.Random.Uint64()>>1 | 1,
+		ReadWallClock: config.ReadWallClock, Process: config.Random.Uint64()>>1 | 1,
 	}}
 	e.chain = consensus.New(e.step, state)
 	e.chain.SetRootHeader(config.RootHeader)

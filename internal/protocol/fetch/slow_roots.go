@@ -31,7 +31,7 @@ func (f *Fetcher) noteRootDelay(sent delegation, hasTimedOut bool) {
 // findExtraRoot returns a hop that duplicates the one to a root, if that is slow. A notice and the first
 // block of a takeover always get one, since their sender has not measured the roots.
 func (f *Fetcher) findExtraRoot(block *chain.Block, hop relay.Hop) (extra relay.Hop, found bool) {
-	isTakeover := block.Flags.Has(chain.FlagNotice) || block.Successor != 0 && !block.Flags.Has(chain.FlagOwned) && f.step.Parameters.Consensus == chain.Locking
+	isTakeover := block.Flags.Has(chain.FlagNotice) || block.Successor != 0 && !block.Flags.Has(chain.FlagOwned)
 	isNeeded := f.step.Now < f.slowUntil[f.peers.GetID(hop.To)] || isTakeover && hop.FailureCount == 0
 	if !isNeeded || !hop.Assignment.CoversSite() || hop.FailureCount >= maxExtraRoots {
 		return relay.Hop{}, false

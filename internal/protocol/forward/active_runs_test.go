@@ -9,7 +9,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/mempool"
-	"rowena.example/snownet/internal/protocol/message"
 )
 
 // attachNonces extends the preferred chain by a block that uses nonces of account 1.
@@ -136,53 +135,4 @@ func TestLookaheadIsNoBacklogAtTheProposer(t *testing.T) {
 			require.Equal(t, overdueCount, h.CountUnverified())
 		})
 	}
-}
-
-// A proposer of release 2 takes every waiting transfer, and refuses overdue ones once it holds release2Backlog of any kind.
-func TestWaitingTransfersLeaveRoomAtAProposerOfRelease2(t *testing.T) {
-	const release2Backlog, collectorCount, waitingCount = 16384, 4, 4096
-	held := map[chain.NonceKey]bool{}
-	respond := func(batch sentBatch, ack *message.Ack) bool {
-		for index, age := range batch.Ages {
-			if age >= mempool.OverdueAge && len(held) >= release2Backlog {
-				ack.Refused = append(ack.Refused, uint16(index))
-			} else {
-				held[batch.Transfers.Transfers[index].NonceKey()] = true
-			}
-		}
-		return true
-	}
-	var h *holder
-	for collector := range uint64(collectorCount) {
-		h = newHolderAtGapLimit(t, 9)
-		for offset := range uint64(waitingCount) {
-			h.receiveTransfer(newTransfer(1, (collector+1)<<20+offset), 0)
-		}
-		h.run(time.Second, respond)
-	}
-	overdue := newTransfer(2, 0)
-	h.receiveTransfer(overdue, overdueAge)
-	require.NotZero(t, countTransfers(h.run(time.Second, respond)))
-	require.True(t, held[overdue.NonceKey()], "the proposer holds %d transfers", len(held))
-
-	h.receiveTransfer(newTransfer(1, nextNonceAtLimit+1), 0)
-	h.receiveTransfer(newTransfer(1, nextNonceAtLimit), 0)
-	require.Equal(t, 2, countTransfers(h.run(200*time.Millisecond, respond)), "consecutive nonces")
-}
-
-func TestClosedGapReleasesASpreadRunToAProposerOfRelease2(t *testing.T) {
-	sendAfterClosedGap := func(waitingCount uint64) int {
-		h := newHolderAtGapLimit(t, 9)
-		for index := range waitingCount {
-			h.receiveTransfer(newTransfer(1, 1<<20+4*index), overdueAge)
-			if index%1024 == 0 {
-				h.run(50*time.Millisecond, nil)
-			}
-		}
-		require.Zero(t, countTransfers(h.run(time.Second, nil)))
-		h.attachNonces(1)
-		return countTransfers(h.run(time.Second, nil))
-	}
-	require.Equal(t, 50, sendAfterClosedGap(50))
-	require.LessOrEqual(t, sendAfterClosedGap(8000), 16384/4+1, "a quarter of release 2's backlog, and one for the gap")
 }

@@ -61,8 +61,6 @@ type delegation struct {
 	nextSendAt time.Duration
 	// slowestAck is the longest time that an acknowledgement has taken, or 0.
 	slowestAck time.Duration
-	// unsupported holds the peers that run a release without delegation. Each gets only one batch.
-	unsupported []chain.ValidatorID
 }
 
 type delegatedBatch struct {
@@ -109,7 +107,7 @@ func (f *Forwarder) delegateWaiting() {
 	f.step.WakeAt(d.nextSendAt)
 	d.unacked = slices.DeleteFunc(d.unacked, func(sent delegatedBatch) bool { return now >= max(sent.deadline, sent.sentAt+d.timeout) })
 	slots := f.peers.DrawStratified(1)
-	if len(slots) == 0 || f.peers.IsSelf(slots[0]) || slices.Contains(d.unsupported, f.peers.GetID(slots[0])) {
+	if len(slots) == 0 || f.peers.IsSelf(slots[0]) {
 		return
 	}
 	receiver, isInFlight := f.peers.GetID(slots[0]), map[*mempool.Entry]bool{}
@@ -147,10 +145,6 @@ func (d *delegation) noteAck(now time.Duration, ack message.Ack) {
 	}
 	sent := d.unacked[index]
 	d.unacked, d.slowestAck = slices.Delete(d.unacked, index, index+1), max(d.slowestAck, now-sent.sentAt, 1)
-	if ack.NextHeight != message.DelegatedHeight { // The peer has taken the batch as a first hop, which expires.
-		d.unsupported = append(d.unsupported, sent.to)
-		return
-	}
 	for i, entry := range sent.entries {
 		if _, isRefused := slices.BinarySearch(ack.Refused, uint16(i)); !isRefused {
 			entry.IsDelegated, d.progressAt = true, now

@@ -17,13 +17,13 @@ import (
 )
 
 // deliverTransfers delivers the stream messages of leaver to peer, and the acknowledgements back. It reports whether
-// any was a delegation. Unless hasDelegation is set, peer reads them as a release without delegation does.
-func deliverTransfers(leaver, peer *holder, hasDelegation bool) (wasDelegated bool) {
+// any was a delegation.
+func deliverTransfers(leaver, peer *holder) (wasDelegated bool) {
 	for _, sent := range leaver.PopOutput().Messages {
 		reader := wire.NewReader(sent.Prefix)
 		if kind, _ := message.ReadHeader(&reader); len(sent.Prefix) > 0 && kind == message.KindTransfers {
 			batch := message.ReadTransfers(&reader)
-			wasDelegated, batch.IsDelegated = wasDelegated || batch.IsDelegated, batch.IsDelegated && hasDelegation
+			wasDelegated = wasDelegated || batch.IsDelegated
 			peer.ReceiveTransfers(leaver.Self.ID, &batch)
 			_, acks := peer.PopPackets(message.KindAck)
 			leaver.NoteAck(message.ReadAck(acks[0]))
@@ -37,24 +37,9 @@ func runDelegation(leaver, peer *holder, duration time.Duration) {
 	const stepInterval = 25 * time.Millisecond
 	for endAt := leaver.Now + duration; leaver.Now < endAt; leaver.Now += stepInterval {
 		leaver.Step()
-		deliverTransfers(leaver, peer, true)
+		deliverTransfers(leaver, peer)
 		runForwarder(peer.Validator, peer.Forwarder, stepInterval)
 	}
-}
-
-func TestPeerWithoutDelegationTakesNoTransfersOver(t *testing.T) {
-	leaver, peer := newHolderAtGapLimit(t, 4), newHolderAtGapLimit(t, 4)
-	require.NoError(t, leaver.Submit(newTransfer(1, nextNonceAtLimit+1), overdueAge))
-	leaver.BeginDelegation(time.Minute)
-	for isAnswered := false; !isAnswered; leaver.Now += time.Millisecond {
-		require.False(t, leaver.HasFinished())
-		leaver.Step()
-		isAnswered = deliverTransfers(leaver, peer, false)
-	}
-	require.False(t, leaver.HasFinished())
-	runDelegation(leaver, peer, 5*time.Second)
-	require.True(t, leaver.HasFinished())
-	require.Equal(t, 1, peer.CountPending())
 }
 
 func TestSilentPeerDoesNotUseUpTheDelegationTimeout(t *testing.T) {
@@ -73,7 +58,7 @@ func TestSilentPeerDoesNotUseUpTheDelegationTimeout(t *testing.T) {
 			}
 			return sent.To == silentID
 		})
-		deliverTransfers(leaver, peer, true)
+		deliverTransfers(leaver, peer)
 		runForwarder(peer.Validator, peer.Forwarder, 5*time.Millisecond)
 	}
 	runForwarder(peer.Validator, peer.Forwarder, 100*time.Millisecond)
@@ -114,7 +99,7 @@ func TestSlowAcknowledgementsCauseFewCopies(t *testing.T) {
 		for _, sent := range leaver.PopOutput().Messages {
 			reader := wire.NewReader(sent.Prefix)
 			if kind, _ := message.ReadHeader(&reader); len(sent.Prefix) > 0 && kind == message.KindTransfers {
-				acks[leaver.Now+ackDelay] = message.Ack{Stamp: message.ReadTransfers(&reader).Stamp, NextHeight: message.DelegatedHeight}
+				acks[leaver.Now+ackDelay] = message.Ack{Stamp: message.ReadTransfers(&reader).Stamp}
 				copyCount++
 			}
 		}

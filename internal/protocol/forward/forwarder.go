@@ -42,7 +42,6 @@ type Forwarder struct {
 	inbox         inbox
 	stream        stream
 	delegation    delegation
-	releaseProbe  releaseProbe
 
 	datagramLimits datagramLimits
 

@@ -87,9 +87,7 @@ func (f *Forwarder) ReceiveTransfers(from chain.ValidatorID, batch *message.Tran
 
 func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 	box, ack := &f.inbox, message.Ack{Stamp: batch.Stamp, NextHeight: f.nextHeight}
-	if batch.IsDelegated {
-		ack.NextHeight = message.DelegatedHeight
-	} else if box.seal.isSet && ack.NextHeight != 0 {
+	if box.seal.isSet && ack.NextHeight != 0 {
 		ack.NextHeight++
 	}
 	for i := range batch.Transfers {

@@ -96,10 +96,7 @@ func (f *Forwarder) checkEntries(l *link) {
 		case state == ledger.NonceExpired && f.isSettled(entry.NonceKey()):
 			f.expireTransfers(entry.NonceKey())
 		case !entry.IsTaken():
-		case state == ledger.NonceWaiting || state == ledger.NonceUnused && !f.reserveGap(l, &budget, tip, entry) && !f.reserveRelease2Room(l):
-			if isPool && f.forwardsWaiting(l) {
-				f.probeProposers() // The answer must be known before a gap closes.
-			}
+		case state == ledger.NonceWaiting || state == ledger.NonceUnused && !f.reserveGap(l, &budget, tip, entry):
 			if f.parkEntry(l, entry, ledger.NonceWaiting); f.isLookaheadDue(entry) && f.forwardsWaiting(l) {
 				l.Requeue(now, entry)
 			}

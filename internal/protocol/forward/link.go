@@ -94,7 +94,6 @@ func (f *Forwarder) followProposers() {
 		f.proposers = append(f.proposers, f.peers.GetID(slot))
 	}
 	f.pool.unacked, f.pool.unackedSince, f.pool.recentAt, f.pool.overdueAt = nil, 0, 0, 0
-	f.releaseProbe = releaseProbe{}
 	f.requeuePool(f.chain.GetTip())
 }
 
@@ -276,12 +275,13 @@ func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.
 		}
 		if isUsable = isUsable || f.isForwardable(entry, state); !isUsable {
 			f.parkEntry(l, entry, state)
-		} else if l == &f.pool && (state == ledger.NonceWaiting || entry.LookaheadAt != 0) {
-			f.probeProposers()
 		}
 		return isUsable
 	})
 }
+
+// forwardsWaiting reports whether the next hop of l may get transfers that await earlier nonces.
+func (f *Forwarder) forwardsWaiting(l *link) bool { return l != &f.pool || !f.isProposer() }
 
 func (f *Forwarder) isForwardable(entry *mempool.Entry, state ledger.NonceState) bool {
 	return state == ledger.NonceUnused || state == ledger.NonceWaiting && !entry.IsOverdue(f.step.Now)
@@ -317,7 +317,6 @@ func (f *Forwarder) NoteAck(ack message.Ack) {
 	f.backupProbes = slices.DeleteFunc(f.backupProbes, func(sent packet) bool { return sent.stamp == ack.Stamp })
 	f.datagramLimits.noteLateAck(ack.Stamp)
 	f.stream.noteAck(ack.Stamp)
-	f.releaseProbe.noteAck(ack)
 	f.delegation.noteAck(f.step.Now, ack)
 }
 

@@ -47,9 +47,6 @@ func (h *holder) forwardAndAcknowledge(duration time.Duration) (sent []chain.Tra
 		for _, batch := range batches {
 			sent = append(sent, batch.Transfers...)
 			ack := message.Ack{Stamp: batch.Stamp, NextHeight: h.Chain.GetTip().Height + 1}
-			if batch.IsDelegated {
-				ack.NextHeight = message.DelegatedHeight
-			}
 			h.NoteAck(ack)
 		}
 	}

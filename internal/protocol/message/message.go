@@ -114,7 +114,6 @@ func ReadBlockPrefix(reader *wire.Reader) BlockPrefix {
 type Ack struct {
 	Stamp uint64
 	// NextHeight is set by a proposer: the height of the block that will hold the acknowledged transfers.
-	// For a delegated batch, any receiver sets it to DelegatedHeight.
 	NextHeight uint64
 	// Refused lists the indexes, in rising order, of the transfers that the receiver has no room for.
 	// For a block, any entry refuses its assignment.

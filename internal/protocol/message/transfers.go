@@ -25,9 +25,6 @@ const (
 
 const delegatedFlag = 1 << 1
 
-// DelegatedHeight is the Ack.NextHeight of a receiver that has understood Transfers.IsDelegated. It promises no block.
-const DelegatedHeight uint64 = math.MaxUint64
-
 // Transfers is a batch on its way to the proposer.
 type Transfers struct {
 	// Stamp, unless it is 0, asks for an Ack.

@@ -211,13 +211,9 @@ func (v *View) rebuildPopulation() {
 	}
 	// Without a quorum, rounds ask everyone, to find the peers that come back. The spans still
 	// count only the live members, which understates the population, and so is safe.
-	if v.pollsEveryone() {
+	if !v.hasQuorum {
 		v.population, v.suspects = append(v.population, v.suspects...), v.suspects[:0]
 	}
-}
-
-func (v *View) pollsEveryone() bool {
-	return !v.hasQuorum || v.step.Parameters.Consensus == chain.Classic
 }
 
 func (v *View) rebuildSites() {
@@ -240,7 +236,7 @@ func (v *View) rebuildSites() {
 	v.bySite, v.localPopulation = v.bySite[:0], v.localPopulation[:0]
 	for index, site := range sites {
 		for _, member := range site {
-			if member.Live || v.pollsEveryone() {
+			if member.Live || !v.hasQuorum {
 				v.bySite = append(v.bySite, member.Slot)
 			}
 			if member.Live && index == 0 && !v.IsSelf(member.Slot) {

@@ -182,7 +182,7 @@ func (p *Poller) CloseRounds() {
 		isComplete, isLate := len(r.answered) == len(r.slots), p.step.AwaitDeadline(r.deadline)
 		if r.isRepresentative && (isLate || p.canTally(r)) {
 			r.isRepresentative = false
-			p.chain.TallyPreferences(r.slots, r.answered, r.opinions, r.awaited.Event == message.PreferenceEvent)
+			p.chain.TallyPreferences(r.answered, r.opinions, r.awaited.Event == message.PreferenceEvent)
 		}
 		if !isLate && (!isComplete || r.isRepresentative) {
 			return false

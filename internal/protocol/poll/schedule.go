@@ -124,10 +124,6 @@ func (p *Poller) StartRounds(hasWork bool) {
 	s := &p.schedule
 	s.contests = p.chain.AppendContests(s.contests[:0])
 	hasWork = hasWork || len(p.chain.ListUndecided()) > 0 || p.fetcher.HasMissingBlocks() || !p.peers.HasQuorum()
-	if p.step.Parameters.Consensus == chain.Classic {
-		p.startPlainRound(hasWork || p.gates.NeedsReports(), 0)
-		return
-	}
 	s.usesGossip = p.shouldGossip()
 	if !p.startPreferenceRound() || !s.usesGossip && !p.startFirstRounds() {
 		return // The next queries are theirs.

@@ -69,8 +69,7 @@ func (p *Proposer) isRacing() bool { return p.step.Parameters.Proposers > 1 }
 // ownsChildOf reports whether this process may mark a child of parent as owned.
 func (p *Proposer) ownsChildOf(parent *consensus.Node) bool {
 	header := parent.GetHeader()
-	return header.Successor == p.step.Self.ID && header.SuccessorProcess == p.step.Process && parent.Height >= p.ownedHeight &&
-		p.step.Parameters.Consensus == chain.Locking
+	return header.Successor == p.step.Self.ID && header.SuccessorProcess == p.step.Process && parent.Height >= p.ownedHeight
 }
 
 // Step proposes if this node's turn has come.
@@ -158,7 +157,7 @@ func (p *Proposer) proposeBlock(parent *consensus.Node) {
 	}
 	header := chain.Header{
 		Proposer: p.step.Self.ID, Process: p.step.Process, Position: p.getPosition(parent.Height + 1), SnapshotHash: snapshotHash,
-		TimeMs: p.step.ClockOrigin.Add(p.step.Now).UnixMilli(), IntervalMs: p.getIntervalMs(parent),
+		TimeMs: p.step.ReadWallClock().UnixMilli(), IntervalMs: p.getIntervalMs(parent),
 	}
 	selection, isReady := p.forwarder.SelectTransfers(parent, p.getTargetSize())
 	if !isReady {

@@ -31,7 +31,7 @@ func (p *Proposer) chooseRacingParent() *consensus.Node {
 	}
 	parent := p.chain.FindNode(tip.Block.Parent)
 	switch {
-	case parent.HasVotedOnChildren() || !p.isLocking():
+	case parent.HasVotedOnChildren():
 		return tip
 	case (p.last == nil || p.last.Height < tip.Height) && p.step.Now < tip.ArrivedAt+proposer.BlockInterval/4:
 		return parent

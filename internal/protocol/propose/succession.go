@@ -19,8 +19,6 @@ type offer struct {
 	message.Offer
 }
 
-func (p *Proposer) isLocking() bool { return p.step.Parameters.Consensus == chain.Locking }
-
 // ReceiveOffer keeps and acknowledges a peer's offer.
 func (p *Proposer) ReceiveOffer(from chain.ValidatorID, received message.Offer) {
 	p.offers = slices.DeleteFunc(p.offers, func(kept offer) bool { return kept.from == from || !p.isCurrent(kept) })

@@ -291,7 +291,7 @@ func (p *Proposer) sendNotice(accused chain.ValidatorID, fault chain.BlockFlags)
 		return false
 	}
 	notice := chain.NewBlock(chain.Header{
-		Rules: chain.Rules2, Height: p.chain.GetTip().Height, Epoch: p.step.Epoch, Proposer: p.step.Self.ID, Process: p.step.Process,
+		Format: chain.CurrentFormat, Rules: chain.Rules2, Height: p.chain.GetTip().Height, Epoch: p.step.Epoch, Proposer: p.step.Self.ID, Process: p.step.Process,
 		Flags: chain.FlagNotice | fault, Successor: accused,
 	}, nil, p.findEvidence(fault))
 	p.ReceiveNotice(&notice.Header)

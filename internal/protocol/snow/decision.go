@@ -174,9 +174,6 @@ func (d *Decision) awaitsSnowball() bool {
 
 // Observe records the stance of the member in slot as soon as it is heard, in or out of a round.
 func (d *Decision) Observe(slot roster.Slot, stance *Stance) {
-	if d.parameters.Consensus == chain.Classic {
-		return
-	}
 	if stance.Accepted {
 		d.acceptedByPeer = stance.Preferred
 	}
@@ -216,16 +213,10 @@ func (d *Decision) NoteSplit(leader Choice) {
 }
 
 // TallyPreferences counts one closed round whose sample represents the roster. answerCount of its
-// sampleSize members answered, and opinions are those of the ones whose preferred chain includes this
+// members answered, and opinions are those of the ones whose preferred chain includes this
 // parent. It reports whether this was the first round on rivals and none of them had over 60%.
 // The validator moves to a new ballot only if opensBallot.
-func (d *Decision) TallyPreferences(sampleSize, answerCount int, opinions []Opinion, opensBallot bool) (isNearEven bool) {
-	if d.parameters.Consensus == chain.Classic {
-		if d.decided.IsZero() && sampleSize > 0 && d.snowball.tallyClassic(opinions, sampleSize) {
-			d.decided, d.basis, d.snowball.preferred = d.snowball.streakChild, Sampled, d.snowball.streakChild
-		}
-		return false
-	}
+func (d *Decision) TallyPreferences(answerCount int, opinions []Opinion, opensBallot bool) (isNearEven bool) {
 	isNearEven = d.snowball.tallyMajority(opinions)
 	if opensBallot && d.shouldOpenBallot(answerCount, opinions) {
 		d.nextBallot = max(d.nextBallot, d.vote.Ballot+1)
@@ -320,7 +311,7 @@ func (d *Decision) followLeadingVote(quorumSize int) {
 // if unchanged. The caller logs them, and calls ConfirmDurable after the sync.
 func (d *Decision) Advance() (newVote, newLock Choice) {
 	preference := d.GetPreference()
-	if preference.IsZero() || d.parameters.Consensus == chain.Classic || d.awaitsSnowball() {
+	if preference.IsZero() || d.awaitsSnowball() {
 		return Choice{}, Choice{}
 	}
 	if d.highestLock.isAfter(d.lock) && !d.vote.isAfter(d.highestLock) {

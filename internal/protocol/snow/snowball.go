@@ -8,15 +8,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-const (
-	// maxLead bounds how far a child's wins trail the leader's, so that a preference built up
-	// during a long partition is overturned in four rounds.
-	maxLead = 3
-
-	// The textbook rule: α = 15 of k = 20, and β = 20.
-	classicQuorumShare = 0.75
-	classicStreak      = 20
-)
+// maxLead bounds how far a child's wins trail the leader's, so that a preference built up
+// during a long partition is overturned in four rounds.
+const maxLead = 3
 
 // Opinion is the part of a Stance that Snowball counts.
 type Opinion struct {
@@ -31,17 +25,12 @@ type child struct {
 	wins     int
 }
 
-// snowball tracks which child has won the most rounds. It affects speed, never safety, except
-// under the classic rule.
+// snowball tracks which child has won the most rounds. It affects speed, never safety.
 type snowball struct {
 	children  []child // Best rank first.
 	preferred chain.Hash
 	// isInformed says that preferred rests on a round or on the votes of peers, and not only on the order of arrival.
 	isInformed bool
-
-	// The classic rule's run of consecutive wins.
-	streakChild  chain.Hash
-	streakLength int
 }
 
 // addChild starts the child at most maxLead wins behind, since the leader may win no further round.
@@ -108,26 +97,6 @@ func (s *snowball) tallyMajority(opinions []Opinion) (isNearEven bool) {
 	}
 	isNearEven, s.isInformed = !s.isInformed && len(s.children) > 1 && 5*greatestCount <= 3*total, true
 	return isNearEven
-}
-
-// tallyClassic applies textbook Snowball and reports whether streakChild is final.
-func (s *snowball) tallyClassic(opinions []Opinion, sampleSize int) bool {
-	for i := range s.children {
-		winner := &s.children[i]
-		if float64(countPreferring(opinions, winner.id)) < classicQuorumShare*float64(sampleSize) {
-			continue
-		}
-		s.addWin(winner)
-		if s.streakChild != winner.id {
-			s.streakChild, s.streakLength = winner.id, 0
-		}
-		s.streakLength++
-		return s.streakLength >= classicStreak
-	}
-	// An even split would never reach α, so a round that fails still moves the preference.
-	s.tallyMajority(opinions)
-	s.streakLength = 0
-	return false
 }
 
 func countPreferring(opinions []Opinion, id chain.Hash) int {

@@ -8,19 +8,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-func TestClassicRuleLeavesAnEvenSplit(t *testing.T) {
-	parameters := chain.DefaultParameters()
-	parameters.Consensus = chain.Classic
-	better, worse := chain.Hash{1}, chain.Hash{2}
-	decision := NewDecision(&parameters, chain.Rules1)
-	decision.AddChild(worse, 1, false)
-	decision.AddChild(better, 0, false)
-	decision.TallyPreferences(4, 4, []Opinion{{Preferred: better}, {Preferred: better}, {Preferred: worse}, {Preferred: worse}}, true)
-	if decided, _ := decision.GetDecided(); decision.GetPreference() != better || !decided.IsZero() {
-		t.Errorf("prefers %s and decided %s, expected the better-ranked child and no decision", decision.GetPreference(), decided)
-	}
-}
-
 func TestChildThatArrivesAfterALongPartitionIsPreferredInFourRounds(t *testing.T) {
 	own, better := chain.Hash{1}, chain.Hash{2}
 	var s snowball
@@ -45,7 +32,7 @@ func TestFirstVoteOfARaceFollowsOneRoundEvenIfThatIsEven(t *testing.T) {
 	decision.AddChild(better, 1, false)
 	vote, _ := decision.Advance()
 	require.Zero(t, vote)
-	decision.TallyPreferences(2, 2, []Opinion{{Preferred: better}, {Preferred: worse}}, true)
+	decision.TallyPreferences(2, []Opinion{{Preferred: better}, {Preferred: worse}}, true)
 	vote, _ = decision.Advance()
 	require.Equal(t, Choice{1, better}, vote)
 }

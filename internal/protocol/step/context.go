@@ -12,11 +12,11 @@ import (
 
 // Context is the configuration, the clock and the output of one engine.
 type Context struct {
-	Genesis     *chain.Genesis
-	Parameters  *chain.Parameters
-	Self        chain.Validator
-	Random      *rand.Rand
-	ClockOrigin time.Time
+	Genesis       *chain.Genesis
+	Parameters    *chain.Parameters
+	Self          chain.Validator
+	Random        *rand.Rand
+	ReadWallClock func() time.Time
 	// Process is a random nonzero nonce that lives only in this engine's memory.
 	Process uint64
 	// Epoch is that of the durable state.

@@ -179,8 +179,8 @@ func (d *fileDecoder) decodeNetwork(node ast.Node) error {
 			}
 			return err
 		},
-		"consensus": decodeScalar(&parameters.Consensus, "locking or classic", func(text string) (chain.Rule, bool) {
-			return chain.Rule(text), text == "locking" || text == "classic"
+		"consensus": decodeScalar(&parameters.Consensus, string(chain.Locking), func(text string) (chain.Rule, bool) {
+			return chain.Rule(text), chain.Rule(text) == chain.Locking
 		}),
 		"evidence": decodeScalar(&parameters.Evidence, "sampled or counted", func(text string) (chain.Evidence, bool) {
 			return chain.Evidence(text), text == "sampled" || text == "counted"

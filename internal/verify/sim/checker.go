@@ -145,7 +145,7 @@ func (k *checker) checkAcceptance(n *node, history *blockHistory) {
 	case block.Height > chainHeight+1 || chainHeight > 0 && block.Parent != k.accepted[chainHeight-1].ID:
 		k.fail("P2: %s accepted block %d, which does not extend the chain of height %d", n.name, block.Height, chainHeight)
 	default:
-		hasQuorum := k.cluster.genesis.Parameters.Consensus == chain.Classic
+		hasQuorum := false
 		for _, lockers := range history.lockers {
 			hasQuorum = hasQuorum || k.hasQuorum(history, lockers)
 		}

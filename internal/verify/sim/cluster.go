@@ -21,8 +21,7 @@ const (
 	siteCount      = 3
 	openingBalance = 1_000_000
 	// Few accounts make a short run meet every conflict. Many give Zipf senders their long tail.
-	fewAccountCount, manyAccountCount   = 64, 10_000
-	classicSampleSize, classicQueryRate = 20, 400
+	fewAccountCount, manyAccountCount = 64, 10_000
 )
 
 // clusterConfig describes a network at its genesis.
@@ -88,11 +87,6 @@ func newCluster(config clusterConfig) (*Cluster, error) {
 	var err error
 	if c.genesis, err = chain.NewGenesis(config.parameters, accounts, validators); err != nil {
 		return nil, err
-	}
-	// Decoding a genesis replaces the classic rule, which needs the textbook's k.
-	if parameters := &c.genesis.Parameters; config.parameters.Consensus == chain.Classic {
-		parameters.Consensus = chain.Classic
-		parameters.SampleSize, parameters.QueryRate = max(parameters.SampleSize, classicSampleSize), max(parameters.QueryRate, classicQueryRate)
 	}
 	c.genesisState = execution.NewState(c.genesis, accounts)
 	c.checker = newChecker(c)

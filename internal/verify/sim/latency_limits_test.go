@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/knownissue"
 )
 
@@ -60,19 +59,6 @@ func TestP3OnSaturatedCores(t *testing.T) {
 			}))
 		})
 	}
-}
-
-func TestP3UnderTheClassicRuleWithAFifthPaused(t *testing.T) {
-	t.Parallel()
-	parameters := chain.DefaultParameters()
-	parameters.Consensus = chain.Classic
-	measurement, violation := Measure(1, findCase("paused-unsuspected"), 60, 100, parameters)
-	require.NoError(t, violation)
-	require.Zero(t, measurement.Pending, "a stall is not the known issue")
-	if measurement.TransferMs.Max > float64(promisedLatency.Milliseconds()) {
-		violation = fmt.Errorf("the slowest conflict-free transfer took %.0f ms, expected at most %s", measurement.TransferMs.Max, promisedLatency)
-	}
-	knownissue.ExpectFailure(t, "late-under-classic-rule", violation)
 }
 
 // The proposer's delay is too short for a prompt demotion, and stretches the block interval and every timeout.

@@ -14,7 +14,7 @@ const (
 	// blockWindow is how long it watches for blocks to time.
 	blockWindow   = 400 * time.Millisecond
 	partitionTime = 10 * time.Second
-	// measureTimeout ends a case whose transfers are still pending, as the classic rule's may be.
+	// measureTimeout ends a case whose transfers are still pending.
 	measureTimeout = 30 * time.Second
 )
 

@@ -101,8 +101,12 @@ func (n *node) start() {
 	state = state.Clone()
 	state.SetRuleTable(n.release.buildRuleTable())
 	random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
+	config := engine.Config{
+		Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader, IsDiskUnverified: n.disk.isUnverified,
+		ReadWallClock: func() time.Time { return time.Time{}.Add(n.readClock()) },
+	}
 	n.process = process{
-		engine:    engine.New(engine.Config{Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader, IsDiskUnverified: n.disk.isUnverified}, state),
+		engine:    engine.New(config, state),
 		readFloor: c.checker.acknowledgedHeight, startClock: n.readClock(), streamOpenAt: map[*node]time.Duration{},
 		streamArrivalAt: map[*node]time.Duration{}, receiptWriter: receiptWriter{intervalCount: -1, syncedAt: n.machine.getTime()},
 	}

@@ -60,14 +60,10 @@ func TestSameSeedGivesTheSameRun(t *testing.T) {
 	}
 }
 
-func TestLockingKeepsP3WhereClassicDoesNot(t *testing.T) {
-	for rule, expectsPromise := range map[chain.Rule]bool{chain.Locking: true, chain.Classic: false} {
-		parameters := chain.DefaultParameters()
-		parameters.Consensus = rule
-		measurement, err := Measure(1, findCase("paused-unsuspected"), 60, 100, parameters)
-		if keepsPromise := measurement.Pending == 0 && measurement.TransferMs.Max <= 2000; err != nil || keepsPromise != expectsPromise {
-			t.Errorf("%s with a fifth paused: %+v, error %v", rule, measurement, err)
-		}
+func TestP3WithAFifthPausedAndUnsuspected(t *testing.T) {
+	measurement, err := Measure(1, findCase("paused-unsuspected"), 60, 100, chain.DefaultParameters())
+	if err != nil || measurement.Pending > 0 || measurement.TransferMs.Max > 2000 {
+		t.Errorf("got %+v, error %v, expected every transfer within 2000 ms", measurement, err)
 	}
 }
 
