@@ -93,9 +93,10 @@ func FuzzDecodeRecord(f *testing.F) {
 }
 
 func FuzzDecodeBlockBody(f *testing.F) {
-	f.Add(buildTestBlock(Rules2).Bytes()[MaxHeaderSize:])
-	f.Fuzz(func(t *testing.T, body []byte) {
-		header := Header{Rules: Rules2, BodyHash: ComputeHash(body)}
+	f.Add(buildTestBlock(Rules2).Bytes()[format0HeaderSize:], uint8(Format0))
+	f.Add(buildFormat1Block(Rules2).Bytes()[MaxHeaderSize:], uint8(Format1))
+	f.Fuzz(func(t *testing.T, body []byte, format uint8) {
+		header := Header{Format: FormatVersion(format), Rules: Rules2, BodyHash: ComputeHash(body)}
 		block, err := DecodeBlock(append(header.AppendEncoded(nil), body...))
 		if err == nil && NewBlock(block.Header, block.Changes, block.Transfers).ID != block.ID {
 			t.Error("the decoded block encodes to another ID")

@@ -55,6 +55,8 @@ func TestEveryFieldIsSigned(t *testing.T) {
 		func(transfer *chain.Transfer) { transfer.To++ },
 		func(transfer *chain.Transfer) { transfer.Amount++ },
 		func(transfer *chain.Transfer) { transfer.Nonce++ },
+		func(transfer *chain.Transfer) { transfer.Reference++ },
+		func(transfer *chain.Transfer) { transfer.Reference-- },
 		func(transfer *chain.Transfer) { transfer.Signature[0]++ },
 		func(transfer *chain.Transfer) { transfer.Signature[32]++ },
 		func(transfer *chain.Transfer) { transfer.Signature = [64]byte{} },

@@ -23,6 +23,8 @@ var peerNames = []string{"p1", "p2", "p3", "p4"}
 
 // script is the driver of one engine, with its disk, and the engine's four peers.
 type script struct {
+	wallClock time.Time
+
 	t        testing.TB
 	genesis  *chain.Genesis
 	accounts chain.Accounts
@@ -87,7 +89,7 @@ func (s *script) restart(invalidName string) {
 	s.now += time.Millisecond
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(uint64(s.now), 0)) }
 	s.processes["previous"], s.processes["current"] = s.processes["current"], newRandom().Uint64()>>1|1 // As engine.New draws it.
-	s.engine = engine.New(engine.Config{Genesis: s.genesis, Self: s.self, Random: newRandom(), ReadWallClock: func() time.Time { return time.Time{} }}, execution.NewState(s.genesis, s.accounts))
+	s.engine = engine.New(engine.Config{Genesis: s.genesis, Self: s.self, Random: newRandom(), ReadWallClock: func() time.Time { return s.wallClock }}, execution.NewState(s.genesis, s.accounts))
 	s.unsynced, s.openRounds = nil, nil
 	for _, record := range s.synced {
 		_, err := s.engine.Restore(record)

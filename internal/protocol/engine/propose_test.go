@@ -31,3 +31,13 @@ func TestRacingBlockIsNotOwned(t *testing.T) {
 	s.passTime(3*time.Second, "")
 	require.Contains(t, s.transcript.String(), "propose own1 parent=base owned=false")
 }
+
+func TestBlockTimeFollowsACorrectedWallClock(t *testing.T) {
+	s, correctTime := newScript(t), time.UnixMilli(1_800_000_000_000)
+	s.wallClock = correctTime.Add(time.Hour)
+	s.restart("")
+	s.wallClock = correctTime
+	s.passTime(5*time.Second, "")
+	require.NotEmpty(t, s.synced)
+	require.Equal(t, correctTime.UnixMilli(), s.synced[0].Block.TimeMs)
+}

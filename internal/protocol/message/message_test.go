@@ -1,6 +1,7 @@
 package message
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -145,4 +146,12 @@ func FuzzRead(f *testing.F) {
 			require.Len(t, batch.Ages, len(batch.Transfers))
 		}
 	})
+}
+
+func TestLargestChangeFitsInADatagram(t *testing.T) {
+	name := strings.Repeat("n", chain.MaxNameLength)
+	change := chain.RosterChange{
+		Kind: chain.RecordSpans, Validator: chain.Validator{ID: 1, Name: name, Site: name}, Spans: &chain.SpanRecord{Hashes: make([]chain.Hash, chain.MaxRecordedSpans)},
+	}
+	require.LessOrEqual(t, len(change.AppendEncoded(AppendHeader(nil, KindChange, 0))), MaxDatagramSize)
 }

@@ -40,7 +40,9 @@ type chaos struct {
 }
 
 // runChaos draws from every fault of the fault model.
-func runChaos(cluster *Cluster, options SeedOptions) {
+func runChaos(cluster *Cluster, options SeedOptions) { newChaos(cluster, options).run() }
+
+func newChaos(cluster *Cluster, options SeedOptions) *chaos {
 	c := &chaos{Cluster: cluster, SeedOptions: options}
 	c.faults = []func(){
 		c.partition, c.partition, c.flapPartition, c.degradeNetwork, c.heal, c.crashNodes, c.crashNodes, c.pauseTargets,
@@ -49,7 +51,7 @@ func runChaos(cluster *Cluster, options SeedOptions) {
 	if c.RosterChanges {
 		c.faults = append(c.faults, c.addNode, c.addNode, c.drainNode, c.drainNode, c.loseDisks)
 	}
-	c.run()
+	return c
 }
 
 // run injects random faults under load, then heals, after which every node must serve and every
@@ -58,6 +60,7 @@ func (c *chaos) run() {
 	if c.endAt = c.drawDuration(2*time.Second, 5*time.Second); c.RosterChanges {
 		c.endAt *= 2
 	}
+	c.endAt += c.now
 	c.setLoad(chaosLoad)
 	c.repeat(forgeryInterval, c.sendForgery)
 	c.checker.onRosterChanged = func(changes []chain.RosterChange) {

@@ -40,6 +40,8 @@ type clients struct {
 	loadID      int
 	drawAccount func() uint32
 	nextNonces  []uint64
+	// usesReferences gives two in three payments a reference. The two payments of one nonce then differ in nothing else.
+	usesReferences bool
 	// requests is in the order of sending, and open has those that may lack an answer.
 	requests, open []*request
 	byPayment      map[chain.Payment]*request
@@ -83,9 +85,12 @@ func (c *Cluster) sendTransfer() {
 		return
 	}
 	rival := payment
-	if c.drawChance(0.5) {
+	switch reusesNonce := c.drawChance(0.5); {
+	case reusesNonce && c.clients.usesReferences:
+		rival.Reference++
+	case reusesNonce:
 		rival.Amount++
-	} else {
+	default:
 		payment.Amount = openingBalance * 2 / 3
 		rival = c.clients.drawPayment(payment.From, payment.Amount)
 	}
@@ -95,7 +100,11 @@ func (c *Cluster) sendTransfer() {
 
 func (c *clients) drawPayment(from uint32, amount uint64) chain.Payment {
 	c.nextNonces[from]++
-	return chain.Payment{From: from, To: c.drawAccount(), Amount: amount, Nonce: c.nextNonces[from] - 1}
+	payment := chain.Payment{From: from, To: c.drawAccount(), Amount: amount, Nonce: c.nextNonces[from] - 1}
+	if c.usesReferences {
+		payment.Reference = uint64(len(c.requests) % 3)
+	}
+	return payment
 }
 
 func (c *Cluster) openRequest(payment chain.Payment) *request {

@@ -49,6 +49,8 @@ type Cluster struct {
 	sites        []int
 	genesis      *chain.Genesis
 	genesisState *execution.State
+	// format is the highest one that a process proposes if it starts now.
+	format chain.FormatVersion
 
 	machines  []*machine
 	nodes     []*node
@@ -68,8 +70,8 @@ func NewCluster(seed uint64, nodeCount int, parameters chain.Parameters) (*Clust
 
 func newCluster(config clusterConfig) (*Cluster, error) {
 	c := &Cluster{
-		shard:    &shard{random: rand.New(rand.NewPCG(config.seed, uint64(config.nodeCount)))},
-		seed:     config.seed,
+		shard: &shard{random: rand.New(rand.NewPCG(config.seed, uint64(config.nodeCount)))},
+		seed:  config.seed, format: chain.CurrentFormat,
 		hardware: config.hardware, sites: config.sites, nodesByID: map[chain.ValidatorID]*node{}, keyLostAt: map[chain.ValidatorID]time.Duration{},
 	}
 	if config.isParallel {

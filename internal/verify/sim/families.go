@@ -28,6 +28,7 @@ var families = map[string]family{
 	"heal":        {configureHealthy, runHeal},
 	"sickness":    {configureHealthy, runSickness},
 	"overload":    {configureOverload, runOverload},
+	"upgrade":     {configureChaos, runUpgrade},
 }
 
 // ListFamilies returns the values of SeedOptions.Family.

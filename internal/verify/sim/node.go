@@ -100,6 +100,7 @@ func (n *node) start() {
 	}
 	state = state.Clone()
 	state.SetRuleTable(n.release.buildRuleTable())
+	state.SetBuildFormat(c.format)
 	random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	config := engine.Config{
 		Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader, IsDiskUnverified: n.disk.isUnverified,
