@@ -18,11 +18,12 @@ import (
 	"rowena.example/snownet/internal/operator/generate"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/preload"
 	"rowena.example/snownet/internal/operator/recovery"
 )
 
 // agentTasks lists all the tasks that an agent runs.
-var agentTasks = slices.Concat(recovery.ListTasks(), generate.ListTasks(),
+var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), generate.ListTasks(),
 	[]host.AnyTask{cluster.ReadHeadTask, cluster.ReadHeaderTask, cluster.ReadHistoryHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask()},
 	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FillUnlinkedTask, cluster.FindIntactHeightTask, cluster.ReadLineageTask, cluster.VerifyHistoryTask},
 	[]host.AnyTask{continuity.ReadSampleTask, continuity.FindConflictTask},

@@ -12,9 +12,9 @@ import (
 	"io"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/preload"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/execution"
-	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -60,66 +60,24 @@ func WriteChain(ctx context.Context, target *store.Store, genesis *chain.Genesis
 	if err := options.Validate(); err != nil {
 		return err
 	}
-	writer := &chainWriter{target: target, genesis: genesis, state: execution.NewState(genesis, accounts)}
+	builder := preload.NewBuilder(genesis, execution.NewState(genesis, accounts))
 	for transferCount := int64(0); transferCount < options.TransferCount; {
 		transfers, err := readBatch(input)
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			return err
 		}
-		if _, err := writer.appendBlock(transfers); err != nil {
+		block, err := builder.BuildBlock(chain.Header{}, nil, transfers)
+		if err != nil {
+			return err
+		}
+		if err := target.History.Append(block); err != nil {
 			return err
 		}
 		transferCount += int64(len(transfers))
 	}
-	return writer.finishChain()
-}
-
-// chainWriter does the sequential part of a validator's work.
-type chainWriter struct {
-	target  *store.Store
-	genesis *chain.Genesis
-	state   *execution.State
-	// manifest, snapshot and commitment describe the state at the last snapshot height.
-	manifest   snapshot.Manifest
-	snapshot   []byte
-	commitment chain.Hash
-}
-
-func (w *chainWriter) appendBlock(transfers []chain.Transfer) (*chain.Block, error) {
-	height, validators := w.state.Height+1, w.genesis.Validators
-	header := chain.Header{Proposer: validators[height%uint64(len(validators))].ID}
-	if _, ok := w.genesis.Parameters.GetCommittedSnapshot(height); ok {
-		header.SnapshotHash = w.commitment
-	}
-	block, result := w.state.Build(nil, header, nil, transfers)
-	w.state.Commit(result)
-	if w.genesis.Parameters.IsSnapshotHeight(height) {
-		w.snapshot, w.commitment = w.state.Encode(), w.state.ComputeCommitment(block.Rules)
-		w.manifest = snapshot.NewManifest(height, block.ID, w.snapshot)
-	}
-	return block, w.target.History.Append(result.ExecutedBlock)
-}
-
-func (w *chainWriter) finishChain() error {
-	for w.manifest.Height != w.state.Height {
-		if _, err := w.appendBlock(nil); err != nil {
-			return err
-		}
-	}
-	tail := make([]*chain.Block, w.genesis.Parameters.SnapshotDelay())
-	for index := range tail {
-		var err error
-		if tail[index], err = w.appendBlock(nil); err != nil {
-			return err
-		}
-	}
-	return storeHead(w.target, w.manifest, w.snapshot, tail)
-}
-
-// storeHead stores what a node starts from: a snapshot, and the accepted blocks after it.
-func storeHead(target *store.Store, manifest snapshot.Manifest, snapshot []byte, tail []*chain.Block) error {
-	if err := target.SaveSnapshot(manifest, snapshot); err != nil {
+	encodedState, tail, err := builder.FinishChain(target.History.Append)
+	if err != nil {
 		return err
 	}
-	return target.Log.CommitAccepted(tail, 0)
+	return preload.StoreHead(target, encodedState, tail)
 }

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/preload"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -25,7 +26,7 @@ func newTestNetwork(t *testing.T) (*cluster.Network, cluster.UpOptions) {
 	return network, cluster.UpOptions{NodeCount: 3, AccountCount: 20, Parameters: buildTestParameters(), Executable: executable}
 }
 
-func checkNodes(t *testing.T, network *cluster.Network, report *Report) {
+func checkNodes(t *testing.T, network *cluster.Network, report *preload.Report) {
 	nodes, err := network.ListNodes()
 	require.NoError(t, err)
 	genesis, err := network.GetGenesis()
@@ -62,7 +63,7 @@ func TestArchivesOfOneHostShareNoFile(t *testing.T) {
 	// A real segment is sealed only after 32 MiB. The installation does not read the contents.
 	const segmentPath = "history/0000000001000000.ascending.sealed"
 	require.NoError(t, os.WriteFile(filepath.Join(network.GetDirectory(), "genesis", "generate.tmp", segmentPath), []byte("intact"), 0o600))
-	_, err := installChain(t.Context(), network, head, nodes[0], nodes)
+	_, err := preload.InstallChain(t.Context(), network, head, nodes[0], nodes)
 	require.NoError(t, err)
 	for _, node := range nodes {
 		contents, err := os.ReadFile(filepath.Join(node.DataDirectory, segmentPath))
@@ -72,7 +73,7 @@ func TestArchivesOfOneHostShareNoFile(t *testing.T) {
 	}
 }
 
-func stageTestChain(t *testing.T, network *cluster.Network) ([]inventory.Node, encodedHead) {
+func stageTestChain(t *testing.T, network *cluster.Network) ([]inventory.Node, preload.Head) {
 	nodes, err := network.ListNodes()
 	require.NoError(t, err)
 	local, err := network.ConnectHost(inventory.LocalHost)
@@ -92,7 +93,7 @@ func TestInterruptedInstallationIsFinished(t *testing.T) {
 	network, upOptions := newTestNetwork(t)
 	require.NoError(t, network.Create(t.Context(), upOptions))
 	nodes, head := stageTestChain(t, network)
-	expected, err := installChain(t.Context(), network, head, nodes[0], nil)
+	expected, err := preload.InstallChain(t.Context(), network, head, nodes[0], nil)
 	require.NoError(t, err)
 	_, err = CreateNetwork(t.Context(), network, upOptions, Options{TransferCount: 1, BlockTransfers: 1})
 	require.NoError(t, err)

@@ -1,4 +1,4 @@
-package generate
+package preload
 
 import (
 	"bytes"
@@ -20,50 +20,41 @@ import (
 	"rowena.example/snownet/internal/storage/store"
 )
 
-// bytesPerTransfer is a transfer, its outcome and its share of the index, rounded up.
-const bytesPerTransfer = 97
-
-// encodedHead is what a node starts from: a snapshot, and the accepted blocks after it.
-type encodedHead struct {
+// Head is what a node starts from: a snapshot, and the accepted blocks after it.
+type Head struct {
 	// Snapshot names the host's shared file that holds the encoded state.
 	Snapshot host.File `json:"snapshot"`
 	Tail     [][]byte  `json:"tail"`
 }
 
-type stageRequest struct {
-	// SourceName is the node that gets the chain first.
-	SourceName string  `json:"source_name"`
-	Options    Options `json:"options"`
-}
-
-type stageResponse struct {
-	Head encodedHead `json:"head"`
+// Staged is the result of Stage.
+type Staged struct {
+	Head Head `json:"head"`
 	// IsResumed means that the chain is that of an interrupted command.
 	IsResumed bool `json:"is_resumed"`
 }
 
 type installRequest struct {
-	Head  encodedHead      `json:"head"`
+	Head  Head             `json:"head"`
 	Nodes []inventory.Node `json:"nodes"`
 	// LinksHistory gives the archive nodes the history that this host has staged.
 	LinksHistory bool `json:"links_history"`
-	// LimitsBackfill keeps the other nodes from downloading the generated history.
+	// LimitsBackfill keeps the other nodes from downloading the staged history.
 	LimitsBackfill bool `json:"limits_backfill"`
 }
 
 var (
-	stageTask         = host.InputTask[stageRequest, stageResponse]{Name: "generate-stage-v2", Run: stageOrResume}
-	installTask       = host.Task[installRequest, struct{}]{Name: "generate-install", Run: installHead}
-	removeStagingTask = host.Task[struct{}, struct{}]{Name: "generate-remove-staging", Run: removeStaging}
+	installTask       = host.Task[installRequest, struct{}]{Name: "preload-install", Run: installHead}
+	removeStagingTask = host.Task[struct{}, struct{}]{Name: "preload-remove-staging", Run: removeStaging}
 )
 
-// ListTasks returns the tasks that an agent must run for CreateNetwork.
+// ListTasks returns the tasks that an agent must run for FillNetwork.
 func ListTasks() []host.AnyTask {
-	return []host.AnyTask{stageTask, installTask, removeStagingTask}
+	return []host.AnyTask{installTask, removeStagingTask}
 }
 
 // getStagingPath returns the directory that holds the chain until every node has it, so that an
-// interrupted generation leaves the nodes at the genesis. It is deleted with the network.
+// interrupted command leaves the nodes at the genesis. It is deleted with the network.
 func getStagingPath(local *host.Local) string {
 	return filepath.Join(local.GetGenesisDirectory(), "generate.tmp")
 }
@@ -72,22 +63,25 @@ func removeStaging(_ context.Context, local *host.Local, _ struct{}) (struct{}, 
 	return struct{}{}, os.RemoveAll(getStagingPath(local))
 }
 
-// stageOrResume builds the chain from a transfer stream, unless an interrupted command has done so.
-func stageOrResume(ctx context.Context, local *host.Local, request stageRequest, transfers io.Reader) (response stageResponse, err error) {
+// WriteFunc stores a chain in the empty store staged: its history, and its end by StoreHead.
+type WriteFunc func(staged *store.Store, genesis *chain.Genesis) error
+
+// Stage calls write, which needs about neededBytes of disk, unless an interrupted command has staged a chain.
+func Stage(ctx context.Context, local *host.Local, sourceName string, neededBytes int64, write WriteFunc) (response Staged, err error) {
 	staging := getStagingPath(local)
 	// The node's lock also serializes this call with a canceled one that has not returned yet.
-	err = local.RunWhileStopped(ctx, request.SourceName, func(dataDirectory string) error {
+	err = local.RunWhileStopped(ctx, sourceName, func(dataDirectory string) error {
 		height, _, err := store.ReadHead(dataDirectory)
 		// Once a node has received the staged chain, the others must get the same one.
 		switch response.IsResumed = height > 0; {
 		case err != nil:
 			return err
 		case !response.IsResumed:
-			if err := stageChain(ctx, local, request, transfers); err != nil {
+			if err := writeStaging(local, neededBytes, write); err != nil {
 				return errors.Join(err, os.RemoveAll(staging))
 			}
 		case !statefile.Exists(staging):
-			return fmt.Errorf("%s already holds a generated chain: run 'snownet up', or 'snownet down --delete' first", request.SourceName)
+			return fmt.Errorf("%s already holds a chain: run 'snownet up', or 'snownet down --delete' first", sourceName)
 		}
 		response.Head, err = shareStagedHead(ctx, local)
 		return err
@@ -95,30 +89,24 @@ func stageOrResume(ctx context.Context, local *host.Local, request stageRequest,
 	return response, err
 }
 
-func stageChain(ctx context.Context, local *host.Local, request stageRequest, transfers io.Reader) error {
-	staging, options := getStagingPath(local), request.Options
+func writeStaging(local *host.Local, neededBytes int64, write WriteFunc) error {
+	staging := getStagingPath(local)
 	genesis, err := local.ReadGenesis()
-	if err := errors.Join(err, options.Validate(), os.RemoveAll(staging)); err != nil {
-		return err
-	}
-	accounts, err := local.ReadAccounts(genesis)
-	if err != nil {
+	if err := errors.Join(err, os.RemoveAll(staging)); err != nil {
 		return err
 	}
 	freeBytes, err := vfs.OS{}.GetFreeBytes(filepath.Dir(staging))
 	if err != nil {
 		return err
 	}
-	if neededBytes := options.TransferCount * bytesPerTransfer; neededBytes > freeBytes {
-		return fmt.Errorf("%d transfers need about %d MiB, and %s has %d MiB free", options.TransferCount, neededBytes>>20, filepath.Dir(staging), freeBytes>>20)
+	if neededBytes > freeBytes {
+		return fmt.Errorf("the chain needs about %d MiB, and %s has %d MiB free", neededBytes>>20, filepath.Dir(staging), freeBytes>>20)
 	}
-	return store.Use(staging, store.Options{Archive: true}, func(staged *store.Store) error {
-		return WriteChain(ctx, staged, genesis, accounts, transfers, options)
-	})
+	return store.Use(staging, store.Options{Archive: true}, func(staged *store.Store) error { return write(staged, genesis) })
 }
 
 // shareStagedHead writes the staged snapshot to a shared file, which other hosts can copy.
-func shareStagedHead(ctx context.Context, local *host.Local) (head encodedHead, err error) {
+func shareStagedHead(ctx context.Context, local *host.Local) (head Head, err error) {
 	staging := getStagingPath(local)
 	err = store.Use(staging, store.Options{Archive: true}, func(staged *store.Store) (err error) {
 		replayErr := staged.Log.Replay(func(record chain.Record) error {
@@ -142,17 +130,17 @@ func shareStagedHead(ctx context.Context, local *host.Local) (head encodedHead, 
 }
 
 // readSnapshot returns the encoded state from holder.
-func (h encodedHead) readSnapshot(ctx context.Context, holder host.Host) ([]byte, error) {
+func (h Head) readSnapshot(ctx context.Context, holder host.Host) ([]byte, error) {
 	contents, err := holder.ReadFile(ctx, h.Snapshot)
 	if err != nil {
-		return nil, fmt.Errorf("read the generated snapshot: %w", err)
+		return nil, fmt.Errorf("read the staged snapshot: %w", err)
 	}
 	encodedState, err := io.ReadAll(io.LimitReader(contents, snapshot.MaxBytes))
 	return encodedState, errors.Join(err, contents.Close())
 }
 
 // decode checks that the last block of the tail carries the hash of encodedState.
-func (h encodedHead) decode(genesis *chain.Genesis, encodedState []byte) (snapshot.Manifest, []*chain.Block, error) {
+func (h Head) decode(genesis *chain.Genesis, encodedState []byte) (snapshot.Manifest, []*chain.Block, error) {
 	tail, err := chain.DecodeBlocks(h.Tail)
 	if err != nil || len(tail) == 0 {
 		return snapshot.Manifest{}, nil, errors.Join(errors.New("the snapshot must be followed by valid blocks"), err)
@@ -189,7 +177,7 @@ func installHead(ctx context.Context, local *host.Local, request installRequest)
 			}
 			// Committing the tail twice is harmless: a replay skips heights that it has accepted.
 			err := store.Use(dataDirectory, store.Options{Archive: true}, func(target *store.Store) error {
-				return storeHead(target, manifest, encodedState, tail)
+				return StoreHead(target, encodedState, tail)
 			})
 			if err == nil && node.Archive && request.LinksHistory {
 				err = installHistory(getStagingPath(local), dataDirectory)

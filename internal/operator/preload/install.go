@@ -1,4 +1,4 @@
-package generate
+package preload
 
 import (
 	"context"
@@ -33,15 +33,15 @@ const (
 // installer gives a staged chain to the nodes of a network.
 type installer struct {
 	network *cluster.Network
-	head    encodedHead
+	head    Head
 	// source is the node whose host has staged the chain.
 	source inventory.Node
 	// copyTimeout bounds one archive node's copy of the staged history.
 	copyTimeout time.Duration
 }
 
-// installChain gives head to source first, which makes a repeated command keep the staged chain.
-func installChain(ctx context.Context, network *cluster.Network, head encodedHead, source inventory.Node, nodes []inventory.Node) (*Report, error) {
+// InstallChain gives head to source first, which makes a repeated command keep the staged chain.
+func InstallChain(ctx context.Context, network *cluster.Network, head Head, source inventory.Node, nodes []inventory.Node) (*Report, error) {
 	i := installer{network: network, head: head, source: source}
 	snapshot, err := i.downloadSnapshot(ctx)
 	if err != nil {
