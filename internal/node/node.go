@@ -92,6 +92,7 @@ type Node struct {
 	accounts chain.Accounts
 	verifier *signature.Verifier
 
+	instance       atomic.Pointer[chain.InstanceID]
 	currentSession atomic.Pointer[session]
 	currentDriver  atomic.Pointer[driver]
 	health         *healthMonitor

@@ -2,6 +2,8 @@
 // the errors, and reads that tolerate damage. Package store assembles the parts.
 package storage
 
+import "path/filepath"
+
 // The subdirectories of a data directory.
 const (
 	LogDirectoryName        = "log"
@@ -12,3 +14,14 @@ const (
 
 // SubdirectoryNames lists all of them.
 var SubdirectoryNames = []string{LogDirectoryName, SnapshotDirectoryName, HistoryDirectoryName, QuarantineDirectoryName}
+
+// LabelFileName is the file that package label keeps in each of ListLabeledDirectories.
+const LabelFileName = "label"
+
+// ListLabeledDirectories returns dataDirectory, and then its subdirectories except the quarantine.
+func ListLabeledDirectories(dataDirectory string) (paths []string) {
+	for _, name := range []string{".", LogDirectoryName, SnapshotDirectoryName, HistoryDirectoryName} {
+		paths = append(paths, filepath.Join(dataDirectory, name))
+	}
+	return paths
+}

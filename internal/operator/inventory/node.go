@@ -1,6 +1,10 @@
 package inventory
 
-import "rowena.example/snownet/client"
+import (
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/storage/label"
+)
 
 // LocalHost is the Host of every node of a one-machine network.
 const LocalHost = "local"
@@ -50,6 +54,8 @@ type Node struct {
 	PeerAddress   string    `json:"peer_address"`
 	State         NodeState `json:"state"`
 	Archive       bool      `json:"archive"`
+	// Instance is that of the data directory's label, or zero if it is unknown.
+	Instance chain.InstanceID `json:"instance,omitzero"`
 	// Unmanaged nodes are known from the roster only. No host of the network controls their process.
 	Unmanaged bool `json:"unmanaged,omitempty"`
 }
@@ -85,7 +91,13 @@ type NodeStatus struct {
 	// LinkFaults describes each slow link, one-way cut and partial cut that an operator has given the node.
 	LinkFaults      []string `json:"link_faults,omitempty"`
 	HostUnreachable bool     `json:"host_unreachable,omitempty"`
-	// DataLost means that the node has run, is stopped, and has an empty data directory.
+	// Disk classifies the data directory of a stopped node. It is zero if the node runs or its host gave no report.
+	Disk label.Classification `json:"disk,omitzero"`
+	// ReplacedInstances are the node's earlier instances that were replaced without being erased. Their keys and blocks may be intact.
+	ReplacedInstances []chain.InstanceID `json:"replaced_instances,omitempty"`
+	// RecordMissing means that the node's host has answered, and has no record of the node. That proves no loss.
+	RecordMissing bool `json:"record_missing,omitempty"`
+	// DataLost means that the node has run, is stopped, and has an available data directory that is empty.
 	DataLost bool `json:"data_lost,omitempty"`
 	// Reserved is set while a command may change the node, and ReservedBy describes that command.
 	Reserved   Intent `json:"reserved,omitempty"`

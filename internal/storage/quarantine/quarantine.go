@@ -86,7 +86,9 @@ func (q *Directory) MoveLog(directory string, damage *storage.DamageError) error
 	}
 	var paths []string
 	for _, entry := range slices.Backward(entries) { // identityFileName sorts after the segments' digits.
-		paths = append(paths, filepath.Join(directory, entry.Name))
+		if entry.Name != storage.LabelFileName {
+			paths = append(paths, filepath.Join(directory, entry.Name))
+		}
 	}
 	return q.MoveFiles(damage, paths...)
 }

@@ -1,0 +1,11 @@
+package node
+
+import "rowena.example/snownet/internal/chain"
+
+// GetInstance returns the instance of the data directory. It is zero until the store is open.
+func (n *Node) GetInstance() chain.InstanceID {
+	if instance := n.instance.Load(); instance != nil {
+		return *instance
+	}
+	return chain.InstanceID{}
+}
