@@ -2,7 +2,6 @@ package replay
 
 import (
 	"context"
-	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -22,8 +22,11 @@ func readPendingFile(directory string) (payments []chain.Payment) {
 	paths, _ := filepath.Glob(filepath.Join(directory, "*.pending"))
 	for _, path := range paths {
 		data, _ := os.ReadFile(path)
-		payments = make([]chain.Payment, len(data)/binary.Size(chain.Payment{}))
-		_, _ = binary.Decode(data, binary.BigEndian, payments)
+		payments = make([]chain.Payment, len(data)/24)
+		reader := wire.NewReader(data)
+		for index := range payments {
+			payments[index] = chain.Payment{From: reader.ReadUint32(), To: reader.ReadUint32(), Amount: reader.ReadUint64(), Nonce: reader.ReadUint64()}
+		}
 	}
 	return payments
 }

@@ -48,7 +48,7 @@ func readTrace(tb testing.TB, path string, accountCount int) (rows []Row, err er
 
 func TestTraceRows(t *testing.T) {
 	rows, err := readTrace(t, writeFile(t, "Time_ms;From;To;Amount;Nonce\n1,5;0;1;1 000;7\n\n;1;0;20.0;\n3.125;1;1;18446744073709551615;0\n"), 2)
-	const expected = "[{0 1.5ms {0 1 1000 7} true {  }} {1 1.5ms {1 0 20 0} false {  }} {2 3.125ms {1 1 18446744073709551615 0} true {  }}]"
+	const expected = "[{0 1.5ms {0 1 1000 7 0} true {  }} {1 1.5ms {1 0 20 0 0} false {  }} {2 3.125ms {1 1 18446744073709551615 0 0} true {  }}]"
 	if fmt.Sprint(rows) != expected || err != nil {
 		t.Errorf("got %v, %v; expected %s", rows, err, expected)
 	}

@@ -1,7 +1,6 @@
 package ledgerclient
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc64"
@@ -10,6 +9,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -88,7 +88,11 @@ func (l *Lease) readPending() ([]chain.Payment, error) {
 	data, dataErr := readRecords(l.getPath(pendingExtension), pendingSize)
 	checksums, checksumErr := readRecords(l.getPath(checksumExtension), checksumSize)
 	payments := make([]chain.Payment, len(data)/pendingSize)
-	if err := errors.Join(dataErr, checksumErr, binary.Read(bytes.NewReader(data), binary.BigEndian, payments)); err != nil {
+	reader := wire.NewReader(data)
+	for index := range payments {
+		payments[index] = chain.Payment{From: reader.ReadUint32(), To: reader.ReadUint32(), Amount: reader.ReadUint64(), Nonce: reader.ReadUint64()}
+	}
+	if err := errors.Join(dataErr, checksumErr); err != nil {
 		return nil, err
 	}
 	recordCount, isListed := len(payments), map[string]bool{}
