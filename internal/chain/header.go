@@ -12,7 +12,7 @@ import (
 type RuleVersion uint8
 
 const (
-	// Rules1 is the version of release 1, and of the genesis.
+	// Rules1 is the version of the genesis.
 	Rules1 RuleVersion = iota + 1
 	// Rules2 puts each block's result in its own header, and never expires a nonce. Any block may
 	// move the chain from Rules1 to Rules2. Later versions keep its header layout, so a release
@@ -50,7 +50,7 @@ type Header struct {
 	// Height-Parameters.Depth instead, or the genesis hash before that.
 	Digest Hash
 	// SnapshotHash is set only where Parameters.GetCommittedSnapshot names a snapshot. It commits
-	// to the logical state at that height; under Rules1, to release 1's encoding of it.
+	// to the logical state at that height; under Rules1, to its encoding.
 	SnapshotHash Hash
 	// BodyHash covers the roster changes and the transfers. NewBlock sets it.
 	BodyHash Hash

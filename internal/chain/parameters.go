@@ -31,7 +31,7 @@ const ForgetfulShare = 0.10
 // Parameters are the protocol settings that the genesis fixes. docs/consensus.md derives them.
 type Parameters struct {
 	Consensus Rule `json:"consensus"`
-	// Evidence is absent from a genesis of release 1. See Upgrade.
+	// Evidence is absent from the oldest genesis files. See Upgrade.
 	Evidence Evidence `json:"evidence,omitempty"`
 	// SampleSize is k, the number of validators that one round asks.
 	SampleSize int `json:"sample_size"`
@@ -64,8 +64,8 @@ func DefaultParameters() Parameters {
 	}
 }
 
-// Upgrade returns the parameters that a network runs with. Release 1 chose k, ε and the query rate
-// for unpooled tests, so the defaults replace them. The locking rule replaces the classic one.
+// Upgrade returns the parameters that a network runs with. A genesis without Evidence has k, ε and the
+// query rate for unpooled tests, so the defaults replace them. The locking rule replaces the classic one.
 func (p Parameters) Upgrade() Parameters {
 	if defaults := DefaultParameters(); p.Evidence == "" {
 		p.Evidence, p.SampleSize, p.QueryRate, p.Epsilon = defaults.Evidence, defaults.SampleSize, defaults.QueryRate, min(p.Epsilon, defaults.Epsilon)

@@ -2,11 +2,14 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
@@ -47,4 +50,15 @@ func TestRuleWithdrawalWaitsForTheChainAndClearsEveryNode(t *testing.T) {
 	require.Empty(t, listRuleRequestHolders(t, network))
 	require.NoError(t, os.Remove(network.getPath("nodes", hosttest.HaltFileName)))
 	require.NoError(t, network.ActivateRules(t.Context(), 2))
+}
+
+func TestRuleWithdrawalFailsIfAnUndecidedBlockActivatesTheVersion(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	network.ReportProgress = func(format string, arguments ...any) {
+		if strings.Contains(fmt.Sprintf(format, arguments...), "decide the blocks that may hold a request") {
+			require.NoError(t, statefile.WriteJSON(network.getPath("nodes", hosttest.RulesFileName), client.RuleStatus{InForce: 3, Highest: 3}))
+		}
+	}
+	requireErrorText(t, network.ActivateRules(t.Context(), 2), "rule version 3 is in force")
 }

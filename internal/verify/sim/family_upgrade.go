@@ -25,6 +25,18 @@ func runUpgrade(cluster *Cluster, options SeedOptions) {
 	if c.run(); !c.needsRecover() {
 		c.runUntil(recoveryTimeout, c.findUnfinishedUpgrade)
 	}
+	c.checkAcceptedPayments()
+}
+
+// checkAcceptedPayments fails if a payment has changed on its way to a block, which a simulated signature does not reveal.
+func (c *Cluster) checkAcceptedPayments() {
+	for _, block := range c.checker.accepted {
+		for _, transfer := range block.Transfers {
+			if c.clients.requests[getRequestIndex(&transfer)].Payment != transfer.Payment {
+				c.checker.fail("wrong answer: block %d holds %+v, which no client has signed", block.Height, transfer.Payment)
+			}
+		}
+	}
 }
 
 // upgradeFormat kills every node, whatever it has voted on. From then on, nodes start with chain.CurrentFormat,

@@ -163,7 +163,7 @@ func TestCopiedDisksWaitForTheMembersThatMayRememberTheirVotes(t *testing.T) {
 		c.nodes[2].start()
 		c.runFor(10 * time.Second)
 		require.Contains(t, c.nodes[2].status.Reason, "do not answer (n4, n5)")
-		c.nodes[4].disk.receipts, c.nodes[5].disk.receipts = receiptFile{}, receiptFile{} // As in release 2.
+		c.nodes[4].disk.receipts, c.nodes[5].disk.receipts = receiptFile{}, receiptFile{}
 		c.nodes[4].start()
 		c.requireVoting(10*time.Second, c.nodes[:5]...)
 		c.nodes[5].start()

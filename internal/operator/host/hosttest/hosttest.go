@@ -42,6 +42,8 @@ const (
 	IsolatedFileName = "isolated.json"
 	// HaltFileName, beside the mocks' directories, holds a Halt.
 	HaltFileName = "halt.json"
+	// RulesFileName, beside the mocks' directories, holds the client.RuleStatus that they report.
+	RulesFileName = "rules.json"
 
 	// WaitTimeout bounds a test's wait for a process.
 	WaitTimeout = time.Minute
@@ -177,6 +179,9 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 	status.InvalidProposals, _ = statefile.ReadJSON[[]client.InvalidProposal](filepath.Join(config.DataDirectory, InvalidProposalsFileName))
 	status.StartedAtUnixMs = startedAt.UnixMilli()
 	nodesDirectory := filepath.Join(filepath.Dir(config.ControlFile), "..")
+	if rules, err := statefile.ReadJSON[client.RuleStatus](filepath.Join(nodesDirectory, RulesFileName)); err == nil {
+		status.Rules = &rules
+	}
 	if halt, err := statefile.ReadJSON[Halt](filepath.Join(nodesDirectory, HaltFileName)); err == nil && hasSeveralReleases(nodesDirectory) {
 		if status.AcceptedHeight = halt.Height; halt.IsReported {
 			status.Health, status.Disagreement = client.HealthStalled, &client.Disagreement{Height: halt.Height + 1}

@@ -1,0 +1,27 @@
+//go:build mutation
+
+package mutation
+
+// formatBugs each break one rule of the chain's format or of its switch.
+var formatBugs = []plantedBug{
+	{
+		"refusing the undecided blocks of the old format", "payments/execution/execute.go",
+		"case header.Format < base.format:", "case header.Format < s.buildFormat && base.overlay != nil:",
+		"verify/sim", "TestFormatSwitchUnderFaults", "invalid blocks",
+	},
+	{
+		"returning to the old format", "payments/execution/execute.go",
+		"case header.Format < base.format:", "case false:",
+		"payments/execution", "TestFormatNeverFalls", "An error is expected",
+	},
+	{
+		"committing a block without its ancestry", "payments/execution/state.go",
+		"result.Archives, result.Ancestry", "result.Archives, s.newAccumulator(s.Height, s.BlockID, s.Epoch)",
+		"verify/sim", "TestBlockThatAQuorumLockedIsAcceptedInItsOldFormat", "not that of the accepted blocks",
+	},
+	{
+		"losing the reference of a forwarded transfer", "chain/transaction.go",
+		"decodePayment(data, reference)", "decodePayment(data, 0)",
+		"verify/sim", "TestFormatSwitchUnderFaults", "no client has signed",
+	},
+}
