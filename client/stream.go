@@ -210,6 +210,9 @@ func appendTransferLine(line []byte, transfer *Transfer) []byte {
 	line = strconv.AppendUint(append(line, `,"to":`...), uint64(transfer.To), 10)
 	line = strconv.AppendUint(append(line, `,"amount":"`...), transfer.Amount, 10)
 	line = strconv.AppendUint(append(line, `","nonce":"`...), transfer.Nonce, 10)
+	if transfer.Reference != 0 {
+		line = strconv.AppendUint(append(line, `","reference":"`...), transfer.Reference, 10)
+	}
 	line = append(hex.AppendEncode(append(line, `","signature":"`...), transfer.Signature[:]), '"')
 	if transfer.AgeMs > 0 {
 		line = strconv.AppendUint(append(line, `,"age_ms":`...), transfer.AgeMs, 10)

@@ -15,7 +15,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-// Payment is a transfer without its signature. Equal Payments are the same transfer.
+// Payment is a transfer without its signature. Equal Payments are the same transfer. Two that differ
+// only in Reference compete for their nonce, so give each payout a Reference of its own.
 type Payment struct {
 	From      uint32 `json:"from" doc:"Index of the paying account."`
 	To        uint32 `json:"to" doc:"Index of the receiving account."`

@@ -13,8 +13,8 @@ import (
 	"rowena.example/snownet/client"
 )
 
-func TestDocumentedSigningVector(t *testing.T) {
-	page, err := os.ReadFile("../docs/api.md")
+func TestDocumentedSigningVectors(t *testing.T) {
+	text, err := os.ReadFile("../docs/api.md")
 	require.NoError(t, err)
 	var vector struct {
 		Seed, ID    string
@@ -23,17 +23,18 @@ func TestDocumentedSigningVector(t *testing.T) {
 		SignedBytes string `json:"signed_bytes"`
 		Transfer    client.Transfer
 	}
-	_, text, _ := bytes.Cut(page, []byte("```json"))
-	require.NoError(t, json.NewDecoder(bytes.NewReader(text)).Decode(&vector))
-	key, keyErr := client.ParseKey(vector.Seed)
-	signer, signerErr := client.NewSigner(vector.GenesisHash)
-	require.NoError(t, errors.Join(keyErr, signerErr))
+	for _, hasReference := range []bool{false, true} { // The second vector keeps the key and the genesis hash of the first.
+		_, text, _ = bytes.Cut(text, []byte("```json"))
+		require.NoError(t, json.NewDecoder(bytes.NewReader(text)).Decode(&vector))
+		require.Equal(t, hasReference, vector.Transfer.Reference != 0)
+		key, keyErr := client.ParseKey(vector.Seed)
+		signer, signerErr := client.NewSigner(vector.GenesisHash)
+		require.NoError(t, errors.Join(keyErr, signerErr))
 
-	payment, computed := vector.Transfer.Payment, vector
-	computed.ID, computed.Transfer = signer.FormatID(payment), signer.Sign(key, payment)
-	computed.PublicKey, computed.SignedBytes = fmt.Sprintf("%x", key.Public()), fmt.Sprintf("%x", signer.EncodeMessage(payment))
-	if computed != vector {
-		t.Errorf("computed %+v, but docs/api.md has %+v", computed, vector)
+		payment, computed := vector.Transfer.Payment, vector
+		computed.ID, computed.Transfer = signer.FormatID(payment), signer.Sign(key, payment)
+		computed.PublicKey, computed.SignedBytes = fmt.Sprintf("%x", key.Public()), fmt.Sprintf("%x", signer.EncodeMessage(payment))
+		require.Equal(t, vector, computed)
 	}
 }
 

@@ -33,6 +33,7 @@ type BlockHeader struct {
 	Height         uint64 `json:"height"`
 	Epoch          uint32 `json:"epoch" doc:"Number of operator recoveries before this block."`
 	RuleVersion    uint8  `json:"rule_version" doc:"Version of the rules under which the block was executed."`
+	Format         uint8  `json:"format" doc:"Version of the block's encoding. Blocks of format 0 hold no references."`
 	Proposer       string `json:"proposer" doc:"The proposer's validator ID."`
 	ProposerName   string `json:"proposer_name,omitempty" doc:"The proposer's name. Absent once a validator that joined after the genesis has left the roster."`
 	TimeUnixMs     int64  `json:"time_unix_ms,omitempty" doc:"When the block was proposed, on the proposer's clock. Absent under rule version 1."`

@@ -43,6 +43,15 @@ type NonceKey struct {
 // NonceKey returns the nonce that p competes for.
 func (p Payment) NonceKey() NonceKey { return NonceKey{p.From, p.Nonce} }
 
+// Describe returns the fields of p for a message.
+func (p Payment) Describe() string {
+	text := fmt.Sprintf("%d from account %d to account %d, nonce %d", p.Amount, p.From, p.To, p.Nonce)
+	if p.Reference != 0 {
+		text += fmt.Sprint(", reference ", p.Reference)
+	}
+	return text
+}
+
 func (p Payment) appendFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, p.From)
 	buffer = binary.BigEndian.AppendUint32(buffer, p.To)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -127,7 +128,7 @@ func (x *Explanation) Format() string {
 	if x.Row != nil {
 		row = fmt.Sprintf("row %d: ", *x.Row)
 	}
-	appendLine("transfer", "%s%d from account %d to account %d, nonce %d%s", row, x.Amount, x.From, x.To, x.Nonce, x.FormatLabels())
+	appendLine("transfer", "%s%s%s", row, chain.Payment(x.Payment).Describe(), x.FormatLabels())
 	appendLine("id", "%s", x.ID)
 	appendLine("outcome", "%s", strings.TrimSpace(fmt.Sprint(x.Status, " ", x.Reason)))
 	if x.SentUnixMs != 0 {

@@ -55,7 +55,7 @@ func ExportTransfers(ctx context.Context, ledger *ledgerclient.Client, mapping *
 	}
 	err = tabular.ReplaceFile(path, func(records *csv.Writer) error {
 		_ = records.Write([]string{ // The next Write, or ReplaceFile, reports an error.
-			"height", "time", "proposer", "id", "from", "to", "amount", "nonce", "status", "reason", "from_name", "to_name", "decimal_amount",
+			"height", "time", "proposer", "id", "from", "to", "amount", "nonce", "status", "reason", "from_name", "to_name", "decimal_amount", "reference",
 		})
 		for block, err := range ledger.StreamBlocks(ctx, fromHeight, summary.Height) {
 			if err == nil {
@@ -80,7 +80,7 @@ func writeTransfers(records *csv.Writer, block client.Block, genesisHash chain.H
 		err := records.Write([]string{
 			formatInteger(block.Height), blockTime, tabular.EscapeText(cmp.Or(block.ProposerName, block.Proposer)), chain.Payment(transfer.Payment).FormatID(genesisHash),
 			formatInteger(transfer.From), formatInteger(transfer.To), formatInteger(transfer.Amount), formatInteger(transfer.Nonce), transfer.Status, transfer.Reason,
-			tabular.EscapeText(mapping.GetName(transfer.From)), tabular.EscapeText(mapping.GetName(transfer.To)), mapping.FormatAmount(transfer.Amount),
+			tabular.EscapeText(mapping.GetName(transfer.From)), tabular.EscapeText(mapping.GetName(transfer.To)), mapping.FormatAmount(transfer.Amount), formatInteger(transfer.Reference),
 		})
 		if err != nil {
 			return err

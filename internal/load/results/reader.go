@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/tabular"
 )
 
@@ -53,6 +54,7 @@ func (r *Reader) Read() (Row, error) {
 	row.To = uint32(r.parseInteger(columnTo, 32))
 	row.Amount = r.parseInteger(columnAmount, 64)
 	row.Nonce = r.parseInteger(columnNonce, 64)
+	row.Reference = r.parseReference(row.ID)
 	row.Reason = r.getText(columnReason)
 	row.Node = r.getText(columnNode)
 	row.SentUnixMilli = int64(r.parseOptionalInteger(columnSent))
@@ -95,6 +97,15 @@ func (r *Reader) parseOptionalInteger(column int) uint64 {
 		return 0
 	}
 	return r.parseInteger(column, 63)
+}
+
+// parseReference takes the reference from id if its own field is empty, as in a file with only the required columns.
+func (r *Reader) parseReference(id string) uint64 {
+	if r.table.GetField(columnReference) != "" {
+		return r.parseInteger(columnReference, 64)
+	}
+	payment, _, _ := chain.ParseID(id, chain.Hash{}) // A malformed ID has no reference.
+	return payment.Reference
 }
 
 func (r *Reader) parseDuration(column int) time.Duration {

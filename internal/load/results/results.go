@@ -4,7 +4,7 @@
 //
 //	row,status,height,latency_ms,id,from,to,amount,nonce,reason,node,sent_unix_ms,answered_unix_ms,kind,group,winner_id,
 //	payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms,
-//	start_height,scheduled_rows,abandoned_unix_ms,nonce_source
+//	start_height,scheduled_rows,abandoned_unix_ms,nonce_source,reference
 //
 // The header is the format's version: columns are found by name, and those after node are optional.
 // A value that does not exist, such as the height of a pending transfer, is an empty field. Readers
@@ -164,6 +164,7 @@ const (
 	columnScheduledRows
 	columnAbandoned
 	columnNonceSource
+	columnReference
 	columnCount
 )
 
@@ -171,5 +172,5 @@ var columnNames = [columnCount]string{
 	"row", "status", "height", "latency_ms", "id", "from", "to", "amount", "nonce", "reason", "node",
 	"sent_unix_ms", "answered_unix_ms", "kind", "group", "winner_id", "payment_id", "from_name", "to_name",
 	"expected", "from_opening", "to_opening", "held_ms", "first_node", "attempts", "resent_unix_ms",
-	"start_height", "scheduled_rows", "abandoned_unix_ms", "nonce_source",
+	"start_height", "scheduled_rows", "abandoned_unix_ms", "nonce_source", "reference",
 }

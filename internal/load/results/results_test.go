@@ -2,10 +2,12 @@ package results
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"rowena.example/snownet/internal/chain"
@@ -46,7 +48,7 @@ func TestRowsSurviveTheFile(t *testing.T) {
 
 func TestFileFormat(t *testing.T) {
 	actual := formatRow(Row{Index: 3, Status: Pending, ID: "ab", Payment: chain.Payment{From: 1, To: 2, Amount: 5}, Node: "=cmd", Kind: KindFree})
-	expected := strings.TrimSpace(requiredHeader) + ",sent_unix_ms,answered_unix_ms,kind,group,winner_id,payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms,start_height,scheduled_rows,abandoned_unix_ms,nonce_source\n3,pending,,,ab,1,2,5,0,,'=cmd,,,free,,,,,,,,,,,,,,,,\n"
+	expected := strings.TrimSpace(requiredHeader) + ",sent_unix_ms,answered_unix_ms,kind,group,winner_id,payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms,start_height,scheduled_rows,abandoned_unix_ms,nonce_source,reference\n3,pending,,,ab,1,2,5,0,,'=cmd,,,free,,,,,,,,,,,,,,,,,\n"
 	if actual != expected {
 		t.Errorf("got %q, expected %q", actual, expected)
 	}
@@ -73,4 +75,19 @@ func FuzzReader(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestReferenceComesFromItsColumnOrElseFromTheID(t *testing.T) {
+	payment := chain.Payment{From: 1, To: 2, Amount: 5, Reference: math.MaxUint64}
+	const header = "row,status,height,latency_ms,id,from,to,amount,nonce,reason,node"
+	for _, contents := range []string{
+		header + "\n0,pending,,," + payment.FormatID(chain.Hash{1}) + ",1,2,5,0,,\n",
+		header + ",reference\n0,pending,,,,1,2,5,0,,,18446744073709551615\n",
+	} {
+		reader, err := NewReader(strings.NewReader(contents))
+		require.NoError(t, err)
+		row, err := reader.Read()
+		require.NoError(t, err)
+		require.Equal(t, payment, row.Payment)
+	}
 }

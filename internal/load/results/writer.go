@@ -35,6 +35,7 @@ func (w *Writer) Write(row Row) error {
 		columnTo:        strconv.FormatUint(uint64(row.To), 10),
 		columnAmount:    strconv.FormatUint(row.Amount, 10),
 		columnNonce:     strconv.FormatUint(row.Nonce, 10),
+		columnReference: formatOptional(row.Reference),
 		columnReason:    tabular.EscapeText(row.Reason),
 		columnNode:      tabular.EscapeText(row.Node),
 		columnSent:      formatOptional(uint64(row.SentUnixMilli)),

@@ -73,7 +73,7 @@ func (s *Server) describeHeader(header chain.Header, id chain.Hash) client.Block
 	described := client.BlockHeader{
 		ID: id.String(), ParentID: header.Parent.String(), Height: header.Height, Epoch: header.Epoch, RuleVersion: uint8(header.Rules),
 		Proposer: header.Proposer.String(), Digest: header.Digest.String(), AcceptedHeight: s.getState().AcceptedHeight,
-		ProposerName: s.findProposerName(header.Proposer), TimeUnixMs: header.TimeMs,
+		ProposerName: s.findProposerName(header.Proposer), TimeUnixMs: header.TimeMs, Format: uint8(header.Format),
 	}
 	if !header.SnapshotHash.IsZero() {
 		described.SnapshotHash = header.SnapshotHash.String()

@@ -30,9 +30,10 @@ const (
 	fieldNonce
 	fieldSignature
 	fieldAge
+	fieldReference
 )
 
-var fieldNames = [...]string{"from", "to", "amount", "nonce", "signature", "age_ms"}
+var fieldNames = [...]string{"from", "to", "amount", "nonce", "signature", "age_ms", "reference"}
 
 // jsonReader reads the tokens of a byte slice. Unlike encoding/json it compares no names, and it
 // refuses invalid UTF-8. Its values alias the slice.
@@ -62,6 +63,9 @@ func decodeTransfer(data []byte, accountCount int) (Submission, error) {
 		From: parser.parseAccount(fieldFrom), To: parser.parseAccount(fieldTo),
 		Amount: parser.parseDecimal(fieldAmount), Nonce: parser.parseDecimal(fieldNonce),
 	}
+	if parser.values[fieldReference] != nil {
+		payment.Reference = parser.parseDecimal(fieldReference)
+	}
 	return Submission{Transfer: chain.Transfer{Payment: payment, Signature: parser.parseSignature()}, Age: parser.parseAge()}, parser.err
 }
 
@@ -87,7 +91,7 @@ func (p *fieldParser) readFields(data []byte) error {
 		name = unquoteString(name)
 		field := slices.IndexFunc(fieldNames[:], func(known string) bool { return known == string(name) })
 		if field < 0 {
-			return newMalformedError("field %.40q is unknown; the fields are from, to, amount, nonce, signature and age_ms, in lower case", name)
+			return newMalformedError("field %.40q is unknown; the fields are from, to, amount, nonce, reference, signature and age_ms, in lower case", name)
 		} else if p.values[field] != nil {
 			return newMalformedError("field %q is repeated", name)
 		}

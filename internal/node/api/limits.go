@@ -5,7 +5,7 @@ import "time"
 // Limits on one request. Input past them gets a 4xx status.
 const (
 	maxHeaderBytes = 8 << 10
-	// maxBodyBytes holds maxBatchSize transfers of at most 245 bytes each, with room for indentation.
+	// maxBodyBytes holds maxBatchSize transfers of at most 280 bytes each, with room for indentation.
 	maxBodyBytes = 512 << 10
 	maxBatchSize = 1000
 	// maxLineBytes bounds one line of a transfer stream, and is the size of its read buffer.

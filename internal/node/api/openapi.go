@@ -14,9 +14,10 @@ const (
 	jsonType   = "application/json"
 	ndjsonType = "application/x-ndjson"
 
-	apiDescription = "The HTTP API of one snownet validator. Amounts, balances and nonces are decimal strings. " +
+	apiDescription = "The HTTP API of one snownet validator. Amounts, balances, nonces and references are decimal strings. " +
 		"Every JSON answer has accepted_height. A transfer's signature is Ed25519 over 44 bytes: the ASCII tag SNT1, " +
-		"the first 16 bytes of the genesis hash, from (4 bytes), to (4), amount (8) and nonce (8), all big-endian."
+		"the first 16 bytes of the genesis hash, from (4 bytes), to (4), amount (8) and nonce (8), all big-endian. " +
+		"With a reference other than 0, the first 20 bytes are the tag SNT2, the first 8 bytes of the genesis hash and the reference (8)."
 )
 
 func nameSchema(schemaType reflect.Type, hint string) string {
@@ -30,7 +31,7 @@ func nameSchema(schemaType reflect.Type, hint string) string {
 func markDecimalStrings(schemas huma.Registry) {
 	for name, schema := range schemas.Map() {
 		for _, field := range reflect.VisibleFields(schemas.TypeFromRef("#/components/schemas/" + name)) {
-			if property, isString := strings.CutSuffix(field.Tag.Get("json"), ",string"); isString {
+			if property, _, isString := strings.Cut(field.Tag.Get("json"), ",string"); isString {
 				schema.Properties[property] = &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]+$", Description: field.Tag.Get("doc")}
 			}
 		}

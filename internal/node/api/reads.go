@@ -22,7 +22,7 @@ func (p *ReadParameters) getMinHeight() uint64 { return p.MinHeight }
 
 type transferInput struct {
 	ReadParameters
-	ID string `path:"id" doc:"64 hexadecimal digits."`
+	ID string `path:"id" doc:"64 hexadecimal digits, or 80 for a transfer with a reference."`
 }
 
 func (s *Server) getTransfer(ctx context.Context, state State, input *transferInput) (client.Result, error) {

@@ -104,7 +104,7 @@ func (c *durabilityCheck) checkAnswer(answer answer) {
 		c.findings.recordViolation(checkAnswerInChain, answer.getLocation(), "%s was answered %s at height %d by %s, but %s",
 			answer.formatLabel(), formatOutcome(string(answer.Status), answer.Reason), answer.Height, answer.Node, problem)
 		if isDecided && winner.Reason == "" && winner.Payment != answer.Payment && answer.Status == results.Accepted {
-			c.findings.recordViolation(checkDoubleSpend, answer.getLocation(), "%s and a transfer with the same nonce (%s) were both accepted", answer.formatLabel(), formatPayment(winner.Payment))
+			c.findings.recordViolation(checkDoubleSpend, answer.getLocation(), "%s and a transfer with the same nonce (%s) were both accepted", answer.formatLabel(), winner.Payment.Describe())
 		}
 		return
 	}
@@ -149,7 +149,7 @@ func (c *durabilityCheck) findContradiction(answer answer, winner decision, isDe
 	case answer.Status != status || answer.Height != winner.Height || answer.Reason != "" && answer.Reason != reason:
 		return fmt.Sprintf("the chain has it %s at height %d", formatOutcome(string(status), reason), winner.Height)
 	case answer.WinnerID != "" && answer.WinnerID != winner.Payment.FormatID(c.genesis.Hash):
-		return fmt.Sprintf("the winner is not %s: it is %s", answer.WinnerID, formatPayment(winner.Payment))
+		return fmt.Sprintf("the winner is not %s: it is %s", answer.WinnerID, winner.Payment.Describe())
 	}
 	return ""
 }

@@ -106,7 +106,7 @@ func TestConflictGroupsMustBeAnswered(t *testing.T) {
 	setLatency(&n.rows[2], 2001*time.Millisecond)
 	checkIncomplete(t, n.runAudit(), latency, "1 conflicting or repeated transfers had no answer within 2s")
 	setLatency(&n.rows[2], 31*time.Second)
-	checkVerdict(t, n.runAudit(), latency, finding.Fail, "row 2 (20 from account 1 to 3, nonce 0) is a conflict")
+	checkVerdict(t, n.runAudit(), latency, finding.Fail, "row 2 (20 from account 1 to account 3, nonce 0) is a conflict")
 	n.addEvents([]timedEvent{{1500, events.Pause, "n3 n4"}, {30_000, events.Resume, "n3 n4"}})
 	checkVerdict(t, n.runAudit(), latency, finding.Pass, "1 others were late")
 }

@@ -107,7 +107,7 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 		payment := chain.Payment(transfer.Payment)
 		if err := r.model.applyTransfer(block.Height, transfer); err != nil {
 			r.findings.recordViolation(checkOutcome, finding.Location{Node: source, Height: block.Height}, "%s shows transfer %d of height %d (%s) as %s, but %v",
-				source, index, block.Height, formatPayment(payment), formatOutcome(transfer.Status, transfer.Reason), err)
+				source, index, block.Height, payment.Describe(), formatOutcome(transfer.Status, transfer.Reason), err)
 		}
 		if transfer.Reason != client.ReasonNonceConflict && transfer.Reason != client.ReasonNonceExpired {
 			decisions = append(decisions, decision{payment, block.Height, transfer.Reason})
@@ -139,10 +139,6 @@ func (r *referenceChain) checkAccount(node string, account client.Account) {
 	if checked {
 		r.balanceCount++
 	}
-}
-
-func formatPayment(payment chain.Payment) string {
-	return fmt.Sprintf("%d from account %d to %d, nonce %d", payment.Amount, payment.From, payment.To, payment.Nonce)
 }
 
 func formatOutcome(status, reason string) string {

@@ -57,13 +57,13 @@ function drawOutliers(groups) {
   updateChildren(getElement("outliers"), entries);
 }
 
-/** @param {string[]} ids Transfer IDs: 8 bytes of the genesis hash, from (4), to (4), amount (8) and nonce (8). */
+/** @param {string[]} ids Transfer IDs: 8 bytes of the genesis hash, from (4), to (4), amount (8), nonce (8) and any reference (8). */
 function drawConflicts(ids) {
   const list = getElement("conflicts");
   // Under load the list changes at every poll, which would move a link away from the pointer.
   if (performance.now() < conflictsPausedUntil || list.matches(":has(:focus-visible)")) return;
-  const entries = ids.filter((id) => /^[0-9a-f]{64}$/.test(id)).reverse().map((id) =>
-    createElement("div", "", createPanelLink("transfer", id, `account ${BigInt(`0x${id.slice(16, 24)}`)}, nonce ${BigInt(`0x${id.slice(48)}`)}`)));
+  const entries = ids.filter((id) => /^[0-9a-f]{64}([0-9a-f]{16})?$/.test(id)).reverse().map((id) =>
+    createElement("div", "", createPanelLink("transfer", id, `account ${BigInt(`0x${id.slice(16, 24)}`)}, nonce ${BigInt(`0x${id.slice(48, 64)}`)}`)));
   updateChildren(list, entries.length > 0 ? entries : [createElement("div", "muted", "No node reports a nonce conflict.")]);
 }
 

@@ -30,7 +30,7 @@ function createStep(title, ...content) {
 /** @param {string} title @param {TransferOutcome} transfer @returns {HTMLElement} */
 function createTransferStep(title, transfer) {
   return createStep(title, createStatusBadge(transfer),
-    createElement("p", "", `Account ${transfer.from} pays `, createElement("b", "", formatNumber(BigInt(transfer.amount))), ` to account ${transfer.to} with nonce ${transfer.nonce}.`),
+    createElement("p", "", `Account ${transfer.from} pays `, createElement("b", "", formatNumber(BigInt(transfer.amount))), ` to account ${transfer.to} with nonce ${transfer.nonce}${transfer.reference ? ` and reference ${transfer.reference}` : ""}.`),
     createElement("p", "muted", EXPLANATIONS[transfer.reason ?? ""] ?? EXPLANATIONS[transfer.status] ?? ""),
     createElement("code", "", createPanelLink("transfer", transfer.id)));
 }
