@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -84,39 +83,30 @@ func TestTransferWithItsOwnNonceDoesNotWaitForASilentAgent(t *testing.T) {
 
 func TestOtherDirectoryWaitsForTheSecondTransferWithItsOwnNonce(t *testing.T) {
 	t.Parallel()
-	findMissedTransfer := func(isRelease2 bool) error {
-		network := startFakeNetwork(t, 1, 8, 100)
-		network.addAgent(inventory.HostRecord{Address: "agent", Site: "site0"}, nil)
-		network.setStalled(true)
-		isHeld := func() bool {
-			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-			defer cancel()
-			lease, err := openLedger(t, otherDirectory{network, t.TempDir()}).Acquire(ctx, "replay", accountset.NewPrefix(3))
-			return err != nil || lease.Release() != nil
-		}
-		interruptFirst := network.startPendingPayment(openLedger(t, network), chain.Payment{From: 1, To: 2})
-		require.Eventually(t, isHeld, time.Minute, time.Millisecond)
-		var hasAnnounced atomic.Bool
-		agent := network.agents["agent"]
-		// The agent gets only the first request, as in the interval before a renewal.
-		network.startPendingPayment(openLedger(t, interceptedNetwork{network, func(ctx context.Context, request json.RawMessage) json.RawMessage {
-			if isRelease2 {
-				request = bytes.ReplaceAll(request, []byte("has_fixed_nonce"), []byte("unknown_field"))
-			}
-			if !hasAnnounced.Load() {
-				_, err := agent.RunTask(ctx, agent.leaseTask, request)
-				hasAnnounced.Store(err == nil)
-			}
-			return nil
-		}}), chain.Payment{From: 1, To: 2, Nonce: 1})
-		network.waitUntil(hasAnnounced.Load)
-		if interruptFirst(); !isHeld() {
-			return errors.New("a load leased account 1 while its nonce 1 is pending")
+	network := startFakeNetwork(t, 1, 8, 100)
+	network.addAgent(inventory.HostRecord{Address: "agent", Site: "site0"}, nil)
+	network.setStalled(true)
+	isHeld := func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		lease, err := openLedger(t, otherDirectory{network, t.TempDir()}).Acquire(ctx, "replay", accountset.NewPrefix(3))
+		return err != nil || lease.Release() != nil
+	}
+	interruptFirst := network.startPendingPayment(openLedger(t, network), chain.Payment{From: 1, To: 2})
+	require.Eventually(t, isHeld, time.Minute, time.Millisecond)
+	var hasAnnounced atomic.Bool
+	agent := network.agents["agent"]
+	// The agent gets only the first request, as in the interval before a renewal.
+	network.startPendingPayment(openLedger(t, interceptedNetwork{network, func(ctx context.Context, request json.RawMessage) json.RawMessage {
+		if !hasAnnounced.Load() {
+			_, err := agent.RunTask(ctx, agent.leaseTask, request)
+			hasAnnounced.Store(err == nil)
 		}
 		return nil
-	}
-	require.NoError(t, findMissedTransfer(false))
-	knownissue.ExpectFailure(t, "older-agent-misses-second-transfer", findMissedTransfer(true))
+	}}), chain.Payment{From: 1, To: 2, Nonce: 1})
+	network.waitUntil(hasAnnounced.Load)
+	interruptFirst()
+	require.True(t, isHeld(), "a load leased account 1 while its nonce 1 is pending")
 }
 
 func TestResentPaymentDoesNotOvertakeItsCancellation(t *testing.T) {

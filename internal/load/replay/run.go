@@ -54,7 +54,6 @@ type run struct {
 	// targets are the links that were responsive at the last planning.
 	links, targets []*link
 	endpoints      []client.Endpoint
-	isNodeExcluded map[string]bool
 	overload       *overloadMonitor
 	warnings       []string
 
@@ -206,7 +205,7 @@ func (r *run) isOver() bool {
 // refreshEndpoints passes added and drained nodes to the generators. If the network's directory
 // cannot be read, they keep the nodes that they have.
 func (r *run) refreshEndpoints(ctx context.Context) {
-	if endpoints, err := r.listEndpoints(ctx); err == nil && !slices.Equal(endpoints, r.endpoints) {
+	if endpoints, err := r.ledger.ListEndpoints(ctx); err == nil && !slices.Equal(endpoints, r.endpoints) {
 		r.endpoints = endpoints
 		for _, active := range r.links {
 			active.setEndpoints(endpoints)

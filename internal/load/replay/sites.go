@@ -29,7 +29,7 @@ const (
 type sessionRequest struct {
 	Session string `json:"session"`
 	Site    string `json:"site"`
-	// MinEpoch is client.PoolOptions.MinEpoch. An agent of release 2 ignores it.
+	// MinEpoch is client.PoolOptions.MinEpoch.
 	MinEpoch uint32 `json:"min_epoch,omitempty"`
 	exchangeRequest
 }
@@ -142,20 +142,10 @@ func listGeneratorCandidates(hosts []inventory.HostRecord, endpoints []client.En
 	return candidates
 }
 
-func (r *run) listEndpoints(ctx context.Context) ([]client.Endpoint, error) {
-	endpoints, err := r.ledger.ListEndpoints(ctx)
-	return slices.DeleteFunc(endpoints, func(endpoint client.Endpoint) bool { return r.isNodeExcluded[endpoint.Name] }), err
-}
-
 // connectGenerators sets r.links to generators whose streams are open. A generator that no host
 // can run is a warning, unless all are.
 func (r *run) connectGenerators(ctx context.Context) (err error) {
-	if r.options.FromSites { // An agent of release 2 ignores sessionRequest.MinEpoch.
-		if r.isNodeExcluded, err = r.ledger.FindNodesInDroppedEpochs(ctx); err != nil {
-			return err
-		}
-	}
-	if r.endpoints, err = r.listEndpoints(ctx); err != nil {
+	if r.endpoints, err = r.ledger.ListEndpoints(ctx); err != nil {
 		return err
 	}
 	candidates := [][]inventory.HostRecord{{{Address: inventory.LocalHost}}}

@@ -120,7 +120,7 @@ func (d *discovery) readNewestRoster(ctx context.Context) {
 	}
 }
 
-// readRoster reports whether the node at apiURL gave a roster. A node of release 1 gives none.
+// readRoster reports whether the node at apiURL gave a roster.
 func (d *discovery) readRoster(ctx context.Context, apiURL string) bool {
 	requestCtx, cancel := context.WithTimeout(ctx, d.timeout)
 	defer cancel()

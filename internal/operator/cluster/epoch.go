@@ -90,9 +90,6 @@ func (n *Network) recordServingEpoch(ctx context.Context) error {
 		return err
 	}
 	serving := filterSlice(statuses, func(status NodeStatus) bool { return status.Detail != nil && client.IsServing(status.Detail.Health) })
-	if index := slices.IndexFunc(serving, func(status NodeStatus) bool { return status.Detail.Epoch == nil }); index >= 0 {
-		inventory.LoadEpoch(ctx, n.newNodeClient(serving[index].APIURL), serving[index].Detail)
-	}
 	var epochs []uint32
 	for _, status := range serving {
 		if status.Detail.Epoch != nil {

@@ -54,8 +54,7 @@ func TestRecreatedNodeLearnsTheEpochThatRelease2Reserved(t *testing.T) {
 	}
 }
 
-// startAfterRelease2Recovery returns a network in epoch 3, which its settings lack. Its node n0 falsely states epoch 9,
-// and n1 states its epoch only in its blocks.
+// startAfterRelease2Recovery returns a network in epoch 3, which its settings lack. Its node n0 falsely states epoch 9.
 func startAfterRelease2Recovery(t *testing.T) *Network {
 	network := newNetwork(t)
 	startOnAgents(t, network, 2, startAgent(t, network, host.Options{}))
@@ -65,7 +64,7 @@ func startAfterRelease2Recovery(t *testing.T) *Network {
 	}))
 	statuses := getStatuses(t, network)
 	require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.StatusFileName), []byte(`{"epoch": 9}`)))
-	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.BlockFileName), []byte(`{"epoch": 3}`)))
+	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName), []byte(`{"epoch": 3}`)))
 	return network
 }
 

@@ -41,7 +41,7 @@ func listRuleSources(statuses []NodeStatus) []NodeStatus {
 
 func buildRuleReport(sources []NodeStatus) (*RuleReport, error) {
 	if len(sources) == 0 {
-		return nil, errors.New("no node that has caught up reports its rule versions, and nodes of release 1 run only version 1; see 'snownet status'")
+		return nil, errors.New("no node that has caught up reports its rule versions; see 'snownet status'")
 	}
 	report := &RuleReport{*sources[0].Detail.Rules, sources[0].AcceptedHeight, map[uint8][]string{}}
 	for _, source := range sources {

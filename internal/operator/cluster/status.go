@@ -36,7 +36,6 @@ type Report struct {
 
 // GetStatus reports on the selected nodes, or on all if selector is empty. It asks each host once,
 // and waits 1.3 s for its handshake and 1.7 s for its answer, or longer while others are still answering.
-// Reading the epochs of stalled nodes of releases 1 and 2 can add 2 s.
 func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, error) {
 	if err := selector.Validate(); err != nil {
 		return nil, err
@@ -51,7 +50,6 @@ func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, er
 		if err != nil {
 			return nil, err
 		}
-		inventory.LoadEpochs(ctx, observed.Nodes, n.newNodeClient)
 		inventory.MarkEarlierEpochs(observed.Nodes, announcedEpoch)
 		report := buildReport(observed.Nodes)
 		maps.Copy(report.UnreachableHosts, observed.SilentHosts)
@@ -62,7 +60,6 @@ func (n *Network) GetStatus(ctx context.Context, selector Selector) (*Report, er
 	if err != nil {
 		return nil, err
 	}
-	inventory.LoadEpochs(ctx, statuses, n.newNodeClient)
 	inventory.MarkEarlierEpochs(statuses, announcedEpoch)
 	if statuses, err = selector.selectNodes(statuses, matchAnyNode); err != nil {
 		return nil, err

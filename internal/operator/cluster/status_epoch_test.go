@@ -13,15 +13,13 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-// Like nodes of release 2, the mocks state their epoch only in their blocks.
-func TestStatusOmitsTheHeadOfAnUnstatedEarlierEpoch(t *testing.T) {
+func TestStatusOmitsTheHeadOfAnEarlierEpoch(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 2})
 	statuses := getStatuses(t, network)
 	for epoch, height := range []int{170, 74} {
 		directory := statuses[epoch].DataDirectory
-		require.NoError(t, statefile.Write(filepath.Join(directory, hosttest.BlockFileName), fmt.Appendf(nil, `{"epoch": %d}`, epoch)))
-		require.NoError(t, statefile.Write(filepath.Join(directory, hosttest.StatusFileName), fmt.Appendf(nil, `{"health": "stalled", "accepted_height": %d}`, height)))
+		require.NoError(t, statefile.Write(filepath.Join(directory, hosttest.StatusFileName), fmt.Appendf(nil, `{"health": "stalled", "accepted_height": %d, "epoch": %d}`, height, epoch)))
 	}
 	for _, selector := range []Selector{{}, selectNames("n0", "n1")} {
 		// On a loaded machine, a mock can exceed the timeouts of GetStatus.

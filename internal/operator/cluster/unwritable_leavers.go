@@ -19,7 +19,7 @@ func (n *Network) markUnwritableLeavers(ctx context.Context, leavers []NodeStatu
 	}
 	controlled := filterSlice(leavers, func(status NodeStatus) bool { return !isUncontrolled(status) })
 	group, namesByHost := n.groupByHost(current, mapSlice(controlled, func(status NodeStatus) Node { return status.Node }))
-	// An older agent lacks the task, and the drain itself reports any other failure.
+	// The drain itself reports a failure.
 	unwritableByHost, _ := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]string, error) {
 		return host.ListUnwritableTask.Call(ctx, target, namesByHost[address])
 	})

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"fmt"
 	"slices"
 
 	"rowena.example/snownet/client"
@@ -38,40 +37,6 @@ func (i Inventory) listCopies(names []string, includesLaterBlocks bool) Copies {
 func (s NodeStatus) keepsHistory() bool {
 	return s.State == Active && s.Detail != nil && s.Health != client.HealthDiverged && s.Health != client.HealthDraining &&
 		(s.Reserved == "" || s.Reserved == IntentStop && s.Detail.Archive) && !s.DeletionAnnounced
-}
-
-// keepsUnarchivedBlocks reports whether the node is known to prune no last copy. Releases 1 and 2 report no KnownArchives.
-func (s NodeStatus) keepsUnarchivedBlocks() bool {
-	return s.Detail != nil && (s.Detail.Archive || len(s.Detail.KnownArchives) > 0)
-}
-
-// checkCopiesAreKept fails if a named node may keep blocks for an archive node, and all their other holders may prune
-// them. A draining node makes that check itself, so only a deletion needs it.
-func (i Inventory) checkCopiesAreKept(names []string) error {
-	if !i.MayHaveArchive() {
-		return nil
-	}
-	deleted, others := i.splitNodes(names)
-	keepers := Inventory{Nodes: filterNodes(others, NodeStatus.keepsUnarchivedBlocks)}.ListCopies(nil)
-	// A node's ArchivedRanges stay as they are while no archive node answers it.
-	hasLostArchive := slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool { return status.IsPresent() && status.Archive && status.DataLost })
-	for _, node := range deleted {
-		heights := node.ListHeldHeights()
-		switch {
-		case node.DataLost || node.State == Drained:
-			continue
-		case !node.HasHistoryReport():
-			heights = i.listPossibleHeights(node.Name)
-		case !node.keepsUnarchivedBlocks():
-			continue
-		case !hasLostArchive:
-			heights = heights.subtractRanges(node.Detail.ArchivedRanges)
-		}
-		if err := keepers.CheckCovers(node.Name, false, heights); err != nil {
-			return fmt.Errorf("%w, because nodes of release 2 prune blocks that no archive node has", err)
-		}
-	}
-	return nil
 }
 
 // CheckCovers returns an error that matches ErrHistory unless c covers stored, the heights of the named node.

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -71,7 +70,7 @@ func (i Inventory) CanDelete(names []string) error {
 	if err := i.CanStop(names); err != nil {
 		return err
 	}
-	return cmp.Or(i.CheckHistoryIsCopied(names), i.checkCopiesAreKept(names))
+	return i.CheckHistoryIsCopied(names)
 }
 
 // CheckHistoryIsCopied returns an error that matches ErrHistory if FindSoleHeights finds any.

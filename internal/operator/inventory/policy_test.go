@@ -167,21 +167,3 @@ func TestNodeThatAnotherCommandIsRestartingIsNoCopy(t *testing.T) {
 	require.ErrorIs(t, checkDrain(stopNodes(0, 1), reserveNodes(IntentStop, 3)), ErrHistory)
 	require.NoError(t, checkDrain(reserveNodes(IntentStop, 0, 1, 3)), "no release prunes on an archive node")
 }
-
-func TestResyncCountsNoNodeOfRelease2AsTheKeeperOfUnarchivedBlocks(t *testing.T) {
-	upgradeNodes := func(indexes ...int) func([]NodeStatus) {
-		return changeNodes(func(s *NodeStatus) { s.Detail.KnownArchives = []string{"n0"} }, indexes...)
-	}
-	checkResync := func(changes ...func([]NodeStatus)) error {
-		clearRole := changeNodes(func(s *NodeStatus) { s.Archive, s.Detail.Archive = false, false }, 1)
-		return buildInventory(append(changes, clearRole)...).CanDelete([]string{"n2"})
-	}
-	require.ErrorIs(t, checkResync(stopNodes(0), upgradeNodes(2)), ErrHistory)
-	require.ErrorIs(t, checkResync(stopNodes(0, 2)), ErrHistory, "a stopped node may be upgraded")
-	require.NoError(t, checkResync(upgradeNodes(2)))
-	require.NoError(t, checkResync(stopNodes(0), upgradeNodes(2, 3)))
-	require.NoError(t, checkResync(stopNodes(0)), "a node of release 2 keeps no block longer than its peers")
-	require.NoError(t, checkResync(stopNodes(0), upgradeNodes(2), changeNodes(func(s *NodeStatus) { s.Detail.ArchivedRanges = AllHeights() }, 2)))
-	require.ErrorIs(t, checkResync(stopNodes(0), upgradeNodes(2), changeNodes(func(s *NodeStatus) { s.Detail.ArchivedRanges = AllHeights() }, 2),
-		changeNodes(func(s *NodeStatus) { s.DataLost = true }, 0)), ErrHistory, "the archive node has lost what it reported")
-}

@@ -63,13 +63,11 @@ func (c *Client) listHolders(ctx context.Context, height uint64) (urls []string,
 	if err != nil {
 		return nil, err
 	}
-	inventory.LoadEpochs(ctx, report.Nodes, c.connectNode)
 	inventory.MarkEarlierEpochs(report.Nodes, minEpoch)
 	if urls, err = selectHolders(report.Nodes, height); err == nil {
 		return urls, nil
 	}
 	c.probeWithoutAgents(ctx, report.Nodes)
-	inventory.LoadEpochs(ctx, report.Nodes, c.connectNode)
 	inventory.MarkEarlierEpochs(report.Nodes, minEpoch)
 	if urls, err = selectHolders(report.Nodes, height); err != nil && len(report.UnreachableHosts) > 0 {
 		err = fmt.Errorf("%w (hosts that do not answer: %s)", err, strings.Join(slices.Sorted(maps.Keys(report.UnreachableHosts)), ", "))

@@ -28,10 +28,9 @@ type recoveredNetwork struct {
 }
 
 type epochNode struct {
-	health     string
-	epoch      uint32
-	height     uint64
-	isRelease2 bool
+	health string
+	epoch  uint32
+	height uint64
 }
 
 func startRecoveredNetwork(t *testing.T, announcedEpoch uint32, nodes ...epochNode) (recoveredNetwork, *Client) {
@@ -41,9 +40,7 @@ func startRecoveredNetwork(t *testing.T, announcedEpoch uint32, nodes ...epochNo
 	}
 	for index, node := range nodes {
 		status := network.Nodes[index].GetStatus()
-		if status.Health, status.Epoch, status.AcceptedHeight = node.health, &node.epoch, node.height; node.isRelease2 {
-			status.Epoch = nil
-		}
+		status.Health, status.Epoch, status.AcceptedHeight = node.health, &node.epoch, node.height
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			var response any
 			switch {
@@ -83,32 +80,28 @@ func TestProbeOmitsANodeBelowTheEpochOfTheDirectory(t *testing.T) {
 			return ledger.RecordHeight(t.Context(), 10)
 		},
 	} {
-		for _, isRelease2 := range []bool{false, true} {
-			for epoch, expectedCount := range map[uint32]int{0: 0, 1: 1} {
-				network, ledger := startRecoveredNetwork(t, 0, epochNode{client.HealthStalled, epoch, 40, isRelease2})
-				require.NoError(t, recordEpoch(network, ledger))
-				nodes, _ := ledger.probeNodes(t.Context(), probeCount)
-				require.Len(t, nodes, expectedCount, "%s, epoch %d, release 2: %t", name, epoch, isRelease2)
-			}
+		for epoch, expectedCount := range map[uint32]int{0: 0, 1: 1} {
+			network, ledger := startRecoveredNetwork(t, 0, epochNode{client.HealthStalled, epoch, 40})
+			require.NoError(t, recordEpoch(network, ledger))
+			nodes, _ := ledger.probeNodes(t.Context(), probeCount)
+			require.Len(t, nodes, expectedCount, "%s, epoch %d", name, epoch)
 		}
 	}
 }
 
 func TestBlocksAndLookupsOmitANodeOfAnEarlierEpoch(t *testing.T) {
 	t.Parallel()
-	for _, isRelease2 := range []bool{false, true} {
-		network, ledger := startRecoveredNetwork(t, 1, epochNode{client.HealthStalled, 0, 40, isRelease2}, epochNode{client.HealthServing, 1, 10, isRelease2})
-		var epochs []uint32
-		for block, err := range ledger.StreamBlocks(t.Context(), 10, 10) {
-			require.NoError(t, err)
-			epochs = append(epochs, block.Epoch)
-		}
-		assert.Equal(t, []uint32{1}, epochs)
-
-		inventory.MarkEarlierEpochs(network.statuses, 1)
-		assert.Equal(t, StatusUnknown, LookUpTransfer(t.Context(), network.statuses, ledger.Genesis.Hash, TransferQuery{}).Subject.Status)
-		assert.Nil(t, readBlockSummary(t.Context(), network.statuses[:1], 10))
+	network, ledger := startRecoveredNetwork(t, 1, epochNode{client.HealthStalled, 0, 40}, epochNode{client.HealthServing, 1, 10})
+	var epochs []uint32
+	for block, err := range ledger.StreamBlocks(t.Context(), 10, 10) {
+		require.NoError(t, err)
+		epochs = append(epochs, block.Epoch)
 	}
+	assert.Equal(t, []uint32{1}, epochs)
+
+	inventory.MarkEarlierEpochs(network.statuses, 1)
+	assert.Equal(t, StatusUnknown, LookUpTransfer(t.Context(), network.statuses, ledger.Genesis.Hash, TransferQuery{}).Subject.Status)
+	assert.Nil(t, readBlockSummary(t.Context(), network.statuses[:1], 10))
 }
 
 func TestPaymentStaysPendingAtANodeBelowTheAnnouncedEpoch(t *testing.T) {
@@ -129,11 +122,12 @@ func TestPaymentStaysPendingAtANodeBelowTheAnnouncedEpoch(t *testing.T) {
 	require.Equal(t, client.StatusPending, receipt.Status)
 }
 
-func TestLookupOmitsANodeOfRelease2AfterAnUnrecordedRecovery(t *testing.T) {
+func TestLookupOmitsANodeAfterAnUnrecordedRecovery(t *testing.T) {
 	t.Parallel()
-	network, ledger := startRecoveredNetwork(t, 0, epochNode{client.HealthStalled, 0, 40, true}, epochNode{client.HealthServing, 1, 10, true})
+	network, ledger := startRecoveredNetwork(t, 0, epochNode{client.HealthStalled, 0, 40}, epochNode{client.HealthServing, 1, 10})
 	inventory.MarkEarlierEpochs(network.statuses, network.announcedEpoch)
 	require.Equal(t, StatusUnknown, LookUpTransfer(t.Context(), network.statuses, ledger.Genesis.Hash, TransferQuery{}).Subject.Status)
+	inventory.MarkEarlierEpochs(network.statuses[:1], network.announcedEpoch)
 	var violation error
 	if status := LookUpTransfer(t.Context(), network.statuses[:1], ledger.Genesis.Hash, TransferQuery{}).Subject.Status; status != StatusUnavailable {
 		violation = fmt.Errorf("the dropped transfer is %s while no other node answers, expected %s", status, StatusUnavailable)
@@ -164,35 +158,12 @@ func TestDirectoryKeepsTheServingEpoch(t *testing.T) {
 	}
 }
 
-func TestBlocksAndLookupsOmitANodeOfRelease2ByItsLastBlock(t *testing.T) {
+func TestBlocksAndLookupsUseAStalledNodeInTheCurrentEpoch(t *testing.T) {
 	t.Parallel()
-	for health, announcedEpoch := range map[string]uint32{client.HealthStalled: 1, client.HealthServing: 0} {
-		network, ledger := startRecoveredNetwork(t, announcedEpoch, epochNode{client.HealthStalled, 0, 40, true}, epochNode{health, 1, 10, true})
-		assert.NotEqual(t, client.StatusAccepted, LookUpTransfer(t.Context(), network.statuses, ledger.Genesis.Hash, TransferQuery{}).Subject.Status, health)
-		urls, err := ledger.listHolders(t.Context(), 10)
-		require.NoError(t, err)
-		assert.Equal(t, []string{network.statuses[1].APIURL}, urls, health)
-	}
-}
-
-func TestBlocksAndLookupsUseAStalledNodeOfRelease2InTheCurrentEpoch(t *testing.T) {
-	t.Parallel()
-	network, ledger := startRecoveredNetwork(t, 1, epochNode{client.HealthStalled, 1, 10, true}, epochNode{client.HealthServing, 1, 40, true})
+	network, ledger := startRecoveredNetwork(t, 1, epochNode{client.HealthStalled, 1, 10}, epochNode{client.HealthServing, 1, 40})
 	inventory.MarkEarlierEpochs(network.statuses, network.announcedEpoch)
 	assert.Len(t, LookUpTransfer(t.Context(), network.statuses, ledger.Genesis.Hash, TransferQuery{}).Answers, 2)
 	urls, err := ledger.listHolders(t.Context(), 10)
 	require.NoError(t, err)
 	assert.Contains(t, urls, network.statuses[0].APIURL)
-}
-
-func TestProbeKeepsTheLoadedEpochWhicheverServingNodeAnswersFirst(t *testing.T) {
-	t.Parallel()
-	_, ledger := startRecoveredNetwork(t, 0, epochNode{client.HealthStalled, 1, 5, false},
-		epochNode{client.HealthServing, 1, 10, true}, epochNode{client.HealthServing, 1, 11, true}, epochNode{client.HealthServing, 1, 12, true})
-	for range 20 {
-		// A probe misses the stalled node, and loads no epoch, if that node answers after probeGracePeriod.
-		if nodes, _ := ledger.probeNodes(t.Context(), probeCount); len(nodes) == 4 {
-			require.Equal(t, new(uint32(1)), ledger.servingEpoch.Load().epoch)
-		}
-	}
 }

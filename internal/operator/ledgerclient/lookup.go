@@ -96,7 +96,6 @@ func ParseTransferQuery(text string, genesisHash chain.Hash) (TransferQuery, err
 
 // LookUpTransfer asks a sample of the nodes about query, and one node for the deciding block.
 func LookUpTransfer(ctx context.Context, allNodes []inventory.NodeStatus, genesisHash chain.Hash, query TransferQuery) TransferReport {
-	allNodes = markUnstatedEpochs(ctx, allNodes)
 	nodes := selectQueriedNodes(allNodes)
 	report := TransferReport{Account: query.payment.From, Nonce: query.payment.Nonce}
 	subject, answers := queryNodes(ctx, nodes, query.payment, genesisHash)

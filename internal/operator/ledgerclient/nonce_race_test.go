@@ -2,19 +2,15 @@ package ledgerclient
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
-	"strconv"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/api/apitest"
@@ -86,56 +82,18 @@ func TestEqualPaymentThatIsPendingAtASlowNodeIsPaidToo(t *testing.T) {
 	knownissue.ExpectFailure(t, "equal-payments-merge", violation)
 }
 
-func TestEqualPaymentOnRelease1NodesIsNotTakenForOwn(t *testing.T) {
+func TestEqualPaymentInABlockWithoutSignaturesIsNotTakenForOwn(t *testing.T) {
 	t.Parallel()
 	network, ledger := startNetwork(t)
 	router := http.NewServeMux()
 	proxy := interposeProxy(t, network.Nodes[0], router)
 	router.HandleFunc("GET /v1/blocks/{height}", func(writer http.ResponseWriter, request *http.Request) {
-		request.URL.RawQuery = "" // Release 1 ignores the request for signatures.
+		request.URL.RawQuery = "" // The node ignores the request for signatures.
 		proxy.ServeHTTP(writer, request)
 	})
 	receipt, err := sendAfterRivals(t, network, ledger, payment, func() {}, payment)
 	require.ErrorIs(t, err, ErrSenderUnknown)
 	require.Equal(t, "accepted 0", fmt.Sprint(receipt.Status, " ", receipt.Nonce))
-}
-
-func TestBlockIDOfRelease1IdentifiesTheSender(t *testing.T) {
-	t.Parallel()
-	for expectedNonce, rival := range []chain.Payment{{From: 3, To: 4, Amount: 1}, payment} {
-		network, ledger := startNetwork(t)
-		node, router := network.Nodes[0], http.NewServeMux()
-		nodeClient := client.New(node.URL).WithHTTPClient(&http.Client{Transport: &http.Transport{DisableKeepAlives: true}})
-		interposeProxy(t, node, router)
-		router.HandleFunc("GET /v1/blocks/{height}", func(writer http.ResponseWriter, request *http.Request) {
-			height, parseErr := strconv.ParseUint(request.PathValue("height"), 10, 64)
-			block, err := nodeClient.GetSignedBlock(request.Context(), height)
-			assert.NoError(t, errors.Join(parseErr, err, json.NewEncoder(writer).Encode(convertToRelease1(block))))
-		})
-		signer, err := ledger.NewSigner()
-		require.NoError(t, err)
-		node.Submit([]api.Submission{{Transfer: signer.Sign(rival)}})
-
-		receipt, err := sendAfterRivals(t, network, ledger, payment, func() {})
-		require.NoError(t, err)
-		require.Equal(t, fmt.Sprint("accepted ", expectedNonce), fmt.Sprint(receipt.Status, " ", receipt.Nonce))
-	}
-}
-
-// convertToRelease1 returns signed without its signatures, and with an ID under rule version 1.
-func convertToRelease1(signed client.Block) client.Block {
-	var transfers []chain.Transfer
-	for index, transfer := range signed.Transfers {
-		transfers = append(transfers, chain.Transfer{Payment: chain.Payment(transfer.Payment), Signature: *transfer.Signature})
-		signed.Transfers[index].Signature = nil
-	}
-	block := chain.NewBlock(chain.Header{
-		Rules: chain.Rules1, Height: signed.Height, Epoch: 1, Proposer: 2, Position: 3, Parent: chain.Hash{4}, Digest: chain.Hash{5}, SnapshotHash: chain.Hash{6},
-	}, nil, transfers)
-	return client.Block{Transfers: signed.Transfers, BlockHeader: client.BlockHeader{
-		ID: block.ID.String(), ParentID: block.Parent.String(), Height: block.Height, Epoch: block.Epoch,
-		Proposer: block.Proposer.String(), Digest: block.Digest.String(), SnapshotHash: block.SnapshotHash.String(),
-	}}
 }
 
 func TestLoadWaitsForAnEarlierTransferOnly(t *testing.T) {

@@ -51,8 +51,6 @@ type probedNode struct {
 
 func (n probedNode) isServing() bool { return client.IsServing(n.status.Health) }
 
-func (n probedNode) isStalled() bool { return n.status.Health == client.HealthStalled }
-
 // OpenReader waits for a node that has every block of which an earlier command in the network's
 // directory got an answer. It fails at once if the network is stopped.
 func (c *Client) OpenReader(ctx context.Context) (*Reader, error) { return c.openReader(ctx, false) }
@@ -132,7 +130,7 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 	sample := rand.Perm(len(endpoints))[:min(len(endpoints), sampleSize)]
 	probes := make(chan probedNode, len(sample))
 	for _, index := range sample {
-		go func() { probes <- c.probeNode(probeCtx, endpoints[index], minEpoch) }()
+		go func() { probes <- c.probeNode(probeCtx, endpoints[index]) }()
 	}
 	cause = errors.New("the network has no nodes")
 	var graceTimer *time.Timer
@@ -151,10 +149,6 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b probedNode) int { return cmp.Compare(b.status.AcceptedHeight, a.status.AcceptedHeight) })
-	if index := slices.IndexFunc(nodes, probedNode.isServing); index >= 0 && slices.ContainsFunc(nodes, probedNode.isStalled) {
-		inventory.LoadEpoch(ctx, nodes[index].Client, &nodes[index].status)
-		filter.AddStatus(&nodes[index].status)
-	}
 	nodes = slices.DeleteFunc(nodes, func(node probedNode) bool {
 		isExcluded := filter.Excludes(&node.status)
 		if isExcluded {
@@ -168,15 +162,13 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 	return nodes, cause
 }
 
-func (c *Client) probeNode(ctx context.Context, endpoint client.Endpoint, minEpoch uint32) probedNode {
+func (c *Client) probeNode(ctx context.Context, endpoint client.Endpoint) probedNode {
 	node := probedNode{Client: c.connectNode(endpoint.URL)}
 	switch node.status, node.err = inventory.Probe(ctx, node.Client, endpoint.Name, c.Genesis.Hash); {
 	case node.err != nil:
 		node.err = fmt.Errorf("%s: %w", endpoint.Name, node.err)
 	case node.status.Health == client.HealthCatchingUp || node.status.Health == client.HealthDiverged:
 		node.err = fmt.Errorf("%s is %s", endpoint.Name, node.status.Health)
-	case minEpoch > 0 && node.isStalled():
-		inventory.LoadEpoch(ctx, node.Client, &node.status)
 	}
 	return node
 }

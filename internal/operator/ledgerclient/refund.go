@@ -145,7 +145,7 @@ func (l *Lease) computeRefunds(ctx context.Context) (refunds []client.Payment, e
 }
 
 // isOwnAndAccepted reports whether a block accepted transfer with its recorded signature, or with the deterministic
-// one of a resend. Nodes of release 1 omit the signatures, so there any equal payment counts.
+// one of a resend.
 func (l *Lease) isOwnAndAccepted(ctx context.Context, reader *Reader, transfer client.Transfer) (bool, error) {
 	payment := chain.Payment(transfer.Payment)
 	id := payment.FormatID(l.record.GenesisHash)
@@ -161,5 +161,5 @@ func (l *Lease) isOwnAndAccepted(ctx context.Context, reader *Reader, transfer c
 		return false, err
 	}
 	signature := block.Transfers[transferIndex].Signature
-	return signature == nil || *signature == transfer.Signature || *signature == signer.Sign(payment).Signature, nil
+	return signature != nil && (*signature == transfer.Signature || *signature == signer.Sign(payment).Signature), nil
 }

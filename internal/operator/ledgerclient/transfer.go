@@ -123,8 +123,11 @@ func (c *Client) hasLostNonce(ctx context.Context, receipt *Receipt) (bool, erro
 	if err != nil {
 		return false, err
 	}
-	signature, err := c.findSignature(block, transferIndex, receipt.signature)
-	if err == nil && signature == receipt.signature && receipt.AlreadyKnown {
+	if block.Transfers[transferIndex].Signature == nil {
+		return false, fmt.Errorf("the node omitted the signatures of block %d", block.Height)
+	}
+	signature := *block.Transfers[transferIndex].Signature
+	if signature == receipt.signature && receipt.AlreadyKnown {
 		// A node replaces the signature of a transfer that the blocks have left out. Only some clients notice that, and pay again.
 		err = errors.New("an equal transfer was pending before it")
 	}

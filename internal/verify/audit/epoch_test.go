@@ -37,30 +37,6 @@ func TestReferenceChainOmitsBlocksBelowTheAnnouncedEpoch(t *testing.T) {
 	require.Equal(t, finding.Unchecked, report.Verdict, report.Format())
 }
 
-func TestReferenceChainOmitsBlocksOfRelease2BelowTheAnnouncedEpoch(t *testing.T) {
-	n := newHealthyNetwork(t)
-	for _, node := range n.nodes[:4] {
-		node.isDown = true
-	}
-	n.announcedEpoch, forkNode(n).health = 1, client.HealthStalled
-	report := n.runAudit()
-	require.Equal(t, finding.Unchecked, report.Verdict, report.Format())
-}
-
-func TestReferenceChainUsesACurrentArchiveOfRelease2AfterAnUnrecordedRecovery(t *testing.T) {
-	n := newHealthyNetwork(t)
-	for _, node := range n.nodes {
-		for index := range node.blocks {
-			node.blocks[index].Epoch = 1
-		}
-	}
-	for _, node := range n.nodes[:4] {
-		node.epoch, node.historyFrom = new(uint32(1)), 2
-	}
-	n.nodes[4].health = client.HealthStalled
-	checkVerdict(t, n.runAudit(), agreement, finding.Pass, "heights 1 to")
-}
-
 func TestAuditUsesTheEpochOfEarlierAnswers(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "network")
 	network, err := cluster.New(directory)

@@ -197,12 +197,6 @@ func (a *auditor) pollStatus(ctx context.Context, node *auditedNode) {
 	if previous.statusError != nil && previous.statusUnixMs != 0 {
 		a.outages.appendValue(outage{Node: node.Name, BeginUnixMs: previous.statusUnixMs, EndUnixMs: now, IsAssumed: true})
 	}
-	if status.Epoch == nil && status.Health == client.HealthStalled && status.AcceptedHeight > 0 {
-		if previous.status.AcceptedHeight == status.AcceptedHeight && previous.status.StartedAtUnixMs == status.StartedAtUnixMs {
-			status.Epoch = previous.status.Epoch
-		}
-		inventory.LoadEpoch(ctx, node.api, &status)
-	}
 	process := events.NewProcess(status)
 	if knownUnixMs := events.NewProcess(previous.status).SuspensionBeginUnixMs; process.SuspensionBeginUnixMs != knownUnixMs {
 		for _, suspension := range listSuspensions(node.Name, process, knownUnixMs) {
