@@ -23,9 +23,9 @@ func newRecoverCommand(app *application) *cobra.Command {
 	var options recovery.Options
 	var isConfirmed bool
 	command := &cobra.Command{
-		Use:   "recover [--destroyed HOST...]",
+		Use:   "recover [--destroyed HOST...] [--keep BLOCK_ID]",
 		Short: "Restart a chain that has lost the disks of a quorum",
-		Long: `Stops every node, extends the longest surviving chain by the blocks that any other disk or running
+		Long: `Stops every node, extends the surviving chain by the blocks that any other disk or running
 validator holds, begins a new epoch whose roster is the survivors, and starts every node on --release.
 Transfers that only the lost disks knew are gone, even if clients were told "accepted", so the
 command asks first.
@@ -33,6 +33,9 @@ command asks first.
 The command refuses while the nodes that it cannot stop may be a quorum, since two chains would then
 run, and while a validator that was started by hand does not answer, since its disk may hold newer
 blocks. --destroyed declares that the named hosts or nodes never run again.
+
+It never chooses between chains. Unless the disks prove that they hold one, it lists the branches,
+and --keep names the one to continue.
 
 If a quorum's disks are intact, the network is only restarted. If a quorum is serving, nothing changes.`,
 		Example: "  snownet recover\n  snownet recover --yes --destroyed 10.0.3.7 10.0.3.8 --release v1",
@@ -47,6 +50,9 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "accept the loss without a prompt")
 	command.Flags().BoolVar(&options.Force, "force", false, "begin a new epoch even if a quorum's disks are intact")
 	command.Flags().StringSliceVar(&options.Destroyed, "destroyed", nil, "`hosts` or nodes that do not answer and never run again")
+	command.Flags().Func("keep", "the `ID` of the last block of the branch to keep, if the disks hold several", func(text string) error {
+		return options.Keep.UnmarshalText([]byte(text))
+	})
 	command.Flags().BoolVar(&options.TrustSnapshot, "trust-snapshot", false, "begin a new epoch even on a snapshot that the surviving blocks cannot prove")
 	command.Flags().StringVar(&options.Release, "release", "", "the correct `release`, which verifies the undecided blocks and runs a new epoch (default: the only one in use)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -94,7 +100,7 @@ func formatRecoveryResult(report *recovery.Report) string {
 func formatRecoveryPlan(report *recovery.Report) string {
 	lines := []string{
 		fmt.Sprintf("%d of %d validators have their disks.", report.IntactCount, report.RosterSize),
-		fmt.Sprintf("The longest chain, on %s, ends at height %d, and %d locked blocks extend it.", report.Source, report.SurvivingHeight, report.LockedBlockCount),
+		fmt.Sprintf("The kept chain, on %s, ends at height %d, and %d locked blocks extend it.", report.Source, report.SurvivingHeight, report.LockedBlockCount),
 	}
 	if report.InvalidReason != "" {
 		lines = append(lines, fmt.Sprintf("Release %s finds the next locked block invalid, so it is left out: %s.", report.Release, report.InvalidReason))
@@ -105,7 +111,7 @@ func formatRecoveryPlan(report *recovery.Report) string {
 	}{
 		{fmt.Sprintf("Roster of epoch %d", report.Epoch), report.Survivors},
 		{"Empty or far behind, will rejoin", report.Rejoining},
-		{"On another chain, which may be the only copy of acknowledged transfers; they stay out and keep it", report.Forked},
+		{"Not proven to be on that chain; they stay out and keep their blocks, which may be the only copy of acknowledged transfers", report.Forked},
 		{"With accepted blocks above a gap that no disk can fill; those blocks move to quarantine/", report.Truncated},
 		{"Will move to release " + report.Release, report.Moved},
 		{"Unreadable, counted as lost", slices.Sorted(maps.Keys(report.Unreadable))},

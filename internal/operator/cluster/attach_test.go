@@ -73,16 +73,16 @@ func TestEveryDirectoryAddsNodesWithTheLatestRetention(t *testing.T) {
 	}
 }
 
-func TestAttachingAgainKeepsTheReservedEpoch(t *testing.T) {
+func TestAttachingAgainKeepsTheAnnouncedEpoch(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
 	startOnAgents(t, network, 1, startAgent(t, network, host.Options{}))
 	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
-		current.ReservedEpoch = 3
+		current.Settings.Epoch = 3
 		return nil
 	}))
 	require.NoError(t, network.Attach(t.Context(), network.getPath(OperatorFileName), nil))
 	current, err := network.readState()
 	require.NoError(t, err)
-	require.EqualValues(t, 3, current.ReservedEpoch)
+	require.EqualValues(t, 3, current.Settings.Epoch)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bytes"
+
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/storage/store"
 )

@@ -2,81 +2,67 @@ package cluster
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// EpochRoster is the first roster of an epoch.
-type EpochRoster struct {
-	Epoch   uint32            `json:"epoch"`
-	Members []chain.Validator `json:"members"`
+// AnnouncedEpoch is the greatest epoch that a recovery has announced to all its survivors. It is recorded before
+// any disk gets a block of that epoch.
+type AnnouncedEpoch struct {
+	Epoch uint32 `json:"announced_epoch,omitempty"`
+	// Members names the epoch's first roster. It is empty if that is unknown, and is never modified.
+	Members []string `json:"announced_members,omitempty"`
 }
 
-// GetReservedRoster returns what ReserveEpoch has recorded last. An earlier release records no roster,
-// so its Epoch may be below GetReservedEpoch.
-func (n *Network) GetReservedRoster() (EpochRoster, error) {
-	current, err := n.readState()
-	if err != nil {
-		return EpochRoster{}, err
+// mergeEpoch keeps the later of a and other.
+func (a *AnnouncedEpoch) mergeEpoch(other AnnouncedEpoch) {
+	if other.Epoch > a.Epoch || other.Epoch == a.Epoch && len(a.Members) == 0 {
+		*a = other
 	}
-	return current.ReservedRoster, nil
 }
 
-// GetReservedEpoch returns the greatest epoch that ReserveEpoch has recorded, or 0.
-func (n *Network) GetReservedEpoch() (uint32, error) {
-	current, err := n.readState()
-	if err != nil {
-		return 0, err
-	}
-	return current.ReservedEpoch, nil
-}
-
-// ReserveEpoch durably records that epoch is in use, and begins with members. It succeeds once for each number.
-func (n *Network) ReserveEpoch(ctx context.Context, epoch uint32, members ...chain.Validator) error {
-	return n.updateState(ctx, func(current *state) error {
-		if epoch <= current.ReservedEpoch {
-			return fmt.Errorf("epoch %d must exceed epoch %d, which another recovery has reserved: run 'snownet recover' again", epoch, current.ReservedEpoch)
-		}
-		current.Settings.AnnouncedEpoch = current.getAnnouncedEpoch()
-		current.ReservedEpoch, current.ReservedRoster = epoch, EpochRoster{epoch, members}
-		return nil
-	})
-}
-
-// GetAnnouncedEpoch returns the greatest epoch that RecordAnnouncedEpoch has recorded, or 0.
+// GetAnnouncedEpoch returns the number of the AnnouncedEpoch that this directory knows, or 0.
 func (n *Network) GetAnnouncedEpoch() (uint32, error) {
 	current, err := n.readState()
 	if err != nil {
 		return 0, err
 	}
-	return current.Settings.AnnouncedEpoch, nil
+	return current.Settings.Epoch, nil
 }
 
-// getAnnouncedEpoch also counts a reservation without a roster. Release 2 has made it, and does not record whether that epoch began.
-func (s *state) getAnnouncedEpoch() uint32 {
-	if s.ReservedEpoch > s.ReservedRoster.Epoch {
-		return max(s.Settings.AnnouncedEpoch, s.ReservedEpoch)
+// FetchAnnouncedEpoch merges the settings of the hosts that answered in observed into this directory's, and returns
+// their AnnouncedEpoch. Another directory may have run a recovery.
+func (n *Network) FetchAnnouncedEpoch(ctx context.Context, observed inventory.Inventory) (announced AnnouncedEpoch, err error) {
+	current, err := n.readState()
+	if err != nil {
+		return announced, err
 	}
-	return s.Settings.AnnouncedEpoch
+	addresses := filterSlice(n.groupAllHosts(current).addresses, func(address string) bool { return observed.SilentHosts[address] == "" })
+	answers := collectHostAnswers(ctx, n.newHostGroup(current, addresses))
+	err = n.updateState(ctx, func(latest *state) error {
+		for _, answer := range answers {
+			if answer.GenesisHash == latest.GenesisHash {
+				latest.Settings.mergeChanges(decodeSettings(answer.Description))
+			}
+		}
+		announced = latest.Settings.AnnouncedEpoch
+		return nil
+	})
+	return announced, err
 }
 
-// RecordAnnouncedEpoch ends the epochs below epoch for every node that is created again from now on. Other
-// directories learn it from the hosts of nodes. A reservation cannot do that, because its epoch may never begin.
-func (n *Network) RecordAnnouncedEpoch(ctx context.Context, epoch uint32, nodes []NodeStatus) error {
+// RecordAnnouncedEpoch stores an AnnouncedEpoch in this directory and, for other directories, on the hosts.
+func (n *Network) RecordAnnouncedEpoch(ctx context.Context, epoch uint32, members []string) error {
+	var addresses []string
 	err := n.updateState(ctx, func(current *state) error {
-		current.Settings.AnnouncedEpoch = max(current.Settings.AnnouncedEpoch, epoch)
+		current.Settings.mergeEpoch(AnnouncedEpoch{epoch, members})
+		addresses = n.groupAllHosts(current).addresses
 		return nil
 	})
 	if err != nil {
 		return err
-	}
-	var addresses []string
-	for _, node := range nodes {
-		addresses = appendUnique(addresses, node.Host)
 	}
 	return n.publishSettings(ctx, addresses)
 }

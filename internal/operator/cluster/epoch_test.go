@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,55 +12,30 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/store"
 )
 
-func TestRecreatedNodeLearnsTheEpochThatRelease2Reserved(t *testing.T) {
+func TestAnotherDirectoryLearnsTheAnnouncedEpochFromTheHosts(t *testing.T) {
 	t.Parallel()
-	for name, hasLaterReservation := range map[string]bool{"latest reservation": false, "earlier reservation": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			network, err := New(filepath.Join(t.TempDir(), "network"))
-			require.NoError(t, err)
-			t.Cleanup(func() {
-				_, err := network.Down(context.Background(), DownOptions{})
-				require.NoError(t, err)
-			})
-			require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10}))
-			require.NoError(t, network.updateState(t.Context(), func(current *state) error {
-				current.ReservedEpoch = 3
-				return nil
-			}))
-			if hasLaterReservation {
-				require.NoError(t, network.ReserveEpoch(t.Context(), 4))
-			}
-			require.NoError(t, os.RemoveAll(network.getPath("nodes", "n1")))
-			_, err = network.Up(t.Context(), UpOptions{})
-			require.NoError(t, err)
-
-			genesis, err := network.GetGenesis()
-			require.NoError(t, err)
-			epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(network.getPath(host.GenesisDirectoryName), "n1"), "n1", genesis.Hash)
-			require.NoError(t, err)
-			require.EqualValues(t, 3, epochs.GetRecord().Epoch)
-		})
-	}
+	network := newNetwork(t)
+	startOnAgents(t, network, 1, startAgent(t, network, host.Options{}))
+	attached := attachNetwork(t, network)
+	require.NoError(t, network.RecordAnnouncedEpoch(t.Context(), 7, []string{"n0"}))
+	require.NoError(t, network.RecordAnnouncedEpoch(t.Context(), 5, []string{"n1"}))
+	announced, err := attached.FetchAnnouncedEpoch(t.Context(), inventory.Inventory{})
+	require.NoError(t, err)
+	require.Equal(t, AnnouncedEpoch{7, []string{"n0"}}, announced)
 }
 
 // startAfterRelease2Recovery returns a network in epoch 3, which its settings lack. Its node n0 falsely states epoch 9.
 func startAfterRelease2Recovery(t *testing.T) *Network {
 	network := newNetwork(t)
 	startOnAgents(t, network, 2, startAgent(t, network, host.Options{}))
-	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
-		current.ReservedEpoch = 3
-		return nil
-	}))
 	statuses := getStatuses(t, network)
 	require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.StatusFileName), []byte(`{"epoch": 9}`)))
 	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName), []byte(`{"epoch": 3}`)))
@@ -143,12 +117,12 @@ func TestRecreatedNodeLearnsAnEpochThatBeganAfterAttach(t *testing.T) {
 
 func TestRecreatedNodeDoesNotWaitForAnEpochThatNoNodeRuns(t *testing.T) {
 	t.Parallel()
-	for name, announcedEpoch := range map[string]uint32{"failed recovery of release 2": 0, "hosts restored": 1} {
+	for name, announcedEpoch := range map[string]uint32{"hosts restored": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := startNetwork(t, UpOptions{NodeCount: 5})
 			require.NoError(t, network.updateState(t.Context(), func(current *state) error {
-				current.ReservedEpoch, current.ReservedRoster.Epoch, current.Settings.AnnouncedEpoch = 1, announcedEpoch, announcedEpoch
+				current.Settings.Epoch = announcedEpoch
 				return nil
 			}))
 			applyFault(t, network, host.Kill, "n4")

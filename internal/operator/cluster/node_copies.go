@@ -15,7 +15,7 @@ import (
 // servingCopy identifies the copy of a node that served last. The zero value means that it is unknown.
 type servingCopy struct {
 	HostID string `json:"host_id,omitempty"`
-	// SeenAtUnixMs orders the values of one node. It is 0 if HostID was inferred from network.json or from the heights on disk.
+	// SeenAtUnixMs orders the values of one node. It is 0 if HostID was inferred from network.json.
 	SeenAtUnixMs int64 `json:"seen_at_unix_ms,omitempty"`
 }
 
@@ -99,10 +99,9 @@ func (n *Network) selectNodeCopies(ctx context.Context, observed observation) (m
 	}
 	addresses := filterSlice(n.groupAllHosts(current).addresses, func(address string) bool { return observed.SilentHosts[address] == "" })
 	answers := collectHostAnswers(ctx, n.newHostGroup(current, addresses))
-	highestHosts := n.findHighestCopies(ctx, current, observed.unlistedCopies, answers)
 	var outdated []string
 	err = n.updateState(ctx, func(latest *state) error {
-		moved = latest.applyCopyEvidence(answers, highestHosts, time.Now())
+		moved = latest.applyCopyEvidence(answers, time.Now())
 		outdated = filterSlice(slices.Collect(maps.Keys(answers)), func(address string) bool {
 			return !maps.Equal(decodeSettings(answers[address].Description).ServingCopies, latest.Settings.ServingCopies)
 		})
@@ -117,80 +116,8 @@ func (n *Network) selectNodeCopies(ctx context.Context, observed observation) (m
 	return moved, n.publishSettings(ctx, outdated)
 }
 
-// SurveyTaskName names the task with which package recovery reads the disk of a stopped node.
-const SurveyTaskName = "recovery-survey"
-
-// surveyedEpoch is the part of that task's result that readCopyHead needs.
-type surveyedEpoch struct {
-	Epoch uint32 `json:"epoch"`
-}
-
-// copyHead is the last accepted block of one copy of a node. epoch is nil if it cannot be read.
-type copyHead struct {
-	height uint64
-	epoch  *uint32
-}
-
-func readCopyHead(ctx context.Context, target host.Host, hostID, name string) (copyHead, error) {
-	head, err := ReadHeadTask.Call(ctx, target, name)
-	if err != nil || head.Height == 0 {
-		return copyHead{}, err
-	}
-	result := copyHead{height: head.Height}
-	if header, err := ReadHeaderTask.Call(ctx, target, headerRequest{name, head.Height}); err == nil {
-		result.epoch = &header.Epoch
-	} else if hostID != "" { // An agent without an ID is of release 1, whose survey would quarantine newer blocks.
-		// The agent lacks ReadHeaderTask, or the disk has only a snapshot at that height.
-		surveyTask := host.Task[headerRequest, surveyedEpoch]{Name: SurveyTaskName}
-		if survey, err := surveyTask.Call(ctx, target, headerRequest{Name: name}); err == nil {
-			result.epoch = &survey.Epoch
-		}
-	}
-	return result, context.Cause(ctx)
-}
-
-// compareCopyHeads orders a and b by epoch, if both are known, and then by height.
-func compareCopyHeads(a, b copyHead) int {
-	if a.epoch != nil && b.epoch != nil && *a.epoch != *b.epoch {
-		return cmp.Compare(*a.epoch, *b.epoch)
-	}
-	return cmp.Compare(a.height, b.height)
-}
-
-// findHighestCopies maps each name in copies that lacks a servingCopy to the host whose disk has the greatest
-// copyHead of that node. It leaves a name out after a tie, or if the disk of one copy cannot be read.
-func (n *Network) findHighestCopies(ctx context.Context, current *state, copies []nodeCopy, answers map[string]hostAnswer) map[string]string {
-	copies = filterSlice(copies, func(found nodeCopy) bool { return current.Settings.ServingCopies[found.Name].HostID == "" })
-	isCompared := buildSet(mapSlice(copies, func(found nodeCopy) string { return found.Name }))
-	group := n.newHostGroup(current, slices.Collect(maps.Keys(answers)))
-	headsByHost, _ := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) (map[string]copyHead, error) {
-		heads := map[string]copyHead{}
-		for _, report := range filterSlice(answers[address].nodes, func(report host.NodeStatus) bool {
-			return isCompared[report.Name] && report.WasStarted && !report.DataLost
-		}) {
-			head, err := readCopyHead(ctx, target, answers[address].ID, report.Name)
-			if err != nil {
-				return nil, err
-			}
-			heads[report.Name] = head
-		}
-		return heads, nil
-	})
-	highestHosts := map[string]string{}
-	for _, entry := range current.findEntries(slices.Collect(maps.Keys(isCompared))) {
-		others := filterSlice(copies, func(found nodeCopy) bool { return found.Name == entry.Name })
-		addresses := append(mapSlice(others, func(found nodeCopy) string { return found.address }), entry.Host)
-		getHead := func(address string) copyHead { return headsByHost[address][entry.Name] }
-		slices.SortFunc(addresses, func(a, b string) int { return compareCopyHeads(getHead(b), getHead(a)) })
-		if compareCopyHeads(getHead(addresses[0]), getHead(addresses[1])) > 0 && !slices.ContainsFunc(addresses, func(address string) bool { return headsByHost[address] == nil }) {
-			highestHosts[entry.Name] = addresses[0]
-		}
-	}
-	return highestHosts
-}
-
-// applyCopyEvidence is the change that selectNodeCopies makes to s. highestHosts is the result of findHighestCopies.
-func (s *state) applyCopyEvidence(answers map[string]hostAnswer, highestHosts map[string]string, now time.Time) (moved []string) {
+// applyCopyEvidence is the change that selectNodeCopies makes to s.
+func (s *state) applyCopyEvidence(answers map[string]hostAnswer, now time.Time) (moved []string) {
 	copiesByName := map[string][]nodeCopy{}
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
 		if answer := answers[address]; answer.GenesisHash == s.GenesisHash {
@@ -199,9 +126,6 @@ func (s *state) applyCopyEvidence(answers map[string]hostAnswer, highestHosts ma
 				copiesByName[report.Name] = append(copiesByName[report.Name], nodeCopy{report, address})
 			}
 		}
-	}
-	for name, address := range highestHosts {
-		s.Settings.mergeServingCopy(name, servingCopy{HostID: answers[address].ID})
 	}
 	for index := range s.Nodes {
 		entry := &s.Nodes[index]

@@ -52,7 +52,7 @@ func TestRecoverStopsIfAHostCannotListItsRestoredData(t *testing.T) {
 }
 
 // The node's record and marks are lost with its host, so no announcement has reached it.
-func TestRecreatedNodeLearnsTheAnnouncedEpochButNoReservedOne(t *testing.T) {
+func TestRecreatedNodeLearnsTheAnnouncedEpoch(t *testing.T) {
 	t.Parallel()
 	for name, isRestored := range map[string]bool{"restored": true, "empty": false} {
 		t.Run(name, func(t *testing.T) {
@@ -67,7 +67,7 @@ func TestRecreatedNodeLearnsTheAnnouncedEpochButNoReservedOne(t *testing.T) {
 			nodeDirectory := filepath.Join(network.GetDirectory(), "nodes", "n1")
 			dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
 			require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), os.RemoveAll(nodeDirectory)))
-			require.NoError(t, errors.Join(network.RecordAnnouncedEpoch(t.Context(), 3, nil), network.ReserveEpoch(t.Context(), 4)))
+			require.NoError(t, network.RecordAnnouncedEpoch(t.Context(), 3, nil))
 			if isRestored {
 				require.NoError(t, errors.Join(os.MkdirAll(nodeDirectory, 0o700), os.Rename(savedDirectory, dataDirectory)))
 			}

@@ -60,8 +60,7 @@ type settings struct {
 	RetentionSetAtUnixMs int64 `json:"retention_set_at_unix_ms,omitempty"`
 	// ServingCopies has the name of each node that was created again or has several copies. It is replaced, never modified.
 	ServingCopies map[string]servingCopy `json:"serving_copies,omitempty"`
-	// AnnouncedEpoch is the greatest epoch that a recovery has announced to all its survivors.
-	AnnouncedEpoch uint32 `json:"announced_epoch,omitempty"`
+	AnnouncedEpoch
 
 	ClientAccounts accountset.Set `json:"client_accounts,omitempty"`
 }
@@ -75,10 +74,6 @@ type state struct {
 	UnmanagedNodes []Node `json:"unmanaged_nodes,omitempty"`
 	// DivergedNodes are former UnmanagedNodes that the roster has evicted, and that still answer as diverged.
 	DivergedNodes []Node `json:"diverged_nodes,omitempty"`
-	// ReservedRoster is the first roster of the epoch that was reserved last.
-	ReservedRoster EpochRoster `json:"reserved_roster,omitzero"`
-	// ReservedEpoch is the greatest epoch that a recovery may have written to a disk.
-	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
 	// RecoveryMinReady is the UpOptions.MinReady of a recovery's last step, until an Up has completed that step.
 	RecoveryMinReady float64 `json:"recovery_min_ready,omitempty"`
 	// EstablishedReleases lists the releases that a quorum has run, oldest first, without those that were rolled back.

@@ -262,7 +262,7 @@ func (n *Network) createMissingNodes(ctx context.Context, release string, status
 		return failures, err
 	}
 	// The entries keep their state throughout, so that an interrupted call is repeated by the next one.
-	created, creationFailures, err := n.createOnHosts(ctx, current, entries, provisioning{minEpoch: current.getAnnouncedEpoch()})
+	created, creationFailures, err := n.createOnHosts(ctx, current, entries, provisioning{minEpoch: current.Settings.Epoch})
 	maps.Copy(failures, creationFailures)
 	if names = listUnfailed(); len(names) == 0 {
 		return failures, err

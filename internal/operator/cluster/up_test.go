@@ -146,17 +146,6 @@ func TestDeleteKeepsTheUsersFiles(t *testing.T) {
 	clocktest.WaitUntil(t, hosttest.WaitTimeout, "the process is gone", func() bool { return syscall.Kill(pid, 0) != nil })
 }
 
-func TestEpochIsReservedOnce(t *testing.T) {
-	t.Parallel()
-	network := newNetwork(t)
-	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 1, AccountCount: 10}))
-	require.NoError(t, network.ReserveEpoch(t.Context(), 2))
-	requireErrorText(t, network.ReserveEpoch(t.Context(), 2), "must exceed epoch 2")
-	if epoch, err := network.GetReservedEpoch(); epoch != 2 {
-		t.Fatalf("reserved epoch is %d (%v), expected 2", epoch, err)
-	}
-}
-
 func TestUnsafeEpsilonIsRefusedAtCreation(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, UpOptions{NodeCount: 10_000}.ValidateForCreation())

@@ -78,7 +78,7 @@ func (r *recoverer) announceEpoch(ctx context.Context, reachable []inventory.Nod
 		return nil
 	}
 	err := errors.Join(runForEach(r.nodes, func(_ int, node Node) error {
-		if !slices.Contains(plan.Survivors, node.Name) || !node.TakesAnnouncements {
+		if !slices.Contains(plan.Survivors, node.Name) {
 			return nil
 		}
 		return announce(node.Name, node.BlockID)

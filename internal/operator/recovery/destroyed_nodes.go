@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,8 +11,8 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// checkDestroyedCannotVote repeats checkPlan with the destroyed nodes that their hosts can still start in the old epoch.
-// Those are unrecordedNames.
+// checkDestroyedCannotVote repeats checkPlan with the destroyed nodes that their hosts can still start in the old epoch,
+// because they are among unrecordedNames.
 func (g quorumGuard) checkDestroyedCannotVote(plan *Plan, unrecordedNames []string) error {
 	var names []string
 	g.Nodes, g.unreadable = slices.Clone(g.Nodes), maps.Clone(g.unreadable)
@@ -25,16 +26,15 @@ func (g quorumGuard) checkDestroyedCannotVote(plan *Plan, unrecordedNames []stri
 	if len(names) == 0 || g.checkPlan(plan) == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: the hosts of %s cannot record the new epoch, so those nodes could resume the old one; make their disks writable "+
-		"and upgrade their agents, empty their data directories, or shut those machines down permanently", inventory.ErrLiveQuorum, inventory.FormatNames(names))
+	return fmt.Errorf("%w: the hosts of %s cannot record the new epoch, so those nodes could resume the old one; make their disks writable, "+
+		"wipe them, or shut those machines down permanently", inventory.ErrLiveQuorum, inventory.FormatNames(names))
 }
 
 func (g quorumGuard) isDestroyedButStartable(node inventory.NodeStatus) bool {
 	return slices.Contains(g.destroyedNodes, node.Name) && node.IsPresent() && !node.HostUnreachable && !node.Unmanaged && hasRecord(node) && !node.DataLost
 }
 
-// listUnwritableDestroyed predicts r.unrecordedNames, so that a refusal precedes every write. An agent
-// that lacks host.ListUnwritableTask also lacks announceTask.
+// listUnwritableDestroyed predicts r.unrecordedNames, so that a refusal precedes every write.
 func (r *recoverer) listUnwritableDestroyed(ctx context.Context) (names []string) {
 	for _, node := range r.guard.Filter(r.guard.isDestroyedButStartable) {
 		if unwritable, err := host.ListUnwritableTask.Call(ctx, r.disks.hosts[node.Name], []string{node.Name}); err != nil || len(unwritable) > 0 {
@@ -46,27 +46,20 @@ func (r *recoverer) listUnwritableDestroyed(ctx context.Context) (names []string
 
 // moveNodes moves nodes to r.release. It only reports the failure for a destroyed node, whose host may be read-only.
 func (r *recoverer) moveNodes(ctx context.Context, nodes []inventory.NodeStatus) error {
-	var survivors, others, destroyed []inventory.NodeStatus
-	for _, node := range nodes {
-		switch {
-		case slices.Contains(r.guard.destroyedNodes, node.Name):
-			destroyed = append(destroyed, node)
-		case slices.Contains(r.report.Survivors, node.Name):
-			survivors = append(survivors, node)
-		default:
-			others = append(others, node)
-		}
-	}
-	required := slices.Concat(survivors, others)
-	if err := upgradeNodes(ctx, r.disks, required, r.release); err != nil {
+	var failures []error
+	for index, err := range runForEach(nodes, func(_ int, node inventory.NodeStatus) error {
+		_, err := setReleaseTask.Call(ctx, r.disks.hosts[node.Name], releaseRequest{Name: node.Name, Release: r.release.Name})
 		return err
-	}
-	for index, node := range destroyed {
-		if err := upgradeNodes(ctx, r.disks, destroyed[index:index+1], r.release); err != nil {
-			r.network.ReportProgress("%s keeps its release: %v", node.Name, err)
-			r.report.Moved = slices.DeleteFunc(r.report.Moved, func(name string) bool { return name == node.Name })
-			r.unrecordedNames = append(r.unrecordedNames, node.Name)
+	}) {
+		switch name := nodes[index].Name; {
+		case err == nil:
+		case slices.Contains(r.guard.destroyedNodes, name):
+			r.network.ReportProgress("%s keeps its release: %v", name, err)
+			r.report.Moved = slices.DeleteFunc(r.report.Moved, func(movedName string) bool { return movedName == name })
+			r.unrecordedNames = append(r.unrecordedNames, name)
+		default:
+			failures = append(failures, fmt.Errorf("move %s to release %q: %w", name, r.release.Name, err))
 		}
 	}
-	return nil
+	return errors.Join(failures...)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/storage"
@@ -23,25 +24,23 @@ type Lock struct {
 
 // Survey is what one disk knows.
 type Survey struct {
-	Key     chain.ValidatorID `json:"key"`
-	Epoch   uint32            `json:"epoch"`
-	Height  uint64            `json:"height"`
-	BlockID chain.Hash        `json:"block_id"`
-	Locks   []Lock            `json:"locks"`
+	Key chain.ValidatorID `json:"key"`
+	ancestry.Head
+	Locks []Lock `json:"locks"`
 	// Votes has every undecided block of the log, with the ballot of the last vote for it.
 	Votes []Lock `json:"votes,omitempty"`
 	// StoredHeight is that of the highest accepted block. It is above Height if the chain has a gap.
 	StoredHeight uint64 `json:"stored_height,omitempty"`
+	// Fragments has the last block of each run of linked accepted blocks above such a gap.
+	Fragments []ancestry.Head `json:"fragments,omitempty"`
 	// MissingIDs name accepted blocks in such gaps.
 	MissingIDs []chain.Hash `json:"missing_ids,omitempty"`
-	// ReservedEpoch is the greatest epoch that the disk or its host knows of.
-	ReservedEpoch uint32 `json:"reserved_epoch,omitempty"`
+	// KnownEpoch is the greatest epoch that the disk or its host knows of.
+	KnownEpoch uint32 `json:"known_epoch,omitempty"`
 
 	// The host sets the remaining fields. VerdictEpoch is that of the lineage.Verdict, if there is one.
 	VerdictEpoch *uint32        `json:"verdict_epoch,omitempty"`
 	Starts       lineage.Starts `json:"starts,omitempty"`
-	// TakesAnnouncements is false if the host's agent lacks announceTask.
-	TakesAnnouncements bool `json:"takes_announcements,omitempty"`
 }
 
 // Disk is the data directory of a stopped node.
@@ -146,11 +145,11 @@ func (d *Disk) acceptBlock(block *chain.Block) error {
 
 // TakeSurvey reports the disk's key, accepted head and locks. It first restores quarantined history up
 // to d.base, which may replace the key.
-func (d *Disk) TakeSurvey() (Survey, error) {
+func (d *Disk) TakeSurvey() (survey Survey, err error) {
 	if err := d.store.RestoreQuarantinedHistory(d.base.Height); err != nil {
 		return Survey{}, err
 	}
-	survey := Survey{Key: d.store.GetIdentity()}
+	survey.Key = d.store.GetIdentity()
 	survey.Height, survey.BlockID = d.getHead()
 	for _, lock := range d.locks {
 		if block := d.blocks[lock.BlockID]; block != nil && block.Height > survey.Height {
@@ -163,7 +162,7 @@ func (d *Disk) TakeSurvey() (Survey, error) {
 		}
 	}
 	highest := d.readHighestHeader()
-	survey.StoredHeight, survey.ReservedEpoch, survey.MissingIDs = highest.Height, highest.Epoch, d.missingIDs
+	survey.StoredHeight, survey.KnownEpoch, survey.MissingIDs = highest.Height, highest.Epoch, d.missingIDs
 	for height := range d.salvaged {
 		survey.StoredHeight = max(survey.StoredHeight, height)
 	}
@@ -176,7 +175,8 @@ func (d *Disk) TakeSurvey() (Survey, error) {
 		}
 		survey.Epoch = state.Epoch
 	}
-	return survey, nil
+	survey.Fragments, err = d.listFragments(survey.Head)
+	return survey, err
 }
 
 func (d *Disk) decodeSnapshot(height uint64) (*execution.State, error) {

@@ -33,8 +33,8 @@ func TestUndecidedBlockOfADrainedNodeIsKept(t *testing.T) {
 			if test.rivalBallot > 0 {
 				n.addRecord(0, chain.LockRecord, test.rivalBallot, survivorBlock)
 			}
-			nodes := n.surveyNodes()
-			plan, err := BuildPlan(t.Context(), n, n.genesis.Parameters, nodes[:6], nodes[6:], 0, false)
+			n.drainedCount = 1
+			plan, err := n.buildPlan(false)
 			require.NoError(t, err)
 			require.Equal(t, 1, plan.IntactCount)
 			require.NoError(t, plan.Apply(t.Context(), n, "n0"))

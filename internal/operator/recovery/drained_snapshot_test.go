@@ -14,8 +14,8 @@ import (
 
 func (n *testNetwork) CopyIntoGaps(_ context.Context, source, target string, minHeight uint64) error {
 	return n.useDisk(source, func(sourceDisk *Disk) error {
-		return n.useDisk(target, func(targetDisk *Disk) error {
-			return history.CopyIntoGaps(minHeight, sourceDisk.store.History.ReadGapPart, targetDisk.store.History.FillGapPart)
+		return useStore(testDirectory, store.Options{Files: n.files[target]}, func(opened *store.Store) error {
+			return history.CopyIntoGaps(minHeight, sourceDisk.store.History.ReadGapPart, opened.History.FillGapPart)
 		})
 	})
 }
@@ -26,13 +26,11 @@ func planAfterWrongSnapshot(t *testing.T, gapHeights ...int) (*testNetwork, *rec
 	n := newTestNetwork(t, 20)
 	n.runNode(0, 5)
 	n.runFaultyNode(6, gapHeights...)
-	nodes := n.surveyNodes()
-	_, err := mergeChains(t.Context(), n, nodes[:6], nodes[6:])
+	n.drainedCount = 1
+	n.keepBranchOf(6)
+	plan, err := n.buildPlan(false)
 	require.NoError(t, err)
-	nodes = n.surveyNodes()
-	plan, err := BuildPlan(t.Context(), n, n.genesis.Parameters, nodes[:6], nodes[6:], 0, false)
-	require.NoError(t, err)
-	return n, &recoverer{nodes: nodes, report: &Report{Plan: plan}}
+	return n, &recoverer{nodes: n.surveyNodes(), report: &Report{Plan: plan}}
 }
 
 // runFaultyNode is runNode up to height 20, with a wrong snapshot there and damaged blocks at gapHeights.

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"slices"
 
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/ledgerclient"
@@ -30,12 +29,14 @@ func (r *recoverer) recordEpoch(ctx context.Context) error {
 }
 
 // countDroppedBlocks returns a lower bound on the accepted blocks that the new epoch replaces. The evidence is
-// answeredHeight, at which a client got an answer, and the blocks that the Truncated among nodes stored.
+// answeredHeight, at which a client got an answer, and the fragments of nodes that may continue the kept branch.
 func (p *Plan) countDroppedBlocks(nodes []Node, answeredHeight uint64) uint64 {
 	acceptedHeight := max(answeredHeight, p.Height-1)
 	for _, node := range nodes {
-		if slices.Contains(p.Truncated, node.Name) {
-			acceptedHeight = max(acceptedHeight, node.StoredHeight)
+		for _, fragment := range node.Fragments {
+			if !p.branch.forks[fragment.BlockID] {
+				acceptedHeight = max(acceptedHeight, fragment.Height)
+			}
 		}
 	}
 	return acceptedHeight - (p.Height - 1)

@@ -66,8 +66,8 @@ type quorumGuard struct {
 	genesisHash    chain.Hash
 	destroyedNodes []string
 	// unreadable maps the stopped nodes whose disks could not be read to the cause.
-	unreadable     map[string]string
-	reservedRoster cluster.EpochRoster
+	unreadable map[string]string
+	announced  cluster.AnnouncedEpoch
 }
 
 // isQuorumLasting reports whether a serving quorum outlasts the joins that the chain has scheduled, whose
@@ -93,17 +93,19 @@ func (g quorumGuard) describeUnreadable(names []string) error {
 		inventory.FormatNames(names), g.unreadable[names[0]])
 }
 
-// listUnreadRosters returns the rosters of the epochs between the plan's chain and its new epoch. No disk
-// that was read has them, but they may be running. If their members are unknown, any node may be one.
+// listUnreadRosters returns the roster of an epoch that began after the plan's chain, and may be running.
+// If its members are unknown, any node may be one.
 func (g quorumGuard) listUnreadRosters(plan *Plan) [][]chain.Validator {
-	firstEpoch := plan.start.ParentEpoch + 1
-	if plan.start.Epoch <= firstEpoch {
+	if plan.knownEpoch <= plan.start.ParentEpoch {
 		return nil
 	}
-	if plan.start.Epoch == firstEpoch+1 && g.reservedRoster.Epoch == firstEpoch {
-		return [][]chain.Validator{g.reservedRoster.Members}
-	}
 	var members []chain.Validator
+	if g.announced.Epoch == plan.knownEpoch && len(g.announced.Members) > 0 {
+		for _, name := range g.announced.Members {
+			members = append(members, chain.Validator{Name: name})
+		}
+		return [][]chain.Validator{members}
+	}
 	for _, node := range g.Filter(inventory.NodeStatus.IsPresent) {
 		if (node.Health != inventory.HealthStopped || g.unreadable[node.Name] != "") && !slices.Contains(g.destroyedNodes, node.Name) {
 			members = append(members, chain.Validator{Name: node.Name})

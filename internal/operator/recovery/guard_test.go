@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -60,13 +61,13 @@ func TestNoEpochStartsWhileAQuorumMayRun(t *testing.T) {
 
 func TestNoEpochStartsBesideAnEpochThatNoReadableDiskHas(t *testing.T) {
 	guard, plan := buildSituation("iiiuuu")
-	plan.start.Epoch = 2
+	plan.knownEpoch = 1
 	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum, "the roster of epoch 1 is unknown")
-	guard.reservedRoster = cluster.EpochRoster{Epoch: 1, Members: plan.rosters[0][3:]}
+	guard.announced = cluster.AnnouncedEpoch{Epoch: 1, Members: []string{"n3", "n4", "n5"}}
 	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum)
 	guard.destroyedNodes = []string{"n3", "n4", "n5"}
 	require.NoError(t, guard.checkPlan(plan))
-	guard.destroyedNodes, guard.reservedRoster.Members = nil, plan.rosters[0][:3]
+	guard.destroyedNodes, guard.announced.Members = nil, []string{"n0", "n1", "n2"}
 	require.NoError(t, guard.checkPlan(plan), "the first recovery was interrupted")
 }
 
@@ -119,13 +120,13 @@ func TestOperatorNamesTheReleaseUnlessOnlyOneCanBeRunning(t *testing.T) {
 	newRelease := func(name string, peerProtocol, nodeCount int) cluster.ReleaseSummary {
 		return cluster.ReleaseSummary{Release: host.Release{Name: name, PeerProtocol: peerProtocol}, NodeCount: nodeCount}
 	}
-	releases := []cluster.ReleaseSummary{newRelease("first", 1, 0), newRelease("good", 2, 0), newRelease("new", 2, 3)}
+	releases := []cluster.ReleaseSummary{newRelease("first", 1, 0), newRelease("good", p2p.ProtocolVersion, 0), newRelease("new", p2p.ProtocolVersion, 3)}
 	for name, expected := range map[string]string{"": "new", "good": "good"} {
 		chosen, err := chooseRelease(name, releases, false)
 		require.NoError(t, err)
 		require.Equal(t, expected, chosen.Name)
 	}
-	for name, expected := range map[string]string{"": "pass --release", "first": "too old", "missing": "no host"} {
+	for name, expected := range map[string]string{"": "pass --release", "first": "protocol", "missing": "no host"} {
 		_, err := chooseRelease(name, releases, true)
 		require.ErrorContains(t, err, expected)
 	}

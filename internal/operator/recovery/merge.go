@@ -1,12 +1,15 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
@@ -26,8 +29,13 @@ type Export struct {
 	NextHeight uint64 `json:"next_height"`
 }
 
-// exportPart returns the part of source that begins at fromHeight. It skips gaps and damaged blocks.
-func exportPart(source *store.Store, fromHeight uint64) (part Export, err error) {
+// ExportPart returns the part of the disk that begins at fromHeight. It skips each block that is damaged, or no proven ancestor of head.
+func (d *Disk) ExportPart(head ancestry.Head, fromHeight uint64) (part Export, err error) {
+	findID, err := d.openAncestry(head)
+	if err != nil {
+		return Export{}, err
+	}
+	source := d.store
 	manifests := slices.DeleteFunc(source.Snapshots.List(), func(manifest snapshot.Manifest) bool { return manifest.Height < fromHeight })
 	if len(manifests) == 0 {
 		return Export{}, nil
@@ -36,6 +44,10 @@ func exportPart(source *store.Store, fromHeight uint64) (part Export, err error)
 	for part.NextHeight = fromHeight; part.NextHeight <= manifest.Height; part.NextHeight++ {
 		if len(part.History) >= maxExportBytes {
 			return part, nil
+		}
+		_, storedID, _ := source.History.ReadHeader(part.NextHeight) // After an error the ID is zero.
+		if id, isProven := findID(part.NextHeight); !isProven || id != storedID {
+			continue
 		}
 		encoded, err := source.History.ReadEncoded(nil, part.NextHeight, part.NextHeight, 0)
 		if err != nil && !isMissing(err) {
@@ -59,11 +71,15 @@ func importPart(target *store.Store, part Export) error {
 	return target.SaveSnapshot(*part.Manifest, part.Snapshot)
 }
 
-// ListBlocks returns the encodings of up to maxSurvivorLag consecutive accepted blocks from fromHeight on.
-func (d *Disk) ListBlocks(fromHeight uint64) (encodings [][]byte, err error) {
+// ListBlocks returns the encodings of up to maxSurvivorLag consecutive proven ancestors of head, from fromHeight on.
+func (d *Disk) ListBlocks(head ancestry.Head, fromHeight uint64) (encodings [][]byte, err error) {
+	findID, err := d.openAncestry(head)
+	if err != nil {
+		return nil, err
+	}
 	for height := fromHeight; height < fromHeight+maxSurvivorLag; height++ {
 		block, err := d.readAccepted(height)
-		if block == nil {
+		if id, isProven := findID(height); block == nil || !isProven || block.ID != id {
 			return encodings, err
 		}
 		encodings = append(encodings, block.Bytes())
@@ -71,101 +87,92 @@ func (d *Disk) ListBlocks(fromHeight uint64) (encodings [][]byte, err error) {
 	return encodings, nil
 }
 
-// errUnlinked means that a donor's chain is in a later epoch, and is not known to contain the target's.
-var errUnlinked = errors.New("its chain is in a later epoch, and no node's disk is empty or known to hold a prefix of it; " +
-	"move one node's data directory away, and run 'snownet recover' again")
+// errNoTarget means that only drained nodes or copies hold the kept branch.
+var errNoTarget = errors.New("no active node's disk is empty or on the kept branch; empty one with 'snownet fault wipe', and run 'snownet recover' again")
 
-// mergeAttempt is one call of extendChain.
-type mergeAttempt struct {
-	donor Node
-	// maySkipBlocks allows a snapshot of donor although it lacks the block after the target's head.
-	maySkipBlocks bool
+// findSource returns the one of nodes that is stopped and has the most of b.
+func (b *Branch) findSource(nodes []Node) (Node, error) {
+	if nodes = b.filterNodes(nodes); len(nodes) == 0 {
+		return Node{}, errNoTarget
+	}
+	return slices.MaxFunc(nodes, compareProgress), nil
 }
 
-// mergeChains copies to the longest chain of nodes the accepted blocks that continue it elsewhere: on the
-// disks of drained nodes, and above a gap on any disk. It reports whether it copied any.
-func mergeChains(ctx context.Context, disks Disks, nodes, drained []Node) (hasCopied bool, err error) {
-	if len(nodes) == 0 {
-		return false, nil
-	}
-	target, donors := slices.MaxFunc(nodes, compareChains), slices.Concat(nodes, drained)
-	if err := checkChainContinues(ctx, disks, nodes, target); err != nil {
+// filterNodes returns those of nodes that are stopped, and whose heads are in b.
+func (b *Branch) filterNodes(nodes []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.IsRunning || !b.contains[node.BlockID] })
+}
+
+// compareProgress orders the nodes of one branch by how much of it they have.
+func compareProgress(a, b Node) int {
+	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(len(a.Locks), len(b.Locks)))
+}
+
+// completeBranch copies branch to one of nodes, from the disks of drained and from above the gaps of any disk. It then
+// fills the next gap if it can. It reports whether it copied any block, after which the disks need another survey.
+func completeBranch(ctx context.Context, disks Disks, branch Branch, nodes, drained []Node) (hasCopied bool, err error) {
+	target, err := branch.findSource(nodes)
+	if err != nil {
 		return false, err
 	}
-	if err := checkLaterEpochsAreNewer(ctx, disks, donors); err != nil {
-		return false, err
+	donors := slices.DeleteFunc(listHeads(nodes, drained), func(found nodeHead) bool { return found.kind == runningHead || !branch.contains[found.BlockID] })
+	slices.SortStableFunc(donors, func(a, b nodeHead) int { return cmp.Compare(b.Height, a.Height) })
+	for ; target.Head != branch.Head; hasCopied = true {
+		if err := extendChain(ctx, disks, target, donors); err != nil {
+			return hasCopied, fmt.Errorf("copy the accepted blocks of %s to %s: %w", inventory.FormatNames(branch.Holders), target.Name, err)
+		}
+		if target.Survey, err = disks.TakeSurvey(ctx, target.Name); err != nil {
+			return true, err
+		}
 	}
-	slices.SortStableFunc(donors, func(a, b Node) int { return compareChains(b, a) })
-	// A snapshot may skip blocks that a shorter chain of the latest epoch holds, so each of those first gets an attempt without one.
-	var attempts []mergeAttempt
-	for _, maySkipBlocks := range []bool{false, true} {
-		for _, donor := range donors {
-			if maySkipBlocks || donor.Epoch == donors[0].Epoch {
-				attempts = append(attempts, mergeAttempt{donor, maySkipBlocks})
+	encodings, err := readUndecidedAncestors(ctx, disks, slices.Concat(nodes, drained), target.BlockID)
+	if len(encodings) == 0 {
+		return hasCopied, err
+	}
+	return true, acceptEncodedBlocks(ctx, disks, target.Name, encodings)
+}
+
+func acceptEncodedBlocks(ctx context.Context, disks Disks, name string, encodings [][]byte) error {
+	blocks, err := chain.DecodeBlocks(encodings)
+	if err != nil {
+		return err
+	}
+	return disks.AcceptBlocks(ctx, name, blocks)
+}
+
+// extendChain raises the head of target, which is an ancestor of donors[0]. donors are in one chain, the highest first.
+func extendChain(ctx context.Context, disks Disks, target Node, donors []nodeHead) error {
+	donors = slices.DeleteFunc(slices.Clone(donors), func(donor nodeHead) bool { return donor.Height <= target.Height })
+	for _, donor := range donors {
+		encodings, err := disks.ListBlocks(ctx, donor.holder, donor.Head, target.Height+1)
+		if err != nil {
+			return err
+		} else if len(encodings) == 0 {
+			continue
+		}
+		if donor.Height > target.Height+maxSurvivorLag {
+			if hasCopied, err := copySnapshots(ctx, disks, target, donor); hasCopied || err != nil {
+				return err
 			}
 		}
+		return acceptEncodedBlocks(ctx, disks, target.Name, encodings)
 	}
-	for index := 0; index < len(attempts); index++ {
-		isExtended, err := extendChain(ctx, disks, target, attempts[index], donors)
-		if emptyIndex := slices.IndexFunc(nodes, func(node Node) bool { return node.getStoredHeight() == 0 }); errors.Is(err, errUnlinked) && emptyIndex >= 0 && !hasCopied {
-			target = nodes[emptyIndex]
-			isExtended, err = extendChain(ctx, disks, target, attempts[index], donors)
-		}
-		if isExtended && err == nil {
-			target.Survey, err = disks.TakeSurvey(ctx, target.Name)
-		}
-		if err != nil {
-			return hasCopied, fmt.Errorf("copy the accepted blocks of %s to %s: %w", attempts[index].donor.Name, target.Name, err)
-		}
-		if isExtended { // An earlier donor may continue the longer chain.
-			hasCopied, index = true, -1
+	// No donor has the next block. The snapshots of the lowest one skip the fewest.
+	for _, donor := range slices.Backward(donors) {
+		if hasCopied, err := copySnapshots(ctx, disks, target, donor); hasCopied || err != nil {
+			return err
 		}
 	}
-	return hasCopied, nil
-}
-
-// extendChain raises the head of target with what attempt.donor knows, and reports whether it could.
-func extendChain(ctx context.Context, disks Disks, target Node, attempt mergeAttempt, holders []Node) (isExtended bool, err error) {
-	donor := attempt.donor
-	isInLaterEpoch := donor.Epoch > target.Epoch && target.Height > 0
-	if donor.isForkedInEpoch() || donor.getStoredHeight() <= target.Height && !isInLaterEpoch && len(donor.MissingIDs) == 0 {
-		return false, nil
-	}
-	encodings, err := disks.ListBlocks(ctx, donor.Name, target.Height+1)
-	if err == nil && len(encodings) == 0 {
-		encodings, err = readUndecidedAncestors(ctx, disks, holders, target.BlockID, donor.MissingIDs)
-	}
-	blocks, decodeErr := chain.DecodeBlocks(encodings)
-	if err := errors.Join(err, decodeErr); err != nil {
-		return false, err
-	}
-	isLinked := len(blocks) > 0 && blocks[0].Parent == target.BlockID
-	if !isLinked && !attempt.maySkipBlocks {
-		return false, nil
-	} else if isInLaterEpoch && !isLinked {
-		return false, errUnlinked
-	}
-	if len(blocks) == 0 {
-		if err := checkChainContinues(ctx, disks, []Node{target}, donor); err != nil {
-			return false, err
-		}
-	}
-	// Without evidence of a second chain, a snapshot of the target's own epoch needs no link.
-	if len(blocks) == 0 && donor.Epoch >= target.Epoch || isLinked && donor.Height > target.Height+maxSurvivorLag {
-		if isExtended, err := copySnapshots(ctx, disks, target, donor); isExtended || err != nil {
-			return isExtended, err
-		}
-	}
-	if !isLinked {
-		return false, nil
-	}
-	return true, disks.AcceptBlocks(ctx, target.Name, blocks)
+	return fmt.Errorf("no disk has block %d or a later snapshot", target.Height+1)
 }
 
 // copySnapshots copies the snapshots of donor above the head of target, with the history up to them.
-func copySnapshots(ctx context.Context, disks Disks, target, donor Node) (hasCopied bool, err error) {
+func copySnapshots(ctx context.Context, disks Disks, target Node, donor nodeHead) (hasCopied bool, err error) {
+	if donor.kind == fragmentHead {
+		return false, nil
+	}
 	for height := target.Height + 1; ; hasCopied = true {
-		part, err := disks.ExportPart(ctx, donor.Name, height)
+		part, err := disks.ExportPart(ctx, donor.holder, donor.Head, height)
 		if err != nil || part.NextHeight == 0 {
 			return hasCopied, err
 		}
@@ -176,11 +183,13 @@ func copySnapshots(ctx context.Context, disks Disks, target, donor Node) (hasCop
 	}
 }
 
-// readUndecidedAncestors returns the blocks from a child of headID up to one of acceptedIDs, if holders
+// readUndecidedAncestors returns the blocks from a child of headID up to one of the Survey.MissingIDs of holders, if those
 // have them all as undecided blocks.
-func readUndecidedAncestors(ctx context.Context, disks Disks, holders []Node, headID chain.Hash, acceptedIDs []chain.Hash) (encodings [][]byte, err error) {
+func readUndecidedAncestors(ctx context.Context, disks Disks, holders []Node, headID chain.Hash) (encodings [][]byte, err error) {
+	var acceptedIDs []chain.Hash
 	parents, holderNames := map[chain.Hash]chain.Hash{}, map[chain.Hash]string{}
 	for _, holder := range holders {
+		acceptedIDs = append(acceptedIDs, holder.MissingIDs...)
 		for _, undecided := range slices.Concat(holder.Locks, holder.Votes) {
 			parents[undecided.BlockID], holderNames[undecided.BlockID] = undecided.Parent, holder.Name
 		}

@@ -2,15 +2,12 @@ package recovery
 
 import (
 	"bytes"
-	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/snapshot"
@@ -47,8 +44,6 @@ func TestAnotherDiskFillsAGap(t *testing.T) {
 		n.damageBlock("n0", "history", 4)
 		n.runNode(1, 3)
 		n.addRecord(1, kind, 0, n.blocks[4].Block)
-		_, err := mergeChains(t.Context(), n, n.surveyNodes(), nil)
-		require.NoError(t, err)
 		require.EqualValues(t, 8, n.recoverChain(false).SurvivingHeight)
 		n.requireEpoch(1, 9, "n0", "n1")
 	}
@@ -79,9 +74,10 @@ func TestChainOfADrainedNodeIsKept(t *testing.T) {
 			n.runNode(6, test.drainedHeight)
 			if test.hasGap {
 				n.damageBlock("n6", "history", 6)
+				n.keepBranchOf(6)
 			}
-			nodes := n.surveyNodes()
-			_, err := mergeChains(t.Context(), n, nodes[:6], nodes[6:])
+			n.drainedCount = 1
+			_, err := n.surveyBranch()
 			require.NoError(t, err)
 			n.files["n6"] = vfs.NewMemory()
 			n.recoverChain(false)
@@ -99,38 +95,21 @@ func TestSnapshotOfALongerChainSkipsNoBlockOfAShorterOne(t *testing.T) {
 	n.runNode(5, 17)
 	n.runNode(6, 37)
 	n.damageBlock("n6", "history", 6)
-	nodes := n.surveyNodes()
-	_, err := mergeChains(t.Context(), n, nodes[:5], nodes[5:])
+	n.drainedCount = 2
+	_, err := n.surveyBranch()
 	require.NoError(t, err)
 	blocks, err := n.ListRecentBlocks(t.Context(), "n0", 1)
 	require.NoError(t, err)
 	require.Len(t, blocks, 37)
 }
 
-// checkAcceptedBlockIsKept loses every disk but that of n0 after the others have accepted block 6.
-func (n *testNetwork) checkAcceptedBlockIsKept() error {
-	for index, validator := range n.genesis.Validators[1:] {
-		n.runNode(index+1, 6)
-		n.files[validator.Name] = vfs.NewMemory()
-	}
-	n.recoverChain(false)
-	if _, executed := n.restoreNode("n0"); executed[5].ID != n.blocks[6].ID {
-		return fmt.Errorf("height 6 has block %s, expected the accepted block %s", executed[5].ID, n.blocks[6].ID)
-	}
-	return nil
-}
-
 func TestBlockThatASurvivorOnlyVotedForIsKept(t *testing.T) {
 	n := newTestNetwork(t, 6)
 	n.runNode(0, 5)
 	n.addRecord(0, chain.VoteRecord, 0, n.blocks[6].Block)
-	require.NoError(t, n.checkAcceptedBlockIsKept())
-}
-
-func TestBlockThatOnlyLostDisksHeldIsKept(t *testing.T) {
-	n := newTestNetwork(t, 6)
-	n.runNode(0, 5)
-	knownissue.ExpectFailure(t, "recover-after-losing-every-copy", n.checkAcceptedBlockIsKept())
+	n.recoverChain(false)
+	_, executed := n.restoreNode("n0")
+	require.Equal(t, n.blocks[6].ID, executed[5].ID)
 }
 
 func TestEpochIsNotBuiltOnTheSnapshotOfAFaultyRelease(t *testing.T) {
@@ -153,15 +132,6 @@ func TestEpochIsNotBuiltOnTheSnapshotOfAFaultyRelease(t *testing.T) {
 	require.EqualValues(t, 32, state.Height)
 }
 
-func TestLongerChainThatHasDivergedIsNotContinued(t *testing.T) {
-	n := newTestNetwork(t, 6)
-	n.runNode(0, 6)
-	n.runNode(1, 5)
-	nodes := n.surveyNodes()
-	nodes[0].VerdictEpoch = new(uint32(0))
-	require.Equal(t, "n1", slices.MaxFunc(nodes, compareChains).Name)
-}
-
 func TestNodeTakesOneAnnouncementForEachEpoch(t *testing.T) {
 	epochs, err := lineage.Open(t.TempDir(), "n0", chain.Hash{})
 	require.NoError(t, err)
@@ -170,17 +140,4 @@ func TestNodeTakesOneAnnouncementForEachEpoch(t *testing.T) {
 	require.NoError(t, checkEpochIsLatest(epochs, 1))
 	require.NoError(t, recordAnnouncement(epochs, announcement{Start: lineage.Start{Epoch: 2, Height: 5}}))
 	require.ErrorContains(t, checkEpochIsLatest(epochs, 1), "another recovery has begun epoch 2")
-}
-
-func TestUnlinkedSnapshotDoesNotReplaceANewerChain(t *testing.T) {
-	n := newTestNetwork(t, 37)
-	n.runNode(0, 4)
-	n.runNode(6, 37)
-	n.damageBlock("n6", "history", 6)
-	newer, _ := n.states[4].Build(nil, chain.Header{Proposer: 1, TimeMs: 1}, nil, nil)
-	require.NoError(t, n.AcceptBlocks(t.Context(), "n0", []*chain.Block{newer}))
-	nodes := n.surveyNodes()
-	_, err := mergeChains(t.Context(), n, nodes[:6], nodes[6:])
-	require.ErrorContains(t, err, "block 37 of n6 is older than block 5 of n0")
-	require.Equal(t, newer.ID, n.surveyNodes()[0].BlockID)
 }

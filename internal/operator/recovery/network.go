@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
@@ -32,6 +33,8 @@ type Options struct {
 	Force bool
 	// Destroyed names the hosts that do not answer and never run again, and nodes that are no survivors.
 	Destroyed []string
+	// Keep, unless zero, is the last block of the branch to keep, or a recent ancestor that no other branch has.
+	Keep chain.Hash
 	// TrustSnapshot allows an epoch although Plan.UncheckedSnapshotHeight is set.
 	TrustSnapshot bool
 	// Release verifies the undecided blocks, and runs a new epoch. It may be empty if the nodes can be running only one.
@@ -68,10 +71,14 @@ type recoverer struct {
 	// unrecordedNames are the nodes that lack the record of the new epoch, or keep a release that may ignore it.
 	unrecordedNames []string
 
-	// surveyNodes sets the remaining fields. nodes are those of members whose disks could be read.
+	// keep is Options.Keep, and then the head of the branch that it has selected.
+	keep ancestry.Head
+
+	// surveyBranch sets the remaining fields. nodes are those of members whose disks could be read.
 	guard          quorumGuard
 	members        []inventory.NodeStatus
 	nodes, drained []Node
+	branch         Branch
 }
 
 // Recover stops the network, makes and applies a Plan, and starts the network again. After an
@@ -87,7 +94,7 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 		return nil, err
 	}
 	defer endRecovery()
-	r := &recoverer{network: network, genesis: genesis, options: options, beganAt: time.Now()}
+	r := &recoverer{network: network, genesis: genesis, options: options, beganAt: time.Now(), keep: ancestry.Head{BlockID: options.Keep}}
 	if err := r.updateGuard(ctx); err != nil {
 		return nil, err
 	}
@@ -139,18 +146,12 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 	return r.report, network.StartRecovered(ctx, cluster.DefaultMinReady*expectedShare)
 }
 
-// planRecovery sets the report's Plan. Before it settles for a new epoch, it collects the accepted blocks
-// that the longest chain lacks.
+// planRecovery sets the report's Plan. Before it settles for a new epoch, it looks for validators that still run.
 func (r *recoverer) planRecovery(ctx context.Context) error {
-	if err := r.surveyNodes(ctx); err != nil {
+	if err := r.surveyBranch(ctx); err != nil {
 		return err
 	}
 	planErr := r.buildPlan(ctx)
-	if planErr == nil && !r.report.StartsEpoch { // A restart continues the members' latest epoch, and uses no drained node.
-		if err := checkLaterEpochsAreNewer(ctx, r.disks, r.nodes); err != nil {
-			return fmt.Errorf("%w; the nodes stay stopped", err)
-		}
-	}
 	contactIf := func(isNeeded bool) (bool, error) {
 		if !isNeeded {
 			return false, nil
@@ -158,7 +159,6 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 		return true, r.contactPeers(ctx)
 	}
 	for _, collectBlocks := range []func() (hasChanged bool, err error){
-		func() (bool, error) { return mergeChains(ctx, r.disks, r.nodes, r.drained) },
 		func() (bool, error) { return contactIf(r.mayMissValidators()) },
 		func() (bool, error) { return contactIf(len(r.listNodesAhead()) > 0) },
 		func() (bool, error) {
@@ -174,7 +174,7 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 		if hasChanged, err := collectBlocks(); err != nil {
 			return fmt.Errorf("%w; no epoch was started, and the nodes stay stopped", err)
 		} else if hasChanged {
-			if err := r.surveyNodes(ctx); err != nil {
+			if err := r.surveyBranch(ctx); err != nil {
 				return err
 			}
 			planErr = r.buildPlan(ctx)
@@ -199,18 +199,47 @@ func (r *recoverer) wasAnyNodeRunning() bool {
 	return slices.ContainsFunc(r.nodes, func(node Node) bool { return slices.Contains(r.runningNames, node.Name) })
 }
 
-func (r *recoverer) buildPlan(ctx context.Context) error {
-	reservedEpoch, err := r.network.GetReservedEpoch()
-	if err != nil {
-		return err
+// surveyBranch reads the disks, selects r.branch, and gives its head to one of r.nodes, unless there is none.
+func (r *recoverer) surveyBranch(ctx context.Context) (err error) {
+	for hasCopied := true; hasCopied; {
+		if err := r.surveyNodes(ctx); err != nil || len(r.nodes) == 0 {
+			return err
+		}
+		if r.branch, err = findBranch(ctx, r.disks, r.listValidators(), r.drained, r.keep); err == nil {
+			hasCopied, err = completeBranch(ctx, r.disks, r.branch, r.nodes, r.drained)
+		}
+		if err != nil {
+			return fmt.Errorf("%w; no epoch was started, and the nodes stay stopped", err)
+		}
+		if !r.keep.BlockID.IsZero() {
+			r.keep = r.branch.Head
+		}
 	}
+	return nil
+}
+
+// listValidators returns r.nodes and the unmanaged validators that run.
+func (r *recoverer) listValidators() []Node {
 	nodes := slices.Clone(r.nodes)
 	for _, running := range r.guard.listRunningUnmanaged() {
-		if node := (Node{Name: running.Name, IsRunning: true}); node.Key.UnmarshalText([]byte(running.Detail.ValidatorID)) == nil {
+		node := Node{Name: running.Name, IsRunning: true}
+		if running.Detail.Epoch != nil && node.BlockID.UnmarshalText([]byte(running.Detail.AcceptedBlockID)) == nil {
+			node.Epoch, node.Height = *running.Detail.Epoch, running.AcceptedHeight
+		}
+		if node.Key.UnmarshalText([]byte(running.Detail.ValidatorID)) == nil {
 			nodes = append(nodes, node)
 		}
 	}
-	if r.report.Plan, err = BuildPlan(ctx, r.disks, r.genesis.Parameters, nodes, r.drained, reservedEpoch, r.options.Force); err != nil {
+	return nodes
+}
+
+func (r *recoverer) buildPlan(ctx context.Context) (err error) {
+	if len(r.nodes) == 0 {
+		return ErrNoSurvivors
+	}
+	nodes := r.listValidators()
+	input := PlanInput{Branch: r.branch, Nodes: nodes, Drained: r.drained, AnnouncedEpoch: r.guard.announced.Epoch, Force: r.options.Force, Now: time.Now()}
+	if r.report.Plan, err = BuildPlan(ctx, r.disks, r.genesis.Parameters, input); err != nil {
 		return err
 	}
 	for _, member := range slices.Concat(r.report.rosters...) {
@@ -255,8 +284,11 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	if err == nil && plan.StartsEpoch {
 		// A destroyed node may have kept its release. This refusal must precede the survivors' record of the epoch.
 		if err = r.guard.checkDestroyedCannotVote(plan, r.unrecordedNames); err == nil {
-			err = r.reserveEpoch(ctx, reachable)
+			err = r.announceEpoch(ctx, reachable)
 		}
+	}
+	if err == nil && plan.StartsEpoch {
+		err = r.network.RecordAnnouncedEpoch(ctx, plan.Epoch, plan.Survivors)
 	}
 	if err == nil {
 		r.disks.planEpoch = &plan.Epoch
@@ -272,7 +304,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 		return fmt.Errorf("%w; run 'snownet recover' again", err)
 	}
 	if err := r.network.RetireLostNodes(ctx, r.guard.listLostNodes(), nodeconfig.ChainPosition{Epoch: plan.Epoch, Height: plan.Height}); err != nil {
-		r.network.ReportProgress("%v. Upgrade the agents, and run 'snownet host remove'", err)
+		r.network.ReportProgress("%v. Run 'snownet host remove'", err)
 	}
 	return context.Cause(ctx)
 }
@@ -280,7 +312,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 // checkRunningNodes fails if the epoch of the Plan must not start.
 func (r *recoverer) checkRunningNodes(ctx context.Context) error {
 	if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.listUnwritableDestroyed(ctx)),
-		r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.report.checkTipIsComplete(), r.checkSnapshotIsTrusted()); err != nil {
+		r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.checkSnapshotIsTrusted()); err != nil {
 		return fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
 	}
 	return nil
@@ -301,27 +333,13 @@ func (r *recoverer) confirmEpoch(ctx context.Context) error {
 	return r.checkRunningNodes(ctx)
 }
 
-// reserveEpoch records the Plan's epoch in the network's directory, on the survivors' hosts and for each node.
-func (r *recoverer) reserveEpoch(ctx context.Context, reachable []inventory.NodeStatus) error {
-	if err := r.network.ReserveEpoch(ctx, r.report.Epoch, r.report.members...); err != nil {
-		return err
-	}
-	if err := reserveOnHosts(ctx, r.disks, r.report.Survivors, r.report.Epoch); err != nil {
-		return err
-	}
-	if err := r.announceEpoch(ctx, reachable); err != nil {
-		return err
-	}
-	return r.network.RecordAnnouncedEpoch(ctx, r.report.Epoch, reachable)
-}
-
 // updateGuard observes the listed nodes, and the unmanaged ones that any record names.
 func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 	guard := quorumGuard{genesisHash: r.genesis.Hash, unreadable: r.guard.unreadable}
-	if guard.reservedRoster, err = r.network.GetReservedRoster(); err != nil {
+	if guard.Inventory, err = r.network.GetInventory(ctx); err != nil {
 		return err
 	}
-	if guard.Inventory, err = r.network.GetInventory(ctx); err != nil {
+	if guard.announced, err = r.network.FetchAnnouncedEpoch(ctx, guard.Inventory); err != nil {
 		return err
 	}
 	// A node may run although its agent is silent, or has been restarted with another directory.
@@ -386,7 +404,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 		}
 	}
 	r.addKnownPeers(ctx, &r.guard)
-	return cmp.Or(context.Cause(ctx), demoteAbandonedEpoch(ctx, r.disks, r.nodes, r.drained, r.guard.destroyedNodes))
+	return context.Cause(ctx)
 }
 
 // listDiskHolders returns the present nodes of the hosts, and the drained ones that may still have files.

@@ -1,16 +1,15 @@
 // Package recovery restarts a chain that has lost the disks of a quorum.
 //
-// With every node stopped, it merges the accepted blocks of all disks into the longest surviving chain,
-// extends that by the highest lock or vote on any disk at each further height,
-// and appends the first block of a new epoch, whose roster
-// is the survivors. What only the lost disks knew is gone. A release that the operator trusts does
-// all execution and verification, in a process of its own. No epoch starts while the nodes that
-// could not be stopped may be a quorum.
+// With every node stopped, it proves that the disks hold one chain, or makes the operator name the branch to keep.
+// It copies that branch to a survivor, extends it by the highest lock or vote on any disk at each further height,
+// and appends the first block of a new epoch, whose roster is the survivors. What only the lost disks knew is gone.
+// A release that the operator trusts does all execution and verification, in a process of its own. No epoch starts
+// while the keys that no readable disk holds may be a quorum.
 //
 // BuildPlan decides no block. Apply makes one atomic commit to each survivor's log. After an
 // interruption the next Plan finds the new epoch as the longest chain, with its quorum intact, and
 // only copies it to the remaining survivors. If the disks that have it are unreadable, the next Plan
-// starts a later epoch: the launcher and the survivors' hosts record each number before any disk gets it.
+// starts a later epoch: the survivors and the network's settings record each number before any disk gets it.
 package recovery
 
 import (
@@ -23,6 +22,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/storage/lineage"
 )
@@ -41,7 +41,7 @@ var ErrNoSurvivors = errors.New("no disk holds an accepted or locked block")
 type Node struct {
 	Name, Site string
 	Survey
-	// IsRunning marks a validator that cannot be stopped. Its Survey has only its Key.
+	// IsRunning marks a validator that cannot be stopped. Its Survey has only its Key and its head.
 	IsRunning bool
 	// isDestroyed says that Options.Destroyed names the node.
 	isDestroyed bool
@@ -50,15 +50,14 @@ type Node struct {
 // Disks reaches the Disk of a node by its name. Each method is that of Disk, or the function of its name.
 type Disks interface {
 	TakeSurvey(ctx context.Context, name string) (Survey, error)
-	ListBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error)
-	ExportPart(ctx context.Context, name string, fromHeight uint64) (Export, error)
+	ListBlocks(ctx context.Context, name string, head ancestry.Head, fromHeight uint64) ([][]byte, error)
+	ExportPart(ctx context.Context, name string, head ancestry.Head, fromHeight uint64) (Export, error)
 	ImportPart(ctx context.Context, name string, part Export) error
 	CopyIntoGaps(ctx context.Context, source, target string, minHeight uint64) error
-	CompareDisks(ctx context.Context, earlier string, height uint64, later string) (conflict string, err error)
+	ProveAncestors(ctx context.Context, name string, request ProofRequest) (Proof, error)
 	GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error)
 	ListRecentBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error)
 	ComputeTip(ctx context.Context, name string, request TipRequest) (Tip, error)
-	CompleteTip(ctx context.Context, name string, tip Tip, encodings [][]byte) (Tip, error)
 	AcceptBlocks(ctx context.Context, name string, blocks []*chain.Block) error
 }
 
@@ -69,7 +68,7 @@ type Plan struct {
 	// Epoch and Height are those of the survivors' last block after Apply.
 	Epoch  uint32 `json:"epoch"`
 	Height uint64 `json:"height"`
-	// Source has the longest surviving chain, which ends at SurvivingHeight.
+	// Source has the kept branch, which ends at SurvivingHeight.
 	Source          string `json:"source"`
 	SurvivingHeight uint64 `json:"surviving_height"`
 	// LockedBlockCount is the number of locked or voted blocks that become accepted.
@@ -86,7 +85,7 @@ type Plan struct {
 	Survivors []string `json:"survivors"`
 	// Rejoining nodes are empty or far behind. They catch up and join by themselves.
 	Rejoining []string `json:"rejoining"`
-	// Forked nodes have accepted a block that the chain lacks. They stay out and keep their data,
+	// Forked nodes have accepted a block that the chain is not proven to contain. They stay out and keep their data,
 	// which may be the only copy of acknowledged transfers.
 	Forked []string `json:"forked"`
 	// Truncated survivors hold accepted blocks above a gap that no disk can fill. Apply moves those to quarantine.
@@ -94,12 +93,11 @@ type Plan struct {
 
 	// isFromGenesis is set if no disk holds a block, and the empty nodes are forced to be the survivors.
 	isFromGenesis bool
-	// isTipIncomplete is set if neither the release nor the agent has made the checks of Disk.CompleteTip.
-	isTipIncomplete bool
+	branch        Branch
 	// start describes the new epoch.
 	start lineage.Start
-	// members are the Survivors with their keys.
-	members []chain.Validator
+	// knownEpoch is the greatest epoch that an earlier recovery may have written to any disk.
+	knownEpoch uint32
 
 	// blocks is the end of the chain. It begins right after the lowest survivor's head.
 	blocks []*chain.Block
@@ -109,28 +107,42 @@ type Plan struct {
 	intactKeys []chain.ValidatorID
 }
 
-// BuildPlan decides how to continue from nodes. It starts an epoch only if some roster lacks a
-// quorum of intact disks, if no node has reservedEpoch, or if force is set. reservedEpoch is the
-// greatest epoch that an earlier Plan may have written to any disk, unless a node reports a greater one.
-// drained contributes only locks and votes, which may be the last copy of a block that a lost disk had accepted.
-func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, nodes, drained []Node, reservedEpoch uint32, force bool) (*Plan, error) {
-	validators := nodes
-	if nodes = slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.IsRunning }); len(nodes) == 0 {
-		return nil, ErrNoSurvivors
+// PlanInput is what BuildPlan decides from.
+type PlanInput struct {
+	// Branch is the kept one. One of Nodes has its head.
+	Branch Branch
+	Nodes  []Node
+	// Drained contributes only locks and votes, which may be the last copy of a block that a lost disk had accepted.
+	Drained []Node
+	// AnnouncedEpoch is that of the network's settings.
+	AnnouncedEpoch uint32
+	Force          bool
+	Now            time.Time
+}
+
+// BuildPlan decides how to continue input.Branch. It starts an epoch only if some roster lacks a quorum of intact
+// disks, if the branch is not in the greatest known epoch, if another branch could run in its epoch, or if input.Force is set.
+func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, input PlanInput) (*Plan, error) {
+	nodes, drained := slices.DeleteFunc(slices.Clone(input.Nodes), func(node Node) bool { return node.IsRunning }), input.Drained
+	source, err := input.Branch.findSource(nodes)
+	if err != nil {
+		return nil, err
 	}
-	source := slices.MaxFunc(nodes, compareChains)
-	recentBlocks, err := disks.ListRecentBlocks(ctx, source.Name, findRecentHeight(nodes, source))
+	recentBlocks, err := disks.ListRecentBlocks(ctx, source.Name, findRecentHeight(input.Branch.filterNodes(nodes), source))
 	if err != nil {
 		return nil, fmt.Errorf("read the chain of %s: %w", source.Name, err)
 	}
-	plan := &Plan{Epoch: source.Epoch, Height: source.Height, Source: source.Name, SurvivingHeight: source.Height}
+	plan := &Plan{Epoch: source.Epoch, Height: source.Height, Source: source.Name, SurvivingHeight: source.Height, branch: input.Branch, knownEpoch: input.AnnouncedEpoch}
 	if plan.blocks, err = chain.DecodeBlocks(recentBlocks); err != nil {
 		return nil, err
 	}
-	plan.isFromGenesis = force && !slices.ContainsFunc(slices.Concat(nodes, drained), func(node Node) bool { return !node.isEmpty() || node.StoredHeight > 0 })
-	request := TipRequest{Survivors: plan.classifyNodes(nodes, source), ReservedEpoch: reservedEpoch, TimeMs: time.Now().UnixMilli()}
-	for _, node := range nodes {
-		request.ReservedEpoch = max(request.ReservedEpoch, node.ReservedEpoch)
+	plan.isFromGenesis = input.Force && !slices.ContainsFunc(slices.Concat(nodes, drained), func(node Node) bool { return !node.isEmpty() || node.StoredHeight > 0 })
+	for _, node := range slices.Concat(input.Nodes, drained) {
+		plan.knownEpoch = max(plan.knownEpoch, node.Epoch, node.KnownEpoch)
+	}
+	request := TipRequest{Survivors: plan.classifyNodes(nodes), TimeMs: input.Now.UnixMilli()}
+	if request.Epoch, err = ChooseEpoch(plan.knownEpoch, input.Now); err != nil {
+		return nil, err
 	}
 	if request.Extension, err = collectLockedBlocks(ctx, disks, slices.Concat(nodes, drained), source); err != nil {
 		return nil, err
@@ -143,15 +155,15 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	if err != nil {
 		return nil, err
 	}
-	plan.rosters, plan.members, plan.UncheckedSnapshotHeight = tip.Rosters, request.Survivors, tip.UncheckedSnapshotHeight
-	if hasQuorum := plan.countIntactDisks(validators, parameters.Theta); hasQuorum && source.Epoch >= request.ReservedEpoch && !force {
+	plan.rosters, plan.UncheckedSnapshotHeight = tip.Rosters, tip.UncheckedSnapshotHeight
+	hasRival := slices.ContainsFunc(nodes, func(node Node) bool {
+		return node.Epoch == source.Epoch && node.VerdictEpoch == nil && !input.Branch.contains[node.BlockID]
+	})
+	if hasQuorum := plan.countIntactDisks(input.Nodes, parameters.Theta); hasQuorum && source.Epoch == plan.knownEpoch && !hasRival && !input.Force {
 		return plan, nil
 	}
 	if tip.EpochBlock == nil {
 		return nil, ErrNoSurvivors
-	}
-	if tip.UnsupportedRules != 0 {
-		return nil, fmt.Errorf("release 2 would activate rule version %d, which it cannot run: add this version with 'snownet release add', and pass its name as --release", tip.UnsupportedRules)
 	}
 	added, err := chain.DecodeBlocks(tip.listAddedBlocks(request.Extension))
 	if err != nil {
@@ -160,63 +172,25 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, no
 	plan.blocks, plan.LockedBlockCount, plan.InvalidReason = append(plan.blocks, added...), tip.ValidCount, tip.InvalidReason
 	plan.StartsEpoch, plan.Epoch, plan.Height = true, added[tip.ValidCount].Epoch, added[tip.ValidCount].Height
 	plan.start = lineage.Start{Epoch: plan.Epoch, Height: plan.Height, BlockID: added[tip.ValidCount].ID, ParentEpoch: source.Epoch}
-	plan.isTipIncomplete = !tip.IsComplete
 	plan.classifyDroppedBlocks(nodes)
 	return plan, nil
-}
-
-// compareChains orders nodes by how well their chain suits as the one to continue.
-func compareChains(a, b Node) int {
-	getRank := func(node Node) int {
-		switch {
-		case node.isEmpty():
-			return 0
-		case node.isForkedInEpoch():
-			return 1
-		}
-		return 2
-	}
-	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(getRank(a), getRank(b)), cmp.Compare(a.Height, b.Height), cmp.Compare(len(a.Locks), len(b.Locks)))
 }
 
 // computeTip executes the chain on Source. A faulty release may have left that disk without a usable
 // snapshot, so after a failure it copies the accepted blocks to another survivor and tries there.
 func (p *Plan) computeTip(ctx context.Context, disks Disks, request TipRequest) (Tip, error) {
-	tip, sourceErr := p.computeTipOn(ctx, disks, p.Source, request)
+	tip, sourceErr := disks.ComputeTip(ctx, p.Source, request)
 	if sourceErr == nil {
 		return tip, nil
 	}
-	// Source is tried again, because release 2 finds salvaged blocks only once they are in the log.
-	names := []string{p.Source}
 	for _, index := range rand.Perm(len(p.Survivors))[:min(len(p.Survivors), maxTipAttempts)] {
-		if p.Survivors[index] != p.Source {
-			names = append(names, p.Survivors[index])
-		}
-	}
-	for _, name := range names {
-		if disks.AcceptBlocks(ctx, name, p.blocks) == nil {
-			if tip, err := p.computeTipOn(ctx, disks, name, request); err == nil {
+		if name := p.Survivors[index]; name != p.Source && disks.AcceptBlocks(ctx, name, p.blocks) == nil {
+			if tip, err := disks.ComputeTip(ctx, name, request); err == nil {
 				return tip, nil
 			}
 		}
 	}
 	return Tip{}, fmt.Errorf("execute the chain of %s: %w", p.Source, sourceErr)
-}
-
-// computeTipOn is Disks.ComputeTip, but fails unless the release has executed the whole surviving chain.
-func (p *Plan) computeTipOn(ctx context.Context, disks Disks, name string, request TipRequest) (Tip, error) {
-	tip, err := disks.ComputeTip(ctx, name, request)
-	if err != nil || tip.EpochBlock == nil {
-		return tip, err
-	}
-	block, err := chain.DecodeBlock(tip.EpochBlock)
-	if expected := p.SurvivingHeight + uint64(tip.ValidCount) + 1; err == nil && block.Height != expected {
-		err = fmt.Errorf("the release starts the epoch at height %d, expected %d: pass a newer one as --release", block.Height, expected)
-	}
-	if err == nil && !tip.IsComplete {
-		return disks.CompleteTip(ctx, name, tip, tip.listAddedBlocks(request.Extension))
-	}
-	return tip, err
 }
 
 // classifyDroppedBlocks finds the nodes that store blocks above a gap which the new epoch replaces.
@@ -291,18 +265,14 @@ func findRecentHeight(nodes []Node, source Node) uint64 {
 }
 
 // classifyNodes fills the three lists of names, and returns the survivors.
-func (p *Plan) classifyNodes(nodes []Node, source Node) (survivors []chain.Validator) {
+func (p *Plan) classifyNodes(nodes []Node) (survivors []chain.Validator) {
 	p.Survivors, p.Rejoining, p.Forked = []string{}, []string{}, []string{}
-	chainIDs := map[uint64]chain.Hash{source.Height: source.BlockID}
-	for _, block := range p.blocks {
-		chainIDs[block.Height-1] = block.Parent
-	}
 	for _, node := range nodes {
-		switch id, isRecent := chainIDs[node.Height]; {
-		case node.VerdictEpoch == nil && !p.isFromGenesis && (node.isEmpty() || !isRecent && node.Height < source.Height):
-			p.Rejoining = append(p.Rejoining, node.Name)
-		case id != node.BlockID || node.isEmpty() && node.VerdictEpoch != nil:
+		switch isBehind := node.isEmpty() || node.Height+uint64(len(p.blocks)) < p.SurvivingHeight; {
+		case !p.branch.contains[node.BlockID] || isBehind && node.VerdictEpoch != nil:
 			p.Forked = append(p.Forked, node.Name)
+		case isBehind && !p.isFromGenesis:
+			p.Rejoining = append(p.Rejoining, node.Name)
 		default:
 			p.Survivors = append(p.Survivors, node.Name)
 			survivors = append(survivors, chain.Validator{ID: node.Key, Name: node.Name, Site: node.Site})

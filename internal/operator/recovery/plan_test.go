@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -34,13 +37,18 @@ type testNetwork struct {
 	blocks []chain.ExecutedBlock
 	states []*execution.State
 	files  map[string]*vfs.Memory
+	// diskMutex stands in for the lock that a host holds on a stopped node.
+	diskMutex *sync.Mutex
 
-	// reservedEpoch is in the operator's directory, and hostReservedEpoch on every host.
-	reservedEpoch, hostReservedEpoch uint32
+	// announcedEpoch is in the network's settings, and recordedEpoch in every node's lineage.Record.
+	announcedEpoch, recordedEpoch uint32
+	// keepID is Options.Keep, and the last drainedCount nodes have drained.
+	keepID       chain.Hash
+	drainedCount int
 }
 
 func newTestNetwork(t *testing.T, lastHeight int) *testNetwork {
-	n := &testNetwork{t: t, accounts: keys.Seed{1}.BuildAccounts(2, func(uint32) uint64 { return 1000 }), files: map[string]*vfs.Memory{}}
+	n := &testNetwork{t: t, diskMutex: &sync.Mutex{}, accounts: keys.Seed{1}.BuildAccounts(2, func(uint32) uint64 { return 1000 }), files: map[string]*vfs.Memory{}}
 	parameters := chain.DefaultParameters()
 	parameters.Depth, parameters.SnapshotInterval = 4, 10
 	var validators []chain.Validator
@@ -105,6 +113,8 @@ func (n *testNetwork) addRecord(index int, kind chain.RecordKind, ballot uint32,
 }
 
 func (n *testNetwork) useDisk(name string, use func(*Disk) error) error {
+	n.diskMutex.Lock()
+	defer n.diskMutex.Unlock()
 	return useStore(testDirectory, store.Options{Files: n.files[name]}, func(opened *store.Store) error {
 		disk, err := LoadDisk(opened, n.genesis)
 		if err != nil {
@@ -119,13 +129,13 @@ func (n *testNetwork) TakeSurvey(_ context.Context, name string) (survey Survey,
 	return survey, err
 }
 
-func (n *testNetwork) ListBlocks(_ context.Context, name string, fromHeight uint64) (blocks [][]byte, err error) {
-	err = n.useDisk(name, func(disk *Disk) error { blocks, err = disk.ListBlocks(fromHeight); return err })
+func (n *testNetwork) ListBlocks(_ context.Context, name string, head ancestry.Head, fromHeight uint64) (blocks [][]byte, err error) {
+	err = n.useDisk(name, func(disk *Disk) error { blocks, err = disk.ListBlocks(head, fromHeight); return err })
 	return blocks, err
 }
 
-func (n *testNetwork) ExportPart(_ context.Context, name string, fromHeight uint64) (part Export, err error) {
-	err = n.useDisk(name, func(disk *Disk) error { part, err = exportPart(disk.store, fromHeight); return err })
+func (n *testNetwork) ExportPart(_ context.Context, name string, head ancestry.Head, fromHeight uint64) (part Export, err error) {
+	err = n.useDisk(name, func(disk *Disk) error { part, err = disk.ExportPart(head, fromHeight); return err })
 	return part, err
 }
 
@@ -156,14 +166,36 @@ func (n *testNetwork) surveyNodes() (nodes []Node) {
 	for _, validator := range n.genesis.Validators {
 		survey, err := n.TakeSurvey(n.t.Context(), validator.Name)
 		require.NoError(n.t, err)
-		survey.ReservedEpoch = max(survey.ReservedEpoch, n.hostReservedEpoch)
+		survey.KnownEpoch = max(survey.KnownEpoch, n.recordedEpoch)
 		nodes = append(nodes, Node{Name: validator.Name, Site: validator.Site, Survey: survey})
 	}
 	return nodes
 }
 
+func (n *testNetwork) ProveAncestors(_ context.Context, name string, request ProofRequest) (proof Proof, err error) {
+	err = n.useDisk(name, func(disk *Disk) error { proof, err = disk.ProveAncestors(request); return err })
+	return proof, err
+}
+
+// surveyBranch is recoverer.surveyBranch. Its clock makes the numbers of epochs consecutive.
+func (n *testNetwork) surveyBranch() (input PlanInput, err error) {
+	input.AnnouncedEpoch, input.Now = n.announcedEpoch, time.UnixMilli(1)
+	for hasCopied := true; hasCopied && err == nil; {
+		nodes := n.surveyNodes()
+		input.Nodes, input.Drained = nodes[:testNodeCount-n.drainedCount], nodes[testNodeCount-n.drainedCount:]
+		if input.Branch, err = findBranch(n.t.Context(), n, input.Nodes, input.Drained, ancestry.Head{BlockID: n.keepID}); err == nil {
+			hasCopied, err = completeBranch(n.t.Context(), n, input.Branch, input.Nodes, input.Drained)
+		}
+	}
+	return input, err
+}
+
 func (n *testNetwork) buildPlan(force bool) (*Plan, error) {
-	return BuildPlan(n.t.Context(), n, n.genesis.Parameters, n.surveyNodes(), nil, n.reservedEpoch, force)
+	input, err := n.surveyBranch()
+	if input.Force = force; err != nil {
+		return nil, err
+	}
+	return BuildPlan(n.t.Context(), n, n.genesis.Parameters, input)
 }
 
 func (n *testNetwork) recoverChain(force bool) *Plan {
@@ -283,6 +315,8 @@ func TestStaleAndForkedNodesAreLeftOut(t *testing.T) {
 	n.runNode(2, 10)
 	n.runNode(3, 20)
 	n.addRecord(3, chain.AcceptRecord, 0, n.buildBlock(21, 2))
+	n.requireConflict(ConflictFork, "n0", "n3")
+	n.keepBranchOf(0)
 	plan := n.recoverChain(false)
 	if !slices.Equal(plan.Forked, []string{"n3"}) || plan.Rejoining[0] != "n1" {
 		t.Fatalf("plan is %+v, expected n3 forked and n1 rejoining", plan)
@@ -308,26 +342,28 @@ func TestEpochOnAnUnreadableDiskIsSuperseded(t *testing.T) {
 		}
 		interrupted, err := n.buildPlan(true)
 		require.NoError(n.t, errors.Join(err, interrupted.Apply(t.Context(), n, "n0")))
-		n.reservedEpoch = interrupted.Epoch
+		n.announcedEpoch = interrupted.Epoch
 
 		unreadable := n.files["n0"]
 		n.files["n0"] = vfs.NewMemory()
 		survivors := n.recoverChain(false).Survivors
 		n.requireEpoch(2, 6, survivors...)
 
-		n.files["n0"], n.reservedEpoch = unreadable, 2
+		n.files["n0"], n.announcedEpoch = unreadable, 2
+		n.requireConflict(ConflictFork, "n0", "n1")
+		n.keepBranchOf(1)
 		if plan := n.recoverChain(false); plan.StartsEpoch || !slices.Equal(plan.Forked, []string{"n0"}) {
 			t.Fatalf("plan is %+v after the disk returned, expected n0 forked and no new epoch", plan)
 		}
 	}
 }
 
-func TestEpochReservedOnlyOnHostsIsSuperseded(t *testing.T) {
+func TestEpochThatWasOnlyAnnouncedIsSuperseded(t *testing.T) {
 	n := newTestNetwork(t, 5)
 	for index := range 5 {
 		n.runNode(index, 5)
 	}
-	n.hostReservedEpoch = 1
+	n.recordedEpoch = 1
 	n.requireEpoch(2, 6, n.recoverChain(false).Survivors...)
 }
 
@@ -372,8 +408,10 @@ func (n *testNetwork) listBlocks(lastHeight uint64) (blocks []*chain.Block) {
 
 func TestForcedRecoveryStartsFromTheGenesisIfEveryKeyWasReplacedAtHeight0(t *testing.T) {
 	n := newTestNetwork(t, 1)
-	holder := Node{Name: "n0", Survey: Survey{StoredHeight: 1}}
-	_, err := BuildPlan(t.Context(), n, n.genesis.Parameters, n.surveyNodes(), []Node{holder}, 0, true)
+	input, err := n.surveyBranch()
+	require.NoError(t, err)
+	input.Force, input.Drained = true, []Node{{Name: "n0", Survey: Survey{StoredHeight: 1}}}
+	_, err = BuildPlan(t.Context(), n, n.genesis.Parameters, input)
 	require.ErrorIs(t, err, ErrNoSurvivors)
 
 	plan := n.recoverChain(true)

@@ -3,7 +3,6 @@ package recovery
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -17,9 +16,7 @@ const (
 	// TipCommandName is the hidden subcommand of 'snownet recover' with which a release runs ServeTip.
 	TipCommandName = "compute-tip"
 
-	releaseRequestVersion = 1
-	// firstPeerProtocol is that of the first release, which lacks TipCommandName.
-	firstPeerProtocol = 1
+	releaseRequestVersion = 2
 )
 
 // releaseRequest names a node and a release. It is also the input of ServeTip, so it passes between releases.
@@ -32,7 +29,7 @@ type releaseRequest struct {
 
 var (
 	// The agent's own binary may be the faulty release, so it executes no block.
-	tipTask = host.Task[releaseRequest, Tip]{Name: "recovery-tip-v2", Run: func(ctx context.Context, local *host.Local, request releaseRequest) (tip Tip, err error) {
+	tipTask = host.Task[releaseRequest, Tip]{Name: "recovery-tip", Run: func(ctx context.Context, local *host.Local, request releaseRequest) (tip Tip, err error) {
 		err = local.RunWhileStopped(ctx, request.Name, func(string) error {
 			return local.CallRelease(ctx, request.Release, []string{"recover", TipCommandName}, request, &tip)
 		})
@@ -83,14 +80,11 @@ func chooseRelease(name string, releases []cluster.ReleaseSummary, hasUnknownNod
 		}
 		return host.Release{}, fmt.Errorf("the nodes may run several releases (%s): pass --release with a correct one, which will verify the undecided blocks", inventory.FormatNames(names))
 	}
-	switch chosen := candidates[0]; {
-	case chosen.PeerProtocol <= firstPeerProtocol:
-		return host.Release{}, fmt.Errorf("release %q is too old to verify undecided blocks: add this version with 'snownet release add', and pass its name as --release", chosen.Name)
-	case len(chosen.DifferingHosts) > 0:
+	chosen := candidates[0]
+	if len(chosen.DifferingHosts) > 0 {
 		return host.Release{}, fmt.Errorf("host %s has another binary as release %q: see 'snownet release list'", inventory.FormatNames(chosen.DifferingHosts), chosen.Name)
-	default:
-		return chosen.Release, nil
 	}
+	return chosen.Release, chosen.CheckSupported()
 }
 
 // listNodesToMove returns the nodes that must run trusted. A release with another peer protocol could not
@@ -101,14 +95,4 @@ func listNodesToMove(nodes []inventory.NodeStatus, releases []cluster.ReleaseSum
 		index := slices.IndexFunc(releases, func(release cluster.ReleaseSummary) bool { return release.Name == node.Release })
 		return index < 0 || node.Release == trusted.Name || !startsEpoch && releases[index].PeerProtocol == trusted.PeerProtocol
 	})
-}
-
-// upgradeNodes moves nodes to trusted.
-func upgradeNodes(ctx context.Context, disks hostDisks, nodes []inventory.NodeStatus, trusted host.Release) error {
-	return errors.Join(runForEach(nodes, func(_ int, node inventory.NodeStatus) error {
-		if _, err := setReleaseTask.Call(ctx, disks.hosts[node.Name], releaseRequest{Name: node.Name, Release: trusted.Name}); err != nil {
-			return fmt.Errorf("move %s to release %q: %w", node.Name, trusted.Name, err)
-		}
-		return nil
-	})...)
 }

@@ -21,8 +21,6 @@ func TestEpochActivatesNoRuleVersionThatItsReleaseLacks(t *testing.T) {
 	n.blocks, n.states = append(n.blocks, executed), append(n.states, state)
 	n.runNode(0, 1)
 
-	_, err = n.buildRelease2Plan()
-	require.ErrorContains(t, err, "release 2 would activate rule version")
 	require.True(t, n.recoverChain(false).StartsEpoch)
 	recovered, _ := n.restoreNode("n0")
 	require.NoError(t, recovered.CheckNextRules())

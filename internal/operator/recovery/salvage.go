@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 )
 
 // salvageBlocks finds the accepted blocks above the log's head that the history may lack. A block of the
@@ -51,6 +52,27 @@ func (d *Disk) readAccepted(height uint64) (*chain.Block, error) {
 		return block, err
 	}
 	return d.salvaged[height], nil
+}
+
+// listFragments returns Survey.Fragments. It omits the blocks that a recovery has dropped from this disk, which stay in quarantine.
+func (d *Disk) listFragments(head ancestry.Head) (fragments []ancestry.Head, err error) {
+	lastHeight := d.store.History.GetNewestRange().Last
+	for height := range d.salvaged {
+		lastHeight = max(lastHeight, height)
+	}
+	for height := head.Height + 1; height <= lastHeight; height++ {
+		block, err := d.readAccepted(height)
+		if err != nil {
+			return nil, err
+		} else if block == nil || block.Epoch < head.Epoch {
+			continue
+		}
+		if count := len(fragments); count > 0 && fragments[count-1].BlockID == block.Parent {
+			fragments = fragments[:count-1]
+		}
+		fragments = append(fragments, ancestry.Head{Height: block.Height, BlockID: block.ID, Epoch: block.Epoch})
+	}
+	return fragments, nil
 }
 
 // quarantineDroppedBlocks moves out of the history what the disk's chain contradicts: blocks above a gap

@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
-	"rowena.example/snownet/internal/operator/continuity"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/store"
@@ -18,23 +18,27 @@ import (
 
 // diskRequest names a node, and holds the arguments of whichever Disk method its task calls.
 type diskRequest struct {
-	Name         string     `json:"name"`
-	BlockID      chain.Hash `json:"block_id,omitzero"`
-	Blocks       [][]byte   `json:"blocks,omitempty"`
-	RecentHeight uint64     `json:"recent_height,omitempty"`
-	Part         Export     `json:"part,omitzero"`
-	Tip          Tip        `json:"tip,omitzero"`
+	Name         string        `json:"name"`
+	BlockID      chain.Hash    `json:"block_id,omitzero"`
+	Blocks       [][]byte      `json:"blocks,omitempty"`
+	RecentHeight uint64        `json:"recent_height,omitempty"`
+	Head         ancestry.Head `json:"head,omitzero"`
+	Proof        ProofRequest  `json:"proof,omitzero"`
+	Part         Export        `json:"part,omitzero"`
 	// PlanEpoch is set when Blocks are those of a Plan.
 	PlanEpoch *uint32 `json:"plan_epoch,omitempty"`
 }
 
 var (
-	surveyTask = newDiskTask(cluster.SurveyTaskName, surveyNode)
+	surveyTask = newDiskTask("recovery-survey", surveyNode)
 	blocksTask = newDiskTask("recovery-blocks", func(disk *Disk, _ *host.Local, request diskRequest) ([][]byte, error) {
-		return disk.ListBlocks(request.RecentHeight)
+		return disk.ListBlocks(request.Head, request.RecentHeight)
 	})
-	exportTask = newStoreTask("recovery-export", func(opened *store.Store, _ *host.Local, request diskRequest) (Export, error) {
-		return exportPart(opened, request.RecentHeight)
+	proofTask = newDiskTask("recovery-proof", func(disk *Disk, _ *host.Local, request diskRequest) (Proof, error) {
+		return disk.ProveAncestors(request.Proof)
+	})
+	exportTask = newDiskTask("recovery-export", func(disk *Disk, _ *host.Local, request diskRequest) (Export, error) {
+		return disk.ExportPart(request.Head, request.RecentHeight)
 	})
 	importTask = newStoreTask("recovery-import", func(opened *store.Store, _ *host.Local, request diskRequest) (struct{}, error) {
 		return struct{}{}, importPart(opened, request.Part)
@@ -53,24 +57,23 @@ var (
 // ListTasks returns the tasks that an agent must run for Recover.
 func ListTasks() []host.AnyTask {
 	return []host.AnyTask{
-		surveyTask, peersTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, completeTipTask, reserveTask, setReleaseTask, announceTask, acceptTask,
+		surveyTask, proofTask, peersTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, setReleaseTask, announceTask, acceptTask,
 	}
 }
 
 // surveyNode adds to the Survey of disk what its host knows.
 func surveyNode(disk *Disk, local *host.Local, request diskRequest) (Survey, error) {
 	survey, surveyErr := disk.TakeSurvey()
-	reservedEpoch, reservationErr := readReservedEpoch(local)
 	epochs, lineageErr := local.OpenLineage(request.Name)
 	dataDirectory, directoryErr := local.GetDataDirectory(request.Name)
-	if err := errors.Join(surveyErr, reservationErr, lineageErr, directoryErr); err != nil {
+	if err := errors.Join(surveyErr, lineageErr, directoryErr); err != nil {
 		return Survey{}, err
 	}
 	if verdict := lineage.ReadVerdict(dataDirectory); verdict != nil && verdict.Epoch >= survey.Epoch {
-		survey.VerdictEpoch, reservedEpoch = &verdict.Epoch, max(reservedEpoch, verdict.Epoch)
+		survey.VerdictEpoch, survey.KnownEpoch = &verdict.Epoch, max(survey.KnownEpoch, verdict.Epoch)
 	}
 	record := epochs.GetRecord()
-	survey.ReservedEpoch, survey.Starts, survey.TakesAnnouncements = max(survey.ReservedEpoch, reservedEpoch, record.Epoch), record.Starts, true
+	survey.KnownEpoch, survey.Starts = max(survey.KnownEpoch, record.Epoch), record.Starts
 	return survey, nil
 }
 
@@ -182,12 +185,12 @@ func (h hostDisks) TakeSurvey(ctx context.Context, name string) (Survey, error) 
 	return surveyTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name)})
 }
 
-func (h hostDisks) ListBlocks(ctx context.Context, name string, fromHeight uint64) ([][]byte, error) {
-	return blocksTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), RecentHeight: fromHeight})
+func (h hostDisks) ListBlocks(ctx context.Context, name string, head ancestry.Head, fromHeight uint64) ([][]byte, error) {
+	return blocksTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), Head: head, RecentHeight: fromHeight})
 }
 
-func (h hostDisks) ExportPart(ctx context.Context, name string, fromHeight uint64) (Export, error) {
-	return exportTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), RecentHeight: fromHeight})
+func (h hostDisks) ExportPart(ctx context.Context, name string, head ancestry.Head, fromHeight uint64) (Export, error) {
+	return exportTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), Head: head, RecentHeight: fromHeight})
 }
 
 func (h hostDisks) ImportPart(ctx context.Context, name string, part Export) error {
@@ -199,8 +202,8 @@ func (h hostDisks) CopyIntoGaps(ctx context.Context, source, target string, minH
 	return cluster.CopyHistory(ctx, h.hosts[source], parseNodeName(source), h.hosts[target], parseNodeName(target), minHeight)
 }
 
-func (h hostDisks) CompareDisks(ctx context.Context, earlier string, height uint64, later string) (string, error) {
-	return continuity.CompareDisks(ctx, h.hosts[earlier], parseNodeName(earlier), height, h.hosts[later], parseNodeName(later))
+func (h hostDisks) ProveAncestors(ctx context.Context, name string, request ProofRequest) (Proof, error) {
+	return proofTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), Proof: request})
 }
 
 func (h hostDisks) GetLockedBlock(ctx context.Context, name string, id chain.Hash) ([]byte, error) {
@@ -213,10 +216,6 @@ func (h hostDisks) ListRecentBlocks(ctx context.Context, name string, fromHeight
 
 func (h hostDisks) ComputeTip(ctx context.Context, name string, request TipRequest) (Tip, error) {
 	return tipTask.Call(ctx, h.hosts[name], releaseRequest{Version: releaseRequestVersion, Name: name, Release: h.release, Tip: request})
-}
-
-func (h hostDisks) CompleteTip(ctx context.Context, name string, tip Tip, encodings [][]byte) (Tip, error) {
-	return completeTipTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name), Tip: tip, Blocks: encodings})
 }
 
 func (h hostDisks) AcceptBlocks(ctx context.Context, name string, blocks []*chain.Block) error {

@@ -22,9 +22,9 @@ type TipRequest struct {
 	Extension []LockedBlock `json:"extension"`
 	// Survivors are the new epoch's roster.
 	Survivors []chain.Validator `json:"survivors"`
-	// ReservedEpoch is the greatest number that the new epoch cannot have.
-	ReservedEpoch uint32 `json:"reserved_epoch"`
-	TimeMs        int64  `json:"time_ms"`
+	// Epoch is a result of ChooseEpoch.
+	Epoch  uint32 `json:"epoch"`
+	TimeMs int64  `json:"time_ms"`
 }
 
 // Tip is the end of a chain, as one release executes it.
@@ -38,10 +38,14 @@ type Tip struct {
 	EpochBlock []byte `json:"epoch_block"`
 	// UncheckedSnapshotHeight, unless 0, is that of a snapshot which was used although nothing proves it.
 	UncheckedSnapshotHeight uint64 `json:"unchecked_snapshot_height,omitempty"`
-	// IsComplete is false in the Tip of release 2, to which Disk.CompleteTip adds UncheckedSnapshotHeight and UnsupportedRules.
-	IsComplete bool `json:"is_complete,omitempty"`
-	// UnsupportedRules, unless 0, is a version that EpochBlock activates, and that its release cannot run.
-	UnsupportedRules chain.RuleVersion `json:"unsupported_rules,omitempty"`
+}
+
+// listAddedBlocks returns the encodings of the valid part of extension, and of EpochBlock.
+func (t Tip) listAddedBlocks(extension []LockedBlock) (encodings [][]byte) {
+	for _, locked := range extension[:t.ValidCount] {
+		encodings = append(encodings, locked.Encoded)
+	}
+	return append(encodings, t.EpochBlock)
 }
 
 // tipBuilder executes the blocks after a Disk's snapshot.
@@ -72,7 +76,7 @@ func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip,
 			return Tip{}, err
 		}
 	}
-	tip.Rosters, tip.IsComplete = listRosters(builder.state), true
+	tip.Rosters = listRosters(builder.state)
 	verifier := signature.NewVerifier(d.genesis.Hash, accounts)
 	for _, locked := range request.Extension {
 		block, err := chain.DecodeBlock(locked.Encoded)
@@ -174,22 +178,26 @@ func (b *tipBuilder) buildEpochBlock(request TipRequest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	acceptedHeight, _ := b.disk.getHead()
-	var changes []chain.RosterChange
-	for _, survivor := range request.Survivors {
-		changes = append(changes, chain.RosterChange{Kind: chain.Survive, RequestHeight: acceptedHeight, Validator: survivor})
-	}
-	// The survivors' announcements could activate a waiting request at once, although they all move to this release.
-	if schedule := b.state.Schedule; schedule.Requested > b.state.GetHighestRules() {
-		changes = append(changes, chain.RosterChange{Kind: chain.Activate, RequestHeight: b.state.Height, Validator: request.Survivors[0], Rules: schedule.InForce})
-	}
+	changes := ListEpochChanges(b.state, request.Survivors)
 	block, _ := b.state.Build(nil, chain.Header{
-		Epoch: max(b.state.Epoch, request.ReservedEpoch) + 1, Proposer: b.disk.store.GetIdentity(), SnapshotHash: commitment, TimeMs: request.TimeMs,
+		Epoch: request.Epoch, Proposer: b.disk.store.GetIdentity(), SnapshotHash: commitment, TimeMs: request.TimeMs,
 	}, changes, nil)
 	if block == nil {
 		return nil, fmt.Errorf("no block can start an epoch at height %d with %d survivors", b.state.Height+1, len(changes))
 	}
 	return block.Bytes(), nil
+}
+
+// ListEpochChanges returns the changes of an epoch's first block, whose parent has state. survivors must not be empty.
+func ListEpochChanges(state *execution.State, survivors []chain.Validator) (changes []chain.RosterChange) {
+	for _, survivor := range survivors {
+		changes = append(changes, chain.RosterChange{Kind: chain.Survive, RequestHeight: state.Height, Validator: survivor})
+	}
+	// The survivors' announcements could activate a waiting request at once, although they all move to this release.
+	if schedule := state.Schedule; schedule.Requested > state.GetHighestRules() {
+		changes = append(changes, chain.RosterChange{Kind: chain.Activate, RequestHeight: state.Height, Validator: survivors[0], Rules: schedule.InForce})
+	}
+	return changes
 }
 
 func listRosters(state *execution.State) (rosters [][]chain.Validator) {

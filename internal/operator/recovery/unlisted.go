@@ -74,7 +74,7 @@ func (r *recoverer) addKnownPeers(ctx context.Context, guard *quorumGuard) {
 	wiped := slices.DeleteFunc(slices.Clone(r.nodes), func(node Node) bool { return !node.isEmpty() })
 	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(listLongestChains(r.nodes), listLongestChains(running), listLongestChains(wiped)))))
 	books := make([]addressBook, len(names))
-	// An agent of an earlier release lacks the task, so an error is no failure.
+	// The survey reports a disk that cannot be read.
 	_ = runForEach(names, func(index int, name string) (err error) {
 		books[index], err = peersTask.Call(ctx, r.disks.hosts[name], name)
 		return err
@@ -98,7 +98,7 @@ func (r *recoverer) addKnownPeers(ctx context.Context, guard *quorumGuard) {
 
 // listLongestChains returns the names of up to maxContactNodes of nodes.
 func listLongestChains(nodes []Node) (names []string) {
-	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(a, b Node) int { return compareChains(b, a) }) {
+	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(a, b Node) int { return compareProgress(b, a) }) {
 		names = append(names, node.Name)
 	}
 	return names[:min(len(names), maxContactNodes)]
@@ -115,7 +115,7 @@ func isOnChain(node inventory.NodeStatus) bool {
 
 // listNodesAhead returns the running nodes that have accepted more than the disks that were read hold.
 func (r *recoverer) listNodesAhead() []inventory.NodeStatus {
-	height := slices.MaxFunc(r.nodes, compareChains).Height
+	height := r.branch.Head.Height
 	return r.guard.Filter(func(node inventory.NodeStatus) bool {
 		isHead := func(block *chain.Block) bool { return block.ID.String() == node.Detail.AcceptedBlockID }
 		return isOnChain(node) && node.AcceptedHeight > height && (r.report.Plan == nil || !slices.ContainsFunc(r.report.blocks, isHead))
@@ -165,9 +165,9 @@ func (g quorumGuard) checkUnmanagedAnswer(plan *Plan) error {
 // contactPeers runs the nodes with the longest chains for a moment, so that they hear of the validators
 // that no host can stop, and copy the blocks of those.
 func (r *recoverer) contactPeers(ctx context.Context) error {
-	nodes := slices.DeleteFunc(slices.Clone(r.nodes), Node.isEmpty)
+	nodes := slices.DeleteFunc(r.branch.filterNodes(r.nodes), Node.isEmpty)
 	if len(nodes) == 0 {
-		nodes = r.nodes
+		nodes = r.branch.filterNodes(r.nodes)
 	}
 	start := host.ActionRequest{Action: host.Start, Names: listLongestChains(nodes)}
 	peers := r.listNodesAhead()

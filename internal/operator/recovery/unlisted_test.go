@@ -7,6 +7,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
@@ -27,7 +28,7 @@ func TestSearchForValidatorsStartsNoQuorum(t *testing.T) {
 		guard, plan := buildSituation(letters)
 		var nodes []Node
 		for index := range plan.intactKeys {
-			nodes = append(nodes, Node{Name: guard.Nodes[index].Name, Survey: Survey{Height: uint64(min(index+1, 2))}})
+			nodes = append(nodes, Node{Name: guard.Nodes[index].Name, Survey: Survey{Head: ancestry.Head{Height: uint64(min(index+1, 2))}}})
 			plan.Survivors, plan.SurvivingHeight = append(plan.Survivors, nodes[index].Name), nodes[index].Height
 		}
 		require.Equal(t, expected, guard.selectNonQuorum(plan, nodes), letters)

@@ -60,7 +60,8 @@ func TestRecoverRecordsTheEpochForANodeThatCannotStart(t *testing.T) {
 
 	epochs, err := host.NewLocal(host.Options{RootDirectory: n.directory}).OpenLineage("n2")
 	require.NoError(t, err)
-	require.EqualValues(t, 1, epochs.GetRecord().Epoch)
+	require.NotZero(t, epochs.GetRecord().Epoch)
+	require.Equal(t, *n.getStatus("n0").Epoch, epochs.GetRecord().Epoch)
 }
 
 func TestNodeExitsAfterSIGTERMDuringABlockedRead(t *testing.T) {
