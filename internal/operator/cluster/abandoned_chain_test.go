@@ -70,7 +70,7 @@ func readRecordedEpoch(t *testing.T, network *Network, name string) uint32 {
 func TestAddedNodeDoesNotWaitForAnAbandonedEpoch(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 2})
-	require.NoError(t, network.RecordAnnouncedEpoch(t.Context(), 1, nil))
+	require.NoError(t, network.RecordRecovery(t.Context(), RecoveryRecord{Epoch: 1}))
 	_, err := network.Add(t.Context(), AddOptions{Count: 1})
 	require.NoError(t, err)
 	require.Zero(t, readRecordedEpoch(t, network, "n2"))

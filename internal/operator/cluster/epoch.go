@@ -5,25 +5,34 @@ import (
 	"slices"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// AnnouncedEpoch is the greatest epoch that a recovery has announced to all its survivors. It is recorded before
-// any disk gets a block of that epoch.
-type AnnouncedEpoch struct {
+// RecoveryRecord is the part of the settings that recoveries write, before any disk gets a block of their epoch.
+// Its slices are never modified.
+type RecoveryRecord struct {
+	// Epoch is the greatest one that a recovery has announced to all its survivors.
 	Epoch uint32 `json:"announced_epoch,omitempty"`
-	// Members names the epoch's first roster. It is empty if that is unknown, and is never modified.
+	// Members names the first roster of Epoch. It is empty if that is unknown.
 	Members []string `json:"announced_members,omitempty"`
+	// DestroyedInstances are the replaced data directories that an operator has declared lost.
+	DestroyedInstances []chain.InstanceID `json:"destroyed_instances,omitempty"`
 }
 
-// mergeEpoch keeps the later of a and other.
-func (a *AnnouncedEpoch) mergeEpoch(other AnnouncedEpoch) {
-	if other.Epoch > a.Epoch || other.Epoch == a.Epoch && len(a.Members) == 0 {
-		*a = other
+// mergeRecovery keeps the later epoch of r and other, and the DestroyedInstances of both.
+func (r *RecoveryRecord) mergeRecovery(other RecoveryRecord) {
+	if other.Epoch > r.Epoch || other.Epoch == r.Epoch && len(r.Members) == 0 {
+		r.Epoch, r.Members = other.Epoch, other.Members
+	}
+	for _, instance := range other.DestroyedInstances {
+		if !slices.Contains(r.DestroyedInstances, instance) {
+			r.DestroyedInstances = append(slices.Clip(r.DestroyedInstances), instance)
+		}
 	}
 }
 
-// GetAnnouncedEpoch returns the number of the AnnouncedEpoch that this directory knows, or 0.
+// GetAnnouncedEpoch returns the RecoveryRecord.Epoch that this directory knows, or 0.
 func (n *Network) GetAnnouncedEpoch() (uint32, error) {
 	current, err := n.readState()
 	if err != nil {
@@ -32,12 +41,12 @@ func (n *Network) GetAnnouncedEpoch() (uint32, error) {
 	return current.Settings.Epoch, nil
 }
 
-// FetchAnnouncedEpoch merges the settings of the hosts that answered in observed into this directory's, and returns
-// their AnnouncedEpoch. Another directory may have run a recovery.
-func (n *Network) FetchAnnouncedEpoch(ctx context.Context, observed inventory.Inventory) (announced AnnouncedEpoch, err error) {
+// FetchRecoveryRecord merges the settings of the hosts that answered in observed into this directory's, and returns
+// their RecoveryRecord. Another directory may have run a recovery.
+func (n *Network) FetchRecoveryRecord(ctx context.Context, observed inventory.Inventory) (record RecoveryRecord, err error) {
 	current, err := n.readState()
 	if err != nil {
-		return announced, err
+		return record, err
 	}
 	addresses := filterSlice(n.groupAllHosts(current).addresses, func(address string) bool { return observed.SilentHosts[address] == "" })
 	answers := collectHostAnswers(ctx, n.newHostGroup(current, addresses))
@@ -47,17 +56,17 @@ func (n *Network) FetchAnnouncedEpoch(ctx context.Context, observed inventory.In
 				latest.Settings.mergeChanges(decodeSettings(answer.Description))
 			}
 		}
-		announced = latest.Settings.AnnouncedEpoch
+		record = latest.Settings.RecoveryRecord
 		return nil
 	})
-	return announced, err
+	return record, err
 }
 
-// RecordAnnouncedEpoch stores an AnnouncedEpoch in this directory and, for other directories, on the hosts.
-func (n *Network) RecordAnnouncedEpoch(ctx context.Context, epoch uint32, members []string) error {
+// RecordRecovery stores record in this directory and, for other directories, on the hosts.
+func (n *Network) RecordRecovery(ctx context.Context, record RecoveryRecord) error {
 	var addresses []string
 	err := n.updateState(ctx, func(current *state) error {
-		current.Settings.mergeEpoch(AnnouncedEpoch{epoch, members})
+		current.Settings.mergeRecovery(record)
 		addresses = n.groupAllHosts(current).addresses
 		return nil
 	})
@@ -88,7 +97,7 @@ func (n *Network) recordServingEpoch(ctx context.Context) error {
 	if slices.Min(epochs) == 0 {
 		return context.Cause(ctx)
 	}
-	return n.RecordAnnouncedEpoch(ctx, slices.Min(epochs), nil)
+	return n.RecordRecovery(ctx, RecoveryRecord{Epoch: slices.Min(epochs)})
 }
 
 // readStoredEpoch returns the latest epoch in which a present node with a readable disk has accepted a block, or 0.

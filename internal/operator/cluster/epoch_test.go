@@ -25,11 +25,11 @@ func TestAnotherDirectoryLearnsTheAnnouncedEpochFromTheHosts(t *testing.T) {
 	network := newNetwork(t)
 	startOnAgents(t, network, 1, startAgent(t, network, host.Options{}))
 	attached := attachNetwork(t, network)
-	require.NoError(t, network.RecordAnnouncedEpoch(t.Context(), 7, []string{"n0"}))
-	require.NoError(t, network.RecordAnnouncedEpoch(t.Context(), 5, []string{"n1"}))
-	announced, err := attached.FetchAnnouncedEpoch(t.Context(), inventory.Inventory{})
+	require.NoError(t, network.RecordRecovery(t.Context(), RecoveryRecord{Epoch: 7, Members: []string{"n0"}}))
+	require.NoError(t, network.RecordRecovery(t.Context(), RecoveryRecord{Epoch: 5, Members: []string{"n1"}, DestroyedInstances: []chain.InstanceID{{1}}}))
+	announced, err := attached.FetchRecoveryRecord(t.Context(), inventory.Inventory{})
 	require.NoError(t, err)
-	require.Equal(t, AnnouncedEpoch{7, []string{"n0"}}, announced)
+	require.Equal(t, RecoveryRecord{7, []string{"n0"}, []chain.InstanceID{{1}}}, announced)
 }
 
 // startAfterRelease2Recovery returns a network in epoch 3, which its settings lack. Its node n0 falsely states epoch 9.

@@ -67,7 +67,7 @@ func TestRecreatedNodeLearnsTheAnnouncedEpoch(t *testing.T) {
 			nodeDirectory := filepath.Join(network.GetDirectory(), "nodes", "n1")
 			dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
 			require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), os.RemoveAll(nodeDirectory)))
-			require.NoError(t, network.RecordAnnouncedEpoch(t.Context(), 3, nil))
+			require.NoError(t, network.RecordRecovery(t.Context(), cluster.RecoveryRecord{Epoch: 3}))
 			if isRestored {
 				require.NoError(t, errors.Join(os.MkdirAll(nodeDirectory, 0o700), os.Rename(savedDirectory, dataDirectory)))
 			}

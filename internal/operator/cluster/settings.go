@@ -16,7 +16,7 @@ const nameCounterCopyCount = 3
 // mergeChanges takes the values that change after the network's creation from other, where those are newer.
 func (s *settings) mergeChanges(other settings) {
 	s.NextNodeIndex = max(s.NextNodeIndex, other.NextNodeIndex)
-	s.mergeEpoch(other.AnnouncedEpoch)
+	s.mergeRecovery(other.RecoveryRecord)
 	if other.RetentionSetAtUnixMs > s.RetentionSetAtUnixMs {
 		s.RetentionBytes, s.RetentionSetAtUnixMs = other.RetentionBytes, other.RetentionSetAtUnixMs
 	}

@@ -60,7 +60,7 @@ type settings struct {
 	RetentionSetAtUnixMs int64 `json:"retention_set_at_unix_ms,omitempty"`
 	// ServingCopies has the name of each node that was created again or has several copies. It is replaced, never modified.
 	ServingCopies map[string]servingCopy `json:"serving_copies,omitempty"`
-	AnnouncedEpoch
+	RecoveryRecord
 
 	ClientAccounts accountset.Set `json:"client_accounts,omitempty"`
 }

@@ -29,6 +29,8 @@ type Survey struct {
 	Locks []Lock `json:"locks"`
 	// Votes has every undecided block of the log, with the ballot of the last vote for it.
 	Votes []Lock `json:"votes,omitempty"`
+	// Sequence is that of the last vote in the log.
+	Sequence uint64 `json:"sequence,omitempty"`
 	// StoredHeight is that of the highest accepted block. It is above Height if the chain has a gap.
 	StoredHeight uint64 `json:"stored_height,omitempty"`
 	// Fragments has the last block of each run of linked accepted blocks above such a gap.
@@ -149,7 +151,7 @@ func (d *Disk) TakeSurvey() (survey Survey, err error) {
 	if err := d.store.RestoreQuarantinedHistory(d.base.Height); err != nil {
 		return Survey{}, err
 	}
-	survey.Key = d.store.GetIdentity()
+	survey.Key, survey.Sequence = d.store.GetIdentity(), d.sequence
 	survey.Height, survey.BlockID = d.getHead()
 	for _, lock := range d.locks {
 		if block := d.blocks[lock.BlockID]; block != nil && block.Height > survey.Height {

@@ -58,7 +58,7 @@ func (n *testNetwork) requireCorrectBase(name string) {
 func TestWrongSnapshotOfADrainedNodeIsComputedAgain(t *testing.T) {
 	n, recovery := planAfterWrongSnapshot(t, 6)
 	require.NoError(t, recovery.checkSnapshotIsTrusted())
-	n.requireCorrectBase("n0")
+	n.requireCorrectBase(recovery.report.Source)
 }
 
 func TestWrongSnapshotIsComputedAgainWithABlockOfAnotherDisk(t *testing.T) {

@@ -38,26 +38,58 @@ func probeNodes(ctx context.Context, nodes []inventory.NodeStatus, genesisHash c
 	}
 }
 
-// listDestroyedNodes returns the nodes on the hosts that the operator names as destroyed. A host may
-// lack its port, and the name of a node stands for that node. It fails if one of them answers.
-func listDestroyedNodes(nodes []inventory.NodeStatus, destroyed []string) (names []string, err error) {
+// resolveDestroyed binds the arguments of --destroyed to data directories. An argument is a node, or a host with or without
+// its port. It names a node's replaced instances if it has some and its current one is available, and otherwise also the
+// current one. It fails if that one runs, or is named by a host that has it.
+func (g *quorumGuard) resolveDestroyed(destroyed []string) error {
+	var instances []chain.InstanceID
 	for _, text := range destroyed {
-		previousCount := len(names)
-		for _, node := range nodes {
+		isListed := false
+		for _, node := range g.Nodes {
 			if hostName, _, _ := net.SplitHostPort(node.Host); text != node.Host && text != hostName && text != node.Name {
 				continue
 			}
-			isStoppedNode := text == node.Name && node.PID == 0
-			if node.Detail != nil || !node.HostUnreachable && !node.Unmanaged && node.IsPresent() && !isStoppedNode {
-				return nil, fmt.Errorf("%s is not destroyed: %s or its host answers", text, node.Name)
+			replaced := g.listIntactInstances(node)
+			isListed, instances = true, append(instances, replaced...)
+			isRunning := node.Detail != nil || node.PID != 0 && !node.HostUnreachable
+			switch isAvailable := isRunning || node.Disk.IsAvailable(); {
+			case isAvailable && len(replaced) > 0:
+			case isRunning || text != node.Name && !node.HostUnreachable && !node.Unmanaged && !node.RecordMissing && node.IsPresent():
+				return fmt.Errorf("%s is not destroyed: %s or its host answers", text, node.Name)
+			default:
+				if g.destroyedNodes = append(g.destroyedNodes, node.Name); node.RecordMissing { // The next start replaces it.
+					instances = append(instances, node.Instance)
+				}
 			}
-			names = append(names, node.Name)
 		}
-		if len(names) == previousCount {
-			names = append(names, text)
+		if !isListed {
+			g.destroyedNodes = append(g.destroyedNodes, text)
 		}
 	}
-	return names, nil
+	g.recorded.DestroyedInstances = slices.Concat(g.recorded.DestroyedInstances, instances)
+	return nil
+}
+
+// listIntactInstances returns the replaced instances of node that were neither erased nor declared destroyed.
+func (g quorumGuard) listIntactInstances(node inventory.NodeStatus) []chain.InstanceID {
+	return slices.DeleteFunc(slices.Clone(node.ReplacedInstances), func(instance chain.InstanceID) bool {
+		return slices.Contains(g.recorded.DestroyedInstances, instance)
+	})
+}
+
+// addReplacedDisks returns g, in which a node also counts as unreadable if a replaced instance may hold its key of roster.
+func (g quorumGuard) addReplacedDisks(roster []chain.Validator, intactKeys []chain.ValidatorID) quorumGuard {
+	unreadable := map[string]string{}
+	for _, node := range g.Nodes {
+		if instances := g.listIntactInstances(node); len(instances) > 0 && !slices.ContainsFunc(roster, func(member chain.Validator) bool {
+			return member.Name == node.Name && slices.Contains(intactKeys, member.ID)
+		}) {
+			unreadable[node.Name] = fmt.Sprintf("the data directory %s of %s was replaced without being erased", instances[0], node.Name)
+		}
+	}
+	maps.Copy(unreadable, g.unreadable)
+	g.unreadable = unreadable
+	return g
 }
 
 // quorumGuard keeps a new epoch from starting beside a chain that is still running.
@@ -65,9 +97,10 @@ type quorumGuard struct {
 	inventory.Inventory
 	genesisHash    chain.Hash
 	destroyedNodes []string
-	// unreadable maps the stopped nodes whose disks could not be read to the cause.
+	// unreadable has the cause for each stopped node whose key may be on a disk that could not be read.
 	unreadable map[string]string
-	announced  cluster.AnnouncedEpoch
+	// recorded also has the replaced instances that Options.Destroyed names.
+	recorded cluster.RecoveryRecord
 }
 
 // isQuorumLasting reports whether a serving quorum outlasts the joins that the chain has scheduled, whose
@@ -89,7 +122,7 @@ func (g quorumGuard) listLostNodes() []string {
 }
 
 func (g quorumGuard) describeUnreadable(names []string) error {
-	return fmt.Errorf("the disks of %s may be intact, but cannot be read (%s); repair them or free space or, if they are lost, name those nodes with --destroyed",
+	return fmt.Errorf("the disks of %s may be intact, but cannot be read (%s); mount or repair them, or free space, or, if they are lost, name those nodes with --destroyed",
 		inventory.FormatNames(names), g.unreadable[names[0]])
 }
 
@@ -100,8 +133,8 @@ func (g quorumGuard) listUnreadRosters(plan *Plan) [][]chain.Validator {
 		return nil
 	}
 	var members []chain.Validator
-	if g.announced.Epoch == plan.knownEpoch && len(g.announced.Members) > 0 {
-		for _, name := range g.announced.Members {
+	if g.recorded.Epoch == plan.knownEpoch && len(g.recorded.Members) > 0 {
+		for _, name := range g.recorded.Members {
 			members = append(members, chain.Validator{Name: name})
 		}
 		return [][]chain.Validator{members}
@@ -174,6 +207,7 @@ func (g quorumGuard) checkPlan(plan *Plan) error {
 		return fmt.Errorf("refused, because %w", g.describeUnreadable(full))
 	}
 	for _, roster := range slices.Concat(plan.rosters, g.listUnreadRosters(plan)) {
+		g := g.addReplacedDisks(roster, plan.intactKeys)
 		var members, laterMembers []string
 		for _, member := range roster {
 			if members = append(members, member.Name); !slices.Contains(plan.intactKeys, member.ID) {

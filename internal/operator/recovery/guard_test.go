@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/storage/label"
 )
 
 // buildSituation has one letter for each node: intact and stopped (i), wiped (w), on a host that does
@@ -63,11 +65,11 @@ func TestNoEpochStartsBesideAnEpochThatNoReadableDiskHas(t *testing.T) {
 	guard, plan := buildSituation("iiiuuu")
 	plan.knownEpoch = 1
 	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum, "the roster of epoch 1 is unknown")
-	guard.announced = cluster.AnnouncedEpoch{Epoch: 1, Members: []string{"n3", "n4", "n5"}}
+	guard.recorded = cluster.RecoveryRecord{Epoch: 1, Members: []string{"n3", "n4", "n5"}}
 	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum)
 	guard.destroyedNodes = []string{"n3", "n4", "n5"}
 	require.NoError(t, guard.checkPlan(plan))
-	guard.destroyedNodes, guard.announced.Members = nil, []string{"n0", "n1", "n2"}
+	guard.destroyedNodes, guard.recorded.Members = nil, []string{"n0", "n1", "n2"}
 	require.NoError(t, guard.checkPlan(plan), "the first recovery was interrupted")
 }
 
@@ -84,9 +86,7 @@ func TestUnreadableDisksAreLostOnlyIfTheyAreNoQuorumAndNotFull(t *testing.T) {
 		guard.unreadable[name] = syscall.EIO.Error()
 	}
 	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum)
-	var err error
-	guard.destroyedNodes, err = listDestroyedNodes(guard.Nodes, names)
-	require.NoError(t, err)
+	require.NoError(t, guard.resolveDestroyed(names))
 	require.NoError(t, guard.checkPlan(plan))
 }
 
@@ -103,16 +103,15 @@ func TestDestroyedHostsCountAsStoppedUnlessTheyAnswer(t *testing.T) {
 	guard, plan := buildSituation("iiuuuu")
 	require.ErrorContains(t, guard.checkBeforeStopping(), "far:7400")
 	for _, name := range []string{"far", "far:7400"} {
-		var err error
-		guard.destroyedNodes, err = listDestroyedNodes(guard.Nodes, []string{name})
-		require.NoError(t, err)
+		guard := guard
+		require.NoError(t, guard.resolveDestroyed([]string{name}))
 		require.NoError(t, guard.checkBeforeStopping())
 		require.NoError(t, guard.checkPlan(plan))
 	}
-	_, err := listDestroyedNodes(guard.Nodes, []string{"near"})
+	err := guard.resolveDestroyed([]string{"near"})
 	require.ErrorContains(t, err, "not destroyed")
 	guard, _ = buildSituation("iiuuus")
-	_, err = listDestroyedNodes(guard.Nodes, []string{"far"})
+	err = guard.resolveDestroyed([]string{"far"})
 	require.ErrorContains(t, err, "n5 or its host answers")
 }
 
@@ -133,4 +132,29 @@ func TestOperatorNamesTheReleaseUnlessOnlyOneCanBeRunning(t *testing.T) {
 	releases[1].NodeCount++
 	_, err := chooseRelease("", releases, false)
 	require.ErrorContains(t, err, "(good new)")
+}
+
+// Four hosts looked reinstalled, so their nodes were created again. The old disks may only be unmounted.
+func TestKeysOfReplacedInstancesAreIntactUntilThoseAreDestroyed(t *testing.T) {
+	guard, plan := buildSituation("iiwwww")
+	for index := 2; index < 6; index++ {
+		node := &guard.Nodes[index]
+		node.Host, node.Disk.Reason, node.ReplacedInstances = "new:7400", label.Available, []chain.InstanceID{{byte(index)}}
+	}
+	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum)
+	require.ErrorContains(t, guard.checkPlan(plan), "replaced without being erased")
+	for _, destroyed := range [][]string{{"new"}, {"n2", "n3", "n4", "n5"}} {
+		resolved := guard
+		require.NoError(t, resolved.resolveDestroyed(destroyed))
+		require.Empty(t, resolved.destroyedNodes, "the current instances are not named")
+		require.NoError(t, resolved.checkPlan(plan))
+
+		resolved.Nodes = slices.Clone(resolved.Nodes)
+		for index := 2; index < 6; index++ {
+			resolved.Nodes[index].ReplacedInstances = []chain.InstanceID{{byte(index)}, {byte(index), 1}}
+		}
+		require.ErrorIs(t, resolved.checkPlan(plan), inventory.ErrLiveQuorum, "the record covers no later instance")
+	}
+	plan.intactKeys = []chain.ValidatorID{1, 2, 3, 4, 5, 6}
+	require.NoError(t, guard.checkPlan(plan), "the roster has the keys of the current instances")
 }

@@ -80,9 +80,9 @@ func TestChainOfADrainedNodeIsKept(t *testing.T) {
 			_, err := n.surveyBranch()
 			require.NoError(t, err)
 			n.files["n6"] = vfs.NewMemory()
-			n.recoverChain(false)
-			n.requireEpoch(1, test.drainedHeight+1, "n0")
-			blocks, err := n.ListRecentBlocks(t.Context(), "n0", 7)
+			source := n.recoverChain(false).Source
+			n.requireEpoch(1, test.drainedHeight+1, source)
+			blocks, err := n.ListRecentBlocks(t.Context(), source, 7)
 			require.NoError(t, err)
 			require.Equal(t, n.blocks[7].Bytes(), blocks[0])
 		})

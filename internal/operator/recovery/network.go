@@ -215,6 +215,7 @@ func (r *recoverer) surveyBranch(ctx context.Context) (err error) {
 			r.keep = r.branch.Head
 		}
 	}
+	r.markDisputedDisks(ctx)
 	return nil
 }
 
@@ -238,7 +239,7 @@ func (r *recoverer) buildPlan(ctx context.Context) (err error) {
 		return ErrNoSurvivors
 	}
 	nodes := r.listValidators()
-	input := PlanInput{Branch: r.branch, Nodes: nodes, Drained: r.drained, AnnouncedEpoch: r.guard.announced.Epoch, Force: r.options.Force, Now: time.Now()}
+	input := PlanInput{Branch: r.branch, Nodes: nodes, Drained: r.drained, AnnouncedEpoch: r.guard.recorded.Epoch, Force: r.options.Force, Now: time.Now()}
 	if r.report.Plan, err = BuildPlan(ctx, r.disks, r.genesis.Parameters, input); err != nil {
 		return err
 	}
@@ -288,7 +289,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 		}
 	}
 	if err == nil && plan.StartsEpoch {
-		err = r.network.RecordAnnouncedEpoch(ctx, plan.Epoch, plan.Survivors)
+		err = r.network.RecordRecovery(ctx, cluster.RecoveryRecord{Epoch: plan.Epoch, Members: plan.Survivors, DestroyedInstances: r.guard.recorded.DestroyedInstances})
 	}
 	if err == nil {
 		r.disks.planEpoch = &plan.Epoch
@@ -339,7 +340,7 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 	if guard.Inventory, err = r.network.GetInventory(ctx); err != nil {
 		return err
 	}
-	if guard.announced, err = r.network.FetchAnnouncedEpoch(ctx, guard.Inventory); err != nil {
+	if guard.recorded, err = r.network.FetchRecoveryRecord(ctx, guard.Inventory); err != nil {
 		return err
 	}
 	// A node may run although its agent is silent, or has been restarted with another directory.
@@ -350,7 +351,7 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 	}
 	guard.addUnmanagedNodes(ctx, unmanaged, true)
 	r.addKnownPeers(ctx, &guard)
-	guard.destroyedNodes, err = listDestroyedNodes(guard.Nodes, r.options.Destroyed)
+	err = guard.resolveDestroyed(r.options.Destroyed)
 	r.guard = guard
 	return err
 }
@@ -393,7 +394,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 		switch surveyed, err := (Node{Name: node.Name, Site: node.Site, Survey: surveys[index]}), surveyErrors[index]; {
 		case err != nil:
 			r.network.ReportProgress("%s: %v", node.Name, err)
-			if r.report.Unreadable[node.Name] = err.Error(); node.IsPresent() && !node.HostUnreachable && hasRecord(node) {
+			if r.report.Unreadable[node.Name] = err.Error(); !node.IsPresent() || !node.HostUnreachable {
 				r.guard.unreadable[node.Name] = err.Error()
 			}
 		case node.IsPresent() && !slices.Contains(r.guard.destroyedNodes, node.Name):

@@ -45,6 +45,8 @@ type Node struct {
 	IsRunning bool
 	// isDestroyed says that Options.Destroyed names the node.
 	isDestroyed bool
+	// isDisputed says that a peer remembers votes that the log lacks, so that Key cannot vote in its epoch until others decide.
+	isDisputed bool
 }
 
 // Disks reaches the Disk of a node by its name. Each method is that of Disk, or the function of its name.
@@ -103,7 +105,7 @@ type Plan struct {
 	blocks []*chain.Block
 	// rosters are those that the longest chain has fixed for its next heights.
 	rosters [][]chain.Validator
-	// intactKeys are those on the readable disks, except the Forked ones.
+	// intactKeys are those on the readable disks, except the Forked and the disputed ones.
 	intactKeys []chain.ValidatorID
 }
 
@@ -285,7 +287,7 @@ func (p *Plan) classifyNodes(nodes []Node) (survivors []chain.Validator) {
 // reports whether that share is a quorum.
 func (p *Plan) countIntactDisks(nodes []Node, theta float64) bool {
 	for _, node := range nodes {
-		if !slices.Contains(p.Forked, node.Name) {
+		if !slices.Contains(p.Forked, node.Name) && !node.isDisputed {
 			p.intactKeys = append(p.intactKeys, node.Key)
 		}
 	}

@@ -57,7 +57,7 @@ var (
 // ListTasks returns the tasks that an agent must run for Recover.
 func ListTasks() []host.AnyTask {
 	return []host.AnyTask{
-		surveyTask, proofTask, peersTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, setReleaseTask, announceTask, acceptTask,
+		surveyTask, proofTask, heardSequencesTask, peersTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, setReleaseTask, announceTask, acceptTask,
 	}
 }
 

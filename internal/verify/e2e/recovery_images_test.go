@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -13,7 +12,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/platform/knownissue"
-	"rowena.example/snownet/internal/protocol/readiness"
 )
 
 // A host's image has both the data directory and its high-water mark, so the restored node keeps its key.
@@ -38,25 +36,7 @@ func TestRecoverResumesANetworkWhoseQuorumWasRestoredFromImages(t *testing.T) {
 		require.NoError(t, os.CopyFS(filepath.Join(n.directory, path), os.DirFS(filepath.Join(imageDirectory, path))))
 	}
 
-	recovery := n.startCommand("recover --yes")
-	var violation error
-	n.waitUntil(func() error {
-		if recovery.hasExited() {
-			recovery.expectExit(0)
-			return nil
-		}
-		for _, name := range []string{"n0", "n1"} {
-			status, err := n.getClient(name).GetStatus(n.ctx)
-			if err != nil || !strings.Contains(status.Reason, readiness.FormatDispute("n2")) {
-				return errors.Join(err, fmt.Errorf("recover is running, and %s reports %q", name, status.Reason))
-			}
-		}
-		violation = errors.New("recover restarted the old epoch, in which 2 of 3 validators cannot vote because n2 disputes their logs")
-		return nil
-	})
-	knownissue.ExpectFailure(t, "recover-restarts-disputed-disks", violation)
-	recovery.sendSignal(syscall.SIGINT).waitForExit()
-	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes --force")).StartsEpoch)
+	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
 	require.Equal(t, accepted.Height, n.waitForResult("n0", accepted.ID).Height)
 }
 
