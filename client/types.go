@@ -61,7 +61,7 @@ type BlockTransfer struct {
 
 // RosterChange is a block's request to change the roster. Execution ignores a stale one.
 type RosterChange struct {
-	Kind        string `json:"kind" enum:"join,leave,evict,survive,announce,activate,add_archive,remove_archive,discard,record_spans"`
+	Kind        string `json:"kind" enum:"join,leave,evict,survive,announce,activate,add_archive,remove_archive,discard,record_spans,disable_archives"`
 	Name        string `json:"name"`
 	Site        string `json:"site"`
 	ValidatorID string `json:"validator_id"`
@@ -122,6 +122,7 @@ type Status struct {
 	Name        string `json:"name"`
 	Site        string `json:"site"`
 	ValidatorID string `json:"validator_id"`
+	Instance    string `json:"instance,omitempty" doc:"The instance ID of the data directory."`
 	Release     string `json:"release"`
 	GenesisHash string `json:"genesis_hash"`
 	Health      string `json:"health" enum:"serving,joining,lagging,catching_up,stalled,draining,diverged"`
@@ -152,11 +153,11 @@ type Status struct {
 
 	HistoryFromHeight uint64        `json:"history_from_height" doc:"Lowest height from which the node stores every block up to accepted_height."`
 	HistoryRanges     []HeightRange `json:"history_ranges,omitempty" doc:"The heights whose blocks the node stores, in ascending order."`
-	KnownArchives     []string      `json:"known_archives,omitempty" doc:"The archive nodes for which this node keeps blocks, whether or not they run."`
+	KnownArchives     []string      `json:"known_archives,omitempty" doc:"The names in archive_set, whether or not those nodes run."`
 	ArchivedRanges    []HeightRange `json:"archived_ranges,omitempty" doc:"The heights that archive nodes last told this node that they store. Empty on an archive node."`
-	EvictedNodes      []string      `json:"evicted_nodes,omitempty" doc:"The evicted nodes that may hold blocks which no archive node has."`
+	ArchiveSet        *ArchiveSet   `json:"archive_set,omitempty" doc:"Absent until the node has loaded its state."`
+	UncheckedRanges   []HeightRange `json:"unchecked_ranges,omitempty" doc:"The heights of history_ranges whose outcomes the node has not proven, and does not serve."`
 	LostRanges        []HeightRange `json:"lost_ranges,omitempty" doc:"The heights that this archive node lacks and that no peer that it asked could supply."`
-	LossWitnesses     []string      `json:"loss_witnesses,omitempty" doc:"The nodes that have told this archive node that they lack all of lost_ranges."`
 	SnapshotHeight    uint64        `json:"snapshot_height"`
 	SnapshotHash      string        `json:"snapshot_hash"`
 	Sync              SyncStatus    `json:"sync,omitzero"`

@@ -31,6 +31,9 @@ const (
 	Discard
 	// RecordSpans adds RosterChange.Spans to the ancestry.
 	RecordSpans
+	// DisableArchives declares that the network keeps only what its nodes' retention allows. It has no
+	// effect while a node other than its requester is an archive.
+	DisableArchives
 )
 
 // HasMembers reports whether a change of this kind is about the members of the roster.
@@ -88,7 +91,7 @@ func (c RosterChange) AppendEncoded(buffer []byte) []byte {
 func ReadRosterChange(reader *wire.Reader) RosterChange {
 	change := RosterChange{Kind: ChangeKind(reader.ReadUint8()), RequestHeight: reader.ReadUint64(), Validator: ReadValidator(reader)}
 	switch change.Kind {
-	case Join, Leave, Evict, Survive:
+	case Join, Leave, Evict, Survive, DisableArchives:
 	case Announce, Activate:
 		change.Rules = RuleVersion(reader.ReadUint8())
 	case AddArchive, RemoveArchive:

@@ -41,6 +41,7 @@ var commandGroups = []struct {
 	{"Change a network:", []func(*application) *cobra.Command{
 		newAddCommand,
 		newDrainCommand,
+		newDiscardCommand,
 		newRestartCommand,
 		newFaultCommand,
 		newChurnCommand,

@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage"
 )
@@ -163,8 +164,7 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 		return chain.NonceUse{}, api.ErrNonceUnused
 	}
 
-	// searchedFrom is the lowest height from which every block up to height was searched.
-	searchedFrom := n.findFirstStoredHeight(height)
+	searched := n.storage.History.ListCheckedRanges()
 	use, err := readChecked(ctx, n.firstCheckDone, func() (use chain.NonceUse, err error) {
 		if budgetErr := n.lookupBudget.RunLookup(ctx, func() { use, err = n.storage.History.FindCheckedNonceUse(key) }); budgetErr != nil {
 			return use, budgetErr
@@ -177,41 +177,43 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 	if ctx.Err() != nil {
 		return chain.NonceUse{}, ctx.Err()
 	}
-	// doubt is why a use that the search did not find may still be stored somewhere.
-	var doubt error
-	if searchedFrom = max(searchedFrom, n.findFirstStoredHeight(height)); !errors.Is(err, storage.ErrNotStored) {
-		searchedFrom, doubt = height+1, err
+	// lookupErr is why a use that the search did not find may still be stored somewhere.
+	var lookupErr error
+	if searched = interval.Intersect(searched, n.storage.History.ListCheckedRanges()); !errors.Is(err, storage.ErrNotStored) && !errors.Is(err, storage.ErrUnchecked) {
+		searched, lookupErr = nil, err
 	}
-	if searchedFrom > 1 {
+	unsearched := interval.Subtract([]interval.Range{{First: 1, Last: height}}, searched)
+	if len(unsearched) > 0 {
 		if err := api.BeginPeerLookup(ctx); err != nil {
 			return chain.NonceUse{}, err
 		}
 		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 		defer cancel()
-		report, err := d.session.syncClient.FindNonceUse(ctx, d.published.getHead().Epoch, searchedFrom-1, key)
+		report, peerErr := d.session.syncClient.FindNonceUse(ctx, d.published.getHead().Epoch, unsearched, key)
 		if report.Use != nil {
 			return *report.Use, nil
 		}
-		if doubt = cmp.Or(doubt, err, d.session.checkBackfillIsDone()); report.CompleteHeight+1 >= searchedFrom {
-			searchedFrom = 1
+		if peerErr != nil && errors.Is(err, storage.ErrUnchecked) {
+			peerErr = fmt.Errorf("%w, and %w", err, peerErr)
 		}
+		lookupErr, unsearched = cmp.Or(lookupErr, peerErr), interval.Subtract(unsearched, report.Searched)
 	}
+	switch {
+	case len(unsearched) > 0:
+		return chain.NonceUse{}, convertAbsence(lookupErr)
 	// An expired nonce may have been used before, so only a search of the whole chain shows that it was not.
-	if nonceState == ledger.NonceExpired && searchedFrom == 1 {
+	case nonceState == ledger.NonceExpired:
 		return chain.NonceUse{Height: height, Outcome: chain.NonceExpired}, nil
 	}
-	if searchedFrom == 1 {
-		doubt = cmp.Or(doubt, errors.New("a search of the whole chain missed a nonce that is used"))
-	}
-	return chain.NonceUse{}, convertAbsence(doubt)
+	return chain.NonceUse{}, convertAbsence(cmp.Or(lookupErr, errors.New("a search of the whole chain missed a nonce that is used")))
 }
 
-// convertAbsence returns the API's error for history that was not found: ErrPruned only without a doubt.
-func convertAbsence(doubt error) error {
-	if doubt == nil {
+// convertAbsence returns the API's error for history that was not found: ErrPruned only if lookupErr is nil.
+func convertAbsence(lookupErr error) error {
+	if lookupErr == nil {
 		return api.ErrPruned
 	}
-	return fmt.Errorf("%w: it lacks that history, and %w", api.ErrUnavailable, doubt)
+	return fmt.Errorf("%w: it lacks that history, and %w", api.ErrUnavailable, lookupErr)
 }
 
 // findFirstStoredHeight returns the start of the history's checked range that contains height, or height+1.
@@ -263,10 +265,10 @@ func (n *Node) retryAtPeers(localError error, read func(context.Context, *states
 		return nil
 	case !errors.Is(err, statesync.ErrGone):
 		return convertAbsence(err)
-	case isHeld: // The salvage or the check may still make the block readable.
+	case isDamaged: // The salvage may still make the block readable.
 		return convertAbsence(localError)
 	}
-	return convertAbsence(s.checkBackfillIsDone())
+	return api.ErrPruned
 }
 
 // ListEndpoints implements api.Backend.

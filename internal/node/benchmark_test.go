@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/storage/snapshot"
@@ -71,7 +70,7 @@ func BenchmarkRestart(b *testing.B) {
 		storage, err := store.Open(directory, store.Options{})
 		endStep("open", err)
 		endStep("accounts", genesis.VerifyAccounts(accounts))
-		n := &Node{storage: storage, genesis: genesis, accounts: accounts, archives: new(statesync.ArchiveRegistry), health: new(healthMonitor)}
+		n := &Node{storage: storage, genesis: genesis, accounts: accounts, health: new(healthMonitor)}
 		d, err := newDriver(b.Context(), &session{node: n, self: self, loader: &stateLoader{states: storedstate.Reader{Genesis: genesis, Accounts: accounts, Store: storage}, storage: storage}})
 		endStep("snapshot", err)
 		endStep("replay", d.restoreLog(b.Context()))

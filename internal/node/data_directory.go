@@ -7,5 +7,7 @@ func (n *Node) GetInstance() chain.InstanceID {
 	if instance := n.instance.Load(); instance != nil {
 		return *instance
 	}
-	return chain.InstanceID{}
+	// Until the node reads a label, the path stands for the instance.
+	pathHash := chain.ComputeHash([]byte(n.config.Name + " " + n.config.DataDirectory))
+	return chain.InstanceID(pathHash[:])
 }

@@ -58,12 +58,10 @@ func publishOnSlowDisk(t *testing.T, writeDuration time.Duration) (lagBlocks uin
 			return nil
 		}}})
 		require.NoError(t, err)
-		archives, err := statesync.OpenArchiveRegistry(filepath.Join(t.TempDir(), archiveFileName))
-		require.NoError(t, err)
 		health := &healthMonitor{logger: slog.New(slog.DiscardHandler)}
 		health.server = api.NewServer(api.Config{Logger: health.logger, Metrics: http.NotFoundHandler()})
 		p := &publisher{
-			queue: newWorkQueue[publication](), history: dataStore.History, archives: archives, published: new(publishedHead),
+			queue: newWorkQueue[publication](), history: dataStore.History, publishChainView: func(statesync.ChainView) {}, published: new(publishedHead),
 			health: health, server: health.server, metrics: newMetricSet(func() client.Status { return client.Status{} }),
 			noteEvictions: func([]chain.RosterChange) {},
 		}

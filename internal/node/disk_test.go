@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -199,6 +200,9 @@ func TestArchiveReportsABlockThatNoPeerHolds(t *testing.T) {
 	status := node.waitForStatus("it reports the loss", func(status client.Status) bool { return hasWarning(status, "history is lost") })
 	require.Equal(t, []client.HeightRange{{First: 1, Last: 1}}, status.LostRanges)
 	require.Equal(t, uint64(2), status.HistoryRanges[0].First)
+	_, err = node.api.GetBlock(t.Context(), 1)
+	require.True(t, client.HasCode(err, client.CodeUnavailable), "got %v", err)
+	node.changeArchives(chain.RosterChange{Kind: chain.Discard, Heights: chain.HeightRange{First: 1, Last: 1}})
 	_, err = node.api.GetBlock(t.Context(), 1)
 	require.True(t, client.HasCode(err, client.CodePruned), "got %v", err)
 }

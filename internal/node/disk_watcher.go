@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -32,13 +31,9 @@ type diskUsage struct {
 // diskWatcher does the periodic disk work in the background, so that a frozen disk does not block the status.
 type diskWatcher struct {
 	storage  *store.Store
-	archives *statesync.ArchiveRegistry
-	network  statesync.Network
 	timer    coarseTimer
 	health   *healthMonitor
 	forecast diskForecast
-	// resumeArchiveRole is the session's method of that name.
-	resumeArchiveRole func()
 }
 
 // run returns an error once files that a restart needs are gone, or any fsync of the store has failed.
@@ -47,8 +42,6 @@ func (w *diskWatcher) run(ctx context.Context) error {
 		if err := w.storage.CheckFiles(); errors.Is(err, storage.ErrFileRemoved) || errors.Is(err, storage.ErrSyncFailed) {
 			return err
 		}
-		_ = w.archives.Refresh(w.network.GetSelf(), w.network.ListPeers(), time.Now()) // The next call repeats a failed write.
-		w.resumeArchiveRole()
 		w.health.invalidProposals.save()
 		usage, err := w.storage.GetUsage()
 		if err != nil {

@@ -56,7 +56,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	}
 	d := &driver{session: s, runner: runner, published: new(publishedHead)}
 	d.publisher = &publisher{
-		queue: runner.queues.publications, history: n.storage.History, archives: n.archives,
+		queue: runner.queues.publications, history: n.storage.History, publishChainView: s.publishChainView,
 		published: d.published, health: n.health, server: n.server, metrics: n.metrics, noteEvictions: s.network.NoteEvictions,
 	}
 	return d, nil
@@ -74,13 +74,11 @@ func (d *driver) restoreLog(ctx context.Context) error {
 			return err
 		}
 		d.runner.queues.pushSnapshots(output.Snapshots)
-		n.archives.ApplyBlocks(output.Executed, e.GetState().Roster)
 		return errors.Join(d.publisher.appendHistory(ctx, output.Executed), ctx.Err())
 	})
 	if err != nil {
 		return fmt.Errorf("replay the log in %s: %w", n.config.DataDirectory, err)
 	}
-	n.archives.ApplyBlocks(nil, e.GetState().Roster)
 	d.published.advance(newChainHead(e.GetState()))
 	return nil
 }

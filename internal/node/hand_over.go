@@ -3,13 +3,12 @@ package node
 import (
 	"context"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/storage/history"
 )
 
 // The pause between two attempts of a hand-over doubles from minHandOverInterval to maxHandOverInterval.
@@ -18,11 +17,14 @@ const (
 	maxHandOverInterval = time.Second
 )
 
-// handOver delays a drain until the node's blocks have enough other copies. Only the supervisor calls its methods.
+// successorTimeout is how long a draining node waits for a peer that can take its blocks. An archive node then
+// promotes a member, and a node of a network without archives discards them.
+const successorTimeout = 3 * time.Second
+
+// handOver delays a drain until the node's blocks have enough other copies. Only the supervisor calls
+// pollCompletion and reset.
 type handOver struct {
-	pruner   *statesync.Pruner
-	history  *history.History
-	archives *statesync.ArchiveRegistry
+	session *session
 	// warning is nil unless a drain is waiting.
 	warning atomic.Pointer[string]
 	// cancel is nil unless run has been started. done is closed when it returns.
@@ -33,9 +35,6 @@ type handOver struct {
 // pollCompletion starts the hand-over if necessary, and reports whether it is complete.
 func (h *handOver) pollCompletion(ctx context.Context) bool {
 	if h.cancel == nil {
-		if !h.pruner.NeedsHandOver() {
-			return true
-		}
 		ctx, h.cancel = context.WithCancel(ctx)
 		h.done = make(chan struct{})
 		go h.run(ctx)
@@ -61,23 +60,58 @@ func (h *handOver) run(ctx context.Context) {
 	defer close(h.done)
 	defer h.warning.Store(nil)
 	// No peer counts this node as a copy of a later block.
-	lastHeight := h.history.GetNewestRange().Last
+	lastHeight, successorSeenAt := h.session.node.storage.History.GetNewestRange().Last, time.Now()
 	for interval := minHandOverInterval; ; interval = min(2*interval, maxHandOverInterval) {
-		pending, err := h.pruner.HandOver(ctx, lastHeight)
-		switch {
-		case err != nil:
-			h.warning.Store(new(fmt.Sprintf("the drain waits, because the history cannot be read: %v", err)))
-		case len(pending) == 0:
+		step, isComplete := h.runStep(ctx, lastHeight, time.Since(successorSeenAt) > successorTimeout)
+		if isComplete {
 			return
-		case h.history.IsArchive() && len(h.archives.ListNames()) <= 1:
-			h.warning.Store(new(`the drain waits until a member accepts the archive role; run 'snownet add --archive', ` +
-				`or give up the old history with "archive": false in this node's control file and without --archive`))
-		default:
-			h.warning.Store(new(fmt.Sprintf("the drain waits until other nodes have copied heights %d to %d; if none can, start the archive nodes (%s), "+
-				"run 'snownet add --archive', or give up those that are lost", pending[0].First, pending[0].Last, strings.Join(h.archives.ListNames(), ", "))))
 		}
-		if !clock.Sleep(ctx, interval) {
+		if !step.NeedsSuccessor && len(step.Discardable) == 0 {
+			successorSeenAt = time.Now()
+		}
+		if h.warning.Store(new(describeHandOver(step))); !clock.Sleep(ctx, interval) {
 			return
 		}
 	}
+}
+
+// runStep makes one attempt to leave the blocks up to lastHeight to other nodes, and to leave the archive
+// set. The chain voids a removal if another archive has left since this one checked its copies.
+func (h *handOver) runStep(ctx context.Context, lastHeight uint64, hasTimedOut bool) (step statesync.HandOverStep, isComplete bool) {
+	s, n := h.session, h.session.node
+	step, err := s.pruner.HandOver(ctx, lastHeight)
+	if err != nil {
+		n.logger.Warn("the hand-over cannot read the history", "error", err)
+		return step, false
+	}
+	set, own := s.syncClient.GetChainView().Archives, s.getOwnArchive()
+	switch isRegistered := set.Contains(own.Instance); {
+	case step.IsComplete() && isRegistered:
+		if step.IsArchive {
+			s.submitArchiveChanges(step.Height, chain.RosterChange{Kind: chain.RemoveArchive, Archive: own})
+		}
+		// A node that cannot write never learns of its removal.
+		return step, step.IsArchive && n.health.describeDiskFault() != ""
+	case isRegistered && n.role.isRefused.Load() && len(set.ListNames()) == 1:
+		s.submitArchiveChanges(step.Height, chain.RosterChange{Kind: chain.DisableArchives})
+	case len(step.Discardable) > 0 && hasTimedOut:
+		s.discardRanges(ctx, step.Height, step.Discardable)
+	case step.NeedsSuccessor && hasTimedOut:
+		if successor, isFound := s.pruner.FindSuccessor(ctx); isFound && s.submitArchiveChanges(step.Height, chain.RosterChange{Kind: chain.AddArchive, Archive: successor}) {
+			n.logger.Warn("promoting a member, since no other archive node stays and answers", "successor", successor.Name)
+		}
+	}
+	return step, step.IsComplete()
+}
+
+func describeHandOver(step statesync.HandOverStep) string {
+	switch {
+	case step.NeedsSuccessor:
+		return `the drain waits until another archive node answers, or a member accepts that role; run 'snownet add --archive', ` +
+			`or give up the old history with "archive": false in this node's control file and without --archive`
+	case len(step.Pending) > 0:
+		return fmt.Sprintf("the drain waits until other nodes have copied heights %d to %d; if none can, start the archive nodes or run 'snownet add --archive'",
+			step.Pending[0].First, step.Pending[0].Last)
+	}
+	return "the drain waits until the history is readable, and the chain has removed this node from the archive set"
 }

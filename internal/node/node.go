@@ -33,10 +33,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
-	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -68,8 +68,7 @@ type Node struct {
 	// isAutomaticStart says that config.BootstrapAddresses may be as old as the disk.
 	isAutomaticStart bool
 	control          atomic.Pointer[nodeconfig.Control]
-	// refusesPromotion says that the control file has an explicit "archive": false.
-	refusesPromotion atomic.Bool
+	role             archiveRole
 	// files, transport and bootClock come from the Environment.
 	files     vfs.FileSystem
 	transport transport.Host
@@ -82,8 +81,6 @@ type Node struct {
 	lookupBudget api.LookupBudget
 	// stopRequested is closed when a graceful shutdown begins.
 	stopRequested <-chan struct{}
-
-	archives *statesync.ArchiveRegistry
 
 	// storage and epochs are set before the first session, and the other three before the first driver.
 	storage  *store.Store
@@ -116,12 +113,8 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential, lookupBudget: api.NewLookupBudget(runtime.GOMAXPROCS(0))}
 	n.files, n.transport = cmp.Or[vfs.FileSystem](environment.Files, vfs.OS{}), cmp.Or[transport.Host](environment.Transport, transport.OS{})
 	n.bootClock, n.isAutomaticStart = environment.BootClock, environment.IsAutomaticStart
-	n.archives, err = statesync.OpenArchiveRegistry(filepath.Join(config.DataDirectory, archiveFileName))
-	if errors.Is(err, statesync.ErrArchiveFileVersion) {
-		return nil, err
-	} else if err != nil {
-		logger.Warn("ignoring the stored list of archive nodes; peers will replace it", "error", err)
-	}
+	n.role.set.Store(new(archiveset.Set))
+	n.loadUnregisteredRole()
 	firstCheckDone := make(chan struct{})
 	n.firstCheckDone, n.endFirstCheck = firstCheckDone, sync.OnceFunc(func() { close(firstCheckDone) })
 	n.metrics = newMetricSet(n.GetStatus)
@@ -135,6 +128,8 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 type controlFile struct {
 	nodeconfig.Control
 	Archive *bool `json:"archive"`
+	// RetiredArchives is read only to report it.
+	RetiredArchives []string `json:"retired_archives"`
 }
 
 // ReloadControl reads the control file. After an error the previous instruction stays in force.
@@ -148,14 +143,9 @@ func (n *Node) ReloadControl() error {
 	}
 	control := file.Control
 	control.Archive = file.Archive != nil && *file.Archive
-	n.refusesPromotion.Store(file.Archive != nil && !*file.Archive)
-	n.archives.SetKeepsOwnRecord(!n.refusesPromotion.Load())
-	if n.config.Archive || file.Archive != nil {
-		n.archives.SetOwnRole(n.config.Archive || control.Archive)
-	}
-	n.archives.ApplyOperatorNames(control.KnownArchives, control.RetiredArchives)
-	for name, position := range control.LostArchives {
-		n.archives.RetireAtPosition(name, position.Epoch, position.Height)
+	n.applyRoleSetting(file.Archive)
+	if len(file.RetiredArchives) > 0 {
+		n.logger.Warn("retired_archives in the control file has no effect; run 'snownet drain NAME' or 'snownet discard'", "names", file.RetiredArchives)
 	}
 	if previous := n.control.Swap(&control); previous != nil && !reflect.DeepEqual(*previous, control) {
 		n.logger.Info("control changed", "partition_side", control.PartitionSide, "drain", control.Drain, "archive", n.isArchive())
@@ -165,8 +155,6 @@ func (n *Node) ReloadControl() error {
 	}
 	return nil
 }
-
-func (n *Node) isArchive() bool { return n.archives.IsArchive() }
 
 // Run runs the validator. It returns nil after a drain, or after the graceful shutdown that the end
 // of ctx begins, and an error if the node cannot go on safely. It may be called once.

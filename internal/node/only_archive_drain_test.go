@@ -2,7 +2,6 @@ package node
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/platform/statefile"
 )
 
 func TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive(t *testing.T) {
@@ -35,10 +33,7 @@ func TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive(t *testing.T) {
 	successors := slices.DeleteFunc(slices.Clone(others), func(node *testNode) bool { return !node.node.isArchive() })
 	require.Len(t, successors, 1)
 	require.True(t, successors[0].node.storage.History.HoldsHeight(accepted.Height))
-	require.FileExists(t, filepath.Join(filepath.Dir(successors[0].config.ControlFile), nodeconfig.PromotedFileName))
-	control, err := statefile.ReadJSON[nodeconfig.Control](successors[0].config.ControlFile)
-	require.NoError(t, err)
-	require.True(t, control.Archive, "release 2 reads the role from the control file only")
+	others[0].waitForArchives(successors[0].config.Name)
 }
 
 func TestOnlyArchiveLeavesWithoutASuccessorOnceItIsDemoted(t *testing.T) {
@@ -50,6 +45,7 @@ func TestOnlyArchiveLeavesWithoutASuccessorOnceItIsDemoted(t *testing.T) {
 	}
 	writeControl(other, `{"archive": false}`)
 	writeControl(archive, `{"archive": true}`)
+	archive.waitForArchives("n0")
 	archive.expectResult(firstPayment, client.StatusAccepted, 0)
 	writeControl(archive, `{"drain": true}`)
 	archive.waitForStatus("it names the remedy", func(status client.Status) bool { return hasWarning(status, `"archive": false`) })
@@ -80,13 +76,4 @@ func TestArchivesThatDrainTogetherPromoteASuccessor(t *testing.T) {
 	require.True(t, slices.ContainsFunc(others, func(node *testNode) bool {
 		return node.node.isArchive() && node.node.storage.History.HoldsHeight(accepted.Height)
 	}))
-}
-
-func TestNodeWithoutAControlFileRefusesAPromotion(t *testing.T) {
-	network := newTestNetwork(t, 1)
-	candidate := network.nodes[0]
-	candidate.config.ControlFile = ""
-	network.startNodes(candidate)
-	require.ErrorContains(t, candidate.node.currentSession.Load().acceptPromotion(1), "no control file")
-	require.False(t, candidate.node.isArchive())
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/payments/execution"
@@ -23,24 +22,24 @@ type publication struct {
 	executed []chain.ExecutedBlock
 	decided  []engine.Decision
 	head     chainHead
-	members  *roster.Roster
+	view     statesync.ChainView
 	queuedAt time.Time
 }
 
 func newPublication(output *engine.Output, state *execution.State) publication {
-	return publication{slices.Clone(output.Executed), slices.Clone(output.Decided), newChainHead(state), state.Roster, time.Now()}
+	return publication{slices.Clone(output.Executed), slices.Clone(output.Decided), newChainHead(state), newChainView(state), time.Now()}
 }
 
 // publisher makes decisions visible to clients.
 type publisher struct {
-	queue         *workQueue[publication]
-	history       *history.History
-	archives      *statesync.ArchiveRegistry
-	published     *publishedHead
-	health        *healthMonitor
-	server        *api.Server
-	metrics       *metricSet
-	noteEvictions func([]chain.RosterChange)
+	queue            *workQueue[publication]
+	history          *history.History
+	publishChainView func(statesync.ChainView)
+	published        *publishedHead
+	health           *healthMonitor
+	server           *api.Server
+	metrics          *metricSet
+	noteEvictions    func([]chain.RosterChange)
 }
 
 // run appends executed blocks to the history, and only then tells clients of them. So
@@ -65,7 +64,7 @@ func (p *publisher) run(ctx context.Context) error {
 			return err
 		}
 		for _, next := range publications {
-			p.archives.ApplyBlocks(next.executed, next.members)
+			p.publishChainView(next.view)
 			p.health.reportHead(next.head)
 			p.published.advance(next.head)
 			decisions := make([]api.Decision, len(next.decided))

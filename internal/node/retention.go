@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage"
@@ -72,23 +71,12 @@ func (s *session) runScrubber(ctx context.Context, maxBytes int64) error {
 	return nil
 }
 
-// checkBackfillIsDone returns an error if the node is an archive that lacks blocks which may still exist.
-func (s *session) checkBackfillIsDone() error {
-	if s.node.isArchive() && s.backfiller.HasOpenGaps() {
-		return errors.New("it is still backfilling")
-	}
-	return nil
-}
-
 func (s *session) getCoverage() statesync.Coverage {
 	n := s.node
-	coverage := n.archives.NewCoverage(s.self.Name)
-	// An archive node that is behind has no gap until it has caught up.
-	coverage.IsBackfilling = n.isArchive() && !client.IsServing(string(n.health.getReport().health)) || s.checkBackfillIsDone() != nil
-	coverage.HasLostRanges = len(s.backfiller.ListLostRanges()) > 0
-	coverage.IsLeaving, coverage.PrunerState = n.control.Load().Drain, s.pruner.GetState()
-	coverage.AcceptsCopies = n.canBackfill() && !n.isArchive() // An archive node backfills in its own order.
-	return coverage
+	return statesync.Coverage{
+		Name: s.self.Name, Instance: n.GetInstance(), IsLeaving: n.control.Load().Drain, RefusesArchiveRole: n.role.isRefused.Load(), PrunerState: s.pruner.GetState(),
+		AcceptsCopies: n.canBackfill() && !n.isArchive(), // An archive node backfills in its own order.
+	}
 }
 
 // describeExcessHistory says why history is kept beyond the retention, and what ends that. It returns ""
@@ -100,6 +88,10 @@ func (s *session) describeExcessHistory() string {
 	} else if !s.pruner.GetState().HasExcess {
 		return ""
 	}
+	names := s.node.role.set.Load().ListNames()
+	if len(names) == 0 {
+		return effect + ", since the chain names no archive node; run 'snownet up' or 'snownet add --archive'"
+	}
 	return fmt.Sprintf("%s that no archive node (%s) is known to store; start that node and give it disk space, run 'snownet add --archive', "+
-		"or give it up with 'snownet drain' or 'snownet host remove --force'", effect, strings.Join(s.node.archives.ListNames(), ", "))
+		"or give it up with 'snownet drain' or 'snownet host remove --force'", effect, strings.Join(names, ", "))
 }

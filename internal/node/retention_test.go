@@ -1,7 +1,6 @@
 package node
 
 import (
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -32,9 +30,9 @@ func TestOutageOfTheOnlyArchiveLosesNoBlock(t *testing.T) {
 		options := store.Options{Files: disk, InitialID: network.genesis.Validators[index+1].ID}
 		require.NoError(t, store.Use(node.config.DataDirectory, options, func(*store.Store) error { return nil }))
 		node.files, node.retentionBytes, disks = disk, 8<<10, append(disks, disk)
-		require.NoError(t, statefile.WriteJSON(node.config.ControlFile, nodeconfig.ArchiveNames{KnownArchives: []string{archive.config.Name}}))
 	}
 	network.startNodes(network.nodes...)
+	archive.waitForArchives("n0")
 	network.stopNodes(archive)
 	accepted := others[0].expectResult(firstPayment, client.StatusAccepted, 0)
 	others[0].startLoad()
@@ -71,10 +69,7 @@ func TestArchiveRoleEndsOnlyOnAnExplicitInstruction(t *testing.T) {
 	archive.setControl(nodeconfig.Control{Archive: true})
 	archive.setControl(nodeconfig.Control{})
 	require.True(t, archive.node.storage.History.IsArchive())
-	archive.waitForStatus("it has stored the role", func(client.Status) bool {
-		stored, err := statesync.OpenArchiveRegistry(filepath.Join(archive.config.DataDirectory, archiveFileName))
-		return err == nil && stored.IsArchive()
-	})
+	archive.waitForArchives("n0")
 	network.stopNodes(archive)
 	require.NoError(t, os.Remove(archive.config.ControlFile))
 	network.startNodes(archive)
@@ -82,12 +77,15 @@ func TestArchiveRoleEndsOnlyOnAnExplicitInstruction(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(archive.config.ControlFile, []byte(`{"archive": false}`), 0o600))
 	require.NoError(t, archive.node.ReloadControl())
-	archive.waitForStatus("it is retired", func(status client.Status) bool { return !status.Archive && len(archive.node.archives.ListNames()) == 0 })
+	archive.waitForStatus("it is retired", func(status client.Status) bool { return !status.Archive && status.ArchiveSet.IsDisabled })
 }
 
-func TestArchiveFileOfAnotherVersionStopsTheStart(t *testing.T) {
-	config := newTestNetwork(t, 1).nodes[0].config
-	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, archiveFileName), []byte(`{"version": 2, "seen_at": []}`), 0o600))
-	_, err := New(config, Environment{}, slog.New(slog.DiscardHandler))
-	require.ErrorIs(t, err, statesync.ErrArchiveFileVersion)
+func TestRoleInTheArchiveFileMovesToTheChain(t *testing.T) {
+	network := newTestNetwork(t, 1)
+	archive := network.nodes[0]
+	path := filepath.Join(archive.config.DataDirectory, nodeconfig.ArchiveFileName)
+	require.NoError(t, os.WriteFile(path, []byte(`{"version": 1, "seen_at": {}, "is_archive": true}`), 0o600))
+	network.startNodes(archive)
+	archive.waitForArchives("n0")
+	archive.waitForStatus("it has removed the file", func(client.Status) bool { return !statefile.Exists(path) })
 }

@@ -22,10 +22,6 @@ import (
 	"rowena.example/snownet/internal/storage/store"
 )
 
-const (
-	archiveFileName = nodeconfig.ArchiveFileName
-)
-
 // session is the node's life under one validator key.
 type session struct {
 	node          *Node
@@ -59,19 +55,18 @@ func (n *Node) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &session{node: n, self: self, network: network, syncClient: statesync.NewClient(network, n.archives)}
+	s := &session{node: n, self: self, network: network, syncClient: statesync.NewClient(network)}
 	s.syncClient.RequireSharedChain(n.storage.History)
 	s.remoteHistory = statesync.NewRemoteHistory(s.syncClient)
 	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
-	s.pruner = statesync.NewPruner(s.syncClient, n.storage)
-	s.handOver = &handOver{pruner: s.pruner, history: n.storage.History, archives: n.archives}
+	s.pruner = statesync.NewPruner(s.syncClient, n.storage, s.discardRanges)
+	s.handOver = &handOver{session: s}
 	s.backfiller.SetSpaceCheck(n.hasBackfillSpace)
 	s.backfiller.ServeCopyRequests(s.pruner)
 	n.currentSession.Store(s)
 	s.applyControl()
 	statesync.ServeChain(network, n.storage, n.checkChainIsServable, s.getCoverage)
-	statesync.ServePromotions(network, n.checkChainIsServable, s.acceptPromotion)
 	statesync.ServeEpochs(network, n.epochs, n.lacksEpoch)
 	statesync.ServeProcessEpoch(network, s.getProcessEpoch)
 	n.logger.Info("node started", "validator_id", self.ID, "site", self.Site, "release", n.config.Release,
@@ -79,10 +74,11 @@ func (n *Node) runSession(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return network.Run(ctx, n.newHandlers()) })
-	watcher := &diskWatcher{storage: n.storage, archives: n.archives, network: network, timer: network, health: n.health, resumeArchiveRole: s.resumeArchiveRole}
+	watcher := &diskWatcher{storage: n.storage, timer: network, health: n.health}
 	group.Go(func() error { return watcher.run(ctx) })
 	group.Go(func() error { return s.watchNamesakes(ctx) })
 	group.Go(func() error { return s.verifyEpochClaims(ctx) })
+	group.Go(func() error { return s.maintainArchiveEntry(ctx) })
 	group.Go(func() error { return s.runPruner(ctx) })
 	// The second scrubber reaches recent blocks while peers still hold them, however long the history is.
 	group.Go(func() error { return s.runScrubber(ctx, math.MaxInt64) })
@@ -178,6 +174,7 @@ func (s *session) runDriver(ctx context.Context) error {
 	if err := d.restoreLog(ctx); err != nil {
 		return err
 	}
+	s.publishChainView(newChainView(d.runner.engine.GetState()))
 	n.health.reportHead(d.published.getHead())
 	n.logger.Info("restored state", "height", d.published.getHead().Height, "duration_ms", time.Since(startedAt).Milliseconds())
 	head, record := d.published.getHead().Head, n.epochs.GetRecord()

@@ -6,10 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/api"
 )
 
-func TestStaleCopyOfAnArchiveReportsNoBlockOfTheSilentCopyAsLost(t *testing.T) {
+func TestStaleCopyOfAnArchiveReportsNoBlockOfTheSilentCopyAsPruned(t *testing.T) {
 	network := newTestNetwork(t, 4)
 	archive, others := network.nodes[0], network.nodes[1:]
 	archive.config.Archive = true
@@ -32,12 +33,19 @@ func TestStaleCopyOfAnArchiveReportsNoBlockOfTheSilentCopyAsLost(t *testing.T) {
 	archive.config = staleConfig
 	network.startNodes(archive)
 	status := archive.waitForStatus("it has searched for its missing blocks", func(status client.Status) bool {
-		return len(status.LostRanges) > 0 || len(archive.node.currentSession.Load().backfiller.ListAwaitedNodes()) > 0
+		return len(status.LostRanges) > 0
 	})
-	require.Empty(t, status.LostRanges, "the spare's disk holds block %d", accepted.Height)
-	copyName := archive.config.Name + nodeconfig.OtherCopySuffix
-	archive.waitForStatus("it names the spare's copy", func(status client.Status) bool { return hasWarning(status, copyName) })
+	for _, node := range network.nodes {
+		_, err := node.node.FindNonceUse(t.Context(), firstPayment.NonceKey())
+		require.ErrorIs(t, err, api.ErrUnavailable, "the spare's disk holds block %d", accepted.Height)
+		_, err = node.node.ReadBlock(accepted.Height)
+		require.ErrorIs(t, err, api.ErrUnavailable)
+	}
+	archive.waitForStatus("both directories are archives", func(status client.Status) bool { return len(status.ArchiveSet.Members) == 2 })
 
-	archive.setControl(nodeconfig.Control{Archive: true, ArchiveNames: nodeconfig.ArchiveNames{RetiredArchives: []string{copyName}}})
-	archive.waitForStatus("the blocks of the retired copy are lost", func(status client.Status) bool { return len(status.LostRanges) > 0 })
+	for _, lost := range status.LostRanges {
+		archive.changeArchives(chain.RosterChange{Kind: chain.Discard, Heights: chain.HeightRange(lost)})
+	}
+	archive.expectResult(firstPayment, client.StatusPruned, 0)
+	archive.waitForArchives("n0")
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
@@ -96,38 +95,13 @@ func (h *healthMonitor) addDiskStatus(status *client.Status) {
 	}
 }
 
-// maxAwaitedNames bounds the names of evicted nodes in a warning.
-const maxAwaitedNames = 10
-
 func (s *session) addSessionStatus(status *client.Status) {
 	n := s.node
+	status.Instance = n.GetInstance().String()
 	status.ValidatorID = s.self.ID.String()
 	synced := n.storage.History.ListSyncedRanges()
-	status.HistoryRanges, status.KnownArchives = convertRanges(synced), n.archives.ListNames()
-	status.EvictedNodes, status.ArchivedRanges = n.archives.ListEvictedNames(), convertRanges(s.pruner.ListArchivedRanges())
-	lostRanges := s.backfiller.ListLostRanges()
-	status.LostRanges, status.LossWitnesses = convertRanges(lostRanges), s.backfiller.ListLossWitnesses(lostRanges)
-	if lost := status.LostRanges; len(lost) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("history is lost: this archive node lacks the blocks at heights %d to %d, and no peer holds them (lost ranges in all: %d)",
-			lost[0].First, lost[0].Last, len(lost)))
-	}
-	if warning := s.describeExcessHistory(); warning != "" {
-		status.Warnings = append(status.Warnings, warning)
-	}
-	if names := s.backfiller.ListAwaitedNodes(); len(names) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("this archive node lacks blocks that the evicted nodes %s may hold (%d in all); start them, "+
-			"or give them up with 'snownet drain', 'snownet host remove --force' or retired_archives", strings.Join(names[:min(len(names), maxAwaitedNames)], ", "), len(names)))
-		if copyName := s.self.Name + nodeconfig.OtherCopySuffix; slices.Contains(names, copyName) {
-			status.Warnings = append(status.Warnings, copyName+" is a newer data directory of this node, as on a spare machine; start that host's agent and run 'snownet up'")
-		}
-		if slices.Contains(names, statesync.UnknownEvictedName) {
-			status.Warnings = append(status.Warnings, fmt.Sprintf("%[1]s denotes any node that was evicted under release 2, which records no evictions; "+
-				"start such nodes on this release, because release 2 prunes their blocks, and if none is left, run 'snownet drain %[1]s'", statesync.UnknownEvictedName))
-		}
-	}
-	if warning := s.handOver.warning.Load(); warning != nil {
-		status.Warnings = append(status.Warnings, *warning)
-	}
+	status.HistoryRanges = convertRanges(synced)
+	s.addArchiveStatus(status)
 	if !status.Archive {
 		status.RetentionBytes = cmp.Or(n.config.RetentionBytes, store.DefaultRetentionBytes)
 	}

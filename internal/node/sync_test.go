@@ -61,6 +61,7 @@ func TestNetworkOutlivesItsRoster(t *testing.T) {
 	genesisNode, successor, lateNode := network.nodes[0], network.createNode(), network.createNode()
 	successor.config.DisableBackfill = true
 	network.startNodes(successor)
+	successor.changeArchives(chain.RosterChange{Kind: chain.DisableArchives})
 	successor.startLoad()
 	genesisNode.setControl(nodeconfig.Control{Drain: true})
 	require.NoError(t, genesisNode.waitForExit())
@@ -85,7 +86,7 @@ func TestHistoryIsNotPrunedWhileItsArchiveIsDown(t *testing.T) {
 	}
 	network.startNodes(network.nodes[1:]...)
 	node := network.nodes[1]
-	node.waitForStatus("it knows the archive node", func(client.Status) bool { return len(node.node.archives.ListNames()) == 1 })
+	node.waitForArchives("n0")
 	network.stopNodes(archive)
 	node.waitForStatus("it serves without the archive node", func(status client.Status) bool { return status.Health == client.HealthServing })
 

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/storage"
 )
@@ -21,6 +23,12 @@ func TestOutcomeOfRelease1BelowAWrongOneIsServedWithoutAnArchive(t *testing.T) {
 	_, err := node.node.FindNonceUse(t.Context(), c.blocks[overdraftHeight-1].Transfers[0].NonceKey())
 	knownissue.ExpectFailure(t, "unprovable-release-1-outcomes", err)
 	require.ErrorContains(t, err, storage.ErrUnchecked.Error())
+
+	node.changeArchives(chain.RosterChange{Kind: chain.Discard, Heights: chain.HeightRange{First: 1, Last: overdraftHeight}})
+	_, err = node.node.FindNonceUse(t.Context(), c.blocks[overdraftHeight-1].Transfers[0].NonceKey())
+	require.ErrorIs(t, err, api.ErrPruned)
+	_, err = node.node.ReadBlock(overdraftHeight - 1)
+	require.ErrorIs(t, err, api.ErrPruned)
 }
 
 // The archive node's first check lacks the oldest blocks. It must check again once it has backfilled them.

@@ -2,8 +2,8 @@
 // network has discarded.
 //
 // The set is chain state, and a change applies with its block. It begins empty, which means that no
-// copy of the history is known. Once it has an archive it always has one. Changes of the roster do
-// not affect it. A Set is immutable and may be shared: Apply returns a new one.
+// copy of the history is known. Only chain.DisableArchives removes the last archive. Changes of the
+// roster do not affect it. A Set is immutable and may be shared: Apply returns a new one.
 package archiveset
 
 import (
@@ -23,6 +23,8 @@ const MaxDiscardedRanges = 1 << 16
 type Set struct {
 	archives  []chain.Archive
 	discarded []chain.HeightRange
+	// isDisabled implies that archives is empty.
+	isDisabled bool
 	// addedAt and removedAt are the heights of the last blocks that added and removed an archive.
 	addedAt, removedAt uint64
 }
@@ -35,6 +37,23 @@ func (s *Set) Count() int { return len(s.archives) }
 
 // Contains reports whether instance is an archive.
 func (s *Set) Contains(instance chain.InstanceID) bool { return s.findIndex(instance) >= 0 }
+
+// ContainsName reports whether an instance of the named node is an archive.
+func (s *Set) ContainsName(name string) bool {
+	return slices.ContainsFunc(s.archives, func(archive chain.Archive) bool { return archive.Name == name })
+}
+
+// ListNames returns the distinct names of the archives, sorted.
+func (s *Set) ListNames() (names []string) {
+	for _, archive := range s.archives {
+		names = append(names, archive.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// IsDisabled reports whether the operator has chosen a network without archives. The next archive ends that.
+func (s *Set) IsDisabled() bool { return s.isDisabled }
 
 func (s *Set) findIndex(instance chain.InstanceID) int {
 	return slices.IndexFunc(s.archives, func(archive chain.Archive) bool { return archive.Instance == instance })
@@ -58,7 +77,9 @@ func (s *Set) Apply(height uint64, startsEpoch bool, change chain.RosterChange) 
 	next, index := *s, s.findIndex(change.Archive.Instance)
 	switch heights := change.Heights; {
 	case change.Kind == chain.AddArchive && index < 0 && change.Archive.Validate() == nil && s.Count() < chain.MaxRosterSize:
-		next.archives, next.addedAt = append(slices.Clip(s.archives), change.Archive), height
+		next.archives, next.addedAt, next.isDisabled = append(slices.Clip(s.archives), change.Archive), height, false
+	case change.Kind == chain.DisableArchives && !s.isDisabled && (s.Count() == 0 || slices.Equal(s.ListNames(), []string{change.Validator.Name})):
+		next.archives, next.removedAt, next.isDisabled = nil, height, true
 	case change.Kind == chain.RemoveArchive && index >= 0 && s.Count() > 1:
 		next.archives, next.removedAt = slices.Delete(slices.Clone(s.archives), index, index+1), height
 	case change.Kind == chain.Discard && 0 < heights.First && heights.First <= heights.Last && heights.Last < height && !s.IsDiscarded(heights):
@@ -74,12 +95,16 @@ func (s *Set) Apply(height uint64, startsEpoch bool, change chain.RosterChange) 
 // isStale reports whether the requester may have relied on archives that have changed since. Of two
 // archives that each leave after verifying the other, only the first is removed.
 func (s *Set) isStale(height uint64, change chain.RosterChange) bool {
-	return change.RequestHeight >= height || change.RequestHeight < s.removedAt || change.Kind == chain.Discard && change.RequestHeight < s.addedAt
+	givesUpBlocks := change.Kind == chain.Discard || change.Kind == chain.DisableArchives
+	return change.RequestHeight >= height || change.RequestHeight < s.removedAt || givesUpBlocks && change.RequestHeight < s.addedAt
 }
 
-// AppendEncoded appends addedAt(8) removedAt(8), the counted list of archives, and the counted list of
+// AppendEncoded appends isDisabled(1) addedAt(8) removedAt(8), the counted list of archives, and the counted list of
 // discarded ranges, each first(8) last(8). Digests and commitments depend on these bytes.
 func (s *Set) AppendEncoded(buffer []byte) []byte {
+	if buffer = append(buffer, 0); s.isDisabled {
+		buffer[len(buffer)-1] = 1
+	}
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, s.addedAt), s.removedAt)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(s.archives)))
 	for _, archive := range s.archives {
@@ -94,7 +119,11 @@ func (s *Set) AppendEncoded(buffer []byte) []byte {
 
 // Read reads what AppendEncoded wrote. The result is usable only if reader has no error.
 func Read(reader *wire.Reader) *Set {
-	s := &Set{addedAt: reader.ReadUint64(), removedAt: reader.ReadUint64()}
+	flag := reader.ReadUint8()
+	if flag > 1 {
+		reader.Fail("the archive set has flag %d, expected 0 or 1", flag)
+	}
+	s := &Set{isDisabled: flag == 1, addedAt: reader.ReadUint64(), removedAt: reader.ReadUint64()}
 	for range reader.ReadCount(len(chain.InstanceID{})) {
 		s.archives = append(s.archives, chain.ReadArchive(reader))
 	}

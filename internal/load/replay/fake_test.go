@@ -265,6 +265,8 @@ func (n *fakeNode) ListEndpoints() []client.Endpoint { return nil }
 
 func (n *fakeNode) ListMembers() ([]client.Member, uint64, error) { return nil, 0, api.ErrUnavailable }
 
+func (n *fakeNode) ChangeArchives(client.ArchiveChange) error { return api.ErrForbidden }
+
 func (n *fakeNode) BeginDrain(string) error { return api.ErrForbidden }
 
 func (*fakeNode) StoresBlock(uint64) bool { return true }

@@ -69,6 +69,8 @@ type Backend interface {
 	ListMembers() (members []client.Member, height uint64, err error)
 	// BeginDrain makes the node leave the roster, or returns ErrForbidden. It may be called in any state.
 	BeginDrain(token string) error
+	// ChangeArchives proposes change once, or returns ErrForbidden or ErrUnavailable. It may be called in any state.
+	ChangeArchives(change client.ArchiveChange) error
 }
 
 // Submission is a transfer whose account indexes and signature are checked.

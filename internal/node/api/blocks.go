@@ -18,6 +18,7 @@ var changeKindNames = map[chain.ChangeKind]string{
 	chain.Join: "join", chain.Leave: "leave", chain.Evict: "evict", chain.Survive: "survive",
 	chain.Announce: "announce", chain.Activate: "activate",
 	chain.AddArchive: "add_archive", chain.RemoveArchive: "remove_archive", chain.Discard: "discard", chain.RecordSpans: "record_spans",
+	chain.DisableArchives: "disable_archives",
 }
 
 type blockInput struct {

@@ -10,16 +10,19 @@ import (
 	"rowena.example/snownet/client"
 )
 
-const maxDrainRequestBytes = 1 << 10
+const maxOperatorRequestBytes = 1 << 10
 
-// ErrForbidden is the error of Backend.BeginDrain for a wrong token.
-var ErrForbidden = errors.New("the token does not match this node's credential and validator ID")
+// ErrForbidden is the error of Backend.BeginDrain and Backend.ChangeArchives for a wrong token.
+var ErrForbidden = errors.New("the token does not match this node's credential and the request")
 
 func (s *Server) registerMemberRoutes(api huma.API) {
 	registerRead(s, api, s.accountPages, s.getRoster, describeGet("/v1/roster", "getRoster", "List every validator of the roster, with its addresses."))
 	drain := describeGet("/v1/drain", "drain", "Make the node leave the roster and exit. Only the operator has the token.")
-	drain.Method, drain.MaxBodyBytes = http.MethodPost, maxDrainRequestBytes
+	drain.Method, drain.MaxBodyBytes = http.MethodPost, maxOperatorRequestBytes
 	huma.Register(api, drain, s.postDrain)
+	archives := describeGet("/v1/archives", "changeArchives", "Propose a change of the archive set. Only the operator has the token.")
+	archives.Method, archives.MaxBodyBytes = http.MethodPost, maxOperatorRequestBytes
+	huma.Register(api, archives, s.postArchives)
 }
 
 func (s *Server) getRoster(_ context.Context, _ State, _ *ReadParameters) (client.Roster, error) {
@@ -28,7 +31,16 @@ func (s *Server) getRoster(_ context.Context, _ State, _ *ReadParameters) (clien
 }
 
 func (s *Server) postDrain(_ context.Context, input *struct{ Body client.DrainRequest }) (*response[client.Readiness], error) {
-	if err := s.backend.BeginDrain(input.Body.Token); errors.Is(err, ErrForbidden) {
+	return s.answerOperator(s.backend.BeginDrain(input.Body.Token))
+}
+
+func (s *Server) postArchives(_ context.Context, input *struct{ Body client.ArchiveChange }) (*response[client.Readiness], error) {
+	return s.answerOperator(s.backend.ChangeArchives(input.Body))
+}
+
+// answerOperator converts err, the result of a request with a token.
+func (s *Server) answerOperator(err error) (*response[client.Readiness], error) {
+	if errors.Is(err, ErrForbidden) {
 		return nil, newError(http.StatusForbidden, client.CodeForbidden, "%v", err)
 	} else if err != nil {
 		return nil, s.convertError(err)

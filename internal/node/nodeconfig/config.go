@@ -168,10 +168,10 @@ func convertMilliseconds(milliseconds float64) time.Duration {
 // DrainedFileName is the empty file that a node creates beside its control file after a drain.
 const DrainedFileName = "drained"
 
-// ArchiveFileName is the file in the data directory that stores the archive nodes, and the applied retirements.
+// ArchiveFileName is the file in the data directory that holds the archive role until the chain has it. No node writes it.
 const ArchiveFileName = "archives"
 
-// PromotedFileName is the empty file that a node creates beside its control file when a peer makes it an archive node.
+// PromotedFileName is an empty file beside the control file that gives a managed node the archive role. No node writes it.
 const PromotedFileName = "promoted"
 
 // HostRecordFileName exists beside the control file if a host manages the node, and so writes that file.
@@ -188,28 +188,8 @@ type Control struct {
 	// Archive promotes the node to an archive node. The node stores the role, and only an explicit
 	// "archive": false in the file ends it.
 	Archive bool `json:"archive,omitempty"`
-	// ArchiveNames adds to what the node learns from its peers.
-	ArchiveNames
 	// RuleRequest is passed on to the chain, until a block has applied it or a later request.
 	RuleRequest RuleRequest `json:"rule_request,omitzero"`
-}
-
-// ArchiveNames is what the operator knows of the network's archive nodes.
-type ArchiveNames struct {
-	// KnownArchives count as archive nodes even if they have never run, unless they have been retired.
-	KnownArchives []string `json:"known_archives,omitempty"`
-	// RetiredArchives will not return. The network keeps no blocks for them, and no longer waits for theirs.
-	// It may also name other nodes, which count as possible holders of blocks after their eviction.
-	// Each node applies a name once, at its own height, so the launcher writes LostArchives instead.
-	RetiredArchives []string `json:"retired_archives,omitempty"`
-	// LostArchives are retired only up to a position, so a node that takes such a name later counts again.
-	LostArchives map[string]ChainPosition `json:"lost_archives,omitempty"`
-}
-
-// ChainPosition orders blocks across recoveries.
-type ChainPosition struct {
-	Epoch  uint32 `json:"epoch"`
-	Height uint64 `json:"height"`
 }
 
 // RuleRequest asks the chain to activate a rule version.

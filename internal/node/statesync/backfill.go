@@ -44,7 +44,6 @@ type Backfiller struct {
 	// surveysWithoutHolder counts the consecutive runs in which no peer held a gap.
 	surveysWithoutHolder int
 	lostRanges           atomic.Pointer[[]interval.Range]
-	witnesses            lossWitnesses
 	progress             progressTracker
 	states               StateSource
 	// genesisReplay is nil until it is needed. The history has its results up to confirmedHeight.
@@ -53,8 +52,6 @@ type Backfiller struct {
 	hasCheckedFromSnapshot bool
 	// uncheckedHeight is the highest block whose outcomes a node that is not an archive gave up checking.
 	uncheckedHeight uint64
-	// awaitedNodes is the result of ListAwaitedNodes.
-	awaitedNodes atomic.Pointer[[]string]
 	// pruner is nil until ServeCopyRequests.
 	pruner       *Pruner
 	copyRequests chan copyRequest
@@ -65,7 +62,6 @@ type Backfiller struct {
 // NewBackfiller returns a Backfiller that stores at most bytesPerSecond on an archive node.
 func NewBackfiller(client *Client, history *history.History, bytesPerSecond float64) *Backfiller {
 	b := &Backfiller{client: client, history: history, bytesPerSecond: bytesPerSecond, copyRequests: make(chan copyRequest, maxCopyRequests)}
-	b.awaitedNodes.Store(new([]string))
 	b.lostRanges.Store(new([]interval.Range))
 	return b
 }
@@ -78,21 +74,13 @@ func (b *Backfiller) SetSpaceCheck(hasSpace func(isArchived bool) bool) { b.hasS
 func (b *Backfiller) GetProgress() Progress { return b.progress.getProgress(time.Now()) }
 
 // ListLostRanges returns, in ascending order, the heights that this archive node lacks, and that every
-// other archive node, every member and every node in the EvictionLog lacked when FillGaps last asked them all.
+// other archive node and every member lacked when FillGaps last asked them all. That is only a report: a
+// node outside the roster may hold them, so no answer to a client and no deletion depends on it.
 func (b *Backfiller) ListLostRanges() []interval.Range {
 	gaps := b.history.ListBackfillRanges()
 	return slices.DeleteFunc(slices.Clone(*b.lostRanges.Load()), func(lost interval.Range) bool {
 		return !slices.ContainsFunc(gaps, func(gap interval.Range) bool { return gap.Contains(lost.First) && gap.Contains(lost.Last) })
 	})
-}
-
-// ListAwaitedNodes returns the silent, evicted nodes that may hold blocks which this archive node found nowhere else.
-func (b *Backfiller) ListAwaitedNodes() []string { return *b.awaitedNodes.Load() }
-
-// HasOpenGaps reports whether the history has a gap that is not known to be lost.
-func (b *Backfiller) HasOpenGaps() bool {
-	lostRanges := b.ListLostRanges()
-	return slices.ContainsFunc(b.history.ListBackfillRanges(), func(gap interval.Range) bool { return !slices.Contains(lostRanges, gap) })
 }
 
 // backfillRun is the state of one call of FillGaps.
@@ -104,9 +92,8 @@ type backfillRun struct {
 	trustsOutcomes bool
 	peers          survey
 	// maxHeight is the greatest height that the run has not skipped for want of a holder.
-	maxHeight     uint64
-	lostRanges    []interval.Range
-	silentEvicted []string
+	maxHeight  uint64
+	lostRanges []interval.Range
 	// isConclusive says that every peer that may hold a skipped height has answered.
 	isConclusive               bool
 	requestCount, storedBlocks uint64
@@ -121,9 +108,6 @@ type backfillRun struct {
 func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool) error {
 	defer b.progress.reset()
 	run := backfillRun{Backfiller: b, depth: depth, isArchive: isArchive, maxHeight: math.MaxUint64, isConclusive: true}
-	// The history may trail the executed blocks after a snapshot, and its gap would then be unknown.
-	head := b.client.archives.getHead()
-	holdsHead := b.history.HoldsHeight(head.Height)
 	for gap, ok := run.findNextGap(); ok; gap, ok = run.findNextGap() {
 		if err := run.shortenGap(ctx, gap); errors.Is(err, errNoSpace) {
 			return nil
@@ -136,14 +120,7 @@ func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool)
 	}
 	if slices.Reverse(run.lostRanges); isArchive && run.isConclusive {
 		b.lostRanges.Store(&run.lostRanges)
-		b.client.hasLostRanges.Store(len(run.lostRanges) > 0)
 	}
-	if isArchive && holdsHead && !b.HasOpenGaps() {
-		b.client.archives.supersedeNewerDisk(b.client.network.GetSelf().Name)
-		b.client.archives.settleEvictions(head)
-	}
-	slices.Sort(run.silentEvicted)
-	b.awaitedNodes.Store(new(slices.Compact(run.silentEvicted)))
 	if run.maxHeight == math.MaxUint64 {
 		return nil
 	}
@@ -240,20 +217,8 @@ func (r *backfillRun) skipHeights(gap interval.Range) {
 			}
 		}
 	}
-	skipped := interval.Range{First: r.maxHeight + 1, Last: gap.Last}
-	haveAllReplied := r.client.checkAllReplied(r.peers.asked, r.peers.listCoverage()) == nil
-	if r.isArchive {
-		r.witnesses.recordSurvey(r.peers, skipped)
-	}
-	if r.isArchive && !r.isKnownLost(skipped) {
-		if haveAllReplied {
-			r.recordUnexplainedDepartures(skipped.First)
-		}
-		r.client.archives.recordNewerDisk(r.client.network.GetSelf().Name, skipped)
-		r.silentEvicted = append(r.silentEvicted, r.client.listSilentEvicted(skipped.First, r.peers.listCoverage())...)
-	}
-	r.lostRanges = append(r.lostRanges, skipped)
-	r.isConclusive = r.isConclusive && len(r.silentEvicted) == 0 && haveAllReplied
+	r.lostRanges = append(r.lostRanges, interval.Range{First: r.maxHeight + 1, Last: gap.Last})
+	r.isConclusive = r.isConclusive && r.client.haveAllReplied(r.peers)
 }
 
 // storeBlocks returns the size of the blocks that it stored.

@@ -39,18 +39,16 @@ var errNoPeers = errors.New("no peer in the address book holds the data")
 // Client requests data from peers.
 type Client struct {
 	network       Network
-	archives      *ArchiveRegistry
+	chainView     atomic.Pointer[ChainView]
 	receivedBytes atomic.Uint64
 	lookupSample  atomic.Pointer[lookupSample]
 	bulk          bulkLimiter
 	hedges        hedgeLimiter
 	replyTimes    replyTimeTable
 	verified      *verifiedUses
-	memberRanges  memberRangeCache
+	holderSearch  holderSearch
 	// peerChains is nil until RequireSharedChain.
 	peerChains *peerChains
-	// hasLostRanges says that this node's Backfiller has found blocks to be lost.
-	hasLostRanges atomic.Bool
 
 	mutex sync.Mutex
 	// failures holds the last failure of each peer within failurePenalty, so the address book bounds it.
@@ -64,11 +62,11 @@ type peerFailure struct {
 }
 
 // NewClient returns a Client that calls peers through network.
-func NewClient(network Network, archives *ArchiveRegistry) *Client {
+func NewClient(network Network) *Client {
 	return &Client{
-		network: network, archives: archives, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
+		network: network, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
 		hedges:   hedgeLimiter{slot: make(chan struct{}, 1)},
-		failures: map[chain.ValidatorID]peerFailure{}, memberRanges: memberRangeCache{fetchSlot: make(chan struct{}, 1), entries: map[chain.ValidatorID]memberRanges{}},
+		failures: map[chain.ValidatorID]peerFailure{}, holderSearch: holderSearch{slot: make(chan struct{}, 1)},
 	}
 }
 

@@ -59,14 +59,14 @@ func (b *Backfiller) copyBlocks(ctx context.Context, request copyRequest, hasRoo
 	for startedAt := time.Now(); startedAt.Before(request.expiresAt) && hasRoom(); startedAt = time.Now() {
 		// The holder may be cut off from an archive node, on whose word this node would prune the copy at once.
 		missing := interval.Subtract(request.heights, interval.Merge(b.history.ListRanges(), *b.pruner.archived.Load()))
-		if missing = intersectRanges(missing, []interval.Range{{First: 1, Last: b.history.GetNewestRange().Last}}); len(missing) == 0 {
+		if missing = interval.Intersect(missing, []interval.Range{{First: 1, Last: b.history.GetNewestRange().Last}}); len(missing) == 0 {
 			return nil
 		}
 		if run.peers.summaries == nil {
 			if run.peers, err = b.surveyHolder(ctx, request.holder); err != nil {
 				return err
 			}
-			request.heights = intersectRanges(request.heights, run.peers.summaries[request.holder].excludeUnchecked().Ranges)
+			request.heights = interval.Intersect(request.heights, run.peers.summaries[request.holder].excludeUnchecked().Ranges)
 			continue
 		}
 		size, err := run.storeBlocks(ctx, holders, missing[len(missing)-1])

@@ -1,19 +1,21 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/snapshot"
@@ -73,6 +75,7 @@ type testNetwork struct {
 	// mutex guards the fields below, and is held during intercept.
 	mutex      sync.Mutex
 	callCounts map[string]int
+	view       ChainView
 	// intercept, if set, may modify a successful reply, or fail the call.
 	intercept func(to *testPeer, method string, reply []byte) error
 }
@@ -85,16 +88,14 @@ func newTestNetwork(t *testing.T) *testNetwork {
 // testPeer is one node: its Network, its store, and a Replica that only tracks its head.
 type testPeer struct {
 	p2p.Peer
-	network       *testNetwork
-	handlers      map[string]p2p.Handler
-	storage       *store.Store
-	archives      *ArchiveRegistry
-	isBackfilling bool
-	isLeaving     bool
-	pruner        *Pruner
-	client        *Client
-	syncer        *Syncer
-	head          Head
+	network   *testNetwork
+	handlers  map[string]p2p.Handler
+	storage   *store.Store
+	isLeaving bool
+	pruner    *Pruner
+	client    *Client
+	syncer    *Syncer
+	head      Head
 }
 
 // addPeer adds a node that holds the blocks first to last of c, and the given snapshots.
@@ -104,10 +105,8 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	n.t.Cleanup(func() { require.NoError(n.t, storage.Close()) })
 	peer := &testPeer{network: n, handlers: map[string]p2p.Handler{}, storage: storage}
 	peer.ID, peer.Name = chain.ValidatorID(len(n.peers)+1), fmt.Sprint("n", len(n.peers)+1)
-	peer.archives, err = OpenArchiveRegistry(filepath.Join(n.t.TempDir(), "archives"))
-	require.NoError(n.t, err)
-	peer.client = NewClient(peer, peer.archives)
-	peer.pruner = NewPruner(peer.client, storage)
+	peer.client = NewClient(peer)
+	peer.pruner = NewPruner(peer.client, storage, func(_ context.Context, _ uint64, ranges []interval.Range) { n.discardRanges(ranges...) })
 	epochs, err := lineage.Open(n.t.TempDir(), peer.Name, chain.Hash{})
 	require.NoError(n.t, err)
 	ServeEpochs(peer, epochs, func(uint32) bool { return false })
@@ -125,12 +124,40 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 }
 
 func (p *testPeer) getCoverage() Coverage {
-	coverage := p.archives.NewCoverage(p.Name)
-	coverage.IsBackfilling, coverage.IsLeaving, coverage.PrunerState = p.isBackfilling, p.isLeaving, p.pruner.GetState()
-	coverage.AcceptsCopies = p.handlers[methodCopy] != nil
-	coverage.HasLostRanges = p.Archive && len(p.storage.History.ListBackfillRanges()) > 0
-	return coverage
+	return Coverage{Name: p.Name, Instance: p.getArchive().Instance, IsLeaving: p.isLeaving, PrunerState: p.pruner.GetState(), AcceptsCopies: p.handlers[methodCopy] != nil}
 }
+
+func (p *testPeer) getArchive() chain.Archive {
+	return chain.Archive{Instance: chain.InstanceID{byte(p.ID), byte(p.ID >> 8)}, Name: p.Name}
+}
+
+// newClient returns a Client of p with empty caches.
+func (p *testPeer) newClient() *Client {
+	client := NewClient(p)
+	client.SetChainView(p.client.GetChainView())
+	return client
+}
+
+// applyChanges executes changes of the archive set in one block, and gives every peer the result.
+func (n *testNetwork) applyChanges(changes ...chain.RosterChange) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.view = ChainView{Height: max(n.view.Height, 1<<20) + 1, Format: chain.Format1, Roster: n.buildRoster(), Archives: cmp.Or(n.view.Archives, new(archiveset.Set))}
+	for _, change := range changes {
+		n.view.Archives = n.view.Archives.Apply(n.view.Height, true, change)
+	}
+	for _, peer := range n.peers {
+		peer.client.SetChainView(n.view)
+	}
+}
+
+func (n *testNetwork) discardRanges(ranges ...interval.Range) {
+	for _, heights := range ranges {
+		n.applyChanges(chain.RosterChange{Kind: chain.Discard, Heights: heights})
+	}
+}
+
+func listHeightsUpTo(last uint64) []interval.Range { return []interval.Range{{First: 1, Last: last}} }
 
 func (p *testPeer) Handle(method string, handler p2p.Handler) { p.handlers[method] = handler }
 

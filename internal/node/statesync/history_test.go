@@ -2,7 +2,6 @@ package statesync
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,52 +31,57 @@ func (n *testNetwork) buildRoster() *roster.Roster {
 	return roster.New(testParameters.Depth, validators, 1)
 }
 
-// registerPeers makes all peers members, and lets p register the archive nodes among them.
+// registerPeers makes all peers members, and adds the archive nodes among them to the archive set.
 func (p *testPeer) registerPeers() {
-	p.archives.ApplyBlocks(nil, p.network.buildRoster())
-	require.NoError(p.network.t, p.archives.Refresh(p.Peer, p.ListPeers(), time.Now()))
+	var changes []chain.RosterChange
+	for _, peer := range p.network.peers {
+		if peer.Archive {
+			changes = append(changes, chain.RosterChange{Kind: chain.AddArchive, Archive: peer.getArchive()})
+		}
+	}
+	p.network.applyChanges(changes...)
 }
 
-// expectAbsence checks that look-ups of block 3 and of its transfer fail with doubt, or say "gone" if doubt is "".
-func (p *testPeer) expectAbsence(doubt string) {
+// expectAbsence checks that look-ups of block 3 and of its transfer fail with expectedError, or say "gone" if expectedError is "".
+func (p *testPeer) expectAbsence(expectedError string) {
 	t := p.network.t
 	t.Helper()
-	client := NewClient(p, p.archives)
-	report, lookupErr := client.FindNonceUse(t.Context(), 0, interval.All.Last, chain.NonceKey{Nonce: 3})
+	client := p.newClient()
+	report, lookupErr := client.FindNonceUse(t.Context(), 0, listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
 	require.Nil(t, report.Use)
 	_, blockErr := NewRemoteHistory(client).ReadBlock(t.Context(), 0, 3)
-	if doubt == "" {
+	if expectedError == "" {
 		require.NoError(t, lookupErr)
 		require.ErrorIs(t, blockErr, ErrGone)
 	} else {
-		require.ErrorContains(t, lookupErr, doubt)
-		require.ErrorContains(t, blockErr, doubt)
+		require.ErrorContains(t, lookupErr, expectedError)
+		require.ErrorContains(t, blockErr, expectedError)
 	}
 }
 
-func TestHistoryIsGoneOnlyIfEveryPossibleHolderSaysSo(t *testing.T) {
+func TestHistoryIsGoneOnlyIfTheChainHasDiscardedIt(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	node, other, newNode := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19), network.addPeer(c, 15, 19)
+	node, _ := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19)
+	node.registerPeers()
+	node.expectAbsence("not discarded")
+	network.applyChanges(chain.RosterChange{Kind: chain.DisableArchives})
+	node.expectAbsence("not discarded") // An evicted node may hold the blocks.
+
 	archive := network.addArchive(c, interval.Range{First: 10, Last: 19})
 	node.registerPeers()
+	node.expectAbsence("wait for the archive nodes (n3)")
+	network.discardRanges(interval.Range{First: 4, Last: 9})
+	node.expectAbsence("not discarded")
+	network.discardRanges(interval.Range{First: 1, Last: 3})
 	node.expectAbsence("")
 
-	archive.isBackfilling = true
-	node.expectAbsence("still backfilling")
-	archive.isBackfilling = false
-
-	handlers := other.handlers
-	other.handlers = nil
-	node.expectAbsence("does not answer")
-	other.handlers = handlers
-
-	network.peers = network.peers[:3] // The archive node has been down for so long that no address book lists it.
-	node.expectAbsence("the archive node n4 does not answer")
-	newNode.expectAbsence("the archive node n4 does not answer")
-
-	leave := chain.NewBlock(chain.Header{Rules: chain.Rules2}, []chain.RosterChange{{Kind: chain.Leave, Validator: archive.Validator}}, nil)
-	node.archives.ApplyBlocks([]chain.ExecutedBlock{{Block: leave}}, network.buildRoster())
-	node.expectAbsence("")
+	archive.handlers = nil
+	_, err := node.newClient().FindNonceUse(t.Context(), 0, listHeightsUpTo(14), chain.NonceKey{Nonce: 12})
+	require.ErrorContains(t, err, "heights 10 to 14, which are not discarded")
+	network.peers = network.peers[:2] // The archive node has been down for so long that no address book lists it.
+	network.applyChanges()
+	_, err = NewRemoteHistory(node.newClient()).ReadBlock(t.Context(), 0, 12)
+	require.ErrorContains(t, err, "wait for the archive nodes (n3)")
 }
 
 func TestSequentialRemoteReadsShareCalls(t *testing.T) {
@@ -108,15 +112,11 @@ func TestBackfillReportsALostBlockAndContinuesBelowIt(t *testing.T) {
 	source.handlers = nil
 	require.ErrorIs(t, fillGaps(), errNoPeers)
 	require.Empty(t, backfiller.ListLostRanges(), "a silent archive node may hold the blocks")
-	require.True(t, backfiller.HasOpenGaps())
 
 	source.handlers = handlers
 	require.ErrorIs(t, fillGaps(), errNoPeers)
 	require.Equal(t, expectedRanges, node.storage.History.ListRanges())
 	require.Equal(t, []interval.Range{{First: 7, Last: 7}}, backfiller.ListLostRanges())
-	require.Equal(t, []string{source.Name}, backfiller.ListLossWitnesses(backfiller.ListLostRanges()))
-	require.Empty(t, backfiller.ListLossWitnesses([]interval.Range{{First: 6, Last: 7}}))
-	require.False(t, backfiller.HasOpenGaps())
 
 	network.addPeer(c, 7, 19)
 	require.NoError(t, fillGaps())

@@ -1,53 +1,60 @@
 package statesync
 
 import (
-	"cmp"
 	"context"
-	"hash/crc32"
 	"maps"
-	"math/rand/v2"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/retention"
 )
 
 const (
-	// rankSpan is the number of consecutive heights with one ranking. It exceeds a segment at the reference
-	// load, since a node keeps every segment that overlaps a span of its own.
-	rankSpan = 1024
 	// holderBatchSize is the number of peers that a search for a holder asks at once.
 	holderBatchSize = 16
+	// maxReadSearchPeers bounds the peers that a read or a look-up asks beyond its sample.
+	maxReadSearchPeers = 128
 )
 
-// rankHolders returns nodes in the order in which they keep the block at height while no archive node has
-// it. The order of two names is the same on every node, and must be so in every release.
-func rankHolders(nodes []chain.Validator, height uint64) []chain.Validator {
-	scores := make(map[string]uint64, len(nodes))
-	for _, node := range nodes {
-		scores[node.Name] = rand.NewPCG(height/rankSpan, uint64(crc32.ChecksumIEEE([]byte(node.Name)))).Uint64()
-	}
-	return slices.SortedFunc(slices.Values(nodes), func(a, b chain.Validator) int {
-		return cmp.Or(cmp.Compare(scores[a.Name], scores[b.Name]), cmp.Compare(a.Name, b.Name))
-	})
+// holderSearch lets concurrent reads and look-ups share one search.
+type holderSearch struct {
+	// slot has a capacity of 1, and guards the other fields.
+	slot    chan struct{}
+	peers   survey
+	height  uint64
+	endedAt time.Time
 }
 
-// splitSpans divides ranges into parts that have one ranking each.
-func splitSpans(ranges []interval.Range) (spans []interval.Range) {
-	for _, rest := range ranges {
-		for rest.First <= rest.Last {
-			next := (rest.First/rankSpan + 1) * rankSpan
-			spans, rest.First = append(spans, interval.Range{First: rest.First, Last: min(rest.Last, next-1)}), next
-		}
+// findHolders returns a recent survey that has a holder of height, unless the search found none. A network
+// with archives needs no search, because those collect every block, and neither does a discarded height.
+func (c *Client) findHolders(ctx context.Context, height uint64, notBefore time.Time) survey {
+	if archives := c.GetChainView().Archives; archives.Count() > 0 || interval.Contains(archives.ListDiscarded(), height) {
+		return survey{}
 	}
-	return spans
+	search := &c.holderSearch
+	select {
+	case search.slot <- struct{}{}:
+		defer func() { <-search.slot }()
+	case <-ctx.Done():
+		return survey{}
+	}
+	if !search.endedAt.After(notBefore) || search.height != height && !requireHolder(height)(search.peers) {
+		peers := c.searchHolder(ctx, survey{}, height, height, maxReadSearchPeers)
+		if ctx.Err() != nil {
+			return peers
+		}
+		search.peers, search.height, search.endedAt = peers, height, time.Now()
+	}
+	return search.peers
 }
 
 // searchHolder extends peers until it has a holder of height. It asks at most maxPeerCount further members
 // and peers of the address book, in their ranking for rankHeight.
 func (c *Client) searchHolder(ctx context.Context, peers survey, height, rankHeight uint64, maxPeerCount int) survey {
 	nodes := map[chain.ValidatorID]chain.Validator{}
-	for _, member := range c.archives.listStayingMembers() {
+	for _, member := range c.GetChainView().listOtherMembers("") {
 		nodes[member.ID] = member
 	}
 	for _, peer := range c.network.ListPeers() {
@@ -57,7 +64,7 @@ func (c *Client) searchHolder(ctx context.Context, peers survey, height, rankHei
 	maps.DeleteFunc(nodes, func(id chain.ValidatorID, node chain.Validator) bool {
 		return node.Name == ownName || slices.Contains(peers.asked, id)
 	})
-	ranked := rankHolders(slices.Collect(maps.Values(nodes)), rankHeight)
+	ranked := retention.RankHolders(slices.Collect(maps.Values(nodes)), rankHeight)
 	hasHolder := requireHolder(height)
 	for batch := range slices.Chunk(listIDs(ranked[:min(len(ranked), maxPeerCount)]), holderBatchSize) {
 		if hasHolder(peers) || ctx.Err() != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -34,9 +35,8 @@ func (c *Client) getLookupPeers() []chain.ValidatorID {
 
 // FindNonceUse asks peers of epoch who used key: one at a time and archive nodes first, so that the
 // common case involves one peer. The report has no Use unless a peer's block confirms it. With such a
-// report, an error means that some node may still have it, and nil that it is gone. The caller has searched
-// the blocks above maxHeight.
-func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, maxHeight uint64, key chain.NonceKey) (merged NonceReport, err error) {
+// report, nil means that each of unsearched, the heights that the caller lacks, was searched or is discarded.
+func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, unsearched []interval.Range, key chain.NonceKey) (merged NonceReport, err error) {
 	type result struct {
 		peer   chain.ValidatorID
 		report NonceReport
@@ -46,8 +46,7 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, maxHeight uint6
 		return NonceReport{Epoch: epoch, Use: &use}, nil
 	}
 	var unverifiedErr error
-	asked := c.getLookupPeers()
-	peers, replies := asked, map[chain.ValidatorID]Coverage{}
+	peers := c.getLookupPeers()
 	results := make(chan result, len(peers))
 	openCalls := 0
 	ctx, cancel := context.WithCancel(ctx)
@@ -81,19 +80,42 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, maxHeight uint6
 			case reply.report.Use != nil:
 				return reply.report, nil
 			default:
-				replies[reply.peer], merged.CompleteHeight = reply.report.Coverage, max(merged.CompleteHeight, reply.report.CompleteHeight)
+				merged.Searched = interval.Merge(merged.Searched, reply.report.Searched)
 			}
 		}
 	}
-	isFound, doubt := c.searchMembers(ctx, epoch, interval.Range{First: 1, Last: maxHeight}, asked, func(holder memberRanges) (bool, error) {
-		report, err := c.fetchNonceReport(ctx, holder.member.ID, epoch, key)
-		if err == nil {
-			merged.Use, merged.CompleteHeight = report.Use, max(merged.CompleteHeight, report.CompleteHeight)
-		}
-		return merged.Use != nil, err
-	})
-	if isFound {
+	if merged = c.askHoldersForUse(ctx, epoch, unsearched, key, merged); merged.Use != nil {
 		return merged, nil
 	}
-	return merged, cmp.Or(unverifiedErr, c.checkAbsenceIsFinal(asked, replies), doubt)
+	return merged, cmp.Or(unverifiedErr, c.GetChainView().checkDiscarded(interval.Subtract(unsearched, merged.Searched)))
+}
+
+// askHoldersForUse extends merged by the reports of holders of the heights of unsearched that it lacks, highest first.
+func (c *Client) askHoldersForUse(ctx context.Context, epoch uint32, unsearched []interval.Range, key chain.NonceKey, merged NonceReport) NonceReport {
+	startedAt := time.Now()
+	for notBefore := startedAt.Add(-lookupSampleLifetime); ; {
+		remaining := interval.Subtract(unsearched, interval.Merge(merged.Searched, c.GetChainView().Archives.ListDiscarded()))
+		if len(remaining) == 0 {
+			return merged
+		}
+		height := remaining[len(remaining)-1].Last
+		peers := c.findHolders(ctx, height, notBefore).excludeUnchecked()
+		holders := peers.listHolders(height, height)
+		slices.SortFunc(holders, func(a, b chain.ValidatorID) int {
+			return cmp.Compare(peers.summaries[a].findRange(height).First, peers.summaries[b].findRange(height).First)
+		})
+		report, err := askInTurn(ctx, c, holders, 0, func(peer chain.ValidatorID) (NonceReport, error) { return c.fetchNonceReport(ctx, peer, epoch, key) })
+		switch {
+		case err != nil:
+			return merged
+		case report.Use != nil:
+			return report
+		case interval.Contains(report.Searched, height):
+			merged.Searched = interval.Merge(merged.Searched, report.Searched)
+		case notBefore.Before(startedAt): // The holder has pruned height since its summary.
+			notBefore = startedAt
+		default:
+			return merged
+		}
+	}
 }

@@ -152,7 +152,6 @@ func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, e
 		return NonceReport{}, err
 	}
 	report := reply.NonceReport
-	c.archives.mergeCoverage(report.Coverage)
 	switch err := json.Unmarshal(reply.EncodedUse, &report.Use); {
 	case err != nil:
 		return NonceReport{}, fmt.Errorf("%w: the field \"use\" from %s: %w", errUnverifiedReport, report.Name, err)

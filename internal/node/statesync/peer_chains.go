@@ -38,7 +38,7 @@ func (c *Client) findLastCommonHeight(offer summary) uint64 {
 	if c.peerChains == nil {
 		return interval.All.Last
 	}
-	common := intersectRanges(c.peerChains.history.ListRanges(), offer.Ranges)
+	common := interval.Intersect(c.peerChains.history.ListRanges(), offer.Ranges)
 	if len(common) == 0 {
 		return 0
 	}

@@ -29,7 +29,7 @@ func TestLookupsIgnoreAPeerOnAForkOfTheSameEpoch(t *testing.T) {
 				node := network.addPeer(c, 15, 19)
 				network.addArchive(buildForkedChain(c), interval.Range{First: 1, Last: forkedHeight})
 				node.client.RequireSharedChain(node.storage.History)
-				report, err := node.client.FindNonceUse(t.Context(), 0, 14, key)
+				report, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(14), key)
 				require.Nil(t, report.Use)
 				require.ErrorContains(t, err, expectedError)
 				_, err = NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 3)
@@ -39,7 +39,7 @@ func TestLookupsIgnoreAPeerOnAForkOfTheSameEpoch(t *testing.T) {
 
 				network.addPeer(c, 1, 19)
 				node.client.lookupSample.Store(nil)
-				report, err = node.client.FindNonceUse(t.Context(), 0, 14, key)
+				report, err = node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(14), key)
 				require.NoError(t, err)
 				require.Equal(t, c.blocks[3].Transfers[0].Payment, report.Use.Payment)
 				block, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 3)

@@ -66,7 +66,9 @@ type summary struct {
 	// Unchecked is the part of Ranges whose outcomes may be wrong.
 	Unchecked []interval.Range `json:"unchecked,omitempty"`
 	// Unsynced is the part of Ranges that a power loss may remove.
-	Unsynced  []interval.Range `json:"unsynced,omitempty"`
+	Unsynced []interval.Range `json:"unsynced,omitempty"`
+	// Expired is the part of Ranges that exceeds the node's retention.
+	Expired   []interval.Range `json:"expired,omitempty"`
 	Snapshots []uint64         `json:"snapshots"`
 	IsArchive bool             `json:"is_archive,omitempty"`
 
@@ -114,9 +116,8 @@ type NonceReport struct {
 	Key string `json:"key,omitempty"`
 	// Use is nil if the index lacks the nonce.
 	Use *chain.NonceUse `json:"use"`
-	// CompleteHeight is the height up to which the index covers every block since the genesis, all checked.
-	// It is 0 for a pruned index.
-	CompleteHeight uint64 `json:"complete_height"`
+	// Searched is the checked heights that the index covered throughout the look-up.
+	Searched []interval.Range `json:"searched,omitempty"`
 }
 
 // linkedHeader is a header with its block's ID.

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/retention"
 	"rowena.example/snownet/internal/storage/snapshot"
 )
 
@@ -80,14 +82,14 @@ func TestFewNodesKeepWhatAnAbsentArchiveLacks(t *testing.T) {
 		handlers := f.archive.handlers
 		f.archive.handlers = nil
 		f.runRounds()
-		f.expectCopyCount(archivedHeight, targetCopyCount)
-		f.expectCopyCount(unarchivedHeight, targetCopyCount)
+		f.expectCopyCount(archivedHeight, retention.TargetCopyCount)
+		f.expectCopyCount(unarchivedHeight, retention.TargetCopyCount)
 		f.expectOutOfSpace(false)
 
 		f.archive.handlers = handlers
 		f.runRounds()
 		f.expectCopyCount(archivedHeight, 0)
-		f.expectCopyCount(unarchivedHeight, targetCopyCount)
+		f.expectCopyCount(unarchivedHeight, retention.TargetCopyCount)
 
 		history := f.archive.storage.History
 		require.NoError(t, history.Append(f.chain.blocks[prunedChainHeight]))
@@ -113,12 +115,10 @@ func TestNetworkWithoutArchivePrunesEverythingExpired(t *testing.T) {
 	runOnFakeClock(t, func(_ *testing.T, network *testNetwork) {
 		f := newPruneFixture(network, 4)
 		f.archive.handlers = nil
-		for _, node := range f.nodes {
-			node.applyBlock(prunedChainHeight)
-			node.archives.ApplyOperatorNames(nil, []string{f.archive.Name})
-		}
+		network.applyChanges(chain.RosterChange{Kind: chain.DisableArchives, Validator: f.archive.Validator})
 		f.runRounds(f.nodes...)
 		f.expectCopyCount(unarchivedHeight, 0)
+		require.True(f.t, network.view.Archives.IsDiscarded(interval.Range{First: 1, Last: unarchivedHeight}))
 		f.expectOutOfSpace(false)
 	})
 }
@@ -127,16 +127,16 @@ func TestTransfersAreRefusedOnlyOnceNoRoomIsLeft(t *testing.T) {
 	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 		f := newPruneFixture(network, 8)
 		f.archive.handlers = nil
-		f.runRounds(f.nodes[minCopyCount-1:]...)
+		f.runRounds(f.nodes[retention.MinCopyCount-1:]...)
 		f.expectCopyCount(unarchivedHeight, len(f.nodes))
 		f.expectOutOfSpace(true)
 
 		for range 2 {
 			for index, node := range f.nodes {
-				require.NoError(t, node.pruner.RunRound(t.Context(), index >= minCopyCount))
+				require.NoError(t, node.pruner.RunRound(t.Context(), index >= retention.MinCopyCount))
 			}
 		}
-		require.True(t, slices.Equal(f.nodes[:minCopyCount], f.listHolders(unarchivedHeight)), "only the nodes with room keep the block")
+		require.True(t, slices.Equal(f.nodes[:retention.MinCopyCount], f.listHolders(unarchivedHeight)), "only the nodes with room keep the block")
 		f.expectOutOfSpace(false)
 	})
 }

@@ -33,7 +33,7 @@ const (
 	maxCachedBatches = 4
 )
 
-// ErrGone means that every archive node and every member lacks a block, and that no archive node can obtain it.
+// ErrGone means that the chain has discarded a block, and that no sampled peer supplies it.
 var ErrGone = errors.New("no node holds it any more")
 
 // RemoteHistory reads from peers the accepted blocks that the local history lacks. A read returns
@@ -99,11 +99,17 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 		return item, nil
 	}
 	peers := h.getSurvey(ctx, height, cache.isLinkedByCaller)
+	if len(peers.listHolders(height, height)) == 0 {
+		if found := h.client.findHolders(ctx, height, time.Now().Add(-lookupSampleLifetime)); len(found.summaries) > 0 {
+			peers = found
+		}
+	}
 	if len(peers.summaries) > 0 && peers.epoch != epoch {
 		return item, fmt.Errorf("peers are in epoch %d, and this node is in epoch %d", peers.epoch, epoch)
 	}
+	absenceErr := cmp.Or(h.client.GetChainView().checkDiscarded([]interval.Range{{First: height, Last: height}}), ErrGone)
 	if cache.needsOutcomes && len(peers.listHolders(height, height)) > 0 {
-		if peers = peers.excludeUnchecked(); len(peers.listHolders(height, height)) == 0 {
+		if peers = peers.excludeUnchecked(); len(peers.listHolders(height, height)) == 0 && !errors.Is(absenceErr, ErrGone) {
 			return item, fmt.Errorf("block %d at its holders: %w", height, storage.ErrUnchecked)
 		}
 	}
@@ -131,27 +137,7 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 			return batch, err
 		})
 	}
-	isFound, doubt := h.client.searchMembers(ctx, epoch, interval.Range{First: height, Last: height}, peers.asked, func(holder memberRanges) (bool, error) {
-		if cache.needsOutcomes {
-			if holder.offer = holder.offer.excludeUnchecked(); height <= holder.offer.Height && holder.offer.findRange(height).Last == 0 {
-				return false, fmt.Errorf("block %d at %s: %w", height, holder.member.Name, storage.ErrUnchecked)
-			}
-		}
-		item, err = cache.loadItem(ctx, height, func(ctx context.Context, batchSize uint64) (cachedBatch[T], error) {
-			return fetchBatch(ctx, holder.member.ID, holder.offer, batchSize)
-		})
-		return err == nil, err
-	})
-	if isFound {
-		return item, nil
-	}
-	if err := cmp.Or(h.client.checkAbsenceIsFinal(peers.asked, peers.listCoverage()), doubt); err != nil {
-		return item, err
-	}
-	if len(peers.summaries) > 0 && peers.height < height {
-		return item, fmt.Errorf("the sampled peers have reached only height %d", peers.height)
-	}
-	return item, ErrGone
+	return item, absenceErr
 }
 
 // sharedSurvey is the survey that concurrent reads share.

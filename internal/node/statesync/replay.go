@@ -114,7 +114,7 @@ func (r *backfillRun) adoptOutcomes(blocks []chain.ExecutedBlock, lastHeight uin
 	if heights.First <= r.genesisReplay.state.Height {
 		r.genesisReplay = nil // If it resumed, it would confirm stored outcomes that it has not compared.
 	}
-	return blocks, r.history.ReplaceConfirmations(heights, intersectRanges([]interval.Range{heights}, source.excludeUnchecked().Ranges))
+	return blocks, r.history.ReplaceConfirmations(heights, interval.Intersect([]interval.Range{heights}, source.excludeUnchecked().Ranges))
 }
 
 // replayFromGenesis extends genesisReplay until it proves height, and confirms in the history what it

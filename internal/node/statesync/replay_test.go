@@ -95,7 +95,6 @@ func TestArchiveCopiesTheVersion1BlocksOfAnArchiveWithAGap(t *testing.T) {
 	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
 	require.Equal(t, source.ListRanges(), successor.storage.History.ListRanges())
 	require.Equal(t, []interval.Range{{First: 1, Last: 3}, {First: 12, Last: 30}}, successor.storage.History.ListCheckedRanges())
-	require.False(t, backfiller.HasOpenGaps())
 }
 
 // The digests of the chain judge the replay too, since this node's own release may be the faulty one.
@@ -127,7 +126,7 @@ func TestArchiveWithAGapChecksItsOutcomesWithItsPeersBlocks(t *testing.T) {
 	archive, reader := network.addPeer(misexecuted, 5, 30), NewRemoteHistory(network.addPeer(c, 21, 30).client)
 	_, err := reader.ReadBlock(t.Context(), 0, 10)
 	require.ErrorIs(t, err, storage.ErrUnchecked)
-	report, _ := reader.client.FindNonceUse(t.Context(), 0, interval.All.Last, c.blocks[10].Transfers[0].NonceKey())
+	report, _ := reader.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(interval.All.Last), c.blocks[10].Transfers[0].NonceKey())
 	require.Nil(t, report.Use)
 
 	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)

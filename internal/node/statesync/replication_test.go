@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/retention"
 )
 
 // replicationFixture is a pruneFixture after an outage of its archive node. Its nodes accept copy requests.
@@ -20,7 +20,7 @@ func newReplicationFixture(network *testNetwork) *replicationFixture {
 	f := &replicationFixture{pruneFixture: newPruneFixture(network, 10)}
 	f.archive.handlers = nil
 	f.runRounds()
-	f.expectCopyCount(unarchivedHeight, targetCopyCount)
+	f.expectCopyCount(unarchivedHeight, retention.TargetCopyCount)
 	for _, node := range f.nodes {
 		backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
 		backfiller.ServeCopyRequests(node.pruner)
@@ -41,9 +41,9 @@ func (f *replicationFixture) removeNode(node *testPeer) {
 }
 
 func (p *testPeer) listPendingHandOver() []interval.Range {
-	pending, err := p.pruner.HandOver(p.network.t.Context(), prunedChainHeight)
+	step, err := p.pruner.HandOver(p.network.t.Context(), prunedChainHeight)
 	require.NoError(p.network.t, err)
-	return pending
+	return step.Pending
 }
 
 func TestLostCopiesAreReplaced(t *testing.T) {
@@ -57,7 +57,7 @@ func TestLostCopiesAreReplaced(t *testing.T) {
 			f.runRounds()
 			f.copyRequestedBlocks()
 			f.runRounds()
-			f.expectCopyCount(unarchivedHeight, targetCopyCount)
+			f.expectCopyCount(unarchivedHeight, retention.TargetCopyCount)
 		}
 	})
 }
@@ -77,7 +77,7 @@ func TestLeavingHoldersStayUntilTheirBlocksAreCopied(t *testing.T) {
 		for _, holder := range holders {
 			require.Empty(t, holder.listPendingHandOver())
 		}
-		f.expectCopyCount(unarchivedHeight, targetCopyCount)
+		f.expectCopyCount(unarchivedHeight, retention.TargetCopyCount)
 	})
 }
 
@@ -87,16 +87,16 @@ func TestOnlyTheLastHolderStaysIfNoMemberAcceptsCopies(t *testing.T) {
 		f.runRounds()
 		for index, holder := range f.listHolders(unarchivedHeight) {
 			holder.isLeaving = true
-			require.Equal(t, index == targetCopyCount-1, len(holder.listPendingHandOver()) > 0)
+			require.Equal(t, index == retention.TargetCopyCount-1, len(holder.listPendingHandOver()) > 0)
 		}
 	})
 }
 
-func TestLeavingArchiveWaitsForAnotherOnlyIfThereIsOne(t *testing.T) {
+func TestLeavingArchiveWaitsForAnother(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
 	leaver := network.addArchive(c, interval.Range{First: 1, Last: 19})
 	leaver.registerPeers()
-	require.Empty(t, leaver.listPendingHandOver())
+	require.Equal(t, listHeightsUpTo(19), leaver.listPendingHandOver())
 
 	successor := network.addArchive(c, interval.Range{First: 15, Last: 19})
 	leaver.registerPeers()
@@ -112,35 +112,26 @@ func TestOnlyArchivePromotesOneMemberBeforeItLeaves(t *testing.T) {
 		network.addPeer(c, 15, 19).Site = site
 	}
 	leaver.registerPeers()
-	require.Equal(t, []interval.Range{{First: 1, Last: 19}}, leaver.listPendingHandOver(), "no member accepts a promotion")
+	step, err := leaver.pruner.HandOver(t.Context(), 19)
+	require.NoError(t, err)
+	require.True(t, step.NeedsSuccessor)
+	_, isFound := leaver.pruner.FindSuccessor(t.Context())
+	require.False(t, isFound, "no member accepts copies")
 
-	var promoted []*testPeer
 	for _, member := range network.peers[1:] {
 		NewBackfiller(member.client, member.storage.History, 1<<30).ServeCopyRequests(member.pruner)
-		ServePromotions(member, func() error { return nil }, func(chain.ValidatorID) error {
-			member.storage.History.SetArchive(true)
-			promoted = append(promoted, member)
-			return errPeerDown // The reply is lost.
-		})
 	}
-	for range 3 {
-		require.NotEmpty(t, leaver.listPendingHandOver())
+	local := network.peers[3]
+	for range 3 { // A repeated request names the same member.
+		successor, _ := leaver.pruner.FindSuccessor(t.Context())
+		require.Equal(t, local.getArchive(), successor)
 	}
-	require.Len(t, promoted, 1)
-	promoted[0].Archive = true // Gossip announces the role.
-	require.Equal(t, leaver.Site, promoted[0].Site)
-	require.NoError(t, NewBackfiller(promoted[0].client, promoted[0].storage.History, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
+	local.Archive = true
+	local.storage.History.SetArchive(true)
+	_, isFound = leaver.pruner.FindSuccessor(t.Context())
+	require.False(t, isFound, "a member has the role")
+	require.NoError(t, NewBackfiller(local.client, local.storage.History, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
+	require.NotEmpty(t, leaver.listPendingHandOver(), "the successor is not in the archive set yet")
+	leaver.registerPeers()
 	require.Empty(t, leaver.listPendingHandOver())
-}
-
-func TestNodesWithoutAPrunerCountAsNoCopy(t *testing.T) {
-	runOnFakeClock(t, func(_ *testing.T, network *testNetwork) {
-		f := newPruneFixture(network, 20)
-		for _, node := range f.nodes[5:] {
-			ServeChain(node, node.storage, func() error { return nil }, func() Coverage { return Coverage{Name: node.Name} })
-		}
-		f.nodes = f.nodes[:5]
-		f.runRounds()
-		f.expectCopyCount(unarchivedHeight, targetCopyCount)
-	})
 }

@@ -70,6 +70,7 @@ func ServeChain(network Network, dataStore *store.Store, checkServable func() er
 func buildSummary(dataStore *store.Store, coverage Coverage) (summary, error) {
 	result := summary{Coverage: coverage, Ranges: dataStore.History.ListRanges(), IsArchive: dataStore.History.IsArchive()}
 	result.Unchecked = dataStore.History.ListUncheckedRanges()
+	result.Expired = dataStore.History.ListExpiredRanges()
 	result.Unsynced = interval.Subtract(result.Ranges, dataStore.History.ListSyncedRanges())
 	for _, manifest := range dataStore.Snapshots.ListScheduled() {
 		result.Snapshots = append(result.Snapshots, manifest.Height)
@@ -100,13 +101,12 @@ func findStoredUse(dataStore *store.Store, key chain.NonceKey, coverage Coverage
 		return report, err
 	}
 	if use, err := dataStore.History.FindCheckedNonceUse(key); err == nil {
-		report.Use, report.ArchiveRecords, report.Evictions = &use, nil, EvictionLog{}
-	} else if !errors.Is(err, storage.ErrNotStored) {
+		report.Use = &use
+	} else if !errors.Is(err, storage.ErrNotStored) && !errors.Is(err, storage.ErrUnchecked) {
 		return report, err
 	}
 	// The history may have grown or been pruned during the look-up.
-	after := summary{Ranges: dataStore.History.ListRanges()}
-	report.Epoch, report.CompleteHeight = before.Epoch, min(before.excludeUnchecked().findRange(1).Last, after.findRange(1).Last)
+	report.Epoch, report.Searched = before.Epoch, interval.Intersect(before.excludeUnchecked().Ranges, dataStore.History.ListRanges())
 	return report, nil
 }
 

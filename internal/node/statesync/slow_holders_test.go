@@ -74,7 +74,7 @@ func TestRetriedLookupUsesTheDownloadOfItsFirstAttempt(t *testing.T) {
 		archive, local := network.addArchive(c, interval.Range{First: 1, Last: 19}), network.addPeer(c, 15, 19)
 		local.slowDownPeers(methodBlocks, archive)
 		for startedAt := time.Now(); ; {
-			report, err := local.client.FindNonceUse(newReadContext(t), 0, 14, chain.NonceKey{Nonce: 3})
+			report, err := local.client.FindNonceUse(newReadContext(t), 0, listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
 			if report.Use != nil {
 				break
 			}
@@ -95,7 +95,7 @@ func TestSlowArchiveDoesNotDelayVerificationsAtAnother(t *testing.T) {
 		for index := range uint64(2 * maxVerifications) {
 			ctx := newReadContext(t)
 			group.Go(func() {
-				report, err := local.client.FindNonceUse(ctx, 0, 18, chain.NonceKey{Nonce: 1 + index})
+				report, err := local.client.FindNonceUse(ctx, 0, listHeightsUpTo(18), chain.NonceKey{Nonce: 1 + index})
 				assert.NoError(t, err)
 				assert.NotNil(t, report.Use)
 			})

@@ -35,7 +35,6 @@ func (c *Client) takeSurveyUntil(ctx context.Context, peers []chain.ValidatorID,
 		offer, err := callJSON[summary](ctx, c, peer, methodSummary, struct{}{})
 		if err == nil {
 			offer.roundTrip = time.Since(startedAt)
-			c.archives.mergeSummary(peer, offer)
 		}
 		return offer, err
 	}, func(summaries map[chain.ValidatorID]summary) bool {
@@ -73,14 +72,6 @@ func (s survey) excludeUnchecked() survey {
 		s.summaries[peer] = offer.excludeUnchecked()
 	}
 	return s
-}
-
-func (s survey) listCoverage() map[chain.ValidatorID]Coverage {
-	coverage := map[chain.ValidatorID]Coverage{}
-	for peer, offer := range s.summaries {
-		coverage[peer] = offer.Coverage
-	}
-	return coverage
 }
 
 // listPeers returns the peers whose summary satisfies matches, in random order.

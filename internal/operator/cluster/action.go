@@ -28,7 +28,7 @@ var eventsByAction = map[host.Action]events.Action{
 // the same nodes, and an action that starts or stops a process also waits for their faults to end.
 func (n *Network) applyAction(ctx context.Context, request host.ActionRequest) (succeeded []string, err error) {
 	admit := admitAfterFaults(request.Names)
-	if request.Action == host.Promote || request.Action == host.RequestRules || request.Action == host.Delete {
+	if request.Action == host.RequestRules || request.Action == host.Delete {
 		admit = admitAfterFaults(nil)
 	}
 	return n.callAdmitted(ctx, request, admit)
@@ -58,9 +58,6 @@ func (n *Network) callHostsWithHeights(ctx context.Context, request host.ActionR
 	current, err := n.readState()
 	if err != nil || len(request.Names) == 0 {
 		return nil, err
-	}
-	if request.Action == host.Start {
-		request.ArchiveNames = current.listArchiveNames(nil)
 	}
 	request.Preconditions = cmp.Or(request.Preconditions, getPreconditions(ctx, request.Action))
 	candidates := request.BootstrapAddresses

@@ -38,22 +38,14 @@ func describeSilentHosts(report *Report) []string {
 		inventory.FormatNames(slices.Sorted(maps.Keys(report.UnreachableHosts))))}
 }
 
-// listPossibleHolders names the nodes and hosts whose blocks are unknown.
-func listPossibleHolders(current inventory.Inventory) []string {
-	silent := current.Filter(func(status NodeStatus) bool {
-		return status.IsPresent() && !status.HasHistoryReport() && !status.DataLost
-	})
-	return append(inventory.ListNames(silent), current.ListUnknownHosts()...)
-}
-
 func describeMissingHeights(current inventory.Inventory, missing inventory.Heights) string {
-	if holders := listPossibleHolders(current); len(holders) > 0 {
+	if holders := current.ListPossibleHolders(); len(holders) > 0 {
 		return fmt.Sprintf("no node that answers holds heights %s; %s may", missing, inventory.FormatNames(holders))
 	}
 	if !current.MayHaveArchive() {
 		return fmt.Sprintf("no node holds heights %s, because the network has no archive node", missing)
 	}
-	return fmt.Sprintf("no node holds heights %s: their blocks and answers are lost", missing)
+	return fmt.Sprintf("no node holds heights %s: their blocks and answers are lost. Clients get 503 for them until 'snownet discard'", missing)
 }
 
 // describeDisagreement names the lowest height at which releases disagree, what they

@@ -23,8 +23,9 @@ func TestDrainPrefersASiteWithoutAnArchive(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 9, SiteCount: 3, ArchiveCount: new(2)})
 	// site0 gets both archive nodes, n0 and n3, and keeps the voter n6.
-	require.NoError(t, network.promoteNodes(t.Context(), getStatuses(t, network)[3:4]))
-	_, err := network.Drain(t.Context(), selectNames("n1", "n4", "n7"))
+	_, err := network.callHostsWithAction(t.Context(), host.ActionRequest{Action: host.Promote, Names: []string{"n3"}})
+	require.NoError(t, err)
+	_, err = network.Drain(t.Context(), selectNames("n1", "n4", "n7"))
 	requireNames(t, findNames(t, network, holdsWholeHistory), err, "n0", "n3")
 
 	_, err = network.Drain(t.Context(), selectNames("n0"))

@@ -60,12 +60,16 @@ func excludeUnwrittenHeights(gaps inventory.Heights, status NodeStatus) inventor
 	return gaps.Subtract(unwritten)
 }
 
-// historyGaps maps node names to their results of excludeUnwrittenHeights.
+// historyGaps maps node names to their results of excludeUnwrittenHeights. It is nil if no verification was needed.
 type historyGaps map[string]inventory.Heights
 
-// listDamagedHeights returns the heights that the node reports, but does not store intact.
+// listDamagedHeights returns the heights that the node reports, but is not known to store intact. For an
+// archive node that was not verified, that is all of them.
 func (g historyGaps) listDamagedHeights(status NodeStatus) inventory.Heights {
 	held := status.ListHeldHeights()
+	if _, isVerified := g[status.Name]; g != nil && !isVerified && status.Detail != nil && status.Detail.Archive {
+		return held
+	}
 	return held.Subtract(held.Subtract(g[status.Name]))
 }
 
@@ -86,7 +90,7 @@ func (g historyGaps) excludeDamagedHeights(current inventory.Inventory) inventor
 // checkCopiesAreIntact fails with errDamagedCopy if a named node may have the only intact copy of a block.
 func (g historyGaps) checkCopiesAreIntact(current inventory.Inventory, names []string) error {
 	if name, heights := g.excludeDamagedHeights(current).FindSoleHeights(names); len(heights) > 0 {
-		return fmt.Errorf("%w of heights %s of %s. Repair their disks, or run 'snownet add --archive'", errDamagedCopy, heights, name)
+		return fmt.Errorf("%w of heights %s of %s. Repair their disks, start their agents, or run 'snownet add --archive'", errDamagedCopy, heights, name)
 	}
 	return nil
 }
@@ -99,6 +103,9 @@ func (n *Network) verifyRemainingArchives(ctx context.Context, current inventory
 		return nil, nil
 	}
 	gaps := historyGaps{}
+	for _, status := range current.Filter(isDeleted) {
+		gaps[status.Name] = nil // Every block that it reports needs a copy.
+	}
 	unverified := current.Filter(func(status NodeStatus) bool {
 		return status.Archive && status.State == inventory.Active && !isDeleted(status) && !isUncontrolled(status)
 	})
@@ -178,10 +185,10 @@ func (n *Network) requestRepair(ctx context.Context, status NodeStatus, damaged 
 	}
 }
 
-// handOverIntactHistory is handOverHistory, and lets the remaining archive nodes repair their blocks while the
+// waitForIntactCopies is waitForCopies, and lets the remaining archive nodes repair their blocks while the
 // leavers still serve them. Damage that remains is no error, because a drain deletes nothing.
-func (n *Network) handOverIntactHistory(ctx context.Context, names []string) ([]NodeStatus, error) {
-	leavers, err := n.handOverHistory(ctx, names, false)
+func (n *Network) waitForIntactCopies(ctx context.Context, names []string) ([]NodeStatus, error) {
+	leavers, err := n.waitForCopies(ctx, names, false)
 	if err != nil || !slices.ContainsFunc(leavers, func(status NodeStatus) bool { return status.Archive && status.Detail != nil }) {
 		return leavers, err
 	}
@@ -192,5 +199,5 @@ func (n *Network) handOverIntactHistory(ctx context.Context, names []string) ([]
 	if _, err := n.verifyRemainingArchives(ctx, current, func(status NodeStatus) bool { return slices.Contains(names, status.Name) }); err != nil {
 		return nil, err
 	}
-	return n.handOverHistory(ctx, names, true)
+	return n.waitForCopies(ctx, names, true)
 }

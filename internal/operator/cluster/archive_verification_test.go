@@ -159,3 +159,18 @@ func TestVerificationIsCanceledOnlyIfTheHostStopsAnswering(t *testing.T) {
 		require.LessOrEqual(t, time.Since(target.pausedAt), hostLossTimeout)
 	})
 }
+
+func TestArchiveBehindASilentAgentIsNoCopy(t *testing.T) {
+	t.Parallel()
+	var current inventory.Inventory
+	for _, name := range []string{"n0", "n1"} {
+		status := NodeStatus{Node: Node{Name: name, State: inventory.Active, Archive: true}, HostUnreachable: name == "n1"}
+		status.SetDetail(&client.Status{Health: client.HealthServing, Archive: true, AcceptedHeight: 20, HistoryRanges: []client.HeightRange{{First: 1, Last: 20}}})
+		current.Nodes = append(current.Nodes, status)
+	}
+	require.NoError(t, current.CheckHistoryIsCopied([]string{"n0"}), "n1 itself reports every block")
+	gaps, err := newNetwork(t).verifyRemainingArchives(t.Context(), current, func(status NodeStatus) bool { return status.Name == "n0" })
+	require.NoError(t, err)
+	require.ErrorIs(t, gaps.checkCopiesAreIntact(current, []string{"n0"}), errDamagedCopy)
+	require.ErrorIs(t, listCopies(gaps.excludeDamagedHeights(current), []string{"n0"}).CheckCovers("n0", true, inventory.Heights{{First: 1, Last: 20}}), inventory.ErrHistory)
+}

@@ -31,7 +31,7 @@ func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error
 		return nil, err
 	}
 	defer endCommand()
-	evicted, err := n.drainUnlistedArchives(ctx, selector.Names)
+	evicted, err := n.drainAbsentArchives(ctx, selector.Names)
 	selector.Names = filterSlice(selector.Names, func(name string) bool { return !slices.Contains(evicted, name) })
 	if err != nil || len(evicted) > 0 && len(selector.Names) == 0 {
 		return evicted, err
@@ -42,14 +42,11 @@ func (n *Network) Drain(ctx context.Context, selector Selector) ([]string, error
 	}
 	names := inventory.ListNames(selected)
 	if err := n.reserveLeavers(ctx, names); errors.Is(err, inventory.ErrHistory) {
-		return nil, fmt.Errorf("%w. Start it, or give up a dead host with 'snownet host remove --force'", err)
+		return nil, fmt.Errorf("%w. Start it, give those heights up with 'snownet discard --force', or give up a dead host with 'snownet host remove --force'", err)
 	} else if err != nil {
 		return nil, err
 	}
-	if err = n.drainInStages(ctx, names); err == nil {
-		_, err = n.drainUnlistedArchives(ctx, inventory.ListNames(filterSlice(selected, func(status NodeStatus) bool { return status.Unmanaged })))
-	}
-	return append(names, evicted...), err
+	return append(names, evicted...), n.drainInStages(ctx, names)
 }
 
 func classifyDrain(status NodeStatus) applicability {
@@ -93,8 +90,7 @@ func decideDrain(names []string) decision {
 // checkMissingHeights fails if one of silent, which are nodes or hosts, may hold the only copy of a block.
 func checkMissingHeights(current inventory.Inventory, silent []string) error {
 	missing := current.ListMissingHeights()
-	silent = filterSlice(silent, func(name string) bool { return len(current.ExcludeAbsentHeights(name, missing)) > 0 })
-	if len(silent) > 0 && current.MayHaveArchive() {
+	if len(silent) > 0 && len(missing) > 0 && current.MayHaveArchive() {
 		return fmt.Errorf("%w: no node that answers holds heights %s, and %s may", inventory.ErrHistory, missing, inventory.FormatNames(silent))
 	}
 	return nil
@@ -125,7 +121,7 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 	// An interrupted drain may have made these leave, and not have restored the archive count.
 	departed := filterSlice(unfinished, func(status NodeStatus) bool { return !slices.Contains(inventory.ListNames(leavers), status.Name) })
 	allLeavers := slices.Concat(leavers, departed)
-	err = errors.Join(err, n.restoreArchiveCount(ctx, allLeavers), n.restoreSiteArchives(ctx, allLeavers))
+	err = errors.Join(err, n.restoreArchiveCount(ctx, allLeavers))
 	// No host has recorded the drain of these. Their eviction may need a leaver that waitForDepartures restarts.
 	uncontrolled := filterSlice(leavers, isUncontrolled)
 	err = errors.Join(err, n.RecordEvent(events.Event{Action: events.Drain, Nodes: inventory.ListNames(uncontrolled)}),
@@ -134,19 +130,17 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 		return err
 	}
 	n.retireUnwritableLeavers(ctx, leavers)
-	// The chain has the leave of each other node.
-	retireErr := n.retireArchives(ctx, inventory.ListNames(filterSlice(leavers, func(status NodeStatus) bool {
-		return !status.Archive && (!status.IsCastingVotes() || isUncontrolled(status))
-	})))
+	// An archive node that left by itself has also left the archive set.
+	archiveNames := inventory.ListNames(filterSlice(allLeavers, func(status NodeStatus) bool { return status.Archive }))
 	err = n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.State, entry.Owner = inventory.Drained, process.Identity{} })
-	return errors.Join(err, retireErr, n.RecordEvent(events.Event{Action: events.Leave, Nodes: names}), n.retireArchives(ctx, names))
+	return errors.Join(err, n.RecordEvent(events.Event{Action: events.Leave, Nodes: names}), n.RemoveArchives(ctx, archiveNames))
 }
 
-// handOverAndAskToLeave returns the results of handOverHistory, and of the drain action on those
+// handOverAndAskToLeave returns the results of waitForCopies, and of the drain action on those
 // leavers that a host controls.
 func (n *Network) handOverAndAskToLeave(ctx context.Context, names []string) (leavers []NodeStatus, asked []string, err error) {
 	for {
-		if leavers, err = n.handOverIntactHistory(ctx, names); err != nil {
+		if leavers, err = n.waitForIntactCopies(ctx, names); err != nil {
 			return nil, nil, err
 		}
 		if err := n.markUnwritableLeavers(ctx, leavers); err != nil {
@@ -192,10 +186,8 @@ func (n *Network) waitForDepartures(ctx context.Context, names []string) error {
 		} else if err != nil {
 			return err
 		}
-		if _, err = n.applyAction(ctx, host.ActionRequest{Action: host.Retire, Names: inventory.ListNames(remaining)}); err != nil {
-			return err
-		}
-		return n.retireArchives(ctx, inventory.ListNames(remaining))
+		_, err = n.applyAction(ctx, host.ActionRequest{Action: host.Retire, Names: inventory.ListNames(remaining)})
+		return err
 	}
 }
 
@@ -221,14 +213,13 @@ func (n *Network) waitForRunningLeavers(ctx context.Context, names []string, res
 		if len(restartable) > 0 || status.State == inventory.Drained || hasFailed(status) {
 			return true
 		}
-		if isStuck := leavers.shouldRetire(status, time.Now(), observeNetwork); !isStuck || !mayHoldUnsentTransfers(status) {
-			return isStuck
-		}
-		if !isReported[status.Name] {
+		shouldRetire := leavers.shouldRetire(status, time.Now(), observeNetwork)
+		if leavers.isBehind(status.Name) && status.Detail.PendingTransfers > 0 && !isReported[status.Name] {
 			isReported[status.Name] = true
-			n.ReportProgress("%s is outside the roster and has %d pending transfers: repair its link or disk, or drop them with 'snownet fault kill %[1]s'", status.Name, status.Detail.PendingTransfers)
+			n.ReportProgress("%s is outside the roster and has %d pending transfers. Unless its link or disk is repaired within %s, it stops, and its clients must resend them",
+				status.Name, status.Detail.PendingTransfers, leaverPendingTimeout)
 		}
-		return false
+		return shouldRetire
 	})
 	if err == nil && len(restartable) > 0 {
 		exited := slices.Collect(maps.Values(restartable))

@@ -198,11 +198,12 @@ func TestSilentArchiveThatAnotherDirectoryPromotedIsNotDrained(t *testing.T) {
 			_, err := network.Up(t.Context(), UpOptions{NodeCount: 5, AccountCount: 10, ArchiveCount: new(0), HostAddresses: []string{kept.address, silent.address}})
 			require.NoError(t, err)
 			peerDirectory := getStatuses(t, network)[0].DataDirectory
-			require.NoError(t, attachNetwork(t, network).assignArchiveRole(t.Context(), []string{"n1"}))
+			_, err = attachNetwork(t, network).callHostsWithAction(t.Context(), host.ActionRequest{Action: host.Promote, Names: []string{"n1"}})
+			require.NoError(t, err)
 			if isObserved {
 				getStatuses(t, network)
 			} else {
-				require.NoError(t, statefile.WriteJSON(filepath.Join(peerDirectory, hosttest.StatusFileName), map[string][]string{"known_archives": {"n1"}}))
+				require.NoError(t, statefile.WriteJSON(filepath.Join(peerDirectory, hosttest.StatusFileName), map[string]client.ArchiveSet{"archive_set": {Members: []client.Archive{{Name: "n1"}}}}))
 			}
 			silent.stop()
 			current, err := network.GetInventory(t.Context())

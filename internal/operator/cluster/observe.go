@@ -221,17 +221,6 @@ func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 	}
 }
 
-// markKnownArchives takes the archive role of the nodes that no host reports on from the statuses of their peers.
-func markKnownArchives(statuses []NodeStatus) {
-	isArchive := map[string]bool{}
-	for _, status := range filterSlice(statuses, func(status NodeStatus) bool { return status.Detail != nil }) {
-		maps.Copy(isArchive, buildSet(status.Detail.KnownArchives))
-	}
-	for index, status := range statuses {
-		statuses[index].Archive = status.Archive || status.IsPresent() && isUncontrolled(status) && isArchive[status.Name]
-	}
-}
-
 // queryHosts returns the hosts' reports, and passes each one to visit as it arrives. A host that is not
 // in namesByHost reports on all its nodes.
 func (n *Network) queryHosts(ctx context.Context, group hostGroup, namesByHost map[string][]string, limits statusLimits, visit func([]host.NodeStatus)) (map[string][]host.NodeStatus, map[string]error) {

@@ -95,18 +95,17 @@ func (n *Network) RemoveHosts(ctx context.Context, references []string, force bo
 	if err := n.publishSettings(ctx, remaining); err != nil {
 		return removed, err
 	}
-	if force {
-		if err := n.replaceArchivesOfHosts(ctx, addresses); err != nil {
-			return removed, err
-		}
+	archiveNames, err := n.replaceArchivesOfHosts(ctx, addresses)
+	if err != nil {
+		return removed, err
 	}
 	if err := cmp.Or(n.uninstallHosts(ctx, n.newHostGroup(current, addresses), force), context.Cause(ctx)); err != nil {
 		return removed, err
 	}
-	if err := n.retireArchivesOfHosts(ctx, addresses, force); err != nil {
+	if err := n.forgetHosts(ctx, addresses); err != nil {
 		return removed, err
 	}
-	return removed, n.forgetHosts(ctx, addresses)
+	return removed, n.RemoveArchives(ctx, archiveNames)
 }
 
 // forgetHostAliases forgets those of addresses that lead to the same agent as a host that stays, which
@@ -234,16 +233,8 @@ func (n *Network) uninstallHosts(ctx context.Context, group hostGroup, force boo
 
 // forgetHosts removes the hosts at addresses, and their nodes, from the state.
 func (n *Network) forgetHosts(ctx context.Context, addresses []string) error {
-	current, err := n.readState()
-	if err != nil {
-		return err
-	}
-	removed := filterSlice(current.Nodes, func(entry nodeEntry) bool { return slices.Contains(addresses, entry.Host) })
-	if err := n.retireArchives(ctx, mapSlice(removed, func(entry nodeEntry) string { return entry.Name })); err != nil {
-		return err
-	}
 	var remaining []string
-	err = n.updateState(ctx, func(current *state) error {
+	err := n.updateState(ctx, func(current *state) error {
 		current.Nodes = filterSlice(current.Nodes, func(entry nodeEntry) bool { return !slices.Contains(addresses, entry.Host) })
 		current.Hosts = filterSlice(current.Hosts, func(record inventory.HostRecord) bool { return !slices.Contains(addresses, record.Address) })
 		if remaining = mapSlice(current.Hosts, func(record inventory.HostRecord) string { return record.Address }); len(remaining) == 0 {

@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
@@ -80,8 +79,6 @@ type state struct {
 	EstablishedReleases releaseHistory `json:"established_releases,omitempty"`
 	// RejectedRelease has proposed an invalid block. It is cleared once no node runs it.
 	RejectedRelease string `json:"rejected_release,omitempty"`
-	// LostArchives has the position at which each of the last archive nodes was drained or removed. The map is never modified.
-	LostArchives map[string]nodeconfig.ChainPosition `json:"lost_archives,omitempty"`
 	// Announcements are those that this directory's commands have not withdrawn yet. Its elements are never modified.
 	Announcements []announcementEntry `json:"announcements,omitempty"`
 	// ReplacedHostIDs are those of the machines whose address and nodes another one has taken.

@@ -1,14 +1,12 @@
 package cluster
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestLeaverIsRetiredOnlyIfTheChainAdvancesWithoutIt(t *testing.T) {
@@ -38,64 +36,22 @@ func TestLeaverIsRetiredOnlyIfTheChainAdvancesWithoutIt(t *testing.T) {
 	}
 }
 
-func TestOnlyAConnectedLeaverWithADiskFaultHasSentItsPendingTransfers(t *testing.T) {
+func TestLeaverWithPendingTransfersIsRetiredAtTheirTimeout(t *testing.T) {
 	t.Parallel()
-	const fullDisk = "the disk of /data is full; the node resumes by itself once space is freed"
-	for _, test := range []struct {
-		detail   client.Status
-		cuts     []uint64
-		expected bool
-	}{
-		{client.Status{}, []uint64{1}, false},
-		{client.Status{PendingTransfers: 1}, nil, true},
-		{client.Status{PendingTransfers: 1, Reason: fullDisk}, nil, false},
-		{client.Status{PendingTransfers: 1, Reason: fullDisk}, []uint64{1}, true},
-		{client.Status{PendingTransfers: 1, Reason: fullDisk, LiveCount: 1, RosterSize: 5}, nil, true},
-		{client.Status{PendingTransfers: 1, Reason: fullDisk, LiveCount: 4, RosterSize: 5}, nil, false},
-		{client.Status{PendingTransfers: 1, Warnings: []string{"a write to /data has not finished after 9s"}}, nil, false},
+	for name, detail := range map[string]client.Status{
+		"cut off":      {PendingTransfers: 1, LiveCount: 1, RosterSize: 5},
+		"full disk":    {PendingTransfers: 1, Reason: "the disk of /data is full", LiveCount: 4, RosterSize: 5},
+		"stale roster": {PendingTransfers: 147, Reason: "the disk of /data is full", LiveCount: 1, RosterSize: 6},
 	} {
-		var status NodeStatus
-		status.Detail, status.Cuts = &test.detail, test.cuts
-		require.Equal(t, test.expected, mayHoldUnsentTransfers(status), "%+v", test)
+		var leaver, peer NodeStatus
+		leaver.Name, leaver.AcceptedHeight, leaver.Detail = "n5", 22, &detail
+		peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 188, &client.Status{LiveCount: 1, RosterSize: 1}
+		observed := observation{isMember: map[string]bool{"n0": true}}
+		observed.Nodes = []NodeStatus{peer, leaver}
+		tracker, startedAt := leaverTracker{}, time.Now()
+		const timeout = stuckLeaverTimeout + leaverPendingTimeout
+		for _, elapsed := range []time.Duration{0, stuckLeaverTimeout, timeout - time.Millisecond, timeout} {
+			require.Equal(t, elapsed == timeout, tracker.shouldRetire(leaver, startedAt.Add(elapsed), func() observation { return observed }), "%s after %s", name, elapsed)
+		}
 	}
-}
-
-func TestReconnectedLeaverIsRetiredOnlyAfterTheResendTimeout(t *testing.T) {
-	t.Parallel()
-	var leaver, peer NodeStatus
-	leaver.Name, leaver.AcceptedHeight, leaver.Detail = "n2", 40, &client.Status{PendingTransfers: 1, Reason: "the disk of /data is full", RosterSize: 5}
-	peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 50, &client.Status{}
-	observed := observation{isMember: map[string]bool{"n0": true}}
-	observed.Nodes = []NodeStatus{peer, leaver}
-	tracker, startedAt := leaverTracker{}, time.Now()
-	shouldStop := func(elapsed time.Duration, liveCount int) bool {
-		leaver.Detail.LiveCount = liveCount
-		return tracker.shouldRetire(leaver, startedAt.Add(elapsed), func() observation { return observed }) && !mayHoldUnsentTransfers(leaver)
-	}
-	for _, elapsed := range []time.Duration{0, 10 * time.Second, 20 * time.Second} {
-		require.False(t, shouldStop(elapsed, 1))
-	}
-	require.False(t, shouldStop(21*time.Second, 5))
-	require.True(t, shouldStop(20*time.Second+leaverResendTimeout, 5))
-}
-
-// The status is the one that a connected node with a full disk reports after five of six nodes have left the roster.
-func TestConnectedLeaverWithAStaleRosterIsRetired(t *testing.T) {
-	t.Parallel()
-	var leaver, peer NodeStatus
-	leaver.Name, leaver.AcceptedHeight = "n5", 22
-	leaver.Detail = &client.Status{PendingTransfers: 147, Reason: "the disk of /data is full", LiveCount: 1, RosterSize: 6}
-	peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 188, &client.Status{LiveCount: 1, RosterSize: 1}
-	observed := observation{isMember: map[string]bool{"n0": true}}
-	observed.Nodes = []NodeStatus{peer, leaver}
-	tracker, startedAt, isStuck := leaverTracker{}, time.Now(), false
-	for _, elapsed := range []time.Duration{0, 20 * time.Second, 40 * time.Second} {
-		isStuck = tracker.shouldRetire(leaver, startedAt.Add(elapsed), func() observation { return observed })
-	}
-	require.True(t, isStuck)
-	var violation error
-	if mayHoldUnsentTransfers(leaver) {
-		violation = errors.New("n5 counts as cut off, so the drain waits for its pending transfers")
-	}
-	knownissue.ExpectFailure(t, "drain-waits-behind-stale-roster", violation)
 }

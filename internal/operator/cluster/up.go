@@ -60,7 +60,6 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 		return nil, err
 	}
 	statuses := observed.Nodes
-	n.refreshArchiveNames(ctx, statuses)
 	if options.ToRelease != "" {
 		if statuses, err = n.stopOtherReleases(ctx, options.ToRelease, statuses); err != nil {
 			return nil, err
@@ -76,7 +75,7 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
 		return nil, err
 	}
-	n.applyPendingPromotions(ctx, statuses)
+	n.applyArchiveSettings(ctx, statuses)
 	// The nodes that serve now are the evidence against their other copies.
 	var sources []nodeCopy
 	if current, err := n.readState(); err == nil && current.needsCopySelection(statuses, observed.unlistedCopies) {

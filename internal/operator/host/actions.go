@@ -126,8 +126,6 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		}
 		current.RuleRequest = request.RuleRequest
 		return current.publishControl()
-	case UpdateArchives:
-		return current.publishArchiveNames(request.ArchiveNames)
 	case Promote:
 		current.Archive = true
 		return current.publishControl()
@@ -180,7 +178,6 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if len(request.BootstrapAddresses) > 0 {
 		config.BootstrapAddresses = slices.DeleteFunc(slices.Clone(request.BootstrapAddresses), func(address string) bool { return address == current.PeerAddress })
 	}
-	current.updateArchiveNames(request.ArchiveNames)
 	if err := errors.Join(l.writeConfig(current, config), current.writeControl()); err != nil {
 		return err
 	}

@@ -156,8 +156,6 @@ const (
 	Retire Action = "retire"
 	// Promote makes the node an archive node.
 	Promote Action = "promote"
-	// UpdateArchives gives the node ActionRequest.ArchiveNames.
-	UpdateArchives Action = "update_archives"
 	// RequestRules makes the node pass ActionRequest.RuleRequest on to the chain, until it gets another or starts again.
 	RequestRules Action = "request_rules"
 	// Delete kills the node and deletes all its files.
@@ -178,8 +176,6 @@ type ActionRequest struct {
 	Release   string               `json:"release,omitempty"`
 	Cut       uint64               `json:"cut,omitempty"`
 	LinkFault nodeconfig.LinkFault `json:"link_fault,omitzero"`
-	// ArchiveNames is the argument of UpdateArchives. A node that starts gets it too.
-	ArchiveNames nodeconfig.ArchiveNames `json:"archive_names,omitzero"`
 	// RuleRequest is the argument of RequestRules.
 	RuleRequest nodeconfig.RuleRequest `json:"rule_request,omitzero"`
 	// CommandStart, if it is before the host's last RecordStopTask, keeps any node from starting.

@@ -48,12 +48,11 @@ type record struct {
 	Process process.Identity `json:"process,omitzero"`
 	// ProcessDirectory is the node's directory when Process started. A move keeps it, and a copy does
 	// not. The first release did not record it.
-	ProcessDirectory fileIdentity            `json:"process_directory,omitzero"`
-	Cuts             []uint64                `json:"cuts,omitempty"`
-	LinkFaults       []nodeconfig.LinkFault  `json:"link_faults,omitempty"`
-	Draining         bool                    `json:"draining,omitempty"`
-	RuleRequest      nodeconfig.RuleRequest  `json:"rule_request,omitzero"`
-	ArchiveNames     nodeconfig.ArchiveNames `json:"archive_names,omitzero"`
+	ProcessDirectory fileIdentity           `json:"process_directory,omitzero"`
+	Cuts             []uint64               `json:"cuts,omitempty"`
+	LinkFaults       []nodeconfig.LinkFault `json:"link_faults,omitempty"`
+	Draining         bool                   `json:"draining,omitempty"`
+	RuleRequest      nodeconfig.RuleRequest `json:"rule_request,omitzero"`
 
 	directory string
 }
@@ -202,8 +201,7 @@ func (r *record) hasDrained() bool { return statefile.Exists(r.getPath(nodeconfi
 // writeControl derives the control file from the record. Cut IDs are random, so two nodes have the
 // same sum only if they are in the same cuts.
 func (r *record) writeControl() error {
-	control := nodeconfig.Control{LinkFaults: r.LinkFaults, Drain: r.Draining, Archive: r.Archive, RuleRequest: r.RuleRequest, ArchiveNames: r.ArchiveNames}
-	control.RetiredArchives = r.readRetiredArchives()
+	control := nodeconfig.Control{LinkFaults: r.LinkFaults, Drain: r.Draining, Archive: r.Archive, RuleRequest: r.RuleRequest}
 	for _, cut := range r.Cuts {
 		control.PartitionSide += cut
 	}

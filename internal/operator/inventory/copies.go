@@ -25,7 +25,7 @@ func (i Inventory) listCopies(names []string, includesLaterBlocks bool) Copies {
 		if includesLaterBlocks && holder.IsServing() {
 			ranges = append(ranges, client.HeightRange{First: holder.AcceptedHeight + 1, Last: maxHeight})
 		}
-		if held = append(held, ranges...); holder.Detail.Archive {
+		if held = append(held, ranges...); holder.isRegisteredArchive() {
 			archived = append(archived, ranges...)
 		}
 	}

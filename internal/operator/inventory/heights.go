@@ -96,23 +96,12 @@ func (s NodeStatus) HasOpenGaps() bool {
 	return len(held) > 0 && len(Heights{{First: 1, Last: held[len(held)-1].Last}}.subtractRanges(slices.Concat(held, s.Detail.LostRanges))) > 0
 }
 
-// ListMissingHeights returns the accepted heights that no answering node holds.
+// ListMissingHeights returns the accepted heights that are not discarded, and that no answering node holds.
 func (i Inventory) ListMissingHeights() Heights {
 	acceptedHeight, _ := i.GetHead()
-	var held []client.HeightRange
+	held := slices.Clone(i.GetArchiveSet().Discarded)
 	for _, status := range i.Nodes {
 		held = append(held, status.ListHeldHeights()...)
 	}
 	return Heights{{First: 1, Last: acceptedHeight}}.subtractRanges(held)
-}
-
-// ExcludeAbsentHeights returns heights without those that the named node has told an archive node that it lacks.
-// Other lost heights stay, since an archive node does not ask a node that was evicted before the loss.
-func (i Inventory) ExcludeAbsentHeights(name string, heights Heights) Heights {
-	for _, status := range i.Nodes {
-		if status.Detail != nil && slices.Contains(status.Detail.LossWitnesses, name) {
-			heights = heights.subtractRanges(status.Detail.LostRanges)
-		}
-	}
-	return heights
 }

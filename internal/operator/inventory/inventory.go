@@ -84,21 +84,6 @@ func (i Inventory) ListUnknownHosts() []string {
 	return slices.Sorted(maps.Keys(unknown))
 }
 
-// MayHaveArchive is MayListArchive, but also holds if a node waits for an archive node that has not drained. That one
-// may be unlisted, or have got its role from another directory.
-func (i Inventory) MayHaveArchive() bool {
-	return i.MayListArchive() || slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool {
-		return status.Detail != nil && i.ContainsUndrained(status.Detail.KnownArchives)
-	})
-}
-
-// ContainsUndrained reports whether one of names is not that of a drained node.
-func (i Inventory) ContainsUndrained(names []string) bool {
-	return slices.ContainsFunc(names, func(name string) bool {
-		return !slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool { return status.Name == name && status.State == Drained })
-	})
-}
-
 // MayListArchive reports whether an archive node is present, or may be among the nodes whose role is unknown.
 func (i Inventory) MayListArchive() bool {
 	return i.ArchiveCount > 0 && len(i.ListUnknownHosts()) > 0 || slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool {

@@ -88,7 +88,7 @@ func newHistoryError(name string, heights Heights) error {
 
 // FindSoleHeights returns the first named node with blocks that the other nodes are not known to
 // keep, and those heights. The blocks of an archive node count as kept only by another archive node,
-// because the rest prune theirs. A named node without HasHistoryReport may hold every height that it has not denied.
+// because the rest prune theirs. A named node without HasHistoryReport may hold every height that is not discarded.
 func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights) {
 	leaving, _ := i.splitNodes(names)
 	reportedCopies, liveCopies := i.listCopies(names, false), i.ListCopies(names)
@@ -98,7 +98,7 @@ func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights
 		}
 		copies := liveCopies
 		if heights = leaver.ListHeldHeights(); !leaver.HasHistoryReport() {
-			heights = i.listPossibleHeights(leaver.Name)
+			heights = i.listPossibleHeights()
 		} else if !leaver.IsCastingVotes() || leaver.Health == client.HealthStalled {
 			copies = reportedCopies
 		}
@@ -109,10 +109,10 @@ func (i Inventory) FindSoleHeights(names []string) (name string, heights Heights
 	return "", nil
 }
 
-// listPossibleHeights returns the heights that the named node may hold if it lacks HasHistoryReport.
-func (i Inventory) listPossibleHeights(name string) Heights {
+// listPossibleHeights returns the heights that a node without HasHistoryReport may hold, and that the network still keeps.
+func (i Inventory) listPossibleHeights() Heights {
 	acceptedHeight, _ := i.GetHead()
-	return i.ExcludeAbsentHeights(name, Heights{{First: 1, Last: max(1, acceptedHeight)}})
+	return Heights{{First: 1, Last: max(1, acceptedHeight)}}.Subtract(i.GetArchiveSet().Discarded)
 }
 
 // CanRecover returns nil if a new epoch cannot run beside the old one: the members that are not

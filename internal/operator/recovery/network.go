@@ -14,7 +14,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -301,11 +300,8 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again, and name a node whose disk cannot be repaired with --destroyed", err)
 	}
-	if err := r.network.ReplaceLostArchives(ctx, r.guard.Inventory, r.guard.listLostNodes(), slices.Collect(maps.Keys(r.report.Unreadable)), plan.Survivors); err != nil {
+	if err := r.network.ReplaceLostArchives(ctx, r.guard.Inventory, r.guard.listLostNodes(), plan.Survivors); err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again", err)
-	}
-	if err := r.network.RetireLostNodes(ctx, r.guard.listLostNodes(), nodeconfig.ChainPosition{Epoch: plan.Epoch, Height: plan.Height}); err != nil {
-		r.network.ReportProgress("%v. Run 'snownet host remove'", err)
 	}
 	return context.Cause(ctx)
 }

@@ -51,3 +51,6 @@ func Merge(lists ...[]Range) (merged []Range) {
 	}
 	return merged
 }
+
+// Intersect returns the heights that are in both a and b. All three ascend.
+func Intersect(a, b []Range) []Range { return Subtract(a, Subtract(a, b)) }

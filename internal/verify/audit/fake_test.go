@@ -55,8 +55,7 @@ type fakeNode struct {
 	lostHeight   uint64
 	lookupStatus string
 	// The status reports these unchanged too.
-	evictedNodes, lossWitnesses []string
-	lostRanges                  []client.HeightRange
+	knownArchives []string
 	// editPage changes the answer to a request for the account table.
 	editPage func(client.AccountPage) any
 }
@@ -358,8 +357,8 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		}
 		return []any{client.Status{
 			Archive: node.isArchive, HistoryRanges: ranges, Disagreement: node.disagreement, Epoch: node.epoch,
-			EvictedNodes: node.evictedNodes, LossWitnesses: node.lossWitnesses, LostRanges: node.lostRanges,
-			Name: node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
+			KnownArchives: node.knownArchives,
+			Name:          node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
 			AcceptedHeight: height, AcceptedBlockID: n.getHeadID(node), Digest: n.getHeadID(node) + node.digestSuffix,
 			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting,
 		}}

@@ -80,11 +80,11 @@ func (a *auditor) checkHistory() {
 			silentArchive = node.Name
 		}
 	}
-	if answeringArchive == "" { // Only an archive node that answers names the evicted nodes.
+	if answeringArchive == "" { // Only an archive node that answers has searched its peers.
 		silentArchive = cmp.Or(silentArchive, emptyArchive)
 	}
 	for _, gap := range listGaps(ranges) {
-		switch holders := listPossibleHolders(gap, hasReportByName, archiveStatuses); {
+		switch holders := listPossibleHolders(hasReportByName, archiveStatuses); {
 		case silentArchive != "":
 			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: silentArchive, Height: gap.First},
 				"no node that answers stores heights %d to %d: start the archive node %s", gap.First, gap.Last, silentArchive)
@@ -98,18 +98,14 @@ func (a *auditor) checkHistory() {
 	}
 }
 
-// listPossibleHolders returns the sorted names of the nodes without a report that may store some of gap: the
-// listed ones and the evicted ones, except those that have told an archive node that they lack it.
-func listPossibleHolders(gap client.HeightRange, hasReportByName map[string]bool, archiveStatuses []client.Status) []string {
-	names, witnesses := slices.Collect(maps.Keys(hasReportByName)), []string(nil)
+// listPossibleHolders returns the sorted names of the nodes without a report: the listed ones, and those of the archive set.
+func listPossibleHolders(hasReportByName map[string]bool, archiveStatuses []client.Status) []string {
+	names := slices.Collect(maps.Keys(hasReportByName))
 	for _, status := range archiveStatuses {
-		names = append(names, status.EvictedNodes...)
-		if slices.ContainsFunc(status.LostRanges, func(lost client.HeightRange) bool { return lost.First <= gap.First && gap.Last <= lost.Last }) {
-			witnesses = append(witnesses, status.LossWitnesses...)
-		}
+		names = append(names, status.KnownArchives...)
 	}
 	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return hasReportByName[name] || slices.Contains(witnesses, name) })
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return hasReportByName[name] })
 }
 
 // sampledBlock is what source said about the block at height.

@@ -3,7 +3,6 @@ package audit
 import (
 	"testing"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -16,13 +15,10 @@ func TestBlocksAreNotLostWhileASilentNodeMayStoreThem(t *testing.T) {
 	}
 	checkIncomplete(t, n.runAudit(), durability, "heights 1 to 2: start or drain n4")
 
-	archive.lostRanges, archive.lossWitnesses = []client.HeightRange{{First: 2, Last: 2}}, []string{holder.name}
-	checkIncomplete(t, n.runAudit(), durability, "start or drain n4")
-
-	archive.lostRanges[0].First = 1
+	holder.isWiped = true
 	checkVerdict(t, n.runAudit(), durability, finding.Fail, "heights 1 to 2 are lost")
 
-	archive.evictedNodes = []string{"n1", "unlisted"}
+	archive.knownArchives = []string{"n1", "unlisted"}
 	checkIncomplete(t, n.runAudit(), durability, "start or drain unlisted")
 }
 

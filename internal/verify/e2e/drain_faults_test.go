@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestDrainRestartsCrashedLeaversThatTheQuorumNeeds(t *testing.T) {
@@ -62,15 +61,10 @@ func startPartitionedDrain(t *testing.T, isDecidedElsewhere bool) (n *testNetwor
 	return n, drain, pending.ID
 }
 
-func TestDrainDoesNotWaitForTransfersThatAreDecidedElsewhere(t *testing.T) {
-	n, drain, _ := startPartitionedDrain(t, true)
-	var violation error
-	if !drain.hasExited() {
-		violation = fmt.Errorf("the drain waits for a decided transfer: %s", drain.formatOutput())
-	}
-	n.runCommand("fault kill n5")
+func TestDrainOfAPartitionedNodeEndsWithoutAHeal(t *testing.T) {
+	_, drain, _ := startPartitionedDrain(t, true)
 	drain.expectExit(0)
-	knownissue.ExpectFailure(t, "drain-waits-for-decided-transfers", violation)
+	require.Contains(t, drain.formatOutput(), "its clients must resend them")
 }
 
 func TestDrainWaitsForPendingTransfersOfAPartitionedNode(t *testing.T) {

@@ -257,3 +257,6 @@ func (n *Node) ListEndpoints() (endpoints []client.Endpoint) {
 	n.update(func() { endpoints = n.network.ListEndpoints() })
 	return endpoints
 }
+
+// ChangeArchives implements api.Backend. No token is valid.
+func (n *Node) ChangeArchives(client.ArchiveChange) error { return api.ErrForbidden }

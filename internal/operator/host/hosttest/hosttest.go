@@ -119,6 +119,10 @@ func runMock(configPath string) error {
 	var control atomic.Pointer[nodeconfig.Control]
 	control.Store(&nodeconfig.Control{})
 	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/archives" {
+			serveArchiveChange(config, writer, request)
+			return
+		}
 		if block, err := os.ReadFile(filepath.Join(config.DataDirectory, BlockFileName)); err == nil && strings.HasPrefix(request.URL.Path, "/v1/blocks/") {
 			_, _ = writer.Write(block)
 			return
@@ -148,8 +152,6 @@ func runMock(configPath string) error {
 const (
 	// FullHistoryFileName, in the data directory, makes a mock report every block, whatever its role.
 	FullHistoryFileName = "full-history"
-	// EvictedNodesFileName, in the data directory, holds the JSON of the mock's Status.EvictedNodes.
-	EvictedNodesFileName = "evicted-nodes.json"
 	// StatusFileName, in the data directory, holds JSON fields that replace those of the mock's Status.
 	StatusFileName = "status.json"
 	// BlockFileName, in the data directory, holds the JSON that the mock returns for every block.
@@ -163,7 +165,7 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 	}
 	status := client.Status{
 		PID: os.Getpid(), GenesisHash: config.GenesisHash.String(), Name: config.Name, Site: config.Site, Release: config.Release, Health: client.HealthServing,
-		Member: true, Voting: true, Archive: control.Archive, HistoryFromHeight: prunedHistoryHeight, KnownArchives: control.KnownArchives,
+		Member: true, Voting: true, Archive: control.Archive, HistoryFromHeight: prunedHistoryHeight,
 		AcceptedHeight: uint64(time.Now().UnixMilli()), RosterSize: countFiles(filepath.Base(config.LogFile)) - countFiles(nodeconfig.DrainedFileName),
 		Rules:    &client.RuleStatus{InForce: 2, Highest: 3},
 		Counters: map[string]uint64{"partition_side": control.PartitionSide, "proposed_blocks": 1},
@@ -174,7 +176,7 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 	if control.Archive && !statefile.Exists(filepath.Join(config.DataDirectory, NoBackfillFileName)) || statefile.Exists(filepath.Join(config.DataDirectory, FullHistoryFileName)) {
 		status.HistoryFromHeight = 1
 	}
-	status.EvictedNodes, _ = statefile.ReadJSON[[]string](filepath.Join(config.DataDirectory, EvictedNodesFileName))
+	status.ArchiveSet = readArchiveSet(config, status.AcceptedHeight)
 	status.Demotions, _ = statefile.ReadJSON[[]client.Demotion](filepath.Join(config.DataDirectory, DemotionsFileName))
 	status.InvalidProposals, _ = statefile.ReadJSON[[]client.InvalidProposal](filepath.Join(config.DataDirectory, InvalidProposalsFileName))
 	status.StartedAtUnixMs = startedAt.UnixMilli()

@@ -1,14 +1,12 @@
 package cluster
 
 import (
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 func TestUnreadableArchiveDoesNotPreventASuccessor(t *testing.T) {
@@ -19,9 +17,9 @@ func TestUnreadableArchiveDoesNotPreventASuccessor(t *testing.T) {
 	require.NoError(t, err)
 	current.Nodes[1].Archive = true
 
-	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n1"}, nil, []string{"n2"}))
+	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n1"}, []string{"n0", "n2"}))
 	require.False(t, getStatuses(t, network)[2].Archive, "n0 is an intact archive node")
-	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n1"}, []string{"n0"}, []string{"n2"}))
+	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n1"}, []string{"n2"}))
 	require.True(t, getStatuses(t, network)[2].Archive)
 }
 
@@ -30,9 +28,10 @@ func TestFailedPromotionListsNoArchiveNode(t *testing.T) {
 	network := newNetwork(t)
 	first, second := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 2, first, second)
-	successors := getStatuses(t, network)[1:]
+	statuses := getStatuses(t, network)
 	second.stop()
-	require.Error(t, network.promoteNodes(t.Context(), successors))
+	_, err := network.promoteSuccessors(t.Context(), inventory.Inventory{Nodes: statuses}, statuses[:1])
+	require.Error(t, err)
 	require.False(t, getStatuses(t, network)[1].Archive)
 }
 
@@ -43,7 +42,7 @@ func TestLostNodeWithAnUnknownRoleGetsASuccessor(t *testing.T) {
 	current, err := network.GetInventory(t.Context())
 	require.NoError(t, err)
 	current.Nodes[0].Archive, current.Nodes[0].Unmanaged = false, true
-	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n0"}, nil, []string{"n1"}))
+	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n0"}, []string{"n1"}))
 	require.True(t, getStatuses(t, network)[1].Archive)
 }
 
@@ -51,12 +50,10 @@ func TestLostArchiveThatAnotherDirectoryPromotedGetsASuccessor(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		archiveCount int
-		seenAtJSON   string
 		isPromoted   bool
 	}{
-		"no archive":         {0, `{}`, false},
-		"known to a disk":    {0, `{"n0": "2026-01-01T00:00:00Z"}`, true},
-		"required, unlisted": {1, `{}`, true},
+		"no archive":         {0, false},
+		"required, unlisted": {1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -65,8 +62,7 @@ func TestLostArchiveThatAnotherDirectoryPromotedGetsASuccessor(t *testing.T) {
 			current, err := network.GetInventory(t.Context())
 			require.NoError(t, err)
 			current.ArchiveCount = test.archiveCount
-			require.NoError(t, statefile.Write(filepath.Join(current.Nodes[1].DataDirectory, nodeconfig.ArchiveFileName), []byte(`{"seen_at": `+test.seenAtJSON+`}`)))
-			require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n0"}, nil, []string{"n1"}))
+			require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n0"}, []string{"n1"}))
 			require.Equal(t, test.isPromoted, getStatuses(t, network)[1].Archive)
 		})
 	}

@@ -1,0 +1,96 @@
+package cluster
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/statefile"
+)
+
+// startWithDeadArchive returns four mocks. The host of the archive node n0, which has no other node, is silent.
+func startWithDeadArchive(t *testing.T) (network *Network, dead, kept *testAgent) {
+	network = newNetwork(t)
+	dead, kept = startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, dead, kept)
+	dead.stop()
+	set := client.ArchiveSet{Members: []client.Archive{{Name: "n0", Instance: "dead"}}}
+	require.NoError(t, statefile.WriteJSON(filepath.Join(kept.options.RootDirectory, "nodes", hosttest.ArchiveSetFileName), set))
+	_, err := network.Add(t.Context(), AddOptions{Count: 2})
+	require.NoError(t, err)
+	return network, dead, kept
+}
+
+func listArchiveSet(t *testing.T, network *Network) []string {
+	current, err := network.GetInventory(t.Context())
+	require.NoError(t, err)
+	return mapSlice(current.GetArchiveSet().Members, func(member client.Archive) string { return member.Name })
+}
+
+func TestDrainHandsOverTheRoleOfAnUnlistedArchive(t *testing.T) {
+	t.Parallel()
+	network, _, kept := startWithDeadArchive(t)
+	attached := newNetwork(t)
+	require.NoError(t, attached.Attach(t.Context(), network.getPath(OperatorFileName), []string{kept.address}))
+	_, err := attached.Drain(t.Context(), selectNames("n0"))
+	require.ErrorIs(t, err, inventory.ErrHistory)
+	require.Equal(t, []string{"n0"}, listArchiveSet(t, attached))
+	require.NoError(t, statefile.WriteJSON(filepath.Join(kept.options.RootDirectory, "nodes", "n1", "data", hosttest.FullHistoryFileName), true))
+	names, err := attached.Drain(t.Context(), selectNames("n0"))
+	requireNames(t, names, err, "n0")
+	require.Equal(t, []string{"n1"}, listArchiveSet(t, attached))
+}
+
+func TestForcedRemovalOfTheOnlyArchivePromotesASuccessor(t *testing.T) {
+	t.Parallel()
+	for name, isAttached := range map[string]bool{"listed": false, "unlisted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, dead, _ := startWithDeadArchive(t)
+			if isAttached {
+				network = attachNetwork(t, network)
+			}
+			_, err := network.Drain(t.Context(), selectNames("n0"))
+			require.ErrorIs(t, err, inventory.ErrHistory)
+			_, err = network.RemoveHosts(t.Context(), []string{dead.address}, true)
+			requireNames(t, listArchiveSet(t, network), err, "n1")
+			require.Equal(t, []string{"n1"}, findNames(t, network, func(status NodeStatus) bool { return status.Archive }))
+		})
+	}
+}
+
+func TestRemovalFromAStoppedNetworkLeavesTheArchiveInTheSet(t *testing.T) {
+	t.Parallel()
+	network, dead, _ := startWithDeadArchive(t)
+	applyFault(t, network, host.Kill, "n1", "n2", "n3")
+	_, err := network.RemoveHosts(t.Context(), []string{dead.address}, true)
+	require.NoError(t, err)
+	runUp(t, network)
+	require.Equal(t, []string{"n0", "n1"}, listArchiveSet(t, network))
+	_, err = network.Drain(t.Context(), selectNames("n0"))
+	requireNames(t, listArchiveSet(t, network), err, "n1")
+}
+
+func TestDiscardedHeightsBlockNoDrainOfASilentNode(t *testing.T) {
+	archive := NodeStatus{Node: Node{Name: "n0", State: inventory.Active, Archive: true}}
+	archive.SetDetail(&client.Status{
+		Health: client.HealthServing, Archive: true, AcceptedHeight: 30, ArchiveSet: &client.ArchiveSet{Height: 30, Members: []client.Archive{{Name: "n0"}}},
+		HistoryRanges: []client.HeightRange{{First: 10, Last: 30}}, LostRanges: []client.HeightRange{{First: 1, Last: 9}},
+	})
+	current := inventory.Inventory{Nodes: []NodeStatus{archive, {Node: Node{Name: "n1", State: inventory.Active}}}}
+	expectError := func(expected error) {
+		t.Helper()
+		require.ErrorIs(t, checkMissingHeights(current, []string{"n1"}), expected)
+		require.ErrorIs(t, checkHandOver(current, []string{"n1"}), expected)
+	}
+	expectError(inventory.ErrHistory)
+	archive.Detail.ArchiveSet.Discarded = archive.Detail.LostRanges
+	expectError(nil)
+	archive.Detail.HistoryRanges[0].First++
+	expectError(inventory.ErrHistory)
+}

@@ -1,0 +1,52 @@
+package inventory
+
+import (
+	"cmp"
+	"slices"
+
+	"rowena.example/snownet/client"
+)
+
+// FindArchiveSetSource returns the node that reports the most recent archive set, unless none reports one.
+func (i Inventory) FindArchiveSetSource() (source NodeStatus, isFound bool) {
+	sources := i.Filter(func(status NodeStatus) bool {
+		return status.Detail != nil && status.Detail.ArchiveSet != nil && status.getRecency() > RecencyDiverged
+	})
+	if len(sources) == 0 {
+		return source, false
+	}
+	return slices.MaxFunc(sources, func(a, b NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.getRecency(), b.getRecency()), cmp.Compare(a.Detail.ArchiveSet.Height, b.Detail.ArchiveSet.Height))
+	}), true
+}
+
+// GetArchiveSet returns the most recent archive set. It is empty if no node reports one.
+func (i Inventory) GetArchiveSet() client.ArchiveSet {
+	if source, isFound := i.FindArchiveSetSource(); isFound {
+		return *source.Detail.ArchiveSet
+	}
+	return client.ArchiveSet{}
+}
+
+// MayHaveArchive is MayListArchive, but also holds if the archive set has a member, which may be unlisted.
+func (i Inventory) MayHaveArchive() bool {
+	return i.MayListArchive() || len(i.GetArchiveSet().Members) > 0
+}
+
+// ListAbsentArchives returns the names in the archive set that no present node has: each has drained, was
+// evicted after it was started by hand, or is on a host that this directory has never reached.
+func (i Inventory) ListAbsentArchives() (names []string) {
+	for _, member := range i.GetArchiveSet().Members {
+		isPresent := slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool { return status.Name == member.Name && status.State != Drained })
+		if !isPresent && !slices.Contains(names, member.Name) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// isRegisteredArchive reports whether the answering node is an archive that its own archive set does not lack.
+func (s NodeStatus) isRegisteredArchive() bool {
+	set := s.Detail.ArchiveSet
+	return s.Detail.Archive && (set == nil || slices.Contains(set.Members, client.Archive{Name: s.Name, Instance: s.Detail.Instance}))
+}
