@@ -120,7 +120,8 @@ func formatRecoveryPlan(report *recovery.Report) string {
 			lines = append(lines, fmt.Sprintf("%s: %s", group.title, inventory.FormatNames(group.names)))
 		}
 	}
-	lines = append(lines, fmt.Sprintf("Any transfer above height %d that only the lost disks knew is gone, even if it was reported accepted.", report.Height-1))
+	lines = append(lines, fmt.Sprintf("The last kept height is %d. Any transfer above it is gone, even if it was reported accepted.", report.Height-1),
+		"Make sure that no validator runs which this directory does not list.")
 	return strings.Join(lines, "\n")
 }
 

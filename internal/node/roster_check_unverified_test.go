@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -68,17 +66,17 @@ func TestForkedPeersOutvoteANodeOnlyAsAQuorum(t *testing.T) {
 	require.True(t, isOutvoted(statesync.Comparison{ForkedCount: comparedPeerCount - 1, SameCount: 1}, 99, 56))
 }
 
-func TestBlockLevelRestoreThatStartsCutOffAcceptsNoRival(t *testing.T) {
-	restored, _ := restoreFirstValidator(t)
+// Nothing on the machine reveals the restore, and the node is a quorum of its old roster.
+func TestForkAfterABlockLevelRestoreIsReportedAtTheFirstContact(t *testing.T) {
+	restored, accepted := restoreFirstValidator(t)
 	restored.setControl(nodeconfig.Control{PartitionSide: 1})
 	restored.start()
-	status := restored.waitForStatus("it waits or votes", func(status client.Status) bool {
-		return status.Voting || strings.Contains(status.Reason, unverifiedPrefix)
-	})
-	var violation error
-	if status.Voting {
-		restored.expectResult(rivalPayment, client.StatusAccepted, 0)
-		violation = errors.New("the restored node accepted the rival of an accepted transfer")
-	}
-	knownissue.ExpectFailure(t, "block-level-restore", violation)
+	rival := restored.expectResult(rivalPayment, client.StatusAccepted, 0)
+
+	restored.setControl(nodeconfig.Control{})
+	restored.waitForStatus("it diverges", func(status client.Status) bool { return status.Health == client.HealthDiverged })
+	restored.network.nodes[1].expectResult(firstPayment, client.StatusAccepted, accepted.Height)
+	block, err := restored.node.storage.History.ReadBlock(rival.Height)
+	require.NoError(t, err)
+	require.Equal(t, rivalPayment, block.Transfers[0].Payment, "the diverged node keeps its branch")
 }

@@ -7,7 +7,7 @@
 // while the keys that no readable disk holds may be a quorum.
 //
 // BuildPlan decides no block. Apply makes one atomic commit to each survivor's log. After an
-// interruption the next Plan finds the new epoch as the longest chain, with its quorum intact, and
+// interruption the next Plan finds the new epoch at the end of the chain, with its quorum intact, and
 // only copies it to the remaining survivors. If the disks that have it are unreadable, the next Plan
 // starts a later epoch: the survivors and the network's settings record each number before any disk gets it.
 package recovery
@@ -103,7 +103,7 @@ type Plan struct {
 
 	// blocks is the end of the chain. It begins right after the lowest survivor's head.
 	blocks []*chain.Block
-	// rosters are those that the longest chain has fixed for its next heights.
+	// rosters are those that the kept branch has fixed for its next heights.
 	rosters [][]chain.Validator
 	// intactKeys are those on the readable disks, except the Forked and the disputed ones.
 	intactKeys []chain.ValidatorID

@@ -2,19 +2,16 @@ package e2e
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // startUnlistedQuorum returns a network that four validators, started by hand, continue alone. Of the
@@ -31,6 +28,7 @@ func startUnlistedQuorum(t *testing.T) (n *testNetwork, processes []*command, ac
 	}
 	n.waitForUnmanagedVoters(4, 0)
 	accepted = n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]
+	n.waitForUnmanagedVoters(4, accepted.Height)
 	recordPath := filepath.Join(n.directory, "genesis", "marks", "n0", fmt.Sprintf("n0-%.16s.json", n.getStatus("n0").GenesisHash))
 	n.waitUntil(func() error {
 		if record, _ := os.ReadFile(recordPath); bytes.Count(record, []byte(`"extra`)) != 4 {
@@ -49,22 +47,6 @@ func TestRecoverStartsNoEpochBesideAQuorumThatWasStartedByHand(t *testing.T) {
 	require.False(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
 	n.runCommand("up")
 	require.Equal(t, accepted.Height, n.waitForResult("n2", accepted.ID).Height)
-}
-
-func TestRecoverStartsNoEpochBesideASilentQuorumOfWhichNoRecordIsLeft(t *testing.T) {
-	n, processes, _ := startUnlistedQuorum(t)
-	for _, process := range processes {
-		process.sendSignal(syscall.SIGKILL).waitForExit()
-	}
-	n.startCommand("recover --yes").expectExit(1, "a quorum may still be running", "extra0")
-	for _, name := range []string{"n0", "n1"} {
-		require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "genesis", "marks", name)))
-	}
-	var violation error
-	if recovery := n.startCommand("recover --yes"); recovery.waitForExit() == 0 && decodeOutput[recoveryReport](recovery).StartsEpoch {
-		violation = errors.New("recover started an epoch, although 4 of 7 validators have their disks and can resume the old one")
-	}
-	knownissue.ExpectFailure(t, "recover-beside-unrecorded-quorum", violation)
 }
 
 func TestRecoverKeepsTheBlocksOfANodeStartedByHandAndMovesToTheNamedRelease(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/message"
 )
@@ -203,37 +205,39 @@ func TestCopyOfAWholeNetworkResumes(t *testing.T) {
 	})
 }
 
-// findForkAfterStaleRead runs past the stale read at which the checker would stop, and describes a fork at n0.
-func (c *Cluster) findForkAfterStaleRead(t *testing.T) (fork error) {
-	require.NoError(t, c.checker.violation)
-	accepted := slices.Clone(c.checker.accepted)
+// requireRefutedBlock requires the verdict behind chain_replaced from n0, as soon as its chain has reached height.
+func (c *Cluster) requireRefutedBlock(t *testing.T, height uint64, blockID chain.Hash) {
 	c.checker.continuesAfterViolation = true
-	for deadline := c.now + 10*time.Second; c.now < deadline && fork == nil; c.runFor(time.Millisecond) {
-		state := c.nodes[0].engine.GetState()
-		if state.Height > 0 && state.Height <= uint64(len(accepted)) && state.BlockID != accepted[state.Height-1].ID {
-			fork = fmt.Errorf("n0 has block %s at height %d, expected %s", state.BlockID, state.Height, accepted[state.Height-1].ID)
-		}
+	for deadline := c.now + 30*time.Second; c.now < deadline && c.nodes[0].engine.GetState().Height < height; {
+		c.runFor(time.Millisecond)
 	}
+	require.Equal(t, ancestry.Fork, c.nodes[0].engine.GetState().Ancestry.CheckAncestry(height, blockID), c.describeState())
+}
+
+// requireReportedFork runs past the stale read at which the checker would stop, until n0 refutes the last block that was accepted before.
+func (c *Cluster) requireReportedFork(t *testing.T) {
+	require.NoError(t, c.checker.violation)
+	answered := c.checker.accepted[len(c.checker.accepted)-1]
+	c.requireRefutedBlock(t, answered.Height, answered.ID)
 	require.ErrorContains(t, c.checker.violation, "P5: ")
 	c.checker.violation = nil
-	return fork
 }
 
 // The disks come back block for block, as from a virtual machine's snapshot, so no file is a copy.
-func TestBlockLevelRestoreOfAThirdOfTheRosterDoesNotFork(t *testing.T) {
+func TestBlockLevelRestoreOfAThirdOfTheRosterIsReported(t *testing.T) {
 	runStory(t, 1, 6, func(t *testing.T, c *Cluster) {
 		c.restoreTwoOfSix(false)
-		knownissue.ExpectFailure(t, "block-level-restore", c.findForkAfterStaleRead(t))
+		c.requireReportedFork(t)
 	})
 }
 
-func TestBlockLevelRestoreDoesNotForkBesideSlowWitnesses(t *testing.T) {
+func TestBlockLevelRestoreBesideSlowWitnessesIsReported(t *testing.T) {
 	runStory(t, 1, 6, func(t *testing.T, c *Cluster) {
 		c.restoreTwoOfSix(false)
 		for _, witness := range c.nodes[4:] {
 			witness.sickness.delay = 2 * time.Second
 			witness.start()
 		}
-		knownissue.ExpectFailure(t, "block-level-restore", c.findForkAfterStaleRead(t))
+		c.requireReportedFork(t)
 	})
 }

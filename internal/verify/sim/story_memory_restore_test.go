@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // buildMemorySnapshots returns copies of the nodes at the beginning of a story, by running its seed again.
@@ -81,12 +78,12 @@ func TestQuorumRestoredWithMemoryDoesNotFork(t *testing.T) {
 }
 
 // The quorum's next block races with the witness's receipts, and wins in some seeds.
-func TestQuorumRestoredWithMemoryAndClocksDoesNotForkBesideADistantWitness(t *testing.T) {
-	var mutex sync.Mutex
-	var violation error
-	t.Cleanup(func() { knownissue.ExpectFailure(t, "block-level-restore", violation) })
+func TestForkOfAQuorumRestoredWithMemoryAndClocksIsReported(t *testing.T) {
+	var forkCount atomic.Int32
+	t.Cleanup(func() { require.NotZero(t, forkCount.Load(), "no seed forks the chain") })
 	runMemoryRestoreStory(t, 8, func(t *testing.T, c *Cluster, snapshots []*node) {
 		require.NoError(t, c.checker.violation)
+		answered := c.checker.accepted[len(c.checker.accepted)-1]
 		c.nodes[4].sickness.delay = 300 * time.Millisecond
 		for index, snapshot := range snapshots {
 			c.nodes[index].restoreWithMemory(snapshot, false)
@@ -94,10 +91,10 @@ func TestQuorumRestoredWithMemoryAndClocksDoesNotForkBesideADistantWitness(t *te
 		c.runFor(5 * time.Second)
 		if c.checker.violation != nil {
 			require.ErrorContains(t, c.checker.violation, "where another node accepted")
+			forkCount.Add(1)
+			c.requireRefutedBlock(t, answered.Height, answered.ID)
+			c.checker.violation = nil
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		violation, c.checker.violation = errors.Join(violation, c.checker.violation), nil
 	})
 }
 

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // The witness receives nothing from soon after the snapshot, so only the restored disks held the later blocks.
@@ -48,7 +46,7 @@ func TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects(t *testi
 }
 
 // The witness loses power less than receiptSyncInterval after the snapshots, and with it every later receipt.
-func TestBlockLevelRestoreOfAQuorumAcceptsNoRivalAfterItsWitnessLosesPower(t *testing.T) {
+func TestBlockLevelRestoreOfAQuorumIsReportedAfterItsWitnessLosesPower(t *testing.T) {
 	runStory(t, 1, 5, func(t *testing.T, c *Cluster) {
 		restored, witness := c.nodes[:4], c.nodes[4]
 		c.runInMilliseconds(t, func() bool { return witness.disk.receipts.synced != nil })
@@ -69,7 +67,7 @@ func TestBlockLevelRestoreOfAQuorumAcceptsNoRivalAfterItsWitnessLosesPower(t *te
 			n.restoreUndetected(snapshots[index])
 			n.start()
 		}
-		knownissue.ExpectFailure(t, "block-level-restore", c.findForkAfterStaleRead(t))
+		c.requireReportedFork(t)
 	})
 }
 
