@@ -260,16 +260,22 @@ func (p *Proposer) confirmTurn(parent *consensus.Node, isDue bool) bool {
 }
 
 // makeRoomAmongRacers demotes a racer as a backup steps in: one that has missed an acknowledgement or, at
-// the backup's second height in a row, the first.
+// the second height in a row that needs a backup, the first.
 func (p *Proposer) makeRoomAmongRacers(parent *consensus.Node) {
 	roles := p.peers.GetRoles()
 	if roles.Rank == 0 || !p.isConnected() || p.isDemotionLimited() {
 		return
 	}
 	index := slices.IndexFunc(roles.Proposers, func(slot roster.Slot) bool { return p.peers.HasMissedAck(p.peers.GetID(slot)) })
-	if index >= 0 || parent == p.last {
+	if index >= 0 || parent == p.last || p.isBlockOfBackup(parent) {
 		p.sendNotice(p.peers.GetID(roles.Proposers[max(index, 0)]), chain.FlagSilent)
 	}
+}
+
+// isBlockOfBackup reports whether a backup of the child's term proposed parent.
+func (p *Proposer) isBlockOfBackup(parent *consensus.Node) bool {
+	return (parent.Height+1)%proposer.GetTermLength(p.step.Parameters) != 0 &&
+		slices.ContainsFunc(p.peers.GetRoles().Backups, func(slot roster.Slot) bool { return p.peers.GetID(slot) == parent.GetHeader().Proposer })
 }
 
 // findEvidence returns the transfer on which a notice for fault rests, if it rests on one. A proposer that

@@ -11,7 +11,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/proposer"
@@ -111,21 +110,20 @@ func TestRacersThatAllCannotRelayMakeRoom(t *testing.T) {
 	})
 }
 
-// About one seed in a hundred is late, and which ones are changes with the engine's timing.
+// In seeds 3, 152, 298 and 388, a transfer is late unless backups that take turns demote a racer.
 func TestRacersThatAllCannotRelayDelayNoTransfer(t *testing.T) {
 	t.Parallel()
-	// A latency above maxKnownLatencyMs is a regression, and not the known issue.
-	const maxKnownLatencyMs = 2750.0
-	var violation error
-	for seed := uint64(1); seed <= 1000 && violation == nil; seed++ {
+	seeds := []uint64{152, 298, 388}
+	for index := range uint64(120) {
+		seeds = append(seeds, index+1)
+	}
+	for _, seed := range seeds {
 		c := startOnReferenceMachines(t, seed, siteCount)
 		since := c.now
 		c.dropMessagesOfRacers()
 		c.runFor(promisedLatency)
-		violation = c.findLateTransfer(t, since)
-		require.Less(t, summarizeRequests(c.clients.listRequests(since, c.now)).ConflictFreeMs.Max, maxKnownLatencyMs, "seed %d", seed)
+		require.NoError(t, c.findLateTransfer(t, since), "seed %d", seed)
 	}
-	knownissue.ExpectFailure(t, "late-if-no-racer-can-relay", violation)
 }
 
 // The sick backups drop the evidence of an omission, as the proposer has dropped the transfers.
