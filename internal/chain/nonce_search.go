@@ -1,6 +1,10 @@
 package chain
 
-import "rowena.example/snownet/internal/chain/wire"
+import (
+	"fmt"
+
+	"rowena.example/snownet/internal/chain/wire"
+)
 
 // FindEncodedNonceUse returns the use of key in an encoded block, given one byte for each outcome.
 // It neither hashes nor copies the transfers, so the caller must have verified a checksum of both inputs.
@@ -16,13 +20,22 @@ func FindEncodedNonceUse(encodedBlock, outcomes []byte, key NonceKey) (use Nonce
 	if transferCount := reader.ReadCount(TransferSize); transferCount != len(outcomes) {
 		reader.Fail("block %d has %d transfers, but %d outcomes", header.Height, transferCount, len(outcomes))
 	}
-	for _, outcome := range outcomes {
-		if payment, _ := readTransfer(&reader, header.Format); !isFound && payment.NonceKey() == key && Outcome(outcome).UsesNonce() {
-			use, isFound = NonceUse{Payment: payment, Height: header.Height, Outcome: Outcome(outcome)}, true
-		}
-	}
+	transactions := reader.ReadRest()
 	if err := reader.Finish(); err != nil {
 		return NonceUse{}, false, err
 	}
-	return use, isFound, nil
+	for index, outcome := range outcomes {
+		fieldsOffset := getFieldsOffset(header.Format, transactions)
+		if len(transactions) < fieldsOffset+TransferSize {
+			return NonceUse{}, false, fmt.Errorf("transfer %d of block %d is truncated", index, header.Height)
+		}
+		if decodeNonceKey(transactions[fieldsOffset:]) == key && Outcome(outcome).UsesNonce() {
+			reader = wire.NewReader(transactions[:fieldsOffset+TransferSize])
+			payment, _ := readTransfer(&reader, header.Format)
+			err := reader.Finish()
+			return NonceUse{Payment: payment, Height: header.Height, Outcome: Outcome(outcome)}, err == nil, err
+		}
+		transactions = transactions[fieldsOffset+TransferSize:]
+	}
+	return NonceUse{}, false, nil
 }

@@ -89,3 +89,15 @@ func readTransfer(reader *wire.Reader, format FormatVersion) (payment Payment, s
 	}
 	return decodePayment(data, reference), data[paymentSize:]
 }
+
+// getFieldsOffset returns the size of the tag and the reference of the first transaction in data.
+func getFieldsOffset(format FormatVersion, data []byte) int {
+	switch {
+	case format == Format0 || len(data) == 0:
+		return 0
+	case transactionTag(data[0]) == referencedTransferTag:
+		return 1 + referenceSize
+	default:
+		return 1
+	}
+}

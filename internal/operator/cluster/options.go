@@ -94,6 +94,10 @@ func (o UpOptions) Validate() error {
 // ValidateForCreation checks what matters only for a new network, before any file is written.
 func (o UpOptions) ValidateForCreation() error {
 	nodeCount, siteCount := cmp.Or(o.NodeCount, DefaultNodeCount), o.GetSiteCount()
+	// Unlike an existing genesis, a new one may not have parameters that Upgrade replaces.
+	if err := o.mergeParameters(chain.DefaultParameters()).Validate(); err != nil {
+		return OptionError{err}
+	}
 	if err := snow.CheckSafety(o.chooseGenesisParameters(), nodeCount); err != nil {
 		return OptionError{err}
 	}
