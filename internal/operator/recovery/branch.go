@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -195,7 +194,7 @@ func listBranches(chains map[chain.Hash]*Branch) (branches []Branch) {
 		branches = append(branches, *branch)
 	}
 	slices.SortFunc(branches, func(a, b Branch) int {
-		return cmp.Or(cmp.Compare(b.Head.Height, a.Head.Height), bytes.Compare(a.Head.BlockID[:], b.Head.BlockID[:]))
+		return cmp.Or(cmp.Compare(b.Head.Height, a.Head.Height), compareIDs(a.Head.BlockID, b.Head.BlockID))
 	})
 	return branches
 }

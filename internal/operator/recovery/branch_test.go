@@ -141,3 +141,21 @@ func TestSelectBranchOfRandomTrees(t *testing.T) {
 	}
 	require.Greater(t, min(counts[noConflict], counts[ConflictFork], counts[ConflictUnproven]), 100)
 }
+
+// 2,000 disks have 300 different heads, and each proves all lower ones.
+func BenchmarkSelectBranch(b *testing.B) {
+	var heads []nodeHead
+	var ids []chain.Hash
+	proofs := map[chain.Hash]Proof{}
+	for index := range 2000 {
+		head := newPathHead(strings.Repeat("a", 1+index%300))
+		if heads = append(heads, nodeHead{Head: head}); index < 300 {
+			ids = append(ids, head.BlockID)
+			proofs[head.BlockID] = Proof{Ancestors: ids}
+		}
+	}
+	for b.Loop() {
+		_, err := selectBranch(heads, proofs, chain.Hash{})
+		require.NoError(b, err)
+	}
+}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -112,7 +113,7 @@ func findBranch(ctx context.Context, disks Disks, nodes, drained []Node, keep an
 		}
 		for index, prover := range batch {
 			known := proofs[prover.BlockID]
-			proofs[prover.BlockID] = Proof{append(known.Ancestors, results[index].Ancestors...), append(known.Forks, results[index].Forks...)}
+			proofs[prover.BlockID] = Proof{mergeIDs(known.Ancestors, results[index].Ancestors), mergeIDs(known.Forks, results[index].Forks)}
 		}
 		if !slices.ContainsFunc(blocks, func(block ancestry.Head) bool {
 			return !slices.Contains(proofs[provers[0].BlockID].Ancestors, block.BlockID)
@@ -122,3 +123,9 @@ func findBranch(ctx context.Context, disks Disks, nodes, drained []Node, keep an
 	}
 	return selectBranch(heads, proofs, keep.BlockID)
 }
+
+func mergeIDs(a, b []chain.Hash) []chain.Hash {
+	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(a, b)), compareIDs))
+}
+
+func compareIDs(a, b chain.Hash) int { return bytes.Compare(a[:], b[:]) }

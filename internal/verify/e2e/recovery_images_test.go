@@ -9,18 +9,60 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/storage/store"
 )
 
-// A host's image has both the data directory and its high-water mark, so the restored node keeps its key.
+// saveImages copies the data directories of stopped nodes with their high-water marks, so that a restored node keeps its key.
+func (n *testNetwork) saveImages(names ...string) (restoreImages func()) {
+	images := map[string]string{}
+	for _, name := range names {
+		for _, path := range []string{filepath.Join(n.directory, "nodes", name, "data"), filepath.Join(n.directory, "genesis", "marks", name)} {
+			images[path] = n.t.TempDir()
+			require.NoError(n.t, os.CopyFS(images[path], os.DirFS(path)))
+		}
+	}
+	return func() {
+		for path, image := range images {
+			require.NoError(n.t, os.RemoveAll(path))
+			require.NoError(n.t, os.CopyFS(path, os.DirFS(image)))
+		}
+	}
+}
+
+// Two recoveries begin at the same images. The first one's epoch is the earlier, and survives on one node.
+func TestRecoverKeepsTheBranchThatTheOperatorNames(t *testing.T) {
+	n := startNetwork(t, 3, shortSchedule)
+	n.waitForBlocks("n2", 1)
+	n.runCommand("down")
+	restoreBackup := n.saveImages("n0", "n1", "n2")
+	n.runCommand("recover --yes --force")
+	kept := n.submitUntilFinal("n2", n.openWallet().signTransfer(1, 2, 10, 0))[0]
+	n.runCommand("down")
+	restoreFirstEpoch := n.saveImages("n2")
+	restoreBackup()
+	n.runCommand("recover --yes --force")
+	rival := n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 3, 10, 0))[0]
+	require.Equal(t, client.StatusAccepted, rival.Status)
+	n.runCommand("down")
+	restoreFirstEpoch()
+
+	_, keptID, err := store.ReadHead(n.findNode("n2").DataDirectory)
+	require.NoError(t, err)
+	n.startCommand("recover --yes --force").expectExit(1, "different chains", keptID.String(), "--keep BLOCK_ID")
+	n.startCommand("recover --yes --keep %.16s", keptID).expectExit(2)
+	require.Equal(t, recoveryReport{StartsEpoch: true, Survivors: []string{"n2"}}, decodeOutput[recoveryReport](n.runCommand("recover --yes --keep %s", keptID)))
+	require.Equal(t, kept.Height, n.waitForResult("n2", kept.ID).Height)
+	n.waitForHealth("n0 n1", client.HealthDiverged)
+	n.runCommand("restart n0 n1 --resync --force")
+	require.Equal(t, kept.Height, n.waitForResult("n0", kept.ID).Height)
+}
+
 func TestRecoverResumesANetworkWhoseQuorumWasRestoredFromImages(t *testing.T) {
 	n := startNetwork(t, 3, shortSchedule)
 	n.waitForVoters("n0 n1 n2")
 	n.waitForBlocks("n2", 1)
 	n.runCommand("down")
-	imageDirectory, paths := t.TempDir(), []string{"nodes/n0/data", "nodes/n1/data", "genesis/marks/n0", "genesis/marks/n1"}
-	for _, path := range paths {
-		require.NoError(t, os.CopyFS(filepath.Join(imageDirectory, path), os.DirFS(filepath.Join(n.directory, path))))
-	}
+	restoreImages := n.saveImages("n0", "n1")
 	n.runCommand("up")
 	n.waitForVoters("n0 n1 n2")
 	for _, name := range []string{"n0", "n1", "n2"} {
@@ -28,11 +70,7 @@ func TestRecoverResumesANetworkWhoseQuorumWasRestoredFromImages(t *testing.T) {
 	}
 	accepted := n.submitUntilFinal("n2", n.openWallet().signTransfer(1, 2, 10, 0))[0]
 	n.runCommand("down")
-	for _, path := range paths {
-		require.NoError(t, os.RemoveAll(filepath.Join(n.directory, path)))
-		require.NoError(t, os.CopyFS(filepath.Join(n.directory, path), os.DirFS(filepath.Join(imageDirectory, path))))
-	}
-
+	restoreImages()
 	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
 	require.Equal(t, accepted.Height, n.waitForResult("n0", accepted.ID).Height)
 }
@@ -44,13 +82,7 @@ func restoreImagesBesideQuorum(t *testing.T, restoredNames ...string) (n *testNe
 	n.waitForVoters("n0 n1 n2")
 	n.waitForBlocks("n2", 1)
 	n.runCommand("down")
-	images := map[string]string{}
-	for _, name := range restoredNames {
-		for _, path := range []string{filepath.Join(n.directory, "nodes", name, "data"), filepath.Join(n.directory, "genesis", "marks", name)} {
-			images[path] = t.TempDir()
-			require.NoError(t, os.CopyFS(images[path], os.DirFS(path)))
-		}
-	}
+	restoreImages := n.saveImages(restoredNames...)
 	n.runCommand("up")
 	n.waitForVoters("n0 n1 n2")
 	for _, name := range []string{"n0", "n1", "n2"} {
@@ -67,10 +99,7 @@ func restoreImagesBesideQuorum(t *testing.T, restoredNames ...string) (n *testNe
 	accepted = n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]
 	n.waitForUnmanagedVoters(4, accepted.Height)
 	n.runCommand("fault kill n0 n1")
-	for path, image := range images {
-		require.NoError(t, os.RemoveAll(path))
-		require.NoError(t, os.CopyFS(path, os.DirFS(image)))
-	}
+	restoreImages()
 	require.NoError(t, os.WriteFile(statePath, state, 0o600))
 	return n, processes, accepted
 }
