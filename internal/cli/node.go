@@ -20,11 +20,13 @@ import (
 
 	"rowena.example/snownet/internal/node"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
 )
 
 func newNodeCommand(app *application) *cobra.Command {
 	var flags nodeFlags
+	var shouldAdopt bool
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one validator in the foreground, without a launcher",
@@ -49,6 +51,14 @@ stop the node gracefully, and SIGHUP makes it read its control file again.`,
 			if err != nil {
 				return newUsageError("%w", err)
 			}
+			if shouldAdopt {
+				instance, err := node.AdoptDataDirectory(vfs.OS{}, config)
+				if err != nil {
+					return err
+				}
+				return app.printResult(map[string]string{"name": config.Name, "instance": instance.String()},
+					fmt.Sprintf("%s is instance %s of %s. Start the node without --adopt.\n", config.DataDirectory, instance, config.Name))
+			}
 			if err := runNode(app, command, config, hangups); err != nil {
 				app.stderr = node.NewQueuedWriter(app.stderr, node.LogFlushTimeout) // A blocked output must not prevent the exit.
 				return err
@@ -57,6 +67,7 @@ stop the node gracefully, and SIGHUP makes it read its control file again.`,
 		},
 	}
 	flags.register(command.Flags())
+	command.Flags().BoolVar(&shouldAdopt, "adopt", false, "label an unavailable data directory as a new instance with a new key, keep its blocks, and exit")
 	return command
 }
 

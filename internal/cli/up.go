@@ -27,12 +27,13 @@ contradict an existing network are an error. The nodes keep running after the co
 	}
 	buildOptions := addUpFlags(command)
 	toRelease := command.Flags().String("to-release", "", "start every node of an existing network on this release, which migrates their data")
+	adoptedNames := command.Flags().StringSlice("adopt", nil, "`nodes`, such as n3,n7, whose unavailable data directories get new keys, and keep what they hold")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := buildOptions()
 		if err := cmp.Or(err, refuseZeroFlags(command, "to-release")); err != nil {
 			return err
 		}
-		options.ToRelease = *toRelease
+		options.ToRelease, options.AdoptedNames = *toRelease, *adoptedNames
 		return app.runOnDirectory(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) error {
 			if err := createWithBalances(ctx, command, network, options); err != nil {
 				return err

@@ -27,9 +27,7 @@ import (
 func startOnMemoryDisk(t *testing.T) (*testNode, *vfs.Memory) {
 	network, disk := newTestNetwork(t, 1), vfs.NewMemory()
 	node := network.nodes[0]
-	storage, err := store.Open(node.config.DataDirectory, store.Options{Files: disk, InitialID: network.genesis.Validators[0].ID})
-	require.NoError(t, err)
-	require.NoError(t, storage.Close())
+	node.formatDisk(disk, network.genesis.Validators[0].ID)
 	node.files = disk
 	network.startNodes(node)
 	return node, disk
@@ -223,34 +221,4 @@ func TestSnapshotsOfAnotherReleaseAreReplacedUnderTheSameKey(t *testing.T) {
 	require.Equal(t, oldID, node.node.GetStatus().ValidatorID)
 	node.expectResult(rivalPayment, client.StatusRejected, accepted.Height)
 	node.expectResult(laterPayment, client.StatusAccepted, 0)
-}
-
-// mountedFiles reports mountPoint as one, since mounting needs root.
-type mountedFiles struct {
-	vfs.OS
-	mountPoint string
-}
-
-func (f mountedFiles) IsMountPoint(path string) bool { return path == f.mountPoint }
-
-func TestNodeWithoutAHostDoesNotStartOnAMountPointWithoutItsDisk(t *testing.T) {
-	network := newTestNetwork(t, 1)
-	node := network.nodes[0]
-	mountPoint, diskDirectory := node.config.DataDirectory, node.config.DataDirectory+".disk"
-	node.files = mountedFiles{mountPoint: mountPoint}
-	network.startNodes(node)
-	validatorID := node.node.GetStatus().ValidatorID
-	network.stopNodes(node)
-
-	require.NoError(t, errors.Join(os.Rename(mountPoint, diskDirectory), os.Mkdir(mountPoint, 0o700)))
-	node.files = vfs.OS{}
-	for range 2 {
-		node.launch()
-		require.ErrorContains(t, node.waitForExit(), "no disk is mounted")
-	}
-
-	require.NoError(t, errors.Join(os.RemoveAll(mountPoint), os.Rename(diskDirectory, mountPoint)))
-	node.files = mountedFiles{mountPoint: mountPoint}
-	network.startNodes(node)
-	require.Equal(t, validatorID, node.node.GetStatus().ValidatorID)
 }

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
@@ -136,7 +137,8 @@ func TestReturningDiskLosesAKeyThatWasReplaced(t *testing.T) {
 		return status.ValidatorID
 	}
 	oldKey, offlineDirectory := stopOnceRecorded(), node.config.DataDirectory+".offline"
-	require.NoError(t, os.Rename(node.config.DataDirectory, offlineDirectory))
+	require.NoError(t, os.CopyFS(offlineDirectory, os.DirFS(node.config.DataDirectory)))
+	require.NoError(t, store.DeleteFiles(vfs.OS{}, node.config.DataDirectory))
 	network.startNodes(node)
 	stopOnceRecorded()
 	network.stopNodes(network.nodes...)

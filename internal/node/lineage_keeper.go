@@ -5,16 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/lineage"
 )
@@ -27,28 +23,6 @@ const outsiderInterval = 5 * time.Second
 
 // memberIntervalPerPeer keeps the cost of reading the address book independent of its size.
 const memberIntervalPerPeer = 10 * time.Millisecond
-
-// checkDisksAreMounted keeps the node from taking a mount point without its disk for an emptied directory.
-// The check of a host replaces this one, since only the host knows whether it has created the directory again.
-func (n *Node) checkDisksAreMounted(files vfs.FileSystem, markDirectory string) error {
-	dataDirectory, err := filepath.Abs(n.config.DataDirectory)
-	if err != nil {
-		return err
-	}
-	file, readErr := lineage.Open(markDirectory, n.config.Name, n.config.GenesisHash)
-	current := lineage.Mounts{DataDirectory: dataDirectory, Names: vfs.ListMountPoints(files, dataDirectory), UnixNano: time.Now().UnixNano()}
-	if mounts := file.GetRecord().Mounts; mounts.DataDirectory == dataDirectory && os.Getenv(nodeconfig.MountsCheckedVariable) == "" {
-		if err := vfs.CheckMountPoints(files, dataDirectory, mounts.Names, mounts.UnixNano); err != nil {
-			return err
-		}
-	}
-	if readErr == nil { // openLineage reports it.
-		if err := file.RecordMounts(current); err != nil {
-			n.logger.Warn("recording the mount points of the data directory failed", "error", err)
-		}
-	}
-	return nil
-}
 
 // openLineage reads the node's lineage.Record and lineage.Verdict, and replaces a retired key.
 func (n *Node) openLineage(markDirectory string) (err error) {

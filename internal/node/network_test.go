@@ -24,6 +24,7 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/storage/wal"
 )
@@ -98,7 +99,7 @@ func createTestNetwork(t *testing.T, validatorCount int, snapshotInterval uint64
 	require.NoError(t, statefile.Write(filepath.Join(network.directory, "genesis", chain.GenesisFileName), network.genesis.Bytes()))
 	require.NoError(t, statefile.Write(filepath.Join(network.directory, "genesis", chain.AccountsFileName), accounts))
 	for _, validator := range validators {
-		require.NoError(t, store.CreateIdentity(network.createNode().config.DataDirectory, validator.ID))
+		network.createNode().formatDisk(vfs.OS{}, validator.ID)
 	}
 	t.Cleanup(func() { network.stopNodes(network.nodes...) })
 	return network
@@ -122,6 +123,12 @@ func (network *testNetwork) createNode() *testNode {
 	}}
 	network.nodes = append(network.nodes, created)
 	return created
+}
+
+// formatDisk labels the node's data directory on files, and stores a genesis key there.
+func (n *testNode) formatDisk(files vfs.FileSystem, id chain.ValidatorID) {
+	require.NoError(n.network.t, label.Format(files, n.config.DataDirectory, label.New(n.config.GenesisHash, n.config.Name)))
+	require.NoError(n.network.t, store.Use(n.config.DataDirectory, store.Options{Files: files, InitialID: id}, func(*store.Store) error { return nil }))
 }
 
 // startNodes starts the nodes and waits until each of them votes and serves.

@@ -27,7 +27,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -241,17 +240,10 @@ func (n *Node) openStorage() (err error) {
 		MinBackfillHeight: n.config.MinBackfillHeight, MarkDirectory: n.config.MarkDirectory, RequiresCopies: true,
 		RepairLog: true, ReportDamage: n.health.reportDamage, ReportOldDisk: n.health.reportOldDisk,
 	}
-	if options.MarkDirectory == "" {
-		options.MarkDirectory = nodeconfig.FormatMarkDirectory(n.config.GenesisDirectory, n.config.Name)
-		if err := options.Files.MakeDirectory(options.MarkDirectory); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
-			// A shared genesis directory may be read-only.
-			options.MarkDirectory = filepath.Clean(n.config.DataDirectory) + ".marks"
-		}
+	if options.MarkDirectory, err = openMarkDirectory(n.files, n.config); err != nil {
+		return err
 	}
-	if err := options.Files.MakeDirectory(options.MarkDirectory); err != nil {
-		return fmt.Errorf("%w; set mark_directory to a writable directory outside data_directory", err)
-	}
-	if err := n.checkDisksAreMounted(options.Files, options.MarkDirectory); err != nil {
+	if err := n.checkLabel(options.MarkDirectory); err != nil {
 		return err
 	}
 	if n.storage, err = store.Open(n.config.DataDirectory, options); err != nil {

@@ -14,7 +14,6 @@ import (
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestOutageOfTheOnlyArchiveLosesNoBlock(t *testing.T) {
@@ -23,12 +22,11 @@ func TestOutageOfTheOnlyArchiveLosesNoBlock(t *testing.T) {
 	archive.config.Archive = true
 	archiveDisk := vfs.NewMemory()
 	archive.files = archiveDisk
-	require.NoError(t, store.Use(archive.config.DataDirectory, store.Options{Files: archiveDisk, InitialID: network.genesis.Validators[0].ID}, func(*store.Store) error { return nil }))
+	archive.formatDisk(archiveDisk, network.genesis.Validators[0].ID)
 	var disks []*vfs.Memory
 	for index, node := range others {
 		disk := vfs.NewMemory()
-		options := store.Options{Files: disk, InitialID: network.genesis.Validators[index+1].ID}
-		require.NoError(t, store.Use(node.config.DataDirectory, options, func(*store.Store) error { return nil }))
+		node.formatDisk(disk, network.genesis.Validators[index+1].ID)
 		node.files, node.retentionBytes, disks = disk, 8<<10, append(disks, disk)
 	}
 	network.startNodes(network.nodes...)

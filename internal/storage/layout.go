@@ -25,3 +25,6 @@ func ListLabeledDirectories(dataDirectory string) (paths []string) {
 	}
 	return paths
 }
+
+// LockFileName, in the data directory, is locked by the one process that may write there.
+const LockFileName = "lock"

@@ -198,6 +198,3 @@ type RuleRequest struct {
 	// Height is the accepted height at the time of the request.
 	Height uint64 `json:"height"`
 }
-
-// MountsCheckedVariable is set in the environment of a node whose host has checked its mount points.
-const MountsCheckedVariable = "SNOWNET_MOUNTS_CHECKED"

@@ -19,7 +19,7 @@ const bootstrapAddressCount = 8
 
 // eventsByAction has the event that records each action, if any.
 var eventsByAction = map[host.Action]events.Action{
-	host.Start: events.Start, host.Stop: events.Stop, host.Kill: events.Kill, host.Wipe: events.Wipe,
+	host.Start: events.Start, host.Stop: events.Stop, host.Kill: events.Kill, host.Wipe: events.Wipe, host.Adopt: events.Wipe,
 	host.Pause: events.Pause, host.Resume: events.Resume, host.Drain: events.Drain,
 	host.Partition: events.Partition, host.Degrade: events.Degrade, host.Heal: events.Heal,
 }

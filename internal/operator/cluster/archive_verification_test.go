@@ -76,8 +76,7 @@ func TestResyncDetectsDamageAtTheEndOfTheOtherHistory(t *testing.T) {
 	t.Parallel()
 	network, intactDirectory, _ := startWithDamagedArchive(t, VerifyHistoryTask)
 	damagedDirectory := filepath.Join(intactDirectory, "..", "..", "n1", "data")
-	require.NoError(t, os.RemoveAll(filepath.Join(damagedDirectory, "history")))
-	require.NoError(t, os.Mkdir(filepath.Join(damagedDirectory, "history"), 0o700))
+	require.NoError(t, statefile.RemoveMatching(filepath.Join(damagedDirectory, "history"), `[0-9].*`))
 	options := RestartOptions{Selector: selectNames("n0"), Resync: true}
 	_, err := network.Restart(t.Context(), options)
 	require.ErrorIs(t, err, errDamagedCopy)

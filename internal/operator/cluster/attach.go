@@ -194,7 +194,7 @@ func (n *Network) chooseGenesis(ctx context.Context, group hostGroup, descriptio
 func buildEntry(address string, report host.NodeStatus) nodeEntry {
 	node := Node{
 		Name: report.Name, Site: report.Site, Host: address, APIURL: report.APIURL, PeerAddress: report.PeerAddress,
-		DataDirectory: report.DataDirectory, Archive: report.Archive, State: inventory.Active,
+		DataDirectory: report.DataDirectory, Instance: report.Instance, Archive: report.Archive, State: inventory.Active,
 	}
 	if report.Drained {
 		node.State = inventory.Drained

@@ -4,10 +4,10 @@ import (
 	"slices"
 )
 
-func buildSet(names []string) map[string]bool {
-	set := make(map[string]bool, len(names))
-	for _, name := range names {
-		set[name] = true
+func buildSet[T comparable](values []T) map[T]bool {
+	set := make(map[T]bool, len(values))
+	for _, value := range values {
+		set[value] = true
 	}
 	return set
 }
@@ -31,7 +31,7 @@ func appendUnique(values []string, value string) []string {
 	return append(values, value)
 }
 
-func appendAllUnique(values, added []string) []string {
+func appendAllUnique[T comparable](values, added []T) []T {
 	isPresent := buildSet(values)
-	return append(values, filterSlice(added, func(value string) bool { return !isPresent[value] })...)
+	return append(values, filterSlice(added, func(value T) bool { return !isPresent[value] })...)
 }

@@ -65,6 +65,9 @@ func (n *Network) ensureNetwork(ctx context.Context, options UpOptions, register
 		if err := n.addHosts(ctx, options.HostAddresses); err != nil {
 			return err
 		}
+		if err := n.adoptDisks(ctx, options.AdoptedNames); err != nil {
+			return err
+		}
 		if hostFailures, err = n.replaceMissingNodes(ctx, options.ToRelease); err != nil {
 			return err
 		}

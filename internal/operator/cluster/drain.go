@@ -98,7 +98,7 @@ func checkMissingHeights(current inventory.Inventory, silent []string) error {
 
 // isUncontrolled reports whether no host can be asked to start or stop the node.
 func isUncontrolled(status NodeStatus) bool {
-	return status.Unmanaged || status.HostUnreachable || hasLostFiles(status) || status.Reason == missingLeaverFilesReason
+	return status.Unmanaged || status.HostUnreachable || status.RecordMissing && status.IsPresent()
 }
 
 // drainReservedNodes drains nodes that decideDrain has admitted.

@@ -42,7 +42,7 @@ func (n *Network) GetAnnouncedEpoch() (uint32, error) {
 }
 
 // FetchRecoveryRecord merges the settings of the hosts that answered in observed into this directory's, and returns
-// their RecoveryRecord. Another directory may have run a recovery.
+// their RecoveryRecord. Another directory may have run a recovery, or replaced instances, which it adds to observed.Nodes.
 func (n *Network) FetchRecoveryRecord(ctx context.Context, observed inventory.Inventory) (record RecoveryRecord, err error) {
 	current, err := n.readState()
 	if err != nil {
@@ -57,6 +57,7 @@ func (n *Network) FetchRecoveryRecord(ctx context.Context, observed inventory.In
 			}
 		}
 		record = latest.Settings.RecoveryRecord
+		latest.Settings.addReplacedInstances(observed.Nodes)
 		return nil
 	})
 	return record, err

@@ -1,9 +1,6 @@
 package cluster
 
 import (
-	"errors"
-	"fmt"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -15,7 +12,6 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -82,58 +78,4 @@ func TestAttachToAStoppedNetworkLearnsTheEpochOfRelease2(t *testing.T) {
 	epoch, err := attachNetwork(t, network).GetAnnouncedEpoch()
 	require.NoError(t, err)
 	require.EqualValues(t, 3, epoch)
-}
-
-func TestRecreatedNodeLearnsAnEpochThatBeganAfterAttach(t *testing.T) {
-	t.Parallel()
-	for name, isSilent := range map[string]bool{"stopped survivor": false, "silent survivor": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			network, survivor, other := startOnTwoReadableHosts(t)
-			attached := attachNetwork(t, network)
-			storeRelease2Recovery(t, network)
-			if isSilent {
-				survivor.stop()
-			}
-			require.NoError(t, os.RemoveAll(filepath.Join(other.options.RootDirectory, "nodes", "n1")))
-			failures, err := attached.replaceMissingNodes(t.Context(), "")
-			require.NoError(t, errors.Join(err, failures[other.address]))
-			local := host.NewLocal(other.options)
-			require.True(t, local.HasNodes())
-			epochs, err := local.OpenLineage("n1")
-			require.NoError(t, err)
-			var violation error
-			if epoch := epochs.GetRecord().Epoch; epoch != 3 {
-				violation = fmt.Errorf("n1 records epoch %d, expected 3", epoch)
-			}
-			if isSilent {
-				knownissue.ExpectFailure(t, "up-beside-silent-survivors", violation)
-			} else {
-				require.NoError(t, violation)
-			}
-		})
-	}
-}
-
-func TestRecreatedNodeDoesNotWaitForAnEpochThatNoNodeRuns(t *testing.T) {
-	t.Parallel()
-	for name, announcedEpoch := range map[string]uint32{"hosts restored": 1} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			network := startNetwork(t, UpOptions{NodeCount: 5})
-			require.NoError(t, network.updateState(t.Context(), func(current *state) error {
-				current.Settings.Epoch = announcedEpoch
-				return nil
-			}))
-			applyFault(t, network, host.Kill, "n4")
-			require.NoError(t, os.RemoveAll(network.getPath("nodes", "n4")))
-			_, err := network.Up(t.Context(), UpOptions{})
-			require.NoError(t, err)
-			var violation error
-			if epoch := readRecordedEpoch(t, network, "n4"); epoch != 0 {
-				violation = fmt.Errorf("n4 waits for epoch %d, but its peers serve epoch 0", epoch)
-			}
-			knownissue.ExpectFailure(t, "recreated-node-awaits-unused-epoch", violation)
-		})
-	}
 }

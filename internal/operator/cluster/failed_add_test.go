@@ -17,5 +17,5 @@ func TestStatusNamesTheCommandThatFinishesAFailedAdd(t *testing.T) {
 	require.NoError(t, os.Remove(nodePath))
 	status := getStatuses(t, network)[1]
 	require.Contains(t, status.Reason, "'snownet add'")
-	require.True(t, AreFilesMissing(status))
+	require.True(t, status.RecordMissing)
 }

@@ -136,6 +136,7 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 	entries = sortEntries(slices.Concat(entries, unlisted))
 	observed.Nodes, observed.isMember = mergeHostReports(entries, reports, failures), isMember
 	markKnownArchives(observed.Nodes)
+	current.Settings.addReplacedInstances(observed.Nodes)
 	observed.unlistedCopies = findUnlistedCopies(entries, reports)
 	observed.ArchiveCount, observed.SilentHosts = current.Settings.ArchiveCount, map[string]string{}
 	for address, err := range failures {
@@ -178,7 +179,7 @@ func describeSilence(err error) string { return "the host does not answer: " + e
 func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus, failures map[string]error) []NodeStatus {
 	return mapSlice(entries, func(entry nodeEntry) NodeStatus {
 		status := NodeStatus{Node: entry.Node, Owned: entry.Owner.GetState() != process.Exited, Orphaned: entry.isOrphaned()}
-		status.Health, status.Reason = inventory.HealthStopped, missingFilesReason
+		status.Health = inventory.HealthStopped
 		index := slices.IndexFunc(reports[entry.Host], func(report host.NodeStatus) bool { return report.Name == entry.Name })
 		switch err := failures[entry.Host]; {
 		case err != nil && entry.State == inventory.Drained:
@@ -187,10 +188,8 @@ func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus,
 			status.Health, status.HostUnreachable, status.Reason = inventory.HealthUnreachable, true, describeSilence(err)
 		case index >= 0:
 			mergeHostReport(&status, reports[entry.Host][index])
-		case entry.State == inventory.Draining:
-			status.Reason = missingLeaverFilesReason
-		case entry.State == inventory.Creating && entry.GenesisID == 0:
-			status.Reason = missingJoinerFilesReason
+		default:
+			status.RecordMissing, status.Reason = true, describeMissingRecord(entry)
 		}
 		return status
 	})
@@ -206,6 +205,7 @@ func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 	}
 	s.APIURL, s.PeerAddress = cmp.Or(report.APIURL, s.APIURL), cmp.Or(report.PeerAddress, s.PeerAddress)
 	s.DataDirectory, s.DataLost = cmp.Or(report.DataDirectory, s.DataDirectory), report.DataLost
+	s.Instance, s.Disk, s.ReplacedInstances = cmp.Or(report.Instance, s.Instance), report.Disk, report.ReplacedInstances
 	switch {
 	case report.Drained:
 		s.State = inventory.Drained
@@ -239,7 +239,7 @@ func (n *Network) queryHosts(ctx context.Context, group hostGroup, namesByHost m
 	reports, failures := callHosts(callCtx, group, limits.hostTimeout, func(ctx context.Context, address string, target host.Host) ([]host.NodeStatus, error) {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { cutoff.recordConnection(address) }})
 		if limits.recordsStop && address != inventory.LocalHost {
-			// The nodes must also stop on a full disk, and under an agent that lacks the task.
+			// The nodes must also stop on a full disk.
 			_, _ = host.RecordStopTask.Call(ctx, target, struct{}{})
 		}
 		reports, err := target.GetStatus(ctx, host.StatusRequest{Names: namesByHost[address], ProbeTimeoutMs: limits.probeTimeout.Milliseconds()})

@@ -49,7 +49,7 @@ func TestOlderAgentCountsAsUnreachable(t *testing.T) {
 
 	status := getStatuses(t, network)[1]
 	require.True(t, status.HostUnreachable)
-	require.False(t, status.DataLost || AreFilesMissing(status))
+	require.False(t, status.DataLost || status.RecordMissing)
 	_, err = network.Down(t.Context(), DownOptions{})
 	require.ErrorContains(t, err, agent.ErrOtherAPIVersion.Error())
 }

@@ -25,6 +25,8 @@ import (
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/label"
 )
 
 func TestPartitionsCombine(t *testing.T) {
@@ -66,8 +68,7 @@ func TestWipeDeletesOnlyTheSelectedData(t *testing.T) {
 	network := startNetwork(t, UpOptions{NodeCount: 2})
 	applyFault(t, network, host.Wipe, "n1")
 	hasData := func(status NodeStatus) bool {
-		entries, _ := os.ReadDir(status.DataDirectory)
-		return len(entries) > 0 || status.PID != 0
+		return label.Observe(vfs.OS{}, status.DataDirectory).MayHaveFiles() || status.PID != 0
 	}
 	requireNames(t, findNames(t, network, hasData), nil, "n0")
 }

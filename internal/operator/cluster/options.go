@@ -52,6 +52,8 @@ type UpOptions struct {
 	Release string
 	// ToRelease is the release on which every node of an existing network starts. Those that run another are stopped first.
 	ToRelease string
+	// AdoptedNames lists nodes whose data directories, if they are unavailable, become new instances with new keys.
+	AdoptedNames []string
 	// Executable is the snownet binary that becomes the first release of a one-machine network. The
 	// default is the running program.
 	Executable string

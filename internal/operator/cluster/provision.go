@@ -14,9 +14,6 @@ import (
 
 // provisioning holds the optional inputs of new nodes.
 type provisioning struct {
-	// minEpoch is set for nodes that are created again, since a backup may hold their keys of an earlier epoch.
-	minEpoch uint32
-
 	snapshotPath string
 	snapshotHash chain.Hash
 	cuts         []uint64
@@ -111,24 +108,34 @@ func (n *Network) createOnHosts(ctx context.Context, current *state, entries []n
 		})
 		return target.CreateNodes(ctx, host.CreateRequest{
 			Nodes: specs, Settings: encodedSettings, RetentionBytes: current.Settings.RetentionBytes, ReceiveIntervalMs: current.Settings.ReceiveIntervalMs,
-			EmulatedRoundTripMs: current.Settings.buildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts, AnnouncedEpoch: inputs.minEpoch,
+			EmulatedRoundTripMs: current.Settings.buildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts,
 		})
 	})
 	dropFailedHosts(createFailures)
 	return created, failures, nil
 }
 
-// activateNodes records the addresses of created nodes, and forgets their genesis keys.
+// activateNodes applies recordCreation to the created nodes, and makes them Active.
 func (n *Network) activateNodes(ctx context.Context, createdByHost map[string][]host.NodeInfo) error {
-	created := map[string]host.NodeInfo{}
-	for _, nodes := range createdByHost {
-		for _, info := range nodes {
-			created[info.Name] = info
+	return n.updateState(ctx, func(latest *state) error {
+		for _, entry := range latest.recordCreation(slices.Concat(slices.Collect(maps.Values(createdByHost))...)) {
+			entry.State = inventory.Active
 		}
-	}
-	return n.updateNodes(ctx, slices.Collect(maps.Keys(created)), func(entry *nodeEntry) {
-		info := created[entry.Name]
-		entry.State, entry.GenesisID = inventory.Active, 0
-		entry.APIURL, entry.PeerAddress, entry.DataDirectory = info.APIURL, info.PeerAddress, info.DataDirectory
+		return nil
 	})
+}
+
+// recordCreation stores the addresses and instances of created, forgets their genesis keys, and returns their entries.
+func (s *state) recordCreation(created []host.NodeInfo) []*nodeEntry {
+	infosByName := map[string]host.NodeInfo{}
+	for _, info := range created {
+		infosByName[info.Name] = info
+	}
+	entries := s.findEntries(slices.Collect(maps.Keys(infosByName)))
+	for _, entry := range entries {
+		info := infosByName[entry.Name]
+		entry.APIURL, entry.PeerAddress, entry.DataDirectory = info.APIURL, info.PeerAddress, info.DataDirectory
+		entry.Instance, entry.GenesisID = info.Instance, 0
+	}
+	return entries
 }

@@ -9,11 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/recovery"
-	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // The mock release cannot execute a chain, so each recovery fails after it has read the disks.
@@ -28,7 +27,7 @@ func TestRecoverReadsARestoredDataDirectory(t *testing.T) {
 	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
 	nodeDirectory := filepath.Join(network.GetDirectory(), "nodes", "n1")
 	dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
-	require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), os.RemoveAll(nodeDirectory)))
+	require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), hosttest.RemoveNodeFiles(network.GetDirectory(), "n1")))
 	_, err = recovery.Recover(t.Context(), network, recovery.Options{})
 	require.ErrorContains(t, err, "1 disks could not be read")
 
@@ -46,39 +45,7 @@ func TestRecoverStopsIfAHostCannotListItsRestoredData(t *testing.T) {
 	network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
 	require.NoError(t, err)
 	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
-	require.NoError(t, os.RemoveAll(filepath.Join(network.GetDirectory(), "nodes", "n1")))
+	require.NoError(t, hosttest.RemoveNodeFiles(network.GetDirectory(), "n1"))
 	_, err = recovery.Recover(t.Context(), network, recovery.Options{})
 	require.ErrorContains(t, err, injected.Error())
-}
-
-// The node's record and marks are lost with its host, so no announcement has reached it.
-func TestRecreatedNodeLearnsTheAnnouncedEpoch(t *testing.T) {
-	t.Parallel()
-	for name, isRestored := range map[string]bool{"restored": true, "empty": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
-			require.NoError(t, err)
-			t.Cleanup(func() {
-				_, err := network.Down(context.Background(), cluster.DownOptions{})
-				require.NoError(t, err)
-			})
-			require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
-			nodeDirectory := filepath.Join(network.GetDirectory(), "nodes", "n1")
-			dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
-			require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), os.RemoveAll(nodeDirectory)))
-			require.NoError(t, network.RecordRecovery(t.Context(), cluster.RecoveryRecord{Epoch: 3}))
-			if isRestored {
-				require.NoError(t, errors.Join(os.MkdirAll(nodeDirectory, 0o700), os.Rename(savedDirectory, dataDirectory)))
-			}
-			_, err = network.Up(t.Context(), cluster.UpOptions{})
-			require.NoError(t, err)
-
-			genesis, err := network.GetGenesis()
-			require.NoError(t, err)
-			epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(filepath.Join(network.GetDirectory(), host.GenesisDirectoryName), "n1"), "n1", genesis.Hash)
-			require.NoError(t, err)
-			require.EqualValues(t, 3, epochs.GetRecord().Epoch)
-		})
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/interval"
 )
@@ -21,7 +22,7 @@ func keepOnlyDataDirectory(t *testing.T, rootDirectory, name string) string {
 	t.Helper()
 	nodeDirectory := filepath.Join(rootDirectory, "nodes", name)
 	dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
-	require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), os.RemoveAll(nodeDirectory), os.Mkdir(nodeDirectory, 0o700), os.Rename(savedDirectory, dataDirectory)))
+	require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), hosttest.RemoveNodeFiles(filepath.Join(nodeDirectory, "../.."), filepath.Base(nodeDirectory)), os.Mkdir(nodeDirectory, 0o700), os.Rename(savedDirectory, dataDirectory)))
 	return nodeDirectory
 }
 

@@ -93,7 +93,9 @@ func (n *Network) ActivateRules(ctx context.Context, version chain.RuleVersion) 
 // cancelRuleRequests makes all nodes forget their requests. If the chain shows none, it then waits until each
 // request that was under way is in an accepted block or has expired. Otherwise the withdrawal on the chain voids them.
 func (n *Network) cancelRuleRequests(ctx context.Context, current inventory.Inventory, report *RuleReport) error {
-	managed := current.Filter(func(status NodeStatus) bool { return status.IsPresent() && !status.Unmanaged && !hasLostFiles(status) })
+	managed := current.Filter(func(status NodeStatus) bool {
+		return status.IsPresent() && !status.Unmanaged && !needsRecreation(status)
+	})
 	_, err := n.applyAction(ctx, host.ActionRequest{Action: host.RequestRules, Names: inventory.ListNames(managed)})
 	if report.Requested != 0 {
 		return nil

@@ -20,6 +20,9 @@ func (s *settings) mergeChanges(other settings) {
 	if other.RetentionSetAtUnixMs > s.RetentionSetAtUnixMs {
 		s.RetentionBytes, s.RetentionSetAtUnixMs = other.RetentionBytes, other.RetentionSetAtUnixMs
 	}
+	for name, instances := range other.RecreatedInstances {
+		s.mergeInstances(name, instances...)
+	}
 	for name, value := range other.ServingCopies {
 		s.mergeServingCopy(name, value)
 	}

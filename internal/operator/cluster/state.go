@@ -57,6 +57,9 @@ type settings struct {
 	NextNodeIndex     int       `json:"next_node_index"`
 	// RetentionSetAtUnixMs orders the changes of RetentionBytes, which any directory may make.
 	RetentionSetAtUnixMs int64 `json:"retention_set_at_unix_ms,omitempty"`
+	// RecreatedInstances has the instances before and after each creation of a node on a host without its
+	// record. Any of them may be intact, since that host's disk may only have been unmounted. It is replaced, never modified.
+	RecreatedInstances map[string][]chain.InstanceID `json:"recreated_instances,omitempty"`
 	// ServingCopies has the name of each node that was created again or has several copies. It is replaced, never modified.
 	ServingCopies map[string]servingCopy `json:"serving_copies,omitempty"`
 	RecoveryRecord

@@ -28,7 +28,7 @@ const (
 // options.MinReady of them serve. It waits for the nodes that other commands have reserved, and leaves
 // them alone. Nodes keep running if it fails.
 func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
-	if options.ToRelease != "" {
+	if options.ToRelease != "" || len(options.AdoptedNames) > 0 {
 		if err := n.CheckExists(); err != nil {
 			return nil, err
 		}
@@ -228,7 +228,7 @@ func (s nodeStarter) restartIsolatedNodes(ctx context.Context, statuses []NodeSt
 }
 
 func (s nodeStarter) explainLostFiles(status NodeStatus) NodeStatus {
-	if err := s.creationFailures[status.Host]; err != nil && hasLostFiles(status) {
+	if err := s.creationFailures[status.Host]; err != nil && needsRecreation(status) {
 		status.Reason = "its files are gone, and the host cannot create it again: " + err.Error()
 	}
 	return status

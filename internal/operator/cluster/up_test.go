@@ -69,7 +69,7 @@ func TestUpFinishesAnInterruptedCreation(t *testing.T) {
 	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10}))
 	genesis, err := network.GetGenesis()
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(network.getPath("nodes", "n1", "record.json")))
+	require.NoError(t, errors.Join(os.Remove(network.getPath("nodes", "n1", "record.json")), os.RemoveAll(network.getPath("genesis", "marks", "n1"))))
 	require.NoError(t, network.updateNodes(t.Context(), []string{"n1"}, func(entry *nodeEntry) {
 		entry.State, entry.GenesisID = inventory.Creating, genesis.Validators[1].ID
 	}))

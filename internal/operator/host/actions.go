@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -19,8 +18,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/platform/vfs"
-	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/label"
 )
 
 const (
@@ -52,8 +50,8 @@ func (l *Local) ApplyAction(ctx context.Context, request ActionRequest) ([]Failu
 				results[index] = l.runNodeLocked(ctx, name, func(current *record) error {
 					return l.applyToNode(context.WithoutCancel(ctx), current, request)
 				})
-				if results[index] != nil && request.Action == Delete && request.Preconditions == (Preconditions{}) && l.isRecordInaccessible(name) {
-					results[index] = os.RemoveAll(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), name))
+				if results[index] != nil && l.isRecordInaccessible(name) {
+					results[index] = l.applyWithoutRecord(name, request, results[index])
 				}
 			})
 		}
@@ -77,8 +75,11 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	if err := current.checkAnnouncement(request.Preconditions.AnnouncementID); err != nil {
 		return err
 	}
-	if err := l.checkActionKeepsOriginal(current, request.Action); err != nil {
-		return err
+	if request.Action == Start || request.Action == Drain {
+		// The record and the control file may be the other owner's too.
+		if found := l.inspectDisk(current); found.Reason == label.OtherOwner {
+			return found.Err()
+		}
 	}
 	switch request.Action {
 	case Start:
@@ -104,16 +105,12 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		return statefile.Write(current.getPath(nodeconfig.DrainedFileName), nil)
 	case Kill:
 		return l.stopNode(ctx, current, syscall.SIGKILL)
-	case Wipe, Delete:
-		// A record that is about to be deleted needs no update, for which a full disk may have no space.
-		if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil && (request.Action == Wipe || !statefile.IsDiskFull(err)) {
-			return err
-		}
-		if err := current.deleteData(request.Action, request.Preconditions.Copies); err != nil || request.Action == Wipe {
-			return err
-		}
-		releasePorts(current.directory, current.PeerPort)
-		return errors.Join(l.removeMarks(current), statefile.RemoveTree(current.directory))
+	case Wipe:
+		return l.wipeNode(ctx, current, request.Preconditions)
+	case Adopt:
+		return l.adoptDisk(current)
+	case Delete:
+		return l.deleteNode(ctx, current, request.Preconditions)
 	case Pause:
 		return current.Process.Pause(ctx)
 	case Resume:
@@ -153,9 +150,9 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if _, err := l.requestStatus(ctx, current, otherNodeTimeout); errors.Is(err, inventory.ErrOtherNode) {
 		return err
 	}
-	mountPoints := current.listMountPoints()
+	found := l.inspectDisk(current)
 	binaryPath, err := l.findRelease(current.Release)
-	if err := cmp.Or(err, current.checkDisksAreMounted()); err != nil {
+	if err := cmp.Or(err, found.checkUsable()); err != nil {
 		return err
 	}
 	config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
@@ -190,15 +187,14 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	}
 	command := process.Command{
 		Arguments:   []string{binaryPath, "node", "--config", current.getPath(configFileName)},
-		Environment: append(l.buildEnvironment(), nodeconfig.MountsCheckedVariable+"=1"), Output: output, TimerSlack: nodeTimerSlack,
+		Environment: l.buildEnvironment(), Output: output, TimerSlack: nodeTimerSlack,
 	}
 	if request.Action == "" {
 		command.Environment = append(command.Environment, nodeconfig.AutomaticStartVariable+"=1")
 	}
 	current.ReleaseStartedAtUnixMs = cmp.Or(current.ReleaseStartedAtUnixMs, time.Now().UnixMilli())
 	current.createRunMarker()
-	_ = l.writeRecordMounts(current.Name) // A node must also start on a full disk.
-	current.MountPoints, current.MountPointsUnixNano = mountPoints, time.Now().UnixNano()
+	l.claimDisk(current, found)
 	err = process.StartDetached(command, func(identity process.Identity) error {
 		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""
 		return current.write()
@@ -244,48 +240,6 @@ func (r *record) endProcess(ctx context.Context, signal syscall.Signal) error {
 	}
 	return nil
 }
-
-// deleteData deletes the node's chain data in place, since its directories may be mount points or links.
-// Delete removes a link without following it, because a copy of the root directory may use its target.
-// copies is nil for a forced deletion.
-func (r *record) deleteData(action Action, copies *inventory.Copies) error {
-	if err := r.checkHistoryIsCopied(copies); err != nil {
-		return err
-	}
-	if action == Delete {
-		if err := r.removeDataLinks(); err != nil {
-			return err
-		}
-	}
-	if err := store.DeleteFiles(vfs.OS{}, r.DataDirectory); err != nil {
-		return err
-	}
-	// The record of a divergence must outlast the blocks that it is about.
-	if err := statefile.RemoveMatching(r.DataDirectory, nodeFilePattern); err != nil {
-		return err
-	}
-	return statefile.ResetDirectory(r.DataDirectory)
-}
-
-// removeDataLinks removes the data directory if it is a symbolic link, and otherwise the links in it.
-func (r *record) removeDataLinks() error {
-	if _, err := os.Readlink(r.DataDirectory); err == nil {
-		return os.Remove(r.DataDirectory)
-	}
-	entries, err := os.ReadDir(r.DataDirectory)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return nil
-	}
-	for _, entry := range entries {
-		if entry.Type() == fs.ModeSymlink {
-			err = errors.Join(err, os.Remove(filepath.Join(r.DataDirectory, entry.Name())))
-		}
-	}
-	return err
-}
-
-// nodeFilePattern matches the files that a node keeps in its data directory beside those of its store.
-const nodeFilePattern = nodeconfig.PeerFileName + "|archives|diverged|invalid-proposals"
 
 func (r *record) changeCuts(request ActionRequest) error {
 	isReplaced := func(id uint64) bool { return id == request.Cut || request.Action == Heal && request.Cut == 0 }

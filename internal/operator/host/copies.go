@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -108,65 +107,4 @@ func (l *Local) waitForAnyAnswer(ctx context.Context) bool {
 		}
 	}
 	return false
-}
-
-// checkActionKeepsOriginal fails if action would change the chain data of the root directory that this one was copied from.
-func (l *Local) checkActionKeepsOriginal(current *record, action Action) error {
-	switch action {
-	case Delete:
-		return l.checkPathsAreUnshared(current, ".") // Delete follows no link below the node's directory.
-	case Start, Drain, Wipe:
-		return l.checkDataIsUnshared(current)
-	default:
-		return nil
-	}
-}
-
-// checkDataIsUnshared applies checkPathsAreUnshared to the data directory and its subdirectories.
-func (l *Local) checkDataIsUnshared(current *record) error {
-	paths := []string{dataDirectoryName}
-	entries, _ := os.ReadDir(current.DataDirectory) // The caller's next step reports an unreadable directory.
-	for _, entry := range entries {
-		if entry.Type() == os.ModeSymlink {
-			paths = append(paths, filepath.Join(dataDirectoryName, entry.Name()))
-		}
-	}
-	return l.checkPathsAreUnshared(current, paths...)
-}
-
-// checkPathsAreUnshared fails if the node's configuration was written under another root directory, in which one
-// of paths, relative to the node's directory, still resolves to the same file. Copied symbolic links have that effect.
-func (l *Local) checkPathsAreUnshared(current *record, paths ...string) error {
-	originalRoot := l.findOriginalRoot(current)
-	if originalRoot == "" {
-		return nil
-	}
-	for _, path := range paths {
-		identity := identifyFile(current.getPath(path))
-		if identity != (fileIdentity{}) && identity == identifyFile(filepath.Join(originalRoot, nodesDirectoryName, current.Name, path)) {
-			return fmt.Errorf("%s is shared with the network in %s through a symbolic link: replace the link with a copy of its target, or remove it from one of the two",
-				current.getPath(path), originalRoot)
-		}
-	}
-	return nil
-}
-
-// findOriginalRoot returns the root directory under which the node's configuration was written,
-// or "" if that is this root directory or holds no network any more.
-func (l *Local) findOriginalRoot(current *record) string {
-	config, _ := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName)) // A damaged file names no directory.
-	originalRoot := filepath.Dir(config.GenesisDirectory)
-	if identifyFile(config.GenesisDirectory) == (fileIdentity{}) || identifyFile(originalRoot) == identifyFile(l.options.RootDirectory) {
-		return ""
-	}
-	return originalRoot
-}
-
-// removeMarks deletes the node's mark directory, unless it is the original's, in a shared genesis directory.
-func (l *Local) removeMarks(current *record) error {
-	originalRoot := l.findOriginalRoot(current)
-	if originalRoot != "" && identifyFile(filepath.Join(originalRoot, GenesisDirectoryName)) == identifyFile(l.GetGenesisDirectory()) {
-		return nil
-	}
-	return os.RemoveAll(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), current.Name))
 }

@@ -12,8 +12,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
-	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -73,35 +74,19 @@ func (l *Local) findUsedPorts() (map[int]bool, error) {
 func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateRequest, genesisHash chain.Hash, isUsed map[int]bool) (*record, error) {
 	created := &record{Version: recordVersion, Cuts: request.Cuts, directory: l.getPath(nodesDirectoryName, spec.Name)}
 	dataDirectory := created.getPath(dataDirectoryName)
+	created.NodeInfo = NodeInfo{Name: spec.Name, Site: spec.Site, Release: spec.Release, Archive: spec.Archive, DataDirectory: dataDirectory}
 	if statefile.Exists(created.getPath(outputFileName)) {
 		return nil, fmt.Errorf("%s belongs to a node that has run, but has no %s: move it away", created.directory, recordFileName)
-	}
-	if spec.GenesisID != 0 {
-		if err := checkHistoryIsEmpty(dataDirectory); err != nil {
-			return nil, err
-		}
 	}
 	if err := l.checkReleaseIsSupported(spec.Release); err != nil {
 		return nil, err
 	}
-	if request.AnnouncedEpoch > 0 {
-		// A node without a record has missed the announcement, and a backup may replace its data directory at any time.
-		epochs, _ := lineage.Open(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), spec.Name), spec.Name, genesisHash) // The node ignores a damaged file too.
-		if err := epochs.RecordEpoch(request.AnnouncedEpoch, nil); err != nil {
-			return nil, err
-		}
-	}
-	if err := errors.Join(os.RemoveAll(created.getPath(nodeconfig.DrainedFileName)), statefile.MakeDirectory(dataDirectory)); err != nil {
+	if err := errors.Join(os.RemoveAll(created.getPath(nodeconfig.DrainedFileName)), l.formatNewDisk(created, spec, genesisHash)); err != nil {
 		return nil, err
 	}
 	peerPort, err := l.claimPorts(ctx, created.directory, isUsed)
 	if err != nil {
 		return nil, err
-	}
-	if spec.GenesisID != 0 {
-		if err := store.CreateIdentity(dataDirectory, spec.GenesisID); err != nil {
-			return nil, err
-		}
 	}
 	config := nodeconfig.Config{
 		Name: spec.Name, Site: spec.Site, GenesisHash: genesisHash,
@@ -112,12 +97,29 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 		config.SnapshotFile = l.getPath(snapshotsDirectoryName, request.SnapshotHash.String())
 	}
 	created.PeerPort = peerPort
-	created.NodeInfo = NodeInfo{Name: spec.Name, Site: spec.Site, Release: spec.Release, Archive: spec.Archive, DataDirectory: dataDirectory}
 	l.assignAddresses(created, &config, request.AdvertiseHost)
 	if err := l.writeConfig(created, config); err != nil {
 		return nil, err
 	}
-	return created, created.write()
+	if err := created.write(); err != nil {
+		return nil, err
+	}
+	return created, l.writeBinding(created)
+}
+
+// formatNewDisk gives a genesis validator its key. Any other node adopts what its data directory holds.
+func (l *Local) formatNewDisk(created *record, spec NodeSpec, genesisHash chain.Hash) error {
+	found := l.inspectDisk(created)
+	if found.expected.GenesisHash = genesisHash; spec.GenesisID == 0 {
+		return created.formatDisk(found, label.Adopt)
+	}
+	if err := checkHistoryIsEmpty(created.DataDirectory); err != nil {
+		return err
+	}
+	if err := created.formatDisk(found, label.Format); err != nil {
+		return err
+	}
+	return store.CreateIdentity(created.DataDirectory, spec.GenesisID)
 }
 
 // ListRestoredTask returns those of the named nodes that createNode would create on a data directory with files.
@@ -125,7 +127,7 @@ var ListRestoredTask = Task[[]string, []string]{Name: "list-restored", Run: func
 	for _, name := range names {
 		_, err := local.readRecord(name)
 		isCreatable := errors.Is(err, fs.ErrNotExist) && !statefile.Exists(local.getPath(nodesDirectoryName, name, outputFileName))
-		if isCreatable && !isEmptyOrDeleted(local.getPath(nodesDirectoryName, name, dataDirectoryName)) {
+		if isCreatable && label.Observe(vfs.OS{}, local.getPath(nodesDirectoryName, name, dataDirectoryName)).MayHaveFiles() {
 			restored = append(restored, name)
 		}
 	}
@@ -144,9 +146,6 @@ func checkHistoryIsEmpty(dataDirectory string) error {
 // writeConfig writes config with the record's release and role, and with paths under the current
 // root directory, so that a stopped network's directory can be moved or copied.
 func (l *Local) writeConfig(current *record, config nodeconfig.Config) error {
-	if err := l.checkDataIsUnshared(current); err != nil {
-		return err // The stored paths are the only evidence of the original.
-	}
 	config.Release, config.Archive = current.Release, current.Archive
 	config.DataDirectory, config.GenesisDirectory = current.DataDirectory, l.getPath(GenesisDirectoryName)
 	config.CredentialFile = l.options.CredentialFile

@@ -4,15 +4,17 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/platform/clock/clocktest"
-	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // Mounting needs root, so links stand in for mount points. Neither may be renamed or replaced.
@@ -41,127 +43,162 @@ func TestWipeDeletesInPlaceOnAnotherDisk(t *testing.T) {
 	}
 }
 
-func TestDataBehindADanglingLinkIsNotLost(t *testing.T) {
-	local := newInstalledHost(t, Options{})
-	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
+// newStoppedHost returns a host whose node n0 has the key 7, and has run.
+func newStoppedHost(t *testing.T) (local *Local, dataDirectory string) {
+	local = newInstalledHost(t, Options{})
+	created, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease, GenesisID: 7}}})
 	require.NoError(t, err)
 	applyAction(t, local, Start, "n0")
 	applyAction(t, local, Kill, "n0")
-	current, err := local.readRecord("n0")
-	require.NoError(t, err)
-	isLost := func() bool { return local.inspectNode(t.Context(), current, 0).DataLost }
-
-	require.NoError(t, os.RemoveAll(current.DataDirectory))
-	require.True(t, isLost())
-	targetDirectory := filepath.Join(t.TempDir(), "unmounted")
-	require.NoError(t, os.Symlink(targetDirectory, current.DataDirectory))
-	require.False(t, isLost())
-	require.NoError(t, os.Mkdir(targetDirectory, 0o700))
-	require.True(t, isLost())
+	return local, created[0].DataDirectory
 }
 
-// Mounting needs root, so a link to /proc stands in for a mount point.
-func TestMountPointWithoutItsDiskIsNotAnEmptiedDirectory(t *testing.T) {
-	for _, mountedName := range []string{".", "history"} {
-		local := newInstalledHost(t, Options{})
-		_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
-		require.NoError(t, err)
-		mountPoint := local.getPath(nodesDirectoryName, "n0", dataDirectoryName, mountedName)
-		require.NoError(t, errors.Join(os.MkdirAll(mountPoint, 0o700), os.RemoveAll(mountPoint), os.Symlink("/proc", mountPoint)))
+// simulateUnmount leaves an empty directory at path. remount puts the original back.
+func simulateUnmount(t *testing.T, path string) (remount func()) {
+	diskDirectory := filepath.Join(t.TempDir(), "disk")
+	require.NoError(t, errors.Join(os.Rename(path, diskDirectory), os.Mkdir(path, 0o700)))
+	return func() { require.NoError(t, errors.Join(os.RemoveAll(path), os.Rename(diskDirectory, path))) }
+}
+
+func requireRefusal(t *testing.T, local *Local, action Action, expectedText string) {
+	t.Helper()
+	failures, err := local.ApplyAction(t.Context(), ActionRequest{Action: action, Names: []string{"n0"}})
+	require.NoError(t, err)
+	require.Len(t, failures, 1, action)
+	require.Contains(t, failures[0].Reason, expectedText)
+}
+
+// requireUnavailable checks that n0 does not start, is not read or deleted, and does not count as lost.
+func requireUnavailable(t *testing.T, local *Local, expected label.Reason) {
+	t.Helper()
+	const remedy = "snownet up --adopt n0"
+	status := waitForStatus(t, local, "n0", matchAnyStatus)
+	require.Equal(t, expected, status.Disk.Reason)
+	require.Contains(t, status.Reason, remedy)
+	require.False(t, status.DataLost)
+	requireRefusal(t, local, Start, remedy)
+	require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), remedy)
+	_, err := local.GetDataDirectory("n0")
+	require.ErrorAs(t, err, new(*label.UnavailableError))
+	require.ErrorContains(t, local.UninstallDrained(t.Context(), UninstallConditions{DrainedNames: []string{"n0"}}), remedy)
+}
+
+func readKey(t *testing.T, dataDirectory string) (key chain.ValidatorID) {
+	require.NoError(t, store.Use(dataDirectory, store.Options{}, func(opened *store.Store) error {
+		key = opened.GetIdentity()
+		return nil
+	}))
+	return key
+}
+
+func TestUnmountedDirectoryIsUnavailableUntilItReturns(t *testing.T) {
+	local, dataDirectory := newStoppedHost(t)
+	for _, path := range append(storage.ListLabeledDirectories(dataDirectory), local.getPath(nodesDirectoryName, "n0"), local.getPath(nodesDirectoryName)) {
+		remount := simulateUnmount(t, path)
+		requireUnavailable(t, local, label.Missing)
+		require.NoError(t, os.Remove(path))
+		requireUnavailable(t, local, label.Missing)
+		// A link to itself fails every call, as a disk with I/O errors does.
+		for _, target := range []string{"missing", filepath.Base(path)} {
+			require.NoError(t, errors.Join(os.RemoveAll(path), os.Symlink(target, path)))
+			if strings.HasPrefix(path, dataDirectory) {
+				requireUnavailable(t, local, label.Unreadable)
+			}
+			require.Equal(t, label.Unreadable, waitForStatus(t, local, "n0", matchAnyStatus).Disk.Reason)
+		}
+		remount()
 		applyAction(t, local, Start, "n0")
 		applyAction(t, local, Kill, "n0")
-		require.NoError(t, errors.Join(os.Remove(mountPoint), os.Mkdir(mountPoint, 0o700)))
+	}
+	require.EqualValues(t, 7, readKey(t, dataDirectory))
+}
 
-		statuses, err := local.GetStatus(t.Context(), StatusRequest{})
-		require.NoError(t, err)
-		require.False(t, statuses[0].DataLost)
-		failures, err := local.ApplyAction(t.Context(), ActionRequest{Action: Start})
-		require.NoError(t, err)
-		require.Len(t, failures, 1)
-		require.Contains(t, failures[0].Reason, "no disk is mounted")
-		require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), "no disk is mounted")
-		_, err = local.readDiskHeights("n0", 0)
-		require.ErrorContains(t, err, "no disk is mounted")
-		require.ErrorContains(t, local.UninstallDrained(t.Context(), UninstallConditions{DrainedNames: []string{"n0"}}), "no disk is mounted")
+func TestFilesBelowAMountPointDoNotReplaceItsDisk(t *testing.T) {
+	local, dataDirectory := newStoppedHost(t)
+	copyDirectory := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(dataDirectory)))
+	simulateUnmount(t, dataDirectory)
+	require.NoError(t, store.CreateIdentity(dataDirectory, 8))
+	requireUnavailable(t, local, label.Unlabeled)
+	requireRefusal(t, local, Wipe, "no label")
 
-		require.NoError(t, os.Remove(mountPoint))
+	require.NoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(copyDirectory, dataDirectory)))
+	applyAction(t, local, Start, "n0")
+}
+
+func TestOnlyAWipeProvesThatAKeyIsGone(t *testing.T) {
+	local, dataDirectory := newStoppedHost(t)
+	backupDirectory, original := filepath.Join(t.TempDir(), "backup"), waitForStatus(t, local, "n0", matchAnyStatus)
+	require.False(t, original.DataLost)
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(dataDirectory)))
+	applyAction(t, local, Wipe, "n0")
+	wiped := waitForStatus(t, local, "n0", matchAnyStatus)
+	require.True(t, wiped.DataLost)
+	require.NotEqual(t, original.Instance, wiped.Instance)
+	require.Empty(t, wiped.ReplacedInstances)
+
+	require.NoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(backupDirectory, dataDirectory)))
+	requireUnavailable(t, local, label.OtherInstance)
+	requireRefusal(t, local, Wipe, "belongs to instance")
+	applyAction(t, local, Adopt, "n0")
+	require.NotEqualValues(t, 7, readKey(t, dataDirectory))
+}
+
+func TestInstanceThatIsGivenUpStaysPossiblyIntact(t *testing.T) {
+	for _, action := range []Action{Adopt, Wipe} {
+		local, dataDirectory := newStoppedHost(t)
+		original := waitForStatus(t, local, "n0", matchAnyStatus)
+		remount := simulateUnmount(t, filepath.Join(dataDirectory, storage.HistoryDirectoryName))
+		applyAction(t, local, action, "n0")
 		applyAction(t, local, Start, "n0")
 		applyAction(t, local, Kill, "n0")
-		require.NoError(t, os.MkdirAll(mountPoint, 0o700))
-		applyAction(t, local, Start, "n0")
+		require.Equal(t, []chain.InstanceID{original.Instance}, waitForStatus(t, local, "n0", matchAnyStatus).ReplacedInstances)
+		require.NotEqualValues(t, 7, readKey(t, dataDirectory))
+		remount()
+		requireUnavailable(t, local, label.OtherInstance)
 	}
 }
 
-func TestOnlyANewDirectoryWithFilesReplacesAMountedDisk(t *testing.T) {
-	local := newInstalledHost(t, Options{})
-	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
-	require.NoError(t, err)
-	mountPoint, coveredDirectory := local.getPath(nodesDirectoryName, "n0", dataDirectoryName), local.getPath("covered")
-	require.NoError(t, errors.Join(os.Mkdir(coveredDirectory, 0o700), os.RemoveAll(mountPoint), os.Symlink("/proc", mountPoint)))
-	applyAction(t, local, Start, "n0")
-	applyAction(t, local, Kill, "n0")
-	startNode := func() []Failure {
-		require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "peers"), nil, 0o600))
-		failures, err := local.ApplyAction(t.Context(), ActionRequest{Action: Start})
-		require.NoError(t, err)
-		return failures
-	}
-
-	require.NoError(t, errors.Join(os.Remove(mountPoint), os.Rename(coveredDirectory, mountPoint)))
-	failures := startNode()
-	require.Len(t, failures, 1)
-	require.Contains(t, failures[0].Reason, "no disk is mounted")
-
-	if id, _ := (vfs.OS{}).GetFileID(mountPoint); id.BirthUnixNano != 0 {
-		clocktest.WaitUntil(t, time.Minute, "the file system's coarse clock has passed the last start", func() bool {
-			require.NoError(t, errors.Join(os.RemoveAll(mountPoint), os.Mkdir(mountPoint, 0o700)))
-			return len(startNode()) == 0
-		})
-	}
+func TestAdoptingAnAvailableDirectoryKeepsItsKey(t *testing.T) {
+	local, dataDirectory := newStoppedHost(t)
+	applyAction(t, local, Adopt, "n0")
+	require.EqualValues(t, 7, readKey(t, dataDirectory))
 }
 
-func TestStatusRecordsTheMountPointsThatAnEarlierReleaseDidNot(t *testing.T) {
-	local := newInstalledHost(t, Options{})
-	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
-	require.NoError(t, err)
-	mountPoint := local.getPath(nodesDirectoryName, "n0", dataDirectoryName)
-	require.NoError(t, errors.Join(os.RemoveAll(mountPoint), os.Symlink("/proc", mountPoint)))
-	applyAction(t, local, Start, "n0")
+func TestDirectoryOfAnotherNodeOrNetworkIsNeverChanged(t *testing.T) {
+	local, dataDirectory := newStoppedHost(t)
+	defer simulateUnmount(t, dataDirectory)()
+	require.NoError(t, store.CreateIdentity(dataDirectory, 8))
+	require.NoError(t, label.Format(vfs.OS{}, dataDirectory, label.New(buildGenesis(t, 1).Hash, "n1")))
+	requireUnavailable(t, local, label.OtherNode)
+	for _, action := range []Action{Wipe, Adopt} {
+		requireRefusal(t, local, action, `belongs to node "n1"`)
+	}
+	require.NoError(t, label.Format(vfs.OS{}, dataDirectory, label.New(buildGenesis(t, 2).Hash, "n0")))
+	for _, action := range []Action{Start, Wipe, Adopt, Delete} {
+		requireRefusal(t, local, action, "another network")
+	}
+	require.EqualValues(t, 8, readKey(t, dataDirectory))
+}
+
+func TestUnmigratedDirectoryStartsOnlyWhileItsDiskIsMounted(t *testing.T) {
+	local, dataDirectory := newStoppedHost(t)
+	for _, path := range storage.ListLabeledDirectories(dataDirectory) {
+		require.NoError(t, os.Remove(filepath.Join(path, storage.LabelFileName)))
+	}
 	require.NoError(t, local.runNodeLocked(t.Context(), "n0", func(current *record) error {
-		current.MountPoints, current.MountPointsUnixNano = nil, 0
+		current.Instance = chain.InstanceID{}
 		return current.write()
 	}))
-	// A status gives up if the lock takes too long.
-	require.Eventually(t, func() bool {
-		_, statusErr := local.GetStatus(t.Context(), StatusRequest{})
-		current, err := local.readRecord("n0")
-		return statusErr == nil && err == nil && len(current.MountPoints) > 0
-	}, 10*time.Second, 10*time.Millisecond)
-	applyAction(t, local, Kill, "n0")
-	require.NoError(t, errors.Join(os.Remove(mountPoint), os.Mkdir(mountPoint, 0o700)))
-	statuses, err := local.GetStatus(t.Context(), StatusRequest{})
-	require.NoError(t, err)
-	require.False(t, statuses[0].DataLost)
-}
-
-func TestMountPointThatOnlyAnEarlierReleaseHasSeenIsNotAnEmptiedDirectory(t *testing.T) {
-	local := newInstalledHost(t, Options{})
-	_, err := local.CreateNodes(t.Context(), CreateRequest{Nodes: []NodeSpec{{Name: "n0", Site: "site0", Release: DefaultRelease}}})
-	require.NoError(t, err)
-	mountPoint := local.getPath(nodesDirectoryName, "n0", dataDirectoryName)
-	require.NoError(t, errors.Join(os.RemoveAll(mountPoint), os.Symlink("/proc", mountPoint)))
+	remount := simulateUnmount(t, dataDirectory)
+	requireUnavailable(t, local, label.Missing)
+	remount()
 	applyAction(t, local, Start, "n0")
-	applyAction(t, local, Kill, "n0")
-	require.NoError(t, local.runNodeLocked(t.Context(), "n0", func(current *record) error {
-		current.MountPoints, current.MountPointsUnixNano = nil, 0
-		return current.write()
-	}))
-	require.NoError(t, errors.Join(os.Remove(mountPoint), os.Mkdir(mountPoint, 0o700)))
-	statuses, err := local.GetStatus(t.Context(), StatusRequest{})
+
+	migrated := label.New(buildGenesis(t, 1).Hash, "n0")
+	require.NoError(t, label.Format(vfs.OS{}, dataDirectory, migrated))
+	waitForStatus(t, local, "n0", func(status NodeStatus) bool { return status.Instance == migrated.Instance })
+	claimed, err := label.Read(vfs.OS{}, dataDirectory)
 	require.NoError(t, err)
-	var violation error
-	if statuses[0].DataLost {
-		violation = errors.New("the data of an unmounted disk counts as lost")
-	}
-	knownissue.ExpectFailure(t, "unrecorded-mount-point", violation)
+	require.NotZero(t, claimed.Owner)
 }

@@ -31,7 +31,7 @@ func TestNodeThatIsDeletedDuringAStatusIsNotReportedAsCrashed(t *testing.T) {
 		defer close(done)
 		assert.NoError(t, local.runNodeLocked(t.Context(), "n0", func(*record) error {
 			output, err := os.OpenFile(outputPath, os.O_WRONLY, 0)
-			return errors.Join(err, os.Remove(current.getPath(recordFileName)), output.Close())
+			return errors.Join(err, local.removeMarks("n0"), os.Remove(current.getPath(recordFileName)), output.Close())
 		}))
 	}()
 	statuses, err = local.GetStatus(t.Context(), StatusRequest{})

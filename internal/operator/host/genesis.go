@@ -43,22 +43,34 @@ func (l *Local) GetGenesisHash() (chain.Hash, error) {
 	return chain.ComputeHash(data), err
 }
 
-// OpenLineage opens the lineage file that the named node reads, and ignores a damaged one, as the node does. The
-// file is named after the genesis hash in the node's configuration, which outlasts the host's genesis directory.
+// OpenLineage opens the lineage file that the named node reads, and ignores a damaged one, as the node does.
 func (l *Local) OpenLineage(name string) (*lineage.File, error) {
 	if err := validateNodeName(name); err != nil {
 		return nil, err
 	}
-	config, err := statefile.ReadJSON[nodeconfig.Config](l.getPath(nodesDirectoryName, name, configFileName))
+	genesisHash, err := l.readGenesisHash(name)
 	if err != nil {
-		genesis, genesisErr := l.ReadGenesis()
-		if genesisErr != nil {
-			return nil, errors.Join(err, genesisErr)
-		}
-		config.GenesisHash = genesis.Hash
+		return nil, err
 	}
-	epochs, _ := lineage.Open(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), name), name, config.GenesisHash)
+	epochs, _ := lineage.Open(l.getMarkDirectory(name), name, genesisHash)
 	return epochs, nil
+}
+
+// readGenesisHash returns the hash in the named node's configuration, which outlasts the host's genesis files, or else the host's.
+func (l *Local) readGenesisHash(name string) (chain.Hash, error) {
+	config, configErr := statefile.ReadJSON[nodeconfig.Config](l.getPath(nodesDirectoryName, name, configFileName))
+	if configErr == nil {
+		return config.GenesisHash, nil
+	}
+	genesis, err := l.ReadGenesis()
+	if err != nil {
+		return chain.Hash{}, errors.Join(configErr, err)
+	}
+	return genesis.Hash, nil
+}
+
+func (l *Local) getMarkDirectory(name string) string {
+	return nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), name)
 }
 
 // CheckNetwork returns an error if the host holds a network other than the one with genesisHash.

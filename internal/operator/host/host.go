@@ -31,6 +31,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/storage/label"
 )
 
 // Host is one machine. An error means that the call as a whole failed, and possibly in part.
@@ -101,8 +102,6 @@ type CreateRequest struct {
 	SnapshotHash chain.Hash `json:"snapshot_hash,omitzero"`
 	// Cuts are the partitions that the nodes are in from the start.
 	Cuts []uint64 `json:"cuts,omitempty"`
-	// AnnouncedEpoch is the greatest epoch that a recovery has announced. The nodes must not vote in an earlier one.
-	AnnouncedEpoch uint32 `json:"announced_epoch,omitempty"`
 }
 
 // NodeSpec describes one node to create.
@@ -124,6 +123,8 @@ type NodeInfo struct {
 	PeerAddress   string `json:"peer_address"`
 	APIURL        string `json:"api_url"`
 	DataDirectory string `json:"data_directory"`
+	// Instance is the one that the data directory's label must have. It is zero until the directory is migrated.
+	Instance chain.InstanceID `json:"instance,omitzero"`
 }
 
 // Action names something that Host.ApplyAction does to a node.
@@ -138,8 +139,11 @@ const (
 	Stop Action = "stop"
 	// Kill sends SIGKILL.
 	Kill Action = "kill"
-	// Wipe kills the node and deletes its data directory.
+	// Wipe kills the node, deletes its data and formats its data directory as a new instance.
 	Wipe Action = "wipe"
+	// Adopt makes an unavailable data directory a new instance with a new key. If the node's
+	// record is unavailable too, the host forgets the node, which can then be created again.
+	Adopt Action = "adopt"
 	// Pause sends SIGSTOP.
 	Pause Action = "pause"
 	// Resume sends SIGCONT.
@@ -207,7 +211,11 @@ type NodeStatus struct {
 	WasStarted bool `json:"was_started"`
 	// ReleaseStartedAtUnixMs is the time since which the node has run only Release, or 0 if that is unknown.
 	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
-	// DataLost means that the node has run, is stopped, and has an empty data directory.
+	// Disk is the result of Local.InspectDisk. It is zero while the node runs.
+	Disk label.Classification `json:"disk,omitzero"`
+	// ReplacedInstances were replaced without being erased, and so may be intact. Zero stands for an unlabeled one.
+	ReplacedInstances []chain.InstanceID `json:"replaced_instances,omitempty"`
+	// DataLost means that the node has run, is stopped, and has an available data directory that is empty.
 	DataLost bool     `json:"data_lost,omitempty"`
 	Draining bool     `json:"draining,omitempty"`
 	Drained  bool     `json:"drained,omitempty"`

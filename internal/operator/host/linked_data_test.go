@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 const linkedSegmentPath = "nodes/n0/data/history/1.ascending.sealed"
@@ -22,7 +20,7 @@ func newLinkedHost(t *testing.T, linkedPath string) (local *Local, targetDirecto
 	_, err := createNodes(t, local, "n0")
 	require.NoError(t, err)
 	segmentPath := local.getPath(linkedSegmentPath)
-	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(segmentPath), 0o700), os.WriteFile(segmentPath, nil, 0o600)))
+	require.NoError(t, errors.Join(os.MkdirAll(local.getPath(linkedPath), 0o700), os.WriteFile(segmentPath, nil, 0o600)))
 	require.NoError(t, errors.Join(os.Rename(local.getPath(linkedPath), targetDirectory), os.Symlink(targetDirectory, local.getPath(linkedPath))))
 	return local, targetDirectory
 }
@@ -34,7 +32,7 @@ func copyHostWithLinks(t *testing.T, original *Local) *Local {
 }
 
 func TestCopyChangesNoLinkedDataOfTheOriginal(t *testing.T) {
-	for _, linkedPath := range []string{"nodes", "nodes/n0", "nodes/n0/data", "nodes/n0/data/history"} {
+	for _, linkedPath := range []string{"nodes", "nodes/n0", "nodes/n0/data", "nodes/n0/data/history", "nodes/n0/data/quarantine"} {
 		t.Run(linkedPath, func(t *testing.T) {
 			original, _ := newLinkedHost(t, linkedPath)
 			copied := copyHostWithLinks(t, original)
@@ -77,6 +75,7 @@ func TestRecordBehindADanglingLinkIsNotLost(t *testing.T) {
 		require.Contains(t, statuses[0].Reason, "mount its disk")
 
 		require.NoError(t, os.Remove(local.getPath(linkedPath)))
+		applyAction(t, local, Adopt, "n0")
 		_, err = local.readRecord("n0")
 		require.ErrorIs(t, err, fs.ErrNotExist)
 	}
@@ -88,8 +87,7 @@ func TestWipeInACopyKeepsTheLinkedDataOfARenamedOriginal(t *testing.T) {
 	require.NoError(t, os.Rename(original.options.RootDirectory, renamedDirectory))
 	_, err := copied.ApplyAction(t.Context(), ActionRequest{Action: Wipe})
 	require.NoError(t, errors.Join(err, os.Rename(renamedDirectory, original.options.RootDirectory)))
-	_, violation := os.Stat(original.getPath(linkedSegmentPath))
-	knownissue.ExpectFailure(t, "copies-share-linked-data", violation)
+	require.FileExists(t, original.getPath(linkedSegmentPath))
 }
 
 func TestDeletingACopyKeepsTheLinkedHostFilesOfTheOriginal(t *testing.T) {
@@ -115,4 +113,19 @@ func TestCopyWithALinkedGenesisRefusesToDeleteSharedNodes(t *testing.T) {
 func replaceWithLink(t *testing.T, path string) {
 	targetDirectory := filepath.Join(t.TempDir(), "disk")
 	require.NoError(t, errors.Join(os.Rename(path, targetDirectory), os.Symlink(targetDirectory, path)))
+}
+
+func TestRenamedOriginalAndFullCopyKeepTheirLinkedData(t *testing.T) {
+	original, _ := newLinkedHost(t, "nodes/n0/data")
+	copied := NewLocal(Options{RootDirectory: filepath.Join(t.TempDir(), "copy")})
+	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-aL", original.options.RootDirectory, copied.options.RootDirectory).Run())
+	renamed := NewLocal(Options{RootDirectory: filepath.Join(t.TempDir(), "renamed")})
+	require.NoError(t, os.Rename(original.options.RootDirectory, renamed.options.RootDirectory))
+	for _, local := range []*Local{renamed, copied} {
+		applyAction(t, local, Start)
+		applyAction(t, local, Kill)
+		replaceWithLink(t, local.getPath("nodes/n0/data/history"))
+		applyAction(t, local, Start)
+		applyAction(t, local, Kill)
+	}
 }

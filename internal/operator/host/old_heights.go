@@ -49,7 +49,7 @@ func (l *Local) readDiskHeights(name string, retentionBytes int64) (DiskHeights,
 		return DiskHeights{}, err
 	}
 	config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
-	if err := cmp.Or(err, current.checkDisksAreMounted()); err != nil {
+	if err := cmp.Or(err, l.inspectDisk(current).checkUsable()); err != nil {
 		return DiskHeights{}, err
 	}
 	retentionBytes = cmp.Or(retentionBytes, config.RetentionBytes, store.DefaultRetentionBytes)

@@ -50,7 +50,7 @@ func (l *Local) UninstallDrained(ctx context.Context, conditions UninstallCondit
 			return err
 		}
 		for _, status := range statuses {
-			if err := l.runNodeLocked(ctx, status.Name, func(current *record) error { return current.checkHistoryIsCopied(&conditions.Copies) }); err != nil {
+			if err := l.runNodeLocked(ctx, status.Name, func(current *record) error { return l.checkHistoryIsCopied(current, &conditions.Copies) }); err != nil {
 				return err
 			}
 		}
@@ -84,16 +84,20 @@ func (r *record) checkAnnouncement(id uint64) error {
 }
 
 // checkHistoryIsCopied returns an error unless copies is nil or covers the history on the node's disk.
-func (r *record) checkHistoryIsCopied(copies *inventory.Copies) error {
+func (l *Local) checkHistoryIsCopied(current *record, copies *inventory.Copies) error {
 	if copies == nil {
 		return nil
 	}
-	if lineage.ReadVerdict(r.DataDirectory) != nil {
-		return fmt.Errorf("%w: %s has diverged, and other nodes have other blocks at its heights", inventory.ErrFork, r.Name)
+	ranges, err := history.ListStoredRanges(current.DataDirectory)
+	// A drained node is never migrated. Its blocks then show that the history's disk is mounted.
+	if found := l.inspectDisk(current); !found.awaitsMigration || len(ranges) == 0 && current.wasStarted() {
+		err = cmp.Or(found.Err(), err)
 	}
-	ranges, err := history.ListStoredRanges(r.DataDirectory)
-	if err := cmp.Or(r.checkDisksAreMounted(), err); err != nil {
-		return fmt.Errorf("%w: the history of %s cannot be read: %w", inventory.ErrHistory, r.Name, err)
+	if err != nil {
+		return fmt.Errorf("%w: the history of %s cannot be read: %w", inventory.ErrHistory, current.Name, err)
 	}
-	return copies.CheckCovers(r.Name, r.Archive, convertRanges(ranges))
+	if lineage.ReadVerdict(current.DataDirectory) != nil {
+		return fmt.Errorf("%w: %s has diverged, and other nodes have other blocks at its heights", inventory.ErrFork, current.Name)
+	}
+	return copies.CheckCovers(current.Name, current.Archive, convertRanges(ranges))
 }

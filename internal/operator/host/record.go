@@ -9,9 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -41,9 +43,8 @@ type record struct {
 	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
 	// StartFailure says why the last start failed, if it did.
 	StartFailure string `json:"start_failure,omitempty"`
-	// MountPoints is the result of listMountPoints at the last start, whose time is MountPointsUnixNano.
-	MountPoints         []string `json:"mount_points,omitempty"`
-	MountPointsUnixNano int64    `json:"mount_points_unix_nano,omitempty"`
+	// ReplacedInstances is NodeStatus.ReplacedInstances.
+	ReplacedInstances []chain.InstanceID `json:"replaced_instances,omitempty"`
 	// Process is the most recently started process, which may have exited.
 	Process process.Identity `json:"process,omitzero"`
 	// ProcessDirectory is the node's directory when Process started. A move keeps it, and a copy does
@@ -61,13 +62,16 @@ func (l *Local) getNodeDirectory(name string) (string, error) {
 	return l.getPath(nodesDirectoryName, name), validateNodeName(name)
 }
 
-// GetDataDirectory returns the data directory of the named node.
+// GetDataDirectory returns the data directory of the named node, or a *label.UnavailableError.
 func (l *Local) GetDataDirectory(name string) (string, error) {
 	current, err := l.readRecord(name)
 	if err != nil {
 		return "", err
 	}
-	return current.getPath(dataDirectoryName), nil
+	if err := l.inspectDisk(current).checkUsable(); err != nil {
+		return "", err
+	}
+	return current.DataDirectory, nil
 }
 
 // readRecord returns an error that matches fs.ErrNotExist if the host does not hold the node.
@@ -78,7 +82,7 @@ func (l *Local) readRecord(name string) (*record, error) {
 	}
 	current, err := statefile.ReadJSON[record](filepath.Join(directory, recordFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = cmp.Or(l.checkRecordIsMounted(name), err)
+		err = cmp.Or(l.checkRecordIsAbsent(name), err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the record of %s: %w", name, err)
@@ -128,12 +132,26 @@ func (l *Local) resolveNames(names []string) ([]string, error) {
 		return nil, err
 	}
 	// Only the mark directories name the nodes of an unmounted nodes directory.
-	marks, _ := os.ReadDir(nodeconfig.FormatMarkDirectory(l.GetGenesisDirectory(), ""))
+	marks, _ := os.ReadDir(l.getMarkDirectory(""))
 	for _, entry := range slices.Concat(entries, marks) {
 		names = append(names, entry.Name())
 	}
 	slices.Sort(names)
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return validateNodeName(name) != nil || !l.mayHaveRecord(name) }), nil
+}
+
+// mayHaveRecord is also true if the node's directory is unreadable or unmounted.
+func (l *Local) mayHaveRecord(name string) bool {
+	_, err := os.Stat(l.getPath(nodesDirectoryName, name, recordFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return l.checkRecordIsAbsent(name) != nil
+	}
+	return !errors.Is(err, syscall.ENOTDIR)
+}
+
+// isRecordInaccessible reports whether the node's record may exist, but its directory is unreadable or unmounted.
+func (l *Local) isRecordInaccessible(name string) bool {
+	return validateNodeName(name) == nil && !statefile.Exists(l.getPath(nodesDirectoryName, name, recordFileName)) && l.mayHaveRecord(name)
 }
 
 // runNodeLocked calls run with the node's record, while no other action applies to the node.
@@ -152,17 +170,17 @@ func (l *Local) runNodeLocked(ctx context.Context, name string, run func(*record
 }
 
 // RunWhileStopped calls run with the node's data directory, and keeps the node from starting
-// meanwhile. It fails if the node runs, one of its disks is not mounted, or its data belongs to another root directory.
+// meanwhile. It fails if the node runs, or its data directory is unavailable.
 func (l *Local) RunWhileStopped(ctx context.Context, name string, run func(dataDirectory string) error) error {
 	return l.runNodeStopped(ctx, name, func(current *record) error {
-		if err := cmp.Or(current.checkDisksAreMounted(), l.checkDataIsUnshared(current)); err != nil {
+		if err := l.inspectDisk(current).checkUsable(); err != nil {
 			return err
 		}
 		return run(current.DataDirectory)
 	})
 }
 
-// RunWithoutData is RunWhileStopped for a run that does not use the data directory, whose disks may be unmounted.
+// RunWithoutData is RunWhileStopped for a run that does not use the data directory, which may be unavailable.
 func (l *Local) RunWithoutData(ctx context.Context, name string, run func() error) error {
 	return l.runNodeStopped(ctx, name, func(*record) error { return run() })
 }
@@ -191,6 +209,8 @@ func (l *Local) SetMinBackfillHeight(ctx context.Context, name string, height ui
 func (r *record) getPath(name string) string { return filepath.Join(r.directory, name) }
 
 func (r *record) write() error { return statefile.WriteJSONReserved(r.getPath(recordFileName), r) }
+
+func (r *record) wasStarted() bool { return r.Process.PID != 0 }
 
 // isAlive is also true if the process's state is unknown.
 func (r *record) isAlive() bool { return r.Process.GetState() != process.Exited }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/label"
 )
 
 const (
@@ -51,7 +51,7 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 			isAnnounced := err == nil && len(listAnnouncements(directory, announcementLifetime)) > 0
 			current, err := l.readRecord(name)
 			if err == nil {
-				l.recordMissingMountPoints(ctx, current)
+				l.recordMigratedInstance(ctx, current)
 				statuses[index] = l.inspectNode(ctx, current, time.Duration(request.ProbeTimeoutMs)*time.Millisecond)
 				statuses[index].DeletionAnnounced, statuses[index].AnnouncedNames = isAnnounced, announcedNames
 				if status := &statuses[index]; current.ShouldRun && status.PID == 0 && !status.Drained {
@@ -59,6 +59,10 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 				}
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				statuses[index] = NodeStatus{NodeInfo: NodeInfo{Name: name}, Reason: err.Error()}
+				statuses[index].Disk = label.Classification{Reason: label.Unreadable, Description: err.Error()}
+				if unavailable, ok := errors.AsType[*label.UnavailableError](err); ok {
+					statuses[index].Disk = unavailable.Classification
+				}
 			}
 		})
 	}
@@ -88,8 +92,8 @@ func (l *Local) recheckExit(ctx context.Context, status *NodeStatus) {
 }
 
 func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout time.Duration) NodeStatus {
-	status := NodeStatus{NodeInfo: current.NodeInfo, WasStarted: current.Process.PID != 0, Draining: current.Draining, Cuts: current.Cuts}
-	status.ReleaseStartedAtUnixMs = current.ReleaseStartedAtUnixMs
+	status := NodeStatus{NodeInfo: current.NodeInfo, WasStarted: current.wasStarted(), Draining: current.Draining, Cuts: current.Cuts}
+	status.ReleaseStartedAtUnixMs, status.ReplacedInstances = current.ReleaseStartedAtUnixMs, current.ReplacedInstances
 	for _, fault := range current.LinkFaults {
 		status.LinkFaults = append(status.LinkFaults, fault.String())
 	}
@@ -98,7 +102,11 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 		status.PID, status.Reason = current.Process.PID, err.Error()
 	case process.Exited:
 		status.Drained, status.Reason = current.hasDrained(), current.explainExit()
-		status.DataLost = status.WasStarted && isEmptyOrDeleted(current.DataDirectory) && current.checkDisksAreMounted() == nil
+		found := l.inspectDisk(current)
+		status.Disk, status.DataLost = found.Classification, status.WasStarted && found.IsEmpty
+		if err := found.checkUsable(); err != nil && !status.Drained {
+			status.Reason = err.Error()
+		}
 		if probeTimeout > 0 && !status.Drained {
 			// The record is read again, since a process that has just been started is not another node.
 			_, err := l.requestStatus(ctx, current, probeTimeout)
@@ -115,15 +123,6 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 		}
 	}
 	return status
-}
-
-// isEmptyOrDeleted is false for an unreadable directory and for a dangling symbolic link, whose files may return.
-func isEmptyOrDeleted(directory string) bool {
-	if _, err := os.Lstat(directory); errors.Is(err, fs.ErrNotExist) {
-		return true
-	}
-	entries, err := os.ReadDir(directory)
-	return err == nil && len(entries) == 0
 }
 
 func (r *record) explainExit() string {

@@ -407,7 +407,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 // listDiskHolders returns the present nodes of the hosts, and the drained ones that may still have files.
 func (g quorumGuard) listDiskHolders() []inventory.NodeStatus {
 	holders := g.Filter(func(node inventory.NodeStatus) bool {
-		mayHaveFiles := hasFiles(node) || !cluster.AreFilesMissing(node) && !slices.Contains(g.destroyedNodes, node.Name)
+		mayHaveFiles := hasFiles(node) || !node.RecordMissing && !slices.Contains(g.destroyedNodes, node.Name)
 		return !node.Unmanaged && (node.IsPresent() || node.State == inventory.Drained && mayHaveFiles)
 	})
 	for index, node := range holders {
@@ -423,7 +423,7 @@ func hasFiles(node inventory.NodeStatus) bool { return node.Release != "" }
 
 // hasRecord is hasFiles for a node whose host answers, and is also true if that host reports why it cannot read the node's record.
 func hasRecord(node inventory.NodeStatus) bool {
-	return hasFiles(node) || node.Reason != "" && !cluster.AreFilesMissing(node)
+	return hasFiles(node) || node.Reason != "" && !node.RecordMissing
 }
 
 // runForEach calls run concurrently, and returns its result for each value.

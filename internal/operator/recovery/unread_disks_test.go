@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -44,8 +45,8 @@ func TestNodeWithAnUnmountedDiskRecordsTheEpoch(t *testing.T) {
 	require.NoError(t, local.Install(t.Context(), host.Installation{Genesis: newTestNetwork(t, 1).genesis.Bytes()}))
 	nodeDirectory := filepath.Join(rootDirectory, "nodes", "n0")
 	require.NoError(t, errors.Join(os.MkdirAll(filepath.Join(nodeDirectory, "data"), 0o700),
-		statefile.WriteJSON(filepath.Join(nodeDirectory, "record.json"), map[string]any{"version": 1, "name": "n0", "mount_points": []string{"."}})))
-	require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), "no disk is mounted")
+		statefile.WriteJSON(filepath.Join(nodeDirectory, "record.json"), map[string]any{"version": 1, "name": "n0", "instance": chain.NewInstanceID()})))
+	require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), "may be unmounted")
 
 	_, err := announceTask.Call(t.Context(), local, announcement{Name: "n0", Start: lineage.Start{Epoch: 1, Height: 5}})
 	require.NoError(t, err)

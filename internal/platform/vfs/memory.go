@@ -280,9 +280,6 @@ func (m *Memory) GetFileID(path string) (FileID, error) {
 	return FileID{Inode: m.names[path].number, BirthUnixNano: 1}, nil
 }
 
-// IsMountPoint implements FileSystem.
-func (*Memory) IsMountPoint(string) bool { return false }
-
 // GetFileVersion implements FileSystem.
 func (m *Memory) GetFileVersion(path string) (FileVersion, error) {
 	m.mutex.Lock()

@@ -140,13 +140,6 @@ func getInodeID(path string) (FileID, error) {
 	return FileID{Inode: info.Sys().(*syscall.Stat_t).Ino}, nil
 }
 
-// IsMountPoint implements FileSystem.
-func (OS) IsMountPoint(path string) bool {
-	target, targetErr := os.Stat(path)
-	parent, parentErr := os.Stat(path + "/..") // filepath.Join would remove ".." before a link is resolved.
-	return targetErr == nil && parentErr == nil && (target.Sys().(*syscall.Stat_t).Dev != parent.Sys().(*syscall.Stat_t).Dev || isMountRoot(path))
-}
-
 // GetFileVersion implements FileSystem.
 func (OS) GetFileVersion(path string) (FileVersion, error) {
 	info, err := os.Stat(path)

@@ -27,8 +27,11 @@ func syncData(file *os.File) error {
 // GetFileID implements FileSystem.
 func (OS) GetFileID(path string) (FileID, error) {
 	var status unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
-	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EINTR) {
+	var err error = unix.EINTR
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
+	}
+	if errors.Is(err, unix.ENOSYS) {
 		return getInodeID(path)
 	} else if err != nil {
 		return FileID{}, &fs.PathError{Op: "statx", Path: path, Err: err}
@@ -38,10 +41,4 @@ func (OS) GetFileID(path string) (FileID, error) {
 		id.BirthUnixNano = status.Btime.Sec*1e9 + int64(status.Btime.Nsec)
 	}
 	return id, nil
-}
-
-// isMountRoot also detects a bind mount within one device, from Linux 5.8 on.
-func isMountRoot(path string) bool {
-	var status unix.Statx_t
-	return unix.Statx(unix.AT_FDCWD, path, 0, 0, &status) == nil && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
 }

@@ -77,8 +77,6 @@ type FileSystem interface {
 	GetFileID(path string) (FileID, error)
 	GetFileVersion(path string) (FileVersion, error)
 	GetFreeBytes(directory string) (int64, error)
-	// IsMountPoint reports whether the target of path is the root of a mount. It is false after an error.
-	IsMountPoint(path string) bool
 }
 
 // File is an open file. It stays usable after a rename or removal of its name.

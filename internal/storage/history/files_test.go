@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/storage/storetest"
 )
@@ -33,26 +35,18 @@ func TestSnapshotSurvivesASegmentDeletedBeforeItsSealOrSalvage(t *testing.T) {
 }
 
 func TestUnmountedHistoryDoesNotCountAsDeleted(t *testing.T) {
-	memory := vfs.NewMemory()
-	options, files := storetest.NewTestOptions(memory), &mountedFiles{memory, storage.HistoryDirectoryName}
-	options.Files = files
+	files := vfs.NewMemory()
+	options := storetest.NewTestOptions(files)
+	require.NoError(t, label.Format(files, storetest.TestDirectory, label.New(chain.Hash{1}, "n0")))
 	storetest.UseStore(t, options, func(dataStore *store.Store) {
 		storetest.AppendBlocks(t, dataStore, storetest.BuildChain(1)[1:])
 		require.NoError(t, dataStore.CheckFiles())
-		files.mountedName = ""
+		require.NoError(t, files.Remove(filepath.Join(storetest.TestDirectory, storage.HistoryDirectoryName, storage.LabelFileName)))
 		require.NoError(t, files.Remove(dataStore.History.FindSegment(1).GetPath()))
 		require.ErrorIs(t, dataStore.CheckFiles(), storage.ErrFileRemoved)
 		require.NotNil(t, dataStore.History.FindSegment(1))
 	})
 }
-
-// mountedFiles reports mountedName as a mount point.
-type mountedFiles struct {
-	vfs.FileSystem
-	mountedName string
-}
-
-func (m *mountedFiles) IsMountPoint(path string) bool { return filepath.Base(path) == m.mountedName }
 
 func TestHistoryOnItsOwnFileSystem(t *testing.T) {
 	blocks := storetest.BuildChain(14)

@@ -26,6 +26,9 @@ func installHistory(source, target string, linksSealed bool) error {
 		return err
 	}
 	for _, entry := range entries {
+		if entry.Name == storage.LabelFileName {
+			continue
+		}
 		sourcePath, targetPath := filepath.Join(source, entry.Name), filepath.Join(target, entry.Name)
 		if linksSealed && filepath.Ext(entry.Name) == sealedSuffix {
 			if err := os.Link(sourcePath, targetPath); err == nil || errors.Is(err, fs.ErrExist) {

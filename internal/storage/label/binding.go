@@ -56,3 +56,6 @@ func (b Binding) WriteInstance(dataDirectory string, instance chain.InstanceID) 
 	}
 	return writeJSON(b.files, b.path, bindingFile{absolutePath, instance})
 }
+
+// Remove durably deletes the Binding.
+func (b Binding) Remove() error { return vfs.RemoveDurably(b.files, b.path) }

@@ -80,15 +80,15 @@ func Classify(expected Label, observed Observation) Classification {
 func classifyPart(expected Label, part Part) (reason Reason, description string) {
 	switch found := part.Label; {
 	case part.Err != nil:
-		return Unreadable, fmt.Sprintf("%v: repair or mount its disk, or delete what cannot be read", part.Err)
+		return Unreadable, fmt.Sprintf("%v: mount its disk, or repair or delete what cannot be read", part.Err)
 	case found == nil && part.HasFiles:
 		return Unlabeled, part.Path + " has files but no label: put the node's own directory there"
 	case found == nil:
 		return Missing, part.Path + " has no label, so its disk may be unmounted: mount it"
 	case found.GenesisHash != expected.GenesisHash:
-		return OtherNetwork, fmt.Sprintf("%s belongs to another network (genesis %.16s): move it away, and put the node's own directory there", part.Path, found.GenesisHash)
+		return OtherNetwork, fmt.Sprintf("%s belongs to another network (genesis %.16s, expected %s): move it away. Then put the node's own directory there", part.Path, found.GenesisHash, expected.GenesisHash)
 	case found.NodeName != expected.NodeName:
-		return OtherNode, fmt.Sprintf("%s belongs to node %q, not %q: move it away, and put the node's own directory there", part.Path, found.NodeName, expected.NodeName)
+		return OtherNode, fmt.Sprintf("%s belongs to node %q, not %q: move it away. Then put the node's own directory there", part.Path, found.NodeName, expected.NodeName)
 	case part.IsLinked && found.Owner != expected.Owner && found.Owner != vfs.FileID{}:
 		return OtherOwner, part.Path + " is shared with another copy of the network through a symbolic link: replace the link with a copy of its target"
 	case found.Instance != expected.Instance:

@@ -66,11 +66,19 @@ func Format(files vfs.FileSystem, dataDirectory string, label Label) error {
 
 // Adopt is Format for a directory that may hold data of any origin. It first deletes the validator's key,
 // of which another copy may have voted since. The blocks, snapshots and log records stay.
-func Adopt(files vfs.FileSystem, dataDirectory string, label Label) error {
+func Adopt(files vfs.FileSystem, dataDirectory string, label Label) (err error) {
 	if err := CheckAdoptable(label, Observe(files, dataDirectory)); err != nil {
 		return err
 	}
-	err := vfs.RemoveDurably(files, filepath.Join(dataDirectory, storage.LogDirectoryName, wal.IdentityFileName))
+	if err := files.MakeDirectory(dataDirectory); err != nil {
+		return err
+	}
+	lock, err := files.Lock(filepath.Join(dataDirectory, storage.LockFileName))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	err = vfs.RemoveDurably(files, filepath.Join(dataDirectory, storage.LogDirectoryName, wal.IdentityFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

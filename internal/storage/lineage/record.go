@@ -36,15 +36,6 @@ type Record struct {
 	// Members is a sample of the roster in which the node last served. It lets a recovery find a running
 	// quorum that no surviving data directory knows of.
 	Members []p2p.Peer `json:"members,omitempty"`
-	// Mounts is zero if the data directory had no mount point at the last start.
-	Mounts Mounts `json:"mounts,omitzero"`
-}
-
-// Mounts holds the mount points in DataDirectory at a start, whose time is UnixNano.
-type Mounts struct {
-	DataDirectory string   `json:"data_directory"`
-	Names         []string `json:"names"`
-	UnixNano      int64    `json:"unix_nano"`
 }
 
 // File is the stored Record of one node. It is safe for concurrent use within one process.
@@ -98,14 +89,6 @@ func (f *File) RecordMembers(members []p2p.Peer) error {
 		sample = append(sample, member)
 	}
 	return f.updateRecord(func(record *Record) { record.Members = sample })
-}
-
-// RecordMounts sets Record.Mounts.
-func (f *File) RecordMounts(mounts Mounts) error {
-	if len(mounts.Names) == 0 {
-		mounts = Mounts{}
-	}
-	return f.updateRecord(func(record *Record) { record.Mounts = mounts })
 }
 
 // IsRetired reports whether a later key of the node has replaced key in the roster.

@@ -26,7 +26,7 @@ func DeleteFiles(files vfs.FileSystem, dataDirectory string) error {
 			return err
 		}
 	}
-	return errors.Join(storage.RemoveIfExists(files, filepath.Join(dataDirectory, wal.OriginFileName)), storage.RemoveIfExists(files, filepath.Join(dataDirectory, lockFileName)))
+	return errors.Join(storage.RemoveIfExists(files, filepath.Join(dataDirectory, wal.OriginFileName)), storage.RemoveIfExists(files, filepath.Join(dataDirectory, storage.LockFileName)))
 }
 
 func deleteStoredFiles(files vfs.FileSystem, directory string) error {

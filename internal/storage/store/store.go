@@ -43,8 +43,6 @@ const (
 	DefaultRetentionBytes = 512 << 20
 
 	defaultLogSegmentBytes = 8 << 20
-
-	lockFileName = "lock"
 )
 
 // Options configure a Store. The zero value is the default.
@@ -84,8 +82,8 @@ type Store struct {
 	directory string
 	options   Options
 	lock      io.Closer
-	// mountPoints holds the paths of the subdirectories that were mount points in Open.
-	mountPoints []string
+	// instances maps each directory that had a label in Open to its instance.
+	instances map[string]chain.InstanceID
 	// pruneMutex keeps CheckFiles from missing a file that a new snapshot has made obsolete.
 	pruneMutex sync.Mutex
 }
@@ -121,16 +119,16 @@ func (s *Store) openParts() (err error) {
 	if err := files.MakeDirectory(s.directory); err != nil {
 		return err
 	}
-	if s.lock, err = files.Lock(filepath.Join(s.directory, lockFileName)); err != nil {
+	if s.lock, err = files.Lock(filepath.Join(s.directory, storage.LockFileName)); err != nil {
+		return err
+	}
+	if err := s.readInstances(); err != nil {
 		return err
 	}
 	for _, name := range storage.SubdirectoryNames {
 		path := filepath.Join(s.directory, name)
 		if err := files.MakeDirectory(path); err != nil {
 			return err
-		}
-		if files.IsMountPoint(path) {
-			s.mountPoints = append(s.mountPoints, path)
 		}
 		// The last process may have exited between a rename and its sync.
 		if err := files.SyncDirectory(path); err != nil {

@@ -7,6 +7,7 @@ package hosttest
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -200,4 +201,9 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 		_ = json.Unmarshal(fields, &status) // An invalid file changes nothing.
 	}
 	return status
+}
+
+// RemoveNodeFiles deletes every trace of a node under rootDirectory, as a reinstallation of its host does.
+func RemoveNodeFiles(rootDirectory, name string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(rootDirectory, "nodes", name)), os.RemoveAll(nodeconfig.FormatMarkDirectory(filepath.Join(rootDirectory, "genesis"), name)))
 }

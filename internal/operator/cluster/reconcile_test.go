@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
@@ -147,7 +148,7 @@ func TestNodeDirectoryOfAnotherNetworkIsNamed(t *testing.T) {
 	network, other := startNetwork(t, UpOptions{NodeCount: 1}), startNetwork(t, UpOptions{NodeCount: 1})
 	applyFault(t, network, host.Kill, "n0")
 	applyFault(t, other, host.Kill, "n0")
-	require.NoError(t, os.RemoveAll(network.getPath("nodes", "n0")))
+	require.NoError(t, hosttest.RemoveNodeFiles(network.directory, "n0"))
 	require.NoError(t, os.CopyFS(network.getPath("nodes", "n0"), os.DirFS(other.getPath("nodes", "n0"))))
 	_, err := network.Fault(t.Context(), FaultOptions{Action: host.Start, Selector: selectNames("n0")})
 	requireErrorText(t, err, "belongs to another network")

@@ -1,0 +1,162 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/label"
+	"rowena.example/snownet/internal/storage/store"
+)
+
+// nodeFilePattern matches the files that a node keeps in its data directory beside those of its store.
+const nodeFilePattern = nodeconfig.PeerFileName + "|archives|diverged|invalid-proposals"
+
+// wipeNode kills the node, deletes its data and formats its directory as a new instance.
+func (l *Local) wipeNode(ctx context.Context, current *record, preconditions Preconditions) error {
+	found := l.inspectDisk(current)
+	if err := label.CheckErasable(found.expected, found.observed); err != nil && !found.awaitsMigration {
+		return found.Err()
+	}
+	if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil {
+		return err
+	}
+	if err := l.checkHistoryIsCopied(current, preconditions.Copies); err != nil {
+		return err
+	}
+	if err := current.deleteData(); err != nil {
+		return err
+	}
+	return l.replaceInstance(current, found, label.Format)
+}
+
+// adoptDisk makes the unavailable data directory of a stopped node a new instance with a new key.
+func (l *Local) adoptDisk(current *record) error {
+	found := l.inspectDisk(current)
+	if found.IsAvailable() {
+		return nil
+	}
+	current.StartFailure = ""
+	return l.replaceInstance(current, found, label.Adopt)
+}
+
+// replaceInstance gives the data directory a new instance with writeLabels. The previous instance is recorded
+// as possibly intact unless it was available, in which case the caller has erased it.
+func (l *Local) replaceInstance(current *record, found disk, writeLabels labelWriter) error {
+	if !found.IsAvailable() {
+		current.ReplacedInstances = append(current.ReplacedInstances, current.Instance)
+	}
+	if err := current.formatDisk(found, writeLabels); err != nil {
+		return err
+	}
+	if err := current.write(); err != nil {
+		return err
+	}
+	return l.writeBinding(current)
+}
+
+// labelWriter is label.Format or label.Adopt.
+type labelWriter func(files vfs.FileSystem, dataDirectory string, written label.Label) error
+
+// formatDisk draws r.Instance and labels the data directory with it. The caller writes the record.
+func (r *record) formatDisk(found disk, writeLabels labelWriter) error {
+	if err := label.CheckAdoptable(found.expected, found.observed); err != nil {
+		return err
+	}
+	found.expected.Instance = chain.NewInstanceID()
+	r.Instance = found.expected.Instance
+	return writeLabels(vfs.OS{}, r.DataDirectory, found.expected)
+}
+
+// deleteNode kills the node and deletes its directory. It removes a link at or in the data directory without
+// following it, and gives up the ownership of its target, which a copy of the root directory may then use.
+func (l *Local) deleteNode(ctx context.Context, current *record, preconditions Preconditions) error {
+	found := l.inspectDisk(current)
+	var released []label.Part
+	for _, part := range found.observed {
+		part.IsLinked = hasLinkBelow(l.getPath(), part.Path) // A linked quarantine is only unlinked.
+		result := label.Classify(found.expected, label.Observation{part})
+		if isUnlinked := hasLinkBelow(current.directory, part.Path); isUnlinked && result.IsAvailable() {
+			released = append(released, part)
+		} else if !isUnlinked && (result.Reason == label.OtherOwner || result.Reason == label.OtherNetwork) {
+			return result.Err()
+		}
+	}
+	// A record that is about to be deleted needs no update, for which a full disk may have no space.
+	if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil && !statefile.IsDiskFull(err) {
+		return err
+	}
+	if err := l.checkHistoryIsCopied(current, preconditions.Copies); err != nil {
+		return err
+	}
+	for _, part := range released {
+		_ = label.SetOwner(vfs.OS{}, part, vfs.FileID{}) // After a failure, a copy must adopt the target.
+	}
+	if err := current.removeDataLinks(); err != nil {
+		return err
+	}
+	if err := current.deleteData(); err != nil {
+		return err
+	}
+	releasePorts(current.directory, current.PeerPort)
+	return errors.Join(l.removeMarks(current.Name), statefile.RemoveTree(current.directory))
+}
+
+// deleteData empties the data directory. Mount points and links stay, and only the node's own files are deleted behind them.
+func (r *record) deleteData() error {
+	if err := store.DeleteFiles(vfs.OS{}, r.DataDirectory); err != nil {
+		return err
+	}
+	// The record of a divergence must outlast the blocks that it is about.
+	if err := statefile.RemoveMatching(r.DataDirectory, nodeFilePattern); err != nil {
+		return err
+	}
+	return statefile.ResetDirectory(r.DataDirectory)
+}
+
+// removeDataLinks removes the data directory if it is a symbolic link, and otherwise the links in it.
+func (r *record) removeDataLinks() error {
+	if _, err := os.Readlink(r.DataDirectory); err == nil {
+		return os.Remove(r.DataDirectory)
+	}
+	entries, err := os.ReadDir(r.DataDirectory)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil
+	}
+	for _, entry := range entries {
+		if entry.Type() == fs.ModeSymlink {
+			err = errors.Join(err, os.Remove(filepath.Join(r.DataDirectory, entry.Name())))
+		}
+	}
+	return err
+}
+
+// removeMarks deletes the node's mark directory, unless it is behind a link and another root directory has used it last.
+func (l *Local) removeMarks(name string) error {
+	if hasLinkBelow(l.getPath(), l.getMarkDirectory(name)) && !l.isBound(name) {
+		return nil
+	}
+	return os.RemoveAll(l.getMarkDirectory(name))
+}
+
+// applyWithoutRecord gives up a node whose record is inaccessible, if request does so. Otherwise it returns recordErr.
+func (l *Local) applyWithoutRecord(name string, request ActionRequest, recordErr error) error {
+	switch {
+	case request.Action == Delete && request.Preconditions == Preconditions{}:
+		return l.removeMarks(name)
+	case request.Action == Adopt && l.isBound(name):
+		binding, err := l.openBinding(name)
+		if err != nil {
+			return err
+		}
+		return binding.Remove()
+	}
+	return recordErr
+}
