@@ -19,9 +19,7 @@ func (n *Node) GetInstance() chain.InstanceID {
 	if instance := n.instance.Load(); instance != nil {
 		return *instance
 	}
-	// Until the node reads a label, the path stands for the instance.
-	pathHash := chain.ComputeHash([]byte(n.config.Name + " " + n.config.DataDirectory))
-	return chain.InstanceID(pathHash[:])
+	return chain.InstanceID{}
 }
 
 // checkLabel fails unless the data directory is available. It formats an empty one in which the node has never run.
