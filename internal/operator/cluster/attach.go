@@ -48,13 +48,9 @@ func (n *Network) Attach(ctx context.Context, path string, hostAddresses []strin
 		if err := n.checkAccountSeed(); err != nil {
 			return err
 		}
-		err = errors.Join(n.writeOperatorFile(addresses), statefile.RunLocked(ctx, n.getPath(stateLockName), func() error {
+		return errors.Join(n.writeOperatorFile(addresses), statefile.RunLocked(ctx, n.getPath(stateLockName), func() error {
 			return statefile.WriteJSONReserved(n.getPath(stateFileName), current)
 		}))
-		if err != nil {
-			return err
-		}
-		return n.recordServingEpoch(ctx)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -75,43 +74,4 @@ func (n *Network) RecordRecovery(ctx context.Context, record RecoveryRecord) err
 		return err
 	}
 	return n.publishSettings(ctx, addresses)
-}
-
-// recordServingEpoch records the epoch of the serving nodes as announced, because a recovery by release 2 leaves
-// none in the hosts' settings. It takes the lowest, so that one faulty node cannot raise it. If no serving node
-// has a known epoch, it takes that of readStoredEpoch.
-func (n *Network) recordServingEpoch(ctx context.Context) error {
-	statuses, err := n.collectStatuses(ctx, nil, reportLimits)
-	if err != nil {
-		return err
-	}
-	serving := filterSlice(statuses, func(status NodeStatus) bool { return status.Detail != nil && client.IsServing(status.Detail.Health) })
-	var epochs []uint32
-	for _, status := range serving {
-		if status.Detail.Epoch != nil {
-			epochs = append(epochs, *status.Detail.Epoch)
-		}
-	}
-	if len(epochs) == 0 {
-		epochs = append(epochs, n.readStoredEpoch(ctx, statuses))
-	}
-	if slices.Min(epochs) == 0 {
-		return context.Cause(ctx)
-	}
-	return n.RecordRecovery(ctx, RecoveryRecord{Epoch: slices.Min(epochs)})
-}
-
-// readStoredEpoch returns the latest epoch in which a present node with a readable disk has accepted a block, or 0.
-func (n *Network) readStoredEpoch(ctx context.Context, statuses []NodeStatus) uint32 {
-	listCtx, cancel := context.WithTimeout(ctx, actionTimeout)
-	defer cancel()
-	sources, _ := n.listChainSources(listCtx, inventory.Inventory{Nodes: statuses}) // A lost disk must not fail the command.
-	readCtx, cancel := context.WithTimeout(ctx, actionTimeout)
-	defer cancel()
-	for _, source := range sources {
-		if _, epoch, err := n.readStoredPosition(readCtx, source); err == nil {
-			return epoch
-		}
-	}
-	return 0
 }

@@ -122,7 +122,7 @@ func (g quorumGuard) listLostNodes() []string {
 }
 
 func (g quorumGuard) describeUnreadable(names []string) error {
-	return fmt.Errorf("the disks of %s may be intact, but cannot be read (%s); mount or repair them, or free space, or, if they are lost, name those nodes with --destroyed",
+	return fmt.Errorf("the disks of %s may be intact, but cannot be read (%s); mount or repair them, or free space. If they are lost, name those nodes with --destroyed",
 		inventory.FormatNames(names), g.unreadable[names[0]])
 }
 
