@@ -59,10 +59,11 @@ def read_block_of_evicted_node(network: Reproduction) -> CaseResult:
     prune_first_blocks(network, "n0", 200)
     block_url = network.get_node("n0")["api_url"] + "/v1/blocks/1"
     evicted_status, _ = harness.request_json(block_url, 10)
+    is_discarded = any(heights["first"] == 1 for heights in network.get_node("n0")["detail"]["archive_set"].get("discarded", []))
     if network.has_trigger:
         network.run_command("drain", "n4")
     wait_until(lambda: harness.request_json(block_url, 10)[0] == 410, "height 1 is pruned after the drain", 20)
-    expected_status = 503 if network.has_trigger else 410
+    expected_status = 410 if is_discarded else 503
     return {"http_status": evicted_status}, {f"height 1 gets {expected_status}": evicted_status == expected_status}
 
 

@@ -61,10 +61,18 @@ func startPartitionedDrain(t *testing.T, isDecidedElsewhere bool) (n *testNetwor
 	return n, drain, pending.ID
 }
 
-func TestDrainOfAPartitionedNodeEndsWithoutAHeal(t *testing.T) {
-	_, drain, _ := startPartitionedDrain(t, true)
-	drain.expectExit(0)
-	require.Contains(t, drain.formatOutput(), "its clients must resend them")
+func TestDrainOfAPartitionedNodeEndsAndItsClientsLearnToResend(t *testing.T) {
+	for name, isDecidedElsewhere := range map[string]bool{"decided elsewhere": true, "dropped": false} {
+		t.Run(name, func(t *testing.T) {
+			n, drain, transferID := startPartitionedDrain(t, isDecidedElsewhere)
+			drain.expectExit(0, "its clients must resend them")
+			if _, err := n.getClient("n0").GetTransfer(n.ctx, transferID); !isDecidedElsewhere {
+				require.True(t, client.HasCode(err, client.CodeNotFound), "got %v", err)
+				n.submitUntilFinal("n0", n.openWallet().signTransfer(0, 2, 1, 0))
+			}
+			require.Equal(t, client.StatusAccepted, n.waitForResult("n0", transferID).Status)
+		})
+	}
 }
 
 func TestDrainWaitsForPendingTransfersOfAPartitionedNode(t *testing.T) {
