@@ -25,8 +25,8 @@ nodes that join meanwhile get the release too.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Release, "to-release", "", "restart into this release")
 	flags.IntVar(&options.BatchSize, "batch", 0, "nodes that are down at once (default: 10% of the network)")
-	flags.BoolVar(&options.Force, "force", false, "skip the health checks; with --resync, this can delete the only copy of accepted blocks")
-	flags.BoolVar(&options.Resync, "resync", false, "delete each node's chain data, so that it syncs from its peers")
+	flags.BoolVar(&options.Force, "force", false, "skip the health checks; with --resync, this quarantines a forked node's history")
+	flags.BoolVar(&options.Resync, "resync", false, "delete each node's key, log and snapshots, so that it syncs from its peers")
 	retention := flags.String("retention", "", "`size` of the history that the nodes keep from now on; with --all, new nodes too")
 	setSelectorRun(command, func(selector cluster.Selector) error {
 		options.Selector = selector

@@ -119,14 +119,14 @@ func (n *Network) callHostsWithHeights(ctx context.Context, request host.ActionR
 
 // restartNodes stops the nodes of start, deletes their chain data if resync is set, and applies start
 // to them. Once it has begun it runs to the end, even if ctx ends.
-func (n *Network) restartNodes(ctx context.Context, start host.ActionRequest, resync bool) (restarted []string, err error) {
+func (n *Network) restartNodes(ctx context.Context, start host.ActionRequest, resync *host.Resync) (restarted []string, err error) {
 	err = n.runExclusively(ctx, start.Names, admitAfterFaults(start.Names), func() error {
 		ctx := context.WithoutCancel(ctx)
 		names, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: start.Names})
 		var wipeErr, startErr error
-		if resync {
+		if resync != nil {
 			// A node whose host refuses the wipe starts again with its data.
-			_, wipeErr = n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Wipe, Names: names})
+			_, wipeErr = n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Wipe, Names: names, Resync: resync})
 		}
 		start.Action, start.Names = host.Start, names
 		restarted, startErr = n.callHostsWithAction(ctx, start)

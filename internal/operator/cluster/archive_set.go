@@ -104,27 +104,39 @@ func (n *Network) removeArchives(ctx context.Context, names []string) (remaining
 	return remaining, err
 }
 
-// applyArchiveSettings completes the promotions that a drain has deferred. It disables the archives of a
-// network that was created without any, unless one has been added.
+// applyArchiveSettings completes the promotions that a drain has deferred, and applies planDisabledArchives to
+// a network that was created without archive nodes.
 func (n *Network) applyArchiveSettings(ctx context.Context, statuses []NodeStatus) {
 	stored, err := n.readState()
 	if err == nil {
 		_, err = n.promoteSuccessors(ctx, inventory.Inventory{Nodes: statuses}, nil)
 	}
 	if err == nil && stored.Settings.ArchiveCount == 0 {
-		err = n.changeArchiveSet(ctx, func(current inventory.Inventory) ([]client.ArchiveChange, error) {
-			if _, isKnown := current.FindArchiveSetSource(); !isKnown || current.GetArchiveSet().IsDisabled || current.MayHaveArchive() {
-				return nil, nil
-			}
-			if len(current.SilentHosts) > 0 {
-				return nil, errors.New("a silent host may have an archive node, so three nodes keep each block until 'snownet up' reaches every host")
-			}
-			return []client.ArchiveChange{{Kind: client.DisableArchives}}, nil
-		})
+		err = n.changeArchiveSet(ctx, planDisabledArchives)
 	}
 	if err != nil {
 		n.ReportProgress("update the archive set: %v", err)
 	}
+}
+
+// planDisabledArchives disables the archives, unless one has been added. It then discards the heights below
+// the oldest stored block, which a generated or migrated network lacks from its start.
+func planDisabledArchives(current inventory.Inventory) ([]client.ArchiveChange, error) {
+	_, isKnown := current.FindArchiveSetSource()
+	switch set := current.GetArchiveSet(); {
+	case !isKnown || current.MayHaveArchive():
+		return nil, nil
+	case !set.IsDisabled && len(current.SilentHosts) > 0:
+		return nil, errors.New("a silent host may have an archive node, so three nodes keep each block until 'snownet up' reaches every host")
+	case !set.IsDisabled:
+		return []client.ArchiveChange{{Kind: client.DisableArchives}}, nil
+	}
+	missing, held := current.ListMissingHeights(), current.ListCopies(nil).Held
+	if len(missing) == 0 || len(held) == 0 || missing[0].Last >= held[0].First || len(current.ListPossibleHolders()) > 0 ||
+		slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool { return status.IsPresent() && len(status.ListHeldHeights()) == 0 }) {
+		return nil, nil
+	}
+	return []client.ArchiveChange{{Kind: client.Discard, Heights: missing[0]}}, nil
 }
 
 // buildAbsentArchives returns a status for each of names, which are among Inventory.ListAbsentArchives.

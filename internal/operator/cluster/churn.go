@@ -340,7 +340,7 @@ func (c *churner) applyAction(ctx context.Context, action ChurnAction, names []s
 		return names, c.network.deleteDrainedNodes(ctx, names)
 	case ChurnRestart:
 		err = c.network.runAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
-			_, err := c.network.restartNodes(ctx, host.ActionRequest{Names: names}, false)
+			_, err := c.network.restartNodes(ctx, host.ActionRequest{Names: names}, nil)
 			return err
 		})
 	case ChurnCrash:

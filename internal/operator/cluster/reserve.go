@@ -86,7 +86,7 @@ func isRecovering(status NodeStatus, includesStalled bool) bool {
 	case status.Detail == nil:
 		return !status.Unmanaged
 	}
-	return !status.IsVotingAndServing() || status.Detail.Sync.Phase != ""
+	return !status.IsVotingAndServing() || status.Detail.Sync.Phase != "" || status.AwaitsArchiveRegistration()
 }
 
 // checkUnreserved returns an error that matches errReserved if another command has reserved one of statuses.

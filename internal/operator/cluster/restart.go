@@ -294,8 +294,12 @@ func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted [
 	if err := r.network.setRetention(ctx, batch, r.RetentionBytes); err != nil {
 		return nil, err
 	}
+	resync, err := r.planResync(ctx, batch)
+	if err != nil {
+		return nil, err
+	}
 	restart := func(ctx context.Context) (err error) {
-		restarted, err = r.network.restartNodes(ctx, host.ActionRequest{Names: batch, Release: r.Release}, r.Resync)
+		restarted, err = r.network.restartNodes(ctx, host.ActionRequest{Names: batch, Release: r.Release}, resync)
 		return err
 	}
 	switch {

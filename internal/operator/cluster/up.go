@@ -222,7 +222,7 @@ func (s nodeStarter) restartIsolatedNodes(ctx context.Context, statuses []NodeSt
 		return
 	}
 	s.network.ReportProgress("restarting %s with the present addresses, because they hear no peer", inventory.FormatNames(names))
-	if _, err := s.network.restartNodes(ctx, host.ActionRequest{Names: names}, false); err != nil {
+	if _, err := s.network.restartNodes(ctx, host.ActionRequest{Names: names}, nil); err != nil {
 		s.network.ReportProgress("%v", err)
 	}
 }

@@ -106,6 +106,9 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	case Kill:
 		return l.stopNode(ctx, current, syscall.SIGKILL)
 	case Wipe:
+		if request.Resync != nil {
+			return l.resyncNode(ctx, current, request)
+		}
 		return l.wipeNode(ctx, current, request.Preconditions)
 	case Adopt:
 		return l.adoptDisk(current)

@@ -185,6 +185,8 @@ type ActionRequest struct {
 	// CommandStart, if it is before the host's last RecordStopTask, keeps any node from starting.
 	CommandStart  CommandStart  `json:"command_start,omitzero"`
 	Preconditions Preconditions `json:"preconditions,omitzero"`
+	// Resync is an optional argument of Wipe.
+	Resync *Resync `json:"resync,omitempty"`
 }
 
 // Failure says why an action failed on one node.

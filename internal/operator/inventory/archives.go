@@ -50,3 +50,8 @@ func (s NodeStatus) isRegisteredArchive() bool {
 	set := s.Detail.ArchiveSet
 	return s.Detail.Archive && (set == nil || slices.Contains(set.Members, client.Archive{Name: s.Name, Instance: s.Detail.Instance}))
 }
+
+// AwaitsArchiveRegistration reports whether the node has the archive role, and has yet to add itself to the archive set.
+func (s NodeStatus) AwaitsArchiveRegistration() bool {
+	return s.State == Active && s.IsServing() && s.Detail.Archive && !s.isRegisteredArchive()
+}

@@ -8,6 +8,7 @@ import (
 
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/quarantine"
 	"rowena.example/snownet/internal/storage/wal"
 )
 
@@ -17,11 +18,33 @@ var storedFileName = regexp.MustCompile(`^(\d+-)?(identity|end|checked|\d+-\d+\.
 // DeleteFiles durably removes the files of a Store that is not open. It keeps the directories, which may be
 // mount points or links, and all other files. The key goes first, so an interruption cannot leave it without its votes.
 func DeleteFiles(files vfs.FileSystem, dataDirectory string) error {
+	return deleteSubdirectoryFiles(files, dataDirectory, storage.SubdirectoryNames...)
+}
+
+// DeleteState is DeleteFiles, but keeps the history and the quarantine.
+func DeleteState(files vfs.FileSystem, dataDirectory string) error {
+	return deleteSubdirectoryFiles(files, dataDirectory, storage.LogDirectoryName, storage.SnapshotDirectoryName)
+}
+
+// QuarantineHistory moves the history of a Store that is not open to its quarantine.
+func QuarantineHistory(files vfs.FileSystem, dataDirectory string) error {
+	directory := filepath.Join(dataDirectory, storage.HistoryDirectoryName)
+	target := quarantine.New(files, filepath.Join(dataDirectory, storage.QuarantineDirectoryName), nil)
+	entries, err := files.ListFiles(directory)
+	for _, entry := range entries {
+		if match := storedFileName.FindStringSubmatch(entry.Name); match != nil && match[1] == "" {
+			err = errors.Join(err, target.RenameFile(&storage.DamageError{Path: filepath.Join(directory, entry.Name)}))
+		}
+	}
+	return err
+}
+
+func deleteSubdirectoryFiles(files vfs.FileSystem, dataDirectory string, names ...string) error {
 	err := vfs.RemoveDurably(files, filepath.Join(dataDirectory, storage.LogDirectoryName, wal.IdentityFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, name := range storage.SubdirectoryNames {
+	for _, name := range names {
 		if err := deleteStoredFiles(files, filepath.Join(dataDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -75,3 +75,15 @@ func TestNetworkWithoutArchivesDiscardsWhatExceedsItsRetention(t *testing.T) {
 	n.waitForArchives("n1", "n3")
 	require.False(t, n.getStatus("n1").ArchiveSet.IsDisabled)
 }
+
+func TestForcedResyncOfTheOnlyArchiveKeepsItsHistory(t *testing.T) {
+	n := newNetwork(t)
+	n.runCommand("generate --nodes 4 %s", prunedChainFlags)
+	n.runCommand("up")
+	before := n.getStatus("n0")
+	n.runCommand("restart --resync --force n0")
+	after := n.waitForStatus("n0", "vote and hold every block", func(status client.Status) bool { return status.Voting && status.HistoryFromHeight == 1 })
+	require.NotEqual(t, before.ValidatorID, after.ValidatorID)
+	require.Equal(t, before.Instance, after.Instance)
+	n.waitForFirstBlock("n1", "")
+}

@@ -1,0 +1,39 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"syscall"
+
+	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
+)
+
+// Resync limits a Wipe to the node's key, log and snapshots. Its history, quarantine and instance stay.
+type Resync struct {
+	// ForkedNames are the nodes whose history is not of the network's chain, and moves to the quarantine.
+	ForkedNames []string `json:"forked_names,omitempty"`
+}
+
+// resyncNode kills the node, and deletes what it must fetch from its peers again.
+func (l *Local) resyncNode(ctx context.Context, current *record, request ActionRequest) error {
+	if err := l.inspectDisk(current).Err(); err != nil {
+		return err
+	}
+	if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil {
+		return err
+	}
+	if err := l.checkHistoryIsCopied(current, request.Preconditions.Copies); err != nil {
+		return err
+	}
+	if err := store.DeleteState(vfs.OS{}, current.DataDirectory); err != nil {
+		return err
+	}
+	if slices.Contains(request.Resync.ForkedNames, current.Name) {
+		if err := store.QuarantineHistory(vfs.OS{}, current.DataDirectory); err != nil {
+			return err
+		}
+	}
+	return statefile.RemoveMatching(current.DataDirectory, nodeFilePattern)
+}
