@@ -106,6 +106,7 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 
 	current := existing.clone()
 	current.Version, current.GenesisHash, current.Hosts = stateVersion, group.genesisHash, nil
+	current.Releases = nil // Another operator may have given a name to another binary.
 	current.Nodes = filterSlice(existing.Nodes, func(entry nodeEntry) bool { return failures[entry.Host] != nil })
 	chosenReports := map[string]host.NodeStatus{}
 	for _, address := range addresses {

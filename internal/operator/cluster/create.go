@@ -155,7 +155,9 @@ func (n *Network) prepareDirectory(options UpOptions) error {
 		return err
 	}
 	// The binary is copied, because the original may be rebuilt or, under `go run`, deleted.
-	if options.Release == "" || len(releases) == 0 {
+	// A file that was not added to this directory may be a deleted network's, and is refused unless it is this binary.
+	isForeign := func(release host.Release) bool { return release.Name == options.Release && !n.local.WasAdded(release) }
+	if options.Release == "" || !slices.ContainsFunc(releases, n.local.WasAdded) || slices.ContainsFunc(releases, isForeign) {
 		if options.Release != "" {
 			n.ReportProgress("no release was added to %s, so release %q is this binary", n.directory, options.Release)
 		}

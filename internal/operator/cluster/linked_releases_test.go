@@ -2,40 +2,75 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 func TestNewNetworkDoesNotReuseTheLinkedReleaseOfADeletedOne(t *testing.T) {
-	require.NoError(t, findStaleRelease(t, false))
-	knownissue.ExpectFailure(t, "linked-releases-outlast-deletion", findStaleRelease(t, true))
+	for _, isLinked := range []bool{false, true} {
+		directory, targetDirectory := t.TempDir(), t.TempDir()
+		releasesPath, binaryPath := filepath.Join(directory, "releases"), filepath.Join(t.TempDir(), "snownet")
+		for _, program := range []string{"first", "second"} {
+			require.NoError(t, errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(binaryPath, []byte(program), 0o600)))
+			if isLinked {
+				require.NoError(t, os.Symlink(targetDirectory, releasesPath))
+			}
+			network, err := New(directory)
+			require.NoError(t, err)
+			options := UpOptions{NodeCount: 1, AccountCount: 2, Release: "candidate", Executable: binaryPath}
+			if isLinked && program == "second" {
+				// A copy of the deleted network may still run the first binary.
+				require.ErrorContains(t, network.Create(t.Context(), options), "snownet release remove candidate")
+				require.NoError(t, network.RemoveRelease(t.Context(), "candidate"))
+			}
+			require.NoError(t, network.Create(t.Context(), options))
+			stored, err := os.ReadFile(filepath.Join(releasesPath, "candidate"))
+			require.NoError(t, errors.Join(err, network.deleteNetwork(t.Context(), false)))
+			require.Equal(t, program, string(stored))
+		}
+	}
 }
 
-// findStaleRelease creates and deletes two networks with different binaries under one release name.
-// If isLinked is true, both releases directories are symbolic links to the same target.
-func findStaleRelease(t *testing.T, isLinked bool) error {
-	directory, targetDirectory := t.TempDir(), t.TempDir()
-	releasesPath, binaryPath := filepath.Join(directory, "releases"), filepath.Join(t.TempDir(), "snownet")
-	createAndReadRelease := func(program string) string {
-		require.NoError(t, errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(binaryPath, []byte(program), 0o600)))
-		if _, err := os.Readlink(releasesPath); isLinked && err != nil {
-			require.NoError(t, os.Symlink(targetDirectory, releasesPath))
+func TestUpRefusesAReleaseWhoseBinaryWasReplaced(t *testing.T) {
+	network := startNetwork(t, UpOptions{NodeCount: 1})
+	runDown(t, network)
+	otherPath := writeMockBinary(t, "other", "suffix")
+	require.NoError(t, errors.Join(network.AddRelease(t.Context(), "other", otherPath), os.Rename(otherPath, network.getPath("releases", host.DefaultRelease))))
+	_, err := network.Up(t.Context(), UpOptions{})
+	require.ErrorContains(t, err, "restore that binary")
+	_, err = network.Up(t.Context(), UpOptions{ToRelease: "other"})
+	require.NoError(t, err)
+}
+
+func TestReleaseIsBoundWhileItMayBeInUse(t *testing.T) {
+	describe := func(hashes ...byte) map[string]host.Description {
+		descriptions := map[string]host.Description{}
+		for index, hash := range hashes {
+			descriptions[fmt.Sprint(index)] = host.Description{GenesisHash: chain.Hash{1}, Releases: []host.Release{{Name: "v1", SHA256: chain.Hash{hash}}}}
 		}
-		network, err := New(directory)
-		require.NoError(t, err)
-		require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 1, AccountCount: 2, Release: "candidate", Executable: binaryPath}))
-		stored, err := os.ReadFile(filepath.Join(releasesPath, "candidate"))
-		require.NoError(t, errors.Join(err, network.deleteNetwork(t.Context(), false)))
-		return string(stored)
+		return descriptions
 	}
-	require.Equal(t, "first", createAndReadRelease("first"))
-	if createAndReadRelease("second") != "second" {
-		return errors.New(`release "candidate" is not the binary that created the second network`)
+	bound := releaseBindings{{Name: "v1", SHA256: chain.Hash{1}}}
+	for name, test := range map[string]struct {
+		before, expected releaseBindings
+		hashes           []byte
+		usedRelease      string
+	}{
+		"hosts agree":       {nil, bound, []byte{1, 1}, "v1"},
+		"hosts differ":      {nil, nil, []byte{1, 1, 2}, "v1"},
+		"all hosts changed": {bound, bound, []byte{2, 2}, "v1"},
+		"unknown release":   {bound, bound, []byte{2}, ""},
+		"unused":            {bound, nil, []byte{1}, "v2"},
+	} {
+		nodes := []NodeStatus{{Node: Node{State: inventory.Active}, Release: test.usedRelease}}
+		require.ElementsMatch(t, test.expected, test.before.update(describe(test.hashes...), nodes), name)
 	}
-	return nil
 }

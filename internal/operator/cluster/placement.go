@@ -23,11 +23,13 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 	_, releaseFailures := host.CheckRelease(descriptions, release)
 	canRun := func(address string) bool {
 		description, answered := descriptions[address]
-		switch {
+		switch bindingErr := current.Releases.checkHost(description, release); {
 		case !answered || description.LoadOnly:
 			return false
 		case address != inventory.LocalHost && !description.GenesisHash.IsZero() && description.GenesisHash != current.GenesisHash:
 			failures[address] = host.NewOtherNetworkError(description.GenesisHash)
+		case bindingErr != nil:
+			failures[address] = bindingErr
 		case releaseFailures[address] != nil:
 			failures[address] = releaseFailures[address]
 		}

@@ -71,6 +71,11 @@ func (n *Network) surveyReleases(ctx context.Context) (hostGroup, map[string]hos
 	group := n.groupAllHosts(current)
 	descriptions, failures := describeHosts(ctx, group)
 	n.reportHostFailures(failures)
+	if len(statuses) > 0 {
+		if _, err := n.bindReleases(ctx, descriptions, statuses); err != nil {
+			n.ReportProgress("record the hashes of the releases: %v", err)
+		}
+	}
 	return group, descriptions, filterSlice(statuses, func(status NodeStatus) bool { return status.State != inventory.Drained }), nil
 }
 

@@ -80,6 +80,8 @@ type state struct {
 	RecoveryMinReady float64 `json:"recovery_min_ready,omitempty"`
 	// EstablishedReleases lists the releases that a quorum has run, oldest first, without those that were rolled back.
 	EstablishedReleases releaseHistory `json:"established_releases,omitempty"`
+	// Releases keeps a name from standing for another binary while nodes use it.
+	Releases releaseBindings `json:"releases,omitempty"`
 	// RejectedRelease has proposed an invalid block. It is cleared once no node runs it.
 	RejectedRelease string `json:"rejected_release,omitempty"`
 	// Announcements are those that this directory's commands have not withdrawn yet. Its elements are never modified.

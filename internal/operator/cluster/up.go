@@ -59,6 +59,9 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	if err != nil {
 		return nil, err
 	}
+	if err := n.checkReleaseBindings(ctx, observed, options.ToRelease); err != nil {
+		return nil, err
+	}
 	statuses := observed.Nodes
 	if options.ToRelease != "" {
 		if statuses, err = n.stopOtherReleases(ctx, options.ToRelease, statuses); err != nil {

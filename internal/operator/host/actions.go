@@ -83,7 +83,9 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	}
 	switch request.Action {
 	case Start:
-		l.unrecordedStops.Delete(current.Name)
+		if current.ShouldRun && !current.isAlive() {
+			current.removeStopMarkers()
+		}
 		unchanged := *current
 		if err := l.changeRelease(current, cmp.Or(request.Release, current.Release)); err != nil {
 			return err
@@ -97,14 +99,14 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	case Readdress:
 		return l.readdressNode(ctx, current, request.AdvertiseHost)
 	case Stop:
-		return l.stopNode(ctx, current, syscall.SIGTERM)
+		return current.stopNode(ctx, syscall.SIGTERM)
 	case Retire:
 		if err := current.stopProcess(ctx, syscall.SIGTERM); err != nil {
 			return err
 		}
 		return statefile.Write(current.getPath(nodeconfig.DrainedFileName), nil)
 	case Kill:
-		return l.stopNode(ctx, current, syscall.SIGKILL)
+		return current.stopNode(ctx, syscall.SIGKILL)
 	case Wipe:
 		if request.Resync != nil {
 			return l.resyncNode(ctx, current, request)

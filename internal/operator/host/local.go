@@ -72,8 +72,6 @@ type Local struct {
 	probeClient *http.Client
 	// inspectedReleases maps a release's name to its inspectedRelease.
 	inspectedReleases sync.Map
-	// unrecordedStops maps a node's name to the process.Identity whose stop its disk did not take.
-	unrecordedStops sync.Map
 }
 
 // NewLocal returns the Host of options.RootDirectory.

@@ -79,7 +79,7 @@ func openPrivateDirectory(parents []string, name string) (string, error) {
 		}
 		failures = append(failures, err)
 	}
-	return "", fmt.Errorf("no directory can hold the port claims: %w", errors.Join(failures...))
+	return "", fmt.Errorf("cannot create a private directory %s: %w", name, errors.Join(failures...))
 }
 
 // claimPorts returns the peer port of a free pair, and claims the pair for nodeDirectory. It skips

@@ -152,10 +152,11 @@ func (l *Local) AddRelease(name, binaryPath string) error {
 		return err
 	}
 	if statefile.Exists(path) {
-		if existingHash, err := HashFile(path); err != nil || existingHash == hash {
+		existingHash, err := HashFile(path)
+		if err != nil || existingHash == hash && statefile.Exists(l.getMetadataPath(name)) {
 			return err
 		}
-		if existing, _ := l.inspectRelease(name); l.HasNodes() || !l.wasAdded(existing) {
+		if existing, _ := l.inspectRelease(name); existingHash != hash && (l.HasNodes() || !l.WasAdded(existing)) {
 			return fmt.Errorf("release %q already exists and differs from %s: choose another name, or run 'snownet release remove %s' first", name, binaryPath, name)
 		}
 	}
@@ -190,7 +191,8 @@ func (l *Local) RemoveRelease(ctx context.Context, name string) error {
 	return errors.Join(os.RemoveAll(l.getPath(releasesDirectoryName, name)), os.RemoveAll(l.getMetadataPath(name)))
 }
 
-// RemoveReleases deletes the releases that AddRelease has stored.
+// RemoveReleases deletes the releases that AddRelease has stored. Binaries behind a link stay, since a copy of the
+// root directory may run them, but they no longer count as added.
 func (l *Local) RemoveReleases() error {
 	releases, err := l.ListReleases()
 	if err != nil {
@@ -198,15 +200,18 @@ func (l *Local) RemoveReleases() error {
 	}
 	var patterns []string
 	for _, release := range releases {
-		if l.wasAdded(release) {
+		if l.WasAdded(release) {
 			patterns = append(patterns, regexp.QuoteMeta(release.Name), regexp.QuoteMeta(filepath.Base(l.getMetadataPath(release.Name))))
+			if err := os.RemoveAll(l.getMetadataPath(release.Name)); err != nil {
+				return err
+			}
 		}
 	}
 	return statefile.RemoveMatchingOrUnlink(l.getPath(releasesDirectoryName), strings.Join(patterns, "|"))
 }
 
-// wasAdded tells a release from a file of the user's. The first release stored no metadata.
-func (l *Local) wasAdded(release Release) bool {
+// WasAdded tells a release from a file of the user's. The first release stored no metadata.
+func (l *Local) WasAdded(release Release) bool {
 	return statefile.Exists(l.getMetadataPath(release.Name)) || release.Name == DefaultRelease && release.PeerProtocol != 0
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"syscall"
 
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -30,27 +29,6 @@ func (r *record) recordStop() error {
 		return vfs.OS{}.SyncDirectory(r.directory)
 	}
 	return err
-}
-
-// stopNode is record.stopProcess, and leaves a stop that the disk did not take to retryUnrecordedStop.
-func (l *Local) stopNode(ctx context.Context, current *record, signal syscall.Signal) error {
-	err := current.stopProcess(ctx, signal)
-	if err == nil || current.isAlive() {
-		return err
-	}
-	l.unrecordedStops.Store(current.Name, current.Process)
-	return fmt.Errorf("it has stopped, but starts again if its agent restarts before the disk can record that: %w", err)
-}
-
-// retryUnrecordedStop reports whether the node's last process was ended by such a stop, and tries to record it.
-func (l *Local) retryUnrecordedStop(current *record) bool {
-	if stopped, found := l.unrecordedStops.Load(current.Name); !found || stopped != current.Process {
-		return false
-	}
-	if current.recordStop() == nil {
-		l.unrecordedStops.Delete(current.Name)
-	}
-	return true
 }
 
 // ListUnwritableTask returns those of the named nodes for which the host can store no announcement or no instruction.

@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // A file size limit of 0 refuses even an overwrite, as a full ZFS does. It applies to the whole process,
@@ -60,14 +58,10 @@ func TestStopOnADiskThatRefusesEveryWrite(t *testing.T) {
 	failures, err = local.ApplyAction(t.Context(), ActionRequest{Action: Stop, Names: []string{"n0"}})
 	require.NoError(t, errors.Join(err, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)))
 	require.False(t, started.isAlive())
-	require.False(t, local.restoreNode(t.Context(), "n0", slog.New(slog.DiscardHandler)), "the disk is writable again")
+	require.Empty(t, failures)
+	restarted := NewLocal(local.options)
+	require.False(t, restarted.restoreNode(t.Context(), "n0", slog.New(slog.DiscardHandler)), "the disk is writable again")
 	stopped, err = local.readRecord("n0")
 	require.NoError(t, err)
 	require.False(t, stopped.ShouldRun)
-	var violation error
-	if len(failures) > 0 {
-		require.Contains(t, failures[0].Reason, syscall.EFBIG.Error())
-		violation = errors.New(failures[0].Reason)
-	}
-	knownissue.ExpectFailure(t, "down-on-read-only-disk", violation)
 }
