@@ -17,9 +17,9 @@ import (
 // The first byte of a snapshot names its encoding.
 const (
 	// rules1Encoding is frozen, because version-1 blocks commit to its bytes. No block commits to the others.
-	rules1Encoding = iota + 1
-	format0Encoding
-	format1Encoding
+	rules1Encoding  = 1
+	format0Encoding = 2
+	format1Encoding = 3
 )
 
 const commitmentTag = "snownet state"
@@ -107,10 +107,10 @@ func DecodeState(genesis *chain.Genesis, data []byte) (*State, error) {
 	state := newEmptyState(genesis)
 	switch encoding := reader.ReadUint8(); encoding {
 	case rules1Encoding:
-	case format0Encoding, format1Encoding:
-		if state.Format, state.Rules = chain.FormatVersion(encoding-format0Encoding), chain.RuleVersion(reader.ReadUint8()); state.Rules < chain.Rules2 {
-			reader.Fail("format version %d cannot hold rule version %d", encoding, state.Rules)
-		}
+	case format0Encoding:
+		state.Rules = readRuleVersion(&reader)
+	case format1Encoding:
+		state.Format, state.Rules = chain.Format1, readRuleVersion(&reader)
 	default:
 		reader.Fail("format version %d is not supported, expected %d to %d", encoding, rules1Encoding, format1Encoding)
 	}
@@ -138,4 +138,12 @@ func DecodeState(genesis *chain.Genesis, data []byte) (*State, error) {
 		return nil, fmt.Errorf("decode snapshot: its ancestry ends at block %d (%s), expected block %d (%s)", head.Height, head.BlockID, state.Height, state.BlockID)
 	}
 	return state, nil
+}
+
+func readRuleVersion(reader *wire.Reader) chain.RuleVersion {
+	version := chain.RuleVersion(reader.ReadUint8())
+	if version < chain.Rules2 {
+		reader.Fail("its format cannot hold rule version %d", version)
+	}
+	return version
 }
