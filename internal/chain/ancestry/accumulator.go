@@ -5,7 +5,7 @@
 // is stored outside the state, and may come from any peer or disk, since the hash verifies it.
 //
 // An Accumulator begins at a base: the genesis, or the parent of the block that switched the chain's
-// format. The spans up to the base have no hash until a block records it with a SpanRecord. The base
+// format. The spans up to the base have no hash until a block records it with a chain.SpanRecord. The base
 // ends a span, so the spans on both sides of it may be short.
 //
 //	heights  1..L  L+1..base | base+1..2L  2L+1..3L | 3L+1..head
@@ -89,10 +89,13 @@ func (a *Accumulator) GetBase() Head { return a.base }
 // ListEpochStarts returns the epochs that began above the base, oldest first. The caller must not modify the result.
 func (a *Accumulator) ListEpochStarts() []EpochStart { return a.epochStarts }
 
-// Append returns the Accumulator after block, which must be a child of the head.
+// Append returns the Accumulator after block, which must be a child of the head. A chain.Format0 block becomes the base.
 func (a *Accumulator) Append(block *chain.Block) *Accumulator {
 	if block.Height != a.head.Height+1 || block.Parent != a.head.BlockID {
 		panic(fmt.Sprintf("ancestry: block %d with parent %s does not extend block %d (%s)", block.Height, block.Parent, a.head.Height, a.head.BlockID))
+	}
+	if block.Format == chain.Format0 {
+		return New(a.spanLength, Head{block.Height, block.ID, block.Epoch})
 	}
 	next := *a
 	next.head, next.openIDs = Head{block.Height, block.ID, block.Epoch}, &idNode{block.ID, a.openIDs}

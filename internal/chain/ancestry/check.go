@@ -44,15 +44,20 @@ type Evidence interface {
 	FindParentID(height uint64, blockID chain.Hash) (parentID chain.Hash, isFound bool)
 }
 
-// CheckAncestry says whether the chain that ends at the head has the block blockID at height.
-func (a *Accumulator) CheckAncestry(height uint64, blockID chain.Hash, evidence ...Evidence) Verdict {
-	switch provenHeight, provenID := a.FindNearestAncestor(height, evidence...); {
-	case provenHeight != height:
-		return Unknown
-	case provenID == blockID:
+// CompareIDs returns the Verdict on blockID, given the proven ID at its height.
+func CompareIDs(provenID, blockID chain.Hash) Verdict {
+	if provenID == blockID {
 		return Ancestor
 	}
 	return Fork
+}
+
+// CheckAncestry says whether the chain that ends at the head has the block blockID at height.
+func (a *Accumulator) CheckAncestry(height uint64, blockID chain.Hash, evidence ...Evidence) Verdict {
+	if provenHeight, provenID := a.FindNearestAncestor(height, evidence...); provenHeight == height {
+		return CompareIDs(provenID, blockID)
+	}
+	return Unknown
 }
 
 // CheckHead is CheckAncestry for a block whose epoch is known. An epoch refutes a block, but never proves
@@ -115,6 +120,33 @@ func (a *Accumulator) FindNearestAncestor(height uint64, evidence ...Evidence) (
 	return provenHeight, provenID
 }
 
+// ListKnownIDs returns an ID for each height of span: listed if that is not nil, and otherwise those that a
+// itself holds. The rest are zero.
+func (a *Accumulator) ListKnownIDs(span Span, listed IDList) IDList {
+	if listed != nil {
+		return listed
+	}
+	ids := make(IDList, span.Last-span.First+1)
+	if span.First == a.getOpenHeight() {
+		copy(ids, a.ListOpenIDs())
+	}
+	for _, block := range a.listNamedBlocks() {
+		if block.Height >= span.First && block.Height <= span.Last {
+			ids[block.Height-span.First] = block.BlockID
+		}
+	}
+	return ids
+}
+
+// listNamedBlocks returns the ancestors that a holds outside its spans.
+func (a *Accumulator) listNamedBlocks() []Head {
+	blocks := []Head{a.base, a.head}
+	for _, start := range a.epochStarts {
+		blocks = append(blocks, start.Head, start.Parent)
+	}
+	return blocks
+}
+
 // findEmbeddedID is FindNearestAncestor without evidence.
 func (a *Accumulator) findEmbeddedID(height uint64) (uint64, chain.Hash) {
 	nearest := a.head
@@ -126,10 +158,8 @@ func (a *Accumulator) findEmbeddedID(height uint64) (uint64, chain.Hash) {
 	for node, nodeHeight := a.openIDs, a.head.Height; node != nil && nodeHeight >= height; node, nodeHeight = node.parent, nodeHeight-1 {
 		consider(Head{Height: nodeHeight, BlockID: node.id})
 	}
-	consider(a.base)
-	for _, start := range a.epochStarts {
-		consider(start.Head)
-		consider(start.Parent)
+	for _, block := range a.listNamedBlocks() {
+		consider(block)
 	}
 	return nearest.Height, nearest.BlockID
 }

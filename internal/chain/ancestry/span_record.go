@@ -6,21 +6,10 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-// MaxRecordHashes bounds a SpanRecord, so that it fits in a datagram.
-const MaxRecordHashes = 24
-
-// SpanRecord gives the hashes of consecutive base spans. A node that stores their blocks derives it by
-// parent links, and a block carries it.
-type SpanRecord struct {
-	// FirstHeight is the Span.First of the first hash.
-	FirstHeight uint64
-	Hashes      []chain.Hash
-}
-
 // RecordSpans returns a with those hashes of record that it lacks, or a itself if that changes nothing.
-// It never replaces a hash, and ignores those that name no base span.
-func (a *Accumulator) RecordSpans(record SpanRecord) *Accumulator {
-	if record.FirstHeight == 0 || record.FirstHeight > a.base.Height || (record.FirstHeight-1)%a.spanLength != 0 {
+// It never replaces a hash, and ignores those of another base, or that name no base span.
+func (a *Accumulator) RecordSpans(record *chain.SpanRecord) *Accumulator {
+	if record.BaseID != a.base.BlockID || record.FirstHeight == 0 || record.FirstHeight > a.base.Height || (record.FirstHeight-1)%a.spanLength != 0 {
 		return a
 	}
 	result, firstIndex := a, int((record.FirstHeight-1)/a.spanLength)

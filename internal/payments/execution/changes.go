@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/chain/roster"
 )
 
@@ -43,8 +42,8 @@ func (r *Result) applyHistoryChange(height uint64, startsEpoch bool, change chai
 	archives, accumulator := r.Archives, r.Ancestry
 	if change.Kind != chain.RecordSpans {
 		r.Archives = archives.Apply(height, startsEpoch, change)
-	} else if record := change.Spans; record.BaseID == accumulator.GetBase().BlockID {
-		r.Ancestry = accumulator.RecordSpans(ancestry.SpanRecord{FirstHeight: record.FirstHeight, Hashes: record.Hashes})
+	} else {
+		r.Ancestry = accumulator.RecordSpans(change.Spans)
 	}
 	return r.Archives != archives || r.Ancestry != accumulator
 }

@@ -187,11 +187,7 @@ func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
 
 // setResultBlock completes result with its block, whose ID a proposer knows only after the execution.
 func (s *State) setResultBlock(result *Result, block *chain.Block) {
-	if result.Block = block; block.Format == chain.Format0 {
-		result.Ancestry = s.newAccumulator(block.Height, block.ID, block.Epoch)
-	} else {
-		result.Ancestry = result.Ancestry.Append(block)
-	}
+	result.Block, result.Ancestry = block, result.Ancestry.Append(block)
 }
 
 // GetNonceState returns the state of a nonce for the first transfer of a child of parent, which

@@ -2,6 +2,7 @@ package history
 
 import (
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/frame"
 )
 
@@ -32,12 +33,13 @@ func (h *History) extendWritable(blocks []chain.ExecutedBlock) (count int) {
 		_, parentID, _ = h.ReadHeader(blocks[0].Height - 1) // After an error it is zero, which matches no block.
 	}
 	blockCount, length := target.getExtent()
+	storedRanges := h.listStoredRanges()
 	var batch []byte
 	var frameSizes []int
 	for index, block := range blocks {
 		offset := length + int64(len(batch))
 		if len(batch) >= maxBatchBytes || !target.hasRoom(blockCount+index, offset) || block.Height != target.getHeight(blockCount+index) ||
-			block.Parent != parentID || !block.HasResult() || validateOutcomes(block) != nil || h.HoldsHeight(block.Height) {
+			block.Parent != parentID || !block.HasResult() || validateOutcomes(block) != nil || interval.Contains(storedRanges, block.Height) {
 			break
 		}
 		h.buffer = target.finishBlockFrame(appendExecuted(frame.Begin(h.buffer), block), offset)

@@ -63,3 +63,8 @@ func DecodeBlocks(data []byte) (blocks []chain.ExecutedBlock, err error) {
 	}
 	return blocks, nil
 }
+
+// decodePayloadHeader decodes only the block's header from what appendExecuted wrote.
+func decodePayloadHeader(payload []byte) (chain.Header, chain.Hash, error) {
+	return chain.DecodeHeader(payload[min(len(payload), blockLengthSize):])
+}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
@@ -22,12 +23,16 @@ import (
 )
 
 // History holds accepted blocks with their outcomes, and finds the use of a nonce among them.
-// It may have gaps: below a snapshot from peers, or where a block was damaged.
+// It may have gaps: below a snapshot from peers, or where a block was damaged. From SetAccumulator on,
+// a stored block counts as missing until it is a proven ancestor of the node's head.
 //
 // A read returns ErrNotStored for what this node lacks. It returns a *DamageError at most until
 // the segment is salvaged, which happens by itself and leaves a gap of the damaged blocks for Backfill.
 type History struct {
 	lookupCache    blockCache
+	lists          idLists
+	accumulator    atomic.Pointer[ancestry.Accumulator]
+	generation     atomic.Uint32
 	files          vfs.FileSystem
 	directory      string
 	snapshots      *snapshot.Directory
@@ -64,7 +69,9 @@ type History struct {
 	// maintenanceMutex serializes syncing, sealing and removal. Take it before writeMutex.
 	maintenanceMutex sync.Mutex
 	// prunableRanges holds the heights that maintenance may prune.
-	prunableRanges   []interval.Range
+	prunableRanges []interval.Range
+	// listedHeight is the height up to which maintainLists has run.
+	listedHeight     uint64
 	hasUnsyncedNames bool
 	syncFailed       atomic.Pointer[error]
 	wake, stop       chan struct{}
@@ -73,15 +80,15 @@ type History struct {
 
 func (h *History) listSegments() []*segment { return *h.segments.Load() }
 
-// findSegment returns the segment that holds height, or nil.
+// findSegment returns the segment that holds a proven block at height, or nil.
 func (h *History) findSegment(height uint64) *segment {
 	segments := h.listSegments()
 	index := sort.Search(len(segments), func(i int) bool { return segments[i].getRange().Last >= height })
-	if index < len(segments) && segments[index].getRange().Contains(height) {
+	if index < len(segments) && segments[index].getProvenRange().Contains(height) {
 		return segments[index]
 	}
 	// Segments that were copied from another directory may overlap, and the search can then miss.
-	if index = slices.IndexFunc(segments, func(s *segment) bool { return s.getRange().Contains(height) }); index >= 0 {
+	if index = slices.IndexFunc(segments, func(s *segment) bool { return s.getProvenRange().Contains(height) }); index >= 0 {
 		return segments[index]
 	}
 	return nil
@@ -93,7 +100,9 @@ func (h *History) HoldsHeight(height uint64) bool { return h.findSegment(height)
 // ListRanges returns the stored heights as maximal ranges, in ascending order.
 func (h *History) ListRanges() (ranges []interval.Range) {
 	for _, segment := range h.listSegments() {
-		ranges = append(ranges, segment.getRange())
+		if proven := segment.getProvenRange(); proven.First <= proven.Last {
+			ranges = append(ranges, proven)
+		}
 	}
 	return interval.Merge(ranges)
 }
@@ -151,17 +160,33 @@ func (h *History) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 	return readAtHeight(h, height, (*segment).readBlock)
 }
 
-func (h *History) readPayload(height uint64) ([]byte, error) {
-	return readAtHeight(h, height, func(segment *segment, ordinal int) ([]byte, error) { return segment.appendPayload(nil, ordinal) })
-}
-
 // ReadHeader returns the header and the ID of the accepted block at height.
 func (h *History) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
-	payload, err := h.readPayload(height)
-	if err != nil {
-		return chain.Header{}, chain.Hash{}, err
+	return h.readSegmentHeader(h.findSegment(height), height)
+}
+
+// ReadStoredHeader is ReadHeader for a block that may be withheld.
+func (h *History) ReadStoredHeader(height uint64) (chain.Header, chain.Hash, error) {
+	holder := h.findSegment(height)
+	for _, stored := range h.listSegments() {
+		if holder == nil && stored.getRange().Contains(height) {
+			holder = stored
+		}
 	}
-	return chain.DecodeHeader(payload[min(len(payload), blockLengthSize):])
+	return h.readSegmentHeader(holder, height)
+}
+
+// readSegmentHeader returns ErrNotStored if holder is nil.
+func (h *History) readSegmentHeader(holder *segment, height uint64) (chain.Header, chain.Hash, error) {
+	payload, err := []byte(nil), storage.ErrNotStored
+	if holder != nil {
+		payload, err = holder.appendPayload(nil, holder.getOrdinal(height))
+		err = h.classifyReadError(holder, err)
+	}
+	if err != nil {
+		return chain.Header{}, chain.Hash{}, fmt.Errorf("block at height %d: %w", height, err)
+	}
+	return decodePayloadHeader(payload)
 }
 
 // ReadHeaders returns the headers of consecutive blocks. It reads only the last block whole. Of each
@@ -215,8 +240,11 @@ func (h *History) ReadEncoded(buffer []byte, from, to uint64, maxBytes int) ([]b
 func (h *History) FindNonceUse(key chain.NonceKey) (chain.NonceUse, error) {
 	result := storage.ErrNotStored
 	for _, segment := range slices.Backward(h.listSegments()) {
+		if proven := segment.getProvenRange(); proven.Last < proven.First {
+			continue
+		}
 		use, isFound, err := segment.findNonceUse(key, &h.lookupCache)
-		if isFound {
+		if isFound && segment.getProvenRange().Contains(use.Height) {
 			return use, nil
 		}
 		// A segment that was pruned meanwhile must not replace the error of an unreadable one.
@@ -231,22 +259,31 @@ func (h *History) FindNonceUse(key chain.NonceKey) (chain.NonceUse, error) {
 // that is already stored is skipped, and one that contradicts the history is ErrForked or, if the
 // stored one is checked, ErrOutcomesDiffer. After an error that IsDiskFull, append the same block again.
 func (h *History) Append(block chain.ExecutedBlock) error {
+	if err := h.proveAppended(block.Block); err != nil {
+		return err
+	}
 	return h.storeBlock(block, ascending, maxUnsealedSegments)
 }
 
-// BackfillFrom stores older blocks in descending order, as ReadEncoded returns them. The first must have the
-// ID acceptedID, and each further one must be the parent of the one before. The outcomes are taken on trust.
-// It syncs the blocks, since the log cannot replay them.
+// BackfillFrom stores older blocks in descending order, as ReadEncoded returns them. The first must have the ID
+// acceptedID, which the caller has proven, and each further one must be the parent of the one before. The outcomes
+// are taken on trust. It syncs the blocks, since the log cannot replay them.
 func (h *History) BackfillFrom(acceptedID chain.Hash, blocks []chain.ExecutedBlock) error {
+	known := ancestorIDs{}
 	for _, block := range blocks {
 		if block.ID != acceptedID {
 			return fmt.Errorf("%w: got block %s at height %d, expected %s", storage.ErrForked, block.ID, block.Height, acceptedID)
 		}
+		acceptedID, known[block.Height], known[block.Height-1] = block.Parent, block.ID, block.Parent
+	}
+	if err := h.proveWith(known); err != nil {
+		return err
+	}
+	for _, block := range blocks {
 		// The lower limit makes a fast backfill wait for the disk before Append has to.
 		if err := h.storeBlock(block, descending, maxUnsealedSegments/2); err != nil {
 			return err
 		}
-		acceptedID = block.Parent
 	}
 	return h.Sync()
 }
@@ -294,15 +331,25 @@ func (h *History) GetAppendedBytes() int64 { return h.appendedBytes.Load() }
 // IsArchive reports whether all history is kept.
 func (h *History) IsArchive() bool { return h.isArchive.Load() }
 
-func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unsealedLimit int) (err error) {
+// errNameTaken means that the file of a new segment needs the name of one that the next Sync quarantines.
+var errNameTaken = errors.New("a segment of another chain starts at the same height")
+
+func (h *History) storeBlock(block chain.ExecutedBlock, order direction, unsealedLimit int) error {
 	if err := validateOutcomes(block); err != nil {
 		return err
 	}
-	if h.syncFailed.Load() != nil || h.countUnsealed() > unsealedLimit {
-		if err := h.Sync(); err != nil {
+	if h.syncFailed.Load() == nil && h.countUnsealed() < unsealedLimit {
+		if err := h.writeBlock(block, order); !errors.Is(err, errNameTaken) {
 			return err
 		}
 	}
+	if err := h.Sync(); err != nil {
+		return err
+	}
+	return h.writeBlock(block, order)
+}
+
+func (h *History) writeBlock(block chain.ExecutedBlock, order direction) (err error) {
 	h.writeMutex.Lock()
 	defer h.writeMutex.Unlock()
 	h.buffer = appendExecuted(frame.Begin(h.buffer), block)
@@ -366,6 +413,10 @@ func (h *History) checkBlockID(height uint64, expected chain.Hash) error {
 
 // startSegment writes block, whose encoding is in h.buffer, to a new segment.
 func (h *History) startSegment(block chain.ExecutedBlock, order direction) error {
+	if refuted := h.findSegmentByName(block.Height, order); refuted != nil {
+		refuted.damage.Store(&storage.DamageError{Path: refuted.getPath(), Reason: fmt.Sprintf("block %d belongs to another chain than the node's head", block.Height)})
+		return errNameTaken
+	}
 	created, err := h.createSegment(block.Height, order, h.segmentBytes)
 	if err != nil {
 		return err
@@ -375,6 +426,16 @@ func (h *History) startSegment(block chain.ExecutedBlock, order direction) error
 	}
 	h.addSegment(created)
 	h.RequestMaintenance()
+	return nil
+}
+
+// findSegmentByName returns the listed segment whose file has, or will have, the name of a new one, or nil.
+func (h *History) findSegmentByName(startHeight uint64, order direction) *segment {
+	for _, stored := range h.listSegments() {
+		if stored.startHeight == startHeight && stored.direction == order && stored.getSuffix() != damagedSuffix {
+			return stored
+		}
+	}
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
@@ -28,7 +27,7 @@ func ListIntactRanges(ctx context.Context, dataDirectory string) (ranges []inter
 			if parsed.Kind != frame.Data {
 				continue
 			}
-			if header, _, err := chain.DecodeHeader(parsed.Payload[min(len(parsed.Payload), blockLengthSize):]); err == nil {
+			if header, _, err := decodePayloadHeader(parsed.Payload); err == nil {
 				ranges = extendRanges(ranges, header.Height)
 			}
 		}

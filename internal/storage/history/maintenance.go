@@ -48,7 +48,8 @@ func Open(directory string, options Options, snapshots *snapshot.Directory, quar
 		files: options.Files, directory: directory, snapshots: snapshots, quarantine: quarantine, retentionBytes: options.RetentionBytes,
 		segmentBytes: min(maxHistorySegmentBytes, options.RetentionBytes/minSegmentsInRetention),
 		writable:     map[direction]*segment{}, bytesUntilSync: drawSyncInterval(),
-		wake: make(chan struct{}, 1), stop: make(chan struct{}),
+		lists: idLists{files: options.Files, directory: directory},
+		wake:  make(chan struct{}, 1), stop: make(chan struct{}),
 	}
 	h.isArchive.Store(options.Archive)
 	h.prunedHeight.Store(max(options.MinBackfillHeight, 1) - 1)
@@ -190,7 +191,11 @@ func (h *History) Sync() error {
 }
 
 func (h *History) maintainSegments() error {
-	// Pruning comes first, since it needs no space and frees some.
+	// A list must precede the pruning of its blocks. Peers can replace one that a full disk refused.
+	if err := h.maintainLists(); errors.Is(err, storage.ErrSyncFailed) {
+		return err
+	}
+	// Pruning comes next, since it needs no space and frees some.
 	return errors.Join(h.pruneSegments(h.prunableRanges), h.salvageDamaged(), h.syncHeights(), h.releaseOldDescriptors())
 }
 

@@ -67,11 +67,11 @@ func (h *History) storeConfirmed(ranges []interval.Range) error {
 // loadVersion1Height finds the highest stored version-1 block. It reads one block if there is none.
 func (h *History) loadVersion1Height() (err error) {
 	var version1Height uint64
-	for _, stored := range h.ListRanges() {
+	for _, stored := range h.listStoredRanges() {
 		// A damaged block will be dropped, so the next readable one stands for it.
 		hasResult := func(offset int) bool {
 			for height := stored.First + uint64(offset); height <= stored.Last && err == nil; height++ {
-				header, _, readErr := h.ReadHeader(height)
+				header, _, readErr := h.ReadStoredHeader(height)
 				if !storage.IsDamage(readErr) {
 					err = readErr
 					return header.HasResult()

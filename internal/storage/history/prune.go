@@ -31,7 +31,7 @@ func (h *History) Prune(archived, copied []interval.Range) error {
 }
 
 // listExpiredSegments returns the oldest segments, without which the writable ones could fill up within
-// the retention limit, but none above getPruneLimit.
+// the retention limit, but none above getPruneLimit, and none with a withheld block.
 func (h *History) listExpiredSegments() []*segment {
 	if h.isArchive.Load() {
 		return nil
@@ -41,11 +41,13 @@ func (h *History) listExpiredSegments() []*segment {
 	for _, segment := range segments {
 		excessBytes += segment.getSize()
 	}
-	expiredCount := 0
-	for ; excessBytes > 0 && expiredCount < len(segments)-1 && segments[expiredCount].getRange().Last <= pruneLimit; expiredCount++ {
-		excessBytes -= segments[expiredCount].getSize()
+	var expired []*segment
+	for index := 0; excessBytes > 0 && index < len(segments)-1 && segments[index].getProvenRange().Last <= pruneLimit; index++ {
+		if !segments[index].hasWithheld() {
+			expired, excessBytes = append(expired, segments[index]), excessBytes-segments[index].getSize()
+		}
 	}
-	return segments[:expiredCount]
+	return expired
 }
 
 // pruneSegments removes the expired segments within prunable. The caller holds maintenanceMutex.

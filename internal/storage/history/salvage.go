@@ -54,32 +54,44 @@ func (h *History) salvageSegment(damaged *segment, corrections Corrections) erro
 	return errors.Join(h.replaceSegment(damaged, runs...), h.quarantine.MoveFiles(damaged.damage.Load(), path))
 }
 
-// copyIntactBlocks durably writes the blocks in data, the contents of damaged, that no other segment
-// holds, with corrections applied. It returns the new segments, which are not listed yet, also with an error.
+// copyIntactBlocks durably writes the blocks in data, the contents of damaged, that are not refuted and that
+// no other segment holds, with corrections applied. It returns the new segments, which are not listed yet, also with an error.
 func (h *History) copyIntactBlocks(damaged *segment, data []byte, corrections Corrections) (runs []*segment, err error) {
 	segments := h.listSegments()
+	withheldFrom, refutedFrom := damaged.withheldFrom.Load(), damaged.refutedFrom.Load()
 	isHeldElsewhere := func(block chain.ExecutedBlock) bool {
-		return slices.ContainsFunc(segments, func(holder *segment) bool { return holder != damaged && holder.getRange().Contains(block.Height) })
+		return slices.ContainsFunc(segments, func(holder *segment) bool {
+			if holder == damaged || !holder.getRange().Contains(block.Height) {
+				return false
+			}
+			_, id := holder.readUncheckedHeader(holder.getOrdinal(block.Height))
+			return id == block.ID
+		})
 	}
 	var blockRuns [][]chain.ExecutedBlock
-	nextOrdinal := -1
+	var previous *chain.Block
 	for parsed := range frame.FindValid(data, frame.Position{FileNumber: damaged.startHeight, Offset: 0}) {
 		if parsed.Kind != frame.Data {
 			continue
 		}
 		reader := wire.NewReader(parsed.Payload)
 		block := readExecuted(&reader)
-		if reader.Finish() != nil || isHeldElsewhere(block) {
+		if reader.Finish() != nil || refutedFrom != 0 && block.Height >= refutedFrom || isHeldElsewhere(block) {
 			continue
 		}
 		if outcomes, isCorrected := corrections[block.Height]; isCorrected {
 			block.Outcomes = outcomes
 		}
-		ordinal := damaged.getOrdinal(block.Height)
-		if ordinal != nextOrdinal {
+		if previous == nil || !damaged.direction.isLinked(previous, block.Block) {
+			if previous != nil && damaged.getOrdinal(block.Height) == damaged.getOrdinal(previous.Height)+1 && h.accumulator.Load() != nil {
+				withheldFrom = 1 // The file mixes two chains, so its proof is void.
+			}
+			if h.findSegmentByName(block.Height, damaged.direction) != nil {
+				continue // The block remains in quarantine.
+			}
 			blockRuns = append(blockRuns, nil)
 		}
-		blockRuns[len(blockRuns)-1], nextOrdinal = append(blockRuns[len(blockRuns)-1], block), ordinal+1
+		blockRuns[len(blockRuns)-1], previous = append(blockRuns[len(blockRuns)-1], block), block.Block
 	}
 	for _, blocks := range blockRuns {
 		run, err := h.createSegment(blocks[0].Height, damaged.direction, 0)
@@ -92,6 +104,9 @@ func (h *History) copyIntactBlocks(damaged *segment, data []byte, corrections Co
 		}
 		if err != nil {
 			return runs, err
+		}
+		if heights := run.getRange(); withheldFrom != 0 && withheldFrom <= heights.Last {
+			run.withheldFrom.Store(max(withheldFrom, heights.First))
 		}
 	}
 	return runs, h.files.SyncDirectory(h.directory)

@@ -5,13 +5,14 @@ import (
 	"iter"
 	"slices"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/storage"
 )
 
 // scrubbedBucketCount makes each read of a sealed index 256 KiB.
 const scrubbedBucketCount = 4096
 
-// Scrub verifies the checksums of the newest maxBytes of the history, newest segment first, and yields
+// Scrub verifies the checksums and parent links of the newest maxBytes of the history, newest segment first, and yields
 // the size of each read so that the caller can limit the rate. Damage has the same effect as in any other read.
 func (h *History) Scrub(maxBytes int64) iter.Seq[int] {
 	return func(yield func(int) bool) {
@@ -35,10 +36,17 @@ func (h *History) Scrub(maxBytes int64) iter.Seq[int] {
 // verifyChecksums yields the size and the error of a read of each block, and of each part of a sealed index.
 func (s *segment) verifyChecksums(yield func(int, error) bool) {
 	var buffer []byte
+	var previous *chain.Block
 	var err error
 	blockCount, _ := s.getExtent()
 	for ordinal := range blockCount {
-		if buffer, err = s.appendPayload(buffer[:0], ordinal); !yield(len(buffer), err) {
+		block := new(chain.Block)
+		if buffer, err = s.appendPayload(buffer[:0], ordinal); err == nil {
+			block.Header, block.ID, _ = decodePayloadHeader(buffer) // An invalid header links to nothing.
+			at, _ := s.locateFrame(ordinal)
+			err = s.checkLink(previous, block, at.Offset)
+		}
+		if previous = block; !yield(len(buffer), err) {
 			return
 		}
 	}

@@ -34,6 +34,14 @@ const (
 	descending direction = "descending"
 )
 
+// isLinked reports whether a parent link lets next follow previous in a segment of this direction.
+func (d direction) isLinked(previous, next *chain.Block) bool {
+	if d == descending {
+		return previous.Parent == next.ID
+	}
+	return next.Parent == previous.ID
+}
+
 // segment is one file of history: blocks of consecutive heights, and an index of their nonces.
 // It accepts blocks until it is finished, and is then sealed, which moves the index to the file.
 type segment struct {
@@ -48,6 +56,9 @@ type segment struct {
 	syncedLength atomic.Int64
 	// damage is set by the first read that finds any. Maintenance then salvages the segment.
 	damage atomic.Pointer[storage.DamageError]
+	// withheldFrom is the lowest height without a proof, and refutedFrom the lowest that belongs to another chain.
+	// Each is 0 if there is none.
+	withheldFrom, refutedFrom atomic.Uint64
 	// suffix is the string that ends the file's name.
 	suffix atomic.Value
 
@@ -123,7 +134,7 @@ func (s *segment) getRange() interval.Range {
 // canAppend reports whether the block at height is next, and there is room for it.
 func (s *segment) canAppend(height uint64) bool {
 	blockCount, length := s.getExtent()
-	return !s.isFinished.Load() && height == s.getHeight(blockCount) && s.hasRoom(blockCount, length)
+	return !s.isFinished.Load() && !s.hasWithheld() && height == s.getHeight(blockCount) && s.hasRoom(blockCount, length)
 }
 
 // hasRoom reports whether another block may follow blockCount blocks of length bytes.
@@ -214,6 +225,14 @@ func (s *segment) decodeBlock(payload []byte, ordinal int, offset int64) (chain.
 		return chain.ExecutedBlock{}, &storage.DamageError{Path: s.getPath(), Offset: offset, Reason: err.Error()}
 	}
 	return block, nil
+}
+
+// checkLink returns a *DamageError unless block, whose frame is at offset, may follow previous. That is nil for the first.
+func (s *segment) checkLink(previous, block *chain.Block, offset int64) error {
+	if previous == nil || s.direction.isLinked(previous, block) {
+		return nil
+	}
+	return &storage.DamageError{Path: s.getPath(), Offset: offset, Reason: fmt.Sprintf("blocks %d and %d belong to different chains", previous.Height, block.Height)}
 }
 
 func (s *segment) findNonceUse(key chain.NonceKey, cache *blockCache) (use chain.NonceUse, isFound bool, err error) {

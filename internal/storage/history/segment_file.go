@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
@@ -96,9 +97,13 @@ func (s *segment) loadOpen(size, capacityBytes int64) error {
 	}
 	s.initializeIndex(max(size, capacityBytes))
 	s.capacityBytes = capacityBytes
+	var previous *chain.Block
 	length, _, err := frame.Scan(data, path, s.startHeight, func(offset int64, payload []byte) error {
 		block, err := s.decodeBlock(payload, len(s.offsets)-1, offset)
 		if err == nil {
+			err = s.checkLink(previous, block.Block, offset)
+		}
+		if previous = block.Block; err == nil {
 			s.indexBlock(block, offset+frame.HeaderSize+int64(len(payload)))
 		}
 		return err

@@ -149,7 +149,7 @@ func (s *Store) openParts() (err error) {
 	logOptions := wal.Options{
 		Files: files, SegmentBytes: s.options.LogSegmentBytes, InitialID: s.options.InitialID,
 		MarkDirectory: s.options.MarkDirectory, ReportOldDisk: s.options.ReportOldDisk,
-		GetSnapshotHeight: s.Snapshots.GetNewestHeight, GetHistoryHeight: func() uint64 { return s.History.GetNewestRange().Last },
+		GetSnapshotHeight: s.Snapshots.GetNewestHeight, GetHistoryHeight: s.History.GetStoredHeight,
 	}
 	s.Log, err = wal.Open(s.directory, logOptions)
 	if damage, ok := errors.AsType[*storage.DamageError](err); ok && s.options.RepairLog {
