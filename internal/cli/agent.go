@@ -24,7 +24,7 @@ import (
 
 // agentTasks lists all the tasks that an agent runs.
 var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), generate.ListTasks(),
-	[]host.AnyTask{cluster.ReadHeadTask, cluster.ReadHeaderTask, cluster.ReadHistoryHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask()},
+	[]host.AnyTask{cluster.ReadHeadTask, cluster.ReadHeaderTask, cluster.ReadHistoryHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), ledgerclient.CustomerAccountsTask},
 	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FillUnlinkedTask, cluster.FindIntactHeightTask, cluster.ReadLineageTask, cluster.VerifyHistoryTask},
 	[]host.AnyTask{continuity.ReadSampleTask, continuity.FindConflictTask},
 	[]host.AnyTask{host.SetRetentionTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListRestoredTask, host.ListUnrecordedTask, host.ListOldHeightsTask})

@@ -35,6 +35,9 @@ func newAttachCommand(app *application) *cobra.Command {
 		if err := network.Attach(ctx, arguments[0], addresses); err != nil {
 			return err
 		}
+		if err := exchangeCustomerAccounts(ctx, network, nil); err != nil {
+			return err
+		}
 		report, err := network.GetStatus(ctx, cluster.Selector{})
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/operator/generate"
 )
 
@@ -41,6 +42,9 @@ first archive node stores the chain, and archive nodes on other hosts backfill i
 			return err
 		}
 		if err := createWithBalances(command.Context(), command, network, upOptions); err != nil {
+			return err
+		}
+		if options.CustomerAccounts, err = customers.ReadAccounts(network.GetDirectory()); err != nil {
 			return err
 		}
 		start, reportedAt := time.Now(), time.Now()

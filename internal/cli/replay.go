@@ -23,7 +23,8 @@ func newReplayCommand(app *application) *cobra.Command {
 time. A trace is CSV with the header time_ms,from,to,amount,nonce; time_ms and nonce are optional.
 The exit status is 1 if a transfer stays pending, an answer is wrong or --max-p99 is exceeded.`,
 		Example: `  snownet replay --rate 5000 --duration 60s --max-p99 1s --results results.csv
-  snownet replay trace.csv --rate 2000
+  snownet replay trace.csv --rate 2000 --manifest trace.manifest
+  snownet replay --resume trace.manifest
   snownet replay --from-sites --rate 5000 --duration 3m`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -37,12 +38,14 @@ The exit status is 1 if a transfer stays pending, an answer is wrong or --max-p9
 	flags.IntVar(&options.MaxUnanswered, "max-unanswered", replay.DefaultMaxUnanswered, "transfers in flight at once, about 1.1 KB each; later ones wait")
 	flags.DurationVar(&options.MaxP99, "max-p99", 0, "fail if the p99 of conflict-free transfers or of conflict groups exceeds this")
 	flags.BoolVar(&options.KeepNonces, "keep-nonces", false, "send a trace's nonces as they are, instead of shifting them to unused ones")
+	flags.StringVar(&options.ManifestPath, "manifest", "", "new `file` for the manifest of a trace's replay (default: one in replays/ of --dir)")
+	flags.StringVar(&options.ResumePath, "resume", "", "finish the replay that wrote this `manifest`, without paying a row twice")
 	flags.BoolVar(&options.Ordered, "ordered", false, "hold each row of a trace until the earlier rows that fund it are answered")
 	flags.BoolVar(&options.FromSites, "from-sites", false, "send from an agent in every site")
 	flags.Int64Var(&startUnixMs, "start-at", 0, "time zero, in Unix milliseconds")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := refuseZeroFlags(command, "rate", "duration", "max-p99", "max-unanswered", "seed"); err != nil {
+		if err := refuseZeroFlags(command, "rate", "duration", "max-p99", "max-unanswered", "seed", "manifest", "resume"); err != nil {
 			return err
 		}
 		// Options reads 0 as "the default", which an explicit 0 on the command line is not.
@@ -71,8 +74,10 @@ func runReplay(app *application, command *cobra.Command, options replay.Options)
 	}
 	return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
 		options.ReportProgress = app.reportProgress
-		options.Seed = cmp.Or(options.Seed, replay.DrawSeed())
-		network.Origin.Seed = &options.Seed
+		if options.ResumePath == "" {
+			options.Seed = cmp.Or(options.Seed, replay.DrawSeed())
+			network.Origin.Seed = &options.Seed
+		}
 		if err := network.RecordEvent(events.Event{Action: events.Command}); err != nil {
 			return err
 		}
@@ -83,6 +88,9 @@ func runReplay(app *application, command *cobra.Command, options replay.Options)
 		if err := errors.Join(err, app.printResult(summary, summary.Format())); err != nil {
 			return err
 		}
-		return summary.Check()
+		if err := summary.Check(); err != nil || summary.Unverified == 0 {
+			return err
+		}
+		return newUncheckedError("the nonces of %d rows are used, and no node still stores by which transfers", summary.Unverified)
 	})
 }

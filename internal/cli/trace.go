@@ -17,6 +17,8 @@ import (
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/accountset"
 )
 
 func newTraceCommand(app *application) *cobra.Command {
@@ -93,6 +95,9 @@ PaySim, IBM AML and Ethereum ETL files are recognized by their headers.`,
 					return err
 				}
 				summary, err := trace.Import(ctx, options, mapping)
+				if err == nil && mapping.AccountCount > 0 {
+					err = exchangeCustomerAccounts(ctx, network, mapping.ListAccounts())
+				}
 				if err != nil {
 					return err
 				}
@@ -132,6 +137,15 @@ func limitNewCustomers(network *cluster.Network, mapping *customers.Mapping) (er
 	return nil
 }
 
+// exchangeCustomerAccounts keeps the generated load of every operator off named, and this directory's off theirs.
+func exchangeCustomerAccounts(ctx context.Context, network *cluster.Network, named accountset.Set) error {
+	ledger, err := ledgerclient.New(network)
+	if err == nil {
+		_, err = ledger.ExchangeCustomerAccounts(ctx, named)
+	}
+	return err
+}
+
 func formatImportSummary(summary trace.ImportSummary, hasNetwork bool) string {
 	span := fmt.Sprintf("over %s", time.Duration(summary.DurationMs*float64(time.Millisecond)).Round(time.Millisecond))
 	if !summary.HasTimes {
@@ -169,6 +183,9 @@ func createWithBalances(ctx context.Context, command *cobra.Command, network *cl
 		if err := network.Create(ctx, options); err != nil || len(mapping.Names) == 0 {
 			return err
 		}
-		return mapping.Save()
+		if err := mapping.Save(); err != nil {
+			return err
+		}
+		return exchangeCustomerAccounts(ctx, network, mapping.ListAccounts())
 	})
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -21,9 +20,9 @@ import (
 const accountCommandTimeout = 30 * time.Second
 
 func newTransferCommand(app *application) *cobra.Command {
-	var from, to, amount, nonce string
+	var from, to, amount, nonce, reference string
 	command := &cobra.Command{
-		Use:   "transfer --from A --to B --amount N [--nonce N]",
+		Use:   "transfer --from A --to B --amount N [--nonce N] [--reference N]",
 		Short: "Sign and send one transfer, and wait for its answer",
 		Long:  "Sign and send one transfer, and wait for its answer. The exit status is 0 only if it is accepted.",
 		Example: `  snownet transfer --from 1 --to 2 --amount 250
@@ -35,6 +34,7 @@ func newTransferCommand(app *application) *cobra.Command {
 	command.Flags().StringVar(&to, "to", "", "the receiving `account`: an index or a customer's name")
 	command.Flags().StringVar(&amount, "amount", "", "`integer` number of minor units")
 	command.Flags().StringVar(&nonce, "nonce", "", "single-use `integer` of the paying account (default: an unused one)")
+	command.Flags().StringVar(&reference, "reference", "", "signed `integer` that distinguishes this payment from equal ones (default: a random one; with --nonce, that of an equal payment, or none)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if from == "" || to == "" || amount == "" {
 			return newUsageError("--from, --to and --amount are required")
@@ -49,6 +49,14 @@ func newTransferCommand(app *application) *cobra.Command {
 				return err
 			}
 		}
+		hasReference := command.Flags().Changed("reference")
+		if hasReference {
+			if payment.Reference, err = parseDecimalArgument("--reference", reference); err != nil {
+				return err
+			} else if payment.Reference == 0 && !hasNonce {
+				return newUsageError("--reference 0 needs --nonce: without a reference, a new payment can merge with another client's equal one")
+			}
+		}
 		network, accounts, err := openAccounts(app, []string{from, to})
 		if err != nil {
 			return err
@@ -61,19 +69,18 @@ func newTransferCommand(app *application) *cobra.Command {
 			return err
 		}
 		send := ledger.SendNewPayment
-		if hasNonce {
+		if hasNonce && hasReference {
 			send = ledger.SendPayment
+		} else if hasNonce {
+			send = ledger.RepeatPayment
 		}
 		receipt, err := send(ctx, payment)
 		if receipt == nil {
 			return err
-		} else if errors.Is(err, ledgerclient.ErrSenderUnknown) {
-			return newUncheckedError("a payment with nonce %d was accepted at height %d, but %v", receipt.Nonce, receipt.Height, err)
 		} else if err != nil {
 			app.reportProgress("warning: %v", err)
 		}
-		text := fmt.Sprintf("%s: %d from account %d to account %d, nonce %d, height %d\nid %s\n",
-			receipt.Status, receipt.Amount, receipt.From, receipt.To, receipt.Nonce, receipt.Height, receipt.ID)
+		text := fmt.Sprintf("%s: %s, height %d\nid %s\n", receipt.Status, chain.Payment(receipt.Payment).Describe(), receipt.Height, receipt.ID)
 		if err := app.printResult(receipt, text); err != nil {
 			return err
 		}
@@ -87,8 +94,8 @@ func checkReceipt(ctx context.Context, receipt *ledgerclient.Receipt) error {
 	case receipt.Status == client.StatusAccepted:
 		return nil
 	case receipt.Status == client.StatusPending:
-		return fmt.Errorf("%w, and the transfer may still be accepted; to wait for it without paying twice, repeat the command with --nonce %d",
-			cmp.Or(context.Cause(ctx), client.ErrOutcomeUnknown), receipt.Nonce)
+		return fmt.Errorf("%w, and the transfer may still be accepted; to wait for it without paying twice, repeat the command with --nonce %d --reference %d",
+			cmp.Or(context.Cause(ctx), client.ErrOutcomeUnknown), receipt.Nonce, receipt.Reference)
 	case receipt.Status == client.StatusPruned:
 		return newUncheckedError("nonce %d is used, and no node still stores by which transfer", receipt.Nonce)
 	case receipt.WinnerID != "":

@@ -82,6 +82,26 @@ func Read(directory string) (*Mapping, error) {
 	return &mapping, nil
 }
 
+// ReadAccounts returns the accounts of the customers in directory.
+func ReadAccounts(directory string) (accountset.Set, error) {
+	mapping, err := Read(directory)
+	if err != nil {
+		return nil, err
+	}
+	return mapping.ListAccounts(), nil
+}
+
+// ListAccounts returns the accounts that have a customer.
+func (m *Mapping) ListAccounts() accountset.Set {
+	return accountset.Collect(func(yield func(uint32) bool) {
+		for account, name := range m.Names {
+			if name != "" && !yield(uint32(account)) {
+				return
+			}
+		}
+	})
+}
+
 // Update calls change with the mapping of directory, while it excludes other updates. Only Save
 // stores a change.
 func Update(ctx context.Context, directory string, change func(*Mapping) error) error {

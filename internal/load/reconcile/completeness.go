@@ -3,11 +3,25 @@ package reconcile
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/trace"
 )
+
+// checkCountedFiles reports each replay that has fewer rows than it scheduled, unless a run that resumed it has all.
+func (r *reconciler) checkCountedFiles() {
+	for _, replay := range r.replays {
+		if !slices.ContainsFunc(r.replays, func(other *replayState) bool {
+			return other.hasSameManifest(replay) && other.rowCount >= other.scheduledRowCount
+		}) {
+			replay.mayLackRows = true
+			r.report.MissingEvidence = append(r.report.MissingEvidence,
+				fmt.Sprintf("%s has only %d of its trace's %d rows: the replay was interrupted, or the file was cut off", replay.path, replay.rowCount, replay.scheduledRowCount))
+		}
+	}
+}
 
 // checkUncountedFiles compares each of r.uncountedPaths with the trace at the same index of tracePaths.
 func (r *reconciler) checkUncountedFiles(ctx context.Context, tracePaths []string, accountCount int) error {
@@ -24,6 +38,9 @@ func (r *reconciler) checkUncountedFiles(ctx context.Context, tracePaths []strin
 		}
 		if mismatch != "" {
 			r.report.MissingEvidence = append(r.report.MissingEvidence, path+" "+mismatch)
+			for _, replay := range r.replays {
+				replay.mayLackRows = replay.mayLackRows || replay.path == path
+			}
 		}
 	}
 	return nil

@@ -44,8 +44,6 @@ type paymentState struct {
 	status   results.ExpectedOutcome
 	height   uint64
 	isListed bool
-	// isLeased is set if a lease lists the payment, so that a later command sends it again.
-	isLeased bool
 }
 
 // accountState is what the results say about one account, and what else the chain did to it.
@@ -68,7 +66,7 @@ type reconciler struct {
 	replays  []*replayState
 	// reusedPayments has the payments that several rows expect to use their nonce.
 	reusedPayments map[chain.Payment][]replayRow
-	// openNonces has the nonces of the rows that are leased, or were sent and got no answer, until a block decides a transfer with one.
+	// openNonces has the nonces of the rows that got no answer, until a block decides a transfer with one.
 	openNonces map[chain.NonceKey]bool
 	// uncountedPaths are the results files with rows that lack scheduled_rows.
 	uncountedPaths []string
@@ -94,6 +92,7 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 	if err := r.checkUncountedFiles(ctx, options.TracePaths, ledger.Genesis.AccountCount); err != nil {
 		return nil, err
 	}
+	r.checkCountedFiles()
 	closing, err := readClosingBalances(options.BalancesPath, mapping, ledger.Genesis.AccountCount)
 	if err != nil {
 		return nil, err
@@ -101,9 +100,6 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 	accounts := slices.AppendSeq(slices.Collect(maps.Keys(r.accounts)), maps.Keys(closing))
 	slices.Sort(accounts)
 	accounts = slices.Compact(accounts)
-	if err := r.markLeasedPayments(ledger); err != nil {
-		return nil, err
-	}
 	balances, height, err := ledger.ReadBalancesAt(ctx, accountset.Collect(slices.Values(accounts)), options.Height)
 	if err != nil {
 		return nil, err
@@ -123,7 +119,7 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 	}
 	if r.undecidedCount > 0 {
 		r.report.MissingEvidence = append(r.report.MissingEvidence, fmt.Sprintf(
-			"%d rows are pending, and the next replay or transfer from their accounts, in the directory that replayed them, sends them again, so do not pay them anew unless you have deleted their lease; the first is %s", r.undecidedCount, r.firstUndecided))
+			"%d rows are pending, and may still be paid while their nonces are unused, so finish them with `snownet replay --resume` and do not pay them anew; the first is %s", r.undecidedCount, r.firstUndecided))
 	}
 	for _, account := range accounts {
 		if state := r.accounts[account]; state != nil {
@@ -134,18 +130,6 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 		}
 	}
 	return &r.report, nil
-}
-
-// markLeasedPayments must precede the read of the height, since a payment leaves its lease once it is decided.
-func (r *reconciler) markLeasedPayments(ledger *ledgerclient.Client) error {
-	payments, err := ledger.ListPending()
-	for _, payment := range payments {
-		if state, exists := r.payments[payment]; exists {
-			state.isLeased, r.openNonces[payment.NonceKey()] = true, true
-			r.payments[payment] = state
-		}
-	}
-	return err
 }
 
 func readClosingBalances(path string, mapping *customers.Mapping, accountCount int) (map[uint32]uint64, error) {
@@ -181,7 +165,7 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 			replays[key] = &replayState{replayKey: key, path: path, openings: map[uint32]uint64{}}
 			r.replays = append(r.replays, replays[key])
 		}
-		if isSentWithoutAnswer(row) {
+		if row.Status == results.Pending {
 			r.openNonces[row.NonceKey()] = true
 		}
 		replays[key].addRow(row)
@@ -195,18 +179,9 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 		r.firstHeight = min(r.firstHeight, replay.getScanHeight())
 		if replay.scheduledRowCount == 0 {
 			r.uncountedPaths = append(r.uncountedPaths, path)
-		} else if replay.rowCount < replay.scheduledRowCount {
-			r.report.MissingEvidence = append(r.report.MissingEvidence,
-				fmt.Sprintf("%s has only %d of its trace's %d rows: the replay was interrupted, or the file was cut off", path, replay.rowCount, replay.scheduledRowCount))
 		}
 	}
 	return err
-}
-
-// isSentWithoutAnswer reports whether the lease of row's replay, which may be in another directory, kept it.
-// A refused row has no abandoned_unix_ms, and neither has any row of a file without scheduled_rows.
-func isSentWithoutAnswer(row results.Row) bool {
-	return row.Status == results.Pending && row.SentUnixMilli != 0 && (row.AbandonedUnixMilli != 0 || row.ScheduledRowCount == 0)
 }
 
 // setOpeningBalances runs after the blocks are applied, which order the replays that have no height of their own.
@@ -275,11 +250,11 @@ func (r *reconciler) applyBlock(block client.Block) {
 	}
 }
 
-// hasIncompleteReplayAt reports whether a replay whose results lack rows can have affected height.
+// hasIncompleteReplayAt reports whether a replay whose results may lack rows can have affected height.
 // Such a replay is always missing evidence.
 func (r *reconciler) hasIncompleteReplayAt(height uint64) bool {
 	return slices.ContainsFunc(r.replays, func(replay *replayState) bool {
-		return replay.rowCount < replay.scheduledRowCount && replay.getFirstHeight() <= height
+		return replay.mayLackRows && replay.getFirstHeight() <= height
 	})
 }
 
@@ -308,7 +283,7 @@ func (r *reconciler) compareRow(path string, row results.Row) {
 	}
 	state.isListed = true
 	r.payments[row.Payment] = state
-	if state.status == "" && row.Status == results.Pending && (state.isLeased || isSentWithoutAnswer(row)) && r.openNonces[row.NonceKey()] {
+	if state.status == "" && row.Status == results.Pending && r.openNonces[row.NonceKey()] {
 		r.addBalanceChange(row.Payment, state.expected, -1)
 		r.accounts[row.From].hasUndecidedRow, r.accounts[row.To].hasUndecidedRow = true, true
 		r.undecidedCount++

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
 )
 
@@ -16,6 +17,10 @@ type replayState struct {
 	replayKey
 	path     string
 	rowCount uint64
+	// mayLackRows is set if the replay is missing evidence.
+	mayLackRows bool
+	// firstPayment is that of the first line. With replayKey, it identifies the runs of one manifest.
+	firstPayment chain.Payment
 	// openings has each account's balance before the replay.
 	openings map[uint32]uint64
 	// hasNewRows is true if a row is expected to use its nonce. firstDecisionHeight is the lowest
@@ -25,13 +30,20 @@ type replayState struct {
 }
 
 func (s *replayState) addRow(row results.Row) {
-	s.rowCount++
+	if s.rowCount++; s.rowCount == 1 {
+		s.firstPayment = row.Payment
+	}
 	s.lastAnswerHeight = max(s.lastAnswerHeight, row.Height)
 	s.openings[row.From], s.openings[row.To] = row.Expected.FromOpening, row.Expected.ToOpening
 	if row.Expected.Outcome != results.ExpectUsedNonce {
 		s.hasNewRows = true
 		s.recordDecision(row.Height)
 	}
+}
+
+// hasSameManifest reports whether one of the two runs resumed the other.
+func (s *replayState) hasSameManifest(other *replayState) bool {
+	return s.replayKey == other.replayKey && s.firstPayment == other.firstPayment
 }
 
 func (s *replayState) recordDecision(height uint64) {

@@ -10,7 +10,7 @@ import (
 )
 
 // A row that was never executed leaves its nonce unused, and a later replay can give that nonce to
-// an equal payment. The two rows then have one ID, but are two payments.
+// an equal payment. Without references, the two rows then have one ID, but are two payments.
 
 // replayRow is a row with the replay that wrote it.
 type replayRow struct {
@@ -71,6 +71,7 @@ func (r *reconciler) resolveReusedPayment(rows []replayRow) (ambiguities []strin
 	r.addBalanceChange(owner.Payment, owner.Expected.Outcome, 1)
 	for _, row := range rows[1:] {
 		switch source := row.Expected.NonceSource; {
+		case row.Reference != 0: // Only a run that resumes another repeats its reference.
 		case source == results.NonceFromReplay || source == "" && row.PaymentID != owner.PaymentID:
 			r.report.addDifference(Difference{
 				Kind: KindOutcome, File: owner.replay.path, Row: new(owner.Index), ID: owner.ID, Labels: owner.Labels, Account: owner.From,

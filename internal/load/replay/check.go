@@ -62,10 +62,11 @@ func (t *tracker) checkGroup(group *rowGroup) {
 // have all ended. Only a group's first row can be expected to be accepted.
 func (t *tracker) hasLostNonce(group *rowGroup) bool {
 	first := group.first
-	if first.Expected.Outcome != results.ExpectAccepted || first.Reason != client.ReasonNonceConflict || first.Height > 0 && first.Height <= t.startHeight {
+	if first.Expected.Outcome != results.ExpectAccepted || first.Reason != client.ReasonNonceConflict || first.Height > 0 && first.Height <= t.firstStartHeight && first.Expected.NonceSource == results.NonceFromTrace {
 		return false
 	} else if winner, _, err := chain.ParseID(first.WinnerID, t.genesisHash); err == nil {
-		return !group.rivals[winner]
+		// In a resumed run, a later row may have won that is not in flight yet.
+		return !group.rivals[winner] && (!t.isResumed || winner.Reference != t.reference)
 	}
 	return group.winner == nil
 }

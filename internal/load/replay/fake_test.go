@@ -58,6 +58,9 @@ type fakeNetwork struct {
 	// isStalled stops blocks, and acceptsRivals plants a bug that accepts every transfer.
 	isStalled, acceptsRivals bool
 	bottleneck               string
+	format                   chain.FormatVersion
+	// prunedHeight is the greatest height whose nonce uses are pruned.
+	prunedHeight uint64
 }
 
 type fakeNode struct {
@@ -74,7 +77,8 @@ func startFakeNetwork(tb testing.TB, nodeCount, accountCount int, balance uint64
 	var err error
 	n.genesis, err = chain.NewGenesis(chain.DefaultParameters(), n.accounts, []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
 	require.NoError(tb, err)
-	n.ledger = ledger.New(n.accounts)
+	n.ledger, n.format = ledger.New(n.accounts), chain.CurrentFormat
+	n.blocks[1] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1}, nil, nil)}
 	for range nodeCount {
 		n.addNode()
 	}
@@ -131,7 +135,7 @@ func (n *fakeNetwork) executeBlock(random *rand.Rand) {
 	n.height++
 	random.Shuffle(len(block), func(i, j int) { block[i], block[j] = block[j], block[i] })
 	outcomes, _ := n.ledger.Apply(block)
-	n.blocks[n.height] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: n.height}, nil, block), Outcomes: outcomes}
+	n.blocks[n.height] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Format: n.format, Rules: chain.Rules1, Height: n.height}, nil, block), Outcomes: outcomes}
 	uses := make([]chain.NonceUse, len(block))
 	for index, transfer := range block {
 		if outcomes[index].UsesNonce() {
@@ -236,7 +240,9 @@ func (n *fakeNode) Submit(submissions []api.Submission) []error {
 func (n *fakeNode) FindNonceUse(_ context.Context, key chain.NonceKey) (chain.NonceUse, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if use, exists := n.uses[key]; exists {
+	if use, exists := n.uses[key]; exists && use.Height <= n.prunedHeight {
+		return chain.NonceUse{}, api.ErrPruned
+	} else if exists {
 		return use, nil
 	}
 	return chain.NonceUse{}, api.ErrNonceUnused
@@ -285,6 +291,7 @@ func (n *fakeNode) ReadHeader(uint64) (chain.Header, chain.Hash, error) {
 type fakeAgent struct {
 	host.Host
 	task, leaseTask host.AnyTask
+	local           *host.Local
 	// jobCallCount counts the calls that carried jobs.
 	callCount, jobCallCount int
 	// outcomeCounts has the number of outcomes in each response.
@@ -297,12 +304,14 @@ type fakeAgent struct {
 
 func (n *fakeNetwork) addAgent(record inventory.HostRecord, injectFault func(*fakeAgent) error) {
 	n.hosts = append(n.hosts, record)
-	n.agents[record.Address] = &fakeAgent{task: NewGeneratorTask(), leaseTask: ledgerclient.NewLeaseTask(), injectFault: injectFault}
+	n.agents[record.Address] = &fakeAgent{task: NewGeneratorTask(), leaseTask: ledgerclient.NewLeaseTask(), injectFault: injectFault, local: host.NewLocal(host.Options{RootDirectory: n.tb.TempDir()})}
 }
 
 func (a *fakeAgent) RunTask(ctx context.Context, task host.AnyTask, request json.RawMessage) (json.RawMessage, error) {
 	if task.GetName() == a.leaseTask.GetName() {
 		return new(host.Local).RunTask(ctx, a.leaseTask, request)
+	} else if task.GetName() == ledgerclient.CustomerAccountsTask.Name {
+		return a.local.RunTask(ctx, task, request)
 	}
 	var received sessionRequest
 	if err := json.Unmarshal(request, &received); err != nil {

@@ -18,7 +18,6 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // interceptedNetwork passes each request for an agent through intercept first.
@@ -109,7 +108,7 @@ func TestOtherDirectoryWaitsForTheSecondTransferWithItsOwnNonce(t *testing.T) {
 	require.True(t, isHeld(), "a load leased account 1 while its nonce 1 is pending")
 }
 
-func TestResentPaymentDoesNotOvertakeItsCancellation(t *testing.T) {
+func TestAbandonedPaymentDoesNotOvertakeItsCancellation(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 1, 8, 100)
 	network.setStalled(true)
@@ -123,34 +122,35 @@ func TestResentPaymentDoesNotOvertakeItsCancellation(t *testing.T) {
 	cancellation := chain.Payment{From: 1, To: 1}
 	interruptCancellation := network.startPendingPayment(ledger, cancellation)
 
-	// Account 0 overlaps only the load's lease.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	_, err = ledger.Acquire(ctx, "replay", accountset.NewPrefix(1))
+	_, err = ledger.Acquire(ctx, "replay", accountset.NewPrefix(2))
 	assert.ErrorContains(t, err, "`snownet transfer`") //nolint:testifylint // The next assertion is independent.
 
 	interruptCancellation()
-	// A resend of this correction raises the next nonce above that of the cancellation.
+	// Closing the nonce of this correction raises the next nonce above that of the cancellation.
 	network.startPendingPayment(ledger, chain.Payment{From: 1, To: 2, Amount: 5, Nonce: 1})()
 	network.nodes[0].stop()
 	network.waitUntil(func() bool { network.pool = nil; return network.nodes[0].hasExited.Load() })
 	network.addNode()
-	// This command is interrupted after its first resend, which is then executed.
+	// This command is interrupted after its first closing transfer.
+	network.setStalled(false)
 	interruptedCtx, interrupt := context.WithCancel(t.Context())
 	network.runUntilCleanup(func(context.Context) {
-		network.waitUntil(func() bool { return len(network.pool) > 0 })
+		network.waitUntil(func() bool { return len(network.pool)+len(network.uses) > 0 })
 		interrupt()
 	})
-	_, err = openLedger(t, network).Acquire(interruptedCtx, "replay", accountset.NewPrefix(1))
-	require.Error(t, err)
-	network.setStalled(false)
+	if lease, err := openLedger(t, network).Acquire(interruptedCtx, "replay", accountset.NewPrefix(2)); err == nil {
+		require.NoError(t, lease.Release())
+	}
 	network.waitUntil(func() bool { return len(network.uses) > 0 })
-	lease, err := openLedger(t, network).Acquire(t.Context(), "replay", accountset.NewPrefix(1))
+	lease, err := openLedger(t, network).Acquire(t.Context(), "replay", accountset.NewPrefix(2))
 	require.NoError(t, err)
 	require.NoError(t, lease.Release())
 	use, err := network.nodes[1].FindNonceUse(t.Context(), cancellation.NonceKey())
 	require.NoError(t, err)
 	require.Equal(t, cancellation, use.Payment)
+	require.Zero(t, network.sumPaidAmounts())
 }
 
 // Nonce 0 is lost in a stall, nonce 1 is accepted, and a cancellation of nonce 0 is lost in a second stall.
@@ -189,5 +189,5 @@ func TestCanceledPaymentInAGapIsNotResent(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, findResend(true))
-	knownissue.ExpectFailure(t, "lost-cancellation-in-gap", findResend(false))
+	require.NoError(t, findResend(false))
 }

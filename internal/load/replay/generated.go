@@ -23,6 +23,8 @@ const (
 	// maxOverdraftSlots covers a stall of 218 s at the reference load's 75 overdrafts a second.
 	maxOverdraftSlots = 1 << 14
 	minAccountCount   = 2
+	// A load without funded accounts uses the highest maxUnfundedAccounts, which new customers get last.
+	maxUnfundedAccounts = 1024
 )
 
 // overdraftSlot is two accounts that pay only each other, in ascending order.
@@ -61,7 +63,7 @@ func selectLoadAccounts(leased accountset.Set, table ledgerclient.AccountTable, 
 	if len(active) >= minAccountCount {
 		return active
 	}
-	return accounts
+	return accounts[max(0, len(accounts)-maxUnfundedAccounts):]
 }
 
 // newGeneratedLoad takes ownership of table, which must cover accounts.

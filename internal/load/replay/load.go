@@ -26,6 +26,8 @@ type step struct {
 	rows  []plannedRow
 	// isOverdraft is set if the rows have different nonces and the sender can pay for exactly one.
 	isOverdraft bool
+	// isRepeated marks the first steps of a resumed run, whose nonces the network has passed. They do not wait for dueAt.
+	isRepeated bool
 }
 
 type plannedRow struct {

@@ -129,6 +129,8 @@ func TestTraceSchedule(t *testing.T) {
 		require.NoError(t, err)
 		source, err := newRecordedLoad(test.options, opened, buildAccountTable(2, 0))
 		require.NoError(t, err)
+		source.rowCount, err = source.countRowsInDuration(t.Context())
+		require.NoError(t, err)
 		var schedule []string
 		for next, err := range source.listSteps() {
 			require.NoError(t, err)

@@ -2,12 +2,14 @@ package replay
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
@@ -97,7 +99,7 @@ func TestLoadWaitsForATransferWithItsOwnNonce(t *testing.T) {
 	for range cap(sent) {
 		require.NoError(t, <-sent)
 	}
-	pending, err := openLedger(t, network).ListPending()
+	pending, err := filepath.Glob(filepath.Join(network.directory, cluster.LeaseDirectoryName, "*.pending"))
 	require.NoError(t, err)
 	require.Len(t, pending, cap(sent))
 }

@@ -3,17 +3,13 @@ package replay
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/load/trace"
-	"rowena.example/snownet/internal/payments/ledger"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // Each nonce occurs twice, the second time in the trace's second half.
@@ -56,46 +52,6 @@ func formatInterleavedTrace(gapCount, firstNonce int) string {
 	return contents
 }
 
-func TestKeepNoncesAfterACutReplayPaysNoRowTwice(t *testing.T) {
-	t.Parallel()
-	findSecondPayment := func(gapCount, firstNonce int) error {
-		network, path := startFakeNetwork(t, 1, 10, 1000), writeTrace(t, formatInterleavedTrace(gapCount, firstNonce))
-		_, first := network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
-		_, second := network.runLoad(t.Context(), Options{TracePath: path, KeepNonces: true})
-		require.Len(t, first, gapCount)
-		for _, row := range first {
-			again := second[slices.IndexFunc(second, func(other results.Row) bool { return other.Index == row.Index })]
-			require.EqualValues(t, "accepted", row.Status)
-			require.EqualValues(t, "accepted", again.Status)
-			if row.ID != again.ID {
-				return fmt.Errorf("row %d was paid with nonce %d, and again with nonce %d", row.Index, row.Nonce, again.Nonce)
-			}
-		}
-		return nil
-	}
-	require.NoError(t, findSecondPayment(1, 0))
-	require.NoError(t, findSecondPayment(ledger.GuaranteedGaps, 0))
-	knownissue.ExpectFailure(t, "keep-nonces-after-renumbering", findSecondPayment(1, 100))
-}
-
-func TestKeepNoncesRefusesRowsThatWerePaidUnderOtherNonces(t *testing.T) {
-	t.Parallel()
-	const header = "time_ms,from,to,amount,nonce\n"
-	for expected, contents := range map[string]string{
-		"row 4, as nonce 0 of account 0": formatInterleavedTrace(ledger.GuaranteedGaps+1, 0),
-		"row 1, as nonce 1 of account 5": header + "0,5,1,1,0\n0,5,1,5000,5\n200,5,1,3,1\n",
-		"row 1, as nonce 1 of account 2": header + "0,2,1,1,0\n0,2,1,1,5\n0,2,1,1,7\n200,2,1,1,9\n",
-		"row 1, as nonce 1 of account 4": header + "0,4,1,1,0\n0,4,1,1,2\n0,4,1,1,4\n",
-		"row 2, as nonce 2 of account 3": header + "0,3,1,1,0\n0,3,1,2,\n0,3,1,3,5\n",
-	} {
-		network, path := startFakeNetwork(t, 1, 10, 1000), writeTrace(t, contents)
-		_, first := network.runLoad(t.Context(), Options{TracePath: path, Duration: 100 * time.Millisecond})
-		_, err := Run(t.Context(), otherDirectory{network, t.TempDir()}, Options{TracePath: path, KeepNonces: true})
-		require.ErrorContains(t, err, expected)
-		network.waitUntil(func() bool { return len(network.pool) == 0 && len(network.uses) == len(first) })
-	}
-}
-
 func TestKeepNoncesFinishesItsOwnCutReplay(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 1, 10, 1000)
@@ -106,22 +62,4 @@ func TestKeepNoncesFinishesItsOwnCutReplay(t *testing.T) {
 	summary, _ := network.runLoad(t.Context(), Options{TracePath: path, KeepNonces: true})
 	require.EqualValues(t, 5, summary.Accepted)
 	require.EqualValues(t, 3, summary.AlreadyDecided)
-}
-
-func TestShuffledNoncesThatNeedNoShiftOpenOnlyGuaranteedGaps(t *testing.T) {
-	const nonceCount = 500
-	offsets, isUsed := senderOffsets{keepsRanks: true}, make([]bool, nonceCount)
-	for _, rank := range rand.New(rand.NewPCG(1, 0)).Perm(nonceCount) {
-		offset := offsets.assignOffset(uint64(rank))
-		require.False(t, isUsed[offset])
-		require.Equal(t, offset, offsets.assignOffset(uint64(rank)))
-		isUsed[offset] = true
-		gapCount := 0
-		for index := 1; index < nonceCount; index++ {
-			if isUsed[index] && !isUsed[index-1] {
-				gapCount++
-			}
-		}
-		require.LessOrEqual(t, gapCount, ledger.GuaranteedGaps)
-	}
 }

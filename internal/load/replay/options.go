@@ -13,6 +13,7 @@
 package replay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -46,6 +47,10 @@ const (
 type Options struct {
 	// TracePath selects a trace. If it is empty, the load is generated.
 	TracePath string
+	// ManifestPath is the new file for a trace's manifest. If it is empty, that file is in the network's directory.
+	ManifestPath string
+	// ResumePath, unless empty, is the manifest of the replay to finish. It supplies the options that are absent.
+	ResumePath string
 	// Rate is in transfers a second. 0 means the trace's own times, or else DefaultRate.
 	Rate float64
 	// Duration ends the schedule. 0 means the whole trace, or else DefaultDuration.
@@ -86,6 +91,7 @@ type Options struct {
 
 // Validate checks the options without contacting the network.
 func (o Options) Validate() error {
+	hasTrace, manifestPath := o.TracePath != "" || o.ResumePath != "", cmp.Or(o.ResumePath, o.ManifestPath)
 	switch {
 	case math.IsNaN(o.Rate) || o.Rate < 0 || o.Rate > maxRate:
 		return fmt.Errorf("--rate %g must be above 0 and at most %d", o.Rate, maxRate)
@@ -99,9 +105,13 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--max-unanswered %d must be above 0 and at most %d", o.MaxUnanswered, unansweredLimit)
 	case o.MaxP99 < 0:
 		return fmt.Errorf("--max-p99 %s must be above 0", o.MaxP99)
-	case o.KeepNonces && o.TracePath == "":
+	case o.ManifestPath != "" && (o.TracePath == "" || o.ResumePath != ""):
+		return errors.New("--manifest needs a trace, and excludes --resume")
+	case manifestPath != "" && o.ResultsPath != "" && trace.IsSameFile(manifestPath, o.ResultsPath):
+		return fmt.Errorf("--results %s would overwrite the manifest", o.ResultsPath)
+	case o.KeepNonces && !hasTrace:
 		return errors.New("--keep-nonces needs a trace")
-	case o.Ordered && (o.TracePath == "" || o.DoubleSpend > 0):
+	case o.Ordered && (!hasTrace || o.DoubleSpend > 0):
 		return errors.New("--ordered needs a trace, and excludes --double-spend")
 	case !o.StartAt.IsZero() && (time.Since(o.StartAt) > maxStartLateness || time.Until(o.StartAt) > MaxDuration):
 		return fmt.Errorf("--start-at %d is %s; expected Unix time in milliseconds, in the future",

@@ -9,7 +9,7 @@ import (
 )
 
 // maxAnsweredPending bounds, roughly, the answered transfers that the lease still lists as
-// pending. The next command sends them again if this one is killed.
+// pending. The next command checks each if this one is killed.
 const maxAnsweredPending = 1 << 14
 
 // pendingRewrite removes the answered rows from the lease. It runs beside the planning, since it syncs a

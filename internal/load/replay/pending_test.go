@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,24 +12,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-// readPendingFile returns the payments that the only lease in directory lists.
-func readPendingFile(directory string) (payments []chain.Payment) {
+// readPendingFile returns the nonces that the only lease in directory lists.
+func readPendingFile(directory string) (nonces []chain.NonceKey) {
 	paths, _ := filepath.Glob(filepath.Join(directory, "*.pending"))
 	for _, path := range paths {
-		data, _ := os.ReadFile(path)
-		payments = make([]chain.Payment, len(data)/24)
-		reader := wire.NewReader(data)
-		for index := range payments {
-			payments[index] = chain.Payment{From: reader.ReadUint32(), To: reader.ReadUint32(), Amount: reader.ReadUint64(), Nonce: reader.ReadUint64()}
+		for data, _ := os.ReadFile(path); len(data) >= 24; data = data[24:] {
+			nonces = append(nonces, chain.NonceKey{Account: binary.BigEndian.Uint32(data), Nonce: binary.BigEndian.Uint64(data[16:])})
 		}
 	}
-	return payments
+	return nonces
 }
 
 // The lock of the lease directory holds up the rewrite, which is due after about 200 answers.
@@ -50,9 +47,9 @@ func TestRowsAreSentAndStayListedWhileTheLeaseIsRewritten(t *testing.T) {
 		for len(readPendingFile(directory)) >= listedCount && clock.Sleep(ctx, time.Millisecond) {
 		}
 		network.mutex.Lock()
-		var undecided []chain.Payment
+		var undecided []chain.NonceKey
 		for _, transfer := range network.pool {
-			undecided = append(undecided, transfer.Payment)
+			undecided = append(undecided, transfer.NonceKey())
 		}
 		network.mutex.Unlock()
 		assert.Subset(t, readPendingFile(directory), undecided)

@@ -50,17 +50,31 @@ func (r *run) sendGatedRow(row *trackedRow) {
 	r.takeTarget().assignRow(row)
 }
 
-// takeSteps returns the next steps that are due by horizon, as far as MaxUnanswered allows.
+// takeSteps returns the next steps that are due by horizon, as far as getUnansweredLimit allows.
 func (r *run) takeSteps(horizon time.Duration) (steps []step) {
 	unansweredCount := len(r.tracker.unanswered)
-	for len(steps) < maxStepsPerPlan && r.peekStep() && r.nextStep.dueAt <= horizon {
-		if unansweredCount >= r.options.MaxUnanswered {
-			r.wasBlocked = true
+	for len(steps) < maxStepsPerPlan && r.peekStep() && (r.nextStep.isRepeated || r.nextStep.dueAt <= horizon) {
+		next := *r.nextStep
+		if unansweredCount >= r.getUnansweredLimit() {
+			r.wasBlocked = r.wasBlocked || !next.isRepeated
 			break
 		}
-		steps, unansweredCount, r.nextStep = append(steps, *r.nextStep), unansweredCount+len(r.nextStep.rows), nil
+		if next.isRepeated {
+			dueAt := max(0, horizon-lookahead+localStartDelay)
+			r.scheduleShift, next.dueAt = r.scheduleShift+dueAt-next.dueAt, dueAt
+		}
+		steps, unansweredCount, r.nextStep = append(steps, next), unansweredCount+len(next.rows), nil
 	}
 	return steps
+}
+
+func (r *run) isRepeating() bool { return r.nextStep != nil && r.nextStep.isRepeated }
+
+func (r *run) getUnansweredLimit() int {
+	if r.isRepeating() {
+		return min(maxUnansweredRepeats, r.options.MaxUnanswered)
+	}
+	return r.options.MaxUnanswered
 }
 
 // abortOnError ends the schedule unless err is nil, and reports whether it did.
@@ -99,6 +113,7 @@ func (r *run) reassignRows(lostLink *link) {
 func (r *run) peekStep() bool {
 	if r.nextStep == nil && !r.hasScheduleEnded {
 		if next, err, exists := r.pullStep(); exists && err == nil {
+			next.dueAt += r.scheduleShift
 			r.nextStep = &next
 		} else {
 			r.loadErr = err

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
 )
@@ -37,7 +37,7 @@ func Run(ctx context.Context, network ledgerclient.Network, options Options) (su
 		}
 	}()
 	prepareLoad := r.prepareGeneratedLoad
-	if options.TracePath != "" {
+	if r.options.TracePath != "" {
 		prepareLoad = r.prepareRecordedLoad
 	}
 	if err := prepareLoad(ctx); err != nil {
@@ -53,11 +53,13 @@ func Run(ctx context.Context, network ledgerclient.Network, options Options) (su
 		writer = results.NewWriter(file)
 	}
 	r.tracker = newTracker(r.ledger.Genesis.Hash, r.load, r.startHeight, writer)
-	r.tracker.scheduledRowCount = r.scheduledRowCount
-	if r.tracker.isGenerated {
+	if recorded, isRecorded := r.load.(*recordedLoad); isRecorded {
+		r.tracker.scheduledRowCount, r.tracker.reference = recorded.countScheduledRows(), r.manifest.Reference
+		r.tracker.firstStartHeight, r.tracker.isResumed = r.manifest.StartHeight, r.isResumed()
+	} else {
 		r.tracker.withheldRowCount = 1
 	}
-	if options.Ordered {
+	if r.options.Ordered {
 		r.tracker.gate = newDependencyGate(r.load.(*recordedLoad).model.openingBalances, r.sendGatedRow)
 	}
 	if err := r.connectGenerators(ctx); err != nil {
@@ -66,9 +68,17 @@ func Run(ctx context.Context, network ledgerclient.Network, options Options) (su
 	return r.sendLoad(ctx)
 }
 
-func newRun(network ledgerclient.Network, options Options) (*run, error) {
+func newRun(network ledgerclient.Network, options Options) (_ *run, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
+	}
+	var resumed *manifest
+	if options.ResumePath != "" {
+		if resumed, err = readManifest(options.ResumePath); err != nil {
+			return nil, err
+		} else if options, err = resumed.mergeOptions(options); err != nil {
+			return nil, err
+		}
 	}
 	options.Seed = cmp.Or(options.Seed, DrawSeed())
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
@@ -82,77 +92,43 @@ func newRun(network ledgerclient.Network, options Options) (*run, error) {
 	}
 	ledger.ReportProgress = options.ReportProgress
 	signer, err := ledger.NewSigner()
-	return &run{network: network, ledger: ledger, signer: signer, options: options, overload: &overloadMonitor{countsByStage: map[string]int{}}}, err
+	return &run{network: network, ledger: ledger, signer: signer, options: options, manifest: resumed, overload: &overloadMonitor{countsByStage: map[string]int{}}}, err
 }
 
-// leaseAccounts leases one of candidates, and reads its accounts as they are at r.startHeight or later.
-func (r *run) leaseAccounts(ctx context.Context, candidates ...accountset.Set) (table ledgerclient.AccountTable, err error) {
-	if r.lease, err = r.ledger.Acquire(ctx, "replay", candidates...); err != nil {
-		return table, err
-	}
+// readLeasedAccounts returns the accounts of r.lease as they are at r.startHeight or later.
+func (r *run) readLeasedAccounts(ctx context.Context) (ledgerclient.AccountTable, error) {
 	reader, err := r.ledger.OpenReader(ctx)
 	if err != nil {
-		return table, err
+		return ledgerclient.AccountTable{}, err
 	}
 	r.startHeight = reader.MinHeight
 	return reader.ReadAccounts(ctx, r.lease.Accounts)
 }
 
 func (r *run) prepareGeneratedLoad(ctx context.Context) error {
-	blocks, err := r.ledger.ListAccountBlocks()
+	named, err := customers.ReadAccounts(r.network.GetDirectory())
 	if err != nil {
 		return err
 	}
-	table, err := r.leaseAccounts(ctx, blocks...)
+	blocks, err := r.ledger.ListAccountBlocks(ctx, named)
+	if err != nil {
+		return err
+	}
+	if r.lease, err = r.ledger.Acquire(ctx, "replay", blocks...); err != nil {
+		return err
+	}
+	table, err := r.readLeasedAccounts(ctx)
 	if err != nil {
 		return err
 	}
 	if !r.lease.Accounts.Overlaps(blocks[0]) && len(blocks) > 1 {
 		r.addWarning("the load used only the accounts %s, because another command holds the others or left transfers pending in them", r.lease.Accounts)
 	}
-	r.load, err = newGeneratedLoad(r.options, table, selectLoadAccounts(r.lease.Accounts, table, r.ledger.GetClientNonceFloor()))
-	return err
-}
-
-func (r *run) prepareRecordedLoad(ctx context.Context) error {
-	mapping, err := customers.Read(r.network.GetDirectory())
-	if err != nil {
-		return err
+	accounts := selectLoadAccounts(r.lease.Accounts, table, r.ledger.GetClientNonceFloor())
+	if !slices.ContainsFunc(accounts, func(account uint32) bool { return table.Balances[account] > 0 }) {
+		r.addWarning("every amount is 0, because only clients and named customers have funds; fund further accounts with `snownet up --balances`")
 	}
-	source, err := trace.OpenWithNames(ctx, r.options.TracePath, r.ledger.Genesis.AccountCount, mapping, r.options.ReportProgress)
-	if err != nil {
-		return err
-	}
-	clientAccounts, err := r.network.GetClientAccounts()
-	if err != nil {
-		return err
-	}
-	for account, sender := range source.Senders {
-		if clientAccounts.Contains(uint32(account)) && (sender.ImplicitCount > 0 || sender.HasNonces && !r.options.KeepNonces) {
-			return fmt.Errorf("%s: account %d is a client account, so its own client chooses its nonces; give each of its rows a nonce and pass --keep-nonces",
-				r.options.TracePath, account)
-		}
-	}
-	table, err := r.leaseAccounts(ctx, source.ListAccounts())
-	if err != nil {
-		return err
-	}
-	recorded, err := newRecordedLoad(r.options, source, table)
-	if err != nil {
-		return err
-	}
-	r.load = recorded
-	if r.options.KeepNonces {
-		if recorded.model.unusedBelow, err = r.ledger.FindUnusedNonces(ctx, recorded.listOldNonces(ctx)); err != nil {
-			return fmt.Errorf("--keep-nonces: look up which of the trace's nonces are used; nothing was sent, see `snownet status`: %w", err)
-		}
-		if err := recorded.checkRenumberedRows(ctx, r.ledger, clientAccounts); err != nil {
-			return err
-		}
-	}
-	if err := recorded.recordKeptNonces(ctx, r.ledger); err != nil {
-		return err
-	}
-	r.scheduledRowCount, err = recorded.countScheduledRows(ctx)
+	r.generatedAccounts = accountset.Collect(slices.Values(accounts))
+	r.load, err = newGeneratedLoad(r.options, table, accounts)
 	return err
 }

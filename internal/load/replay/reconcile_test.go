@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/reconcile"
 )
@@ -90,7 +90,6 @@ func TestReconcileOrdersAReplayWithoutAnswers(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 1, 4, 100)
 	network.setStalled(true)
-	network.blocks[1] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1}, nil, nil)}
 	ctx, cancel := context.WithCancel(t.Context())
 	network.runUntilCleanup(func(context.Context) {
 		network.waitUntil(func() bool { return len(network.pool) > 0 })
@@ -148,7 +147,6 @@ func TestReconcileTellsARetryFromAnEqualPaymentOfALaterReplay(t *testing.T) {
 		network, options := startFakeNetwork(t, 1, 4, 100), Options{Ordered: true, KeepNonces: keepsNonces}
 		const contents = "from,to,amount,nonce\n0,1,50,0\n1,2,120,0\n"
 		network.setStalled(true)
-		network.blocks[1] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1}, nil, nil)}
 		ctx, cancel := context.WithCancel(t.Context())
 		network.runUntilCleanup(func(context.Context) {
 			network.waitUntil(func() bool { return len(network.pool) > 0 })
@@ -166,22 +164,29 @@ func TestReconcileTellsARetryFromAnEqualPaymentOfALaterReplay(t *testing.T) {
 				require.EqualValues(t, 3, report.DifferenceCount, report.Format())
 			}
 		}
-		report := network.reconcileResults(network.convertToRelease2(first), network.convertToRelease2(second))
-		require.Contains(t, report.Format(), "not checked: 1 rows have the ID of an earlier replay's unexecuted row")
+		if report := network.reconcileResults(network.convertToRelease2(first), network.convertToRelease2(second)); keepsNonces {
+			require.Contains(t, report.Format(), "not checked: 1 rows have the ID of an earlier replay's unexecuted row")
+		} else {
+			require.Contains(t, report.Format(), "row 1: expected accepted, but on the chain it is absent", "the references distinguish the rows")
+		}
 		network.requireReconciled(second)
 	}
 }
 
-// The second row is held until the first is answered, so it is never sent.
-func TestReconcileCallsNoRowAbsentThatItsLeaseSendsAgain(t *testing.T) {
+// The second row is held until the first is answered, so only a resumed run sends it.
+func TestReconcileCallsNoRowAbsentThatAResumeCanPay(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 1, 4, 100)
 	network.setStalled(true)
-	options := Options{Ordered: true, DrainTimeout: time.Second}
-	report := network.reconcileResults(network.replayTrace(t.Context(), "from,to,amount\n0,1,50\n1,2,120\n", options))
-	require.Regexp(t, "not checked: 1 rows are pending, .* row 0\n", report.Format())
-	require.Contains(t, report.Format(), "row 1: expected accepted, but on the chain it is absent")
-	require.EqualValues(t, 3, report.DifferenceCount, report.Format())
+	options := Options{Ordered: true, DrainTimeout: time.Second, ManifestPath: filepath.Join(t.TempDir(), "manifest")}
+	path := network.replayTrace(t.Context(), "from,to,amount\n0,1,50\n1,2,120\n", options)
+	report := network.reconcileResults(path)
+	require.Regexp(t, "not checked: 2 rows are pending, .* row 0\n", report.Format())
+	require.Zero(t, report.DifferenceCount, report.Format())
+
+	network.setStalled(false)
+	network.runLoad(t.Context(), Options{ResumePath: options.ManifestPath})
+	require.Regexp(t, "^reconcile: 0 differences", network.reconcileResults(path).Format())
 }
 
 func TestReconcileCallsNoRowAbsentThatAnotherDirectorySendsAgain(t *testing.T) {
@@ -232,9 +237,12 @@ func TestReconcileCountsUnrecordedPaymentsThatALaterFileLists(t *testing.T) {
 		require.Contains(t, report.Format(), "has only 1 of its trace's 3 rows")
 		require.Zero(t, report.DifferenceCount, report.Format())
 	}
+	report := network.reconcileResults(network.convertToRelease2(first), second)
+	require.Contains(t, report.Format(), "has no column scheduled_rows")
+	require.Zero(t, report.DifferenceCount, report.Format())
 
 	network.replayTrace(t.Context(), "from,to,amount\n0,1,1\n", Options{})
-	report := network.reconcileResults(first, second)
+	report = network.reconcileResults(first, second)
 	require.EqualValues(t, 2, report.DifferenceCount, report.Format())
 	require.Contains(t, report.Format(), "transfers that are in no results file: 1,")
 }

@@ -30,13 +30,21 @@ type recordedLoad struct {
 	// nextNonces, indexed by account, are given to the other senders' rows without a nonce. They lie above the kept ones.
 	nextNonces []uint64
 	model      *sequentialModel
+	// rowCount is the number of the trace's rows in the schedule.
+	rowCount uint64
+	// reference is that of each row whose nonce the replay chooses. A row that keeps its nonce has none,
+	// unless keptReferences has an equal transfer on the chain, whose retry it is.
+	reference      uint64
+	keptReferences map[chain.Payment]uint64
+	// resumedNextNonces has the next nonces at the start of a resumed run, and is nil for any other.
+	resumedNextNonces []uint64
 }
 
-// newRecordedLoad takes ownership of table, which must cover the trace's accounts.
+// newRecordedLoad needs a table that covers the trace's accounts.
 func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.AccountTable) (*recordedLoad, error) {
 	l := &recordedLoad{
 		trace: source, options: options, accounts: slices.Collect(source.ListAccounts().All()),
-		nextNonces: table.NextNonces, firstNonces: make([]uint64, len(source.Senders)),
+		rowCount: source.RowCount, nextNonces: slices.Clone(table.NextNonces), firstNonces: make([]uint64, len(source.Senders)),
 		model: newSequentialModel(table.Balances, table.NextNonces),
 	}
 	for account, sender := range source.Senders {
@@ -45,6 +53,17 @@ func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.Ac
 		}
 	}
 	return l, nil
+}
+
+// applyManifest must precede listSteps.
+func (l *recordedLoad) applyManifest(m *manifest, keptReferences map[chain.Payment]uint64) {
+	l.rowCount, l.reference, l.keptReferences = m.RowCount, m.Reference, keptReferences
+	l.model.unusedBelow = map[chain.NonceKey]bool{}
+	for account, nonces := range m.GapNonces {
+		for _, nonce := range nonces {
+			l.model.unusedBelow[chain.NonceKey{Account: account, Nonce: nonce}] = true
+		}
+	}
 }
 
 func (l *recordedLoad) assignNonces(account int, sender trace.Sender) error {
@@ -103,46 +122,36 @@ func (l *recordedLoad) isRivalDue(rowCount, injectedCount uint64) bool {
 	return len(l.accounts) > 1 && isConflictDue(injectedCount, rowCount+injectedCount+1, l.options.DoubleSpend)
 }
 
-// countScheduledRows returns the number of rows that listSteps yields.
-func (l *recordedLoad) countScheduledRows(ctx context.Context) (uint64, error) {
-	rowCount, injectedCount := l.trace.RowCount, uint64(0)
-	if l.exceedsDuration(l.getDuration()) {
-		rowCount = 0
-		for row, err := range l.trace.ReadRows(ctx) {
-			if err != nil {
-				return 0, err
-			} else if l.exceedsDuration(l.getDueTime(rowCount, row.Time)) {
-				break
-			}
-			rowCount++
-		}
+// countRowsInDuration returns the number of the trace's rows that are due within Options.Duration.
+func (l *recordedLoad) countRowsInDuration(ctx context.Context) (rowCount uint64, _ error) {
+	if !l.exceedsDuration(l.getDuration()) {
+		return l.trace.RowCount, nil
 	}
-	for position := range rowCount {
+	for row, err := range l.trace.ReadRows(ctx) {
+		if err != nil || l.exceedsDuration(l.getDueTime(rowCount, row.Time)) {
+			return rowCount, err
+		}
+		rowCount++
+	}
+	return rowCount, nil
+}
+
+// countScheduledRows returns the number of rows that listSteps yields.
+func (l *recordedLoad) countScheduledRows() uint64 {
+	var injectedCount uint64
+	for position := range l.rowCount {
 		if l.isRivalDue(position+1, injectedCount) {
 			injectedCount++
 		}
 	}
-	return rowCount + injectedCount, nil
-}
-
-// listOldNonces yields the trace's explicit nonces that are below their account's next nonce.
-func (l *recordedLoad) listOldNonces(ctx context.Context) iter.Seq2[chain.NonceKey, error] {
-	return func(yield func(chain.NonceKey, error) bool) {
-		for row, err := range l.trace.ReadRows(ctx) {
-			if (err != nil || row.HasNonce && row.Nonce < l.model.nextNonces[row.From]) && !yield(row.NonceKey(), err) {
-				return
-			}
-		}
-	}
+	return l.rowCount + injectedCount
 }
 
 func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 	return func(yield func(step, error) bool) {
 		random := rand.New(rand.NewPCG(l.options.Seed, 0))
 		offsets := make([]senderOffsets, len(l.trace.Senders))
-		for account, sender := range l.trace.Senders {
-			offsets[account] = newSenderOffsets(sender, l.firstNonces[account])
-		}
+		isRepeated := l.resumedNextNonces != nil
 		var position, injectedCount uint64
 		for row, err := range l.trace.ReadRows(context.Background()) {
 			if err != nil {
@@ -150,11 +159,12 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				return
 			}
 			next := step{dueAt: l.getDueTime(position, row.Time)}
-			if l.exceedsDuration(next.dueAt) {
+			if position == l.rowCount {
 				return
 			}
 			position++
 			nonceSource := results.NonceFromReplay
+			row.Reference = l.reference
 			switch sender := l.trace.Senders[row.From]; {
 			case !l.options.KeepNonces && sender.HasNonces:
 				row.Nonce = l.firstNonces[row.From] + offsets[row.From].assignRowOffset(sender, row)
@@ -162,8 +172,10 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				row.Nonce = l.nextNonces[row.From]
 				l.nextNonces[row.From]++
 			default:
-				nonceSource = results.NonceFromTrace
+				nonceSource, row.Reference = results.NonceFromTrace, l.keptReferences[removeReference(row.Payment)]
 			}
+			isRepeated = isRepeated && row.Nonce < l.resumedNextNonces[row.From]
+			next.isRepeated = isRepeated
 			expected := l.model.executePayment(row.Payment)
 			expected.NonceSource = nonceSource
 			next.rows = []plannedRow{{row.Index, row.Payment, row.Labels, expected}}

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/clock"
 )
@@ -27,6 +28,8 @@ const (
 	planInterval    = 10 * time.Millisecond
 	// maxStepsPerPlan bounds the time for which planning delays the handling of answers.
 	maxStepsPerPlan = 1 << 14
+	// maxUnansweredRepeats bounds the rows in flight while a resumed run collects the answers of its repeated steps.
+	maxUnansweredRepeats = 1 << 13
 	// interruptedDrainTimeout replaces Options.DrainTimeout after an interruption.
 	interruptedDrainTimeout = 2 * time.Second
 	refreshInterval         = time.Second
@@ -45,8 +48,9 @@ type run struct {
 	rewrite pendingRewrite
 	// startHeight is the accepted height before the load's accounts were read.
 	startHeight uint64
-	// scheduledRowCount is the number of rows in a trace's schedule.
-	scheduledRowCount uint64
+	// manifest is nil for a generated load, and generatedAccounts is empty for a trace.
+	manifest          *manifest
+	generatedAccounts accountset.Set
 
 	options Options
 	load    load
@@ -61,6 +65,8 @@ type run struct {
 	// nextStep has been pulled from the load, and is not due for planning yet.
 	nextStep                   *step
 	linkIndex, reassignedCount int
+	// scheduleShift is added to the load's times, so that a resumed schedule continues right after its repeated steps.
+	scheduleShift time.Duration
 	// loadErr is the error that ended the schedule.
 	loadErr error
 	// hasScheduleEnded is set once no more rows will be planned, which was at scheduleEnd.
@@ -118,11 +124,15 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 			_ = r.ledger.RecordHeight(linkCtx, r.publishedHeight.Load())
 		}
 	})
+	newCustomers := make(chan error, 1)
+	if r.tracker.isGenerated {
+		monitors.Go(func() { newCustomers <- r.watchCustomerAccounts(linkCtx) })
+	}
 	go func() {
 		links.Wait()
 		close(deliveries)
 	}()
-	r.followSchedule(ctx, deliveries)
+	r.followSchedule(ctx, deliveries, newCustomers)
 	closeLinks()
 	if r.rewrite.prepared != nil {
 		r.abortOnError(r.finishRewrite(<-r.rewrite.prepared))
@@ -149,10 +159,21 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	return r.buildSummary(ctx), r.loadErr
 }
 
+// watchCustomerAccounts returns an error once an import has given a customer one of r.generatedAccounts, and nil when ctx ends.
+func (r *run) watchCustomerAccounts(ctx context.Context) error {
+	for clock.Sleep(ctx, refreshInterval) {
+		// After a failure, the next exchange tells.
+		if named, _ := r.ledger.ExchangeCustomerAccounts(ctx, nil); named.Overlaps(r.generatedAccounts) {
+			return errors.New("an import has given accounts of this generated load to named customers; start it again, and it leaves them out")
+		}
+	}
+	return nil
+}
+
 func (r *run) getElapsed() time.Duration { return time.Since(r.tracker.timeZero) }
 
 // followSchedule plans rows and applies outcomes until the run is over.
-func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
+func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery, newCustomers <-chan error) {
 	planTicker, refreshTicker, progressTicker := time.NewTicker(planInterval), time.NewTicker(refreshInterval), time.NewTicker(progressInterval)
 	defer planTicker.Stop()
 	defer refreshTicker.Stop()
@@ -180,6 +201,8 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery) {
 			}
 		case err := <-r.rewrite.prepared:
 			r.abortOnError(r.finishRewrite(err))
+		case err := <-newCustomers:
+			r.abortOnError(err)
 		case <-progressTicker.C:
 			r.reportProgress()
 		case <-stopped:
@@ -199,7 +222,7 @@ func (r *run) isOver() bool {
 	if r.hasScheduleEnded {
 		return len(r.tracker.unanswered) == 0 || r.getElapsed() > max(r.scheduleEnd, r.tracker.lastDueAt, r.lastSendAt)+r.options.DrainTimeout
 	}
-	return len(r.tracker.unanswered) >= r.options.MaxUnanswered && r.getElapsed() > max(r.load.getDuration(), r.tracker.lastAnswerAt)+r.options.DrainTimeout
+	return len(r.tracker.unanswered) >= r.getUnansweredLimit() && r.getElapsed() > max(r.load.getDuration()+r.scheduleShift, r.tracker.lastAnswerAt)+r.options.DrainTimeout
 }
 
 // refreshEndpoints passes added and drained nodes to the generators. If the network's directory
@@ -228,12 +251,13 @@ func (r *run) reportProgress() {
 }
 
 func (r *run) buildSummary(ctx context.Context) *Summary {
-	scheduleDuration := r.load.getDuration()
+	scheduleDuration := r.load.getDuration() + r.scheduleShift
 	if r.wasCutShort {
 		scheduleDuration = r.tracker.lastDueAt
 	}
 	summary := r.tracker.buildSummary(scheduleDuration)
 	summary.Seed, summary.StartUnixMs = r.options.Seed, r.tracker.timeZero.UnixMilli()
+	summary.ManifestPath = cmp.Or(r.options.ResumePath, r.options.ManifestPath)
 	summary.MaxP99Ms = r.options.MaxP99.Seconds() * 1000
 	if cause := cmp.Or(context.Cause(ctx), r.loadErr); cause != nil {
 		summary.Interruption = cause.Error()

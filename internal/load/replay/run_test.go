@@ -253,6 +253,7 @@ func TestTraceKeepsConflictsAndRetriesAcrossReplays(t *testing.T) {
 	network := startFakeNetwork(t, 3, 4, 100)
 	options := Options{TracePath: writeTrace(t, conflictingTrace)}
 	expectedKinds := "[nonce_conflict nonce_conflict free retry free free overdraft]"
+	var manifestPath string
 	for _, expectedNonces := range []string{"[0 0 0 0 1 2 0]", "[1 1 3 3 4 5 1]"} {
 		summary, rows := network.runLoad(t.Context(), options)
 		require.NoError(t, summary.Check())
@@ -264,14 +265,17 @@ func TestTraceKeepsConflictsAndRetriesAcrossReplays(t *testing.T) {
 		}
 		requireEqual(t, "kinds", fmt.Sprint(kinds), expectedKinds)
 		requireEqual(t, "nonces", fmt.Sprint(nonces), expectedNonces)
+		manifestPath = summary.ManifestPath
 	}
 	options.KeepNonces = true
-	summary, _ := network.runLoad(t.Context(), options)
+	_, err := Run(t.Context(), network, options)
+	require.ErrorContains(t, err, "has executed a payment equal to row")
+	summary, _ := network.runLoad(t.Context(), Options{ResumePath: manifestPath})
 	require.NoError(t, summary.Check())
-	requireEqual(t, "already decided", summary.AlreadyDecided, 5)
+	requireEqual(t, "already decided", summary.AlreadyDecided, 7)
 	account, err := openLedger(t, network).ReadAccount(t.Context(), 3)
 	require.NoError(t, err)
-	requireEqual(t, "balance after three replays", account.Balance, 106)
+	requireEqual(t, "balance after two replays and a resume", account.Balance, 104)
 }
 
 func TestBadTraceSendsNothing(t *testing.T) {
@@ -387,7 +391,7 @@ func TestSendTransfer(t *testing.T) {
 	} {
 		send := openLedger(t, network).SendNewPayment
 		if test.hasNonce {
-			send = openLedger(t, network).SendPayment
+			send = openLedger(t, network).RepeatPayment
 		}
 		receipt, err := send(t.Context(), test.payment)
 		require.NoError(t, err)

@@ -2,10 +2,13 @@ package replay
 
 import (
 	"context"
+	"encoding/json"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
@@ -43,7 +46,7 @@ func TestSecondOperatorGetsOtherAccountsAndOpensNoGap(t *testing.T) {
 	network := startFakeNetwork(t, 2, 1000, 1e6)
 	network.addAgent(inventory.HostRecord{Address: "agent", Site: "site0"}, nil)
 	ledger := openLedger(t, otherDirectory{network, t.TempDir()})
-	blocks, err := ledger.ListAccountBlocks()
+	blocks, err := ledger.ListAccountBlocks(t.Context(), nil)
 	require.NoError(t, err)
 	lease, err := ledger.Acquire(t.Context(), "replay", blocks...)
 	require.NoError(t, err)
@@ -131,4 +134,36 @@ func TestRejectionThatNoClientExplainsIsAViolation(t *testing.T) {
 	}
 	summary, _ := network.runLoad(t.Context(), options)
 	requireErrorContains(t, summary.Check(), "rejected with insufficient_funds")
+}
+
+// An agent reports the lease of a killed load until it expires.
+func TestTransferOpensAGapOnlyBesideALoadThatRenewsItsLease(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 8, 100)
+	network.addAgent(inventory.HostRecord{Address: "agent", Site: "site0"}, nil)
+	var isKilled atomic.Bool
+	var droppedCount atomic.Int64
+	load, err := openLedger(t, interceptedNetwork{network, func(_ context.Context, request json.RawMessage) json.RawMessage {
+		if isKilled.Load() {
+			droppedCount.Add(1)
+			return nil
+		}
+		return request
+	}}).Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+	require.NoError(t, err)
+	other := openLedger(t, otherDirectory{network, t.TempDir()})
+	receipt, err := other.SendNewPayment(t.Context(), chain.Payment{From: 1})
+	require.NoError(t, err)
+	require.EqualValues(t, 1<<32, receipt.Nonce)
+
+	isKilled.Store(true)
+	network.waitUntil(func() bool { return droppedCount.Load() > 0 })
+	network.runUntilCleanup(func(context.Context) {
+		network.waitUntil(func() bool { return droppedCount.Load() > 2 })
+		isKilled.Store(false)
+		assert.NoError(t, load.Release()) // This stands for the expiry.
+	})
+	receipt, err = other.SendNewPayment(t.Context(), chain.Payment{From: 2})
+	require.NoError(t, err)
+	require.Zero(t, receipt.Nonce)
 }

@@ -83,6 +83,8 @@ type Summary struct {
 	Reordered uint64 `json:"reordered"`
 	// LostNonces counts a trace's payments that were not made because another client used their nonce.
 	LostNonces uint64 `json:"lost_nonces,omitempty"`
+	// Unverified counts the payments of a resumed run that are pruned, so that another client may have used their nonce.
+	Unverified uint64 `json:"unverified,omitempty"`
 	// HeldMs covers the rows whose scheduled time Options.Ordered moved.
 	HeldMs Latency `json:"held_ms"`
 
@@ -109,8 +111,10 @@ type Summary struct {
 	Interruption string  `json:"interruption,omitempty"`
 	MaxP99Ms     float64 `json:"max_p99_ms,omitempty"`
 
-	Seed        uint64 `json:"seed"`
-	StartUnixMs int64  `json:"start_unix_ms"`
+	// ManifestPath is empty for a generated load.
+	ManifestPath string `json:"manifest,omitempty"`
+	Seed         uint64 `json:"seed"`
+	StartUnixMs  int64  `json:"start_unix_ms"`
 	// DurationMs runs from time zero to the last answer, or to the end of the schedule if that is later.
 	DurationMs int64 `json:"duration_ms"`
 	// Generators lists where Options.FromSites sent the load from, as SITE/HOST.
@@ -129,7 +133,7 @@ func (s *Summary) Check() error {
 		failures = append(failures, fmt.Errorf("%d of %d transfers are still pending; see `snownet status`, or raise --drain-timeout", s.Pending, s.Submitted))
 	}
 	if s.LostNonces > 0 {
-		failures = append(failures, fmt.Errorf("%d payments of the trace were not made, because another client used their nonces; --results lists them with the reason nonce_conflict", s.LostNonces))
+		failures = append(failures, fmt.Errorf("%d payments of the trace were not made, because another command or client used their nonces; --results lists them with the reason nonce_conflict", s.LostNonces))
 	}
 	checkLimit := func(name string, latency Latency) {
 		if s.MaxP99Ms > 0 && (latency.P99 == nil || *latency.P99 > s.MaxP99Ms) {
@@ -140,6 +144,9 @@ func (s *Summary) Check() error {
 	checkLimit("conflict groups", s.ConflictLatencyMs)
 	if s.Interruption != "" {
 		failures = append(failures, fmt.Errorf("the run was interrupted: %s", s.Interruption))
+	}
+	if s.ManifestPath != "" && (s.Pending > 0 || s.Interruption != "") {
+		failures = append(failures, fmt.Errorf("to finish it without paying a row twice, run `snownet replay --resume %s`", s.ManifestPath))
 	}
 	return errors.Join(failures...)
 }
@@ -165,6 +172,9 @@ func (s *Summary) Format() string {
 	}
 	appendLine("client", "%d failovers, %d resent, %d throttled (429), send lag p99 %s, seed %d",
 		s.Failovers, s.Resent, s.Throttled, formatPercentile(s.SendLagMs.P99), s.Seed)
+	if s.ManifestPath != "" {
+		appendLine("manifest", "%s", s.ManifestPath)
+	}
 	if len(s.Generators) > 0 {
 		appendLine("sent from", "%s", strings.Join(s.Generators, ", "))
 	}

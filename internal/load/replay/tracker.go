@@ -35,10 +35,10 @@ type trackedRow struct {
 // getSendTime returns the row's scheduled time, after any hold.
 func (r *trackedRow) getSendTime() time.Duration { return r.dueAt + r.Held }
 
-// hasNewNonce reports whether the replay gave a trace's row an unused nonce. Such a row is new even
+// hasNewNonce reports whether this run gave a trace's row an unused nonce. Such a row is new even
 // if its height is low, as it is after a recovery has dropped blocks.
-func (r *trackedRow) hasNewNonce() bool {
-	return r.Expected.NonceSource == results.NonceFromReplay && r.Expected.Outcome != results.ExpectUsedNonce
+func (t *tracker) hasNewNonce(row *trackedRow) bool {
+	return !t.isResumed && row.Expected.NonceSource == results.NonceFromReplay && row.Expected.Outcome != results.ExpectUsedNonce
 }
 
 // rowGroup is the rows in flight that share a nonce, or the two sides of an overdraft. It is a
@@ -67,7 +67,12 @@ type tracker struct {
 	timeZero    time.Time
 	// startHeight is the accepted height before the run, and answeredHeight the greatest since.
 	startHeight, answeredHeight uint64
-	observeAnswer               func(*results.Row)
+	// firstStartHeight is the startHeight of the run that wrote the manifest, which differs if isResumed.
+	firstStartHeight uint64
+	isResumed        bool
+	// reference is the manifest's.
+	reference     uint64
+	observeAnswer func(*results.Row)
 	// scheduledRowCount is 0 for a generated load, whose lines record the number of rows planned so far.
 	scheduledRowCount uint64
 	// withheldRowCount is the number of last planned rows that stay unwritten. It is 1 while a generated load
@@ -96,7 +101,7 @@ func newTracker(genesisHash chain.Hash, source load, startHeight uint64, writer 
 	_, isGenerated := source.(*generatedLoad)
 	return &tracker{
 		genesisHash: genesisHash, isGenerated: isGenerated, observeAnswer: source.observeAnswer, writer: writer,
-		startHeight: startHeight, answeredHeight: startHeight, statistics: newStatistics(),
+		firstStartHeight: startHeight, startHeight: startHeight, answeredHeight: startHeight, statistics: newStatistics(),
 		unanswered: map[uint64]*trackedRow{}, nonceGroups: map[chain.NonceKey]*rowGroup{},
 		suspicions: map[uint32]*suspicion{}, foreignWinners: map[chain.Payment]bool{},
 	}
@@ -211,7 +216,7 @@ func (t *tracker) inferKind(row *trackedRow) results.Kind {
 	switch {
 	case row.Reason == client.ReasonNonceConflict || row.Reason == client.ReasonNonceExpired:
 		return results.KindNonceConflict
-	case row.Height <= row.knownHeight && !row.hasNewNonce():
+	case row.Height <= row.knownHeight && !t.hasNewNonce(row):
 		return results.KindRetry
 	case row.Reason == client.ReasonInsufficientFunds:
 		return results.KindOverdraft
@@ -222,8 +227,11 @@ func (t *tracker) inferKind(row *trackedRow) results.Kind {
 func (t *tracker) endRow(row *trackedRow) {
 	delete(t.unanswered, row.jobID)
 	row.hasEnded = true
-	wasDecided := row.Status == results.Pruned || (row.Height > 0 && row.Height <= t.startHeight && !row.hasNewNonce())
+	wasDecided := row.Status == results.Pruned || (row.Height > 0 && row.Height <= t.startHeight && !t.hasNewNonce(row))
 	t.recordRow(row, wasDecided)
+	if t.isResumed && row.Status == results.Pruned && row.Expected.Outcome == results.ExpectAccepted {
+		t.summary.Unverified++
+	}
 
 	group := row.group
 	row.group = nil
@@ -264,7 +272,7 @@ func (t *tracker) writeRow(row *trackedRow) {
 	if row.ID == "" {
 		row.ID = row.FormatID(t.genesisHash)
 	}
-	row.StartHeight, row.ScheduledRowCount = t.startHeight, cmp.Or(t.scheduledRowCount, t.nextJobID)
+	row.StartHeight, row.ScheduledRowCount = t.firstStartHeight, cmp.Or(t.scheduledRowCount, t.nextJobID)
 	t.writeErr = t.writer.Write(row.Row)
 }
 

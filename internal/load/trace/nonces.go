@@ -37,9 +37,6 @@ func (s *nonceSet) mergeRuns() {
 	s.runs = merged
 }
 
-// GetLowestNonce returns the lowest explicit nonce. It requires HasNonces.
-func (s Sender) GetLowestNonce() uint64 { return s.nonces.runs[0].first }
-
 // FindRank returns the number of the sender's distinct explicit nonces below nonce, and whether nonce is one of them.
 func (s Sender) FindRank(nonce uint64) (rank uint64, exists bool) {
 	runs := s.nonces.runs

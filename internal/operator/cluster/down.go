@@ -161,7 +161,8 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 			names = append(names, CredentialFileName)
 			err = n.local.RemoveReleases()
 		}
-		err = errors.Join(err, n.GetEventLog().Delete(), n.local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(n.getPath(LeaseDirectoryName), leaseEntryPattern))
+		err = errors.Join(err, n.GetEventLog().Delete(), n.local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(n.getPath(LeaseDirectoryName), leaseEntryPattern),
+			statefile.RemoveMatchingOrUnlink(n.getPath(ManifestDirectoryName), manifestEntryPattern))
 		for _, name := range append(names, statefile.GetSparePath(stateFileName), stateFileName, stateLockName, reservationsFileName, creationLockName) {
 			err = errors.Join(err, os.RemoveAll(n.getPath(name)))
 		}

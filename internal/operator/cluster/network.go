@@ -37,12 +37,15 @@ const (
 	CredentialFileName = "credential.pem"
 	// LeaseDirectoryName holds the state of package ledgerclient.
 	LeaseDirectoryName = "leases"
+	// ManifestDirectoryName holds the manifests of replays.
+	ManifestDirectoryName = "replays"
 	// OperatorFileName is the file that Attach reads.
 	OperatorFileName = "operator.json"
 
 	accountSeedFileName = "account-seed"
 	// leaseEntryPattern matches the files in LeaseDirectoryName: those named after a lease's ID, the height, and release 1's.
-	leaseEntryPattern = `[A-Z2-7]{26,}\.[a-z.]+|height\.json|[0-9]{1,3}\.(json|lock)`
+	leaseEntryPattern    = `[A-Z2-7]{26,}\.[a-z.]+|height\.json|[0-9]{1,3}\.(json|lock)`
+	manifestEntryPattern = `[0-9T.]+Z-[0-9]+\.json`
 
 	stateLockTimeout = 30 * time.Second
 )

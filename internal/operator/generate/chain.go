@@ -36,8 +36,9 @@ type Options struct {
 	// ReportProgress, if set, receives the number of transfers signed so far after each block.
 	ReportProgress func(transferCount int64) `json:"-"`
 
-	// clientAccounts neither send nor receive. They must not be all accounts.
-	clientAccounts accountset.Set
+	// CustomerAccounts neither send nor receive. excludedAccounts adds the client accounts, and must not be all accounts.
+	CustomerAccounts accountset.Set `json:"-"`
+	excludedAccounts accountset.Set
 }
 
 // Validate checks the limits of o.

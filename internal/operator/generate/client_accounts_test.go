@@ -11,7 +11,7 @@ import (
 
 func TestChainLeavesClientAccountsUntouched(t *testing.T) {
 	clientAccounts := accountset.Set{{First: 0, Last: 1}, {First: 5, Last: 40}}
-	target, _, _, err := writeTestChain(t.Context(), t, Options{TransferCount: 200, BlockTransfers: 200, clientAccounts: clientAccounts})
+	target, _, _, err := writeTestChain(t.Context(), t, Options{TransferCount: 200, BlockTransfers: 200, excludedAccounts: clientAccounts})
 	require.NoError(t, err)
 	block, err := target.History.ReadBlock(1)
 	require.NoError(t, err)

@@ -30,8 +30,8 @@ func CreateNetwork(ctx context.Context, network *cluster.Network, upOptions clus
 	if err := errors.Join(seedErr, genesisErr, err); err != nil {
 		return nil, err
 	}
-	if options.clientAccounts = clientAccounts; clientAccounts.Count() >= genesis.AccountCount {
-		return nil, fmt.Errorf("all %d accounts are client accounts, which generated transfers never use; create the network with more --accounts", genesis.AccountCount)
+	if options.excludedAccounts = clientAccounts.Union(options.CustomerAccounts); options.excludedAccounts.Count() >= genesis.AccountCount {
+		return nil, fmt.Errorf("all %d accounts are client accounts or named customers', which generated transfers never use; create the network with more --accounts", genesis.AccountCount)
 	}
 	return preload.FillNetwork(ctx, network, func(ctx context.Context, sourceHost host.Host, sourceName string) (preload.Staged, error) {
 		network.ReportProgress("generating the chain on the host of %s", sourceName)

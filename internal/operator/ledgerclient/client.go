@@ -7,8 +7,9 @@
 //
 //	height.json    the greatest height in any answer
 //	ID.lease       a holder and its accounts, locked while the holder runs
-//	ID.pending     the holder's transfers that may be undecided
-//	ID.checksums   a checksum for each of those
+//	ID.pending     the nonces of the holder's transfers that may be undecided
+//	ID.awaited     exists once a later command has waited for those transfers
+//	ID.refunds     the holder's payments whose effect must not last
 //
 // A Client is safe for concurrent use, and so is one directory by several processes.
 package ledgerclient

@@ -11,7 +11,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/knownissue"
@@ -140,7 +139,7 @@ func TestEqualPaymentAtAnotherNodeIsNotTakenForOwn(t *testing.T) {
 	require.NoError(t, err)
 	first.SetHealth(client.HealthCatchingUp)
 	go func() {
-		for second.DescribePending([]chain.Payment{payment})[0] == api.NotPending && t.Context().Err() == nil {
+		for second.Server.GetCounters()["api_submitted_transfers"] == 0 && t.Context().Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 		first.SetHealth(client.HealthServing)
@@ -152,7 +151,7 @@ func TestEqualPaymentAtAnotherNodeIsNotTakenForOwn(t *testing.T) {
 	requireBalance(t, ledger, payment.To, apitest.OpeningBalance+2*payment.Amount)
 }
 
-func TestKilledHoldersTransferIsSettledBeforeTheNext(t *testing.T) {
+func TestKilledHoldersLostNonceIsClosedBeforeTheNext(t *testing.T) {
 	t.Parallel()
 	network, ledger := startNetwork(t)
 	network.AcceptBlocksEvery(10 * time.Millisecond)
@@ -166,7 +165,7 @@ func TestKilledHoldersTransferIsSettledBeforeTheNext(t *testing.T) {
 	receipt, err := ledger.SendNewPayment(t.Context(), payment)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, receipt.Nonce)
-	requireBalance(t, ledger, 2, apitest.OpeningBalance+2*payment.Amount)
+	requireBalance(t, ledger, 2, apitest.OpeningBalance+payment.Amount)
 	entries, err := os.ReadDir(ledger.getLeaseDirectory())
 	require.NoError(t, err)
 	require.Len(t, entries, 1, "only the height stays")
@@ -190,11 +189,11 @@ func TestSpareLeasesAvoidTheFirstLoadAndEachOther(t *testing.T) {
 	t.Parallel()
 	network, ledger := startNetwork(t)
 	network.clientAccounts = accountset.Set{{First: 98, Last: 99}}
-	blocks, err := ledger.ListAccountBlocks()
+	blocks, err := ledger.ListAccountBlocks(t.Context(), nil)
 	require.NoError(t, err)
 	require.Equal(t, "[0-85 86-88 89-91 92-94 95-97]", fmt.Sprint(blocks))
 	for _, expected := range []string{"96-97", "93-94"} {
-		lease, err := ledger.AcquireSpare(t.Context(), 2, "check")
+		lease, err := ledger.AcquireSpare(t.Context(), blocks, 2, "check")
 		require.NoError(t, err)
 		require.Equal(t, expected, lease.Accounts.String())
 		t.Cleanup(func() { require.NoError(t, lease.Release()) })

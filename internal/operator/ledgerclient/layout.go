@@ -21,14 +21,15 @@ const (
 	maxSpareBlockSize = 8192
 )
 
-// ListAccountBlocks divides the accounts that are not client accounts into one large block and the
-// spare ones. A network of fewer than 64 such accounts has no spare blocks.
-func (c *Client) ListAccountBlocks() ([]accountset.Set, error) {
-	clientAccounts, err := c.network.GetClientAccounts()
-	if err != nil {
+// ListAccountBlocks divides the accounts that belong to no client or customer into one large block and the spare ones.
+// named is as in ExchangeCustomerAccounts. A network of fewer than 64 such accounts has no spare blocks.
+func (c *Client) ListAccountBlocks(ctx context.Context, named accountset.Set) ([]accountset.Set, error) {
+	clientAccounts, clientErr := c.network.GetClientAccounts()
+	customerAccounts, customerErr := c.ExchangeCustomerAccounts(ctx, named)
+	if err := errors.Join(clientErr, customerErr); err != nil {
 		return nil, err
 	}
-	accounts := accountset.NewPrefix(c.Genesis.AccountCount).Subtract(clientAccounts)
+	accounts := accountset.NewPrefix(c.Genesis.AccountCount).Subtract(clientAccounts).Subtract(customerAccounts)
 	count := accounts.Count()
 	size := min(count/spareBlockDivisor, maxSpareBlockSize)
 	if size < minSpareBlockSize {
@@ -41,12 +42,8 @@ func (c *Client) ListAccountBlocks() ([]accountset.Set, error) {
 	return blocks, nil
 }
 
-// AcquireSpare is AcquireExclusive for count accounts that a single generated load leaves free. They may have no funds.
-func (c *Client) AcquireSpare(ctx context.Context, count int, commandName string) (*Lease, error) {
-	blocks, err := c.ListAccountBlocks()
-	if err != nil {
-		return nil, err
-	}
+// AcquireSpare is AcquireExclusive for count accounts of blocks that a single generated load leaves free. They may have no funds.
+func (c *Client) AcquireSpare(ctx context.Context, blocks []accountset.Set, count int, commandName string) (*Lease, error) {
 	var candidates []accountset.Set
 	for _, block := range slices.Backward(blocks) {
 		if size := block.Count(); size >= count {
@@ -54,7 +51,7 @@ func (c *Client) AcquireSpare(ctx context.Context, count int, commandName string
 		}
 	}
 	if len(candidates) == 0 {
-		return nil, fmt.Errorf("`snownet %s` needs %d accounts that are not client accounts, and the network has fewer", commandName, count)
+		return nil, fmt.Errorf("`snownet %s` needs %d accounts that belong to no client or named customer, and the network has fewer; create it with more --accounts", commandName, count)
 	}
 	return c.AcquireExclusive(ctx, commandName, candidates...)
 }

@@ -41,29 +41,27 @@ type leaseRecord struct {
 	IsExclusive bool `json:"is_exclusive,omitempty"`
 	// HasFixedNonce marks a single transfer whose caller chose the nonce.
 	HasFixedNonce bool `json:"has_fixed_nonce,omitempty"`
-	// StartedUnixNs is 0 without HasFixedNonce.
-	StartedUnixNs int64 `json:"started_unix_ns,omitempty"`
-	// HasChecksums says that the holder writes a checksum for each pending transfer.
-	HasChecksums bool `json:"has_checksums,omitempty"`
+	// IsRenumbered marks a replay that replaces the nonces of its trace.
+	IsRenumbered bool `json:"is_renumbered,omitempty"`
 }
 
 // conflicts is what the live leases mean for a requested one.
 type conflicts struct {
 	// Blocker is the holder of a lease that excludes the requested one, or "".
 	Blocker string `json:"blocker,omitempty"`
-	// IsShared is set if a lease of the other kind has one of the accounts.
-	IsShared bool `json:"is_shared,omitempty"`
-	// SharedIDs identifies those leases.
+	// SharedIDs identifies the leases of the other kind that have one of the accounts.
 	SharedIDs []string `json:"shared_ids,omitempty"`
+	// IsShared is set if the holder of one of those is proven to run.
+	IsShared bool `json:"is_shared,omitempty"`
 }
 
-func (c *conflicts) addLease(live, requested leaseRecord) {
+func (c *conflicts) addLease(live, requested leaseRecord, isHolderRunning bool) {
 	switch {
 	case !live.overlaps(requested):
 	case live.IsSingle == requested.IsSingle || live.IsExclusive:
 		c.Blocker = live.Holder
 	default:
-		c.IsShared, c.SharedIDs = true, append(c.SharedIDs, live.ID)
+		c.IsShared, c.SharedIDs = c.IsShared || isHolderRunning, append(c.SharedIDs, live.ID)
 	}
 }
 
@@ -74,18 +72,21 @@ func (r leaseRecord) overlaps(other leaseRecord) bool {
 // busyError means that other accounts, or a later attempt, may succeed.
 type busyError struct{ error }
 
-// Lease is the right to choose the nonces of some accounts and to spend their balances. Every
-// transfer of an earlier holder in this directory is decided. It is not safe for concurrent use.
+// Lease is the right to choose the nonces of some accounts and to spend their balances. It is not safe for concurrent use.
 type Lease struct {
 	Accounts accountset.Set
+	// RenumberedNonces are those that renumbered replays in this directory have abandoned, and that no command has closed.
+	RenumberedNonces []chain.NonceKey
 
 	client *Client
 	record leaseRecord
 	lock   *flock.Flock
 	conflicts
-	// Both files are nil until the first AddPending. The first has pendingCount transfers.
-	pendingFile, checksumFile *os.File
-	pendingCount              int
+	// numberedAccounts are those whose nonces the holder chooses.
+	numberedAccounts accountset.Set
+	// pendingFile is nil until the first AddPending. It has pendingCount nonces.
+	pendingFile  *os.File
+	pendingCount int
 	// releaseOnHosts is nil until the agents have been asked.
 	releaseOnHosts func()
 }
@@ -93,30 +94,34 @@ type Lease struct {
 // Acquire leases the first of candidates that no other command holds, in this directory or in
 // another operator's. If all are held, it waits up to 30 s. The caller must call Release.
 func (c *Client) Acquire(ctx context.Context, commandName string, candidates ...accountset.Set) (*Lease, error) {
-	return c.acquireLease(ctx, commandName, leaseRecord{}, candidates)
+	return c.acquireLease(ctx, commandName, leaseRecord{}, nil, candidates)
+}
+
+// AcquireForTrace is Acquire for a replay that chooses the nonces of only numberedAccounts. It closes no abandoned nonce of the others.
+func (c *Client) AcquireForTrace(ctx context.Context, accounts, numberedAccounts accountset.Set, isRenumbered bool) (*Lease, error) {
+	return c.acquireLease(ctx, "replay", leaseRecord{IsRenumbered: isRenumbered}, accounts.Subtract(numberedAccounts), []accountset.Set{accounts})
 }
 
 // AcquireExclusive is Acquire, and also makes each later single transfer from the accounts wait.
 func (c *Client) AcquireExclusive(ctx context.Context, commandName string, candidates ...accountset.Set) (*Lease, error) {
-	return c.acquireLease(ctx, commandName, leaseRecord{IsExclusive: true}, candidates)
+	return c.acquireLease(ctx, commandName, leaseRecord{IsExclusive: true}, nil, candidates)
 }
 
-// newLease returns an unregistered lease. It takes IsSingle, IsExclusive, HasFixedNonce and StartedUnixNs from kind.
+// newLease returns an unregistered lease. It takes the boolean fields from kind.
 func (c *Client) newLease(commandName string, kind leaseRecord, accounts accountset.Set) *Lease {
 	hostname, _ := os.Hostname() // It only helps a reader of the message.
 	holder := fmt.Sprintf("`snownet %s` (process %d on %s)", commandName, os.Getpid(), hostname)
-	return &Lease{Accounts: accounts, client: c, record: leaseRecord{leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts, kind.IsSingle, kind.IsExclusive, kind.HasFixedNonce, kind.StartedUnixNs, true}}
+	kind.Version, kind.GenesisHash, kind.ID, kind.Holder, kind.Accounts = leaseVersion, c.Genesis.Hash, rand.Text(), holder, accounts
+	return &Lease{Accounts: accounts, client: c, record: kind}
 }
 
-func (c *Client) acquireLease(ctx context.Context, commandName string, kind leaseRecord, candidates []accountset.Set) (*Lease, error) {
+func (c *Client) acquireLease(ctx context.Context, commandName string, kind leaseRecord, unnumberedAccounts accountset.Set, candidates []accountset.Set) (*Lease, error) {
 	for deadline, isFirst := time.Now().Add(cmp.Or(c.leaseTimeoutOverride, leaseTimeout)), true; ; isFirst = false {
 		var firstErr error
 		for _, accounts := range candidates {
 			lease := c.newLease(commandName, kind, accounts)
-			err := lease.tryAcquire(ctx)
-			if err == nil && !kind.IsSingle {
-				err = lease.waitForEarlierTransfers(ctx, deadline)
-			}
+			lease.numberedAccounts = accounts.Subtract(unnumberedAccounts)
+			err := lease.tryAcquire(ctx, deadline)
 			if err == nil {
 				return lease, nil
 			}
@@ -134,15 +139,42 @@ func (c *Client) acquireLease(ctx context.Context, commandName string, kind leas
 	}
 }
 
-// tryAcquire registers the lease, unless it has done so before, and takes over the overlapping ones whose holders have ended.
-func (l *Lease) tryAcquire(ctx context.Context) error {
-	var abandoned []*Lease
-	defer func() {
+// tryAcquire registers the lease, waits for the leases of the other kind, and settles those whose holders have ended.
+//
+// A load waits until deadline for the single transfers that began before it, which may hold the nonce that it would begin with.
+// Later ones see the load, and use other nonces. Since that opens a gap, they first wait until the load is proven to run or expires.
+func (l *Lease) tryAcquire(ctx context.Context, deadline time.Time) error {
+	var earlierIDs []string
+	for isFirst := true; ; isFirst = false {
+		abandoned, err := l.register(ctx)
+		if isFirst {
+			earlierIDs = slices.Clone(l.SharedIDs)
+		}
+		earlierIDs = slices.DeleteFunc(earlierIDs, func(id string) bool { return !slices.Contains(l.SharedIDs, id) })
+		mustWait := len(earlierIDs) > 0 && (!l.record.IsSingle || !l.IsShared)
+		if err == nil && !mustWait {
+			err = l.settleAbandoned(ctx, abandoned)
+		}
 		for _, other := range abandoned {
 			_ = other.lock.Close() // Closing releases the lock even if it reports an error.
 		}
-	}()
-	err := l.client.runLocked(ctx, func() (err error) {
+		if err != nil || !mustWait {
+			return err
+		}
+		if !l.record.IsSingle && time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
+			if l.record.IsSingle {
+				return busyError{fmt.Errorf("the lease of a load on account %s has neither been renewed nor expired", l.Accounts)}
+			}
+			return busyError{fmt.Errorf("a `snownet transfer` from one of the accounts %.60s still waits for its answer", l.Accounts)}
+		}
+	}
+}
+
+// register registers the lease, unless it has done so before, and sets l.conflicts. It returns the overlapping
+// leases whose holders have ended, which the caller must unlock even after an error.
+func (l *Lease) register(ctx context.Context) (abandoned []*Lease, err error) {
+	l.conflicts = conflicts{}
+	err = l.client.runLocked(ctx, func() (err error) {
 		if abandoned, err = l.inspectLeases(); err != nil || l.Blocker != "" || l.lock != nil {
 			return err
 		}
@@ -154,22 +186,7 @@ func (l *Lease) tryAcquire(ctx context.Context) error {
 	if err == nil && l.Blocker != "" {
 		err = busyError{fmt.Errorf("%s uses some of the accounts %.60s", l.Blocker, l.Accounts)}
 	}
-	if err != nil {
-		return err
-	}
-	remaining, err := l.client.orderResends(ctx, abandoned)
-	for _, other := range remaining {
-		if err == nil {
-			err = other.settlePending(ctx)
-		}
-		if err == nil {
-			err = other.Refund(ctx)
-		}
-		if err == nil {
-			err = other.removeFiles()
-		}
-	}
-	return err
+	return abandoned, err
 }
 
 // createFile writes and locks the file of l. It must run inside runLocked.
@@ -191,9 +208,8 @@ func (l *Lease) announcePayment(ctx context.Context, payment chain.Payment) erro
 }
 
 // inspectLeases sets l.conflicts from the live leases of the directory. It locks and returns the
-// overlapping ones that have no holder, in the order in which they must be settled.
+// overlapping ones that have no holder.
 func (l *Lease) inspectLeases() (abandoned []*Lease, err error) {
-	var fixedNonceRecords []leaseRecord
 	for _, path := range l.client.listLeasePaths(leaseExtension) {
 		record, err := statefile.ReadJSON[leaseRecord](path)
 		switch {
@@ -203,8 +219,6 @@ func (l *Lease) inspectLeases() (abandoned []*Lease, err error) {
 			return abandoned, err
 		case record.Version != leaseVersion:
 			return abandoned, fmt.Errorf("%s has format version %d, expected %d", path, record.Version, leaseVersion)
-		case record.HasFixedNonce:
-			fixedNonceRecords = append(fixedNonceRecords, record)
 		}
 		if !record.overlaps(l.record) {
 			continue
@@ -214,35 +228,13 @@ func (l *Lease) inspectLeases() (abandoned []*Lease, err error) {
 		case isLocked:
 			abandoned = append(abandoned, other)
 		case err == nil && l.record.IsSingle && !record.IsSingle && other.hasHolderEnded():
-			l.Blocker = "a command that resends the pending transfers of " + record.Holder
+			l.Blocker = "a command that settles the pending transfers of " + record.Holder
 		case err == nil:
-			l.addLease(record, l.record)
+			l.addLease(record, l.record, true)
 		case !errors.Is(err, fs.ErrNotExist):
 			return abandoned, err
 		}
 	}
-	return l.prependCancellations(abandoned, fixedNonceRecords)
-}
-
-// prependCancellations keeps a resend from overtaking a later transfer that may cancel it. Those of fixedNonceRecords
-// that overlap an abandoned lease come first, newest first. One that has a holder sets l.Blocker.
-func (l *Lease) prependCancellations(abandoned []*Lease, fixedNonceRecords []leaseRecord) ([]*Lease, error) {
-	for _, record := range fixedNonceRecords {
-		if slices.ContainsFunc(abandoned, func(other *Lease) bool { return other.record.ID == record.ID }) ||
-			!slices.ContainsFunc(abandoned, func(other *Lease) bool { return other.record.overlaps(record) }) {
-			continue
-		}
-		other := &Lease{client: l.client, record: record}
-		switch isLocked, err := other.tryTakeOver(); {
-		case isLocked:
-			abandoned = append(abandoned, other)
-		case err == nil:
-			l.Blocker = record.Holder
-		case !errors.Is(err, fs.ErrNotExist):
-			return abandoned, err
-		}
-	}
-	slices.SortStableFunc(abandoned, func(a, b *Lease) int { return cmp.Compare(b.record.StartedUnixNs, a.record.StartedUnixNs) })
 	return abandoned, nil
 }
 
@@ -274,8 +266,11 @@ func (l *Lease) hasHolderEnded() bool {
 	return isLocked || errors.Is(err, fs.ErrNotExist)
 }
 
-func (l *Lease) removeFiles() error {
-	return errors.Join(os.RemoveAll(l.getPath(pendingExtension)), os.RemoveAll(l.getPath(checksumExtension)), os.RemoveAll(l.getPath(leaseExtension)))
+func (l *Lease) removeFiles() (err error) {
+	for _, extension := range []string{replacementExtension, pendingExtension, awaitedExtension, leaseExtension} {
+		err = errors.Join(err, os.RemoveAll(l.getPath(extension)))
+	}
+	return err
 }
 
 // Release ends the lease. If it has pending or refundable transfers, its files stay for the next holder.
@@ -283,7 +278,7 @@ func (l *Lease) Release() (err error) {
 	if l.releaseOnHosts != nil {
 		l.releaseOnHosts()
 	}
-	err = l.closePendingFiles()
+	err = l.closePendingFile()
 	if l.pendingCount == 0 && !statefile.Exists(l.getPath(refundsExtension)) {
 		err = errors.Join(err, l.removeFiles())
 	}

@@ -26,7 +26,7 @@ const (
 	leaseCallTimeout  = 1500 * time.Millisecond
 	// An agent forgets a lease after hostLeaseExpiry without a renewal, and a restarted agent
 	// learns of it at the next one.
-	hostLeaseRenewalInterval = 3 * time.Second
+	hostLeaseRenewalInterval = time.Second
 	hostLeaseExpiry          = 15 * time.Second
 	// maxHostLeases bounds an agent's table. A further lease is refused.
 	maxHostLeases = 1024
@@ -43,7 +43,7 @@ type leaseTask = host.Task[leaseRequest, conflicts]
 
 type hostLease struct {
 	leaseRecord
-	renewedAt time.Time
+	addedAt, renewedAt time.Time
 }
 
 // NewLeaseTask returns the task with which an agent keeps the leases of all operators.
@@ -59,13 +59,18 @@ func NewLeaseTask() host.AnyTask {
 		if request.Lease == nil {
 			return found, nil
 		}
+		requested, isRenewal := leases[request.Lease.ID]
+		if requested.renewedAt = time.Now(); !isRenewal {
+			requested.leaseRecord, requested.addedAt = *request.Lease, requested.renewedAt
+		}
 		for _, live := range leases {
-			if found.addLease(live.leaseRecord, *request.Lease); len(leases) >= maxHostLeases {
+			// The lease of a killed command stays until it expires, so only a later renewal proves that the holder runs.
+			if found.addLease(live.leaseRecord, *request.Lease, live.renewedAt.After(requested.addedAt)); len(leases) >= maxHostLeases {
 				found.Blocker = live.Holder
 			}
 		}
-		if _, isRenewal := leases[request.Lease.ID]; isRenewal || found.Blocker == "" || request.Lease.HasFixedNonce && len(leases) < maxHostLeases {
-			leases[request.Lease.ID] = hostLease{*request.Lease, time.Now()}
+		if isRenewal || found.Blocker == "" || request.Lease.HasFixedNonce && len(leases) < maxHostLeases {
+			leases[request.Lease.ID] = requested
 		}
 		return found, nil
 	}}
@@ -96,9 +101,7 @@ func (l *Lease) acquireOnHosts(ctx context.Context, abandoned []*Lease) error {
 	ctx = context.WithoutCancel(ctx)
 	for _, found := range l.client.callLeaseHosts(ctx, addresses, request) {
 		l.Blocker, l.IsShared = cmp.Or(l.Blocker, found.Blocker), l.IsShared || found.IsShared
-		if l.SharedIDs = append(l.SharedIDs, found.SharedIDs...); found.IsShared && found.SharedIDs == nil {
-			l.SharedIDs = append(l.SharedIDs, unknownLeaseID)
-		}
+		l.SharedIDs = append(l.SharedIDs, found.SharedIDs...)
 	}
 	if l.releaseOnHosts != nil {
 		return nil
@@ -151,16 +154,20 @@ func (l *Lease) renewOnHost(ctx context.Context, address string) {
 	l.client.callLeaseHosts(callCtx, []string{address}, leaseRequest{ReleasedIDs: []string{l.record.ID}})
 }
 
-// callLeaseHosts returns one response for each address. That of a host which failed is empty.
 func (c *Client) callLeaseHosts(ctx context.Context, addresses []string, request leaseRequest) []conflicts {
+	return callHosts(ctx, c, addresses, leaseTask{Name: leaseTaskName}, request)
+}
+
+// callHosts returns one response for each address. That of a host which failed is empty.
+func callHosts[Request, Response any](ctx context.Context, c *Client, addresses []string, task host.Task[Request, Response], request Request) []Response {
 	ctx, cancel := context.WithTimeout(ctx, leaseCallTimeout)
 	defer cancel()
-	responses := make([]conflicts, len(addresses))
+	responses := make([]Response, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
 		calls.Go(func() {
 			if target, err := c.network.ConnectHost(address); err == nil {
-				responses[index], _ = leaseTask{Name: leaseTaskName}.Call(ctx, target, request)
+				responses[index], _ = task.Call(ctx, target, request)
 			}
 		})
 	}

@@ -4,19 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // sendAfterRivals runs SendNewPayment for sent. rivals enter the first block before it, after beforeBlock.
@@ -55,17 +54,7 @@ func TestAnotherClientsRejectionIsNotTakenForOwn(t *testing.T) {
 	require.Equal(t, "accepted 1", fmt.Sprint(receipt.Status, " ", receipt.Nonce))
 }
 
-func TestOwnSignatureOnAnAlreadyKnownTransferProvesNothing(t *testing.T) {
-	t.Parallel()
-	network, ledger := startNetwork(t)
-	receipt, err := sendAfterRivals(t, network, ledger, payment, func() {})
-	require.NoError(t, err)
-	receipt.AlreadyKnown = true
-	_, err = ledger.hasLostNonce(t.Context(), receipt)
-	require.ErrorContains(t, err, "was pending before it")
-}
-
-func TestEqualPaymentThatIsPendingAtASlowNodeIsPaidToo(t *testing.T) {
+func TestEqualPaymentThatIsPendingAtASlowNodeDoesNotMerge(t *testing.T) {
 	t.Parallel()
 	network := &testNetwork{Network: apitest.StartForTest(t, 2), directory: t.TempDir()}
 	slowNode := network.Nodes[1]
@@ -74,26 +63,13 @@ func TestEqualPaymentThatIsPendingAtASlowNodeIsPaidToo(t *testing.T) {
 	ledger, err := New(network)
 	require.NoError(t, err)
 	network.AcceptBlocksEvery(10 * time.Millisecond)
-	receipt, violation := ledger.SendNewPayment(t.Context(), payment)
-	require.NoError(t, violation)
-	if receipt.Nonce == payment.Nonce {
-		violation = errors.New("both clients' payments are accepted as one transfer")
-	}
-	knownissue.ExpectFailure(t, "equal-payments-merge", violation)
-}
-
-func TestEqualPaymentInABlockWithoutSignaturesIsNotTakenForOwn(t *testing.T) {
-	t.Parallel()
-	network, ledger := startNetwork(t)
-	router := http.NewServeMux()
-	proxy := interposeProxy(t, network.Nodes[0], router)
-	router.HandleFunc("GET /v1/blocks/{height}", func(writer http.ResponseWriter, request *http.Request) {
-		request.URL.RawQuery = "" // The node ignores the request for signatures.
-		proxy.ServeHTTP(writer, request)
-	})
-	receipt, err := sendAfterRivals(t, network, ledger, payment, func() {}, payment)
-	require.ErrorIs(t, err, ErrSenderUnknown)
-	require.Equal(t, "accepted 0", fmt.Sprint(receipt.Status, " ", receipt.Nonce))
+	receipt, err := ledger.SendNewPayment(t.Context(), payment)
+	require.NoError(t, err)
+	require.Equal(t, client.StatusAccepted, receipt.Status)
+	other, err := client.New(network.Nodes[0].URL).Submit(t.Context(), network.Sign(payment.From, payment.To, payment.Amount, payment.Nonce), 0)
+	require.NoError(t, err)
+	require.Equal(t, client.ReasonNonceConflict, other.Reason, "the other client must learn that its payment was not made")
+	require.Equal(t, receipt.ID, other.WinnerID)
 }
 
 func TestLoadWaitsForAnEarlierTransferOnly(t *testing.T) {
@@ -101,7 +77,7 @@ func TestLoadWaitsForAnEarlierTransferOnly(t *testing.T) {
 	network, ledger := startNetwork(t)
 	network.AcceptBlocksEvery(10 * time.Millisecond)
 	acquireSingle := func(account uint32) *Lease {
-		lease, err := ledger.acquireLease(t.Context(), "transfer", leaseRecord{IsSingle: true}, []accountset.Set{{{First: account, Last: account}}})
+		lease, err := ledger.acquireLease(t.Context(), "transfer", leaseRecord{IsSingle: true}, nil, []accountset.Set{{{First: account, Last: account}}})
 		require.NoError(t, err)
 		return lease
 	}
@@ -120,9 +96,10 @@ func TestLoadWaitsForAnEarlierTransferOnly(t *testing.T) {
 	clocktest.WaitUntil(t, apitest.WaitTimeout, "the load has registered", func() bool { return len(ledger.listLeasePaths(leaseExtension)) == 2 })
 	later := acquireSingle(3)
 	require.True(t, later.IsShared)
-	require.NoError(t, earlier.Release()) // It ends without an answer, so the load must get its transfer decided.
+	require.NoError(t, earlier.Release()) // It ends without an answer, so the load must close its nonce.
 	require.NoError(t, <-acquired)
-	requireBalance(t, ledger, payment.To, apitest.OpeningBalance+payment.Amount)
+	requireBalance(t, ledger, payment.To, apitest.OpeningBalance)
+	requireNextNonce(t, ledger, payment.From, 1)
 	require.NoError(t, later.Release())
 	require.NoError(t, load.Release())
 }
@@ -131,7 +108,7 @@ func TestTransferWaitsForACheck(t *testing.T) {
 	t.Parallel()
 	network, ledger := startNetwork(t)
 	network.AcceptBlocksEvery(10 * time.Millisecond)
-	lease, err := ledger.AcquireSpare(t.Context(), 2, "check")
+	lease, err := ledger.AcquireSpare(t.Context(), []accountset.Set{accountset.NewPrefix(100)}, 2, "check")
 	require.NoError(t, err)
 	fromChecked := chain.Payment{From: lease.Accounts[0].First, To: payment.To, Amount: 1}
 	_, err = ledger.SendNewPayment(cancelSoon(t), fromChecked)
@@ -146,11 +123,25 @@ func TestTransferWaitsBeyondTheLeaseTimeoutOfLoads(t *testing.T) {
 	t.Parallel()
 	network, ledger := startNetwork(t)
 	network.AcceptBlocksEvery(10 * time.Millisecond)
-	lease, err := ledger.AcquireSpare(t.Context(), 2, "check")
+	lease, err := ledger.AcquireSpare(t.Context(), []accountset.Set{accountset.NewPrefix(100)}, 2, "check")
 	require.NoError(t, err)
 	ledger.leaseTimeoutOverride = time.Nanosecond
 	ctx := cancelSoon(t)
 	_, err = ledger.SendNewPayment(ctx, chain.Payment{From: lease.Accounts[0].First, To: payment.To, Amount: 1})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.NoError(t, lease.Release())
+}
+
+func TestRepeatWithoutItsReferenceIsARetry(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	network.AcceptBlocksEvery(10 * time.Millisecond)
+	first, firstErr := ledger.SendNewPayment(t.Context(), payment)
+	repeated, repeatedErr := ledger.RepeatPayment(t.Context(), payment)
+	exact, exactErr := ledger.SendPayment(t.Context(), payment)
+	different, differentErr := ledger.RepeatPayment(t.Context(), chain.Payment{From: payment.From, To: payment.To, Amount: 1})
+	require.NoError(t, errors.Join(firstErr, repeatedErr, exactErr, differentErr))
+	require.Equal(t, []string{first.ID, client.StatusAccepted}, []string{repeated.ID, repeated.Status})
+	require.Equal(t, []string{first.ID, first.ID}, []string{exact.WinnerID, different.WinnerID})
+	requireBalance(t, ledger, payment.To, apitest.OpeningBalance+payment.Amount)
 }

@@ -1,81 +1,70 @@
 package ledgerclient
 
 import (
-	"context"
 	"errors"
-	"net/http"
-	"strings"
+	"os"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/payments/accountset"
 )
 
-// observedTransport calls observePath before each request.
-type observedTransport struct {
-	http.RoundTripper
-	observePath func(path string)
-}
-
-func (o observedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	o.observePath(request.URL.Path)
-	if err := request.Context().Err(); err != nil {
-		return nil, err
-	}
-	return o.RoundTripper.RoundTrip(request)
-}
-
-func TestObsoleteLeasesShareOneProbeAndStayDeletedAfterAnInterruption(t *testing.T) {
+func TestDamagedPendingFileMovesNoMoneyAndOpensNoGap(t *testing.T) {
 	t.Parallel()
-	const leaseCount = 5
-	network, ledger := startNetwork(t)
-	network.AcceptBlocksEvery(10 * time.Millisecond)
-	accepted, accounts := chain.Payment{To: 1, Amount: 1}, accountset.NewPrefix(1)
-	_, err := ledger.SendPayment(t.Context(), accepted)
-	require.NoError(t, err)
-	for range leaseCount {
-		lease := ledger.newLease("transfer", leaseRecord{IsSingle: true, HasFixedNonce: true}, accounts)
-		require.NoError(t, errors.Join(lease.announcePayment(t.Context(), accepted), lease.Release()))
+	payments := []chain.Payment{{From: 1}, {From: 2}, {From: 2, Nonce: 1}}
+	for name, test := range map[string]struct {
+		damage             func([]byte) []byte
+		expectedNextNonces [3]uint64
+	}{
+		"appends after a torn record": {func(data []byte) []byte { return slices.Delete(data, pendingSize+16, 2*pendingSize) }, [3]uint64{0, 1, 0}},
+		"a receiver and an amount":    {func(data []byte) []byte { data[7], data[14] = 2, 1; return data }, [3]uint64{0, 1, 2}},
+		"flipped bit in a nonce":      {func(data []byte) []byte { data[20] ^= 1; return data }, [3]uint64{0, 0, 2}},
+		"zeros":                       {func(data []byte) []byte { clear(data[pendingSize:]); return data }, [3]uint64{0, 1, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, ledger := startNetwork(t)
+			network.AcceptBlocksEvery(10 * time.Millisecond)
+			lease, err := ledger.Acquire(t.Context(), "replay", accountset.Set{{First: 1, Last: 2}})
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(lease.AddPending(payments), lease.Release()))
+			require.NoError(t, os.WriteFile(lease.getPath(pendingExtension), test.damage(encodeNonces(payments)), 0o600))
+			lease, err = ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+			require.NoError(t, err)
+			require.NoError(t, lease.Release())
+			for account, expected := range test.expectedNextNonces {
+				requireBalance(t, ledger, uint32(account), apitest.OpeningBalance)
+				requireNextNonce(t, ledger, uint32(account), expected)
+			}
+		})
 	}
-
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var probeCount, readCount int
-	ledger.httpClient.Transport = observedTransport{ledger.httpClient.Transport, func(path string) {
-		if strings.HasSuffix(path, "/status") {
-			probeCount++
-		} else if readCount++; readCount == leaseCount {
-			cancel()
-		}
-	}}
-	_, err = ledger.Acquire(ctx, "replay", accounts)
-	require.ErrorIs(t, err, context.Canceled)
-	assert.Equal(t, 1, probeCount)
-	assert.Len(t, ledger.listLeasePaths(leaseExtension), 1)
 }
 
-func TestTransferWaitsWhileAnotherCommandResendsAnEndedLoad(t *testing.T) {
-	t.Parallel()
-	network, ledger := startNetwork(t)
-	load, err := ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+// The limit on file sizes applies to the whole process, so this test is not parallel.
+func TestFailedAppendLeavesNoPendingTransfer(t *testing.T) {
+	const maxFileBytes = 4 << 20
+	_, ledger := startNetwork(t)
+	lease, err := ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(5))
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(load.AddPending([]chain.Payment{{From: 1, To: 2, Amount: 8}}), load.Release()))
-	resender := ledger.newLease("transfer", leaseRecord{IsSingle: true}, accountset.NewPrefix(1))
-	abandoned, err := resender.inspectLeases()
-	require.NoError(t, err)
-	require.Len(t, abandoned, 1)
+	sent := []chain.Payment{{From: 1, Nonce: 1}, {From: 1, Nonce: 2}}
+	require.NoError(t, lease.AddPending(sent[:1]))
 
-	later := chain.Payment{From: 1, To: 2, Amount: 7}
-	waiting := ledger.newLease("transfer", leaseRecord{IsSingle: true}, accountset.Set{{First: later.From, Last: later.From}})
-	require.ErrorAs(t, errors.Join(waiting.tryAcquire(t.Context()), waiting.Release()), &busyError{})
+	var limit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: maxFileBytes, Max: limit.Max}))
+	err = lease.AddPending(slices.Repeat([]chain.Payment{payment}, maxFileBytes/pendingSize+1))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
+	require.ErrorIs(t, err, syscall.EFBIG)
 
-	require.NoError(t, abandoned[0].lock.Close())
-	network.AcceptBlocksEvery(10 * time.Millisecond)
-	receipt, err := ledger.SendNewPayment(t.Context(), later)
+	require.NoError(t, lease.AddPending(sent[1:]))
+	require.NoError(t, lease.Release())
+	actual, err := lease.readPending()
 	require.NoError(t, err)
-	assert.EqualValues(t, 1, receipt.Nonce)
+	require.True(t, slices.Equal([]chain.NonceKey{sent[0].NonceKey(), sent[1].NonceKey()}, actual), "the lease lists %d transfers, expected %v", len(actual), sent)
 }

@@ -23,14 +23,14 @@ const (
 
 // AddRefundable records payments between two of the lease's accounts whose effect must not last. It
 // must precede their first send, and their nonces must be pending in the lease or used. If the holder
-// ends before RemoveRefundable or Refund, the next one refunds them. A unique signature tells each from another client's equal payment.
-func (l *Lease) AddRefundable(payments []client.Transfer) error {
+// ends before RemoveRefundable or Refund, the next one refunds them. Its reference tells each from another client's equal payment.
+func (l *Lease) AddRefundable(payments []client.Payment) error {
 	recorded, err := l.readRefundable()
 	if err != nil {
 		return err
 	}
 	for _, payment := range payments {
-		if !slices.ContainsFunc(recorded, func(other client.Transfer) bool { return other.Payment == payment.Payment }) {
+		if !slices.Contains(recorded, payment) {
 			recorded = append(recorded, payment)
 		}
 	}
@@ -38,25 +38,23 @@ func (l *Lease) AddRefundable(payments []client.Transfer) error {
 }
 
 // RemoveRefundable forgets payments, whose effects cancel out.
-func (l *Lease) RemoveRefundable(payments []client.Transfer) error {
+func (l *Lease) RemoveRefundable(payments []client.Payment) error {
 	recorded, err := l.readRefundable()
 	if err != nil {
 		return err
 	}
-	return l.writeRefundable(slices.DeleteFunc(recorded, func(payment client.Transfer) bool {
-		return slices.ContainsFunc(payments, func(other client.Transfer) bool { return other.Payment == payment.Payment })
-	}))
+	return l.writeRefundable(slices.DeleteFunc(recorded, func(payment client.Payment) bool { return slices.Contains(payments, payment) }))
 }
 
-func (l *Lease) readRefundable() ([]client.Transfer, error) {
-	payments, err := statefile.ReadJSON[[]client.Transfer](l.getPath(refundsExtension))
+func (l *Lease) readRefundable() ([]client.Payment, error) {
+	payments, err := statefile.ReadJSON[[]client.Payment](l.getPath(refundsExtension))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	return payments, err
 }
 
-func (l *Lease) writeRefundable(payments []client.Transfer) error {
+func (l *Lease) writeRefundable(payments []client.Payment) error {
 	if len(payments) == 0 {
 		return os.RemoveAll(l.getPath(refundsExtension))
 	}
@@ -85,16 +83,15 @@ func (l *Lease) Refund(ctx context.Context) error {
 
 // sendRefunds needs no AddPending: a refund that stays undecided is computed again, with the same nonce.
 func (l *Lease) sendRefunds(ctx context.Context, refunds []client.Payment) error {
-	var payments []chain.Payment
-	var unsigned []client.Transfer
-	for _, refund := range refunds {
-		payments, unsigned = append(payments, chain.Payment(refund)), append(unsigned, client.Transfer{Payment: refund})
-	}
-	if err := l.AddRefundable(unsigned); err != nil {
+	if err := l.AddRefundable(refunds); err != nil {
 		return err
 	}
-	_, height, err := l.client.resendPayments(ctx, payments)
-	return errors.Join(err, l.client.RecordHeight(ctx, height))
+	var payments []chain.Payment
+	for _, refund := range refunds {
+		payments = append(payments, chain.Payment(refund))
+	}
+	_, err := l.client.sendPayments(ctx, payments)
+	return err
 }
 
 // computeRefunds returns one payment for each pair of accounts whose accepted payments do not cancel out.
@@ -119,7 +116,7 @@ func (l *Lease) computeRefunds(ctx context.Context) (refunds []client.Payment, e
 	// moved has what the lower account of each pair has paid the higher one.
 	moved := map[[2]uint32]*big.Int{}
 	for _, payment := range payments {
-		if isAccepted, err := l.isOwnAndAccepted(ctx, reader, payment); err != nil {
+		if isAccepted, err := l.isAccepted(ctx, reader, payment); err != nil {
 			return nil, err
 		} else if !isAccepted {
 			continue
@@ -138,28 +135,17 @@ func (l *Lease) computeRefunds(ctx context.Context) (refunds []client.Payment, e
 			slices.Reverse(pair[:])
 		}
 		if amount.Sign() != 0 {
-			refunds = append(refunds, client.Payment{From: pair[1], To: pair[0], Amount: amount.Abs(amount).Uint64(), Nonce: nextNonces[pair[1]]})
+			refunds = append(refunds, client.Payment{From: pair[1], To: pair[0], Amount: amount.Abs(amount).Uint64(), Nonce: nextNonces[pair[1]], Reference: DrawReference()})
 		}
 	}
 	return refunds, nil
 }
 
-// isOwnAndAccepted reports whether a block accepted transfer with its recorded signature, or with the deterministic
-// one of a resend.
-func (l *Lease) isOwnAndAccepted(ctx context.Context, reader *Reader, transfer client.Transfer) (bool, error) {
-	payment := chain.Payment(transfer.Payment)
-	id := payment.FormatID(l.record.GenesisHash)
+func (l *Lease) isAccepted(ctx context.Context, reader *Reader, payment client.Payment) (bool, error) {
+	id := chain.Payment(payment).FormatID(l.record.GenesisHash)
 	result, err := reader.readTransfer(ctx, 0, id)
 	if result.Status == client.StatusPruned {
 		return false, fmt.Errorf("no node stores the outcome of transfer %s", id)
-	} else if err != nil || result.Status != client.StatusAccepted {
-		return false, err
 	}
-	signer, signerErr := l.client.NewSigner()
-	block, transferIndex, blockErr := reader.findInBlock(ctx, transfer.Payment, result)
-	if err := errors.Join(signerErr, blockErr); err != nil {
-		return false, err
-	}
-	signature := block.Transfers[transferIndex].Signature
-	return signature != nil && (*signature == transfer.Signature || *signature == signer.Sign(payment).Signature), nil
+	return result.Status == client.StatusAccepted, err
 }

@@ -1,11 +1,11 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -15,17 +15,12 @@ import (
 // maxNonceAttempts bounds the nonces that SendNewPayment tries while another client takes each first.
 const maxNonceAttempts = 5
 
-// ErrSenderUnknown means that a payment was made, but perhaps by another client that sent an equal one.
-var ErrSenderUnknown = errors.New("cannot tell whether this command or another client sent the transfer")
-
 // Receipt is the answer to one transfer.
 type Receipt struct {
 	client.Result
 	client.Payment
 	// Node is the validator that gave the final answer.
 	Node string `json:"node,omitempty"`
-
-	signature client.Signature
 }
 
 // SendPayment signs and submits payment with its nonce as it is, and waits for its answer. If ctx
@@ -55,7 +50,7 @@ func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Recei
 	if len(nodes) > 0 && isBelowNextNonce(ctx, nodes[0], payment) {
 		return c.submitToPool(ctx, pool, nodes, payment) // No command chooses that nonce.
 	}
-	kind := leaseRecord{IsSingle: true, HasFixedNonce: true, StartedUnixNs: time.Now().UnixNano()}
+	kind := leaseRecord{IsSingle: true, HasFixedNonce: true}
 	lease := c.newLease("transfer", kind, accountset.Set{{First: payment.From, Last: payment.From}})
 	leaseErr := lease.announcePayment(ctx, payment) // A directory that cannot be written does not prevent the payment.
 	receipt, err := c.submitToPool(ctx, pool, nodes, payment)
@@ -63,6 +58,23 @@ func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Recei
 		lease.pendingCount = 0
 	}
 	return receipt, errors.Join(err, leaseErr, lease.Release())
+}
+
+// RepeatPayment is SendPayment for a caller that knows no reference. If a payment that differs only in its
+// reference has used the nonce, it returns the Receipt of that one, since a rejection would invite a second payment.
+func (c *Client) RepeatPayment(ctx context.Context, payment chain.Payment) (*Receipt, error) {
+	receipt, err := c.SendPayment(ctx, payment)
+	if receipt == nil {
+		return nil, err
+	}
+	winner, _, parseErr := chain.ParseID(receipt.WinnerID, c.Genesis.Hash)
+	if payment.Reference = winner.Reference; parseErr != nil || payment != winner {
+		return receipt, err
+	}
+	if receipt, err = c.submitPayment(ctx, winner); receipt == nil {
+		receipt = &Receipt{Result: client.Result{ID: winner.FormatID(c.Genesis.Hash), Status: client.StatusPending}, Payment: client.Payment(winner)}
+	}
+	return receipt, err
 }
 
 // isBelowNextNonce returns false if node does not answer.
@@ -73,15 +85,15 @@ func isBelowNextNonce(ctx context.Context, node probedNode, payment chain.Paymen
 	return err == nil && payment.Nonce < account.NextNonce
 }
 
-// SendNewPayment is SendPayment with an unused nonce, so that an accepted Receipt means one more
-// payment. After an error without a Receipt, the payment will not take effect. With ErrSenderUnknown,
-// an accepted Receipt may be that of another client's payment.
+// SendNewPayment is SendPayment with an unused nonce, and with a drawn reference unless payment has one. So an
+// accepted Receipt means one more payment. After an error without a Receipt, the payment will not take effect.
 func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (receipt *Receipt, err error) {
-	lease, err := c.acquireLease(ctx, "transfer", leaseRecord{IsSingle: true}, []accountset.Set{{{First: payment.From, Last: payment.From}}})
+	lease, err := c.acquireLease(ctx, "transfer", leaseRecord{IsSingle: true}, nil, []accountset.Set{{{First: payment.From, Last: payment.From}}})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, lease.Release()) }()
+	payment.Reference = cmp.Or(payment.Reference, DrawReference())
 	for range maxNonceAttempts {
 		if payment.Nonce, err = lease.chooseNonce(ctx, payment.From); err != nil {
 			return nil, fmt.Errorf("nothing was sent: %w", err)
@@ -93,60 +105,14 @@ func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (rec
 		if receipt != nil && receipt.Status == client.StatusPending {
 			return receipt, err
 		}
-		// An error beside a Receipt concerns only the directory's files, and must not skip the check.
-		if err = errors.Join(err, lease.SetPending(nil)); receipt == nil {
-			return nil, err
-		}
-		switch isLost, checkErr := c.hasLostNonce(ctx, receipt); {
-		case checkErr != nil && receipt.Status == client.StatusAccepted:
-			return receipt, errors.Join(fmt.Errorf("%w: %w", ErrSenderUnknown, checkErr), err)
-		case !isLost:
+		switch err = errors.Join(err, lease.SetPending(nil)); {
+		case receipt == nil || receipt.Reason != client.ReasonNonceConflict:
 			return receipt, err
 		case err != nil:
 			return nil, fmt.Errorf("nothing was paid: another client used nonce %d first, and then: %w", payment.Nonce, err)
 		}
 	}
 	return nil, fmt.Errorf("nothing was paid: another client of account %d took each of %d nonces first; pass --nonce", payment.From, maxNonceAttempts)
-}
-
-// hasLostNonce reports whether another client used the nonce, for a different payment or for an equal
-// one. An equal one has the same ID and gets the same answer, so only the signature in the block differs.
-func (c *Client) hasLostNonce(ctx context.Context, receipt *Receipt) (bool, error) {
-	if receipt.Status != client.StatusAccepted && receipt.Reason != client.ReasonInsufficientFunds {
-		return receipt.Reason == client.ReasonNonceConflict, nil
-	}
-	reader, err := c.OpenReader(ctx)
-	if err != nil {
-		return false, err
-	}
-	block, transferIndex, err := reader.findInBlock(ctx, receipt.Payment, receipt.Result)
-	if err != nil {
-		return false, err
-	}
-	if block.Transfers[transferIndex].Signature == nil {
-		return false, fmt.Errorf("the node omitted the signatures of block %d", block.Height)
-	}
-	signature := *block.Transfers[transferIndex].Signature
-	if signature == receipt.signature && receipt.AlreadyKnown {
-		// A node replaces the signature of a transfer that the blocks have left out. Only some clients notice that, and pay again.
-		err = errors.New("an equal transfer was pending before it")
-	}
-	return err == nil && signature != receipt.signature, err
-}
-
-// findInBlock returns the signed block in which payment got result, and its index there.
-func (r *Reader) findInBlock(ctx context.Context, payment client.Payment, result client.Result) (block client.Block, transferIndex int, err error) {
-	block, err = readWithFailover(ctx, r, 0, func(ctx context.Context, node *client.Client) (client.Block, error) {
-		block, err := node.GetSignedBlock(ctx, result.Height)
-		transferIndex = slices.IndexFunc(block.Transfers, func(transfer client.BlockTransfer) bool {
-			return transfer.Payment == payment && transfer.Reason == result.Reason
-		})
-		if err == nil && transferIndex < 0 {
-			err = fmt.Errorf("block %d lacks the transfer", result.Height)
-		}
-		return block, err
-	})
-	return block, transferIndex, err
 }
 
 func (l *Lease) chooseNonce(ctx context.Context, index uint32) (uint64, error) {
@@ -181,11 +147,7 @@ func (c *Client) submitToPool(ctx context.Context, pool *client.Pool, probed []p
 	if err != nil {
 		return nil, err
 	}
-	signed, err := signer.SignUniquely(payment)
-	if err != nil {
-		return nil, err
-	}
-	transfer := client.Transfer{Payment: client.Payment(payment), Signature: signed.Signature}
+	transfer := client.Transfer{Payment: client.Payment(payment), Signature: signer.Sign(payment).Signature}
 	answer, err := pool.SubmitAndWait(ctx, transfer)
 	isAtProbedHeight := slices.ContainsFunc(probed, func(node probedNode) bool {
 		return node.status.Name == answer.Node && node.status.AcceptedHeight == answer.AcceptedHeight
@@ -197,6 +159,6 @@ func (c *Client) submitToPool(ctx context.Context, pool *client.Pool, probed []p
 	} else if c.servingEpoch.Load() == nil && !isAtProbedHeight {
 		_, _ = c.probeNodes(ctx, probeCount) // The stall may have ended, and RecordHeight needs the epoch.
 	}
-	receipt := &Receipt{Result: answer.Result, Payment: transfer.Payment, Node: answer.Node, signature: transfer.Signature}
+	receipt := &Receipt{Result: answer.Result, Payment: transfer.Payment, Node: answer.Node}
 	return receipt, c.RecordHeight(ctx, answer.AcceptedHeight)
 }

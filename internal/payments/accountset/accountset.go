@@ -44,6 +44,18 @@ func (s Set) appendRange(added Range) Set {
 	return append(s, added)
 }
 
+// Union returns the accounts that are in s or in other.
+func (s Set) Union(other Set) Set { return mergeRanges(slices.Concat(s, other)) }
+
+// mergeRanges sorts ranges in place.
+func mergeRanges(ranges []Range) (union Set) {
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+	for _, added := range ranges {
+		union = union.appendRange(added)
+	}
+	return union
+}
+
 // Parse reads comma-separated indexes and FIRST-LAST ranges, in any order. "" is the empty set.
 func Parse(text string) (set Set, err error) {
 	if text == "" {
@@ -62,11 +74,7 @@ func Parse(text string) (set Set, err error) {
 		}
 		ranges = append(ranges, Range{uint32(first), uint32(last)})
 	}
-	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
-	for _, parsed := range ranges {
-		set = set.appendRange(parsed)
-	}
-	return set, nil
+	return mergeRanges(ranges), nil
 }
 
 func (s Set) String() string {

@@ -1,8 +1,6 @@
 package keys
 
 import (
-	"crypto/rand"
-	"fmt"
 	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -42,15 +40,4 @@ func (s *Signer) Sign(payment chain.Payment) chain.Transfer {
 	}
 	message := payment.SignedBytes(s.genesisHash)
 	return chain.Transfer{Payment: payment, Signature: [64]byte(ed25519.Sign(key.privateKey, message[:]))}
-}
-
-// SignUniquely is Sign with a signature that no other call returns. It is equally valid, and lets a
-// client tell its own transfer in a block from another client's equal one.
-func (s *Signer) SignUniquely(payment chain.Payment) (chain.Transfer, error) {
-	message := payment.SignedBytes(s.genesisHash)
-	signature, err := s.seed.derivePrivateKey(payment.From).Sign(rand.Reader, message[:], &ed25519.Options{AddedRandomness: true})
-	if err != nil {
-		return chain.Transfer{}, fmt.Errorf("sign a payment of account %d: %w", payment.From, err)
-	}
-	return chain.Transfer{Payment: payment, Signature: [64]byte(signature)}, nil
 }

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
@@ -60,7 +61,7 @@ type network interface {
 	GetGenesis() (*chain.Genesis, error)
 	GetAccounts() (chain.Accounts, error)
 	GetAccountSeed() (keys.Seed, error)
-	GetProbeAccount() (uint32, error)
+	GetProbeAccount(ctx context.Context) (uint32, error)
 	GetAnnouncedEpoch() (uint32, error)
 	ReadEvents() (events.Timeline, error)
 	ReadStoredHead(ctx context.Context, node inventory.Node) (cluster.StoredHead, error)
@@ -279,17 +280,21 @@ func (n clusterNetwork) GetAnnouncedEpoch() (uint32, error) {
 	return ledger.ReadMinEpoch()
 }
 
-// GetProbeAccount returns the highest account that is not a client account.
-func (n clusterNetwork) GetProbeAccount() (uint32, error) {
+// GetProbeAccount returns the highest account that belongs to no client or customer.
+func (n clusterNetwork) GetProbeAccount(ctx context.Context) (uint32, error) {
 	ledger, err := ledgerclient.New(n.Network)
 	if err != nil {
 		return 0, err
 	}
-	blocks, err := ledger.ListAccountBlocks()
+	named, err := customers.ReadAccounts(n.GetDirectory())
+	if err != nil {
+		return 0, err
+	}
+	blocks, err := ledger.ListAccountBlocks(ctx, named)
 	if err != nil {
 		return 0, err
 	} else if len(blocks[0]) == 0 {
-		return 0, errors.New("probes need an account that is not a client account: pass --probe-rate 0")
+		return 0, errors.New("probes need an account that belongs to no client or named customer: pass --probe-rate 0")
 	}
 	return uint32(blocks[len(blocks)-1].GetEnd() - 1), nil
 }

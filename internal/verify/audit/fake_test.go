@@ -229,11 +229,11 @@ func checkVerdict(t *testing.T, report *Report, index promiseIndex, expected fin
 	}
 }
 
-func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error)  { return n.genesis, nil }
-func (n *fakeNetwork) GetAccounts() (chain.Accounts, error) { return n.accounts, nil }
-func (n *fakeNetwork) GetProbeAccount() (uint32, error)     { return accountCount - 1, nil }
-func (n *fakeNetwork) GetAnnouncedEpoch() (uint32, error)   { return n.announcedEpoch, nil }
-func (n *fakeNetwork) GetAccountSeed() (keys.Seed, error)   { return n.seed, nil }
+func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error)             { return n.genesis, nil }
+func (n *fakeNetwork) GetAccounts() (chain.Accounts, error)            { return n.accounts, nil }
+func (n *fakeNetwork) GetProbeAccount(context.Context) (uint32, error) { return accountCount - 1, nil }
+func (n *fakeNetwork) GetAnnouncedEpoch() (uint32, error)              { return n.announcedEpoch, nil }
+func (n *fakeNetwork) GetAccountSeed() (keys.Seed, error)              { return n.seed, nil }
 
 func (n *fakeNetwork) ListNodes() (records []inventory.Node, err error) {
 	n.mutex.Lock()

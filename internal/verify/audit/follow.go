@@ -27,7 +27,7 @@ func (a *auditor) followNetwork(ctx context.Context) error {
 	pollContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if a.options.ProbeRate > 0 {
-		prober, err := a.newProber()
+		prober, err := a.newProber(ctx)
 		if err != nil {
 			return err
 		}

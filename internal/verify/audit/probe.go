@@ -39,12 +39,12 @@ type prober struct {
 	account uint32
 }
 
-func (a *auditor) newProber() (*prober, error) {
+func (a *auditor) newProber(ctx context.Context) (*prober, error) {
 	seed, err := a.network.GetAccountSeed()
 	if err != nil {
 		return nil, err
 	}
-	account, err := a.network.GetProbeAccount()
+	account, err := a.network.GetProbeAccount(ctx)
 	return &prober{a, keys.NewSigner(seed, a.genesis.Hash), account}, err
 }
 

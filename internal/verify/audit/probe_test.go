@@ -28,7 +28,7 @@ func TestProbeLeavesTheOnlyNodeWhoseLastStatusWasServing(t *testing.T) {
 		require.NoError(t, auditor.pollAllNodes(t.Context()))
 		setHealth(health)
 		n.runLocked(func() { n.nodes[0].isDown = true })
-		prober, err := auditor.newProber()
+		prober, err := auditor.newProber(t.Context())
 		require.NoError(t, err)
 		prober.sendProbe(t.Context(), 0, chain.Payment{From: prober.account, To: prober.account})
 		var statuses []results.Status

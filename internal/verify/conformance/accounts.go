@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/clock"
@@ -26,19 +27,23 @@ type accountPair struct {
 }
 
 // leaseAccounts returns the lease, and those of its accounts that the checks may use.
-func leaseAccounts(ctx context.Context, ledger *ledgerclient.Client, accounts accountset.Set) (*ledgerclient.Lease, []uint32, error) {
+func leaseAccounts(ctx context.Context, ledger *ledgerclient.Client, directory string, accounts accountset.Set) (*ledgerclient.Lease, []uint32, error) {
 	const commandName = "check"
 	if len(accounts) > 0 {
 		lease, err := ledger.AcquireExclusive(ctx, commandName, accounts)
 		return lease, slices.Collect(accounts.All()), err
 	}
-	blocks, err := ledger.ListAccountBlocks()
+	named, err := customers.ReadAccounts(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	blocks, err := ledger.ListAccountBlocks(ctx, named)
 	if err != nil {
 		return nil, nil, err
 	}
 	// The highest account of the lease stays unused, since an audit's probes may come from it.
 	count := min(max(blocks[len(blocks)-1].Count(), minAccountCount+1), AccountCount+1)
-	lease, err := ledger.AcquireSpare(ctx, count, commandName)
+	lease, err := ledger.AcquireSpare(ctx, blocks, count, commandName)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -91,24 +96,12 @@ func (s *session) signPayment(payment client.Payment) client.Transfer {
 }
 
 func (s *session) signPayments(payments []client.Payment) []client.Transfer {
-	transfers := s.Suite.signPayments(payments)
-	for index, payment := range payments {
-		if payment.Amount > 0 && (s.pair.accounts == [2]uint32{payment.From, payment.To} || s.pair.accounts == [2]uint32{payment.To, payment.From}) {
-			transfers[index] = s.signRefundable(payment)
+	for _, payment := range payments {
+		if payment.Amount > 0 && !slices.Contains(s.refundable, payment) && (s.pair.accounts == [2]uint32{payment.From, payment.To} || s.pair.accounts == [2]uint32{payment.To, payment.From}) {
+			s.refundable = append(s.refundable, payment)
 		}
 	}
-	return transfers
-}
-
-// signRefundable gives payment the same unique signature in every call, since another operator's check may send an equal one.
-func (s *session) signRefundable(payment client.Payment) client.Transfer {
-	if index := slices.IndexFunc(s.refundable, func(other client.Transfer) bool { return other.Payment == payment }); index >= 0 {
-		return s.refundable[index]
-	}
-	signed, err := s.signer.SignUniquely(chain.Payment(payment))
-	s.recordError(err)
-	s.refundable = append(s.refundable, client.Transfer{Payment: payment, Signature: signed.Signature})
-	return s.refundable[len(s.refundable)-1]
+	return s.Suite.signPayments(payments)
 }
 
 // recordRefundable must precede every request.

@@ -148,6 +148,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 		"double_spend":           {overdraft, `$1"status":"accepted"`, 0, "second transfer of over half the balance is accepted"},
 		"retry":                  {`"already_known":true`, `"already_known":false`, 0, "is not already_known"},
 		"nonce_conflict":         {`nonce_conflict`, `nonce_expired`, 0, "is rejected/nonce_expired"},
+		"reference":              {`,"reference":"\d+"`, ``, 0, "0 times, expected once"},
 		"nonce_order":            {`"next_nonce":"16"`, `"next_nonce":"0"`, 0, "has next_nonce 0, expected 16"},
 		"borrowed_gaps":          {`"status":"accepted"`, `"status":"pending","reason":"awaiting_earlier_nonces"`, 0, "waits for earlier nonces"},
 		"bad_signature":          {`"code":"bad_signature"`, `"status":"pending"`, http.StatusOK, "got HTTP 200, expected 422"},

@@ -19,6 +19,7 @@ var ledgerChecks = []check{
 	{"double_spend", "Of two transfers that the balance covers only singly, one is accepted", true, checkDoubleSpend},
 	{"retry", "A repeated transfer keeps its outcome, and pays once", true, checkRetry},
 	{"nonce_conflict", "Of two transfers with one nonce, one wins", true, checkNonceConflict},
+	{"reference", "Of equal transfers with different references, one wins", false, checkReference},
 	{"nonce_order", "Nonces work in any order within the window", false, checkNonceOrder},
 	{"borrowed_gaps", "An account can borrow further gaps", false, checkBorrowedGaps},
 }
@@ -123,6 +124,21 @@ func checkNonceConflict(s *session) {
 	s.expectConflict("the look-up of an unsent transfer with a used nonce", s.lookUp(otherReceiver), results[0])
 	s.expectConflict("a transfer that differs from a decided one in its receiver", s.submit(otherReceiver), results[0])
 	s.expectMoved("a conflict", winner.Amount)
+}
+
+func checkReference(s *session) {
+	for _, references := range [][2]uint64{{math.MaxUint64, math.MaxInt64}, {1, 0}, {0, 1}} {
+		winner := s.newPayment(0)
+		loser := winner
+		winner.Reference, loser.Reference = references[0], references[1]
+		description := fmt.Sprintf("a transfer with reference %d", winner.Reference)
+		result := s.submit(winner)
+		s.expectAccepted(description, result)
+		s.expectSameOutcome("a repetition of "+description, s.submit(winner), result)
+		s.expectSameOutcome("the look-up of "+description, s.lookUp(winner), result)
+		s.expectInBlock(s.readBlock(result.Height), winner, result)
+		s.expectConflict(fmt.Sprintf("a transfer with reference %d, after an equal one with reference %d", loser.Reference, winner.Reference), s.submit(loser), result)
+	}
 }
 
 // checkNonceOrder opens gaps of three nonces, and fills their ends and then their middles.

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -47,7 +48,7 @@ type session struct {
 	sender, receiver client.Account
 	nextNonce        uint64
 	// refundable has the signed payments that could move money within the pair. The lease has the first recordedCount.
-	refundable    []client.Transfer
+	refundable    []client.Payment
 	recordedCount int
 	// accepted has the payments that the node has reported as accepted.
 	accepted map[client.Payment]bool
@@ -91,7 +92,7 @@ func (s *session) refundSender() {
 		}
 	}
 	if receiver := s.readAccount(s.receiver.Index); s.err == nil && movedAmount > 0 {
-		refund := client.Payment{From: receiver.Index, To: s.sender.Index, Amount: movedAmount, Nonce: receiver.NextNonce}
+		refund := client.Payment{From: receiver.Index, To: s.sender.Index, Amount: movedAmount, Nonce: receiver.NextNonce, Reference: ledgerclient.DrawReference()}
 		// A refund that is resent without a record would be paid again by Lease.Refund.
 		s.signPayment(refund)
 		s.recordRefundable()
@@ -112,14 +113,17 @@ func (s *session) expect(holds bool, format string, arguments ...any) {
 func (s *session) recordError(err error) { s.err = cmp.Or(s.err, err) }
 
 // newPayment returns a payment to the receiver with the sender's next nonce. If the check does not
-// use that nonce, a transfer of amount 0 does afterwards.
+// use that nonce, a transfer of amount 0 does afterwards. One that can move money has a reference, so that
+// an equal payment of another client is never refunded.
 func (s *session) newPayment(amount uint64) client.Payment {
 	payment := client.Payment{From: s.sender.Index, To: s.receiver.Index, Nonce: s.nextNonce}
 	s.reserveNonces(payment)
 	if s.nextNonce++; s.err == nil {
 		s.pair.unsettled = append(s.pair.unsettled, payment)
 	}
-	payment.Amount = amount
+	if amount > 0 {
+		payment.Amount, payment.Reference = amount, ledgerclient.DrawReference()
+	}
 	return payment
 }
 

@@ -37,6 +37,12 @@ func (s *session) listForgeries(payment client.Payment) (forgeries []forgery) {
 	appendForgery("another receiver than was signed", func(transfer *client.Transfer) { transfer.To = transfer.From })
 	appendForgery("another amount than was signed", func(transfer *client.Transfer) { transfer.Amount ^= 1 })
 	appendForgery("another top bit of the amount than was signed", func(transfer *client.Transfer) { transfer.Amount ^= 1 << 63 })
+	appendForgery("a reference that was not signed", func(transfer *client.Transfer) { transfer.Reference = 1 })
+	appendForgery("another reference than was signed", func(transfer *client.Transfer) {
+		transfer.Reference = 1
+		transfer.Signature = s.signPayment(transfer.Payment).Signature
+		transfer.Reference |= 1 << 63
+	})
 	appendForgery("a signature of zeros", func(transfer *client.Transfer) { transfer.Signature = client.Signature{} })
 	appendForgery("one bit of R flipped", func(transfer *client.Transfer) { transfer.Signature[0] ^= 1 })
 	appendForgery("one bit of S flipped", func(transfer *client.Transfer) { transfer.Signature[32] ^= 1 })

@@ -75,7 +75,7 @@ func Open(ctx context.Context, network *cluster.Network, accounts accountset.Set
 		return nil, err
 	}
 	ledger.ReportProgress = network.ReportProgress
-	lease, leased, err := leaseAccounts(ctx, ledger, accounts)
+	lease, leased, err := leaseAccounts(ctx, ledger, network.GetDirectory(), accounts)
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func TestDailyExportsReplayInOrderAndReconcile(t *testing.T) {
 
 	for flags, expected := range map[string]string{
 		fmt.Sprint("--height ", report.Height): "1,7050,'=Bob,70.50\n2,1,Carol,0.01\n",
-		"--transfers":                          ",rejected,insufficient_funds,Carol,Müller,1.00\n",
+		"--transfers":                          ",rejected,insufficient_funds,Carol,Müller,1.00,9",
 	} {
 		n.runCommand("ledger export %s.csv %s", closing, flags)
 		exported, err := os.ReadFile(closing + ".csv")

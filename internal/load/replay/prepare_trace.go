@@ -1,0 +1,119 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"rowena.example/snownet/internal/load/customers"
+	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/accountset"
+)
+
+// prepareRecordedLoad sets r.load from the manifest, which it first creates unless the run resumes one.
+func (r *run) prepareRecordedLoad(ctx context.Context) error {
+	err := checkManifestIsNew(r.options.ManifestPath)
+	if r.isResumed() {
+		err = r.manifest.checkInputs(r.options, r.ledger.Genesis.Hash)
+	}
+	if err != nil {
+		return err
+	}
+	source, err := r.openTrace(ctx)
+	if err != nil {
+		return err
+	}
+	var numberedAccounts accountset.Set
+	if !r.isResumed() {
+		if numberedAccounts, err = r.listNumberedAccounts(source); err != nil {
+			return err
+		}
+	}
+	accounts := source.ListAccounts()
+	if r.lease, err = r.ledger.AcquireForTrace(ctx, accounts, numberedAccounts, !r.options.KeepNonces); err != nil {
+		return err
+	}
+	current, err := r.readLeasedAccounts(ctx)
+	if err != nil {
+		return err
+	}
+	table := current
+	if r.isResumed() {
+		table = r.manifest.buildAccountTable(accounts)
+	}
+	var uses nonceUses
+	if r.options.KeepNonces {
+		if uses, err = lookUpOldNonces(ctx, r.ledger, source, table.NextNonces); err != nil {
+			return fmt.Errorf("--keep-nonces: look up which of the trace's nonces are used; nothing was sent, see `snownet status`: %w", err)
+		}
+	}
+	recorded, err := newRecordedLoad(r.options, source, table)
+	if err != nil {
+		return err
+	}
+	if r.isResumed() {
+		recorded.resumedNextNonces = current.NextNonces
+	} else if err := r.createManifest(ctx, recorded, table, uses); err != nil {
+		return err
+	}
+	recorded.applyManifest(r.manifest, uses.listReferences())
+	r.load = recorded
+	return nil
+}
+
+func (r *run) isResumed() bool { return r.options.ResumePath != "" }
+
+func (r *run) openTrace(ctx context.Context) (*trace.Trace, error) {
+	mapping, err := customers.Read(r.network.GetDirectory())
+	if err == nil && len(mapping.Names) > 0 {
+		_, err = r.ledger.ExchangeCustomerAccounts(ctx, mapping.ListAccounts()) // An agent may have missed their import.
+	}
+	if err != nil {
+		return nil, err
+	}
+	return trace.OpenWithNames(ctx, r.options.TracePath, r.ledger.Genesis.AccountCount, mapping, r.options.ReportProgress)
+}
+
+// listNumberedAccounts returns the senders for which the replay chooses a nonce.
+func (r *run) listNumberedAccounts(source *trace.Trace) (accountset.Set, error) {
+	clientAccounts, err := r.network.GetClientAccounts()
+	if err != nil {
+		return nil, err
+	}
+	var accounts []uint32
+	for account, sender := range source.Senders {
+		if sender.ImplicitCount == 0 && (!sender.HasNonces || r.options.KeepNonces) {
+			continue
+		} else if clientAccounts.Contains(uint32(account)) {
+			return nil, fmt.Errorf("%s: account %d is a client account, so its own client chooses its nonces; give each of its rows a nonce and pass --keep-nonces",
+				r.options.TracePath, account)
+		}
+		accounts = append(accounts, uint32(account))
+	}
+	return accountset.Collect(slices.Values(accounts)), nil
+}
+
+// createManifest sets r.manifest and writes its file, unless Options.KeepNonces could pay a row twice.
+func (r *run) createManifest(ctx context.Context, recorded *recordedLoad, table ledgerclient.AccountTable, uses nonceUses) (err error) {
+	if r.options.KeepNonces {
+		if err := r.proveNotRenumbered(ctx, recorded.trace, table.NextNonces, uses); err != nil {
+			return fmt.Errorf("--keep-nonces: nothing was sent: %w; finish an interrupted replay with --resume MANIFEST, or replay rows that are new payments without --keep-nonces", err)
+		}
+	}
+	if r.manifest, err = newManifest(r.options, r.ledger.Genesis.Hash); err != nil {
+		return err
+	}
+	if r.manifest.RowCount, err = recorded.countRowsInDuration(ctx); err != nil {
+		return err
+	}
+	r.manifest.StartHeight, r.manifest.GapNonces = r.startHeight, uses.listUnused()
+	r.manifest.setAccounts(r.lease.Accounts, table)
+	r.options.ManifestPath = cmp.Or(r.options.ManifestPath, r.manifest.getDefaultPath(r.network.GetDirectory()))
+	if err := r.manifest.createFile(ctx, r.options.ManifestPath); err != nil {
+		return fmt.Errorf("write the manifest: %w", err)
+	}
+	r.options.ReportProgress("if this replay is interrupted, finish it with --resume %s", r.options.ManifestPath)
+	return nil
+}
