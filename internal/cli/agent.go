@@ -14,7 +14,6 @@ import (
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/cluster"
-	"rowena.example/snownet/internal/operator/continuity"
 	"rowena.example/snownet/internal/operator/generate"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/ledgerclient"
@@ -25,8 +24,8 @@ import (
 // agentTasks lists all the tasks that an agent runs.
 var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), generate.ListTasks(),
 	[]host.AnyTask{cluster.ReadHeadTask, cluster.ReadHeaderTask, cluster.ReadHistoryHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), ledgerclient.CustomerAccountsTask},
-	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FillUnlinkedTask, cluster.FindIntactHeightTask, cluster.ReadLineageTask, cluster.VerifyHistoryTask},
-	[]host.AnyTask{continuity.ReadSampleTask, continuity.FindConflictTask},
+	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FindIntactHeightTask, cluster.VerifyHistoryTask},
+	[]host.AnyTask{cluster.ReadEvidenceTask, cluster.FindAnchorTask, cluster.StoreAnchorTask},
 	[]host.AnyTask{host.SetRetentionTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListRestoredTask, host.ListUnrecordedTask, host.ListOldHeightsTask})
 
 func newAgentCommand(app *application) *cobra.Command {

@@ -47,17 +47,3 @@ func (r *Roster) findDepartureKind(member Member, changes []chain.RosterChange) 
 	}
 	return chain.Join
 }
-
-// MayDescendFrom reports whether r can follow, in the same epoch, the roster whose slots held earlier at height.
-// The table never shrinks, and each change of an entry records its height.
-func (r *Roster) MayDescendFrom(earlier []Member, height uint64) bool {
-	for slot, member := range r.members {
-		if member.changedAt > height {
-			continue
-		}
-		if slot >= len(earlier) || member.ID != earlier[slot].ID || member.From != earlier[slot].From || member.Until != earlier[slot].Until {
-			return false
-		}
-	}
-	return len(r.members) >= len(earlier)
-}

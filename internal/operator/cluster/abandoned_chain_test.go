@@ -13,20 +13,28 @@ import (
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
-// storeExecutedChain stores heights, and a snapshot at the last one, of the chain whose block 2 has changes.
-func storeExecutedChain(t *testing.T, network *Network, dataDirectory string, heights interval.Range, changes []chain.RosterChange) {
+// storeExecutedChain stores heights, and a snapshot at the last one. The chain's block at fork.Height has the time and the epoch of fork.
+func storeExecutedChain(t *testing.T, network *Network, dataDirectory string, heights interval.Range, fork chain.Header) {
 	genesis, genesisErr := network.GetGenesis()
 	accounts, err := network.GetAccounts()
 	require.NoError(t, errors.Join(genesisErr, err))
 	state := execution.NewState(genesis, accounts)
 	require.NoError(t, store.Use(dataDirectory, store.Options{Archive: true}, func(opened *store.Store) error {
-		for changesByHeight := (map[uint64][]chain.RosterChange{2: changes}); state.Height < heights.Last; {
-			block, _ := state.Build(nil, chain.Header{Proposer: 1}, changesByHeight[state.Height+1], nil)
+		for state.Height < heights.Last {
+			header, changes := chain.Header{Proposer: 1}, []chain.RosterChange(nil)
+			if state.Height+1 == fork.Height {
+				header.TimeMs, header.Epoch = fork.TimeMs, fork.Epoch
+			}
+			if header.Epoch > 0 {
+				changes = []chain.RosterChange{{Kind: chain.Survive, RequestHeight: state.Height, Validator: genesis.Validators[0]}}
+			}
+			block, _ := state.Build(nil, header, changes, nil)
 			executed, err := state.Apply(block)
 			require.NoError(t, err)
 			if heights.Contains(block.Height) {
@@ -37,23 +45,35 @@ func storeExecutedChain(t *testing.T, network *Network, dataDirectory string, he
 	}))
 }
 
-func TestUpDoesNotArchiveTheBlocksOfAnAbandonedChain(t *testing.T) {
+// The chains of a fork have the same nonces and, within an epoch, the same roster.
+func TestUpArchivesOnlyProvenBlocksOfADrainedNode(t *testing.T) {
 	t.Parallel()
-	join := []chain.RosterChange{{Kind: chain.Join, RequestHeight: 1, Validator: chain.Validator{ID: 9, Name: "n9", Site: "site0"}}}
-	otherJoin := []chain.RosterChange{{Kind: chain.Join, RequestHeight: 1, Validator: chain.Validator{ID: 8, Name: "n9", Site: "site0"}}}
-	for name, archiveChanges := range map[string][]chain.RosterChange{"same chain": join, "no join": nil, "other key": otherJoin} {
+	for name, test := range map[string]struct {
+		lastHeight, expectedHeight uint64
+		fork                       chain.Header
+	}{
+		"adjoining":                        {55, 49, chain.Header{}},
+		"below a lost range":               {30, 30, chain.Header{}},
+		"another run":                      {30, 0, chain.Header{Height: 1, TimeMs: 1}},
+		"abandoned by a restore":           {30, 20, chain.Header{Height: 21, TimeMs: 1}},
+		"dropped by a recovery":            {30, 20, chain.Header{Height: 21, Epoch: 7}},
+		"adjoining, dropped by a recovery": {55, 20, chain.Header{Height: 21, Epoch: 7}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := startNetwork(t, UpOptions{NodeCount: 2})
 			_, err := network.Drain(t.Context(), selectNames("n1"))
 			require.NoError(t, err)
 			statuses := getStatuses(t, network)
-			storeExecutedChain(t, network, statuses[1].DataDirectory, interval.Range{First: 1, Last: 30}, join)
-			storeExecutedChain(t, network, statuses[0].DataDirectory, interval.Range{First: 50, Last: 60}, archiveChanges)
+			storeExecutedChain(t, network, statuses[1].DataDirectory, interval.Range{First: 1, Last: test.lastHeight}, chain.Header{})
+			storeExecutedChain(t, network, statuses[0].DataDirectory, interval.Range{First: 50, Last: 60}, test.fork)
 			require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
 			runUp(t, network)
-			_, err = store.ReadAcceptedHeader(statuses[0].DataDirectory, 30)
-			require.Equal(t, name == "same chain", err == nil, "error is %v", err)
+			stored, err := history.ListStoredRanges(statuses[0].DataDirectory)
+			require.NoError(t, err)
+			for height := uint64(1); height < 50; height++ {
+				require.Equal(t, height <= test.expectedHeight, interval.Contains(interval.Merge(stored), height), "height %d", height)
+			}
 		})
 	}
 }

@@ -78,18 +78,18 @@ func (n *Network) archiveBlocksOfCopies(ctx context.Context, copies []nodeCopy) 
 			}
 		}
 		missing := current.ListMissingHeights()
-		var unlinkedHeights []uint64
+		var anchors []anchor
 		index := slices.IndexFunc(current.Nodes, func(status NodeStatus) bool {
 			if !status.Archive || !status.IsServing() || isUncontrolled(status) {
 				return false
 			}
-			unlinkedHeights = n.listUnlinkedHeights(ctx, found, status.Node, status.ListHeldHeights(), missing)
-			return len(unlinkedHeights) > 0 || n.canFillGap(ctx, found, status, missing)
+			anchors = n.listAnchors(ctx, found, status.Node, missing)
+			return len(anchors) > 0 || n.canFillGap(ctx, found, status, missing)
 		})
 		if index < 0 {
 			continue
 		}
-		if err := n.fillArchive(ctx, found, current.Nodes[index].Node, missing, unlinkedHeights); err != nil {
+		if err := n.fillArchive(ctx, found, current.Nodes[index].Node, missing, anchors); err != nil {
 			failures = append(failures, fmt.Errorf("the copy of %s on host %s holds blocks that no node serves, and the next 'snownet up' copies them: %w", found.Name, found.address, err))
 		}
 		current.Nodes, hasCopied = nil, true
@@ -118,7 +118,7 @@ func (n *Network) canFillGap(ctx context.Context, source nodeCopy, archive NodeS
 }
 
 // fillArchive stops archive if the network can spare it, calls copyMissingBlocks, and starts it again.
-func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node, missing inventory.Heights, unlinkedHeights []uint64) error {
+func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node, missing inventory.Heights, anchors []anchor) error {
 	sourceHost, sourceErr := n.ConnectHost(source.address)
 	if sourceErr != nil {
 		return sourceErr
@@ -144,7 +144,7 @@ func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node
 		copyCtx, endWatch := n.watchForDown(ctx, names)
 		defer endWatch()
 		if err == nil {
-			err = n.copyMissingBlocks(copyCtx, source, archive, missing, unlinkedHeights)
+			err = n.copyMissingBlocks(copyCtx, source, archive, missing, anchors)
 		}
 		if cause := context.Cause(copyCtx); errors.Is(cause, ErrNetworkStopped) {
 			return cause
@@ -158,15 +158,15 @@ func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node
 	return n.waitUntilVoting(ctx, names)
 }
 
-// copyMissingBlocks calls copyUnlinkedBlocks and CopyHistory for the stopped archive, and again below each block that source lacks.
-func (n *Network) copyMissingBlocks(ctx context.Context, source nodeCopy, archive Node, missing inventory.Heights, unlinkedHeights []uint64) error {
+// copyMissingBlocks calls copyAnchors and CopyHistory for the stopped archive, and again below each block that source lacks.
+func (n *Network) copyMissingBlocks(ctx context.Context, source nodeCopy, archive Node, missing inventory.Heights, anchors []anchor) error {
 	sourceHost, sourceErr := n.ConnectHost(source.address)
 	archiveHost, archiveErr := n.ConnectHost(archive.Host)
 	if err := errors.Join(sourceErr, archiveErr); err != nil {
 		return err
 	}
 	for {
-		if err := copyUnlinkedBlocks(ctx, sourceHost, source.Name, archiveHost, archive.Name, unlinkedHeights); err != nil {
+		if err := copyAnchors(ctx, sourceHost, source.Name, archiveHost, archive.Name, anchors); err != nil {
 			return err
 		}
 		if err := CopyHistory(ctx, sourceHost, source.Name, archiveHost, archive.Name, 1); err != nil {
@@ -177,10 +177,10 @@ func (n *Network) copyMissingBlocks(ctx context.Context, source nodeCopy, archiv
 			return err
 		}
 		held := inventory.AllHeights().Subtract(inventory.NewHeights(mapSlice(gaps, func(gap interval.Range) client.HeightRange { return client.HeightRange(gap) })))
-		nextHeights := n.listUnlinkedHeights(ctx, source, archive, held, missing.Subtract(held))
-		if len(nextHeights) == 0 || slices.Equal(nextHeights, unlinkedHeights) {
+		nextAnchors := n.listAnchors(ctx, source, archive, missing.Subtract(held))
+		if len(nextAnchors) == 0 || slices.EqualFunc(nextAnchors, anchors, func(a, b anchor) bool { return a.ID == b.ID }) {
 			return context.Cause(ctx)
 		}
-		unlinkedHeights = nextHeights
+		anchors = nextAnchors
 	}
 }

@@ -13,14 +13,11 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/storage/history"
-	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -31,64 +28,6 @@ func TestUpArchivesTheBlocksThatOnlyADrainedArchiveHolds(t *testing.T) {
 	_, err := store.ReadAcceptedHeader(statuses[1].DataDirectory, 1)
 	require.NoError(t, err)
 	require.Equal(t, []string{"n1"}, findNames(t, network, NodeStatus.IsServing))
-}
-
-func TestUpArchivesTheBlocksOfAnyDrainedNodeThatIsOnTheChain(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		lastHeight  uint64
-		hasDiverged bool
-	}{
-		"adjoining":          {lastHeight: 55},
-		"below a lost range": {lastHeight: 30},
-		"diverged":           {lastHeight: 30, hasDiverged: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			network := startNetwork(t, UpOptions{NodeCount: 2})
-			_, err := network.Drain(t.Context(), selectNames("n1"))
-			require.NoError(t, err)
-			statuses := getStatuses(t, network)
-			appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 1, Last: test.lastHeight})
-			appendHistory(t, statuses[0].DataDirectory, 1, interval.Range{First: 50, Last: 60})
-			require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
-			if test.hasDiverged {
-				require.NoError(t, lineage.WriteVerdict(statuses[1].DataDirectory, lineage.Verdict{}))
-			}
-			runUp(t, network)
-			_, err = store.ReadAcceptedHeader(statuses[0].DataDirectory, 1)
-			require.Equal(t, test.hasDiverged, err != nil, "error is %v", err)
-		})
-	}
-}
-
-func TestUpArchivesTheBlocksBelowThoseThatARecoveryDropped(t *testing.T) {
-	t.Parallel()
-	const epochStartHeight = 21
-	for name, lastHeight := range map[string]uint64{"adjoining": 55, "below a lost range": 30} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			network := startNetwork(t, UpOptions{NodeCount: 2})
-			_, err := network.Drain(t.Context(), selectNames("n1"))
-			require.NoError(t, err)
-			statuses := getStatuses(t, network)
-			archiveDirectory := statuses[0].DataDirectory
-			appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 1, Last: lastHeight})
-			require.NoError(t, store.Use(archiveDirectory, store.Options{Archive: true}, func(opened *store.Store) error {
-				return opened.History.Append(chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Proposer: 1, Epoch: 1, Height: 50}, nil, nil)})
-			}))
-			genesis, err := network.GetGenesis()
-			require.NoError(t, err)
-			epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(network.local.GetGenesisDirectory(), "n0"), "n0", genesis.Hash)
-			require.NoError(t, err)
-			require.NoError(t, epochs.RecordEpoch(1, lineage.Starts{{Epoch: 1, Height: epochStartHeight}}))
-			require.NoError(t, statefile.Write(filepath.Join(archiveDirectory, hosttest.NoBackfillFileName), nil))
-			runUp(t, network)
-			ranges, err := history.ListStoredRanges(archiveDirectory)
-			require.NoError(t, err)
-			require.ElementsMatch(t, []interval.Range{{First: 1, Last: epochStartHeight - 1}, {First: 50, Last: 50}}, ranges)
-		})
-	}
 }
 
 func TestCopyFromADrainedNodeWaitsForAnArchiveThatStartsLate(t *testing.T) {
@@ -143,8 +82,8 @@ func createGapAboveDrainedArchive(t *testing.T) (*Network, []NodeStatus) {
 	_, err := network.Drain(t.Context(), selectNames("n0"))
 	require.NoError(t, err)
 	statuses := getStatuses(t, network)
-	appendHistory(t, statuses[0].DataDirectory, 1, interval.Range{First: 1, Last: 55})
-	appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 50, Last: 60})
+	storeExecutedChain(t, network, statuses[0].DataDirectory, interval.Range{First: 1, Last: 55}, chain.Header{})
+	storeExecutedChain(t, network, statuses[1].DataDirectory, interval.Range{First: 50, Last: 60}, chain.Header{})
 	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
 	return network, statuses
 }

@@ -6,9 +6,7 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -99,6 +97,8 @@ type quorumGuard struct {
 	destroyedNodes []string
 	// unreadable has the cause for each stopped node whose key may be on a disk that could not be read.
 	unreadable map[string]string
+	// hasIntactFiles is true for those of them whose disks are only full, or have data under another label.
+	hasIntactFiles map[string]bool
 	// recorded also has the replaced instances that Options.Destroyed names.
 	recorded cluster.RecoveryRecord
 }
@@ -199,12 +199,8 @@ func (g quorumGuard) checkBeforeStopping() error {
 // checkPlan applies checkRoster to each roster that the surviving disks know, and to listUnreadRosters. If
 // the other members are a quorum, they may also have evicted the survivors unnoticed, and admitted nodes that no disk knows.
 func (g quorumGuard) checkPlan(plan *Plan) error {
-	isIntact := func(name string) bool {
-		// An agent passes on only the text of an error.
-		return strings.Contains(g.unreadable[name], syscall.ENOSPC.Error()) || strings.Contains(g.unreadable[name], syscall.EDQUOT.Error())
-	}
-	if full := slices.DeleteFunc(g.listUnreadable(), func(name string) bool { return !isIntact(name) }); len(full) > 0 {
-		return fmt.Errorf("refused, because %w", g.describeUnreadable(full))
+	if intact := slices.DeleteFunc(g.listUnreadable(), func(name string) bool { return !g.hasIntactFiles[name] }); len(intact) > 0 {
+		return fmt.Errorf("refused, because %w", g.describeUnreadable(intact))
 	}
 	for _, roster := range slices.Concat(plan.rosters, g.listUnreadRosters(plan)) {
 		g := g.addReplacedDisks(roster, plan.intactKeys)

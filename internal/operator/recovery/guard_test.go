@@ -75,8 +75,9 @@ func TestNoEpochStartsBesideAnEpochThatNoReadableDiskHas(t *testing.T) {
 
 func TestUnreadableDisksAreLostOnlyIfTheyAreNoQuorumAndNotFull(t *testing.T) {
 	guard, plan := buildSituation("iiwwww")
-	guard.unreadable = map[string]string{"n2": "write: " + syscall.ENOSPC.Error()}
+	guard.unreadable, guard.hasIntactFiles = map[string]string{"n2": errDiskFull.Error()}, map[string]bool{"n2": true}
 	require.ErrorContains(t, guard.checkPlan(plan), "free space")
+	guard.hasIntactFiles = nil
 	names := []string{"n2", "n3", "n4", "n5"}
 	for _, name := range names[:2] {
 		guard.unreadable[name] = syscall.EIO.Error()

@@ -22,6 +22,8 @@ const maxExportBytes = 32 << 20
 type Export struct {
 	// History is the input of store.DecodeBlocks.
 	History []byte `json:"history"`
+	// IDLists are those of the spans that end in this part. They prove the blocks below a gap.
+	IDLists []spanIDs `json:"id_lists"`
 	// Manifest is nil unless Snapshot follows those blocks.
 	Manifest *snapshot.Manifest `json:"manifest"`
 	Snapshot []byte             `json:"snapshot"`
@@ -29,13 +31,14 @@ type Export struct {
 	NextHeight uint64 `json:"next_height"`
 }
 
+type spanIDs struct {
+	Span ancestry.Span   `json:"span"`
+	IDs  ancestry.IDList `json:"ids"`
+}
+
 // ExportPart returns the part of the disk that begins at fromHeight. It skips each block that is damaged, or no proven ancestor of head.
 func (d *Disk) ExportPart(head ancestry.Head, fromHeight uint64) (part Export, err error) {
-	findID, err := d.openAncestry(head)
-	if err != nil {
-		return Export{}, err
-	}
-	source := d.store
+	own, source := d.openChain(head), d.store
 	manifests := slices.DeleteFunc(source.Snapshots.List(), func(manifest snapshot.Manifest) bool { return manifest.Height < fromHeight })
 	if len(manifests) == 0 {
 		return Export{}, nil
@@ -45,8 +48,11 @@ func (d *Disk) ExportPart(head ancestry.Head, fromHeight uint64) (part Export, e
 		if len(part.History) >= maxExportBytes {
 			return part, nil
 		}
+		if span := own.GetSpan(part.NextHeight); span.Last == part.NextHeight && own.FindIDList(span) != nil {
+			part.IDLists = append(part.IDLists, spanIDs{span, own.FindIDList(span)})
+		}
 		_, storedID, _ := source.History.ReadHeader(part.NextHeight) // After an error the ID is zero.
-		if id, isProven := findID(part.NextHeight); !isProven || id != storedID {
+		if own.checkBlock(part.NextHeight, storedID) != ancestry.Ancestor {
 			continue
 		}
 		encoded, err := source.History.ReadEncoded(nil, part.NextHeight, part.NextHeight, 0)
@@ -61,6 +67,11 @@ func (d *Disk) ExportPart(head ancestry.Head, fromHeight uint64) (part Export, e
 }
 
 func importPart(target *store.Store, part Export) error {
+	for _, list := range part.IDLists {
+		if err := target.History.StoreIDList(list.Span, list.IDs); err != nil {
+			return err
+		}
+	}
 	blocks, err := history.DecodeBlocks(part.History)
 	for index := 0; err == nil && index < len(blocks); index++ {
 		err = target.History.Append(blocks[index])
@@ -73,13 +84,10 @@ func importPart(target *store.Store, part Export) error {
 
 // ListBlocks returns the encodings of up to maxSurvivorLag consecutive proven ancestors of head, from fromHeight on.
 func (d *Disk) ListBlocks(head ancestry.Head, fromHeight uint64) (encodings [][]byte, err error) {
-	findID, err := d.openAncestry(head)
-	if err != nil {
-		return nil, err
-	}
+	own := d.openChain(head)
 	for height := fromHeight; height < fromHeight+maxSurvivorLag; height++ {
 		block, err := d.readAccepted(height)
-		if id, isProven := findID(height); block == nil || !isProven || block.ID != id {
+		if block == nil || own.checkBlock(height, block.ID) != ancestry.Ancestor {
 			return encodings, err
 		}
 		encodings = append(encodings, block.Bytes())

@@ -14,15 +14,21 @@ import (
 	"rowena.example/snownet/internal/storage/store"
 )
 
-// damageBlock flips a bit of the block at height in the first file of subdirectory.
+// damageBlock flips a bit of the block at height in subdirectory.
 func (n *testNetwork) damageBlock(name, subdirectory string, height int) {
 	entries, err := n.files[name].ListFiles(testDirectory + "/" + subdirectory)
 	require.NoError(n.t, err)
-	path := testDirectory + "/" + subdirectory + "/" + entries[0].Name
-	data, err := vfs.ReadFile(n.files[name], path)
-	require.NoError(n.t, err)
-	data[bytes.Index(data, n.blocks[height].Bytes())] ^= 1
-	require.NoError(n.t, vfs.WriteAtomically(n.files[name], path, data))
+	for _, entry := range entries {
+		path := testDirectory + "/" + subdirectory + "/" + entry.Name
+		data, err := vfs.ReadFile(n.files[name], path)
+		require.NoError(n.t, err)
+		if offset := bytes.Index(data, n.blocks[height].Bytes()); offset >= 0 {
+			data[offset] ^= 1
+			require.NoError(n.t, vfs.WriteAtomically(n.files[name], path, data))
+			return
+		}
+	}
+	n.t.Fatalf("no file in %s of %s has block %d", subdirectory, name, height)
 }
 
 func TestQuarantinedLogFillsAGapOfTheHistory(t *testing.T) {
@@ -74,15 +80,14 @@ func TestChainOfADrainedNodeIsKept(t *testing.T) {
 			n.runNode(6, test.drainedHeight)
 			if test.hasGap {
 				n.damageBlock("n6", "history", 6)
-				n.keepBranchOf(6)
 			}
 			n.drainedCount = 1
 			_, err := n.surveyBranch()
 			require.NoError(t, err)
 			n.files["n6"] = vfs.NewMemory()
-			source := n.recoverChain(false).Source
-			n.requireEpoch(1, test.drainedHeight+1, source)
-			blocks, err := n.ListRecentBlocks(t.Context(), source, 7)
+			n.recoverChain(false)
+			n.requireEpoch(1, test.drainedHeight+1, "n0")
+			blocks, err := n.ListRecentBlocks(t.Context(), "n0", 7)
 			require.NoError(t, err)
 			require.Equal(t, n.blocks[7].Bytes(), blocks[0])
 		})

@@ -18,6 +18,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/storage/label"
 )
 
 // maxOpenDisks bounds the disks that are read at once. Each holds its log in memory.
@@ -332,7 +333,7 @@ func (r *recoverer) confirmEpoch(ctx context.Context) error {
 
 // updateGuard observes the listed nodes, and the unmanaged ones that any record names.
 func (r *recoverer) updateGuard(ctx context.Context) (err error) {
-	guard := quorumGuard{genesisHash: r.genesis.Hash, unreadable: r.guard.unreadable}
+	guard := quorumGuard{genesisHash: r.genesis.Hash, unreadable: r.guard.unreadable, hasIntactFiles: r.guard.hasIntactFiles}
 	if guard.Inventory, err = r.network.GetInventory(ctx); err != nil {
 		return err
 	}
@@ -358,7 +359,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 	if err := r.updateGuard(ctx); err != nil {
 		return fmt.Errorf("%w; the other nodes stay stopped", err)
 	}
-	r.guard.unreadable = map[string]string{}
+	r.guard.unreadable, r.guard.hasIntactFiles = map[string]string{}, map[string]bool{}
 	listed := r.guard.listDiskHolders()
 	// An unlisted copy of a node may hold the only copy of a block. Like a drained node, it gets no vote.
 	copies, err := r.network.ListUnlistedCopies(ctx)
@@ -391,7 +392,8 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 		case err != nil:
 			r.network.ReportProgress("%s: %v", node.Name, err)
 			if r.report.Unreadable[node.Name] = err.Error(); !node.IsPresent() || !node.HostUnreachable {
-				r.guard.unreadable[node.Name] = err.Error()
+				hasOtherLabel := slices.Contains([]label.Reason{label.Unlabeled, label.OtherInstance, label.OtherOwner}, node.Disk.Reason)
+				r.guard.unreadable[node.Name], r.guard.hasIntactFiles[node.Name] = err.Error(), hasOtherLabel || errors.Is(err, errDiskFull)
 			}
 		case node.IsPresent() && !slices.Contains(r.guard.destroyedNodes, node.Name):
 			r.nodes = append(r.nodes, surveyed)

@@ -45,6 +45,8 @@ type testNetwork struct {
 	// keepID is Options.Keep, and the last drainedCount nodes have drained.
 	keepID       chain.Hash
 	drainedCount int
+	// lacksIDLists keeps runNode from storing them.
+	lacksIDLists bool
 }
 
 func newTestNetwork(t *testing.T, lastHeight int) *testNetwork {
@@ -95,6 +97,10 @@ func (n *testNetwork) runNode(index int, height uint64) {
 		for _, block := range n.blocks[1 : height+1] {
 			require.NoError(n.t, errors.Join(opened.Log.CommitAccepted([]*chain.Block{block.Block}, block.Height), opened.History.Append(block)))
 			if n.genesis.Parameters.IsSnapshotHeight(block.Height) {
+				ids := append(n.states[block.Height-1].Ancestry.ListOpenIDs(), block.ID)
+				if !n.lacksIDLists {
+					require.NoError(n.t, opened.History.StoreIDList(n.states[block.Height].Ancestry.GetSpan(block.Height), ids))
+				}
 				data := n.states[block.Height].Encode()
 				require.NoError(n.t, opened.SaveSnapshot(snapshot.NewManifest(block.Height, block.ID, data), data))
 			}
@@ -173,7 +179,7 @@ func (n *testNetwork) surveyNodes() (nodes []Node) {
 }
 
 func (n *testNetwork) ProveAncestors(_ context.Context, name string, request ProofRequest) (proof Proof, err error) {
-	err = n.useDisk(name, func(disk *Disk) error { proof, err = disk.ProveAncestors(request); return err })
+	err = n.useDisk(name, func(disk *Disk) error { proof = disk.ProveAncestors(request); return nil })
 	return proof, err
 }
 

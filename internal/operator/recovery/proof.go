@@ -27,40 +27,74 @@ type ProofRequest struct {
 }
 
 // ProveAncestors returns what the disk proves about the blocks of request.
-func (d *Disk) ProveAncestors(request ProofRequest) (proof Proof, err error) {
-	findID, err := d.openAncestry(request.Head)
-	if err != nil {
-		return Proof{}, err
-	}
+func (d *Disk) ProveAncestors(request ProofRequest) (proof Proof) {
+	own := d.openChain(request.Head)
 	for _, block := range request.Blocks {
-		if id, isProven := findID(block.Height); isProven && id == block.BlockID {
+		// CheckHead without evidence adds the blocks that the starts of epochs refute.
+		if verdict := own.checkBlock(block.Height, block.BlockID); verdict == ancestry.Ancestor {
 			proof.Ancestors = append(proof.Ancestors, block.BlockID)
-		} else if isProven {
+		} else if verdict == ancestry.Fork || own.CheckHead(block) == ancestry.Fork {
 			proof.Forks = append(proof.Forks, block.BlockID)
 		}
 	}
-	for depth := uint64(0); !request.KeepID.IsZero() && depth < min(maxKeepDepth, request.Head.Height); depth++ {
-		if id, isProven := findID(request.Head.Height - depth); isProven && id == request.KeepID {
-			proof.Ancestors = append(proof.Ancestors, id)
-			break
+	for height := max(request.Head.Height, maxKeepDepth) - maxKeepDepth + 1; !request.KeepID.IsZero() && height <= request.Head.Height; height++ {
+		if own.checkBlock(height, request.KeepID) == ancestry.Ancestor {
+			proof.Ancestors = append(proof.Ancestors, request.KeepID)
 		}
 	}
-	return proof, nil
+	return proof
 }
 
-// openAncestry returns a function that gives the ID at a height in the chain of head, if the disk proves it.
-func (d *Disk) openAncestry(head ancestry.Head) (findID func(height uint64) (id chain.Hash, isProven bool), err error) {
-	ids := map[uint64]chain.Hash{head.Height: head.BlockID}
-	for height := head.Height; height > 0; height-- {
-		block, err := d.readAccepted(height)
-		if err != nil {
-			return nil, err
-		} else if block == nil || block.ID != ids[height] {
-			break
+// diskChain is the chain of one head, with a Disk as its ancestry.Evidence. It reads each list and header once.
+type diskChain struct {
+	*ancestry.Accumulator
+	disk *Disk
+	// linkedIDs has the results of FindParentID, which the Accumulator calls only for proven blocks.
+	linkedIDs map[uint64]chain.Hash
+	lists     map[ancestry.Span]ancestry.IDList
+}
+
+// openChain returns the chain of the disk's head, or of one of its fragments. Only parent links prove the
+// ancestors of a fragment, or of a snapshot that this binary cannot decode.
+func (d *Disk) openChain(head ancestry.Head) diskChain {
+	accumulator := ancestry.New(ancestry.GetSpanLength(d.genesis.Parameters), head)
+	if _, headID := d.getHead(); headID == head.BlockID && d.base.Height > 0 {
+		if state, err := d.decodeSnapshot(d.base.Height); err == nil {
+			accumulator = state.Ancestry
+			for _, block := range d.accepted {
+				accumulator = accumulator.Append(block)
+			}
 		}
-		ids[height-1] = block.Parent
 	}
-	return func(height uint64) (chain.Hash, bool) { return ids[height], !ids[height].IsZero() }, nil
+	return diskChain{accumulator, d, map[uint64]chain.Hash{}, map[ancestry.Span]ancestry.IDList{}}
+}
+
+func (c diskChain) FindIDList(span ancestry.Span) ancestry.IDList {
+	if _, isRead := c.lists[span]; !isRead {
+		c.lists[span] = c.disk.store.History.FindIDList(span)
+	}
+	return c.lists[span]
+}
+
+func (c diskChain) FindParentID(height uint64, blockID chain.Hash) (parentID chain.Hash, isFound bool) {
+	if block := c.disk.blocks[blockID]; block != nil {
+		parentID, isFound = block.Parent, true
+	} else {
+		parentID, isFound = c.disk.store.History.FindParentID(height, blockID)
+	}
+	if isFound {
+		c.linkedIDs[height-1] = parentID
+	}
+	return parentID, isFound
+}
+
+func (c diskChain) checkBlock(height uint64, blockID chain.Hash) ancestry.Verdict {
+	if linkedID, isLinked := c.linkedIDs[height]; !isLinked {
+		return c.CheckAncestry(height, blockID, c)
+	} else if linkedID == blockID {
+		return ancestry.Ancestor
+	}
+	return ancestry.Fork
 }
 
 // listHeads returns the heads of nodes, which are active or running, and of drained.

@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // forkChain returns a view of the same disks whose chain leaves that of n above commonHeight, and ends at lastHeight.
@@ -59,13 +60,15 @@ func (n *testNetwork) keepBranchOf(index int) { n.keepID = n.surveyNodes()[index
 // n0 has block 5 of the restored network, and n6 a rival chain from height 5 on.
 func TestOperatorChoosesBetweenAnyTwoChains(t *testing.T) {
 	for name, test := range map[string]struct {
-		rival       chain.Header
-		rivalHeight uint64
-		gapHeights  []int
+		rival        chain.Header
+		rivalHeight  uint64
+		gapHeights   []int
+		lacksIDLists bool
 	}{
 		"same epoch":                       {rivalHeight: 37},
 		"same epoch and height":            {rivalHeight: 5},
 		"same epoch across a gap":          {rivalHeight: 37, gapHeights: []int{5, 6}},
+		"no ID lists":                      {rivalHeight: 37, gapHeights: []int{5, 6}, lacksIDLists: true},
 		"later epoch":                      {rival: chain.Header{Epoch: 9}, rivalHeight: 7},
 		"later epoch with one block":       {rival: chain.Header{Epoch: 9}, rivalHeight: 5},
 		"pruned later epoch that ran last": {rival: chain.Header{Epoch: 9, TimeMs: math.MaxInt64}, rivalHeight: 37, gapHeights: []int{5, 6}},
@@ -75,13 +78,14 @@ func TestOperatorChoosesBetweenAnyTwoChains(t *testing.T) {
 				for drainedCount := range 2 {
 					n := newTestNetwork(t, 5)
 					rival := n.forkChain(4, test.rivalHeight, test.rival)
+					rival.lacksIDLists = test.lacksIDLists
 					n.runNode(0, 5)
 					rival.runNode(6, test.rivalHeight)
 					for _, height := range test.gapHeights {
 						rival.damageBlock("n6", "history", height)
 					}
 					n.drainedCount = drainedCount
-					n.requireConflict(map[bool]Conflict{true: ConflictFork, false: ConflictUnproven}[test.gapHeights == nil], "n0", "n6")
+					n.requireConflict(map[bool]Conflict{true: ConflictFork, false: ConflictUnproven}[!test.lacksIDLists], "n0", "n6")
 
 					kept := n.surveyNodes()[keptIndex]
 					n.keepID = kept.BlockID
@@ -167,4 +171,12 @@ func TestKeptBranchOfADrainedNodeNeedsADiskThatCanTakeIt(t *testing.T) {
 	require.ErrorIs(t, err, errNoTarget)
 	n.files["n3"] = vfs.NewMemory()
 	n.requireEpoch(1, 7, n.recoverChain(false).Survivors...)
+}
+
+func TestPrunedDiskProvesAHeadThatIsFarBehind(t *testing.T) {
+	n := newTestNetwork(t, maxSurvivorLag+27)
+	n.runNode(0, 5)
+	n.runNode(1, maxSurvivorLag+27)
+	n.useStore(1, func(opened *store.Store) error { return opened.History.QuarantineFrom(1) })
+	require.Contains(t, n.recoverChain(false).Rejoining, "n0")
 }

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -30,12 +31,12 @@ type diskRequest struct {
 }
 
 var (
-	surveyTask = newDiskTask("recovery-survey", surveyNode)
+	surveyTask = reportFullDisk(newDiskTask("recovery-survey", surveyNode))
 	blocksTask = newDiskTask("recovery-blocks", func(disk *Disk, _ *host.Local, request diskRequest) ([][]byte, error) {
 		return disk.ListBlocks(request.Head, request.RecentHeight)
 	})
 	proofTask = newDiskTask("recovery-proof", func(disk *Disk, _ *host.Local, request diskRequest) (Proof, error) {
-		return disk.ProveAncestors(request.Proof)
+		return disk.ProveAncestors(request.Proof), nil
 	})
 	exportTask = newDiskTask("recovery-export", func(disk *Disk, _ *host.Local, request diskRequest) (Export, error) {
 		return disk.ExportPart(request.Head, request.RecentHeight)
@@ -59,6 +60,24 @@ func ListTasks() []host.AnyTask {
 	return []host.AnyTask{
 		surveyTask, proofTask, heardSequencesTask, peersTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, setReleaseTask, announceTask, acceptTask,
 	}
+}
+
+var errDiskFull = errors.New("the disk is full")
+
+// surveyReply is the result of surveyTask. An agent passes on only the text of an error.
+type surveyReply struct {
+	Survey
+	IsDiskFull bool `json:"is_disk_full,omitempty"`
+}
+
+func reportFullDisk(task host.Task[diskRequest, Survey]) host.Task[diskRequest, surveyReply] {
+	return host.Task[diskRequest, surveyReply]{Name: task.Name, Run: func(ctx context.Context, local *host.Local, request diskRequest) (surveyReply, error) {
+		survey, err := task.Run(ctx, local, request)
+		if storage.IsDiskFull(err) {
+			return surveyReply{IsDiskFull: true}, nil
+		}
+		return surveyReply{Survey: survey}, err
+	}}
 }
 
 // surveyNode adds to the Survey of disk what its host knows.
@@ -182,7 +201,11 @@ type hostDisks struct {
 }
 
 func (h hostDisks) TakeSurvey(ctx context.Context, name string) (Survey, error) {
-	return surveyTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name)})
+	reply, err := surveyTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name)})
+	if reply.IsDiskFull {
+		return Survey{}, errDiskFull
+	}
+	return reply.Survey, err
 }
 
 func (h hostDisks) ListBlocks(ctx context.Context, name string, head ancestry.Head, fromHeight uint64) ([][]byte, error) {

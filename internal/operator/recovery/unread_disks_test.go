@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,4 +80,12 @@ func TestNodeOnAHostWithoutItsGenesisRecordsTheEpochOrFails(t *testing.T) {
 	epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), "n0"), "n0", genesisHash)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, epochs.GetRecord().Epoch)
+}
+
+func TestSurveyReportsAFullDiskAsAValue(t *testing.T) {
+	reply, err := reportFullDisk(host.Task[diskRequest, Survey]{Run: func(context.Context, *host.Local, diskRequest) (Survey, error) {
+		return Survey{}, &os.PathError{Op: "write", Err: syscall.ENOSPC}
+	}}).Run(t.Context(), nil, diskRequest{})
+	require.NoError(t, err)
+	require.True(t, reply.IsDiskFull)
 }

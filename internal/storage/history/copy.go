@@ -56,14 +56,6 @@ func (h *History) FillGapPart(encoded []byte) (gaps []interval.Range, err error)
 	return h.ListBackfillRanges(), err
 }
 
-// FillUnlinkedPart is FillGapPart for blocks whose child h lacks. The caller must know that they are on the chain of h.
-func (h *History) FillUnlinkedPart(encoded []byte) (gaps []interval.Range, err error) {
-	blocks, err := DecodeBlocks(encoded)
-	if err == nil && len(blocks) > 0 {
-		err = h.BackfillFrom(blocks[0].ID, blocks)
-	}
-	return h.ListBackfillRanges(), err
-}
 
 // CopyIntoGaps fills the gaps of one history down to minHeight from another, as far as that has their blocks.
 // readPart calls ReadGapPart on the source, and fillPart calls FillGapPart on the target.

@@ -25,33 +25,16 @@ func copyNodeFiles(t *testing.T, name string, source, target *testAgent) {
 	require.NoError(t, os.WriteFile(filepath.Join(target.directory, "settings.json"), []byte("{}"), 0o600))
 }
 
-func clearDataDirectory(t *testing.T, name string, hosting *testAgent) {
-	dataDirectory := filepath.Join(hosting.directory, "nodes", name, "data")
-	require.NoError(t, os.RemoveAll(dataDirectory))
-	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
-}
-
 func TestRecoverKeepsTheBlocksOfAnUnlistedCopy(t *testing.T) {
-	n, first, second, third := startNetworkOnThreeAgents(t)
+	n, _, second, third := startNetworkOnThreeAgents(t)
 	accepted := n.submitUntilFinal("n1", n.openWallet().signTransfer(1, 2, 10, 0))[0]
 	n.runCommand("down")
 	copyNodeFiles(t, "n1", second, third)
 	// The copy is superseded once n1 has served again on second.
 	n.runCommand("up")
 	n.runCommand("down")
-	clearDataDirectory(t, "n0", first)
-	clearDataDirectory(t, "n1", second)
+	n.runCommand("fault wipe n0 n1")
 	n.runCommand("recover --yes")
 	require.Contains(t, n.findNode("n1").DataDirectory, second.directory)
 	require.Equal(t, accepted.Height, n.waitForResult("n0", accepted.ID).Height)
-}
-
-func TestCopyWithTheHighestBlockIsListedIfNoneIsKnownToHaveServed(t *testing.T) {
-	n, _, second, third := startNetworkOnThreeAgents(t)
-	n.waitForBlocks("n1", 1)
-	n.runCommand("down")
-	copyNodeFiles(t, "n1", second, third)
-	clearDataDirectory(t, "n1", second)
-	n.runCommand("up")
-	require.Contains(t, n.findNode("n1").DataDirectory, third.directory)
 }
