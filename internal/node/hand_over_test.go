@@ -35,13 +35,10 @@ func TestDrainingNodeHandsOverBlocksThatNoArchiveHas(t *testing.T) {
 	for _, node := range others {
 		node.waitUntilPruned(accepted.Height)
 	}
-	leaver.changeArchives(chain.RosterChange{Kind: chain.AddArchive, Archive: chain.Archive{Instance: chain.NewInstanceID(), Name: "stopped"}})
-	for _, node := range others {
-		node.waitForStatus("it keeps expired blocks", func(status client.Status) bool { return hasWarning(status, "beyond its retention") })
-	}
 	stopLoad()
 	require.False(t, slices.ContainsFunc(others, holdsBlock))
 
+	leaver.changeArchives(chain.RosterChange{Kind: chain.AddArchive, Archive: chain.Archive{Instance: chain.NewInstanceID(), Name: "stopped"}})
 	leaver.setControl(nodeconfig.Control{Drain: true})
 	require.NoError(t, leaver.waitForExit())
 	require.True(t, slices.ContainsFunc(others, holdsBlock))

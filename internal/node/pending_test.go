@@ -15,7 +15,7 @@ import (
 func TestPendingTransferOutlivesItsEngine(t *testing.T) {
 	network := startTestNetwork(t, 4)
 	entry, other, transfer := network.nodes[3], network.nodes[0], network.signPayment(laterPayment)
-	entry.setControl(nodeconfig.Control{PartitionSide: 1})
+	network.stopNodes(network.nodes[1:3]...) // The chain stalls, and the drain's hand-over still has a peer.
 	var result client.Result
 	entry.waitForStatus("it takes the transfer", func(client.Status) bool {
 		var err error
@@ -25,9 +25,9 @@ func TestPendingTransferOutlivesItsEngine(t *testing.T) {
 	require.Equal(t, client.StatusPending, result.Status)
 
 	firstDriver := entry.node.currentDriver.Load()
-	entry.setControl(nodeconfig.Control{PartitionSide: 1, Drain: true})
+	entry.setControl(nodeconfig.Control{Drain: true})
 	entry.waitForStatus("it drains", func(status client.Status) bool { return status.Health == client.HealthDraining })
-	entry.setControl(nodeconfig.Control{PartitionSide: 1})
+	entry.setControl(nodeconfig.Control{})
 	entry.waitForStatus("its engine is replaced", func(client.Status) bool { return entry.node.currentDriver.Load() != firstDriver })
 	// The transfer's acceptance alone proves nothing, since the first engine has already sent it.
 	entry.waitForStatus("the new engine holds the transfer", func(client.Status) (isPending bool) {
@@ -36,7 +36,7 @@ func TestPendingTransferOutlivesItsEngine(t *testing.T) {
 		}
 		return isPending
 	})
-	entry.setControl(nodeconfig.Control{})
+	network.startNodes(network.nodes[1:3]...)
 	other.waitForStatus("the transfer is accepted", func(client.Status) bool {
 		use, err := other.node.FindNonceUse(t.Context(), laterPayment.NonceKey())
 		return err == nil && use.Payment == laterPayment

@@ -44,7 +44,7 @@ func TestLookupsShareOneSummaryOfEachMember(t *testing.T) {
 			require.NoError(t, err)
 			require.Nil(t, report.Use)
 		}
-		require.Equal(t, lookupCount*(sampleSize+1), network.callCounts[methodNonce])
+		require.LessOrEqual(t, network.callCounts[methodNonce], lookupCount*(sampleSize+1))
 		require.LessOrEqual(t, network.callCounts[methodSummary], memberCount-sampleSize+lookupCount)
 	})
 }

@@ -82,7 +82,7 @@ func TestHostRefusesToWipeBlocksThatItsNodeDidNotReport(t *testing.T) {
 	applyFault(t, network, host.Start, "n0")
 	_, err = network.Restart(t.Context(), resync)
 	require.NoError(t, err)
-	require.NoFileExists(t, path)
+	require.FileExists(t, path, "a resync keeps the history")
 }
 
 func TestResyncRefusesANodeWhoseLastBlockCannotBeRead(t *testing.T) {
