@@ -13,6 +13,7 @@ import (
 
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/agent"
+	"rowena.example/snownet/internal/operator/backup"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/generate"
 	"rowena.example/snownet/internal/operator/host"
@@ -22,7 +23,7 @@ import (
 )
 
 // agentTasks lists all the tasks that an agent runs.
-var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), generate.ListTasks(),
+var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), generate.ListTasks(), backup.ListTasks(),
 	[]host.AnyTask{cluster.ReadHeadTask, cluster.ReadHeaderTask, cluster.ReadHistoryHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), ledgerclient.CustomerAccountsTask},
 	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FindIntactHeightTask, cluster.VerifyHistoryTask},
 	[]host.AnyTask{cluster.ReadEvidenceTask, cluster.FindAnchorTask, cluster.StoreAnchorTask},

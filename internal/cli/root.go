@@ -48,6 +48,8 @@ var commandGroups = []struct {
 		newReleaseCommand,
 		newRulesCommand,
 		newSnapshotCommand,
+		newBackupCommand,
+		newRestoreCommand,
 		newRecoverCommand,
 	}},
 	{"Rehearse and analyze:", []func(*application) *cobra.Command{

@@ -52,38 +52,26 @@ contradict an existing network are an error. The nodes keep running after the co
 func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 	var options cluster.UpOptions
 	flags := command.Flags()
-	flags.SortFlags = false
-	describe := func(usage string, defaultValue any) string {
-		return fmt.Sprintf("%s (default %v)", usage, defaultValue)
-	}
-	flags.IntVar(&options.NodeCount, "nodes", 0, describe("number of validators", cluster.DefaultNodeCount))
-	flags.IntVar(&options.AccountCount, "accounts", 0, describe("number of accounts", cluster.DefaultAccountCount))
+	completeOptions := addPlacementFlags(command, &options)
+	flags.IntVar(&options.AccountCount, "accounts", 0, describeFlag("number of accounts", cluster.DefaultAccountCount))
 	balance := flags.Uint64("balance", cluster.DefaultBalance, "opening balance of every account")
 	flags.String("balances", "", "CSV `file` with the opening balances: account,balance in minor units, or name,balance in decimals")
 	flags.TextVar(&options.ClientAccounts, "client-accounts", options.ClientAccounts, "accounts `FIRST-LAST` that your own clients sign for; generated load never touches them")
-	flags.IntVar(&options.SiteCount, "sites", 0, describe("number of sites", 1))
-	flags.DurationSliceVar(&options.SiteRoundTrips, "site-rtt", nil, "emulated round trips between sites 0-1, 1-2 and 0-2, or one for all pairs")
-	archiveCount := flags.Int("archive", 0, describe("number of nodes that keep all history", "one in each site"))
-	retention := flags.String("retention", "", describe("`size` of the history that the other nodes keep", "512MiB"))
-	flags.DurationVar(&options.ReceiveInterval, "receive-interval", 0, describe("read datagrams at most this often; less costs CPU and more costs latency", nodeconfig.DefaultReceiveIntervalMs*time.Millisecond))
-	flags.StringVar(&options.Release, "release", "", describe("release to run; see 'snownet release'", "this binary"))
-	hostsPath := flags.String("hosts", "", "`file` with one agent address on each line (default: run on this machine)")
-	flags.Float64Var(&options.MinReady, "min-ready", 0, describe("share of the nodes that must serve", fmt.Sprint(cluster.DefaultMinReady, ", and none may exit")))
 
 	parameters, defaults := &options.Parameters, chain.DefaultParameters()
-	flags.StringVar((*string)(&parameters.Consensus), "consensus", "", describe("consensus `rule`", defaults.Consensus))
-	flags.StringVar((*string)(&parameters.Evidence), "evidence", "", describe("`kind` of evidence that finalizes a block: sampled or counted", defaults.Evidence))
-	flags.IntVar(&parameters.Proposers, "proposers", 0, describe("validators that race at every height", defaults.Proposers))
-	flags.IntVar(&parameters.SampleSize, "sample-size", 0, describe("validators that one round asks", defaults.SampleSize))
-	flags.Float64Var(&parameters.Theta, "theta", 0, describe("share of the roster that a quorum must exceed", defaults.Theta))
-	flags.Float64Var(&parameters.Epsilon, "epsilon", 0, describe("error probability of one evidence test", defaults.Epsilon))
-	flags.IntVar(&parameters.QueryRate, "query-rate", 0, describe("queries a second for each validator", defaults.QueryRate))
-	flags.Uint64Var(&parameters.Depth, "depth", 0, describe("longest undecided chain, and delay of a roster change", defaults.Depth))
-	flags.Uint64Var(&parameters.SnapshotInterval, "snapshot-interval", 0, describe("blocks between snapshots", defaults.SnapshotInterval))
-	evictionTimeout := flags.Duration("eviction-timeout", 0, describe("silence after which a validator is evicted", defaults.EvictionTimeout()))
+	flags.StringVar((*string)(&parameters.Consensus), "consensus", "", describeFlag("consensus `rule`", defaults.Consensus))
+	flags.StringVar((*string)(&parameters.Evidence), "evidence", "", describeFlag("`kind` of evidence that finalizes a block: sampled or counted", defaults.Evidence))
+	flags.IntVar(&parameters.Proposers, "proposers", 0, describeFlag("validators that race at every height", defaults.Proposers))
+	flags.IntVar(&parameters.SampleSize, "sample-size", 0, describeFlag("validators that one round asks", defaults.SampleSize))
+	flags.Float64Var(&parameters.Theta, "theta", 0, describeFlag("share of the roster that a quorum must exceed", defaults.Theta))
+	flags.Float64Var(&parameters.Epsilon, "epsilon", 0, describeFlag("error probability of one evidence test", defaults.Epsilon))
+	flags.IntVar(&parameters.QueryRate, "query-rate", 0, describeFlag("queries a second for each validator", defaults.QueryRate))
+	flags.Uint64Var(&parameters.Depth, "depth", 0, describeFlag("longest undecided chain, and delay of a roster change", defaults.Depth))
+	flags.Uint64Var(&parameters.SnapshotInterval, "snapshot-interval", 0, describeFlag("blocks between snapshots", defaults.SnapshotInterval))
+	evictionTimeout := flags.Duration("eviction-timeout", 0, describeFlag("silence after which a validator is evicted", defaults.EvictionTimeout()))
 
 	return func() (cluster.UpOptions, error) {
-		err := refuseZeroFlags(command, "nodes", "accounts", "balances", "sites", "retention", "release", "hosts", "min-ready", "consensus", "evidence",
+		err := refuseZeroFlags(command, "accounts", "balances", "consensus", "evidence",
 			"proposers", "sample-size", "theta", "epsilon", "query-rate", "depth", "snapshot-interval", "eviction-timeout")
 		if err != nil {
 			return options, err
@@ -92,15 +80,39 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 		if flags.Changed("balance") {
 			options.Balance = balance
 		}
+		err = completeOptions()
+		return options, err
+	}
+}
+
+// addPlacementFlags adds the flags that describe the nodes, but not the genesis. The result sets the remaining fields of options.
+func addPlacementFlags(command *cobra.Command, options *cluster.UpOptions) (completeOptions func() error) {
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&options.NodeCount, "nodes", 0, describeFlag("number of validators", cluster.DefaultNodeCount))
+	flags.IntVar(&options.SiteCount, "sites", 0, describeFlag("number of sites", 1))
+	flags.DurationSliceVar(&options.SiteRoundTrips, "site-rtt", nil, "emulated round trips between sites 0-1, 1-2 and 0-2, or one for all pairs")
+	archiveCount := flags.Int("archive", 0, describeFlag("number of nodes that keep all history", "one in each site"))
+	retention := flags.String("retention", "", describeFlag("`size` of the history that the other nodes keep", "512MiB"))
+	flags.DurationVar(&options.ReceiveInterval, "receive-interval", 0, describeFlag("read datagrams at most this often; less costs CPU and more costs latency", nodeconfig.DefaultReceiveIntervalMs*time.Millisecond))
+	flags.StringVar(&options.Release, "release", "", describeFlag("release to run; see 'snownet release'", "this binary"))
+	hostsPath := flags.String("hosts", "", "`file` with one agent address on each line (default: run on this machine)")
+	flags.Float64Var(&options.MinReady, "min-ready", 0, describeFlag("share of the nodes that must serve", fmt.Sprint(cluster.DefaultMinReady, ", and none may exit")))
+	return func() error {
+		err := refuseZeroFlags(command, "nodes", "sites", "retention", "release", "hosts", "min-ready")
+		if err != nil {
+			return err
+		}
 		if flags.Changed("archive") {
 			options.ArchiveCount = archiveCount
 		}
-		if options.RetentionBytes, err = parseRetention(*retention); err != nil {
-			return options, err
-		}
-		if *hostsPath != "" {
+		if options.RetentionBytes, err = parseRetention(*retention); err == nil && *hostsPath != "" {
 			options.HostAddresses, err = cluster.ReadHostsFile(*hostsPath)
 		}
-		return options, err
+		return err
 	}
+}
+
+func describeFlag(usage string, defaultValue any) string {
+	return fmt.Sprintf("%s (default %v)", usage, defaultValue)
 }

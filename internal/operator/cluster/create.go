@@ -59,6 +59,9 @@ func (n *Network) ensureNetwork(ctx context.Context, options UpOptions, register
 		if err != nil {
 			return err
 		}
+		if err := n.continueRestoration(options.Origin); err != nil {
+			return err
+		}
 		if err := n.checkAgreement(ctx, current, options); err != nil {
 			return err
 		}
@@ -95,6 +98,9 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions, register
 		RetentionBytes: options.RetentionBytes, ReceiveIntervalMs: convertToMs(options.ReceiveInterval), FirstRelease: cmp.Or(options.Release, host.DefaultRelease),
 	}}
 	current.Settings.ClientAccounts = options.ClientAccounts
+	if options.Origin != nil {
+		options.Origin.adoptSettings(&current.Settings)
+	}
 	current.appendHosts(options.HostAddresses)
 	for index := range options.GetSiteCount() {
 		current.Settings.Sites = append(current.Settings.Sites, formatSiteName(index))
@@ -193,18 +199,26 @@ func (s *state) placeGenesisNodes(locations []location, options UpOptions) error
 }
 
 func (n *Network) writeGenesis(current *state, options UpOptions) error {
+	validators := mapSlice(current.Nodes, func(entry nodeEntry) chain.Validator {
+		return chain.Validator{ID: entry.GenesisID, Name: entry.Name, Site: entry.Site}
+	})
+	if options.Origin != nil {
+		return n.writeOriginGenesis(current, options.Origin, validators)
+	}
 	seed, err := n.GetAccountSeed()
 	if err != nil {
 		return err
 	}
 	accounts := seed.BuildAccounts(options.GetAccountCount(), options.getOpeningBalance)
-	validators := mapSlice(current.Nodes, func(entry nodeEntry) chain.Validator {
-		return chain.Validator{ID: entry.GenesisID, Name: entry.Name, Site: entry.Site}
-	})
 	genesis, err := chain.NewGenesis(options.chooseGenesisParameters(), accounts, validators)
 	if err != nil {
 		return err
 	}
+	// A restore may have been interrupted before it created its network.
+	return errors.Join(n.EndRestoration(), n.writeGenesisFiles(current, genesis, accounts))
+}
+
+func (n *Network) writeGenesisFiles(current *state, genesis *chain.Genesis, accounts chain.Accounts) error {
 	current.GenesisHash = genesis.Hash
 	return errors.Join(
 		statefile.Write(n.getPath(host.GenesisDirectoryName, chain.AccountsFileName), accounts),

@@ -59,6 +59,8 @@ type UpOptions struct {
 	Executable string
 	// HostAddresses lists the agents. Those that an existing network lacks are added to it.
 	HostAddresses []string
+	// Origin, if set, replaces the fields that describe a genesis: the network continues a backup.
+	Origin *Origin
 	// MinReady is the share of the nodes that must serve for Up to succeed. By default it is
 	// DefaultMinReady, and the others may be slow or unreachable, but must not have failed.
 	MinReady float64
@@ -123,6 +125,9 @@ func (o UpOptions) ValidateForCreation() error {
 
 // GetAccountCount returns the number of accounts of a new network.
 func (o UpOptions) GetAccountCount() int {
+	if o.Origin != nil {
+		return o.Origin.Genesis.AccountCount
+	}
 	return cmp.Or(o.AccountCount, len(o.Balances), DefaultAccountCount)
 }
 
@@ -165,5 +170,8 @@ func (o UpOptions) mergeParameters(base chain.Parameters) chain.Parameters {
 
 // chooseGenesisParameters returns the parameters of a new network.
 func (o UpOptions) chooseGenesisParameters() chain.Parameters {
+	if o.Origin != nil {
+		return o.Origin.Genesis.Parameters
+	}
 	return o.mergeParameters(chain.DefaultParameters()).Upgrade()
 }

@@ -66,65 +66,74 @@ func readCommittedSnapshot(_ context.Context, local *host.Local, request snapsho
 	return response, err
 }
 
-// SaveSnapshot writes the newest snapshot that the chain has committed to into a portable file, for
-// AddOptions.SnapshotFile. Before the first one that is the genesis state. The nodes may be running
-// or stopped. A node's snapshot is used only if it has the hash that the chain carries.
+// SaveSnapshot writes the result of FetchCommittedState to a portable file, for AddOptions.SnapshotFile.
 func (n *Network) SaveSnapshot(ctx context.Context, path string) (*SavedSnapshot, error) {
+	nodeName, state, err := n.FetchCommittedState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return writeSnapshot(path, nodeName, state)
+}
+
+// FetchCommittedState returns the name of a node, and its newest snapshot that the chain has committed to.
+// Before the first one that is the genesis state. The nodes may be running or stopped. A node's
+// snapshot is used only if it has the hash that the chain carries.
+func (n *Network) FetchCommittedState(ctx context.Context) (string, *execution.State, error) {
 	genesis, genesisErr := n.GetGenesis()
 	current, err := n.GetInventory(ctx)
 	if err := errors.Join(genesisErr, err); err != nil {
-		return nil, err
+		return "", nil, err
 	}
 	sources, unread := n.listChainSources(ctx, current)
 	if len(sources) == 0 {
-		return nil, errors.Join(errors.New("no node has a readable snapshot"), unread)
+		return "", nil, errors.Join(errors.New("no node has a readable snapshot"), unread)
 	}
 	parameters, headHeight := genesis.Parameters, sources[0].AcceptedHeight
 	height := (headHeight - min(headHeight, parameters.SnapshotDelay())) / parameters.SnapshotInterval * parameters.SnapshotInterval
 	if unread != nil && height == 0 {
-		return nil, fmt.Errorf("no node that can be read has a committed snapshot, but the others may: %w", unread)
+		return "", nil, fmt.Errorf("no node that can be read has a committed snapshot, but the others may: %w", unread)
 	} else if unread != nil {
 		n.ReportProgress("nodes that cannot be read may have a newer snapshot: %v", unread)
 	}
 	if height == 0 {
 		accounts, err := n.GetAccounts()
 		if err != nil {
-			return nil, err
+			return "", nil, err
 		}
-		return writeSnapshot(path, sources[0].Name, execution.NewState(genesis, accounts))
+		return sources[0].Name, execution.NewState(genesis, accounts), nil
 	}
-	saved, newestErr := n.saveSnapshotAt(ctx, path, genesis, sources, height)
+	nodeName, state, newestErr := n.fetchSnapshotAt(ctx, genesis, sources, height)
 	if newestErr == nil {
-		return saved, nil
+		return nodeName, state, nil
 	}
 	// A node skips a snapshot for which its disk has no space.
 	for count := uint64(1); count <= maxSkippedSnapshots && count*parameters.SnapshotInterval < height; count++ {
-		if saved, err := n.saveSnapshotAt(ctx, path, genesis, sources, height-count*parameters.SnapshotInterval); err == nil {
+		if nodeName, state, err := n.fetchSnapshotAt(ctx, genesis, sources, height-count*parameters.SnapshotInterval); err == nil {
 			n.ReportProgress("saving an earlier snapshot: %v", newestErr)
-			return saved, nil
+			return nodeName, state, nil
 		}
 	}
-	return nil, newestErr
+	return "", nil, newestErr
 }
 
 // maxSkippedSnapshots bounds the earlier snapshots that SaveSnapshot tries.
 const maxSkippedSnapshots = 3
 
-// saveSnapshotAt writes the snapshot at height from the first of sources whose state the chain carries.
-func (n *Network) saveSnapshotAt(ctx context.Context, path string, genesis *chain.Genesis, sources []NodeStatus, height uint64) (*SavedSnapshot, error) {
+// fetchSnapshotAt returns the snapshot at height from the first of sources whose state the chain carries.
+func (n *Network) fetchSnapshotAt(ctx context.Context, genesis *chain.Genesis, sources []NodeStatus, height uint64) (string, *execution.State, error) {
 	carrier, err := n.findHeader(ctx, sources, height+genesis.Parameters.SnapshotDelay())
 	if err != nil {
-		return nil, fmt.Errorf("read the block that carries the hash of snapshot %d: %w", height, err)
+		return "", nil, fmt.Errorf("read the block that carries the hash of snapshot %d: %w", height, err)
 	}
 	failures := map[string]error{}
 	for _, source := range sources {
 		state, err := n.fetchSnapshot(ctx, genesis, source, &carrier)
 		if err == nil {
-			return writeSnapshot(path, source.Name, state)
+			return source.Name, state, nil
 		}
 		failures[source.Name] = err
 	}
-	return nil, fmt.Errorf("no node has the snapshot at height %d that the chain has committed to: %w", height, errors.Join(groupFailures("", failures)...))
+	return "", nil, fmt.Errorf("no node has the snapshot at height %d that the chain has committed to: %w", height, errors.Join(groupFailures("", failures)...))
 }
 
 func writeSnapshot(path, nodeName string, state *execution.State) (*SavedSnapshot, error) {

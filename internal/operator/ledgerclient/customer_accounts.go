@@ -15,9 +15,10 @@ import (
 // Only the directory that imported customers has their names. So the agents that keep the leases also store the
 // set of their accounts, and so does each directory. The set only grows, and every exchange spreads it to all of them.
 
-const customerAccountsFileName = "customer-accounts.json"
+// CustomerAccountsFileName is in the genesis directory.
+const CustomerAccountsFileName = "customer-accounts.json"
 
-// customerAccounts is the contents of customerAccountsFileName, and the request and response of CustomerAccountsTask.
+// customerAccounts is the contents of CustomerAccountsFileName, and the request and response of CustomerAccountsTask.
 type customerAccounts struct {
 	GenesisHash chain.Hash     `json:"genesis_hash"`
 	Accounts    accountset.Set `json:"accounts"`
@@ -36,7 +37,7 @@ var CustomerAccountsTask = host.Task[customerAccounts, customerAccounts]{
 
 // addCustomerAccounts returns the union of added and the set in directory, which it stores if that has grown.
 func addCustomerAccounts(ctx context.Context, directory string, added customerAccounts) (customerAccounts, error) {
-	path := filepath.Join(directory, customerAccountsFileName)
+	path := filepath.Join(directory, CustomerAccountsFileName)
 	mergeStored := func() (hasGrown bool, err error) {
 		stored, err := statefile.ReadJSON[customerAccounts](path)
 		if errors.Is(err, fs.ErrNotExist) || err == nil && stored.GenesisHash != added.GenesisHash {

@@ -63,12 +63,17 @@ func (s Seed) Write(path string) error {
 	if err != nil {
 		return fmt.Errorf("create account seed: %w", err)
 	}
-	_, err = fmt.Fprintf(file, "%s%x\n", seedFilePrefix, s[:])
+	_, err = file.Write(s.encodeFile())
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write account seed: %w", errors.Join(err, os.Remove(path)))
 	}
 	return nil
 }
+
+// Replace is Write for a file that may exist. It is atomic.
+func (s Seed) Replace(path string) error { return statefile.Write(path, s.encodeFile()) }
+
+func (s Seed) encodeFile() []byte { return fmt.Appendf(nil, "%s%x\n", seedFilePrefix, s[:]) }
 
 // DeriveAccountSeed returns the RFC 8032 private key of the account at index.
 func (s Seed) DeriveAccountSeed(index uint32) [32]byte {

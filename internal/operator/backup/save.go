@@ -1,0 +1,225 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/time/rate"
+
+	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/objectstore"
+)
+
+// maxSaveAttempts bounds the restarts from a newer head. Nodes may discard blocks after the head was chosen.
+const maxSaveAttempts = 3
+
+const progressInterval = 2 * time.Second
+
+// saver copies a network to a bucket.
+type saver struct {
+	contents
+	network *cluster.Network
+	sources *sources
+	// reusable holds the segments of the last backup and of earlier attempts.
+	reusable []segment
+	progress rate.Sometimes
+}
+
+// Save writes a backup of a running network to bucket, at a height that covers every answer given before the call.
+// It includes those of fileNames that exist in the network's directory. It fails if a block is on no
+// reachable disk, unless the chain has discarded it. Objects of earlier backups are used again, or repaired.
+func Save(ctx context.Context, network *cluster.Network, bucket *objectstore.Bucket, fileNames []string) (*Report, error) {
+	genesis, genesisErr := network.GetGenesis()
+	earlier, err := listBackups(ctx, bucket)
+	if err := errors.Join(genesisErr, err); err != nil {
+		return nil, err
+	}
+	s := &saver{contents: contents{manifest: manifest{Version: formatVersion}, bucket: bucket, genesis: genesis, idLists: idLists{}}, network: network}
+	s.progress.Interval = progressInterval
+	if len(earlier) > 0 {
+		last, err := readManifest(ctx, bucket, earlier[len(earlier)-1].key)
+		if err != nil && !objectstore.IsRepairable(err) {
+			return nil, err
+		} else if err == nil && !strings.HasSuffix(last.Genesis, genesis.Hash.String()) {
+			return nil, errors.New("it holds the backups of another network: pass another location")
+		}
+		s.reusable = slices.DeleteFunc(last.Segments, func(stored segment) bool { return stored.IsUnchecked })
+	}
+	for attempt := 1; ; attempt++ {
+		err := s.saveChain(ctx)
+		if _, isMissing := errors.AsType[missingBlocksError](err); err == nil {
+			break
+		} else if !isMissing || ctx.Err() != nil {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		} else if attempt == maxSaveAttempts {
+			return nil, fmt.Errorf("%w: no node that answers has them, so start an archive node and its agent; see 'snownet status'", err)
+		}
+		s.reusable = append(s.Segments, s.reusable...)
+	}
+	if other, err := s.findUnrelatedBackup(ctx, earlier); err != nil {
+		return nil, err
+	} else if other != nil {
+		return nil, fmt.Errorf("it holds a backup of block %d (%s), which is no proven ancestor of this network's head, as after a restore or a recovery: pass another location", other.height, other.blockID)
+	}
+	if err := s.saveNetworkFiles(ctx, fileNames); err != nil {
+		return nil, err
+	}
+	_, err = s.write(ctx, bucket)
+	return s.buildReport(), err
+}
+
+// saveChain chooses a snapshot and a head, and copies that chain.
+func (s *saver) saveChain(ctx context.Context) (err error) {
+	// The snapshot comes first, so that the head is not below the block that carries its hash.
+	if _, s.state, err = s.network.FetchCommittedState(ctx); err != nil {
+		return err
+	}
+	if s.sources, s.Head, err = findSources(ctx, s.network); err != nil {
+		return err
+	}
+	s.network.ReportProgress("saving the chain up to height %d", s.Head.Height)
+	s.Segments = nil
+	for _, heights := range []interval.Range{{First: s.state.Height + 1, Last: s.Head.Height}, {First: 1, Last: s.state.Height}} {
+		// A segment from one disk can prove one that another disk has offered before.
+		for segmentCount := -1; segmentCount < len(s.Segments); {
+			segmentCount = len(s.Segments)
+			if err := s.copyBlocks(ctx, heights); err != nil {
+				return err
+			}
+		}
+	}
+	if err := cmp.Or(s.saveIDLists(ctx), s.checkChain(ctx)); err != nil {
+		return err
+	}
+	s.Snapshot, err = s.bucket.Write(ctx, fmt.Sprintf("snapshots/%016d-", s.state.Height), s.state.Encode())
+	return err
+}
+
+// copyBlocks adds those missing blocks of heights that an earlier backup or a node has, and that are proven.
+func (s *saver) copyBlocks(ctx context.Context, heights interval.Range) error {
+	for _, stored := range s.reusable {
+		if heights.Contains(stored.FirstHeight) && s.canAddSegment(ctx, stored) {
+			if _, err := s.bucket.Read(ctx, stored.Key); err == nil {
+				s.addSegment(stored)
+			} else if !objectstore.IsRepairable(err) {
+				return err
+			}
+		}
+	}
+	for _, node := range s.sources.nodes {
+		for _, missing := range slices.Backward(s.listMissingHeights(heights)) {
+			if err := s.copyFromNode(ctx, node, missing); err != nil {
+				return err
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// copyFromNode copies missing from the top. It stops above a reusable segment that has just become proven.
+func (s *saver) copyFromNode(ctx context.Context, node inventory.NodeStatus, missing interval.Range) error {
+	for _, stored := range s.reusable {
+		if stored.LastHeight < missing.Last {
+			missing.First = max(missing.First, stored.LastHeight+1)
+		}
+	}
+	for missing.First <= missing.Last && ctx.Err() == nil {
+		encoded := s.sources.readBlocks(ctx, node, missing)
+		read, _, err := decodeSegment(encoded)
+		if err != nil || read.FirstHeight < missing.First || read.LastHeight > missing.Last {
+			return nil // Other nodes may have these heights, and checkChain reports those that none has.
+		}
+		if missing.Last = read.FirstHeight - 1; !s.canAddSegment(ctx, read) {
+			if read.LastHeight > s.state.Height {
+				return nil // Only its child can prove a block above the snapshot.
+			}
+			continue
+		}
+		if read.Key, err = s.bucket.Write(ctx, fmt.Sprintf("blocks/%016d-%016d-", read.FirstHeight, read.LastHeight), encoded); err != nil {
+			return err
+		}
+		read.IsUnchecked = overlapsAny(read.getHeights(), node.Detail.UncheckedRanges)
+		s.addSegment(read)
+	}
+	return nil
+}
+
+// canAddSegment reports whether all heights of candidate are missing, and its blocks are proven ancestors of the head.
+func (s *saver) canAddSegment(ctx context.Context, candidate segment) bool {
+	if index, _ := s.findSegment(candidate.LastHeight); index < len(s.Segments) && s.Segments[index].LastHeight >= candidate.FirstHeight {
+		return false
+	}
+	if candidate.LastHeight <= s.state.Height && s.checkLink(candidate.LastHeight, candidate.BlockID) == ancestry.Unknown {
+		s.fetchIDList(ctx, s.state.Ancestry.GetSpan(candidate.LastHeight))
+	}
+	return s.checkLink(candidate.LastHeight, candidate.BlockID) == ancestry.Ancestor
+}
+
+func (s *saver) addSegment(added segment) {
+	index, _ := s.findSegment(added.LastHeight)
+	s.Segments = slices.Insert(s.Segments, index, added)
+	s.progress.Do(func() { s.network.ReportProgress("saved %s of blocks", humanize.IBytes(uint64(s.sumBlockBytes()))) })
+}
+
+// fetchIDList returns the ID list of span, or nil if it has no hash or no node has it.
+func (s *saver) fetchIDList(ctx context.Context, span ancestry.Span) ancestry.IDList {
+	if _, wasAsked := s.idLists[span.Hash]; !wasAsked && !span.Hash.IsZero() {
+		s.idLists[span.Hash] = s.sources.findIDList(ctx, span)
+	}
+	return s.idLists[span.Hash]
+}
+
+// saveIDLists saves the lists that the blocks do not yield, and those that prove the block below a gap.
+func (s *saver) saveIDLists(ctx context.Context) (err error) {
+	s.IDLists = map[uint64]string{}
+	for _, missing := range s.listMissingHeights(interval.Range{First: 1, Last: s.state.Height}) {
+		for height := max(missing.First-1, 1); height <= missing.Last && err == nil; {
+			span := s.state.Ancestry.GetSpan(height)
+			if ids := s.fetchIDList(ctx, span); ids != nil {
+				s.IDLists[span.First], err = s.bucket.Write(ctx, fmt.Sprintf("ids/%016d-%016d-", span.First, span.Last), ids.AppendEncoded(nil))
+			}
+			height = span.Last + 1
+		}
+	}
+	return err
+}
+
+func (s *saver) saveNetworkFiles(ctx context.Context, fileNames []string) error {
+	accounts, accountsErr := s.network.GetAccounts()
+	seed, seedErr := s.network.GetAccountSeed()
+	clientAccounts, err := s.network.GetClientAccounts()
+	if err := errors.Join(accountsErr, seedErr, err); err != nil {
+		return err
+	}
+	if err := (&cluster.Origin{Genesis: s.genesis, Accounts: accounts, AccountSeed: seed}).Validate(); err != nil {
+		return err
+	}
+	writeFile := func(name string, data []byte) (key string) {
+		if err == nil {
+			key, err = s.bucket.Write(ctx, "network/"+name+"-", data)
+		}
+		return key
+	}
+	s.Genesis, s.Accounts, s.AccountSeed = writeFile("genesis", s.genesis.Bytes()), writeFile("accounts", accounts), writeFile("account-seed", seed[:])
+	s.ClientAccounts, s.Files = clientAccounts, map[string]string{}
+	for _, name := range fileNames {
+		if data, readErr := os.ReadFile(filepath.Join(s.network.GetDirectory(), name)); readErr == nil {
+			s.Files[name] = writeFile(filepath.Base(name), data)
+		} else if !errors.Is(readErr, fs.ErrNotExist) {
+			return readErr
+		}
+	}
+	return err
+}
