@@ -35,6 +35,9 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 		}
 		p.requestCheck(now)
 	}
+	if !event.Position.IsZero() {
+		s.position = event.Position
+	}
 	if sent, isDue := s.unanswered[event.Index]; isDue && event.Result != nil {
 		s.removeSend(event.Index)
 		entry := sent.entry
@@ -72,8 +75,13 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 	entry, result := sent.entry, event.Result
 	answer := Answer{Result: *result, Node: s.node.Name, Attempts: entry.attempts, FirstNode: entry.firstNode.Name, LastSentAt: p.createdAt.Add(entry.lastSentAt)}
 	isLatestSend := entry.holder == s && entry.sendIndex == event.Index
-	if result.IsFinal() || result.Status == StatusPruned {
-		if p.mayBeDropped(s, event.Epoch, now) {
+	if result.hasOutcome() {
+		answer.Position = s.position
+		err := s.request.addAnswer(answer.ChainView)
+		if err != nil {
+			s.cancel(err) // The node checks the current position when the stream is opened again.
+		}
+		if err != nil || result.Unconfirmed {
 			p.discardResult(entry, result, isLatestSend, now)
 			return Answer{}, nil
 		}
@@ -102,4 +110,15 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 		}
 	}
 	return Answer{}, nil
+}
+
+// discardResult ignores the outcome that one send of entry got, and schedules a resend if isLatestSend.
+func (p *Pool) discardResult(entry *submission, result *Result, isLatestSend bool, now time.Duration) {
+	if result.AlreadyKnown || result.WinnerID != "" {
+		entry.refusalCount++ // This send had no effect.
+	}
+	if isLatestSend {
+		entry.releaseHolder()
+		p.timers.insert(entry, now+entry.getRetryDelay(now))
+	}
 }

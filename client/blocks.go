@@ -28,6 +28,7 @@ func (c *Client) readBlocks(ctx context.Context, from, to uint64, headersOnly bo
 	defer cancel()
 	from = max(from, 1)
 	query := url.Values{"from": {fmt.Sprint(from)}, "to": {fmt.Sprint(to)}, "headers_only": {strconv.FormatBool(headersOnly)}}
+	request := c.beginRequest(http.MethodGet, query)
 	response, err := c.sendRequest(ctx, http.MethodGet, "/v1/blocks", query, nil)
 	if err != nil {
 		return err
@@ -44,6 +45,9 @@ func (c *Client) readBlocks(ctx context.Context, from, to uint64, headersOnly bo
 	height := from
 	for next := range ordered {
 		decoded := <-next
+		if decoded.err == nil {
+			decoded.err = request.checkAnswer(&decoded.block)
+		}
 		if decoded.err != nil {
 			return fmt.Errorf("block stream of %s at height %d: %w", c.baseURL, height, decoded.err)
 		}

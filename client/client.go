@@ -2,8 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -24,10 +26,15 @@ const streamPath = "/v1/transfers/stream"
 // Client calls one node. It never retries, and the context is its only timeout. If the node
 // answers with an HTTP status of 400 or above, the returned error wraps an [*Error]. After any other
 // error, such as a proxy's or that of a truncated answer, a submission may still take effect.
+//
+// Its calls fail with [ErrChainReplaced] if the chain has lost an earlier answer. It does not take a stalled
+// node's word as final: an outcome from such a node is returned as pending, and a block as CodeUnavailable.
 type Client struct {
 	baseURL    string
 	httpClient *http.Client
 	minHeight  uint64
+	// tracker is nil after WithoutChainChecks.
+	tracker *PositionTracker
 }
 
 // directHTTPClient is the default of Client and Pool. It ignores HTTP_PROXY: nodes are on a private
@@ -39,7 +46,7 @@ var directHTTPClient = httpclient.New(&http.Transport{
 // New returns a Client for the node at baseURL, such as "http://127.0.0.1:7001". It uses no proxy;
 // WithHTTPClient can supply one.
 func New(baseURL string) *Client {
-	return &Client{baseURL: strings.TrimRight(baseURL, "/"), httpClient: directHTTPClient}
+	return &Client{baseURL: strings.TrimRight(baseURL, "/"), httpClient: directHTTPClient, tracker: new(PositionTracker)}
 }
 
 // WithHTTPClient returns a copy of c that sends its requests through httpClient.
@@ -54,6 +61,24 @@ func (c *Client) WithHTTPClient(httpClient *http.Client) *Client {
 func (c *Client) WithMinHeight(height uint64) *Client {
 	derived := *c
 	derived.minHeight = height
+	return &derived
+}
+
+// WithTracker returns a copy of c that uses tracker instead of the one that it shares with its other copies.
+func (c *Client) WithTracker(tracker *PositionTracker) *Client {
+	derived := *c
+	derived.tracker = cmp.Or(tracker, c.tracker)
+	return &derived
+}
+
+// GetTracker returns the PositionTracker of c, or nil after WithoutChainChecks.
+func (c *Client) GetTracker() *PositionTracker { return c.tracker }
+
+// WithoutChainChecks returns a copy of c that sends no position, and returns unconfirmed answers as the
+// node gave them. It is for tools that compare nodes, not for payments.
+func (c *Client) WithoutChainChecks() *Client {
+	derived := *c
+	derived.tracker = nil
 	return &derived
 }
 
@@ -107,17 +132,17 @@ func (c *Client) GetNetwork(ctx context.Context) (Network, error) {
 
 // GetStatus returns the node's report on itself. It succeeds in every state of health.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	return getJSON[Status](ctx, c, "/v1/status", url.Values{})
+	return callJSON[Status](ctx, c, http.MethodGet, "/v1/status", nil, nil)
 }
 
 // CheckReady succeeds only if the node is serving. Otherwise Error.Health has its health.
 func (c *Client) CheckReady(ctx context.Context) (Readiness, error) {
-	return getJSON[Readiness](ctx, c, "/readyz", url.Values{})
+	return callJSON[Readiness](ctx, c, http.MethodGet, "/readyz", nil, nil)
 }
 
 // StreamBlocks yields the accepted blocks at heights from to to, inclusive, and waits for those
 // that are not accepted yet. If to is 0, it follows the chain until ctx ends. An error is the last
-// value; to resume, call it again, on any node, with from set to the next height.
+// value; to resume, call it again, on any node with the same PositionTracker, with from set to the next height.
 func (c *Client) StreamBlocks(ctx context.Context, from, to uint64) iter.Seq2[Block, error] {
 	return func(yield func(Block, error) bool) {
 		if err := c.readBlocks(ctx, from, to, false, func(block Block) bool { return yield(block, nil) }); err != nil {
@@ -140,11 +165,63 @@ func postTransfers[T any](ctx context.Context, c *Client, payload any, wait time
 	if err != nil {
 		return result, fmt.Errorf("encode transfers: %w", err)
 	}
-	return callJSON[T](ctx, c, http.MethodPost, "/v1/transfers", url.Values{"wait": {wait.String()}}, bytes.NewReader(body))
+	return callChain[T](ctx, c, http.MethodPost, "/v1/transfers", url.Values{"wait": {wait.String()}}, bytes.NewReader(body))
 }
 
 func getJSON[T any](ctx context.Context, c *Client, path string, query url.Values) (T, error) {
-	return callJSON[T](ctx, c, http.MethodGet, path, query, nil)
+	return callChain[T](ctx, c, http.MethodGet, path, query, nil)
+}
+
+// beginRequest adds the position to query, and min_height to that of a read.
+func (c *Client) beginRequest(method string, query url.Values) trackedRequest {
+	if c.minHeight > 0 && method == http.MethodGet {
+		query.Set("min_height", fmt.Sprint(c.minHeight))
+	}
+	request := c.tracker.beginRequest()
+	if !request.proven.IsZero() {
+		query.Set("position", request.proven.String())
+	}
+	return request
+}
+
+// callChain is callJSON with the chain checks, for a call whose answer depends on the chain.
+func callChain[T any](ctx context.Context, c *Client, method, path string, query url.Values, body io.Reader) (T, error) {
+	request := c.beginRequest(method, query)
+	answer, err := callJSON[T](ctx, c, method, path, query, body)
+	var checkErr error
+	if apiError, ok := errors.AsType[*Error](err); ok {
+		checkErr = request.checkAnswer(&apiError.Results)
+	} else if err == nil {
+		checkErr = request.checkAnswer(&answer)
+	}
+	if checkErr != nil {
+		return *new(T), fmt.Errorf("%s %s%s: %w", method, c.baseURL, path, checkErr)
+	}
+	return answer, err
+}
+
+// checkAnswer tracks the position of the value that answer points to, and withholds its outcomes if they are unconfirmed.
+func (r *trackedRequest) checkAnswer(answer any) (err error) {
+	if r.tracker == nil {
+		return nil
+	}
+	switch typed := answer.(type) {
+	case *[]Result:
+		for index := range *typed {
+			err = cmp.Or(err, r.checkAnswer(&(*typed)[index]))
+		}
+		return err
+	case *Result:
+		typed.withholdUnconfirmed()
+	case *Block:
+		if typed.Unconfirmed {
+			return &Error{
+				StatusCode: http.StatusServiceUnavailable, Code: CodeUnavailable, Health: HealthStalled, AcceptedHeight: typed.AcceptedHeight,
+				Message: fmt.Sprintf("block %d is unconfirmed: the node is stalled, so a recovery may have replaced its chain; use another node or retry later", typed.Height),
+			}
+		}
+	}
+	return r.addAnswer(answer.(interface{ getChainView() ChainView }).getChainView())
 }
 
 func callJSON[T any](ctx context.Context, c *Client, method, path string, query url.Values, body io.Reader) (result T, err error) {
@@ -165,9 +242,6 @@ func callJSON[T any](ctx context.Context, c *Client, method, path string, query 
 
 // sendRequest returns a response with status 200, whose body the caller closes, or an error.
 func (c *Client) sendRequest(ctx context.Context, method, path string, query url.Values, body io.Reader) (*http.Response, error) {
-	if c.minHeight > 0 && method == http.MethodGet {
-		query.Set("min_height", fmt.Sprint(c.minHeight))
-	}
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, body)
 	if err != nil {
 		return nil, fmt.Errorf("node URL %q: %w", c.baseURL, err)

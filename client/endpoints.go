@@ -138,7 +138,9 @@ func (p *Pool) beginDial(target *node) *stream {
 func (p *Pool) recordFailure(target *node, err error) (retryAfter time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	target.isDialing, target.lastError = false, fmt.Errorf("node %s: %w", target.Name, err)
+	if target.isDialing, target.lastError = false, fmt.Errorf("node %s: %w", target.Name, err); errors.Is(err, ErrChainReplaced) {
+		target.lastError = errors.New(target.lastError.Error()) // Only checkChain reports ErrChainReplaced.
+	}
 	apiError, isAPIError := errors.AsType[*Error](err)
 	if !isAPIError {
 		if target.isLearned && target.ctx.Err() == nil && (p.countWorking() > 0 || p.countLearned() > targetNodeCount) {
@@ -149,6 +151,9 @@ func (p *Pool) recordFailure(target *node, err error) (retryAfter time.Duration)
 	}
 	if apiError.StatusCode == http.StatusTooManyRequests {
 		p.stats.Throttled++
+	}
+	if apiError.Code == CodeHeightNotReached {
+		return 0 // The node has waited, and answers the next request as soon as it has the position.
 	}
 	return apiError.RetryAfter
 }
@@ -176,7 +181,7 @@ func (p *Pool) runRefresh() {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(p.ctx, maxTimeout)
-		network, err := p.newClient(source.URL).GetNetwork(ctx)
+		network, err := p.newClient(source.URL).WithoutChainChecks().GetNetwork(ctx)
 		cancel()
 		p.mutex.Lock()
 		if attemptCount++; err != nil {
@@ -300,8 +305,8 @@ func (p *Pool) WaitReady(ctx context.Context) error {
 		switch {
 		case p.ctx.Err() != nil:
 			return ErrPoolClosed
-		case err == nil:
-			return nil
+		case err == nil, errors.Is(err, ErrChainReplaced):
+			return err
 		case !clock.Sleep(ctx, checkInterval):
 			return fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
@@ -311,6 +316,9 @@ func (p *Pool) WaitReady(ctx context.Context) error {
 func (p *Pool) checkReady() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if err := p.checkChain(); err != nil {
+		return err
+	}
 	cause := errors.New("the pool has no endpoint that takes transfers")
 	for _, target := range p.nodes {
 		if target.stream != nil || target.isLearned {

@@ -13,6 +13,7 @@ const (
 	CodeForbidden        = "forbidden"          // 403
 	CodeNotFound         = "not_found"          // 404
 	CodeMethodNotAllowed = "method_not_allowed" // 405
+	CodeChainReplaced    = "chain_replaced"     // 409
 	CodePruned           = "pruned"             // 410
 	CodeTooLarge         = "too_large"          // 413
 	CodeUnknownAccount   = "unknown_account"    // 422 in a transfer, 404 in a read
@@ -41,6 +42,11 @@ type Error struct {
 
 func (e *Error) Error() string {
 	return fmt.Sprintf("%s (HTTP %d, %s)", e.Message, e.StatusCode, e.Code)
+}
+
+// Is makes errors.Is match CodeChainReplaced with ErrChainReplaced.
+func (e *Error) Is(target error) bool {
+	return target == ErrChainReplaced && e.Code == CodeChainReplaced
 }
 
 // HasCode reports whether err is or wraps an *Error with this code.

@@ -13,6 +13,7 @@ type Roster struct {
 	GenesisHash    string   `json:"genesis_hash"`
 	Members        []Member `json:"members"`
 	AcceptedHeight uint64   `json:"accepted_height"`
+	ChainView
 }
 
 // Member is one validator of a Roster.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -47,8 +46,11 @@ type PoolOptions struct {
 	PreferredSite string
 	// FixedEndpoints keeps the Pool from learning further nodes from GET /v1/network.
 	FixedEndpoints bool
-	// MinEpoch is the network's last epoch that the caller knows of. The Pool ignores the outcomes from a node that
-	// does not serve and is in an earlier epoch than MinEpoch, or than another node: a recovery may have dropped them.
+	// Tracker holds the position of the Pool's answers. The default is a new one, which GetTracker returns.
+	Tracker *PositionTracker
+	// MinEpoch is not needed.
+	//
+	// Deprecated: The Pool takes no outcome from a stalled node, in any epoch.
 	MinEpoch uint32
 	// HTTPClient carries the streams, so it must have no Timeout. The default uses no proxy.
 	HTTPClient *http.Client
@@ -67,7 +69,7 @@ type Answer struct {
 	FirstNode  string
 	LastSentAt time.Time
 	// Err is an *Error if more than half of the Pool's nodes have called the transfer invalid, and every
-	// send was refused. Otherwise it matches ErrPoolClosed or ErrOutcomeUnknown, and the transfer may still take effect.
+	// send was refused. Otherwise it matches ErrPoolClosed, ErrOutcomeUnknown or ErrChainReplaced, and the transfer may still take effect.
 	Err error
 }
 
@@ -91,7 +93,7 @@ type PoolStats struct {
 // A transfer without an answer after its timeout is sent through another node, and the first final
 // answer counts. The timeout is twice the recent median latency, and doubles from the second resend on.
 // It ends early if the node goes silent or reports that it is not serving. Resends have a budget, so a
-// slow network does not get more work. The Pool never gives up: only Close ends the wait.
+// slow network does not get more work. The Pool never gives up: only Close and ErrChainReplaced end the wait.
 //
 // Its clock is the time since its creation. dispatch.go chooses a node for each transfer,
 // timeouts.go decides the resends, and endpoints.go follows the network's membership.
@@ -124,6 +126,7 @@ type Pool struct {
 	timeoutState
 	// highestPositions has the latest position that a node has reported, by genesis hash.
 	highestPositions map[string]chainPosition
+	refutation       refutation
 
 	// stepTimer calls step at stepAt, which also examines the streams if checkAt has passed.
 	stepTimer       *time.Timer
@@ -153,6 +156,7 @@ func NewPool(endpoints []Endpoint, options PoolOptions) (*Pool, error) {
 func newIdlePool(options PoolOptions) (*Pool, error) {
 	options.MaxOutstanding = cmp.Or(options.MaxOutstanding, defaultMaxOutstanding)
 	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
+	options.Tracker = cmp.Or(options.Tracker, new(PositionTracker))
 	// Each request has a connection of its own, so that a load balancer chooses a node for it.
 	options.HTTPClient = cmp.Or(options.HTTPClient, httpclient.New(&http.Transport{DisableKeepAlives: true, DisableCompression: true}))
 	if options.MaxOutstanding < 0 || options.SilenceTimeout <= heartbeatInterval {
@@ -182,8 +186,13 @@ func (p *Pool) runSteps() {
 		}
 		p.mutex.Lock()
 		p.takeSubmissions()
+		runCallbacks := func() {}
+		if err := p.checkChain(); err != nil {
+			runCallbacks = p.endOutstanding(err)
+		}
 		p.step(p.getTime())
 		p.mutex.Unlock()
+		runCallbacks()
 	}
 }
 
@@ -268,6 +277,9 @@ func (p *Pool) SubmitAndWait(ctx context.Context, transfer Transfer) (Answer, er
 	}
 }
 
+// GetTracker returns PoolOptions.Tracker, or its default.
+func (p *Pool) GetTracker() *PositionTracker { return p.options.Tracker }
+
 // GetStats returns the Pool's current state and counters.
 func (p *Pool) GetStats() PoolStats {
 	p.mutex.Lock()
@@ -293,10 +305,7 @@ func (p *Pool) Close() {
 	p.workers.Wait()
 
 	p.mutex.Lock()
-	outstanding := slices.Concat(p.backlog.takeAll(), p.urgent, p.timers)
-	p.urgent, p.timers, p.stats.Outstanding = nil, nil, 0
+	runCallbacks := p.endOutstanding(ErrPoolClosed)
 	p.mutex.Unlock()
-	for _, entry := range outstanding {
-		entry.callback(Answer{Attempts: entry.attempts, Err: ErrPoolClosed})
-	}
+	runCallbacks()
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -34,6 +35,10 @@ type stream struct {
 	readOffset int
 	// hasResponse says that the response's header has arrived.
 	hasResponse atomic.Bool
+
+	// request and position, that of the last answer, belong to the goroutine that calls run.
+	request  trackedRequest
+	position Position
 
 	// The first heartbeat sets nodeIdentity and version. Behind a load balancer, nodeName is not node.Name.
 	nodeIdentity
@@ -76,11 +81,16 @@ func (s *stream) run() (err error) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.removeStream(s, p.getTime())
+		if apiError, ok := errors.AsType[*Error](err); ok && apiError.Code == CodeChainReplaced {
+			p.recordRefutation(s, apiError)
+		}
 	}()
 	connectTimer := time.AfterFunc(connectTimeout, func() { s.cancel(errConnectTimeout) })
 	defer connectTimer.Stop()
 	// The Pool's own probes show often enough that an idle node is alive.
-	response, err := p.newClient(s.node.URL).sendRequest(s.ctx, http.MethodPost, streamPath, url.Values{"idle_heartbeat": {"60s"}}, s)
+	nodeClient, query := p.newClient(s.node.URL), url.Values{"idle_heartbeat": {"60s"}}
+	s.request = nodeClient.beginRequest(http.MethodPost, query)
+	response, err := nodeClient.sendRequest(s.ctx, http.MethodPost, streamPath, query, s)
 	if err != nil {
 		return err
 	}
@@ -108,7 +118,7 @@ func (s *stream) run() (err error) {
 }
 
 func (p *Pool) newClient(nodeURL string) *Client {
-	return New(nodeURL).WithHTTPClient(p.options.HTTPClient)
+	return New(nodeURL).WithHTTPClient(p.options.HTTPClient).WithTracker(p.options.Tracker)
 }
 
 // addStream puts s into use, unless its endpoint has a stream to the same node already.

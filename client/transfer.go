@@ -116,6 +116,9 @@ const (
 // its account has used more of the lower nonces.
 const ReasonAwaitingNonces = "awaiting_earlier_nonces"
 
+// ReasonUnconfirmed is the Result.Reason of the pending result that a Client returns for a stalled node's outcome.
+const ReasonUnconfirmed = "unconfirmed"
+
 // Result is what one node knows about one transfer.
 type Result struct {
 	ID             string `json:"id,omitempty" doc:"Transfer ID. Absent only for an invalid line of a stream."`
@@ -126,24 +129,42 @@ type Result struct {
 	WinnerID       string `json:"winner_id,omitempty" doc:"For nonce_conflict, the ID of the transfer that used the nonce."`
 	Message        string `json:"message,omitempty" doc:"If refused, or pending with a reason, the cause in English."`
 	AcceptedHeight uint64 `json:"accepted_height"`
+	ChainView
 }
 
-// IsFinal reports whether the transfer is accepted or rejected.
-func (r Result) IsFinal() bool { return r.Status == StatusAccepted || r.Status == StatusRejected }
+// IsFinal reports whether the transfer is accepted or rejected, by a confirmed answer.
+func (r Result) IsFinal() bool {
+	return !bool(r.Unconfirmed) && (r.Status == StatusAccepted || r.Status == StatusRejected)
+}
+
+func (r Result) hasOutcome() bool {
+	return r.Status == StatusAccepted || r.Status == StatusRejected || r.Status == StatusPruned
+}
+
+// withholdUnconfirmed makes an unconfirmed outcome pending, for callers that read only Status.
+func (r *Result) withholdUnconfirmed() {
+	if bool(r.Unconfirmed) && r.hasOutcome() {
+		*r = Result{
+			ID: r.ID, Status: StatusPending, Reason: ReasonUnconfirmed, AlreadyKnown: r.AlreadyKnown, AcceptedHeight: r.AcceptedHeight, ChainView: r.ChainView,
+			Message: fmt.Sprintf("the transfer is %s on the chain of this stalled node, which a recovery may have replaced; ask a serving node", r.Status),
+		}
+	}
+}
 
 // StreamVersion is the version of the transfer stream. Version 2 added age_ms. Version 1 has no number.
 const StreamVersion = 2
 
 // StreamEvent is one line of the response of POST /v1/transfers/stream: an answer or a heartbeat.
 type StreamEvent struct {
-	Index          uint64  `json:"index,omitempty" doc:"In an answer, the number of its transfer in the request, counted from 1."`
-	Result         *Result `json:"result,omitempty" doc:"Present in an answer. Never pending."`
-	RetryAfterMs   int64   `json:"retry_after_ms,omitempty" doc:"In a refusal for lack of capacity, how long to send nothing to this node."`
-	AccountOnly    bool    `json:"account_only,omitempty" doc:"With retry_after_ms, true if the node may still have room for the transfers of other accounts."`
-	Health         string  `json:"health,omitempty" doc:"Present in a heartbeat."`
-	Node           string  `json:"node,omitempty" doc:"The node's name. Present in the first heartbeat."`
-	Version        int     `json:"version,omitempty" doc:"The version of the stream's format. Present in the first heartbeat."`
-	GenesisHash    string  `json:"genesis_hash,omitempty" doc:"Present in the first heartbeat."`
-	Epoch          uint32  `json:"epoch,omitempty" doc:"Number of operator recoveries up to accepted_height."`
-	AcceptedHeight uint64  `json:"accepted_height"`
+	Index          uint64   `json:"index,omitempty" doc:"In an answer, the number of its transfer in the request, counted from 1."`
+	Result         *Result  `json:"result,omitempty" doc:"Present in an answer. Never pending."`
+	RetryAfterMs   int64    `json:"retry_after_ms,omitempty" doc:"In a refusal for lack of capacity, how long to send nothing to this node."`
+	AccountOnly    bool     `json:"account_only,omitempty" doc:"With retry_after_ms, true if the node may still have room for the transfers of other accounts."`
+	Health         string   `json:"health,omitempty" doc:"Present in a heartbeat."`
+	Node           string   `json:"node,omitempty" doc:"The node's name. Present in the first heartbeat."`
+	Version        int      `json:"version,omitempty" doc:"The version of the stream's format. Present in the first heartbeat."`
+	GenesisHash    string   `json:"genesis_hash,omitempty" doc:"Present in the first heartbeat."`
+	Epoch          uint32   `json:"epoch,omitempty" doc:"Epoch of the block at accepted_height."`
+	AcceptedHeight uint64   `json:"accepted_height"`
+	Position       Position `json:"position,omitzero" doc:"The position of this answer and of those after it. Present in the first answer after it has changed."`
 }

@@ -7,6 +7,7 @@ type Account struct {
 	NextNonce      uint64 `json:"next_nonce,string" doc:"The highest used nonce plus one, or 0. It ignores pending transfers."`
 	PublicKey      string `json:"public_key" doc:"Ed25519 public key, in hexadecimal."`
 	AcceptedHeight uint64 `json:"accepted_height"`
+	ChainView
 }
 
 // AccountPage is the state of consecutive accounts, all at AcceptedHeight.
@@ -15,6 +16,7 @@ type AccountPage struct {
 	Balances       []string `json:"balances" doc:"Decimal strings, one for each account."`
 	NextNonces     []string `json:"next_nonces" doc:"Decimal strings, one for each account."`
 	AcceptedHeight uint64   `json:"accepted_height"`
+	ChainView
 }
 
 // Supply is the sum of all balances at AcceptedHeight.
@@ -23,6 +25,7 @@ type Supply struct {
 	GenesisTotal   string `json:"genesis_total" doc:"Sum of the opening balances, as a decimal string."`
 	AccountCount   int    `json:"account_count"`
 	AcceptedHeight uint64 `json:"accepted_height"`
+	ChainView
 }
 
 // BlockHeader is the part of a block that does not depend on its number of transfers. Its hashes
@@ -31,7 +34,7 @@ type BlockHeader struct {
 	ID             string `json:"id"`
 	ParentID       string `json:"parent_id" doc:"ID of the previous block, or the genesis hash at height 1."`
 	Height         uint64 `json:"height"`
-	Epoch          uint32 `json:"epoch" doc:"Number of operator recoveries before this block."`
+	Epoch          uint32 `json:"epoch" doc:"0, or the number that the last recovery or restore before this block chose. It only grows."`
 	RuleVersion    uint8  `json:"rule_version" doc:"Version of the rules under which the block was executed."`
 	Format         uint8  `json:"format" doc:"Version of the block's encoding. Blocks of format 0 hold no references."`
 	Proposer       string `json:"proposer" doc:"The proposer's validator ID."`
@@ -40,6 +43,8 @@ type BlockHeader struct {
 	Digest         string `json:"digest" doc:"Execution digest after this block. Under rule version 1, the one at height minus parameters.depth."`
 	SnapshotHash   string `json:"snapshot_hash,omitempty"`
 	AcceptedHeight uint64 `json:"accepted_height"`
+	// ChainView has the position of this block.
+	ChainView
 }
 
 // Block is an accepted block with the outcome of each of its transfers.
@@ -76,6 +81,7 @@ type Network struct {
 	Parameters     Parameters `json:"parameters"`
 	Endpoints      []Endpoint `json:"endpoints" doc:"Some nodes that this node considers live."`
 	AcceptedHeight uint64     `json:"accepted_height"`
+	ChainView
 }
 
 // Parameters are the protocol settings that the network runs with. The genesis fixes them.
@@ -134,8 +140,9 @@ type Status struct {
 	AcceptedBlockID string `json:"accepted_block_id"`
 	Digest          string `json:"digest" doc:"Execution digest at accepted_height."`
 	LagMs           int64  `json:"lag_ms" doc:"How long ago a peer first reported a height that this node lacks."`
+	ChainView
 
-	Epoch *uint32     `json:"epoch,omitempty" doc:"Number of operator recoveries before the accepted block. Releases 1 and 2 omit it."`
+	Epoch *uint32     `json:"epoch,omitempty" doc:"Epoch of the accepted block."`
 	Rules *RuleStatus `json:"rules,omitempty" doc:"Absent until the node has loaded its state."`
 
 	Member     bool     `json:"member" doc:"Whether the node is in the roster."`

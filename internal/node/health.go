@@ -50,6 +50,8 @@ type healthReport struct {
 	progress statesync.Progress
 }
 
+func (r *healthReport) isConfirmed() bool { return r.servesReads && r.engine.IsConfirmed }
+
 // healthMonitor holds the current report and the observations that outlast a driver.
 type healthMonitor struct {
 	bootClock     clock.BootClock
@@ -117,7 +119,10 @@ func (h *healthMonitor) updateReport(change func(*healthReport)) {
 	if report.servesReads {
 		h.firstServedAtUnixMs.CompareAndSwap(0, time.Now().UnixMilli())
 	}
-	state := api.State{AcceptedHeight: report.head.Height, Epoch: report.head.Epoch, Health: string(report.health), Reason: report.reason, ServesReads: report.servesReads}
+	state := api.State{
+		AcceptedHeight: report.head.Height, BlockID: report.head.BlockID, Epoch: report.head.Epoch,
+		Health: string(report.health), Reason: report.reason, ServesReads: report.servesReads, IsConfirmed: report.isConfirmed(),
+	}
 	h.server.PublishState(state)
 	h.mutex.Unlock()
 	if state.Health != string(previous) {

@@ -51,7 +51,9 @@ func (n *Node) GetStatus() client.Status {
 	status.MemoryBytes, status.PeakMemoryBytes = readResidentBytes()
 	if !report.head.BlockID.IsZero() {
 		status.AcceptedBlockID, status.Digest = report.head.BlockID.String(), report.head.digest.String()
+		status.Position = client.Position{Height: report.head.Height, BlockID: status.AcceptedBlockID, Epoch: report.head.Epoch}
 	}
+	status.Unconfirmed = client.NegatedBool(!report.isConfirmed())
 	maps.Copy(status.Counters, n.server.GetCounters())
 	if last := n.health.lastSuspension.Load(); last != nil {
 		status.Counters["last_suspension_begin_unix_ms"] = uint64(last.begin.UnixMilli())

@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 )
 
 // The errors of a Backend. It may wrap them. Any other error is answered with HTTP 500.
@@ -57,6 +58,8 @@ type Backend interface {
 	StoresBlock(height uint64) bool
 	// ReadHeader is ReadBlock for the header and the block's ID only.
 	ReadHeader(height uint64) (chain.Header, chain.Hash, error)
+	// CheckAncestry decides whether the accepted chain has blockID at height. ancestry.Unknown has an error that says why.
+	CheckAncestry(ctx context.Context, height uint64, blockID chain.Hash) (ancestry.Verdict, error)
 
 	// RefreshState publishes another State if the last one is out of date, as after a pause of the
 	// process. The Server calls it before it relies on the State's health.
@@ -110,8 +113,11 @@ type Ledger interface {
 type State struct {
 	// AcceptedHeight is the durable height. The Backend can read every block up to it.
 	AcceptedHeight uint64
-	// Epoch is that of the block at AcceptedHeight.
-	Epoch uint32
+	// BlockID and Epoch are those of the block at AcceptedHeight.
+	BlockID chain.Hash
+	Epoch   uint32
+	// IsConfirmed is false while the node is stalled, whatever else its Health reports.
+	IsConfirmed bool
 	// Health is one of the client.Health constants, and Reason explains any but HealthServing.
 	Health, Reason string
 	// ServesReads is false while the node is catching up or has diverged. Reads and submissions

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -71,11 +72,14 @@ func (s *Server) readBlock(height uint64, hasSignatures bool) (client.Block, err
 }
 
 func (s *Server) describeHeader(header chain.Header, id chain.Hash) client.BlockHeader {
+	state := s.getState()
 	described := client.BlockHeader{
 		ID: id.String(), ParentID: header.Parent.String(), Height: header.Height, Epoch: header.Epoch, RuleVersion: uint8(header.Rules),
-		Proposer: header.Proposer.String(), Digest: header.Digest.String(), AcceptedHeight: s.getState().AcceptedHeight,
 		ProposerName: s.findProposerName(header.Proposer), TimeUnixMs: header.TimeMs, Format: uint8(header.Format),
+		Proposer: header.Proposer.String(), Digest: header.Digest.String(), AcceptedHeight: state.AcceptedHeight,
 	}
+	described.Position = client.Position{Height: header.Height, BlockID: described.ID, Epoch: header.Epoch}
+	described.Unconfirmed = client.NegatedBool(!state.IsConfirmed)
 	if !header.SnapshotHash.IsZero() {
 		described.SnapshotHash = header.SnapshotHash.String()
 	}
@@ -131,7 +135,8 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	if _, err := s.admitRead(ctx, blocks.minHeight); err != nil {
+	admitted, err := s.admitRequest(ctx, blocks.minHeight, request.URL.Query().Get("position"))
+	if err != nil {
 		return err
 	}
 	held, err := s.blockStreams.acquireWeighted(ctx, 1, func() {
@@ -161,6 +166,7 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 		var line any
 		if held, err = s.exchangeStreamSlot(ctx, held, height); err == nil {
 			line, err = s.readBlockLine(ctx, height, blocks.headersOnly)
+			err = cmp.Or(err, checkEpoch(s.getState().State, admitted.Epoch))
 		}
 		if err == nil {
 			line, err = s.encodeLargeRead(ctx, line)

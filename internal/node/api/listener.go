@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 )
@@ -13,6 +14,15 @@ type connection struct {
 	// turnSize is how many transfers it may check in one turn of the checkBudget. It grows with the
 	// valid ones, so a connection that is new or wastes its turns takes little from the others.
 	turnSize int
+}
+
+// CloseWrite lets net/http half-close the connection after an error response, so that the unread rest of
+// the request does not cause a reset that discards the response.
+func (c *connection) CloseWrite() error {
+	if halfCloser, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return halfCloser.CloseWrite()
+	}
+	return errors.ErrUnsupported
 }
 
 type connectionKey struct{}

@@ -50,6 +50,11 @@ func describeQuery(name, valueType, description string) *huma.Param {
 	return &huma.Param{Name: name, In: "query", Description: description, Schema: &huma.Schema{Type: valueType}}
 }
 
+func describePosition() *huma.Param {
+	field, _ := reflect.TypeFor[ReadParameters]().FieldByName("Position")
+	return describeQuery(field.Tag.Get("query"), huma.TypeString, field.Tag.Get("doc"))
+}
+
 func describeContent(contentType string, schema *huma.Schema) map[string]*huma.MediaType {
 	return map[string]*huma.MediaType{contentType: {Schema: schema}}
 }
@@ -71,7 +76,7 @@ func describePostTransfers(schemas huma.Registry) *huma.Operation {
 		Description: "If one member of a batch is invalid, none is submitted, and the error has its index. " +
 			"If the node refuses or abandons some members, the 429 or 503 error has one result for each, and those that are pending may still take effect. " +
 			"Resubmission is always safe.",
-		Parameters:  []*huma.Param{describeQuery("wait", huma.TypeString, "How long to wait for the decisions, such as 2s or 500ms. At most 30s; the default is 0s.")},
+		Parameters:  []*huma.Param{describeQuery("wait", huma.TypeString, "How long to wait for the decisions, such as 2s or 500ms. At most 30s; the default is 0s."), describePosition()},
 		RequestBody: &huma.RequestBody{Required: true, Content: describeContent(jsonType, describeOneOrBatch(getSchema[client.Transfer](schemas)))},
 		Responses:   describeResponses(schemas, "One result, or one for each member of the batch, in order.", jsonType, describeOneOrBatch(getSchema[client.Result](schemas))),
 	}
@@ -82,7 +87,7 @@ func describeStreamTransfers(schemas huma.Registry) *huma.Operation {
 		Method: http.MethodPost, Path: "/v1/transfers/stream", OperationID: "streamTransfers", Summary: "Submit transfers on a full-duplex stream.",
 		Description: "The request has one transfer a line, and a blank line asks for a heartbeat. Each transfer gets one answer, as soon as it is decided or refused. " +
 			"The response is never silent for more than 100 ms while an answer is due, or idle_heartbeat otherwise. If it ends, the unanswered transfers may still take effect.",
-		Parameters:  []*huma.Param{describeQuery("idle_heartbeat", huma.TypeString, "Time between heartbeats while no answer is due, from 1s (the default) to 60s.")},
+		Parameters:  []*huma.Param{describeQuery("idle_heartbeat", huma.TypeString, "Time between heartbeats while no answer is due, from 1s (the default) to 60s."), describePosition()},
 		RequestBody: &huma.RequestBody{Required: true, Content: describeContent(ndjsonType, getSchema[client.Transfer](schemas))},
 		Responses:   describeResponses(schemas, "One event a line.", ndjsonType, getSchema[client.StreamEvent](schemas)),
 	}
@@ -95,6 +100,7 @@ func describeStreamBlocks(schemas huma.Registry) *huma.Operation {
 		describeQuery("to", huma.TypeInteger, "Last height. Without it, the stream has no end."),
 		describeQuery("headers_only", huma.TypeBoolean, "Omit transfers and roster changes."),
 		describeQuery("min_height", huma.TypeInteger, "Wait up to 2 s for this accepted height, then answer 503."),
+		describePosition(),
 	}
 	operation.Responses = describeResponses(schemas, "One block or header a line. If the node ends the stream early, the last line is an error.", ndjsonType,
 		&huma.Schema{OneOf: []*huma.Schema{getSchema[client.Block](schemas), getSchema[client.BlockHeader](schemas), getSchema[apiError](schemas)}})

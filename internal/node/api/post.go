@@ -21,10 +21,10 @@ func (s *Server) postTransfers(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	if err := s.admitSubmission(); err != nil {
+	u, err := s.admitSubmitter(request)
+	if err != nil {
 		return err
 	}
-	u := s.newSubmitter(request)
 	defer u.close()
 	waiters, isBatch, err := u.readWaiters(writer, request)
 	if err != nil {
@@ -33,6 +33,10 @@ func (s *Server) postTransfers(writer http.ResponseWriter, request *http.Request
 	}
 	u.submitTransfers(waiters)
 	results, failure := u.collectResults(waiters, wait)
+	view := u.getChainView(s.getCurrentState().State)
+	for index := range results {
+		results[index].ChainView = view
+	}
 	switch {
 	case failure != nil:
 		// One error may be shared between requests, so the response is a copy.

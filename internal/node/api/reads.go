@@ -16,9 +16,10 @@ import (
 // ReadParameters are the query parameters of every read. huma requires an exported embedded type.
 type ReadParameters struct {
 	MinHeight uint64 `query:"min_height" doc:"Wait up to 2 s for this accepted height, then answer 503."`
+	Position  string `query:"position" doc:"The position of the latest confirmed answer that the client got. 409 chain_replaced means that the chain no longer has that block, and 503 that this node cannot tell."`
 }
 
-func (p *ReadParameters) getMinHeight() uint64 { return p.MinHeight }
+func (p *ReadParameters) getReadParameters() *ReadParameters { return p }
 
 type transferInput struct {
 	ReadParameters

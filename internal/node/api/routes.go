@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -70,16 +71,22 @@ func (s *Server) buildConfig() huma.Config {
 
 type readInput[I any] interface {
 	*I
-	getMinHeight() uint64
+	getReadParameters() *ReadParameters
 }
 
-// registerRead adds a read that runs only once the node has caught up and reached min_height. If
+type readOutput[O any] interface {
+	*O
+	SetChainView(client.ChainView)
+}
+
+// registerRead adds a read that runs only once the node has caught up, and has min_height and the position. If
 // limit is not nil, the read holds one of its slots until the response is written.
-func registerRead[I, O any, P readInput[I]](s *Server, api huma.API, limit *concurrencyLimit,
+func registerRead[I, O any, P readInput[I], Q readOutput[O]](s *Server, api huma.API, limit *concurrencyLimit,
 	read func(context.Context, State, P) (O, error), operation huma.Operation,
 ) {
 	huma.Register(api, operation, func(ctx context.Context, input *I) (*response[O], error) {
-		state, err := s.admitRead(ctx, P(input).getMinHeight())
+		parameters := P(input).getReadParameters()
+		state, err := s.admitRequest(ctx, parameters.MinHeight, parameters.Position)
 		if err != nil {
 			return nil, err
 		}
@@ -91,8 +98,12 @@ func registerRead[I, O any, P readInput[I]](s *Server, api huma.API, limit *conc
 			defer held.setIdle(true) // The rest is the client's reading.
 		}
 		body, err := read(ctx, state, input)
-		if err != nil {
+		latest := s.getState().State // It has every block that the read reflects.
+		if err := cmp.Or(checkEpoch(latest, state.Epoch), err); err != nil {
 			return nil, s.convertError(err)
+		}
+		if _, hasOwnPosition := any(&body).(*client.Block); !hasOwnPosition {
+			Q(&body).SetChainView(latest.getChainView())
 		}
 		return &response[O]{body}, nil
 	})

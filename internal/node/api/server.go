@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
 	"runtime"
 	"strconv"
 	"sync"
@@ -45,6 +44,8 @@ type Server struct {
 	backend Backend
 	logger  *slog.Logger
 	router  *http.ServeMux
+	// queryParameters has the names that each pattern of router takes.
+	queryParameters map[string][]string
 
 	genesis           *chain.Genesis
 	findValidatorName func(chain.ValidatorID) string
@@ -163,27 +164,13 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	defer held.setIdle(true)
 	writer.Header().Set("Accepted-Height", strconv.FormatUint(s.getState().AcceptedHeight, 10))
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	if err := checkQuery(request.URL.RawQuery); err != nil {
+	if err := s.checkQuery(request); err != nil {
 		// A transfer stream's body has no end for net/http to wait for.
 		writer.Header().Set("Connection", "close")
 		s.writeError(writer, err)
 		return
 	}
 	s.router.ServeHTTP(writer, request)
-}
-
-// checkQuery refuses a query of which net/url would ignore a part, such as a second min_height.
-func checkQuery(text string) error {
-	query, err := url.ParseQuery(text)
-	if err != nil {
-		return newMalformedError("invalid query: %.200v", err)
-	}
-	for name, values := range query {
-		if len(values) > 1 {
-			return newMalformedError("query parameter %.40q is repeated", name)
-		}
-	}
-	return nil
 }
 
 func (s *Server) getState() *publishedState { return s.state.Load() }
@@ -197,12 +184,17 @@ func (s *Server) getCurrentState() *publishedState {
 // waitForHeight returns the State once it has reached height. It fails if the node does not serve
 // reads, or if ctx ends first.
 func (s *Server) waitForHeight(ctx context.Context, height uint64) (State, error) {
+	return s.waitForHeightUnless(ctx, height, func(State) bool { return false })
+}
+
+// waitForHeightUnless is waitForHeight, and also returns a lower State for which isSufficient holds.
+func (s *Server) waitForHeightUnless(ctx context.Context, height uint64, isSufficient func(State) bool) (State, error) {
 	for {
 		state := s.getCurrentState()
 		if !state.ServesReads {
 			return State{}, newUnavailableError(state.State)
 		}
-		if state.AcceptedHeight >= height {
+		if state.AcceptedHeight >= height || isSufficient(state.State) {
 			return state.State, nil
 		}
 		select {
@@ -214,17 +206,10 @@ func (s *Server) waitForHeight(ctx context.Context, height uint64) (State, error
 	}
 }
 
-// admitRead returns the State in which a read with this min_height may run.
-func (s *Server) admitRead(ctx context.Context, minHeight uint64) (State, error) {
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	return s.waitForHeight(ctx, minHeight)
-}
-
-// admitSubmission fails unless the node takes new transfers. A stalled or lagging node takes them.
-func (s *Server) admitSubmission() error {
-	if state := s.getCurrentState(); !state.ServesReads || state.Health == client.HealthDraining {
-		return newUnavailableError(state.State)
+// checkTakesTransfers fails unless the node takes new transfers. A stalled or lagging node takes them.
+func checkTakesTransfers(state State) error {
+	if !state.ServesReads || state.Health == client.HealthDraining {
+		return newUnavailableError(state)
 	}
 	return nil
 }

@@ -31,10 +31,11 @@ type transferStream struct {
 	// written gets a value after each write.
 	written chan struct{}
 
-	// lineCount and isSkippingLine belong to the reader, and reportedHealth to the writer.
-	lineCount      uint64
-	isSkippingLine bool
-	reportedHealth string
+	// lineCount and isSkippingLine belong to the reader, and the others to the writer.
+	lineCount        uint64
+	isSkippingLine   bool
+	reportedHealth   string
+	reportedPosition client.Position
 }
 
 func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Request) error {
@@ -50,10 +51,11 @@ func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	if err := s.admitSubmission(); err != nil {
+	admitted, err := s.admitSubmitter(request)
+	if err != nil {
 		return err
 	}
-	t := &transferStream{submitter: s.newSubmitter(request), idleInterval: idleInterval, written: make(chan struct{}, 1)}
+	t := &transferStream{submitter: admitted, idleInterval: idleInterval, written: make(chan struct{}, 1)}
 	t.isStream = true
 	defer t.close()
 	if t.slot, err = s.transferStreams.acquire(t.ctx); err != nil {
@@ -215,6 +217,9 @@ func (t *transferStream) resetHeartbeatTimer() {
 // may still take effect, which only the end of the stream tells a client.
 func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) bool {
 	state := t.server.getCurrentState()
+	if state.Epoch != t.epoch {
+		return false // The position of a new stream is checked against the new chain.
+	}
 	if withHeartbeat || state.Health != t.reportedHealth {
 		heartbeat := client.StreamEvent{Health: state.Health, Epoch: state.Epoch, AcceptedHeight: state.AcceptedHeight}
 		if t.reportedHealth == "" {
@@ -225,9 +230,10 @@ func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) boo
 	} else if len(answers) == 0 {
 		return true
 	}
-	isAnyAbandoned := false
+	isAnyAbandoned, view := false, t.getChainView(state.State)
 	for _, w := range answers {
 		result, failure := t.server.buildResult(w)
+		result.Unconfirmed = view.Unconfirmed
 		event := client.StreamEvent{Index: w.index, Result: &result, Epoch: state.Epoch, AcceptedHeight: result.AcceptedHeight}
 		switch {
 		case failure == nil:
@@ -238,6 +244,9 @@ func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) boo
 			event.RetryAfterMs, event.AccountOnly = streamRetryAfter.Milliseconds(), w.wasSettled || errors.Is(w.err, ErrAccountFull)
 		case failure.StatusCode < http.StatusInternalServerError:
 			result.ID = "" // The line is not a valid transfer.
+		}
+		if view.Position != t.reportedPosition {
+			event.Position, t.reportedPosition = view.Position, view.Position
 		}
 		t.output.writeLine(&event)
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -20,6 +21,8 @@ type submitter struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	workers    sync.WaitGroup
+	// epoch is the one in which the position of the request was proven.
+	epoch uint32
 	// invalidCount is the number of invalid transfers since the last delayForInvalid.
 	invalidCount int
 	// resultSlot, unless nil, is held until close. evicted is closed when another request needs it.
@@ -43,10 +46,17 @@ type lookupQueue struct {
 var errLookupQueueFull = newError(http.StatusTooManyRequests, client.CodeOverloaded,
 	"the nonce is settled, and this stream has its share of the queued look-ups; send the transfer again later")
 
-// newSubmitter returns a submitter for request. The caller must call close.
-func (s *Server) newSubmitter(request *http.Request) *submitter {
+// admitSubmitter returns a submitter for request, if the node takes transfers and has its position. The caller must call close.
+func (s *Server) admitSubmitter(request *http.Request) (*submitter, error) {
+	if err := checkTakesTransfers(s.getCurrentState().State); err != nil {
+		return nil, err
+	}
+	state, err := s.admitRequest(request.Context(), 0, request.URL.Query().Get("position"))
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(request.Context())
-	return &submitter{server: s, connection: getConnection(ctx), target: newSubscriber(), ctx: ctx, cancel: cancel}
+	return &submitter{server: s, connection: getConnection(ctx), target: newSubscriber(), ctx: ctx, cancel: cancel, epoch: state.Epoch}, nil
 }
 
 func (u *submitter) close() {
@@ -88,15 +98,16 @@ func (u *submitter) submitTransfers(waiters []*waiter) {
 		return
 	}
 	s.counters.submitted.Add(uint64(len(waiters)))
-	failures := s.callSubmit(waiters)
+	failures := s.callSubmit(waiters, u.epoch)
 	u.connection.recordAdmission(failures)
 	if settled := s.waiters.confirmWaiters(waiters, failures); len(settled) > 0 {
 		u.startLookups(settled)
 	}
 }
 
-func (s *Server) callSubmit(waiters []*waiter) []error {
-	if err := s.admitSubmission(); err != nil {
+func (s *Server) callSubmit(waiters []*waiter, admittedEpoch uint32) []error {
+	state := s.getCurrentState().State
+	if err := cmp.Or(checkTakesTransfers(state), checkEpoch(state, admittedEpoch)); err != nil {
 		return slices.Repeat([]error{err}, len(waiters))
 	}
 	submissions, now := make([]Submission, len(waiters)), time.Now()

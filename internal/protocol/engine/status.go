@@ -34,6 +34,8 @@ type Status struct {
 	Reason string
 	// ServesReads is false until the node has caught up. Reads and submissions are refused meanwhile.
 	ServesReads bool
+	// IsConfirmed is false during a stall, also if Health names another problem. A recovery may then have replaced the chain.
+	IsConfirmed bool
 	// Member reports whether the node is in the roster of the next height.
 	Member bool
 	// Voting reports whether the node is a member and casts votes.
@@ -131,6 +133,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 		status.Disagreement = e.findDisagreement()
 	}
 	status.Health, status.Reason = e.judgeHealth(now, &status)
+	status.IsConfirmed = idleTime <= stallTimeout && e.peers.HasQuorum()
 	return status
 }
 

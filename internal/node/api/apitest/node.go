@@ -11,6 +11,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/payments/ledger"
 )
@@ -33,10 +34,11 @@ type Node struct {
 	isFrozen bool
 	pool     []chain.Transfer
 	// ages has one entry for each transfer of pool.
-	ages         map[chain.Payment]time.Duration
-	isCutOff     bool
-	lookupError  error
-	poolCapacity int
+	ages          map[chain.Payment]time.Duration
+	isCutOff      bool
+	lookupError   error
+	ancestryError error
+	poolCapacity  int
 }
 
 func startNode(network *Network, name string) *Node {
@@ -116,6 +118,9 @@ func (n *Node) SetCutOff(isCutOff bool) { n.update(func() { n.isCutOff = isCutOf
 // SetLookupError makes FindNonceUse, ReadBlock and ReadHeader fail with err, unless it is nil.
 func (n *Node) SetLookupError(err error) { n.update(func() { n.lookupError = err }) }
 
+// SetAncestryError makes CheckAncestry return ancestry.Unknown and err, unless it is nil.
+func (n *Node) SetAncestryError(err error) { n.update(func() { n.ancestryError = err }) }
+
 // SetPoolCapacity sets the number of pending transfers at which Submit refuses.
 func (n *Node) SetPoolCapacity(capacity int) { n.update(func() { n.poolCapacity = capacity }) }
 
@@ -127,7 +132,8 @@ func (n *Node) update(change func()) {
 
 func (n *Node) publishState() {
 	n.Server.PublishState(api.State{
-		AcceptedHeight: uint64(len(n.network.blocks)), Health: n.health,
+		AcceptedHeight: uint64(len(n.network.blocks)), BlockID: n.network.state.BlockID, Epoch: n.network.state.Epoch,
+		Health: n.health, IsConfirmed: n.health != client.HealthStalled,
 		ServesReads: n.health != client.HealthCatchingUp && n.health != client.HealthDiverged,
 	})
 }
@@ -227,6 +233,27 @@ func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 	return block.Header, block.ID, nil
 }
 
+// CheckAncestry implements api.Backend.
+func (n *Node) CheckAncestry(_ context.Context, height uint64, blockID chain.Hash) (verdict ancestry.Verdict, err error) {
+	n.update(func() {
+		ownID := n.network.Genesis.Hash
+		if height > uint64(len(n.network.blocks)) {
+			err = api.ErrUnavailable
+		} else if err = n.ancestryError; height > 0 {
+			ownID = n.network.blocks[height-1].ID
+		}
+		switch {
+		case err != nil:
+			verdict = ancestry.Unknown
+		case ownID == blockID:
+			verdict = ancestry.Ancestor
+		default:
+			verdict = ancestry.Fork
+		}
+	})
+	return verdict, err
+}
+
 // RefreshState implements api.Backend. The published State is always current.
 func (n *Node) RefreshState() {}
 
@@ -235,8 +262,10 @@ func (n *Node) GetStatus() (status client.Status) {
 	n.update(func() {
 		status = client.Status{
 			Name: n.Name, GenesisHash: n.network.Genesis.Hash.String(), Health: n.health,
-			AcceptedHeight: uint64(len(n.network.blocks)), PendingTransfers: len(n.pool),
+			AcceptedHeight: uint64(len(n.network.blocks)), PendingTransfers: len(n.pool), Epoch: new(n.network.state.Epoch),
 		}
+		status.Position = client.Position{Height: status.AcceptedHeight, BlockID: n.network.state.BlockID.String(), Epoch: n.network.state.Epoch}
+		status.Unconfirmed = n.health == client.HealthStalled
 	})
 	return status
 }
