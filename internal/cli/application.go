@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
@@ -152,12 +153,17 @@ func (a *application) reportError(command *cobra.Command, err error) int {
 	} else if _, ok := errors.AsType[cluster.OptionError](err); ok || !a.parsed {
 		status = exitUsage
 	}
+	document := map[string]any{"exit_status": status}
+	if errors.Is(err, client.ErrChainReplaced) {
+		document["code"], err = client.CodeChainReplaced, fmt.Errorf("%w; %s", err, chainReplacedAdvice)
+	}
+	document["error"] = err.Error()
 	a.reportProgress("%s: %v", command.CommandPath(), err)
 	if status == exitUsage {
 		a.reportProgress("Run '%s --help' for usage.", command.CommandPath())
 	}
 	if a.json && !a.printedResult {
-		_ = a.printResult(map[string]any{"error": err.Error(), "exit_status": status}, "")
+		_ = a.printResult(document, "")
 	}
 	return status
 }

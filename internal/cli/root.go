@@ -34,6 +34,7 @@ var commandGroups = []struct {
 		newExplainCommand,
 		newTransferCommand,
 		newBalanceCommand,
+		newAcknowledgeCommand,
 		newTraceCommand,
 		newLedgerCommand,
 		newKeysCommand,

@@ -151,7 +151,11 @@ func (r balanceResult) format() string {
 	if r.DecimalBalance != "" {
 		balance += " (" + r.DecimalBalance + ")"
 	}
-	return fmt.Sprintf("%s: balance %s, next nonce %d, at height %d\n", subject, balance, r.NextNonce, r.AcceptedHeight)
+	text := fmt.Sprintf("%s: balance %s, next nonce %d, at height %d", subject, balance, r.NextNonce, r.AcceptedHeight)
+	if r.Unconfirmed {
+		text += " (unconfirmed: only stalled nodes answer, and a recovery may have replaced their chain)"
+	}
+	return text + "\n"
 }
 
 // openLedger returns a client of network whose progress is reported on standard error.

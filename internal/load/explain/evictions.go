@@ -49,7 +49,7 @@ func (e *Explainer) readEvictions(ctx context.Context, node inventory.NodeStatus
 	defer cancel()
 	httpClient := inventory.NewHTTPClient(1)
 	defer httpClient.CloseIdleConnections()
-	source, lastHeight := client.New(node.APIURL).WithHTTPClient(httpClient), node.Detail.AcceptedHeight
+	source, lastHeight := client.New(node.APIURL).WithHTTPClient(httpClient).WithoutChainChecks(), node.Detail.AcceptedHeight
 	firstHeight, err := findHeightAt(ctx, source, max(1, node.Detail.HistoryFromHeight), lastHeight, span.beginUnixMs)
 	if err != nil || firstHeight > lastHeight {
 		return err

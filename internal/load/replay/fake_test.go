@@ -20,6 +20,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/operator/cluster"
@@ -110,7 +111,7 @@ func (n *fakeNetwork) addNode() {
 	node.server = api.NewServer(api.Config{
 		Name: node.record.Name, Genesis: n.genesis, Accounts: n.accounts, Verifier: signature.NewVerifier(n.genesis.Hash, n.accounts), Backend: node,
 	})
-	node.server.PublishState(api.State{AcceptedHeight: n.height, Health: client.HealthServing, ServesReads: true})
+	node.server.PublishState(api.State{AcceptedHeight: n.height, Health: client.HealthServing, ServesReads: true, IsConfirmed: true})
 	node.stop = n.runUntilCleanup(func(ctx context.Context) {
 		_ = node.server.Serve(ctx, listener)
 		node.hasExited.Store(true)
@@ -145,7 +146,7 @@ func (n *fakeNetwork) executeBlock(random *rand.Rand) {
 			uses[index] = chain.NonceUse{Payment: transfer.Payment, Height: n.height, Outcome: chain.Accepted}
 		}
 	}
-	state := api.State{AcceptedHeight: n.height, Health: client.HealthServing, ServesReads: true}
+	state := api.State{AcceptedHeight: n.height, Health: client.HealthServing, ServesReads: true, IsConfirmed: true}
 	n.mutex.Unlock()
 	for _, node := range nodes {
 		node.server.PublishState(state)
@@ -367,4 +368,9 @@ func requireEqual[T comparable](t fatalReporter, name string, actual, expected T
 	if actual != expected {
 		t.Fatalf("%s: got %v, expected %v", name, actual, expected)
 	}
+}
+
+// CheckAncestry proves every position, since the network has one chain.
+func (n *fakeNode) CheckAncestry(context.Context, uint64, chain.Hash) (ancestry.Verdict, error) {
+	return ancestry.Ancestor, nil
 }

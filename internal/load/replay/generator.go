@@ -72,6 +72,9 @@ type exchangeResponse struct {
 	// HasBacklog is set if further outcomes wait for the next call.
 	HasBacklog bool             `json:"has_backlog,omitempty"`
 	Stats      client.PoolStats `json:"stats"`
+	// Position covers every outcome so far. IsChainReplaced says that a job has got client.ErrChainReplaced.
+	Position        client.Position `json:"position,omitzero"`
+	IsChainReplaced bool            `json:"is_chain_replaced,omitempty"`
 	// Elapsed is the generator's time since time zero.
 	Elapsed time.Duration `json:"elapsed"`
 }
@@ -92,9 +95,10 @@ type generator struct {
 
 	mutex sync.Mutex
 	// timeZero is the earliest estimate so far, which is the one with the least transit delay.
-	timeZero time.Time
-	jobs     []job
-	outcomes []outcome
+	timeZero        time.Time
+	jobs            []job
+	outcomes        []outcome
+	isChainReplaced bool
 }
 
 // submittedJob is a job whose submission to the pool returned at returnedAt.
@@ -113,8 +117,8 @@ func (j submittedJob) computeNextAge(dueAt, now time.Duration) time.Duration {
 }
 
 // newGenerator returns a generator that the caller must close. It prefers the nodes of site, if any.
-func newGenerator(site string, minEpoch uint32) (*generator, error) {
-	pool, err := client.NewPool(nil, client.PoolOptions{PreferredSite: site, MinEpoch: minEpoch})
+func newGenerator(site string, position client.Position) (*generator, error) {
+	pool, err := client.NewPool(nil, client.PoolOptions{PreferredSite: site, Tracker: client.NewPositionTracker(position)})
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +163,7 @@ func (g *generator) exchange(ctx context.Context, request exchangeRequest) (exch
 	defer g.mutex.Unlock()
 	outcomes := takeBatch(&g.outcomes, len(g.lastResponse.Outcomes))
 	g.lastResponse = exchangeResponse{Outcomes: outcomes, HasBacklog: len(g.outcomes) > 0, Stats: stats, Elapsed: time.Since(g.timeZero)}
+	g.lastResponse.Position, g.lastResponse.IsChainReplaced = g.pool.GetTracker().GetPosition(), g.isChainReplaced
 	g.nextSequence++
 	return g.lastResponse, nil
 }
@@ -238,6 +243,9 @@ func (g *generator) recordOutcome(jobID uint64, sentAt time.Duration, answer cli
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if errors.Is(answer.Err, client.ErrChainReplaced) {
+		g.isChainReplaced = true
+	}
 	result.AnsweredAt = time.Since(g.timeZero)
 	if result.AttemptCount = uint64(answer.Attempts); answer.Attempts > 1 && answer.Err == nil {
 		result.FirstNode, result.ResentAt = answer.FirstNode, answer.LastSentAt.Sub(g.timeZero)

@@ -77,9 +77,8 @@ type run struct {
 	// wasCutShort is set if the schedule ended before the load did.
 	wasCutShort bool
 	// wasBlocked is set once MaxUnanswered has delayed a row.
-	wasBlocked bool
-	// publishedHeight is the tracker's answeredHeight, for the goroutine that records it.
-	publishedHeight atomic.Uint64
+	wasBlocked      bool
+	isChainReplaced atomic.Bool
 }
 
 // sendLoad runs the schedule, waits for the answers and closes the generators.
@@ -121,7 +120,7 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	monitors.Go(func() {
 		// A recovery counts the answered blocks that it drops from this record. recordPending reports a failure to write it.
 		for clock.Sleep(linkCtx, refreshInterval) {
-			_ = r.ledger.RecordHeight(linkCtx, r.publishedHeight.Load())
+			_ = r.ledger.SavePosition(linkCtx)
 		}
 	})
 	newCustomers := make(chan error, 1)
@@ -185,7 +184,9 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery, ne
 			if r.tracker.endJobs(delivered); delivered.lostLink != nil {
 				r.reassignRows(delivered.lostLink)
 			}
-			r.publishedHeight.Store(r.tracker.answeredHeight)
+			if r.abortOnError(r.checkChain()) {
+				return
+			}
 		case <-planTicker.C:
 			r.planRows()
 		case <-refreshTicker.C:

@@ -143,7 +143,7 @@ func TestRunRecordsItsAnsweredHeightBeforeItEnds(t *testing.T) {
 	require.NoError(t, err)
 	stop := make(chan struct{})
 	network.runUntilCleanup(func(context.Context) {
-		network.waitUntil(func() bool { return ledger.ReadAnsweredHeight() > 1 })
+		network.waitUntil(func() bool { answered, _ := ledger.ReadAnsweredBlock(); return answered.Height > 1 })
 		close(stop)
 	})
 	summary, _ := network.runLoad(t.Context(), Options{Rate: 10, Duration: time.Minute, Stop: stop})
@@ -183,7 +183,7 @@ func TestRunEndsWhenItsNetworkIsDeleted(t *testing.T) {
 
 			leaseDirectory := filepath.Join(network.directory, "leases")
 			require.NoError(t, os.RemoveAll(leaseDirectory))
-			require.ErrorIs(t, ledger.RecordHeight(t.Context(), 1000), ledgerclient.ErrNetworkDeleted)
+			require.ErrorIs(t, ledger.SavePosition(t.Context()), ledgerclient.ErrNetworkDeleted)
 			require.NoDirExists(t, leaseDirectory)
 		})
 	}

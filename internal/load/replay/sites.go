@@ -29,8 +29,8 @@ const (
 type sessionRequest struct {
 	Session string `json:"session"`
 	Site    string `json:"site"`
-	// MinEpoch is client.PoolOptions.MinEpoch.
-	MinEpoch uint32 `json:"min_epoch,omitempty"`
+	// Position is where the tracker of a new generator starts.
+	Position client.Position `json:"position,omitzero"`
 	exchangeRequest
 }
 
@@ -85,7 +85,7 @@ func (t *sessionTable) openSession(request sessionRequest) (*session, error) {
 	} else if len(t.sessions) >= maxSessions {
 		return nil, fmt.Errorf("the agent already runs %d load generators; an abandoned one ends after %s", maxSessions, sessionTimeout)
 	}
-	created, err := newGenerator(request.Site, request.MinEpoch)
+	created, err := newGenerator(request.Site, request.Position)
 	if err != nil {
 		return nil, err
 	}
@@ -99,12 +99,12 @@ func (t *sessionTable) openSession(request sessionRequest) (*session, error) {
 	return t.sessions[name], nil
 }
 
-func newRemoteLink(target host.Host, record inventory.HostRecord, minEpoch uint32) *link {
+func newRemoteLink(target host.Host, record inventory.HostRecord, getPosition func() client.Position) *link {
 	name := rand.Text()
 	return &link{
 		host: record.Address, site: record.Site, interval: remoteExchangeInterval,
 		exchange: func(ctx context.Context, request exchangeRequest) (exchangeResponse, error) {
-			response, err := generatorTask{Name: generatorTaskName}.Call(ctx, target, sessionRequest{name, record.Site, minEpoch, request})
+			response, err := generatorTask{Name: generatorTaskName}.Call(ctx, target, sessionRequest{name, record.Site, getPosition(), request})
 			if response.IsLost {
 				err = errGeneratorLost
 			}
@@ -182,16 +182,12 @@ func (r *run) connectGenerators(ctx context.Context) (err error) {
 }
 
 func (r *run) connectGenerator(ctx context.Context, record inventory.HostRecord) (*link, error) {
-	minEpoch, err := r.ledger.ReadMinEpoch()
-	if err != nil {
-		return nil, err
-	}
 	if record.Address == inventory.LocalHost {
-		local, err := newGenerator(record.Site, minEpoch)
+		local, err := newGenerator(record.Site, r.ledger.GetPosition())
 		if err != nil {
 			return nil, err
 		}
-		connected := &link{host: record.Address, site: record.Site, interval: localExchangeInterval, exchange: local.exchange}
+		connected := &link{host: record.Address, site: record.Site, interval: localExchangeInterval, exchange: r.trackPositions(local.exchange)}
 		if err = connected.connect(ctx, r.endpoints); err != nil {
 			local.close()
 		}
@@ -201,6 +197,28 @@ func (r *run) connectGenerator(ctx context.Context, record inventory.HostRecord)
 	if err != nil {
 		return nil, err
 	}
-	connected := newRemoteLink(target, record, minEpoch)
+	connected := newRemoteLink(target, record, r.ledger.GetPosition)
+	connected.exchange = r.trackPositions(connected.exchange)
 	return connected, connected.connect(ctx, r.endpoints)
+}
+
+type exchangeFunc = func(context.Context, exchangeRequest) (exchangeResponse, error)
+
+// trackPositions passes a generator's positions to the ledger client, and its client.ErrChainReplaced to the run.
+func (r *run) trackPositions(exchange exchangeFunc) exchangeFunc {
+	return func(ctx context.Context, request exchangeRequest) (exchangeResponse, error) {
+		response, err := exchange(ctx, request)
+		if r.ledger.AddPosition(response.Position); response.IsChainReplaced {
+			r.isChainReplaced.Store(true)
+		}
+		return response, err
+	}
+}
+
+// checkChain returns client.ErrChainReplaced once a generator has got it.
+func (r *run) checkChain() error {
+	if r.isChainReplaced.Load() {
+		return fmt.Errorf("%w: a recovery or a restore has dropped blocks up to height %d, so answers of this replay may be lost", client.ErrChainReplaced, r.ledger.GetPosition().Height)
+	}
+	return nil
 }

@@ -46,7 +46,7 @@ func checkLocalReadBesidePeerReads(t *testing.T, slotCount int64, read func(node
 	t.Cleanup(goroutines.Wait)
 	backend := &silentPeerBackend{Backend: node, ctx: t.Context()}
 	server := api.NewServer(api.Config{Genesis: network.Genesis, Backend: backend})
-	server.PublishState(api.State{Health: client.HealthServing, ServesReads: true, AcceptedHeight: 2})
+	server.PublishState(api.State{Health: client.HealthServing, ServesReads: true, IsConfirmed: true, AcceptedHeight: 2})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	goroutines.Go(func() { assert.NoError(t, server.Serve(t.Context(), listener)) })
@@ -98,7 +98,7 @@ func TestHeaderStreamFlushesBeforeItWaitsForAPeer(t *testing.T) {
 	var goroutines sync.WaitGroup
 	t.Cleanup(goroutines.Wait)
 	server := api.NewServer(api.Config{Genesis: network.Genesis, Backend: &prunedHeaderBackend{Backend: node, ctx: t.Context()}})
-	server.PublishState(api.State{Health: client.HealthServing, ServesReads: true, AcceptedHeight: 2})
+	server.PublishState(api.State{Health: client.HealthServing, ServesReads: true, IsConfirmed: true, AcceptedHeight: 2})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	goroutines.Go(func() { assert.NoError(t, server.Serve(t.Context(), listener)) })

@@ -71,6 +71,7 @@ func TestTransferLifecycle(t *testing.T) {
 	network.AcceptBlock()
 
 	expected := client.Result{ID: pending.ID, Status: client.StatusAccepted, Height: 1, AcceptedHeight: 2}
+	expected.Position = network.Nodes[0].GetStatus().Position
 	if found, err := nodeClient.GetTransfer(t.Context(), pending.ID); err != nil || found != expected {
 		t.Errorf("look-up: %+v, %v; expected %+v", found, err, expected)
 	}

@@ -70,6 +70,7 @@ func TestLedgerReads(t *testing.T) {
 	require.NoError(t, err)
 	network.AcceptBlock()
 	expected := client.Account{Index: 98, Balance: 999_990, NextNonce: 7, PublicKey: fmt.Sprintf("%x", network.GetKey(98).Public()), AcceptedHeight: 1}
+	expected.Position = network.Nodes[0].GetStatus().Position
 	if account, err := nodeClient.GetAccount(t.Context(), 98); err != nil || account != expected {
 		t.Errorf("account is %+v, %v; expected %+v", account, err, expected)
 	}

@@ -260,5 +260,5 @@ func sortEntries(entries []nodeEntry) []nodeEntry {
 }
 
 func (n *Network) newNodeClient(apiURL string) *client.Client {
-	return client.New(apiURL).WithHTTPClient(n.nodeClient)
+	return client.New(apiURL).WithHTTPClient(n.nodeClient).WithoutChainChecks()
 }

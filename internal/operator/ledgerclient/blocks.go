@@ -43,7 +43,8 @@ func (c *Client) StreamBlocks(ctx context.Context, from, to uint64) iter.Seq2[cl
 				return
 			case next > first:
 				deadline = time.Now().Add(readTimeout)
-			case errors.Is(err, ErrPruned) || errors.Is(err, ErrNetworkStopped) || time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval):
+			case errors.Is(err, ErrPruned) || errors.Is(err, ErrNetworkStopped) || errors.Is(err, client.ErrChainReplaced) ||
+				time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval):
 				yield(client.Block{}, fmt.Errorf("read block %d: %w", next, err))
 				return
 			}

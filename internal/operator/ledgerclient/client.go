@@ -1,11 +1,12 @@
 // Package ledgerclient is how the commands use a network's ledger: reads with failover, leases of
 // accounts, single transfers and the look-up of a transfer.
 //
-// A read reflects every answer that an earlier command in the network's directory got. A command
+// A read reflects every answer that an earlier command in the network's directory got, or fails with client.ErrChainReplaced.
+// A command
 // that signs transfers first leases their accounts, so that it alone chooses their nonces and can
 // continue from each next nonce without a gap. The state is in the directory's leases/:
 //
-//	height.json    the greatest height in any answer
+//	position.json  the latest block in any answer
 //	ID.lease       a holder and its accounts, locked while the holder runs
 //	ID.pending     the nonces of the holder's transfers that may be undecided
 //	ID.awaited     exists once a later command has waited for those transfers
@@ -73,10 +74,7 @@ type Client struct {
 	leaseTimeoutOverride time.Duration
 	// discovered is nil until DiscoverNodes has succeeded.
 	discovered atomic.Pointer[discovery]
-	// initialEpoch is the epoch of the height record when the first Reader was opened, or nil before that.
-	initialEpoch atomic.Pointer[uint32]
-	// servingEpoch is nil until a probe has found a serving node.
-	servingEpoch atomic.Pointer[epochReport]
+	positions  answerPositions
 }
 
 // discovery is what the hosts report.
@@ -95,7 +93,8 @@ func New(network Network) (*Client, error) {
 	}
 	httpClient := inventory.NewHTTPClient(concurrentLookups)
 	httpClient.Transport = idleTransport{httpClient.Transport}
-	return &Client{Genesis: genesis, ReportProgress: func(string, ...any) {}, network: network, httpClient: httpClient}, nil
+	c := &Client{Genesis: genesis, ReportProgress: func(string, ...any) {}, network: network, httpClient: httpClient}
+	return c, c.loadPositions()
 }
 
 // CheckNetworkExists returns ErrNetworkDeleted if the directory now holds no network, or another one.
@@ -191,7 +190,7 @@ func (c *Client) ListEndpoints(ctx context.Context) (endpoints []client.Endpoint
 }
 
 func (c *Client) connectNode(url string) *client.Client {
-	return client.New(url).WithHTTPClient(c.httpClient)
+	return client.New(url).WithHTTPClient(c.httpClient).WithTracker(c.positions.tracker)
 }
 
 // openPool returns a pool of all nodes, which the caller must close.
@@ -200,11 +199,12 @@ func (c *Client) openPool(ctx context.Context) (*client.Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	minEpoch, err := c.ReadMinEpoch()
-	if err != nil {
-		return nil, err
+	if len(c.listUnprovenPositions()) > 0 { // A pool sends only the latest.
+		if _, err := c.OpenReader(ctx); err != nil {
+			return nil, err
+		}
 	}
-	return client.NewPool(endpoints, client.PoolOptions{MinEpoch: minEpoch, HTTPClient: c.poolHTTPClient})
+	return client.NewPool(endpoints, client.PoolOptions{Tracker: c.positions.tracker, HTTPClient: c.poolHTTPClient})
 }
 
 func (c *Client) isStopped(ctx context.Context) bool {

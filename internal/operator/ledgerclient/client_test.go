@@ -13,9 +13,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/payments/accountset"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/storage/lineage"
 )
 
 var payment = chain.Payment{From: 1, To: 2, Amount: 250}
@@ -63,46 +61,6 @@ func TestHeightThatRelease1RecordedHolds(t *testing.T) {
 	require.Error(t, err)
 	network.AcceptBlock()
 	requireBalance(t, ledger, 1, apitest.OpeningBalance)
-}
-
-func TestRecoveryReplacesTheRecordedHeight(t *testing.T) {
-	t.Parallel()
-	_, ledger := startNetwork(t)
-	require.NoError(t, ledger.RecordHeight(t.Context(), 500))
-	require.NoError(t, ledger.recordHeightInEpoch(t.Context(), 1, 20))
-	require.NoError(t, ledger.RecordHeight(t.Context(), 21))
-	require.NoError(t, ledger.RecordHeight(t.Context(), 5))
-	require.Equal(t, heightRecord{heightVersion, ledger.Genesis.Hash, 1, 21, 0, nil, 0}, ledger.readHeightRecord())
-}
-
-func TestCommandThatSpansARecoveryRecordsNoDroppedHeight(t *testing.T) {
-	t.Parallel()
-	network, ledger := startNetwork(t)
-	_, err := ledger.OpenReader(t.Context())
-	require.NoError(t, err)
-	network.AcceptBlock()
-	expectedHeight := ledger.findServingHeight(t.Context())
-	require.NotZero(t, expectedHeight)
-	require.NoError(t, ledger.recordHeightInEpoch(t.Context(), 1, 0))
-	require.NoError(t, ledger.RecordHeight(t.Context(), 500))
-	require.Equal(t, expectedHeight, ledger.ReadAnsweredHeight())
-	requireBalance(t, ledger, 1, apitest.OpeningBalance)
-}
-
-func TestAnsweredHeightOmitsDroppedBlocksUntilAHigherAnswer(t *testing.T) {
-	t.Parallel()
-	network, ledger := startNetwork(t)
-	network.AcceptBlock()
-	release1Record := heightRecord{Version: heightVersion, GenesisHash: ledger.Genesis.Hash, AnsweredHeight: 500}
-	require.NoError(t, statefile.WriteJSON(ledger.getLeasePath("0.json"), release1Record))
-	for _, step := range []struct{ keptHeight, expectedHeight uint64 }{{600, 500}, {20, 20}, {30, 20}, {0, 0}} {
-		require.NoError(t, ledger.RecordRecovery(t.Context(), step.keptHeight))
-		require.Equal(t, step.expectedHeight, ledger.ReadAnsweredHeight())
-	}
-	_, err := ledger.OpenReader(cancelSoon(t))
-	require.Error(t, err, "a node of the old epoch must not serve reads below height 500")
-	require.NoError(t, ledger.RecordHeight(t.Context(), 501))
-	require.EqualValues(t, 501, ledger.ReadAnsweredHeight())
 }
 
 func TestNewPaymentIsNotMistakenForAnotherClients(t *testing.T) {
@@ -198,35 +156,4 @@ func TestSpareLeasesAvoidTheFirstLoadAndEachOther(t *testing.T) {
 		require.Equal(t, expected, lease.Accounts.String())
 		t.Cleanup(func() { require.NoError(t, lease.Release()) })
 	}
-}
-
-func TestAnsweredHeightOmitsOnlyBlocksThatALaterEpochDropped(t *testing.T) {
-	t.Parallel()
-	_, ledger := startNetwork(t)
-	starts := lineage.Starts{{Epoch: 1, Height: 21}}
-	for index, test := range []struct {
-		answerEpoch *uint32
-		chainEpoch  uint32
-		isDropped   bool
-	}{{new(uint32(0)), 1, true}, {new(uint32(0)), 0, false}, {new(uint32(1)), 1, false}, {new(uint32(1)), 0, false}, {nil, 1, false}} {
-		height := uint64(500 + index)
-		ledger.servingEpoch.Store(&epochReport{test.answerEpoch, time.Now().Add(time.Hour)})
-		require.NoError(t, ledger.RecordHeight(t.Context(), height))
-		if test.isDropped {
-			height = 20
-		}
-		require.Equal(t, height, ledger.ReadAnsweredHeightInEpoch(starts, test.chainEpoch), "case %d", index)
-	}
-}
-
-func TestAnswerOfRelease2CountsOnlyForTheRecoveryThatDroppedIt(t *testing.T) {
-	t.Parallel()
-	_, ledger := startNetwork(t)
-	ledger.servingEpoch.Store(&epochReport{nil, time.Now().Add(time.Hour)}) // Release 2 reports no epoch.
-	require.NoError(t, ledger.RecordHeight(t.Context(), 500))
-	var violation error
-	if height := ledger.ReadAnsweredHeightInEpoch(lineage.Starts{{Epoch: 1, Height: 21}}, 1); height != 20 {
-		violation = fmt.Errorf("the answered height is %d, although an earlier recovery kept only height 20", height)
-	}
-	knownissue.ExpectFailure(t, "dropped-blocks-counted-twice", violation)
 }

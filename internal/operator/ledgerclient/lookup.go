@@ -150,6 +150,8 @@ func queryNodes(ctx context.Context, nodes []inventory.NodeStatus, payment chain
 				result = client.Result{Status: StatusUnavailable, Message: fmt.Sprintf("%s at height %d, where the nonce is unused", node.Health, node.AcceptedHeight)}
 			} else if client.HasCode(err, client.CodeNotFound) {
 				result = client.Result{Status: StatusUnknown}
+			} else if result.Reason == client.ReasonUnconfirmed {
+				result = client.Result{Status: StatusUnavailable, Message: result.Message, ChainView: result.ChainView}
 			} else if err != nil {
 				result = client.Result{Status: StatusUnavailable, Message: err.Error()}
 			}
@@ -173,7 +175,7 @@ func readBlockSummary(ctx context.Context, nodes []inventory.NodeStatus, height 
 	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
 	defer cancel()
 	index := slices.IndexFunc(nodes, func(node inventory.NodeStatus) bool {
-		return (node.IsServing() || node.Health == client.HealthStalled && !node.InEarlierEpoch && node.AcceptedHeight >= height) && node.Detail.HistoryFromHeight <= height
+		return node.IsServing() && node.Detail.HistoryFromHeight <= height
 	})
 	if index < 0 {
 		return nil

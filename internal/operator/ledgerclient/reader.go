@@ -26,6 +26,8 @@ const (
 	probeCount       = 32
 	probeTimeout     = 2 * time.Second
 	probeGracePeriod = 150 * time.Millisecond
+	// maxProofAttempts nodes are asked for the earlier answers, so that one faulty node stops no command.
+	maxProofAttempts = 3
 	// readTimeout bounds the search for a node that serves a read.
 	readTimeout = 15 * time.Second
 	// attemptTimeout bounds the silence of a node during one read.
@@ -61,12 +63,9 @@ func (c *Client) openReader(ctx context.Context, needsServing bool) (*Reader, er
 	for deadline, isFirst := time.Now().Add(readTimeout), true; ; isFirst = false {
 		nodes, err := c.probeNodes(ctx, probeCount)
 		if len(nodes) > 0 {
-			if err = c.checkCurrent(ctx, nodes[0], time.Until(deadline) < readTimeout/2); err == nil && needsServing && !slices.ContainsFunc(nodes, probedNode.isServing) {
-				err = fmt.Errorf("%s is %s", nodes[0].status.Name, nodes[0].status.Health)
-			}
-			if err == nil {
-				c.initialEpoch.CompareAndSwap(nil, new(c.readHeightRecord().Epoch))
-				return &Reader{MinHeight: nodes[0].status.AcceptedHeight, nodes: nodes}, nil
+			var reader *Reader
+			if reader, err = c.selectReaderNodes(ctx, nodes, needsServing); err == nil || errors.Is(err, client.ErrChainReplaced) {
+				return reader, err
 			}
 		} else if isFirst && c.isStopped(ctx) {
 			return nil, ErrNetworkStopped
@@ -77,29 +76,24 @@ func (c *Client) openReader(ctx context.Context, needsServing bool) (*Reader, er
 	}
 }
 
-// checkCurrent returns an error if node lacks a block of which an earlier command got an answer.
-// Only a recovery removes such blocks, and it starts a new epoch. A serving node that lacks only
-// a few is usually about to accept them, so the epoch counts for it only once the caller hasWaited.
-func (c *Client) checkCurrent(ctx context.Context, node probedNode, hasWaited bool) error {
-	record, height := c.readHeightRecord(), node.status.AcceptedHeight
-	if height >= record.AnsweredHeight {
-		return nil
+// selectReaderNodes returns a Reader that begins with the first of nodes that has every earlier answer.
+func (c *Client) selectReaderNodes(ctx context.Context, nodes []probedNode, needsServing bool) (*Reader, error) {
+	if needsServing && !slices.ContainsFunc(nodes, probedNode.isServing) {
+		return nil, fmt.Errorf("%s is %s", nodes[0].status.Name, nodes[0].status.Health)
 	}
-	if node.isServing() && (hasWaited || height+c.Genesis.Parameters.Depth < record.AnsweredHeight) {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		if block, err := node.GetBlock(ctx, height); err == nil && block.Epoch > record.Epoch {
-			return c.recordHeightInEpoch(ctx, block.Epoch, height)
+	var cause error
+	for index, node := range nodes[:min(len(nodes), maxProofAttempts)] {
+		err := c.provePositions(ctx, node)
+		if err == nil {
+			return &Reader{MinHeight: node.status.AcceptedHeight, nodes: nodes[index:]}, nil
+		} else if cause == nil || errors.Is(err, client.ErrChainReplaced) {
+			cause = fmt.Errorf("%s is %s: %w", node.status.Name, node.status.Health, err)
 		}
 	}
-	err := fmt.Errorf("the highest node that answers, %s, is %s at height %d, but an earlier command got an answer at height %d",
-		node.status.Name, node.status.Health, height, record.AnsweredHeight)
-	if node.isServing() && hasWaited {
-		// GetClientNonceFloor needs release 1's files to exist.
-		return fmt.Errorf("%w; if the network was restored from a backup, it has lost blocks that were answered: run 'truncate -s 0 %s' to read the restored chain",
-			err, c.getLeasePath("*.json"))
+	if nodes[0].isServing() && !errors.Is(cause, client.ErrChainReplaced) {
+		cause = fmt.Errorf("%w; if the network was restored to an earlier state, `snownet acknowledge` accepts the loss of the later answers", cause)
 	}
-	return err
+	return nil, cause
 }
 
 // SampleBottleneck asks a few random nodes, and returns the stage that a serving one names if it is
@@ -116,12 +110,13 @@ func (c *Client) SampleBottleneck(ctx context.Context) string {
 }
 
 // probeNodes returns the nodes of a random sample that serve reads, and why one other does not.
+// It returns stalled nodes only if there are no others.
 func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probedNode, cause error) {
 	endpoints, err := c.ListEndpoints(ctx)
 	if err != nil {
 		return nil, err
 	}
-	minEpoch, err := c.ReadMinEpoch()
+	announcedEpoch, err := c.network.GetAnnouncedEpoch()
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +129,7 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 	}
 	cause = errors.New("the network has no nodes")
 	var graceTimer *time.Timer
-	filter := inventory.EpochFilter{MinEpoch: minEpoch}
+	filter := inventory.EpochFilter{MinEpoch: max(announcedEpoch, c.GetPosition().Epoch)}
 	for range sample {
 		node := <-probes
 		if node.err != nil {
@@ -156,8 +151,8 @@ func (c *Client) probeNodes(ctx context.Context, sampleSize int) (nodes []probed
 		}
 		return isExcluded
 	})
-	if index := slices.IndexFunc(nodes, probedNode.isServing); index >= 0 {
-		c.servingEpoch.Store(&epochReport{nodes[index].status.Epoch, time.Now()})
+	if confirmed := slices.DeleteFunc(slices.Clone(nodes), func(node probedNode) bool { return bool(node.status.Unconfirmed) }); len(confirmed) > 0 {
+		nodes = confirmed
 	}
 	return nodes, cause
 }
@@ -177,6 +172,7 @@ func (c *Client) probeNode(ctx context.Context, endpoint client.Endpoint) probed
 // An answer that is still arriving gets readTimeout, in case only that node's link is slow, and
 // each further one four times as long.
 func readWithFailover[T any](ctx context.Context, r *Reader, nodeIndex int, read func(context.Context, *client.Client) (T, error)) (T, error) {
+	refutationCount := 0
 	for deadline, totalTimeout := time.Now().Add(readTimeout), readTimeout; ; nodeIndex++ {
 		totalCtx, cancelTotal := context.WithTimeout(ctx, totalTimeout)
 		attemptCtx, _, cancel := withIdleTimeout(totalCtx)
@@ -189,7 +185,10 @@ func readWithFailover[T any](ctx context.Context, r *Reader, nodeIndex int, read
 		if err == nil {
 			return value, nil
 		}
-		if time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
+		if errors.Is(err, client.ErrChainReplaced) {
+			refutationCount++
+		}
+		if refutationCount == min(len(r.nodes), maxProofAttempts) || time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
 			return value, fmt.Errorf("read at height %d: %w", r.MinHeight, err)
 		}
 	}
@@ -212,7 +211,7 @@ func (c *Client) ReadAccount(ctx context.Context, index uint32) (client.Account,
 	if err != nil {
 		return account, err
 	}
-	return account, c.RecordHeight(ctx, account.AcceptedHeight)
+	return account, c.SavePosition(ctx)
 }
 
 // AccountTable holds balances and next nonces, indexed by account.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -27,10 +26,6 @@ type Receipt struct {
 // ends first, the Receipt is pending. Later commands wait for payment before they choose a nonce. It waits
 // for no earlier one, since it may cancel that command's transfer or supply a nonce that it awaits.
 func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Receipt, error) {
-	minEpoch, err := c.ReadMinEpoch()
-	if err != nil {
-		return nil, err
-	}
 	// In a stall, the pool and the probe each wait for the silent nodes, so they do that concurrently.
 	pool, err := c.openPool(ctx)
 	if err != nil {
@@ -41,19 +36,13 @@ func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Recei
 	if len(nodes) == 0 && c.isStopped(ctx) {
 		return nil, ErrNetworkStopped
 	}
-	if probedEpoch, err := c.ReadMinEpoch(); err != nil || probedEpoch > minEpoch {
-		if pool, err = c.openPool(ctx); err != nil {
-			return nil, err
-		}
-		defer pool.Close()
-	}
 	if len(nodes) > 0 && isBelowNextNonce(ctx, nodes[0], payment) {
-		return c.submitToPool(ctx, pool, nodes, payment) // No command chooses that nonce.
+		return c.submitToPool(ctx, pool, payment) // No command chooses that nonce.
 	}
 	kind := leaseRecord{IsSingle: true, HasFixedNonce: true}
 	lease := c.newLease("transfer", kind, accountset.Set{{First: payment.From, Last: payment.From}})
 	leaseErr := lease.announcePayment(ctx, payment) // A directory that cannot be written does not prevent the payment.
-	receipt, err := c.submitToPool(ctx, pool, nodes, payment)
+	receipt, err := c.submitToPool(ctx, pool, payment)
 	if receipt == nil || receipt.Status != client.StatusPending {
 		lease.pendingCount = 0
 	}
@@ -138,27 +127,25 @@ func (c *Client) submitPayment(ctx context.Context, payment chain.Payment) (*Rec
 		return nil, err
 	}
 	defer pool.Close()
-	return c.submitToPool(ctx, pool, nil, payment)
+	return c.submitToPool(ctx, pool, payment)
 }
 
-// submitToPool signs payment and waits for its answer. probed is the result of an earlier probeNodes, or nil.
-func (c *Client) submitToPool(ctx context.Context, pool *client.Pool, probed []probedNode, payment chain.Payment) (*Receipt, error) {
+// submitToPool signs payment and waits for its answer.
+func (c *Client) submitToPool(ctx context.Context, pool *client.Pool, payment chain.Payment) (*Receipt, error) {
 	signer, err := c.NewSigner()
 	if err != nil {
 		return nil, err
 	}
 	transfer := client.Transfer{Payment: client.Payment(payment), Signature: signer.Sign(payment).Signature}
 	answer, err := pool.SubmitAndWait(ctx, transfer)
-	isAtProbedHeight := slices.ContainsFunc(probed, func(node probedNode) bool {
-		return node.status.Name == answer.Node && node.status.AcceptedHeight == answer.AcceptedHeight
-	})
-	if _, isRefused := errors.AsType[*client.Error](err); isRefused {
+	if _, isRefused := errors.AsType[*client.Error](err); isRefused || errors.Is(err, client.ErrChainReplaced) && answer.Attempts == 0 {
 		return nil, answer.Err
 	} else if err != nil {
-		answer.Result = client.Result{ID: payment.FormatID(c.Genesis.Hash), Status: client.StatusPending, AcceptedHeight: c.readHeightRecord().AnsweredHeight}
-	} else if c.servingEpoch.Load() == nil && !isAtProbedHeight {
-		_, _ = c.probeNodes(ctx, probeCount) // The stall may have ended, and RecordHeight needs the epoch.
+		answer.Result = client.Result{ID: payment.FormatID(c.Genesis.Hash), Status: client.StatusPending, AcceptedHeight: c.GetPosition().Height}
 	}
 	receipt := &Receipt{Result: answer.Result, Payment: transfer.Payment, Node: answer.Node}
-	return receipt, c.RecordHeight(ctx, answer.AcceptedHeight)
+	if errors.Is(err, client.ErrChainReplaced) {
+		return receipt, err
+	}
+	return receipt, c.SavePosition(ctx)
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/storage/lineage"
@@ -18,14 +19,21 @@ func (r *recoverer) recordEpoch(ctx context.Context) error {
 	for _, node := range r.nodes {
 		starts = starts.Merge(node.Starts)
 	}
+	answered, err := ledger.ReadAnsweredBlock()
+	if err != nil {
+		return err
+	} else if parentEpoch := r.report.start.ParentEpoch; answered.Epoch <= parentEpoch {
+		answered.Height = starts.FindCommonHeight(parentEpoch, answered.Epoch, answered.Height)
+	}
 	err = r.network.RecordEvent(events.Event{
 		BeginUnixMs: r.beganAt.UnixMilli(), Action: events.Recover, Nodes: r.report.Survivors,
-		DroppedBlockCount: r.report.countDroppedBlocks(r.nodes, ledger.ReadAnsweredHeightInEpoch(starts, r.report.start.ParentEpoch)),
+		DroppedBlockCount: r.report.countDroppedBlocks(r.nodes, answered.Height),
 	})
 	if err != nil {
 		return err
 	}
-	return ledger.RecordRecovery(context.WithoutCancel(ctx), r.report.Height-1)
+	start := r.report.start
+	return ledger.Acknowledge(context.WithoutCancel(ctx), ancestry.Head{Height: start.Height, BlockID: start.BlockID, Epoch: start.Epoch})
 }
 
 // countDroppedBlocks returns a lower bound on the accepted blocks that the new epoch replaces. The evidence is

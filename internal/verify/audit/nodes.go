@@ -135,7 +135,7 @@ func (a *auditor) refreshNodes() ([]*auditedNode, error) {
 		}
 		node := departed[record.Name]
 		if node == nil {
-			node = &auditedNode{Node: record, api: client.New(record.APIURL).WithHTTPClient(a.httpClient)}
+			node = &auditedNode{Node: record, api: client.New(record.APIURL).WithHTTPClient(a.httpClient).WithoutChainChecks()}
 		}
 		delete(departed, record.Name)
 		nodes = append(nodes, node)

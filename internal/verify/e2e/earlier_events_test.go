@@ -34,7 +34,8 @@ func TestSecondRecoveryCountsNoBlockThatTheFirstDropped(t *testing.T) {
 	require.NoError(t, err)
 	ledger, err := ledgerclient.New(network)
 	require.NoError(t, err)
-	require.NoError(t, ledger.RecordHeight(t.Context(), 1_000_000)) // The new chain cannot reach this height during the test.
+	ledger.AddPosition(client.Position{Height: 1_000_000, BlockID: strings.Repeat("1", 64)}) // The new chain cannot reach this height during the test.
+	require.NoError(t, ledger.SavePosition(t.Context()))
 	for range 2 {
 		n.runCommand("down")
 		n.runCommand("recover --yes --force")
@@ -60,7 +61,8 @@ func TestRecoveryCountsNoBlockThatAnotherDirectorysRecoveryDropped(t *testing.T)
 	require.NoError(t, err)
 	_, err = ledger.OpenReader(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, ledger.RecordHeight(t.Context(), 1_000_000)) // The new chain cannot reach this height during the test.
+	ledger.AddPosition(client.Position{Height: 1_000_000, BlockID: strings.Repeat("1", 64)}) // The new chain cannot reach this height during the test.
+	require.NoError(t, ledger.SavePosition(t.Context()))
 	for _, operator := range []*testNetwork{second, first} {
 		operator.runCommand("down")
 		operator.runCommand("recover --yes --force")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"testing"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -131,7 +132,29 @@ func (n *Network) AcceptBlock() {
 			transfers = append(transfers, node.pool...)
 		}
 	}
-	block, result := n.state.Build(nil, chain.Header{Proposer: 1}, nil, transfers)
+	n.commitBlock(chain.Header{Proposer: 1}, nil, transfers)
+}
+
+// StartFork returns a Network of one node whose chain has n's blocks up to keptHeight, and then another block in epoch.
+func (n *Network) StartFork(t testing.TB, keptHeight uint64, epoch uint32) *Network {
+	fork := StartForTest(t, 1)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	fork.mutex.Lock()
+	defer fork.mutex.Unlock()
+	for _, kept := range n.blocks[:keptHeight] {
+		fork.commitBlock(kept.Header, kept.Changes, kept.Transfers)
+	}
+	var changes []chain.RosterChange
+	if epoch != fork.state.Epoch {
+		changes = []chain.RosterChange{{Kind: chain.Survive, Validator: n.Genesis.Validators[0]}}
+	}
+	fork.commitBlock(chain.Header{Proposer: 1, Epoch: epoch, TimeMs: 1}, changes, nil)
+	return fork
+}
+
+func (n *Network) commitBlock(header chain.Header, changes []chain.RosterChange, transfers []chain.Transfer) {
+	block, result := n.state.Build(nil, header, changes, transfers)
 	n.state.Commit(result)
 	n.blocks = append(n.blocks, result.ExecutedBlock)
 	for i, transfer := range block.Transfers {

@@ -289,3 +289,6 @@ func (n *Node) ListEndpoints() (endpoints []client.Endpoint) {
 
 // ChangeArchives implements api.Backend. No token is valid.
 func (n *Node) ChangeArchives(client.ArchiveChange) error { return api.ErrForbidden }
+
+// SetName changes the name in the node's status.
+func (n *Node) SetName(name string) { n.update(func() { n.Name = name }) }
