@@ -46,6 +46,8 @@ type application struct {
 
 	parsed        bool // the flags and arguments were accepted
 	printedResult bool
+	// needsUpgradedNetwork makes newNetwork refuse the network of an earlier release.
+	needsUpgradedNetwork bool
 }
 
 // exitError is an error with an exit status other than exitFailed.
@@ -87,7 +89,10 @@ func (a *application) newNetwork() (*cluster.Network, error) {
 		return nil, err
 	}
 	network.ReportProgress, network.Origin = a.reportProgress, a.origin
-	return network, nil
+	if a.needsUpgradedNetwork {
+		err = network.CheckUpgraded()
+	}
+	return network, err
 }
 
 // openNetwork is newNetwork for a directory that must hold a network.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
@@ -64,6 +65,7 @@ var commandGroups = []struct {
 	}},
 	{"Deploy on many machines:", []func(*application) *cobra.Command{
 		newNodeCommand,
+		newMigrateCommand,
 		newInitCommand,
 		newAgentCommand,
 		newAttachCommand,
@@ -158,6 +160,7 @@ func wrapRunFunctions(app *application, command *cobra.Command) {
 			return err
 		}
 		app.parsed, app.origin = true, buildOrigin(command, app.arguments)
+		app.needsUpgradedNetwork = !slices.Contains(commandsBeforeUpgrade, strings.Fields(command.CommandPath())[1])
 		return run(command, arguments)
 	}
 	for _, subcommand := range command.Commands() {

@@ -134,6 +134,7 @@ func (s *session) addArchiveStatus(status *client.Status) {
 	}
 	status.KnownArchives, status.ArchivedRanges = view.Archives.ListNames(), convertRanges(s.pruner.ListArchivedRanges())
 	status.UncheckedRanges = convertRanges(s.node.storage.History.ListUncheckedRanges())
+	status.Warnings = append(status.Warnings, s.node.listOutcomeWarnings(view.Archives.ListDiscarded())...)
 	lostRanges := s.backfiller.ListLostRanges()
 	status.LostRanges = convertRanges(lostRanges)
 	if lost := interval.Subtract(lostRanges, view.Archives.ListDiscarded()); len(lost) > 0 {

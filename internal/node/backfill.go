@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/migrate"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/history"
 )
@@ -25,6 +27,7 @@ const (
 type backfillWorker struct {
 	backfiller    *statesync.Backfiller
 	history       *history.History
+	states        migrate.StateSource
 	depth         uint64
 	isArchive     func() bool
 	canBackfill   func() bool
@@ -42,7 +45,7 @@ func (w *backfillWorker) run(ctx context.Context) error {
 			return nil
 		}
 	}
-	interval, needsCheck := backfillInterval, true
+	delay, needsCheck := backfillInterval, true
 	for ctx.Err() == nil {
 		var checkErr error
 		if needsCheck && len(w.history.ListUncheckedRanges()) > 0 {
@@ -50,28 +53,33 @@ func (w *backfillWorker) run(ctx context.Context) error {
 			needsCheck = checkErr != nil
 		}
 		w.endFirstCheck()
-		w.waitForWork(ctx, interval)
-		unchecked := w.history.ListUncheckedRanges()
+		w.waitForWork(ctx, delay)
+		head := w.history.GetNewestRange().Last
+		stored := w.listRangesUpTo(head)
 		err := errors.Join(checkErr, w.fillGaps(ctx))
-		needsCheck = needsCheck || w.isArchive() && !slices.Equal(unchecked, w.history.ListUncheckedRanges())
+		needsCheck = needsCheck || len(interval.Subtract(w.listRangesUpTo(head), stored)) > 0
 		switch {
 		case err == nil || ctx.Err() != nil:
-			interval = backfillInterval
+			delay = backfillInterval
 		case errors.Is(err, storage.ErrSyncFailed):
 			return err
 		default:
-			if interval < maxBackfillInterval {
+			if delay < maxBackfillInterval {
 				w.logger.Info("backfill paused", "error", err)
 			}
-			interval = min(2*interval, maxBackfillInterval)
+			delay = min(2*delay, maxBackfillInterval)
 		}
 	}
 	return nil
 }
 
-// waitForWork sleeps for interval, or until the first multiple of backfillInterval at which a peer waits for a copy.
-func (w *backfillWorker) waitForWork(ctx context.Context, interval time.Duration) {
-	for range interval / backfillInterval {
+func (w *backfillWorker) listRangesUpTo(height uint64) []interval.Range {
+	return interval.Intersect(w.history.ListRanges(), []interval.Range{{First: 0, Last: height}})
+}
+
+// waitForWork sleeps for delay, or until the first multiple of backfillInterval at which a peer waits for a copy.
+func (w *backfillWorker) waitForWork(ctx context.Context, delay time.Duration) {
+	for range delay / backfillInterval {
 		if !w.timer.Sleep(ctx, backfillInterval) || w.backfiller.HasCopyRequests() {
 			return
 		}
@@ -104,13 +112,30 @@ func (n *Node) hasBackfillSpace(isArchived bool) bool {
 	return err != nil || freeBytes >= n.getMinBackfillBytes(isArchived)
 }
 
+// checkOutcomes uses half of the time, in slices that do not delay a vote.
 func (w *backfillWorker) checkOutcomes(ctx context.Context) error {
-	startedAt := time.Now()
-	err := w.backfiller.CheckOutcomes(ctx, w.depth, w.isArchive())
+	const sliceTime = 5 * time.Millisecond
+	startedAt, resumedAt := time.Now(), time.Now()
+	unproven, err := migrate.Prover{States: w.states, History: w.history, Depth: w.depth, Yield: func() {
+		if time.Since(resumedAt) >= sliceTime {
+			clock.Sleep(ctx, sliceTime)
+			resumedAt = time.Now()
+		}
+	}}.ProveOutcomes(ctx)
 	if err == nil {
-		w.logger.Info("checked the outcomes of version-1 blocks", "duration_ms", time.Since(startedAt).Milliseconds(), "unchecked_ranges", len(w.history.ListUncheckedRanges()))
+		w.logger.Info("checked the outcomes of version-1 blocks", "duration_ms", time.Since(startedAt).Milliseconds(), "unchecked_ranges", len(unproven))
 	}
 	return err
+}
+
+// listOutcomeWarnings reports the outcomes that the check has left unproven, unless they are discarded.
+func (n *Node) listOutcomeWarnings(discarded []interval.Range) []string {
+	select {
+	case <-n.firstCheckDone:
+		return (&migrate.Report{UnprovenRanges: interval.Subtract(n.storage.History.ListUncheckedRanges(), discarded)}).ListWarnings()
+	default:
+		return nil
+	}
 }
 
 // readChecked calls read. After store.ErrUnchecked it waits briefly for the first check, and calls it again.

@@ -119,7 +119,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		control: &n.control, handOver: s.handOver, stopRequested: n.stopRequested, logger: n.logger,
 	}
 	backfill := &backfillWorker{
-		backfiller: s.backfiller, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, canBackfill: n.canBackfill,
+		backfiller: s.backfiller, states: s.loader.states, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, canBackfill: n.canBackfill,
 		endFirstCheck: n.endFirstCheck, timer: s.network, health: n.health, logger: n.logger,
 	}
 	keeper := &lineageKeeper{

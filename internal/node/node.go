@@ -221,7 +221,7 @@ func (n *Node) enforceShutdownTimeout(ctx context.Context) error {
 
 // runValidator opens the store and runs one session for each key. It never returns nil.
 func (n *Node) runValidator(ctx context.Context) error {
-	err := n.health.logWrite.run(ctx, n.openStorage)
+	err := n.health.logWrite.run(ctx, func() error { return n.openStorage(ctx) })
 	for err == nil {
 		if err = n.runSession(ctx); errors.Is(err, errReplaceKey) {
 			n.health.reportOldDisk(n.storage.GetIdentity(), errReplaceKey.Error())
@@ -234,7 +234,7 @@ func (n *Node) runValidator(ctx context.Context) error {
 	return err
 }
 
-func (n *Node) openStorage() (err error) {
+func (n *Node) openStorage(ctx context.Context) (err error) {
 	options := store.Options{
 		Files: n.files, LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
 		MinBackfillHeight: n.config.MinBackfillHeight, MarkDirectory: n.config.MarkDirectory, RequiresCopies: true,
@@ -242,6 +242,11 @@ func (n *Node) openStorage() (err error) {
 	}
 	if options.MarkDirectory, err = openMarkDirectory(n.files, n.config); err != nil {
 		return err
+	}
+	if report, err := MigrateDataDirectory(ctx, n.files, n.config); err != nil {
+		return err
+	} else if report != nil {
+		n.logger.Info("migrated the data directory", "warnings", report.ListWarnings())
 	}
 	if err := n.checkLabel(options.MarkDirectory); err != nil {
 		return err

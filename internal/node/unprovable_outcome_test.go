@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,23 +10,34 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
-	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/wal"
 )
 
 // The outcome below the overdrafts is right, but its proof needs balances that no node can compute any more.
-func TestOutcomeOfRelease1BelowAWrongOneIsServedWithoutAnArchive(t *testing.T) {
+func TestUnprovableOutcomesOfRelease1AreReportedUntilTheyAreDiscarded(t *testing.T) {
 	const overdraftHeight = 8
 	network := newTestNetwork(t, 1)
 	node, c := network.nodes[0], buildVersion1Chain(network, overdraftHeight, secondOverdraft)
 	c.storeChain(node, 3)
+	require.NoError(t, wal.NewClosedLog(vfs.OS{}, node.config.DataDirectory).WriteStage(wal.StageMigrating))
+	report, err := MigrateDataDirectory(t.Context(), vfs.OS{}, node.config)
+	require.NoError(t, err)
+	require.Equal(t, []interval.Range{{First: 3, Last: overdraftHeight}}, report.UnprovenRanges)
 	network.startNodes(node)
 	c.expectAnswers(node, overdraftHeight+1)
-	_, err := node.node.FindNonceUse(t.Context(), c.blocks[overdraftHeight-1].Transfers[0].NonceKey())
-	knownissue.ExpectFailure(t, "unprovable-release-1-outcomes", err)
+	_, err = node.node.FindNonceUse(t.Context(), c.blocks[overdraftHeight-1].Transfers[0].NonceKey())
+	require.ErrorIs(t, err, api.ErrUnavailable)
 	require.ErrorContains(t, err, storage.ErrUnchecked.Error())
+	hasWarning := func(status client.Status) bool {
+		return strings.Contains(fmt.Sprint(status.Warnings), "'snownet discard 3-8'")
+	}
+	node.waitForStatus("it reports the heights", hasWarning)
 
 	node.changeArchives(chain.RosterChange{Kind: chain.Discard, Heights: chain.HeightRange{First: 1, Last: overdraftHeight}})
+	node.waitForStatus("its warning ends", func(status client.Status) bool { return !hasWarning(status) })
 	_, err = node.node.FindNonceUse(t.Context(), c.blocks[overdraftHeight-1].Transfers[0].NonceKey())
 	require.ErrorIs(t, err, api.ErrPruned)
 	_, err = node.node.ReadBlock(overdraftHeight - 1)

@@ -34,8 +34,7 @@ const (
 
 var errNoSpace = errors.New("the disk has too little free space for a backfill")
 
-// Backfiller fills the gaps of a history from the newest downwards, and checks the outcomes of its
-// version-1 blocks. Only one call of FillGaps or CheckOutcomes may run at a time.
+// Backfiller fills the gaps of a history from the newest downwards. Only one call of FillGaps may run at a time.
 type Backfiller struct {
 	client         *Client
 	history        *history.History
@@ -45,13 +44,6 @@ type Backfiller struct {
 	surveysWithoutHolder int
 	lostRanges           atomic.Pointer[[]interval.Range]
 	progress             progressTracker
-	states               StateSource
-	// genesisReplay is nil until it is needed. The history has its results up to confirmedHeight.
-	genesisReplay          *replay
-	confirmedHeight        uint64
-	hasCheckedFromSnapshot bool
-	// uncheckedHeight is the highest block whose outcomes a node that is not an archive gave up checking.
-	uncheckedHeight uint64
 	// pruner is nil until ServeCopyRequests.
 	pruner       *Pruner
 	copyRequests chan copyRequest
@@ -88,9 +80,7 @@ type backfillRun struct {
 	*Backfiller
 	depth     uint64
 	isArchive bool
-	// trustsOutcomes says that the holders have checked the outcomes of version-1 blocks, which then need no replay.
-	trustsOutcomes bool
-	peers          survey
+	peers     survey
 	// maxHeight is the greatest height that the run has not skipped for want of a holder.
 	maxHeight  uint64
 	lostRanges []interval.Range
@@ -136,9 +126,6 @@ func (r *backfillRun) isRepair(gap interval.Range) bool {
 func (r *backfillRun) findNextGap() (interval.Range, bool) {
 	hasBudget := r.isArchive || r.storedBytes < recentHistoryBytes && r.surveysWithoutHolder < maxSurveysWithoutHolder
 	for _, gap := range r.history.ListBackfillRanges() {
-		if !r.isArchive {
-			gap.First = max(gap.First, r.uncheckedHeight+1)
-		}
 		if gap.First <= min(gap.Last, r.maxHeight) && (hasBudget || r.isRepair(gap)) {
 			return interval.Range{First: gap.First, Last: min(gap.Last, r.maxHeight)}, true
 		}
@@ -237,10 +224,8 @@ func (r *backfillRun) storeBlocks(ctx context.Context, holders []chain.Validator
 	err = downloadFromAny(ctx, r.client, holders, int(r.requestCount), func(ctx context.Context, peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
 		return r.client.fetchBlocks(ctx, peer, rangeRequest{From: gap.Last, To: gap.First})
 	}, func(source chain.ValidatorID, reply []chain.ExecutedBlock) (err error) {
-		if blocks = reply; !r.trustsOutcomes {
-			blocks, err = r.correctOutcomes(ctx, blocks, r.peers.summaries[source])
-		}
-		if err != nil || len(blocks) == 0 {
+		blocks = reply
+		if err := r.adoptOutcomeProofs(blocks, r.peers.summaries[source]); err != nil {
 			return err
 		}
 		return r.history.BackfillFrom(acceptedID, blocks)

@@ -55,7 +55,7 @@ func (b *Backfiller) CopyRequestedBlocks(ctx context.Context, hasRoom func() boo
 
 func (b *Backfiller) copyBlocks(ctx context.Context, request copyRequest, hasRoom func() bool) (err error) {
 	// The rate of an archive node exceeds that of the chain.
-	run, holders := backfillRun{Backfiller: b, isArchive: true, trustsOutcomes: true}, []chain.ValidatorID{request.holder}
+	run, holders := backfillRun{Backfiller: b, isArchive: true}, []chain.ValidatorID{request.holder}
 	for startedAt := time.Now(); startedAt.Before(request.expiresAt) && hasRoom(); startedAt = time.Now() {
 		// The holder may be cut off from an archive node, on whose word this node would prune the copy at once.
 		missing := interval.Subtract(request.heights, interval.Merge(b.history.ListRanges(), *b.pruner.archived.Load()))

@@ -18,7 +18,7 @@ import (
 func newForkedBackfiller(t *testing.T, forkHeight, peerFirstHeight uint64) (backfiller *Backfiller, c *testChain) {
 	t.Helper()
 	network := newTestNetwork(t)
-	c, newGenesisState := buildUpgradedChain(t)
+	c, _ = buildUpgradedChain(t)
 	network.addPeer(c, peerFirstHeight, 30)
 	kept := c.blocks[forkHeight]
 	header := kept.Header
@@ -30,7 +30,6 @@ func newForkedBackfiller(t *testing.T, forkHeight, peerFirstHeight uint64) (back
 	require.NoError(t, archive.storage.SaveSnapshot(snapshot.NewManifest(25, c.blocks[25].ID, []byte{1}), []byte{1}))
 	require.NoError(t, archive.storage.History.QuarantineForeign(c.blocks[0].ID))
 	backfiller = NewBackfiller(archive.client, archive.storage.History, 1<<30)
-	backfiller.SetStateSource(newGenesisState)
 	return backfiller, c
 }
 

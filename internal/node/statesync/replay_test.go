@@ -6,10 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/migrate"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // genesisSource is the StateSource of a node without snapshots.
@@ -18,6 +20,12 @@ type genesisSource func() *execution.State
 func (s genesisSource) NewGenesisState() *execution.State { return s() }
 
 func (genesisSource) LoadVersion1State(uint64) *execution.State { return nil }
+
+func (s genesisSource) proveOutcomes(t *testing.T, blockHistory *history.History) []interval.Range {
+	unproven, err := migrate.Prover{States: s, History: blockHistory, Depth: testParameters.Depth, Yield: func() {}}.ProveOutcomes(t.Context())
+	require.NoError(t, err)
+	return unproven
+}
 
 // buildUpgradedChain returns 15 blocks of version 1 and 15 of version 2. Each pays 1 out of a balance
 // of 9, so the transfers from height 10 on are overdrafts.
@@ -54,8 +62,10 @@ func TestBackfillCorrectsVersion1OutcomesThatEveryPeerHasWrong(t *testing.T) {
 			network.addPeer(misexecuted, 1, 30)
 			node := network.addPeer(c, 21, 30)
 			backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
-			backfiller.SetStateSource(newGenesisState)
 			require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, isArchive))
+			_, err := node.storage.History.ReadCheckedBlock(10)
+			require.ErrorIs(t, err, storage.ErrUnchecked)
+			require.Empty(t, newGenesisState.proveOutcomes(t, backfiller.history))
 			for _, expected := range c.blocks[1:] {
 				stored, err := node.storage.History.ReadBlock(expected.Height)
 				require.NoError(t, err)
@@ -71,16 +81,16 @@ func TestBackfillServesNoVersion1OutcomeThatNoNodeHasProven(t *testing.T) {
 	network.addPeer(c, 5, 30)
 	node := network.addPeer(c, 21, 30)
 	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
-	backfiller.SetStateSource(newGenesisState)
-	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false))
-	require.Equal(t, []interval.Range{{First: 16, Last: 30}}, node.storage.History.ListRanges())
 	require.NoError(t, node.storage.History.ConfirmOutcomes([]interval.Range{{First: 9, Last: 12}}, nil)) // As for blocks that it has pruned since.
+	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false), errNoPeers)
+	require.Equal(t, []interval.Range{{First: 5, Last: 15}}, newGenesisState.proveOutcomes(t, backfiller.history))
+	require.Equal(t, []interval.Range{{First: 16, Last: 30}}, node.storage.History.ListCheckedRanges())
 	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
 	require.Equal(t, []interval.Range{{First: 16, Last: 30}}, node.storage.History.ListCheckedRanges())
 
 	network.addPeer(c, 1, 30)
 	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
-	require.NoError(t, backfiller.CheckOutcomes(t.Context(), testParameters.Depth, true))
+	require.Empty(t, newGenesisState.proveOutcomes(t, backfiller.history))
 	require.Equal(t, []interval.Range{{First: 1, Last: 30}}, node.storage.History.ListCheckedRanges())
 }
 
@@ -91,8 +101,8 @@ func TestArchiveCopiesTheVersion1BlocksOfAnArchiveWithAGap(t *testing.T) {
 	require.NoError(t, source.ConfirmOutcomes([]interval.Range{{First: 12, Last: 15}}, nil))
 	successor := network.addArchive(c, interval.Range{First: 21, Last: 30})
 	backfiller := NewBackfiller(successor.client, successor.storage.History, 1<<30)
-	backfiller.SetStateSource(newGenesisState)
 	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
+	newGenesisState.proveOutcomes(t, backfiller.history)
 	require.Equal(t, source.ListRanges(), successor.storage.History.ListRanges())
 	require.Equal(t, []interval.Range{{First: 1, Last: 3}, {First: 12, Last: 30}}, successor.storage.History.ListCheckedRanges())
 }
@@ -101,16 +111,15 @@ func TestArchiveCopiesTheVersion1BlocksOfAnArchiveWithAGap(t *testing.T) {
 func TestReplayOnAFaultyReleaseConfirmsNoWrongOutcome(t *testing.T) {
 	c, newGenesisState := buildUpgradedChain(t)
 	node := newTestNetwork(t).addPeer(c, 1, 30)
-	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
-	backfiller.SetStateSource(genesisSource(func() *execution.State {
+	faulty := genesisSource(func() *execution.State {
 		state, table := newGenesisState(), ledger.DefaultRuleTable()
 		rules := table[chain.Rules1]
 		rules.Pay = func(*ledger.Overlay, chain.Payment) chain.Outcome { return chain.Accepted }
 		table[chain.Rules1] = rules
 		state.SetRuleTable(table)
 		return state
-	}))
-	require.ErrorContains(t, backfiller.CheckOutcomes(t.Context(), testParameters.Depth, true), "block 5 carries execution digest")
+	})
+	require.Equal(t, []interval.Range{{First: 1, Last: 15}}, faulty.proveOutcomes(t, node.storage.History))
 	require.Equal(t, []interval.Range{{First: 1, Last: 15}}, node.storage.History.ListUncheckedRanges())
 	stored, err := node.storage.History.ReadBlock(10)
 	require.NoError(t, err)
@@ -130,8 +139,8 @@ func TestArchiveWithAGapChecksItsOutcomesWithItsPeersBlocks(t *testing.T) {
 	require.Nil(t, report.Use)
 
 	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)
-	backfiller.SetStateSource(newGenesisState)
-	require.NoError(t, backfiller.CheckOutcomes(t.Context(), testParameters.Depth, true))
+	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
+	require.Empty(t, newGenesisState.proveOutcomes(t, backfiller.history))
 	block, err := NewRemoteHistory(reader.client).ReadBlock(t.Context(), 0, 10)
 	require.NoError(t, err)
 	require.Equal(t, []chain.Outcome{chain.InsufficientFunds}, block.Outcomes)

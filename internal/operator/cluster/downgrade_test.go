@@ -1,8 +1,6 @@
 package cluster
 
 import (
-	"errors"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,8 +8,6 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/knownissue"
-	"rowena.example/snownet/internal/platform/statefile"
 )
 
 func TestNoNodeStartsOnAReleaseThatCannotReadItsData(t *testing.T) {
@@ -35,24 +31,4 @@ func TestNoNodeStartsOnAReleaseThatCannotReadItsData(t *testing.T) {
 	requireErrorText(t, network.local.SetRelease(t.Context(), "n0", host.DefaultRelease), refusal)
 	_, err = network.Up(t.Context(), UpOptions{})
 	requireNames(t, inventory.ListNames(filterByRelease(getStatuses(t, network), hosttest.NextProtocolRelease)), err, "n0", "n1")
-}
-
-// Release 1's recover opens a data directory unless network.json, the node's record or its frames have a format version other than 1.
-func TestRelease1sToolsRefuseANetworkOfThisRelease(t *testing.T) {
-	t.Parallel()
-	network := startNetwork(t, UpOptions{NodeCount: 1})
-	const frameVersionOffset = 2
-	frame, err := os.ReadFile(network.getPath("nodes", "n0", "data", "log", "identity"))
-	require.NoError(t, err)
-	highestVersion := int(frame[frameVersionOffset])
-	for _, path := range []string{stateFileName, "nodes/n0/record.json"} {
-		stored, err := statefile.ReadJSON[struct{ Version int }](network.getPath(path))
-		require.NoError(t, err)
-		highestVersion = max(highestVersion, stored.Version)
-	}
-	var violation error
-	if highestVersion == 1 {
-		violation = errors.New("all format versions are 1, so release 1 opens the data directory and quarantines its blocks")
-	}
-	knownissue.ExpectFailure(t, "release1-recover", violation)
 }

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	stateVersion  = 1
+	stateVersion  = 2
 	stateFileName = host.OperatorStateFileName
 	stateLockName = "network.lock"
 )
@@ -72,6 +72,7 @@ type state struct {
 	Version     int        `json:"version"`
 	GenesisHash chain.Hash `json:"genesis_hash"`
 	Settings    settings   `json:"settings"`
+	stateVersion1
 	// UnmanagedNodes are the members of the last roster read that no host runs.
 	UnmanagedNodes []Node `json:"unmanaged_nodes,omitempty"`
 	// DivergedNodes are former UnmanagedNodes that the roster has evicted, and that still answer as diverged.
@@ -117,7 +118,7 @@ func (n *Network) readState() (*state, error) {
 		if err := json.Unmarshal(encoded, &decoded.state); err != nil {
 			return nil, fmt.Errorf("decode %s: %w", path, err)
 		}
-		if decoded.state.Version != stateVersion {
+		if decoded.state.Version < 1 || decoded.state.Version > stateVersion {
 			return nil, fmt.Errorf("%s has format version %d, expected %d", path, decoded.state.Version, stateVersion)
 		}
 		n.lastRead.Store(decoded)

@@ -29,7 +29,7 @@ func (n *Network) checkStoppedNodesAgree(ctx context.Context, moved []NodeStatus
 	present := current.Filter(NodeStatus.IsPresent)
 	releases, protocols := map[string]bool{}, map[int]bool{}
 	for _, status := range present {
-		if own, isKnown := descriptions[status.Host].FindRelease(status.Release); isKnown && status.WasStarted {
+		if own, isKnown := descriptions[status.Host].FindRelease(status.Release); isKnown && status.WasStarted && own.CheckSupported() == nil {
 			releases[own.Name], protocols[own.PeerProtocol] = true, true
 		}
 	}

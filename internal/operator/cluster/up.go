@@ -32,6 +32,8 @@ func (n *Network) Up(ctx context.Context, options UpOptions) (*Report, error) {
 		if err := n.CheckExists(); err != nil {
 			return nil, err
 		}
+	} else if err := n.CheckUpgraded(); err != nil {
+		return nil, err
 	}
 	// The command is registered as soon as the network exists, so that Down also cancels it while it prepares the hosts.
 	var commandCtx context.Context
@@ -144,6 +146,9 @@ func (n *Network) stopOtherReleases(ctx context.Context, release string, statuse
 	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(running)}); err != nil {
 		return nil, err
 	}
+	if err := n.MigrateNodes(ctx, release); err != nil {
+		return nil, err
+	}
 	return n.collectStatuses(ctx, nil, processLimits)
 }
 
@@ -169,7 +174,7 @@ func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (att
 	namesByAction := map[host.Action][]string{}
 	for _, status := range statuses {
 		if !s.isStarted[status.Name] && s.wasRunning[status.Name] && status.PID == 0 && status.Reason == host.ReasonProcessGone {
-			// Releases 1 and 2 do not report that they are exiting for a stop whose command was interrupted.
+			// The node may have been about to exit for a stop whose command was interrupted.
 			s.attemptCounts[status.Name], s.wasRunning[status.Name] = 0, false
 		}
 		switch {

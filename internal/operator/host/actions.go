@@ -93,6 +93,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		err := l.startUnlessCanceled(ctx, current, request)
 		if err != nil && !unchanged.isAlive() && !current.isAlive() {
 			unchanged.StartFailure, unchanged.ShouldRun = err.Error(), unchanged.ShouldRun && current.ShouldRun
+			unchanged.Version = current.Version
 			_ = unchanged.write() // The caller gets the cause in any case.
 		}
 		return err
@@ -168,6 +169,9 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 		return fmt.Errorf("%s belongs to another network (genesis %.16s): move it away, and 'snownet up' creates the node again", current.directory, config.GenesisHash)
 	}
 	if err := l.checkReleaseIsSupported(current.Release); err != nil {
+		return err
+	}
+	if err := l.migrateRecord(ctx, current, current.Release); err != nil {
 		return err
 	}
 	// The file is for the first start, and for Supervise's repetitions of it. Later it may be gone or off the chain.

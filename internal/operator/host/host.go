@@ -66,7 +66,7 @@ type Host interface {
 
 // Description is the result of Host.Describe.
 type Description struct {
-	// ID stays the same when the host's address changes. Only an agent has one, since the second release.
+	// ID stays the same when the host's address changes. Only an agent has one.
 	ID string `json:"id,omitempty"`
 	// AgentVersion is that of the program that answers.
 	AgentVersion string `json:"agent_version,omitempty"`
@@ -77,6 +77,8 @@ type Description struct {
 	// GenesisHash is zero if the host holds no network.
 	GenesisHash chain.Hash `json:"genesis_hash"`
 	HasAccounts bool       `json:"has_accounts"`
+	// UnmigratedNodes need MigrateTask.
+	UnmigratedNodes []string `json:"unmigrated_nodes,omitempty"`
 	// Settings is the last Installation.Settings or CreateRequest.Settings.
 	Settings json.RawMessage `json:"settings,omitempty"`
 }

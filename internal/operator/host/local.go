@@ -129,7 +129,7 @@ func (l *Local) Describe(context.Context) (Description, error) {
 	return Description{
 		ID: hostID, AgentVersion: GetProgramVersion().Version,
 		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases,
-		GenesisHash: genesisHash, Settings: settings,
+		GenesisHash: genesisHash, Settings: settings, UnmigratedNodes: l.listUnmigratedNodes(),
 		HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),
 	}, nil
 }

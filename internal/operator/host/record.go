@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	recordVersion = 1
+	recordVersion = 2
 
 	recordFileName    = nodeconfig.HostRecordFileName
 	configFileName    = "node.json"
@@ -34,6 +34,7 @@ const (
 type record struct {
 	Version int `json:"version"`
 	NodeInfo
+	recordVersion1
 	PeerPort int `json:"peer_port"`
 	// ShouldRun is the intended state, which Supervise restores after a crash or a reboot.
 	ShouldRun bool `json:"should_run"`
@@ -87,7 +88,7 @@ func (l *Local) readRecord(name string) (*record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the record of %s: %w", name, err)
 	}
-	if current.Version != recordVersion {
+	if current.Version < 1 || current.Version > recordVersion {
 		return nil, fmt.Errorf("the record of %s has format version %d, expected %d", name, current.Version, recordVersion)
 	}
 	current.directory = directory

@@ -126,6 +126,9 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 	if _, err := network.Down(ctx, cluster.DownOptions{}); err != nil {
 		network.ReportProgress("%v", err) // The guard decides whether the nodes that were not stopped matter.
 	}
+	if err := network.MigrateNodes(ctx, r.release.Name); err != nil {
+		return nil, err
+	}
 	if err := network.CreateRestoredNodes(ctx, r.release.Name, r.guard.destroyedNodes); err != nil {
 		return nil, fmt.Errorf("create the nodes of restored data directories: %w; no epoch was started, and the nodes stay stopped", err)
 	}

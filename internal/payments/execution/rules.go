@@ -25,10 +25,13 @@ func (s *State) GetHighestRules() chain.RuleVersion {
 	return slices.Max(slices.Collect(maps.Keys(s.ruleTable)))
 }
 
-// CheckNextRules returns an *UnknownRulesError if this release cannot execute the next block.
-func (s *State) CheckNextRules() error {
-	if _, isKnown := s.ruleTable[s.Schedule.InForce]; !isKnown {
-		return &UnknownRulesError{s.Height + 1, s.Schedule.InForce, s.GetHighestRules()}
+// CheckNextRules is CheckRules for the next block.
+func (s *State) CheckNextRules() error { return s.CheckRules(s.Height+1, s.Schedule.InForce) }
+
+// CheckRules returns an *UnknownRulesError if this release cannot execute a block at height with that version.
+func (s *State) CheckRules(height uint64, rules chain.RuleVersion) error {
+	if _, isKnown := s.ruleTable[rules]; !isKnown {
+		return &UnknownRulesError{height, rules, s.GetHighestRules()}
 	}
 	return nil
 }

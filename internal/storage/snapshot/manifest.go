@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
+	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
@@ -129,7 +131,11 @@ func (f *snapshotFile) readState() ([]byte, error) {
 // ReadFile reads a portable snapshot file and checks its chunks against its Manifest. The
 // caller must still check the Manifest against the chain.
 func ReadFile(path string) (Manifest, []byte, error) {
-	file, err := openSnapshotFile(vfs.OS{}, path)
+	return readFile(vfs.OS{}, path)
+}
+
+func readFile(files vfs.FileSystem, path string) (Manifest, []byte, error) {
+	file, err := openSnapshotFile(files, path)
 	if err != nil {
 		return Manifest{}, nil, fmt.Errorf("read snapshot file: %w", err)
 	}
@@ -149,4 +155,16 @@ func ReadFileManifest(files vfs.FileSystem, path string) (Manifest, error) {
 		return Manifest{}, err
 	}
 	return file.manifest, file.Close()
+}
+
+// ReadIntactStates yields the encoded states of a data directory's readable snapshots, newest first. It writes nothing.
+func ReadIntactStates(files vfs.FileSystem, dataDirectory string) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		paths, _ := listSnapshotPaths(files, filepath.Join(dataDirectory, storage.SnapshotDirectoryName))
+		for _, path := range paths {
+			if _, data, err := readFile(files, path); err == nil && !yield(data) {
+				return
+			}
+		}
+	}
 }

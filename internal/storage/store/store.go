@@ -63,6 +63,8 @@ type Options struct {
 	// RepairLog lets Open quarantine a damaged log together with its key, and continue as a new
 	// validator that catches up from peers. Without it Open returns the *DamageError.
 	RepairLog bool
+	// OmitsLog leaves the log unread and Store.Log nil, for a caller that uses only the history and reads snapshots.
+	OmitsLog bool
 	// MarkDirectory is where the log's high-water mark is kept, outside the data directory. Without it
 	// Open can compare the log only with the history.
 	MarkDirectory string
@@ -145,6 +147,9 @@ func (s *Store) openParts() (err error) {
 	}
 	if s.History, err = history.Open(filepath.Join(s.directory, storage.HistoryDirectoryName), historyOptions, s.Snapshots, damagedFiles); err != nil {
 		return err
+	}
+	if s.options.OmitsLog {
+		return nil
 	}
 	logOptions := wal.Options{
 		Files: files, SegmentBytes: s.options.LogSegmentBytes, InitialID: s.options.InitialID,

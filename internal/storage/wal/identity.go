@@ -46,12 +46,19 @@ func (l *Log) ReplaceIdentity() (chain.ValidatorID, error) {
 	return l.GetIdentity(), err
 }
 
-// identity is the contents of IdentityFileName: id(8) inheritedHeight(8). Release 1 wrote only id.
+// identity is the contents of IdentityFileName: id(8) inheritedHeight(8) stage(1). At StageVersion1 it ends after the first or second field.
 type identity struct {
 	id chain.ValidatorID
 	// inheritedHeight is the history's height when the key was created. The log need not reach it,
 	// since an earlier key accepted those blocks.
 	inheritedHeight uint64
+	stage           Stage
+}
+
+func (i identity) encodeFrame() []byte {
+	encoded := binary.BigEndian.AppendUint64(frame.Begin(nil), uint64(i.id))
+	encoded = binary.BigEndian.AppendUint64(encoded, i.inheritedHeight)
+	return frame.Finish(append(encoded, byte(i.stage)), frame.Identity, frame.Position{}, 0)
 }
 
 func (l *Log) getIdentityPath() string {
@@ -59,9 +66,7 @@ func (l *Log) getIdentityPath() string {
 }
 
 func (l *Log) writeIdentity(id chain.ValidatorID) error {
-	encoded := binary.BigEndian.AppendUint64(frame.Begin(nil), uint64(id))
-	encoded = binary.BigEndian.AppendUint64(encoded, l.options.GetHistoryHeight())
-	if err := vfs.WriteAtomically(l.files, l.getIdentityPath(), frame.Finish(encoded, frame.Identity, frame.Position{}, 0)); err != nil {
+	if err := vfs.WriteAtomically(l.files, l.getIdentityPath(), identity{id, l.options.GetHistoryHeight(), StageCurrent}.encodeFrame()); err != nil {
 		return err
 	}
 	return l.setIdentity(id)
@@ -87,6 +92,9 @@ func (l *Log) readIdentity() (stored identity, err error) {
 	reader := wire.NewReader(parsed.Payload)
 	if stored.id = chain.ValidatorID(reader.ReadUint64()); len(parsed.Payload) > 8 {
 		stored.inheritedHeight = reader.ReadUint64()
+	}
+	if stored.stage = StageVersion1; len(parsed.Payload) > 16 {
+		stored.stage = Stage(reader.ReadUint8())
 	}
 	return stored, err
 }

@@ -12,19 +12,22 @@ import (
 
 // ScanHeaders calls visit with each readable record of a node's log, as Open would repair it. Blocks have only their header.
 func ScanHeaders(dataDirectory string, visit func(chain.Record)) error {
-	log := newLog(dataDirectory, Options{Files: vfs.OS{}})
-	segments, err := log.findSegments()
+	return newLog(dataDirectory, Options{Files: vfs.OS{}}).scanUnopened(chain.DecodeRecordHeader, visit)
+}
+
+func (l *Log) scanUnopened(decode func([]byte) (chain.Record, error), visit func(chain.Record)) error {
+	segments, err := l.findSegments()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	// Without a readable key and logEnd, there is no repair.
-	key, _ := log.readIdentity()
-	slots, _, _ := storage.ReadFileAroundErrors(log.files, filepath.Join(log.directory, logEndFileName))
+	key, _ := l.readIdentity()
+	slots, _, _ := storage.ReadFileAroundErrors(l.files, filepath.Join(l.directory, logEndFileName))
 	stored, _ := findNewestLogEnd(slots, key.id)
 	for _, segment := range segments {
-		data, readError := storage.ReadRequiredFile(log.files, log.formatPath(segment))
+		data, readError := storage.ReadRequiredFile(l.files, l.formatPath(segment))
 		data, _ = stored.repairContents(data, segment.number)
-		_, _, scanError := scanRecords(data, log.formatPath(segment), segment.number, chain.DecodeRecordHeader, func(record chain.Record) error {
+		_, _, scanError := scanRecords(data, l.formatPath(segment), segment.number, decode, func(record chain.Record) error {
 			visit(record)
 			return nil
 		})

@@ -220,6 +220,8 @@ func (l *Log) loadWithIdentity() error {
 	stored, err := l.readIdentity()
 	if err != nil {
 		return err
+	} else if stored.id != 0 && stored.stage != StageCurrent {
+		return ErrUnmigrated
 	}
 	if err := l.checkLogEnd(stored.id, segments); err != nil {
 		return err

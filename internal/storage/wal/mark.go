@@ -86,7 +86,11 @@ type markFile struct {
 }
 
 func (l *Log) formatMarkPath(id chain.ValidatorID) string {
-	return filepath.Join(l.options.MarkDirectory, id.String())
+	return formatMarkPath(l.options.MarkDirectory, id)
+}
+
+func formatMarkPath(markDirectory string, id chain.ValidatorID) string {
+	return filepath.Join(markDirectory, id.String())
 }
 
 // lockMark opens the mark of a key, and leaves its contents as they are.

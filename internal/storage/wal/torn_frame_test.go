@@ -2,14 +2,12 @@ package wal_test
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/frame"
 	"rowena.example/snownet/internal/storage/store"
@@ -69,32 +67,4 @@ func TestLossOfTheLastFrameWithItsHeaderIsRepaired(t *testing.T) {
 	height, _, err := store.ReadHead(disk.getPath("data"))
 	require.NoError(t, err)
 	require.EqualValues(t, disk.height, height)
-}
-
-func (d *markedDisk) opensUnverified() bool {
-	d.expectSameKey()
-	dataStore, _ := d.open()
-	defer d.crashStore(dataStore)
-	return dataStore.Log.IsUnverified()
-}
-
-// The commits of an earlier release are those without a SyncLogEnd.
-func TestFrameOfAnEarlierReleaseTornAtItsLastPageRaisesNoDoubt(t *testing.T) {
-	disk := newMarkedDisk(t)
-	disk.tearFrame(0, false)
-	var violation error
-	if disk.opensUnverified() {
-		violation = errors.New("the log is unverified, although it lacks no acknowledged commit")
-	}
-	knownissue.ExpectFailure(t, "ambiguous-log-end", violation)
-}
-
-func TestLossOfTheLastFrameOfAnEarlierReleaseIsDetected(t *testing.T) {
-	disk := newMarkedDisk(t)
-	disk.eraseLastFrame(disk.loseUnsyncedData(false))
-	var violation error
-	if !disk.opensUnverified() {
-		violation = errors.New("the log lacks an acknowledged commit, and is not unverified")
-	}
-	knownissue.ExpectFailure(t, "ambiguous-log-end", violation)
 }
