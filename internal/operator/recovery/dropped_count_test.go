@@ -44,16 +44,42 @@ func findFalseDroppedCount(t *testing.T, foreignHeight int) error {
 	plan, err := n.buildPlan(true)
 	require.NoError(t, err)
 	require.EqualValues(t, height+1, plan.Height)
-	if droppedCount := plan.countDroppedBlocks(n.surveyNodes(), height); droppedCount != 0 {
+	if droppedCount := plan.countDroppedBlocks(plan.listDroppedHeads(n.surveyNodes())); droppedCount != 0 {
 		return fmt.Errorf("the plan keeps every accepted block, but counts %d as dropped", droppedCount)
 	}
 	return nil
 }
 
-func TestDroppedBlocksAreCountedFromAnswersAndFragments(t *testing.T) {
-	plan := Plan{Height: 11}
-	require.Zero(t, plan.countDroppedBlocks(nil, 3))
-	require.Zero(t, plan.countDroppedBlocks(nil, 10))
-	require.EqualValues(t, 1, plan.countDroppedBlocks(nil, 11))
-	require.EqualValues(t, 5, plan.countDroppedBlocks([]Node{{Survey: Survey{Fragments: []ancestry.Head{{Height: 15}}}}}, 11))
+func TestDroppedBlocksAreCountedFromFragmentsAndForks(t *testing.T) {
+	plan := Plan{Height: 11, branch: Branch{forks: map[chain.Hash]bool{{1}: true}}}
+	for expected, survey := range map[uint64]Survey{
+		0: {Head: ancestry.Head{Height: 20, BlockID: chain.Hash{1}}, VerdictEpoch: new(uint32(0)), Fragments: []ancestry.Head{{Height: 10}}},
+		1: {Head: ancestry.Head{Height: 3, BlockID: chain.Hash{1}}},
+		5: {Fragments: []ancestry.Head{{Height: 15}}},
+	} {
+		require.Equal(t, expected, plan.countDroppedBlocks(plan.listDroppedHeads([]Node{{Survey: survey}})))
+	}
+}
+
+func TestLostAnswerIsCountedOnlyByTheRecoveryThatDropsIt(t *testing.T) {
+	n := newTestNetwork(t, 9)
+	n.runNode(0, 5)
+	classify := func(plan *Plan, block *chain.Block, hasID bool) answerLoss {
+		answered := ancestry.Head{Height: block.Height}
+		if hasID {
+			answered.BlockID = block.ID
+		}
+		proof, err := n.ProveAncestors(t.Context(), "n0", ProofRequest{Head: n.surveyNodes()[0].Head, Blocks: []ancestry.Head{answered}})
+		require.NoError(t, err)
+		return plan.classifyAnswer(answered, proof, false)
+	}
+	for _, expected := range []answerLoss{answerDropped, answerLostEarlier} {
+		plan := n.recoverChain(true)
+		for _, hasID := range []bool{true, false} {
+			require.Equal(t, answerNotRefuted, classify(plan, n.blocks[5].Block, hasID))
+			require.Equal(t, expected, classify(plan, n.blocks[9].Block, hasID))
+		}
+		require.Equal(t, expected, classify(plan, n.blocks[6].Block, true))
+		require.Equal(t, expected, classify(plan, n.buildBlock(3, 2), true), "a restore from images has replaced the block")
+	}
 }

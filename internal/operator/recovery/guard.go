@@ -185,6 +185,15 @@ func (g quorumGuard) buildKnownInventory() inventory.Inventory {
 	return known
 }
 
+// mayAnyValidatorRun reports whether a present node, or a member of a roster of plan, is neither known to be stopped nor destroyed.
+func (g quorumGuard) mayAnyValidatorRun(plan *Plan) bool {
+	names := inventory.ListNames(g.Filter(inventory.NodeStatus.IsPresent))
+	for _, member := range slices.Concat(plan.rosters...) {
+		names = append(names, member.Name)
+	}
+	return len(g.buildKnownInventory().ListPossiblyRunning(names, nil)) > 0
+}
+
 // checkBeforeStopping applies checkRoster to the launcher's nodes, as if every stop had succeeded.
 func (g quorumGuard) checkBeforeStopping() error {
 	g.Nodes = g.Filter(inventory.NodeStatus.IsPresent)

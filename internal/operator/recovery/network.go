@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/operator/cluster"
@@ -129,6 +130,7 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 	if err := network.MigrateNodes(ctx, r.release.Name); err != nil {
 		return nil, err
 	}
+	stoppedAt := time.Now()
 	if err := network.CreateRestoredNodes(ctx, r.release.Name, r.guard.destroyedNodes); err != nil {
 		return nil, fmt.Errorf("create the nodes of restored data directories: %w; no epoch was started, and the nodes stay stopped", err)
 	}
@@ -144,6 +146,9 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 		return nil, cause
 	} else if err != nil {
 		return nil, err
+	}
+	if r.report.StartsEpoch && r.guard.mayAnyValidatorRun(r.report.Plan) { // Its answers must be unconfirmed before the new epoch gives any.
+		clock.Sleep(ctx, time.Until(stoppedAt.Add(client.MaxConfirmationAge)))
 	}
 	expectedShare := float64(len(r.nodes)-len(r.report.Forked)) / float64(len(r.members))
 	return r.report, network.StartRecovered(ctx, cluster.DefaultMinReady*expectedShare)

@@ -20,14 +20,22 @@ func TestLossOfEveryCopyIsReported(t *testing.T) {
 	n.waitForBlocks("n2", 1)
 	n.runCommand("fault kill n2")
 	accepted := decodeOutput[client.Result](n.runCommand("transfer --from 1 --to 2 --amount 10"))
+	position := n.waitForBlocks("n0", 1).Position
 	n.runCommand("fault wipe n0 n1")
 
 	recovery := n.runCommand("recover --yes")
 	epochHeight := decodeOutput[struct{ Height uint64 }](recovery).Height
 	require.LessOrEqual(t, epochHeight, accepted.Height)
 	recovery.expectExit(0, fmt.Sprintf("The last kept height is %d.", epochHeight-1))
-	n.waitForBlocks("n2", accepted.Height)
+	n.requireChainReplaced(position)
+	n.waitForBlocks("n2", position.Height)
+	n.requireChainReplaced(position)
 	expectViolation(n.startCommand("audit"), 0)
+}
+
+func (n *testNetwork) requireChainReplaced(position client.Position) {
+	_, err := client.New(n.findNode("n2").APIURL).WithTracker(client.NewPositionTracker(position)).GetNetwork(n.ctx)
+	require.ErrorIs(n.t, err, client.ErrChainReplaced)
 }
 
 func killCommands(processes []*command) {
@@ -56,7 +64,13 @@ func (n *testNetwork) requireReportedFork(processes []*command, accepted client.
 		header, err := store.ReadAcceptedHeader(dataDirectory, accepted.Height)
 		require.NoError(n.t, err)
 		require.Zero(n.t, header.Epoch, "the diverged node keeps its branch")
+		height, headID, err := store.ReadHead(dataDirectory)
+		require.NoError(n.t, err)
+		n.requireChainReplaced(client.Position{Height: height, BlockID: headID.String()})
 	}
+	_, err := n.getClient("n0").GetNetwork(n.ctx)
+	require.ErrorIs(n.t, err, client.ErrChainReplaced, "this client got the dropped answer")
+	clear(n.clients)
 	require.Equal(n.t, rival.Height, n.waitForResult("n0", rival.ID).Height)
 }
 

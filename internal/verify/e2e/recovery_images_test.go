@@ -54,6 +54,9 @@ func TestRecoverKeepsTheBranchThatTheOperatorNames(t *testing.T) {
 	require.Equal(t, kept.Height, n.waitForResult("n2", kept.ID).Height)
 	n.waitForHealth("n0 n1", client.HealthDiverged)
 	n.runCommand("restart n0 n1 --resync --force")
+	_, err = n.getClient("n0").GetNetwork(n.ctx)
+	require.ErrorIs(t, err, client.ErrChainReplaced, "this client got the answer for rival")
+	clear(n.clients)
 	require.Equal(t, kept.Height, n.waitForResult("n0", kept.ID).Height)
 }
 
