@@ -1,0 +1,57 @@
+# Backup and restore
+
+## Problem
+
+The only way to keep or clone a network was to copy its disks. A copy holds each validator's key without the votes that it
+cast afterwards, so restoring enough copies can fork the chain, and no protocol can tell that from a power loss.
+Most of the known ways to lose data began with such a copy.
+
+## What a backup holds
+
+| Option | Why not |
+| --- | --- |
+| The data directories without `log/identity` | Needs stopped nodes, grows with their number, and fixes the node count |
+| A snapshot alone | Loses every outcome, so a repeated transfer could not be answered |
+| Blocks from the HTTP API | JSON is several times larger, and the encoded block would have to be rebuilt from it |
+| **A committed snapshot and the encoded blocks, read from any disks** | Chosen |
+
+No disk is trusted. The blocks are copied from the head downwards, so each segment is proven by the parent ID of the one above it.
+Below a discarded range the snapshot's span hashes take over. A backup executes nothing, so any build can back up a chain with
+a custom rule version. The discarded ranges are the snapshot's, plus the changes in the blocks above it.
+
+Nodes may discard blocks between the choice of the head and their copy. The backup then starts again from a newer head, and keeps its segments.
+
+## How the new nodes get the chain
+
+| Option | Result |
+| --- | --- |
+| Give every node the backup's snapshot and all blocks above it, then run `recover` | Up to 1,088 full blocks for each node, and `recover` would count the old roster as possibly intact |
+| **Append the epoch's first block and empty blocks until a snapshot is committed** | Chosen. Each node gets one snapshot and 64 empty blocks, by the code that `generate` had |
+
+The new keys are in no roster of the genesis, so nodes that an interrupted restore left empty cannot start a second chain.
+The epoch, its time and its keys are recorded before the first node exists, so a repeat builds the same blocks.
+
+## Storage
+
+`gocloud.dev/blob` reads and lists both kinds of location. Its `fileblob` writer calls no `fsync` and creates files with mode 0666
+before the umask, which does not suit a file with the account seed, so directories are written with `statefile`. Its S3 opener ignores
+a URL's path, which would have put two networks' backups under one prefix.
+
+The AWS SDK takes the binary from 39 to 56 MB. Package initialization allocates 2.0 MB instead of 1.4 MB, in the same 7 ms.
+
+## Measured
+
+One run each, on four cores that also ran the nodes, with files in the page cache: 10 million transfers (864 MiB of blocks) and 1,000,000 accounts.
+
+| Step | Time |
+| --- | --- |
+| First backup, beside 2,000 transfers/s whose p99 stayed at 135 ms | 21.9 s |
+| The next backup, which reads all segments back | 2.6 s |
+| Restore onto five nodes, until they serve | 7.8 s |
+
+The first backup takes 21 s of CPU, probably mostly for the JSON in which an agent's task returns the bytes. That was not profiled.
+
+## Wrong guesses
+
+- `init` has already written an account seed when a restore onto hosts begins, and the seed's writer refuses to replace one.
+- The record of an unfinished restore was first to stay for good, so that the command could be repeated. A `restore` weeks later would then have reported success and changed nothing.
