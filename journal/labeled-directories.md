@@ -1,0 +1,56 @@
+# Labeled directories
+
+## Problem
+
+Release 3 took an empty data directory for a lost one, and an empty host for a reinstalled one. Both can be an unmounted disk, whose key and
+blocks return later. `recover` could then start a second chain, and `host remove` could drop the only copy of a block.
+
+Three lists of mount points had been added against that: in the node's record, beside its marks, and in its lineage file. They needed a
+comparison of creation times, and an environment variable so that two of them did not contradict each other. A disk that was unmounted
+before any list was written still counted as lost. Shared links were found by comparing paths, which a rename defeated.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More lists of mount points | They miss a mount above the directory, and need a start with the disk mounted. Rejected |
+| The file system's UUID | Changes when data is copied to a new disk, and says nothing about bind mounts or links. Not built |
+| One label in the data directory | Misses an archive's `history/` on a disk of its own. Not built |
+| A label in each directory | Chosen |
+| A hidden `.label` | `mv history/* /mnt/new` would leave it under the mount point, where it would later prove that the history is empty. So the name is visible |
+| A label in `quarantine/` | Operators are told to delete that directory. It has none, and a link there is checked against the data directory's owner |
+| The instance in `node.json` | Users copy that file to configure other nodes. The node keeps the expected instance beside its marks instead |
+| Refuse an agent with a new ID | A reinstalled host would need a new command. Creating its nodes again is safe once the old instances are remembered and put-back data gets a new key |
+| `node --adopt` that goes on to run | Left in a service file, it would format every unmounted disk. It exits instead |
+
+A new key for adopted data also replaced the epoch that re-created nodes had to wait for. That wait could not cover a recovery that the
+directory had not heard of, and stalled nodes after a restore.
+
+## Wrong guesses
+
+- The host's record seemed enough for the replaced instances. But when the original disk is mounted again, it hides the record of its
+  replacement, and another operator's directory would take the replacement's key for erased. So the settings on all hosts have both instances.
+- A binding of release names in `network.json` seemed to fix binaries that outlast `down --delete` behind a link. But a release can be added
+  before that file exists. Deleting the network now removes the binaries' metadata, and a new network refuses a different binary without it.
+  Overwriting the binary would have changed it for a copy of the old network.
+- A replay that outlasts another directory's `down --delete` seemed harmless, since a new network refuses its signatures. With a new network on
+  the same ports, no outcome was wrong, but the replay reported those 516 refusals as wrong answers.
+
+## A stop on a read-only disk
+
+The agent kept such a stop in memory, and started the nodes again after its own restart. It now writes an empty file to `/var/tmp` and
+`/dev/shm`. With an aborted ext4 on a loop device, four nodes stayed stopped through a restart of the agent, `e2fsck` and a new mount.
+A machine that can write to no disk and then reboots looks exactly like one that lost power, whose nodes must start. `down` exits 1 there.
+
+## Cost
+
+`go test ./internal/storage/label -run - -bench . -count 3`, on three cores of a busy Intel Xeon virtual machine:
+
+| Operation | Time | When |
+| --- | --- | --- |
+| Inspecting a directory without data files | 61 to 69 µs | Each start, and each status of a stopped node |
+| Formatting | 5.0 to 7.4 ms | Creation, wipe and adoption |
+
+A running node reads its four labels every 2 s, off the path of acknowledgements.
+
+Users pay with one more command: a deleted directory or subdirectory no longer starts by itself.
