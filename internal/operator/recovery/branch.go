@@ -105,7 +105,7 @@ func (e *BranchError) Error() string {
 		}
 		lines = append(lines, line)
 	}
-	return strings.Join(append(lines, "Name the branch to keep with --keep BLOCK_ID"), "\n")
+	return strings.Join(append(lines, "Pass --keep BLOCK_ID with the ID of one"), "\n")
 }
 
 // selectBranch returns the branch that contains keepID or, if that is zero, the only one that satisfies the headKind
