@@ -22,11 +22,11 @@ import (
 )
 
 const (
-	FrameMagic    = "\xf5N"
-	formatVersion = 1
-	// identityVersion is the format version of a new Identity. A release that cannot read the chain format refuses it.
-	identityVersion = 2
-	HeaderSize      = 24
+	FrameMagic = "\xf5N"
+	// formatVersion is that of new frames. Version 1 has the same layout. A release that cannot decode the
+	// present chain format refuses version 2, where it would otherwise take the payload for damage.
+	formatVersion = 2
+	HeaderSize    = 24
 )
 
 // Kind says what a frame holds. Its values are stored on disk.
@@ -46,13 +46,6 @@ const (
 	Checked
 	Receipt
 )
-
-func (k Kind) getVersion() uint8 {
-	if k == Identity {
-		return identityVersion
-	}
-	return formatVersion
-}
 
 var CastagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -87,7 +80,7 @@ func Begin(buffer []byte) []byte { return append(buffer[:0], make([]byte, Header
 // Finish fills in the header that Begin reserved, and returns encoded.
 func Finish(encoded []byte, kind Kind, at Position, syncedLength int64) []byte {
 	payload := encoded[HeaderSize:]
-	header := append(append(encoded[:0], FrameMagic...), kind.getVersion(), byte(kind))
+	header := append(append(encoded[:0], FrameMagic...), formatVersion, byte(kind))
 	header = binary.BigEndian.AppendUint32(header, uint32(len(payload)))
 	header = binary.BigEndian.AppendUint64(header, uint64(syncedLength))
 	header = binary.BigEndian.AppendUint32(header, crc32.Checksum(payload, CastagnoliTable))
@@ -128,8 +121,8 @@ func Parse(data []byte, path string, at Position) (Frame, error) {
 	switch {
 	case !ok:
 		return Frame{}, &storage.DamageError{Path: path, Offset: at.Offset, Reason: "invalid frame header"}
-	case data[2] != formatVersion && data[2] != Kind(data[3]).getVersion():
-		return Frame{}, fmt.Errorf("%s has format version %d, expected %d: run the release that wrote it", path, data[2], Kind(data[3]).getVersion())
+	case data[2] < 1 || data[2] > formatVersion:
+		return Frame{}, fmt.Errorf("%s has format version %d, expected %d: run the release that wrote it", path, data[2], formatVersion)
 	case size > int64(len(data)):
 		return Frame{}, &storage.DamageError{Path: path, Offset: at.Offset, Reason: fmt.Sprintf("frame of %d bytes is cut to %d", size, len(data))}
 	case !DescribesPayload(data, at, data[HeaderSize:size]):

@@ -228,7 +228,7 @@ func TestOtherFormatVersionIsRefusedNotRepaired(t *testing.T) {
 	data[2]++
 	binary.BigEndian.PutUint32(data[frame.HeaderSize-4:], frame.ComputeHeaderChecksum(data, frame.Position{}))
 	storetest.WriteFile(t, files, path, data)
-	if _, err := store.Open(storetest.TestDirectory, store.Options{Files: files, RepairLog: true}); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := store.Open(storetest.TestDirectory, store.Options{Files: files, RepairLog: true}); err == nil || !strings.Contains(err.Error(), "format version 3") {
 		t.Fatalf("error is %v, expected one that names the format version", err)
 	}
 }

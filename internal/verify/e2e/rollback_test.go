@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // buildStoredRelease builds the source that scripts/store-source.sh stored.
@@ -21,7 +22,7 @@ func buildStoredRelease(t *testing.T, release uint8) (releasePath string) {
 	releasePath = filepath.Join(sourceDirectory, "snownet")
 	for _, arguments := range [][]string{
 		{"tar", "-xzf", fmt.Sprintf("testdata/release%d-source.tar.gz", release), "-C", sourceDirectory},
-		{"go", "build", "-C", sourceDirectory, "-buildvcs=false", "-o", releasePath, "./cmd/snownet"},
+		{"go", "build", "-C", sourceDirectory, "-trimpath", "-buildvcs=false", "-o", releasePath, "./cmd/snownet"},
 	} {
 		output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
 		require.NoError(t, err, "%q: %s", arguments, output)
@@ -71,6 +72,8 @@ func TestRollbackToRelease1IsRefusedAndChangesNoFile(t *testing.T) { checkRollba
 
 func TestRollbackToRelease2IsRefusedAndChangesNoFile(t *testing.T) { checkRollbackIsRefused(t, 2) }
 
+func TestRollbackToRelease3IsRefusedAndChangesNoFile(t *testing.T) { checkRollbackIsRefused(t, 3) }
+
 func checkRollbackIsRefused(t *testing.T, release uint8) {
 	t.Parallel()
 	releasePath, n := buildStoredRelease(t, release), newNetwork(t)
@@ -81,6 +84,15 @@ func checkRollbackIsRefused(t *testing.T, release uint8) {
 	hashes := n.hashNodeFiles()
 	for _, line := range []string{"up --to-release previous", "restart --all --force --to-release previous"} {
 		n.startCommand("%s", line).expectExit(1, refusal)
+	}
+	for _, line := range []string{"up", "recover --yes --force", "fault wipe --all", "down --delete"} {
+		startProgram(n.ctx, t, releasePath, append(strings.Fields(line), "--dir", n.directory)...).expectExit(1, "network.json has format version 2")
+	}
+	for name := range strings.FieldsSeq(storedNodeNames) {
+		n.startStoredNode(releasePath, name).expectExit(1, "has format version 2")
+		record, err := statefile.ReadJSON[struct{ Version int }](filepath.Join(n.directory, "nodes", name, "record.json"))
+		require.NoError(t, err)
+		require.Equal(t, 2, record.Version, "an older agent refuses this version")
 	}
 	require.Equal(t, hashes, n.hashNodeFiles())
 

@@ -11,14 +11,18 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 const (
@@ -115,7 +119,36 @@ func TestNetworkThatRelease1StoredOpensWholeAndGoesOn(t *testing.T) { checkStore
 
 func TestNetworkThatRelease2StoredOpensWholeAndGoesOn(t *testing.T) { checkStoredNetwork(t, 2) }
 
-// checkStoredNetwork takes the number of a release, which is also the rule version of its blocks.
+func TestNetworkThatRelease3StoredOpensWholeAndGoesOn(t *testing.T) { checkStoredNetwork(t, 3) }
+
+func TestHandStartedNodesMigrateTheirOwnData(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	rows := n.extractStoredNetwork(2)
+	for name := range strings.FieldsSeq(storedNodeNames) {
+		process := n.startStoredNode(binaryPath, name)
+		defer func() { process.sendSignal(syscall.SIGTERM).expectExit(0) }()
+	}
+	config, err := statefile.ReadJSON[nodeconfig.Config](filepath.Join(n.directory, "nodes/n0/node.json"))
+	require.NoError(t, err)
+	for _, row := range slices.DeleteFunc(rows, func(row []string) bool { return row[statusColumn] == client.StatusPending }) {
+		var result client.Result
+		n.waitUntil(func() (err error) {
+			result, err = client.New("http://"+config.APIAddress).GetTransfer(n.ctx, row[idColumn])
+			return err
+		})
+		require.Equal(t, []string{row[statusColumn], row[heightColumn]}, []string{result.Status, fmt.Sprint(result.Height)})
+	}
+}
+
+// startStoredNode runs a stored node without a host. Its configuration may have the paths of the machine that stored it.
+func (n *testNetwork) startStoredNode(programPath, name string) *command {
+	nodeDirectory := filepath.Join(n.directory, "nodes", name)
+	return startProgram(n.ctx, n.t, programPath, "node", "--config", filepath.Join(nodeDirectory, "node.json"), "--control-file=", "--log-file=",
+		"--data-directory", filepath.Join(nodeDirectory, "data"), "--genesis-directory", filepath.Join(n.directory, "genesis"),
+		"--credential-file", filepath.Join(n.directory, "credential.pem"))
+}
+
 func checkStoredNetwork(t *testing.T, release uint8) {
 	t.Parallel()
 	n := newNetwork(t)
@@ -128,7 +161,7 @@ func checkStoredNetwork(t *testing.T, release uint8) {
 	n.runCommand("add --archive")
 	status := n.waitForStatus("n4", "hold the whole chain", func(status client.Status) bool { return status.Voting && status.HistoryFromHeight == 1 })
 	n.expectStoredAnswers("n4", rows)
-	for height, expected := range map[uint64]uint8{1: release, status.AcceptedHeight: 2} {
+	for height, expected := range map[uint64]uint8{1: min(release, 2), status.AcceptedHeight: 2} {
 		block, err := n.getClient("n4").GetBlock(n.ctx, height)
 		require.NoError(t, err)
 		require.Equal(t, expected, block.RuleVersion, "height %d", height)
