@@ -42,7 +42,6 @@ func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus)
 	return holders, n.waitUntilObserved(ctx, "backfill up to the blocks of a drained node", nil, n.progressTimeout, func(observed observation) ([]NodeStatus, error) {
 		targets := observed.Filter(isTarget)
 		isJoining := slices.ContainsFunc(observed.Nodes, func(status NodeStatus) bool { return status.Health == client.HealthJoining })
-		// Nodes of release 2 may prune further blocks meanwhile.
 		nextHeight := lastHeight + 1
 		for _, heights := range observed.ListMissingHeights() {
 			if heights.First <= nextHeight {

@@ -10,7 +10,7 @@ type Process struct {
 	// SuspensionBeginUnixMs and SuspensionEndUnixMs bound the last suspension, or are 0 without one.
 	SuspensionBeginUnixMs int64 `json:"suspension_begin_unix_ms,omitempty"`
 	SuspensionEndUnixMs   int64 `json:"suspension_end_unix_ms,omitempty"`
-	// EarlierSuspensions has the begin and end of the ones before it. Releases 1 and 2 report none.
+	// EarlierSuspensions has the begin and end of the ones before it.
 	EarlierSuspensions [][2]int64 `json:"earlier_suspensions,omitempty"`
 }
 
