@@ -28,13 +28,14 @@ const (
 	RemoveArchive   = "remove_archive"
 	Discard         = "discard"
 	DisableArchives = "disable_archives"
+	AdoptHistory    = "adopt_history"
 )
 
 // ArchiveChange is the operator's request for one change of the ArchiveSet.
 type ArchiveChange struct {
-	Kind          string      `json:"kind" enum:"remove_archive,discard,disable_archives"`
+	Kind          string      `json:"kind" enum:"remove_archive,discard,disable_archives,adopt_history"`
 	Instance      string      `json:"instance,omitempty" required:"false" maxLength:"32" doc:"The archive to remove."`
-	Heights       HeightRange `json:"heights,omitzero" required:"false" doc:"The heights to discard."`
+	Heights       HeightRange `json:"heights,omitzero" required:"false" doc:"The heights to discard, or those at which the node adopts its withheld blocks."`
 	Epoch         uint32      `json:"epoch"`
 	RequestHeight uint64      `json:"request_height" doc:"The height of the archive set on which the operator decided. A later removal voids the request."`
 	Token         string      `json:"token" maxLength:"64" doc:"Derived from the network's credential and the other fields."`

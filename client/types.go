@@ -164,6 +164,7 @@ type Status struct {
 	ArchivedRanges    []HeightRange `json:"archived_ranges,omitempty" doc:"The heights that archive nodes last told this node that they store. Empty on an archive node."`
 	ArchiveSet        *ArchiveSet   `json:"archive_set,omitempty" doc:"Absent until the node has loaded its state."`
 	UncheckedRanges   []HeightRange `json:"unchecked_ranges,omitempty" doc:"The heights of history_ranges whose outcomes the node has not proven, and does not serve."`
+	WithheldRanges    []HeightRange `json:"withheld_ranges,omitempty" doc:"The heights of stored blocks that are not proven to be on the node's chain. The node neither serves nor prunes them."`
 	LostRanges        []HeightRange `json:"lost_ranges,omitempty" doc:"The heights that this archive node lacks and that no peer that it asked could supply."`
 	SnapshotHeight    uint64        `json:"snapshot_height"`
 	SnapshotHash      string        `json:"snapshot_hash"`

@@ -112,6 +112,7 @@ func (n *Node) ChangeArchives(request client.ArchiveChange) error {
 		change = chain.RosterChange{Kind: chain.RemoveArchive, Archive: archives[index]}
 	case client.Discard:
 		change = chain.RosterChange{Kind: chain.Discard, Heights: interval.Range(request.Heights)}
+	case client.AdoptHistory:
 	case client.DisableArchives:
 		change = chain.RosterChange{Kind: chain.DisableArchives}
 	default:
@@ -119,6 +120,10 @@ func (n *Node) ChangeArchives(request client.ArchiveChange) error {
 	}
 	if head := d.published.getHead(); head.Epoch != request.Epoch {
 		return fmt.Errorf("%w: it is in epoch %d, and the request is for epoch %d", api.ErrUnavailable, head.Epoch, request.Epoch)
+	}
+	if request.Kind == client.AdoptHistory {
+		d.session.adoptedHeights.Store(new(interval.Range(request.Heights)))
+		return nil
 	}
 	d.session.submitArchiveChanges(request.RequestHeight, change)
 	return nil

@@ -189,7 +189,7 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 		}
 		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 		defer cancel()
-		report, peerErr := d.session.syncClient.FindNonceUse(ctx, d.published.getHead().Epoch, unsearched, key)
+		report, peerErr := d.session.syncClient.FindNonceUse(ctx, unsearched, key)
 		if report.Use != nil {
 			return *report.Use, nil
 		}
@@ -229,8 +229,8 @@ func (n *Node) findFirstStoredHeight(height uint64) uint64 {
 // ReadBlock implements api.Backend.
 func (n *Node) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 	block, err := readChecked(context.Background(), n.firstCheckDone, func() (chain.ExecutedBlock, error) { return n.storage.History.ReadCheckedBlock(height) })
-	err = n.retryAtPeers(err, func(ctx context.Context, peers *statesync.RemoteHistory, epoch uint32) (err error) {
-		block, err = peers.ReadBlock(ctx, epoch, height)
+	err = n.retryAtPeers(err, func(ctx context.Context, peers *statesync.RemoteHistory) (err error) {
+		block, err = peers.ReadBlock(ctx, height)
 		return err
 	})
 	return block, err
@@ -242,8 +242,8 @@ func (n *Node) StoresBlock(height uint64) bool { return n.findFirstStoredHeight(
 // ReadHeader implements api.Backend.
 func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 	header, id, err := n.storage.History.ReadHeader(height)
-	err = n.retryAtPeers(err, func(ctx context.Context, peers *statesync.RemoteHistory, epoch uint32) (err error) {
-		header, id, err = peers.ReadHeader(ctx, epoch, height)
+	err = n.retryAtPeers(err, func(ctx context.Context, peers *statesync.RemoteHistory) (err error) {
+		header, id, err = peers.ReadHeader(ctx, height)
 		return err
 	})
 	return header, id, err
@@ -251,7 +251,7 @@ func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 
 // retryAtPeers calls read if localError says that the local history lacks a block, or holds it damaged
 // or unchecked.
-func (n *Node) retryAtPeers(localError error, read func(context.Context, *statesync.RemoteHistory, uint32) error) error {
+func (n *Node) retryAtPeers(localError error, read func(context.Context, *statesync.RemoteHistory) error) error {
 	_, isDamaged := errors.AsType[*storage.DamageError](localError)
 	isHeld := isDamaged || errors.Is(localError, storage.ErrUnchecked)
 	if !isHeld && !errors.Is(localError, storage.ErrNotStored) {
@@ -260,7 +260,7 @@ func (n *Node) retryAtPeers(localError error, read func(context.Context, *states
 	s := n.currentSession.Load()
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	switch err := read(ctx, s.remoteHistory, n.health.getReport().head.Epoch); {
+	switch err := read(ctx, s.remoteHistory); {
 	case err == nil:
 		return nil
 	case !errors.Is(err, statesync.ErrGone):

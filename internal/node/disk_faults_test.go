@@ -17,6 +17,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -67,6 +68,8 @@ func publishOnSlowDisk(t *testing.T, writeDuration time.Duration) (lagBlocks uin
 		}
 		block := chain.NewBlock(chain.Header{Rules: chain.Rules2, OutcomesHash: chain.ComputeHash(nil), Height: 1}, nil, nil)
 		require.NoError(t, dataStore.History.Append(chain.ExecutedBlock{Block: block}))
+		accumulator := ancestry.New(ancestry.MaxSpanLength, ancestry.Head{Height: 1, BlockID: block.ID})
+		require.NoError(t, dataStore.History.SetAccumulator(accumulator))
 		time.Sleep(time.Minute) // The new segment's maintenance ends.
 
 		ctx, cancel := context.WithCancel(t.Context())
@@ -74,7 +77,8 @@ func publishOnSlowDisk(t *testing.T, writeDuration time.Duration) (lagBlocks uin
 		go func() { result <- p.run(ctx) }()
 		for range blockCount {
 			block = chain.NewBlock(chain.Header{Rules: chain.Rules2, OutcomesHash: chain.ComputeHash(nil), Height: block.Height + 1, Parent: block.ID}, nil, nil)
-			p.queue.push(publication{executed: []chain.ExecutedBlock{{Block: block}}, head: chainHead{Head: statesync.Head{Height: block.Height}}, queuedAt: time.Now()})
+			accumulator = accumulator.Append(block)
+			p.queue.push(publication{ancestry: accumulator, executed: []chain.ExecutedBlock{{Block: block}}, head: chainHead{Head: statesync.Head{Height: block.Height}}, queuedAt: time.Now()})
 			time.Sleep(100 * time.Millisecond)
 			diskFault = cmp.Or(health.describeDiskFault(), diskFault)
 		}

@@ -31,7 +31,7 @@ func (s *session) runDriverUnlessDiverged(ctx context.Context) error {
 	if !hasDiverged {
 		return err
 	}
-	head := statesync.FindHighestBlock(n.storage.History, n.health.getReport().head.Head)
+	head := n.storage.History.FindHighestDescendant(n.health.getReport().head.Head)
 	verdict := lineage.Verdict{
 		Epoch: max(divergence.Epoch, head.Epoch, n.epochs.GetRecord().Epoch), Reason: divergence.Error(),
 		HeadHeight: head.Height, HeadID: head.BlockID, HeadEpoch: head.Epoch,
@@ -49,7 +49,7 @@ func (n *Node) reportVerdict(verdict *lineage.Verdict) {
 		return
 	}
 	n.health.reportFork(errors.New(verdict.Reason))
-	header, _, _ := n.storage.History.ReadHeader(verdict.HeadHeight) // The head may be a snapshot's block, which the history lacks.
+	header, _, _ := n.storage.History.ReadStoredHeader(verdict.HeadHeight) // The head may be a snapshot's block, which the history lacks.
 	n.health.reportHead(chainHead{statesync.Head{Height: verdict.HeadHeight, BlockID: verdict.HeadID, Epoch: verdict.HeadEpoch}, header.Digest})
 }
 
@@ -92,7 +92,7 @@ func (n *Node) checkChainIsServable() error {
 	if report.health == engine.Diverged {
 		return fmt.Errorf("node %s has diverged: %s", n.config.Name, report.reason)
 	}
-	if report.head.Epoch < epoch && statesync.FindHighestBlock(n.storage.History, report.head.Head).Epoch < epoch {
+	if report.head.Epoch < epoch {
 		return fmt.Errorf("node %s has not reached epoch %d yet", n.config.Name, epoch)
 	}
 	return nil

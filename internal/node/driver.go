@@ -36,7 +36,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 		return nil, err
 	}
 	n := s.node
-	if err := n.health.historyWrite.run(ctx, func() error { return n.storage.History.QuarantineForeign(n.genesis.Hash) }); err != nil {
+	if err := n.health.historyWrite.run(ctx, func() error { return n.storage.History.SetAccumulator(state.Ancestry) }); err != nil {
 		return nil, err
 	}
 	var seed [32]byte
@@ -79,6 +79,7 @@ func (d *driver) restoreLog(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("replay the log in %s: %w", n.config.DataDirectory, err)
 	}
+	n.storage.History.AdvanceAccumulator(e.GetState().Ancestry)
 	d.published.advance(newChainHead(e.GetState()))
 	return nil
 }
@@ -123,7 +124,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		endFirstCheck: n.endFirstCheck, timer: s.network, health: n.health, logger: n.logger,
 	}
 	keeper := &lineageKeeper{
-		key: s.self.ID, epochs: n.epochs, history: n.storage.History, client: s.syncClient, syncer: s.loader.syncer,
+		key: s.self.ID, epochs: n.epochs, history: n.storage.History, syncer: s.loader.syncer,
 		listPeers: s.network.ListPeers, timer: s.network, health: n.health, logger: n.logger,
 	}
 	rosterChecker := &rosterChecker{
@@ -132,7 +133,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 	}
 	return []func(context.Context) error{
 		rosterChecker.run, logWriter.storeUnverifiedFlag,
-		keeper.recordMembership, keeper.recordMembers, keeper.collectStarts, keeper.watchOutsiders,
+		keeper.recordMembership, keeper.recordMembers, keeper.watchOutsiders, d.collectIDLists, d.recordBaseSpans,
 		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
 	}
 }

@@ -46,7 +46,6 @@ type lineageKeeper struct {
 	key       chain.ValidatorID
 	epochs    *lineage.File
 	history   *history.History
-	client    *statesync.Client
 	syncer    *statesync.Syncer
 	listPeers func() []p2p.Peer
 	timer     coarseTimer
@@ -59,7 +58,7 @@ type lineageKeeper struct {
 func (k *lineageKeeper) recordMembership(ctx context.Context) error {
 	for hasFailed := false; k.timer.Sleep(ctx, superviseInterval); {
 		report := k.health.getReport()
-		err := k.epochs.RecordEpoch(report.head.Epoch, nil)
+		err := k.epochs.RecordEpoch(report.head.Epoch, k.listEpochStarts())
 		if report.servesReads && report.engine.Member {
 			err = errors.Join(err, k.epochs.RecordMemberKey(k.key))
 		}
@@ -99,21 +98,10 @@ func (k *lineageKeeper) watchOutsiders(ctx context.Context) (err error) {
 	return err
 }
 
-// collectStarts learns where each epoch of the node's chain began, so that the node can tell its peers
-// after those blocks are pruned. It fails if that exposes dropped blocks below a gap of the history.
-func (k *lineageKeeper) collectStarts(ctx context.Context) error {
-	for searchCount := 0; searchCount < maxStartSearches && k.timer.Sleep(ctx, backfillInterval<<searchCount); {
-		head := k.health.getReport().head.Head
-		if k.epochs.GetRecord().Starts.IsComplete(head.Epoch) {
-			continue
-		}
-		searchCount++
-		if err := k.epochs.RecordEpoch(head.Epoch, k.client.CollectStarts(ctx, k.history)); err != nil {
-			k.logger.Warn("cannot record the starts of epochs", "error", err)
-		}
-		if err := statesync.CheckStoredBlocks(k.history, head, k.epochs.GetRecord()); err != nil {
-			return err
-		}
+// listEpochStarts returns the starts that the state has recorded.
+func (k *lineageKeeper) listEpochStarts() (starts lineage.Starts) {
+	for _, start := range k.history.GetAccumulator().ListEpochStarts() {
+		starts = append(starts, lineage.Start{Epoch: start.Epoch, Height: start.Height, BlockID: start.BlockID, ParentEpoch: start.Parent.Epoch})
 	}
-	return nil
+	return starts
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/payments/execution"
@@ -22,12 +23,13 @@ type publication struct {
 	executed []chain.ExecutedBlock
 	decided  []engine.Decision
 	head     chainHead
+	ancestry *ancestry.Accumulator
 	view     statesync.ChainView
 	queuedAt time.Time
 }
 
 func newPublication(output *engine.Output, state *execution.State) publication {
-	return publication{slices.Clone(output.Executed), slices.Clone(output.Decided), newChainHead(state), newChainView(state), time.Now()}
+	return publication{slices.Clone(output.Executed), slices.Clone(output.Decided), newChainHead(state), state.Ancestry, newChainView(state), time.Now()}
 }
 
 // publisher makes decisions visible to clients.
@@ -64,6 +66,7 @@ func (p *publisher) run(ctx context.Context) error {
 			return err
 		}
 		for _, next := range publications {
+			p.history.AdvanceAccumulator(next.ancestry)
 			p.publishChainView(next.view)
 			p.health.reportHead(next.head)
 			p.published.advance(next.head)

@@ -144,7 +144,7 @@ func (r *rosterChecker) compareChains(ctx context.Context, peers []chain.Validat
 	if len(peers) == 0 {
 		return statesync.Comparison{}
 	}
-	return r.client.CompareChains(ctx, peers, r.storage.History, r.published.getHead().Head)
+	return r.client.CompareChains(ctx, peers, r.published.getHead().Head)
 }
 
 // isOutvoted reports whether result, from a sample of peerCount peers, shows that the node is the one on a fork.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -32,6 +34,8 @@ type session struct {
 	remoteHistory *statesync.RemoteHistory
 	pruner        *statesync.Pruner
 	handOver      *handOver
+	// adoptedHeights is the operator's pending request to adopt withheld blocks.
+	adoptedHeights atomic.Pointer[interval.Range]
 	// loader is set before the first driver.
 	loader *stateLoader
 	// controlMutex keeps an older Control from being applied after a newer one.
@@ -55,8 +59,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &session{node: n, self: self, network: network, syncClient: statesync.NewClient(network)}
-	s.syncClient.RequireSharedChain(n.storage.History)
+	s := &session{node: n, self: self, network: network, syncClient: statesync.NewClient(network, n.storage.History)}
 	s.remoteHistory = statesync.NewRemoteHistory(s.syncClient)
 	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
@@ -176,11 +179,7 @@ func (s *session) runDriver(ctx context.Context) error {
 	s.publishChainView(newChainView(d.runner.engine.GetState()))
 	n.health.reportHead(d.published.getHead())
 	n.logger.Info("restored state", "height", d.published.getHead().Height, "duration_ms", time.Since(startedAt).Milliseconds())
-	head, record := d.published.getHead().Head, n.epochs.GetRecord()
-	if err := statesync.CheckStoredBlocks(n.storage.History, head, record); err != nil {
-		return err
-	}
-	d.runner.engine.RequireEpoch(max(record.Epoch, statesync.FindHighestBlock(n.storage.History, head).Epoch))
+	d.runner.engine.RequireEpoch(max(n.epochs.GetRecord().Epoch, n.storage.History.FindHighestDescendant(d.published.getHead().Head).Epoch))
 
 	n.currentDriver.Store(d)
 	defer n.currentDriver.Store(nil)

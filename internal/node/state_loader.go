@@ -104,8 +104,7 @@ func (l *stateLoader) rebuildSnapshot(ctx context.Context) error {
 }
 
 func (l *stateLoader) computeWithPeers(ctx context.Context) (*execution.State, error) {
-	epoch := statesync.FindHighestBlock(l.storage.History, statesync.Head{}).Epoch
-	return l.states.ComputeNewest(ctx, func(height uint64) (*chain.Block, error) { return l.remoteHistory.ReadBody(ctx, epoch, height) })
+	return l.states.ComputeNewest(ctx, func(height uint64) (*chain.Block, error) { return l.remoteHistory.ReadBody(ctx, height) })
 }
 
 func (l *stateLoader) saveSnapshot(state *execution.State) error {

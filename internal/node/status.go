@@ -101,7 +101,11 @@ func (s *session) addSessionStatus(status *client.Status) {
 	n := s.node
 	status.Instance = n.GetInstance().String()
 	status.ValidatorID = s.self.ID.String()
-	synced := n.storage.History.ListSyncedRanges()
+	var synced []interval.Range
+	if n.storage.History.GetAccumulator() != nil {
+		synced = n.storage.History.ListSyncedRanges()
+		n.addWithheldStatus(status)
+	}
 	status.HistoryRanges = convertRanges(synced)
 	s.addArchiveStatus(status)
 	if !status.Archive {

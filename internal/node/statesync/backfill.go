@@ -12,7 +12,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
-	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/history"
 )
 
@@ -159,7 +158,10 @@ func (r *backfillRun) shortenGap(ctx context.Context, gap interval.Range) error 
 	}
 	r.requestCount, r.surveysWithoutHolder = r.requestCount+1, 0
 	size, err := r.storeBlocks(ctx, holders, gap)
-	if err != nil {
+	if errors.Is(err, errUnproven) { // A lower span may have a proof.
+		r.maxHeight, r.isConclusive = max(gap.First, r.history.GetAccumulator().GetSpan(gap.Last).First)-1, false
+		return ctx.Err()
+	} else if err != nil {
 		return err
 	}
 	return r.limitRate(ctx, startedAt, size)
@@ -210,13 +212,7 @@ func (r *backfillRun) skipHeights(gap interval.Range) {
 
 // storeBlocks returns the size of the blocks that it stored.
 func (r *backfillRun) storeBlocks(ctx context.Context, holders []chain.ValidatorID, gap interval.Range) (size int64, err error) {
-	child, _, err := r.history.ReadHeader(gap.Last + 1)
-	acceptedID := child.Parent
-	if errors.Is(err, storage.ErrNotStored) { // The child is lost, so peers must confirm the block.
-		var confirmed linkedHeader
-		confirmed, err = r.client.confirmHeader(ctx, r.peers, gap.Last)
-		acceptedID = confirmed.id
-	}
+	acceptedID, err := r.client.findAncestorID(ctx, gap.Last, holders...)
 	if err != nil {
 		return 0, err
 	}

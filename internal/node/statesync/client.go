@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 const (
@@ -47,8 +48,8 @@ type Client struct {
 	replyTimes    replyTimeTable
 	verified      *verifiedUses
 	holderSearch  holderSearch
-	// peerChains is nil until RequireSharedChain.
-	peerChains *peerChains
+	history       *history.History
+	ids           idCache
 
 	mutex sync.Mutex
 	// failures holds the last failure of each peer within failurePenalty, so the address book bounds it.
@@ -61,10 +62,10 @@ type peerFailure struct {
 	isFromSample bool
 }
 
-// NewClient returns a Client that calls peers through network.
-func NewClient(network Network) *Client {
+// NewClient returns a Client that calls peers through network, and checks their data against the chain of history.
+func NewClient(network Network, history *history.History) *Client {
 	return &Client{
-		network: network, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
+		network: network, history: history, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
 		hedges:   hedgeLimiter{slot: make(chan struct{}, 1)},
 		failures: map[chain.ValidatorID]peerFailure{}, holderSearch: holderSearch{slot: make(chan struct{}, 1)},
 	}

@@ -77,22 +77,25 @@ func TestLookupAsksArchiveFirstAndNeverGuesses(t *testing.T) {
 	var called []*testPeer
 	network.intercept = func(to *testPeer, _ string, _ []byte) error { called = append(called, to); return nil }
 	synctest.Test(t, func(t *testing.T) { // On the virtual clock, no call outlasts lookupStagger.
-		report, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(interval.All.Last), key)
+		report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), key)
 		if err != nil || report.Use == nil || report.Use.Height != 3 || !slices.Equal(report.Searched, listHeightsUpTo(19)) || !slices.Equal(called, []*testPeer{archive, archive}) {
 			t.Errorf("got %+v (%v) in %d calls, to %s first; expected height 3 and its block from the archive alone", report, err, len(called), called[0].ID)
 		}
 	})
 
-	if report, err := node.client.FindNonceUse(t.Context(), 1, listHeightsUpTo(interval.All.Last), key); err == nil || report.Use != nil || interval.Contains(report.Searched, 3) {
+	clear(node.client.verified.slots) // They belong to the virtual clock.
+	node.loadState(newTestChain(19, 1), 19)
+	if report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), key); err == nil || report.Use != nil || interval.Contains(report.Searched, 3) {
 		t.Errorf("from peers of another epoch, got %+v (%v), expected an empty report and an error", report, err)
 	}
+	node.loadState(c, 19)
 	clear(archive.handlers)
 	node.client = node.newClient() // It has not cached the block.
-	if report, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(interval.All.Last), key); err == nil || report.Use != nil || interval.Contains(report.Searched, 3) {
+	if report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), key); err == nil || report.Use != nil || interval.Contains(report.Searched, 3) {
 		t.Errorf("without the archive, got %+v (%v), expected an empty report and an error", report, err)
 	}
 	network.intercept = func(*testPeer, string, []byte) error { return errPeerDown }
-	if _, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(interval.All.Last), key); err == nil {
+	if _, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), key); err == nil {
 		t.Error("a look-up that no peer answered succeeded")
 	}
 }
@@ -109,7 +112,7 @@ func TestLookupReachesTheOnlyLiveArchive(t *testing.T) {
 	}
 	network.addPeer(c, 1, 19).Archive = true
 	for range 20 { // Each new Client draws another sample.
-		report, err := network.peers[0].newClient().FindNonceUse(t.Context(), 0, listHeightsUpTo(interval.All.Last), chain.NonceKey{Nonce: 3})
+		report, err := network.peers[0].newClient().FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), chain.NonceKey{Nonce: 3})
 		require.NoError(t, err)
 		require.NotNil(t, report.Use)
 	}

@@ -63,7 +63,7 @@ func (b *Backfiller) copyBlocks(ctx context.Context, request copyRequest, hasRoo
 			return nil
 		}
 		if run.peers.summaries == nil {
-			if run.peers, err = b.surveyHolder(ctx, request.holder); err != nil {
+			if run.peers, err = b.client.takeSurvey(ctx, holders); err != nil {
 				return err
 			}
 			request.heights = interval.Intersect(request.heights, run.peers.summaries[request.holder].excludeUnchecked().Ranges)
@@ -78,17 +78,4 @@ func (b *Backfiller) copyBlocks(ctx context.Context, request copyRequest, hasRoo
 		}
 	}
 	return nil
-}
-
-// surveyHolder fails unless holder answers, and is in this node's epoch.
-func (b *Backfiller) surveyHolder(ctx context.Context, holder chain.ValidatorID) (survey, error) {
-	head, _, err := b.history.ReadHeader(b.history.GetNewestRange().Last)
-	if err != nil {
-		return survey{}, err
-	}
-	peers, err := b.client.takeSurvey(ctx, []chain.ValidatorID{holder})
-	if err == nil && peers.epoch != head.Epoch {
-		err = fmt.Errorf("it is in epoch %d, expected %d", peers.epoch, head.Epoch)
-	}
-	return peers, err
 }

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
-	"sort"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/storage/lineage"
 )
 
@@ -46,75 +44,11 @@ func (c *Client) fetchEpochs(ctx context.Context, peers []chain.ValidatorID) (me
 	return merged
 }
 
-// CollectStarts returns the starts of epochs that history shows or a sample of peers knows.
-func (c *Client) CollectStarts(ctx context.Context, history *history.History) lineage.Starts {
-	return findStoredStarts(history).Merge(c.fetchEpochs(ctx, c.drawSample(sampledArchives)).Starts)
-}
-
-// findStoredStarts bisects each range of history, in which the epoch never decreases.
-func findStoredStarts(history *history.History) (starts lineage.Starts) {
-	for _, stored := range history.ListRanges() {
-		for first := stored.First; first < stored.Last; {
-			base, _, baseErr := history.ReadHeader(first)
-			first += 1 + uint64(sort.Search(int(stored.Last-first), func(offset int) bool {
-				header, _, err := history.ReadHeader(first + 1 + uint64(offset))
-				return baseErr != nil || err != nil || header.Epoch > base.Epoch
-			}))
-			parent, _, parentErr := history.ReadHeader(first - 1)
-			if header, id, err := history.ReadHeader(first); err == nil && parentErr == nil && header.Epoch > parent.Epoch {
-				starts = append(starts, lineage.Start{Epoch: header.Epoch, Height: first, BlockID: id, ParentEpoch: parent.Epoch})
-			}
-		}
-	}
-	return starts
-}
-
-// listRangeHeads returns the highest readable block of each range of history, in ascending order.
-func listRangeHeads(history *history.History) (heads []Head) {
-	for _, stored := range history.ListRanges() {
-		for height := stored.Last; height >= stored.First; height-- {
-			if header, id, err := history.ReadHeader(height); err == nil {
-				heads = append(heads, Head{height, id, header.Epoch})
-				break
-			}
-		}
-	}
-	return heads
-}
-
-// FindHighestBlock returns head, or the highest block of history if that is above it, as it is after
-// the loss of the log or of a snapshot.
-func FindHighestBlock(history *history.History, head Head) Head {
-	if heads := listRangeHeads(history); len(heads) > 0 && heads[len(heads)-1].Height > head.Height {
-		return heads[len(heads)-1]
-	}
-	return head
-}
-
-// CheckStoredBlocks returns a *lineage.DivergenceError if record shows that a recovery dropped head or a
-// block of history. No hash links the ranges of a history, so each is checked.
-func CheckStoredBlocks(history *history.History, head Head, record lineage.Record) error {
-	if record.Epoch == 0 {
-		return nil
-	}
-	for _, block := range append(listRangeHeads(history), head) {
-		if record.Starts.ClassifyBlock(record.Epoch, block.Epoch, block.Height) == lineage.Dropped {
-			return newDroppedError(record.Epoch, block)
-		}
-	}
-	return nil
-}
-
-func newDroppedError(chainEpoch uint32, block Head) error {
-	return &lineage.DivergenceError{Epoch: chainEpoch, Cause: fmt.Errorf("%w: the chain of epoch %d lacks block %s, which this node accepted at height %d in epoch %d",
-		ErrForked, chainEpoch, block.BlockID, block.Height, block.Epoch)}
-}
-
 // FindExtendingEpoch returns the epoch of a sample of peers, if it is later than that of block and its
-// chain contains block. Otherwise it returns 0.
+// chain is proven to contain block. Otherwise it returns 0.
 func (s *Syncer) FindExtendingEpoch(ctx context.Context, block Head) uint32 {
-	peers, err := s.client.takeSurvey(ctx, s.client.drawSample(sampledArchives))
-	if block = FindHighestBlock(s.storage.History, block); err != nil || peers.epoch <= block.Epoch || s.checkExtension(ctx, peers, block) != nil {
+	peers, _ := s.client.surveyAnyChain(ctx, s.client.drawSample(sampledArchives), block, waitForAll) // A silent peer proves nothing.
+	if peers.epoch <= block.Epoch || peers.hasVerdict(ancestry.Fork) || !peers.hasVerdict(ancestry.Ancestor) {
 		return 0
 	}
 	return peers.epoch
@@ -133,38 +67,28 @@ func (s *Syncer) checkPeersEpoch(ctx context.Context, peers survey, head Head) e
 	return nil
 }
 
-// checkExtension fails if the chain of peers may lack a block that this node stores. A recovery may
-// have dropped blocks that the node accepted, and only the operator may discard those.
-func (s *Syncer) checkExtension(ctx context.Context, peers survey, head Head) error {
-	block := FindHighestBlock(s.storage.History, head)
-	if block.Height == 0 {
-		return nil
-	}
-	inclusion, err := s.client.classifyByHeader(ctx, peers, block)
-	if peers.epoch == block.Epoch {
-		if inclusion == lineage.Dropped {
-			return fmt.Errorf("%w: at height %d, peers have another block than this node's %s", ErrForked, block.Height, block.BlockID)
-		}
-		return err
-	}
-	if peers.epoch < block.Epoch {
+// checkExtension fails if the chain of peers lacks the block that the survey asked about. A recovery may have
+// dropped it, and only the operator may discard an accepted block. If not even a sample with archive nodes
+// can tell, the node may take a snapshot, and withholds its older blocks.
+func (s *Syncer) checkExtension(ctx context.Context, peers survey) error {
+	block := peers.checkedHead
+	switch {
+	case peers.epoch < block.Epoch:
 		return fmt.Errorf("the sampled peers are in epoch %d, and this node stores a block of epoch %d", peers.epoch, block.Epoch)
-	}
-	if inclusion == lineage.Kept {
+	case !peers.hasVerdict(ancestry.Fork):
 		return nil
+	case peers.hasVerdict(ancestry.Ancestor):
+		return fmt.Errorf("peers disagree at height %d: only some have block %s", block.Height, block.BlockID)
 	}
-	starts := s.epochs.GetRecord().Starts.Merge(s.client.fetchEpochs(ctx, slices.Collect(maps.Keys(peers.summaries))).Starts)
-	switch recorded := starts.ClassifyBlock(peers.epoch, block.Epoch, block.Height); {
-	case recorded == lineage.Dropped:
-		return newDroppedError(peers.epoch, block)
-	case inclusion == lineage.Dropped || peers.height < block.Height:
-		// No record of a recovery confirms this, and a faulty release may misreport its epoch, so the verdict is not stored.
-		return errors.Unwrap(newDroppedError(peers.epoch, block))
-	case recorded == lineage.Unknown:
-		return errors.Join(err, fmt.Errorf("epoch %d may not extend this node's chain: no sampled peer holds height %d or knows where that epoch began; start an archive node",
-			peers.epoch, block.Height))
+	err := fmt.Errorf("%w: the chain of epoch %d lacks block %s, which this node accepted at height %d in epoch %d", ErrForked, peers.epoch, block.BlockID, block.Height, block.Epoch)
+	// A faulty release may misreport its epoch, so the verdict is stored only if a recovery is on record.
+	if peers.epoch > block.Epoch {
+		starts := s.epochs.GetRecord().Starts.Merge(s.client.fetchEpochs(ctx, slices.Collect(maps.Keys(peers.summaries))).Starts)
+		if slices.ContainsFunc(starts, func(start lineage.Start) bool { return start.Epoch == peers.epoch }) {
+			return &lineage.DivergenceError{Epoch: peers.epoch, Cause: err}
+		}
 	}
-	return nil
+	return err
 }
 
 // CheckOutsider asks one peer for which isMember is false. It returns a *lineage.DivergenceError if that
@@ -174,40 +98,13 @@ func (s *Syncer) CheckOutsider(ctx context.Context, head Head, isMember func(cha
 		if isMember(peer.ID) {
 			continue
 		}
-		peers, _ := s.client.takeSurvey(ctx, []chain.ValidatorID{peer.ID}) // A silent peer shows nothing.
+		peers, _ := s.client.surveyAnyChain(ctx, []chain.ValidatorID{peer.ID}, head, waitForAll) // A silent peer shows nothing.
 		if peers.epoch > head.Epoch {
-			if divergence, hasDiverged := errors.AsType[*lineage.DivergenceError](s.checkExtension(ctx, peers, head)); hasDiverged {
+			if divergence, hasDiverged := errors.AsType[*lineage.DivergenceError](s.checkExtension(ctx, peers)); hasDiverged {
 				return divergence
 			}
 		}
 		break
 	}
 	return nil
-}
-
-// classifyByHeader compares block with the lowest header that peers hold from its height on.
-func (c *Client) classifyByHeader(ctx context.Context, peers survey, block Head) (lineage.Inclusion, error) {
-	height := uint64(math.MaxUint64)
-	for _, offer := range peers.summaries {
-		for _, stored := range offer.Ranges {
-			if stored.Last >= block.Height {
-				height = min(height, max(stored.First, block.Height))
-			}
-		}
-	}
-	if height > peers.height || height > block.Height+1 && peers.epoch == block.Epoch {
-		return lineage.Unknown, nil
-	}
-	header, err := c.confirmHeader(ctx, peers, height)
-	switch {
-	case err != nil:
-		return lineage.Unknown, err
-	case header.id == block.BlockID || header.Parent == block.BlockID:
-		return lineage.Kept, nil
-	case height <= block.Height+1 || header.Epoch < block.Epoch:
-		return lineage.Dropped, nil
-	case header.Epoch == block.Epoch: // The chain contains that epoch's blocks up to a greater height.
-		return lineage.Kept, nil
-	}
-	return lineage.Unknown, nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/lineage"
 )
 
@@ -76,12 +77,9 @@ func TestEmptyNodeImportsNothingFromAnEndedEpoch(t *testing.T) {
 
 func TestDroppedBlocksBelowAGapAreFound(t *testing.T) {
 	network, recovered := newTestNetwork(t), newTestChain(50, recoveryHeight)
-	archive := network.addPeer(recovered, 1, 50)
-	record := lineage.Record{Epoch: 1, Starts: archive.client.CollectStarts(t.Context(), archive.storage.History)}
-	require.Equal(t, recoveryStarts, record.Starts)
-	require.NoError(t, CheckStoredBlocks(archive.storage.History, archive.head, record))
-
-	mixed := network.addPeer(newTestChain(12, 0), 1, 12)
-	require.NoError(t, mixed.storage.History.Append(recovered.blocks[50]))
-	requireDivergence(t, CheckStoredBlocks(mixed.storage.History, archive.head, record))
+	mixed := network.addPeer(newTestChain(12, 0), 1, 12).storage.History
+	require.NoError(t, mixed.Append(recovered.blocks[50]))
+	require.NoError(t, mixed.SetAccumulator(recovered.buildAccumulator(50)))
+	require.Equal(t, []interval.Range{{First: 1, Last: recoveryHeight - 1}, {First: 50, Last: 50}}, mixed.ListRanges())
+	require.Empty(t, mixed.ListWithheldRanges())
 }

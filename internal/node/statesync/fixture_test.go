@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/interval"
@@ -20,6 +21,7 @@ import (
 	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storetest"
 )
 
 const testSnapshotChunks = 3
@@ -40,7 +42,7 @@ type testChain struct {
 func newTestChain(height, forkHeight uint64) *testChain {
 	c := &testChain{blocks: []chain.ExecutedBlock{{Block: &chain.Block{ID: chain.Hash{1}}}}, snapshots: map[uint64][]byte{}}
 	for next := uint64(1); next <= height; next++ {
-		header := chain.Header{Rules: chain.Rules2, Height: next, Parent: c.blocks[next-1].ID, OutcomesHash: chain.HashOutcomes([]chain.Outcome{chain.Accepted})}
+		header := chain.Header{Format: chain.Format1, Rules: chain.Rules2, Height: next, Parent: c.blocks[next-1].ID, OutcomesHash: chain.HashOutcomes([]chain.Outcome{chain.Accepted})}
 		if forkHeight > 0 && next >= forkHeight {
 			header.Epoch = 1
 		}
@@ -55,6 +57,11 @@ func newTestChain(height, forkHeight uint64) *testChain {
 		}
 	}
 	return c
+}
+
+// buildAccumulator returns the ancestry of the block at height.
+func (c *testChain) buildAccumulator(height uint64) *ancestry.Accumulator {
+	return storetest.BuildAccumulator(ancestry.GetSpanLength(testParameters), c.blocks[:height+1])
 }
 
 // checkTestSnapshot takes the first byte for the format, of which it knows 0 and 1, and the rest for the state.
@@ -105,16 +112,18 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	n.t.Cleanup(func() { require.NoError(n.t, storage.Close()) })
 	peer := &testPeer{network: n, handlers: map[string]p2p.Handler{}, storage: storage}
 	peer.ID, peer.Name = chain.ValidatorID(len(n.peers)+1), fmt.Sprint("n", len(n.peers)+1)
-	peer.client = NewClient(peer)
+	peer.client = NewClient(peer, storage.History)
 	peer.pruner = NewPruner(peer.client, storage, func(_ context.Context, _ uint64, ranges []interval.Range) { n.discardRanges(ranges...) })
 	epochs, err := lineage.Open(n.t.TempDir(), peer.Name, chain.Hash{})
 	require.NoError(n.t, err)
 	ServeEpochs(peer, epochs, func(uint32) bool { return false })
 	peer.syncer = NewSyncer(peer.client, storage, epochs, testParameters, checkTestSnapshot, slog.New(slog.DiscardHandler))
-	peer.head = Head{last, c.blocks[last].ID, c.blocks[last].Epoch}
+	peer.head = Head{Height: last, BlockID: c.blocks[last].ID, Epoch: c.blocks[last].Epoch}
+	require.NoError(n.t, storage.History.SetAccumulator(c.buildAccumulator(0)))
 	for _, block := range c.blocks[first : last+1] {
 		require.NoError(n.t, storage.History.Append(block))
 	}
+	storage.History.AdvanceAccumulator(c.buildAccumulator(last))
 	for _, height := range snapshotHeights {
 		require.NoError(n.t, storage.SaveSnapshot(snapshot.NewManifest(height, c.blocks[height].ID, c.snapshots[height]), c.snapshots[height]))
 	}
@@ -133,7 +142,7 @@ func (p *testPeer) getArchive() chain.Archive {
 
 // newClient returns a Client of p with empty caches.
 func (p *testPeer) newClient() *Client {
-	client := NewClient(p)
+	client := NewClient(p, p.storage.History)
 	client.SetChainView(p.client.GetChainView())
 	return client
 }
@@ -197,7 +206,7 @@ func (p *testPeer) ImportBlocks(_ context.Context, blocks []*chain.Block) error 
 		if block.Parent != p.head.BlockID {
 			p.network.t.Errorf("imported block %d does not extend block %d", block.Height, p.head.Height)
 		}
-		p.head = Head{block.Height, block.ID, block.Epoch}
+		p.head = Head{Height: block.Height, BlockID: block.ID, Epoch: block.Epoch}
 	}
 	return nil
 }
@@ -214,9 +223,21 @@ func (p *testPeer) expectStep(c *testChain, expected Step, expectedHeight uint64
 		if data, err := p.storage.Snapshots.Read(manifest.Height); err != nil || string(data) != string(c.snapshots[manifest.Height]) {
 			t.Fatalf("the stored snapshot at height %d differs from the chain's (%v)", manifest.Height, err)
 		}
-		p.head = Head{manifest.Height, manifest.BlockID, c.blocks[manifest.Height].Epoch}
+		p.head = Head{Height: manifest.Height, BlockID: manifest.BlockID, Epoch: c.blocks[manifest.Height].Epoch}
 	}
 	if p.head.BlockID != c.blocks[expectedHeight].ID {
 		t.Fatalf("head is %+v, expected the chain's block %d", p.head, expectedHeight)
 	}
+}
+
+// recordSpans executes record on every peer.
+func (n *testNetwork) recordSpans(record *chain.SpanRecord) {
+	for _, peer := range n.peers {
+		peer.storage.History.AdvanceAccumulator(peer.storage.History.GetAccumulator().RecordSpans(record))
+	}
+}
+
+// loadState moves p to the block of c at height, as a snapshot does.
+func (p *testPeer) loadState(c *testChain, height uint64) {
+	require.NoError(p.network.t, p.storage.History.SetAccumulator(c.buildAccumulator(height)))
 }

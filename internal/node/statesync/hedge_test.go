@@ -42,7 +42,7 @@ func TestSlowHoldersDoNotStallADownload(t *testing.T) {
 			require.True(t, local.storage.History.HoldsHeight(1))
 		}},
 		"read": {methodBlocks, interval.Range{First: 25, Last: 30}, func(t *testing.T, local *testPeer) {
-			_, err := NewRemoteHistory(local.client).ReadBlock(t.Context(), 0, 1)
+			_, err := NewRemoteHistory(local.client).ReadBlock(t.Context(), 1)
 			require.NoError(t, err)
 		}},
 	} {
@@ -115,7 +115,7 @@ func TestHedgedRequestsTakeLittleOfANarrowLocalLink(t *testing.T) {
 		local.narrowLink(methodBlocks, slowReplyTime)
 		remote, startedAt := NewRemoteHistory(local.client), time.Now()
 		for height := uint64(blockCount); height > 0; height-- {
-			_, err := remote.ReadBlock(t.Context(), 0, height)
+			_, err := remote.ReadBlock(t.Context(), height)
 			require.NoError(t, err)
 		}
 		require.Less(t, time.Since(startedAt), blockCount*slowReplyTime*11/10)

@@ -19,6 +19,7 @@ func (n *testNetwork) addArchive(c *testChain, ranges ...interval.Range) *testPe
 		for _, block := range c.blocks[heights.First : heights.Last+1] {
 			require.NoError(n.t, archive.storage.History.Append(block))
 		}
+		archive.storage.History.AdvanceAccumulator(c.buildAccumulator(heights.Last))
 	}
 	return archive
 }
@@ -47,9 +48,9 @@ func (p *testPeer) expectAbsence(expectedError string) {
 	t := p.network.t
 	t.Helper()
 	client := p.newClient()
-	report, lookupErr := client.FindNonceUse(t.Context(), 0, listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
+	report, lookupErr := client.FindNonceUse(t.Context(), listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
 	require.Nil(t, report.Use)
-	_, blockErr := NewRemoteHistory(client).ReadBlock(t.Context(), 0, 3)
+	_, blockErr := NewRemoteHistory(client).ReadBlock(t.Context(), 3)
 	if expectedError == "" {
 		require.NoError(t, lookupErr)
 		require.ErrorIs(t, blockErr, ErrGone)
@@ -76,11 +77,11 @@ func TestHistoryIsGoneOnlyIfTheChainHasDiscardedIt(t *testing.T) {
 	node.expectAbsence("")
 
 	archive.handlers = nil
-	_, err := node.newClient().FindNonceUse(t.Context(), 0, listHeightsUpTo(14), chain.NonceKey{Nonce: 12})
+	_, err := node.newClient().FindNonceUse(t.Context(), listHeightsUpTo(14), chain.NonceKey{Nonce: 12})
 	require.ErrorContains(t, err, "heights 10 to 14, which are not discarded")
 	network.peers = network.peers[:2] // The archive node has been down for so long that no address book lists it.
 	network.applyChanges()
-	_, err = NewRemoteHistory(node.newClient()).ReadBlock(t.Context(), 0, 12)
+	_, err = NewRemoteHistory(node.newClient()).ReadBlock(t.Context(), 12)
 	require.ErrorContains(t, err, "wait for the archive nodes (n3)")
 }
 
@@ -89,15 +90,16 @@ func TestSequentialRemoteReadsShareCalls(t *testing.T) {
 	network.addArchive(c, interval.Range{First: 1, Last: 19})
 	history := NewRemoteHistory(network.addPeer(c, 15, 19).client)
 	for _, expected := range c.blocks[1:15] {
-		block, err := history.ReadBlock(t.Context(), 0, expected.Height)
+		block, err := history.ReadBlock(t.Context(), expected.Height)
 		require.NoError(t, err)
-		_, id, err := history.ReadHeader(t.Context(), 0, expected.Height)
+		_, id, err := history.ReadHeader(t.Context(), expected.Height)
 		require.NoError(t, err)
 		require.Equal(t, []chain.Hash{expected.ID, expected.ID}, []chain.Hash{block.ID, id})
 	}
 	require.Equal(t, []int{2, 2}, []int{network.callCounts[methodBlocks], network.callCounts[methodHeaders]})
-	_, err := NewRemoteHistory(history.client).ReadBlock(t.Context(), 1, 3)
-	require.ErrorContains(t, err, "peers are in epoch 0")
+	network.peers[1].loadState(newTestChain(19, 1), 19)
+	_, err := history.ReadBlock(t.Context(), 3)
+	require.Error(t, err, "the cache or the archive supplied a block of the replaced chain")
 }
 
 func TestBackfillReportsALostBlockAndContinuesBelowIt(t *testing.T) {

@@ -33,17 +33,17 @@ func (c *Client) getLookupPeers() []chain.ValidatorID {
 	return c.sortIDsFailedLast(sample.peers)
 }
 
-// FindNonceUse asks peers of epoch who used key: one at a time and archive nodes first, so that the
+// FindNonceUse asks peers who used key: one at a time and archive nodes first, so that the
 // common case involves one peer. The report has no Use unless a peer's block confirms it. With such a
 // report, nil means that each of unsearched, the heights that the caller lacks, was searched or is discarded.
-func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, unsearched []interval.Range, key chain.NonceKey) (merged NonceReport, err error) {
+func (c *Client) FindNonceUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey) (merged NonceReport, err error) {
 	type result struct {
 		peer   chain.ValidatorID
 		report NonceReport
 		err    error
 	}
-	if use, isCached := c.verified.findUse(epoch, key); isCached {
-		return NonceReport{Epoch: epoch, Use: &use}, nil
+	if use, isCached := c.verified.findUse(c.history.GetGeneration(), key); isCached {
+		return NonceReport{Use: &use}, nil
 	}
 	var unverifiedErr error
 	peers := c.getLookupPeers()
@@ -57,7 +57,7 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, unsearched []in
 	}()
 	askPeer := func(peer chain.ValidatorID) {
 		startedAt := time.Now()
-		report, err := c.fetchNonceReport(ctx, peer, epoch, key)
+		report, err := c.fetchNonceReport(ctx, peer, key)
 		if err != nil && (ctx.Err() == nil || time.Since(startedAt) > lookupStagger) {
 			c.recordFailure(peer)
 		}
@@ -84,14 +84,14 @@ func (c *Client) FindNonceUse(ctx context.Context, epoch uint32, unsearched []in
 			}
 		}
 	}
-	if merged = c.askHoldersForUse(ctx, epoch, unsearched, key, merged); merged.Use != nil {
+	if merged = c.askHoldersForUse(ctx, unsearched, key, merged); merged.Use != nil {
 		return merged, nil
 	}
 	return merged, cmp.Or(unverifiedErr, c.GetChainView().checkDiscarded(interval.Subtract(unsearched, merged.Searched)))
 }
 
 // askHoldersForUse extends merged by the reports of holders of the heights of unsearched that it lacks, highest first.
-func (c *Client) askHoldersForUse(ctx context.Context, epoch uint32, unsearched []interval.Range, key chain.NonceKey, merged NonceReport) NonceReport {
+func (c *Client) askHoldersForUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey, merged NonceReport) NonceReport {
 	startedAt := time.Now()
 	for notBefore := startedAt.Add(-lookupSampleLifetime); ; {
 		remaining := interval.Subtract(unsearched, interval.Merge(merged.Searched, c.GetChainView().Archives.ListDiscarded()))
@@ -104,7 +104,7 @@ func (c *Client) askHoldersForUse(ctx context.Context, epoch uint32, unsearched 
 		slices.SortFunc(holders, func(a, b chain.ValidatorID) int {
 			return cmp.Compare(peers.summaries[a].findRange(height).First, peers.summaries[b].findRange(height).First)
 		})
-		report, err := askInTurn(ctx, c, holders, 0, func(peer chain.ValidatorID) (NonceReport, error) { return c.fetchNonceReport(ctx, peer, epoch, key) })
+		report, err := askInTurn(ctx, c, holders, 0, func(peer chain.ValidatorID) (NonceReport, error) { return c.fetchNonceReport(ctx, peer, key) })
 		switch {
 		case err != nil:
 			return merged

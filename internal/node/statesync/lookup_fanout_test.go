@@ -18,7 +18,7 @@ func TestPrunedLookupsAtAllNodesCauseNoAllToAllCalls(t *testing.T) {
 		network.applyChanges(chain.RosterChange{Kind: chain.DisableArchives})
 		network.discardRanges(listHeightsUpTo(14)...)
 		for _, node := range network.peers {
-			_, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
+			_, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
 			require.NoError(t, err)
 		}
 		require.Zero(t, network.callCounts[methodSummary])

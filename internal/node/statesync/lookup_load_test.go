@@ -18,7 +18,7 @@ import (
 // startLookup looks up nonce 3 in group.
 func startLookup(t *testing.T, group *sync.WaitGroup, client *Client) {
 	group.Go(func() {
-		report, err := client.FindNonceUse(t.Context(), 0, listHeightsUpTo(interval.All.Last), chain.NonceKey{Nonce: 3})
+		report, err := client.FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), chain.NonceKey{Nonce: 3})
 		assert.NoError(t, err)
 		assert.NotNil(t, report.Use)
 	})
@@ -42,7 +42,7 @@ func TestLookupsOfManyNodesAreAllAnswered(t *testing.T) {
 				var group sync.WaitGroup
 				defer group.Wait()
 				for range 3 * maxPacedRequests {
-					startLookup(t, &group, NewClient(link))
+					startLookup(t, &group, NewClient(link, node.storage.History))
 				}
 				synctest.Wait()
 				_, err := node.client.fetchBlocks(t.Context(), archive.ID, rangeRequest{From: 14, To: 1})
@@ -74,7 +74,7 @@ func TestLookupDoesNotWaitForADownloadInSlowMode(t *testing.T) {
 		node.client.bulk.slot <- struct{}{}
 		ctx, cancel := context.WithTimeout(t.Context(), queryTimeout)
 		defer cancel()
-		report, err := node.client.FindNonceUse(ctx, 0, listHeightsUpTo(interval.All.Last), chain.NonceKey{Nonce: 3})
+		report, err := node.client.FindNonceUse(ctx, listHeightsUpTo(interval.All.Last), chain.NonceKey{Nonce: 3})
 		require.NoError(t, err)
 		require.NotNil(t, report.Use)
 	})

@@ -29,8 +29,9 @@ type verifiedUses struct {
 	mutex sync.Mutex
 	// slots has a channel of capacity maxVerifications for each peer, so that a slow peer does not delay the others.
 	slots map[chain.ValidatorID]chan struct{}
-	epoch uint32
-	uses  map[chain.NonceKey]chain.NonceUse
+	// generation is the History.GetGeneration under which the uses were proven.
+	generation uint32
+	uses       map[chain.NonceKey]chain.NonceUse
 	// requestedUses has the uses that look-ups asked for. The other transfers of their blocks do not evict
 	// them, so the retry of a batch that timed out needs only the remaining blocks.
 	requestedUses map[chain.NonceKey]chain.NonceUse
@@ -87,10 +88,10 @@ func (v *verifiedUses) lockSource(ctx context.Context, source blockSource) (unlo
 	}, nil
 }
 
-func (v *verifiedUses) findUse(epoch uint32, key chain.NonceKey) (chain.NonceUse, bool) {
+func (v *verifiedUses) findUse(generation uint32, key chain.NonceKey) (chain.NonceUse, bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.epoch != epoch {
+	if v.generation != generation {
 		return chain.NonceUse{}, false
 	}
 	if use, isFound := v.uses[key]; isFound {
@@ -109,7 +110,7 @@ func (v *verifiedUses) addRequestedUse(use chain.NonceUse) {
 }
 
 // addBlock caches the uses in block if expected is one of them, and reports whether it is.
-func (v *verifiedUses) addBlock(epoch uint32, block chain.ExecutedBlock, expected chain.NonceUse) (isFound bool) {
+func (v *verifiedUses) addBlock(generation uint32, block chain.ExecutedBlock, expected chain.NonceUse) (isFound bool) {
 	getUse := func(index int) chain.NonceUse {
 		return chain.NonceUse{Payment: block.Transfers[index].Payment, Height: block.Height, Outcome: block.Outcomes[index]}
 	}
@@ -121,13 +122,13 @@ func (v *verifiedUses) addBlock(epoch uint32, block chain.ExecutedBlock, expecte
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.epoch != epoch || len(v.uses)+len(block.Transfers) > maxVerifiedUses {
+	if v.generation != generation || len(v.uses)+len(block.Transfers) > maxVerifiedUses {
 		clear(v.uses)
 	}
-	if v.epoch != epoch {
+	if v.generation != generation {
 		clear(v.requestedUses)
 	}
-	v.epoch = epoch
+	v.generation = generation
 	v.addRequestedUse(expected)
 	for index := range block.Transfers {
 		if use := getUse(index); use.Outcome.UsesNonce() {
@@ -141,13 +142,13 @@ func (v *verifiedUses) addBlock(epoch uint32, block chain.ExecutedBlock, expecte
 func formatNonceKey(key chain.NonceKey) string { return fmt.Sprintf("%d/%d", key.Account, key.Nonce) }
 
 // fetchNonceReport returns peer's report on key. It returns errUnverifiedReport unless the report is about
-// key, and its Use is in the block that it names.
-func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, epoch uint32, key chain.NonceKey) (NonceReport, error) {
+// key, and its Use is in a proven ancestor of this node's head.
+func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, key chain.NonceKey) (NonceReport, error) {
 	// A missing "use" is a reply in another encoding, and only a null one says that the index lacks key.
 	reply, err := callJSON[struct {
 		NonceReport
 		EncodedUse json.RawMessage `json:"use"`
-	}](ctx, c, peer, methodNonce, key)
+	}](ctx, c, peer, methodNonce, nonceRequest{key, c.getOwnHead()})
 	if err != nil {
 		return NonceReport{}, err
 	}
@@ -157,10 +158,8 @@ func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, e
 		return NonceReport{}, fmt.Errorf("%w: the field \"use\" from %s: %w", errUnverifiedReport, report.Name, err)
 	case report.Key != "" && report.Key != formatNonceKey(key) || report.Use != nil && report.Use.Payment.NonceKey() != key:
 		return NonceReport{}, fmt.Errorf("%w: %s did not look up nonce %d of account %d", errUnverifiedReport, report.Name, key.Nonce, key.Account)
-	case report.Epoch != epoch: // Its chain may hold blocks that a recovery dropped.
-		return NonceReport{}, fmt.Errorf("%s is in epoch %d, expected %d", report.Name, report.Epoch, epoch)
 	case report.Use == nil:
-		return report, nil
+		return report, c.requireSameChain(report.Name, report.ChainRelation)
 	}
 	if err := c.verifyUse(ctx, peer, report); err != nil {
 		return report, fmt.Errorf("%w: %w", errUnverifiedReport, err)
@@ -177,7 +176,7 @@ func (c *Client) verifyUse(ctx context.Context, peer chain.ValidatorID, report N
 	if err != nil {
 		return err
 	}
-	if cached, isCached := c.verified.findUse(report.Epoch, use.Payment.NonceKey()); isCached && cached == use {
+	if cached, isCached := c.verified.findUse(c.history.GetGeneration(), use.Payment.NonceKey()); isCached && cached == use {
 		unlock()
 		return nil
 	}
@@ -209,9 +208,7 @@ func (c *Client) verifyUse(ctx context.Context, peer chain.ValidatorID, report N
 // downloadUse fetches the block of report.Use from peer, and caches its uses if report.Use is one of them.
 func (c *Client) downloadUse(ctx context.Context, peer chain.ValidatorID, report NonceReport) error {
 	use := *report.Use
-	if _, err := c.findSharedHeight(ctx, peer, report.Epoch, use.Height); err != nil {
-		return err
-	}
+	generation := c.history.GetGeneration()
 	// A peer that ignores IsLookup may refuse the request, and askAny then repeats it.
 	blocks, err := askAny(ctx, c, []chain.ValidatorID{peer}, 0, func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
 		return c.fetchBlocks(ctx, peer, rangeRequest{From: use.Height, To: use.Height, IsLookup: true})
@@ -219,7 +216,10 @@ func (c *Client) downloadUse(ctx context.Context, peer chain.ValidatorID, report
 	if err != nil {
 		return fmt.Errorf("fetch block %d from %s: %w", use.Height, report.Name, err)
 	}
-	if !c.verified.addBlock(report.Epoch, blocks[0], use) {
+	if err := c.requireAncestor(ctx, peer, blocks[0].Height, blocks[0].ID); err != nil {
+		return err
+	}
+	if !c.verified.addBlock(generation, blocks[0], use) {
 		return fmt.Errorf("block %d lacks the transfer and outcome that %s reports", use.Height, report.Name)
 	}
 	return nil

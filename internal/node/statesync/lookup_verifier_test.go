@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/platform/interval"
 )
 
@@ -33,12 +34,12 @@ func TestLookupPassesOnNoReplyThatItsBlockContradicts(t *testing.T) {
 					reply, err := handle(ctx, from, replace(request))
 					return replace(reply), err
 				})
-				report, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(interval.All.Last), key)
+				report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), key)
 				require.ErrorIs(t, err, errUnverifiedReport)
 				require.Zero(t, report)
 
 				network.addArchive(c, interval.Range{First: 1, Last: 19})
-				report, err = node.newClient().FindNonceUse(t.Context(), 0, listHeightsUpTo(interval.All.Last), key)
+				report, err = node.newClient().FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), key)
 				require.NoError(t, err)
 				require.Equal(t, &chain.NonceUse{Payment: chain.Payment{Nonce: 3}, Height: 3, Outcome: chain.Accepted}, report.Use)
 			})
@@ -56,8 +57,9 @@ func TestLookupsInOneBlockShareItsDownload(t *testing.T) {
 		}
 		block := chain.NewBlock(chain.Header{Rules: chain.Rules2, Height: 1, OutcomesHash: chain.HashOutcomes(outcomes)}, nil, transfers)
 		require.NoError(t, archive.storage.History.Append(chain.ExecutedBlock{Block: block, Outcomes: outcomes}))
+		node.storage.History.AdvanceAccumulator(ancestry.New(ancestry.MaxSpanLength, Head{Height: 1, BlockID: block.ID}))
 		for index, transfer := range transfers {
-			report, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(interval.All.Last), transfer.NonceKey())
+			report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), transfer.NonceKey())
 			require.NoError(t, err)
 			require.Equal(t, &chain.NonceUse{Payment: transfer.Payment, Height: 1, Outcome: outcomes[index]}, report.Use)
 		}

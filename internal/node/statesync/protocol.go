@@ -8,12 +8,14 @@
 //
 // Everything that is imported is checked against the chain. Blocks must link by hash from the local
 // head to a header that a sample of peers confirms as accepted, and a snapshot's hash must be
-// carried by such a header. Validators are assumed not to lie, so these checks guard against damaged
+// carried by such a header. An older block must be a proven ancestor of the local head.
+// Validators are assumed not to lie, so these checks guard against damaged
 // disks, diverged releases and other epochs.
 //
 // Method names carry the protocol version. Requests and small replies are JSON. Bulk replies are:
 //
 //	chunk:   the bytes of one chunk
+//	id_list: an encoded ancestry.IDList
 //	headers: the encoded chain.Header of each height
 //	blocks:  the result of store.History.ReadEncoded
 package statesync
@@ -33,6 +35,7 @@ const (
 	methodSummary       = "sync1.summary"
 	methodHeaders       = "sync1.headers"
 	methodBlocks        = "sync1.blocks"
+	methodIDList        = "sync1.id_list"
 	methodManifest      = "sync1.manifest"
 	methodSnapshotChunk = "sync1.snapshot_chunk"
 	methodGenesis       = "sync1.genesis"
@@ -59,6 +62,7 @@ type Network interface {
 // summary says what a node can serve.
 type summary struct {
 	Coverage
+	ChainRelation
 	// Height and Epoch are those of the node's highest stored block.
 	Height uint64           `json:"height"`
 	Epoch  uint32           `json:"epoch"`
@@ -107,11 +111,16 @@ type chunkRequest struct {
 	Index  int    `json:"index"`
 }
 
+// nonceRequest asks who used a nonce. Head is that of the caller.
+type nonceRequest struct {
+	chain.NonceKey
+	Head Head `json:"head"`
+}
+
 // NonceReport is the result of a look-up in the index of one or more nodes.
 type NonceReport struct {
 	Coverage
-	// Epoch is that of the node's highest stored block.
-	Epoch uint32 `json:"epoch"`
+	ChainRelation
 	// Key is formatNonceKey of the nonce that the node looked up. It is optional.
 	Key string `json:"key,omitempty"`
 	// Use is nil if the index lacks the nonce.

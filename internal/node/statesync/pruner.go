@@ -87,7 +87,7 @@ type pruneRound struct {
 	isDiskLow bool
 	// otherMembers are the staying members but self.
 	otherMembers []chain.Validator
-	// replies has an entry for each peer that was asked: nil if it is silent or in another epoch.
+	// replies has an entry for each peer that was asked: nil if it is silent or not proven to be on this chain.
 	replies map[chain.ValidatorID]*summary
 }
 
@@ -196,7 +196,7 @@ func (r *pruneRound) askPeers(ctx context.Context, peers []chain.ValidatorID) (o
 	surveyed, _ := r.client.takeSurvey(ctx, unasked) // A silent peer proves nothing.
 	for _, peer := range unasked {
 		r.replies[peer] = nil
-		if offer, isAnswered := surveyed.summaries[peer]; isAnswered && offer.Epoch == r.own.Epoch {
+		if offer, isAnswered := surveyed.summaries[peer]; isAnswered {
 			r.replies[peer] = &offer
 		}
 	}

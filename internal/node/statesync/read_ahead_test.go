@@ -45,7 +45,7 @@ func TestSequentialReadsMeetTheirDeadline(t *testing.T) {
 				remote, failureCount := NewRemoteHistory(local.client), 0
 				for height := uint64(1); height <= blockCount; {
 					ctx, cancel := context.WithTimeout(t.Context(), readTimeout)
-					block, err := remote.ReadBlock(ctx, 0, height)
+					block, err := remote.ReadBlock(ctx, height)
 					if cancel(); err != nil {
 						failureCount++
 						require.LessOrEqual(t, failureCount, test.maxFailureCount, "height %d: %v", height, err)

@@ -52,23 +52,27 @@ type RemoteHistory struct {
 
 // NewRemoteHistory returns a RemoteHistory that asks peers through client.
 func NewRemoteHistory(client *Client) *RemoteHistory {
-	return &RemoteHistory{client: client, blocks: batchCache[chain.ExecutedBlock]{needsOutcomes: true}, bodies: batchCache[chain.ExecutedBlock]{isLinkedByCaller: true}}
+	return &RemoteHistory{
+		client:  client,
+		blocks:  batchCache[chain.ExecutedBlock]{needsOutcomes: true, getID: func(block chain.ExecutedBlock) chain.Hash { return block.ID }},
+		headers: batchCache[linkedHeader]{getID: func(header linkedHeader) chain.Hash { return header.id }},
+	}
 }
 
-// ReadBlock returns the block at a height that this node, which is in epoch, has accepted. It asks only
+// ReadBlock returns the block at a height that this node has accepted. It asks only
 // peers that have checked its outcomes.
-func (h *RemoteHistory) ReadBlock(ctx context.Context, epoch uint32, height uint64) (chain.ExecutedBlock, error) {
-	return h.readBlock(ctx, &h.blocks, epoch, height)
+func (h *RemoteHistory) ReadBlock(ctx context.Context, height uint64) (chain.ExecutedBlock, error) {
+	return h.readBlock(ctx, &h.blocks, height)
 }
 
 // ReadBody is ReadBlock without the outcomes, which any holder can serve. The caller must link the block to its chain.
-func (h *RemoteHistory) ReadBody(ctx context.Context, epoch uint32, height uint64) (*chain.Block, error) {
-	block, err := h.readBlock(ctx, &h.bodies, epoch, height)
+func (h *RemoteHistory) ReadBody(ctx context.Context, height uint64) (*chain.Block, error) {
+	block, err := h.readBlock(ctx, &h.bodies, height)
 	return block.Block, err
 }
 
-func (h *RemoteHistory) readBlock(ctx context.Context, cache *batchCache[chain.ExecutedBlock], epoch uint32, height uint64) (chain.ExecutedBlock, error) {
-	return readRemote(ctx, h, cache, epoch, height, func(ctx context.Context, peer chain.ValidatorID, last uint64) ([]chain.ExecutedBlock, error) {
+func (h *RemoteHistory) readBlock(ctx context.Context, cache *batchCache[chain.ExecutedBlock], height uint64) (chain.ExecutedBlock, error) {
+	return readRemote(ctx, h, cache, height, func(ctx context.Context, peer chain.ValidatorID, last uint64) ([]chain.ExecutedBlock, error) {
 		blocks, err := h.client.fetchBlocks(ctx, peer, rangeRequest{From: height, To: last})
 		for index, block := range blocks {
 			if expected := height + uint64(index); block.Height != expected {
@@ -83,29 +87,27 @@ func (h *RemoteHistory) readBlock(ctx context.Context, cache *batchCache[chain.E
 }
 
 // ReadHeader is ReadBlock for the header and the block's ID only.
-func (h *RemoteHistory) ReadHeader(ctx context.Context, epoch uint32, height uint64) (chain.Header, chain.Hash, error) {
-	header, err := readRemote(ctx, h, &h.headers, epoch, height, func(ctx context.Context, peer chain.ValidatorID, last uint64) ([]linkedHeader, error) {
+func (h *RemoteHistory) ReadHeader(ctx context.Context, height uint64) (chain.Header, chain.Hash, error) {
+	header, err := readRemote(ctx, h, &h.headers, height, func(ctx context.Context, peer chain.ValidatorID, last uint64) ([]linkedHeader, error) {
 		return h.client.fetchHeaders(ctx, peer, height, last)
 	})
 	return header.Header, header.id, err
 }
 
 // readRemote returns the item at height from cache, or calls fetch for the items from height to at most last.
-func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[T], epoch uint32, height uint64,
+func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[T], height uint64,
 	fetch func(ctx context.Context, peer chain.ValidatorID, last uint64) ([]T, error),
 ) (item T, err error) {
-	item, isCached := cache.findItem(height)
+	generation := h.client.history.GetGeneration()
+	item, isCached := cache.findItem(generation, height)
 	if isCached {
 		return item, nil
 	}
-	peers := h.getSurvey(ctx, height, cache.isLinkedByCaller)
+	peers := h.getSurvey(ctx, height)
 	if len(peers.listHolders(height, height)) == 0 {
 		if found := h.client.findHolders(ctx, height, time.Now().Add(-lookupSampleLifetime)); len(found.summaries) > 0 {
 			peers = found
 		}
-	}
-	if len(peers.summaries) > 0 && peers.epoch != epoch {
-		return item, fmt.Errorf("peers are in epoch %d, and this node is in epoch %d", peers.epoch, epoch)
 	}
 	absenceErr := cmp.Or(h.client.GetChainView().checkDiscarded([]interval.Range{{First: height, Last: height}}), ErrGone)
 	if cache.needsOutcomes && len(peers.listHolders(height, height)) > 0 {
@@ -115,16 +117,22 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 	}
 	fetchBatch := func(ctx context.Context, peer chain.ValidatorID, offer summary, batchSize uint64) (cachedBatch[T], error) {
 		last := min(height+batchSize-1, max(height, offer.findRange(height).Last))
-		if !cache.isLinkedByCaller {
-			sharedHeight, err := h.client.findSharedHeight(ctx, peer, epoch, height)
-			if err != nil {
-				return cachedBatch[T]{}, err
-			}
-			last = min(last, sharedHeight)
+		var prefetch sync.WaitGroup
+		prefetchContext, cancel := context.WithCancel(ctx)
+		defer func() { cancel(); prefetch.Wait() }()
+		if cache.getID != nil {
+			last = min(last, max(height, h.client.getOwnHead().Height))
+			// This saves requireAncestor a round trip, and that reports any error.
+			prefetch.Go(func() { _, _ = h.client.findAncestorID(prefetchContext, last, peer) })
 		}
 		startedAt := time.Now()
 		items, err := fetch(ctx, peer, last)
-		return cachedBatch[T]{height, items, computeBatchSize(len(items), time.Since(startedAt), offer.roundTrip)}, err
+		batch := cachedBatch[T]{generation, height, items, computeBatchSize(len(items), time.Since(startedAt), offer.roundTrip)}
+		if err == nil && cache.getID != nil { // The last item proves the others.
+			prefetch.Wait()
+			err = h.client.requireAncestor(ctx, peer, batch.getNextHeight()-1, cache.getID(items[len(items)-1]))
+		}
+		return batch, err
 	}
 	if holders := peers.sortArchivesLast(peers.listHolders(height, height)); len(holders) > 0 {
 		return cache.loadItem(ctx, height, func(ctx context.Context, batchSize uint64) (batch cachedBatch[T], err error) {
@@ -150,12 +158,8 @@ type sharedSurvey struct {
 
 // getSurvey returns a recent survey that has a holder of height, or else waited for every peer. It is
 // empty if no peer answered.
-func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64, isLinkedByCaller bool) survey {
-	hasHolder := func(peers survey) bool { // findSharedHeight refuses a holder that is too far behind.
-		return slices.ContainsFunc(peers.excludeUnchecked().listHolders(height, height), func(peer chain.ValidatorID) bool {
-			return isLinkedByCaller || h.client.findLastCommonHeight(peers.summaries[peer]) >= height
-		})
-	}
+func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64) survey {
+	hasHolder := requireHolder(height)
 	if !h.surveyMutex.TryLock() {
 		// The survey in progress may wait for a silent holder of another height.
 		if last := h.lastSurvey.Load(); last != nil && hasHolder(last.survey) && time.Since(last.takenAt) <= lookupSampleLifetime+queryTimeout {
@@ -178,14 +182,16 @@ func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64, isLinkedBy
 type batchCache[T any] struct {
 	// needsOutcomes says that only peers which have checked an item's outcomes may supply it.
 	needsOutcomes bool
-	// isLinkedByCaller says that the reader links the items to its own chain, so any peer may supply them.
-	isLinkedByCaller bool
+	// getID returns the block ID by which an item is proven. It is nil if the reader links the items to its own chain.
+	getID func(T) chain.Hash
 
 	mutex   sync.Mutex
 	batches []cachedBatch[T]
 }
 
 type cachedBatch[T any] struct {
+	// generation is the History.GetGeneration under which the items were proven.
+	generation  uint32
 	firstHeight uint64
 	items       []T
 	// nextBatchSize is the number of items that a read with a deadline requests after the last of items.
@@ -261,11 +267,11 @@ func (c *batchCache[T]) resetBatchSize(height uint64) {
 	}
 }
 
-func (c *batchCache[T]) findItem(height uint64) (item T, isFound bool) {
+func (c *batchCache[T]) findItem(generation uint32, height uint64) (item T, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, batch := range c.batches {
-		if height >= batch.firstHeight && height-batch.firstHeight < uint64(len(batch.items)) {
+		if batch.generation == generation && height >= batch.firstHeight && height-batch.firstHeight < uint64(len(batch.items)) {
 			return batch.items[height-batch.firstHeight], true
 		}
 	}

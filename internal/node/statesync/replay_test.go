@@ -100,6 +100,7 @@ func TestArchiveCopiesTheVersion1BlocksOfAnArchiveWithAGap(t *testing.T) {
 	source := network.addArchive(c, interval.Range{First: 1, Last: 7}, interval.Range{First: 10, Last: 30}).storage.History
 	require.NoError(t, source.ConfirmOutcomes([]interval.Range{{First: 12, Last: 15}}, nil))
 	successor := network.addArchive(c, interval.Range{First: 21, Last: 30})
+	network.recordSpans(source.DeriveSpanRecord([]interval.Range{{First: 1, Last: 7}}))
 	backfiller := NewBackfiller(successor.client, successor.storage.History, 1<<30)
 	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
 	newGenesisState.proveOutcomes(t, backfiller.history)
@@ -133,15 +134,15 @@ func TestArchiveWithAGapChecksItsOutcomesWithItsPeersBlocks(t *testing.T) {
 	misexecuted.blocks[10].Outcomes[0] = chain.Accepted
 	network.addPeer(c, 1, 30)
 	archive, reader := network.addPeer(misexecuted, 5, 30), NewRemoteHistory(network.addPeer(c, 21, 30).client)
-	_, err := reader.ReadBlock(t.Context(), 0, 10)
+	_, err := reader.ReadBlock(t.Context(), 10)
 	require.ErrorIs(t, err, storage.ErrUnchecked)
-	report, _ := reader.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(interval.All.Last), c.blocks[10].Transfers[0].NonceKey())
+	report, _ := reader.client.FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), c.blocks[10].Transfers[0].NonceKey())
 	require.Nil(t, report.Use)
 
 	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)
 	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
 	require.Empty(t, newGenesisState.proveOutcomes(t, backfiller.history))
-	block, err := NewRemoteHistory(reader.client).ReadBlock(t.Context(), 0, 10)
+	block, err := NewRemoteHistory(reader.client).ReadBlock(t.Context(), 10)
 	require.NoError(t, err)
 	require.Equal(t, []chain.Outcome{chain.InsufficientFunds}, block.Outcomes)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage"
@@ -32,13 +33,35 @@ type replyBuffer [maxBlocksReplySize + 1024]byte
 var replyBuffers = sync.Pool{New: func() any { return new(replyBuffer) }}
 
 // ServeChain answers peers' requests for blocks, snapshots and outcomes from dataStore. While
-// checkServable returns an error, every request gets that error.
-func ServeChain(network Network, dataStore *store.Store, checkServable func() error, getCoverage func() Coverage) {
+// checkNode returns an error, or the history is not proven yet, every request gets an error.
+func ServeChain(network Network, dataStore *store.Store, checkNode func() error, getCoverage func() Coverage) {
+	checkServable := func() error {
+		if err := checkNode(); err != nil || dataStore.History.GetAccumulator() != nil {
+			return err
+		}
+		return errNoAccumulator
+	}
 	s := server{network: network, checkServable: checkServable}
 	bulk := server{network, checkServable, newPacer(maxServedBytesPerSecond)}
-	handleJSON(s, methodSummary, func(chain.ValidatorID, struct{}) (summary, error) { return buildSummary(dataStore, getCoverage()) })
-	handleJSON(s, methodNonce, func(_ chain.ValidatorID, key chain.NonceKey) (NonceReport, error) {
-		return findStoredUse(dataStore, key, getCoverage())
+	handleJSON(s, methodSummary, func(_ chain.ValidatorID, head Head) (summary, error) {
+		offer, summaryErr := buildSummary(dataStore, getCoverage())
+		relation, err := relateHead(dataStore.History, head)
+		offer.ChainRelation = relation
+		return offer, errors.Join(summaryErr, err)
+	})
+	handleBytes(s, methodIDList, func(_ context.Context, _ chain.ValidatorID, span ancestry.Span) ([]byte, error) {
+		if span.First == 0 || span.Last-span.First >= ancestry.MaxSpanLength {
+			return nil, fmt.Errorf("heights %d to %d must be a span of 1 to %d blocks", span.First, span.Last, ancestry.MaxSpanLength)
+		} else if ids := dataStore.History.FindIDList(span); ids != nil {
+			return ids.AppendEncoded(nil), nil
+		}
+		return nil, fmt.Errorf("ID list of heights %d to %d: %w", span.First, span.Last, storage.ErrNotStored)
+	})
+	handleJSON(s, methodNonce, func(_ chain.ValidatorID, request nonceRequest) (NonceReport, error) {
+		report, lookupErr := findStoredUse(dataStore, request.NonceKey, getCoverage())
+		relation, err := relateHead(dataStore.History, request.Head)
+		report.ChainRelation = relation
+		return report, errors.Join(lookupErr, err)
 	})
 	handleBytes(s, methodManifest, func(_ context.Context, _ chain.ValidatorID, height uint64) ([]byte, error) {
 		for _, manifest := range dataStore.Snapshots.List() {
@@ -65,6 +88,15 @@ func ServeChain(network Network, dataStore *store.Store, checkServable func() er
 		}
 		return bulk.pacer.buildReply(ctx, readBlocks)
 	})
+}
+
+// relateHead compares the head in a peer's request with the chain of stored.
+func relateHead(stored *history.History, head Head) (ChainRelation, error) {
+	accumulator := stored.GetAccumulator()
+	if accumulator == nil {
+		return ChainRelation{}, errNoAccumulator
+	}
+	return ChainRelation{accumulator.GetHead(), stored.CheckHead(head)}, nil
 }
 
 func buildSummary(dataStore *store.Store, coverage Coverage) (summary, error) {
@@ -106,7 +138,7 @@ func findStoredUse(dataStore *store.Store, key chain.NonceKey, coverage Coverage
 		return report, err
 	}
 	// The history may have grown or been pruned during the look-up.
-	report.Epoch, report.Searched = before.Epoch, interval.Intersect(before.excludeUnchecked().Ranges, dataStore.History.ListRanges())
+	report.Searched = interval.Intersect(before.excludeUnchecked().Ranges, dataStore.History.ListRanges())
 	return report, nil
 }
 

@@ -40,7 +40,7 @@ func TestReadAheadGrowsAtALongRoundTrip(t *testing.T) {
 		local.setReplyDelay(func(chain.ValidatorID, string) time.Duration { return 1200 * time.Millisecond })
 		remote := NewRemoteHistory(local.client)
 		for height := uint64(1); height < 100; height++ {
-			_, _, err := remote.ReadHeader(newReadContext(t), 0, height)
+			_, _, err := remote.ReadHeader(newReadContext(t), height)
 			require.NoError(t, err)
 		}
 		require.LessOrEqual(t, network.callCounts[methodHeaders], 5)
@@ -59,8 +59,7 @@ func TestLaggingHoldersDoNotHideAnArchive(t *testing.T) {
 				local.setReplyDelay(func(from chain.ValidatorID, _ string) time.Duration {
 					return map[chain.ValidatorID]time.Duration{archive.ID: archiveRoundTrip}[from]
 				})
-				local.client.RequireSharedChain(local.storage.History)
-				block, err := NewRemoteHistory(local.client).ReadBlock(newReadContext(t), 0, 3)
+				block, err := NewRemoteHistory(local.client).ReadBlock(newReadContext(t), 3)
 				require.NoError(t, err)
 				require.Equal(t, c.blocks[3].ID, block.ID)
 			})
@@ -74,7 +73,7 @@ func TestRetriedLookupUsesTheDownloadOfItsFirstAttempt(t *testing.T) {
 		archive, local := network.addArchive(c, interval.Range{First: 1, Last: 19}), network.addPeer(c, 15, 19)
 		local.slowDownPeers(methodBlocks, archive)
 		for startedAt := time.Now(); ; {
-			report, err := local.client.FindNonceUse(newReadContext(t), 0, listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
+			report, err := local.client.FindNonceUse(newReadContext(t), listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
 			if report.Use != nil {
 				break
 			}
@@ -95,7 +94,7 @@ func TestSlowArchiveDoesNotDelayVerificationsAtAnother(t *testing.T) {
 		for index := range uint64(2 * maxVerifications) {
 			ctx := newReadContext(t)
 			group.Go(func() {
-				report, err := local.client.FindNonceUse(ctx, 0, listHeightsUpTo(18), chain.NonceKey{Nonce: 1 + index})
+				report, err := local.client.FindNonceUse(ctx, listHeightsUpTo(18), chain.NonceKey{Nonce: 1 + index})
 				assert.NoError(t, err)
 				assert.NotNil(t, report.Use)
 			})

@@ -72,7 +72,7 @@ func TestNodeReadsAndBackfillsFromDistantArchive(t *testing.T) {
 		local.delayReplies(distant)
 		remote := NewRemoteHistory(local.client)
 		for _, height := range []uint64{12, 3} { // The survey for the first ends without the distant peer.
-			block, err := remote.ReadBlock(t.Context(), 0, height)
+			block, err := remote.ReadBlock(t.Context(), height)
 			require.NoError(t, err)
 			require.Equal(t, c.blocks[height].ID, block.ID)
 		}
@@ -169,7 +169,7 @@ func TestReadWaitsForBusyHolder(t *testing.T) {
 			}
 			return nil
 		}}
-		_, err := NewRemoteHistory(local.client).ReadBlock(t.Context(), 0, 1)
+		_, err := NewRemoteHistory(local.client).ReadBlock(t.Context(), 1)
 		require.NoError(t, err)
 	})
 }
@@ -190,7 +190,7 @@ func TestSequentialReadWaitsForBusyHolderBeyondItsDeadline(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 			defer cancel()
 			busyUntil = time.Now().Add(busyDuration)
-			_, err := history.ReadBlock(ctx, 0, height)
+			_, err := history.ReadBlock(ctx, height)
 			return err
 		}
 		require.Error(t, readBlock(1, 2*singleItemTimeout))

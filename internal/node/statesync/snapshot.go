@@ -46,7 +46,11 @@ type snapshotOffer struct {
 
 // DownloadSnapshot stores the newest snapshot from minHeight on that peers offer and this release can use.
 func (s *Syncer) DownloadSnapshot(ctx context.Context, minHeight uint64) error {
-	peers, err := s.client.takeSurvey(ctx, s.client.drawSample(sampledArchives))
+	var highest Head
+	if header, id, err := s.storage.History.ReadStoredHeader(s.storage.History.GetStoredHeight()); err == nil {
+		highest = Head{Height: header.Height, BlockID: id, Epoch: header.Epoch}
+	}
+	peers, err := s.client.surveyAnyChain(ctx, s.client.drawSample(sampledArchives), highest, waitForAll)
 	heights := peers.listCommittedSnapshots(s.parameters, minHeight)
 	if len(heights) == 0 {
 		return cmp.Or(err, errNoPeers)
@@ -60,7 +64,7 @@ func (s *Syncer) DownloadSnapshot(ctx context.Context, minHeight uint64) error {
 // syncSnapshot stores the first of the snapshots at heights that can be downloaded.
 func (s *Syncer) syncSnapshot(ctx context.Context, peers survey, heights []uint64) (failures error) {
 	// The snapshot leaves a gap, across which the history cannot check a parent link.
-	if err := s.checkExtension(ctx, peers, Head{}); err != nil {
+	if err := s.checkExtension(ctx, peers); err != nil {
 		return err
 	}
 	for _, height := range heights {
@@ -191,7 +195,7 @@ func (s *Syncer) StoreLocalSnapshot(ctx context.Context, manifest snapshot.Manif
 	if !s.parameters.IsSnapshotHeight(manifest.Height) {
 		return fmt.Errorf("%w: its height %d is not a positive multiple of %d", ErrSnapshotMismatch, manifest.Height, s.parameters.SnapshotInterval)
 	}
-	peers, err := s.client.takeSurvey(ctx, s.client.drawSample(sampledArchives))
+	peers, err := s.client.surveyAnyChain(ctx, s.client.drawSample(sampledArchives), Head{}, waitForAll)
 	if err != nil {
 		return err
 	}

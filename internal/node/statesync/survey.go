@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 )
 
 // minOtherHolders lets a download go on after one of its peers has failed.
@@ -21,26 +22,47 @@ type survey struct {
 	epoch             uint32
 	// height is the greatest accepted height among the summaries.
 	height uint64
+	// checkedHead is the block that the Verdict of each summary is about.
+	checkedHead Head
 }
+
+func waitForAll(survey) bool { return false }
 
 // takeSurvey waits for every peer, so a silent one costs queryTimeout.
 func (c *Client) takeSurvey(ctx context.Context, peers []chain.ValidatorID) (survey, error) {
-	return c.takeSurveyUntil(ctx, peers, func(survey) bool { return false })
+	return c.takeSurveyUntil(ctx, peers, waitForAll)
 }
 
-// takeSurveyUntil gives up on silent peers soon after the others' summaries satisfy isSufficient.
+// takeSurveyUntil gives up on silent peers soon after the others' summaries satisfy isSufficient. A peer that
+// is not proven to be on this node's chain counts as silent.
 func (c *Client) takeSurveyUntil(ctx context.Context, peers []chain.ValidatorID, isSufficient func(survey) bool) (survey, error) {
+	return c.collectSummaries(ctx, peers, c.getOwnHead(), isSufficient, func(offer summary) error { return c.requireSameChain(offer.Name, offer.ChainRelation) })
+}
+
+// surveyAnyChain is takeSurveyUntil for peers on any chain. It asks them whether theirs has head.
+func (c *Client) surveyAnyChain(ctx context.Context, peers []chain.ValidatorID, head Head, isSufficient func(survey) bool) (survey, error) {
+	return c.collectSummaries(ctx, peers, head, isSufficient, func(summary) error { return nil })
+}
+
+func (c *Client) collectSummaries(ctx context.Context, peers []chain.ValidatorID, head Head, isSufficient func(survey) bool, checkOffer func(summary) error) (survey, error) {
 	summaries, err := askUntil(ctx, c, peers, func(ctx context.Context, peer chain.ValidatorID) (summary, error) {
 		startedAt := time.Now()
-		offer, err := callJSON[summary](ctx, c, peer, methodSummary, struct{}{})
-		if err == nil {
-			offer.roundTrip = time.Since(startedAt)
+		offer, err := callJSON[summary](ctx, c, peer, methodSummary, head)
+		if err != nil {
+			return offer, err
 		}
-		return offer, err
+		offer.roundTrip = time.Since(startedAt)
+		return offer, checkOffer(offer)
 	}, func(summaries map[chain.ValidatorID]summary) bool {
 		return isSufficient(buildSurvey(peers, maps.Clone(summaries)))
 	})
-	return buildSurvey(peers, summaries), err
+	result := buildSurvey(peers, summaries)
+	result.checkedHead = head
+	return result, err
+}
+
+func (s survey) hasVerdict(verdict ancestry.Verdict) bool {
+	return len(s.listPeers(func(offer summary) bool { return offer.Verdict == verdict })) > 0
 }
 
 // buildSurvey takes ownership of summaries.

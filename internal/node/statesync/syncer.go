@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -19,11 +20,7 @@ const probeSize = 2
 var ErrForked = errors.New("the network's chain does not extend this node's chain")
 
 // Head names a node's highest durably accepted block.
-type Head struct {
-	Height  uint64
-	BlockID chain.Hash
-	Epoch   uint32
-}
+type Head = ancestry.Head
 
 // Replica is the node that a Syncer brings up to date.
 type Replica interface {
@@ -79,7 +76,7 @@ func (s *Syncer) ProbePeers(ctx context.Context, head Head) bool {
 		return true
 	}
 	peers := s.client.drawSample(0)
-	result, err := s.client.takeSurveyUntil(ctx, peers[:min(len(peers), probeSize)], func(peers survey) bool { return peers.isAheadOf(head) })
+	result, err := s.client.surveyAnyChain(ctx, peers[:min(len(peers), probeSize)], head, func(peers survey) bool { return peers.isAheadOf(head) })
 	return err == nil && result.isAheadOf(head)
 }
 
@@ -99,7 +96,8 @@ func (s *Syncer) Sync(ctx context.Context, replica Replica) (Step, error) {
 
 func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.ValidatorID) (Step, error) {
 	// After a failure, the nearest peers that are ahead may be the ones that cannot help.
-	peers, err := s.client.takeSurveyUntil(ctx, sample, func(peers survey) bool { return !s.hasFailed && peers.isAheadOf(replica.GetHead()) })
+	peers, err := s.client.surveyAnyChain(ctx, sample, s.storage.History.FindHighestDescendant(replica.GetHead()),
+		func(peers survey) bool { return !s.hasFailed && peers.isAheadOf(replica.GetHead()) })
 	head := replica.GetHead()
 	err = errors.Join(s.checkPeersEpoch(ctx, peers, head), err)
 	if err != nil || !peers.isAheadOf(head) {
@@ -107,7 +105,7 @@ func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.V
 	}
 	s.progress.recordHeights(time.Now(), head.Height, peers.height)
 	if peers.epoch > head.Epoch {
-		if err := s.checkExtension(ctx, peers, head); err != nil {
+		if err := s.checkExtension(ctx, peers); err != nil {
 			return NoStep, err
 		}
 	}
@@ -118,6 +116,10 @@ func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.V
 		minSnapshotHeight += s.parameters.SnapshotInterval
 	}
 	if heights := peers.listCommittedSnapshots(s.parameters, minSnapshotHeight); len(heights) > 0 {
+		if target == 0 && !s.hasFailed && !peers.hasVerdict(ancestry.Ancestor) && !peers.hasVerdict(ancestry.Fork) {
+			s.hasFailed = true
+			return s.Sync(ctx, replica) // An archive node may be able to check this node's head.
+		}
 		if err = s.syncSnapshot(ctx, peers, heights); err == nil {
 			return StoredSnapshot, nil
 		} else if target == 0 || ctx.Err() != nil || errors.Is(err, ErrForked) {

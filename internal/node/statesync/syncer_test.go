@@ -133,12 +133,12 @@ func TestNewEpochMustExtendLocalChain(t *testing.T) {
 	prefix.expectStep(recovered, ImportedBlocks, 50)
 }
 
-func TestUncheckableEpochIsNotImported(t *testing.T) {
+func TestPrunedPeerRefutesADroppedHead(t *testing.T) {
 	network := newTestNetwork(t)
 	network.addPeer(newTestChain(50, 8), 30, 50, 40)
 	stale := network.addPeer(newTestChain(9, 0), 1, 9)
-	if step, err := stale.syncer.Sync(t.Context(), stale); step != NoStep || err == nil || !strings.Contains(err.Error(), "start an archive node") {
-		t.Errorf("Sync returned step %d and %v, expected advice to start an archive node", step, err)
+	if step, err := stale.syncer.Sync(t.Context(), stale); step != NoStep || !errors.Is(err, ErrForked) {
+		t.Errorf("Sync returned step %d and %v, expected %v", step, err, ErrForked)
 	}
 }
 

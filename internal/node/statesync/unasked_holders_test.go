@@ -18,10 +18,10 @@ func TestHistoryIsNotGoneWhileAMemberOutsideTheSampleHoldsIt(t *testing.T) {
 	holder := network.addPeer(c, 1, 19) // A sample prefers the start of the address book.
 	node.registerPeers()
 
-	report, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
+	report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
 	require.NoError(t, err)
 	require.NotNil(t, report.Use)
-	block, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 3)
+	block, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 3)
 	require.NoError(t, err)
 	require.Equal(t, c.blocks[3].ID, block.ID)
 
@@ -40,7 +40,7 @@ func TestLookupsShareOneSummaryOfEachMember(t *testing.T) {
 		network.discardRanges(listHeightsUpTo(9)...)
 		for range lookupCount {
 			time.Sleep(time.Millisecond)
-			report, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
+			report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
 			require.NoError(t, err)
 			require.Nil(t, report.Use)
 		}
@@ -57,12 +57,12 @@ func TestLookupAsksAnotherMemberIfTheFirstHasPrunedSinceItsSummary(t *testing.T)
 		}
 		node, first, _ := network.peers[0], network.addPeer(c, 2, 19), network.addPeer(c, 3, 19)
 		node.registerPeers()
-		_, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 14)
+		_, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 14)
 		require.NoError(t, err)
 
 		time.Sleep(time.Millisecond)
 		first.handlers = network.peers[1].handlers
-		report, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
+		report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
 		require.NoError(t, err)
 		require.NotNil(t, report.Use)
 	})

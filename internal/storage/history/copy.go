@@ -56,7 +56,6 @@ func (h *History) FillGapPart(encoded []byte) (gaps []interval.Range, err error)
 	return h.ListBackfillRanges(), err
 }
 
-
 // CopyIntoGaps fills the gaps of one history down to minHeight from another, as far as that has their blocks.
 // readPart calls ReadGapPart on the source, and fillPart calls FillGapPart on the target.
 func CopyIntoGaps(minHeight uint64, readPart func(interval.Range) ([]byte, error), fillPart func([]byte) ([]interval.Range, error)) error {

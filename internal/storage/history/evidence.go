@@ -120,6 +120,8 @@ func (h *History) CheckHead(head ancestry.Head) ancestry.Verdict {
 	accumulator := h.accumulator.Load()
 	if accumulator == nil {
 		return ancestry.Unknown
+	} else if head.Height == 0 {
+		return ancestry.Ancestor
 	} else if own := accumulator.GetHead(); head.Height > own.Height && head.Epoch < own.Epoch {
 		return ancestry.Fork
 	} else if id := h.FindAncestorID(head.Height); !id.IsZero() {

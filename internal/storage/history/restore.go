@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -93,4 +94,23 @@ func (h *History) restoreBlocks(blocks []chain.ExecutedBlock) error {
 		}
 	}
 	return h.Sync()
+}
+
+// QuarantineFrom moves each segment that holds a block at or above height to quarantine, the newest first.
+func (h *History) QuarantineFrom(height uint64) error {
+	h.maintenanceMutex.Lock()
+	defer h.maintenanceMutex.Unlock()
+	for _, segment := range slices.Backward(h.listSegments()) {
+		if segment.getRange().Last < height {
+			break
+		}
+		path := segment.getPath()
+		if err := h.quarantine.MoveFiles(&storage.DamageError{Path: path, Offset: 0, Reason: fmt.Sprintf("a recovery dropped the blocks from height %d on", height)}, path); err != nil {
+			return err
+		}
+		if err := h.replaceSegment(segment); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
@@ -266,4 +267,13 @@ func (s SeparateDisks) GetFreeBytes(directory string) (int64, error) {
 		return 1000, nil
 	}
 	return s.Memory.GetFreeBytes(directory)
+}
+
+// BuildAccumulator returns the ancestry of the last of blocks, which are indexed by height.
+func BuildAccumulator(spanLength uint64, blocks []chain.ExecutedBlock) *ancestry.Accumulator {
+	accumulator := ancestry.New(spanLength, ancestry.Head{BlockID: blocks[0].ID})
+	for _, block := range blocks[1:] {
+		accumulator = accumulator.Append(block.Block)
+	}
+	return accumulator
 }

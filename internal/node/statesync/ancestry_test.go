@@ -22,27 +22,27 @@ func buildForkedChain(c *testChain) *testChain {
 }
 
 func TestLookupsIgnoreAPeerOnAForkOfTheSameEpoch(t *testing.T) {
-	for expectedError, forkedHeight := range map[string]uint64{"is on another chain": 19, "shares no stored height": 10} {
-		t.Run(expectedError, func(t *testing.T) {
+	const expectedError = "which are not discarded"
+	for name, forkedHeight := range map[string]uint64{"at the same height": 19, "without a shared height": 10} {
+		t.Run(name, func(t *testing.T) {
 			runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
 				c, key := newTestChain(19, 0), chain.NonceKey{Nonce: 3}
 				node := network.addPeer(c, 15, 19)
 				network.addArchive(buildForkedChain(c), interval.Range{First: 1, Last: forkedHeight})
-				node.client.RequireSharedChain(node.storage.History)
-				report, err := node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(14), key)
+				report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(14), key)
 				require.Nil(t, report.Use)
+				require.ErrorContains(t, err, "is on another chain")
+				_, err = NewRemoteHistory(node.client).ReadBlock(t.Context(), 3)
 				require.ErrorContains(t, err, expectedError)
-				_, err = NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 3)
-				require.ErrorContains(t, err, expectedError)
-				_, _, err = NewRemoteHistory(node.client).ReadHeader(t.Context(), 0, 3)
+				_, _, err = NewRemoteHistory(node.client).ReadHeader(t.Context(), 3)
 				require.ErrorContains(t, err, expectedError)
 
 				network.addPeer(c, 1, 19)
 				node.client.lookupSample.Store(nil)
-				report, err = node.client.FindNonceUse(t.Context(), 0, listHeightsUpTo(14), key)
+				report, err = node.client.FindNonceUse(t.Context(), listHeightsUpTo(14), key)
 				require.NoError(t, err)
 				require.Equal(t, c.blocks[3].Transfers[0].Payment, report.Use.Payment)
-				block, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 0, 3)
+				block, err := NewRemoteHistory(node.client).ReadBlock(t.Context(), 3)
 				require.NoError(t, err)
 				require.Equal(t, c.blocks[3].ID, block.ID)
 			})
