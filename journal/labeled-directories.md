@@ -34,7 +34,7 @@ directory had not heard of, and stalled nodes after a restore.
   before that file exists. Deleting the network now removes the binaries' metadata, and a new network refuses a different binary without it.
   Overwriting the binary would have changed it for a copy of the old network.
 - A replay that outlasts another directory's `down --delete` seemed harmless, since a new network refuses its signatures. With a new network on
-  the same ports, no outcome was wrong, but the replay reported those 516 refusals as wrong answers.
+  the same ports, no outcome was wrong, but the replay reported those 516 refusals as wrong answers. Its client now ignores nodes with another genesis.
 
 ## A stop on a read-only disk
 

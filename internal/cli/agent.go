@@ -27,7 +27,7 @@ var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), genera
 	[]host.AnyTask{cluster.ReadHeadTask, cluster.ReadHeaderTask, cluster.ReadHistoryHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), ledgerclient.CustomerAccountsTask},
 	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FindIntactHeightTask, cluster.VerifyHistoryTask},
 	[]host.AnyTask{cluster.ReadEvidenceTask, cluster.FindAnchorTask, cluster.StoreAnchorTask},
-	[]host.AnyTask{host.MigrateTask, host.SetRetentionTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListRestoredTask, host.ListUnrecordedTask, host.ListOldHeightsTask})
+	[]host.AnyTask{host.MigrateTask, host.SetRetentionTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListUnrecordedTask})
 
 func newAgentCommand(app *application) *cobra.Command {
 	var options host.Options

@@ -8,16 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/interval"
 )
 
 func TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode(t *testing.T) {
 	t.Parallel()
 	network, upgraded, _ := createOnTwoAgents(t)
-	upgraded.stop()
-	upgraded.extraTasks = append(upgraded.extraTasks, host.ListUnrecordedTask)
-	upgraded.serve(t)
 	_, recordPath := keepOnlyHostedData(t, upgraded)
 	appendHistory(t, filepath.Join(filepath.Dir(recordPath), "data"), 1, interval.Range{First: 1, Last: 3})
 	attached := attachNetwork(t, network)

@@ -136,7 +136,10 @@ func (n *Network) listRestoredNodes(ctx context.Context, missing []NodeStatus) (
 	}
 	group, namesByHost := n.groupByHost(current, mapSlice(missing, func(status NodeStatus) Node { return status.Node }))
 	restoredByHost, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]string, error) {
-		return host.ListRestoredTask.Call(ctx, target, namesByHost[address])
+		found, err := host.ListUnrecordedTask.Call(ctx, target, struct{}{})
+		return filterSlice(namesByHost[address], func(name string) bool {
+			return slices.ContainsFunc(found, func(directory host.UnrecordedDirectory) bool { return directory.Name == name })
+		}), err
 	})
 	return buildSet(slices.Concat(slices.Collect(maps.Values(restoredByHost))...)), failures, nil
 }

@@ -39,9 +39,9 @@ func TestRecoverReadsARestoredDataDirectory(t *testing.T) {
 
 // This test replaces a shared task, so it is not parallel.
 func TestRecoverStopsIfAHostCannotListItsRestoredData(t *testing.T) {
-	original, injected := host.ListRestoredTask, errors.New("injected failure")
-	defer func() { host.ListRestoredTask = original }()
-	host.ListRestoredTask.Run = func(context.Context, *host.Local, []string) ([]string, error) { return nil, injected }
+	original, injected := host.ListUnrecordedTask, errors.New("injected failure")
+	defer func() { host.ListUnrecordedTask = original }()
+	host.ListUnrecordedTask.Run = func(context.Context, *host.Local, struct{}) ([]host.UnrecordedDirectory, error) { return nil, injected }
 	network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
 	require.NoError(t, err)
 	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))

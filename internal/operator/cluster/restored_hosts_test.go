@@ -26,13 +26,13 @@ func keepOnlyDataDirectory(t *testing.T, rootDirectory, name string) string {
 	return nodeDirectory
 }
 
-// createOnTwoAgents creates one node on an agent with host.ListRestoredTask, and one on an agent without it.
+// createOnTwoAgents creates one node on an agent with host.ListUnrecordedTask, and one on an agent without it.
 func createOnTwoAgents(t *testing.T) (network *Network, upgraded, older *testAgent) {
 	t.Helper()
 	network = newNetwork(t)
 	upgraded, older = startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	upgraded.stop()
-	upgraded.extraTasks = []host.AnyTask{host.ListRestoredTask}
+	upgraded.extraTasks = []host.AnyTask{host.ListUnrecordedTask}
 	upgraded.serve(t)
 	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10, HostAddresses: []string{upgraded.address, older.address}}))
 	return network, upgraded, older
@@ -104,9 +104,6 @@ func TestAgentThatFirstStartsOnRestoredDataInstallsItsRelease(t *testing.T) {
 func TestAttachListsRestoredNodesAndRecoveryRefusesUnlistedOnes(t *testing.T) {
 	t.Parallel()
 	network, upgraded, _ := createOnTwoAgents(t)
-	upgraded.stop()
-	upgraded.extraTasks = append(upgraded.extraTasks, host.ListUnrecordedTask)
-	upgraded.serve(t)
 	name, recordPath := keepOnlyHostedData(t, upgraded)
 	attached := attachNetwork(t, network)
 	dataDirectory := filepath.Join(filepath.Dir(recordPath), "data")

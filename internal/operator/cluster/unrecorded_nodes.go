@@ -11,11 +11,12 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-// listUnrecordedNodes returns the result of host.ListUnrecordedTask for each host of group. It only
+// listUnrecordedNodes returns the unrecorded directories with blocks on each host of group. It only
 // reports a host that fails, since one broken host must prevent neither Attach nor a recovery.
-func (n *Network) listUnrecordedNodes(ctx context.Context, group hostGroup) map[string][]host.NodeSpec {
-	specsByHost, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, _ string, target host.Host) ([]host.NodeSpec, error) {
-		return host.ListUnrecordedTask.Call(ctx, target, struct{}{})
+func (n *Network) listUnrecordedNodes(ctx context.Context, group hostGroup) map[string][]host.UnrecordedDirectory {
+	directoriesByHost, failures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, _ string, target host.Host) ([]host.UnrecordedDirectory, error) {
+		found, err := host.ListUnrecordedTask.Call(ctx, target, struct{}{})
+		return filterSlice(found, func(directory host.UnrecordedDirectory) bool { return directory.MayHaveBlocks }), err
 	})
 	maps.DeleteFunc(failures, func(_ string, err error) bool {
 		return errors.Is(err, host.ErrOtherNetwork)
@@ -23,24 +24,24 @@ func (n *Network) listUnrecordedNodes(ctx context.Context, group hostGroup) map[
 	if err := joinHostFailures(failures); err != nil {
 		n.ReportProgress("look for restored data directories: %v", err)
 	}
-	return specsByHost
+	return directoriesByHost
 }
 
-// addUnrecordedNodes lists each node of specsByHost whose name s lacks, so that Up and a recovery create
+// addUnrecordedNodes lists each node of directoriesByHost whose name s lacks, so that Up and a recovery create
 // it on its data directory. A node of existing keeps its state and site.
-func (s *state) addUnrecordedNodes(specsByHost map[string][]host.NodeSpec, existing *state) {
+func (s *state) addUnrecordedNodes(directoriesByHost map[string][]host.UnrecordedDirectory, existing *state) {
 	for index, record := range s.Hosts {
-		for _, spec := range specsByHost[record.Address] {
-			if len(s.findEntries([]string{spec.Name})) > 0 {
+		for _, directory := range directoriesByHost[record.Address] {
+			if len(s.findEntries([]string{directory.Name})) > 0 {
 				continue
 			}
-			entry := nodeEntry{Node: Node{Name: spec.Name, State: inventory.Active}}
+			entry := nodeEntry{Node: Node{Name: directory.Name, State: inventory.Active}}
 			entry.Site = cmp.Or(record.Site, formatSiteName(index%max(1, len(s.Settings.Sites))))
-			if earlier := existing.findEntries([]string{spec.Name}); len(earlier) > 0 {
+			if earlier := existing.findEntries([]string{directory.Name}); len(earlier) > 0 {
 				entry = *earlier[0]
 			}
-			entry.Host, entry.Archive = record.Address, entry.Archive || spec.Archive
-			s.Nodes, s.Settings.NextNodeIndex = append(s.Nodes, entry), max(s.Settings.NextNodeIndex, parseNodeIndex(spec.Name)+1)
+			entry.Host, entry.Archive = record.Address, entry.Archive || directory.Archive
+			s.Nodes, s.Settings.NextNodeIndex = append(s.Nodes, entry), max(s.Settings.NextNodeIndex, parseNodeIndex(directory.Name)+1)
 		}
 	}
 }
@@ -54,12 +55,12 @@ func (n *Network) checkUnrecordedNodesAreListed(ctx context.Context, silentHosts
 	}
 	group, hostsByNode := n.groupAllHosts(current), buildHostsByNode(current.Nodes)
 	group.addresses = filterSlice(group.addresses, func(address string) bool { return silentHosts[address] == "" })
-	specsByHost := n.listUnrecordedNodes(ctx, group)
+	directoriesByHost := n.listUnrecordedNodes(ctx, group)
 	var unlisted []string
 	for _, address := range group.addresses {
-		for _, spec := range specsByHost[address] {
-			if hostsByNode[spec.Name] != address {
-				unlisted = append(unlisted, spec.Name+"@"+address)
+		for _, directory := range directoriesByHost[address] {
+			if hostsByNode[directory.Name] != address {
+				unlisted = append(unlisted, directory.Name+"@"+address)
 			}
 		}
 	}

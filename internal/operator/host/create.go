@@ -12,7 +12,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/store"
@@ -121,18 +120,6 @@ func (l *Local) formatNewDisk(created *record, spec NodeSpec, genesisHash chain.
 	}
 	return store.CreateIdentity(created.DataDirectory, spec.GenesisID)
 }
-
-// ListRestoredTask returns those of the named nodes that createNode would create on a data directory with files.
-var ListRestoredTask = Task[[]string, []string]{Name: "list-restored", Run: func(_ context.Context, local *Local, names []string) (restored []string, _ error) {
-	for _, name := range names {
-		_, err := local.readRecord(name)
-		isCreatable := errors.Is(err, fs.ErrNotExist) && !statefile.Exists(local.getPath(nodesDirectoryName, name, outputFileName))
-		if isCreatable && label.Observe(vfs.OS{}, local.getPath(nodesDirectoryName, name, dataDirectoryName)).MayHaveFiles() {
-			restored = append(restored, name)
-		}
-	}
-	return restored, nil
-}}
 
 // checkHistoryIsEmpty fails if dataDirectory, which belongs to no record, may hold a block.
 func checkHistoryIsEmpty(dataDirectory string) error {

@@ -30,15 +30,7 @@ func (d disk) checkUsable() error {
 	return d.Err()
 }
 
-// InspectDisk classifies the data directory of the named node.
-func (l *Local) InspectDisk(name string) (label.Classification, error) {
-	current, err := l.readRecord(name)
-	if err != nil {
-		return label.Classification{}, err
-	}
-	return l.inspectDisk(current).Classification, nil
-}
-
+// inspectDisk is the one source of what hosts and operators know about a data directory's labels.
 func (l *Local) inspectDisk(current *record) disk {
 	genesisHash, genesisErr := l.readGenesisHash(current.Name)
 	owner, ownerErr := vfs.OS{}.GetFileID(l.options.RootDirectory)

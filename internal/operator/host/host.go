@@ -215,7 +215,7 @@ type NodeStatus struct {
 	WasStarted bool `json:"was_started"`
 	// ReleaseStartedAtUnixMs is the time since which the node has run only Release, or 0 if that is unknown.
 	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
-	// Disk is the result of Local.InspectDisk. It is zero while the node runs.
+	// Disk classifies the data directory. It is zero while the node runs.
 	Disk label.Classification `json:"disk,omitzero"`
 	// ReplacedInstances were replaced without being erased, and so may be intact. Zero stands for an unlabeled one.
 	ReplacedInstances []chain.InstanceID `json:"replaced_instances,omitempty"`

@@ -12,6 +12,3 @@ func syncData(file *os.File) error { return file.Sync() }
 
 // GetFileID implements FileSystem.
 func (OS) GetFileID(path string) (FileID, error) { return getInodeID(path) }
-
-// isMountRoot adds nothing to the comparison of devices, since only Linux has bind mounts.
-func isMountRoot(string) bool { return false }
