@@ -58,7 +58,7 @@ func (n *Network) MigrateNodes(ctx context.Context, release string) error {
 		return slices.Concat(slices.Collect(maps.Values(results))...), joinHostFailures(failures)
 	}
 	checks, err := runTask(true)
-	if err := errors.Join(err, findMigrationRefusal(checks)); err != nil {
+	if err := errors.Join(err, findMigrationRefusal(checks, current.Version == stateVersion)); err != nil {
 		return fmt.Errorf("%w\nNo data was migrated", err)
 	}
 	if current.Version != stateVersion {
@@ -81,9 +81,9 @@ func (n *Network) MigrateNodes(ctx context.Context, release string) error {
 	return err
 }
 
-// findMigrationRefusal fails if the release lacks a rule version, or if no check has shown that it has them.
-func findMigrationRefusal(checks []host.MigrationResult) error {
-	hasPassed := slices.ContainsFunc(checks, func(check host.MigrationResult) bool { return check.Error == "" })
+// findMigrationRefusal fails if the release lacks a rule version, or if the upgrade would begin although no check has passed.
+func findMigrationRefusal(checks []host.MigrationResult, isUpgraded bool) error {
+	hasPassed := isUpgraded || slices.ContainsFunc(checks, func(check host.MigrationResult) bool { return check.Error == "" })
 	for _, check := range checks {
 		if check.LacksRules || !hasPassed {
 			return fmt.Errorf("%s: %s", check.Name, check.Error)

@@ -1,0 +1,51 @@
+# No mixed operation with earlier releases, and one migration
+
+## Problem
+
+The peer protocol stayed at version 2 and the agent's API at `/v1` while their behavior changed. The tools therefore inferred a
+release from absence: a 404 for a task, a status without an epoch, a binary without `keeps_unarchived_blocks`. Each fallback had to guess, and some
+guesses lost data. An archive behind an older agent counted as verified, and such an agent emptied a restored directory. Nine known issues were of this kind.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Keep the fallbacks, and fix each | Several cannot be fixed: the old program does the damage |
+| Roll from release 3, then finalize in a second phase | No downtime, but both forms of the archive registry and of the history checks must ship until the finalization. Not built |
+| Raise both protocols, stop once, and migrate | Chosen. `up --to-release` took 2.0 to 3.0 s for seven nodes with up to 76,000 transfers, on four shared cores. It was not measured on a large network |
+
+## Markers
+
+Old binaries ignore a new file, and take a new frame magic for damage. They refuse a valid frame of another version.
+
+The first design gave version 2 only to `log/identity`. That passed on data in the old chain format, and **failed after the format switch**:
+the `node` of releases 2 and 3 opens the history before the log, could not decode the new blocks, and salvaged the segment into `quarantine/` before it
+refused the key. Only the run with real binaries showed this. Three fixes were considered:
+
+- A false snapshot file with version 2, since snapshots are opened first. Every lister of snapshots would have to skip it.
+- A directory in place of `lock`. The old error would say nothing of versions.
+- Version 2 in every new frame, while the reader takes both. Chosen: it has no special case, and also protects a directory without a key.
+
+`operator.json` keeps version 1. It holds only secrets and addresses, and an old command that reads it reaches no agent.
+
+## Where the progress is stored
+
+A separate completion file cannot tell a new directory from an unfinished one, and can come from another backup than the log. So the
+key's file has a stage byte, and one rename changes it. The labels prove nothing here, because `--adopt` also labels old data.
+
+## Who migrates
+
+The agent's binary may lack the users' rule version, so the target release runs the migration, as a child process. All hosts check before any
+writes. Until then the new `down` keeps version 1 and the old fields of each file, so a refused upgrade leaves a network that the old binary runs.
+The check executes undecided blocks too: one of them can activate a version that no stored block has yet.
+
+## Unclosed logs
+
+Without `log/end`, an erased last commit looks like a power loss. A log's end counts as proven if a marker frame follows it, or if `log/end` covers all
+commits but the last. Any other log is unverified. The cost: if all are, the network waits for every member, not for a quorum.
+
+## Release 1's outcomes
+
+The proof used to live in state sync, and downloaded blocks to replay them. It is now one function of the local disk, and a backfill only copies the
+sender's proven ranges. It could not leave the running node altogether: the newest `Depth` blocks are proven only by the first version-2 block, and
+blocks beside a gap only after a backfill. One ability is gone: a node no longer proves outcomes with blocks that it does not store.
