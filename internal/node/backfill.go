@@ -90,7 +90,7 @@ func (w *backfillWorker) fillGaps(ctx context.Context) error {
 	if !w.canBackfill() {
 		return nil
 	}
-	return errors.Join(w.backfiller.CopyRequestedBlocks(ctx, w.canBackfill), w.backfiller.FillGaps(ctx, w.depth, w.isArchive()))
+	return errors.Join(w.backfiller.CopyRequestedBlocks(ctx, w.canBackfill), w.backfiller.FillGaps(ctx, w.isArchive()))
 }
 
 func (n *Node) canBackfill() bool {

@@ -77,7 +77,6 @@ func (b *Backfiller) ListLostRanges() []interval.Range {
 // backfillRun is the state of one call of FillGaps.
 type backfillRun struct {
 	*Backfiller
-	depth     uint64
 	isArchive bool
 	peers     survey
 	// maxHeight is the greatest height that the run has not skipped for want of a holder.
@@ -92,11 +91,10 @@ type backfillRun struct {
 // FillGaps stores the missing blocks that peers hold. It returns nil once there is nothing more to
 // backfill or, unless isArchive, once HasCopyRequests. It can be called again after an error.
 //
-// Every outcome is checked against its block's header or, under version 1, against a replay that
-// runs depth blocks further.
-func (b *Backfiller) FillGaps(ctx context.Context, depth uint64, isArchive bool) error {
+// Every outcome is checked against its block's header. Under version 1, it is as proven as at its sender.
+func (b *Backfiller) FillGaps(ctx context.Context, isArchive bool) error {
 	defer b.progress.reset()
-	run := backfillRun{Backfiller: b, depth: depth, isArchive: isArchive, maxHeight: math.MaxUint64, isConclusive: true}
+	run := backfillRun{Backfiller: b, isArchive: isArchive, maxHeight: math.MaxUint64, isConclusive: true}
 	for gap, ok := run.findNextGap(); ok; gap, ok = run.findNextGap() {
 		if err := run.shortenGap(ctx, gap); errors.Is(err, errNoSpace) {
 			return nil

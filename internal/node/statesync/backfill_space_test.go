@@ -16,7 +16,7 @@ func TestLowDiskBackfillsOnlyBlocksThatNoOtherArchiveHas(t *testing.T) {
 	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)
 	expectFirstHeight := func(expected uint64, hasSpace func(isArchived bool) bool) {
 		backfiller.SetSpaceCheck(hasSpace)
-		require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
+		require.NoError(t, backfiller.FillGaps(t.Context(), true))
 		require.Equal(t, []interval.Range{{First: expected, Last: 19}}, archive.storage.History.ListRanges())
 	}
 	expectFirstHeight(15, func(bool) bool { return false })

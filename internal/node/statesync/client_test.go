@@ -23,12 +23,12 @@ func TestBackfillFillsEveryGap(t *testing.T) {
 	node := network.addPeer(c, 16, 19)
 	require.NoError(t, node.storage.History.Append(c.blocks[5]))
 	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
-	if err := backfiller.FillGaps(t.Context(), testParameters.Depth, true); !errors.Is(err, errNoPeers) {
+	if err := backfiller.FillGaps(t.Context(), true); !errors.Is(err, errNoPeers) {
 		t.Fatalf("without an archive, FillGaps returned %v, expected %v", err, errNoPeers)
 	}
 
 	network.addPeer(c, 1, 19).Archive = true
-	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
+	require.NoError(t, backfiller.FillGaps(t.Context(), true))
 	if ranges := node.storage.History.ListRanges(); !slices.Equal(ranges, []interval.Range{{First: 1, Last: 19}}) {
 		t.Errorf("the history holds %v, expected 1 to 19", ranges)
 	}
@@ -40,11 +40,11 @@ func TestBackfillOfRecentHistoryEndsIfNoSampledPeerHoldsIt(t *testing.T) {
 	node := network.addPeer(c, 12, 19)
 	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
 	for range maxSurveysWithoutHolder {
-		require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false), errNoPeers)
+		require.ErrorIs(t, backfiller.FillGaps(t.Context(), false), errNoPeers)
 	}
-	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false))
+	require.NoError(t, backfiller.FillGaps(t.Context(), false))
 	require.Equal(t, maxSurveysWithoutHolder, network.callCounts[methodSummary])
-	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers, "an archive node keeps trying")
+	require.ErrorIs(t, backfiller.FillGaps(t.Context(), true), errNoPeers, "an archive node keeps trying")
 }
 
 func TestNewNodeDownloadsNothingFromAnArchiveIfOtherPeersHoldTheData(t *testing.T) {

@@ -36,7 +36,7 @@ func newForkedBackfiller(t *testing.T, forkHeight, peerFirstHeight uint64) (back
 
 func TestBackfillKeepsTheOnlyCopyOfBlocksBelowAFork(t *testing.T) {
 	backfiller, c := newForkedBackfiller(t, 18, 19)
-	require.Error(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
+	require.Error(t, backfiller.FillGaps(t.Context(), true))
 	require.Empty(t, interval.Subtract([]interval.Range{{First: 1, Last: 17}}, interval.Merge(backfiller.history.ListRanges(), backfiller.history.ListWithheldRanges())))
 	require.NoError(t, storetest.BackfillBelowChild(backfiller.history, c.blocks[18:19]))
 	storetest.RequireRanges(t, backfiller.history, interval.Range{First: 1, Last: 30})
@@ -46,7 +46,7 @@ func TestBackfillReplacesAbandonedBlocks(t *testing.T) {
 	for _, forkHeight := range []uint64{5, 18} { // Versions 1 and 2.
 		t.Run(fmt.Sprint("fork at ", forkHeight), func(t *testing.T) {
 			backfiller, c := newForkedBackfiller(t, forkHeight, 1)
-			require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
+			require.NoError(t, backfiller.FillGaps(t.Context(), true))
 			storetest.RequireRanges(t, backfiller.history, interval.Range{First: 1, Last: 30})
 			block, err := backfiller.history.ReadBlock(forkHeight)
 			require.NoError(t, err)

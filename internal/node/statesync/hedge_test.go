@@ -38,7 +38,7 @@ func TestSlowHoldersDoNotStallADownload(t *testing.T) {
 		"blocks":   {methodBlocks, interval.Range{First: 1, Last: 5}, func(_ *testing.T, local *testPeer) { local.expectStep(c, ImportedBlocks, 30) }},
 		"snapshot": {methodSnapshotChunk, interval.Range{First: 1}, func(_ *testing.T, local *testPeer) { local.expectStep(c, StoredSnapshot, 20) }},
 		"backfill": {methodBlocks, interval.Range{First: 25, Last: 30}, func(t *testing.T, local *testPeer) {
-			require.NoError(t, NewBackfiller(local.client, local.storage.History, 1<<30).FillGaps(t.Context(), 0, true))
+			require.NoError(t, NewBackfiller(local.client, local.storage.History, 1<<30).FillGaps(t.Context(), true))
 			require.True(t, local.storage.History.HoldsHeight(1))
 		}},
 		"read": {methodBlocks, interval.Range{First: 25, Last: 30}, func(t *testing.T, local *testPeer) {

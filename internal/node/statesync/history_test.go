@@ -108,7 +108,7 @@ func TestBackfillReportsALostBlockAndContinuesBelowIt(t *testing.T) {
 	source, node := network.addArchive(c, expectedRanges...), network.addArchive(c, interval.Range{First: 15, Last: 19})
 	node.registerPeers()
 	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
-	fillGaps := func() error { return backfiller.FillGaps(t.Context(), testParameters.Depth, true) }
+	fillGaps := func() error { return backfiller.FillGaps(t.Context(), true) }
 
 	handlers := source.handlers
 	source.handlers = nil
@@ -132,6 +132,6 @@ func TestDamagedBlockIsRepairedAfterBackfillHasEnded(t *testing.T) {
 	require.NoError(t, node.storage.History.Append(c.blocks[7]))
 	backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
 	backfiller.storedBytes = recentHistoryBytes
-	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, false))
+	require.NoError(t, backfiller.FillGaps(t.Context(), false))
 	require.Equal(t, []interval.Range{{First: 7, Last: 19}}, node.storage.History.ListRanges())
 }

@@ -93,7 +93,7 @@ func TestFewNodesKeepWhatAnAbsentArchiveLacks(t *testing.T) {
 
 		history := f.archive.storage.History
 		require.NoError(t, history.Append(f.chain.blocks[prunedChainHeight]))
-		require.NoError(t, NewBackfiller(f.archive.client, history, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
+		require.NoError(t, NewBackfiller(f.archive.client, history, 1<<30).FillGaps(t.Context(), true))
 		require.Equal(t, []interval.Range{{First: 1, Last: prunedChainHeight}}, history.ListRanges())
 		f.runRounds()
 		f.expectCopyCount(unarchivedHeight, 0)
@@ -146,7 +146,7 @@ func TestArchiveBackfillsFromTheTopOfAPeersRange(t *testing.T) {
 	holder, archive := network.addPeer(c, 1, 6), network.addArchive(c, interval.Range{First: 15, Last: 19})
 	require.NoError(t, holder.storage.History.Append(c.blocks[19]))
 	backfiller := NewBackfiller(archive.client, archive.storage.History, 1<<30)
-	require.ErrorIs(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), errNoPeers)
+	require.ErrorIs(t, backfiller.FillGaps(t.Context(), true), errNoPeers)
 	require.Equal(t, []interval.Range{{First: 1, Last: 6}, {First: 15, Last: 19}}, archive.storage.History.ListRanges())
 	require.Equal(t, []interval.Range{{First: 7, Last: 14}}, backfiller.ListLostRanges())
 }
@@ -158,6 +158,6 @@ func TestArchiveFindsAHolderOutsideItsSample(t *testing.T) {
 		network.addPeer(c, 15, 19)
 	}
 	network.addPeer(c, 1, 19) // A sample is drawn from the first half of the address book.
-	require.NoError(t, NewBackfiller(archive.client, archive.storage.History, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
+	require.NoError(t, NewBackfiller(archive.client, archive.storage.History, 1<<30).FillGaps(t.Context(), true))
 	require.Equal(t, []interval.Range{{First: 1, Last: 19}}, archive.storage.History.ListRanges())
 }

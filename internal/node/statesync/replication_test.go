@@ -101,7 +101,7 @@ func TestLeavingArchiveWaitsForAnother(t *testing.T) {
 	successor := network.addArchive(c, interval.Range{First: 15, Last: 19})
 	leaver.registerPeers()
 	require.Equal(t, []interval.Range{{First: 1, Last: 14}}, leaver.listPendingHandOver())
-	require.NoError(t, NewBackfiller(successor.client, successor.storage.History, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
+	require.NoError(t, NewBackfiller(successor.client, successor.storage.History, 1<<30).FillGaps(t.Context(), true))
 	require.Empty(t, leaver.listPendingHandOver())
 }
 
@@ -130,7 +130,7 @@ func TestOnlyArchivePromotesOneMemberBeforeItLeaves(t *testing.T) {
 	local.storage.History.SetArchive(true)
 	_, isFound = leaver.pruner.FindSuccessor(t.Context())
 	require.False(t, isFound, "a member has the role")
-	require.NoError(t, NewBackfiller(local.client, local.storage.History, 1<<30).FillGaps(t.Context(), testParameters.Depth, true))
+	require.NoError(t, NewBackfiller(local.client, local.storage.History, 1<<30).FillGaps(t.Context(), true))
 	require.NotEmpty(t, leaver.listPendingHandOver(), "the successor is not in the archive set yet")
 	leaver.registerPeers()
 	require.Empty(t, leaver.listPendingHandOver())

@@ -76,7 +76,7 @@ func TestNodeReadsAndBackfillsFromDistantArchive(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, c.blocks[height].ID, block.ID)
 		}
-		require.NoError(t, NewBackfiller(local.client, local.storage.History, 1<<30).FillGaps(t.Context(), 0, true))
+		require.NoError(t, NewBackfiller(local.client, local.storage.History, 1<<30).FillGaps(t.Context(), true))
 		require.Equal(t, []interval.Range{{First: 1, Last: 19}}, local.storage.History.ListRanges())
 	})
 }

@@ -44,10 +44,10 @@ func TestBackfillRefusesOutcomesThatTheHeaderDoesNotCarry(t *testing.T) {
 	}
 	fresh := network.addPeer(c, 21, 30)
 	backfiller := NewBackfiller(fresh.client, fresh.storage.History, 1e12)
-	require.ErrorContains(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true), "the outcomes of block 1 have hash")
+	require.ErrorContains(t, backfiller.FillGaps(t.Context(), true), "the outcomes of block 1 have hash")
 
 	network.addPeer(c, 1, 30)
-	require.NoError(t, backfiller.FillGaps(t.Context(), testParameters.Depth, true))
+	require.NoError(t, backfiller.FillGaps(t.Context(), true))
 	block, err := fresh.storage.History.ReadBlock(1)
 	require.NoError(t, err)
 	require.Equal(t, c.blocks[1].Outcomes, block.Outcomes)
