@@ -141,8 +141,12 @@ func (s *state) applyCopyEvidence(answers map[string]hostAnswer, now time.Time) 
 		}
 		// An old copy that its agent has restarted also serves, so an unlisted one must vote.
 		isListedAndServing := func(candidate nodeCopy) bool { return isListed(candidate) && candidate.isServing() }
+		isOnlyNonempty := func(candidate nodeCopy) bool {
+			return stored.HostID == "" && slices.ContainsFunc(copies, isListed) && !candidate.DataLost &&
+				len(filterSlice(copies, func(other nodeCopy) bool { return !other.DataLost })) == 1
+		}
 		// The strongest evidence comes first.
-		for _, isCurrent := range []func(nodeCopy) bool{isVoting, hasServedLast, isListedAndServing} {
+		for _, isCurrent := range []func(nodeCopy) bool{isVoting, hasServedLast, isListedAndServing, isOnlyNonempty} {
 			candidates := filterSlice(copies, isCurrent)
 			if len(candidates) == 0 {
 				continue

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // startNetworkOnThreeAgents runs n0 on the first agent, n1 on the second, and no node on the third.
@@ -37,4 +39,14 @@ func TestRecoverKeepsTheBlocksOfAnUnlistedCopy(t *testing.T) {
 	n.runCommand("recover --yes")
 	require.Contains(t, n.findNode("n1").DataDirectory, second.directory)
 	require.Equal(t, accepted.Height, n.waitForResult("n0", accepted.ID).Height)
+}
+
+func TestOnlyCopyWithDataIsListedIfNoneIsKnownToHaveServed(t *testing.T) {
+	n, _, second, third := startNetworkOnThreeAgents(t)
+	n.waitForBlocks("n1", 1)
+	n.runCommand("down")
+	copyNodeFiles(t, "n1", second, third)
+	require.NoError(t, store.DeleteFiles(vfs.OS{}, filepath.Join(second.directory, "nodes", "n1", "data")))
+	n.runCommand("up")
+	require.Contains(t, n.findNode("n1").DataDirectory, third.directory)
 }

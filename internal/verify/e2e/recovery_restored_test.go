@@ -9,8 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/host/hosttest"
 )
 
 // Four of five hosts are reinstalled before and again after a recovery. Their nodes are then
@@ -25,9 +24,7 @@ func TestNodesCreatedAfterARecoveryDoNotResumeTheOldEpoch(t *testing.T) {
 	restoreData := func(name string) error {
 		return errors.Join(os.RemoveAll(getDataDirectory(name)), os.Rename(filepath.Join(backupDirectory, name), getDataDirectory(name)))
 	}
-	deleteNode := func(name string) error {
-		return errors.Join(os.RemoveAll(filepath.Join(n.directory, "nodes", name)), os.RemoveAll(filepath.Join(n.directory, "genesis", "marks", name)))
-	}
+	deleteNode := func(name string) error { return hosttest.RemoveNodeFiles(n.directory, name) }
 	changeLostNodes := func(change func(name string) error) {
 		n.runCommand("down")
 		for name := range strings.FieldsSeq(lostNames) {
@@ -36,7 +33,9 @@ func TestNodesCreatedAfterARecoveryDoNotResumeTheOldEpoch(t *testing.T) {
 	}
 	n.waitForBlocks("n0", 1)
 	changeLostNodes(func(name string) error { return errors.Join(saveData(name), deleteNode(name)) })
-	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
+	n.startCommand("recover --yes").expectExit(1, "may be intact")
+	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes --destroyed %s", lostNames)).StartsEpoch)
+	n.waitForVoters(lostNames)
 	accepted := n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]
 	changeLostNodes(deleteNode)
 	// A file in place of the directory keeps the node from starting.
@@ -53,15 +52,16 @@ func TestNodesCreatedAfterARecoveryDoNotResumeTheOldEpoch(t *testing.T) {
 	})
 	up.sendSignal(syscall.SIGKILL).waitForExit()
 	changeLostNodes(restoreData)
-	up = n.startCommand("up --min-ready 0.8")
-	n.waitForStatus(lostNames, "waiting for epoch 1", func(status client.Status) bool {
-		require.NotEqual(t, client.HealthServing, status.Health, "%s serves epoch 0", status.Name)
-		return strings.Contains(status.Reason, "recovered into epoch 1")
-	})
-	up.sendSignal(syscall.SIGKILL).waitForExit()
+	n.startCommand("up --min-ready 0.8").expectExit(1, "--adopt")
+	for _, node := range n.listNodes() {
+		require.Zero(t, node.PID, "%s has started", node.Name)
+	}
 
 	n.runCommand("down")
 	require.NoError(t, restoreData("n0"))
-	n.runCommand("recover --yes") // The second reinstallation has lost keys of epoch 1.
+	n.startCommand("recover --yes --destroyed n1 n2 n3").expectExit(1, "the disks of n4 may be intact")
+	n.runCommand("recover --yes --destroyed %s", lostNames) // The second reinstallation has lost keys of the first new epoch.
+	n.runCommand("up --adopt %s", strings.ReplaceAll(lostNames, " ", ","))
+	clear(n.clients) // The nodes have other ports.
 	require.Equal(t, accepted.Height, n.waitForResult("n4", accepted.ID).Height)
 }
