@@ -46,6 +46,8 @@ type PoolOptions struct {
 	PreferredSite string
 	// FixedEndpoints keeps the Pool from learning further nodes from GET /v1/network.
 	FixedEndpoints bool
+	// GenesisHash, unless empty, keeps the Pool from using a node of another network, as one that has taken over an address.
+	GenesisHash string
 	// Tracker holds the position of the Pool's answers. The default is a new one, which GetTracker returns.
 	Tracker *PositionTracker
 	// MinEpoch is not needed.

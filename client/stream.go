@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -101,6 +102,9 @@ func (s *stream) run() (err error) {
 		var event StreamEvent
 		if err := json.Unmarshal(lines.Bytes(), &event); err != nil {
 			return fmt.Errorf("decode stream event: %w", err)
+		}
+		if expected := p.options.GenesisHash; isFirst && expected != "" && !strings.EqualFold(event.GenesisHash, expected) {
+			return fmt.Errorf("the node has the genesis hash %s, expected %s", event.GenesisHash, expected)
 		}
 		p.mutex.Lock()
 		now := p.getTime()

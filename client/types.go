@@ -186,10 +186,13 @@ type Status struct {
 	DiskFullInSeconds   uint64            `json:"disk_full_in_seconds,omitempty" doc:"On an archive node, the time until its file system is full at the recent rate. Absent while the free space does not shrink."`
 	RetentionBytes      int64             `json:"retention_bytes,omitempty" doc:"The size limit of the history. Absent on an archive node."`
 	Counters            map[string]uint64 `json:"counters,omitempty"`
-	// EarlierSuspensions has the begin and end, in Unix milliseconds, of up to 16 suspensions before the one in Counters.
+	// EarlierSuspensions has the begin and end, in Unix milliseconds, of up to MaxEarlierSuspensions suspensions before the one in Counters.
 	EarlierSuspensions [][2]int64 `json:"earlier_suspensions,omitempty"`
 	Traffic            Traffic    `json:"traffic,omitzero"`
 }
+
+// MaxEarlierSuspensions bounds Status.EarlierSuspensions. A full list may have lost older ones.
+const MaxEarlierSuspensions = 16
 
 // Demotion says why a node passes over a proposer.
 type Demotion struct {

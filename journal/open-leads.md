@@ -8,4 +8,3 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: `reconcile` [reports false differences](bug-reconcile-after-killed-replay.md) after a killed replay of release 2, whose results have no row count.
 - Seen without a test: after a killed replay, and while one agent was paused for 5 s, `transfer` chose nonce 2^32, which keeps generated loads off that account. It did not without the pause. That nonce is [documented](../docs/replay.md#sharing-a-network) only during a load. Probably the resumed agent still reports the killed replay's lease, which expires after 15 s.
 - By reading: a block read whose client has left [keeps retrying](bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
-- Seen only with made-up files: `trace import` still reads [compact dates](bug-import-pence-dates-and-mapping.md) as Unix times if one of them sorts below `1970`, such as `1901310900`, or has hour 24. Such values are valid Unix times too, and the check passes them on purpose.

@@ -19,7 +19,7 @@ func newCompareCommand(app *application) *cobra.Command {
 		Long: `Each run is an output directory of 'snownet run', or its run.json. A is the baseline and B the
 candidate. The exit status is 1 if a check fails only in B, or if B's latency, CPU or memory is
 persistently higher in some phase. It is 3 if the runs differ in more than their binaries and seeds,
-or if one was cut short.`,
+if one was cut short, or if a large rise is inconclusive.`,
 		Example: `  snownet compare runs/v1 runs/v2
   snownet compare runs/v1 runs/v2 --threshold 0.1 --html comparison.html`,
 		Args: cobra.ExactArgs(2),

@@ -21,6 +21,9 @@ func newDownCommand(app *application) *cobra.Command {
   snownet down --delete`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if options.Force && !options.Delete {
+				return newUsageError("--force has no effect without --delete")
+			}
 			return app.runOnDirectory(command, 2*time.Minute, func(ctx context.Context, network *cluster.Network) error {
 				stopped, err := network.Down(ctx, options)
 				text := "stopped " + cluster.FormatNodeCount(len(stopped)) + "\n"

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	strictjson "github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -165,9 +164,8 @@ func (f *nodeFlags) buildConfig(flags *pflag.FlagSet) (config nodeconfig.Config,
 		if err != nil {
 			return config, err
 		}
-		decoder := json.NewDecoder(bytes.NewReader(data))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&config); err != nil {
+		// Unlike encoding/json, this also refuses a repeated key and text after the object.
+		if err := strictjson.Unmarshal(data, &config, strictjson.RejectUnknownMembers(true)); err != nil {
 			return config, fmt.Errorf("--config %s: %w", f.configFile, err)
 		}
 	}

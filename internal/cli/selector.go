@@ -30,6 +30,9 @@ func setSelectorRun(command *cobra.Command, run func(cluster.Selector) error) {
 		if err := refuseZeroFlags(command, "site", "host", "health", "release", "fraction", "count"); err != nil {
 			return err
 		}
+		if flags.Changed("seed") && selector.Fraction == 0 && selector.Count == 0 {
+			return newUsageError("--seed has no effect without --count or --fraction, since every selected node is taken")
+		}
 		selector.Names, selector.Seed = names, getSeed()
 		return run(selector)
 	}

@@ -62,6 +62,8 @@ PaySim, IBM AML and Ethereum ETL files are recognized by their headers.`,
 	flags.StringVar((*string)(&options.RepeatedTime), "repeated-time", "", "earlier or later: the reading of a local time that the end of daylight saving repeats")
 	flags.BoolVar(&options.IgnoreTimes, "ignore-times", false, "leave out the times, so that replay spaces the rows evenly in file order")
 	flags.StringVar(&options.Currency, "currency", "", "leave out the rows in other currencies")
+	flags.StringVar(&options.CurrencyColumn, "currency-column", "", "header of the column with each amount's currency or token")
+	flags.StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`header` of a column that only looks like a currency or token; may be repeated")
 	flags.StringArrayVar(&options.Filters, "where", nil, "leave out the rows that do not match `COLUMN=VALUE` or COLUMN!=VALUE; may be repeated")
 	flags.BoolVar(&options.SkipIncomplete, "skip-incomplete", false, "leave out the rows without a sender, a receiver or an amount")
 	flags.BoolVar(&options.SkipInexact, "skip-inexact", false, "leave out the rows whose amount has more decimals than the minor unit")

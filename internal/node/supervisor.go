@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/protocol/engine"
@@ -24,7 +25,7 @@ const (
 	// suspensionThreshold is the delay of a tick from which the process counts as having been suspended.
 	suspensionThreshold = time.Second
 	// maxEarlierSuspensions bounds suspension.earlier. The oldest is dropped.
-	maxEarlierSuspensions = 16
+	maxEarlierSuspensions = client.MaxEarlierSuspensions
 )
 
 // suspension is an interval in which the process did not run. The status reports the last one, so

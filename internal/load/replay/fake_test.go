@@ -59,6 +59,7 @@ type fakeNetwork struct {
 	// isStalled stops blocks, and acceptsRivals plants a bug that accepts every transfer.
 	isStalled, acceptsRivals bool
 	bottleneck               string
+	headID                   chain.Hash
 	format                   chain.FormatVersion
 	// prunedHeight is the greatest height whose nonce uses are pruned.
 	prunedHeight uint64
@@ -111,7 +112,7 @@ func (n *fakeNetwork) addNode() {
 	node.server = api.NewServer(api.Config{
 		Name: node.record.Name, Genesis: n.genesis, Accounts: n.accounts, Verifier: signature.NewVerifier(n.genesis.Hash, n.accounts), Backend: node,
 	})
-	node.server.PublishState(api.State{AcceptedHeight: n.height, Health: client.HealthServing, ServesReads: true, IsConfirmed: true})
+	node.server.PublishState(api.State{AcceptedHeight: n.height, BlockID: n.headID, Health: client.HealthServing, ServesReads: true, IsConfirmed: true})
 	node.stop = n.runUntilCleanup(func(ctx context.Context) {
 		_ = node.server.Serve(ctx, listener)
 		node.hasExited.Store(true)
@@ -137,6 +138,7 @@ func (n *fakeNetwork) executeBlock(random *rand.Rand) {
 	random.Shuffle(len(block), func(i, j int) { block[i], block[j] = block[j], block[i] })
 	outcomes, _ := n.ledger.Apply(block)
 	n.blocks[n.height] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Format: n.format, Rules: chain.Rules1, Height: n.height}, nil, block), Outcomes: outcomes}
+	n.headID = n.blocks[n.height].ID
 	uses := make([]chain.NonceUse, len(block))
 	for index, transfer := range block {
 		if outcomes[index].UsesNonce() {
@@ -146,7 +148,7 @@ func (n *fakeNetwork) executeBlock(random *rand.Rand) {
 			uses[index] = chain.NonceUse{Payment: transfer.Payment, Height: n.height, Outcome: chain.Accepted}
 		}
 	}
-	state := api.State{AcceptedHeight: n.height, Health: client.HealthServing, ServesReads: true, IsConfirmed: true}
+	state := api.State{AcceptedHeight: n.height, BlockID: n.headID, Health: client.HealthServing, ServesReads: true, IsConfirmed: true}
 	n.mutex.Unlock()
 	for _, node := range nodes {
 		node.server.PublishState(state)

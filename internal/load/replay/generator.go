@@ -117,8 +117,8 @@ func (j submittedJob) computeNextAge(dueAt, now time.Duration) time.Duration {
 }
 
 // newGenerator returns a generator that the caller must close. It prefers the nodes of site, if any.
-func newGenerator(site string, position client.Position) (*generator, error) {
-	pool, err := client.NewPool(nil, client.PoolOptions{PreferredSite: site, Tracker: client.NewPositionTracker(position)})
+func newGenerator(site, genesisHash string, position client.Position) (*generator, error) {
+	pool, err := client.NewPool(nil, client.PoolOptions{PreferredSite: site, GenesisHash: genesisHash, Tracker: client.NewPositionTracker(position)})
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (r *run) isRewriteDue() bool {
 
 // startRewrite must be followed by finishRewrite with the result in r.rewrite.prepared.
 func (r *run) startRewrite(ctx context.Context) {
-	payments, height := slices.Clone(r.tracker.undecided), r.tracker.answeredHeight
+	payments := slices.Clone(r.tracker.undecided)
 	rows := make([]*trackedRow, 0, len(r.tracker.unanswered))
 	for _, row := range r.tracker.unanswered {
 		if row.link != nil { // A held row has not been signed.
@@ -49,7 +49,7 @@ func (r *run) startRewrite(ctx context.Context) {
 		for _, row := range rows {
 			payments = append(payments, row.Payment)
 		}
-		err := r.ledger.RecordHeight(ctx, height)
+		err := r.ledger.SavePosition(ctx)
 		if err == nil {
 			err = r.lease.PreparePending(payments)
 		}

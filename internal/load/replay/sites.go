@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
 const (
@@ -27,8 +28,9 @@ const (
 )
 
 type sessionRequest struct {
-	Session string `json:"session"`
-	Site    string `json:"site"`
+	Session     string `json:"session"`
+	Site        string `json:"site"`
+	GenesisHash string `json:"genesis_hash"`
 	// Position is where the tracker of a new generator starts.
 	Position client.Position `json:"position,omitzero"`
 	exchangeRequest
@@ -85,7 +87,7 @@ func (t *sessionTable) openSession(request sessionRequest) (*session, error) {
 	} else if len(t.sessions) >= maxSessions {
 		return nil, fmt.Errorf("the agent already runs %d load generators; an abandoned one ends after %s", maxSessions, sessionTimeout)
 	}
-	created, err := newGenerator(request.Site, request.Position)
+	created, err := newGenerator(request.Site, request.GenesisHash, request.Position)
 	if err != nil {
 		return nil, err
 	}
@@ -99,12 +101,12 @@ func (t *sessionTable) openSession(request sessionRequest) (*session, error) {
 	return t.sessions[name], nil
 }
 
-func newRemoteLink(target host.Host, record inventory.HostRecord, getPosition func() client.Position) *link {
+func newRemoteLink(target host.Host, record inventory.HostRecord, ledger *ledgerclient.Client) *link {
 	name := rand.Text()
 	return &link{
 		host: record.Address, site: record.Site, interval: remoteExchangeInterval,
 		exchange: func(ctx context.Context, request exchangeRequest) (exchangeResponse, error) {
-			response, err := generatorTask{Name: generatorTaskName}.Call(ctx, target, sessionRequest{name, record.Site, getPosition(), request})
+			response, err := generatorTask{Name: generatorTaskName}.Call(ctx, target, sessionRequest{name, record.Site, ledger.Genesis.Hash.String(), ledger.GetPosition(), request})
 			if response.IsLost {
 				err = errGeneratorLost
 			}
@@ -183,7 +185,7 @@ func (r *run) connectGenerators(ctx context.Context) (err error) {
 
 func (r *run) connectGenerator(ctx context.Context, record inventory.HostRecord) (*link, error) {
 	if record.Address == inventory.LocalHost {
-		local, err := newGenerator(record.Site, r.ledger.GetPosition())
+		local, err := newGenerator(record.Site, r.ledger.Genesis.Hash.String(), r.ledger.GetPosition())
 		if err != nil {
 			return nil, err
 		}
@@ -197,7 +199,7 @@ func (r *run) connectGenerator(ctx context.Context, record inventory.HostRecord)
 	if err != nil {
 		return nil, err
 	}
-	connected := newRemoteLink(target, record, r.ledger.GetPosition)
+	connected := newRemoteLink(target, record, r.ledger)
 	connected.exchange = r.trackPositions(connected.exchange)
 	return connected, connected.connect(ctx, r.endpoints)
 }

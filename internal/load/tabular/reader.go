@@ -303,10 +303,20 @@ func (r *Reader) AddColumns(matches func(name string) bool) (columns []int) {
 	return columns
 }
 
-// FindUnusedName returns the first name of the header that belongs to no column, or "".
-func (r *Reader) FindUnusedName() string {
+// AddUnusedColumns adds a column for each field of the header that belongs to none, and returns their indexes.
+func (r *Reader) AddUnusedColumns() (columns []int) {
+	for position := range r.header {
+		if !slices.Contains(r.positions, position) {
+			columns, r.positions = append(columns, len(r.positions)), append(r.positions, position)
+		}
+	}
+	return columns
+}
+
+// FindUnusedName returns the first name of the header that belongs to no column and whose normalized form matches, or "".
+func (r *Reader) FindUnusedName(matches func(name string) bool) string {
 	for position, name := range r.header {
-		if name != "" && !slices.Contains(r.positions, position) {
+		if name != "" && !slices.Contains(r.positions, position) && matches(normalizeName(name)) {
 			return name
 		}
 	}

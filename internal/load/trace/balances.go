@@ -66,11 +66,12 @@ func ScanBalances(path string, mapping *customers.Mapping, visit func(Balance)) 
 	}
 	var lines []int // for each account, the line that set its balance, or 0
 	var supply, carry uint64
+	units := &unitCheck{}
 	err := reader.input.scanTable(context.Background(), balancesColumns, func(table *tabular.Reader) error {
 		if len(lines) == 0 {
 			// Only a file by name is in major units.
 			_, symbol, err := readHeaderCurrency(table, balancesColumnBalance, !reader.isByName)
-			if err != nil {
+			if err = cmp.Or(err, checkKeyColumns(table)); err != nil {
 				return err
 			} else if reader.currencyColumns = addCurrencyColumns(table, balancesColumnBalance); len(reader.currencyColumns) == 0 {
 				reader.amounts.headerSymbol = symbol
@@ -80,6 +81,10 @@ func ScanBalances(path string, mapping *customers.Mapping, visit func(Balance)) 
 		if err = cmp.Or(err, reader.checkCurrency(table), table.CheckUnsplitNumber(balancesColumnBalance)); err != nil {
 			return err
 		}
+		if len(lines) == 0 && len(reader.currencyColumns) == 0 {
+			units = newUnitCheck(table)
+		}
+		units.observeRow(table)
 		if lines = append(lines, make([]int, max(0, int(row.Account)+1-len(lines)))...); lines[row.Account] != 0 {
 			return table.WrapError(balancesColumnAccount, fmt.Errorf("line %d already gives this account's balance", lines[row.Account]))
 		}
@@ -96,7 +101,7 @@ func ScanBalances(path string, mapping *customers.Mapping, visit func(Balance)) 
 	if err == nil && len(lines) == 0 {
 		return fmt.Errorf("%s: there are no rows below the header", path)
 	}
-	return err
+	return cmp.Or(err, units.checkOneUnit(path))
 }
 
 type balancesReader struct {
@@ -163,7 +168,7 @@ func (r *balancesReader) parseRow(table *tabular.Reader, nextAccount uint32) (ro
 	}
 	if row.Account = nextAccount; table.HasColumn(balancesColumnAccount) {
 		row.Account, err = readAccount(table, balancesColumnAccount, customers.MaxAccountCount)
-	} else if name := table.FindUnusedName(); name != "" {
+	} else if name := table.FindUnusedName(func(string) bool { return true }); name != "" {
 		err = fmt.Errorf("the column %.40q may name the accounts; rename it to account or name, or remove it to fund accounts 0, 1 and so on", name)
 	} else if value := table.FindUnnamedValue(); value != "" && value != fmt.Sprint(nextAccount) {
 		err = fmt.Errorf("line %d: a column without a name has %.40q in the row for account %d; name it account or name, or remove it to fund accounts 0, 1 and so on", table.GetLine(), value, nextAccount)

@@ -66,6 +66,10 @@ type exportReader struct {
 	currency        string
 	currencyColumns []int
 	currencies      currencyMatcher
+	// chosenColumns has the column of options.CurrencyColumn, if any, and ignoredColumns those of options.IgnoredColumns.
+	chosenColumns, ignoredColumns []int
+	// hasHeaderCurrency says that the header of the amounts names their currency.
+	hasHeaderCurrency bool
 	// firstUnits has the first selected value of each currency column, before --scale converts it.
 	firstUnits map[int]string
 	// skippedCounts has the rows that the last scan left out, by the option that did so.
@@ -105,6 +109,12 @@ func newExportReader(options ImportOptions, currency string) *exportReader {
 	if options.IgnoreTimes {
 		r.columns[columnTime] = tabular.Column{Optional: true}
 	}
+	if options.CurrencyColumn != "" {
+		r.chosenColumns = []int{r.addColumn(options.CurrencyColumn, false)}
+	}
+	for _, header := range options.IgnoredColumns {
+		r.ignoredColumns = append(r.ignoredColumns, r.addColumn(header, false))
+	}
 	for _, text := range options.Filters {
 		r.filters = append(r.filters, r.addFilter(text, false))
 	}
@@ -116,9 +126,43 @@ func newExportReader(options ImportOptions, currency string) *exportReader {
 func (r *exportReader) addFilter(text string, isOptional bool) rowFilter {
 	filter, err := parseFilter(text)
 	if err == nil {
-		filter.column, r.columns = len(r.columns), append(r.columns, tabular.Column{Names: []string{filter.header}, Optional: isOptional})
+		filter.column = r.addColumn(filter.header, isOptional)
 	}
 	return filter
+}
+
+func (r *exportReader) addColumn(header string, isOptional bool) (column int) {
+	r.columns = append(r.columns, tabular.Column{Names: []string{header}, Optional: isOptional})
+	return len(r.columns) - 1
+}
+
+func (r *exportReader) selectCurrencyColumns(table *tabular.Reader) []int {
+	if len(r.chosenColumns) > 0 {
+		return r.chosenColumns
+	}
+	return slices.DeleteFunc(addCurrencyColumns(table, columnAmount), func(column int) bool {
+		return slices.ContainsFunc(r.ignoredColumns, func(ignored int) bool { return table.GetHeader(ignored) == table.GetHeader(column) })
+	})
+}
+
+// statesUnit reports whether the layout, a column, a header or the current row's amount gives the unit of the amounts.
+func (r *exportReader) statesUnit() bool {
+	return r.layout.name != "" || len(r.currencyColumns) > 0 || r.hasHeaderCurrency || r.amounts.hasCurrency
+}
+
+// applyUnits refuses amounts that may be in several units, within the export or with those of earlier files.
+func (r *exportReader) applyUnits(units *unitCheck) error {
+	const ignoreAdvice = "--ignore-column %[2]q if it is no unit"
+	if column, err := units.findMixedUnits(); err != nil {
+		return fmt.Errorf("%w; pass --currency-column %q --currency %q to leave out the other rows, or "+ignoreAdvice, err, column.header, column.values[0])
+	}
+	if column := units.findSingleUnit(); column != nil {
+		unit := r.options.scaleCurrency(column.values[0])
+		if r.currency = cmp.Or(r.currency, unit); !isSameCurrency(unit, r.currency) {
+			return fmt.Errorf("%w: %[3]w; pass another --dir, or "+ignoreAdvice, column.location, column.header, newCurrencyError(r.currency))
+		}
+	}
+	return nil
 }
 
 // scanSelected visits the records that the options select.
@@ -127,9 +171,9 @@ func (r *exportReader) scanSelected(ctx context.Context, visit func(*tabular.Rea
 	r.skippedCounts = map[string]uint64{}
 	return r.input.scanTable(ctx, r.columns, func(table *tabular.Reader) error {
 		if isFirst {
-			isFirst, r.currencyColumns = false, addCurrencyColumns(table, columnAmount)
+			isFirst, r.currencyColumns = false, r.selectCurrencyColumns(table)
 			if r.options.Currency != "" && len(r.currencyColumns) == 0 {
-				return errors.New("--currency needs a currency column; select rows by another column with --where COLUMN=VALUE")
+				return errors.New("--currency needs a currency column; name it with --currency-column, or select rows by another column with --where COLUMN=VALUE")
 			}
 			if err := r.applyAmountHeader(table); err != nil {
 				return err

@@ -110,12 +110,17 @@ func (i *importer) measureExport(ctx context.Context) error {
 	dates := yearFirstCheck{parser: i.export.timestamps, isRuledOut: i.options.DateOrder != ""}
 	dates.parser.order = YearFirst
 	var dateAmbiguity, numberAmbiguity error
+	units := &unitCheck{}
 	err := i.export.scanRows(ctx, func(table *tabular.Reader, row exportRow) error {
 		if rowCount++; rowCount == 1 {
 			dateAmbiguity = table.WrapError(columnTime, errMayBeYearFirst)
 			numberAmbiguity = table.WrapError(columnTime, errMayBeCompactDate)
+			if !i.export.statesUnit() {
+				units = newUnitCheck(table)
+			}
 		}
-		if numberAmbiguity != nil && (!i.export.timestamps.isUnixTime || !isCompactDate(table.GetField(columnTime))) {
+		units.observeRow(table)
+		if numberAmbiguity != nil && (!i.export.timestamps.isUnixTime || !compactDatePattern.MatchString(table.GetField(columnTime))) {
 			numberAmbiguity = nil
 		}
 		dates.observeTime(table.GetField(columnTime), row.time)
@@ -125,15 +130,21 @@ func (i *importer) measureExport(ctx context.Context) error {
 		neededDecimals = min(max(neededDecimals, len(row.amount.fraction)), maxDecimals)
 		return nil
 	})
-	if err == nil && dates.isAmbiguous() {
-		return fmt.Errorf("%s: %w", i.options.ExportPath, dateAmbiguity)
+	if err != nil {
+		return err
 	}
-	if err == nil && numberAmbiguity != nil {
-		return fmt.Errorf("%s: %w", i.options.ExportPath, numberAmbiguity)
+	if !dates.isAmbiguous() {
+		dateAmbiguity = nil
+	}
+	if options := i.options; rowCount > 0 && !i.summary.HasTimes && (options.DateOrder != "" || options.TimeUnit != "" || options.Location != nil) {
+		dateAmbiguity = errors.New("--date-order, --time-unit and --time-zone have no effect without times; omit them, or name the column with --time-column")
+	}
+	if err := cmp.Or(dateAmbiguity, numberAmbiguity, i.export.applyUnits(units)); err != nil {
+		return fmt.Errorf("%s: %w", i.options.ExportPath, err)
 	}
 	i.summary.Decimals = *cmp.Or(i.mapping.Decimals, i.options.Decimals, &neededDecimals)
 	i.summary.DurationMs = (i.latestTime - i.earliestTime).Seconds() * 1000
-	return err
+	return nil
 }
 
 func (i *importer) writeTrace(ctx context.Context, records *csv.Writer) error {

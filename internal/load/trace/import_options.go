@@ -16,7 +16,9 @@ type ImportOptions struct {
 	// Encoding is the export's character set, or nil for Unicode.
 	Encoding encoding.Encoding
 	// The column options replace the usual header names.
-	TimeColumn, FromColumn, ToColumn, AmountColumn, IDColumn string
+	TimeColumn, FromColumn, ToColumn, AmountColumn, IDColumn, CurrencyColumn string
+	// IgnoredColumns are the headers of columns that give no unit, although they look as if they did.
+	IgnoredColumns []string
 
 	// Decimals is the number of decimal digits in a minor unit. If neither it nor the mapping has
 	// one, it is the fewest that hold every amount exactly, and at least minDetectedDecimals.
@@ -63,6 +65,8 @@ func (o ImportOptions) Validate() error {
 		return fmt.Errorf("--time-unit %q must be %s", o.TimeUnit, TimeUnitNames)
 	case o.RepeatedTime != "" && o.RepeatedTime != Earlier && o.RepeatedTime != Later:
 		return fmt.Errorf("--repeated-time %q must be %s or %s", o.RepeatedTime, Earlier, Later)
+	case o.RepeatedTime != "" && o.Location == nil:
+		return errors.New("--repeated-time has no effect without --time-zone")
 	case o.IgnoreTimes && o.TimeColumn != "":
 		return errors.New("--ignore-times and --time-column exclude each other")
 	case IsSameFile(o.ExportPath, o.TracePath) || IsSameFile(o.ExportPath, o.BalancesPath) || IsSameFile(o.TracePath, o.BalancesPath):

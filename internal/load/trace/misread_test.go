@@ -347,13 +347,13 @@ func TestCompactDatesAreNotReadAsUnixTimes(t *testing.T) {
 		trace, _, err := importExport(t, "time,from,to,amount\n"+first+",a,b,1\n"+second+",a,b,1\n", ImportOptions{TimeUnit: unit})
 		return trace, err
 	}
-	for _, times := range [][2]string{{"2024013109", "2024020110"}, {"2401310930", "2401311000"}} {
+	for _, times := range [][2]string{{"2024013109", "2024020110"}, {"2401310930", "2401311000"}, {"1901310900", "2001310900"}, {"2024013123", "2024013124"}} {
 		_, err := importTimes(times[0], times[1], "")
 		assert.ErrorContains(t, err, "--time-unit s", times)
 		assert.ErrorContains(t, err, "line 2", times)
 	}
 	for _, test := range []struct{ first, second, unit string }{
-		{"1706010109", "1706010110", ""}, {"2024013123", "2024013124", ""}, {"2024013109", "2024013110", "s"},
+		{"1706010159", "1706010160", ""}, {"1706010109", "1706010110", "s"}, {"2024013109", "2024013110", "s"},
 	} {
 		trace, err := importTimes(test.first, test.second, test.unit)
 		require.NoError(t, err, test)

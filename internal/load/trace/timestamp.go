@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -46,12 +47,12 @@ var (
 
 var errMayBeCompactDate = errors.New("every time could be YYYYMMDDHH or YYMMDDHHMM; write such dates as 2024-01-31 09:00, or pass --time-unit s for Unix times")
 
-// isCompactDate reports whether text is a valid YYYYMMDDHH or YYMMDDHHMM. It is false for every Unix time before June 2032.
-func isCompactDate(text string) bool {
-	_, hourErr := time.Parse("2006010215", text)
-	_, minuteErr := time.Parse("0601021504", text)
-	return len(text) == 10 && text >= "1970" && (hourErr == nil || minuteErr == nil)
-}
+// compactDatePattern matches the compact dates that have as many digits as a Unix time: YYMMDDHHMM,
+// YYYYMMDDHH, and that with minutes, seconds and hundredths. Some systems write midnight as hour 24.
+var compactDatePattern = func() *regexp.Regexp {
+	const monthToHour = `(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])([01][0-9]|2[0-4])`
+	return regexp.MustCompile(`^([0-9]{2}` + monthToHour + `[0-5][0-9]|(19|2[0-9])[0-9]{2}` + monthToHour + `(([0-5][0-9]){2}[0-9]{2})?)$`)
+}()
 
 type timeLayout struct {
 	text    string

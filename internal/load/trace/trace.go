@@ -74,20 +74,17 @@ const (
 	columnPaymentID
 	columnFromName
 	columnToName
-	// columnUnknownTime catches a time column under another name, which would otherwise be ignored.
-	columnUnknownTime
 )
 
 var traceColumns = []tabular.Column{
-	columnTime:        {Names: []string{"time_ms"}, Optional: true},
-	columnFrom:        {Names: []string{"from"}},
-	columnTo:          {Names: []string{"to"}},
-	columnAmount:      {Names: []string{"amount"}},
-	columnNonce:       {Names: []string{"nonce"}, Optional: true},
-	columnPaymentID:   {Names: []string{"payment_id"}, Optional: true},
-	columnFromName:    {Names: []string{"from_name"}, Optional: true},
-	columnToName:      {Names: []string{"to_name"}, Optional: true},
-	columnUnknownTime: {Names: []string{"time", "timestamp", "date"}, Optional: true},
+	columnTime:      {Names: []string{"time_ms"}, Optional: true},
+	columnFrom:      {Names: []string{"from"}},
+	columnTo:        {Names: []string{"to"}},
+	columnAmount:    {Names: []string{"amount"}},
+	columnNonce:     {Names: []string{"nonce"}, Optional: true},
+	columnPaymentID: {Names: []string{"payment_id"}, Optional: true},
+	columnFromName:  {Names: []string{"from_name"}, Optional: true},
+	columnToName:    {Names: []string{"to_name"}, Optional: true},
 }
 
 // progressRowInterval is a few seconds of parsing.
@@ -196,7 +193,15 @@ func (t *Trace) coversRow(row Row) bool {
 // scanRows visits the rows in file order.
 func (t *Trace) scanRows(ctx context.Context, visit func(Row) error) error {
 	var row Row
-	return t.input.scanTable(ctx, traceColumns, func(table *tabular.Reader) error {
+	units := &unitCheck{}
+	err := t.input.scanTable(ctx, traceColumns, func(table *tabular.Reader) error {
+		if row.Index == 0 {
+			if err := checkTraceColumns(table); err != nil {
+				return err
+			}
+			units = newUnitCheck(table)
+		}
+		units.observeRow(table)
 		if err := t.parseRow(table, &row); errors.Is(err, errNotInteger) {
 			return fmt.Errorf("%w; `snownet trace import` converts named accounts and decimal amounts", err)
 		} else if err != nil {
@@ -209,14 +214,11 @@ func (t *Trace) scanRows(ctx context.Context, visit func(Row) error) error {
 		row.Index++
 		return err
 	})
+	return cmp.Or(err, units.checkOneUnit(t.input.path))
 }
 
 // parseRow overwrites row, but keeps its Time if the record has none.
 func (t *Trace) parseRow(table *tabular.Reader, row *Row) (err error) {
-	if table.HasColumn(columnUnknownTime) && !table.HasColumn(columnTime) {
-		return table.WrapError(columnUnknownTime,
-			errors.New("name the column time_ms if it holds milliseconds, or convert the file with `snownet trace import`"))
-	}
 	if text := table.GetField(columnTime); text != "" {
 		if row.Time, err = parseMilliseconds(text); err != nil {
 			return table.WrapError(columnTime, err)

@@ -44,6 +44,7 @@ func (s *Server) registerRoutes(metrics http.Handler) {
 		s.router.Handle("GET /metrics", metrics)
 	}
 	markDecimalStrings(schemas)
+	s.queryParameters = listQueryParameters(document)
 	s.router.HandleFunc("/", s.serveUnknownRoute)
 	s.router.HandleFunc(streamLookupPattern, s.serveUnknownRoute)
 }

@@ -34,8 +34,8 @@ func describeSilentHosts(report *Report) []string {
 	if len(report.UnreachableHosts) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("hosts that do not answer: %s. Start their agents, pass their new addresses to 'snownet up --hosts', or forget them with 'snownet host remove'",
-		inventory.FormatNames(slices.Sorted(maps.Keys(report.UnreachableHosts))))}
+	return []string{fmt.Sprintf("hosts that do not answer: %s. Their nodes may be running. Check this directory's %s, start their agents, or pass their new addresses to 'snownet up --hosts'",
+		inventory.FormatNames(slices.Sorted(maps.Keys(report.UnreachableHosts))), CredentialFileName)}
 }
 
 func describeMissingHeights(current inventory.Inventory, missing inventory.Heights) string {
@@ -87,8 +87,8 @@ func describeDiskForecast(current inventory.Inventory) []string {
 	return []string{fmt.Sprintf("at the present rate, the disk of the archive node %s is full in %s", first.Name, timeLeft)}
 }
 
-// adviseRecovery returns the advice to run recover if too few nodes can still have the key of a
-// roster member, and "" otherwise.
+// adviseRecovery returns "" if a quorum of the roster is known to have its keys. It advises recover only if
+// the observed losses prove that none is left, and never because of a node that could not be observed.
 func adviseRecovery(current inventory.Inventory) string {
 	nodes := current.Filter(NodeStatus.IsPresent)
 	_, rosterSize := current.GetHead()
@@ -104,10 +104,10 @@ func adviseRecovery(current inventory.Inventory) string {
 		return ""
 	case len(current.ListUnknownHosts()) == 0 && rosterSize > len(nodes) && current.IsQuorum(reachableCount+rosterSize-len(nodes), rosterSize):
 		return fmt.Sprintf("%d of %d validators are on no host of this directory, and the others are not a quorum: "+
-			"start them or, if their disks are lost, run 'snownet recover'", rosterSize-len(nodes), rosterSize)
+			"start them, or 'snownet attach' to their hosts", rosterSize-len(nodes), rosterSize)
 	case current.IsQuorum(len(intact), rosterSize) || len(current.ListUnknownHosts()) > 0:
-		return fmt.Sprintf("%d of %d validators have their disks on a host that answers, which is not a quorum: "+
-			"restore the other hosts or, if their disks are lost, run 'snownet recover'", reachableCount, rosterSize)
+		return fmt.Sprintf("only %d of %d validators could be observed with their disks, so it is unknown whether a quorum is intact: "+
+			"first make the other hosts answer", reachableCount, rosterSize)
 	}
 	return fmt.Sprintf("only %d of %d validators have their disks, which is not a quorum: run 'snownet recover'", len(intact), rosterSize)
 }

@@ -25,5 +25,10 @@ func TestRecoveryIsAdvisedOnlyWithoutAQuorumOfDisks(t *testing.T) {
 	require.Contains(t, adviseWith(3, wiped), "only 2 of 5")
 	require.Contains(t, adviseWith(5, wiped), "only 0 of 5")
 	require.Contains(t, adviseWith(3, NodeStatus{Node: active, Detail: &client.Status{RosterSize: 5}}), "only 2 of 5")
-	require.Contains(t, adviseWith(3, NodeStatus{Node: active, HostUnreachable: true}), "restore the other hosts")
+	for _, unobservedCount := range []int{3, 5} {
+		advice := adviseWith(unobservedCount, NodeStatus{Node: active, HostUnreachable: true})
+		require.Contains(t, advice, "unknown")
+		require.NotContains(t, advice, "recover")
+	}
+	require.NotContains(t, describeSilentHosts(&Report{UnreachableHosts: map[string]string{"a:1": "no credential"}})[0], "remove")
 }

@@ -77,7 +77,7 @@ func findDisputedHeights(statuses []NodeStatus) map[string]uint64 {
 		}
 	}
 	for proposal, names := range dissenters {
-		if 5*min(len(names), rosterSize-len(names)) > rosterSize {
+		if inventory.IsRosterSplit(len(names), rosterSize) {
 			for _, name := range names {
 				heights[name] = min(cmp.Or(heights[name], proposal.Height), proposal.Height)
 			}

@@ -12,6 +12,8 @@ type Process struct {
 	SuspensionEndUnixMs   int64 `json:"suspension_end_unix_ms,omitempty"`
 	// EarlierSuspensions has the begin and end of the ones before it.
 	EarlierSuspensions [][2]int64 `json:"earlier_suspensions,omitempty"`
+	// InvalidProposals are the blocks that the node has rejected. A change of its release erases its own record of them.
+	InvalidProposals []client.InvalidProposal `json:"invalid_proposals,omitempty"`
 }
 
 // NewProcess returns the times in status.
@@ -21,5 +23,6 @@ func NewProcess(status client.Status) Process {
 		SuspensionBeginUnixMs: int64(status.Counters["last_suspension_begin_unix_ms"]),
 		SuspensionEndUnixMs:   int64(status.Counters["last_suspension_end_unix_ms"]),
 		EarlierSuspensions:    status.EarlierSuspensions,
+		InvalidProposals:      status.InvalidProposals,
 	}
 }

@@ -108,7 +108,7 @@ func (c *Client) waitUntilQuiet(ctx context.Context, nonces map[chain.NonceKey]b
 			return true
 		})
 		if err == nil && (len(nonces) == 0 || time.Since(quietSince) >= quietPeriod) {
-			return true, c.RecordHeight(ctx, height)
+			return true, c.SavePosition(ctx)
 		}
 	}
 	return false, nil

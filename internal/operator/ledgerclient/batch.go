@@ -25,13 +25,15 @@ func (c *Client) sendPayments(ctx context.Context, payments []chain.Payment) (un
 		return nil, err
 	}
 	var mutex sync.Mutex
-	var height uint64
+	var chainErr error
 	isAnswered, answerCount, answered := make([]bool, len(payments)), 0, make(chan struct{}, 1)
 	for index, transfer := range signPayments(signer, payments) {
 		err = errors.Join(err, pool.Submit(transfer, "", func(answer client.Answer) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			isAnswered[index], height = answer.Err == nil, max(height, answer.Height)
+			if isAnswered[index] = answer.Err == nil; errors.Is(answer.Err, client.ErrChainReplaced) {
+				chainErr = answer.Err
+			}
 			if answerCount++; answerCount == len(payments) {
 				close(answered)
 			} else if len(answered) == 0 {
@@ -54,7 +56,7 @@ func (c *Client) sendPayments(ctx context.Context, payments []chain.Payment) (un
 			unanswered = append(unanswered, payment)
 		}
 	}
-	return unanswered, errors.Join(err, c.RecordHeight(ctx, height))
+	return unanswered, errors.Join(err, chainErr, c.SavePosition(ctx))
 }
 
 // signPayments signs on all cores.

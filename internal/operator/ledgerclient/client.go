@@ -204,7 +204,7 @@ func (c *Client) openPool(ctx context.Context) (*client.Pool, error) {
 			return nil, err
 		}
 	}
-	return client.NewPool(endpoints, client.PoolOptions{Tracker: c.positions.tracker, HTTPClient: c.poolHTTPClient})
+	return client.NewPool(endpoints, client.PoolOptions{GenesisHash: c.Genesis.Hash.String(), Tracker: c.positions.tracker, HTTPClient: c.poolHTTPClient})
 }
 
 func (c *Client) isStopped(ctx context.Context) bool {

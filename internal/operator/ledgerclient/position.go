@@ -39,9 +39,6 @@ func (c *Client) GetPosition() client.Position {
 	return c.positions.added.getLatest()
 }
 
-// GetTracker returns the tracker for further SDK clients of this command, whose answers SavePosition then covers.
-func (c *Client) GetTracker() *client.PositionTracker { return c.positions.tracker }
-
 // AddPosition makes SavePosition cover an answer that another tracker got, such as that of a load generator.
 func (c *Client) AddPosition(position client.Position) {
 	c.positions.mutex.Lock()
@@ -167,6 +164,3 @@ func AcknowledgeCurrentChain(ctx context.Context, network Network) (Acknowledgem
 	}
 	return result, c.replacePositions(ctx, result.Position)
 }
-
-// RecordHeight is SavePosition.
-func (c *Client) RecordHeight(ctx context.Context, _ uint64) error { return c.SavePosition(ctx) }

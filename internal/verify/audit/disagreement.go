@@ -1,11 +1,15 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"math"
+	"slices"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // While releases disagree on a block, the nodes on the faulty one are not up. Nothing tells the audit
@@ -33,6 +37,10 @@ func (a *auditor) listDisputedSpans(ctx context.Context, timeline events.Timelin
 			}
 		}
 	}
+	splitSince := a.findSplitHeights(timeline)
+	for height := range splitSince {
+		a.disputedHeights[height] = true
+	}
 	spans := map[uint64]*interval{}
 	if len(a.disputedHeights) == 0 {
 		return spans, nil
@@ -51,12 +59,47 @@ func (a *auditor) listDisputedSpans(ctx context.Context, timeline events.Timelin
 			}
 		}
 	})
+	for height, unixMs := range splitSince {
+		spans[height].beginUnixMs = min(spans[height].beginUnixMs, unixMs)
+	}
 	for name := range timeline.GetLastStates() {
 		for _, span := range spans {
 			a.outages.appendValue(outage{name, span.beginUnixMs, max(span.beginUnixMs, span.endUnixMs), true})
 		}
 	}
 	return spans, err
+}
+
+// findSplitHeights returns the heights of the blocks that over a fifth of the roster rejected, and over a fifth did not.
+// Whichever side is faulty, under 80% was up. A node remembers only its last rejection of each proposer, so the
+// result has the time from which there may have been earlier ones: the start of the first process that rejected the block.
+func (a *auditor) findSplitHeights(timeline events.Timeline) map[uint64]int64 {
+	startTimes, rosterSize := map[client.InvalidProposal]map[string]int64{}, 0
+	addProcess := func(name string, process events.Process) {
+		for _, proposal := range process.InvalidProposals {
+			if startTimes[proposal] == nil {
+				startTimes[proposal] = map[string]int64{}
+			}
+			startTimes[proposal][name] = cmp.Or(startTimes[proposal][name], process.StartedUnixMs)
+		}
+	}
+	for _, event := range timeline {
+		for name, process := range event.Processes {
+			addProcess(name, process)
+		}
+	}
+	for name, view := range a.getViews() {
+		addProcess(name, events.NewProcess(view.status))
+		rosterSize = max(rosterSize, view.status.RosterSize)
+	}
+	splitSince := map[uint64]int64{}
+	for proposal, dissenters := range startTimes {
+		if inventory.IsRosterSplit(len(dissenters), rosterSize) {
+			unixMs := slices.Min(slices.Collect(maps.Values(dissenters)))
+			splitSince[proposal.Height] = min(cmp.Or(splitSince[proposal.Height], unixMs), unixMs)
+		}
+	}
+	return splitSince
 }
 
 // findOldestHeight returns the lowest height that readBlockTime can request.

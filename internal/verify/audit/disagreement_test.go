@@ -1,7 +1,7 @@
 package audit
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +10,6 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/operator/events"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -48,13 +47,19 @@ func TestLoggedDisagreementCoversOnlyItsStall(t *testing.T) {
 
 // Two of five nodes ran a faulty release, and no command in this directory saw the stall before their restart.
 func TestUnreportedDisagreementDoesNotViolateP3(t *testing.T) {
-	n := newFakeNetwork(t, 5)
-	n.addAnswer(100_000, "n0", 3500*time.Millisecond)
-	n.addEvents([]timedEvent{{102_500, events.Stop, "n3 n4"}, {103_000, events.Start, "n3 n4"}, {103_400, events.Ready, "n3 n4"}})
-	var violation error
-	if promise := n.runAudit().Promises[latency]; promise.Verdict == finding.Fail {
-		checkVerdict(t, n.runAudit(), latency, finding.Fail, "took 3500 ms")
-		violation = fmt.Errorf("P3 fails with 60%% of the nodes up: %v", promise.Findings)
+	for dissenters, expected := range map[string]finding.Verdict{"n3 n4": finding.Unchecked, "": finding.Fail, "n4": finding.Fail, "n1 n2 n3 n4": finding.Fail} {
+		n := newFakeNetwork(t, 5)
+		n.addAnswer(100_000, "n0", 3500*time.Millisecond)
+		processes := map[string]events.Process{}
+		for _, name := range strings.Fields(dissenters) {
+			rejected := client.InvalidProposal{Proposer: "n0", Height: 1, TimeUnixMs: n.baseUnixMs + 100_100}
+			processes[name] = events.Process{StartedUnixMs: n.baseUnixMs, InvalidProposals: []client.InvalidProposal{rejected}}
+		}
+		n.addEvent(102_500, events.Event{Action: events.Stop, Nodes: []string{"n3", "n4"}, Processes: processes})
+		n.addEvents([]timedEvent{{103_000, events.Start, "n3 n4"}, {103_400, events.Ready, "n3 n4"}})
+		assert.Equal(t, expected, n.runAudit().Promises[latency].Verdict, "dissenters %q", dissenters)
+
+		n.addAnswer(113_000, "n0", 3*time.Second)
+		assert.Equal(t, finding.Fail, n.runAudit().Promises[latency].Verdict, "a late transfer after the disagreement of %q", dissenters)
 	}
-	knownissue.ExpectFailure(t, "audit-misses-unreported-disagreement", violation)
 }

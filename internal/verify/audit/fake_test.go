@@ -360,7 +360,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 			KnownArchives: node.knownArchives,
 			Name:          node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
 			AcceptedHeight: height, AcceptedBlockID: n.getHeadID(node), Digest: n.getHeadID(node) + node.digestSuffix,
-			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting,
+			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting, RosterSize: len(n.nodes),
 		}}
 	case node.health == client.HealthCatchingUp || node.health == client.HealthDiverged:
 		return []any{client.Error{StatusCode: http.StatusServiceUnavailable, Code: client.CodeUnavailable}}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/events"
 )
 
@@ -38,7 +39,11 @@ func addLoggedProcess(processes []observedProcess, name string, end events.Event
 }
 
 // listSuspensions returns an outage for each suspension of process, without the earlier ones that began until knownUnixMs.
+// It assumes one for the time whose suspensions the process may have forgotten.
 func listSuspensions(name string, process events.Process, knownUnixMs int64) (outages []outage) {
+	if earlier := process.EarlierSuspensions; len(earlier) >= client.MaxEarlierSuspensions && earlier[0][0] > knownUnixMs {
+		outages = append(outages, outage{name, min(max(process.StartedUnixMs, knownUnixMs), earlier[0][0]), earlier[0][0], true})
+	}
 	for _, span := range process.EarlierSuspensions {
 		if span[0] > knownUnixMs {
 			outages = append(outages, outage{name, span[0], span[1], false})

@@ -1,13 +1,12 @@
 package audit
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/events"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -24,12 +23,12 @@ func TestResumeKeepsTheSuspensionThatThePauseLogged(t *testing.T) {
 	}
 }
 
-// auditTwoSuspensions suspends n3 and n4 at 99 s, which delays the transfer at 100 s, and again at 150 s.
-func auditTwoSuspensions(t *testing.T, reportsEarlier bool) *Report {
+// auditSuspensions suspends n3 and n4 for 3 s at each of beginTimesMs, and at 170 s. The transfer at 100 s is late.
+func auditSuspensions(t *testing.T, beginTimesMs ...int64) *Report {
 	n := newNetworkWithLateTransfer(t, 100_000)
-	process := events.Process{StartedUnixMs: n.baseUnixMs, SuspensionBeginUnixMs: n.baseUnixMs + 150_000, SuspensionEndUnixMs: n.baseUnixMs + 153_000}
-	if reportsEarlier {
-		process.EarlierSuspensions = [][2]int64{{n.baseUnixMs + 99_000, n.baseUnixMs + 102_000}}
+	process := events.Process{StartedUnixMs: n.baseUnixMs, SuspensionBeginUnixMs: n.baseUnixMs + 170_000, SuspensionEndUnixMs: n.baseUnixMs + 173_000}
+	for _, beginMs := range beginTimesMs[max(0, len(beginTimesMs)-client.MaxEarlierSuspensions):] {
+		process.EarlierSuspensions = append(process.EarlierSuspensions, [2]int64{n.baseUnixMs + beginMs, n.baseUnixMs + beginMs + 3000})
 	}
 	names := []string{"n3", "n4"}
 	n.addEvent(180_000, events.Event{Action: events.Pause, Nodes: names, Processes: map[string]events.Process{"n3": process, "n4": process}})
@@ -38,14 +37,15 @@ func auditTwoSuspensions(t *testing.T, reportsEarlier bool) *Report {
 }
 
 func TestEarlierSuspensionExemptsALateTransfer(t *testing.T) {
-	report := auditTwoSuspensions(t, true)
+	report := auditSuspensions(t, 99_000)
 	assert.Equal(t, finding.Pass, report.Verdict, report.Format())
 }
 
 func TestForgottenSuspensionDoesNotViolateP3(t *testing.T) {
-	var violation error
-	if promise := auditTwoSuspensions(t, false).Promises[latency]; promise.Verdict == finding.Fail {
-		violation = fmt.Errorf("P3 fails with 60%% of the nodes up: %v", promise.Findings)
+	beginTimesMs := []int64{99_000}
+	for index := range int64(client.MaxEarlierSuspensions) {
+		beginTimesMs = append(beginTimesMs, 110_000+3500*index)
 	}
-	knownissue.ExpectFailure(t, "audit-misses-forgotten-suspension", violation)
+	assert.Equal(t, finding.Unchecked, auditSuspensions(t, beginTimesMs...).Verdict)
+	assert.Equal(t, finding.Fail, auditSuspensions(t, beginTimesMs[2:]...).Verdict, "a list that is not full has every suspension")
 }

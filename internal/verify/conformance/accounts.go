@@ -69,11 +69,11 @@ func (s *session) reserveNonces(payments ...client.Payment) {
 
 // savePending removes the settled payments from the lease. No session may be running.
 func (s *Suite) savePending(ctx context.Context) error {
-	pending, height := slices.Clone(s.history.gap), uint64(0)
+	pending := slices.Clone(s.history.gap)
 	for _, pair := range s.pairs {
-		pending, height = append(pending, pair.unsettled...), max(height, pair.height)
+		pending = append(pending, pair.unsettled...)
 	}
-	if err := s.ledger.RecordHeight(ctx, height); err != nil {
+	if err := s.ledger.SavePosition(ctx); err != nil {
 		return err
 	}
 	return s.lease.SetPending(convertPayments(pending))
@@ -137,6 +137,7 @@ func (s *Suite) settlePair(ctx context.Context, pair *accountPair) error {
 		if len(answers) == len(batch) && !slices.ContainsFunc(answers, isUndecided) {
 			for _, answer := range answers {
 				pair.height = max(pair.height, answer.AcceptedHeight)
+				s.ledger.AddPosition(answer.Position)
 			}
 			pair.unsettled = pair.unsettled[len(batch):]
 		} else if !clock.Sleep(ctx, retryDelay) {

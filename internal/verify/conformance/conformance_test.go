@@ -159,6 +159,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 		"malformed_request":      {`method_not_allowed`, `not_found`, http.StatusNotFound, "DELETE of an account"},
 		"account_reads":          {`"total":"1`, `"total":"2`, 0, "the supply has total 2"},
 		"min_height":             {`("genesis_total".*"accepted_height":)\d+`, `${1}1`, 0, "was answered at height 1"},
+		"position":               {`chain_replaced`, `chain_replaced`, http.StatusOK, "another chain got HTTP 200, expected 409"},
 		"blocks":                 {`"amount":"5"`, `"amount":"6"`, 0, "0 times, expected once"},
 		"node_information":       {`"account_count":1000`, `"account_count":999`, 0, "999 accounts"},
 		"roster":                 {`"members":\[`, `"members":[{"name":"departed"},`, 0, "lists 2 members"},

@@ -19,6 +19,7 @@ const accountReadsName = "account_reads"
 var readChecks = []check{
 	{accountReadsName, "An account, a page of accounts and the supply agree with the ledger", false, checkAccountReads},
 	{"min_height", "A read waits for min_height, or fails", false, checkMinHeight},
+	{"position", "A request with the position of another chain gets chain_replaced, and has no effect", false, checkPosition},
 	{"blocks", "A block has its transfers and their outcomes, and links to its parent", true, checkBlocks},
 	{"node_information", "A node describes its network and itself", false, checkNodeInformation},
 	{"roster", "The roster lists each present validator once", false, checkRoster},

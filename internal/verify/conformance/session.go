@@ -139,8 +139,9 @@ func (s *session) recordResult(payment client.Payment, result client.Result) {
 	}
 	s.expect(result.Height > 0 && result.Height <= result.AcceptedHeight, "a final result has height %d and accepted_height %d, expected 0 < height <= accepted_height", result.Height, result.AcceptedHeight)
 	if s.err != nil {
-		return // savePending stores pair.height, and later commands wait for it.
+		return // savePending stores the position, and later commands wait for it.
 	}
+	s.ledger.AddPosition(result.Position)
 	if s.pair.height = max(s.pair.height, result.Height); result.Status == client.StatusAccepted {
 		s.accepted[payment] = true
 	}
@@ -170,6 +171,9 @@ func (s *session) submitBatch(payments ...client.Payment) (results []client.Resu
 
 func (s *session) recordFinalResult(payment client.Payment, result client.Result, startedAt time.Time) {
 	s.recordResult(payment, result)
+	if result.Unconfirmed {
+		s.recordError(errors.New("the node is stalled, and its answer is unconfirmed"))
+	}
 	if result.Status == client.StatusPending {
 		// The node's clock may run slightly faster than this one.
 		isEarly := time.Since(startedAt) < decisionTimeout*9/10 && result.Reason == ""

@@ -32,13 +32,14 @@ type Judgment string
 const (
 	Regression  Judgment = "regression"
 	Improvement Judgment = "improvement"
-	// Inconclusive is a large rise that the rules do not count. A note says why.
+	// Inconclusive is a large rise with too little evidence that it lasts. A note says why.
 	Inconclusive Judgment = "inconclusive"
 )
 
 // Comparison sets a candidate run B beside a baseline run A.
 type Comparison struct {
-	// Verdict is Unchecked if there are Differences, else Fail if there are Regressions, else Pass.
+	// Verdict is Unchecked if there are Differences, else Fail if there are Regressions, else
+	// Unchecked if a row is Inconclusive, else Pass.
 	Verdict   finding.Verdict `json:"verdict"`
 	Threshold float64         `json:"threshold"`
 	// Regressions describes the checks that fail only in B, and the rows that are a Regression.
@@ -135,6 +136,8 @@ func Compare(runA, runB *Run, threshold float64) *Comparison {
 		c.Verdict = finding.Unchecked
 	case len(c.Regressions) > 0:
 		c.Verdict = finding.Fail
+	case slices.ContainsFunc(c.Rows, func(row ComparisonRow) bool { return row.Finding == Inconclusive }):
+		c.Verdict = finding.Unchecked
 	default:
 		c.Verdict = finding.Pass
 	}
@@ -247,14 +250,13 @@ func (r ComparisonRow) FormatChange() string {
 
 // GetConclusion returns the verdict as a sentence.
 func (c *Comparison) GetConclusion() string {
-	switch c.Verdict {
-	case finding.Fail:
+	switch {
+	case c.Verdict == finding.Fail:
 		return "B is worse than A"
-	case finding.Unchecked:
+	case len(c.Differences) > 0:
 		return "the runs are not comparable"
-	}
-	if slices.ContainsFunc(c.Rows, func(row ComparisonRow) bool { return row.Finding == Inconclusive }) {
-		return "B shows no lasting regression against A, and the notes explain its brief rises"
+	case c.Verdict == finding.Unchecked:
+		return "B has a large rise, and the runs cannot tell whether it is a regression"
 	}
 	return "B shows no regression against A"
 }

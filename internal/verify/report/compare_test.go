@@ -25,7 +25,7 @@ func TestCompareFlagsOnlyPersistentChanges(t *testing.T) {
 		expected  finding.Verdict
 	}{
 		"noise":            {newRun(108, 112, 100, 118, 109, 111, 104, 113, 107, 110), finding.Pass},
-		"two slow seconds": {newRun(100, 900, 700, 110, 101, 99, 103, 100, 97, 102), finding.Pass},
+		"two slow seconds": {newRun(100, 900, 700, 110, 101, 99, 103, 100, 97, 102), finding.Unchecked},
 		"faster":           {newRun(50, 52, 49, 55, 50, 49, 51, 50, 48, 51), finding.Pass},
 		"slower":           {newRun(140, 144, 138, 150, 141, 139, 143, 140, 137, 142), finding.Fail},
 		"periodic stall":   {newRun(400, 104, 98, 400, 101, 99, 400, 100, 97, 102), finding.Fail},
@@ -113,9 +113,10 @@ func TestCompareJudgesOnlyLikeWithLike(t *testing.T) {
 	}
 }
 
-func TestBriefRiseIsExplained(t *testing.T) {
+func TestInconclusiveRiseIsUnchecked(t *testing.T) {
 	comparison := Compare(newRun(100, 100, 100, 100, 100, 100), newRun(100, 278, 100, 100, 100, 100), DefaultThreshold)
-	require.Equal(t, finding.Pass, comparison.Verdict)
+	require.Equal(t, finding.Unchecked, comparison.Verdict)
+	require.NotContains(t, comparison.Format(), "PASS:")
 	require.Contains(t, comparison.Format(), `p99 in "phase" rose from 200 ms to 556 ms, but only 1 of B's 6 seconds are much worse than A's worst`)
 	require.Regexp(t, `\+178% +INCONCLUSIVE`, comparison.Format())
 }
