@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"rowena.example/snownet/internal/chain"
@@ -51,7 +52,12 @@ func (n *Node) checkLabel(markDirectory string) (err error) {
 // hasRunUnbound reports whether the node has served from a data directory whose path is unknown.
 func (n *Node) hasRunUnbound(binding label.Binding, markDirectory string) bool {
 	epochs, err := lineage.Open(markDirectory, n.config.Name, n.config.GenesisHash)
-	return !binding.MayExist() && (err != nil || epochs.GetRecord().MemberKey != 0)
+	// The default mark directory is this node's alone, so the high-water mark of any key shows a run.
+	entries, _ := n.files.ListFiles(markDirectory)
+	hasMark := n.config.MarkDirectory == "" && slices.ContainsFunc(entries, func(entry vfs.Entry) bool {
+		return new(chain.ValidatorID).UnmarshalText([]byte(entry.Name)) == nil
+	})
+	return !binding.MayExist() && (err != nil || epochs.GetRecord().MemberKey != 0 || hasMark)
 }
 
 // AdoptDataDirectory makes an unavailable data directory a new instance with a new key, and leaves an available one as it is.

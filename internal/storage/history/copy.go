@@ -51,7 +51,9 @@ func (h *History) FillGapPart(encoded []byte) (gaps []interval.Range, err error)
 	}
 	child, _, err := h.ReadHeader(blocks[0].Height + 1)
 	if err == nil && child.Parent == blocks[0].ID {
-		err = h.BackfillFrom(child.Parent, blocks)
+		if err = h.withdrawConfirmations(blocks); err == nil {
+			err = h.BackfillFrom(child.Parent, blocks)
+		}
 	}
 	return h.ListBackfillRanges(), err
 }

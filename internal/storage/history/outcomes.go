@@ -182,3 +182,19 @@ func (h *History) correctSegment(height uint64, corrections Corrections) error {
 	holder.damage.CompareAndSwap(nil, &storage.DamageError{Path: holder.getPath(), Offset: at.Offset, Reason: reason})
 	return h.salvageSegment(holder, corrections)
 }
+
+// withdrawConfirmations precedes the storing of blocks without a proof. An earlier one may have covered another copy of their outcomes.
+func (h *History) withdrawConfirmations(blocks []chain.ExecutedBlock) error {
+	var unchecked []interval.Range
+	for _, block := range blocks {
+		if !block.HasResult() {
+			unchecked = append(unchecked, interval.Range{First: block.Height, Last: block.Height})
+		}
+	}
+	if len(unchecked) == 0 {
+		return nil
+	}
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	return h.storeConfirmed(interval.Subtract(*h.confirmed.Load(), interval.Merge(unchecked)))
+}

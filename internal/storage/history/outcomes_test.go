@@ -104,3 +104,19 @@ func TestCrashDuringACorrectionLosesNoBlockAndConfirmsNoWrongOne(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiedBlocksDoNotInheritTheConfirmationOfPrunedOnes(t *testing.T) {
+	blocks, gap := storetest.BuildChain(10), interval.Range{First: 1, Last: 5}
+	storetest.UseStore(t, storetest.NewTestOptions(vfs.NewMemory()), func(source *store.Store) {
+		storetest.AppendBlocks(t, source, blocks[1:6])
+		encoded, err := source.History.ReadGapPart(gap)
+		require.NoError(t, err)
+		storetest.UseStore(t, storetest.NewTestOptions(vfs.NewMemory()), func(target *store.Store) {
+			storetest.AppendBlocks(t, target, blocks[6:])
+			require.NoError(t, target.History.ConfirmOutcomes([]interval.Range{{First: 1, Last: 10}}, nil))
+			_, err := target.History.FillGapPart(encoded)
+			require.NoError(t, err)
+			require.Equal(t, []interval.Range{gap}, target.History.ListUncheckedRanges())
+		})
+	})
+}

@@ -9,7 +9,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
-	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/frame"
 )
@@ -71,22 +70,10 @@ func (h *History) selectAncestors(candidates []chain.ExecutedBlock) (ancestors [
 	return ancestors
 }
 
-// restoreBlocks durably stores blocks, which descend. Those of version 1 become unchecked, since an
-// earlier check may have covered another copy of their outcomes.
+// restoreBlocks durably stores blocks, which descend.
 func (h *History) restoreBlocks(blocks []chain.ExecutedBlock) error {
-	var unchecked []interval.Range
-	for _, block := range blocks {
-		if !block.HasResult() {
-			unchecked = append(unchecked, interval.Range{First: block.Height, Last: block.Height})
-		}
-	}
-	if len(unchecked) > 0 {
-		h.writeMutex.Lock()
-		err := h.storeConfirmed(interval.Subtract(*h.confirmed.Load(), interval.Merge(unchecked)))
-		h.writeMutex.Unlock()
-		if err != nil {
-			return err
-		}
+	if err := h.withdrawConfirmations(blocks); err != nil {
+		return err
 	}
 	for _, block := range blocks {
 		if err := h.storeBlock(block, descending, maxUnsealedSegments/2); err != nil {
