@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/node/migrate"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func newMigrateCommand(app *application) *cobra.Command {
@@ -32,7 +33,7 @@ The exit status is 1 if this binary lacks a rule version of the chain, and 3 if 
 			ctx, cancel := app.applyTimeout(command, 0)
 			defer cancel()
 			var report *migrate.Report
-			isNeeded, err := migrate.IsNeeded(vfs.OS{}, config.DataDirectory)
+			isNeeded, err := store.NeedsMigration(vfs.OS{}, config.DataDirectory)
 			text := "holds no data of an earlier release"
 			if isNeeded && isCheck {
 				text, err = "can be migrated", node.CheckMigration(ctx, vfs.OS{}, config)
@@ -49,9 +50,10 @@ The exit status is 1 if this binary lacks a rule version of the chain, and 3 if 
 				app.reportProgress("%s", warning)
 			}
 			return app.printResult(struct {
-				IsNeeded bool `json:"is_needed"`
+				IsNeeded bool     `json:"is_needed"`
+				Warnings []string `json:"warnings,omitempty"`
 				*migrate.Report
-			}{isNeeded, report}, fmt.Sprintln(config.DataDirectory, text))
+			}{isNeeded, report.ListWarnings(), report}, fmt.Sprintln(config.DataDirectory, text))
 		},
 	}
 	flags.register(command.Flags())

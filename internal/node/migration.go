@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/label"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // CheckMigration is the part of MigrateDataDirectory that writes nothing.
@@ -30,9 +31,9 @@ func MigrateDataDirectory(ctx context.Context, files vfs.FileSystem, config node
 	return report, err
 }
 
-// useUnmigratedDirectory calls use if migrate.IsNeeded.
+// useUnmigratedDirectory calls use if store.NeedsMigration.
 func useUnmigratedDirectory(files vfs.FileSystem, config nodeconfig.Config, use func(migrate.Directory) error) error {
-	if isNeeded, err := migrate.IsNeeded(files, config.DataDirectory); err != nil || !isNeeded {
+	if isNeeded, err := store.NeedsMigration(files, config.DataDirectory); err != nil || !isNeeded {
 		return err
 	}
 	genesis, accounts, err := loadGenesis(config.GenesisDirectory, config.GenesisHash)

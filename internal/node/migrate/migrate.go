@@ -61,18 +61,7 @@ func formatUnprovenWarning(unproven []interval.Range) string {
 		"unless a peer has proven them, reads get 503 until you run 'snownet discard %[1]d-%[2]d'", unproven[0].First, unproven[0].Last, len(unproven))
 }
 
-// IsNeeded reports whether the data directory at path must be migrated before its store can open.
-func IsNeeded(files vfs.FileSystem, path string) (bool, error) {
-	stage, err := wal.NewClosedLog(files, path).ReadStage()
-	if err != nil || stage != wal.StageUnknown {
-		return err == nil && stage != wal.StageCurrent, err
-	}
-	// Without a key, only the missing label shows an earlier release.
-	observed := label.Observe(files, path)
-	return observed[0].Label == nil && observed.MayHaveFiles(), nil
-}
-
-// Run migrates a directory for which IsNeeded. markDirectory is that of its node.
+// Run migrates a directory for which store.NeedsMigration. markDirectory is that of its node.
 func (d Directory) Run(ctx context.Context, markDirectory string) (report Report, err error) {
 	log := wal.NewClosedLog(d.Files, d.Path)
 	var hasKey bool

@@ -93,7 +93,7 @@ type migratedNode struct {
 
 // finishMigration does what a starting node does.
 func finishMigration(t *testing.T, directory Directory) (result migratedNode) {
-	isNeeded, err := IsNeeded(directory.Files, directory.Path)
+	isNeeded, err := store.NeedsMigration(directory.Files, directory.Path)
 	require.NoError(t, err)
 	if isNeeded {
 		report, err := directory.Run(t.Context(), markDirectory)
@@ -217,7 +217,7 @@ func TestDirectoryWithAnEmptyPartIsNotLabeled(t *testing.T) {
 		require.ErrorAs(t, err, new(*label.UnavailableError))
 		require.ErrorContains(t, err, subdirectory+" has no label")
 	}
-	isNeeded, err := IsNeeded(vfs.NewMemory(), storetest.TestDirectory)
+	isNeeded, err := store.NeedsMigration(vfs.NewMemory(), storetest.TestDirectory)
 	require.NoError(t, err)
 	require.False(t, isNeeded)
 }

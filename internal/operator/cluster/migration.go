@@ -74,7 +74,7 @@ func (n *Network) MigrateNodes(ctx context.Context, release string) error {
 		if result.Error != "" {
 			n.ReportProgress("%s is not migrated: %s", result.Name, result.Error)
 		}
-		for _, warning := range result.ListWarnings() {
+		for _, warning := range result.Warnings {
 			n.ReportProgress("%s: %s", result.Name, warning)
 		}
 	}

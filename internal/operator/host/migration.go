@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"rowena.example/snownet/internal/node/migrate"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // lacksRulesExitStatus is that of 'snownet migrate' for a chain with an unknown rule version.
@@ -36,8 +36,9 @@ type MigrationRequest struct {
 // MigrationResult is the outcome of MigrateTask for one node.
 type MigrationResult struct {
 	Name string `json:"name"`
-	migrate.Report
-	Error string `json:"error,omitempty"`
+	// Warnings come from the output of 'snownet migrate'.
+	Warnings []string `json:"warnings,omitempty"`
+	Error    string   `json:"error,omitempty"`
 	// LacksRules says that Error is about the release, not about the node's disk.
 	LacksRules bool `json:"lacks_rules,omitempty"`
 }
@@ -57,7 +58,7 @@ var MigrateTask = Task[MigrationRequest, []MigrationResult]{Name: "migrate", Run
 				if err := local.migrateRecord(ctx, current, request.Release); err != nil {
 					return err
 				}
-				return local.CallRelease(ctx, request.Release, local.formatMigrateCommand(current), nil, &result.Report)
+				return local.CallRelease(ctx, request.Release, local.formatMigrateCommand(current), nil, &result)
 			})
 			if err != nil {
 				exit, isExit := errors.AsType[*exec.ExitError](err)
@@ -96,7 +97,7 @@ func (l *Local) listUnmigratedNodes() (unmigrated []string) {
 	names, _ := l.resolveNames(nil)
 	for _, name := range names {
 		if current, err := l.readRecord(name); err == nil {
-			if isNeeded, _ := migrate.IsNeeded(vfs.OS{}, current.DataDirectory); isNeeded || current.Version != recordVersion {
+			if isNeeded, _ := store.NeedsMigration(vfs.OS{}, current.DataDirectory); isNeeded || current.Version != recordVersion {
 				unmigrated = append(unmigrated, name)
 			}
 		}
