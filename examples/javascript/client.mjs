@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
  * Amounts and nonces are decimal strings, because a JavaScript number rounds above 2^53.
  * @typedef {{from: number, to: number, amount: string, nonce: string}} Payment
  * @typedef {Payment & {signature: string}} Transfer
- * @typedef {{id: string, status: string, height?: number, reason?: string, already_known?: boolean, accepted_height: number}} Result
+ * @typedef {{id: string, status: string, height?: number, reason?: string, already_known?: boolean, accepted_height: number, position: string, confirmed: boolean}} Result
  * @typedef {{id: string, height: number, transfers: (Payment & {status: string})[]}} Block
  */
 
@@ -34,8 +34,14 @@ export function signPayment(payment, seed, genesisHash) {
   return { ...payment, signature: sign(null, message, key).toString("hex") };
 }
 
-/** Calls one node. It repeats a request after a 429 or a 503, until `signal` aborts. */
+/** Calls one node. It repeats a request after a 429, a 503 or an unconfirmed outcome, until `signal` aborts. */
 export class Client {
+  /**
+   * The position of the latest confirmed outcome or block. Submissions and block streams fail with `chain_replaced`
+   * if the chain loses it. Store it with the outcomes, and set it to undefined to acknowledge a loss.
+   * @type {string | undefined}
+   */
+  position;
   #nodeURL;
   #signal;
 
@@ -70,9 +76,9 @@ export class Client {
       if (result.status !== "refused") wasKnown ??= result.already_known === true;
     };
     for (;;) {
-      const result = await (await this.#sendRequest("/v1/transfers?wait=2s", options, noteResult)).json();
+      const result = await (await this.#sendRequest(this.#addPosition("/v1/transfers?wait=2s"), options, noteResult)).json();
       noteResult(result);
-      if (result.status !== "pending") return { ...result, already_known: wasKnown };
+      if ((await this.#confirmAnswer(result)) && result.status !== "pending") return { ...result, already_known: wasKnown };
     }
   }
 
@@ -84,11 +90,11 @@ export class Client {
    */
   async *followBlocks(height) {
     for (;;) {
-      const input = Readable.fromWeb((await this.#sendRequest(`/v1/blocks?from=${height}`)).body);
+      const input = Readable.fromWeb((await this.#sendRequest(this.#addPosition(`/v1/blocks?from=${height}`))).body);
       try {
         for await (const line of createInterface({ input })) {
           const block = JSON.parse(line);
-          if (block.code) break;
+          if (block.code || !(await this.#confirmAnswer(block))) break;
           yield block;
           height = block.height + 1;
         }
@@ -96,6 +102,21 @@ export class Client {
         input.destroy();
       }
     }
+  }
+
+  /** @param {string} path It must have a query. */
+  #addPosition(path) {
+    return this.position ? `${path}&position=${this.position}` : path;
+  }
+
+  /**
+   * Keeps the position of a confirmed answer. After any other, it waits a second and returns false.
+   * @param {{position: string, confirmed: boolean}} answer
+   */
+  async #confirmAnswer(answer) {
+    if (answer.confirmed === false) return sleep(1000, false, { signal: this.#signal });
+    if (!this.position || parseInt(answer.position) > parseInt(this.position)) this.position = answer.position;
+    return true;
   }
 
   /**

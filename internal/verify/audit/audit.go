@@ -170,13 +170,13 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	a.checkAccountTables(ctx)
-	a.checkHistory()
 	a.checkStoredBlocks(ctx)
 	coverage := a.summarizeAgreement()
 	var err error
 	if coverage.AnswerCount, err = a.checkDurability(ctx, log); err != nil {
 		return nil, err
 	}
+	a.checkHistory()
 	if err := a.checkTimedPromises(ctx, log, &coverage); err != nil {
 		return nil, err
 	}

@@ -56,6 +56,7 @@ type fakeNode struct {
 	lookupStatus string
 	// The status reports these unchanged too.
 	knownArchives []string
+	archiveSet    *client.ArchiveSet
 	// editPage changes the answer to a request for the account table.
 	editPage func(client.AccountPage) any
 }
@@ -357,8 +358,8 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		}
 		return []any{client.Status{
 			Archive: node.isArchive, HistoryRanges: ranges, Disagreement: node.disagreement, Epoch: node.epoch,
-			KnownArchives: node.knownArchives,
-			Name:          node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
+			KnownArchives: node.knownArchives, ArchiveSet: node.archiveSet,
+			Name: node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
 			AcceptedHeight: height, AcceptedBlockID: n.getHeadID(node), Digest: n.getHeadID(node) + node.digestSuffix,
 			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting, RosterSize: len(n.nodes),
 		}}

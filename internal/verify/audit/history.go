@@ -58,9 +58,10 @@ func listGaps(ranges []client.HeightRange) (gaps []client.HeightRange) {
 }
 
 // checkHistory requires that a network with an archive node stores every accepted block somewhere.
-// Without one, pruning is what the operator chose.
+// Without one, pruning is what the operator chose, and so are the heights that the chain records as discarded.
 func (a *auditor) checkHistory() {
 	var ranges []client.HeightRange
+	var archiveSet client.ArchiveSet
 	var answeringArchive, silentArchive, emptyArchive string
 	var archiveStatuses []client.Status
 	hasReportByName := map[string]bool{}
@@ -71,6 +72,9 @@ func (a *auditor) checkHistory() {
 		isEmpty := slices.Contains(a.emptyNodes, node.Name)
 		if hasReportByName[node.Name] = hasReported || isEmpty; hasReported && !node.forked {
 			ranges = append(ranges, view.listStoredRanges()...)
+			if set := view.status.ArchiveSet; set != nil && set.Height >= archiveSet.Height {
+				archiveSet = *set
+			}
 		}
 		if isArchive := node.Archive || view.status.Archive; isArchive && hasReported {
 			answeringArchive, archiveStatuses = node.Name, append(archiveStatuses, view.status)
@@ -83,7 +87,10 @@ func (a *auditor) checkHistory() {
 	if answeringArchive == "" { // Only an archive node that answers has searched its peers.
 		silentArchive = cmp.Or(silentArchive, emptyArchive)
 	}
-	for _, gap := range listGaps(ranges) {
+	for _, discarded := range archiveSet.Discarded {
+		a.findings.addNote(durability, "heights %d to %d are discarded", discarded.First, discarded.Last)
+	}
+	for _, gap := range listGaps(append(ranges, archiveSet.Discarded...)) {
 		switch holders := listPossibleHolders(hasReportByName, archiveStatuses); {
 		case silentArchive != "":
 			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: silentArchive, Height: gap.First},

@@ -3,6 +3,8 @@ package audit
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -36,4 +38,19 @@ func TestWipedNodeStoresNoBlock(t *testing.T) {
 
 	archive.isArchive = false
 	checkIncomplete(t, n.runAudit(), durability, "start the archive node n4")
+}
+
+func TestDiscardedHeightsAreNamedAndNotLost(t *testing.T) {
+	n := newHealthyNetwork(t)
+	n.rows, n.nodes[0].isArchive = nil, true
+	for _, node := range n.nodes {
+		node.historyFrom = 3
+	}
+	n.nodes[0].archiveSet = &client.ArchiveSet{Discarded: []client.HeightRange{{First: 1, Last: 1}}}
+	checkVerdict(t, n.runAudit(), durability, finding.Fail, "heights 2 to 2 are lost")
+
+	n.nodes[0].archiveSet = &client.ArchiveSet{Discarded: []client.HeightRange{{First: 1, Last: 2}}}
+	report := n.runAudit()
+	require.Equal(t, finding.Pass, report.Verdict)
+	require.Contains(t, report.Promises[durability].Detail, "heights 1 to 2 are discarded")
 }

@@ -122,6 +122,13 @@ func (f *findings) recordDetail(index promiseIndex, hasEvidence bool, format str
 	f.promises[index].Detail, f.hasEvidence[index] = fmt.Sprintf(format, arguments...), hasEvidence
 }
 
+// addNote appends to the detail of a promise, which recordDetail must have set.
+func (f *findings) addNote(index promiseIndex, format string, arguments ...any) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.promises[index].Detail += "; " + fmt.Sprintf(format, arguments...)
+}
+
 func (f *findings) buildReport(coverage Coverage) *Report {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
