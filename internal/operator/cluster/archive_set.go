@@ -108,8 +108,14 @@ func (n *Network) removeArchives(ctx context.Context, names []string) (remaining
 // a network that was created without archive nodes.
 func (n *Network) applyArchiveSettings(ctx context.Context, statuses []NodeStatus) {
 	stored, err := n.readState()
+	hasPromoted := false
 	if err == nil {
-		_, err = n.promoteSuccessors(ctx, inventory.Inventory{Nodes: statuses}, nil)
+		hasPromoted, err = n.promoteSuccessors(ctx, inventory.Inventory{Nodes: statuses}, nil)
+	}
+	if err == nil && hasPromoted {
+		err = n.waitForEach(ctx, "take the archive role", inventory.ListNames(statuses), func(status NodeStatus) bool {
+			return !status.Archive || status.Unmanaged || !status.IsServing() || status.Detail.Archive
+		})
 	}
 	if err == nil && stored.Settings.ArchiveCount == 0 {
 		err = n.changeArchiveSet(ctx, planDisabledArchives)
@@ -123,11 +129,12 @@ func (n *Network) applyArchiveSettings(ctx context.Context, statuses []NodeStatu
 // the oldest stored block, which a generated or migrated network lacks from its start.
 func planDisabledArchives(current inventory.Inventory) ([]client.ArchiveChange, error) {
 	_, isKnown := current.FindArchiveSetSource()
+	hasUnknownRoles := len(current.SilentHosts) > 0 || slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool { return status.Unmanaged && status.Detail == nil })
 	switch set := current.GetArchiveSet(); {
 	case !isKnown || current.MayHaveArchive():
 		return nil, nil
-	case !set.IsDisabled && len(current.SilentHosts) > 0:
-		return nil, errors.New("a silent host may have an archive node, so three nodes keep each block until 'snownet up' reaches every host")
+	case !set.IsDisabled && hasUnknownRoles:
+		return nil, errors.New("a silent host or hand-started node may be an archive, so three nodes keep each block until 'snownet up' reaches all of them")
 	case !set.IsDisabled:
 		return []client.ArchiveChange{{Kind: client.DisableArchives}}, nil
 	}

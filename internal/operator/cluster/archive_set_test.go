@@ -94,3 +94,19 @@ func TestDiscardedHeightsBlockNoDrainOfASilentNode(t *testing.T) {
 	archive.Detail.HistoryRanges[0].First++
 	expectError(inventory.ErrHistory)
 }
+
+func TestArchivesAreDisabledOnlyIfEveryRoleIsKnown(t *testing.T) {
+	node := NodeStatus{Node: Node{Name: "n0", State: inventory.Active}}
+	node.SetDetail(&client.Status{Health: client.HealthServing, ArchiveSet: new(client.ArchiveSet)})
+	changes, err := planDisabledArchives(inventory.Inventory{Nodes: []NodeStatus{node}})
+	require.NoError(t, err)
+	require.Equal(t, []client.ArchiveChange{{Kind: client.DisableArchives}}, changes)
+	for name, current := range map[string]inventory.Inventory{
+		"a silent host":              {Nodes: []NodeStatus{node}, SilentHosts: map[string]string{"host": "timeout"}},
+		"a silent hand-started node": {Nodes: []NodeStatus{node, {Node: Node{Name: "extra", State: inventory.Active, Unmanaged: true}}}},
+		"a stopped archive node":     {Nodes: []NodeStatus{node, {Node: Node{Name: "n1", State: inventory.Active, Archive: true}}}},
+	} {
+		changes, _ = planDisabledArchives(current)
+		require.Empty(t, changes, name)
+	}
+}

@@ -94,9 +94,10 @@ func TestInterleavedRoundsKeepEveryHeightThatIsNotDiscarded(t *testing.T) {
 	prunedSeedCount := 0
 	for seed := range uint64(200) {
 		random, set, minCopyCount := rand.New(rand.NewPCG(seed, 0)), new(archiveset.Set), TargetCopyCount
-		if seed%3 == 0 {
+		switch seed % 3 {
+		case 0:
 			set, minCopyCount = applyChange(set, chain.RosterChange{Kind: chain.DisableArchives}), 1
-		} else if seed%3 == 1 {
+		case 1:
 			minCopyCount = MinCopyCount
 		}
 		var nodes []*modelNode
