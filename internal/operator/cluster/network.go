@@ -43,8 +43,8 @@ const (
 	OperatorFileName = "operator.json"
 
 	accountSeedFileName = "account-seed"
-	// leaseEntryPattern matches the files in LeaseDirectoryName: those named after a lease's ID, the height, and release 1's.
-	leaseEntryPattern    = `[A-Z2-7]{26,}\.[a-z.]+|height\.json|[0-9]{1,3}\.(json|lock)`
+	// leaseEntryPattern matches the files in LeaseDirectoryName: those named after a lease's ID, the position, and its earlier formats.
+	leaseEntryPattern    = `[A-Z2-7]{26,}\.[a-z.]+|(position|height)\.json|[0-9]{1,3}\.(json|lock)`
 	manifestEntryPattern = `[0-9T.]+Z-[0-9]+\.json`
 
 	stateLockTimeout = 30 * time.Second

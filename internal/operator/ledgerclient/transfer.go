@@ -142,6 +142,7 @@ func (c *Client) submitToPool(ctx context.Context, pool *client.Pool, payment ch
 		return nil, answer.Err
 	} else if err != nil {
 		answer.Result = client.Result{ID: payment.FormatID(c.Genesis.Hash), Status: client.StatusPending, AcceptedHeight: c.GetPosition().Height}
+		answer.Unconfirmed = true
 	}
 	receipt := &Receipt{Result: answer.Result, Payment: transfer.Payment, Node: answer.Node}
 	if errors.Is(err, client.ErrChainReplaced) {

@@ -119,6 +119,8 @@ func TestAuditFailsOnForkedDataDirectory(t *testing.T) {
 		restoreImage(index, backup)
 	}
 	n.runCommand("up")
+	n.startCommand("transfer --from 0 --to 2 --amount 1 --nonce 0").expectExit(1, client.CodeChainReplaced, "snownet acknowledge")
+	n.runCommand("acknowledge")
 	n.runCommand("transfer --from 0 --to 2 --amount 1 --nonce 0")
 	n.waitForStatus("n0", "pass the fork", func(status client.Status) bool { return status.AcceptedHeight > forkHeight })
 	checkAudit(n.startCommand("audit"), "P2")

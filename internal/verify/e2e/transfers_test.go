@@ -151,7 +151,7 @@ func TestResubmissionKeepsItsOutcome(t *testing.T) {
 				expectedResult := expected[index%len(transfers)]
 				// No block records a conflict's loser, so a process knows it exactly if it has answered it before.
 				expectedResult.AlreadyKnown = expectedResult.WinnerID == "" || index >= len(transfers) || name == "n0" && commands == nil
-				if result.AcceptedHeight = expectedResult.AcceptedHeight; result != expectedResult {
+				if result.AcceptedHeight, result.Position = expectedResult.AcceptedHeight, expectedResult.Position; result != expectedResult {
 					t.Errorf("after %q, answer %d of %s is %+v, expected %+v", commands, index, name, result, expectedResult)
 				}
 			}
@@ -172,7 +172,7 @@ func TestResubmissionKeepsItsOutcome(t *testing.T) {
 			for index, result := range results {
 				expectedResult := expected[index]
 				expectedResult.AlreadyKnown = expectedResult.WinnerID == "" || isRetried && result.AlreadyKnown // A retry of the batch repeats the loser.
-				if result.AcceptedHeight = expectedResult.AcceptedHeight; result != expectedResult {
+				if result.AcceptedHeight, result.Position = expectedResult.AcceptedHeight, expectedResult.Position; result != expectedResult {
 					t.Errorf("after %q, %s answers %+v, expected %+v", commands, name, result, expectedResult)
 				}
 			}
@@ -181,7 +181,7 @@ func TestResubmissionKeepsItsOutcome(t *testing.T) {
 	n.expectBalance("n2", 0, n.waitForBlocks("n2", 1).AcceptedHeight, openingBalance-5)
 }
 
-func TestRepeatedTransferIsAnsweredSoonBesideAPausedQuorum(t *testing.T) {
+func TestRepeatedTransferIsPendingUntilAStallEnds(t *testing.T) {
 	const transferCommand = "transfer --from 1 --to 2 --amount 1 --nonce 0"
 	n := startNetwork(t, 5)
 	n.runCommand(transferCommand)
@@ -190,7 +190,9 @@ func TestRepeatedTransferIsAnsweredSoonBesideAPausedQuorum(t *testing.T) {
 	}
 	n.runCommand("fault pause n0 n1")
 	n.waitForHealth("n2 n3 n4", client.HealthStalled)
-	// ledgerclient's TestRepeatInAStallOverlapsItsWaits asserts the limit of 3.5 s, on a fake clock.
-	n.runCommand(transferCommand)
+	n.startCommand(transferCommand+" --timeout 5s").expectExit(1, "--nonce 0")
+	require.True(t, bool(decodeOutput[client.Account](n.runCommand("balance 2")).Unconfirmed))
 	n.runCommand("fault resume n0 n1")
+	require.True(t, decodeOutput[client.Result](n.runCommand(transferCommand)).IsFinal())
+	require.EqualValues(t, openingBalance+1, decodeOutput[client.Account](n.runCommand("balance 2")).Balance)
 }
