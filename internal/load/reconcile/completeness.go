@@ -14,7 +14,7 @@ import (
 func (r *reconciler) checkCountedFiles() {
 	for _, replay := range r.replays {
 		if !slices.ContainsFunc(r.replays, func(other *replayState) bool {
-			return other.hasSameManifest(replay) && other.rowCount >= other.scheduledRowCount
+			return other.hasSameManifest(replay) && other.rowCount >= max(other.scheduledRowCount, replay.scheduledRowCount)
 		}) {
 			replay.mayLackRows = true
 			r.report.MissingEvidence = append(r.report.MissingEvidence,

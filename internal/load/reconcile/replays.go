@@ -19,7 +19,7 @@ type replayState struct {
 	rowCount uint64
 	// mayLackRows is set if the replay is missing evidence.
 	mayLackRows bool
-	// firstPayment is that of the first line. With replayKey, it identifies the runs of one manifest.
+	// firstPayment is that of the first line. With startHeight, it identifies the runs of one manifest.
 	firstPayment chain.Payment
 	// openings has each account's balance before the replay.
 	openings map[uint32]uint64
@@ -43,7 +43,7 @@ func (s *replayState) addRow(row results.Row) {
 
 // hasSameManifest reports whether one of the two runs resumed the other.
 func (s *replayState) hasSameManifest(other *replayState) bool {
-	return s.replayKey == other.replayKey && s.firstPayment == other.firstPayment
+	return s.startHeight == other.startHeight && s.firstPayment == other.firstPayment
 }
 
 func (s *replayState) recordDecision(height uint64) {

@@ -21,7 +21,13 @@ import (
 const maxHistoryLookups = 20_000
 
 // nonceUses has the look-ups of a trace's nonces that are below their accounts' next nonces.
-type nonceUses map[chain.NonceKey]ledgerclient.NonceUse
+type nonceUses map[chain.NonceKey]keptNonceUse
+
+type keptNonceUse struct {
+	ledgerclient.NonceUse
+	// isRow is set if the transfer is a row of the trace, apart from its reference.
+	isRow bool
+}
 
 func lookUpOldNonces(ctx context.Context, ledger *ledgerclient.Client, source *trace.Trace, nextNonces []uint64) (nonceUses, error) {
 	uses := nonceUses{}
@@ -31,20 +37,34 @@ func lookUpOldNonces(ctx context.Context, ledger *ledgerclient.Client, source *t
 			return nil, err
 		}
 		if _, isListed := uses[row.NonceKey()]; !isListed && row.HasNonce && row.Nonce < nextNonces[row.From] {
-			uses[row.NonceKey()], keys = ledgerclient.NonceUse{}, append(keys, row.NonceKey())
+			uses[row.NonceKey()], keys = keptNonceUse{}, append(keys, row.NonceKey())
 		}
 	}
-	return uses, ledger.LookUpNonces(ctx, slices.Values(keys), func(use ledgerclient.NonceUse) { uses[use.NonceKey()] = use })
+	err := ledger.LookUpNonces(ctx, slices.Values(keys), func(use ledgerclient.NonceUse) { uses[use.NonceKey()] = keptNonceUse{NonceUse: use} })
+	if err != nil || len(keys) == 0 {
+		return nil, err
+	}
+	for row, err := range source.ReadRows(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if use := uses[row.NonceKey()]; row.HasNonce && use.State == ledgerclient.NonceUsed && removeReference(use.Payment) == row.Payment {
+			uses[row.NonceKey()] = keptNonceUse{use.NonceUse, true}
+		}
+	}
+	return uses, nil
 }
 
-func (uses nonceUses) listUnused() map[uint32][]uint64 {
-	unused := map[uint32][]uint64{}
+// listUnpaid returns the nonces whose rows are still expected to be paid: the unused ones, and those that another
+// command has closed, so that their rows are reported as lost.
+func (uses nonceUses) listUnpaid() map[uint32][]uint64 {
+	unpaid := map[uint32][]uint64{}
 	for key, use := range uses {
-		if use.State == ledgerclient.NonceUnused {
-			unused[key.Account] = append(unused[key.Account], key.Nonce)
+		if use.State == ledgerclient.NonceUnused || use.IsClosed() && !use.isRow {
+			unpaid[key.Account] = append(unpaid[key.Account], key.Nonce)
 		}
 	}
-	return unused
+	return unpaid
 }
 
 // listReferences returns the reference of each use that has one, by its other fields.
@@ -78,28 +98,19 @@ type renumberingSearch struct {
 	// openRows has the index of the first open row with each terms.
 	openRows map[paymentTerms]uint64
 	senders  map[uint32]bool
-	// isUsedByRow has the nonces whose transfer is a row of the trace, apart from its reference.
-	isUsedByRow map[chain.NonceKey]bool
+	uses     nonceUses
 	// renumbered, unreferenced and pruned are the earliest transfers found of each kind that may be an open row.
 	renumbered, unreferenced, pruned *ledgerclient.NonceUse
 }
 
 // newRenumberingSearch leaves out the rows of exempt accounts.
 func newRenumberingSearch(rows iter.Seq2[trace.Row, error], uses nonceUses, exempt accountset.Set) (*renumberingSearch, error) {
-	s := &renumberingSearch{openRows: map[paymentTerms]uint64{}, senders: map[uint32]bool{}, isUsedByRow: map[chain.NonceKey]bool{}}
+	s := &renumberingSearch{openRows: map[paymentTerms]uint64{}, senders: map[uint32]bool{}, uses: uses}
 	for row, err := range rows {
 		if err != nil {
 			return nil, err
 		}
-		if use := uses[row.NonceKey()]; row.HasNonce && use.State == ledgerclient.NonceUsed && removeReference(use.Payment) == row.Payment {
-			s.isUsedByRow[row.NonceKey()] = true
-		}
-	}
-	for row, err := range rows {
-		if err != nil {
-			return nil, err
-		}
-		if !row.HasNonce || exempt.Contains(row.From) || s.isUsedByRow[row.NonceKey()] || uses[row.NonceKey()].State == ledgerclient.NoncePruned {
+		if !row.HasNonce || exempt.Contains(row.From) || uses[row.NonceKey()].isRow || uses[row.NonceKey()].State == ledgerclient.NoncePruned {
 			continue
 		}
 		if _, exists := s.openRows[getTerms(row.Payment)]; !exists {
@@ -114,7 +125,7 @@ func (s *renumberingSearch) addUse(use ledgerclient.NonceUse) {
 	switch _, isEqual := s.openRows[getTerms(use.Payment)]; {
 	case use.State == ledgerclient.NoncePruned && s.senders[use.From]:
 		earliest = &s.pruned
-	case use.State != ledgerclient.NonceUsed || !isEqual || s.isUsedByRow[use.NonceKey()]:
+	case use.State != ledgerclient.NonceUsed || !isEqual || s.uses[use.NonceKey()].isRow:
 		return
 	case ledgerclient.IsRenumberedReference(use.Reference):
 		earliest = &s.renumbered
@@ -179,7 +190,7 @@ func (r *run) proveNotRenumbered(ctx context.Context, source *trace.Trace, nextN
 // scanHistory passes every used nonce of senders to visit, and perhaps others. It repeats none of the look-ups in known.
 func (r *run) scanHistory(ctx context.Context, senders map[uint32]bool, nextNonces []uint64, known nonceUses, visit func(ledgerclient.NonceUse)) error {
 	for _, use := range known {
-		visit(use)
+		visit(use.NonceUse)
 	}
 	var keys []chain.NonceKey
 	for account := range senders {

@@ -146,3 +146,16 @@ func TestKeepNoncesFinishesARenumberedReplayThatChangedNoNonce(t *testing.T) {
 	require.EqualValues(t, 3, summary.Accepted)
 	require.EqualValues(t, 15, network.sumPaidAmounts())
 }
+
+func TestKeepNoncesReportsARowWhoseNonceAnotherCommandClosed(t *testing.T) {
+	t.Parallel()
+	const contents = traceHeader + "0,0,1,5,0\n"
+	network := startFakeNetwork(t, 1, 10, 1000)
+	options := Options{TracePath: writeTrace(t, contents), KeepNonces: true}
+	network.runLostReplay(options)
+	_, err := openLedger(t, network).SendNewPayment(t.Context(), chain.Payment{To: 2, Amount: 1})
+	require.NoError(t, err)
+	summary, _ := network.runLoad(t.Context(), options)
+	require.ErrorContains(t, summary.Check(), "1 payments of the trace were not made")
+	require.Contains(t, network.reconcileResults(network.replayTrace(t.Context(), contents, options)).Format(), "row 0: expected accepted, but on the chain it is absent")
+}

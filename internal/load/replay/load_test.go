@@ -129,7 +129,7 @@ func TestTraceSchedule(t *testing.T) {
 		require.NoError(t, err)
 		source, err := newRecordedLoad(test.options, opened, buildAccountTable(2, 0))
 		require.NoError(t, err)
-		source.rowCount, err = source.countRowsInDuration(t.Context())
+		err = source.limitSchedule(t.Context(), opened.RowCount)
 		require.NoError(t, err)
 		var schedule []string
 		for next, err := range source.listSteps() {

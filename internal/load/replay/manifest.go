@@ -28,19 +28,18 @@ type manifest struct {
 	Reference uint64     `json:"reference,string"`
 	TracePath string     `json:"trace"`
 	TraceHash chain.Hash `json:"trace_sha256"`
-	// RowCount is the number of the trace's rows within Duration.
+	// RowCount is the number of the trace's rows within Options.Duration. A resumed run may have another, since no row depends on later ones.
 	RowCount uint64 `json:"rows"`
 
-	Rate        float64       `json:"rate"`
-	Duration    time.Duration `json:"duration_ns"`
-	DoubleSpend float64       `json:"double_spend"`
-	Seed        uint64        `json:"seed,string"`
-	KeepNonces  bool          `json:"keep_nonces"`
-	Ordered     bool          `json:"ordered"`
-	FromSites   bool          `json:"from_sites"`
+	Rate        float64 `json:"rate"`
+	DoubleSpend float64 `json:"double_spend"`
+	Seed        uint64  `json:"seed,string"`
+	KeepNonces  bool    `json:"keep_nonces"`
+	Ordered     bool    `json:"ordered"`
+	FromSites   bool    `json:"from_sites"`
 
 	// StartHeight is the accepted height before the replay. Balances and NextNonces are those of the
-	// trace's accounts at that time, in ascending order, and GapNonces are the unused kept nonces below NextNonces.
+	// trace's accounts at that time, in ascending order, and GapNonces are the kept nonces below NextNonces that were unused or closed.
 	StartHeight uint64              `json:"start_height"`
 	Balances    []uint64            `json:"balances"`
 	NextNonces  []uint64            `json:"next_nonces"`
@@ -58,7 +57,7 @@ func newManifest(options Options, genesisHash chain.Hash) (*manifest, error) {
 	hash, hashErr := host.HashFile(options.TracePath)
 	m := &manifest{
 		Version: manifestVersion, GenesisHash: genesisHash, Reference: ledgerclient.DrawRenumberedReference(), TracePath: path, TraceHash: hash,
-		Rate: options.Rate, Duration: options.Duration, DoubleSpend: options.DoubleSpend, Seed: options.Seed,
+		Rate: options.Rate, DoubleSpend: options.DoubleSpend, Seed: options.Seed,
 		KeepNonces: options.KeepNonces, Ordered: options.Ordered, FromSites: options.FromSites,
 	}
 	if options.KeepNonces {
@@ -118,15 +117,13 @@ func (m *manifest) mergeOptions(options Options) (Options, error) {
 	switch {
 	case options.KeepNonces && !m.KeepNonces:
 		return options, newError("--keep-nonces", true, false)
-	case options.Duration != 0 && options.Duration != m.Duration:
-		return options, newError("--duration", options.Duration, m.Duration)
 	case options.DoubleSpend != 0 && options.DoubleSpend != m.DoubleSpend:
 		return options, newError("--double-spend", options.DoubleSpend, m.DoubleSpend)
 	case options.Seed != 0 && options.Seed != m.Seed:
 		return options, newError("--seed", options.Seed, m.Seed)
 	}
 	options.TracePath, options.Rate = cmp.Or(options.TracePath, m.TracePath), cmp.Or(options.Rate, m.Rate)
-	options.KeepNonces, options.Duration, options.DoubleSpend, options.Seed = m.KeepNonces, m.Duration, m.DoubleSpend, m.Seed
+	options.KeepNonces, options.DoubleSpend, options.Seed = m.KeepNonces, m.DoubleSpend, m.Seed
 	options.Ordered, options.FromSites = options.Ordered || m.Ordered, options.FromSites || m.FromSites
 	return options, options.Validate()
 }

@@ -39,9 +39,9 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	table := current
+	table, maxRowCount := current, source.RowCount
 	if r.isResumed() {
-		table = r.manifest.buildAccountTable(accounts)
+		table, maxRowCount = r.manifest.buildAccountTable(accounts), r.manifest.RowCount
 	}
 	var uses nonceUses
 	if r.options.KeepNonces {
@@ -50,6 +50,9 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		}
 	}
 	recorded, err := newRecordedLoad(r.options, source, table)
+	if err == nil {
+		err = recorded.limitSchedule(ctx, maxRowCount)
+	}
 	if err != nil {
 		return err
 	}
@@ -105,10 +108,7 @@ func (r *run) createManifest(ctx context.Context, recorded *recordedLoad, table 
 	if r.manifest, err = newManifest(r.options, r.ledger.Genesis.Hash); err != nil {
 		return err
 	}
-	if r.manifest.RowCount, err = recorded.countRowsInDuration(ctx); err != nil {
-		return err
-	}
-	r.manifest.StartHeight, r.manifest.GapNonces = r.startHeight, uses.listUnused()
+	r.manifest.RowCount, r.manifest.StartHeight, r.manifest.GapNonces = recorded.rowCount, r.startHeight, uses.listUnpaid()
 	r.manifest.setAccounts(r.lease.Accounts, table)
 	r.options.ManifestPath = cmp.Or(r.options.ManifestPath, r.manifest.getDefaultPath(r.network.GetDirectory()))
 	if err := r.manifest.createFile(ctx, r.options.ManifestPath); err != nil {

@@ -32,6 +32,7 @@ type recordedLoad struct {
 	model      *sequentialModel
 	// rowCount is the number of the trace's rows in the schedule.
 	rowCount uint64
+	duration time.Duration
 	// reference is that of each row whose nonce the replay chooses. A row that keeps its nonce has none,
 	// unless keptReferences has an equal transfer on the chain, whose retry it is.
 	reference      uint64
@@ -47,6 +48,7 @@ func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.Ac
 		rowCount: source.RowCount, nextNonces: slices.Clone(table.NextNonces), firstNonces: make([]uint64, len(source.Senders)),
 		model: newSequentialModel(table.Balances, table.NextNonces),
 	}
+	l.duration = l.getDueTime(source.RowCount-1, source.LatestTime)
 	for account, sender := range source.Senders {
 		if err := l.assignNonces(account, sender); err != nil {
 			return nil, fmt.Errorf("%s: account %d: %w; give each of its rows a nonce and pass --keep-nonces", options.TracePath, account, err)
@@ -57,7 +59,7 @@ func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.Ac
 
 // applyManifest must precede listSteps.
 func (l *recordedLoad) applyManifest(m *manifest, keptReferences map[chain.Payment]uint64) {
-	l.rowCount, l.reference, l.keptReferences = m.RowCount, m.Reference, keptReferences
+	l.reference, l.keptReferences = m.Reference, keptReferences
 	l.model.unusedBelow = map[chain.NonceKey]bool{}
 	for account, nonces := range m.GapNonces {
 		for _, nonce := range nonces {
@@ -108,32 +110,28 @@ func (l *recordedLoad) getDueTime(position uint64, traceTime time.Duration) time
 	return convertSeconds(traceTime.Seconds())
 }
 
-func (l *recordedLoad) getDuration() time.Duration {
-	duration := l.getDueTime(l.trace.RowCount-1, l.trace.LatestTime)
-	return min(duration, cmp.Or(l.options.Duration, duration))
-}
-
-func (l *recordedLoad) exceedsDuration(dueAt time.Duration) bool {
-	return l.options.Duration > 0 && dueAt >= l.options.Duration
-}
+func (l *recordedLoad) getDuration() time.Duration { return l.duration }
 
 // isRivalDue reports whether a rival follows the first rowCount rows, which have had injectedCount.
 func (l *recordedLoad) isRivalDue(rowCount, injectedCount uint64) bool {
 	return len(l.accounts) > 1 && isConflictDue(injectedCount, rowCount+injectedCount+1, l.options.DoubleSpend)
 }
 
-// countRowsInDuration returns the number of the trace's rows that are due within Options.Duration.
-func (l *recordedLoad) countRowsInDuration(ctx context.Context) (rowCount uint64, _ error) {
-	if !l.exceedsDuration(l.getDuration()) {
-		return l.trace.RowCount, nil
+// limitSchedule ends the schedule at Options.Duration or, if that is 0, after maxRowCount of the trace's rows.
+func (l *recordedLoad) limitSchedule(ctx context.Context, maxRowCount uint64) error {
+	limit := l.options.Duration
+	if limit > l.duration || limit == 0 && maxRowCount == l.rowCount {
+		return nil
 	}
+	l.rowCount, l.duration = 0, limit
 	for row, err := range l.trace.ReadRows(ctx) {
-		if err != nil || l.exceedsDuration(l.getDueTime(rowCount, row.Time)) {
-			return rowCount, err
+		dueAt := l.getDueTime(l.rowCount, row.Time)
+		if err != nil || limit > 0 && dueAt >= limit || limit == 0 && l.rowCount == maxRowCount {
+			return err
 		}
-		rowCount++
+		l.rowCount, l.duration = l.rowCount+1, max(limit, dueAt)
 	}
-	return rowCount, nil
+	return nil
 }
 
 // countScheduledRows returns the number of rows that listSteps yields.

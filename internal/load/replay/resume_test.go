@@ -64,8 +64,10 @@ func TestResumeFinishesARenumberedSparseTrace(t *testing.T) {
 	t.Parallel()
 	for _, contents := range []string{sparseNonceTrace, formatInterleavedTrace(1, 100), formatInterleavedTrace(ledger.GuaranteedGaps+1, 0), formatInterleavedTrace(ledger.GuaranteedGaps+2, 0)} {
 		network := startFakeNetwork(t, 1, 10, 1000)
-		path := network.runLostReplay(Options{TracePath: writeTrace(t, contents)}, 1, 3)
-		summary, err := Run(t.Context(), otherDirectory{network, t.TempDir()}, Options{ResumePath: path})
+		path := network.runLostReplay(Options{TracePath: writeTrace(t, contents), Duration: cutDuration}, 1, 3)
+		summary, _ := network.runLoad(t.Context(), Options{ResumePath: path})
+		require.EqualValues(t, strings.Count(contents, "\n0,"), summary.Accepted, "the rows within the first run's duration")
+		summary, err := Run(t.Context(), otherDirectory{network, t.TempDir()}, Options{ResumePath: path, Duration: time.Hour})
 		require.NoError(t, err)
 		require.NoError(t, summary.Check())
 		rowCount := uint64(strings.Count(contents, "\n") - 1)
@@ -150,7 +152,6 @@ func TestResumeRefusesWhatCouldChangeATransfer(t *testing.T) {
 		"needs the manifest":     {ResumePath: tracePath},
 		"--seed 2 contradicts":   {ResumePath: path, Seed: 2},
 		"--keep-nonces true":     {ResumePath: path, KeepNonces: true},
-		"--duration 1s":          {ResumePath: path, Duration: time.Second},
 		"--double-spend 0.1":     {ResumePath: path, DoubleSpend: 0.1},
 		"overwrite the manifest": {ResumePath: path, ResultsPath: path},
 		"overwrite the trace":    {ResumePath: path, ResultsPath: tracePath},

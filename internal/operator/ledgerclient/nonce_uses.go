@@ -35,6 +35,11 @@ type NonceUse struct {
 	Height uint64
 }
 
+// IsClosed reports whether the transfer is one that closes an abandoned nonce.
+func (u NonceUse) IsClosed() bool {
+	return u.State == NonceUsed && u.Payment == buildClosingPayments([]chain.NonceKey{u.NonceKey()})[0]
+}
+
 // LookUpNonces passes the use of each nonce to visit, in any order but never concurrently. It makes one request for each.
 func (c *Client) LookUpNonces(ctx context.Context, nonces iter.Seq[chain.NonceKey], visit func(NonceUse)) error {
 	reader, err := c.OpenReader(ctx)

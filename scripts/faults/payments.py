@@ -1,8 +1,11 @@
 #!/usr/bin/env python3
-"""Reproduces open bugs of `replay --keep-nonces` and `transfer --nonce`. See journal/open-finds.md."""
+"""Checks that resumed and repeated replays and transfers pay each row once. See docs/fault-tests.md."""
 
+import collections
 import csv
 import pathlib
+import random
+import signal
 import time
 
 from reproduction import CaseResult, Reproduction, run_case, wait_until
@@ -38,9 +41,11 @@ def check_ledger(network: Reproduction, row_count: int) -> CaseResult:
     return {"paid_amounts": paid_amounts, "expected_amounts": expected_amounts}, {"each payable row is paid once": paid_amounts == expected_amounts}
 
 
-def finish_trace(network: Reproduction, trace_path: pathlib.Path, row_count: int) -> CaseResult:
-    """Replays trace_path with --keep-nonces, and checks the ledger."""
+def finish_trace(network: Reproduction, trace_path: pathlib.Path, row_count: int, *advised_arguments: object) -> CaseResult:
+    """Replays trace_path with --keep-nonces, or after a refusal with advised_arguments, and checks the ledger."""
     exit_status = network.get_exit_status("replay", trace_path, "--keep-nonces", "--results", network.results_path)
+    if exit_status != 0:
+        network.run_command("replay", *advised_arguments, "--results", network.results_path)
     report, checks = check_ledger(network, row_count)
     return report | {"replay_exit_status": exit_status}, checks
 
@@ -52,14 +57,14 @@ def replay_after_prefix(network: Reproduction) -> CaseResult:
         network.run_command("replay", write_trace(network.output_directory / "prefix.csv", [0, 1, 3], []))
     else:
         network.run_command("replay", trace_path, "--duration", "1s")
-    return finish_trace(network, trace_path, 5)
+    return finish_trace(network, trace_path, 5, write_trace(network.output_directory / "remainder.csv", [2, 4], []))
 
 
 def replay_sparse_trace(network: Reproduction) -> CaseResult:
     network.run_command("up", *UP_FLAGS)
     trace_path = write_trace(network.output_directory / "trace.csv", ODD_NONCES, EVEN_NONCES)
-    network.run_command("replay", trace_path, "--duration", "1s", f"--keep-nonces={not network.has_trigger}")
-    return finish_trace(network, trace_path, 10)
+    first = network.run_command("replay", trace_path, "--duration", "1s", f"--keep-nonces={not network.has_trigger}")
+    return finish_trace(network, trace_path, 10, "--resume", first["manifest"], "--duration", "1h")
 
 
 def replay_after_stale_record(network: Reproduction) -> CaseResult:
@@ -70,19 +75,54 @@ def replay_after_stale_record(network: Reproduction) -> CaseResult:
     unwritable_path = network.output_directory / "nonexistent" / "results.csv"
     if network.has_trigger and network.get_exit_status("replay", trace_path, "--keep-nonces", "--results", unwritable_path) == 0:
         raise RuntimeError(f"replay --results {unwritable_path} exited with status 0; expected a failure")
-    network.run_command("replay", trace_path, "--duration", "1s", "--dir", attached_directory)
-    # The control is refused and leaves rows unpaid, which replay_sparse_trace covers.
-    report, _ = finish_trace(network, trace_path, 10)
-    return report, {"no row is paid twice": len(set(report["paid_amounts"])) == len(report["paid_amounts"])}
+    first = network.run_command("replay", trace_path, "--duration", "1s", "--dir", attached_directory)
+    return finish_trace(network, trace_path, 10, "--resume", first["manifest"], "--duration", "1h")
 
 
 def replay_finished_trace(network: Reproduction) -> CaseResult:
     network.run_command("up", *UP_FLAGS)
     trace_path = write_trace(network.output_directory / "trace.csv", ODD_NONCES, EVEN_NONCES)
-    network.run_command("replay", trace_path, f"--keep-nonces={not network.has_trigger}")
-    report, checks = finish_trace(network, trace_path, 10)
+    first = network.run_command("replay", trace_path, f"--keep-nonces={not network.has_trigger}")
+    report, checks = finish_trace(network, trace_path, 10, "--resume", first["manifest"], "--duration", "1h")
     rejected_amounts = read_amounts(network.results_path, "rejected")
     return report | {"rejected_amounts": rejected_amounts}, checks | {"no paid row is reported as rejected": not rejected_amounts}
+
+
+def resume_killed_replay(network: Reproduction) -> CaseResult:
+    """Kills a replay and its resumes at random moments, every second time with all validators. Two resumes then run at once."""
+    arguments, generator, directory = network.arguments, random.Random(network.arguments.seed), network.output_directory
+    network.run_command("up", "--hosts", network.start_hosts(3), "--nodes", 4, "--accounts", 1000)
+    network.run_command("attach", directory / "network" / "operator.json", "--dir", directory / "attached")
+    # Many rows are equal, so that a merge shows as well as a second payment.
+    rows = [(str(generator.randrange(200)), str(generator.randrange(20)), str(generator.randint(1, 3))) for _ in range(arguments.rows)]
+    trace_path, manifest_path, ledger_path = directory / "trace.csv", directory / "manifest.json", directory / "ledger.csv"
+    trace_path.write_text("from,to,amount\n" + "".join(",".join(row) + "\n" for row in rows))
+    flags = ("--rate", arguments.rate, f"--ordered={arguments.seed % 2 == 1}", f"--from-sites={arguments.seed % 4 >= 2}")
+    for kill_index in range(arguments.kills * network.has_trigger):
+        replay = network.start_command("replay", trace_path, "--resume" if manifest_path.exists() else "--manifest", manifest_path, *flags)
+        time.sleep(generator.uniform(0, 10))
+        replay.kill()
+        replay.wait()
+        if kill_index % 2 == 1:
+            network.run_command("fault", "kill", "--all")
+            network.run_command("up")
+    # The first resume is paused until its lease has expired, so the second one runs beside it.
+    first = network.start_command("replay", trace_path, "--resume" if manifest_path.exists() else "--manifest", manifest_path, *flags, "--results", network.results_path)
+    time.sleep(generator.uniform(5, 7))
+    first.send_signal(signal.SIGSTOP)
+    second = network.start_command("replay", "--resume", manifest_path, "--dir", directory / "attached")
+    time.sleep(17)
+    first.send_signal(signal.SIGCONT)
+    summaries = [network.collect_output(first, "first"), network.collect_output(second, "second")]
+    network.run_command("ledger", "export", ledger_path, "--transfers")
+    with open(ledger_path, newline="") as file:
+        paid_rows = [(row["from"], row["to"], row["amount"]) for row in csv.DictReader(file) if row["status"] == "accepted"]
+    report = {"paid_rows": len(paid_rows), "resumes": [{key: summary.get(key) for key in ("accepted", "already_decided", "retries", "duration_ms", "error")} for summary in summaries]}
+    return report, {
+        "each row is paid once": collections.Counter(paid_rows) == collections.Counter(rows),
+        "both resumes succeed": first.returncode == second.returncode == 0,
+        "the results reconcile": network.get_exit_status("reconcile", "--results", network.results_path) == 0,
+    }
 
 
 def repeat_transfer_in_stall(network: Reproduction) -> CaseResult:
@@ -99,9 +139,10 @@ def repeat_transfer_in_stall(network: Reproduction) -> CaseResult:
 
 if __name__ == "__main__":
     run_case(__doc__, {
+        "killed-replay": resume_killed_replay,
         "prefix": replay_after_prefix,
         "sparse-trace": replay_sparse_trace,
         "stale-record": replay_after_stale_record,
         "finished-trace": replay_finished_trace,
         "repeat-in-stall": repeat_transfer_in_stall,
-    })
+    }, seed=1, rows=60_000, rate=2000, kills=6)
