@@ -56,9 +56,9 @@ The exit status is 1 if a transfer stays pending, an answer is wrong or --max-p9
 			if options.TracePath = arguments[0]; options.TracePath == "" {
 				return newUsageError("the trace's file name is empty")
 			}
-			if !flags.Changed("double-spend") {
-				options.DoubleSpend = 0
-			}
+		}
+		if (options.TracePath != "" || options.ResumePath != "") && !flags.Changed("double-spend") {
+			options.DoubleSpend = 0
 		}
 		if flags.Changed("start-at") {
 			options.StartAt = time.UnixMilli(startUnixMs)
