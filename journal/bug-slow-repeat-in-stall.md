@@ -7,7 +7,7 @@ Found by a model that tested payments.
 **Cause.** Three waits for the paused nodes ran in sequence: a probe (2 s), the Pool's wait [before it believes a stalled node](bug-answers-from-dropped-epoch.md) (3 s), and a second probe for the epoch (2 s).
 
 **Fix.** The Pool opens before the probe, and is replaced if the probe finds a later epoch. The second probe is omitted if the answering node is still at its probed height.
-The case `repeat-in-stall` of `scripts/faults/open_payments.py` takes 3.1 to 3.2 s. The Pool's 3 s stay, since they prevent a wrong answer.
+The case `repeat-in-stall` of `scripts/faults/payments.py` takes 3.1 to 3.2 s. The Pool's 3 s stay, since they prevent a wrong answer.
 
 **Cost.** The Pool connects twice in the first command after another directory's recovery.
 

@@ -5,28 +5,14 @@ The names are those of the README's [known issues](../README.md#known-issues).
 
 ```sh
 go build ./cmd/snownet
-scripts/faults/open_payments.py ./snownet records --case prefix
-scripts/faults/open_payments.py ./snownet control --case prefix --trigger 0
+scripts/faults/SCRIPT ./snownet records --case CASE
+scripts/faults/SCRIPT ./snownet control --case CASE --trigger 0
 ```
 
 While its bug exists, a case prints a report with a failed check and exits 1. A traceback without a report means that the setup failed.
 `--trigger 0` runs the control. The scripts need Linux, and `open_drains.py`, `open_history.py` and `open_latency.py` need the Python packages of [`promises.py`](../docs/fault-tests.md).
 
 Unless its section names another commit, each result is from one run at 1105a24, where every control passed once. "Earlier runs" counts the failures of the tester's own script, at an earlier commit.
-
-## Payments: [open_payments.py](../scripts/faults/open_payments.py)
-
-Three nodes. The sparse trace has one sender's nonces 1, 3, 5, 7 and 9, and after 1.5 s 0, 2, 4, 6 and 8. Each replay case ends with `replay --keep-nonces` of the whole trace.
-
-| Case | Known issue | Trigger | Result | Control | Earlier runs |
-| --- | --- | --- | --- | --- | --- |
-| `prefix` | keep-nonces-after-renumbering | A trace has nonces 0, 1, 3, 2 and 4. A file with its first three rows is replayed without the flag | One row is paid twice and one never. Exit 0 | `--duration` selects those rows | 3 of 3 |
-| `stale-record` | keep-nonces-after-renumbering | A `--keep-nonces` run of the sparse trace fails on its `--results` path, but has written `kept.nonces`. An attached directory replays the first second without the flag | One row is paid twice and one never. Exit 0 | No failed run. The last replay is then refused | 3 of 3 |
-| `finished-trace` | keep-nonces-after-renumbering | The whole sparse trace is replayed without the flag | 6 of 10 paid rows are reported as `rejected` | The flag in both runs | 3 of 3, with other steps |
-| `sparse-trace` | keep-nonces-refuses-sparse-trace | The first second of the sparse trace is replayed without the flag | Exit 1, with five rows unpaid | The flag in both runs | None |
-
-The tester reached the result of `finished-trace` by finishing a partial replay with `--keep-nonces` and repeating that command. The first of those is now refused, as in `sparse-trace`.
-A variant of `sparse-trace` whose row with nonce 9 lacks funds used to leave a payable row unpaid with exit 0 (3 of 3). It now exits 1 and pays nothing more.
 
 ## Drains: [open_drains.py](../scripts/faults/open_drains.py)
 

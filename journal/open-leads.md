@@ -5,6 +5,4 @@ Models that tested the system saw these once, or found them by reading. None has
 - `computeMemoryLimit` allows a fixed 16 MiB for goroutine stacks. [160 concurrent batches of repeats](bug-lookup-waiters-poll-for-evictions.md) take four to six times the CPU time of 80, probably in garbage collection. It also slows [a burst of connections](bug-unsent-request-bodies.md). Counting the stacks is untried.
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: peers can query a starting node before its [check for foreign history](bug-foreign-history-served.md) has run, and may cache the foreign blocks.
-- By reading: `reconcile` [reports false differences](bug-reconcile-after-killed-replay.md) after a killed replay of release 2, whose results have no row count.
-- Seen without a test: after a killed replay, and while one agent was paused for 5 s, `transfer` chose nonce 2^32, which keeps generated loads off that account. It did not without the pause. That nonce is [documented](../docs/replay.md#sharing-a-network) only during a load. Probably the resumed agent still reports the killed replay's lease, which expires after 15 s.
 - By reading: a block read whose client has left [keeps retrying](bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
