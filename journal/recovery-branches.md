@@ -1,6 +1,6 @@
 # `recover` keeps only a proven branch
 
-**Problem.** `recover` continued the disk with the latest epoch, and then the greatest height, unless it saw a conflict. Three files of 447 lines looked for one:
+**Problem.** `recover` continued the disk with the latest epoch, and then the greatest height, unless it saw a conflict. Three files with 447 lines in all looked for one:
 used nonces that were unused later, a roster that could not follow, and block times. Each test inferred one chain from the absence of a conflict.
 
 - An abandoned chain with the same nonces and roster passed, and so did an abandoned epoch that was pruned and had run last. Both dropped accepted transfers.
@@ -18,6 +18,9 @@ used nonces that were unused later, a roster that could not follow, and block ti
 **The decision** is one pure function, `selectBranch`. Its input is every head, and for each head the others that its disks prove or refute. Proofs are transitive, so a drained
 archive can link two pruned disks. The highest head's disk is asked first, and the others only if it leaves a head unproven. With 2,000 disks and 300 different heads that all give proofs,
 the function takes 83 ms (`BenchmarkSelectBranch`). A table of 26 cases and 5,000 seeded random trees check it.
+
+**Cost.** Eight nodes on four shared cores took 3,000 transfers/s. Four disks were wiped, and a fifth node lay below the other validators' pruned history. In three alternating runs,
+`recover` took 5.2, 5.4 and 5.1 s before, and 5.0, 5.2 and 5.0 s after. No transfer stayed pending. With the archive node among the wiped ones it took 5.3 s, also without `--keep`.
 
 **Wrong guesses.**
 
