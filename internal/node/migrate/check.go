@@ -36,7 +36,7 @@ func (d Directory) Check(ctx context.Context) error {
 	if err != nil && !storage.IsDamage(err) {
 		return err
 	}
-	return cmp.Or(replay.err, checkPartsArePresent(observed, max(replay.acceptedHeight, state.Height), d.Genesis.Parameters))
+	return cmp.Or(replay.err, checkPartsArePresent(observed, max(replay.acceptedHeight, state.Height), replay.hasFirstBlock, d.Genesis.Parameters))
 }
 
 // loadNewestState returns the state of the newest snapshot that decodes, or else that of the genesis.
@@ -56,12 +56,14 @@ type logReplay struct {
 	// results holds the undecided blocks, by ID.
 	results        map[chain.Hash]*execution.Result
 	acceptedHeight uint64
+	hasFirstBlock  bool
 	err            error
 }
 
 func (r *logReplay) applyRecord(record chain.Record) error {
 	switch block := record.Block; record.Kind {
 	case chain.BlockRecord:
+		r.hasFirstBlock = r.hasFirstBlock || block.Height == 1
 		if block.Height == 1 && block.Parent != r.genesisHash {
 			return fmt.Errorf("the log belongs to another network (genesis %.16s): move the directory away", block.Parent)
 		} else if highest := r.state.GetHighestRules(); block.Rules > highest {
@@ -84,12 +86,12 @@ func (r *logReplay) applyRecord(record chain.Record) error {
 }
 
 // checkPartsArePresent fails if a subdirectory is empty, although a node that has accepted acceptedHeight has files there.
-func checkPartsArePresent(observed label.Observation, acceptedHeight uint64, parameters chain.Parameters) error {
+func checkPartsArePresent(observed label.Observation, acceptedHeight uint64, isLogWhole bool, parameters chain.Parameters) error {
 	expectsFiles := map[string]bool{
 		storage.LogDirectoryName: true,
 		// A crash may precede the first write of the history, and that of the first snapshot.
 		storage.HistoryDirectoryName:  acceptedHeight > parameters.Depth,
-		storage.SnapshotDirectoryName: acceptedHeight >= 2*parameters.SnapshotInterval,
+		storage.SnapshotDirectoryName: acceptedHeight >= 2*parameters.SnapshotInterval || acceptedHeight > 0 && !isLogWhole,
 	}
 	for _, part := range observed[1:] {
 		if !part.HasFiles && part.Label == nil && expectsFiles[filepath.Base(part.Path)] {

@@ -257,3 +257,9 @@ func TestRuleVersionThatAnUndecidedBlockActivatesIsRefusedWithoutAWrite(t *testi
 	_, err = Directory{files, storetest.TestDirectory, "n0", genesis, accounts}.Run(t.Context(), markDirectory)
 	require.ErrorAs(t, err, new(*execution.UnknownRulesError))
 }
+
+func TestPrunedLogProvesThatASnapshotExisted(t *testing.T) {
+	observed, parameters := label.Observation{{}, {Path: storage.SnapshotDirectoryName}}, chain.DefaultParameters()
+	require.NoError(t, checkPartsArePresent(observed, parameters.SnapshotInterval+1, true, parameters))
+	require.ErrorAs(t, checkPartsArePresent(observed, parameters.SnapshotInterval+1, false, parameters), new(*label.UnavailableError))
+}
