@@ -38,10 +38,11 @@ linters:
         operator:
           list-mode: lax
           files: ["**/internal/operator/**", "!$test"]
-          deny: [{pkg: rowena.example/snownet/internal, desc: "operator imports only the layers after it, and from node only nodeconfig and p2p"}]
+          deny: [{pkg: rowena.example/snownet/internal, desc: "operator imports only the layers after it, and from node only nodeconfig, lineage and p2p"}]
           allow:
             - rowena.example/snownet/internal/operator
             - rowena.example/snownet/internal/node/nodeconfig
+            - rowena.example/snownet/internal/node/lineage
             - rowena.example/snownet/internal/node/p2p
             - rowena.example/snownet/internal/storage
             - rowena.example/snownet/internal/protocol

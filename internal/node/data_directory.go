@@ -9,10 +9,10 @@ import (
 	"syscall"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/label"
-	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // GetInstance returns the instance of the data directory. It is zero until the store is open.

@@ -10,12 +10,12 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/history"
-	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // publication is what clients may hear of after one engine step.

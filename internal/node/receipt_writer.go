@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storedstate"
 )
 
 const (

@@ -17,11 +17,11 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
-	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storedstate"
 )
 
 // session is the node's life under one validator key.

@@ -17,12 +17,12 @@ import (
 	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storedstate"
 	"rowena.example/snownet/internal/storage/wal"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
-	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/node/lineage"
 )
 
 // methodEpochs is optional: a peer may lack it.

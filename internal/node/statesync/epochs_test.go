@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/platform/interval"
-	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // recoveryHeight is the first height of epoch 1.

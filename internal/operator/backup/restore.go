@@ -116,7 +116,6 @@ func listMemberNames(genesis *chain.Genesis, state *execution.State) (names []st
 	return names
 }
 
-
 // readMissingFiles returns the contents of the backup's Files that directory lacks, by path. It fails if one differs.
 func (c *contents) readMissingFiles(ctx context.Context, directory string) (map[string][]byte, error) {
 	missing := map[string][]byte{}

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/storage/lineage"
 )
 
 func TestRepairedMachineLeavesItsNodesToASilentSpare(t *testing.T) {

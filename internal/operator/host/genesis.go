@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // ErrOtherNetwork is the cause of the error of NewOtherNetworkError.

@@ -11,11 +11,11 @@ import (
 	"slices"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/history"
-	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // Preconditions are what an unforced command has based an action on. The host checks them under the

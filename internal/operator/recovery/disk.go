@@ -7,12 +7,12 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
-	"rowena.example/snownet/internal/node/storedstate"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/storage"
-	"rowena.example/snownet/internal/storage/lineage"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storedstate"
 )
 
 // Lock is a durable lock above a disk's accepted height.

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storedstate"
 )
 
 // heardSequencesTask returns the highest vote sequence that a node has heard from each key, in the epoch of the request's Head.

@@ -23,8 +23,8 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/protocol/snow"
-	"rowena.example/snownet/internal/storage/lineage"
 )
 
 // maxSurvivorLag bounds the blocks that a Plan carries, at 92 MB if all are full. A node that is

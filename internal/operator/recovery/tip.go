@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/storedstate"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/storage/storedstate"
 )
 
 // LockedBlock is an undecided block with the ballot of the highest surviving lock on it.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/storage/lineage"
+	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/storage/store"
 )
 
