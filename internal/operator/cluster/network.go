@@ -44,7 +44,7 @@ const (
 
 	accountSeedFileName = "account-seed"
 	// leaseEntryPattern matches the files in LeaseDirectoryName: those named after a lease's ID, the position, and its earlier formats.
-	leaseEntryPattern    = `[A-Z2-7]{26,}\.[a-z.]+|(position|height)\.json|[0-9]{1,3}\.(json|lock)`
+	leaseEntryPattern    = `[A-Z2-7]{26,}\.[a-z.]+|(position|height)\.json|[0-9]{1,3}\.(json|lock)|kept\.nonces`
 	manifestEntryPattern = `[0-9T.]+Z-[0-9]+\.json`
 
 	stateLockTimeout = 30 * time.Second

@@ -1,0 +1,45 @@
+# References, manifests and closed nonces
+
+## Problem
+
+Equal payments had one ID, so the commands inferred whose payment a transfer was: from randomized signatures, a file of kept nonces, a simulated renumbering, and the order of resends.
+Each inference had a counterexample. Two clients' payments merged, a canceled payment was resent, and `--keep-nonces` paid one row twice and another never, with exit status 0. No command could finish a killed replay.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| An ended command's pending transfers | Wait, then close their nonces with the amount 0 | Resending pays canceled ones. Ignoring them leaves gaps |
+| Which nonces to close | Those of the accounts whose nonces the command chooses | All: one `transfer` would cancel every sender's rows. A resume chooses none, so leases need no run ID |
+| When to close | After the chain has advanced for 2 s without deciding one | A fixed delay: in a stall, the closing transfers would race payments that the nodes still hold |
+| References of a trace | One random number for each replay, and none for kept nonces | One for each row: equal rows would no longer be retries. One for kept nonces: their IDs would differ from those that the user's own client gets |
+| References of generated load | None | They cost 8 bytes a transfer, and nobody depends on those payments |
+| `transfer --nonce` without `--reference` | A retry of an equal transfer with any reference | An exact comparison answers `rejected` for a paid transfer, which invites a second payment |
+| A resumed row that lost its nonce | Reported, with exit status 1 | A new nonce: two resumes would both pay it |
+| The proof for `--keep-nonces` | Renumbered replays draw references from a range of their own, and the senders' history is searched for it | Only for accounts that never sent: that refuses every repetition. A local record: other directories lack it |
+| Customers in other directories | A growing set on the agents that keep the leases | The genesis or the settings: imports add customers later. A quorum of agents: no load could start during a fault |
+
+References have 15 digits, so that a spreadsheet keeps them. The manifest has a checksum, since one changed nonce would pay rows again.
+
+## Measurements
+
+Single runs on three cores of a 32-core AMD EPYC virtual machine with a load average of 10 to 25. The costs are from three validators and 1,000,000 accounts.
+
+| Case | Result |
+| --- | --- |
+| `scripts/faults/payments.py --seed 1` to `4`: 60,000 rows, six kills, two resumes at once, with and without `--ordered` and `--from-sites` | 60,000 payments in each run. The second resume met 12,765 to 29,624 rows that the first had decided meanwhile |
+| The first `transfer` after a killed load with 15,633 listed nonces | 2.5 s. The next took 0.2 s, and the next load 1.6 s |
+| The manifest of a trace with 999,900 accounts | 13 MB. Checking that trace, writing the manifest and sending ten rows took 1.8 s |
+
+## Wrong guesses
+
+- That a resume needs the first run's `--duration`. No nonce depends on a later row, so a longer one is safe, and finishes a replay that was cut short.
+- That closing a kept nonce is visible enough. The repeated replay expected `used_nonce` for that row and exited 0. It now counts the row as lost.
+- That the tests of `replay.Run` covered `--resume`. The command's default of `--double-spend` contradicted every manifest, which only real processes showed.
+
+## What stays
+
+Leases, spare blocks and the search for interference protect a generated load's predictions, not the identity of payments. The nonce floor protects clients with nonce ranges of their own.
+The refunds of `check` are new payments that are computed from outcomes, and a trace may use those accounts by index.
+
+A directory cannot see another directory's pending transfers. So `--keep-nonces` can still pay a row whose renumbered twin, from another directory, is pending at a cut-off node and is accepted later.
