@@ -49,11 +49,11 @@ func TestNodeFlagsOverrideConfigFile(t *testing.T) {
 
 func TestNodeNamesInvalidConfiguration(t *testing.T) {
 	for expected, arguments := range map[string][]string{
-		"data_directory is required": nil,
-		`unknown field "arhcive"`:    {"--config", writeNodeConfig(t, `, "arhcive": true`)},
-		"must be a loopback address": {"--config", writeNodeConfig(t, ""), "--pprof-address", "0.0.0.0:6060"},
-		"advertise_host is required": {"--config", writeNodeConfig(t, ""), "--peer-address", ":9700"},
-		"retention_bytes 5":          {"--config", writeNodeConfig(t, ""), "--retention-bytes", "5"},
+		"data_directory is required":           nil,
+		`unknown object member name "arhcive"`: {"--config", writeNodeConfig(t, `, "arhcive": true`)},
+		"must be a loopback address":           {"--config", writeNodeConfig(t, ""), "--pprof-address", "0.0.0.0:6060"},
+		"advertise_host is required":           {"--config", writeNodeConfig(t, ""), "--peer-address", ":9700"},
+		"retention_bytes 5":                    {"--config", writeNodeConfig(t, ""), "--retention-bytes", "5"},
 	} {
 		var stdout, stderr bytes.Buffer
 		status := Execute(t.Context(), append([]string{"node"}, arguments...), nil, &stdout, &stderr)

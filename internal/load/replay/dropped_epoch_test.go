@@ -26,7 +26,10 @@ func TestGeneratorOnAnAgentIgnoresADroppedEpoch(t *testing.T) {
 	options := Options{TracePath: writeTrace(t, "from,to,amount,nonce\n1,2,7,0\n"), KeepNonces: true, FromSites: true}
 	network.runLoad(t.Context(), options)
 	network.setStalled(true)
-	network.nodes[0].server.PublishState(api.State{AcceptedHeight: network.nodes[0].GetStatus().AcceptedHeight, Health: client.HealthStalled, ServesReads: true})
+	network.mutex.Lock()
+	stalled := api.State{AcceptedHeight: network.height, BlockID: network.headID, Health: client.HealthStalled, ServesReads: true}
+	network.mutex.Unlock()
+	network.nodes[0].server.PublishState(stalled)
 	options.DrainTimeout = time.Second
 	summary, err := Run(t.Context(), recoveredNetwork{network}, options)
 	require.NoError(t, err)

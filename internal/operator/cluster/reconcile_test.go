@@ -99,7 +99,8 @@ func TestStatusSaysWhatToDoAboutASilentHost(t *testing.T) {
 	report := buildReport(statuses)
 	report.addDiagnosis(inventory.Inventory{Nodes: statuses})
 	require.Len(t, report.Findings, 1)
-	require.Regexp(t, "a.example:7400.*snownet host remove", report.Findings[0])
+	require.Regexp(t, "a.example:7400.*snownet up --hosts", report.Findings[0])
+	require.NotRegexp(t, "remove|recover", report.Findings[0]+report.Advice)
 }
 
 func TestOperatorFileOfAnEarlierNetworkIsRefused(t *testing.T) {

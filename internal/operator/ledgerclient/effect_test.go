@@ -111,7 +111,7 @@ func (e *effectServer) serveStream(writer http.ResponseWriter, request *http.Req
 	writeEvent := func(event client.StreamEvent) error {
 		return errors.Join(json.NewEncoder(writer).Encode(event), controller.Flush())
 	}
-	err := errors.Join(controller.EnableFullDuplex(), writeEvent(client.StreamEvent{Health: client.HealthServing, Node: e.node.Name}))
+	err := errors.Join(controller.EnableFullDuplex(), writeEvent(client.StreamEvent{GenesisHash: e.node.GetStatus().GenesisHash, Health: client.HealthServing, Node: e.node.Name}))
 	for index := uint64(0); err == nil && lines.Scan(); {
 		if len(lines.Bytes()) == 0 {
 			continue

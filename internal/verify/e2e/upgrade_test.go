@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -134,7 +135,9 @@ func TestHandStartedNodesMigrateTheirOwnData(t *testing.T) {
 	for _, row := range slices.DeleteFunc(rows, func(row []string) bool { return row[statusColumn] == client.StatusPending }) {
 		var result client.Result
 		n.waitUntil(func() (err error) {
-			result, err = client.New("http://"+config.APIAddress).GetTransfer(n.ctx, row[idColumn])
+			if result, err = client.New("http://"+config.APIAddress).GetTransfer(n.ctx, row[idColumn]); result.Unconfirmed {
+				return errors.New("the node is still stalled")
+			}
 			return err
 		})
 		require.Equal(t, []string{row[statusColumn], row[heightColumn]}, []string{result.Status, fmt.Sprint(result.Height)})
