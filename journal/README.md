@@ -18,7 +18,14 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, th
 | | [transfer-path](transfer-path.md) | Collectors, the relay tree and transfer IDs |
 | | [failover](failover.md) | What happens in the second after a fifth of the validators stop |
 | | [racing-proposers](racing-proposers.md) | Rival blocks at every height |
-| Validator | [ledger](ledger.md) | Unordered nonces and their caps |
+| Lost data | [chain-format](chain-format.md), [version-floor](version-floor.md) | One change of the chain's format; one migration instead of mixed releases |
+| | [recovery-branches](recovery-branches.md), [epoch-numbers](epoch-numbers.md) | Which chain a recovery continues |
+| | [labeled-directories](labeled-directories.md), [archive-set](archive-set.md) | Which disk is which, and who keeps old blocks |
+| | [client-positions](client-positions.md), [payment-identity](payment-identity.md) | How a client learns of a lost answer; references and resumable replays |
+| | [backup](backup.md) | What a backup holds, and how new nodes get it |
+| | [input-without-effect](input-without-effect.md), [verdicts-without-evidence](verdicts-without-evidence.md) | Refusing ignored input; exit status 3 |
+| Validator | [injected-environment](injected-environment.md) | Real nodes in virtual time; the storage packages |
+| | [ledger](ledger.md) | Unordered nonces and their caps |
 | | [nonce-window](nonce-window.md) | Guaranteed and borrowed gaps, in place of expiry |
 | | [rule-versions](rule-versions.md) | Results in the header, speculative execution, snapshot commitments and activation |
 | | [stored-outcomes](stored-outcomes.md) | Proving and correcting the results that release 1 stored |
