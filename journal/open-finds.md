@@ -64,7 +64,6 @@ The next two cases have four nodes. Each and its control ran once, at db7eb72.
 
 | Case | Known issue | Trigger | Result | Control |
 | --- | --- | --- | --- | --- |
-| `abandoned-history` | foreign-history-below-gap | The network is backed up, runs at least 30 more blocks, and is restored. At least 200 blocks later, n0 gets its `history/` of the abandoned run | 30 s after `up`, n0 serves an abandoned block, and the others the kept one | n0 keeps its history |
 | `foreign-history` | foreign-history-counted-as-dropped | Above height 220, the network stops and n3 gets another network's `history/` of about 3,000 blocks. `recover --force` runs | `audit` fails P1 for 2,839 dropped blocks | n3 keeps its history |
 
 ## Releases: [open_releases.py](../scripts/faults/open_releases.py)

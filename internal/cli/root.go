@@ -44,6 +44,7 @@ var commandGroups = []struct {
 		newAddCommand,
 		newDrainCommand,
 		newDiscardCommand,
+		newAdoptHistoryCommand,
 		newRestartCommand,
 		newFaultCommand,
 		newChurnCommand,

@@ -19,14 +19,6 @@ import (
 // members together make about as many.
 const spanRecordInterval = 300 * time.Millisecond
 
-// GetAccumulator returns the ancestry of the node's accepted head, or nil until it has loaded its state.
-func (n *Node) GetAccumulator() *ancestry.Accumulator {
-	if n.currentSession.Load() == nil {
-		return nil
-	}
-	return n.storage.History.GetAccumulator()
-}
-
 // CheckAncestry says whether the node's accepted chain has the block blockID at height. It may ask peers, and
 // returns an error exactly if the Verdict is ancestry.Unknown.
 func (n *Node) CheckAncestry(ctx context.Context, height uint64, blockID chain.Hash) (ancestry.Verdict, error) {
@@ -81,9 +73,9 @@ func (d *driver) recordBaseSpans(ctx context.Context) error {
 	return nil
 }
 
-// addWithheldStatus reports the stored blocks below the node's head that it cannot prove.
-func (n *Node) addWithheldStatus(status *client.Status) {
-	withheld := interval.Intersect(n.storage.History.ListWithheldRanges(), []interval.Range{{First: 1, Last: status.AcceptedHeight}})
+// addWithheldStatus reports the stored blocks up to headHeight that the node cannot prove.
+func (n *Node) addWithheldStatus(status *client.Status, headHeight uint64) {
+	withheld := interval.Intersect(n.storage.History.ListWithheldRanges(), []interval.Range{{First: 1, Last: headHeight}})
 	if status.WithheldRanges = convertRanges(withheld); len(withheld) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the node withholds its blocks at heights %d to %d (such ranges in all: %d), because nothing proves them to be on its chain; "+
 			"start the archive nodes, and see docs/state-sync.md#ancestry", withheld[0].First, withheld[0].Last, len(withheld)))

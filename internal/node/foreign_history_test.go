@@ -9,8 +9,10 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storetest"
 )
 
 // restartWithForeignHistory replaces the only node's history by segments of its own blocks, of which the one
@@ -62,4 +64,35 @@ func TestHistoryOfAnotherNetworkIsQuarantinedBeforeServing(t *testing.T) {
 func TestArchiveKeepsTheOnlyCopyOfBlocksBelowAnAbandonedFork(t *testing.T) {
 	archive := restartWithForeignHistory(t, 5, 5, func(header *chain.Header) { header.Position++ })
 	archive.waitForStatus("it holds blocks 1 to 4", func(client.Status) bool { return archive.node.storage.History.GetNewestRange().First == 1 })
+}
+
+func TestUpgradedChainRecordsItsSpansAndAdoptsTheBlocksBelowALostOne(t *testing.T) {
+	network := newTestNetwork(t, 2)
+	c, archive, pruned := buildVersion1Chain(network, 5), network.nodes[0], network.nodes[1]
+	archive.config.Archive, pruned.config.DisableBackfill = true, true
+	c.storeChain(archive, 10)
+	c.storeChain(pruned, 24)
+	require.NoError(t, store.Use(archive.config.DataDirectory, store.Options{Archive: true}, func(opened *store.Store) error {
+		return opened.History.BackfillFrom(c.blocks[7].ID, storetest.ReverseBlocks(c.blocks[1:8]))
+	}))
+	network.startNodes(archive, pruned)
+	waitForProof := func(height uint64) {
+		pruned.waitForStatus("it proves an old block", func(client.Status) bool {
+			verdict, _ := pruned.node.CheckAncestry(t.Context(), height, c.blocks[height].ID)
+			return verdict == ancestry.Ancestor && !pruned.node.storage.History.GetAccumulator().GetSpan(height).Hash.IsZero()
+		})
+	}
+	waitForProof(13)
+	withheld := client.HeightRange{First: 1, Last: 7}
+	require.Equal(t, []client.HeightRange{withheld}, archive.node.GetStatus().WithheldRanges)
+	_, _, err := pruned.node.ReadHeader(3)
+	require.Error(t, err)
+
+	request := client.ArchiveChange{Kind: client.AdoptHistory, Heights: withheld}
+	request.Token = archive.node.credential.ComputeArchiveToken(network.genesis.Hash, request.FormatSignedText())
+	archive.waitForStatus("it withholds nothing", func(status client.Status) bool {
+		_, _ = archive.api.ChangeArchives(t.Context(), request) // The next call repeats it.
+		return len(status.WithheldRanges) == 0
+	})
+	waitForProof(3)
 }

@@ -102,9 +102,9 @@ func (s *session) addSessionStatus(status *client.Status) {
 	status.Instance = n.GetInstance().String()
 	status.ValidatorID = s.self.ID.String()
 	var synced []interval.Range
-	if n.storage.History.GetAccumulator() != nil {
+	if accumulator := n.storage.History.GetAccumulator(); accumulator != nil {
 		synced = n.storage.History.ListSyncedRanges()
-		n.addWithheldStatus(status)
+		n.addWithheldStatus(status, accumulator.GetHead().Height)
 	}
 	status.HistoryRanges = convertRanges(synced)
 	s.addArchiveStatus(status)

@@ -53,6 +53,10 @@ func (c *idCache) addList(key idCacheKey, ids ancestry.IDList) {
 // that the node lacks from peers. It returns an error exactly if the Verdict is ancestry.Unknown.
 func (c *Client) CheckAncestry(ctx context.Context, height uint64, blockID chain.Hash) (ancestry.Verdict, error) {
 	id, err := c.findAncestorID(ctx, height)
+	// The list of a base span is one node's word, so it refutes a block only if a header has the listed ID.
+	if accumulator := c.history.GetAccumulator(); err == nil && id != blockID && accumulator != nil && height < accumulator.GetBase().Height && !c.history.HoldsHeight(height) {
+		_, err = c.fetchHeadersBelow(ctx, c.getLookupPeers(), height, height, id)
+	}
 	if err != nil {
 		return ancestry.Unknown, err
 	}
@@ -135,17 +139,22 @@ func (s idSearch) followParentLinks(ctx context.Context, span ancestry.Span, hei
 			return err
 		}
 	}
-	headers, err := askInTurn(ctx, s.Client, s.peers, 0, func(peer chain.ValidatorID) ([]linkedHeader, error) {
-		headers, err := s.fetchHeaders(ctx, peer, height, anchorHeight)
+	headers, err := s.fetchHeadersBelow(ctx, s.peers, height, anchorHeight, anchorID)
+	for index := 0; err == nil && index < len(headers) && headers[index].Height <= span.Last; index++ {
+		ids[headers[index].Height-span.First] = headers[index].id
+	}
+	return err
+}
+
+// fetchHeadersBelow returns the headers from height up to the block anchorID at anchorHeight.
+func (c *Client) fetchHeadersBelow(ctx context.Context, peers []chain.ValidatorID, height, anchorHeight uint64, anchorID chain.Hash) ([]linkedHeader, error) {
+	return askInTurn(ctx, c, peers, 0, func(peer chain.ValidatorID) ([]linkedHeader, error) {
+		headers, err := c.fetchHeaders(ctx, peer, height, anchorHeight)
 		if err == nil && headers[len(headers)-1].id != anchorID {
 			return nil, fmt.Errorf("it is on another chain: it has block %s at height %d, expected %s", headers[len(headers)-1].id, anchorHeight, anchorID)
 		}
 		return headers, err
 	})
-	for index := 0; err == nil && index < len(headers) && headers[index].Height <= span.Last; index++ {
-		ids[headers[index].Height-span.First] = headers[index].id
-	}
-	return err
 }
 
 // fetchIDList asks one of peers after another. A peer that merely lacks the list does not count as failed.

@@ -22,15 +22,19 @@ func (i Inventory) CanDiscard(heights Heights) error {
 		return fmt.Errorf("%w: %s are above the accepted height %d", ErrNotAccepted, future, set.Height)
 	}
 	heights = heights.Subtract(set.Discarded)
+	var withheldErr error
 	for _, status := range i.Filter(func(status NodeStatus) bool { return status.Detail != nil && status.Health != client.HealthDiverged }) {
 		if held := heights.Subtract(heights.Subtract(status.ListHeldHeights().Subtract(status.Detail.UncheckedRanges))); len(held) > 0 {
 			return fmt.Errorf("%w: %s holds heights %s", ErrNotLost, status.Name, held)
+		}
+		if withheld := heights.Subtract(heights.Subtract(status.Detail.WithheldRanges)); len(withheld) > 0 {
+			withheldErr = fmt.Errorf("%w: %s stores heights %s without a proof; see 'snownet adopt-history --help'", ErrMayBeHeld, status.Name, withheld)
 		}
 	}
 	if holders := i.ListPossibleHolders(); len(heights) > 0 && len(holders) > 0 {
 		return fmt.Errorf("%w: %s may hold heights %s", ErrMayBeHeld, FormatNames(holders), heights)
 	}
-	return nil
+	return withheldErr
 }
 
 // ListPossibleHolders names the nodes and hosts whose blocks are unknown.
