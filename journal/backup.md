@@ -55,3 +55,13 @@ The first backup takes 21 s of CPU, probably mostly for the JSON in which an age
 
 - `init` has already written an account seed when a restore onto hosts begins, and the seed's writer refuses to replace one.
 - The record of an unfinished restore was first to stay for good, so that the command could be repeated. A `restore` weeks later would then have reported success and changed nothing.
+- The head was first the highest block of any node that served and whose agent answered. With one node cut off and the other three agents stopped, a backup
+  succeeded at height 2 after answers at heights 3 to 5, since a node takes seconds to notice that it is alone. The head must now pass the accepted and undecided blocks of a quorum.
+  Nodes without an agent are asked directly, so one agent is still enough. On an idle network that costs about a second.
+- Only `up` refused an unfinished restore. After `recover` or `fault start` the restore refused the nodes because they had run, and after `fault wipe` it installed a roster of lost keys.
+  Every command that changes nodes now makes the check.
+
+## Kills
+
+Two concurrent backups were killed at random moments, 60 times each, beside 1,000 transfers/s. 14 restores of the result, half of them onto hosts, were killed up to three times each.
+Each finished when repeated, and passed the audit of all 15,000 answers.

@@ -70,7 +70,7 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 				return err
 			}
 			if report.Plan != nil && len(options.Destroyed) > 0 {
-				app.reportProgress("'snownet host remove' makes the network forget the destroyed hosts")
+				app.reportProgress("'snownet host remove' makes the network forget a destroyed host that was not reinstalled")
 			}
 			return app.printResult(report, formatRecoveryResult(report))
 		})

@@ -86,7 +86,7 @@ func (s *saver) saveChain(ctx context.Context) (err error) {
 	if _, s.state, err = s.network.FetchCommittedState(ctx); err != nil {
 		return err
 	}
-	if s.sources, s.Head, err = findSources(ctx, s.network); err != nil {
+	if s.sources, s.Head, err = findSources(ctx, s.network, s.genesis.Hash); err != nil {
 		return err
 	}
 	s.network.ReportProgress("saving the chain up to height %d", s.Head.Height)

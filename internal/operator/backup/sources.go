@@ -1,14 +1,13 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sort"
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
@@ -67,26 +66,18 @@ type sources struct {
 	failures map[string]error
 }
 
-// findSources also returns the highest block that a serving node has accepted.
-func findSources(ctx context.Context, network *cluster.Network) (_ *sources, head ancestry.Head, err error) {
-	current, err := network.GetInventory(ctx)
+// isReadable reports whether a node answers, and its agent can read its disk.
+func isReadable(status inventory.NodeStatus) bool {
+	return status.Detail != nil && !status.Unmanaged && !status.HostUnreachable
+}
+
+// findSources also returns the result of waitForHead.
+func findSources(ctx context.Context, network *cluster.Network, genesisHash chain.Hash) (*sources, ancestry.Head, error) {
+	current, head, err := waitForHead(ctx, network, genesisHash)
 	if err != nil {
 		return nil, head, err
 	}
-	nodes := current.Filter(func(status inventory.NodeStatus) bool {
-		return status.Detail != nil && !status.Unmanaged && !status.HostUnreachable
-	})
-	serving := slices.DeleteFunc(slices.Clone(nodes), func(status inventory.NodeStatus) bool {
-		return inventory.GetRecency(status.Health) != inventory.RecencyCurrent
-	})
-	if len(serving) == 0 {
-		return nil, head, errors.New("no node follows a quorum, so the head of the chain is unknown: run 'snownet up' first, or see 'snownet status'")
-	}
-	highest := slices.MaxFunc(serving, func(a, b inventory.NodeStatus) int { return cmp.Compare(a.AcceptedHeight, b.AcceptedHeight) }).Detail
-	head = ancestry.Head{Height: highest.AcceptedHeight, Epoch: *cmp.Or(highest.Epoch, new(uint32))}
-	if err := head.BlockID.UnmarshalText([]byte(highest.AcceptedBlockID)); err != nil {
-		return nil, head, err
-	}
+	nodes := current.Filter(isReadable)
 	sort.SliceStable(nodes, func(i, j int) bool { return nodes[i].Detail.Archive && !nodes[j].Detail.Archive })
 	return &sources{network, nodes, map[string]error{}}, head, nil
 }

@@ -34,6 +34,9 @@ func (n *Network) getReservations() reservation.File {
 // endCommand releases all its reservations. If ctx belongs to another command, the new one has its
 // own reservations, and is refused once the other is canceled.
 func (n *Network) beginCommand(ctx context.Context) (_ context.Context, endCommand func(), err error) {
+	if err := n.checkChainIsInstalled(); err != nil {
+		return ctx, nil, err
+	}
 	n.withdrawOrphanedAnnouncements(ctx)
 	return n.registerCommand(ctx, func(table *reservation.Table, _ *reservation.Command) error {
 		if down := table.FindCommand(func(other *reservation.Command) bool { return other.StopsNetwork }); down != nil {

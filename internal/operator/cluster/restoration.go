@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,6 +49,8 @@ type Restoration struct {
 
 var errDirectoryHoldsNetwork = errors.New("--dir already holds a network: pass another one, or run 'snownet down --delete' first")
 
+var errChainNotInstalled = errors.New("the nodes lack their chain, because 'snownet restore' has not finished: run it again, or run 'snownet down --delete'")
+
 // adoptSettings gives a new network's settings what origin fixes.
 func (o *Origin) adoptSettings(target *settings) {
 	target.ClientAccounts = o.ClientAccounts
@@ -89,11 +92,20 @@ func (n *Network) continueRestoration(origin *Origin) error {
 	case origin == nil && restoration.IsInstalled:
 		return n.EndRestoration()
 	case origin == nil:
-		return errors.New("the nodes lack their chain, because 'snownet restore' has not finished: run it again, or run 'snownet down --delete'")
+		return errChainNotInstalled
 	case origin.Backup != restoration.Backup:
 		return fmt.Errorf("--dir holds an unfinished restore of another backup, %s: repeat that command, or run 'snownet down --delete'", restoration.Backup)
 	}
 	return nil
+}
+
+// checkChainIsInstalled fails until a restore has installed its chain, which it cannot do once a node has run or has another key.
+func (n *Network) checkChainIsInstalled() error {
+	restoration, err := statefile.ReadJSON[Restoration](n.getRestorationPath())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && restoration.IsInstalled {
+		return nil
+	}
+	return cmp.Or(err, errChainNotInstalled)
 }
 
 // RecordChainInstalled lets the nodes of restoration start.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -32,4 +33,26 @@ func Probe(ctx context.Context, api *client.Client, name string, genesisHash cha
 		return client.Status{}, fmt.Errorf("%w: node %q of network %.16s answers in place of %s", ErrOtherNode, status.Name, status.GenesisHash, name)
 	}
 	return status, err
+}
+
+// DirectProbeTimeout bounds ProbeNodes.
+const DirectProbeTimeout = 2 * time.Second
+
+// ProbeNodes asks each node for which isProbed holds directly, and stores its answer.
+func ProbeNodes(ctx context.Context, nodes []NodeStatus, genesisHash chain.Hash, isProbed func(NodeStatus) bool) {
+	ctx, cancel := context.WithTimeout(ctx, DirectProbeTimeout)
+	defer cancel()
+	httpClient := NewHTTPClient(1)
+	defer httpClient.CloseIdleConnections()
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for index := range nodes {
+		if node := &nodes[index]; isProbed(*node) {
+			probes.Go(func() {
+				if detail, err := Probe(ctx, client.New(node.APIURL).WithHTTPClient(httpClient), node.Name, genesisHash); err == nil {
+					node.SetDetail(&detail)
+				}
+			})
+		}
+	}
 }

@@ -1,44 +1,19 @@
 package recovery
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"net"
 	"slices"
-	"sync"
-	"time"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-const probeTimeout = 2 * time.Second
-
-// probeNodes asks each node for which isProbed holds directly, and stores its answer.
-func probeNodes(ctx context.Context, nodes []inventory.NodeStatus, genesisHash chain.Hash, isProbed func(inventory.NodeStatus) bool) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	httpClient := inventory.NewHTTPClient(1)
-	defer httpClient.CloseIdleConnections()
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	for index := range nodes {
-		if node := &nodes[index]; isProbed(*node) {
-			probes.Go(func() {
-				if detail, err := inventory.Probe(ctx, client.New(node.APIURL).WithHTTPClient(httpClient), node.Name, genesisHash); err == nil {
-					node.SetDetail(&detail)
-				}
-			})
-		}
-	}
-}
-
 // resolveDestroyed binds the arguments of --destroyed to data directories. An argument is a node, or a host with or without
 // its port. It names a node's replaced instances if it has some and its current one is available, and otherwise also the
-// current one. It fails if that one runs, or is named by a host that has it.
+// current one. It fails if that one runs, or is named by a host that has it, unless the argument repeats an earlier declaration.
 func (g *quorumGuard) resolveDestroyed(destroyed []string) error {
 	var instances []chain.InstanceID
 	for _, text := range destroyed {
@@ -53,7 +28,9 @@ func (g *quorumGuard) resolveDestroyed(destroyed []string) error {
 			switch isAvailable := isRunning || node.Disk.IsAvailable(); {
 			case isAvailable && len(replaced) > 0:
 			case isRunning || text != node.Name && !node.HostUnreachable && !node.Unmanaged && !node.RecordMissing && node.IsPresent():
-				return fmt.Errorf("%s is not destroyed: %s or its host answers", text, node.Name)
+				if isRepeated := isAvailable && len(node.ReplacedInstances) > 0; !isRepeated {
+					return fmt.Errorf("%s is not destroyed: %s or its host answers", text, node.Name)
+				}
 			default:
 				if g.destroyedNodes = append(g.destroyedNodes, node.Name); node.RecordMissing { // The next start replaces it.
 					instances = append(instances, node.Instance)

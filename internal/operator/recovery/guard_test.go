@@ -159,3 +159,27 @@ func TestKeysOfReplacedInstancesAreIntactUntilThoseAreDestroyed(t *testing.T) {
 	plan.intactKeys = []chain.ValidatorID{1, 2, 3, 4, 5, 6}
 	require.NoError(t, guard.checkPlan(plan), "the roster has the keys of the current instances")
 }
+
+// An interrupted recovery has already recorded the instances that its arguments name.
+func TestDestroyedInstancesCanBeNamedAgain(t *testing.T) {
+	guard, _ := buildSituation("iiwwww")
+	for index := 2; index < 6; index++ {
+		node, instance := &guard.Nodes[index], chain.InstanceID{byte(index)}
+		node.Host, node.Disk.Reason, node.ReplacedInstances = "new:7400", label.Available, []chain.InstanceID{instance}
+		guard.recorded.DestroyedInstances = append(guard.recorded.DestroyedInstances, instance)
+	}
+	guard.Nodes[2].PID = 1
+	require.NoError(t, guard.resolveDestroyed([]string{"new", "n2"}))
+	require.Empty(t, guard.destroyedNodes, "the current instances are not named")
+	require.ErrorContains(t, guard.resolveDestroyed([]string{"near"}), "not destroyed")
+}
+
+func TestNewEpochWaitsOnlyIfAValidatorMayRun(t *testing.T) {
+	for letters, expected := range map[string]bool{"iiwwww": false, "iiwwwu": true, "iiwwws": true, "iiwwwwj": true} {
+		guard, plan := buildSituation(letters)
+		require.Equal(t, expected, guard.mayAnyValidatorRun(plan), letters)
+	}
+	guard, plan := buildSituation("iiwwww")
+	plan.rosters[0] = append(plan.rosters[0], chain.Validator{ID: 7, Name: "unlisted"})
+	require.True(t, guard.mayAnyValidatorRun(plan))
+}

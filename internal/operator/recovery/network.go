@@ -330,7 +330,7 @@ func (r *recoverer) confirmEpoch(ctx context.Context) error {
 		return err
 	}
 	askedAt := time.Now()
-	if err := r.options.Confirm(ctx, r.report); err != nil || time.Since(askedAt) < probeTimeout {
+	if err := r.options.Confirm(ctx, r.report); err != nil || time.Since(askedAt) < inventory.DirectProbeTimeout {
 		return cmp.Or(err, context.Cause(ctx))
 	}
 	if err := r.updateGuard(ctx); err != nil {
@@ -349,7 +349,7 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 		return err
 	}
 	// A node may run although its agent is silent, or has been restarted with another directory.
-	probeNodes(ctx, guard.Nodes, guard.genesisHash, func(node inventory.NodeStatus) bool { return node.IsPresent() && node.PID == 0 && node.Detail == nil })
+	inventory.ProbeNodes(ctx, guard.Nodes, guard.genesisHash, func(node inventory.NodeStatus) bool { return node.IsPresent() && node.PID == 0 && node.Detail == nil })
 	unmanaged, err := r.network.ListUnmanagedNodes()
 	if err != nil {
 		return err

@@ -159,7 +159,9 @@ func TestInterruptedRestoreIsFinishedByTheSameCommand(t *testing.T) {
 	require.NoError(t, err)
 	restored.startCommand("restore %s --nodes 2", location).expectExit(1, vfs.ErrLocked.Error())
 	require.NoError(t, lock.Close())
-	restored.startCommand("up").expectExit(1, "'snownet restore' has not finished")
+	for _, arguments := range []string{"up", "fault start --all", "fault wipe --all", "add", "recover --yes --force"} {
+		restored.startCommand("%s", arguments).expectExit(1, "'snownet restore' has not finished")
+	}
 
 	original.runCommand("transfer --from 1 --to 2 --amount 4")
 	original.runCommand("backup %s", location)
@@ -167,4 +169,25 @@ func TestInterruptedRestoreIsFinishedByTheSameCommand(t *testing.T) {
 	account, err := restored.getClient("n2").GetAccount(restored.ctx, 2)
 	require.NoError(t, err)
 	require.EqualValues(t, cluster.DefaultBalance+3, account.Balance)
+}
+
+// For some seconds after it was cut off, a node still reports that it serves.
+func TestBackupFailsIfOnlyACutOffNodeIsReadable(t *testing.T) {
+	t.Parallel()
+	n, location := newNetwork(t), t.TempDir()
+	hostsPath, agents := n.startAgents("east", "west", "north")
+	n.runCommand("up --hosts %s --nodes 3 --accounts %d", hostsPath, accountCount)
+	n.runCommand("fault partition n0")
+	agents[1].stop()
+	agents[2].stop()
+	answer := decodeOutput[client.Result](n.runCommand("transfer --from 1 --to 2 --amount 3 --nonce 0"))
+	n.startCommand("backup %s", location).expectExit(1, "the head of the chain is unknown")
+	require.NoDirExists(t, filepath.Join(location, "manifests"))
+
+	// One readable disk is enough, since n2 answers without its agent.
+	agents[1].start(n, "--site", "west")
+	require.Positive(t, answer.Height)
+	require.GreaterOrEqual(t, decodeOutput[backup.Report](n.runCommand("backup %s", location)).Height, answer.Height)
+	agents[2].start(n, "--site", "north")
+	n.deleteNetwork(agents)
 }
