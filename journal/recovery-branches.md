@@ -37,3 +37,9 @@ They are now left out of the intact keys themselves. So the search for running v
 
 **The limits.** Four cases had tests that expected a failure, although no protocol can pass them: the running nodes hold the same bytes, and get the same messages, as in a run in which they must make progress.
 Their tests now require the report. A gate that waits for a witness of every quorum after each boot was not built, since it stalls a cold start with one site down.
+
+**Found on real processes.**
+
+- `--destroyed` with a reinstalled host could not be repeated: once its instances were on record, the argument meant the current ones, and was refused. It now has no effect.
+- Two halves of a fork that end at one height never become `diverged`, since neither is a quorum and neither fetches a block from the other. They stall, and `status` only said that no block was accepted. It now compares their block IDs.
+- An audit after a recovery under load can end `unchecked`. P1 and P2 pass, but without `--follow` P3 cannot tell whether 80% of the roster was up while transfers were late.

@@ -24,7 +24,7 @@ func (r *Report) addDiagnosis(current inventory.Inventory) {
 	}
 	var overload []string
 	r.Bottleneck, overload = findBottleneck(current)
-	r.Findings = slices.Concat(r.Findings, describeDisagreement(current), overload, describeDemotions(current), describeDiskForecast(current), describeSilentHosts(r))
+	r.Findings = slices.Concat(r.Findings, describeFork(current), describeDisagreement(current), overload, describeDemotions(current), describeDiskForecast(current), describeSilentHosts(r))
 	if r.HealthCounts[client.HealthServing] == 0 {
 		r.Advice = adviseRecovery(current)
 	}
@@ -46,6 +46,18 @@ func describeMissingHeights(current inventory.Inventory, missing inventory.Heigh
 		return fmt.Sprintf("no node holds heights %s, because the network has no archive node", missing)
 	}
 	return fmt.Sprintf("no node holds heights %s: their blocks and answers are lost. Clients get 503 for them until 'snownet discard'", missing)
+}
+
+// describeFork names two nodes with different blocks at one height, of which neither has diverged because no quorum contradicts it.
+func describeFork(current inventory.Inventory) []string {
+	nodesByHeight := map[uint64]NodeStatus{}
+	for _, node := range current.Filter(func(status NodeStatus) bool { return status.Detail != nil && status.Health == client.HealthStalled }) {
+		if other, isFound := nodesByHeight[node.AcceptedHeight]; isFound && other.Detail.AcceptedBlockID != node.Detail.AcceptedBlockID {
+			return []string{fmt.Sprintf("the chain has forked: %s and %s have accepted different blocks at height %d; 'snownet recover' lists the branches", other.Name, node.Name, node.AcceptedHeight)}
+		}
+		nodesByHeight[node.AcceptedHeight] = node
+	}
+	return nil
 }
 
 // describeDisagreement names the lowest height at which releases disagree, what they
