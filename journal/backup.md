@@ -60,6 +60,8 @@ The first backup takes 21 s of CPU, probably mostly for the JSON in which an age
   Nodes without an agent are asked directly, so one agent is still enough. On an idle network that costs about a second.
 - Only `up` refused an unfinished restore. After `recover` or `fault start` the restore refused the nodes because they had run, and after `fault wipe` it installed a roster of lost keys.
   Every command that changes nodes now makes the check.
+- A backup from an attached directory silently lacked `customers.json`, and became the one that `restore` selects. Taking the file from an earlier backup would miss a first backup and later imports.
+  The agents know which accounts have customers, so the command now compares the file with that set.
 
 ## Kills
 

@@ -22,7 +22,8 @@ const locationHelp = `URL is a directory, file:///PATH or s3://BUCKET/PREFIX. S3
 endpoint from the usual AWS_ variables and files.`
 
 func newBackupCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var isForced bool
+	command := &cobra.Command{
 		Use:   "backup URL",
 		Short: "Save a running network at one height, for 'restore'",
 		Long: `Saves the genesis, the account keys, a snapshot and all blocks, while the network keeps running.
@@ -34,12 +35,10 @@ whoever can read it can spend from every account. Another backup to the same URL
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
-				ledger, err := ledgerclient.New(network)
-				if err == nil {
-					_, err = ledger.ExchangeCustomerAccounts(ctx, nil)
-				}
-				if err != nil {
+				if count, err := countUnnamedCustomers(ctx, network); err != nil {
 					return err
+				} else if count > 0 && !isForced {
+					return fmt.Errorf("this directory lacks the names of %d of the network's customers: copy %s from the directory that imported them or, if it is lost, pass --force", count, customers.FileName)
 				}
 				fileNames := []string{customers.FileName, path.Join(host.GenesisDirectoryName, ledgerclient.CustomerAccountsFileName)}
 				return app.runOnBucket(ctx, arguments[0], true, "saved", func(bucket *objectstore.Bucket) (*backup.Report, error) {
@@ -48,6 +47,19 @@ whoever can read it can spend from every account. Another backup to the same URL
 			})
 		},
 	}
+	command.Flags().BoolVar(&isForced, "force", false, "save the network although this directory lacks customers' names")
+	return command
+}
+
+// countUnnamedCustomers updates the directory's set of the customers' accounts, and counts those that its mapping lacks.
+func countUnnamedCustomers(ctx context.Context, network *cluster.Network) (int, error) {
+	named, namedErr := customers.ReadAccounts(network.GetDirectory())
+	ledger, err := ledgerclient.New(network)
+	if err := errors.Join(namedErr, err); err != nil {
+		return 0, err
+	}
+	known, err := ledger.ExchangeCustomerAccounts(ctx, nil)
+	return known.Union(named).Count() - named.Count(), err
 }
 
 func newRestoreCommand(app *application) *cobra.Command {

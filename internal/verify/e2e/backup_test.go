@@ -191,3 +191,24 @@ func TestBackupFailsIfOnlyACutOffNodeIsReadable(t *testing.T) {
 	agents[2].start(n, "--site", "north")
 	n.deleteNetwork(agents)
 }
+
+func TestBackupFromAnAttachedDirectoryNeedsTheCustomersNames(t *testing.T) {
+	t.Parallel()
+	n, location := newNetwork(t), t.TempDir()
+	hostsPath, _ := n.startAgents("east")
+	balancesPath := filepath.Join(t.TempDir(), "balances.csv")
+	require.NoError(t, os.WriteFile(balancesPath, []byte("name,balance\nshop,10.00\nbank,5.00\n"), 0o600))
+	n.runCommand("up --hosts %s --nodes 1 --accounts %d --balances %s", hostsPath, accountCount, balancesPath)
+	attached := newNetwork(t)
+	attached.runCommand("attach %s", filepath.Join(n.directory, cluster.OperatorFileName))
+	attached.startCommand("backup %s", location).expectExit(1, "lacks the names of 2 of the network's customers")
+	attached.runCommand("backup %s --force", t.TempDir())
+
+	mapping, err := os.ReadFile(filepath.Join(n.directory, "customers.json"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(attached.directory, "customers.json"), mapping, 0o600))
+	attached.runCommand("backup %s", location)
+	restored := newNetwork(t)
+	restored.runCommand("restore %s --nodes 1", location)
+	restored.runCommand("transfer --from shop --to bank --amount 1")
+}
