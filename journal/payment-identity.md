@@ -42,4 +42,15 @@ Single runs on three cores of a 32-core AMD EPYC virtual machine with a load ave
 Leases, spare blocks and the search for interference protect a generated load's predictions, not the identity of payments. The nonce floor protects clients with nonce ranges of their own.
 The refunds of `check` are new payments that are computed from outcomes, and a trace may use those accounts by index.
 
-A directory cannot see another directory's pending transfers. So `--keep-nonces` can still pay a row whose renumbered twin, from another directory, is pending at a cut-off node and is accepted later.
+## Rows that the chain may still execute
+
+The first version searched only the chain, which left two ways to pay a row twice. `--keep-nonces` could not see a renumbered row that another directory had left pending.
+And a resume paid a row that `--keep-nonces` had paid meanwhile: a test paid 11 instead of 6.
+
+| Option | Result |
+| --- | --- |
+| A marker transfer before a renumbered replay's first send | Puts transfers into the ledger that the trace lacks |
+| Refuse `--keep-nonces` while any node is silent, since it may hold such a row | Refuses during every rehearsed fault, and does not cover a resume |
+| **Record unfinished replays on the agents that keep the leases** | Chosen. A renumbered replay needs one agent and `--keep-nonces` all, so the two sets intersect, and the default mode still starts during a fault |
+
+A resume also looks up its rows' own nonces. The cost is one look-up for each shifted row whose own nonce is used, and a refusal if that history is discarded. It was not timed.

@@ -292,6 +292,8 @@ func (n *fakeNode) ReadHeader(uint64) (chain.Header, chain.Hash, error) {
 
 // fakeAgent runs the generator task behind its JSON encoding.
 type fakeAgent struct {
+	// isSilent applies only to the record of unfinished replays.
+	isSilent atomic.Bool
 	host.Host
 	task, leaseTask host.AnyTask
 	local           *host.Local
@@ -313,7 +315,9 @@ func (n *fakeNetwork) addAgent(record inventory.HostRecord, injectFault func(*fa
 func (a *fakeAgent) RunTask(ctx context.Context, task host.AnyTask, request json.RawMessage) (json.RawMessage, error) {
 	if task.GetName() == a.leaseTask.GetName() {
 		return new(host.Local).RunTask(ctx, a.leaseTask, request)
-	} else if task.GetName() == ledgerclient.CustomerAccountsTask.Name {
+	} else if isRecord := task.GetName() == ledgerclient.UnfinishedReplaysTask.Name; isRecord && a.isSilent.Load() {
+		return nil, context.DeadlineExceeded
+	} else if isRecord || task.GetName() == ledgerclient.CustomerAccountsTask.Name {
 		return a.local.RunTask(ctx, task, request)
 	}
 	var received sessionRequest

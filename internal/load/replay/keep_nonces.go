@@ -139,7 +139,7 @@ func (s *renumberingSearch) addUse(use ledgerclient.NonceUse) {
 	}
 }
 
-// proveNotRenumbered returns nil only if no renumbered replay has executed an open row, or has left one pending in this directory.
+// proveNotRenumbered returns nil only if no renumbered replay has executed an open row, or may have left one pending.
 func (r *run) proveNotRenumbered(ctx context.Context, source *trace.Trace, nextNonces []uint64, uses nonceUses) error {
 	exempt, err := r.network.GetClientAccounts()
 	if err != nil {
@@ -184,7 +184,10 @@ func (r *run) proveNotRenumbered(ctx context.Context, source *trace.Trace, nextN
 			}
 		}
 	}
-	return nil
+	if search, err = newRenumberingSearch(source.ReadRows(ctx), uses, exempt); err != nil { // This one includes neverSent.
+		return err
+	}
+	return r.proveNonePending(ctx, search.senders)
 }
 
 // scanHistory passes every used nonce of senders to visit, and perhaps others. It repeats none of the look-ups in known.

@@ -62,8 +62,13 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		return err
 	}
 	recorded.applyManifest(r.manifest, uses.listReferences())
+	if r.isResumed() && !r.options.KeepNonces {
+		if err := r.proveNotKept(ctx, recorded); err != nil {
+			return err
+		}
+	}
 	r.load = recorded
-	return nil
+	return r.recordUnfinished(ctx, source)
 }
 
 func (r *run) isResumed() bool { return r.options.ResumePath != "" }

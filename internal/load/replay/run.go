@@ -51,6 +51,8 @@ type run struct {
 	// manifest is nil for a generated load, and generatedAccounts is empty for a trace.
 	manifest          *manifest
 	generatedAccounts accountset.Set
+	// isRecordedAsUnfinished says that recordUnfinished has told the agents.
+	isRecordedAsUnfinished bool
 
 	options Options
 	load    load
@@ -155,7 +157,9 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	if r.tracker.flushRows(); r.tracker.writeErr != nil {
 		r.loadErr = errors.Join(r.loadErr, fmt.Errorf("--results: %w", r.tracker.writeErr))
 	}
-	return r.buildSummary(ctx), r.loadErr
+	summary := r.buildSummary(ctx)
+	r.recordFinished(ctx, summary)
+	return summary, r.loadErr
 }
 
 // watchCustomerAccounts returns an error once an import has given a customer one of r.generatedAccounts, and nil when ctx ends.

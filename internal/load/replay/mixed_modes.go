@@ -1,0 +1,133 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/accountset"
+)
+
+// One row has different nonces in a renumbered replay and in one that keeps the nonces, so both can pay it.
+// keep_nonces.go finds the renumbered rows that the chain has executed. This file covers those that it may
+// still execute: the pending ones, and those that a resume would send.
+
+// recordUnfinished tells later replays, before the first send, that rows of this replay may be pending.
+func (r *run) recordUnfinished(ctx context.Context, source *trace.Trace) error {
+	senders := accountset.Collect(func(yield func(uint32) bool) {
+		for account, sender := range source.Senders {
+			if sender.HasNonces && !yield(uint32(account)) {
+				return
+			}
+		}
+	})
+	if len(senders) == 0 {
+		return nil
+	}
+	path, err := filepath.Abs(cmp.Or(r.options.ResumePath, r.options.ManifestPath))
+	if err != nil {
+		return err
+	}
+	r.isRecordedAsUnfinished = true
+	own := ledgerclient.UnfinishedReplay{ID: r.getReplayID(), KeepsNonces: r.options.KeepNonces, StartHeight: r.manifest.StartHeight, Senders: senders, ManifestPath: path}
+	// With kept nonces, either proveNonePending has just reached all agents, or no row can have a renumbered twin.
+	if _, _, err := r.ledger.ExchangeReplays(ctx, own); err != nil && !own.KeepsNonces {
+		return fmt.Errorf("nothing was sent: %w; start one, and pass --resume %s", err, path)
+	}
+	return nil
+}
+
+// getReplayID is the same for all runs that send the same rows with the same nonces.
+func (r *run) getReplayID() uint64 {
+	if r.options.KeepNonces {
+		return binary.BigEndian.Uint64(r.manifest.TraceHash[:]) + r.manifest.RowCount
+	}
+	return r.manifest.Reference
+}
+
+// recordFinished reverses recordUnfinished once every row of the manifest has its answer.
+func (r *run) recordFinished(ctx context.Context, summary *Summary) {
+	if r.isRecordedAsUnfinished && r.loadErr == nil && !r.wasCutShort && summary.Pending == 0 && summary.Submitted >= r.manifest.RowCount {
+		// A record that stays only makes the other kind of replay ask for a resume of this one.
+		_, _, _ = r.ledger.ExchangeReplays(context.WithoutCancel(ctx), ledgerclient.UnfinishedReplay{ID: r.getReplayID()})
+	}
+}
+
+// proveNonePending fails if a replay of the other kind may have a pending row of senders. A renumbered
+// replay is new work, so for it only the later ones count.
+func (r *run) proveNonePending(ctx context.Context, senders map[uint32]bool) error {
+	if len(senders) == 0 {
+		return nil
+	}
+	accounts := accountset.Collect(slices.Values(slices.Sorted(maps.Keys(senders))))
+	others, silentHosts, err := r.ledger.ExchangeReplays(ctx, ledgerclient.UnfinishedReplay{})
+	for _, other := range others {
+		if other.KeepsNonces != r.options.KeepNonces && (r.options.KeepNonces || other.StartHeight >= r.manifest.StartHeight) && other.Senders.Overlaps(accounts) {
+			return fmt.Errorf("the replay with the manifest %s has not finished, and may still pay a row under another nonce", other.ManifestPath)
+		}
+	}
+	if err == nil && r.options.KeepNonces && len(silentHosts) > 0 {
+		return fmt.Errorf("the agents %s may know of a renumbered replay with pending rows, and do not answer: start them, or run 'snownet host remove'", inventory.FormatNames(silentHosts))
+	}
+	return err
+}
+
+// proveNotKept fails if a renumbered row is still unpaid, and may have been sent with the trace's own nonce
+// since the manifest was written.
+func (r *run) proveNotKept(ctx context.Context, recorded *recordedLoad) error {
+	type renumberedRow struct {
+		payment              chain.Payment
+		index, assignedNonce uint64
+	}
+	rowsByOwnNonce, senders, offsets := map[chain.NonceKey][]renumberedRow{}, map[uint32]bool{}, make([]senderOffsets, len(recorded.trace.Senders))
+	var ownNonces []chain.NonceKey
+	for row, err := range recorded.trace.ReadRows(ctx) {
+		if err != nil {
+			return err
+		}
+		assignedNonce := recorded.firstNonces[row.From] + offsets[row.From].assignRowOffset(recorded.trace.Senders[row.From], row)
+		if !row.HasNonce || row.Nonce == assignedNonce {
+			continue
+		}
+		if senders[row.From] = true; row.Nonce < recorded.resumedNextNonces[row.From] {
+			key := row.NonceKey()
+			rowsByOwnNonce[key], ownNonces = append(rowsByOwnNonce[key], renumberedRow{row.Payment, row.Index, assignedNonce}), append(ownNonces, key)
+		}
+	}
+	isStartDiscarded := sync.OnceValue(func() (isDiscarded bool) {
+		for _, err := range r.ledger.StreamBlocks(ctx, r.manifest.StartHeight+1, r.manifest.StartHeight+1) {
+			isDiscarded = err != nil
+		}
+		return isDiscarded
+	})
+	conflictsByAssignedNonce := map[chain.NonceKey]error{}
+	ownErr := r.ledger.LookUpNonces(ctx, slices.Values(ownNonces), func(use ledgerclient.NonceUse) {
+		for _, row := range rowsByOwnNonce[use.NonceKey()] {
+			switch key := (chain.NonceKey{Account: use.From, Nonce: row.assignedNonce}); {
+			case use.State == ledgerclient.NonceUsed && use.Payment == row.payment && use.Height > r.manifest.StartHeight:
+				conflictsByAssignedNonce[key] = fmt.Errorf("row %d was executed with its own nonce at height %d", row.index, use.Height)
+			case use.State == ledgerclient.NoncePruned && (use.Nonce >= recorded.firstNonces[use.From] || isStartDiscarded()):
+				conflictsByAssignedNonce[key] = fmt.Errorf("row %d may have been executed with its own nonce, whose transfer no node stores", row.index)
+			}
+		}
+	})
+	var conflict error
+	assignedErr := r.ledger.LookUpNonces(ctx, maps.Keys(conflictsByAssignedNonce), func(use ledgerclient.NonceUse) {
+		if use.State == ledgerclient.NonceUnused {
+			conflict = fmt.Errorf("%w; replay the unpaid rows as a new trace", conflictsByAssignedNonce[use.NonceKey()])
+		}
+	})
+	if err := cmp.Or(conflict, ownErr, assignedErr, r.proveNonePending(ctx, senders)); err != nil {
+		return fmt.Errorf("--resume: nothing was sent: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package replay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+func TestKeepNoncesRefusesWhileAnotherDirectorysRowMayBePending(t *testing.T) {
+	t.Parallel()
+	const contents = traceHeader + "0,0,1,2,7\n"
+	network := startFakeNetwork(t, 1, 10, 1000)
+	network.addAgent(inventory.HostRecord{Address: "a", Site: "site0"}, nil)
+	network.addAgent(inventory.HostRecord{Address: "b", Site: "site0"}, nil)
+	network.agents["a"].isSilent.Store(true)
+	manifestPath := network.runLostReplay(Options{TracePath: writeTrace(t, contents)})
+
+	network.agents["a"].isSilent.Store(false)
+	network.requireKeepNoncesRefusal(contents, manifestPath+" has not finished")
+	network.agents["b"].isSilent.Store(true)
+	network.requireKeepNoncesRefusal(contents, "the agents b may know")
+	network.agents["a"].isSilent.Store(true)
+	_, err := Run(t.Context(), network, Options{ResumePath: manifestPath})
+	require.ErrorContains(t, err, "none of the agents")
+
+	network.agents["a"].isSilent.Store(false)
+	network.agents["b"].isSilent.Store(false)
+	network.runLoad(t.Context(), Options{ResumePath: manifestPath})
+	network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,3,7\n"), KeepNonces: true})
+	require.EqualValues(t, 2+3, network.sumPaidAmounts())
+}
+
+func TestResumeRefusesARowThatWasPaidWithItsOwnNonce(t *testing.T) {
+	t.Parallel()
+	const laterRow = "200,2,1,5,3\n"
+	network := startFakeNetwork(t, 1, 10, 1000)
+	cut, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,1,0\n"+laterRow), Duration: cutDuration})
+	network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+laterRow), KeepNonces: true})
+	resume := Options{ResumePath: cut.ManifestPath, Duration: time.Second}
+	_, err := Run(t.Context(), network, resume)
+	require.EqualValues(t, 1+5, network.sumPaidAmounts())
+	require.ErrorContains(t, err, "row 1 was executed with its own nonce")
+	network.pruneUses()
+	_, err = Run(t.Context(), network, resume)
+	require.ErrorContains(t, err, "whose transfer no node stores")
+}
+
+func TestResumeRefusesWhileARowMayBePendingWithItsOwnNonce(t *testing.T) {
+	t.Parallel()
+	const laterRow = "200,2,1,5,3\n"
+	network := startFakeNetwork(t, 1, 10, 1000)
+	cut, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,1,0\n"+laterRow), Duration: cutDuration})
+	manifestPath := network.runLostReplay(Options{TracePath: writeTrace(t, traceHeader+laterRow), KeepNonces: true})
+	_, err := Run(t.Context(), network, Options{ResumePath: cut.ManifestPath, Duration: time.Second})
+	require.ErrorContains(t, err, manifestPath+" has not finished")
+}
