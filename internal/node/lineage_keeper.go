@@ -15,9 +15,6 @@ import (
 	"rowena.example/snownet/internal/storage/history"
 )
 
-// maxStartSearches bounds one driver's searches for the starts of epochs, which no node may know any more.
-const maxStartSearches = 5
-
 // outsiderInterval is the pause between two checks of a peer outside the roster.
 const outsiderInterval = 5 * time.Second
 

@@ -127,3 +127,16 @@ func TestWrongListOfABaseSpanRefutesNoPosition(t *testing.T) {
 	require.Error(t, err)
 	require.Equal(t, ancestry.Unknown, verdict)
 }
+
+func TestHandOverWaitsForWithheldBlocks(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(50, 0)
+	archive := network.addArchive(c, interval.Range{First: 1, Last: 7}, interval.Range{First: 10, Last: 50})
+	network.addArchive(c, interval.Range{First: 10, Last: 50})
+	archive.registerPeers()
+	archive.loadState(c, 50)
+	require.NoError(t, archive.storage.History.Sync())
+	step, err := archive.pruner.HandOver(t.Context(), 50)
+	require.NoError(t, err)
+	require.Equal(t, []interval.Range{{First: 1, Last: 7}}, archive.storage.History.ListWithheldRanges())
+	require.Equal(t, []interval.Range{{First: 1, Last: 7}}, step.Pending)
+}

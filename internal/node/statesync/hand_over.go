@@ -38,7 +38,9 @@ func (p *Pruner) HandOver(ctx context.Context, lastHeight uint64) (HandOverStep,
 		return step, err
 	}
 	r.own.IsLeaving = true
-	stored := interval.Intersect(r.own.Ranges, []interval.Range{{First: 1, Last: lastHeight}})
+	// A withheld block may turn out to be the only copy of its height.
+	withheld := interval.Subtract(p.client.history.ListWithheldRanges(), r.view.Archives.ListDiscarded())
+	stored := interval.Intersect(interval.Merge(r.own.Ranges, withheld), []interval.Range{{First: 1, Last: lastHeight}})
 	if r.view.Archives.IsDisabled() && !r.own.IsArchive {
 		stored = interval.Subtract(stored, r.view.Archives.ListDiscarded())
 	}
