@@ -62,18 +62,22 @@ def reinstall_after_failed_recovery(network: Reproduction) -> CaseResult:
     current_binary, release_2_binary = network.snownet, network.arguments.release_2
     if not release_2_binary:
         raise ValueError("--case failed-recovery requires --release-2")
+    network.snownet = release_2_binary
     hosts_path = network.start_hosts(5)
     for host in network.hosts:
         host.add_release("v2", release_2_binary)
-        host.add_release("v3", current_binary)
-    network.snownet = release_2_binary
     network.run_command("up", "--hosts", hosts_path, "--release", "v2", *UP_FLAGS)
     network.run_command(*LOAD_COMMAND)
     interrupt_recovery(network)
     network.hosts[-1].start_agent()
     network.run_command("up")
+    network.run_command("down")
     network.snownet = current_binary
-    network.run_command("restart", "--all", "--to-release", "v3")
+    for host in network.hosts:
+        host.kill_processes()
+        host.start_agent()
+        host.add_release("v3", current_binary)
+    network.run_command("up", "--to-release", "v3")
     network.run_command(*LOAD_COMMAND)
     return check_recreated_node(network)
 

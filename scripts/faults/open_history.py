@@ -136,9 +136,11 @@ def recover_with_foreign_history(network: Reproduction) -> CaseResult:
     advance_to_height(network, 220)
     network.run_command("down")
     if network.has_trigger:
-        # `recover` does not start n3 in its search for running validators. A start would quarantine foreign_history.
-        shutil.rmtree(nodes_directory / "n3/data/history")
-        foreign_history.rename(nodes_directory / "n3/data/history")
+        history_directory = nodes_directory / "n3/data/history"
+        shutil.rmtree(history_directory)
+        foreign_history.rename(history_directory)
+        # `down --delete` refuses to delete another network's directory.
+        network.exit_stack.callback(shutil.rmtree, history_directory)
     network.run_command("recover", "--force", "--yes")
     verdicts = network.summarize_audit(network.start_command("audit"))
     return {"P1": verdicts["P1"]}, {"the audit passes": verdicts["verdict"] == "pass"}

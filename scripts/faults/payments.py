@@ -128,13 +128,23 @@ def resume_killed_replay(network: Reproduction) -> CaseResult:
 def repeat_transfer_in_stall(network: Reproduction) -> CaseResult:
     network.run_command("up", *UP_FLAGS)
     command = ("transfer", "--from", 5, "--to", 6, "--amount", 1, "--nonce", 0, "--timeout", "10s")
-    network.run_command(*command)
+    first_answer = network.run_command(*command)
     # Lets n2 finalize the transfer, which another node may have answered.
     time.sleep(1)
     network.run_command("fault", "pause" if network.has_trigger else "kill", "n0", "n1")
     wait_until(lambda: network.get_node("n2")["health"] == "stalled", "n2 is stalled")
-    durations = [network.time_command(*command) for _ in range(4)]
-    return {"repeat_seconds": durations}, {"the fastest repeat takes at most 3.5 s": min(durations) <= 3.5}
+    stalled_exit_status = network.get_exit_status(*command)
+    repeat = network.start_command(*command)
+    time.sleep(3)
+    network.run_command("fault", "resume" if network.has_trigger else "start", "n0", "n1")
+    resume_time = time.monotonic()
+    answer = network.collect_output(repeat, "repeat")
+    answer_seconds = round(time.monotonic() - resume_time, 1)
+    return {"stalled_exit_status": stalled_exit_status, "answer": answer, "answer_seconds": answer_seconds}, {
+        "a repeat gets no final answer during the stall": stalled_exit_status == 1,
+        "a waiting repeat gets the first answer": all(answer.get(field) == first_answer[field] for field in ("id", "status", "height")),
+        "that answer takes at most 3.5 s after the stall": answer_seconds <= 3.5,
+    }
 
 
 if __name__ == "__main__":

@@ -71,7 +71,7 @@ class Host:
     def start_agent(self) -> None:
         """Starts the agent, and waits for the output that it prints once it listens."""
         command = [
-            self.network.arguments.snownet, "agent", "--json", "--dir", self.directory, "--listen", self.address,
+            self.network.snownet, "agent", "--json", "--dir", self.directory, "--listen", self.address,
             "--credential", self.network.output_directory / "network" / "credential.pem", "--ports", f"{self.agent_port + 1}-{self.agent_port + 38}"]
         with open(self.network.output_directory / "agents.log", "a") as log:
             self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)

@@ -53,7 +53,7 @@ class Upgrade:
         self.statuses: dict[str, harness.Document] = {}
 
     def use_binary(self, binary: str) -> None:
-        self.network.snownet = self.network.arguments.snownet = binary
+        self.network.snownet = binary
 
     def start_old_network(self, *flags: object, host_count: int = 0) -> None:
         """Leaves six validators, and the drained node n6."""
