@@ -37,7 +37,7 @@ func (n *Network) waitForCopies(ctx context.Context, leavers []string, isDecisio
 				n.ReportProgress("no archive node answers: if no node copies those heights, start one, or run 'snownet add --archive'")
 			}
 			if failed := filterSlice(statuses, func(status NodeStatus) bool { return status.Health == inventory.HealthStopped }); len(failed) > 0 && errors.Is(err, inventory.ErrHistory) {
-				n.ReportProgress("if the disk of %s has failed, give its blocks up by deleting its data directory", inventory.FormatNames(inventory.ListNames(failed)))
+				n.ReportProgress("if the disk of %s has failed, give its blocks up: mount an empty disk there, and name the node with 'snownet up --adopt'", inventory.FormatNames(inventory.ListNames(failed)))
 			}
 			n.releaseNodes(ctx, leavers, reservation.Delete)
 			isReserved = false
