@@ -150,10 +150,16 @@ func (s *Directory) FindCommittedHeight(chainHeight uint64) uint64 {
 func (s *Directory) ListScheduled() []Manifest { return slices.DeleteFunc(s.List(), s.isCheckpoint) }
 
 func (s *Directory) GetNewestHeight() uint64 {
+	height, _ := s.GetNewestBlock()
+	return height
+}
+
+// GetNewestBlock returns the block of the newest snapshot, or zeros if there is none.
+func (s *Directory) GetNewestBlock() (height uint64, id chain.Hash) {
 	if manifests := s.List(); len(manifests) > 0 {
-		return manifests[0].Height
+		return manifests[0].Height, manifests[0].BlockID
 	}
-	return 0
+	return 0, chain.Hash{}
 }
 
 // Read returns the encoded state at height, or ErrNotStored.

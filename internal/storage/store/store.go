@@ -154,7 +154,7 @@ func (s *Store) openParts() (err error) {
 	logOptions := wal.Options{
 		Files: files, SegmentBytes: s.options.LogSegmentBytes, InitialID: s.options.InitialID,
 		MarkDirectory: s.options.MarkDirectory, ReportOldDisk: s.options.ReportOldDisk,
-		GetSnapshotHeight: s.Snapshots.GetNewestHeight, GetHistoryHeight: s.History.GetStoredHeight,
+		GetSnapshotBlock: s.Snapshots.GetNewestBlock, GetHistoryHeight: s.History.GetStoredHeight,
 	}
 	s.Log, err = wal.Open(s.directory, logOptions)
 	if damage, ok := errors.AsType[*storage.DamageError](err); ok && s.options.RepairLog {

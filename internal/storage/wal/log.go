@@ -286,7 +286,7 @@ func (l *Log) NeedsCheckpoint() bool {
 func (l *Log) Replay(visit func(chain.Record) error) error {
 	l.removalMutex.Lock()
 	defer l.removalMutex.Unlock()
-	linkage := newLinkageChecker(l.options.GetSnapshotHeight())
+	linkage := newLinkageChecker(l.options.GetSnapshotBlock())
 	for _, segment := range l.listSegments() {
 		path := l.formatPath(segment)
 		length, _, err := l.scanSegment(segment, decodeRecordCopy, func(record chain.Record) error {

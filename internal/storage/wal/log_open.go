@@ -23,8 +23,9 @@ type Options struct {
 	MarkDirectory string
 	// ReportOldDisk is called after Open replaced a key whose log may lack votes. It may be nil.
 	ReportOldDisk func(retiredID chain.ValidatorID, evidence string)
-	// GetSnapshotHeight and GetHistoryHeight return the newest heights in the other parts of the data directory.
-	GetSnapshotHeight, GetHistoryHeight func() uint64
+	// GetSnapshotBlock and GetHistoryHeight describe the newest blocks in the other parts of the data directory.
+	GetSnapshotBlock func() (height uint64, id chain.Hash)
+	GetHistoryHeight func() uint64
 }
 
 // Open recovers the log of a locked data directory from any crash. A missing or old log gets a new key.
@@ -84,12 +85,12 @@ func (l *Log) create() (err error) {
 // load checks segments, trims a torn tail and opens the last segment. The log must reach back to
 // the newest snapshot.
 func (l *Log) load(segments []logSegment) error {
-	snapshotHeight := l.options.GetSnapshotHeight()
+	snapshotHeight, snapshotID := l.options.GetSnapshotBlock()
 	if first := segments[0]; first.baseHeight > snapshotHeight {
 		reason := fmt.Sprintf("the records up to height %d are gone, and the newest snapshot has height %d", first.baseHeight, snapshotHeight)
 		return &storage.DamageError{Path: l.formatPath(first), Offset: 0, Reason: reason}
 	}
-	linkage := newLinkageChecker(snapshotHeight)
+	linkage := newLinkageChecker(snapshotHeight, snapshotID)
 	l.acceptedHeightAtOpen = segments[0].baseHeight
 	for index, segment := range segments {
 		path, later := l.formatPath(segment), segments[index+1:]
@@ -183,12 +184,15 @@ func (l *Log) openActive() error {
 // linkageChecker checks that a log's records extend a snapshot without a gap. The log skips the
 // heights of a snapshot from peers, which may since have been quarantined.
 type linkageChecker struct {
-	acceptedHeight uint64
-	isLogged       map[chain.Hash]bool
+	snapshotHeight, acceptedHeight uint64
+	// snapshotID is zero if there is no snapshot.
+	snapshotID chain.Hash
+	// parentIDs is indexed by the IDs of the logged blocks.
+	parentIDs map[chain.Hash]chain.Hash
 }
 
-func newLinkageChecker(snapshotHeight uint64) *linkageChecker {
-	return &linkageChecker{snapshotHeight, map[chain.Hash]bool{}}
+func newLinkageChecker(snapshotHeight uint64, snapshotID chain.Hash) *linkageChecker {
+	return &linkageChecker{snapshotHeight, snapshotHeight, snapshotID, map[chain.Hash]chain.Hash{}}
 }
 
 // checkRecord takes the records in order. A validator logs a block before its children and before
@@ -197,9 +201,13 @@ func (c *linkageChecker) checkRecord(record chain.Record, path string) error {
 	hasGap := record.Height > c.acceptedHeight+1
 	switch record.Kind {
 	case chain.BlockRecord:
-		hasGap = hasGap && !c.isLogged[record.Block.Parent]
-		c.isLogged[record.BlockID] = true
+		_, isParentLogged := c.parentIDs[record.Block.Parent]
+		hasGap = hasGap && !isParentLogged
+		c.parentIDs[record.BlockID] = record.Block.Parent
 	case chain.AcceptRecord:
+		if parentID, isLogged := c.parentIDs[record.BlockID]; isLogged && record.Height == c.snapshotHeight+1 && !c.snapshotID.IsZero() && parentID != c.snapshotID {
+			return &storage.DamageError{Path: path, Offset: 0, Reason: fmt.Sprintf("the accepted block %d belongs to another chain than the snapshot at height %d", record.Height, c.snapshotHeight)}
+		}
 		if !hasGap {
 			c.acceptedHeight = max(c.acceptedHeight, record.Height)
 		}
