@@ -25,12 +25,12 @@ const (
 	openingBalance  = 1_000_000_000
 	overdraftAmount = 2 * accountCount * openingBalance
 	batchSize       = 200
-	// The sender waits batchInterval between batches, once it has sent warmUpTransfers, which exceed the retention.
-	batchInterval   = 100 * time.Millisecond
-	warmUpTransfers = 50_000
-	readInterval    = 20 * time.Millisecond
-	readerCount     = 3
-	requestTimeout  = 5 * time.Second
+	// The sender waits batchInterval between batches, except in a burst of burstTransfers, which exceed the retention.
+	batchInterval  = 100 * time.Millisecond
+	burstTransfers = 50_000
+	readInterval   = 20 * time.Millisecond
+	readerCount    = 3
+	requestTimeout = 5 * time.Second
 )
 
 // position is the block that an answer names.
@@ -124,7 +124,8 @@ type clients struct {
 	genesisHash chain.Hash
 	signer      *keys.Signer
 	http        http.Client
-	sentCount   atomic.Uint64
+	// A burst lasts until sentCount reaches burstEnd.
+	sentCount, burstEnd atomic.Uint64
 
 	mutex     sync.Mutex
 	nodes     []nodeStatus
@@ -266,7 +267,7 @@ func (c *clients) sendQuery(ctx context.Context, node nodeStatus, sent query) ex
 func (c *clients) sendTransfers(ctx context.Context) {
 	for ctx.Err() == nil {
 		size := 5 * batchSize
-		if c.sentCount.Load() >= warmUpTransfers {
+		if c.sentCount.Load() >= c.burstEnd.Load() {
 			size = batchSize
 			clock.Sleep(ctx, batchInterval)
 		}

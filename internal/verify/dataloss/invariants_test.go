@@ -71,13 +71,29 @@ func (r *run) destroyData(inject func()) {
 
 // waitForPruning returns once the load has made a node delete block 1.
 func (r *run) waitForPruning() {
+	r.clients.burstEnd.Store(burstTransfers)
 	r.waitUntil(func() error {
 		r.checkInvariants()
 		hasPruned := func(node nodeStatus) bool { return node.Detail.HistoryFromHeight > 1 }
-		if r.clients.sentCount.Load() < warmUpTransfers || !slices.ContainsFunc(r.getStatus().Nodes, hasPruned) {
+		if r.clients.sentCount.Load() < burstTransfers || !slices.ContainsFunc(r.getStatus().Nodes, hasPruned) {
 			return errors.New("no node has pruned a block")
 		}
 		return nil
+	})
+}
+
+// expireUnarchivedBlocks sends a burst while the chain grows and no archive node runs, so that last copies exceed the retention.
+func (r *run) expireUnarchivedBlocks() {
+	defer r.clients.burstEnd.Store(0)
+	end := r.clients.sentCount.Load() + burstTransfers
+	r.waitUntil(func() error {
+		nodes := r.getStatus().Nodes
+		mayArchive := func(node nodeStatus) bool { return node.isArchive() && (node.PID != 0 || node.HostUnreachable) }
+		if r.clients.sentCount.Load() >= end || !slices.ContainsFunc(nodes, nodeStatus.isHealthy) || slices.ContainsFunc(nodes, mayArchive) {
+			return nil
+		}
+		r.clients.burstEnd.Store(end)
+		return errors.New("nodes serve, but do not decide a burst of transfers")
 	})
 }
 

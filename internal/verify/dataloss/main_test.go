@@ -122,6 +122,7 @@ func runSeed(ctx context.Context, t *testing.T, binaryPath string, seed uint64) 
 		r.random = rand.New(rand.NewPCG(seed, uint64(2+index)))
 		r.logf("=== step %d: %s", index+1, step)
 		step.apply(r)
+		r.expireUnarchivedBlocks()
 		r.checkInvariants()
 	}
 	r.logf("=== end of the faults")
