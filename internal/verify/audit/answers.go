@@ -152,7 +152,7 @@ func (a answer) formatLabel() string {
 	if a.isProbe {
 		source = "probe"
 	}
-	return fmt.Sprintf("%s %d (%s)", source, a.Index, a.Payment.Describe())
+	return fmt.Sprintf("%s %d (%s)", source, a.Index, a.Describe())
 }
 
 // getLocation returns the answer's row in the results file, and the time at which it was sent.
