@@ -19,6 +19,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, th
 | | [failover](failover.md) | What happens in the second after a fifth of the validators stop |
 | | [racing-proposers](racing-proposers.md) | Rival blocks at every height |
 | Lost data | [chain-format](chain-format.md), [version-floor](version-floor.md) | One change of the chain's format; one migration instead of mixed releases |
+| | [provable-ancestry](provable-ancestry.md) | Which stored blocks a node may serve |
 | | [recovery-branches](recovery-branches.md), [epoch-numbers](epoch-numbers.md) | Which chain a recovery continues |
 | | [labeled-directories](labeled-directories.md), [archive-set](archive-set.md) | Which disk is which, and who keeps old blocks |
 | | [client-positions](client-positions.md), [payment-identity](payment-identity.md) | How a client learns of a lost answer; references and resumable replays |

@@ -5,3 +5,4 @@ Models that tested the system saw these once, or found them by reading. None has
 - `computeMemoryLimit` allows a fixed 16 MiB for goroutine stacks. [160 concurrent batches of repeats](bug-lookup-waiters-poll-for-evictions.md) take four to six times the CPU time of 80, probably in garbage collection. It also slows [a burst of connections](bug-unsent-request-bodies.md). Counting the stacks is untried.
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: a block read whose client has left [keeps retrying](bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
+- By reading: another chain's `history/checked`, copied without its segments into a node's own history, is believed. It matters only where a faulty release 1 stored wrong outcomes.

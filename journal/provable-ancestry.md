@@ -34,3 +34,8 @@ A read through peers fetches one list for each span.
 
 **Limits.** An old span's hash is one node's word. A faulty release could record a wrong list, and pruned nodes would then answer 503 for those blocks.
 A sealed file that mixes two chains frame by frame is served until the scrubber reaches it.
+
+## Frames of two chains in one file
+
+A proof covers a segment through its parent links, which only the scrubber checked in a sealed file. An interrupted in-place copy can leave valid frames of two chains there,
+and a test was served the foreign ones. Checking all links at the start would read every header of an archive. So the first read or look-up that a sealed file answers checks that file's headers.

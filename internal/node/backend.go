@@ -242,6 +242,9 @@ func (n *Node) StoresBlock(height uint64) bool { return n.findFirstStoredHeight(
 // ReadHeader implements api.Backend.
 func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 	header, id, err := n.storage.History.ReadHeader(height)
+	if err == nil {
+		err = n.storage.History.VerifyLinks(height)
+	}
 	err = n.retryAtPeers(err, func(ctx context.Context, peers *statesync.RemoteHistory) (err error) {
 		header, id, err = peers.ReadHeader(ctx, height)
 		return err

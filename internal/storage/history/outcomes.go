@@ -122,6 +122,9 @@ func (h *History) ListCheckedRanges() []interval.Range {
 
 // ReadCheckedBlock is ReadBlock, and returns ErrUnchecked for an unchecked block.
 func (h *History) ReadCheckedBlock(height uint64) (chain.ExecutedBlock, error) {
+	if err := h.VerifyLinks(height); err != nil {
+		return chain.ExecutedBlock{}, err
+	}
 	confirmed := *h.confirmed.Load()
 	block, err := h.ReadBlock(height)
 	if err == nil && len(block.Transfers) > 0 && !h.isChecked(height, confirmed) {
@@ -136,6 +139,9 @@ func (h *History) ReadCheckedBlock(height uint64) (chain.ExecutedBlock, error) {
 func (h *History) FindCheckedNonceUse(key chain.NonceKey) (chain.NonceUse, error) {
 	confirmed := *h.confirmed.Load()
 	use, err := h.FindNonceUse(key)
+	if err == nil {
+		err = h.VerifyLinks(use.Height)
+	}
 	if err == nil && !h.isChecked(use.Height, confirmed) || errors.Is(err, storage.ErrNotStored) && len(confirmed) == 0 && len(h.ListUncheckedRanges()) > 0 {
 		return chain.NonceUse{}, storage.ErrUnchecked
 	}

@@ -52,8 +52,10 @@ type segment struct {
 	// capacityBytes is the length that the index was sized for.
 	capacityBytes int64
 
-	isFinished   atomic.Bool
-	syncedLength atomic.Int64
+	isFinished atomic.Bool
+	// hasUnverifiedLinks is set from loadSealed until verifyLinks.
+	hasUnverifiedLinks atomic.Bool
+	syncedLength       atomic.Int64
 	// damage is set by the first read that finds any. Maintenance then salvages the segment.
 	damage atomic.Pointer[storage.DamageError]
 	// withheldFrom is the lowest height without a proof, and refutedFrom the lowest that belongs to another chain.

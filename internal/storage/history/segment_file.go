@@ -56,6 +56,7 @@ func (s *segment) seal(files vfs.FileSystem) error {
 
 // loadSealed reads the table of a sealed file of size bytes.
 func (s *segment) loadSealed(size int64) error {
+	s.hasUnverifiedLinks.Store(true)
 	path, trailerOffset := s.formatPath(sealedSuffix), max(size-trailerSize, 0)
 	trailer, err := storage.ReadRange(s.file, path, trailerOffset, trailerSize)
 	if err != nil {
