@@ -62,6 +62,7 @@ The first backup takes 21 s of CPU, probably mostly for the JSON in which an age
   Every command that changes nodes now makes the check.
 - A backup from an attached directory silently lacked `customers.json`, and became the one that `restore` selects. Taking the file from an earlier backup would miss a first backup and later imports.
   The agents know which accounts have customers, so the command now compares the file with that set.
+- ID lists came only from the nodes. Without an archive node they are pruned, and the earlier backups were then no proven ancestors, so the location took no further one. The last backup's lists now come first.
 
 ## Kills
 

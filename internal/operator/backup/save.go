@@ -34,7 +34,9 @@ type saver struct {
 	sources *sources
 	// reusable holds the segments of the last backup and of earlier attempts.
 	reusable []segment
-	progress rate.Sometimes
+	// earlierIDLists is the IDLists of the last backup. Without an archive node, the network prunes them.
+	earlierIDLists map[uint64]string
+	progress       rate.Sometimes
 }
 
 // Save writes a backup of a running network to bucket, at a height that covers every answer given before the call.
@@ -55,6 +57,7 @@ func Save(ctx context.Context, network *cluster.Network, bucket *objectstore.Buc
 		} else if err == nil && !strings.HasSuffix(last.Genesis, genesis.Hash.String()) {
 			return nil, errors.New("it holds the backups of another network: pass another location")
 		}
+		s.earlierIDLists = last.IDLists
 		s.reusable = slices.DeleteFunc(last.Segments, func(stored segment) bool { return stored.IsUnchecked })
 	}
 	for attempt := 1; ; attempt++ {
@@ -173,12 +176,26 @@ func (s *saver) addSegment(added segment) {
 	s.progress.Do(func() { s.network.ReportProgress("saved %s of blocks", humanize.IBytes(uint64(s.sumBlockBytes()))) })
 }
 
-// fetchIDList returns the ID list of span, or nil if it has no hash or no node has it.
+// fetchIDList returns the ID list of span, or nil if it has no hash, or neither the last backup nor a node has it.
 func (s *saver) fetchIDList(ctx context.Context, span ancestry.Span) ancestry.IDList {
 	if _, wasAsked := s.idLists[span.Hash]; !wasAsked && !span.Hash.IsZero() {
-		s.idLists[span.Hash] = s.sources.findIDList(ctx, span)
+		ids := s.readEarlierIDList(ctx, span)
+		if ids == nil {
+			ids = s.sources.findIDList(ctx, span)
+		}
+		s.idLists[span.Hash] = ids
 	}
 	return s.idLists[span.Hash]
+}
+
+// readEarlierIDList returns the ID list of span from the last backup, or nil if that has no intact one.
+func (s *saver) readEarlierIDList(ctx context.Context, span ancestry.Span) (ids ancestry.IDList) {
+	if key, isSaved := s.earlierIDLists[span.First]; isSaved {
+		if encoded, err := s.bucket.Read(ctx, key); err == nil {
+			ids, _ = span.DecodeIDList(encoded) // The list of another chain has another hash.
+		}
+	}
+	return ids
 }
 
 // saveIDLists saves the lists that the blocks do not yield, and those that prove the block below a gap.
