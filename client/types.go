@@ -160,7 +160,7 @@ type Status struct {
 
 	HistoryFromHeight uint64        `json:"history_from_height" doc:"Lowest height from which the node stores every block up to accepted_height."`
 	HistoryRanges     []HeightRange `json:"history_ranges,omitempty" doc:"The heights whose blocks the node stores, in ascending order."`
-	KnownArchives     []string      `json:"known_archives,omitempty" doc:"The names in archive_set, whether or not those nodes run."`
+	KnownArchives     []string      `json:"known_archives,omitempty" doc:"The names in archive_set, whether or not those nodes run. Until that set has a member or is disabled, the archive nodes that this node knew before the format switch."`
 	ArchivedRanges    []HeightRange `json:"archived_ranges,omitempty" doc:"The heights that archive nodes last told this node that they store. Empty on an archive node."`
 	ArchiveSet        *ArchiveSet   `json:"archive_set,omitempty" doc:"Absent until the node has loaded its state."`
 	UncheckedRanges   []HeightRange `json:"unchecked_ranges,omitempty" doc:"The heights of history_ranges whose outcomes the node has not proven, and does not serve."`

@@ -49,3 +49,20 @@ commits but the last. Any other log is unverified. The cost: if all are, the net
 The proof used to live in state sync, and downloaded blocks to replay them. It is now one function of the local disk, and a backfill only copies the
 sender's proven ranges. It could not leave the running node altogether: the newest `Depth` blocks are proven only by the first version-2 block, and
 blocks beside a gap only after a backfill. One ability is gone: a node no longer proves outcomes with blocks that it does not store.
+
+## What independent tests of the upgrade found
+
+All ran the released binaries, with four or five nodes. The 20 cases of `scripts/faults/upgrade.py` had passed before any of these fixes.
+
+| Case | Result | Change |
+| --- | --- | --- |
+| `--archive 0`, and a hand-started archive node that was evicted | `up` disabled the archives. 12 s of load then destroyed 92 blocks that the archive lacked | Nodes report the names in their old `archives` file until the chain's set has a member or is disabled |
+| A generated network that had never run | Three of four nodes were refused, because their empty `history/` looked unmounted | The check expects a history only if the log has a vote, a lock or a block of the snapshot |
+| Blocks below a gap, on a drained node only | No command could bring them back | `adopt-history` copies them to an archive node first |
+| Blocks below a gap, on the archive node | `status` called them lost, and advised `discard` | It names `adopt-history` |
+| A release that records wrong span hashes | Nothing was quarantined. Backfill, drain, backup and restore worked. Pruned nodes answer 503 | None: `wrong-base-span-hash` |
+
+Adding the remembered names to the chain's set would also have worked, but one stale file would then promote a node, or leave a member that never answers.
+
+A pruned node could ignore a wrong span hash by fetching every header from the switch down. That is 920 KB for 4,096 heights, so 34 MB for one read
+on the chain of 150,592 blocks that was tested. That chain had all its span hashes about 2 s after `up`.

@@ -18,6 +18,7 @@ func newAdoptHistoryCommand(app *application) *cobra.Command {
 		Short: "Vouch for old blocks that a node withholds because a later block is lost",
 		Long: `Only parent links prove the blocks from before the chain's format switch, so a node withholds those below
 a lost block. This command records their IDs on the chain, as NODE stores them, and they are then served.
+If NODE has drained, an archive node restarts to take its blocks.
 It cannot be undone. Use it only if NODE's history is not from an abandoned run of the network.`,
 		Example: "  snownet adopt-history n0 1-4096",
 		Args: func(command *cobra.Command, arguments []string) (err error) {
@@ -32,7 +33,7 @@ It cannot be undone. Use it only if NODE's history is not from an abandoned run 
 			if err := network.AdoptHistory(ctx, arguments[0], heights[0]); err != nil {
 				return err
 			}
-			return app.printResult(map[string]any{"node": arguments[0], "adopted": heights}, fmt.Sprintf("%s serves its blocks at heights %s\n", arguments[0], heights))
+			return app.printResult(map[string]any{"node": arguments[0], "adopted": heights}, fmt.Sprintf("the blocks of %s at heights %s are served\n", arguments[0], heights))
 		})
 	}
 	return command

@@ -3,9 +3,12 @@ package node
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/node/nodeconfig"
@@ -21,6 +24,8 @@ type archiveRole struct {
 	isRequested, isRefused atomic.Bool
 	// set is the accepted archive set. It outlives a session.
 	set atomic.Pointer[archiveset.Set]
+	// unregisteredNames are the archive nodes that the data directory has stored before chain.Format1.
+	unregisteredNames atomic.Pointer[[]string]
 }
 
 // isArchive reports whether the node keeps and backfills all history. A member of the archive set does so
@@ -38,15 +43,25 @@ func (n *Node) applyRoleSetting(isArchive *bool) {
 	}
 }
 
-// loadUnregisteredRole requests the role that a data directory has stored before chain.Format1.
+// loadUnregisteredRole reads the role and the archive nodes that a data directory has stored before chain.Format1.
 func (n *Node) loadUnregisteredRole() {
 	stored, err := statefile.ReadJSON[struct {
-		IsArchive bool `json:"is_archive"`
+		IsArchive bool                 `json:"is_archive"`
+		SeenAt    map[string]time.Time `json:"seen_at"`
 	}](filepath.Join(n.config.DataDirectory, nodeconfig.ArchiveFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Warn("the stored archive role cannot be read; pass --archive if this is an archive node", "error", err)
 	}
 	n.role.isRequested.Store(stored.IsArchive)
+	n.role.unregisteredNames.Store(new(slices.Sorted(maps.Keys(stored.SeenAt))))
+}
+
+// listKnownArchives returns the names in set or, while that is unknown, those of loadUnregisteredRole.
+func (n *Node) listKnownArchives(set *archiveset.Set) []string {
+	if names := n.role.unregisteredNames.Load(); names != nil && set.IsUnknown() {
+		return *names
+	}
+	return set.ListNames()
 }
 
 // removeUnregisteredRole deletes the file of loadUnregisteredRole.

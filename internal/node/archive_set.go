@@ -65,7 +65,7 @@ func (s *session) maintainArchiveEntry(ctx context.Context) error {
 			s.submitArchiveChanges(view.Height, chain.RosterChange{Kind: chain.AddArchive, Archive: own})
 		case isRegistered && n.role.isRefused.Load():
 			_, _ = s.handOver.runStep(ctx, view.Height, false) // The next iteration repeats it.
-		default:
+		case !view.Archives.IsUnknown():
 			removeUnregisteredRole()
 			if isRegistered {
 				s.removeEarlierInstances()
@@ -137,12 +137,12 @@ func (s *session) addArchiveStatus(status *client.Status) {
 			status.ArchiveSet.Members = append(status.ArchiveSet.Members, client.Archive{Name: archive.Name, Instance: archive.Instance.String()})
 		}
 	}
-	status.KnownArchives, status.ArchivedRanges = view.Archives.ListNames(), convertRanges(s.pruner.ListArchivedRanges())
+	status.KnownArchives, status.ArchivedRanges = s.node.listKnownArchives(view.Archives), convertRanges(s.pruner.ListArchivedRanges())
 	status.UncheckedRanges = convertRanges(s.node.storage.History.ListUncheckedRanges())
 	status.Warnings = append(status.Warnings, s.node.listOutcomeWarnings(view.Archives.ListDiscarded())...)
 	lostRanges := s.backfiller.ListLostRanges()
 	status.LostRanges = convertRanges(lostRanges)
-	if lost := interval.Subtract(lostRanges, view.Archives.ListDiscarded()); len(lost) > 0 {
+	if lost := interval.Subtract(lostRanges, interval.Merge(view.Archives.ListDiscarded(), s.node.storage.History.ListWithheldRanges())); len(lost) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("history is lost, unless a node outside the roster holds it: this archive node and its peers lack the blocks at "+
 			"heights %d to %d (such ranges in all: %d); start that node, or run 'snownet discard %[1]d-%[2]d'", lost[0].First, lost[0].Last, len(lost)))
 	}

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/storage/storetest"
@@ -95,4 +96,38 @@ func TestUpgradedChainRecordsItsSpansAndAdoptsTheBlocksBelowALostOne(t *testing.
 		return len(status.WithheldRanges) == 0
 	})
 	waitForProof(3)
+}
+
+func TestWrongHashOfABaseSpanHidesNoBlockThatParentLinksProve(t *testing.T) {
+	network := newTestNetwork(t, 2)
+	c, archive, pruned := buildVersion1Chain(network, 20), network.nodes[0], network.nodes[1]
+	archive.config.Archive, pruned.config.DisableBackfill = true, true
+	c.storeChain(archive, 10)
+	c.storeChain(pruned, 24)
+	network.startNodes(archive, pruned)
+	archive.waitForArchives("n0")
+	pruned.waitForStatus("the chain has the wrong hash", func(status client.Status) bool {
+		record := &chain.SpanRecord{BaseID: archive.node.storage.History.GetAccumulator().GetBase().BlockID, FirstHeight: 1, Hashes: []chain.Hash{{1}}}
+		archive.node.currentSession.Load().submitArchiveChanges(status.AcceptedHeight, chain.RosterChange{Kind: chain.RecordSpans, Spans: record})
+		accumulator := pruned.node.storage.History.GetAccumulator()
+		return accumulator != nil && !accumulator.GetSpan(3).Hash.IsZero()
+	})
+	network.stopNodes(archive)
+	require.NoError(t, store.Use(archive.config.DataDirectory, store.Options{Archive: true}, func(opened *store.Store) error {
+		return opened.History.BackfillFrom(c.blocks[9].ID, storetest.ReverseBlocks(c.blocks[1:10]))
+	}))
+	network.startNodes(archive)
+	archive.waitForStatus("it serves every block", func(status client.Status) bool {
+		return status.Health == client.HealthServing && status.HistoryFromHeight == 1
+	})
+	verdict, err := archive.node.CheckAncestry(t.Context(), 3, c.blocks[3].ID)
+	require.NoError(t, err)
+	require.Equal(t, ancestry.Ancestor, verdict)
+	pruned.waitForStatus("it proves a block of another span", func(client.Status) bool {
+		verdict, _ := pruned.node.CheckAncestry(t.Context(), 13, c.blocks[13].ID)
+		return verdict == ancestry.Ancestor
+	})
+	verdict, err = pruned.node.CheckAncestry(t.Context(), 3, c.blocks[3].ID)
+	require.NotEqual(t, ancestry.Fork, verdict)
+	knownissue.ExpectFailure(t, "wrong-base-span-hash", err)
 }

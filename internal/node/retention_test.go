@@ -87,3 +87,18 @@ func TestRoleInTheArchiveFileMovesToTheChain(t *testing.T) {
 	archive.waitForArchives("n0")
 	archive.waitForStatus("it has removed the file", func(client.Status) bool { return !statefile.Exists(path) })
 }
+
+func TestNamesInTheArchiveFileAreKnownUntilTheChainHasAnArchive(t *testing.T) {
+	network := newTestNetwork(t, 1)
+	member := network.nodes[0]
+	path := filepath.Join(member.config.DataDirectory, nodeconfig.ArchiveFileName)
+	require.NoError(t, os.WriteFile(path, []byte(`{"version": 1, "seen_at": {"evicted": "2026-01-01T00:00:00Z"}}`), 0o600))
+	network.startNodes(member)
+	require.Never(t, func() bool { return !statefile.Exists(path) }, 3*archiveChangeInterval, archiveChangeInterval)
+	member.waitForStatus("it knows the evicted archive", func(status client.Status) bool { return slices.Equal(status.KnownArchives, []string{"evicted"}) })
+
+	require.NoError(t, os.WriteFile(member.config.ControlFile, []byte(`{"archive": true}`), 0o600))
+	require.NoError(t, member.node.ReloadControl())
+	member.waitForArchives("n0")
+	member.waitForStatus("it has removed the file", func(client.Status) bool { return !statefile.Exists(path) })
+}

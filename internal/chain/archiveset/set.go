@@ -55,6 +55,9 @@ func (s *Set) ListNames() (names []string) {
 // IsDisabled reports whether the operator has chosen a network without archives. The next archive ends that.
 func (s *Set) IsDisabled() bool { return s.isDisabled }
 
+// IsUnknown reports whether the chain has neither added an archive nor disabled them.
+func (s *Set) IsUnknown() bool { return !s.isDisabled && len(s.archives) == 0 }
+
 func (s *Set) findIndex(instance chain.InstanceID) int {
 	return slices.IndexFunc(s.archives, func(archive chain.Archive) bool { return archive.Instance == instance })
 }

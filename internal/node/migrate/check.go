@@ -27,7 +27,7 @@ func (d Directory) Check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	replay := logReplay{state: state, genesisHash: d.Genesis.Hash, results: map[chain.Hash]*execution.Result{}, err: state.CheckNextRules()}
+	replay := logReplay{state: state, snapshotHeight: state.Height, genesisHash: d.Genesis.Hash, results: map[chain.Hash]*execution.Result{}, err: state.CheckNextRules()}
 	err = wal.NewClosedLog(d.Files, d.Path).ScanRecords(func(record chain.Record) {
 		if replay.err = cmp.Or(replay.err, ctx.Err()); replay.err == nil {
 			replay.err = replay.applyRecord(record)
@@ -36,7 +36,7 @@ func (d Directory) Check(ctx context.Context) error {
 	if err != nil && !storage.IsDamage(err) {
 		return err
 	}
-	return cmp.Or(replay.err, checkPartsArePresent(observed, max(replay.acceptedHeight, state.Height), replay.hasFirstBlock, d.Genesis.Parameters))
+	return cmp.Or(replay.err, replay.checkPartsArePresent(observed, d.Genesis.Parameters))
 }
 
 // loadNewestState returns the state of the newest snapshot that decodes, or else that of the genesis.
@@ -56,8 +56,11 @@ type logReplay struct {
 	// results holds the undecided blocks, by ID.
 	results        map[chain.Hash]*execution.Result
 	acceptedHeight uint64
+	snapshotHeight uint64
 	hasFirstBlock  bool
-	err            error
+	// hasRun is false for a log with only blocks above the snapshot, which 'generate' writes beside an empty history.
+	hasRun bool
+	err    error
 }
 
 func (r *logReplay) applyRecord(record chain.Record) error {
@@ -80,18 +83,21 @@ func (r *logReplay) applyRecord(record chain.Record) error {
 		}
 		delete(r.results, record.BlockID)
 		r.acceptedHeight = max(r.acceptedHeight, record.Height)
+		r.hasRun = r.hasRun || record.Height <= r.snapshotHeight
 	case chain.VoteRecord, chain.LockRecord:
+		r.hasRun = true
 	}
 	return nil
 }
 
-// checkPartsArePresent fails if a subdirectory is empty, although a node that has accepted acceptedHeight has files there.
-func checkPartsArePresent(observed label.Observation, acceptedHeight uint64, isLogWhole bool, parameters chain.Parameters) error {
+// checkPartsArePresent fails if a subdirectory is empty, although a node with this log has files there.
+func (r *logReplay) checkPartsArePresent(observed label.Observation, parameters chain.Parameters) error {
+	acceptedHeight := max(r.acceptedHeight, r.snapshotHeight)
 	expectsFiles := map[string]bool{
 		storage.LogDirectoryName: true,
 		// A crash may precede the first write of the history, and that of the first snapshot.
-		storage.HistoryDirectoryName:  acceptedHeight > parameters.Depth,
-		storage.SnapshotDirectoryName: acceptedHeight >= 2*parameters.SnapshotInterval || acceptedHeight > 0 && !isLogWhole,
+		storage.HistoryDirectoryName:  r.hasRun && acceptedHeight > parameters.Depth,
+		storage.SnapshotDirectoryName: acceptedHeight >= 2*parameters.SnapshotInterval || acceptedHeight > 0 && !r.hasFirstBlock,
 	}
 	for _, part := range observed[1:] {
 		if !part.HasFiles && part.Label == nil && expectsFiles[filepath.Base(part.Path)] {

@@ -260,6 +260,24 @@ func TestRuleVersionThatAnUndecidedBlockActivatesIsRefusedWithoutAWrite(t *testi
 
 func TestPrunedLogProvesThatASnapshotExisted(t *testing.T) {
 	observed, parameters := label.Observation{{}, {Path: storage.SnapshotDirectoryName}}, chain.DefaultParameters()
-	require.NoError(t, checkPartsArePresent(observed, parameters.SnapshotInterval+1, true, parameters))
-	require.ErrorAs(t, checkPartsArePresent(observed, parameters.SnapshotInterval+1, false, parameters), new(*label.UnavailableError))
+	replay := logReplay{acceptedHeight: parameters.SnapshotInterval + 1, hasFirstBlock: true}
+	require.NoError(t, replay.checkPartsArePresent(observed, parameters))
+	replay.hasFirstBlock = false
+	require.ErrorAs(t, replay.checkPartsArePresent(observed, parameters), new(*label.UnavailableError))
+}
+
+func TestGeneratedNodeThatHasNeverRunNeedsNoHistory(t *testing.T) {
+	files, directory := loadStoredNode(t, 2)
+	state, err := directory.loadNewestState()
+	require.NoError(t, err)
+	require.Greater(t, state.Height, directory.Genesis.Parameters.Depth)
+	removeFiles(t, files, storage.HistoryDirectoryName)
+	checkLog := func(record chain.Record) error {
+		replay := logReplay{state: state, snapshotHeight: state.Height}
+		require.NoError(t, replay.applyRecord(record))
+		return replay.checkPartsArePresent(label.Observe(files, directory.Path), directory.Genesis.Parameters)
+	}
+	require.NoError(t, checkLog(chain.Record{Kind: chain.AcceptRecord, Height: state.Height + 1}))
+	require.ErrorContains(t, checkLog(chain.Record{Kind: chain.AcceptRecord, Height: state.Height}), "history has no label")
+	require.ErrorContains(t, checkLog(chain.Record{Kind: chain.VoteRecord, Height: state.Height + 1}), "history has no label")
 }

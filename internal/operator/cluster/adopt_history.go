@@ -10,12 +10,18 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // AdoptHistory makes the chain record the IDs of the blocks at heights that the named node withholds. It
-// returns once the node serves them, and fails if it makes no progress for archiveChangeTimeout.
+// returns once the node serves them, and fails if it makes no progress for archiveChangeTimeout. An archive node
+// stands in for a drained one.
 func (n *Network) AdoptHistory(ctx context.Context, name string, heights client.HeightRange) error {
 	requested := inventory.Heights{heights}
+	name, err := n.copyDrainedHistory(ctx, name, requested)
+	if err != nil {
+		return err
+	}
 	var previous inventory.Heights
 	for progressAt := time.Now(); ; {
 		current, err := n.GetInventory(ctx)
@@ -23,7 +29,7 @@ func (n *Network) AdoptHistory(ctx context.Context, name string, heights client.
 			return err
 		}
 		if current.Nodes = current.Filter(func(status NodeStatus) bool { return status.Name == name && status.IsServing() }); len(current.Nodes) == 0 {
-			return fmt.Errorf("no serving node is called %s", name)
+			return fmt.Errorf("no serving or drained node is called %s", name)
 		}
 		withheld := requested.Subtract(requested.Subtract(current.Nodes[0].Detail.WithheldRanges))
 		switch {
@@ -41,4 +47,51 @@ func (n *Network) AdoptHistory(ctx context.Context, name string, heights client.
 			return errors.Join(context.Cause(ctx), err)
 		}
 	}
+}
+
+// copyDrainedHistory returns the node that is to adopt the blocks of the named one. If that has drained, it copies
+// those of requested that no node serves to an archive node, which withholds them for lack of a proof.
+func (n *Network) copyDrainedHistory(ctx context.Context, name string, requested inventory.Heights) (holderName string, err error) {
+	current, err := n.GetInventory(ctx)
+	drained := current.Filter(func(status NodeStatus) bool { return status.Name == name && isDrainedWithData(status) })
+	if err != nil || len(drained) == 0 {
+		return name, err
+	}
+	archives := current.Filter(func(status NodeStatus) bool { return status.Archive && status.IsServing() && !isUncontrolled(status) })
+	if len(archives) == 0 {
+		return "", fmt.Errorf("%s has drained, and no archive node serves that could take its blocks: run 'snownet up' or 'snownet add --archive'", name)
+	}
+	ctx, endCommand, err := n.beginCommand(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer endCommand()
+	archive := archives[0]
+	unserved := inventory.NewHeights(slices.Concat(current.ListMissingHeights(), current.GetArchiveSet().Discarded))
+	missing := requested.Subtract(requested.Subtract(unserved)).Subtract(archive.ListHeldHeights()).Subtract(archive.Detail.WithheldRanges)
+	anchors, err := n.listUnprovenAnchors(ctx, drained[0].Node, missing)
+	if err != nil || len(anchors) == 0 {
+		return archive.Name, err
+	}
+	return archive.Name, n.fillArchive(ctx, newNodeCopy(drained[0].Node), archive.Node, nil, anchors)
+}
+
+// listUnprovenAnchors returns the highest block of each range that the stopped node source stores within missing.
+func (n *Network) listUnprovenAnchors(ctx context.Context, source Node, missing inventory.Heights) (anchors []anchor, err error) {
+	sourceHost, err := n.ConnectHost(source.Host)
+	if err != nil {
+		return nil, err
+	}
+	gaps, err := FillGapTask.Call(ctx, sourceHost, gapRequest[[]byte]{Name: source.Name}) // Without blocks, it only lists the gaps.
+	if err != nil {
+		return nil, err
+	}
+	for _, heights := range missing.Subtract(inventory.NewHeights(mapSlice(gaps, func(gap interval.Range) client.HeightRange { return client.HeightRange(gap) }))) {
+		if head, err := readIntactHead(ctx, sourceHost, source.Name, heights.Last); err != nil {
+			return nil, err
+		} else if head.Height >= heights.First {
+			anchors = append(anchors, anchor{StoredHead: head})
+		}
+	}
+	return anchors, nil
 }

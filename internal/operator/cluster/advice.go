@@ -42,6 +42,11 @@ func describeMissingHeights(current inventory.Inventory, missing inventory.Heigh
 	if holders := current.ListPossibleHolders(); len(holders) > 0 {
 		return fmt.Sprintf("no node that answers holds heights %s; %s may", missing, inventory.FormatNames(holders))
 	}
+	for _, node := range current.Filter(NodeStatus.IsServing) {
+		if withheld := missing.Subtract(missing.Subtract(node.Detail.WithheldRanges)); len(withheld) > 0 {
+			return fmt.Sprintf("no node serves heights %s, but %s stores heights %s without a proof; see 'snownet adopt-history --help'", missing, node.Name, withheld)
+		}
+	}
 	if !current.MayHaveArchive() {
 		return fmt.Sprintf("no node holds heights %s, because the network has no archive node", missing)
 	}

@@ -101,7 +101,10 @@ func TestArchivesAreDisabledOnlyIfEveryRoleIsKnown(t *testing.T) {
 	changes, err := planDisabledArchives(inventory.Inventory{Nodes: []NodeStatus{node}})
 	require.NoError(t, err)
 	require.Equal(t, []client.ArchiveChange{{Kind: client.DisableArchives}}, changes)
+	witness := NodeStatus{Node: Node{Name: "n1", State: inventory.Active}}
+	witness.SetDetail(&client.Status{Health: client.HealthServing, ArchiveSet: new(client.ArchiveSet), KnownArchives: []string{"extra"}})
 	for name, current := range map[string]inventory.Inventory{
+		"an evicted archive node":    {Nodes: []NodeStatus{node, witness}},
 		"a silent host":              {Nodes: []NodeStatus{node}, SilentHosts: map[string]string{"host": "timeout"}},
 		"a silent hand-started node": {Nodes: []NodeStatus{node, {Node: Node{Name: "extra", State: inventory.Active, Unmanaged: true}}}},
 		"a stopped archive node":     {Nodes: []NodeStatus{node, {Node: Node{Name: "n1", State: inventory.Active, Archive: true}}}},

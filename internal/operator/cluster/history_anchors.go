@@ -136,7 +136,7 @@ func (n *Network) fetchAnchor(ctx context.Context, source nodeCopy, archive Node
 	heights.Last = head.Height
 	found, err := FindAnchorTask.Call(ctx, sourceHost, gapRequest[anchorRequest]{source.Name, anchorRequest{heights, evidence}})
 	if err == nil && found.Height < head.Height {
-		n.ReportProgress("blocks %d to %d of %s are not copied, because the chain of %s is not proven to contain them", max(found.Height+1, heights.First), head.Height, source.Name, archive.Name)
+		n.ReportProgress("blocks %d to %d of %s are not copied, because the chain of %s is not proven to contain them; see 'snownet adopt-history --help'", max(found.Height+1, heights.First), head.Height, source.Name, archive.Name)
 	}
 	return found, err
 }

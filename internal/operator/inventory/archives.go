@@ -30,19 +30,31 @@ func (i Inventory) GetArchiveSet() client.ArchiveSet {
 
 // MayHaveArchive is MayListArchive, but also holds if the archive set has a member, which may be unlisted.
 func (i Inventory) MayHaveArchive() bool {
-	return i.MayListArchive() || len(i.GetArchiveSet().Members) > 0
+	return i.MayListArchive() || len(i.listKnownArchives()) > 0
+}
+
+// listKnownArchives returns the sorted names in the archive set. An archive node that has been down since the
+// format switch is not in it, so until the set has a member or is disabled, the names that any node knows count.
+func (i Inventory) listKnownArchives() (names []string) {
+	set := i.GetArchiveSet()
+	for _, member := range set.Members {
+		names = append(names, member.Name)
+	}
+	if len(set.Members) == 0 && !set.IsDisabled {
+		for _, status := range i.Filter(func(status NodeStatus) bool { return status.Detail != nil }) {
+			names = append(names, status.Detail.KnownArchives...)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // ListAbsentArchives returns the names in the archive set that no present node has: each has drained, was
 // evicted after it was started by hand, or is on a host that this directory has never reached.
-func (i Inventory) ListAbsentArchives() (names []string) {
-	for _, member := range i.GetArchiveSet().Members {
-		isPresent := slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool { return status.Name == member.Name && status.State != Drained })
-		if !isPresent && !slices.Contains(names, member.Name) {
-			names = append(names, member.Name)
-		}
-	}
-	return names
+func (i Inventory) ListAbsentArchives() []string {
+	return slices.DeleteFunc(i.listKnownArchives(), func(name string) bool {
+		return slices.ContainsFunc(i.Nodes, func(status NodeStatus) bool { return status.Name == name && status.State != Drained })
+	})
 }
 
 // isRegisteredArchive reports whether the answering node is an archive that its own archive set does not lack.
