@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -9,14 +10,16 @@ const (
 	stuckLeaverTimeout = 5 * time.Second
 	// leaverCatchUpTimeout is how long it may then be behind, since the chain may just have resumed after a stall.
 	leaverCatchUpTimeout = 2 * time.Second
-	// leaverPendingTimeout replaces that for a node with pending transfers, which it forwards if it is reconnected.
+	// leaverPendingTimeout is how long a node with pending transfers must also have been behind, in the roster or
+	// outside it. It forwards them if it is reconnected.
 	leaverPendingTimeout = 20 * time.Second
 )
 
-// leaverProgress is a draining node's height, when it reached it, and since when a greater one is known.
+// leaverProgress is a draining node's height, when it reached it, since when a greater one is known,
+// and since when the node has also been outside the roster.
 type leaverProgress struct {
-	height                  uint64
-	advancedAt, behindSince time.Time
+	height                                uint64
+	advancedAt, behindSince, outsideSince time.Time
 }
 
 // leaverTracker has the progress of each draining node, by name.
@@ -34,18 +37,18 @@ func (l leaverTracker) shouldRetire(status NodeStatus, now time.Time, observeNet
 		return false
 	}
 	observed := observeNetwork()
-	if headHeight, _ := observed.GetHead(); headHeight <= progress.height || observed.isMember == nil || observed.isMember[status.Name] {
+	if headHeight, _ := observed.GetHead(); headHeight <= progress.height {
 		return false
 	}
-	if progress.behindSince.IsZero() {
-		progress.behindSince = now
-		l[status.Name] = progress
+	isOutside := observed.isMember != nil && !observed.isMember[status.Name]
+	progress.behindSince = cmp.Or(progress.behindSince, now)
+	if isOutside {
+		progress.outsideSince = cmp.Or(progress.outsideSince, now)
 	}
-	if status.Detail.PendingTransfers > 0 {
-		return now.Sub(progress.behindSince) >= leaverPendingTimeout
-	}
-	return now.Sub(progress.behindSince) >= leaverCatchUpTimeout
+	l[status.Name] = progress
+	return isOutside && now.Sub(progress.outsideSince) >= leaverCatchUpTimeout &&
+		(status.Detail.PendingTransfers == 0 || now.Sub(progress.behindSince) >= leaverPendingTimeout)
 }
 
 // isBehind reports whether shouldRetire has found that the named node has left the roster and does not follow the chain.
-func (l leaverTracker) isBehind(name string) bool { return !l[name].behindSince.IsZero() }
+func (l leaverTracker) isBehind(name string) bool { return !l[name].outsideSince.IsZero() }

@@ -55,3 +55,17 @@ func TestLeaverWithPendingTransfersIsRetiredAtTheirTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitForEvictionCountsTowardsThePendingTimeout(t *testing.T) {
+	t.Parallel()
+	var leaver, peer NodeStatus
+	leaver.Name, leaver.AcceptedHeight, leaver.Detail = "n4", 22, &client.Status{PendingTransfers: 1}
+	peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 188, &client.Status{}
+	tracker, startedAt := leaverTracker{}, time.Now()
+	const evictedAt = time.Minute
+	for _, elapsed := range []time.Duration{0, stuckLeaverTimeout, evictedAt - time.Second, evictedAt, evictedAt + leaverCatchUpTimeout} {
+		observed := observation{isMember: map[string]bool{"n0": true, "n4": elapsed < evictedAt}}
+		observed.Nodes = []NodeStatus{peer, leaver}
+		require.Equal(t, elapsed > evictedAt, tracker.shouldRetire(leaver, startedAt.Add(elapsed), func() observation { return observed }), "after %s", elapsed)
+	}
+}
