@@ -58,13 +58,17 @@ def read_block_of_evicted_node(network: Reproduction) -> CaseResult:
         network.run_command("drain", "n4")
     prune_first_blocks(network, "n0", 200)
     block_url = network.get_node("n0")["api_url"] + "/v1/blocks/1"
-    evicted_status, _ = harness.request_json(block_url, 10)
-    is_discarded = any(heights["first"] == 1 for heights in network.get_node("n0")["detail"]["archive_set"].get("discarded", []))
+
+    def get_expected_status() -> int:
+        is_discarded = any(heights["first"] == 1 for heights in network.get_node("n0")["detail"]["archive_set"].get("discarded", []))
+        return 410 if is_discarded or not network.has_trigger else 503
+
+    # The chain may discard the height during the request.
+    expected_before, (evicted_status, _), expected_after = get_expected_status(), harness.request_json(block_url, 10), get_expected_status()
     if network.has_trigger:
         network.run_command("drain", "n4")
     wait_until(lambda: harness.request_json(block_url, 10)[0] == 410, "height 1 is pruned after the drain", 20)
-    expected_status = 410 if is_discarded else 503
-    return {"http_status": evicted_status}, {f"height 1 gets {expected_status}": evicted_status == expected_status}
+    return {"http_status": evicted_status}, {f"height 1 gets {expected_after}": evicted_status in (expected_before, expected_after)}
 
 
 def stream_pruned_blocks(network: Reproduction) -> CaseResult:

@@ -41,13 +41,13 @@ def check_ledger(network: Reproduction, row_count: int) -> CaseResult:
     return {"paid_amounts": paid_amounts, "expected_amounts": expected_amounts}, {"each payable row is paid once": paid_amounts == expected_amounts}
 
 
-def finish_trace(network: Reproduction, trace_path: pathlib.Path, row_count: int, *advised_arguments: object) -> CaseResult:
+def finish_trace(network: Reproduction, trace_path: pathlib.Path, row_count: int, *advised_arguments: object, may_refuse: bool = True) -> CaseResult:
     """Replays trace_path with --keep-nonces, or after a refusal with advised_arguments, and checks the ledger."""
     exit_status = network.get_exit_status("replay", trace_path, "--keep-nonces", "--results", network.results_path)
-    if exit_status != 0:
+    if exit_status != 0 and may_refuse:
         network.run_command("replay", *advised_arguments, "--results", network.results_path)
     report, checks = check_ledger(network, row_count)
-    return report | {"replay_exit_status": exit_status}, checks
+    return report | {"replay_exit_status": exit_status}, checks | {"a safe repeat is not refused": may_refuse or exit_status == 0}
 
 
 def replay_after_prefix(network: Reproduction) -> CaseResult:
@@ -64,7 +64,7 @@ def replay_sparse_trace(network: Reproduction) -> CaseResult:
     network.run_command("up", *UP_FLAGS)
     trace_path = write_trace(network.output_directory / "trace.csv", ODD_NONCES, EVEN_NONCES)
     first = network.run_command("replay", trace_path, "--duration", "1s", f"--keep-nonces={not network.has_trigger}")
-    return finish_trace(network, trace_path, 10, "--resume", first["manifest"], "--duration", "1h")
+    return finish_trace(network, trace_path, 10, "--resume", first["manifest"], "--duration", "1h", may_refuse=network.has_trigger)
 
 
 def replay_after_stale_record(network: Reproduction) -> CaseResult:
@@ -83,7 +83,7 @@ def replay_finished_trace(network: Reproduction) -> CaseResult:
     network.run_command("up", *UP_FLAGS)
     trace_path = write_trace(network.output_directory / "trace.csv", ODD_NONCES, EVEN_NONCES)
     first = network.run_command("replay", trace_path, f"--keep-nonces={not network.has_trigger}")
-    report, checks = finish_trace(network, trace_path, 10, "--resume", first["manifest"], "--duration", "1h")
+    report, checks = finish_trace(network, trace_path, 10, "--resume", first["manifest"], "--duration", "1h", may_refuse=network.has_trigger)
     rejected_amounts = read_amounts(network.results_path, "rejected")
     return report | {"rejected_amounts": rejected_amounts}, checks | {"no paid row is reported as rejected": not rejected_amounts}
 
@@ -127,21 +127,26 @@ def resume_killed_replay(network: Reproduction) -> CaseResult:
 
 def repeat_transfer_in_stall(network: Reproduction) -> CaseResult:
     network.run_command("up", *UP_FLAGS)
-    command = ("transfer", "--from", 5, "--to", 6, "--amount", 1, "--nonce", 0, "--timeout", "10s")
+    command = ("transfer", "--from", 5, "--to", 6, "--amount", BASE_AMOUNT, "--nonce", 0, "--timeout", "10s")
     first_answer = network.run_command(*command)
     # Lets n2 finalize the transfer, which another node may have answered.
     time.sleep(1)
     network.run_command("fault", "pause" if network.has_trigger else "kill", "n0", "n1")
     wait_until(lambda: network.get_node("n2")["health"] == "stalled", "n2 is stalled")
-    stalled_exit_status = network.get_exit_status(*command)
+    start_time = time.monotonic()
+    stalled_repeat = network.start_command(*command)
+    stalled_answer = network.collect_output(stalled_repeat, "stalled")
+    stalled_seconds = round(time.monotonic() - start_time, 1)
     repeat = network.start_command(*command)
     time.sleep(3)
     network.run_command("fault", "resume" if network.has_trigger else "start", "n0", "n1")
     resume_time = time.monotonic()
     answer = network.collect_output(repeat, "repeat")
     answer_seconds = round(time.monotonic() - resume_time, 1)
-    return {"stalled_exit_status": stalled_exit_status, "answer": answer, "answer_seconds": answer_seconds}, {
-        "a repeat gets no final answer during the stall": stalled_exit_status == 1,
+    report, checks = check_ledger(network, 1)
+    return report | {"stalled_answer": stalled_answer, "stalled_seconds": stalled_seconds, "answer": answer, "answer_seconds": answer_seconds}, checks | {
+        "a repeat is pending during the stall": stalled_repeat.returncode == 1 and stalled_answer.get("status") == "pending",
+        "that repeat ends at most 3.5 s after its timeout": stalled_seconds <= 10 + 3.5,
         "a waiting repeat gets the first answer": all(answer.get(field) == first_answer[field] for field in ("id", "status", "height")),
         "that answer takes at most 3.5 s after the stall": answer_seconds <= 3.5,
     }
