@@ -67,7 +67,7 @@ func (c *checker) checkExchange(e exchange) error {
 	if nodeHead != nil && !c.isAncestor(stated, nodeHead) {
 		return fmt.Errorf("%w: the answer's position is no ancestor of the node's head", errNotAncestor)
 	}
-	if e.reply.Confirmed && networkHead != nil && stated.epoch <= networkHead.epoch && !c.isAncestor(stated, networkHead) && !c.isAncestor(networkHead, stated) {
+	if e.reply.Confirmed && networkHead != nil && max(stated.epoch, e.nodeEpoch) <= networkHead.epoch && !c.isAncestor(stated, networkHead) && !c.isAncestor(networkHead, stated) {
 		return fmt.Errorf("%w: a confirmed answer is from another branch than the network's head", errNotAncestor)
 	}
 	if sent != nil && !c.isAncestor(sent, stated) {

@@ -104,6 +104,8 @@ type exchange struct {
 	networkHead position
 	// nodeHead, unless zero, is the node's head after the reply. Its process and epoch were the same before the request.
 	nodeHead position
+	// nodeEpoch is the greatest epoch that the node stated around the request. A later one than networkHead's may have kept any branch.
+	nodeEpoch uint32
 }
 
 func (e exchange) String() string {
@@ -255,7 +257,9 @@ func (c *clients) sendQuery(ctx context.Context, node nodeStatus, sent query) ex
 		return e
 	}
 	if e.reply = c.fetchReply(ctx, node.APIURL+path, body); e.reply.isDefinite() {
-		if after := c.fetchReply(ctx, node.APIURL+"/v1/status", nil); after.PID == before.PID && after.Position.epoch == before.Position.epoch {
+		after := c.fetchReply(ctx, node.APIURL+"/v1/status", nil)
+		e.nodeEpoch = max(before.Position.epoch, after.Position.epoch)
+		if after.PID == before.PID && after.Position.epoch == before.Position.epoch {
 			e.nodeHead = after.Position
 		}
 		c.recordExchange(e, sent.kind == submit && e.reply.Reason == "")

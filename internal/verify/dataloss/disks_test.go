@@ -45,7 +45,7 @@ type segment struct {
 }
 
 // segmentPattern captures the quarantine's prefix, the file's number, and the suffix of a log segment.
-var segmentPattern = regexp.MustCompile(`^(\d{4}-)?(\d{5,})(?:(-\d+\.log)|\.\w+\.(?:open|sealed))$`)
+var segmentPattern = regexp.MustCompile(`^(\d{4}-)?(\d{5,})(?:(-\d+\.log)|\.\w+\.(?:open|sealed|damaged))$`)
 
 // diskReader reads the data directories of running or stopped nodes, and adds their blocks to tree.
 type diskReader struct {

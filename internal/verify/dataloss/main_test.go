@@ -30,7 +30,7 @@ var (
 	binaryFlag = flag.String("binary", "", "absolute path of the snownet binary to test (default: build this checkout)")
 )
 
-var fixedSeeds = []uint64{13, 18}
+var fixedSeeds = []uint64{4, 13}
 
 // cleanupTime is reserved before the deadline of `go test`, whose panic would leave validators running.
 const cleanupTime = 30 * time.Second
