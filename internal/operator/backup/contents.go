@@ -31,8 +31,10 @@ type contents struct {
 	bucket  *objectstore.Bucket
 	genesis *chain.Genesis
 	// state is that of the snapshot.
-	state   *execution.State
-	idLists idLists
+	state *execution.State
+	// ancestry is that of state, after applySpanRecords.
+	ancestry *ancestry.Accumulator
+	idLists  idLists
 }
 
 // idLists is the ancestry.Evidence of ID lists, by their hashes.
@@ -60,7 +62,7 @@ func (c *contents) checkLink(height uint64, blockID chain.Hash) ancestry.Verdict
 	if index, isFound := c.findSegment(height + 1); isFound && c.Segments[index].FirstHeight == height+1 {
 		expected = c.Segments[index].ParentID
 	} else if height != c.Head.Height {
-		return c.state.Ancestry.CheckAncestry(height, blockID, c.idLists)
+		return c.ancestry.CheckAncestry(height, blockID, c.idLists)
 	}
 	return compareIDs(blockID, expected)
 }
@@ -120,6 +122,25 @@ func (c *contents) visitTail(ctx context.Context, visit func(*chain.Block) error
 		}
 	}
 	return nil
+}
+
+// applySpanRecords adds to c.ancestry the hashes of base spans that the blocks above the snapshot have recorded.
+func (c *contents) applySpanRecords(ctx context.Context) error {
+	if c.ancestry = c.state.Ancestry; len(c.ancestry.ListUnrecordedSpans()) == 0 {
+		return nil
+	}
+	return c.visitTail(ctx, func(block *chain.Block) error {
+		// checkChain reports a block that does not extend its predecessor.
+		if head := c.ancestry.GetHead(); block.Format == chain.Format0 && block.Parent == head.BlockID && block.Height == head.Height+1 {
+			c.ancestry = c.ancestry.Append(block)
+		}
+		for _, change := range block.Changes {
+			if change.Kind == chain.RecordSpans {
+				c.ancestry = c.ancestry.RecordSpans(change.Spans)
+			}
+		}
+		return nil
+	})
 }
 
 // missingBlocksError names the heights that a backup lacks although the chain has not discarded them.

@@ -46,8 +46,9 @@ func loadContents(ctx context.Context, bucket *objectstore.Bucket, key string) (
 	} else if c.state.Height == 0 { // No block carries its hash.
 		c.state = execution.NewState(c.genesis, accounts)
 	}
+	err = c.applySpanRecords(ctx)
 	for firstHeight, key := range c.IDLists {
-		span := c.state.Ancestry.GetSpan(firstHeight)
+		span := c.ancestry.GetSpan(firstHeight)
 		if encoded := readObject(key); err == nil {
 			c.idLists[span.Hash], err = span.DecodeIDList(encoded)
 		}

@@ -95,6 +95,9 @@ func (s *saver) saveChain(ctx context.Context) (err error) {
 	s.network.ReportProgress("saving the chain up to height %d", s.Head.Height)
 	s.Segments = nil
 	for _, heights := range []interval.Range{{First: s.state.Height + 1, Last: s.Head.Height}, {First: 1, Last: s.state.Height}} {
+		if err := s.applySpanRecords(ctx); err != nil {
+			return err
+		}
 		// A segment from one disk can prove one that another disk has offered before.
 		for segmentCount := -1; segmentCount < len(s.Segments); {
 			segmentCount = len(s.Segments)
@@ -165,7 +168,7 @@ func (s *saver) canAddSegment(ctx context.Context, candidate segment) bool {
 		return false
 	}
 	if candidate.LastHeight <= s.state.Height && s.checkLink(candidate.LastHeight, candidate.BlockID) == ancestry.Unknown {
-		s.fetchIDList(ctx, s.state.Ancestry.GetSpan(candidate.LastHeight))
+		s.fetchIDList(ctx, s.ancestry.GetSpan(candidate.LastHeight))
 	}
 	return s.checkLink(candidate.LastHeight, candidate.BlockID) == ancestry.Ancestor
 }
@@ -203,7 +206,7 @@ func (s *saver) saveIDLists(ctx context.Context) (err error) {
 	s.IDLists = map[uint64]string{}
 	for _, missing := range s.listMissingHeights(interval.Range{First: 1, Last: s.state.Height}) {
 		for height := max(missing.First-1, 1); height <= missing.Last && err == nil; {
-			span := s.state.Ancestry.GetSpan(height)
+			span := s.ancestry.GetSpan(height)
 			if ids := s.fetchIDList(ctx, span); ids != nil {
 				s.IDLists[span.First], err = s.bucket.Write(ctx, fmt.Sprintf("ids/%016d-%016d-", span.First, span.Last), ids.AppendEncoded(nil))
 			}

@@ -46,7 +46,7 @@ func (c *contents) sendChain(ctx context.Context, target host.Host, sourceName s
 		}
 	}
 	for firstHeight, key := range c.IDLists {
-		keys, request.Spans = append(keys, key), append(request.Spans, c.state.Ancestry.GetSpan(firstHeight))
+		keys, request.Spans = append(keys, key), append(request.Spans, c.ancestry.GetSpan(firstHeight))
 	}
 	reader, writer := io.Pipe()
 	var sender sync.WaitGroup

@@ -170,3 +170,32 @@ func checkStoredNetwork(t *testing.T, release uint8) {
 		require.Equal(t, expected, block.RuleVersion, "height %d", height)
 	}
 }
+
+// Only n0 has the oldest blocks, and every node lost those above them before the upgrade.
+func TestBlocksBelowAGapAreAdoptedFromADrainedNodeAndBackedUp(t *testing.T) {
+	t.Parallel()
+	n, location := newNetwork(t), t.TempDir()
+	n.extractStoredNetwork(3)
+	const segmentPath, adoptedHeight = "data/history/0000000000000001.ascending.open", 14
+	segment, err := os.ReadFile(filepath.Join(n.directory, "nodes/n0", segmentPath))
+	require.NoError(t, err)
+	for name := range strings.FieldsSeq(storedNodeNames) {
+		require.NoError(t, os.Truncate(filepath.Join(n.directory, "nodes", name, segmentPath), 0))
+	}
+	n.runCommand("release add next %s", binaryPath)
+	n.runCommand("up --to-release next")
+	n.waitForVoters(storedNodeNames)
+	n.runCommand("drain n0")
+	require.NoError(t, os.WriteFile(filepath.Join(n.directory, "nodes/n0", segmentPath), segment[:8<<10], 0o600)) // It ends at adoptedHeight.
+	n.runCommand("adopt-history n0 1-%d", adoptedHeight)
+	expected := n.readBlockRange("n3", 1, adoptedHeight)
+	gap := n.waitForStatus("n1", "report the gap", func(status client.Status) bool {
+		return len(status.LostRanges) == 1 && status.LostRanges[0].First > adoptedHeight
+	}).LostRanges[0]
+	n.runCommand("discard %d-%d", gap.First, gap.Last)
+	n.runCommand("backup %s", location)
+
+	restored := newNetwork(t)
+	restored.runCommand("restore %s --nodes 1", location)
+	require.Equal(t, expected, restored.readBlockRange("n4", 1, adoptedHeight))
+}
