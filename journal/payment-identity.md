@@ -54,3 +54,5 @@ And a resume paid a row that `--keep-nonces` had paid meanwhile: a test paid 11 
 | **Record unfinished replays on the agents that keep the leases** | Chosen. A renumbered replay needs one agent and `--keep-nonces` all, so the two sets intersect, and the default mode still starts during a fault |
 
 A resume also looks up its rows' own nonces. The cost is one look-up for each shifted row whose own nonce is used, and a refusal if that history is discarded. It was not timed.
+
+A tester found the reverse order open: a killed `--keep-nonces` replay, a renumbered one, and then the resume of the first. That resume now repeats the search.

@@ -180,7 +180,7 @@ func createWithBalances(ctx context.Context, command *cobra.Command, network *cl
 			return newUsageError("--balances: %w", err)
 		}
 		if count := len(mapping.Names); count > 0 && options.AccountCount == 0 && network.CheckExists() != nil {
-			options.AccountCount = max(len(options.Balances), min(count+max(count/2, cluster.DefaultAccountCount), customers.MaxAccountCount))
+			options.AccountCount = max(len(options.Balances), customers.AddSpareAccounts(count, cluster.DefaultAccountCount))
 		}
 		if err := network.Create(ctx, options); err != nil || len(mapping.Names) == 0 {
 			return err

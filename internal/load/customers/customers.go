@@ -117,6 +117,11 @@ func Update(ctx context.Context, directory string, change func(*Mapping) error) 
 	})
 }
 
+// AddSpareAccounts returns the default account count of a new network whose customers lie below customerEnd.
+func AddSpareAccounts(customerEnd, minSpareCount int) int {
+	return min(customerEnd+max(customerEnd/2, minSpareCount), MaxAccountCount)
+}
+
 // Save stores a mapping that Update has read.
 func (m *Mapping) Save() error { return statefile.WriteJSON(m.Path, m) }
 

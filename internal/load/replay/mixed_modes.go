@@ -70,8 +70,14 @@ func (r *run) proveNonePending(ctx context.Context, senders map[uint32]bool) err
 	}
 	accounts := accountset.Collect(slices.Values(slices.Sorted(maps.Keys(senders))))
 	others, silentHosts, err := r.ledger.ExchangeReplays(ctx, ledgerclient.UnfinishedReplay{})
+	// A replay that keeps nonces starts only once a block has decided a renumbered one's rows. Otherwise two replays
+	// with one start height would each refuse the other's resume.
+	minLaterHeight := uint64(0)
+	if !r.options.KeepNonces {
+		minLaterHeight = r.manifest.StartHeight + min(r.manifest.RowCount, 1)
+	}
 	for _, other := range others {
-		if other.KeepsNonces != r.options.KeepNonces && (r.options.KeepNonces || other.StartHeight >= r.manifest.StartHeight) && other.Senders.Overlaps(accounts) {
+		if other.KeepsNonces != r.options.KeepNonces && other.StartHeight >= minLaterHeight && other.Senders.Overlaps(accounts) {
 			return fmt.Errorf("the replay with the manifest %s has not finished, and may still pay a row under another nonce", other.ManifestPath)
 		}
 	}
@@ -79,6 +85,21 @@ func (r *run) proveNonePending(ctx context.Context, senders map[uint32]bool) err
 		return fmt.Errorf("the agents %s may know of a renumbered replay with pending rows, and do not answer: start them, or run 'snownet host remove'", inventory.FormatNames(silentHosts))
 	}
 	return err
+}
+
+// proveResumable fails if a replay of the other kind may have paid a remaining row since the manifest was written.
+func (r *run) proveResumable(ctx context.Context, recorded *recordedLoad) error {
+	if !r.options.KeepNonces {
+		return r.proveNotKept(ctx, recorded)
+	}
+	uses, err := lookUpOldNonces(ctx, r.ledger, recorded.trace, recorded.resumedNextNonces)
+	if err != nil {
+		return err
+	}
+	if err := r.proveNotRenumbered(ctx, recorded.trace, recorded.resumedNextNonces, uses); err != nil {
+		return fmt.Errorf("%w; finish a renumbered replay with --resume MANIFEST, and replay the rows that it has not paid as a new trace", err)
+	}
+	return nil
 }
 
 // proveNotKept fails if a renumbered row is still unpaid, and may have been sent with the trace's own nonce
@@ -126,8 +147,5 @@ func (r *run) proveNotKept(ctx context.Context, recorded *recordedLoad) error {
 			conflict = fmt.Errorf("%w; replay the unpaid rows as a new trace", conflictsByAssignedNonce[use.NonceKey()])
 		}
 	})
-	if err := cmp.Or(conflict, ownErr, assignedErr, r.proveNonePending(ctx, senders)); err != nil {
-		return fmt.Errorf("--resume: nothing was sent: %w", err)
-	}
-	return nil
+	return cmp.Or(conflict, ownErr, assignedErr, r.proveNonePending(ctx, senders))
 }

@@ -57,3 +57,28 @@ func TestResumeRefusesWhileARowMayBePendingWithItsOwnNonce(t *testing.T) {
 	_, err := Run(t.Context(), network, Options{ResumePath: cut.ManifestPath, Duration: time.Second})
 	require.ErrorContains(t, err, manifestPath+" has not finished")
 }
+
+func TestResumeOfKeptNoncesRefusesARowThatWasRenumbered(t *testing.T) {
+	t.Parallel()
+	const laterRow = "200,2,1,5,3\n"
+	network := startFakeNetwork(t, 1, 10, 1000)
+	cut, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,1,0\n"+laterRow), KeepNonces: true, Duration: cutDuration})
+	renumberedPath := network.runLostReplay(Options{TracePath: writeTrace(t, traceHeader+laterRow)})
+	resume := Options{ResumePath: cut.ManifestPath, Duration: time.Second}
+	_, pendingErr := Run(t.Context(), network, resume)
+	require.ErrorContains(t, pendingErr, "may still pay a row")
+	network.runLoad(t.Context(), Options{ResumePath: renumberedPath})
+	_, executedErr := Run(t.Context(), network, resume)
+	require.ErrorContains(t, executedErr, "has executed a payment equal to row 1")
+	require.EqualValues(t, 1+5, network.sumPaidAmounts())
+}
+
+func TestResumeReportsARowThatLostItsNonceToAnEqualTransfer(t *testing.T) {
+	t.Parallel()
+	network, tracePath := startFakeNetwork(t, 1, 10, 1000), writeTrace(t, traceHeader+"0,0,1,1,0\n200,2,1,5,0\n")
+	cut, _ := network.runLoad(t.Context(), Options{TracePath: tracePath, Duration: cutDuration})
+	network.runLoad(t.Context(), Options{TracePath: tracePath, KeepNonces: true})
+	summary, err := Run(t.Context(), network, Options{ResumePath: cut.ManifestPath, Duration: time.Second})
+	require.NoError(t, err)
+	require.ErrorContains(t, summary.Check(), "1 of them lost to a transfer with the same receiver and amount")
+}

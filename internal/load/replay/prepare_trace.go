@@ -62,9 +62,9 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		return err
 	}
 	recorded.applyManifest(r.manifest, uses.listReferences())
-	if r.isResumed() && !r.options.KeepNonces {
-		if err := r.proveNotKept(ctx, recorded); err != nil {
-			return err
+	if r.isResumed() {
+		if err := r.proveResumable(ctx, recorded); err != nil {
+			return fmt.Errorf("--resume: nothing was sent: %w", err)
 		}
 	}
 	r.load = recorded

@@ -83,6 +83,8 @@ type Summary struct {
 	Reordered uint64 `json:"reordered"`
 	// LostNonces counts a trace's payments that were not made because another client used their nonce.
 	LostNonces uint64 `json:"lost_nonces,omitempty"`
+	// equalWinnerCount counts those of LostNonces whose winner differs only in its reference.
+	equalWinnerCount uint64
 	// Unverified counts the payments of a resumed run that are pruned, so that another client may have used their nonce.
 	Unverified uint64 `json:"unverified,omitempty"`
 	// HeldMs covers the rows whose scheduled time Options.Ordered moved.
@@ -134,6 +136,9 @@ func (s *Summary) Check() error {
 	}
 	if s.LostNonces > 0 {
 		failures = append(failures, fmt.Errorf("%d payments of the trace were not made, because another command or client used their nonces; --results lists them with the reason nonce_conflict", s.LostNonces))
+	}
+	if s.equalWinnerCount > 0 {
+		failures = append(failures, fmt.Errorf("%d of them lost to a transfer with the same receiver and amount; if another replay of these rows sent it, replaying them pays twice", s.equalWinnerCount))
 	}
 	checkLimit := func(name string, latency Latency) {
 		if s.MaxP99Ms > 0 && (latency.P99 == nil || *latency.P99 > s.MaxP99Ms) {

@@ -245,6 +245,9 @@ func (t *tracker) endRow(row *trackedRow) {
 		t.checkGroup(group)
 		if t.hasLostNonce(group) {
 			t.summary.LostNonces++
+			if winner, _, err := chain.ParseID(group.first.WinnerID, t.genesisHash); err == nil && getTerms(winner) == getTerms(group.first.Payment) {
+				t.summary.equalWinnerCount++
+			}
 		}
 		if group.latency != unmeasured {
 			t.conflictLatencies.record(group.latency, group.hasPending)

@@ -132,5 +132,9 @@ func checkTraceColumns(table *tabular.Reader) error {
 	if header := table.FindUnusedName(isNonce); header != "" && !table.HasColumn(columnNonce) {
 		return fmt.Errorf("the column %.40q would have no effect; name it nonce, or remove it to give every row a new nonce", header)
 	}
+	isReference := func(name string) bool { return name == "reference" }
+	if header := table.FindUnusedName(isReference); header != "" && table.HasColumn(columnNonce) {
+		return fmt.Errorf("the column %.40q would not be signed, so rows that differ only in it would be one payment; name it payment_id, or remove it", header)
+	}
 	return checkKeyColumns(table)
 }

@@ -52,6 +52,13 @@ func TestColumnsThatWouldHaveNoEffectAreRefused(t *testing.T) {
 	}
 }
 
+func TestReferenceColumnIsRefusedBesideNonces(t *testing.T) {
+	_, err := readTrace(t, writeFile(t, "from,to,amount,nonce,reference\n0,1,1,0,7\n0,1,1,0,8\n"), 2)
+	require.ErrorContains(t, err, `"reference" would not be signed`)
+	_, err = readTrace(t, writeFile(t, "from,to,amount,reference\n0,1,1,7\n0,1,1,8\n"), 2)
+	require.NoError(t, err)
+}
+
 func TestImportRefusesOptionsThatWouldHaveNoEffect(t *testing.T) {
 	for expected, options := range map[string]ImportOptions{
 		"--date-order": {DateOrder: DayFirst}, "--time-unit": {TimeUnit: "s"}, "--time-zone": {RepeatedTime: Earlier}, "absent": {IgnoredColumns: []string{"absent"}},

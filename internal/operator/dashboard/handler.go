@@ -61,8 +61,30 @@ func (d *Dashboard) newHandler() http.Handler {
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}
+		if err := checkQuery(request.URL); err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
 		mux.ServeHTTP(writer, request)
 	})
+}
+
+// queryParameters has the only query parameter of each JSON endpoint, or "" for none.
+var queryParameters = map[string]string{"/api/overview": "", "/api/node": "name", "/api/transfer": "query", "/prometheus-targets": ""}
+
+// checkQuery refuses a query of which a JSON endpoint would ignore a part.
+func checkQuery(target *url.URL) error {
+	knownName, isEndpoint := queryParameters[target.Path]
+	if !isEndpoint {
+		return nil
+	}
+	query, err := url.ParseQuery(target.RawQuery)
+	for name, values := range query {
+		if name == "" || name != knownName || len(values) > 1 {
+			return fmt.Errorf("query parameter %.40q is unknown or repeated; %s takes %s", name, target.Path, cmp.Or(knownName, "none"))
+		}
+	}
+	return err
 }
 
 // checkOrigin refuses the requests that another site can make a browser send. DNS rebinding needs a

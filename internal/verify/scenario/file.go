@@ -17,6 +17,7 @@ import (
 	"github.com/goccy/go-yaml/ast"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/operator/cluster"
@@ -176,6 +177,10 @@ func (d *fileDecoder) decodeNetwork(node ast.Node) error {
 			var path string
 			if err = d.decodePath(&path)(node); err == nil {
 				network.Balances, err = trace.ReadBalances(path)
+			}
+			if mapping := new(customers.Mapping); err == nil {
+				err = trace.ScanBalances(path, mapping, func(trace.Balance) {})
+				d.CustomerAccounts = mapping.ListAccounts()
 			}
 			return err
 		},

@@ -14,10 +14,12 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/generate"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/verify/conformance"
 )
@@ -39,11 +41,14 @@ func (r *rehearsal) startNetwork(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	genesis, err := r.network.GetGenesis()
+	ledger, err := ledgerclient.New(r.network)
+	if err == nil && len(r.CustomerAccounts) > 0 {
+		_, err = ledger.ExchangeCustomerAccounts(ctx, r.CustomerAccounts)
+	}
 	if err != nil {
 		return err
 	}
-	r.parameters = &genesis.Parameters
+	r.parameters = &ledger.Genesis.Parameters
 	if err := r.checkStepsAgainstNetwork(ctx); err != nil {
 		return err
 	}
@@ -64,14 +69,17 @@ func (r *rehearsal) createNetwork(ctx context.Context) (options cluster.UpOption
 			return options, err
 		}
 	}
-	if options = r.Network; !r.SkipsConformance {
+	if options = r.Network; len(r.CustomerAccounts) > 0 && options.AccountCount == 0 { // The audit's probes need unnamed accounts.
+		options.AccountCount = max(len(options.Balances), customers.AddSpareAccounts(r.CustomerAccounts.GetEnd(), cluster.DefaultAccountCount))
+	}
+	if !r.SkipsConformance {
 		options, r.conformanceAccounts = appendConformanceAccounts(options)
 	}
 	if r.GeneratedTransferCount == 0 {
 		return options, r.network.Create(ctx, options)
 	}
 	_, err = generate.CreateNetwork(ctx, r.network, options, generate.Options{
-		TransferCount: int64(r.GeneratedTransferCount), BlockTransfers: generate.DefaultBlockTransfers, Seed: r.Seed,
+		TransferCount: int64(r.GeneratedTransferCount), BlockTransfers: generate.DefaultBlockTransfers, Seed: r.Seed, CustomerAccounts: r.CustomerAccounts,
 	})
 	return options, err
 }

@@ -17,6 +17,7 @@ import (
 
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/payments/accountset"
 )
 
 // selfPath, as the path of a release, means the running binary.
@@ -28,6 +29,8 @@ type Scenario struct {
 	// Seed selects the load and the nodes that selectors draw. 0 draws a new seed.
 	Seed    uint64
 	Network cluster.UpOptions
+	// CustomerAccounts are those that the balances file names.
+	CustomerAccounts accountset.Set
 	// The chain begins with GeneratedTransferCount transfers, or is a copy of the stopped network in SavedDirectory.
 	GeneratedTransferCount int
 	SavedDirectory         string
