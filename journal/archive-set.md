@@ -50,3 +50,11 @@ In a unit test, 40 `pruned` look-ups among 40 members request no summary. They u
 
 `drain` used to guess from the text of a stuck node's warnings whether it had forwarded its transfers, and otherwise waited for ever. A `pending` transfer was never durable, and clients already resend after a crash.
 So a stuck node now gets 20 s whatever the cause, and the same contract applies. That costs a node with a full disk and pending transfers 18 s more.
+
+## Deletion and `discard`, tested on real processes
+
+A network without archive nodes passed "every height is held" to the host's check before a deletion. A hand-over ignores withheld blocks, so those could be deleted
+without a copy or a discard. With archive nodes the opposite held: a discard did not lift the refusal. Both networks now use one rule: held or discarded.
+
+That rule makes a wrong discard costly. After a drain of the only archive and a wipe of its successor, an unforced `discard 1-5` succeeded, and clients got 410 for blocks
+that the next `up` copied from the drained disk. `discard` now reads the drained disks first.

@@ -91,6 +91,9 @@ func (n *Network) callHostsWithHeights(ctx context.Context, request host.ActionR
 		hostRequest := request
 		hostRequest.CommandStart = getStopWatch(ctx).getCommandStart(address)
 		hostRequest.Names, hostRequest.BootstrapAddresses = namesByHost[address], drawBootstrapAddresses(candidates)
+		if request.Action == host.Stop {
+			hostRequest.Instances = current.listInstances(hostRequest.Names)
+		}
 		return target.ApplyAction(ctx, hostRequest)
 	})
 	event.EndUnixMs = time.Now().UnixMilli()

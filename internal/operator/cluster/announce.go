@@ -88,7 +88,7 @@ func (n *Network) runAnnounced(ctx context.Context, nodes []NodeStatus, check fu
 	if err := check(observed); err != nil {
 		return err
 	}
-	preconditions.Copies = new(listCopies(observed, inventory.ListNames(nodes)))
+	preconditions.Copies = new(observed.ListCopies(inventory.ListNames(nodes)))
 	return act(context.WithValue(ctx, preconditionsKey{}, preconditions))
 }
 

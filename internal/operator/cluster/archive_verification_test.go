@@ -171,5 +171,5 @@ func TestArchiveBehindASilentAgentIsNoCopy(t *testing.T) {
 	gaps, err := newNetwork(t).verifyRemainingArchives(t.Context(), current, func(status NodeStatus) bool { return status.Name == "n0" })
 	require.NoError(t, err)
 	require.ErrorIs(t, gaps.checkCopiesAreIntact(current, []string{"n0"}), errDamagedCopy)
-	require.ErrorIs(t, listCopies(gaps.excludeDamagedHeights(current), []string{"n0"}).CheckCovers("n0", true, inventory.Heights{{First: 1, Last: 20}}), inventory.ErrHistory)
+	require.ErrorIs(t, gaps.excludeDamagedHeights(current).ListCopies([]string{"n0"}).CheckCovers("n0", true, inventory.Heights{{First: 1, Last: 20}}), inventory.ErrHistory)
 }

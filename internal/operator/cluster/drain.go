@@ -327,7 +327,7 @@ func (n *Network) deleteOnceCopied(ctx context.Context, isDeleted func(NodeStatu
 		if err != nil {
 			return nil, err
 		}
-		if refusal = deleteFiles(latest, listCopies(gaps.excludeDamagedHeights(latest), nil)); refusal == nil {
+		if refusal = deleteFiles(latest, gaps.excludeDamagedHeights(latest).ListCopies(nil)); refusal == nil {
 			return nil, nil
 		}
 		return observed.Filter(func(status NodeStatus) bool {

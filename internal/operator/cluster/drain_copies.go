@@ -68,15 +68,6 @@ func checkHandOver(current inventory.Inventory, leavers []string) error {
 	return current.CheckHistoryIsCopied(leavers)
 }
 
-// listCopies is Inventory.ListCopies. But a network without archive nodes has no duty to keep any block.
-func listCopies(current inventory.Inventory, leavers []string) inventory.Copies {
-	copies := current.ListCopies(leavers)
-	if !current.MayHaveArchive() {
-		copies.Held = inventory.AllHeights()
-	}
-	return copies
-}
-
 func isBackfilling(status NodeStatus) bool {
 	return status.IsServing() && status.Detail.Sync.Phase != ""
 }

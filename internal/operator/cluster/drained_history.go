@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"rowena.example/snownet/client"
@@ -27,7 +28,9 @@ func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus)
 		if !isDrainedWithData(status) {
 			continue
 		}
-		if height := n.findHeldGapEnd(ctx, status.Node, missing); height > 0 {
+		if height, err := n.findHeldGapEnd(ctx, status.Node, missing); err != nil {
+			n.ReportProgress("the drained node %s may hold blocks that no node serves, but its history cannot be read: %v", status.Name, err)
+		} else if height > 0 {
 			index := len(holders)
 			if status.Archive { // It usually has the blocks of the others too, and each copy costs a restart.
 				index = 0
@@ -70,20 +73,31 @@ func newNodeCopy(node Node) nodeCopy {
 }
 
 // findHeldGapEnd returns the greatest last height of a range of missing in which the history of node has a block, or 0.
-func (n *Network) findHeldGapEnd(ctx context.Context, node Node, missing inventory.Heights) uint64 {
+func (n *Network) findHeldGapEnd(ctx context.Context, node Node, missing inventory.Heights) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
 	target, err := n.ConnectHost(node.Host)
 	if err != nil {
-		return 0
+		return 0, err
 	}
 	for _, heights := range slices.Backward(missing) {
 		if head, err := readIntactHead(ctx, target, node.Name, heights.Last); err != nil {
-			n.ReportProgress("the drained node %s may hold blocks that no node serves, but its history cannot be read: %v", node.Name, err)
-			return 0
+			return 0, err
 		} else if head.Height >= heights.First {
-			return heights.Last
+			return heights.Last, nil
 		}
 	}
-	return 0
+	return 0, nil
+}
+
+// checkNoDrainedNodeHolds fails with inventory.ErrMayBeHeld unless the disk of each drained node is proven to lack all of missing.
+func (n *Network) checkNoDrainedNodeHolds(ctx context.Context, current inventory.Inventory, missing inventory.Heights) error {
+	for _, status := range current.Filter(func(status NodeStatus) bool { return status.State == inventory.Drained && !status.DataLost }) {
+		if height, err := n.findHeldGapEnd(ctx, status.Node, missing); err != nil {
+			return fmt.Errorf("%w: the drained node %s may hold heights %s, but its history cannot be read: %w", inventory.ErrMayBeHeld, status.Name, missing, err)
+		} else if height > 0 {
+			return fmt.Errorf("%w: the disk of the drained node %s has some of heights %s", inventory.ErrMayBeHeld, status.Name, missing)
+		}
+	}
+	return nil
 }

@@ -166,3 +166,30 @@ func TestUpArchivesTheBlocksOfARestoredDrainedNode(t *testing.T) {
 	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName), []byte(`{"accepted_height": 20}`)))
 	require.ErrorIs(t, network.deleteDrainedNodes(t.Context(), []string{"n0"}), inventory.ErrFork)
 }
+
+func TestUnforcedDiscardRefusesTheBlocksOfADrainedNode(t *testing.T) {
+	t.Parallel()
+	network, _ := createGapAboveDrainedArchive(t)
+	require.NoError(t, statefile.WriteJSON(network.getPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{}))
+	err := network.Discard(t.Context(), inventory.Heights{{First: 1, Last: 1}}, false)
+	require.ErrorIs(t, err, inventory.ErrMayBeHeld)
+	require.ErrorContains(t, err, "the disk of the drained node n0")
+}
+
+// A node does not report the blocks that it withholds, so its drain neither copies nor discards them.
+func TestUnreportedBlocksAreDeletedOnlyAfterTheirDiscard(t *testing.T) {
+	t.Parallel()
+	for _, archiveCount := range []int{0, 1} {
+		network := startNetwork(t, UpOptions{NodeCount: 2, ArchiveCount: &archiveCount})
+		_, err := network.Drain(t.Context(), selectNames("n0"))
+		require.NoError(t, err)
+		statuses := getStatuses(t, network)
+		storeExecutedChain(t, network, statuses[0].DataDirectory, interval.Range{First: 1, Last: 9}, chain.Header{})
+		require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
+		require.NoError(t, statefile.WriteJSON(network.getPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{IsDisabled: archiveCount == 0}))
+		network.progressTimeout = time.Second
+		require.ErrorContains(t, network.deleteDrainedNodes(t.Context(), []string{"n0"}), "heights 1-9 of n0")
+		require.NoError(t, network.Discard(t.Context(), inventory.Heights{{First: 1, Last: 9}}, true))
+		require.NoError(t, network.deleteDrainedNodes(t.Context(), []string{"n0"}))
+	}
+}

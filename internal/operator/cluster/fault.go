@@ -108,6 +108,11 @@ func (n *Network) Fault(ctx context.Context, options FaultOptions) ([]string, er
 	}
 	// A node that runs gets no start, which would be recorded as an event.
 	targets := filterSlice(selected, func(status NodeStatus) bool { return options.Action != host.Start || status.PID == 0 })
+	if options.Action == host.Start || rule.undo == host.Start && options.Duration > 0 {
+		if err := n.checkReleaseBindings(ctx, targets, ""); err != nil {
+			return nil, err
+		}
+	}
 	request := host.ActionRequest{Action: options.Action, Names: inventory.ListNames(targets)}
 	if rule.undo == host.Heal {
 		request.Cut, request.LinkFault = 1+rand.Uint64N(maxCutID), options.LinkFault

@@ -24,3 +24,13 @@ func (s *settings) addReplacedInstances(statuses []NodeStatus) {
 		statuses[index].ReplacedInstances = appendAllUnique(status.ReplacedInstances, others)
 	}
 }
+
+// listInstances returns the present instance and the RecreatedInstances of each named node.
+func (s *state) listInstances(names []string) map[string][]chain.InstanceID {
+	instances := map[string][]chain.InstanceID{}
+	for _, entry := range s.findEntries(names) {
+		known := appendAllUnique([]chain.InstanceID{entry.Instance}, s.Settings.RecreatedInstances[entry.Name])
+		instances[entry.Name] = filterSlice(known, func(instance chain.InstanceID) bool { return !instance.IsZero() })
+	}
+	return instances
+}

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -89,4 +91,29 @@ func TestUpStartsADeletedDirectoryOnlyAfterAdoption(t *testing.T) {
 	}
 	_, err := network.Up(t.Context(), UpOptions{AdoptedNames: []string{"n9"}})
 	require.ErrorAs(t, err, new(OptionError))
+}
+
+func TestNodesOfAHostThatWasUnmountedDuringDownStayStopped(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	unmounted := startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 1, unmounted)
+	rootDirectory, diskDirectory := unmounted.options.RootDirectory, filepath.Join(t.TempDir(), "disk")
+	crashedPID := getStatuses(t, network)[0].PID
+	unmounted.stop()
+	require.NoError(t, errors.Join(syscall.Kill(crashedPID, syscall.SIGKILL), os.Rename(rootDirectory, diskDirectory)))
+	unmounted.serve(t)
+	runDown(t, network)
+	unmounted.stop()
+	require.NoError(t, errors.Join(os.RemoveAll(rootDirectory), os.Rename(diskDirectory, rootDirectory)))
+	unmounted.serve(t)
+	require.Equal(t, host.ReasonStoppedByOperator, getStatuses(t, network)[0].Reason)
+
+	runUp(t, network)
+	crashedPID = getStatuses(t, network)[0].PID
+	require.NoError(t, syscall.Kill(crashedPID, syscall.SIGKILL))
+	require.Eventually(t, func() bool {
+		status := getStatuses(t, network)[0]
+		return status.IsServing() && status.PID != crashedPID
+	}, hosttest.WaitTimeout, 10*time.Millisecond, "a start must end the stop")
 }

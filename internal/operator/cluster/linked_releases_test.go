@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,4 +74,22 @@ func TestReleaseIsBoundWhileItMayBeInUse(t *testing.T) {
 		nodes := []NodeStatus{{Node: Node{State: inventory.Active}, Release: test.usedRelease}}
 		require.ElementsMatch(t, test.expected, test.before.update(describe(test.hashes...), nodes), name)
 	}
+}
+
+func TestRestartAndFaultRefuseAReleaseWhoseBinaryWasReplaced(t *testing.T) {
+	network := startNetwork(t, UpOptions{NodeCount: 1})
+	require.NoError(t, os.Rename(writeMockBinary(t, "other", "suffix"), network.getPath("releases", host.DefaultRelease)))
+	before, selector := getStatuses(t, network)[0], selectNames("n0")
+	_, err := network.Restart(t.Context(), RestartOptions{Selector: selector})
+	require.ErrorContains(t, err, "restore that binary")
+	_, err = network.Fault(t.Context(), FaultOptions{Action: host.Kill, Selector: selector, Duration: time.Millisecond})
+	require.ErrorContains(t, err, "restore that binary")
+	require.Equal(t, before.PID, getStatuses(t, network)[0].PID)
+
+	_, err = network.Fault(t.Context(), FaultOptions{Action: host.Kill, Selector: selector})
+	require.NoError(t, err)
+	_, err = network.Fault(t.Context(), FaultOptions{Action: host.Start, Selector: selector})
+	require.ErrorContains(t, err, "restore that binary")
+	_, err = network.Restart(t.Context(), RestartOptions{Selector: selector, Release: host.DefaultRelease})
+	require.ErrorContains(t, err, "restore that binary")
 }

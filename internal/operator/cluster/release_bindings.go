@@ -72,25 +72,45 @@ func (n *Network) bindReleases(ctx context.Context, descriptions map[string]host
 	})
 }
 
-// checkReleaseBindings fails if a stopped node of observed would start another binary than its release is
-// bound to. release, if set, replaces each node's own.
-func (n *Network) checkReleaseBindings(ctx context.Context, observed observation, release string) error {
+// bindAndCheckReleases is bindReleases for all nodes of the network, and checkReleaseBindings for the stopped ones.
+func (n *Network) bindAndCheckReleases(ctx context.Context, nodes []NodeStatus, release string) error {
 	current, err := n.readState()
 	if err != nil {
 		return err
 	}
-	answering := observed.Filter(func(node NodeStatus) bool { return node.IsPresent() && !isUncontrolled(node) })
-	group, _ := n.groupByHost(current, mapSlice(answering, func(node NodeStatus) Node { return node.Node }))
-	descriptions, _ := describeHosts(ctx, group)
-	bindings, err := n.bindReleases(ctx, descriptions, observed.Nodes)
+	descriptions := n.describeHostsOfNodes(ctx, current, nodes)
+	bindings, err := n.bindReleases(ctx, descriptions, nodes)
 	if err != nil {
 		return err
 	}
+	return bindings.checkNodes(descriptions, filterSlice(nodes, func(node NodeStatus) bool { return node.PID == 0 }), release)
+}
+
+// checkReleaseBindings fails if one of nodes would start another binary than its release is bound to.
+// release, if set, replaces each node's own.
+func (n *Network) checkReleaseBindings(ctx context.Context, nodes []NodeStatus, release string) error {
+	current, err := n.readState()
+	if err != nil {
+		return err
+	}
+	return current.Releases.checkNodes(n.describeHostsOfNodes(ctx, current, nodes), nodes, release)
+}
+
+func (b releaseBindings) checkNodes(descriptions map[string]host.Description, nodes []NodeStatus, release string) error {
 	failures := map[string]error{}
-	for _, node := range answering {
-		if err := bindings.checkHost(descriptions[node.Host], cmp.Or(release, node.Release)); err != nil && node.PID == 0 {
+	for _, node := range filterSlice(nodes, canBeStarted) {
+		if err := b.checkHost(descriptions[node.Host], cmp.Or(release, node.Release)); err != nil {
 			failures[node.Host] = err
 		}
 	}
 	return joinHostFailures(failures)
 }
+
+// describeHostsOfNodes omits the hosts that do not answer, on which no node starts.
+func (n *Network) describeHostsOfNodes(ctx context.Context, current *state, nodes []NodeStatus) map[string]host.Description {
+	group, _ := n.groupByHost(current, mapSlice(filterSlice(nodes, canBeStarted), func(node NodeStatus) Node { return node.Node }))
+	descriptions, _ := describeHosts(ctx, group)
+	return descriptions
+}
+
+func canBeStarted(node NodeStatus) bool { return node.IsPresent() && !isUncontrolled(node) }

@@ -92,6 +92,9 @@ func (n *Network) Restart(ctx context.Context, options RestartOptions) (restarte
 	if err := n.checkReleaseIsPresent(ctx, options.Release, selected); err != nil {
 		return nil, err
 	}
+	if err := n.checkReleaseBindings(ctx, selected, options.Release); err != nil {
+		return nil, err
+	}
 	r := &rollout{
 		RestartOptions: options, network: n, isSelected: buildSet(inventory.ListNames(selected)), isDone: map[string]bool{}, movedAtHeights: map[string]uint64{},
 		includesJoiners: options.Release != "" && options.Selector.isNetworkWide(),

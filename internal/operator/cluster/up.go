@@ -61,7 +61,7 @@ func (n *Network) startNetwork(ctx context.Context, options UpOptions, creationF
 	if err != nil {
 		return nil, err
 	}
-	if err := n.checkReleaseBindings(ctx, observed, options.ToRelease); err != nil {
+	if err := n.bindAndCheckReleases(ctx, observed.Nodes, options.ToRelease); err != nil {
 		return nil, err
 	}
 	statuses := observed.Nodes

@@ -53,6 +53,9 @@ func (l *Local) ApplyAction(ctx context.Context, request ActionRequest) ([]Failu
 				if results[index] != nil && l.isRecordInaccessible(name) {
 					results[index] = l.applyWithoutRecord(name, request, results[index])
 				}
+				if request.Action == Stop {
+					results[index] = cmp.Or(l.markAbsentInstances(name, request.Instances[name]), results[index])
+				}
 			})
 		}
 		workers.Wait()
@@ -83,9 +86,6 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	}
 	switch request.Action {
 	case Start:
-		if current.ShouldRun && !current.isAlive() {
-			current.removeStopMarkers()
-		}
 		unchanged := *current
 		if err := l.changeRelease(current, cmp.Or(request.Release, current.Release)); err != nil {
 			return err
@@ -204,6 +204,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	current.ReleaseStartedAtUnixMs = cmp.Or(current.ReleaseStartedAtUnixMs, time.Now().UnixMilli())
 	current.createRunMarker()
 	l.claimDisk(current, found)
+	current.getStopMarker().remove()
 	err = process.StartDetached(command, func(identity process.Identity) error {
 		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""
 		return current.write()

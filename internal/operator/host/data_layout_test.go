@@ -202,3 +202,15 @@ func TestUnmigratedDirectoryStartsOnlyWhileItsDiskIsMounted(t *testing.T) {
 	require.NoError(t, err)
 	require.NotZero(t, claimed.Owner)
 }
+
+func TestCopyFromBeforeAResyncIsUnavailable(t *testing.T) {
+	local, dataDirectory := newStoppedHost(t)
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(dataDirectory)))
+	failures, err := local.ApplyAction(t.Context(), ActionRequest{Action: Wipe, Names: []string{"n0"}, Resync: new(Resync)})
+	require.NoError(t, err)
+	require.Empty(t, failures)
+	require.Equal(t, label.Available, waitForStatus(t, local, "n0", matchAnyStatus).Disk.Reason)
+	require.NoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(backupDirectory, dataDirectory)))
+	requireUnavailable(t, local, label.OtherInstance)
+}

@@ -187,6 +187,8 @@ type ActionRequest struct {
 	// CommandStart, if it is before the host's last RecordStopTask, keeps any node from starting.
 	CommandStart  CommandStart  `json:"command_start,omitzero"`
 	Preconditions Preconditions `json:"preconditions,omitzero"`
+	// Instances is an optional argument of Stop, by node name. Those on an unmounted disk stay stopped when it returns.
+	Instances map[string][]chain.InstanceID `json:"instances,omitempty"`
 	// Resync is an optional argument of Wipe.
 	Resync *Resync `json:"resync,omitempty"`
 }

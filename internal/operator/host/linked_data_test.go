@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/storage/label"
 )
 
 const linkedSegmentPath = "nodes/n0/data/history/1.ascending.sealed"
@@ -127,5 +129,17 @@ func TestRenamedOriginalAndFullCopyKeepTheirLinkedData(t *testing.T) {
 		replaceWithLink(t, local.getPath("nodes/n0/data/history"))
 		applyAction(t, local, Start)
 		applyAction(t, local, Kill)
+	}
+}
+
+func TestCopyAdoptsLinkedDataOnlyOnceTheOriginalIsGone(t *testing.T) {
+	for _, linkedPath := range []string{"nodes", "nodes/n0", "nodes/n0/data", "nodes/n0/data/history"} {
+		original, _ := newLinkedHost(t, linkedPath)
+		copied := copyHostWithLinks(t, original)
+		requireRefusal(t, copied, Adopt, original.options.RootDirectory)
+		require.Equal(t, label.Available, waitForStatus(t, original, "n0", matchAnyStatus).Disk.Reason)
+		require.NoError(t, os.RemoveAll(original.options.RootDirectory))
+		applyAction(t, copied, Adopt, "n0")
+		require.FileExists(t, copied.getPath(linkedSegmentPath))
 	}
 }

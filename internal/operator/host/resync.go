@@ -7,18 +7,21 @@ import (
 
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/store"
 )
 
-// Resync limits a Wipe to the node's key, log and snapshots. Its history, quarantine and instance stay.
+// Resync limits a Wipe to the node's key, log and snapshots. Its history and quarantine stay.
 type Resync struct {
 	// ForkedNames are the nodes whose history is not of the network's chain, and moves to the quarantine.
 	ForkedNames []string `json:"forked_names,omitempty"`
 }
 
-// resyncNode kills the node, and deletes what it must fetch from its peers again.
+// resyncNode kills the node, and deletes what it must fetch from its peers again. The directory becomes a new
+// instance, so that an earlier copy, which has the deleted key, is unavailable.
 func (l *Local) resyncNode(ctx context.Context, current *record, request ActionRequest) error {
-	if err := l.inspectDisk(current).Err(); err != nil {
+	found := l.inspectDisk(current)
+	if err := found.Err(); err != nil {
 		return err
 	}
 	if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil {
@@ -35,5 +38,8 @@ func (l *Local) resyncNode(ctx context.Context, current *record, request ActionR
 			return err
 		}
 	}
-	return statefile.RemoveMatching(current.DataDirectory, nodeFilePattern)
+	if err := statefile.RemoveMatching(current.DataDirectory, nodeFilePattern); err != nil {
+		return err
+	}
+	return l.replaceInstance(current, found, label.Format)
 }

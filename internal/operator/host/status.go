@@ -81,7 +81,7 @@ func (l *Local) recheckExit(ctx context.Context, status *NodeStatus) {
 	ctx, cancel := context.WithTimeout(ctx, exitRecheckTimeout)
 	defer cancel()
 	err := l.runNodeLocked(ctx, status.Name, func(latest *record) error {
-		if !latest.ShouldRun || !latest.isAlive() && latest.applyStopMarkers() {
+		if !latest.ShouldRun || !latest.isAlive() && latest.applyStopMarker() {
 			status.Drained, status.Reason = latest.hasDrained(), latest.explainExit()
 		}
 		return nil

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 	"syscall"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -19,45 +21,77 @@ const (
 	volatileMarkerParent = "/dev/shm"
 )
 
-// stopNode is record.stopProcess, and writes stop markers if the node's disk cannot record the stop.
+// stopNode is record.stopProcess, and writes a stopMarker if the node's disk cannot record the stop.
 func (r *record) stopNode(ctx context.Context, signal syscall.Signal) error {
 	err := r.stopProcess(ctx, signal)
 	if err == nil || r.isAlive() {
 		return err
 	}
-	writeMarker := func(path string) error { return statefile.Write(path, nil) }
-	volatileErr := r.useStopMarker(volatileMarkerParent, writeMarker)
-	if durableErr := r.useStopMarker(durableMarkerParent, writeMarker); durableErr != nil {
-		return fmt.Errorf("it has stopped, but no disk of its host can record that, so repeat the command after a reboot: %w", errors.Join(err, durableErr, volatileErr))
+	if markerErr := r.getStopMarker().write(); markerErr != nil {
+		return errors.Join(markerErr, err)
 	}
 	return nil
 }
 
-// applyStopMarkers reports whether the node's last process has a stop marker, and tries to record that stop.
-func (r *record) applyStopMarkers() bool {
-	findMarker := func(path string) error {
-		_, err := os.Stat(path)
-		return err
+// markAbsentInstances writes a stopMarker for each of instances that the named node's record, if any, does not have.
+func (l *Local) markAbsentInstances(name string, instances []chain.InstanceID) error {
+	directory, err := l.getNodeDirectory(name)
+	current, recordErr := l.readRecord(name)
+	for _, instance := range instances {
+		if err == nil && (recordErr != nil || current.Instance != instance) {
+			err = stopMarker{directory, instance}.write()
+		}
 	}
-	if r.useStopMarker(durableMarkerParent, findMarker) != nil && r.useStopMarker(volatileMarkerParent, findMarker) != nil {
+	return err
+}
+
+// applyStopMarker reports whether the node has a stopMarker, and tries to record that stop.
+func (r *record) applyStopMarker() bool {
+	marker := r.getStopMarker()
+	if !marker.exists() {
 		return false
 	}
 	if r.recordStop() == nil {
-		r.removeStopMarkers()
+		marker.remove()
 	}
 	return true
 }
 
-func (r *record) removeStopMarkers() {
-	// A marker that stays names a process which no record will have again.
-	_, _ = r.useStopMarker(durableMarkerParent, os.Remove), r.useStopMarker(volatileMarkerParent, os.Remove)
+// stopMarker keeps Supervise from starting one instance of a node, until a command starts it.
+type stopMarker struct {
+	nodeDirectory string
+	instance      chain.InstanceID
 }
 
-// useStopMarker calls use with the path of the marker below parent.
-func (r *record) useStopMarker(parent string, use func(path string) error) error {
+func (r *record) getStopMarker() stopMarker { return stopMarker{r.directory, r.Instance} }
+
+func (m stopMarker) write() error {
+	writeFile := func(path string) error { return statefile.Write(path, nil) }
+	volatileErr := m.usePath(volatileMarkerParent, writeFile)
+	if err := m.usePath(durableMarkerParent, writeFile); err != nil {
+		return fmt.Errorf("it has stopped, but no disk of its host can record that, so repeat the command after a reboot: %w", errors.Join(err, volatileErr))
+	}
+	return nil
+}
+
+func (m stopMarker) exists() bool {
+	findFile := func(path string) error {
+		_, err := os.Stat(path)
+		return err
+	}
+	return m.usePath(durableMarkerParent, findFile) == nil || m.usePath(volatileMarkerParent, findFile) == nil
+}
+
+// remove ignores failures, after which only a command starts the node.
+func (m stopMarker) remove() {
+	_, _ = m.usePath(durableMarkerParent, os.Remove), m.usePath(volatileMarkerParent, os.Remove)
+}
+
+// usePath calls use with the path of the marker's file below parent.
+func (m stopMarker) usePath(parent string, use func(path string) error) error {
 	directory, err := openPrivateDirectory([]string{parent}, "snownet-stops-"+strconv.Itoa(os.Getuid()))
 	if err != nil {
 		return err
 	}
-	return use(filepath.Join(directory, fmt.Sprintf("%s-%s-%d", r.Name, r.Instance, r.Process.PID)))
+	return use(filepath.Join(directory, fmt.Sprintf("%s-%.8x", m.instance, sha256.Sum256([]byte(m.nodeDirectory)))))
 }

@@ -52,7 +52,7 @@ func (l *Local) restoreNode(ctx context.Context, name string, logger *slog.Logge
 		return false
 	}
 	err := l.runNodeLocked(ctx, name, func(current *record) error {
-		if attempted = needsStart(current) && !current.applyStopMarkers(); !attempted {
+		if attempted = needsStart(current) && !current.applyStopMarker(); !attempted {
 			return nil
 		}
 		logger.Warn("starting a node that should run", "node", name, "reason", current.explainExit())

@@ -11,6 +11,8 @@ type Copies struct {
 	// Archived has the heights of archive nodes, and Held those of all nodes.
 	Archived Heights `json:"archived"`
 	Held     Heights `json:"held"`
+	// Discarded has the heights that the chain has given up.
+	Discarded Heights `json:"discarded,omitempty"`
 }
 
 // ListCopies returns the heights that the nodes other than the named ones keep. The reports are not
@@ -29,7 +31,7 @@ func (i Inventory) listCopies(names []string, includesLaterBlocks bool) Copies {
 			archived = append(archived, ranges...)
 		}
 	}
-	return Copies{Archived: NewHeights(archived), Held: NewHeights(held)}
+	return Copies{Archived: NewHeights(archived), Held: NewHeights(held), Discarded: i.GetArchiveSet().Discarded}
 }
 
 // keepsHistory reports whether the node answers, has the network's chain, and is not about to lose its blocks.
@@ -39,9 +41,10 @@ func (s NodeStatus) keepsHistory() bool {
 		(s.Reserved == "" || s.Reserved == IntentStop && s.Detail.Archive) && !s.DeletionAnnounced
 }
 
-// CheckCovers returns an error that matches ErrHistory unless c covers stored, the heights of the named node.
+// CheckCovers returns an error that matches ErrHistory unless each of stored, the heights on the named node's
+// disk, is copied or discarded. stored includes the blocks that the node withholds, which no hand-over copies.
 func (c Copies) CheckCovers(name string, isArchive bool, stored Heights) error {
-	return newHistoryError(name, c.findUncopiedHeights(isArchive, stored))
+	return newHistoryError(name, c.findUncopiedHeights(isArchive, stored).Subtract(c.Discarded))
 }
 
 func (c Copies) findUncopiedHeights(isArchive bool, stored Heights) Heights {

@@ -90,7 +90,7 @@ func classifyPart(expected Label, part Part) (reason Reason, description string)
 	case found.NodeName != expected.NodeName:
 		return OtherNode, fmt.Sprintf("%s belongs to node %q, not %q: move it away. Then put the node's own directory there", part.Path, found.NodeName, expected.NodeName)
 	case part.IsLinked && found.Owner != expected.Owner && found.Owner != vfs.FileID{}:
-		return OtherOwner, part.Path + " is shared with another copy of the network through a symbolic link: replace the link with a copy of its target"
+		return OtherOwner, part.Path + " is shared with another copy of the network through a symbolic link, and an adoption takes it from that copy: replace the link with a copy of its target"
 	case found.Instance != expected.Instance:
 		return OtherInstance, fmt.Sprintf("%s belongs to instance %.8s of the node, not %.8s: put that instance's directory there", part.Path, found.Instance, expected.Instance)
 	}

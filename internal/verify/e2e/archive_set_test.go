@@ -84,6 +84,9 @@ func TestForcedResyncOfTheOnlyArchiveKeepsItsHistory(t *testing.T) {
 	n.runCommand("restart --resync --force n0")
 	after := n.waitForStatus("n0", "vote and hold every block", func(status client.Status) bool { return status.Voting && status.HistoryFromHeight == 1 })
 	require.NotEqual(t, before.ValidatorID, after.ValidatorID)
-	require.Equal(t, before.Instance, after.Instance)
+	require.NotEqual(t, before.Instance, after.Instance)
+	n.waitForStatus("n1", "list only the new instance", func(status client.Status) bool {
+		return slices.Equal(status.ArchiveSet.Members, []client.Archive{{Name: "n0", Instance: after.Instance}})
+	})
 	n.waitForFirstBlock("n1", "")
 }
