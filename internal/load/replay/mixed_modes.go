@@ -38,7 +38,7 @@ func (r *run) recordUnfinished(ctx context.Context, source *trace.Trace) error {
 		return err
 	}
 	r.isRecordedAsUnfinished = true
-	own := ledgerclient.UnfinishedReplay{ID: r.getReplayID(), KeepsNonces: r.options.KeepNonces, StartHeight: r.manifest.StartHeight, Senders: senders, ManifestPath: path}
+	own := ledgerclient.UnfinishedReplay{ID: r.getReplayID(), KeepsNonces: r.options.KeepNonces, StartHeight: r.startHeight, Senders: senders, ManifestPath: path}
 	// With kept nonces, either proveNonePending has just reached all agents, or no row can have a renumbered twin.
 	if _, _, err := r.ledger.ExchangeReplays(ctx, own); err != nil && !own.KeepsNonces {
 		return fmt.Errorf("nothing was sent: %w; start one, and pass --resume %s", err, path)

@@ -82,3 +82,14 @@ func TestResumeReportsARowThatLostItsNonceToAnEqualTransfer(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, summary.Check(), "1 of them lost to a transfer with the same receiver and amount")
 }
+
+func TestResumeRefusesWhileAResumeOfEarlierKeptNoncesMayBePending(t *testing.T) {
+	t.Parallel()
+	const laterRow = "200,2,1,5,3\n"
+	network := startFakeNetwork(t, 1, 10, 1000)
+	kept, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,1,0\n"+laterRow), KeepNonces: true, Duration: cutDuration})
+	renumbered, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,3,1,1,0\n"+laterRow), Duration: cutDuration})
+	network.runLostReplay(Options{ResumePath: kept.ManifestPath, Duration: time.Second})
+	_, err := Run(t.Context(), network, Options{ResumePath: renumbered.ManifestPath, Duration: time.Second})
+	require.ErrorContains(t, err, kept.ManifestPath+" has not finished")
+}
