@@ -24,6 +24,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, th
 | | [labeled-directories](labeled-directories.md), [archive-set](archive-set.md) | Which disk is which, and who keeps old blocks |
 | | [client-positions](client-positions.md), [payment-identity](payment-identity.md) | How a client learns of a lost answer; references and resumable replays |
 | | [backup](backup.md) | What a backup holds, and how new nodes get it |
+| | [cost-of-proofs](cost-of-proofs.md) | What these mechanisms cost together |
 | | [input-without-effect](input-without-effect.md), [verdicts-without-evidence](verdicts-without-evidence.md) | Refusing ignored input; exit status 3 |
 | Validator | [injected-environment](injected-environment.md) | Real nodes in virtual time; the storage packages |
 | | [ledger](ledger.md) | Unordered nonces and their caps |
