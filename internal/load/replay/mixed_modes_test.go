@@ -1,12 +1,14 @@
 package replay
 
 import (
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestKeepNoncesRefusesWhileAnotherDirectorysRowMayBePending(t *testing.T) {
@@ -92,4 +94,16 @@ func TestResumeRefusesWhileAResumeOfEarlierKeptNoncesMayBePending(t *testing.T) 
 	network.runLostReplay(Options{ResumePath: kept.ManifestPath, Duration: time.Second})
 	_, err := Run(t.Context(), network, Options{ResumePath: renumbered.ManifestPath, Duration: time.Second})
 	require.ErrorContains(t, err, kept.ManifestPath+" has not finished")
+}
+
+func TestKeepNoncesWorksAfterALostReplaysNoncesAreClosed(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 10, 1000)
+	require.NoError(t, os.Remove(network.runLostReplay(Options{TracePath: writeTrace(t, traceHeader+"0,0,1,2,7\n")})))
+	network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,3,7\n")})
+	_, err := Run(t.Context(), network, Options{TracePath: writeTrace(t, traceHeader+"0,0,1,4,8\n"), KeepNonces: true})
+	if err != nil {
+		require.ErrorContains(t, err, "has not finished")
+	}
+	knownissue.ExpectFailure(t, "lost-manifest-blocks-kept-nonces", err)
 }
