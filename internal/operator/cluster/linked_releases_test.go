@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestNewNetworkDoesNotReuseTheLinkedReleaseOfADeletedOne(t *testing.T) {
@@ -92,4 +93,19 @@ func TestRestartAndFaultRefuseAReleaseWhoseBinaryWasReplaced(t *testing.T) {
 	require.ErrorContains(t, err, "restore that binary")
 	_, err = network.Restart(t.Context(), RestartOptions{Selector: selector, Release: host.DefaultRelease})
 	require.ErrorContains(t, err, "restore that binary")
+}
+
+func TestDrainDoesNotStartAReleaseWhoseBinaryWasReplaced(t *testing.T) {
+	network := startNetwork(t, UpOptions{NodeCount: 4})
+	applyFault(t, network, host.Kill, "n3")
+	previousOutputPath := network.getPath("nodes", "n3", "output.log.1") // The second start creates it.
+	require.NoFileExists(t, previousOutputPath)
+	require.NoError(t, os.Rename(writeMockBinary(t, "other", "suffix"), network.getPath("releases", host.DefaultRelease)))
+	_, err := network.Drain(t.Context(), selectNames("n3"))
+	require.NoError(t, err)
+	var violation error
+	if _, err := os.Stat(previousOutputPath); err == nil {
+		violation = errors.New("n3 has started the replaced binary")
+	}
+	knownissue.ExpectFailure(t, "replaced-binary-starts", violation)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/storage/label"
 )
 
@@ -142,4 +143,16 @@ func TestCopyAdoptsLinkedDataOnlyOnceTheOriginalIsGone(t *testing.T) {
 		applyAction(t, copied, Adopt, "n0")
 		require.FileExists(t, copied.getPath(linkedSegmentPath))
 	}
+}
+
+func TestAdoptionInACopyKeepsTheLinkedDataOfARenamedOriginal(t *testing.T) {
+	original, _ := newLinkedHost(t, "nodes/n0/data")
+	copied, renamed := copyHostWithLinks(t, original), NewLocal(Options{RootDirectory: filepath.Join(t.TempDir(), "renamed")})
+	require.NoError(t, os.Rename(original.options.RootDirectory, renamed.options.RootDirectory))
+	_, err := renamed.GetDataDirectory("n0")
+	require.NoError(t, err)
+	_, err = copied.ApplyAction(t.Context(), ActionRequest{Action: Adopt})
+	require.NoError(t, err)
+	_, err = renamed.GetDataDirectory("n0")
+	knownissue.ExpectFailure(t, "adoption-beside-renamed-original", err)
 }
