@@ -216,7 +216,7 @@ func (n *Network) waitForRunningLeavers(ctx context.Context, names []string, res
 		shouldRetire := leavers.shouldRetire(status, time.Now(), observeNetwork)
 		if leavers.isBehind(status.Name) && status.Detail.PendingTransfers > 0 && !isReported[status.Name] {
 			isReported[status.Name] = true
-			n.ReportProgress("%s is outside the roster and has %d pending transfers. Unless its link or disk is repaired within %s, it stops, and its clients must resend them",
+			n.ReportProgress("%s is outside the roster and has %d pending transfers. It stops once its link or disk has kept it behind for %s, and its clients must resend them",
 				status.Name, status.Detail.PendingTransfers, leaverPendingTimeout)
 		}
 		return shouldRetire

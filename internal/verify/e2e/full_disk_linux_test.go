@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // mountSmallDisk mounts a file system at directory, or skips the test if that is not permitted.
@@ -31,15 +33,8 @@ func fillDisk(t *testing.T, directory string) {
 	require.NoError(t, filler.Close())
 }
 
-func TestDrainAndDownWorkOnAFullDisk(t *testing.T) {
-	t.Parallel()
-	mountPoint, nodeDisk := t.TempDir(), t.TempDir()
-	mountSmallDisk(t, mountPoint)
-	mountSmallDisk(t, nodeDisk)
-	n := newNetwork(t)
-	n.directory = filepath.Join(mountPoint, "network")
-	n.runCommand("up --nodes 4 --accounts %d", accountCount)
-
+// moveN3ToFullDisk returns the directory of n3, which the caller must unmount.
+func moveN3ToFullDisk(t *testing.T, n *testNetwork, nodeDisk string) string {
 	n.runCommand("fault kill n3")
 	nodeDirectory := filepath.Dir(n.findNode("n3").DataDirectory)
 	require.NoError(t, exec.Command("mv", nodeDirectory, nodeDisk).Run())
@@ -50,6 +45,48 @@ func TestDrainAndDownWorkOnAFullDisk(t *testing.T) {
 	fillDisk(t, nodeDisk)
 	n.runCommand("replay --rate 500 --duration 1s") // This uses up the blocks that the node has allocated.
 	n.waitForStatus("n3", "report its full disk", func(status client.Status) bool { return strings.Contains(status.Reason, "is full") })
+	return nodeDirectory
+}
+
+// n3 can leave only by an eviction, and no eviction leaves fewer than three validators.
+func TestDrainToOneValidatorEndsIfALeaverHasAFullDisk(t *testing.T) {
+	nodeDisk := t.TempDir()
+	mountSmallDisk(t, nodeDisk)
+	n := startNetwork(t, 4, shortSchedule)
+	n.runCommand("drain n1")
+	nodeDirectory := moveN3ToFullDisk(t, n, nodeDisk)
+	// Until it is far behind, n3 can still request its own leave.
+	n.waitUntil(func() error {
+		n.runCommand("replay --rate 100 --duration 1s")
+		if n.findNode("n0").AcceptedHeight < n.findNode("n3").AcceptedHeight+64 {
+			return errors.New("expected n3 to be 64 blocks behind")
+		}
+		return nil
+	})
+	drain := n.startCommand("drain n2 n3 --timeout 10s")
+	var violation error
+	if drain.waitForExit() != 0 && strings.Contains(drain.formatOutput(), "--timeout 10s expired") {
+		violation = errors.New(drain.formatOutput())
+	}
+	knownissue.ExpectFailure(t, "drain-below-three-awaits-eviction", violation)
+	require.NoError(t, os.Remove(filepath.Join(nodeDisk, "filler")))
+	n.runCommand("drain n2 n3")
+	n.waitForStatus("n0", "serve alone", func(status client.Status) bool {
+		return status.RosterSize == 1 && status.Health == client.HealthServing
+	})
+	require.NoError(t, syscall.Unmount(nodeDirectory, 0))
+}
+
+func TestDrainAndDownWorkOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	mountPoint, nodeDisk := t.TempDir(), t.TempDir()
+	mountSmallDisk(t, mountPoint)
+	mountSmallDisk(t, nodeDisk)
+	n := newNetwork(t)
+	n.directory = filepath.Join(mountPoint, "network")
+	n.runCommand("up --nodes 4 --accounts %d", accountCount)
+
+	nodeDirectory := moveN3ToFullDisk(t, n, nodeDisk)
 	n.runCommand("drain n3")
 	require.Zero(t, n.findNode("n3").PID)
 	require.NoError(t, syscall.Unmount(nodeDirectory, 0))
