@@ -176,7 +176,9 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 	if coverage.AnswerCount, err = a.checkDurability(ctx, log); err != nil {
 		return nil, err
 	}
-	a.checkHistory()
+	if err := a.checkHistory(); err != nil {
+		return nil, err
+	}
 	if err := a.checkTimedPromises(ctx, log, &coverage); err != nil {
 		return nil, err
 	}

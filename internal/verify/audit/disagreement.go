@@ -94,12 +94,23 @@ func (a *auditor) findSplitHeights(timeline events.Timeline) map[uint64]int64 {
 	}
 	splitSince := map[uint64]int64{}
 	for proposal, dissenters := range startTimes {
-		if inventory.IsRosterSplit(len(dissenters), rosterSize) {
+		// The roster may have changed since the block, and timeline lacks the members that no command has started.
+		if inventory.IsRosterSplit(len(dissenters), rosterSize) || inventory.IsRosterSplit(len(dissenters), countMembersAt(timeline, proposal.TimeUnixMs)) {
 			unixMs := slices.Min(slices.Collect(maps.Values(dissenters)))
 			splitSince[proposal.Height] = min(cmp.Or(splitSince[proposal.Height], unixMs), unixMs)
 		}
 	}
 	return splitSince
+}
+
+func countMembersAt(timeline events.Timeline, unixMs int64) (memberCount int) {
+	earlier := slices.DeleteFunc(slices.Clone(timeline), func(event events.Event) bool { return event.BeginUnixMs > unixMs })
+	for _, state := range earlier.GetLastStates() {
+		if state.Member {
+			memberCount++
+		}
+	}
+	return memberCount
 }
 
 // findOldestHeight returns the lowest height that readBlockTime can request.

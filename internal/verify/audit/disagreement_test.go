@@ -63,3 +63,15 @@ func TestUnreportedDisagreementDoesNotViolateP3(t *testing.T) {
 		assert.Equal(t, finding.Fail, n.runAudit().Promises[latency].Verdict, "a late transfer after the disagreement of %q", dissenters)
 	}
 }
+
+// Three of five nodes still report the block of the other two that they rejected. The roster has grown since.
+func TestDisagreementIsJudgedByTheRosterOfItsTime(t *testing.T) {
+	n := newFakeNetwork(t, 5)
+	n.addAnswer(100_000, "n0", 3500*time.Millisecond)
+	for _, node := range n.nodes[:3] {
+		node.invalidProposals = []client.InvalidProposal{{Proposer: "n4", Height: 1, TimeUnixMs: n.baseUnixMs + 100_100}}
+	}
+	for _, n.laterMemberCount = range []int{0, 10} {
+		assert.Equal(t, finding.Unchecked, n.runAudit().Promises[latency].Verdict, "%d later members", n.laterMemberCount)
+	}
+}

@@ -55,14 +55,18 @@ type fakeNode struct {
 	lostHeight   uint64
 	lookupStatus string
 	// The status reports these unchanged too.
-	knownArchives []string
-	archiveSet    *client.ArchiveSet
+	knownArchives    []string
+	invalidProposals []client.InvalidProposal
+	archiveSet       *client.ArchiveSet
 	// editPage changes the answer to a request for the account table.
 	editPage func(client.AccountPage) any
 }
 
 // fakeNetwork implements network. Its mutex guards all fields, those of its nodes too.
 type fakeNetwork struct {
+	// laterMemberCount is the number of unlisted members that each status includes in its roster size.
+	laterMemberCount int
+
 	t        testing.TB
 	genesis  *chain.Genesis
 	accounts chain.Accounts
@@ -358,10 +362,10 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		}
 		return []any{client.Status{
 			Archive: node.isArchive, HistoryRanges: ranges, Disagreement: node.disagreement, Epoch: node.epoch,
-			KnownArchives: node.knownArchives, ArchiveSet: node.archiveSet,
+			KnownArchives: node.knownArchives, ArchiveSet: node.archiveSet, InvalidProposals: node.invalidProposals,
 			Name: node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
 			AcceptedHeight: height, AcceptedBlockID: n.getHeadID(node), Digest: n.getHeadID(node) + node.digestSuffix,
-			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting, RosterSize: len(n.nodes),
+			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting, RosterSize: len(n.nodes) + n.laterMemberCount,
 		}}
 	case node.health == client.HealthCatchingUp || node.health == client.HealthDiverged:
 		return []any{client.Error{StatusCode: http.StatusServiceUnavailable, Code: client.CodeUnavailable}}

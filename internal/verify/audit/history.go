@@ -10,6 +10,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -59,7 +60,12 @@ func listGaps(ranges []client.HeightRange) (gaps []client.HeightRange) {
 
 // checkHistory requires that a network with an archive node stores every accepted block somewhere.
 // Without one, pruning is what the operator chose, and so are the heights that the chain records as discarded.
-func (a *auditor) checkHistory() {
+func (a *auditor) checkHistory() error {
+	timeline, err := a.network.ReadEvents()
+	if err != nil {
+		return err
+	}
+	evictedNames := a.reference.roster.listEvictedNames(timeline)
 	var ranges []client.HeightRange
 	var archiveSet client.ArchiveSet
 	var answeringArchive, silentArchive, emptyArchive string
@@ -91,7 +97,7 @@ func (a *auditor) checkHistory() {
 		a.findings.addNote(durability, "heights %d to %d are discarded", discarded.First, discarded.Last)
 	}
 	for _, gap := range listGaps(append(ranges, archiveSet.Discarded...)) {
-		switch holders := listPossibleHolders(hasReportByName, archiveStatuses); {
+		switch holders := listPossibleHolders(hasReportByName, archiveStatuses, evictedNames); {
 		case silentArchive != "":
 			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: silentArchive, Height: gap.First},
 				"no node that answers stores heights %d to %d: start the archive node %s", gap.First, gap.Last, silentArchive)
@@ -103,11 +109,12 @@ func (a *auditor) checkHistory() {
 				"the accepted blocks at heights %d to %d are lost: neither the archive node %s nor any other node stores them", gap.First, gap.Last, answeringArchive)
 		}
 	}
+	return nil
 }
 
-// listPossibleHolders returns the sorted names of the nodes without a report: the listed ones, and those of the archive set.
-func listPossibleHolders(hasReportByName map[string]bool, archiveStatuses []client.Status) []string {
-	names := slices.Collect(maps.Keys(hasReportByName))
+// listPossibleHolders returns the sorted names of the nodes without a report: the listed ones, evictedNames, and those of the archive set.
+func listPossibleHolders(hasReportByName map[string]bool, archiveStatuses []client.Status, evictedNames []string) []string {
+	names := append(slices.Collect(maps.Keys(hasReportByName)), evictedNames...)
 	for _, status := range archiveStatuses {
 		names = append(names, status.KnownArchives...)
 	}
@@ -160,4 +167,15 @@ func (a *auditor) checkStoredBlocks(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// listEvictedNames returns the nodes whose last replayed change is an eviction, and that have not left according to timeline.
+func (h *rosterHistory) listEvictedNames(timeline events.Timeline) (names []string) {
+	states := timeline.GetLastStates()
+	for name, changes := range h.changes {
+		if changes[len(changes)-1].kind == changeEvict && (states[name] == nil || !states[name].Left) {
+			names = append(names, name)
+		}
+	}
+	return names
 }

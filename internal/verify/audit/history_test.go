@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -53,4 +54,17 @@ func TestDiscardedHeightsAreNamedAndNotLost(t *testing.T) {
 	report := n.runAudit()
 	require.Equal(t, finding.Pass, report.Verdict)
 	require.Contains(t, report.Promises[durability].Detail, "heights 1 to 2 are discarded")
+}
+
+func TestBlocksAreNotLostWhileAnUnlistedEvictedNodeMayStoreThem(t *testing.T) {
+	n := newHealthyNetwork(t)
+	n.rows, n.nodes[0].isArchive = nil, true
+	for _, node := range n.nodes {
+		node.historyFrom = 3
+		node.blocks[2].RosterChanges = []client.RosterChange{{Kind: changeEvict, Name: "n1"}, {Kind: changeEvict, Name: "unlisted"}}
+	}
+	checkIncomplete(t, n.runAudit(), durability, "start or drain unlisted")
+
+	n.addEvents([]timedEvent{{5000, events.Leave, "unlisted"}})
+	checkVerdict(t, n.runAudit(), durability, finding.Fail, "heights 1 to 2 are lost")
 }
