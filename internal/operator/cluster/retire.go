@@ -213,9 +213,6 @@ func (n *Network) uninstallHosts(ctx context.Context, group hostGroup, force boo
 				return status.Host == address && (status.State == inventory.Drained || status.MissedDrain) || status.Host != address && status.PID != 0 && status.IsServing()
 			})
 			conditions := host.UninstallConditions{DrainedNames: inventory.ListNames(drained), Copies: copies}
-			if err := conditions.CheckDrained(reports[address]); err != nil { // An older agent does not check that itself.
-				return struct{}{}, err
-			}
 			err := target.UninstallDrained(ctx, conditions)
 			if host.IsUndeletable(err) {
 				n.ReportProgress("the network's files remain on host %s: %v. Delete them before its agent runs on a writable disk, or it starts those nodes again", address, err)

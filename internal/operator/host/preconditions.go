@@ -34,8 +34,8 @@ type UninstallConditions struct {
 	Copies       inventory.Copies `json:"copies"`
 }
 
-// CheckDrained returns an error unless each of statuses is stopped, and has drained or has never run.
-func (c UninstallConditions) CheckDrained(statuses []NodeStatus) error {
+// checkDrained returns an error unless each of statuses is stopped, and has drained or has never run.
+func (c UninstallConditions) checkDrained(statuses []NodeStatus) error {
 	for _, status := range statuses {
 		if status.PID != 0 || !status.Drained && status.Reason != ReasonNeverStarted && !slices.Contains(c.DrainedNames, status.Name) {
 			return fmt.Errorf("%w: the host holds %s, which has not drained", inventory.ErrHistory, status.Name)
@@ -48,7 +48,7 @@ func (c UninstallConditions) CheckDrained(statuses []NodeStatus) error {
 func (l *Local) UninstallDrained(ctx context.Context, conditions UninstallConditions) error {
 	return l.runHostLocked(ctx, func() error {
 		statuses, err := l.GetStatus(ctx, StatusRequest{})
-		if err := cmp.Or(err, conditions.CheckDrained(statuses)); err != nil {
+		if err := cmp.Or(err, conditions.checkDrained(statuses)); err != nil {
 			return err
 		}
 		for _, status := range statuses {
