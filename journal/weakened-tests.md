@@ -129,3 +129,15 @@ A model that read the history judged four tests weaker than in release 2. A mode
 
 `TestRewinderProvesExactlyTheRightOutcomes` is stricter than in release 2, by reading: it keeps the roster of one, and also requires proofs at roster changes and below a corrected outcome.
 `TestResubmissionKeepsItsOutcome` took either `already_known` for the loser in a restarted node's first batch. It must now be false unless that batch was retried, which none was in 12 runs.
+
+## The tests that changed after 6d35e26
+
+| Change | Result |
+| --- | --- |
+| The test of `drain-drops-waiting-transfers` asserted the drop, and the entry left the README | Only the documents had changed. The entry and its expected failure are back |
+| The test of `recreated-node-awaits-unused-epoch` was deleted with the wait | Restored with both cases; it passes |
+| The rollback to release 2 was deleted, and with it a rolling upgrade and rollback under load that kept every answer and key | Restored between two names of this build |
+| `audit`'s test of an unlisted evicted holder became one of an unlisted archive node | Weaker, and it hid a false P1 violation. `audit` now takes evictions from the blocks that it replays. It still misses one below the last missing block |
+| Both `audit-misses-*` fixtures gained evidence | Justified: the old ones equal cases that must fail, and remain as controls. But the split was judged by the roster's final size, so growth from 5 to 15 brought the false P3 violation back. The size at the block's time now counts too |
+| `RacersThatAllCannotRelay…` runs 123 seeds, not up to 1,000 | Kept: its limit fell from 2,750 to 2,000 ms, and it includes the four seeds known to have been late |
+| The drain of a cut-off node may wait 20 s for decided transfers | Kept: that node cannot learn their outcomes, and the test now requires the drain to end without a kill |

@@ -7,6 +7,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
@@ -20,4 +21,31 @@ func TestAnotherDirectoryLearnsTheAnnouncedEpochFromTheHosts(t *testing.T) {
 	announced, err := attached.FetchRecoveryRecord(t.Context(), inventory.Inventory{})
 	require.NoError(t, err)
 	require.Equal(t, RecoveryRecord{7, []string{"n0"}, []chain.InstanceID{{1}}}, announced)
+}
+
+// The operator's directory records epoch 1, but every host is in epoch 0.
+func TestRecreatedNodeDoesNotWaitForAnEpochThatNoNodeRuns(t *testing.T) {
+	t.Parallel()
+	for name, recordEpoch := range map[string]func(*state) error{
+		"migrated reservation of a failed recovery": func(current *state) error {
+			current.ReservedEpoch = 1
+			return current.migrate()
+		},
+		"hosts restored": func(current *state) error {
+			current.Settings.mergeRecovery(RecoveryRecord{Epoch: 1, Members: []string{"n0", "n4"}})
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startNetwork(t, UpOptions{NodeCount: 5})
+			original := getStatuses(t, network)[4]
+			require.NoError(t, network.updateState(t.Context(), recordEpoch))
+			applyFault(t, network, host.Kill, "n4")
+			require.NoError(t, hosttest.RemoveNodeFiles(network.getPath(), "n4"))
+			runUp(t, network)
+			require.NotEqual(t, original.Instance, getStatuses(t, network)[4].Instance)
+			require.Zero(t, readRecordedEpoch(t, network, "n4"))
+		})
+	}
 }

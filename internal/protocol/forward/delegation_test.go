@@ -2,6 +2,7 @@ package forward_test
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/step"
 )
@@ -109,8 +111,7 @@ func TestSlowAcknowledgementsCauseFewCopies(t *testing.T) {
 	require.LessOrEqual(t, copyCount, 4)
 }
 
-// The node tells the transfer's client to resend it.
-func TestDrainEndsAndListsAWaitingTransferThatNoPeerTakes(t *testing.T) {
+func TestDrainKeepsAWaitingTransferThatNoPeerTakes(t *testing.T) {
 	earlierLeaver, leaver, peer := newHolderAtGapLimit(t, 4), newHolderAtGapLimit(t, 4), newHolderAtGapLimit(t, 4)
 	require.NoError(t, leaver.Submit(newTransfer(1, nextNonceAtLimit+1), overdueAge))
 	peer.fillWithWaiting(nextNonceAtLimit + 3)
@@ -119,8 +120,11 @@ func TestDrainEndsAndListsAWaitingTransferThatNoPeerTakes(t *testing.T) {
 	runDelegation(earlierLeaver, peer, 2*time.Second)
 	leaver.BeginDelegation(time.Second)
 	runDelegation(leaver, peer, 2*time.Second)
-	require.True(t, leaver.HasFinished())
-	require.False(t, leaver.ListPending(leaver.Now)[0].IsDelegated)
+	var violation error
+	if leaver.HasFinished() && !leaver.ListPending(leaver.Now)[0].IsDelegated {
+		violation = errors.New("the drain ends with a pending transfer that no peer holds")
+	}
+	knownissue.ExpectFailure(t, "drain-drops-waiting-transfers", violation)
 }
 
 func TestLeavingNodeDelegatesItsWaitingTransfers(t *testing.T) {

@@ -103,3 +103,18 @@ func checkRollbackIsRefused(t *testing.T, release uint8) {
 	n.expectStoredNetworkWhole(append(rows, n.readResults()[1:]...))
 	require.Equal(t, validatorIDs, n.listValidatorIDs())
 }
+
+func TestRollingUpgradeAndRollbackKeepEveryAnswer(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	rows := n.upgradeStoredNetwork(3)
+	load, validatorIDs := n.startLoad(), n.listValidatorIDs()
+	n.runCommand("release add candidate %s", binaryPath)
+	for _, releaseName := range []string{"candidate", "next"} {
+		n.runCommand("restart --all --to-release %s", releaseName)
+		n.waitForRelease(releaseName)
+	}
+	load.finishLoad()
+	n.expectStoredNetworkWhole(append(rows, n.readResults()[1:]...))
+	require.Equal(t, validatorIDs, n.listValidatorIDs())
+}
