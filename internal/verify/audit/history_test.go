@@ -1,11 +1,16 @@
 package audit
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -67,4 +72,18 @@ func TestBlocksAreNotLostWhileAnUnlistedEvictedNodeMayStoreThem(t *testing.T) {
 
 	n.addEvents([]timedEvent{{5000, events.Leave, "unlisted"}})
 	checkVerdict(t, n.runAudit(), durability, finding.Fail, "heights 1 to 2 are lost")
+}
+
+func TestBlocksAreNotLostIfTheirHoldersEvictionIsAmongThem(t *testing.T) {
+	n := newHealthyNetwork(t)
+	n.rows, n.nodes[0].isArchive = nil, true
+	for _, node := range n.nodes {
+		node.historyFrom = 4
+		node.blocks[2].RosterChanges = []client.RosterChange{{Kind: changeEvict, Name: "unlisted"}}
+	}
+	var violation error
+	if text := fmt.Sprintf("%+v", n.runAudit()); strings.Contains(text, "are lost") {
+		violation = errors.New("the audit calls heights lost that the evicted node may store")
+	}
+	knownissue.ExpectFailure(t, "audit-misses-evicted-holder", violation)
 }
