@@ -2,8 +2,6 @@ package audit
 
 import (
 	"errors"
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,11 +76,11 @@ func TestBlocksAreNotLostIfTheirHoldersEvictionIsAmongThem(t *testing.T) {
 	n := newHealthyNetwork(t)
 	n.rows, n.nodes[0].isArchive = nil, true
 	for _, node := range n.nodes {
-		node.historyFrom = 4
-		node.blocks[2].RosterChanges = []client.RosterChange{{Kind: changeEvict, Name: "unlisted"}}
+		node.historyFrom = 3
+		node.blocks[0].RosterChanges = []client.RosterChange{{Kind: changeEvict, Name: "unlisted"}}
 	}
 	var violation error
-	if text := fmt.Sprintf("%+v", n.runAudit()); strings.Contains(text, "are lost") {
+	if n.runAudit().Promises[durability].Verdict == finding.Fail {
 		violation = errors.New("the audit calls heights lost that the evicted node may store")
 	}
 	knownissue.ExpectFailure(t, "audit-misses-evicted-holder", violation)
