@@ -11,5 +11,4 @@ Models that tested the system saw these once, or found them by reading. None has
 - Seen with 4 MiB of retention: `status` calls heights lost, and `discard` accepts them, while a log still holds them below its snapshot.
 - Seen without a test: `restart --resync --force` of a diverged archive node also quarantines the blocks that the two branches share.
 - Not fixed, without a test: if a disk is unmounted during the upgrade, the migration can label its empty mount point. That concerns `history/` on a chain up to `depth` or of a node that has never voted, `snapshots/` beside a whole log, and the whole disk of a hand-started node of release 1.
-- By reading: release 1 stores no archive names, so an upgrade under `--archive 0` overlooks an evicted, hand-started archive node, and discards blocks that it lacks.
 - By reading: `up` after an interrupted `recover` skips the wait for old validators' stall detection.
