@@ -18,10 +18,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import harness
 import uvloop
-from promise_check import injection, record, report, schedule
+from promise_check import injection, record, report, schedule, workload
 
 # Short histories and frequent snapshots make a short run prune, sync from snapshots and look up through peers.
-UP_FLAGS = ("--snapshot-interval", 256, "--retention", "8MiB", "--balance", record.OPENING_BALANCE)
+UP_FLAGS = (
+    *("--snapshot-interval", 256, "--retention", "8MiB", "--balance", record.OPENING_BALANCE),
+    *("--client-accounts", f"0-{workload.ACCOUNT_COUNT - 1}"),
+)
 MIN_NODE_COUNT = 20
 # A stall leaves thousands of requests open.
 OPEN_FILE_LIMIT = 10_000

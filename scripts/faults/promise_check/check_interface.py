@@ -12,6 +12,7 @@ ERROR_STATUSES = {
     "malformed": 400,
     "overflow": 400,
     "not_found": 404,
+    "chain_replaced": 409,
     "pruned": 410,
     "too_large": 413,
     "unknown_account": 422,
@@ -22,7 +23,7 @@ ERROR_STATUSES = {
     "height_not_reached": 503,
 }
 # The error codes that a valid request may get, beside those of 429 and 503.
-EXPECTED_CODES = {"lookup": ["not_found"], "pinned_lookup": ["not_found"], "blocks": ["not_found"]}
+EXPECTED_CODES = {"lookup": ["not_found"], "pinned_lookup": ["not_found"], "blocks": ["not_found"], "foreign_position": ["chain_replaced"]}
 RETRYABLE_STATUSES = (429, 503)
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from .evidence import PASSED, READ_PURPOSES, Case, Evidence
 from .ledger import Ledger, Outcome, parse_block_transfer
-from .record import FINAL_STATUSES, OPENING_BALANCE, Exchange
+from .record import FINAL_STATUSES, OPENING_BALANCE, Exchange, Payment
 
 
 def build_expected_result(transfer_id: str, outcome: Outcome, genesis_hash: str) -> tuple[str, int, str | None, str | None]:
@@ -52,7 +52,7 @@ def check_decided_transfers_are_known(evidence: Evidence) -> Iterator[Case]:
 
 
 def check_pruned_answers(evidence: Evidence) -> Iterator[Case]:
-    """No answer is `pruned` or 410, because some archive node holds every block, even while it is out of reach."""
+    """No answer is `pruned` or 410, because the run discards no height, even while every archive node is down."""
     for exchange in evidence.record.exchanges:
         is_pruned = any(document.get("code") == "pruned" for document in exchange.documents)
         is_pruned |= any(result["status"] == "pruned" for result in exchange.list_results())
@@ -79,6 +79,14 @@ def check_one_winner(evidence: Evidence) -> Iterator[Case]:
         statuses = sorted(answer.result["status"] if answer else "unanswered" for answer in answers)
         expected = ["accepted"] * len(answers) if group.kind in ("free", "pinned") else ["accepted", "rejected"]
         yield PASSED if statuses == expected else Case(f"the {group.kind} group of {group.transfer_ids[0]} got {set(statuses)}")
+
+
+def check_references(evidence: Evidence) -> Iterator[Case]:
+    """A transfer with a reference is `accepted` only if its block shows that reference."""
+    for transfer_id, answer in evidence.first_answers.items():
+        payment, outcome = Payment.parse_id(transfer_id), evidence.ledger.get_outcome(transfer_id)
+        if payment.reference and answer.result["status"] == "accepted":
+            yield PASSED if outcome and outcome.payment == payment else Case(f"{payment} was accepted, but the chain has {outcome}")
 
 
 def check_chain_execution(evidence: Evidence) -> Iterator[Case]:
@@ -145,6 +153,7 @@ def check_archives_are_complete(evidence: Evidence) -> Iterator[Case]:
 def check_only_submitted_transfers_execute(evidence: Evidence) -> Iterator[Case]:
     """No block holds a transfer that was never scheduled, such as the valid member of an invalid batch."""
     scheduled_ids = {transfer_id for group in evidence.record.groups for transfer_id in group.transfer_ids}
+    scheduled_ids.update(row["id"] for row in evidence.list_replay_rows())
     for block in evidence.chain:
         for transfer in block["transfers"]:
             is_scheduled = parse_block_transfer(transfer).format_id(evidence.genesis_hash) in scheduled_ids

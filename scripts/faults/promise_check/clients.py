@@ -9,7 +9,7 @@ from typing import Any
 
 from harness import Document
 
-from .record import FINAL_STATUSES, Exchange, Group, RecordWriter
+from .record import Exchange, Group, Position, RecordWriter, is_confirmed_outcome
 from .routing import SILENCE_TIMEOUT_SECONDS, Router
 from .transport import NodeClient
 from .workload import MAX_BATCH_SIZE, Transfer, Workload, format_batch
@@ -36,6 +36,8 @@ class Clients:
         self.errors: list[BaseException] = []
         self.decided_transfers: list[Transfer] = []
         self.highest_height = 1
+        # The position of each height at which an account read was confirmed.
+        self.positions: dict[int, Position] = {}
         self.undecided_count = 0
         self.is_loading = True
         self.next_block_height = 1
@@ -81,6 +83,9 @@ class Clients:
 
     async def poll_account(self, node: NodeClient) -> float:
         exchange = await node.send_request("account", f"/v1/accounts/{self.random.randrange(8)}", timeout=1)
+        if exchange.status == 200 and exchange.documents[0]["confirmed"]:
+            position = Position.parse_text(exchange.documents[0]["position"])
+            self.positions[position.height] = position
         return 0.1 if exchange.status == 200 else READ_RETRY_SECONDS
 
     async def submit_transfers(self, node: NodeClient, transfers: list[Transfer], purpose: str) -> Exchange:
@@ -96,7 +101,7 @@ class Clients:
         transfers = [transfer.add_age(age_ms) if age_ms else transfer for transfer in undecided.values()]
         exchange = await self.submit_transfers(node, transfers, "submit")
         for result in exchange.list_results():
-            if result["status"] in FINAL_STATUSES and result["id"] in undecided:
+            if is_confirmed_outcome(result) and result["id"] in undecided:
                 self.decided_transfers.append(undecided.pop(result["id"]))
                 self.highest_height = max(self.highest_height, result["height"])
                 self.undecided_count -= 1
@@ -160,7 +165,7 @@ class Clients:
             while exchange.status == 200 and exchange.documents[0]["status"] == "pending":
                 await asyncio.sleep(0.25)
                 exchange = await node.send_request("pinned_lookup", f"/v1/transfers/{transfer.id}", None, [transfer.id])
-            if exchange.status == 200 and exchange.documents[0]["status"] in FINAL_STATUSES:
+            if exchange.status == 200 and is_confirmed_outcome(exchange.documents[0]):
                 self.undecided_count -= 1
                 return
             await asyncio.sleep(0.25)
@@ -181,6 +186,20 @@ class Clients:
 
     async def read_own_write(self) -> None:
         await self.router.choose_any_node().send_request("account", f"/v1/accounts/0?min_height={self.highest_height}")
+
+    def draw_position(self) -> Position:
+        """Draws the highest position, which a node may not have reached, or any, whose block it may have pruned."""
+        return self.positions[max(self.positions) if self.random.random() < 0.5 else self.random.choice(list(self.positions))]
+
+    async def read_at_position(self) -> None:
+        await self.router.choose_any_node().send_request("account", f"/v1/accounts/0?position={self.draw_position().format_text()}")
+
+    async def submit_at_foreign_position(self) -> None:
+        """Submits a valid transfer with the position of a block that no chain has."""
+        position = self.draw_position()._replace(block_id=self.random.randbytes(32).hex())
+        transfer = self.workload.create_unscheduled_transfer()
+        path = f"/v1/transfers{self.random.choice(['', '/stream'])}?position={position.format_text()}"
+        await self.router.choose_any_node().send_request("foreign_position", path, transfer.json_text + "\n", [transfer.id])
 
     async def read_block(self) -> None:
         await self.router.choose_any_node().send_request("blocks", f"/v1/blocks/{self.random.randint(1, self.highest_height)}")
@@ -213,6 +232,8 @@ class Clients:
             (self.retry_transfers, 20),
             (self.look_up_transfer, 40),
             (self.read_own_write, 20),
+            (self.read_at_position, 20),
+            (self.submit_at_foreign_position, 5),
             (self.read_block, 4),
             (self.read_supply, 2),
             (self.send_invalid_request, 2),

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from harness import Document
 
 from .ledger import Ledger
-from .record import FINAL_STATUSES, Exchange, Record
+from .record import FINAL_STATUSES, Exchange, Record, is_confirmed_outcome
 
 READ_PURPOSES = ("account", "supply", "final_accounts")
 
@@ -66,9 +66,20 @@ class Evidence:
                 answers[result["id"]] = Answer(exchange.answered_time, result)
         return answers
 
+    @functools.cached_property
+    def confirmation_times(self) -> dict[str, float]:
+        """Maps each transfer ID to the time of its first confirmed outcome."""
+        times: dict[str, float] = {}
+        for exchange, result in self.scan_results():
+            if is_confirmed_outcome(result):
+                times.setdefault(result["id"], exchange.answered_time)
+        return times
+
     def get_answer_time(self, transfer_id: str) -> float:
-        answer = self.first_answers.get(transfer_id)
-        return answer.time if answer else math.inf
+        return self.confirmation_times.get(transfer_id, math.inf)
+
+    def list_replay_rows(self) -> list[dict[str, str]]:
+        return [row for replay in self.record.replays for row in replay.rows]
 
     @functools.cached_property
     def process_start_times(self) -> dict[str, list[float]]:

@@ -17,7 +17,7 @@ class Outcome(NamedTuple):
 
 
 def parse_block_transfer(transfer: Document) -> Payment:
-    return Payment(transfer["from"], transfer["to"], int(transfer["amount"]), int(transfer["nonce"]))
+    return Payment(transfer["from"], transfer["to"], int(transfer["amount"]), int(transfer["nonce"]), int(transfer.get("reference", 0)))
 
 
 class Ledger:

@@ -4,9 +4,9 @@ from collections.abc import Callable
 
 from harness import Document
 
-from . import check_freshness, check_interface, check_progress, check_safety
+from . import check_freshness, check_history, check_interface, check_positions, check_progress, check_replay, check_safety
 from .evidence import Check, Evidence
-from .record import Exchange, Fault
+from .record import Exchange, Fault, Position
 
 Mutation = Callable[[Evidence], None]
 
@@ -150,6 +150,70 @@ def return_before_voting(evidence: Evidence) -> None:
     command.statuses[command.nodes[0]] = (command.statuses[command.nodes[0]] or {}) | {"voting": False}
 
 
+def drop_reference(evidence: Evidence) -> None:
+    del next(transfer for block in evidence.chain for transfer in block["transfers"] if "reference" in transfer)["reference"]
+
+
+def lower_position(evidence: Evidence) -> None:
+    """Gives an outcome the valid position of the block before its own."""
+    [result] = find_exchange(evidence, "lookup", 200, lambda exchange: "height" in exchange.documents[0]).documents
+    result["position"] = Position(result["height"] - 1, evidence.chain[result["height"] - 1]["parent_id"], 0).format_text()
+
+
+def refute_valid_position(evidence: Evidence) -> None:
+    find_exchange(evidence, "account", 200, lambda exchange: "position=" in exchange.path).status = 409
+
+
+def admit_foreign_position(evidence: Evidence) -> None:
+    find_exchange(evidence, "foreign_position", 409).status = 200
+
+
+def confirm_stalled_read(evidence: Evidence) -> None:
+    repair_time = find_fault(evidence, "halves").repair_time
+    find_exchange(evidence, "account", 200, lambda exchange: exchange.answered_time < repair_time).documents[0]["confirmed"] = True
+
+
+def alter_replay_height(evidence: Evidence) -> None:
+    row = evidence.list_replay_rows()[0]
+    row["height"] = str(int(row["height"]) + 1)
+
+
+def delay_replay_row(evidence: Evidence) -> None:
+    check_replay.list_covered_rows(evidence)[-1]["latency_ms"] = "2001"
+
+
+def end_replay_early(evidence: Evidence) -> None:
+    rows = evidence.record.replays[0].rows
+    del rows[len(rows) // 2 :]
+
+
+def discard_height(evidence: Evidence) -> None:
+    find_exchange(evidence, "status").documents[0]["archive_set"]["discarded"] = [{"first": 1, "last": 1}]
+
+
+def remove_silent_archive(evidence: Evidence) -> None:
+    repair_time = find_fault(evidence, "archive outage").repair_time
+    find_exchange(evidence, "status", 200, lambda exchange: exchange.answered_time < repair_time).documents[0]["archive_set"]["members"].pop()
+
+
+def lower_backup_height(evidence: Evidence) -> None:
+    backup = check_history.list_backups(evidence)[0]
+    height = evidence.get_acknowledged_height(backup.begin_time) - 1
+    backup.output |= {"height": height, "block_id": evidence.chain[height - 1]["id"]}
+
+
+def alter_restored_balance(evidence: Evidence) -> None:
+    check_history.list_restored_exchanges(evidence, "restored_accounts")[0].documents[0]["balances"][0] += "0"
+
+
+def forget_restored_outcome(evidence: Evidence) -> None:
+    next(exchange for exchange in check_history.list_restored_exchanges(evidence, "restored_lookup") if exchange.status == 200).status = 404
+
+
+def admit_lost_position(evidence: Evidence) -> None:
+    next(exchange for exchange in evidence.record.restored_exchanges if exchange.status == 409).status = 200
+
+
 # Every check, with the mutation that it must detect.
 CHECKS: dict[Check, Mutation] = {
     check_safety.check_final_answers: delete_transfer,
@@ -180,4 +244,18 @@ CHECKS: dict[Check, Mutation] = {
     check_interface.check_full_pool_refuses: delete_refusals,
     check_interface.check_caps: exceed_pool_cap,
     check_interface.check_commands: return_before_voting,
+    check_safety.check_references: drop_reference,
+    check_positions.check_stated_positions: lower_position,
+    check_positions.check_valid_positions: refute_valid_position,
+    check_positions.check_foreign_positions: admit_foreign_position,
+    check_positions.check_stalled_answers_are_unconfirmed: confirm_stalled_read,
+    check_replay.check_replay_answers: alter_replay_height,
+    check_replay.check_replay_latency: delay_replay_row,
+    check_replay.check_replay_outlasts_faults: end_replay_early,
+    check_history.check_nothing_is_discarded: discard_height,
+    check_history.check_silent_archives_stay_members: remove_silent_archive,
+    check_history.check_backups_cover_answers: lower_backup_height,
+    check_history.check_restored_state: alter_restored_balance,
+    check_history.check_restored_outcomes: forget_restored_outcome,
+    check_history.check_restored_positions: admit_lost_position,
 }

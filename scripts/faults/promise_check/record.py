@@ -7,11 +7,29 @@ from typing import BinaryIO, NamedTuple
 import orjson
 from harness import Document
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 OPENING_BALANCE = 1_000_000_000
 # A side makes progress with over QUORUM_SHARE of the roster, and P3 applies from MIN_CONNECTED_SHARE.
 QUORUM_SHARE, MIN_CONNECTED_SHARE = 0.55, 0.8
 FINAL_STATUSES = ("accepted", "rejected")
+
+
+def is_confirmed_outcome(result: Document) -> bool:
+    return result["status"] in FINAL_STATUSES and result.get("confirmed") is True
+
+
+class Position(NamedTuple):
+    height: int
+    block_id: str
+    epoch: int
+
+    @classmethod
+    def parse_text(cls, text: str) -> "Position":
+        height, block_id, epoch = text.split(":")
+        return cls(int(height), block_id, int(epoch))
+
+    def format_text(self) -> str:
+        return f"{self.height}:{self.block_id}:{self.epoch}"
 
 
 class Payment(NamedTuple):
@@ -19,13 +37,16 @@ class Payment(NamedTuple):
     receiver: int
     amount: int
     nonce: int
+    reference: int = 0
 
     @classmethod
     def parse_id(cls, transfer_id: str) -> "Payment":
-        return cls(int(transfer_id[16:24], 16), int(transfer_id[24:32], 16), int(transfer_id[32:48], 16), int(transfer_id[48:], 16))
+        fields = transfer_id[16:24], transfer_id[24:32], transfer_id[32:48], transfer_id[48:64], transfer_id[64:] or "0"
+        return cls(*(int(field, 16) for field in fields))
 
     def format_id(self, genesis_hash: str) -> str:
-        return f"{genesis_hash[:16]}{self.sender:08x}{self.receiver:08x}{self.amount:016x}{self.nonce:016x}"
+        suffix = f"{self.reference:016x}" if self.reference else ""
+        return f"{genesis_hash[:16]}{self.sender:08x}{self.receiver:08x}{self.amount:016x}{self.nonce:016x}{suffix}"
 
 
 @dataclasses.dataclass
@@ -74,7 +95,7 @@ class Exchange:
 
 @dataclasses.dataclass
 class Command:
-    """One CLI command, the nodes that it printed, and every node's /v1/status just after it returned."""
+    """One CLI command, its JSON output, the nodes that it printed, and every node's /v1/status just after it returned."""
 
     words: list[str]
     begin_time: float
@@ -83,6 +104,7 @@ class Command:
     expected_exit_status: int
     nodes: list[str]
     statuses: dict[str, Document | None]
+    output: Document
 
 
 @dataclasses.dataclass
@@ -102,7 +124,15 @@ class Fault:
     end_time: float = 0
 
 
-Entry = Group | Exchange | Command | Fault
+@dataclasses.dataclass
+class Replay:
+    """The summary and the results file of a `replay`, which sends through the Go SDK."""
+
+    summary: Document
+    rows: list[dict[str, str]]
+
+
+Entry = Group | Exchange | Command | Fault | Replay
 
 
 @dataclasses.dataclass
@@ -111,6 +141,9 @@ class Record:
     exchanges: list[Exchange]
     commands: list[Command]
     faults: list[Fault]
+    replays: list[Replay]
+    # The exchanges with the restored network, whose chain differs above the backup.
+    restored_exchanges: list[Exchange]
 
 
 class RecordWriter:
@@ -123,15 +156,18 @@ class RecordWriter:
 
 
 def read_record(path: pathlib.Path) -> Record:
-    entries: dict[str, list[Document]] = {"Group": [], "Exchange": [], "Command": [], "Fault": []}
+    entries: dict[str, list[Document]] = {"Group": [], "Exchange": [], "Command": [], "Fault": [], "Replay": []}
     with open(path) as file:
         if (version := orjson.loads(file.readline())["version"]) != FORMAT_VERSION:
             raise ValueError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
         for fields in map(orjson.loads, file):
             entries[fields.pop("type")].append(fields)
+    exchanges = [Exchange(**fields) for fields in entries["Exchange"]]
     return Record(
         [Group(**fields) for fields in entries["Group"]],
-        [Exchange(**fields) for fields in entries["Exchange"]],
+        [exchange for exchange in exchanges if not exchange.purpose.startswith("restored_")],
         [Command(**fields) for fields in entries["Command"]],
         [Fault(**fields) for fields in entries["Fault"]],
+        [Replay(**fields) for fields in entries["Replay"]],
+        [exchange for exchange in exchanges if exchange.purpose.startswith("restored_")],
     )

@@ -7,10 +7,10 @@ from multiprocessing.process import BaseProcess
 
 from harness import Document
 
-from . import check_progress
+from . import check_progress, check_replay
 from .evidence import Check, Evidence
 from .mutations import CHECKS
-from .record import Group, Record
+from .record import FINAL_STATUSES, Group, Record, is_confirmed_outcome
 
 MAX_REPORTED_VIOLATIONS = 3
 
@@ -58,12 +58,18 @@ def summarize_run(evidence: Evidence) -> Document:
         first_sent_times.setdefault(exchange.transfer_ids[0], exchange.sent_time)
     return {
         "transfer_count": sum(len(group.transfer_ids) for group in record.groups),
+        "replay_transfer_count": len(evidence.list_replay_rows()),
+        "fault_count": len(record.faults),
+        "unconfirmed_outcome_count": sum(
+            result["status"] in FINAL_STATUSES and not is_confirmed_outcome(result) for _, result in evidence.scan_results()
+        ),
         "block_count": len(evidence.chain),
         "http_statuses": collections.Counter(str(exchange.status) for exchange in record.exchanges),
         "result_statuses": collections.Counter(result["status"] for _, result in evidence.scan_results()),
         "max_send_lag_ms": round(1000 * max(first_sent_times[group.transfer_ids[0]] - group.scheduled_time for group in covered_groups)),
         "latency_ms": summarize_latency(evidence, covered_groups, "free"),
         "conflict_latency_ms": summarize_latency(evidence, covered_groups, "nonce_conflict", "overdraft"),
+        "slowest_replay_ms": max(float(row["latency_ms"] or 1e6) for row in check_replay.list_covered_rows(evidence)),
         "slowest_ms_by_fault": find_slowest_by_fault(evidence, covered_groups),
     }
 

@@ -1,5 +1,6 @@
 """The faults of a run, in order. The seed chooses their nodes, apart from the current proposer."""
 
+import argparse
 import asyncio
 import contextlib
 import json
@@ -13,7 +14,8 @@ from harness import Document
 
 from . import injection
 from .clients import Clients
-from .record import MIN_CONNECTED_SHARE, QUORUM_SHARE, Command, Fault, RecordWriter
+from .record import MIN_CONNECTED_SHARE, QUORUM_SHARE, Command, Fault, RecordWriter, Replay
+from .transport import NodeClient
 from .workload import ACCOUNT_COUNT, Workload
 
 FAULT_SECONDS, RECOVERY_SECONDS = 5, 5
@@ -21,6 +23,9 @@ FAULT_SECONDS, RECOVERY_SECONDS = 5, 5
 WAIT_TIMEOUT_SECONDS = 100
 FINAL_RETRY_COUNT = 200
 FAULTY_RELEASE = "faulty"
+# `replay` adds this share of the rate, on accounts of its own, until it is stopped.
+REPLAY_RATE_SHARE, MAX_REPLAY_SECONDS = 0.5, 3600
+ARCHIVE_OUTAGE_SECONDS = 20
 
 
 async def wait_until(description: str, condition: Callable[[], Awaitable[bool]]) -> None:
@@ -35,6 +40,7 @@ class Schedule:
     def __init__(self, network: harness.Network, record_writer: RecordWriter, seed: int) -> None:
         self.network = network
         self.record_writer = record_writer
+        self.seed = seed
         self.random = random.Random(seed)
         nodes = network.list_nodes()
         keys = network.run_command("keys", "export", *range(ACCOUNT_COUNT))["keys"]
@@ -43,6 +49,7 @@ class Schedule:
         # The node that stays down, during other faults, until it is evicted.
         self.absent_node: str | None = None
         self.drained_names: set[str] = set()
+        self.backup_path = str(network.output_directory / "network_backup")
 
     def list_present_nodes(self) -> list[str]:
         return [name for name in self.clients.nodes if name != self.absent_node]
@@ -68,7 +75,7 @@ class Schedule:
         elif words[0] == "drain" and process.returncode == 0:
             self.drained_names.update(names)
         statuses = {} if words[0] == "fault" else await self.get_statuses()
-        command = Command(list(words), begin_time, end_time, process.returncode, expected_exit_status, names, statuses)
+        command = Command(list(words), begin_time, end_time, process.returncode, expected_exit_status, names, statuses, output)
         self.record_writer.write_entry(command)
         return command
 
@@ -246,6 +253,34 @@ class Schedule:
         for direction in ("inbound", "outbound"):
             await self.degrade_links(f"20% cut {direction}", await self.choose_fifth(), "partition", "--one-way", direction)
 
+    async def stop_archives(self) -> None:
+        """Kills every archive node once other nodes have pruned, so that some blocks are on no running node."""
+
+        async def have_nodes_pruned() -> bool:
+            statuses = [status for status in (await self.get_statuses()).values() if status and not status["archive"]]
+            return all(status["history_ranges"][0]["first"] > 1 for status in statuses)
+
+        await wait_until("every node but the archive nodes has pruned", have_nodes_pruned)
+        await self.stop_nodes("archive outage", "kill", "start", await self.list_archives(), ARCHIVE_OUTAGE_SECONDS)
+        await self.recover_nodes(2)
+
+    async def read_restored_state(self, backup_height: int) -> None:
+        """Restores the backup beside the network, and asks its nodes for the chain, the balances, old outcomes and positions."""
+        output_directory = self.network.output_directory / "restored"
+        output_directory.mkdir()
+        with contextlib.ExitStack() as exit_stack:
+            network = harness.Network(argparse.Namespace(snownet=self.network.snownet, output_directory=output_directory), exit_stack)
+            exit_stack.callback(harness.delete_network, network)
+            await asyncio.to_thread(network.run_command, "restore", self.backup_path, "--nodes", 4, "--min-ready", 1)
+            heights = sorted(self.clients.positions, key=lambda height: abs(height - backup_height))
+            for node in (NodeClient(node, self.record_writer) for node in await asyncio.to_thread(network.list_nodes)):
+                await node.send_request("restored_chain", f"/v1/blocks?from=1&to={backup_height}", timeout=WAIT_TIMEOUT_SECONDS)
+                await node.send_request("restored_accounts", f"/v1/accounts?from=0&limit={ACCOUNT_COUNT}")
+                for height in heights[:20] + self.random.sample(heights, FINAL_RETRY_COUNT):
+                    await node.send_request("restored_position", f"/v1/accounts/0?position={self.clients.positions[height].format_text()}")
+                for transfer in self.random.sample(self.clients.decided_transfers, FINAL_RETRY_COUNT):
+                    await node.send_request("restored_lookup", f"/v1/transfers/{transfer.id}", None, [transfer.id])
+
     async def read_final_state(self) -> None:
         """Restarts the idle network, then asks every node for old outcomes and balances, and the archives for the chain."""
         async with self.record_fault("down and up", "kill", list(self.clients.nodes)) as fault:
@@ -265,20 +300,32 @@ class Schedule:
         async def are_all_decided() -> bool:
             return self.clients.undecided_count == 0
 
+        async def has_position() -> bool:
+            return bool(self.clients.positions)
+
         try:
             await self.wait_until_voting(list(self.clients.nodes))
+            await wait_until("a read is confirmed", has_position)
+            replay, _ = await asyncio.to_thread(self.network.start_load, int(rate * REPLAY_RATE_SHARE), MAX_REPLAY_SECONDS, "--seed", self.seed)
             self.clients.start_load(rate)
             await asyncio.sleep(RECOVERY_SECONDS)
             await self.inject_outages()
             async with self.record_fault("rolling restart", "restart", []):
                 await self.run_command("restart", "--all")
             await self.change_membership()
+            await self.run_command("backup", self.backup_path)
             await self.run_faulty_release()
             await self.restore_old_disks()
             await self.damage_logs()
             await self.inject_link_faults()
+            await self.stop_archives()
+            backup = await self.run_command("backup", self.backup_path)
+            await asyncio.sleep(RECOVERY_SECONDS)
+            summary = await asyncio.to_thread(self.network.stop_load, replay)
             self.clients.is_loading = False
             await wait_until("every transfer has its outcome", are_all_decided)
+            self.record_writer.write_entry(Replay(summary, list(self.network.read_results())))
             await self.read_final_state()
+            await self.read_restored_state(backup.output["height"])
         finally:
             await self.clients.stop_tasks()

@@ -49,25 +49,39 @@ class Workload:
         self.next_overdraft_account = ORDINARY_ACCOUNT_COUNT
 
     def sign_payment(self, payment: Payment) -> Transfer:
-        message = b"SNT1" + bytes.fromhex(self.genesis_hash[:32]) + struct.pack(">IIQQ", *payment)
-        signature = self.keys[payment.sender].sign(message).hex()
+        prefix, reference_field = b"SNT1" + bytes.fromhex(self.genesis_hash[:32]), ""
+        if payment.reference:
+            prefix = b"SNT2" + bytes.fromhex(self.genesis_hash[:16]) + struct.pack(">Q", payment.reference)
+            reference_field = f'"reference":"{payment.reference}",'
+        signature = self.keys[payment.sender].sign(prefix + struct.pack(">IIQQ", *payment[:4])).hex()
         return Transfer(
             payment.format_id(self.genesis_hash),
-            f'{{"from":{payment.sender},"to":{payment.receiver},"amount":"{payment.amount}","nonce":"{payment.nonce}","signature":"{signature}"}}',
+            f'{{"from":{payment.sender},"to":{payment.receiver},"amount":"{payment.amount}","nonce":"{payment.nonce}",'
+            f'{reference_field}"signature":"{signature}"}}',
         )
 
     def draw_payment(self) -> Payment:
-        """Returns a payment between Zipf(1.1) accounts, with an unused nonce and an amount that no order rejects."""
+        """Returns a payment between Zipf(1.1) accounts, with an unused nonce and an amount that no order rejects.
+
+        Every second nonce has a reference.
+        """
         sender, receiver = self.random.choices(range(ORDINARY_ACCOUNT_COUNT), cum_weights=self.cumulative_weights, k=2)
+        nonce = self.next_nonces[sender]
         self.next_nonces[sender] += 1
-        return Payment(sender, receiver, self.random.randint(0, 100), self.next_nonces[sender] - 1)
+        return Payment(sender, receiver, self.random.randint(0, 100), nonce, 2**64 - nonce if nonce % 2 else 0)
 
     def create_free_transfers(self, count: int) -> list[Transfer]:
         return [self.sign_payment(self.draw_payment()) for _ in range(count)]
 
+    def create_unscheduled_transfer(self) -> Transfer:
+        """Returns a valid transfer whose nonce is far above those of the load, so that leaving it unused opens no gap."""
+        return self.sign_payment(Payment(0, 1, 1, 2**40))
+
     def create_nonce_conflict(self) -> list[Transfer]:
         payment = self.draw_payment()
         rival = payment._replace(receiver=(payment.receiver + 1) % ORDINARY_ACCOUNT_COUNT)
+        if payment.nonce % 4 < 2:  # These rivals differ only in the reference.
+            rival = payment._replace(reference=1)
         return [self.sign_payment(payment), self.sign_payment(rival)]
 
     def create_overdraft(self) -> list[Transfer]:
