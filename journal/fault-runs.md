@@ -308,3 +308,37 @@ A model that tested stalls measured these at `6892f9e`.
 | An archive node backfills about 90,000 transfers | 4.7 s | 8.6 s | 8.8 s |
 | Median look-up of an old transfer | 0.17 s | 0.37 s | 0.75 s |
 | Answered of 100 concurrent look-ups | 100 | 100 | 62; the others got 503 or 429 |
+
+## After positions, references and backups
+
+A model that wrote none of the product made these runs on three cores of a shared machine, with data on tmpfs. Each figure is from one run.
+
+### P3 at a heal
+
+The SDK resends an unconfirmed outcome, and the guess was that this would miss P3 just after a heal. It did not. `replay` sent 500 transfers a second to 15 validators
+through six partitions of 2 to 12 s: halves and three sites twice each, one site, and a fifth. The cores were 62 to 80% idle. All four runs answered their 30,500 transfers and passed the audit.
+
+| Code | Proposers | Slowest sent within 2 s after a heal | Backlog answered, after the three stalls of 5 s or more | Resends |
+| --- | --- | --- | --- | --- |
+| `0f7bfe6` | 1 | 437 ms | 1.14 to 1.26 s | 3,722 |
+| Release 3 | 1 | 297 ms | 0.56 to 0.74 s | 2,217 |
+| `0f7bfe6` | 3 | 1,078 ms | 1.24 to 2.10 s | 2,143 |
+| Release 3 | 3 | 1,074 ms | 0.73 to 2.05 s | 1,682 |
+
+With one proposer the backlog, which P3 does not cover, waits about 0.6 s longer. The resends are the likely cause, but that was not traced.
+
+### Every promise
+
+`promises.py` has 14 more checks, each of which detects its falsified record. An unconfirmed outcome no longer ends a transfer's latency, and must still match the chain.
+The runs used `--nodes 20 --rate 400`, with seed 2 for one proposer and 4 for three. The first has the script before that change, and seed 1.
+
+| Code | Proposers | Transfers by HTTP and by `replay` | Faults | Unconfirmed outcomes | Slowest under P3, by HTTP and by `replay` | Checks passed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `0f7bfe6` | 1 | 107,528 and none | Not counted | Not counted | 1,091 ms | 28 of 28 |
+| `722ce19` | 3 | 129,637 and 53,787 | 34 | 3,436 | 1,160 and 1,106 ms | 42 of 42 |
+| `722ce19` | 1 | 122,522 and 50,702 | 33 | 2,884 | 963 and 862 ms | 42 of 42 |
+
+The schedule has no `recover`, no discarded height and no power loss, and its archive outage is shorter than the retention.
+Separate runs at `722ce19` used six validators and 1,400 transfers a second:
+
+- **A lossy recovery.** Two nodes were killed, the other four wiped 4 s later, and `recover` ran. Of 480 reads with earlier positions, the 276 on the kept chain were served, and the other 204 got 409. The running `replay` exited 1 with `chain_replaced`.
