@@ -87,7 +87,8 @@ func Save(ctx context.Context, network *cluster.Network, bucket *objectstore.Buc
 func (s *saver) saveChain(ctx context.Context) (err error) {
 	// The snapshot comes first, so that the head is not below the block that carries its hash.
 	if _, s.state, err = s.network.FetchCommittedState(ctx); err != nil {
-		return err
+		_, _, headErr := waitForHead(ctx, s.network, s.genesis.Hash) // A missing quorum is the cause to report.
+		return cmp.Or(headErr, err)
 	}
 	if s.sources, s.Head, err = findSources(ctx, s.network, s.genesis.Hash); err != nil {
 		return err

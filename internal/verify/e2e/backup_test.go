@@ -182,6 +182,8 @@ func TestBackupFailsIfOnlyACutOffNodeIsReadable(t *testing.T) {
 	agents[2].stop()
 	answer := decodeOutput[client.Result](n.runCommand("transfer --from 1 --to 2 --amount 3 --nonce 0"))
 	n.startCommand("backup %s", location).expectExit(1, "the head of the chain is unknown")
+	n.waitForHealth("n0", client.HealthStalled)
+	n.startCommand("backup %s", location).expectExit(1, "the head of the chain is unknown")
 	require.NoDirExists(t, filepath.Join(location, "manifests"))
 
 	// One readable disk is enough, since n2 answers without its agent.
