@@ -5,7 +5,6 @@ Models that tested the system saw these once, or found them by reading. None has
 - `computeMemoryLimit` allows a fixed 16 MiB for goroutine stacks. [160 concurrent batches of repeats](bug-lookup-waiters-poll-for-evictions.md) take four to six times the CPU time of 80, probably in garbage collection. It also slows [a burst of connections](bug-unsent-request-bodies.md). Counting the stacks is untried.
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: a block read whose client has left [keeps retrying](bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
-- By reading: another chain's `history/checked`, copied without its segments into a node's own history, is believed. It matters only where a faulty release 1 stored wrong outcomes.
 - Seen once in the [random test](random-data-loss.md): a node with `history/` of one branch, and its log and snapshots of another, cleared `diverged` when `recover` kept the first, and replaced its snapshot.
 - By reading: an abandoned branch's log that is put beside a later snapshot of the kept branch is pruned without a report.
 - Seen with 4 MiB of retention: `status` calls heights lost, and `discard` accepts them, while a log still holds them below its snapshot.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -17,18 +18,30 @@ import (
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/frame"
+	"rowena.example/snownet/internal/storage/label"
 )
 
 // The header of a version-1 block does not commit to its outcomes, so a release with a wrong ledger may
 // have stored wrong ones. Such a block is unchecked until ConfirmOutcomes. Every later block is checked.
 
-// checkedFileName holds a frame with count(4), then first(8) last(8) for each confirmed range.
+// checkedFileName holds a frame with count(4), then first(8) last(8) for each confirmed range, and then
+// the result of readOwner.
 const checkedFileName = "checked"
 
 // Corrections holds the right outcomes of blocks, by height.
 type Corrections map[uint64][]chain.Outcome
 
-// loadConfirmed reads checkedFileName. A damaged file confirms nothing, so the check is repeated.
+// readOwner returns the genesis hash and the node name in the directory's label, or nil without a label.
+func (h *History) readOwner() []byte {
+	owner, err := label.Read(h.files, h.directory)
+	if err != nil {
+		return nil
+	}
+	return append(owner.GenesisHash[:], owner.NodeName...)
+}
+
+// loadConfirmed reads checkedFileName. A proof covers one node's copy of the outcomes, so another node's
+// file confirms nothing. Nor does a damaged one, and the check is repeated.
 func (h *History) loadConfirmed() error {
 	h.confirmed.Store(new([]interval.Range))
 	path := filepath.Join(h.directory, checkedFileName)
@@ -47,8 +60,16 @@ func (h *History) loadConfirmed() error {
 	for index := range ranges {
 		ranges[index] = interval.Range{First: reader.ReadUint64(), Last: reader.ReadUint64()}
 	}
-	h.confirmed.Store(&ranges)
-	return errors.Join(cmp.Or(err, reader.Finish()), file.Close())
+	storedOwner, owner := reader.ReadRest(), h.readOwner()
+	if err := errors.Join(cmp.Or(err, reader.Finish()), file.Close()); err != nil {
+		return err
+	}
+	if bytes.Equal(storedOwner, owner) {
+		h.confirmed.Store(&ranges)
+	} else if len(storedOwner) == 0 { // The file is older than the label.
+		return h.storeConfirmed(ranges)
+	}
+	return nil
 }
 
 // storeConfirmed replaces the confirmed ranges. The caller holds writeMutex.
@@ -57,6 +78,7 @@ func (h *History) storeConfirmed(ranges []interval.Range) error {
 	for _, heights := range ranges {
 		payload = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(payload, heights.First), heights.Last)
 	}
+	payload = append(payload, h.readOwner()...)
 	err := vfs.WriteAtomically(h.files, filepath.Join(h.directory, checkedFileName), frame.Finish(payload, frame.Checked, frame.Position{}, 0))
 	if err == nil {
 		h.confirmed.Store(&ranges)

@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/storage/storetest"
 )
@@ -119,4 +120,33 @@ func TestCopiedBlocksDoNotInheritTheConfirmationOfPrunedOnes(t *testing.T) {
 			require.Equal(t, []interval.Range{gap}, target.History.ListUncheckedRanges())
 		})
 	})
+}
+
+func TestConfirmationsOfAnotherNodeConfirmNothing(t *testing.T) {
+	const checkedPath = storetest.TestDirectory + "/history/checked"
+	blocks, heights, own := storetest.BuildChain(10), []interval.Range{{First: 1, Last: 10}}, label.New(chain.Hash{1}, "n0")
+	for name, test := range map[string]struct {
+		source            label.Label
+		expectedUnchecked []interval.Range
+	}{
+		"another network":     {label.New(chain.Hash{2}, "n0"), heights},
+		"another node":        {label.New(chain.Hash{1}, "n1"), heights},
+		"an earlier instance": {label.New(chain.Hash{1}, "n0"), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source, target := vfs.NewMemory(), vfs.NewMemory()
+			storetest.UseStore(t, storetest.NewTestOptions(source), func(dataStore *store.Store) {
+				require.NoError(t, dataStore.History.ConfirmOutcomes(heights, nil))
+			})
+			require.NoError(t, label.Adopt(source, storetest.TestDirectory, test.source))
+			storetest.UseStore(t, storetest.NewTestOptions(source), func(*store.Store) {})
+
+			require.NoError(t, label.Format(target, storetest.TestDirectory, own))
+			storetest.UseStore(t, storetest.NewTestOptions(target), func(dataStore *store.Store) { storetest.AppendBlocks(t, dataStore, blocks[1:]) })
+			storetest.WriteFile(t, target, checkedPath, storetest.ReadFile(t, source, checkedPath))
+			storetest.UseStore(t, storetest.NewTestOptions(target), func(dataStore *store.Store) {
+				require.Equal(t, test.expectedUnchecked, dataStore.History.ListUncheckedRanges())
+			})
+		})
+	}
 }
