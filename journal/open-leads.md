@@ -7,7 +7,6 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: a block read whose client has left [keeps retrying](bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
 - Seen once in the [random test](random-data-loss.md): a node with `history/` of one branch, and its log and snapshots of another, cleared `diverged` when `recover` kept the first, and replaced its snapshot.
 - By reading: an abandoned branch's log that is put beside a later snapshot of the kept branch is pruned without a report.
-- Seen with 4 MiB of retention: `status` calls heights lost, and `discard` accepts them, while a log still holds them below its snapshot.
 - Seen without a test: `restart --resync --force` of a diverged archive node also quarantines the blocks that the two branches share.
 - Not fixed, without a test: if a disk is unmounted during the upgrade, the migration can label its empty mount point. That concerns `history/` on a chain up to `depth` or of a node that has never voted, `snapshots/` beside a whole log, and the whole disk of a hand-started node of release 1.
 - By reading: `up` after an interrupted `recover` skips the wait for old validators' stall detection.

@@ -48,6 +48,8 @@ The fixed seeds 4 and 13 took 74 s together on two cores, on tmpfs. On a disk th
 - Seed 7 then called a block abandoned although `recover --keep` had just returned to its branch. The checker had compared the block's epoch instead of the node's.
 - Seed 4 counted a log's blocks below its snapshot as last copies. A log segment is larger than the test's retention, so they outlived the history's copies.
   No command reads them, not even before `discard`. The checker now exempts them.
+  That is no loss: they have no outcomes, no pruner counts them as a copy, and the history had released each of those heights with evidence
+  (`TestLogBelowTheSnapshotHoldsNoBlockThatThePrunerHasNotReleased`). Keeping the history back until the log is pruned would only raise the least retention by a segment of 8 MiB.
 
 ## Planted bugs
 
