@@ -60,6 +60,7 @@ Users pay with one more command: a deleted directory or subdirectory no longer s
 - **`down` beside an unmounted agent directory.** A stop marker named a process ID, which only the unmounted record had. It now names the instance, which the operator
   sends, and the node's path, since a copy has the same instance. Every start deletes it. An agent that does not run still gets no marker, and `down` then fails.
 - **A resync kept the instance,** so an earlier copy, with the deleted key, was available. It now draws a new one. A crash between its four labels needs `up --adopt`.
-- **The refusal in a `cp -a` copy advised `--adopt`,** which deleted the original's key and took its data. Adoption now refuses while the owner is at its recorded path.
-  A renamed owner looks like a move to another file system, so the advice states that cost.
+- **The refusal in a `cp -a` copy advised `--adopt`,** which deleted the original's key and took its data. The first fix refused only while the owner was at its recorded path,
+  and so took the data of a renamed one. Nothing proves that an owner is gone, so adoption now always refuses, until the user deletes the labels behind the link.
+  Copying the target instead was rejected: data is linked because it does not fit the root directory's disk.
 - **Only `up` and `add` checked a release's SHA-256.** `restart` and the faults that start a node now do so before they stop any. An agent's automatic start, `drain` and the restarts of `churn` do not.

@@ -37,7 +37,7 @@ func (n *Node) checkLabel(markDirectory string) (err error) {
 		return fmt.Errorf("%s belongs to another node: start the node with --name %s, or with another data directory", config.DataDirectory, own.NodeName)
 	} else if !result.IsAvailable() {
 		if !expected.Instance.IsZero() || observed.MayHaveFiles() || label.CheckAdoptable(expected, observed) != nil || n.hasRunUnbound(binding, markDirectory) {
-			return fmt.Errorf("%w. If that is not possible, one run with --adopt gives the node a new key, and keeps what is left of its data", result.Err())
+			return result.AddAdoptionAdvice("one run with --adopt").Err()
 		}
 		created := label.New(config.GenesisHash, config.Name)
 		if err := label.Format(n.files, config.DataDirectory, created); err != nil {

@@ -53,10 +53,7 @@ func (l *Local) inspectDisk(current *record) disk {
 
 // addRemedy adds the command that ends an unavailable state for good.
 func addRemedy(result label.Classification, name string) label.Classification {
-	if !result.IsAvailable() {
-		result.Description += fmt.Sprintf(". If that is not possible, 'snownet up --adopt %s' gives the node a new key, and keeps what is left of its data", name)
-	}
-	return result
+	return result.AddAdoptionAdvice("'snownet up --adopt " + name + "'")
 }
 
 // hasLinkBelow reports whether a symbolic link lies on the way from the clean path ancestor, exclusive, to its descendant path.

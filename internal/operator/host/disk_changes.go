@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
-	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -45,32 +43,11 @@ func (l *Local) adoptDisk(current *record) error {
 	if found.IsAvailable() {
 		return nil
 	}
-	if err := current.checkOwnerIsAbsent(found); err != nil {
-		return err
+	if label.CheckAdoptable(found.expected, found.observed) != nil {
+		return found.Err()
 	}
 	current.StartFailure = ""
 	return l.replaceInstance(current, found, label.Adopt)
-}
-
-// checkOwnerIsAbsent fails if the root directory from which this one was copied still owns and uses a linked part.
-func (r *record) checkOwnerIsAbsent(found disk) error {
-	if found.Reason != label.OtherOwner {
-		return nil
-	}
-	// Only a start updates the configuration, so it has the owner's path.
-	config, err := statefile.ReadJSON[nodeconfig.Config](r.getPath(configFileName))
-	if err != nil {
-		return err
-	}
-	ownerDirectory := filepath.Join(config.DataDirectory, "..", "..", "..")
-	owner, _ := vfs.OS{}.GetFileID(ownerDirectory) // It is zero after a move.
-	for index, path := range storage.ListLabeledDirectories(config.DataDirectory) {
-		part := found.observed[index]
-		if part.Label != nil && part.Label.Owner == owner && owner != found.expected.Owner && identifyFile(path) == identifyFile(part.Path) {
-			return fmt.Errorf("%s is shared with the network in %s, which would lose it: replace the link with a copy of its target, or delete that directory first", part.Path, ownerDirectory)
-		}
-	}
-	return nil
 }
 
 // replaceInstance gives the data directory a new instance with writeLabels. The previous instance is recorded

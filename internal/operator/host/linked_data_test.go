@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/label"
 )
 
@@ -133,13 +133,19 @@ func TestRenamedOriginalAndFullCopyKeepTheirLinkedData(t *testing.T) {
 	}
 }
 
-func TestCopyAdoptsLinkedDataOnlyOnceTheOriginalIsGone(t *testing.T) {
+func TestCopyAdoptsLinkedDataOnlyAfterItsLabelsAreDeleted(t *testing.T) {
 	for _, linkedPath := range []string{"nodes", "nodes/n0", "nodes/n0/data", "nodes/n0/data/history"} {
 		original, _ := newLinkedHost(t, linkedPath)
 		copied := copyHostWithLinks(t, original)
-		requireRefusal(t, copied, Adopt, original.options.RootDirectory)
+		requireRefusal(t, copied, Adopt, "is shared with")
 		require.Equal(t, label.Available, waitForStatus(t, original, "n0", matchAnyStatus).Disk.Reason)
 		require.NoError(t, os.RemoveAll(original.options.RootDirectory))
+		requireRefusal(t, copied, Adopt, "delete the label files behind the link")
+		for _, directory := range storage.ListLabeledDirectories(copied.getPath("nodes/n0/data")) {
+			if hasLinkBelow(copied.getPath(), directory) {
+				require.NoError(t, os.Remove(filepath.Join(directory, storage.LabelFileName)))
+			}
+		}
 		applyAction(t, copied, Adopt, "n0")
 		require.FileExists(t, copied.getPath(linkedSegmentPath))
 	}
@@ -154,5 +160,16 @@ func TestAdoptionInACopyKeepsTheLinkedDataOfARenamedOriginal(t *testing.T) {
 	_, err = copied.ApplyAction(t.Context(), ActionRequest{Action: Adopt})
 	require.NoError(t, err)
 	_, err = renamed.GetDataDirectory("n0")
-	knownissue.ExpectFailure(t, "adoption-beside-renamed-original", err)
+	require.NoError(t, err)
+}
+
+func TestAdviceForADamagedLabelWorksAsStated(t *testing.T) {
+	local, _ := newLinkedHost(t, "nodes/n0/data")
+	labelPath := local.getPath("nodes/n0/data/log", storage.LabelFileName)
+	require.NoError(t, os.WriteFile(labelPath, []byte("damaged"), 0o600))
+	requireRefusal(t, local, Start, labelPath)
+	requireRefusal(t, local, Adopt, "delete what cannot be read. Then 'snownet up --adopt n0'")
+	require.NoError(t, os.Remove(labelPath))
+	applyAction(t, local, Adopt, "n0")
+	require.Equal(t, label.Available, waitForStatus(t, local, "n0", matchAnyStatus).Disk.Reason)
 }

@@ -80,26 +80,48 @@ func Classify(expected Label, observed Observation) Classification {
 func classifyPart(expected Label, part Part) (reason Reason, description string) {
 	switch found := part.Label; {
 	case part.Err != nil:
-		return Unreadable, fmt.Sprintf("%v: mount its disk, or repair or delete what cannot be read", part.Err)
+		return Unreadable, fmt.Sprintf("%v: mount its disk, or repair what cannot be read", part.Err)
 	case found == nil && part.HasFiles:
 		return Unlabeled, part.Path + " has files but no label: put the node's own directory there"
 	case found == nil:
 		return Missing, part.Path + " has no label, so its disk may be unmounted: mount it"
 	case found.GenesisHash != expected.GenesisHash:
-		return OtherNetwork, fmt.Sprintf("%s belongs to another network (genesis %.16s, expected %s): move it away. Then put the node's own directory there", part.Path, found.GenesisHash, expected.GenesisHash)
+		return OtherNetwork, fmt.Sprintf("%s belongs to another network (genesis %.16s, expected %s): put the node's own directory there", part.Path, found.GenesisHash, expected.GenesisHash)
 	case found.NodeName != expected.NodeName:
-		return OtherNode, fmt.Sprintf("%s belongs to node %q, not %q: move it away. Then put the node's own directory there", part.Path, found.NodeName, expected.NodeName)
+		return OtherNode, fmt.Sprintf("%s belongs to node %q, not %q: put the node's own directory there", part.Path, found.NodeName, expected.NodeName)
 	case part.IsLinked && found.Owner != expected.Owner && found.Owner != vfs.FileID{}:
-		return OtherOwner, part.Path + " is shared with another copy of the network through a symbolic link, and an adoption takes it from that copy: replace the link with a copy of its target"
+		return OtherOwner, part.Path + " is shared with another copy of the network through a symbolic link: replace the link with a copy of its target"
 	case found.Instance != expected.Instance:
 		return OtherInstance, fmt.Sprintf("%s belongs to instance %.8s of the node, not %.8s: put that instance's directory there", part.Path, found.Instance, expected.Instance)
 	}
 	return Available, ""
 }
 
-// CheckAdoptable returns an *UnavailableError if a part is unreadable, or is labeled for another node than expected's.
+// adoptionPrerequisites has the reasons that refuse an adoption, with what an operator must do before it.
+// Another owner may have been renamed or unmounted, so nothing proves that it is gone.
+var adoptionPrerequisites = map[Reason]string{
+	OtherOwner:   "and that copy is deleted, delete the label files behind the link",
+	OtherNode:    "move this one away",
+	OtherNetwork: "move this one away",
+	Unreadable:   "delete what cannot be read",
+}
+
+// AddAdoptionAdvice appends to the description of an unavailable directory how command adopts it.
+func (c Classification) AddAdoptionAdvice(command string) Classification {
+	if c.IsAvailable() {
+		return c
+	}
+	c.Description += ". If that is not possible, "
+	if prerequisite, isRefused := adoptionPrerequisites[c.Reason]; isRefused {
+		c.Description += prerequisite + ". Then "
+	}
+	c.Description += command + " gives the node a new key, and keeps what is left of its data"
+	return c
+}
+
+// CheckAdoptable returns an *UnavailableError if a part is unreadable, or is labeled for another node or owner than expected's.
 func CheckAdoptable(expected Label, observed Observation) error {
-	if result := Classify(expected, observed); slices.Contains([]Reason{OtherNode, OtherNetwork, Unreadable}, result.Reason) {
+	if result := Classify(expected, observed); adoptionPrerequisites[result.Reason] != "" {
 		return result.Err()
 	}
 	return nil

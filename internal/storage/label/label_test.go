@@ -42,7 +42,7 @@ func TestOnePartDecidesForTheWholeDirectory(t *testing.T) {
 		"unlabeled":          {Part{HasFiles: true}, Unlabeled, false, false, true},
 		"interrupted format": {Part{Label: otherInstance}, OtherInstance, false, true, true},
 		"old backup":         {Part{Label: otherInstance, HasFiles: true}, OtherInstance, false, false, true},
-		"shared link":        {Part{Label: otherOwner, IsLinked: true}, OtherOwner, false, false, true},
+		"shared link":        {Part{Label: otherOwner, IsLinked: true}, OtherOwner, false, false, false},
 		"other node":         {Part{Label: changeLabel(func(l *Label) { l.NodeName = "n1" })}, OtherNode, false, false, false},
 		"other network":      {Part{Label: changeLabel(func(l *Label) { l.GenesisHash[0]++ })}, OtherNetwork, false, false, false},
 		"I/O error":          {Part{Label: &ownLabel, Err: syscall.EIO}, Unreadable, false, false, false},
