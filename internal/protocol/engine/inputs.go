@@ -52,7 +52,7 @@ func (e *Engine) IsDiskUnverified() bool { return e.gates.IsDiskUnverified() }
 func (e *Engine) BeginDrain(now time.Duration) {
 	e.setTime(now)
 	e.membership.SetMode(membership.Draining)
-	e.forwarder.BeginDelegation(drainDelegationTimeout)
+	e.forwarder.BeginDrain()
 }
 
 // BeginShutdown makes the node finish its transfers and lets its peers route around it. It stays in

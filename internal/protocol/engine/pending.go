@@ -6,8 +6,8 @@ import (
 	"rowena.example/snownet/internal/protocol/forward"
 )
 
-// A node that leaves drops the transfers that wait for earlier nonces once no peer has taken any for these times.
-const drainDelegationTimeout, shutdownDelegationTimeout = 10 * time.Second, time.Second
+// A node that stops drops the transfers that wait for earlier nonces once no peer has taken any for shutdownDelegationTimeout.
+const shutdownDelegationTimeout = time.Second
 
 // PendingTransfer is a client's transfer without an answer.
 type PendingTransfer = forward.PendingTransfer
@@ -20,6 +20,6 @@ func (e *Engine) ListPending(now time.Duration) []PendingTransfer {
 // AdoptPending takes over those transfers of an earlier engine whose nonces are not settled. Call it after Start.
 func (e *Engine) AdoptPending(transfers []PendingTransfer) {
 	for i := range transfers {
-		e.forwarder.AdoptPending(&transfers[i].Transfer, transfers[i].Age)
+		e.forwarder.AdoptPending(&transfers[i])
 	}
 }

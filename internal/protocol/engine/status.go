@@ -149,6 +149,9 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 	case networkEpoch > e.step.Epoch:
 		return CatchingUp, fmt.Sprintf("the network was recovered into epoch %d, and this node is in epoch %d", networkEpoch, e.step.Epoch)
 	case e.membership.GetMode() == membership.Draining:
+		if count := e.forwarder.CountUndelegated(); count > 0 {
+			return Draining, fmt.Sprintf("no peer takes over %d transfers that await earlier nonces; add a node, or stop this one to drop them", count)
+		}
 		return Draining, "leaving the roster"
 	case e.membership.GetMode() == membership.ShuttingDown:
 		return Draining, "shutting down"

@@ -21,40 +21,49 @@ const delegationRoundTrips = 6
 // Two silent peers in a row fit in the timeout of a shutdown.
 const redelegationDelay = 300 * time.Millisecond
 
-// maxWaitingWithDelegated leaves room beyond the clients' limit, so that three full peers can take over a full node.
-const maxWaitingWithDelegated = maxWaiting + 2048
+// MaxAdopted caps the transfers that a node has taken over from leaving peers, about 20 MB. They do not count against
+// its own clients. A drain waits while every peer is at this limit.
+const MaxAdopted = 1 << 16
+
+// drainAckTimeout is how long a draining node remembers a batch, in case its acknowledgement is late.
+const drainAckTimeout = 10 * time.Second
 
 // PendingTransfer is a client's transfer without an answer. Age is the time since the client first sent it.
 type PendingTransfer struct {
 	chain.Transfer
 	Age time.Duration
-	// IsDelegated says that a peer has taken the transfer over.
-	IsDelegated bool
+	// IsDelegated says that a peer has taken the transfer over, and IsAdopted that this node took it over from a peer.
+	IsDelegated, IsAdopted bool
 }
 
 // ListPending returns the transfers that clients wait for at now.
 func (f *Forwarder) ListPending(now time.Duration) (transfers []PendingTransfer) {
 	for entry := range f.pending.All() {
-		transfers = append(transfers, PendingTransfer{entry.Transfer, now - entry.BornAt, entry.IsDelegated})
+		transfers = append(transfers, PendingTransfer{entry.Transfer, now - entry.BornAt, entry.IsDelegated, entry.IsExempt()})
+	}
+	for _, arrived := range slices.Concat(f.inbox.verifying, f.inbox.overdue) {
+		if arrived.isDelegated {
+			transfers = append(transfers, PendingTransfer{Transfer: arrived.Transfer, Age: now - arrived.bornAt, IsAdopted: true})
+		}
 	}
 	return transfers
 }
 
 // AdoptPending makes a verified transfer pending that was admitted earlier, unless its nonce is settled.
-func (f *Forwarder) AdoptPending(transfer *chain.Transfer, age time.Duration) {
-	switch {
-	case f.isSettled(transfer.NonceKey()) || f.pending.Contains(transfer.Payment):
-	case f.pending.Len() < 2*mempool.MaxPending:
-		f.pending.Add(f.step.Now, transfer, f.step.Now-age)
-	default:
-		f.step.Counters.DroppedTransfers++
+func (f *Forwarder) AdoptPending(transfer *PendingTransfer) {
+	if !f.isSettled(transfer.NonceKey()) && !f.pending.Contains(transfer.Payment) {
+		f.pending.Adopt(f.step.Now, &transfer.Transfer, f.step.Now-transfer.Age, transfer.IsAdopted)
 	}
 }
 
 // delegation is the state of a node that drains or shuts down.
 type delegation struct {
-	// The node exits with undelegated transfers once no peer has taken any for timeout after progressAt. A node that stays has no timeout.
+	// Unless isDrain, the node exits with undelegated transfers once no peer has taken any for timeout after progressAt.
+	// A node that stays has no timeout.
 	timeout, progressAt time.Duration
+	isDrain             bool
+	// unverifiedCount is the number of transfers in the inbox that this node has taken over.
+	unverifiedCount int
 	// unacked holds the batches of the last timeout. A peer gets no further one before the deadline of its last.
 	// The next batch follows at nextSendAt.
 	unacked    []delegatedBatch
@@ -78,18 +87,41 @@ func (d *delegation) getRedelegationDelay(sent delegatedBatch) time.Duration {
 // BeginDelegation starts to pass the transfers that wait for earlier nonces to peers, and to refuse those of
 // peers. HasFinished waits for that until no peer has taken any for timeout.
 func (f *Forwarder) BeginDelegation(timeout time.Duration) {
-	f.delegation.timeout, f.delegation.progressAt = timeout, f.step.Now
+	f.delegation.timeout, f.delegation.progressAt, f.delegation.isDrain = timeout, f.step.Now, false
 }
 
-// HasFinished reports whether every pending transfer has its answer, or waits for earlier nonces at a peer if one has room.
+// BeginDrain is BeginDelegation without a timeout: HasFinished waits until peers have taken every waiting transfer.
+func (f *Forwarder) BeginDrain() {
+	f.BeginDelegation(drainAckTimeout)
+	f.delegation.isDrain = true
+}
+
+// HasFinished reports whether every pending transfer has its answer, or waits for earlier nonces at a peer.
 func (f *Forwarder) HasFinished() bool {
-	hasTimedOut := f.step.Now-f.delegation.progressAt >= f.delegation.timeout
+	hasTimedOut := !f.delegation.isDrain && f.hasDelegationStalled()
 	for entry := range f.pending.All() {
 		if !f.isOutsideWindow(entry.NonceKey()) || !entry.IsDelegated && !hasTimedOut {
 			return false
 		}
 	}
-	return true
+	return f.delegation.unverifiedCount == 0
+}
+
+func (f *Forwarder) hasDelegationStalled() bool {
+	return f.step.Now-f.delegation.progressAt >= f.delegation.timeout
+}
+
+// CountUndelegated returns the number of waiting transfers that block a drain, since no peer takes them.
+func (f *Forwarder) CountUndelegated() (count int) {
+	if !f.delegation.isDrain || !f.hasDelegationStalled() {
+		return 0
+	}
+	for entry := range f.pending.All() {
+		if !entry.IsDelegated && f.isOutsideWindow(entry.NonceKey()) {
+			count++
+		}
+	}
+	return count
 }
 
 func (f *Forwarder) isOutsideWindow(key chain.NonceKey) bool {
@@ -160,15 +192,10 @@ func (f *Forwarder) admitDelegated(transfer *chain.Transfer, age time.Duration) 
 		return false
 	case f.isSettled(key) || f.pending.Contains(transfer.Payment):
 		return true
-	case len(box.overdue) >= maxInboxSize || f.pending.Len()+f.CountUnverified() >= maxPendingWithGaps:
+	case f.pending.CountExempt()+f.delegation.unverifiedCount >= MaxAdopted:
 		return false
-	case f.checkRoom(key, f.getNonceState(f.chain.GetTip(), key), false) != nil:
-		waiting := f.countWaiting(&f.pending)
-		if waiting.total >= maxWaitingWithDelegated || !f.isOutsideWindow(key) {
-			return false
-		}
-		waiting.add(key.Account)
 	}
+	f.delegation.unverifiedCount++
 	box.overdue = append(box.overdue, arrival{Transfer: *transfer, bornAt: f.step.Now - age, isDelegated: true})
 	return true
 }

@@ -2,7 +2,6 @@ package forward_test
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
-	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/step"
 )
@@ -116,15 +115,37 @@ func TestDrainKeepsAWaitingTransferThatNoPeerTakes(t *testing.T) {
 	require.NoError(t, leaver.Submit(newTransfer(1, nextNonceAtLimit+1), overdueAge))
 	peer.fillWithWaiting(nextNonceAtLimit + 3)
 	earlierLeaver.fillWithWaiting(1 << 20)
-	earlierLeaver.BeginDelegation(time.Second)
+	earlierLeaver.BeginDrain()
 	runDelegation(earlierLeaver, peer, 2*time.Second)
-	leaver.BeginDelegation(time.Second)
+	leaver.BeginDrain()
 	runDelegation(leaver, peer, 2*time.Second)
-	var violation error
-	if leaver.HasFinished() && !leaver.ListPending(leaver.Now)[0].IsDelegated {
-		violation = errors.New("the drain ends with a pending transfer that no peer holds")
+	require.True(t, leaver.HasFinished())
+	require.True(t, leaver.ListPending(leaver.Now)[0].IsDelegated)
+	require.True(t, peer.IsPending(newTransfer(1, nextNonceAtLimit+1).Payment))
+}
+
+func TestDrainWaitsWhileEveryPeerIsAtItsLimit(t *testing.T) {
+	leaver, fullPeer, addedPeer := newHolderAtGapLimit(t, 4), newHolderAtGapLimit(t, 4), newHolderAtGapLimit(t, 4)
+	require.NoError(t, leaver.Submit(newTransfer(1, nextNonceAtLimit+1), overdueAge))
+	for index := range uint64(forward.MaxAdopted) {
+		fullPeer.AdoptPending(&forward.PendingTransfer{Transfer: *newTransfer(1, 1<<20+index), Age: overdueAge, IsAdopted: true})
 	}
-	knownissue.ExpectFailure(t, "drain-drops-waiting-transfers", violation)
+	leaver.BeginDrain()
+	runDelegation(leaver, fullPeer, 12*time.Second)
+	require.False(t, leaver.HasFinished())
+	require.Equal(t, 1, leaver.CountUndelegated())
+	require.Equal(t, 1000, fullPeer.submit(1000, 1, overdueAge), "another account")
+	runDelegation(leaver, addedPeer, 2*time.Second)
+	require.True(t, leaver.HasFinished())
+	require.Equal(t, 1, addedPeer.CountPending())
+}
+
+func TestDrainKeepsATransferThatItHasTakenOverAndNotYetVerified(t *testing.T) {
+	h := newHolderAtGapLimit(t, 4)
+	h.ReceiveTransfers(1, &message.Transfers{IsDelegated: true, Transfers: []chain.Transfer{*newTransfer(1, 1<<20)}, Ages: []time.Duration{0}})
+	h.BeginDrain()
+	require.False(t, h.HasFinished())
+	require.Len(t, h.ListPending(h.Now), 1)
 }
 
 func TestLeavingNodeDelegatesItsWaitingTransfers(t *testing.T) {

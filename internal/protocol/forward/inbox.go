@@ -148,6 +148,9 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Hea
 	var firstHops []*mempool.Entry
 	for index, arrived := range box.verifying {
 		transfer := &box.verifying[index].Transfer
+		if arrived.isDelegated {
+			f.delegation.unverifiedCount--
+		}
 		switch _, isInvalid := slices.BinarySearch(invalidIndexes, index); {
 		case isInvalid:
 			continue
@@ -155,7 +158,7 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Hea
 			notices = append(notices, arrived.notice)
 			continue
 		case arrived.isDelegated:
-			f.AdoptPending(transfer, now-arrived.bornAt)
+			f.AdoptPending(&PendingTransfer{Transfer: *transfer, Age: now - arrived.bornAt, IsAdopted: true})
 			continue
 		case f.updateSignature(&f.pool, transfer) || f.isSettled(transfer.NonceKey()):
 			continue

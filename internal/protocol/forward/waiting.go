@@ -88,7 +88,7 @@ func (f *Forwarder) checkRoom(key chain.NonceKey, state ledger.NonceState, isRec
 // hasReservedRoom reports whether key, which opens a gap, is likely to proceed and fits beside the waiting transfers.
 // Its account gets only a share of the room that the other accounts leave.
 func (f *Forwarder) hasReservedRoom(key chain.NonceKey) bool {
-	count, length := f.pending.CountAccountEntries(key.Account), f.pending.Len()
+	count, length := f.pending.CountAccountEntries(key.Account), f.pending.Len()-f.pending.CountExempt()
 	switch {
 	case f.isInOrder(key):
 		return count < 2*(maxPendingInOrder-length)

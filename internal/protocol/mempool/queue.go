@@ -42,8 +42,8 @@ type Entry struct {
 	IsDelegated, IsInOrder bool
 
 	// turn orders the recent entries, so that accounts alternate. It is 0 in an overdue one.
-	turn                 uint64
-	isWaiting, isRemoved bool
+	turn                           uint64
+	isWaiting, isRemoved, isExempt bool
 }
 
 // Route is what became of an Entry after it was taken.
@@ -65,6 +65,9 @@ type Route struct {
 // IsOverdue reports whether the transfer has missed its promised time at now.
 func (e *Entry) IsOverdue(now time.Duration) bool { return now-e.BornAt >= OverdueAge }
 
+// IsExempt reports whether CountExempt counts the entry.
+func (e *Entry) IsExempt() bool { return e.isExempt }
+
 // IsTaken reports whether the entry is in its Queue and not waiting.
 func (e *Entry) IsTaken() bool { return !e.isWaiting && !e.isRemoved }
 
@@ -82,7 +85,7 @@ type Queue struct {
 	order []*Entry
 	// Each overdue entry is in both oldest and newest, and stays in one after it is taken from the other.
 	recent, oldest, newest entryHeap
-	count                  int
+	count, exemptCount     int
 	currentTurn            uint64
 }
 
@@ -112,7 +115,7 @@ func (q *Queue) HasRoom(account uint32, reservedCount int, isTimely bool) bool {
 // HasRoomWithout is HasRoom as if excludedCount entries, accountExcludedCount of them of account, were
 // absent. It lets the Queue grow to twice its capacity.
 func (q *Queue) HasRoomWithout(account uint32, accountExcludedCount, excludedCount int, isTimely bool) bool {
-	return q.count < 2*q.capacity && q.hasRoomAfter(max(q.accounts[account].count-accountExcludedCount, 0), max(q.count-excludedCount, 0), isTimely)
+	return q.count-q.exemptCount < 2*q.capacity && q.hasRoomAfter(max(q.accounts[account].count-accountExcludedCount, 0), max(q.count-excludedCount, 0), isTimely)
 }
 
 func (q *Queue) hasRoomAfter(heldCount, count int, isTimely bool) bool {
@@ -125,8 +128,19 @@ func (q *Queue) hasRoomAfter(heldCount, count int, isTimely bool) bool {
 
 // Add adds a waiting entry. The caller has checked Contains, and HasRoom or HasRoomWithout.
 func (q *Queue) Add(now time.Duration, transfer *chain.Transfer, bornAt time.Duration) *Entry {
-	if q.count >= 2*q.capacity {
+	if q.count-q.exemptCount >= 2*q.capacity {
 		panic("mempool: Add on a full queue")
+	}
+	return q.Adopt(now, transfer, bornAt, false)
+}
+
+// CountExempt returns the number of entries that do not count against the twofold capacity.
+func (q *Queue) CountExempt() int { return q.exemptCount }
+
+// Adopt is Add for a transfer that was admitted elsewhere, whatever room the Queue has.
+func (q *Queue) Adopt(now time.Duration, transfer *chain.Transfer, bornAt time.Duration, isExempt bool) *Entry {
+	if isExempt {
+		q.exemptCount++
 	}
 	if q.byNonce == nil {
 		q.byNonce, q.accounts = map[chain.NonceKey][]*Entry{}, map[uint32]accountShare{}
@@ -136,7 +150,7 @@ func (q *Queue) Add(now time.Duration, transfer *chain.Transfer, bornAt time.Dur
 	}
 	share := q.accounts[transfer.From]
 	share = accountShare{share.count + 1, max(share.lastTurn, q.currentTurn) + 1}
-	entry := &Entry{Transfer: *transfer, BornAt: bornAt, AddedAt: now, turn: share.lastTurn}
+	entry := &Entry{Transfer: *transfer, BornAt: bornAt, AddedAt: now, turn: share.lastTurn, isExempt: isExempt}
 	q.byNonce[entry.NonceKey()], q.accounts[entry.From] = append(q.byNonce[entry.NonceKey()], entry), share
 	q.order = append(q.order, entry)
 	q.count++
@@ -190,7 +204,9 @@ func (q *Queue) Remove(key chain.NonceKey) []*Entry {
 	}
 	delete(q.byNonce, key)
 	for _, entry := range entries {
-		entry.isRemoved = true
+		if entry.isRemoved = true; entry.isExempt {
+			q.exemptCount--
+		}
 	}
 	share := q.accounts[key.Account]
 	if share.count -= len(entries); share.count > 0 {
