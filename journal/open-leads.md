@@ -5,8 +5,6 @@ Models that tested the system saw these once, or found them by reading. None has
 - `computeMemoryLimit` allows a fixed 16 MiB for goroutine stacks. [160 concurrent batches of repeats](bug-lookup-waiters-poll-for-evictions.md) take four to six times the CPU time of 80, probably in garbage collection. It also slows [a burst of connections](bug-unsent-request-bodies.md). Counting the stacks is untried.
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: a block read whose client has left [keeps retrying](bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
-- Seen once in the [random test](random-data-loss.md): a node with `history/` of one branch, and its log and snapshots of another, cleared `diverged` when `recover` kept the first, and replaced its snapshot.
-- By reading: an abandoned branch's log that is put beside a later snapshot of the kept branch is pruned without a report.
 - Seen without a test: `restart --resync --force` of a diverged archive node also quarantines the blocks that the two branches share.
 - Not fixed, without a test: if a disk is unmounted during the upgrade, the migration can label its empty mount point. That concerns `history/` on a chain up to `depth` or of a node that has never voted, `snapshots/` beside a whole log, and the whole disk of a hand-started node of release 1.
 - By reading: `up` after an interrupted `recover` skips the wait for old validators' stall detection.

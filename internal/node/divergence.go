@@ -31,7 +31,11 @@ func (s *session) runDriverUnlessDiverged(ctx context.Context) error {
 	if !hasDiverged {
 		return err
 	}
-	head := n.storage.History.FindHighestDescendant(n.health.getReport().head.Head)
+	head, err := s.loader.readStoredHead()
+	if err != nil {
+		return fmt.Errorf("read the head of a node that has diverged (%w): %w", divergence, err)
+	}
+	head = n.storage.History.FindHighestDescendant(head)
 	verdict := lineage.Verdict{
 		Epoch: max(divergence.Epoch, head.Epoch, n.epochs.GetRecord().Epoch), Reason: divergence.Error(),
 		HeadHeight: head.Height, HeadID: head.BlockID, HeadEpoch: head.Epoch,

@@ -45,7 +45,7 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 			return state, err
 		}
 		l.health.reportStarting(phaseRestore, fmt.Sprintf("replacing a snapshot: %v", err))
-		if err := l.syncer.DownloadSnapshot(ctx, manifests[0].Height); err == nil {
+		if err := l.downloadSnapshot(ctx, manifests[0].Height); err == nil {
 			continue
 		} else if isDivergence(err) {
 			return nil, err
@@ -70,7 +70,7 @@ func (l *stateLoader) recomputeState(ctx context.Context, stored *execution.Stat
 	needsPeers := isSuspect || isComputedLocally
 	for startedAt := time.Now(); err != nil && needsPeers; {
 		l.health.reportStarting(phaseRestore, fmt.Sprintf("the snapshot at height %d may be wrong, so the node waits for a peer's snapshot or an archive node's blocks: %v", stored.Height, err))
-		if err := l.syncer.DownloadSnapshot(ctx, stored.Height); err == nil {
+		if err := l.downloadSnapshot(ctx, stored.Height); err == nil {
 			return l.states.DecodeSnapshot(l.storage.Snapshots.List()[0].Height)
 		} else if isDivergence(err) {
 			return nil, err

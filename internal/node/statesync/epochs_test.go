@@ -28,7 +28,7 @@ func TestDroppedBlocksAboveTheHeadAreNotSkipped(t *testing.T) {
 		damaged.head = Head{Height: headHeight, BlockID: old.blocks[headHeight].ID}
 		_, err := damaged.syncer.Sync(t.Context(), damaged)
 		requireDivergence(t, err)
-		requireDivergence(t, damaged.syncer.DownloadSnapshot(t.Context(), 20))
+		requireDivergence(t, damaged.syncer.DownloadSnapshot(t.Context(), 20, Head{}))
 		require.Empty(t, damaged.storage.Snapshots.List())
 	}
 }

@@ -45,18 +45,24 @@ type snapshotOffer struct {
 }
 
 // DownloadSnapshot stores the newest snapshot from minHeight on that peers offer and this release can use.
-func (s *Syncer) DownloadSnapshot(ctx context.Context, minHeight uint64) error {
+// head is that of the log and the snapshots. The history may be of another branch, so the peers must have both.
+func (s *Syncer) DownloadSnapshot(ctx context.Context, minHeight uint64, head Head) error {
 	var highest Head
 	if header, id, err := s.storage.History.ReadStoredHeader(s.storage.History.GetStoredHeight()); err == nil {
 		highest = Head{Height: header.Height, BlockID: id, Epoch: header.Epoch}
 	}
-	peers, err := s.client.surveyAnyChain(ctx, s.client.drawSample(sampledArchives), highest, waitForAll)
-	heights := peers.listCommittedSnapshots(s.parameters, minHeight)
-	if len(heights) == 0 {
-		return cmp.Or(err, errNoPeers)
-	}
-	if err := s.checkPeersEpoch(ctx, peers, Head{}); err != nil {
-		return err
+	var peers survey
+	var heights []uint64
+	sample := s.client.drawSample(sampledArchives)
+	for _, block := range slices.Compact([]Head{head, highest}) {
+		var err error
+		peers, err = s.client.surveyAnyChain(ctx, sample, block, waitForAll)
+		if heights = peers.listCommittedSnapshots(s.parameters, minHeight); len(heights) == 0 {
+			return cmp.Or(err, errNoPeers)
+		}
+		if err := cmp.Or(s.checkPeersEpoch(ctx, peers, Head{}), s.checkExtension(ctx, peers)); err != nil {
+			return err
+		}
 	}
 	return s.syncSnapshot(ctx, peers, heights)
 }

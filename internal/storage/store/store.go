@@ -155,6 +155,7 @@ func (s *Store) openParts() (err error) {
 		Files: files, SegmentBytes: s.options.LogSegmentBytes, InitialID: s.options.InitialID,
 		MarkDirectory: s.options.MarkDirectory, ReportOldDisk: s.options.ReportOldDisk,
 		GetSnapshotBlock: s.Snapshots.GetNewestBlock, GetHistoryHeight: s.History.GetStoredHeight,
+		IsRedundant: s.isRedundant, Quarantine: damagedFiles,
 	}
 	s.Log, err = wal.Open(s.directory, logOptions)
 	if damage, ok := errors.AsType[*storage.DamageError](err); ok && s.options.RepairLog {
@@ -163,6 +164,12 @@ func (s *Store) openParts() (err error) {
 		}
 	}
 	return err
+}
+
+// isRedundant is wal.Options.IsRedundant.
+func (s *Store) isRedundant(height uint64, id chain.Hash) bool {
+	_, isStored := s.History.FindParentID(height, id)
+	return isStored || s.History.FindAncestorID(height) == id
 }
 
 // GetIdentity returns the validator's key.

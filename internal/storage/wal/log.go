@@ -86,6 +86,14 @@ type logSegment struct {
 	fileID                vfs.FileID
 	// version is that of the file when the Log last wrote or verified it.
 	version vfs.FileVersion
+	// unprovenBlocks are those in this segment that earlier processes accepted, except the newest snapshot's
+	// known ancestors. A log may have been put beside a later snapshot of another branch.
+	unprovenBlocks []acceptedBlock
+}
+
+type acceptedBlock struct {
+	height uint64
+	id     chain.Hash
 }
 
 func (s logSegment) getEnd() frame.Position {
@@ -353,15 +361,31 @@ func (l *Log) Prune(height uint64) error {
 	return nil
 }
 
-// retireOldestSegment makes the file a spare, or deletes it if there are enough.
+// findUniqueBlock returns a block of which segment may hold the only copy, or nil.
+func (l *Log) findUniqueBlock(segment logSegment) *acceptedBlock {
+	for _, block := range slices.Backward(segment.unprovenBlocks) {
+		if !l.options.IsRedundant(block.height, block.id) {
+			return &block
+		}
+	}
+	return nil
+}
+
+// retireOldestSegment makes the file a spare, or deletes it if there are enough. It quarantines one that
+// may hold the only copy of another branch's block.
 func (l *Log) retireOldestSegment(oldest logSegment) (err error) {
+	unique := l.findUniqueBlock(oldest)
 	l.mutex.Lock()
-	isKept := len(l.sparePaths) < maxSpareCount
+	isKept := unique == nil && len(l.sparePaths) < maxSpareCount
 	l.mutex.Unlock()
 	sparePath := filepath.Join(l.directory, fmt.Sprintf(spareNameFormat, oldest.number))
-	if isKept {
+	switch {
+	case unique != nil:
+		reason := fmt.Sprintf("it accepts block %d (%s), which the history lacks, and which is no proven ancestor of the node's head", unique.height, unique.id)
+		err = l.options.Quarantine.MoveFiles(&storage.DamageError{Path: l.formatPath(oldest), Reason: reason}, l.formatPath(oldest))
+	case isKept:
 		err = vfs.RenameDurably(l.files, l.formatPath(oldest), sparePath)
-	} else {
+	default:
 		err = vfs.RemoveDurably(l.files, l.formatPath(oldest))
 	}
 	if err != nil {

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/frame"
+	"rowena.example/snownet/internal/storage/quarantine"
 )
 
 // Options configure a Log.
@@ -26,6 +28,10 @@ type Options struct {
 	// GetSnapshotBlock and GetHistoryHeight describe the newest blocks in the other parts of the data directory.
 	GetSnapshotBlock func() (height uint64, id chain.Hash)
 	GetHistoryHeight func() uint64
+	// IsRedundant reports whether the history holds a block, or proves it to be on the node's chain.
+	IsRedundant func(height uint64, id chain.Hash) bool
+	// Quarantine takes the segments that Prune must not delete.
+	Quarantine *quarantine.Directory
 }
 
 // Open recovers the log of a locked data directory from any crash. A missing or old log gets a new key.
@@ -90,7 +96,7 @@ func (l *Log) load(segments []logSegment) error {
 		reason := fmt.Sprintf("the records up to height %d are gone, and the newest snapshot has height %d", first.baseHeight, snapshotHeight)
 		return &storage.DamageError{Path: l.formatPath(first), Offset: 0, Reason: reason}
 	}
-	linkage := newLinkageChecker(snapshotHeight, snapshotID)
+	linkage, isAccepted := newLinkageChecker(snapshotHeight, snapshotID), map[chain.Hash]bool{}
 	l.acceptedHeightAtOpen = segments[0].baseHeight
 	for index, segment := range segments {
 		path, later := l.formatPath(segment), segments[index+1:]
@@ -98,6 +104,10 @@ func (l *Log) load(segments []logSegment) error {
 			segment.maxHeight = max(segment.maxHeight, record.Height)
 			if record.Kind == chain.AcceptRecord {
 				l.acceptedHeightAtOpen = max(l.acceptedHeightAtOpen, record.Height)
+				isAccepted[record.BlockID] = true
+			}
+			if record.Kind == chain.BlockRecord || record.Kind == chain.AcceptRecord {
+				segment.unprovenBlocks = append(segment.unprovenBlocks, acceptedBlock{record.Height, record.BlockID})
 			}
 			return linkage.checkRecord(record, path)
 		})
@@ -116,6 +126,11 @@ func (l *Log) load(segments []logSegment) error {
 			return err
 		}
 		break
+	}
+	isProven := linkage.listSnapshotAncestors()
+	for index := range l.segments {
+		segment := &l.segments[index]
+		segment.unprovenBlocks = slices.DeleteFunc(segment.unprovenBlocks, func(block acceptedBlock) bool { return !isAccepted[block.id] || isProven[block.id] })
 	}
 	return l.openActive()
 }
@@ -193,6 +208,15 @@ type linkageChecker struct {
 
 func newLinkageChecker(snapshotHeight uint64, snapshotID chain.Hash) *linkageChecker {
 	return &linkageChecker{snapshotHeight, snapshotHeight, snapshotID, map[chain.Hash]chain.Hash{}}
+}
+
+// listSnapshotAncestors returns the snapshot's block, and those of its ancestors that the logged blocks link to it.
+func (c *linkageChecker) listSnapshotAncestors() map[chain.Hash]bool {
+	isAncestor := map[chain.Hash]bool{}
+	for id := c.snapshotID; !id.IsZero(); id = c.parentIDs[id] {
+		isAncestor[id] = true
+	}
+	return isAncestor
 }
 
 // checkRecord takes the records in order. A validator logs a block before its children and before

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/frame"
+	"rowena.example/snownet/internal/storage/snapshot"
 )
 
 // location is the part of a data directory that holds a blockCopy.
@@ -22,7 +24,8 @@ const (
 	inHistory    location = "history"
 	inLog        location = "log"
 	inQuarantine location = "quarantine"
-	// inPrunedLog is the part of a log up to the newest snapshot, which stays only until its segment is full.
+	// inPrunedLog is the newest snapshot's block and its ancestors in a log, which stay only until their segment is full.
+	// A block of another branch is inLog at any height.
 	inPrunedLog location = "pruned log"
 )
 
@@ -66,10 +69,12 @@ func (r *diskReader) readDisks(pattern string) (diskContents, error) {
 func (r *diskReader) readDisk(dataDirectory string, contents diskContents) error {
 	paths, err := filepath.Glob(filepath.Join(dataDirectory, "*", "*"))
 	blocks, isAccepted := map[location][]*block{}, map[chain.Hash]bool{}
-	var snapshotHeight uint64
+	var newest snapshot.Manifest
 	for _, path := range paths {
-		if height, err := strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), ".snapshot"), 10, 64); err == nil {
-			snapshotHeight = max(snapshotHeight, height)
+		if height, err := strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), snapshot.SnapshotSuffix), 10, 64); err == nil && height > newest.Height {
+			if manifest, err := snapshot.ReadFileManifest(vfs.OS{}, path); err == nil { // The node cannot use a damaged one either.
+				newest = manifest
+			}
 		}
 		match := segmentPattern.FindStringSubmatch(filepath.Base(path))
 		if match == nil {
@@ -92,7 +97,7 @@ func (r *diskReader) readDisk(dataDirectory string, contents diskContents) error
 	for part, list := range blocks {
 		for _, stored := range list {
 			held := blockCopy{filepath.Base(filepath.Dir(dataDirectory)), part, isAccepted[stored.id]}
-			if part == inLog && stored.height <= snapshotHeight {
+			if part == inLog && stored.height <= newest.Height && r.tree.isAncestor(stored, r.tree.blocks[newest.BlockID]) {
 				held.location = inPrunedLog
 			}
 			contents[stored] = append(contents[stored], held)
